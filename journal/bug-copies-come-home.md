@@ -2,7 +2,7 @@
 
 **How it shows.** Folders from a staging cluster of copies are started at their originals' addresses. [Most are now kept out](bug-copy-in-originals-place.md), by a stay that only the copies' directory has recorded. Three cases are left.
 
-- The directory does not answer within six seconds. Or no listener that makes a proof in time has heard the original go further since it started. A listener then believes the copy, and passes on what it learns. `larch recover` may then go on from the copy.
+- The directory does not answer within six seconds, or eight if its voters are heard. Or no listener that makes a proof in time has heard the original go further since it started. A listener then believes the copy, and passes on what it learns. `larch recover` may then go on from the copy.
 - The copies ran without their directory's majority, or before production's directory was last reformed, or before the node's last 32 reboots and moves. They then show nothing that could be checked.
 - The copies keep their machines' marks, as when staging's machines take over production's addresses without a reboot. Where they are a range's majority, they serve staging's values to clients that reach them until they hear of a proof.
   If they are the directory's majority, none is ever made: that was seen in 4 keys of 20. Production's other nodes do not hear them.
@@ -15,7 +15,8 @@
 - A node that really ran while the directory was down, or on the side that `recover` gave up, shows the same. So does a backup of that age.
 - Nodes that have really moved away and back have those marks and that majority. Only the word of a minority is against them, and if that could stop a node, one stray copy could stop production.
 
-**Tried.** The fix above, and the attempt that it lists as undone. To refuse without a majority, for having seen the original go further, [turned away a restored node](bug-restored-node-shunned.md).
+**Tried.** The fix above, and the attempt that it lists as undone. [A longer doubt](bug-copy-outruns-proof.md) mends the case in which a proof is only late. With it, real processes still heard the copy if both other nodes had restarted, or if one was dead.
+No wait can help there, since no proof is coming, and the twin must be heard in the end. To refuse without a majority, for having seen the original go further, [turned away a restored node](bug-restored-node-shunned.md).
 
 **What to do.** Make staging clusters with `larch export` and `larch import`, and never put one's folder on a machine of production's.
 

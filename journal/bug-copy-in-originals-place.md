@@ -13,7 +13,7 @@ Every backup shows one that is on the list. A copy shows one that only the copie
 A listener whose cache lacks the stay does not hear the node, and treats that as it does [any other trace](bug-staging-folder-rewrites-production.md) (`Directory.vetStay`):
 
 - It reads the directory. If the stay is not there, and it has seen the node go further than that folder, that is proof, and is recorded. Otherwise [the directory itself may have been put back](bug-later-backups-disowned.md).
-- Without proof, it believes the node after two seconds, or six if it has seen it go further. It may be the one that was away.
+- Without proof, it believes the node after two seconds, or six if it has seen it go further. It may be the one that was away. It [gives a silent directory two more](bug-copy-outruns-proof.md), if it hears its voters.
 
 A copy that finds the proof in a welcome, and is at its original's address, stands by.
 

@@ -9,11 +9,15 @@ No message passes between the sides, so each must act as in its twin, and both a
 
 Neither side can refuse instead. The two are promised to serve when a minority has died, and a survivor that refused would be no `recover` at all. Nor can the healing be made safe: by then both have answered.
 
+**A survivor that stands still** just after it has decided is such a cut. It [looks for returned members](bug-reform-after-standstill.md) at the decision, and can warn nobody while it is paused. The two return, cannot tell it from a dead node, and must serve.
+It could look once more when the reform is saved, and take it back. But a pause can fall just after the last look, wherever that is. And with many ranges, those that it had finished before the pause lose the same writes.
+To put the look after its first acknowledged write would leave two histories, as above. So that second look was not built.
+
 **Tried.** `recover` refuses if any node that it reaches is [in touch with the others](bug-recover-overrules-live-leader.md). The losing side writes its state to `aside/` if there is room.
 [The record of each node's progress](bug-recovered-copy-overrules-cluster.md) lets the majority win if the survivor was an old copy, but says nothing against one that was current.
 
-**What to do.** Make sure that the missing nodes are down before you confirm.
+**What to do.** Make sure that the missing nodes are down before you confirm, and keep them so until `larch status` shows every range served.
 
-**Test.** The scenario `known-issue-majority-behind-a-cut` is expected to fail.
+**Test.** The scenarios `known-issue-majority-behind-a-cut` and `known-issue-survivor-pauses-after-deciding` are expected to fail.
 
 **Found by.** Its developer, while mending other bugs.

@@ -118,3 +118,5 @@ Two fixes were undone, for [lost writes](bug-copy-outruns-proof.md) and [a doubl
 `TestALateRepeatIsKnownThoughItsNodeSleepsUnheard` repeats later, and has more cases.
 
 `TestWhatALibraryKeptWhileANodeWithTokensWasFullIsAsOldAsThat` is now an ordinary test, with the same check. Its comment asked that a fix let no stranger have others' writes refused. [The fix does let one, and says why](bug-full-node-holds-repeat.md).
+
+`TestANodeThatIsJustBackWaitsForAnothersProof` and `TestANodeThatHearsMostOfItsDirectoryServesNothingWhileItDoubtsAnother` were expected to fail, and are ordinary tests now that [their bugs](bug-copy-outruns-proof.md) are mended. The second also asks that the wait ends.

@@ -142,14 +142,18 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 		}
 		done(err)
 	}
-	var current, recorded atomic.Bool
+	var told, current, recorded atomic.Bool
 	if d.traceOf(p) != "" {
+		asked := d.cfg.Runtime.Now()
 		d.catchUp(staysName(p.Node), func(value string) { recorded.Store(!p.Stay.missingFrom(parseStays(value))) }, func(err error) {
 			if err == nil {
+				told.Store(true)
+				d.absence.hearDirectory(asked)
 				d.readAll(readsAgainst(p), func() { current.Store(true) })
 			}
 		})
 	}
+	grace := newsWait // for a directory that we hear, whose leader may be just back: until it answers, nobody can make a proof
 	var look func(wait time.Duration)
 	look = func(wait time.Duration) {
 		current, p := current.Load(), p
@@ -169,8 +173,11 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 			d.cfg.Logger.Error("ignoring a node whose folder has run in a cluster of copies; check every node's --join", "trace", trace, "addr", p.Addr)
 			d.writer.publish(command.Record{Name: forkPrefix + trace, Epoch: 1}, func(error) { refuse(verdict) })
 		case wait > 0 && (trace != "" || moved != 0):
-			if trace != "" && !d.mayYetProve(p) {
-				d.absence.prolong()
+			if trace != "" {
+				provable := d.mayYetProve(p)
+				if d.absence.prolong(provable); provable && !told.Load() && grace > 0 {
+					wait, grace = wait+movePoll, grace-movePoll
+				}
 			}
 			d.cfg.Runtime.After(movePoll, func() { look(wait - movePoll) })
 		case outrun != nil:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
@@ -78,13 +79,38 @@ func TestANodeThatIsJustBackWaitsForAnothersProof(t *testing.T) {
 	n2.cfg.Liveness.Watch(1)
 	n2.cfg.Liveness.Watch(3)
 	c.run(newsWait / 4)
-	var shown error
 	for end := c.now + 4*newsWait; c.now < end; c.run(100 * time.Millisecond) {
 		if c.nodes[3].Dialled(1, pastOf(copied)) == nil || n2.Dialled(1, pastOf(copied)) == nil {
-			shown = errors.New("the copy is heard")
+			t.Fatal("the copy is heard")
 		}
 	}
-	knownissue.Expect(t, "copy-outruns-proof", shown)
+}
+
+func TestANodeWaitsForAnothersProofWhileItsDirectorysLeaderIsJustBack(t *testing.T) {
+	c, copied := withStagedCopy(t)
+	c.nodes[3].cfg.Liveness.Watch(2)
+	n2 := c.restart(c.nodes[2])
+	n2.cfg.Liveness.Watch(3)
+	c.run(2 * newsWait)
+	c.distance = newsWait
+	c.after(newsWait/2, func() { c.distance = newsWait / 4 })
+	for end := c.now + 4*newsWait; c.now < end; c.run(100 * time.Millisecond) {
+		if c.nodes[3].Dialled(1, pastOf(copied)) == nil || n2.Dialled(1, pastOf(copied)) == nil {
+			t.Fatal("the copy is heard")
+		}
+	}
+}
+
+// That may be because the directory needs this very node.
+func TestANodeIsHeardThoughTheDirectoryThatCouldJudgeItNeverAnswers(t *testing.T) {
+	c, later := withStagedCopy(t)
+	c.down = true
+	c.nodes[2].cfg.Liveness.Watch(3)
+	c.restart(c.nodes[3]).cfg.Liveness.Watch(2)
+	c.run(2 * newsWait)
+	if heard, after := c.dial(pastOf(later)); !heard || after > moveWait+newsWait+newsWait/4 {
+		t.Errorf("that it is heard is %v, after %v", heard, after)
+	}
 }
 
 func TestASeedRefusesACopyThatHasSeenMovesThoughItIsAtItsOriginalsAddress(t *testing.T) {
@@ -194,13 +220,47 @@ func TestANodeThatHearsMostOfItsDirectoryServesNothingWhileItDoubtsAnother(t *te
 	n3.cfg.Liveness.Watch(1)
 	n3.cfg.Liveness.Watch(2)
 	rebooted := Past{Stay: Stay{1 << 62, n3.Version()}}
-	var shown error
-	for c.run(newsWait / 4); n3.Dialled(1, rebooted) != nil && shown == nil; c.run(movePoll) {
+	for c.run(newsWait / 4); n3.Dialled(1, rebooted) != nil; c.run(movePoll) {
 		if n3.Abreast(false) {
-			shown = errors.New("it serves, and has yet to hear n1")
+			t.Fatal("it serves, and has yet to hear n1")
 		}
 	}
-	knownissue.Expect(t, "pair-doubts-rebooted-nodes", shown)
+	if c.run(newsWait / 4); n3.Abreast(false) || !n3.NearlyAbreast() {
+		t.Error("it gives n1 no time to dial again, or keeps the directory waiting too")
+	}
+	if c.run(newsWait / 2); !n3.Abreast(false) {
+		t.Error("it goes on waiting")
+	}
+}
+
+// Proof against a copy that has been reformed takes a read of another range.
+func TestANodeThatIsJustBackServesDespiteADoubtOnceTheDirectoryHasAnswered(t *testing.T) {
+	c, copied := withStagedCopy(t)
+	c.nodes[2].cfg.Liveness.Watch(3)
+	n3 := c.restart(c.nodes[3])
+	n3.cfg.Liveness.Watch(1)
+	n3.cfg.Liveness.Watch(2)
+	for c.run(newsWait / 4); !n3.Abreast(false); c.run(movePoll) {
+		if n3.Dialled(1, pastOf(copied)) == nil {
+			t.Fatal("it believes the copy before it serves")
+		}
+	}
+}
+
+func TestDoubtsThatNeverEndDoNotKeepANodeWaiting(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.run(time.Second)
+	c.down, c.nodes[1].dead = true, true
+	c.nodes[2].cfg.Liveness.Watch(3)
+	n3 := c.restart(c.nodes[3])
+	n3.cfg.Liveness.Watch(1)
+	n3.cfg.Liveness.Watch(2)
+	for end := c.now + longestNewsWait + time.Second; c.now < end; c.run(newsWait / 4) {
+		_ = n3.Dialled(1, Past{Stay: Stay{1<<62 + uint64(c.now), n3.Version()}})
+	}
+	if !n3.Abreast(false) {
+		t.Error("it still waits")
+	}
 }
 
 func TestANodeThatIsJustBackServesNothingWhileItDoubtsAnother(t *testing.T) {
@@ -377,5 +437,20 @@ func TestANodeIsNotShunnedOnceItHasBeenHeard(t *testing.T) {
 	n3.shunned.Store(c.nodes[1].id, n3.cfg.Liveness.Seen(1).Incarnation)
 	if shunned := n3.Shunned(); len(shunned) != 0 {
 		t.Errorf("n3 shuns %v", shunned)
+	}
+}
+
+func TestASeedWithoutAMajorityRefusesAReformOfAFolderThatItHasSeenLeftBehind(t *testing.T) {
+	c := newTestCluster(t, 3)
+	n3, self := c.nodes[3], c.nodes[1].cfg.Self
+	n3.cfg.Liveness.Watch(1)
+	c.run(time.Second)
+	c.down, c.nodes[1].dead, c.nodes[2].dead = true, true, true
+	p := Profile{Addr: self.Addr, Store: self.Store, Cluster: testClusterID, Node: 1, Past: pastOf(c.nodes[1])}
+	p.Reformed = n3.Range(keyspace.DirectoryRange).Reformed(1, self.Store, 1)
+	var got error
+	n3.Admit(p, func(_ Welcome, err error) { got = err })
+	if c.run(10 * time.Second); got == nil || errors.Is(got, ErrOutrun) || len(n3.Shunned()) != 1 {
+		t.Errorf("its answer is %v, and it shuns %v", got, n3.Shunned())
 	}
 }

@@ -325,6 +325,12 @@ var bugs = []bug{
 	{name: "thawed-pair-serves-at-once", edits: []edit{
 		{"cluster/directory/absence.go", "notableAbsence = 2 * time.Second", "notableAbsence = time.Hour"},
 	}},
+	{name: "copy-is-believed-before-directory-answers", edits: []edit{
+		{"cluster/directory/forks.go", "grace := newsWait", "grace := 0 * newsWait"},
+	}},
+	{name: "doubt-holds-up-directory", edits: []edit{
+		{"multiraft/host/submit.go", "c.System() && h.cfg.NearlyAbreast()", "false"},
+	}},
 	{name: "reform-refuses-inherited-split", edits: []edit{
 		{"statemachine/apply/admin.go", "inherited := cmd.Kind", "inherited := false && cmd.Kind"},
 	}},

@@ -166,3 +166,22 @@ func TestARangeIsNotRecreatedIfItsMembersHaveReturned(t *testing.T) {
 		t.Fatal("it was not refused for that", c.Describe())
 	}
 }
+
+// Only the directory knows that the keys are another range's, whose members are back.
+func TestKeysAreNotTakenFromARangeWhoseMembersHaveReturned(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1)
+	living := c.RangeOf("5")
+	m := c.Add()
+	m.Start()
+	c.Require("the machine joins", recoveryLimit, func() bool { return m.Member() != nil })
+	c.Run(2 * time.Second)
+	var outcome *error
+	m.Do(func(m *core.Member) {
+		m.Recreate(&keyspace.Descriptor{ID: 1000, Span: living.Span}, 1, []keyspace.NodeID{4}, func(err error) { outcome = &err })
+	})
+	c.Require("an answer", recoveryLimit, func() bool { return outcome != nil })
+	if outcome == nil || *outcome == nil || !strings.Contains((*outcome).Error(), "in touch with") {
+		t.Fatal("it was not refused for that", c.Describe())
+	}
+}

@@ -62,6 +62,8 @@ type Config struct {
 	// Abreast reports whether the node would have heard by now, had larch recover given it up while it was away. It must be cheap.
 	// byItself asks for a range that has no other voter.
 	Abreast func(byItself bool) bool
+	// NearlyAbreast reports whether it waits only for the directory's answer, which it may then give.
+	NearlyAbreast func() bool
 	// OnRange is told the descriptor of a local replica whenever one opens or changes.
 	OnRange func(*keyspace.Descriptor)
 	// OnRecords is fed by the local replica of the directory, if there is one,

@@ -61,7 +61,7 @@ func (h *Host) accept(g *group, c *command.Call, quota *admission.Quota, abreast
 		g.redirect(c)
 	case h.cfg.Store.State.CompactionBehind() && !h.takesDespiteCompactions(c):
 		h.admission.Refuse(c, command.Overloaded, command.Storage)
-	case !abreast && !h.cfg.Abreast(g.desc.Load().Voters() == 1) || c.PastDeadline(h.cfg.Clock):
+	case !abreast && h.awaitsNews(g, c) || c.PastDeadline(h.cfg.Clock):
 		h.admission.Refuse(c, command.Unavailable, command.NoCause)
 	case quota.Take(c):
 		return true
@@ -71,6 +71,11 @@ func (h *Host) accept(g *group, c *command.Call, quota *admission.Quota, abreast
 		h.admission.Refuse(c, command.Overloaded, command.NodeLoad)
 	}
 	return false
+}
+
+// awaitsNews reports whether a call must wait, at a node that has been away.
+func (h *Host) awaitsNews(g *group, c *command.Call) bool {
+	return !h.cfg.Abreast(g.desc.Load().Voters() == 1) && !(c.System() && h.cfg.NearlyAbreast())
 }
 
 // takesDespiteCompactions reports whether a call can go ahead while compactions are behind.
