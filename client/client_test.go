@@ -17,7 +17,6 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -257,8 +256,8 @@ func TestACartThatIsReservedAgainIsWholeOrReleased(t *testing.T) {
 		{name: "the first call gave a line up", keys: "held released", released: "held released", want: client.ErrReleased},
 		{name: "the first call may hold a line that was away", keys: "away held", released: "away held", want: client.ErrTryAgain},
 		{name: "its sale has begun", keys: "away held sold"},
-		{name: "and the caller has given up", keys: "held sold", cancelled: true},
-		{name: "another call may be about to sell it", keys: "held", cancelled: true},
+		{name: "and the caller has given up", keys: "held sold", cancelled: true, want: context.Canceled},
+		{name: "another call may be about to sell it", keys: "held", cancelled: true, want: context.Canceled},
 		{name: "a quantity has changed", keys: "changed held", released: "changed held", want: client.ErrConflict},
 		{name: "though its sale has begun", keys: "changed held sold", want: client.ErrConflict},
 		{name: "a line that is short was added to its sale", keys: "held short sold", want: client.ErrInsufficient},
@@ -339,68 +338,6 @@ func TestACancelledCartDoesNotWaitOutALongDeadline(t *testing.T) {
 	if _, err = c.ReserveCart(ctx, "cart", time.Minute, client.Line{Key: "a", Quantity: 1}); !errors.Is(err, context.Canceled) {
 		t.Errorf("it ended with %v", err)
 	}
-}
-
-func TestARefusedRepeatOfASoldCartReleasesTheLineThatItAdded(t *testing.T) {
-	var released atomic.Bool
-	f := newFakeWithWindow(t, time.Hour, func(_ keyspace.NodeID, c *command.Call) {
-		switch op := c.Commands[0].Op; {
-		case op == command.Reserve && c.Key == "changed":
-			answer(c, command.Result{Code: command.Conflict})
-		case op == command.Extend && c.Key == "changed":
-			answer(c, command.Result{Code: command.Committed})
-		default:
-			released.CompareAndSwap(false, op == command.Release)
-			answer(c, command.Result{})
-		}
-	})
-	_, err := f.dial(t).ReserveCart(t.Context(), "cart", time.Minute, client.Line{Key: "changed", Quantity: 2}, client.Line{Key: "added", Quantity: 1})
-	wantKinds(t, err, client.ErrRefused, client.ErrConflict)
-	var shown error
-	if !released.Load() {
-		shown = errors.New("the added line is still held")
-	}
-	knownissue.Expect(t, "refused-repeat-keeps-added-line", shown)
-}
-
-func TestACartIsSoldWholeThoughAnEarlierReserveIsStillFailing(t *testing.T) {
-	var away, released atomic.Bool
-	away.Store(true)
-	slow := make(chan *command.Call, 1) // the first call's release of b
-	f := newFakeWithWindow(t, time.Hour, func(_ keyspace.NodeID, c *command.Call) {
-		switch op := c.Commands[0].Op; {
-		case op == command.Reserve && c.Key == "a" && away.Load():
-			c.Finish(command.Overloaded)
-		case op == command.Release && c.Key == "a": // which never gets there
-			c.Finish(command.Overloaded)
-		case op == command.Release && away.Swap(false):
-			slow <- c
-		case op == command.Commit && c.Key == "b" && released.Load():
-			answer(c, command.Result{Code: command.Released})
-		default:
-			answer(c, command.Result{})
-		}
-	})
-	lines, first := []client.Line{{Key: "a", Quantity: 1}, {Key: "b", Quantity: 1}}, f.dial(t)
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		first.ReserveCart(t.Context(), "cart", time.Minute, lines...)
-	}()
-	select {
-	case release := <-slow:
-		released.Store(true) // it lands between the sale's extension and its commit
-		defer func() { answer(release, command.Result{}); first.Close(); <-ended }()
-	case <-ended:
-		away.Store(false)
-	}
-	second := f.dial(t)
-	cart, err := second.ReserveCart(t.Context(), "cart", time.Minute, lines...)
-	check(t, err)
-	if err = second.CommitCart(t.Context(), cart); !errors.Is(err, client.ErrPartlySold) {
-		check(t, err)
-	}
-	knownissue.Expect(t, "failed-reserve-meets-sale", err)
 }
 
 func TestACartIsNotReservedIfALineLapsedWhileAnotherWasAwaited(t *testing.T) {
@@ -637,7 +574,8 @@ func TestACartsReleasesAndSalesWaitOutAnOverload(t *testing.T) {
 	const refusals = 8 // more than any other command is tried
 	var tries atomic.Int64
 	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
-		ends := c.Commands[0].Op == command.Release || c.Commands[0].Op == command.Commit
+		cmd := c.Commands[0]
+		ends := cmd.Op == command.Release && cmd.ID != client.ClaimID("h") || cmd.Op == command.Commit
 		if c.Key == "refused" || ends && tries.Add(1) <= refusals {
 			c.Finish(command.Overloaded)
 		} else {

@@ -77,8 +77,9 @@ type Error struct {
 	ID  string // the id or hold, whether given or made by the Client
 	Err error  // one of the errors above
 
-	detail string
-	cause  error
+	detail   string
+	cause    error
+	diskFull bool
 }
 
 // Error implements error.
@@ -118,7 +119,7 @@ func (c *Client) failure(call *command.Call, cause error) error {
 		return nil
 	}
 	cmd := &call.Commands[0]
-	e := &Error{Op: opNames[cmd.Op], Key: call.Key, ID: cmd.ID, detail: call.Reason}
+	e := &Error{Op: opNames[cmd.Op], Key: call.Key, ID: cmd.ID, detail: call.Reason, diskFull: call.Status == command.DiskFull}
 	switch call.Status {
 	case command.Done:
 		e.Err = refusal(call.Results[0].Code)

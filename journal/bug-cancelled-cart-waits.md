@@ -6,8 +6,11 @@
 
 **Cause.** It kept its context's deadline, and dropped the cancellation.
 
-**Fix.** It gives up one timeout of the client's after it has been cancelled.
+**Fix.** It stops reserving as soon as its context ends, and undoes the cart, as a call without a name does. That is safe now that [a sale claims its lines](bug-failed-reserve-meets-sale.md).
+If the context had ended before the call, nothing is sent.
 
-**Test.** `TestACancelledCartDoesNotWaitOutALongDeadline`, which failed before.
+**Test.** `TestACancelledCartDoesNotWaitOutALongDeadline` and `TestANamedCartThatIsCancelledFailsAndIsReleased`, which failed before.
 
-**Cost.** None. **Tried and failed.** Nothing.
+**Cost.** The undoing still outlasts the context: by twice the client's timeout while a range is away. A cancelled call spends its name, so a repeat that overlaps it may have its sale refused, whole.
+
+**Tried and failed.** At first it went on for one more timeout. It could then succeed, and hold stock for a caller that had gone.

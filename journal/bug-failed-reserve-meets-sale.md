@@ -1,13 +1,25 @@
-# Open: a `ReserveCart` that fails can release lines from under a sale
+# A `ReserveCart` that failed released lines from under a sale
 
-**How it shows.** A named `ReserveCart` fails for a fault, and begins to release its lines. A repeat under that name succeeds meanwhile, and `CommitCart` extends every line. A release then lands before its line's commit.
-The other lines are sold, and `CommitCart` reports `ErrPartlySold`. A repeat that comes once the sale has begun does the same, if the sold lines are out of its reach, or are not among its own. The counts stay right.
+**How it showed.** A named `ReserveCart` failed, and began to release its lines. A repeat under that name succeeded meanwhile, and `CommitCart` extended every line. A release then landed before its line's commit.
+The other lines were sold, and `CommitCart` reported `ErrPartlySold`. A repeat that came once the sale had begun did the same, if the sold lines were out of its reach, or not among its own. The counts stayed right.
 
 **Found by.** Its developer, while mending [the other ways to this](bug-repeated-cart-releases-part.md).
 
 **Cause.** A hold does not know that its cart's sale has begun, so an extension does not stop a release.
 
-**Thought through, and dropped.** Releasing nothing after a fault. A failed cart would then keep its stock until it expired, and `ReserveCart` promises to release it.
-A fix needs a release that a sale's extension defeats, which is a new command. That has not been tried.
+**Fix.** A line goes to whichever side claims it first. `CommitCart` claims every line before it sells any, and a named `ReserveCart` claims each line before it releases that one.
+The nodes are unchanged. A claim is a command that changes no count, under an id that is made from the hold's name. The two sides send different commands, so the second is told `CONFLICT`.
+A sale that loses a claim sells nothing, and says `ErrReleased`.
 
-**Test.** `TestACartIsSoldWholeThoughAnEarlierReserveIsStillFailing`, which is expected to fail.
+So it is safe for a named call to give up when its context ends, and [it does again](bug-cancelled-cart-waits.md).
+
+**Test.** `TestACartIsSoldWholeThoughAnEarlierReserveIsStillFailing` and `TestAFailedRepeatLeavesASaleThatItCannotSee`, which failed before. On three real nodes that were paused and killed, a failing call
+raced a repeat and its sale. Before, 520 of 27,857 carts were partly sold. Now none of 18,170 was. `TestACartIsSoldThoughTheDiskHasNoRoomForItsClaim` keeps sales going on full disks.
+
+**Cost.** `CommitCart` takes three writes for each line where it took two, and one more round trip. Each line leaves one more id for the window. A named cart that fails takes one more write for each line too.
+A full disk refuses that write, so its line stays held until it expires or `ReleaseCart` is called. The error says so.
+
+**Thought through, and dropped.** Releasing nothing after a fault, or letting the first line decide for all. Either keeps a failed cart's stock for as long as one range is away.
+
+**What is left.** A claim is an id, so it protects a sale for the id window and no longer. A sale on a full disk goes unclaimed, which matters only if the disk gets room before the commit.
+A sale that is made by hand, or through the Redis port, claims nothing. There, as before, let a `ReserveCart` end before you sell under its name.

@@ -18,4 +18,4 @@ A line whose range is away for the whole of the call still cannot be released. T
 
 **Tried and failed.** At first only the lines that had been granted were asked about, and only while the caller's context lasted. An independent attack repeated the call in the middle of a sale with a context that had ended, and the unsold line was released.
 
-**What is left.** A repeat in the middle of a sale still releases the rest if every sold line is out of reach. It cannot tell that from a first call, which must release them. As before, it is `CommitCart` that is to be repeated then.
+**Since then.** A repeat in the middle of a sale still released the rest if every sold line was out of reach. [That is mended](bug-failed-reserve-meets-sale.md) for a sale that `CommitCart` began.

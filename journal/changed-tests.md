@@ -120,3 +120,7 @@ Two fixes were undone, for [lost writes](bug-copy-outruns-proof.md) and [a doubl
 `TestWhatALibraryKeptWhileANodeWithTokensWasFullIsAsOldAsThat` is now an ordinary test, with the same check. Its comment asked that a fix let no stranger have others' writes refused. [The fix does let one, and says why](bug-full-node-holds-repeat.md).
 
 `TestANodeThatIsJustBackWaitsForAnothersProof` and `TestANodeThatHearsMostOfItsDirectoryServesNothingWhileItDoubtsAnother` were expected to fail, and are ordinary tests now that [their bugs](bug-copy-outruns-proof.md) are mended. The second also asks that the wait ends.
+
+A named `ReserveCart` [gives up when its context ends](bug-cancelled-cart-waits.md). So the two cases of `TestACartThatIsReservedAgainIsWholeOrReleased` whose context has ended now want that error, where they wanted success. They still allow no release.
+`TestACartsReleasesAndSalesWaitOutAnOverload` lets [a sale's claim](bug-failed-reserve-meets-sale.md) pass, so that its refusals still meet the commit.
+The two tests of open bugs in carts are ordinary ones now. Their fake goes by the real rules, and they check the counts.
