@@ -7,6 +7,8 @@
 **Cause.** Replicas that are warned become amnesiac, as the halted one is. Such replicas do not answer each other's recovery requests.
 
 **Tried.** By reading: to let them answer once the survivor is back without its reform. But the saved state does not tell a replica that was warned from one that has lost entries, and two of those could agree that a write never happened.
+Also by reading: to have a warned replica only doubt its disk, as after a power cut, if the survivor is among its voters. It would then answer the others, and wait for the survivor's answer.
+But one answer can show it later members that do not include the survivor. They would then recover without it, and serve what the reform may yet erase.
 
 **What to do.** Run `larch recover` again. With every member there, it goes on from the best log. The first command's error says so.
 
