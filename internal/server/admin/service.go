@@ -188,6 +188,7 @@ func (s service) Summarize(ctx context.Context, _ *adminpb.Empty) (*adminpb.Summ
 	reply := &adminpb.Summary{
 		Resp: s.Resp, Http: s.HTTP, Stalled: h.Stalled, Leaving: h.Leaving, Full: h.Full,
 		LogBytes: h.LogBytes, StateBytes: h.StateBytes, DiskFreeBytes: h.DiskFreeBytes, Problems: encodeProblems(s.Problems),
+		Version: m.Directory.Version(),
 	}
 	reply.CpuSeconds, reply.MemoryBytes = usage()
 	for node, n := range m.Liveness.All() {

@@ -3,8 +3,11 @@ package adminclient
 import (
 	"context"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
@@ -52,6 +55,37 @@ func TestRecoverAsksEveryNodeThatAnyNodeKnowsOf(t *testing.T) {
 	}
 	if len(r.present) != len(fleet) {
 		t.Errorf("%d of %d nodes were asked", len(r.present), len(fleet))
+	}
+}
+
+func TestVerbsGoByTheNodeThatKnowsMost(t *testing.T) {
+	lists := map[uint32][]*adminpb.Node{
+		1: {{Id: 1, Addr: "n1"}, {Id: 2, Addr: "n2"}, {Id: 3, Addr: "n3"}},
+		2: {{Id: 1, Addr: "n1"}, {Id: 2, Addr: "n2"}, {Id: 4, Addr: "n4"}},
+	}
+	answer := func(_ context.Context, _ string, _, reply any, conn *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+		var node uint32
+		fmt.Sscanf(conn.Target(), "passthrough:///n%d", &node)
+		version := uint64(10 * len(lists[node]) * int(node))
+		switch reply := reply.(type) {
+		case *adminpb.DirectoryReply:
+			proto.Merge(reply, &adminpb.DirectoryReply{Cluster: 1, Node: node, Version: version, Nodes: lists[node], Ranges: []*adminpb.Range{{Epoch: version}}})
+		case *adminpb.Summary:
+			reply.Version = version
+		}
+		return nil
+	}
+	c := New([]string{"n1"}, grpc.WithUnaryInterceptor(answer))
+	defer c.Close()
+	r, err := c.fetchRoster(t.Context(), time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if present := slices.Sorted(maps.Keys(r.present)); !slices.Equal(present, []uint32{1, 2, 4}) || len(r.nodes) != 3 {
+		t.Errorf("of %v, those present are %v", r.nodes, present)
+	}
+	if ranges, err := r.published(t.Context(), nil); err != nil || ranges[0].Epoch != 60 {
+		t.Errorf("the ranges are %v (%v)", ranges, err)
 	}
 }
 

@@ -30,13 +30,14 @@ type roster struct {
 	nodes   map[uint32]*adminpb.Node
 	present map[uint32]*adminpb.Summary
 	absent  map[uint32]error
+	ahead   uint32 // the node whose copy of the directory this is, if not a seed's
 
 	// Only fetchEveryone fills these in.
 	latest  uint32          // the node that has followed the directory furthest
 	emptied map[uint32]bool // absent nodes, at whose addresses an empty folder answers
 }
 
-// fetchRoster believes the first seed to answer.
+// fetchRoster begins with the first seed to answer. That may be cut off or behind, so it goes by whichever of its nodes knows most.
 func (c *Client) fetchRoster(ctx context.Context, timeout time.Duration) (*roster, error) {
 	dir, err := callAny(ctx, c, seedTimeout, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{})
 	if err != nil {
@@ -44,7 +45,35 @@ func (c *Client) fetchRoster(ctx context.Context, timeout time.Duration) (*roste
 	}
 	r := c.newRoster(dir)
 	r.callRoll(ctx, timeout)
+	ahead, version := uint32(0), dir.Version
+	for node, summary := range r.present {
+		if summary.Version > version {
+			ahead, version = node, summary.Version
+		}
+	}
+	if ahead != 0 {
+		r.catchUp(ctx, ahead, timeout)
+	}
 	return r, ctx.Err()
+}
+
+// catchUp takes another node's list of nodes, if it gives one, and calls those that are new or have moved.
+func (r *roster) catchUp(ctx context.Context, ahead uint32, timeout time.Duration) {
+	dir, err := ask(ctx, r, ahead, timeout, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{})
+	if err != nil {
+		return
+	}
+	nodes := r.client.newRoster(dir).nodes
+	for id, old := range r.nodes {
+		if nodes[id].GetAddr() != old.Addr {
+			delete(r.present, id)
+			delete(r.absent, id)
+		}
+	}
+	if r.nodes = nodes; r.present[ahead] != nil { // it may know of its own removal
+		r.ahead = ahead
+	}
+	r.callRoll(ctx, timeout)
 }
 
 func (c *Client) newRoster(dir *adminpb.DirectoryReply) *roster {
@@ -58,11 +87,11 @@ func (c *Client) newRoster(dir *adminpb.DirectoryReply) *roster {
 	return r
 }
 
-// callRoll finds out which of the nodes answer, unless they are known to be absent.
+// callRoll finds out which of the nodes answer, unless that is known.
 func (r *roster) callRoll(ctx context.Context, timeout time.Duration) {
 	var mu sync.Mutex
 	expected := maps.Clone(r.nodes)
-	maps.DeleteFunc(expected, func(id uint32, _ *adminpb.Node) bool { return r.absent[id] != nil })
+	maps.DeleteFunc(expected, func(id uint32, _ *adminpb.Node) bool { return r.absent[id] != nil || r.present[id] != nil })
 	inParallel(expected, func(id uint32, _ *adminpb.Node) {
 		summary, err := ask(ctx, r, id, timeout, adminpb.AdminClient.Summarize, &adminpb.Empty{})
 		mu.Lock()
@@ -95,6 +124,11 @@ func (r *roster) published(ctx context.Context, except []uint64) ([]*adminpb.Ran
 	if r.latest != 0 {
 		dir, err := ask(ctx, r, r.latest, callTimeout, adminpb.AdminClient.Directory, request)
 		return dir.GetRanges(), err
+	}
+	if r.present[r.ahead] != nil {
+		if dir, err := ask(ctx, r, r.ahead, callTimeout, adminpb.AdminClient.Directory, request); err == nil {
+			return dir.Ranges, nil
+		}
 	}
 	dir, err := callAny(ctx, r.client, callTimeout, adminpb.AdminClient.Directory, request)
 	return dir.GetRanges(), err

@@ -865,6 +865,7 @@ type Summary struct {
 	MemoryBytes   int64                  `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"` // resident
 	Problems      []*Problem             `protobuf:"bytes,14,rep,name=problems,proto3" json:"problems,omitempty"`
 	InTouch       []uint32               `protobuf:"varint,15,rep,packed,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"` // the nodes whose heartbeats it hears
+	Version       uint64                 `protobuf:"varint,16,opt,name=version,proto3" json:"version,omitempty"`                       // as in DirectoryReply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1002,6 +1003,13 @@ func (x *Summary) GetInTouch() []uint32 {
 		return x.InTouch
 	}
 	return nil
+}
+
+func (x *Summary) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // Problem is a reason why a node refuses or slows commands: see package problem.
@@ -2329,7 +2337,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\"\xd4\x03\n" +
+	"\alearner\x18\x03 \x01(\bR\alearner\"\xee\x03\n" +
 	"\aSummary\x12\x12\n" +
 	"\x04resp\x18\x01 \x01(\tR\x04resp\x12\x12\n" +
 	"\x04http\x18\x02 \x01(\tR\x04http\x12\x1a\n" +
@@ -2348,7 +2356,8 @@ const file_admin_proto_rawDesc = "" +
 	"cpuSeconds\x12!\n" +
 	"\fmemory_bytes\x18\r \x01(\x03R\vmemoryBytes\x123\n" +
 	"\bproblems\x18\x0e \x03(\v2\x17.larch.admin.v1.ProblemR\bproblems\x12\x19\n" +
-	"\bin_touch\x18\x0f \x03(\rR\ainTouch\"3\n" +
+	"\bin_touch\x18\x0f \x03(\rR\ainTouch\x12\x18\n" +
+	"\aversion\x18\x10 \x01(\x04R\aversion\"3\n" +
 	"\aProblem\x12\x10\n" +
 	"\x03why\x18\x01 \x01(\tR\x03why\x12\x16\n" +
 	"\x06advice\x18\x02 \x01(\tR\x06advice\"t\n" +
