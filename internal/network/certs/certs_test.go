@@ -14,8 +14,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 const host = "127.0.0.1"
@@ -63,7 +61,7 @@ func shake(t *testing.T, client, server *tls.Config) (Kind, error) {
 	raw, err := l.Accept()
 	must(t, err)
 	defer raw.Close()
-	conn := tls.Server(raw, server)
+	conn := NewServer(1).Accept(raw, server)
 	err = conn.Handshake()
 	state := conn.ConnectionState()
 	return Holder(&state), errors.Join(err, <-dialled)
@@ -106,10 +104,33 @@ func TestAForeignCertificateLeavesItsHolderToBeJudgedByAToken(t *testing.T) {
 	config, foreign := client(t, authority), newNode(t, newAuthority(t)).Peer().Certificates[0]
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &foreign, nil } // as OpenSSL does
 	holder, err := shake(t, config, newNode(t, authority).API())
-	if holder != Nobody {
-		t.Errorf("it was taken for %q", holder)
+	if holder != Nobody || err != nil {
+		t.Errorf("it was taken for %q: %v", holder, err)
 	}
-	knownissue.Expect(t, "foreign-certificate-bars-token", err)
+}
+
+func TestACertificateConfersNothingWithoutItsKeyOrOutOfItsTime(t *testing.T) {
+	authority, expiredDir := newAuthority(t), t.TempDir()
+	must(t, issue(authority, expiredDir, Admin, &x509.Certificate{ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}, time.Nanosecond))
+	node, foreign := newNode(t, authority), newNode(t, newAuthority(t)).Peer().Certificates[0]
+	own := node.Peer().Certificates[0].Certificate
+	for name, test := range map[string]struct {
+		shown tls.Certificate
+		fails bool
+	}{
+		"a node's, with another key":        {tls.Certificate{Certificate: own, PrivateKey: foreign.PrivateKey}, true},
+		"a node's, behind a foreign one":    {tls.Certificate{Certificate: slices.Concat(foreign.Certificate, own), PrivateKey: foreign.PrivateKey}, false},
+		"an admin's, which has now expired": {client(t, expiredDir).Certificates[0], true},
+	} {
+		for _, version := range []uint16{tls.VersionTLS12, tls.VersionTLS13} {
+			config := client(t, authority)
+			config.MinVersion, config.MaxVersion = version, version
+			config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &test.shown, nil }
+			if holder, err := shake(t, config, node.API()); holder != Nobody || (err != nil) != test.fails {
+				t.Errorf("%s, was taken for %q by %s: %v", name, holder, tls.VersionName(version), err)
+			}
+		}
+	}
 }
 
 func TestReload(t *testing.T) {

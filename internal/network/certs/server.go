@@ -3,6 +3,7 @@ package certs
 import (
 	"bufio"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"net"
@@ -46,13 +47,56 @@ func NewServer(maxWaiting int) *Server {
 type Conn struct {
 	*tls.Conn
 	records *records
+	chains  [][]*x509.Certificate // of the certificate that was shown, if verify has trusted it
 }
 
 // Accept puts TLS over a socket. It does not wait.
 func (s *Server) Accept(socket net.Conn, config *tls.Config) *Conn {
 	r := &records{Conn: socket, server: s, handshaking: true}
 	r.in = bufio.NewReaderSize(idling{r}, bufferBytes)
-	return &Conn{tls.Server(r, config), r}
+	c := &Conn{records: r}
+	c.Conn = tls.Server(r, c.forgiving(config))
+	return c
+}
+
+// forgiving has a port that needs no certificate take another authority's for none. Package tls would end the handshake.
+func (c *Conn) forgiving(config *tls.Config) *tls.Config {
+	if config.GetConfigForClient == nil {
+		return config
+	}
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		own, err := config.GetConfigForClient(hello) // which no other connection shares
+		if err == nil && own.ClientAuth == tls.VerifyClientCertIfGiven {
+			own.ClientAuth = tls.RequestClientCert
+			own.VerifyConnection = func(state tls.ConnectionState) error { return c.verify(state.PeerCertificates, own.ClientCAs) }
+		}
+		return own, err
+	}}
+}
+
+// verify fails for a node's or an admin's certificate that has expired, or the like. Its holder is not to be told that it lacks a token.
+func (c *Conn) verify(shown []*x509.Certificate, roots *x509.CertPool) (err error) {
+	if len(shown) == 0 || kindOf(shown[0]) == Nobody {
+		return nil
+	}
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	for _, between := range shown[1:] {
+		options.Intermediates.AddCert(between)
+	}
+	c.chains, err = shown[0].Verify(options)
+	if _, foreign := errors.AsType[x509.UnknownAuthorityError](err); foreign {
+		return nil
+	}
+	return err
+}
+
+// ConnectionState is that of tls.Conn. Only the end of the handshake proves that the client has its certificate's key.
+func (c *Conn) ConnectionState() tls.ConnectionState {
+	state := c.Conn.ConnectionState()
+	if state.HandshakeComplete && c.chains != nil {
+		state.VerifiedChains = c.chains
+	}
+	return state
 }
 
 // Handshake is that of tls.Conn.
