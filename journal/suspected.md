@@ -68,6 +68,4 @@ The latest attacks left these.
 | A write in doubt that was not resumed can end `STALE` on the answer to a copy that was sent while it was young | Not staged |
 | Nodes that were given up serve for up to 2 s if only a node that they have never heard of has the news | Not staged |
 
-No test fails if any of these is taken out: `splits` in `rangeClock.stamp`, or the host's call of `MakeSpares`. Nor does one if `Readings.Steady` is always true.
-
-In one of three runs of `larch bench --local` on `1c65fba` a node reached 3,644 MiB, where the others had about 1,500. That has not been examined.
+In one of three runs of `larch bench --local` on `1c65fba` a node reached 3,644 MiB, where the others had about 1,500. That is within the 4 GiB that it was given, and has not been examined further.

@@ -178,6 +178,19 @@ func TestTwoNodesThatCanServeNothingBecomeUnsureOfTheirTokens(t *testing.T) {
 	}
 }
 
+func TestStatusNamesANodeThatRefusesEveryToken(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t)
+	c.Node(1).Kill()
+	c.Node(2).Kill()
+	eventually(t, func() error {
+		if said := c.verb("status --certs " + c.admin).stdout; !strings.Contains(said, "On n1, every token is refused") {
+			return fmt.Errorf("the status is %s", said)
+		}
+		return nil
+	})
+}
+
 func TestARevocationFailsWhileTwoNodesMayNotKnow(t *testing.T) {
 	t.Parallel()
 	c := startSecureOf(t, 5)

@@ -18,7 +18,7 @@ func (n *node) watchProblems(m *core.Member) {
 	n.problems.Add(diskChecks(m)...)
 	n.problems.Add(n.loadChecks(m)...)
 	n.problems.Add(slowChecks(m)...)
-	n.problems.Add(linkCheck(m), cutOffCheck(m))
+	n.problems.Add(linkCheck(m), cutOffCheck(m), n.tokensCheck())
 	sched.Every(n.runtime, problem.Period, func() { n.problems.Look(n.runtime.Now()) })
 }
 
@@ -71,6 +71,16 @@ func cutOffCheck(m *core.Member) problem.Check {
 		Advice:  "start them if they are down; otherwise check this node's firewall and routes, and send its clients to another",
 		Lasting: 3 * time.Second,
 		Present: m.CutOff,
+	}
+}
+
+func (n *node) tokensCheck() problem.Check {
+	return problem.Check{
+		Kind:    "tokens-unsure",
+		Why:     "every token is refused, since the directory has not said which are revoked",
+		Advice:  "bring back the directory's majority, and meanwhile send this node's clients to another",
+		Lasting: 5 * time.Second, // every node begins so
+		Present: func() bool { return !n.tokens.sure() },
 	}
 }
 
