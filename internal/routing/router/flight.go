@@ -77,7 +77,8 @@ type flight struct {
 	// patience is the least that a copy is waited for. It grows with each that is overdue, so that slow work is not repeated ever faster.
 	patience time.Duration
 
-	refusal outcome // the last one, which stands if time runs out
+	refusal  outcome           // the last one, which stands if time runs out
+	deniedBy []keyspace.NodeID // the nodes that would not take its caller's access token
 }
 
 // attempt is one copy of a call. It shares no slice with the call, because the
@@ -320,7 +321,9 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 		r.judgeStale(w, f, a)
 	case command.Invalid:
 		r.complete(w, f, outcomeOf(a))
-	case command.Unauthenticated, command.Forbidden:
+	case command.Unauthenticated:
+		r.judgeDenied(w, f, a)
+	case command.Forbidden:
 		f.refusal = outcomeOf(a)
 		r.giveUp(w, f)
 	case command.Overloaded, command.DiskFull:
@@ -345,6 +348,43 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 			r.retry(w, f, r.redirect(w, f, a))
 		}
 	}
+}
+
+// judgeDenied deals with a copy that was refused for its access token. A node that is cut off has not heard of a new one, so
+// it speaks for itself alone. But a call with a Credential has been let in already, and is refused only on news of a revocation.
+func (r *Router) judgeDenied(w *work, f *flight, a *attempt) {
+	if to := r.table.find(&a.Request); to != nil && !f.call.Credential.Given() {
+		if !slices.Contains(f.deniedBy, a.node.id) {
+			f.deniedBy = append(f.deniedBy, a.node.id)
+		}
+		to.passOver(a.node.id)
+		if f.hint = r.secondOpinion(w, f, to); f.hint != 0 {
+			r.retry(w, f, to)
+			return
+		}
+	}
+	f.refusal = outcomeOf(a)
+	r.giveUp(w, f)
+}
+
+// secondOpinion returns a voter in reach that has not denied f, or zero if there is none, or if those that have not are no majority.
+func (r *Router) secondOpinion(w *work, f *flight, to *target) (next keyspace.NodeID) {
+	lead := 0 // of those that have not
+	for i := range to.Members {
+		switch m := to.Members[(f.tries+i)%len(to.Members)]; {
+		case m.Learner:
+		case slices.Contains(f.deniedBy, m.Node):
+			lead--
+		default:
+			if lead++; next == 0 && r.usable(w, m.Node) != nil {
+				next = m.Node
+			}
+		}
+	}
+	if lead <= 0 {
+		return 0
+	}
+	return next
 }
 
 // age is how a write stands to the id window, as far as its router can tell.

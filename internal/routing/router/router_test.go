@@ -210,6 +210,57 @@ func TestARangeThatLeftAllItsMembersIsFound(t *testing.T) {
 	o.want(t, command.Done)
 }
 
+func TestANodeThatHasNotHeardOfATokenIsPassedOver(t *testing.T) {
+	for _, electedAt := range []time.Duration{0, time.Second} {
+		var w *world
+		w = newWorld(router.Config{}, func(n keyspace.NodeID, c *command.Call) {
+			switch {
+			case n == 1 || n > 3:
+				c.Finish(command.Unauthenticated)
+			case w.now < electedAt:
+				c.Finish(command.Redirect)
+			default:
+				led(3, n, c)
+			}
+		})
+		w.SetNodes([]keyspace.NodeID{1, 2, 3, 4, 5})
+		o := w.submit("a", command.Incr)
+		w.pass(2 * electedAt)
+		o.want(t, command.Done)
+		w.copies = nil
+		w.submit("a", command.Incr).want(t, command.Done)
+		w.wantPath(t, 3)
+	}
+}
+
+func TestABadTokenIsRefusedAtOnceAndCheaply(t *testing.T) {
+	for name, test := range map[string]struct {
+		down       []keyspace.NodeID
+		credential command.Credential
+		path       []keyspace.NodeID
+	}{
+		"by a majority":           {path: []keyspace.NodeID{1, 2}},
+		"with one voter down":     {down: []keyspace.NodeID{2}, path: []keyspace.NodeID{1, 2, 3}},
+		"by all that can be seen": {down: []keyspace.NodeID{2, 3}, path: []keyspace.NodeID{1, 2, 3, 1}},
+		"after it was let in":     {credential: command.Credential{Record: "token/a"}, path: []keyspace.NodeID{1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(router.Config{}, func(n keyspace.NodeID, c *command.Call) {
+				if slices.Contains(test.down, n) {
+					router.Unsent(c)
+				} else {
+					c.Finish(command.Unauthenticated)
+				}
+			})
+			o := w.call("a", command.Incr)
+			o.Credential = test.credential
+			w.Submit([]*command.Call{&o.Call})
+			o.want(t, command.Unauthenticated)
+			w.wantPath(t, test.path...)
+		})
+	}
+}
+
 func TestTheDirectoryIsRoutedApart(t *testing.T) {
 	w := newWorld(router.Config{}, script(command.Done))
 	w.Learn(span(keyspace.DirectoryRange, 9, "", "", 7))

@@ -1,0 +1,18 @@
+# Two nodes that were cut off made the Go client give up on a new token
+
+**How it showed.** Two nodes of five were cut off from the others, but not from clients. A token was then made. For as long as the cut lasted, a Go client with that token got
+`ErrUnauthenticated` for ranges that had a majority and a leader among the other three. Older tokens worked, and so did the Redis port.
+
+**Found by.** An independent tester of the clients.
+
+**Cause.** Two nodes that hear each other go by the tokens that they last heard of, so they called the new one wrong. The router took one node's word as final.
+It also kept that node as its guess at the leader, so every later call went the same way.
+
+**Fix.** The router passes over a node that denies a token, and asks another voter of the range. The call ends `Unauthenticated` once the voters that have not denied it are no majority, or none of them is in reach.
+A denied copy was not applied, so this is as safe as any other retry. A node's own router still gives up at once: it has let the token in, so a denial can only be news of a revocation.
+
+**Test.** `TestANodeThatHasNotHeardOfATokenIsPassedOver`, which failed without the fix, and `TestABadTokenIsRefusedAtOnceAndCheaply`.
+On five real nodes, 600 calls with a revoked token were each refused within 3 ms, also with one and two nodes dead.
+
+**Cost.** A call with a revoked token is refused by two nodes of three, where one did. If the second has just stopped answering, the writes that were sent to it end `UNKNOWN` after 0.4 s, until the client avoids that node.
+A range whose majority is among the nodes that are cut off still denies the new token. Nobody else can serve it, and `token create` names those nodes.
