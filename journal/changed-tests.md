@@ -126,3 +126,5 @@ A named `ReserveCart` [gives up when its context ends](bug-cancelled-cart-waits.
 The two tests of open bugs in carts are ordinary ones now. Their fake goes by the real rules, and they check the counts.
 
 The tests of package certs now shake hands through `certs.Server`, as every port does, since that [judges a client's certificate](bug-foreign-certificate-bars-token.md). Their checks are the same.
+
+The story of a hold that takes effect during a stall has moved from `known-issue-outage-stops-time` to `only-what-waited-is-postponed`, since it is mended. It is otherwise unchanged.

@@ -84,6 +84,12 @@ func (c *rangeClock) carried(now time.Duration) time.Duration {
 	return c.stampedAt - c.since - owed
 }
 
+// stalledAgain reports whether an entry has taken effect during a stall that goes on. A stamp should then regain what is lost so far,
+// or that entry would be postponed by the rest too. But on a range that is merely slow it would take a write's place, so it waits longer than that explains.
+func (c *rangeClock) stalledAgain(now time.Duration) bool {
+	return len(c.waiting) > 0 && c.settled < c.effective && now >= c.latest.at+c.slowMargin+time.Second && c.owed(now) >= notableLoss
+}
+
 // margin is that of an entry that is stamped now.
 func (c *rangeClock) margin(now time.Duration) time.Duration {
 	margin := leastMargin

@@ -235,7 +235,7 @@ func (l *leadership) tellTime() {
 		return
 	}
 	r := l.r
-	if due := l.restamp || r.now >= r.due; due && l.mayTellTime() || l.owesTime() {
+	if due := l.restamp || r.now >= r.due; due && l.mayTellTime() || l.owesTime() || l.quorate && !l.transferring() && r.clock.stalledAgain(r.now) {
 		r.proposer.proposeWrites()
 	}
 }
