@@ -16,7 +16,7 @@ A copy is also made older by the *lead* that its node's clock had when the write
 The lead is measured from the last reading that was heard, and grows with our own leaps. A silence adds nothing to it, so an ordinary outage ages no write. Nor does a lead of up to 120 ms, which every id outlasts its window by.
 
 **Test.** `TestNoWriteAppliesTwiceThoughItsNodeRestartsAndSleeps` and `TestALateRepeatIsKnownThoughItsNodeSleepsUnheard` failed before. The second now has a smaller lag too, a later repeat, and a node without a replica.
-`TestACopyIsOlderByTheLeadThatWasKnownWhenItBegan`. The tester's two cases, on real processes, now count each delivery once.
+`TestACopyIsOlderByTheLeadThatWasKnownWhenItBegan`. The tester's two cases, on real processes, now count each delivery once. [A narrower one is open](bug-majority-sleeps-after-leap.md).
 
 **Cost.** A write gets `TRYAGAIN` or `UNKNOWN` if it began before its node had heard of the range's majority, even if they start in time.
 A write that began with a lead can find a name that is past its window by as much, and get its first answer. So it is for a heartbeat or so after a leap or a pause.

@@ -177,6 +177,45 @@ func repeatLateAndSleep(hasReplica bool, lag time.Duration) error {
 	return w.countedOnce(b)
 }
 
+// A majority whose clocks have just leapt is in step with itself, though the range's log has yet to hear of the leap.
+func TestALateRepeatIsKnownThoughAMajorityLeapsAndSleeps(t *testing.T) {
+	t.Parallel()
+	var err error
+	for seed := uint64(0); seed < 32 && err == nil; seed++ { // it is a race, which about one in four loses
+		err = leapAndSleep(seed)
+	}
+	knownissue.Expect(t, "majority-sleeps-after-leap", err)
+}
+
+func leapAndSleep(seed uint64) error {
+	w := newTimeWarp(seed)
+	defer w.Close()
+	members := w.RangeOf("k").Members
+	awake, sleeper := w.Machine(members[0].Node), w.Machine(members[1].Node)
+	b := &bump{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.StockAdd, N: 1, ID: "id"}}}}
+	w.ask(awake.Router(), b.Request)
+	w.Run(warpWindow * 15 / 16)
+
+	var side []*cluster.Machine
+	var processes []*world.Process
+	for _, m := range w.Machines {
+		if m != awake {
+			side, processes = append(side, m), append(processes, m.Process())
+		}
+	}
+	heal := w.Isolate(side...)
+	sleeper.Member().Clock.Leap(warpWindow)
+	w.Run(420 * time.Millisecond)
+	sleeper.Router().Submit([]*command.Call{{Request: b.Request, Caller: command.CallerFunc(func(*command.Call) {})}})
+	w.Run(10 * time.Millisecond)
+	wake := suspend(processes...)
+	w.Run(warpWindow * 7 / 32)
+	wake()
+	heal()
+	w.Run(warpWindow)
+	return w.countedOnce(b)
+}
+
 // A node that has just started cannot tell how far behind the members are that it has yet to hear.
 func TestNoWriteAppliesTwiceThoughItsNodeRestartsAndSleeps(t *testing.T) {
 	t.Parallel()
