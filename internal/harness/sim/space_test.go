@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,9 +10,11 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/server/core"
 )
 
 // smallDisk is a cluster with one range of 100 rows, which take most of one follower's disk. That has a reserve of 41 rows.
@@ -283,4 +286,43 @@ func TestAFullNodeIsOfferedTheRangeThatItKeepsRoomFor(t *testing.T) {
 	release()
 	w.run(20 * time.Second)
 	w.requireWhole()
+}
+
+// A Redis connection submits such a write again and again, and refuses its key until it ends Done or Stale.
+func TestAWriteInDoubtIsSettledOnFullDisks(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	for _, m := range w.Machines {
+		m.Disk.Size, m.Disk.Free = 1<<30, 200<<20
+	}
+	w.Run(2 * time.Second)
+	leader, _ := w.Leader(w.RangeOf("0").ID)
+	follower, other := w.Machines[leader.ID%3], w.Machines[(leader.ID+1)%3]
+	if h := leader.Member().Host.Health(); !h.Full || h.ReserveExhausted {
+		t.Fatalf("the leader's disk should be full, with its reserve left: %+v", h)
+	}
+	var ended bool
+	call := &command.Call{Caller: command.CallerFunc(func(*command.Call) { ended = true })}
+	call.Key, call.Commands = "0", []command.Command{{Op: command.Set, Value: "x"}}
+	submit := func() command.Status {
+		ended = false
+		follower.Do(func(m *core.Member) { m.Router.Submit([]*command.Call{call}) })
+		w.Require("the call ends", time.Minute, func() bool { return ended })
+		return call.Status
+	}
+	leader.Process().Pause()
+	other.Process().Pause()
+	if status := submit(); status != command.Unknown {
+		t.Fatalf("while two nodes were paused, the write ended %v", status)
+	}
+	leader.Process().Resume()
+	other.Process().Resume()
+	w.Run(5 * time.Second)
+	var shown error
+	if submit() == command.Unknown {
+		shown = errors.New("with every node up, the write is still in doubt")
+	} else if call.Status != command.Done {
+		t.Fatalf("the write ended %v", call.Status)
+	}
+	knownissue.Expect(t, "unknown-write-bars-key-on-full-disks", shown)
 }
