@@ -128,3 +128,6 @@ The two tests of open bugs in carts are ordinary ones now. Their fake goes by th
 The tests of package certs now shake hands through `certs.Server`, as every port does, since that [judges a client's certificate](bug-foreign-certificate-bars-token.md). Their checks are the same.
 
 The story of a hold that takes effect during a stall has moved from `known-issue-outage-stops-time` to `only-what-waited-is-postponed`, since it is mended. It is otherwise unchanged.
+
+The scenarios no longer catch `no-witness-needed`, `one-witness-is-enough`, `a-majority-of-witnesses-is-enough` and `only-restarts-are-doubted`. [What was heard of the clocks](bug-lag-hides-suspension.md) now stops those copies too.
+Their edits and the scenarios are unchanged. Each is caught by `TestAClockLeapsForANodeThatReturnsUnlessEnoughWitnessesAnswer`.

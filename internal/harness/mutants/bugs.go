@@ -182,13 +182,13 @@ var bugs = []bug{
 	{name: "child-clock-starts-anew", edits: []edit{
 		{"multiraft/host/applier.go", "child.handover = w.Clock", ""},
 	}},
-	{name: "no-witness-needed", edits: []edit{
+	{name: "no-witness-needed", unit: "network/liveness", edits: []edit{
 		{"network/liveness/witness.go", "t.cfg.Clock.Leap(min(t.doubt.silence, t.self.IDWindow))", ""},
 	}},
-	{name: "one-witness-is-enough", edits: []edit{
+	{name: "one-witness-is-enough", unit: "network/liveness", edits: []edit{
 		{"network/liveness/witness.go", "len(witnesses)+1 > len(t.links)-len(witnesses) && !hidden()", "len(witnesses) > 0 || hidden == nil"},
 	}},
-	{name: "a-majority-of-witnesses-is-enough", edits: []edit{
+	{name: "a-majority-of-witnesses-is-enough", unit: "network/liveness", edits: []edit{
 		{"network/liveness/witness.go", "t.self.CanServe != nil &&", "false &&"},
 	}},
 	{name: "follower-counts-from-commit", edits: []edit{
@@ -197,7 +197,7 @@ var bugs = []bug{
 	{name: "idle-cluster-time-not-recorded", edits: []edit{
 		{"storage/datadir/time.go", "if now >= s.Log.Reading().Cluster+period {", "if false {"},
 	}},
-	{name: "only-restarts-are-doubted", edits: []edit{
+	{name: "only-restarts-are-doubted", unit: "network/liveness", edits: []edit{
 		{"network/liveness/witness.go", "(l == nil || l.Live ||", "(true || l.Live ||"},
 	}},
 	{name: "lost-time-not-regained", edits: []edit{

@@ -19,7 +19,7 @@ type pair struct {
 	*world.World
 	t     *testing.T
 	net   *network.Network
-	nodes [3]*node
+	nodes [6]*node
 }
 
 type node struct {
