@@ -8,7 +8,11 @@ With no fault at all, `larch node drain` was refused in the same words just afte
 **Cause.** Every verb but `recover` took the nodes and ranges from the first seed to answer.
 
 **Fix.** Each node's summary says how far it has followed the directory. If one is further than the seed, the verb takes the nodes and ranges from that one.
+The seed must hear that node, or be heard by fewer than it is. And its list may not move a node that has just answered.
 
-**Test.** `TestVerbsGoByTheNodeThatKnowsMost`. Both cases now pass on real processes.
+**Test.** `TestVerbsGoByTheMemberThatKnowsMost`. Both cases now pass on real processes.
 
-**Cost.** One more call, while the directory is changing. The summary has a new field, which an older build leaves out. **Tried and failed.** Nothing.
+**Cost.** One more call, while the directory is changing. The summary has a new field, which an older build leaves out.
+
+**Tried and failed.** At first any node that was further would do. An independent attack started a staging copy at a dead node's address. The verbs went by that, though the cluster had shut it out,
+and `larch node remove` took out a node that had not been drained.

@@ -58,34 +58,48 @@ func TestRecoverAsksEveryNodeThatAnyNodeKnowsOf(t *testing.T) {
 	}
 }
 
-func TestVerbsGoByTheNodeThatKnowsMost(t *testing.T) {
-	lists := map[uint32][]*adminpb.Node{
-		1: {{Id: 1, Addr: "n1"}, {Id: 2, Addr: "n2"}, {Id: 3, Addr: "n3"}},
-		2: {{Id: 1, Addr: "n1"}, {Id: 2, Addr: "n2"}, {Id: 4, Addr: "n4"}},
-	}
-	answer := func(_ context.Context, _ string, _, reply any, conn *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
-		var node uint32
-		fmt.Sscanf(conn.Target(), "passthrough:///n%d", &node)
-		version := uint64(10 * len(lists[node]) * int(node))
-		switch reply := reply.(type) {
-		case *adminpb.DirectoryReply:
-			proto.Merge(reply, &adminpb.DirectoryReply{Cluster: 1, Node: node, Version: version, Nodes: lists[node], Ranges: []*adminpb.Range{{Epoch: version}}})
-		case *adminpb.Summary:
-			reply.Version = version
+func TestVerbsGoByTheMemberThatKnowsMost(t *testing.T) {
+	type hears = map[uint32][]uint32
+	for name, c := range map[string]struct {
+		hears   hears
+		firstAt string // where n2, which is ahead, says that n1 is
+		follows bool
+	}{
+		"the seed is behind":      {hears{1: {2, 3}, 2: {1, 3}, 3: {1, 2}}, "n1", true},
+		"the seed is cut off":     {hears{2: {3, 4}, 3: {2, 4}}, "n1", true},
+		"n2 is a copy":            {hears{1: {3}, 2: {1, 3}, 3: {1}}, "n1", false},
+		"n2 and n3 are of copies": {hears{2: {1, 3}, 3: {1, 2}}, "staging", false},
+	} {
+		answer := func(_ context.Context, _ string, _, reply any, conn *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+			dir := &adminpb.DirectoryReply{Cluster: 1, Version: 1, Nodes: []*adminpb.Node{{Id: 1, Addr: "n1"}, {Id: 2, Addr: "n2"}, {Id: 3, Addr: "n3"}}}
+			if fmt.Sscanf(conn.Target(), "passthrough:///n%d", &dir.Node); dir.Node == 2 {
+				dir.Version, dir.Nodes[0].Addr, dir.Nodes[2] = 2, c.firstAt, &adminpb.Node{Id: 4, Addr: "n4"}
+			}
+			switch reply := reply.(type) {
+			case *adminpb.DirectoryReply:
+				dir.Ranges = []*adminpb.Range{{Epoch: dir.Version}}
+				proto.Merge(reply, dir)
+			case *adminpb.Summary:
+				reply.Version, reply.InTouch = dir.Version, c.hears[dir.Node]
+			}
+			return nil
 		}
-		return nil
-	}
-	c := New([]string{"n1"}, grpc.WithUnaryInterceptor(answer))
-	defer c.Close()
-	r, err := c.fetchRoster(t.Context(), time.Minute)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if present := slices.Sorted(maps.Keys(r.present)); !slices.Equal(present, []uint32{1, 2, 4}) || len(r.nodes) != 3 {
-		t.Errorf("of %v, those present are %v", r.nodes, present)
-	}
-	if ranges, err := r.published(t.Context(), nil); err != nil || ranges[0].Epoch != 60 {
-		t.Errorf("the ranges are %v (%v)", ranges, err)
+		client := New([]string{"n1"}, grpc.WithUnaryInterceptor(answer))
+		defer client.Close()
+		r, err := client.fetchRoster(t.Context(), time.Minute)
+		if err != nil {
+			t.Fatal(err)
+		}
+		want, epoch := []uint32{1, 2, 3}, uint64(1)
+		if c.follows {
+			want, epoch = []uint32{1, 2, 4}, 2
+		}
+		if present := slices.Sorted(maps.Keys(r.present)); !slices.Equal(present, want) || len(r.nodes) != len(want) {
+			t.Errorf("%s: of %v, those present are %v", name, r.nodes, present)
+		}
+		if ranges, err := r.published(t.Context(), nil); err != nil || ranges[0].Epoch != epoch {
+			t.Errorf("%s: the ranges are %v (%v)", name, ranges, err)
+		}
 	}
 }
 

@@ -45,16 +45,28 @@ func (c *Client) fetchRoster(ctx context.Context, timeout time.Duration) (*roste
 	}
 	r := c.newRoster(dir)
 	r.callRoll(ctx, timeout)
-	ahead, version := uint32(0), dir.Version
-	for node, summary := range r.present {
-		if summary.Version > version {
-			ahead, version = node, summary.Version
-		}
-	}
-	if ahead != 0 {
+	if ahead := r.aheadOf(dir); ahead != 0 {
 		r.catchUp(ctx, ahead, timeout)
 	}
 	return r, ctx.Err()
+}
+
+// aheadOf returns the node that has followed the directory furthest beyond a seed, or zero. A copy from another
+// cluster may seem to have, but no member hears it. So the seed must hear that node, or fewer must hear the seed.
+func (r *roster) aheadOf(seed *adminpb.DirectoryReply) (ahead uint32) {
+	hearers := map[uint32]int{}
+	for _, summary := range r.present {
+		for _, node := range summary.InTouch {
+			hearers[node]++
+		}
+	}
+	version, heard := seed.Version, r.present[seed.Node].GetInTouch()
+	for node, summary := range r.present {
+		if summary.Version > version && (slices.Contains(heard, node) || hearers[node] > hearers[seed.Node]) {
+			ahead, version = node, summary.Version
+		}
+	}
+	return ahead
 }
 
 // catchUp takes another node's list of nodes, if it gives one, and calls those that are new or have moved.
@@ -64,6 +76,11 @@ func (r *roster) catchUp(ctx context.Context, ahead uint32, timeout time.Duratio
 		return
 	}
 	nodes := r.client.newRoster(dir).nodes
+	for id := range r.present {
+		if n := nodes[id]; n != nil && n.Addr != r.nodes[id].Addr {
+			return // it has just answered elsewhere, so this is a list of copies
+		}
+	}
 	for id, old := range r.nodes {
 		if nodes[id].GetAddr() != old.Addr {
 			delete(r.present, id)
