@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** At first the metric went by the best chain that `ca.crt` allowed. An independent tester renewed the intermediate there alone, and it showed a year while the chain that was sent had 30 s. Now all that is sent counts too.

@@ -185,6 +185,16 @@ func TestARenewedIntermediateIsLoadedAndCountsForTheExpiry(t *testing.T) {
 			t.Errorf("it expires at %v, and its intermediate at %v", node.Expires(), between.Leaf.NotAfter)
 		}
 	}
+
+	// Clients that trust only the root go by what the node sends, whatever its own ca.crt has.
+	bundle := slices.Concat(
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: root.Leaf.Raw}),
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: between.Leaf.Raw}), // as it first was, for 100 days
+	)
+	must(t, os.WriteFile(filepath.Join(node.dir, authorityFile), bundle, 0o644))
+	if _, err := node.Reload(); err != nil || !node.Expires().Equal(between.Leaf.NotAfter) {
+		t.Errorf("it expires at %v, and the intermediate that it sends at %v (%v)", node.Expires(), between.Leaf.NotAfter, err)
+	}
 }
 
 func TestMistakesAreExplained(t *testing.T) {

@@ -58,10 +58,11 @@ func (k *keys) check(host string) error {
 	if kindOf(k.own.Leaf) != Node {
 		return fmt.Errorf("it is not a node's certificate, which has the unit %s and may serve", Node.unit())
 	}
-	between := x509.NewCertPool()
+	between, sent := x509.NewCertPool(), []*x509.Certificate(nil)
 	for _, raw := range k.own.Certificate[1:] {
 		if c, err := x509.ParseCertificate(raw); err == nil {
 			between.AddCert(c)
+			sent = append(sent, c)
 		}
 	}
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
@@ -69,6 +70,9 @@ func (k *keys) check(host string) error {
 		chains, err := k.own.Leaf.Verify(options)
 		if err != nil {
 			return err
+		}
+		for i := range chains { // a client may need what is sent, though our own authorities do not
+			chains[i] = slices.Concat(chains[i], sent)
 		}
 		k.expires = lastsUntil(chains)
 	}
