@@ -241,6 +241,18 @@ func TestASteadyClientsBatchesAreNewAMinuteAfterALongStandstill(t *testing.T) {
 	knownissue.Expect(t, "long-pause-refuses-batches", shown)
 }
 
+// The process runs all along, and its socket is never full. Another node has made cluster time leap.
+func TestASteadyClientsBatchesAreNewAMinuteAfterALeap(t *testing.T) {
+	d := startDated(t)
+	before := d.now
+	d.pulses(1, window)
+	var shown error
+	if sent := d.drain(int(time.Minute/longestPulse), trickleBytes, 1); sent <= before {
+		shown = fmt.Errorf("they are still timestamped %v", sent)
+	}
+	knownissue.Expect(t, "leap-refuses-batches", shown)
+}
+
 func TestInputThatAwaitedAcceptKeepsItsAge(t *testing.T) {
 	d := startDated(t)
 	d.client = d.dial("a")
