@@ -1,7 +1,7 @@
 # A node that had just restarted believed a copy before the others could prove it one
 
 **How it showed.** A staging folder was started at its original's address just as one of the two other nodes restarted. That one heard it, and every range then refused commands.
-In the simulator, a recovered copy that asked such a node replaced the cluster's counts.
+In the simulator, a copy with one reformed range that asked such a node replaced the cluster's counts.
 
 **Found by.** An independent attack on [the narrower proof](bug-later-backups-disowned.md).
 
@@ -17,6 +17,7 @@ On real processes the copy was then kept out, both after a restart and after a c
 If the whole directory is put back to before a node moved, that node's later folder is taken for a copy even if they all start at once. It already was if it started a little later.
 
 **What is left.** [No proof comes](bug-copies-come-home.md) if every listener has restarted since the original stopped.
+And the doubt is no longer than before for [a copy whose directory has been reformed](bug-fork-meets-seeds-just-back.md), as `larch recover` on one folder leaves it.
 
 **Tried and undone.** The two seconds did not run while the listener was itself waiting for a silent neighbour. That kept the copy out, but nodes that `larch recover` had given up then
 [served before they heard the others](bug-pair-doubts-rebooted-nodes.md), and lost writes in 3 runs of 3. A longer wait for every listener kept a rebooted node out for too long.

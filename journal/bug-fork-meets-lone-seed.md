@@ -3,7 +3,7 @@
 **How it showed.** A staging cluster is made from one folder with `recover`. It is given production's `--join` while its original and another of production's three nodes are both down. The third takes it for the survivor, and its replicas are replaced by staging's.
 
 **Cause.** A node [proves that there are two clusters](bug-staging-folder-rewrites-production.md) by a read of its own directory, which needs a majority. Or it does by [having seen the original go further](bug-recovered-copy-overrules-cluster.md).
-That leaves a node that has restarted since, and an original that had written nothing more by its last heartbeat.
+That leaves a node that has restarted since, and an original that had written nothing more by its last heartbeat. [A majority that is just back](bug-fork-meets-seeds-just-back.md) can make no proof either.
 
 **Why no fix is possible.** In the twin the lone node is one that was given up, and the other is the real survivor, which has moved and been recovered. The lone node has the same folder and hears the same words, and must be rebuilt.
 A record on disk would not help a node that has restarted, since the real survivor may be a backup.
