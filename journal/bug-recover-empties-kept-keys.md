@@ -12,6 +12,6 @@ The plan lists them. Later rounds are always printed, with `--json` on standard 
 
 **Test.** The scenario `recover-keeps-keys-beyond-child`, the mutant `reform-drops-keys-beyond-child`, and `TestASurvivorThatMissedSplitsKeepsTheKeysBeyondAChildThatLives`.
 
-**Cost.** A piece has what the survivor had applied, and not the entries that it did not yet know to be committed. The plan gives both indexes.
+**Cost.** A piece had only what the survivor had applied, which [lost writes](bug-pieces-drop-log-tail.md) and has been mended.
 
 **Tried and failed.** By reading: in separate batches, a crash would leave either a parent that takes the living child's keys, or a halted replica whose bounds no log accounts for.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -19,8 +21,9 @@ import (
 // This file is what larch recover asks of a node. It halts every replica of a range that it can reach, and then reforms
 // the range around the one with the best log. That begins a new keyspace.Generation, with which all the others are removed.
 //
-// A reform is one batch, which gives the state its new descriptor, so a crash leaves all of it or none. Nothing uncommitted is applied
-// before that. The new replica takes over the halted one's log, and commits the rest of it as any leader would.
+// A reform is one batch, which gives the state its new descriptor, so a crash leaves all of it or none. Nothing uncommitted is saved
+// before that. The new replica takes over the halted one's log, and commits the rest of it as any leader would. Pieces have no log,
+// so if there are any, the rest is applied in that batch.
 //
 // A full or stalled disk can take any time to save that batch, long after the operator has given up. The decision cannot be taken back
 // meanwhile, so the replicas that it would remove are kept from serving: see unsaved.go.
@@ -45,9 +48,9 @@ func (h *Host) Reform(id keyspace.RangeID, end string, pieces []keyspace.Piece, 
 		d := h.reformed(halted, end, least)
 		return append(piecesOf(d, pieces), d)
 	}
-	h.takeHalted(id, end, pieces, outcome, heard, done, func(g *group, done func(error)) error {
+	h.takeHalted(id, end, pieces, outcome, heard, done, func(g *group, tail []*pb.Entry, done func(error)) error {
 		h.cfg.Logger.Warn("reforming a range around this replica alone", "range", id, "keys", g.desc.Load().Span.String())
-		return g.reformState(end, pieces, least, done)
+		return g.reformState(end, pieces, tail, least, done)
 	})
 }
 
@@ -62,13 +65,13 @@ func (h *Host) Carve(id keyspace.RangeID, pieces []keyspace.Piece, least keyspac
 	outcome := func(halted *keyspace.Descriptor) []*keyspace.Descriptor {
 		return piecesOf(h.reformed(halted, "", least), pieces)
 	}
-	h.takeHalted(id, pieces[0].Start, pieces, outcome, heard, done, func(g *group, done func(error)) error {
+	h.takeHalted(id, pieces[0].Start, pieces, outcome, heard, done, func(g *group, tail []*pb.Entry, done func(error)) error {
 		m := g.applier.machine
 		h.cfg.Logger.Warn("making ranges of keys that this replica has kept since before a split", "range", id, "pieces", len(pieces))
 		left := *m.Meta().Range
 		left.End = pieces[0].Start
 		left.Members = slices.DeleteFunc(slices.Clone(left.Members), func(m keyspace.Member) bool { return m.Replica == g.self })
-		children, err := m.Divide(&left, left.Reformed(h.self.Node, h.self.Store, least), pieces)
+		children, err := m.Divide(&left, left.Reformed(h.self.Node, h.self.Store, least), pieces, tail)
 		if err == nil {
 			h.afterFlush(func() {
 				g.startPieces(children)
@@ -81,8 +84,9 @@ func (h *Host) Carve(id keyspace.RangeID, pieces []keyspace.Piece, least keyspac
 }
 
 // takeHalted stops a halted replica that has the pieces, all from end on, and has the apply worker run replace. outcome says which ranges will come of that.
+// If there are pieces, replace is given the rest of the log. An acknowledged write may be there, since the commit index is saved lazily.
 func (h *Host) takeHalted(id keyspace.RangeID, end string, pieces []keyspace.Piece, outcome func(halted *keyspace.Descriptor) []*keyspace.Descriptor,
-	heard []keyspace.NodeID, done func(error), replace func(g *group, done func(error)) error) {
+	heard []keyspace.NodeID, done func(error), replace func(g *group, tail []*pb.Entry, done func(error)) error) {
 	g := h.ranges.group(id)
 	within(g, done, func(r *replica.Replica) {
 		if !r.Halted() {
@@ -105,11 +109,16 @@ func (h *Host) takeHalted(id keyspace.RangeID, end string, pieces []keyspace.Pie
 		saved := h.unsaved.until(ranges, done)
 		g.stop(func(r *replica.Replica) { r.Retire(0) })
 		g.enter(replacing)
+		rest := new(raftlog.Fetch)
+		if len(pieces) > 0 {
+			rest = r.Tail()
+		}
 		g.applier.do(func() error {
-			if g.applier.machine == nil {
-				return nil
+			tail, err := rest.Load()
+			if err != nil || g.applier.machine == nil {
+				return err
 			}
-			return replace(g, saved)
+			return replace(g, tail, saved)
 		})
 	})
 }
@@ -169,7 +178,7 @@ func (h *Host) reformed(halted *keyspace.Descriptor, end string, least keyspace.
 }
 
 // reformState runs on the apply worker.
-func (g *group) reformState(end string, pieces []keyspace.Piece, least keyspace.Generation, done func(error)) error {
+func (g *group) reformState(end string, pieces []keyspace.Piece, tail []*pb.Entry, least keyspace.Generation, done func(error)) error {
 	h, m := g.host, g.applier.machine
 	d := h.reformed(m.Meta().Range, end, least)
 	if d.End != m.Meta().Range.End {
@@ -180,7 +189,7 @@ func (g *group) reformState(end string, pieces []keyspace.Piece, least keyspace.
 		g.keepAside(view, "this replica gives up keys that it had kept since before a split")
 	}
 	g.applier.machine = nil
-	return h.startReformed(m, d, pieces, g, func() {
+	return h.startReformed(m, d, pieces, tail, g, func() {
 		g.post(func() { g.enter(gone) })
 		done(nil)
 	})
@@ -216,7 +225,7 @@ func (h *Host) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, he
 	h.pools.install.Submit(sched.Func(func() {
 		m, err := h.ingest(h.cfg.Store.State.Stage(statedb.Meta{Range: d, Applied: statedb.InitialApplied}))
 		if !h.failed(err) {
-			h.failed(h.startReformed(m, d, nil, nil, func() { in.Cancel(); done(nil) }))
+			h.failed(h.startReformed(m, d, nil, nil, nil, func() { in.Cancel(); done(nil) }))
 		}
 	}))
 }
@@ -224,7 +233,7 @@ func (h *Host) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, he
 // startReformed gives a machine a reformed descriptor and, once that is durable, a group. Until then nothing
 // may hear of the new generation, not even the cache of the directory, which is fed as the machine is opened.
 // from is the group that had the machine, if any.
-func (h *Host) startReformed(m *apply.Machine, d *keyspace.Descriptor, pieces []keyspace.Piece, from *group, started func()) error {
+func (h *Host) startReformed(m *apply.Machine, d *keyspace.Descriptor, pieces []keyspace.Piece, tail []*pb.Entry, from *group, started func()) error {
 	var halted keyspace.ReplicaID
 	if from != nil {
 		halted = from.self
@@ -233,7 +242,7 @@ func (h *Host) startReformed(m *apply.Machine, d *keyspace.Descriptor, pieces []
 	if d.IsDirectory() {
 		records = h.cfg.Salvage()
 	}
-	children, err := m.Reform(d, pieces, halted, records)
+	children, err := m.Reform(d, pieces, tail, halted, records)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -67,6 +68,11 @@ func (r *Replica) objectToHalt(heard []keyspace.NodeID) error {
 		}
 	}
 	return nil
+}
+
+// Tail prepares to read the entries that a retired replica has not given to the apply worker, whether or not they are committed.
+func (r *Replica) Tail() *raftlog.Fetch {
+	return r.log.Fetch(r.log.Entries(r.dispatcher.last+1, r.log.Last().Index+1, math.MaxUint64))
 }
 
 // Halted reports whether the replica has lately been halted.

@@ -307,7 +307,7 @@ func (r *roster) takeBack(remedy *Remedy, best *adminpb.Replica, kept []Label, l
 	}
 	remedy.End, remedy.Pieces = kept[0].End, kept[1:]
 	for _, piece := range remedy.Pieces {
-		remedy.Risk += fmt.Sprintf("; %s will be a range of its own, which keeps that log only up to index %d", piece.Name(), best.Applied)
+		remedy.Risk += fmt.Sprintf("; %s will be a range of its own", piece.Name())
 	}
 	return reclaimed
 }

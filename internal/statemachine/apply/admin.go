@@ -1,24 +1,25 @@
 package apply
 
 import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/statemachine/entry"
+	"github.com/larchkv/larch/internal/storage/raftlog"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // applyAdmin carries out an admin command, or refuses one that no longer fits the range.
 func (m *Machine) applyAdmin(cmd *entry.AdminCommand) (Effect, error) {
 	d := m.meta.Range
-	// A split in the log that a reformed range has taken over may have been committed, and writes refused for it.
-	inherited := cmd.Kind == entry.Split && keyspace.GenerationOf(cmd.Epoch) < keyspace.GenerationOf(d.Epoch)
 	switch {
 	case cmd.Kind == entry.Checksum:
 		view, err := m.View()
 		return Effect{View: view, Asker: cmd.Asker}, err
-	case cmd.Epoch != d.Epoch && !inherited: // the descriptor has changed since it was proposed
-	case cmd.Kind == entry.Split && !d.IsDirectory() && d.Contains(cmd.Key) && cmd.Key != d.Start:
+	case outdated(cmd, d):
+	case splits(cmd, d):
 		return m.split(cmd)
 	case cmd.Kind == entry.Change:
 		if next, err := d.With(cmd.Change); err == nil {
@@ -30,6 +31,17 @@ func (m *Machine) applyAdmin(cmd *entry.AdminCommand) (Effect, error) {
 		return Effect{}, nil
 	}
 	return Effect{Refused: true}, nil
+}
+
+// outdated reports whether the descriptor has changed since a command was proposed.
+func outdated(cmd *entry.AdminCommand, d *keyspace.Descriptor) bool {
+	// A split in the log that a reformed range has taken over may have been committed, and writes refused for it.
+	inherited := cmd.Kind == entry.Split && keyspace.GenerationOf(cmd.Epoch) < keyspace.GenerationOf(d.Epoch)
+	return cmd.Epoch != d.Epoch && !inherited
+}
+
+func splits(cmd *entry.AdminCommand, d *keyspace.Descriptor) bool {
+	return cmd.Kind == entry.Split && !d.IsDirectory() && d.Contains(cmd.Key) && cmd.Key != d.Start
 }
 
 // Correction returns the admin command that makes a range's estimated size right, given a Measure of it.
@@ -70,12 +82,12 @@ func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 }
 
 // Reform replaces the range's descriptor outside the log, saves it, and closes the machine. The new one may give up keys at its end.
-// Pieces of those become ranges of their own, with what has been applied to them.
+// Pieces of those become ranges of their own: see Divide.
 // It is the operator's last resort, for a range that will not come back by itself. halted is the replica that had the machine, if any.
 //
 // The directory also takes records, unless it has later ones. Their versions, and all from now on, are
 // of the new generation, so that every cache fetches them, whatever it has seen of the abandoned history.
-func (m *Machine) Reform(d *keyspace.Descriptor, pieces []keyspace.Piece, halted keyspace.ReplicaID, records []command.Record) ([]statedb.Meta, error) {
+func (m *Machine) Reform(d *keyspace.Descriptor, pieces []keyspace.Piece, tail []*pb.Entry, halted keyspace.ReplicaID, records []command.Record) ([]statedb.Meta, error) {
 	if d.IsDirectory() {
 		m.meta.Version = max(m.meta.Version, d.Epoch)
 		if err := m.restore(records); err != nil {
@@ -83,11 +95,17 @@ func (m *Machine) Reform(d *keyspace.Descriptor, pieces []keyspace.Piece, halted
 		}
 	}
 	m.meta.Halted = halted
-	return m.Divide(d, d, pieces)
+	return m.Divide(d, d, pieces, tail)
 }
 
 // Divide saves the range as d, makes ranges of pieces of the keys that it gives up, and closes the machine. They have the epoch and the members of like.
-func (m *Machine) Divide(d, like *keyspace.Descriptor, pieces []keyspace.Piece) ([]statedb.Meta, error) {
+//
+// Pieces begin with no log, so tail, the rest of the range's, is applied first. It may never have been
+// committed, so it must be saved only in the batch that ends the old replica.
+func (m *Machine) Divide(d, like *keyspace.Descriptor, pieces []keyspace.Piece, tail []*pb.Entry) ([]statedb.Meta, error) {
+	if err := m.applyTail(tail); err != nil {
+		return nil, err
+	}
 	had := m.meta.Range.Span
 	m.meta.Range, m.meta.Child, m.meta.Estimated = d, 0, m.meta.Estimated || d.Span != had
 	m.Close()
@@ -100,4 +118,41 @@ func (m *Machine) Divide(d, like *keyspace.Descriptor, pieces []keyspace.Piece) 
 	}
 	m.meta.Pending = pendingIn(m.meta.Pending, d.Span, m.meta.Applied.Index)
 	return children, m.trees.Divide(had, &m.meta, children)
+}
+
+// applyTail applies the stamps and writes of some entries, and saves nothing. The descriptor stays as it is.
+// Each write is judged by the one that the entries before it would have made, and so is refused if it ever was.
+func (m *Machine) applyTail(tail []*pb.Entry) error {
+	whole, d := m.meta.Range, m.meta.Range
+	for _, raw := range tail {
+		id := raftlog.EntryID{Index: raw.GetIndex(), Term: raw.GetTerm()}
+		m.assertNext(id)
+		if m.meta.Applied = id; len(raw.Data) == 0 {
+			continue
+		}
+		e, err := entry.Decode(raw)
+		if err != nil {
+			return m.unreadable(err)
+		}
+		if err := m.advanceTime(e.Stamp); err != nil {
+			return err
+		}
+		switch cmd := &e.AdminCommand; {
+		case e.Kind == entry.Writes:
+			m.meta.Range = d
+			err = m.writeAll(&e.Requests, nil)
+			m.meta.Range = whole
+		case outdated(cmd, d):
+		case splits(cmd, d):
+			d, _ = d.Split(cmd.Key, cmd.Child)
+		case cmd.Kind == entry.Change:
+			if next, err := d.With(cmd.Change); err == nil {
+				d = next
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

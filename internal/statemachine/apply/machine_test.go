@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/calendar"
@@ -94,6 +95,34 @@ var (
 	reserve = command.Command{Op: command.Reserve, ID: "hold", N: 2, M: 3000}
 	commit  = command.Command{Op: command.Commit, ID: "hold"}
 )
+
+func TestPiecesHaveTheWritesThatTheRestOfTheLogTook(t *testing.T) {
+	leader, survivor := newNode(t, 1<<20), newNode(t, 1<<20)
+	parent := leader.machines[0]
+	leader.expect(leader.request("z", add("first", 5)), "5")
+	leader.expect(leader.request("z", reserve), "3")
+	leader.split("x")
+	leader.sendTo(parent, leader.request("z", add("refused", 100)))
+	leader.expect(leader.request("u", add("last", 7)), "7")
+
+	m := survivor.machines[0]
+	d := m.Meta().Range.Reformed(1, keyspace.StoreID{}, 1)
+	d.End = "m"
+	pieces := []keyspace.Piece{{ID: 9, Span: keyspace.Span{Start: "t"}}}
+	survivor.onEvent = func(e observe.Event) {
+		if e == observe.StateSaved {
+			t.Error("what may never be committed was saved under the old descriptor")
+		}
+	}
+	_, err := m.Divide(d, d, pieces, leader.logs[d.ID])
+	must(t, err)
+	must(t, survivor.env.Store.Flush())
+	survivor.onEvent, survivor.logs[d.ID] = nil, leader.logs[d.ID]
+	survivor.crash()
+	survivor.expect(survivor.request("z", counts), "5/2")
+	survivor.expect(survivor.request("u", counts), "7")
+	survivor.expect(survivor.request("u", add("last", 7)), "7")
+}
 
 func TestASplitCutShortAtAnyStepHappensOnce(t *testing.T) {
 	for _, step := range []observe.Event{observe.SplitStarting, observe.SplitStaged, observe.SplitCommitted} {
