@@ -260,6 +260,23 @@ func TestAReplicaThatWouldBeDiscardedIsBetterThanNone(t *testing.T) {
 	}
 }
 
+func TestWhatNeedsAnIDWaitsForTheDirectoryAndHoldsUpNothingElse(t *testing.T) {
+	directory, stale, parent, other := bounded(1, "", "", 3), bounded(2, "", "t", 4), bounded(2, "", "m", 4), bounded(3, "t", "", 4)
+	directory.Members, parent.Epoch = directory.Members[1:], 5
+	replicas := []*adminpb.Replica{replicaOf(stale, 1, 1, 5), replicaOf(parent, 4, 1, 9), replicaOf(other, 4, 1, 9)}
+	r := rosterOf(4, 2, 3)
+	for _, want := range []string{"1 nothing 2 nothing 2 nothing 3 reform ", "1 recreate 2 reform 2 carve 3 reform "} {
+		var got string
+		for _, remedy := range r.plan(assemble([]*adminpb.Range{directory, parent, other}, replicas)) {
+			got += fmt.Sprintf("%d %s ", remedy.Range, remedy.Action)
+		}
+		if got != want {
+			t.Errorf("the plan is %q, and not %q", got, want)
+		}
+		r.emptied = setOf([]uint32{2, 3})
+	}
+}
+
 func TestLostKeysThatTwoStaleReplicasHaveGoToTheLaterAlone(t *testing.T) {
 	parent, child, lost := bounded(2, "", "m", 4), bounded(3, "m", "t", 4), bounded(4, "t", "", 4)
 	parent.Epoch, child.Epoch, lost.Epoch = 5, 6, 6

@@ -163,7 +163,29 @@ func (r *roster) plan(views []*view) []Remedy {
 		carvings, children := r.planCarvings(kept, discarded, views[i+1:])
 		plan, reclaimed = append(plan, carvings...), append(reclaimed, children...)
 	}
+	if len(views) > 0 && isDirectory(views[0].Range) && views[0].leader == nil && (!views[0].stuck() || plan[0].Action == Nothing) {
+		awaitDirectory(plan)
+	}
 	return append(plan, r.planGaps(views)...)
+}
+
+// awaitDirectory withholds the remedies that need an id, which no directory will give, and any reform that would have their replicas erased.
+func awaitDirectory(plan []Remedy) {
+	needy := slices.DeleteFunc(slices.Clone(plan), func(r Remedy) bool { return !r.needsID() })
+	for i, remedy := range plan {
+		j := slices.IndexFunc(needy, func(n Remedy) bool { return n.Range == remedy.Range })
+		if remedy.needsID() || j >= 0 && remedy.Action == Reform {
+			plan[i] = remedy.withheld(fmt.Sprintf("the directory comes first, since keys that only n%d has need a new range", needy[j].On[0]))
+		}
+	}
+}
+
+func (r Remedy) needsID() bool {
+	return slices.ContainsFunc(r.Pieces, func(piece Label) bool { return piece.Range == 0 })
+}
+
+func (r Remedy) withheld(why string) Remedy {
+	return Remedy{Label: r.Label, Why: r.Why, Action: Nothing, Risk: why, view: r.view}
 }
 
 func (v *view) stuck() bool { return v.leader == nil && conditionOf(v) != electing }
@@ -402,7 +424,7 @@ func (r Remedy) phase() int {
 	case r.Range == keyspace.DirectoryRange:
 		return 0
 	case r.Action == Carve:
-		return count(slices.ContainsFunc(r.Pieces, func(piece Label) bool { return piece.Range == 0 }))
+		return count(r.needsID())
 	}
 	return phases - 1
 }
