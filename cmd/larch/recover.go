@@ -48,7 +48,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		if err := c.carryOut(ctx, cluster, possible); err != nil {
 			return err
 		}
-		plan, err = cluster.PlanRecovery(ctx)
+		plan, err = cluster.PlanRecovery(ctx, possible...)
 		if err != nil {
 			return err
 		}

@@ -73,12 +73,14 @@ type Remedy struct {
 	KeptIndex uint64 `json:"kept_index"`
 	Risk      string `json:"risk"`
 
-	view *view
+	view  *view
+	heard []uint32 // the nodes that answered when it was planned
 }
 
 // PlanRecovery lists every range that has no leader, with what can be done for it. It changes nothing.
 // While some may be about to have a leader, it first gives them time to, and so it does nodes that have yet to be heard of.
-func (c *Client) PlanRecovery(ctx context.Context) ([]Remedy, error) {
+// earlier is the remedies of the round before, if this follows one.
+func (c *Client) PlanRecovery(ctx context.Context, earlier ...Remedy) ([]Remedy, error) {
 	const patience, period = 7 * time.Second, 250 * time.Millisecond // it takes a replica five seconds to call itself stranded
 	r, err := c.fetchEveryone(ctx)
 	if err != nil {
@@ -97,9 +99,26 @@ func (c *Client) PlanRecovery(ctx context.Context) ([]Remedy, error) {
 			return nil, err
 		}
 		if time.Now().After(deadline) || !slices.ContainsFunc(views, r.mayComeBack) && len(gaps(views)) == 0 {
-			return append(r.plan(views), r.withoutRemedy(views)...), nil
+			return append(r.following(earlier, r.plan(views)), r.withoutRemedy(views)...), nil
 		}
 	}
+}
+
+// following withholds a whole plan if a node that the round before heard has fallen silent.
+// The operator has not given that node up, and it may be the only member of what has just been recovered.
+func (r *roster) following(earlier, plan []Remedy) []Remedy {
+	var gone []uint32
+	if len(earlier) > 0 {
+		gone = slices.DeleteFunc(slices.Clone(earlier[0].heard), func(node uint32) bool { return r.present[node] != nil })
+	}
+	heard := slices.Sorted(maps.Keys(r.present))
+	for i := range plan {
+		if len(gone) > 0 {
+			plan[i] = plan[i].withheld(fmt.Sprintf("%s fell silent during this run: wait for that to end, and run larch recover again", names(gone)))
+		}
+		plan[i].heard = heard
+	}
+	return plan
 }
 
 // mayComeBack reports whether a range has no leader, though it is not for want of a node.

@@ -65,3 +65,18 @@ func TestRecoverReformsTheDirectoryFirstAndCarvesNext(t *testing.T) {
 		}
 	})
 }
+
+func TestALaterRoundGivesUpNoNodeThatTheFirstHeard(t *testing.T) {
+	d := bounded(2, "", "", 5)
+	best, stale := replicaOf(d, 1, 1, 9), replicaOf(d, 2, 1, 5)
+	round := func(r *roster, earlier []Remedy, replicas ...*adminpb.Replica) []Remedy {
+		return r.following(earlier, r.plan(assemble(nil, replicas)))
+	}
+	first := round(rosterOf(5, 3, 4, 5), nil, best, stale)
+	if next := round(rosterOf(5, 3, 4, 5), first, best, stale); next[0].Action != Reform {
+		t.Errorf("with the same nodes, the plan is %+v", next)
+	}
+	if next := round(rosterOf(5, 1, 3, 4, 5), first, stale); next[0].Action != Nothing {
+		t.Errorf("while the survivor restarts, the plan is %+v", next)
+	}
+}
