@@ -13,6 +13,6 @@
 **Cost.** A node with Redis clients takes 0.1 s longer to stop, or up to 2.7 s if their ranges do not answer. Writes that come meanwhile get `TRYAGAIN`.
 
 **Tried and failed.** At first it waited only for the writes. An independent attack had a pipeline's last read unanswered, and go-redis repeated its `INCR` in 13 of 40. It now waits for all of a pipeline that has written:
-`TestAStoppingPortAnswersAllOfAPipelineThatHasWritten`.
+`TestAStoppingPortAnswersAllOfAPipelineThatHasWritten`. It did not wait for [one that was still coming](bug-stop-cuts-pipeline.md), either.
 
-**Not covered.** A pipeline that its library is still sending, or has not read, when the connection closes is [sent again whole](bug-long-pipeline-outlasts-library.md). Nothing helps a node that is killed.
+**Not covered.** A pipeline that its library is still sending, or has not read, after those 2.7 s is [sent again whole](bug-long-pipeline-outlasts-library.md). Nothing helps a node that is killed.

@@ -104,7 +104,7 @@ func (c *conn) Read() error {
 	// Once all has been read, or nothing more can be done without writing, there is no more to learn.
 	c.withheld = (err == poller.ErrTurnOver || err == nil && c.inbox.busy()) && c.pipeline.withholds()
 	c.setAlarm()
-	c.countAsWriter(c.pipeline.wrote && c.pipeline.head != nil) // for want of any reply, a library repeats all of a pipeline
+	c.countAsWriter(c.midPipeline())
 	if p := &c.pipeline; len(p.queues) > 0 {
 		c.widest = max(c.widest, len(p.queues))
 	} else if c.widest > turnParts { // no budget counts these, and they never shrink
@@ -114,6 +114,12 @@ func (c *conn) Read() error {
 		c.Wake() // to write those, or to use the memory that they have freed
 	}
 	return err
+}
+
+// midPipeline reports whether a pipeline that has written is still coming, or lacks a reply. For want of any, a library repeats all of it.
+func (c *conn) midPipeline() bool {
+	p := &c.pipeline
+	return p.wrote && (!p.idle() || p.dryAt.IsZero() || c.parser.midCommand())
 }
 
 func (c *conn) countAsWriter(is bool) {
@@ -254,6 +260,7 @@ func (c *conn) Replies(buffer []byte) (replies []byte) {
 func (c *conn) Sent() {
 	c.pipeline.releaseReplies(c.writingMemory)
 	c.pipeline.taken(c.writingMemory.served)
+	c.countAsWriter(c.midPipeline())
 }
 
 // Welcome implements reactor.Protocol.

@@ -259,6 +259,25 @@ func TestAStoppingPortAnswersAllOfAPipelineThatHasWritten(t *testing.T) {
 	}
 }
 
+func TestAStoppingPortWaitsForThePipelineThatIsStillComing(t *testing.T) {
+	t.Parallel()
+	s := serve(t, new(fake), Config{Timeout: time.Minute})
+	c := s.dial(t)
+	pipeline := encode("INCR n", "INCR m")
+	c.Write(pipeline[:len(pipeline)-3])
+	c.expect("1")
+	var whole atomic.Bool
+	time.AfterFunc(500*time.Millisecond, func() {
+		whole.Store(true)
+		c.Write(pipeline[len(pipeline)-3:])
+	})
+	began := time.Now()
+	if s.Drain(); !whole.Load() || time.Since(began) >= time.Minute {
+		t.Errorf("it would have closed after %v", time.Since(began))
+	}
+	c.expect("-TRYAGAIN")
+}
+
 // timeouts returns a node that answers at once, and tells how long it was given for each call.
 func timeouts() (*fake, <-chan time.Duration) {
 	f, given := new(fake), make(chan time.Duration, 16)

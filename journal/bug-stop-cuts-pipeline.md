@@ -1,0 +1,15 @@
+# A node that was told to stop cut off a pipeline that was still coming, and it counted twice
+
+**How it showed.** go-redis, at its defaults, was still sending a pipeline of `INCR`s when its node got SIGTERM. It sent them all again to another node. Of 20,000 on a link of 10 Mbit/s, some 12,000 counted twice, in 3 runs of 3.
+
+**Found by.** An independent tester of the clients.
+
+**Cause.** The node [waited](bug-stop-leaves-writes-unanswered.md) only for commands that lacked an answer. The later ones were refused at once, so the connection looked quiet, and was closed after 0.1 s.
+
+**Fix.** It also waits for a pipeline that has written while a command of it is half come, its socket has more, or a reply has yet to be sent.
+
+**Test.** `TestAStoppingPortWaitsForThePipelineThatIsStillComing`, which failed before. On real processes nothing counted twice in three runs of that case, or in three of 200,000 on a wide link.
+
+**Cost.** More stops take the full 2.7 s, during which the node's Redis writes get `TRYAGAIN`. A pipeline that outlasts that is [still sent again](bug-long-pipeline-outlasts-library.md).
+
+**Thought through, and dropped.** Waiting for as long as any write is refused. A client that retries on the same connection would make every stop take the full time.
