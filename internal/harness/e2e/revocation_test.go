@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -176,6 +177,19 @@ func TestTwoNodesThatCanServeNothingBecomeUnsureOfTheirTokens(t *testing.T) {
 	if got := c.offer(token); got != "TRYAGAIN -TRYAGAIN" {
 		t.Errorf("one answers %q", got)
 	}
+}
+
+func TestARefusedTokenHasAReasonOverGRPC(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t)
+	conn := c.grpc(c.ca, "larch.nobody.wrong")
+	eventually(t, func() error { // the node may at first be unsure
+		_, err := adminpb.NewAdminClient(conn).Identify(bounded(t), &adminpb.Empty{})
+		if details := status.Convert(err).Details(); len(details) != 1 || details[0].(*errdetails.ErrorInfo).Reason != "NOAUTH" {
+			return fmt.Errorf("%v has the details %v", err, details)
+		}
+		return nil
+	})
 }
 
 func TestStatusNamesANodeThatRefusesEveryToken(t *testing.T) {

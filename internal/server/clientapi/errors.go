@@ -16,23 +16,24 @@ func failure(s command.Status, reason string) error {
 	reason = cmp.Or(reason, s.String())
 	switch s {
 	case command.Unknown:
-		return report(codes.Unknown, "UNKNOWN", "it may have been applied; retry with the same id ("+reason+")")
+		return Report(codes.Unknown, "UNKNOWN", "it may have been applied; retry with the same id ("+reason+")")
 	case command.Stale:
-		return report(codes.OutOfRange, "STALE", "it was held up for longer than the id window; do not retry")
+		return Report(codes.OutOfRange, "STALE", "it was held up for longer than the id window; do not retry")
 	case command.Invalid:
-		return report(codes.InvalidArgument, "ERR", reason)
+		return Report(codes.InvalidArgument, "ERR", reason)
 	case command.Unauthenticated:
-		return report(codes.Unauthenticated, "NOAUTH", reason)
+		return Report(codes.Unauthenticated, "NOAUTH", reason)
 	case command.Forbidden:
-		return report(codes.PermissionDenied, "NOPERM", reason)
+		return Report(codes.PermissionDenied, "NOPERM", reason)
 	default:
-		return report(codes.Aborted, "TRYAGAIN", reason)
+		return Report(codes.Aborted, "TRYAGAIN", reason)
 	}
 }
 
-func refusal(c command.Code) error { return report(codes.FailedPrecondition, c.String(), c.Advice()) }
+func refusal(c command.Code) error { return Report(codes.FailedPrecondition, c.String(), c.Advice()) }
 
-func report(code codes.Code, word, advice string) error {
+// Report makes an error of the gRPC API. word is the one that the Redis port would use.
+func Report(code codes.Code, word, advice string) error {
 	s := status.New(code, word+" "+advice)
 	if detailed, err := s.WithDetails(&errdetails.ErrorInfo{Reason: word, Domain: "larch"}); err == nil {
 		s = detailed

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 	grpcpeer "google.golang.org/grpc/peer"
-	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -150,13 +149,13 @@ func (n *node) admitCall(ctx context.Context, call *tap.Info) (context.Context, 
 	}
 	session, grant, err := n.login(&state, tokenIn(call.Header))
 	if errors.Is(err, auth.ErrUnsure) && n.api.Load() == nil {
-		return ctx, status.Error(codes.Aborted, "TRYAGAIN "+core.ErrNotMember.Error())
+		return ctx, clientapi.Report(codes.Aborted, "TRYAGAIN", core.ErrNotMember.Error())
 	}
 	if err != nil {
 		return ctx, n.refuseCaller(call.FullMethodName, err)
 	}
 	if err := grant.Require(roleFor(call.FullMethodName)); err != nil {
-		return ctx, status.Error(codes.PermissionDenied, "NOPERM "+err.Error())
+		return ctx, clientapi.Report(codes.PermissionDenied, "NOPERM", err.Error())
 	}
 	return auth.WithSession(ctx, session), nil
 }
@@ -180,9 +179,9 @@ func (s *security) refuseCaller(method string, err error) error {
 		err = auth.ErrUnsure
 	}
 	if errors.Is(err, auth.ErrUnsure) {
-		return status.Error(codes.Aborted, "TRYAGAIN "+err.Error())
+		return clientapi.Report(codes.Aborted, "TRYAGAIN", err.Error())
 	}
-	return status.Error(codes.Unauthenticated, "NOAUTH "+err.Error())
+	return clientapi.Report(codes.Unauthenticated, "NOAUTH", err.Error())
 }
 
 func tokenIn(header metadata.MD) string {

@@ -1,0 +1,13 @@
+# A token that was refused over gRPC had no reason
+
+**How it showed.** `NOAUTH`, and the `TRYAGAIN` of a node that is unsure of its tokens, lacked the `ErrorInfo` that `larch.proto` promises. A client that retries by the reason did not.
+
+**Found by.** An independent tester of the clients.
+
+**Cause.** Calls that are refused before their handler made their own errors.
+
+**Fix.** They use `clientapi.Report`, as the handlers do.
+
+**Test.** `TestARefusedTokenHasAReasonOverGRPC`, which failed before. The tester's case passes.
+
+**Cost.** None. **Tried and failed.** Nothing.
