@@ -19,7 +19,7 @@ def stock(verb, *args):
         try:
             return larch.execute_command(f"STOCK.{verb}", *args)
         except redis.RedisError as error:
-            passing = isinstance(error, (redis.ConnectionError, redis.TimeoutError))
+            passing = isinstance(error, (redis.ConnectionError, redis.TimeoutError, redis.exceptions.TryAgainError))
             if not (passing or str(error).startswith(("TRYAGAIN", "UNKNOWN"))) or time.monotonic() > deadline:
                 raise
             time.sleep(0.1)
