@@ -8,7 +8,7 @@ With no fault at all, `larch node drain` was refused in the same words just afte
 **Cause.** Every verb but `recover` took the nodes and ranges from the first seed to answer.
 
 **Fix.** Each node's summary says how far it has followed the directory. If one is further than the seed, the verb takes the nodes and ranges from that one.
-The seed must hear that node, or be heard by fewer than it is. And its list may not move a node that has just answered.
+The seed must hear that node, or be the more cut off of the two. And its list may not move a node that has just answered.
 
 **Test.** `TestVerbsGoByTheMemberThatKnowsMost`. Both cases now pass on real processes.
 

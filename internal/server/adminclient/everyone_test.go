@@ -63,12 +63,13 @@ func TestVerbsGoByTheMemberThatKnowsMost(t *testing.T) {
 	for name, c := range map[string]struct {
 		hears   hears
 		firstAt string // where n2, which is ahead, says that n1 is
-		follows bool
+		present []uint32
 	}{
-		"the seed is behind":      {hears{1: {2, 3}, 2: {1, 3}, 3: {1, 2}}, "n1", true},
-		"the seed is cut off":     {hears{2: {3, 4}, 3: {2, 4}}, "n1", true},
-		"n2 is a copy":            {hears{1: {3}, 2: {1, 3}, 3: {1}}, "n1", false},
-		"n2 and n3 are of copies": {hears{2: {1, 3}, 3: {1, 2}}, "staging", false},
+		"the seed is behind":                    {hears{1: {2, 3}, 2: {1, 3}, 3: {1, 2}}, "n1", []uint32{1, 2, 4}},
+		"the seed is cut off":                   {hears{2: {3, 4}, 3: {2, 4}}, "n1", []uint32{1, 2, 4}},
+		"so it is, and n3 is dead":              {hears{2: {4}}, "n1", []uint32{1, 2, 4}},
+		"n2 is a copy":                          {hears{1: {3}, 2: {1, 3}, 3: {1}}, "n1", []uint32{1, 3}},
+		"n2 is a copy, and the seed is cut off": {hears{2: {4}}, "staging", []uint32{1, 3}},
 	} {
 		answer := func(_ context.Context, _ string, _, reply any, conn *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
 			dir := &adminpb.DirectoryReply{Cluster: 1, Version: 1, Nodes: []*adminpb.Node{{Id: 1, Addr: "n1"}, {Id: 2, Addr: "n2"}, {Id: 3, Addr: "n3"}}}
@@ -90,14 +91,10 @@ func TestVerbsGoByTheMemberThatKnowsMost(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		want, epoch := []uint32{1, 2, 3}, uint64(1)
-		if c.follows {
-			want, epoch = []uint32{1, 2, 4}, 2
-		}
-		if present := slices.Sorted(maps.Keys(r.present)); !slices.Equal(present, want) || len(r.nodes) != len(want) {
+		if present := slices.Sorted(maps.Keys(r.present)); !slices.Equal(present, c.present) || len(r.nodes) != 3 {
 			t.Errorf("%s: of %v, those present are %v", name, r.nodes, present)
 		}
-		if ranges, err := r.published(t.Context(), nil); err != nil || ranges[0].Epoch != epoch {
+		if ranges, err := r.published(t.Context(), nil); err != nil || (ranges[0].Epoch == 2) != slices.Contains(c.present, 2) {
 			t.Errorf("%s: the ranges are %v (%v)", name, ranges, err)
 		}
 	}

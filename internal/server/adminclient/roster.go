@@ -48,25 +48,43 @@ func (c *Client) fetchRoster(ctx context.Context, timeout time.Duration) (*roste
 	if ahead := r.aheadOf(dir); ahead != 0 {
 		r.catchUp(ctx, ahead, timeout)
 	}
+	r.dropStrays(dir)
 	return r, ctx.Err()
 }
 
-// aheadOf returns the node that has followed the directory furthest beyond a seed, or zero. A copy from another
-// cluster may seem to have, but no member hears it. So the seed must hear that node, or fewer must hear the seed.
-func (r *roster) aheadOf(seed *adminpb.DirectoryReply) (ahead uint32) {
+// hearers counts the present nodes that hear a node.
+func (r *roster) hearers() map[uint32]int {
 	hearers := map[uint32]int{}
 	for _, summary := range r.present {
 		for _, node := range summary.InTouch {
 			hearers[node]++
 		}
 	}
-	version, heard := seed.Version, r.present[seed.Node].GetInTouch()
+	return hearers
+}
+
+// aheadOf returns the node that has followed the directory furthest beyond a seed, or zero. A copy from another
+// cluster may seem to have, but no member hears it. So the seed must hear that node, or be the more cut off of the two.
+func (r *roster) aheadOf(seed *adminpb.DirectoryReply) (ahead uint32) {
+	version, heard, hearers := seed.Version, r.present[seed.Node].GetInTouch(), r.hearers()
 	for node, summary := range r.present {
-		if summary.Version > version && (slices.Contains(heard, node) || hearers[node] > hearers[seed.Node]) {
+		cutOff := hearers[seed.Node] < hearers[node] || len(heard) == 0 && len(summary.InTouch) > 0
+		if summary.Version > version && (slices.Contains(heard, node) || cutOff) {
 			ahead, version = node, summary.Version
 		}
 	}
 	return ahead
+}
+
+// dropStrays takes a node for absent if no other hears it, and it is further than the one that we go by. A copy's later epochs would hide our own ranges' members.
+func (r *roster) dropStrays(seed *adminpb.DirectoryReply) {
+	version, hearers := max(seed.Version, r.present[r.ahead].GetVersion()), r.hearers()
+	for node, summary := range r.present {
+		if node != seed.Node && hearers[node] == 0 && summary.Version > version {
+			delete(r.present, node)
+			r.absent[node] = fmt.Errorf("no other node hears what answers at %s, which may be a copy: see its log", r.nodes[node].Addr)
+		}
+	}
 }
 
 // catchUp takes another node's list of nodes, if it gives one, and calls those that are new or have moved.
