@@ -12,7 +12,7 @@ And a lag of under half a window was allowed. A first copy can afford that. But 
 
 **Fix.** The time before a node is first heard of is a lapse like any other. A node that restarts hears of all the others in its first heartbeat, and takes no write before that.
 
-A copy is also made older by the *lead* that its node's clock had when the write began (`Readings.Timestamp`). A node with a replica takes the lead over a majority of the voters, and any other that over the node to which it sends.
+A copy is also made older by the *lead* that its node's clock had when the write began (`Readings.Timestamp`). That is the lead over a majority of the voters, [whoever sends it](bug-member-slept-too.md).
 The lead is measured from the last reading that was heard, and grows with our own leaps. A silence adds nothing to it, so an ordinary outage ages no write. Nor does a lead of up to 120 ms, which every id outlasts its window by.
 
 **Test.** `TestNoWriteAppliesTwiceThoughItsNodeRestartsAndSleeps` and `TestALateRepeatIsKnownThoughItsNodeSleepsUnheard` failed before. The second now has a smaller lag too, a later repeat, and a node without a replica.
@@ -20,6 +20,6 @@ The lead is measured from the last reading that was heard, and grows with our ow
 
 **Cost.** A write gets `TRYAGAIN` or `UNKNOWN` if it began before its node had heard of the range's majority, even if they start in time.
 A write that began with a lead can find a name that is past its window by as much, and get its first answer. So it is for a heartbeat or so after a leap or a pause.
-News of a distant node takes up to 200 ms for each hop, and that looks like a lead too, unless that node has just answered. No format has changed.
+News of a distant node takes up to 200 ms for each hop, and that looks like a lead too. No format has changed.
 
 **Thought through, and dropped.** A range could remember every id for longer, by the lag that is allowed. But a name is promised to be free again after the window.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -128,6 +129,92 @@ func TestNoWriteAppliesTwiceThoughItsNodeSleepsUnheard(t *testing.T) {
 			t.Errorf("seed %d: the count is %d: %v", seed, n, w.Failure())
 		}
 	}
+}
+
+// The member that a write is sent to may have been as far ahead of the others as its sender, and have slept with it.
+func TestNoWriteAppliesTwiceThoughItsNodeSleepsWithAMember(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(16) { // it is a race, which some of them would lose
+		if err := sleepWithAMember(seed, false); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestNoWriteAppliesTwiceThoughItsClientSleepsWithAMember(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		if err := sleepWithAMember(seed, true); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func sleepWithAMember(seed uint64, byClient bool) error {
+	w := newTimeWarp(seed)
+	defer w.Close()
+	d := w.RangeOf("k")
+	member, outsider := w.Machine(d.Members[0].Node), w.Machines[0]
+	var others []*cluster.Machine
+	var processes []*world.Process
+	for _, m := range w.Machines {
+		if _, has := d.On(m.ID); !has {
+			outsider = m
+		} else if m != member {
+			others, processes = append(others, m), append(processes, m.Process())
+		}
+	}
+	var via command.Submitter = outsider.Router()
+	asleep := outsider.Process()
+	if byClient {
+		c := w.NewClient()
+		via, asleep = c, c.Process
+	}
+	lead := func() {
+		w.Settle(w.Now()+recoveryLimit, func() error {
+			leader, _ := w.Leader(d.ID)
+			if leader == member {
+				return nil
+			} else if leader != nil {
+				leader.Do(func(m *core.Member) { m.Host.Transfer(d.ID, member.ID) })
+			}
+			return fmt.Errorf("%v does not lead", member)
+		})
+	}
+	lead()
+	w.ask(via, command.Request{Key: "k", Commands: []command.Command{{Op: command.Get}}})
+	var heals []func()
+	for _, m := range others {
+		heals = append(heals, w.Net.Hold(member.ID, m.ID), w.Net.Hold(outsider.ID, m.ID))
+	}
+	if c, ok := via.(interface{ CutOffFrom(...*cluster.Machine) }); ok {
+		c.CutOffFrom(others...)
+	}
+	wake := suspend(processes...)
+	w.Run(warpWindow * 3 / 2)
+	wake()
+	w.Run(3 * time.Second)
+
+	b := &bump{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.StockAdd, N: 1, ID: "id"}}}}
+	via.Submit([]*command.Call{{Request: b.Request, Caller: command.CallerFunc(func(*command.Call) {})}})
+	w.Run(time.Millisecond / 2) // before any refusal of it
+	wake, wakeMember := suspend(asleep), suspend(member.Process())
+	wakeOutsider := func() {}
+	if byClient {
+		wakeOutsider = suspend(outsider.Process())
+	}
+	w.ask(others[0].Router(), b.Request)
+	w.Run(warpWindow * 5 / 4)
+	wakeMember()
+	wakeOutsider()
+	for _, heal := range heals {
+		heal()
+	}
+	w.Run(time.Second)
+	lead()
+	wake()
+	w.Run(warpWindow)
+	return cmp.Or(w.countedOnce(b), w.Failure())
 }
 
 // A lag that is too small to be held against the others still hides as much of a suspension.

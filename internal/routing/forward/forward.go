@@ -43,6 +43,8 @@ type Config struct {
 	Readings *clustertime.Readings
 	// Locate is router.Router's; see call.ServerConfig.
 	Locate func(*command.Request) *keyspace.Descriptor
+	// Timestamp, if set, is router.Config's. A client knows little of the nodes' clocks, so this node judges its writes too.
+	Timestamp func(keyspace.NodeID, *keyspace.Descriptor, time.Duration) time.Duration
 	// Router is the node's, for a client's call that must be passed on to a range of which Host knows nothing.
 	Router func([]*command.Call)
 	// Removed reports a node that has left the cluster. Nobody waits for such a node to hear of a revocation, so its clients' calls are refused.
@@ -91,6 +93,9 @@ func (l *Links) Send(node keyspace.NodeID, calls []*command.Call) {
 // or through the router if the range has no replica here. Either way, what becomes of it is still the fate of one copy.
 func (l *Links) Submit(calls []*command.Call) {
 	for _, c := range calls {
+		if l.cfg.Timestamp != nil && c.Writes() && !c.System() {
+			c.IssuedAt = l.cfg.Timestamp(l.cfg.Self, l.cfg.Locate(&c.Request), c.IssuedAt)
+		}
 		if c.Forward {
 			c.Caller = onward{l, c.Caller}
 		}

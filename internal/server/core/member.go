@@ -81,7 +81,7 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	m.Links = forward.New(forward.Config{
 		Self: m.Node, Runtime: rt, Workers: m.Workers, Rounds: m.Rounds, Timestamps: m.Timestamps, Budget: cfg.Budget,
 		Network: m.Relay, Mux: &m.Relay.Mux, Host: local{m}, Locate: local{m}.locate, Router: local{m}.route,
-		Removed: m.Removed, Vouch: m.vouch, Meet: m.Liveness.Meet, Readings: &m.Liveness.Readings,
+		Removed: m.Removed, Vouch: m.vouch, Meet: m.Liveness.Meet, Readings: &m.Liveness.Readings, Timestamp: m.timestamp,
 	})
 	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Timestamps.Window, AwaitTime: true, Timestamp: m.timestamp, Links: m.Links})
 	if err := m.openHost(cfg, s, network); err != nil {
@@ -311,36 +311,45 @@ func (m *Member) Silent() (nodes []keyspace.NodeID) {
 	return nodes
 }
 
-// timestamp is router.Config's. A range's members know of each other's silences, and have witnesses for those: see package liveness.
-// But clocks can part without a silence. So the voters that were behind the copy's timestamp when the write began must be too few to have served the range by themselves.
+// timestamp is router.Config's. The node that gets a copy may have slept with us, and cannot speak for the range.
+// So the voters that were behind the copy's timestamp when the write began must be too few to have served the range by themselves.
 func (m *Member) timestamp(node keyspace.NodeID, d *keyspace.Descriptor, issuedAt time.Duration) time.Duration {
-	readings := &m.Liveness.Readings
+	readings, vouched := &m.Liveness.Readings, issuedAt
 	if d != nil {
+		vouched = m.vouchedByMajority(d, issuedAt)
 		_, we := d.On(m.Node)
-		if _, they := d.On(node); we && they {
-			vouched := make([]time.Duration, 0, 8)
-			for _, member := range d.Members {
-				switch {
-				case member.Learner:
-				case member.Node == m.Node:
-					vouched = append(vouched, issuedAt)
-				case readings.Behind(member.Node, issuedAt):
-					vouched = append(vouched, 0)
-				default:
-					vouched = append(vouched, readings.Timestamp(member.Node, issuedAt))
-				}
-			}
-			slices.Sort(vouched)
-			return vouched[d.Majority()-1]
+		if _, they := d.On(node); we && they { // they know of each other's silences, and have witnesses for those: see package liveness
+			return vouched
 		}
 	}
 	switch {
 	case node == m.Node:
-		return issuedAt
+		return vouched
 	case readings.InStep(node, issuedAt):
-		return readings.Timestamp(node, issuedAt)
+		return min(vouched, readings.Timestamp(node, issuedAt))
 	}
 	return 0
+}
+
+// vouchedByMajority returns the latest timestamp that some voter in every majority is known to have reached when our clock gave one.
+func (m *Member) vouchedByMajority(d *keyspace.Descriptor, issuedAt time.Duration) time.Duration {
+	readings, vouched := &m.Liveness.Readings, make([]time.Duration, 0, 8)
+	for _, member := range d.Members {
+		switch {
+		case member.Learner:
+		case member.Node == m.Node:
+			vouched = append(vouched, issuedAt)
+		case readings.Behind(member.Node, issuedAt):
+			vouched = append(vouched, 0)
+		default:
+			vouched = append(vouched, readings.Timestamp(member.Node, issuedAt))
+		}
+	}
+	if len(vouched) == 0 {
+		return 0
+	}
+	slices.Sort(vouched)
+	return vouched[d.Majority()-1]
 }
 
 // Apart returns the neighbours that this node has given up and the other nodes of which it has long heard nothing, and for
