@@ -6,11 +6,10 @@
 
 **Cause.** It kept its context's deadline, and dropped the cancellation.
 
-**Fix.** It stops reserving as soon as its context ends, and undoes the cart, as a call without a name does. That is safe now that [a sale claims its lines](bug-failed-reserve-meets-sale.md).
-If the context had ended before the call, nothing is sent.
+**Fix.** It gives up reserving one timeout of the client's after it has been cancelled. If the context had ended before the call, nothing is sent.
 
-**Test.** `TestACancelledCartDoesNotWaitOutALongDeadline` and `TestANamedCartThatIsCancelledFailsAndIsReleased`, which failed before.
+**Test.** `TestACancelledCartDoesNotWaitOutALongDeadline`, which failed before.
 
-**Cost.** The undoing still outlasts the context: by twice the client's timeout while a range is away. A cancelled call spends its name, so a repeat that overlaps it may have its sale refused, whole.
+**Cost.** It still outlasts its context, as its comment says. It can succeed, and its caller must then release the cart or let it expire.
 
-**Tried and failed.** At first it went on for one more timeout. It could then succeed, and hold stock for a caller that had gone.
+**Tried and failed.** Giving up as soon as the context ends, and undoing the cart. [That split sales](bug-cart-claims-did-harm.md) on a healthy cluster, and was undone.

@@ -11,15 +11,11 @@ The other lines were sold, and `CommitCart` reported `ErrPartlySold`. A repeat t
 The nodes are unchanged. A claim is a command that changes no count, under an id that is made from the hold's name. The two sides send different commands, so the second is told `CONFLICT`.
 A sale that loses a claim sells nothing, and says `ErrReleased`.
 
-So it is safe for a named call to give up when its context ends, and [it does again](bug-cancelled-cart-waits.md).
-
 **Test.** `TestACartIsSoldWholeThoughAnEarlierReserveIsStillFailing` and `TestAFailedRepeatLeavesASaleThatItCannotSee`, which failed before. On three real nodes that were paused and killed, a failing call
 raced a repeat and its sale. Before, 520 of 27,857 carts were partly sold. Now none of 18,170 was. `TestACartIsSoldThoughTheDiskHasNoRoomForItsClaim` keeps sales going on full disks.
 
 **Cost.** `CommitCart` takes three writes for each line where it took two, and one more round trip. Each line leaves one more id for the window. A named cart that fails takes one more write for each line too.
-A full disk refuses that write, so its line stays held until it expires or `ReleaseCart` is called. The error says so.
 
 **Thought through, and dropped.** Releasing nothing after a fault, or letting the first line decide for all. Either keeps a failed cart's stock for as long as one range is away.
 
-**What is left.** A claim is an id, so it protects a sale for the id window and no longer. A sale on a full disk goes unclaimed, which matters only if the disk gets room before the commit.
-A sale that is made by hand, or through the Redis port, claims nothing. There, as before, let a `ReserveCart` end before you sell under its name.
+**What is left.** [A sale that has no claims](bug-unclaimed-sale-meets-release.md). The first version of this fix [did harm](bug-cart-claims-did-harm.md), which is mended.

@@ -12,4 +12,4 @@
 
 **Cost.** A named cart that is refused takes one more round trip.
 
-**Since then.** [Lines that such a repeat has added](bug-refused-repeat-keeps-added-line.md) are released too.
+**Since then.** [Lines that such a repeat has added](bug-refused-repeat-keeps-added-line.md) are released too, if the sale began before it did.

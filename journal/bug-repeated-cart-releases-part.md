@@ -15,4 +15,4 @@ A call with a name goes on though its context has ended.
 **Cost.** A named call that is cancelled now holds its stock and succeeds, so its caller must release it or let it expire. It can take three times the client's timeout, where it was two.
 If two carts are given one name and share a key, the second's failure can release the first's line there whatever its quantity. Before, it could only if the quantities were equal.
 
-**Since then.** A call that failed for a fault could still meet the sale of a repeat. [The fix for that](bug-failed-reserve-meets-sale.md) covers a context's end too, so a named call no longer goes on after one.
+**Since then.** A call that failed for a fault could still meet the sale of a repeat. [That is mended](bug-failed-reserve-meets-sale.md) for a sale that has claimed its lines.

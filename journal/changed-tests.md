@@ -121,9 +121,10 @@ Two fixes were undone, for [lost writes](bug-copy-outruns-proof.md) and [a doubl
 
 `TestANodeThatIsJustBackWaitsForAnothersProof` and `TestANodeThatHearsMostOfItsDirectoryServesNothingWhileItDoubtsAnother` were expected to fail, and are ordinary tests now that [their bugs](bug-copy-outruns-proof.md) are mended. The second also asks that the wait ends.
 
-A named `ReserveCart` [gives up when its context ends](bug-cancelled-cart-waits.md). So the two cases of `TestACartThatIsReservedAgainIsWholeOrReleased` whose context has ended now want that error, where they wanted success. They still allow no release.
+A named `ReserveCart` [sends nothing if its context has already ended](bug-cancelled-cart-waits.md). So the two cases of `TestACartThatIsReservedAgainIsWholeOrReleased` whose context has ended now want that error, where they wanted success. They still allow no release.
 `TestACartsReleasesAndSalesWaitOutAnOverload` lets [a sale's claim](bug-failed-reserve-meets-sale.md) pass, so that its refusals still meet the commit.
 The two tests of open bugs in carts are ordinary ones now. Their fake goes by the real rules, and they check the counts.
+`TestANamedCartThatIsCancelledFailsAndIsReleased` is gone, since what it demanded [split sales](bug-cart-claims-did-harm.md). `TestACancelledRepeatReleasesNothing` demands the opposite.
 
 The tests of package certs now shake hands through `certs.Server`, as every port does, since that [judges a client's certificate](bug-foreign-certificate-bars-token.md). Their checks are the same.
 
