@@ -326,3 +326,68 @@ func TestAWriteInDoubtIsSettledOnFullDisks(t *testing.T) {
 	}
 	knownissue.Expect(t, "unknown-write-bars-key-on-full-disks", shown)
 }
+
+func TestAFullFollowerTakesASnapshotOnlyIfItsRangeNeedsIt(t *testing.T) {
+	t.Parallel()
+	for _, rows := range []int{2, 12} { // the larger would exhaust its reserve
+		t.Run(fmt.Sprint(rows), func(t *testing.T) {
+			w := scaledSmallDisk(t, false, 8)
+			w.rowsThatFit = 119
+			w.run(2 * time.Second)
+			mend := w.Isolate(w.small)
+			w.writeUnder("1/", command.Set, 0, rows)
+			w.run(10 * time.Second) // the others trim their logs
+			mend()
+			w.run(10 * time.Second)
+			took := func() bool { s, _ := w.small.Replica(w.RangeOf("1").ID); return s.Bytes >= w.rowBytes }
+			if took() {
+				t.Fatal("it took rows while a majority did without it")
+			}
+			w.other.Kill()
+			if w.run(15 * time.Second); took() != (rows == 2) {
+				t.Errorf("once it was needed, it took them: %v", took())
+			}
+			if refused := w.refusals(w.small, command.StockGet); rows == 2 && refused > 0 {
+				t.Errorf("%d ranges refuse a read", refused)
+			}
+		})
+	}
+}
+
+func TestAFullVoterCatchesUpWithARangeThatHasNotShrunk(t *testing.T) {
+	t.Parallel()
+	w := newSmallDisk(t, false)
+	w.rowsThatFit = 135 // full, but it takes entries
+	w.run(2 * time.Second)
+	mend := w.Isolate(w.small)
+	w.write(command.Set, 0, 5)
+	w.run(10 * time.Second)
+	mend()
+	w.run(2 * time.Minute)
+	knownissue.Expect(t, "full-voter-stays-behind", w.Lagging())
+}
+
+func TestTheRoomKeptForALearnerDoesNotCountAgainstIt(t *testing.T) {
+	t.Parallel()
+	w := newSmallDisk(t, false)
+	w.fill(40)
+	w.awaitRemoval()
+	w.rowsThatFit = 100
+	w.small.Disk.Free = uint64(w.rowsThatFit * w.rowBytes)
+	before := w.small.Events[observe.SnapshotIngested]
+	for end := w.Now() + time.Minute; w.small.Events[observe.SnapshotIngested] == before && w.Now() < end; {
+		w.Run(100 * time.Microsecond)
+	}
+	mend, release := w.Isolate(w.small), w.StallRebalancers()
+	w.write(command.Set, 40, 45)
+	w.rowsThatFit = 84 // its 60 rows leave half of the reserve, but not an eighth of them besides
+	w.run(10 * time.Second)
+	if w.votes() {
+		t.Fatalf("it should be a learner of %v", w.RangeOf("0"))
+	}
+	mend()
+	w.run(2 * time.Second)
+	release()
+	w.run(30 * time.Second)
+	w.requireWhole()
+}

@@ -155,7 +155,7 @@ func (s *diskSpace) declines(d *keyspace.Descriptor, m *replica.Message) bool {
 
 // claim sets aside the space for a range's snapshot of that size, in place of a group's state if g is not nil, or returns nil.
 // One that is smaller than what it replaces may draw on the reserve: the node may have missed the very deletions that would save it.
-// So may one whose replica has been erased to make room for it.
+// So may one whose replica has been erased to make room for it, and one for a voter that is needed, if the whole of it leaves the reserve unexhausted.
 func (s *diskSpace) claim(id keyspace.RangeID, bytes int64, g *group) *room.Claim {
 	quota, growth, now := s.host.cfg.Store.State.Quota(), bytes, s.get()
 	if g != nil {
@@ -165,7 +165,8 @@ func (s *diskSpace) claim(id keyspace.RangeID, bytes int64, g *group) *room.Clai
 	if s.rebuilds.underWay(id) {
 		full, left = false, now.Exhaustion()
 	}
-	if growth >= 0 && (full || growth+left-2*now.Floor > quota.Unclaimed()) {
+	needed := g != nil && g.isNeededVoter() && bytes+now.Exhaustion()-2*now.Floor <= quota.Unclaimed()
+	if growth >= 0 && !needed && (full || growth+left-2*now.Floor > quota.Unclaimed()) {
 		return nil
 	}
 	return quota.Claim(bytes)
@@ -174,8 +175,9 @@ func (s *diskSpace) claim(id keyspace.RangeID, bytes int64, g *group) *room.Clai
 // fitsOnlyInstead reports whether a snapshot of that size has no room beside a state of the old size, but would have in its place.
 // A full node must gain an eighth by it, or it would fall behind again at once, and be rebuilt for ever. A learner need not: it is of no use until it has caught up.
 // And it must be full no longer without that state, or it would not be given the replica again.
-func (s *diskSpace) fitsOnlyInstead(bytes, old int64, learner bool) bool {
+func (s *diskSpace) fitsOnlyInstead(id keyspace.RangeID, bytes, old int64, learner bool) bool {
 	now := s.get()
+	now.Kept = max(0, now.Kept-s.rebuilds.keptFor(id)) // that room is this range's own
 	free := now.Free - now.Promised
 	return bytes > free-2*now.Floor && free-now.Kept+old-bytes >= now.Reserve/2 && (!s.full.Load() || (learner || bytes < old-old/8) && free-now.Kept+old >= now.Reserve*5/4)
 }

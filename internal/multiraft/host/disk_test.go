@@ -291,7 +291,7 @@ func TestAFullFollowerIsReplacedOnlyIfItCanBeAddedAgain(t *testing.T) {
 	s.latest.Store(&datadir.Space{Free: 36 * mib, Reserve: 80 * mib, Floor: 10 * mib})
 	s.full.Store(true)
 	for old, want := range map[int64]bool{45 * mib: false, 115 * mib: true} {
-		if got := s.fitsOnlyInstead(old*3/4, old, false); got != want {
+		if got := s.fitsOnlyInstead(2, old*3/4, old, false); got != want {
 			t.Errorf("with a state of %d MiB: %v", old/mib, got)
 		}
 	}

@@ -34,7 +34,8 @@ type group struct {
 	term   atomic.Uint64                       // see replica.Host.Publish
 	leader atomic.Uint32
 	reads  atomic.Pointer[readState]
-	_      [64]byte // every read looks at the above, so it gets cache lines that writes leave alone
+	needed atomic.Bool // its leader last said that no majority with space does without it
+	_      [64]byte    // every read looks at the above, so it gets cache lines that writes leave alone
 
 	durable atomic.Uint64
 	share   admission.Share

@@ -3,6 +3,9 @@ package host
 import (
 	"sync"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -62,6 +65,9 @@ func (h *Host) deliver(m *replica.Message) {
 	if g == nil || g.self != m.To {
 		h.deliverToMissing(m, g)
 		return
+	}
+	if t, needed := m.Raft.GetType(), m.Needed >= health.OnlyReserve; (t == pb.MsgApp || t == pb.MsgHeartbeat) && g.needed.Load() != needed {
+		g.needed.Store(needed)
 	}
 	weight := raftlog.Weight(m.Raft.GetEntries())
 	if weight > 0 && (h.shouldDropAppends(g) || h.shouldPutOff(g.desc.Load(), m) || h.disk.declines(g.desc.Load(), m)) {

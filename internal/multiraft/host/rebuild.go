@@ -25,6 +25,8 @@ type rebuilds struct {
 
 	mu  sync.Mutex // no other lock is taken under it
 	all map[keyspace.RangeID]rebuild
+	// kept has each range's part of what the last review returned.
+	kept map[keyspace.RangeID]int64
 }
 
 type rebuild struct {
@@ -84,6 +86,13 @@ func (r *rebuilds) underWay(id keyspace.RangeID) bool {
 	return r.all[id].erased
 }
 
+// keptFor returns how much of Space.Kept is a range's.
+func (r *rebuilds) keptFor(id keyspace.RangeID) int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.kept[id]
+}
+
 // review ends the rebuilds that are over, and returns the room that the rest still need. It is told the size of the largest snapshot that would fit.
 func (r *rebuilds) review(fits int64) (kept int64) {
 	h := r.host
@@ -91,6 +100,7 @@ func (r *rebuilds) review(fits int64) (kept int64) {
 	all := maps.Clone(r.all)
 	r.mu.Unlock()
 	var awaited keyspace.RangeID
+	parts := map[keyspace.RangeID]int64{}
 	for _, id := range slices.Sorted(maps.Keys(all)) {
 		b, d, g := all[id], h.cfg.RangeOf(id), h.ranges.group(id)
 		if h.cfg.Runtime.Now() > b.until || d != nil && d.Removed(b.old) && d.Voters() >= b.voters {
@@ -106,8 +116,12 @@ func (r *rebuilds) review(fits int64) (kept int64) {
 		} else if awaited == 0 && b.bytes <= fits {
 			awaited = id
 		}
-		kept += max(0, b.bytes-come) + b.bytes/8 // it has then to catch up
+		parts[id] = max(0, b.bytes-come) + b.bytes/8 // it has then to catch up
+		kept += parts[id]
 	}
+	r.mu.Lock()
+	r.kept = parts
+	r.mu.Unlock()
 	r.awaited.Store(uint64(awaited))
 	return kept
 }

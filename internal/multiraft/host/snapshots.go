@@ -32,6 +32,11 @@ func (g *group) SendSnapshot(to keyspace.Member) {
 	})
 }
 
+func (g *group) isNeededVoter() bool {
+	self, _ := g.desc.Load().Member(g.self)
+	return g.needed.Load() && !self.Learner
+}
+
 // snapshotReceiver is the Host as a snapshot.Receiver.
 type snapshotReceiver Host
 
@@ -59,7 +64,7 @@ func (r *snapshotReceiver) Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID
 	fits := func() bool {
 		in.room = h.disk.claim(d.ID, bytes, in.group)
 		if in.room == nil && in.group != nil && h.snapshots.Receiving() == 0 { // other snapshots give their room back
-			if old := in.group.applier.packedSize(); h.disk.fitsOnlyInstead(bytes, old, self.Learner) && h.disk.rebuilds.ask(d, self, bytes, bytes > old) {
+			if old := in.group.applier.packedSize(); h.disk.fitsOnlyInstead(d.ID, bytes, old, self.Learner) && h.disk.rebuilds.ask(d, self, bytes, bytes > old) {
 				refusal = snapshot.NoRoomForBoth
 			}
 		}

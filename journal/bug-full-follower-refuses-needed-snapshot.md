@@ -1,0 +1,16 @@
+# A full follower refused a small snapshot, though its range could not do without it
+
+**How it showed.** One disk of three had 75 MiB free of 1000, so its node declined entries, and the others trimmed their logs. Then another node died, or came back on an empty disk.
+None of eight held carts could be sold until space was freed, and half of their ranges refused reads. The ranges were a few KB each. No answer was wrong.
+
+**Found by.** An independent tester of the core.
+
+**Cause.** A full follower takes entries if their leader says that no majority can do without it. But it refused every snapshot that was no smaller than its state, whatever the leader said.
+
+**Fix.** A replica notes what its leader last said, in an append or a heartbeat. A voter that is needed takes a snapshot on a full disk, if the whole of it, beside the old state, leaves the reserve unexhausted.
+Entries that are needed may go as far. No message has changed.
+
+**Test.** `TestAFullFollowerTakesASnapshotOnlyIfItsRangeNeedsIt` fails without the fix. It also holds the limits: nothing is taken before it is needed, nor if it would exhaust the reserve.
+On real processes all eight carts were sold at the first try, 8 s after either fault.
+
+**Cost.** Such a snapshot draws on the reserve, as the entries would have. A larger range still waits for space. So does one of which the node has no replica, since it [has missed the split](bug-reboot-beside-missed-split.md).
