@@ -219,6 +219,9 @@ func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, rep
 func found(is bool, reply string) string { return map[bool]string{true: reply, false: "nil"}[is] }
 
 func goError(err error) string {
+	if errors.Is(err, client.ErrOverflow) {
+		return "ERR"
+	}
 	for code, kind := range map[string]error{
 		"TRYAGAIN": client.ErrTryAgain, "UNKNOWN": client.ErrUnknown, "STALE": client.ErrStale, "INSUFFICIENT": client.ErrInsufficient,
 		"MISMATCH": client.ErrMismatch, "CONFLICT": client.ErrConflict, "EXPIRED": client.ErrExpired, "RELEASED": client.ErrReleased,

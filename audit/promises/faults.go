@@ -375,6 +375,8 @@ var faults = []Fault{
 	{"suspended-in-turn", "P40", Stage.suspendedInTurn},
 	{"remove-dead", "P60", Stage.removeDead},
 	{"mixed-paths", "P40 P64", Stage.mixedPaths},
+	{"bad-disk-during-moves", "P12 P49 P60", Stage.badDiskDuringMoves},
+	{"power-cuts", "P48 P1", Stage.powerCuts},
 	{"stop-majority", "P40", func(s Stage) { // each hands its leaderships to others that are stopping too
 		some := pick(s.r, s.rest, s.all())
 		s.stop(syscall.SIGTERM, some...)

@@ -136,3 +136,30 @@ func (t *Trial) oneReplica() {
 	}
 	t.audit()
 }
+
+// badDiskDuringMoves brings a node back on an old or empty disk while another is being drained, so that the disk has missed changes of members.
+func (s Stage) badDiskDuringMoves() {
+	n, spoil := s.few[0], pick(s.r, s.restoreDisk, s.restoreDisk, s.emptyDisk)
+	s.copyDisk(n)
+	var spare *Node
+	if len(s.all()) == s.replicas {
+		spare = s.newNode()
+		s.start(spare)
+		s.ready(spare)
+	}
+	drained := s.id(pick(s.r, n, s.rest[0], s.rest[1]))
+	s.larch("node", "drain", drained, "--timeout", between(s.r, 300*time.Millisecond, 3*time.Second).String())
+	s.few = s.few[:1]
+	s.witnessAway(spoil)
+	s.larch("status", "--wait", "60s")
+	s.verb("node", "activate", drained)
+	if spare != nil {
+		spare.mayExit.Store(true)
+		removal := []string{"node", "remove", s.id(spare), "--timeout", "60s"}
+		if out, removed := s.larch(removal...); !s.judge("P60", "remove-after-activate", removed, "at %v: %s", now(), out) {
+			s.wait(2, 3) // so that the run can go on
+			s.verb(removal...)
+		}
+		s.retire(spare)
+	}
+}

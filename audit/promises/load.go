@@ -111,6 +111,15 @@ func (l *Load) command(r *rand.Rand, k *Key) []string {
 
 // send makes one attempt, by the given way if it can, and records it. It returns nil if nothing was sent.
 func (l *Load) send(way string, n *Node, timeout, sendBy time.Duration, words []string) *Op {
+	o := l.attempt(way, n, timeout, sendBy, words)
+	if o != nil {
+		l.add(o)
+	}
+	return o
+}
+
+// attempt is send without the record.
+func (l *Load) attempt(way string, n *Node, timeout, sendBy time.Duration, words []string) *Op {
 	o := &Op{Words: words, Call: now(), Via: way}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
@@ -129,7 +138,6 @@ func (l *Load) send(way string, n *Node, timeout, sendBy time.Duration, words []
 		}
 		o = ops[0]
 	}
-	l.add(o)
 	return o
 }
 
@@ -401,6 +409,8 @@ func (l *Load) start(seed uint64, bulk int) {
 	every(time.Second, detached(l.operator))
 	every(300*time.Millisecond, detached(l.chain))
 	every(200*time.Millisecond, detached(l.loader))
+	every(5*time.Second, detached(l.owner))
+	every(8*time.Second, detached(l.crowd))
 	for i := range bulk {
 		every(30*time.Millisecond, func(r *rand.Rand) { l.bulk(r, []string{"go", "redis"}[i%2]) })
 	}

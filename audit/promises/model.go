@@ -133,7 +133,9 @@ func (s state) stock(o *Op) (state, string) {
 	case "STOCK.RELEASE":
 		e.args, e.status, e.reply = "", "RELEASED", "OK"
 	case "STOCK.ADD":
-		if n := s.onHand + num(w[2]); n >= held {
+		if num(w[2]) > math.MaxInt64-s.onHand {
+			e.reply = "ERR"
+		} else if n := s.onHand + num(w[2]); n >= held {
 			s.kind, s.onHand, e.reply = "stock", n, integer(n)
 		}
 	case "STOCK.SET":
