@@ -40,6 +40,9 @@ func (c *importCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
+	if err := c.checkMaySplit(ctx, source); err != nil {
+		return err
+	}
 
 	bar := newProgressBar(source.Rows)
 	var problems io.Writer = stdout
@@ -105,6 +108,19 @@ func (r *wholeLines) Read(b []byte) (int, error) {
 		err = errors.New("the input is empty or its last line has no end, so it may have been cut short")
 	}
 	return n, err
+}
+
+// checkMaySplit precedes the import's record. A stock-take that was refused after that would be finished by whoever next imports the file.
+func (c *importCmd) checkMaySplit(ctx context.Context, source *bulk.Source) error {
+	if len(source.SplitKeys(c.Ranges)) == 0 {
+		return nil
+	}
+	operator := c.admin()
+	defer operator.Close()
+	if _, err := operator.Status(ctx); errors.Is(err, adminclient.ErrForbidden) {
+		return fmt.Errorf("splitting ahead of the data: %w", err)
+	}
+	return nil
 }
 
 // split gives every node several ranges to work on, and leaves each range room to grow.

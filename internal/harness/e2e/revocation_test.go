@@ -179,6 +179,19 @@ func TestTwoNodesThatCanServeNothingBecomeUnsureOfTheirTokens(t *testing.T) {
 	}
 }
 
+func TestAStockTakeThatIsForbiddenLeavesNothingToFinish(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t)
+	var rows strings.Builder
+	for i := range 20_000 {
+		fmt.Fprintf(&rows, "k%05d,100\n", i)
+	}
+	writer := " --certs " + c.ca + " --token " + c.token("till --role write")
+	c.feed(rows.String(), "import -"+writer).prints("Imported 20,000 of")
+	c.feed(rows.String(), "import - --again --ranges 4"+writer).fails("NOPERM")
+	c.feed(rows.String(), "import -"+writer).prints("imported before")
+}
+
 func TestARefusedTokenHasAReasonOverGRPC(t *testing.T) {
 	t.Parallel()
 	c := startSecure(t)
