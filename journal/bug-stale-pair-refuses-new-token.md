@@ -10,9 +10,10 @@ It also kept that node as its guess at the leader, so every later call went the 
 
 **Fix.** The router passes over a node that denies a token, and asks another voter of the range. The call ends `Unauthenticated` once the voters that have not denied it are no majority, or none of them is in reach.
 A denied copy was not applied, so this is as safe as any other retry. A node's own router still gives up at once: it has let the token in, so a denial can only be news of a revocation.
+An independent attack found that the verbs took their first seed's word likewise. They now ask the other seeds.
 
-**Test.** `TestANodeThatHasNotHeardOfATokenIsPassedOver`, which failed without the fix, and `TestABadTokenIsRefusedAtOnceAndCheaply`.
+**Test.** `TestANodeThatHasNotHeardOfATokenIsPassedOver`, which failed without the fix, and `TestABadTokenIsRefusedAtOnceAndCheaply`. For the verbs, `TestOneSeedsWordOnATokenIsNotFinal` failed too.
 On five real nodes, 600 calls with a revoked token were each refused within 3 ms, also with one and two nodes dead.
 
 **Cost.** A call with a revoked token is refused by two nodes of three, where one did. If the second has just stopped answering, the writes that were sent to it end `UNKNOWN` after 0.4 s, until the client avoids that node.
-A range whose majority is among the nodes that are cut off still denies the new token. Nobody else can serve it, and `token create` names those nodes.
+A verb with a bad token waits for a seed that is frozen. A range whose majority is among the nodes that are cut off still denies the new token. Nobody else can serve it, and `token create` names those nodes.

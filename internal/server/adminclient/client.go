@@ -178,6 +178,7 @@ func callAny[Request, Reply any](ctx context.Context, c *Client, timeout time.Du
 	hosts := seeds.Expand(ctx, c.seeds)
 	outcomes := make(chan outcome, len(hosts))
 	var failures []error
+	var denied error
 	for asked := 0; len(failures) < len(hosts); {
 		var hedge <-chan time.Time
 		if asked < len(hosts) {
@@ -191,11 +192,16 @@ func callAny[Request, Reply any](ctx context.Context, c *Client, timeout time.Du
 		select {
 		case <-hedge:
 		case o := <-outcomes:
-			if o.err == nil || errors.Is(o.err, ErrRefused) {
+			if errors.Is(o.err, errUnknownCaller) { // a seed that is cut off has not heard of a new token
+				denied = o.err
+			} else if o.err == nil || errors.Is(o.err, ErrRefused) {
 				return o.reply, o.err
 			}
 			failures = append(failures, o.err)
 		}
+	}
+	if denied != nil {
+		return none, denied
 	}
 	const shown = 3
 	return none, errors.Join(failures[:min(shown, len(failures))]...)

@@ -2,14 +2,18 @@ package adminclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -96,6 +100,23 @@ func TestVerbsGoByTheMemberThatKnowsMost(t *testing.T) {
 		}
 		if ranges, err := r.published(t.Context(), nil); err != nil || (ranges[0].Epoch == 2) != slices.Contains(c.present, 2) {
 			t.Errorf("%s: the ranges are %v (%v)", name, ranges, err)
+		}
+	}
+}
+
+func TestOneSeedsWordOnATokenIsNotFinal(t *testing.T) {
+	for knownTo, want := range map[string]error{"n3": nil, "nobody": errUnknownCaller} {
+		answer := func(_ context.Context, _ string, _, _ any, conn *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+			if !strings.HasSuffix(conn.Target(), knownTo) {
+				return status.Error(codes.Unauthenticated, "NOAUTH")
+			}
+			return nil
+		}
+		c := New([]string{"n1", "n2", "n3"}, grpc.WithUnaryInterceptor(answer))
+		defer c.Close()
+		c.cluster.Store(1)
+		if _, err := c.fetchRoster(t.Context(), time.Minute); !errors.Is(err, want) {
+			t.Errorf("with a token that is known to %s: %v", knownTo, err)
 		}
 	}
 }
