@@ -159,10 +159,15 @@ func TestARepeatOfASoldCartFailsIfALineIsNotHeld(t *testing.T) {
 			c := s.dial(t)
 			_, err := c.ReserveCart(t.Context(), "cart", time.Minute, twoLines...)
 			check(t, errors.Join(err, c.Commit(t.Context(), "a", "cart")))
-			if _, err = c.ReserveCart(t.Context(), "cart", time.Minute, twoLines[0], twoLines[1], client.Line{Key: "c", Quantity: 1}); !errors.Is(err, client.ErrPartlySold) {
+			cart, err := c.ReserveCart(t.Context(), "cart", time.Minute, twoLines[0], twoLines[1], client.Line{Key: "c", Quantity: 1})
+			if !errors.Is(err, client.ErrPartlySold) {
 				t.Errorf("it ended with %v", err)
 			}
 			s.want(t, "8/0 9/1 9/0")
+			if err := c.CommitCart(t.Context(), cart); !errors.Is(err, client.ErrPartlySold) {
+				t.Errorf("its sale ended with %v", err)
+			}
+			s.want(t, "8/0 8/0 9/0")
 		})
 	}
 }

@@ -132,3 +132,5 @@ The story of a hold that takes effect during a stall has moved from `known-issue
 
 The scenarios no longer catch `no-witness-needed`, `one-witness-is-enough`, `a-majority-of-witnesses-is-enough` and `only-restarts-are-doubted`. [What was heard of the clocks](bug-lag-hides-suspension.md) now stops those copies too.
 Their edits and the scenarios are unchanged. Each is caught by `TestAClockLeapsForANodeThatReturnsUnlessEnoughWitnessesAnswer`.
+
+`TestACartThatIsReservedAgainIsWholeOrReleased` wanted a repeat of a sold cart to succeed though one reserve was unanswered. [That was a wrong answer](bug-changed-repeat-succeeds.md). The case now wants `ErrPartlySold`, still with no release, and a new one wants success when all are answered.
