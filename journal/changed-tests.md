@@ -134,3 +134,4 @@ The scenarios no longer catch `no-witness-needed`, `one-witness-is-enough`, `a-m
 Their edits and the scenarios are unchanged. Each is caught by `TestAClockLeapsForANodeThatReturnsUnlessEnoughWitnessesAnswer`.
 
 `TestACartThatIsReservedAgainIsWholeOrReleased` wanted a repeat of a sold cart to succeed though one reserve was unanswered. [That was a wrong answer](bug-changed-repeat-succeeds.md). The case now wants `ErrPartlySold`, still with no release, and a new one wants success when all are answered.
+An independent review found that as strict, and the earlier changes to the tests of carts sound.
