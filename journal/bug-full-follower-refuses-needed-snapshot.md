@@ -7,10 +7,12 @@ None of eight held carts could be sold until space was freed, and half of their 
 
 **Cause.** A full follower takes entries if their leader says that no majority can do without it. But it refused every snapshot that was no smaller than its state, whatever the leader said.
 
-**Fix.** A replica notes what its leader last said, in an append or a heartbeat. A voter that is needed takes a snapshot on a full disk, if the whole of it, beside the old state, leaves the reserve unexhausted.
-Entries that are needed may go as far. No message has changed.
+**Fix.** A replica notes what its leader last said, in an append or a heartbeat. A voter that is needed takes a snapshot on a full disk, if the whole of it, beside the old state, leaves half of the room for deletes and the ends of holds.
+A tiny one may take more. No message has changed.
 
-**Test.** `TestAFullFollowerTakesASnapshotOnlyIfItsRangeNeedsIt` fails without the fix. It also holds the limits: nothing is taken before it is needed, nor if it would exhaust the reserve.
-On real processes all eight carts were sold at the first try, 8 s after either fault.
+**Tried and failed.** Letting them go on until the reserve was exhausted. After a neighbour's death or mere restart, the snapshots of 250 ranges took it all, and none of 100,000 carts could be sold in ranges that were not behind.
 
-**Cost.** Such a snapshot draws on the reserve, as the entries would have. A larger range still waits for space. So does one of which the node has no replica, since it [has missed the split](bug-reboot-beside-missed-split.md).
+**Test.** `TestAFullFollowerTakesASnapshotOnlyIfItsRangeNeedsIt` fails without the fix. It also holds the limits: nothing is taken before it is needed, nor if it would leave too little for the ends of holds.
+On real processes all eight carts were sold at the first try, 8 s after either fault. Beside 250 ranges that were behind, 500,000 carts were sold in 8 s.
+
+**Cost.** Such snapshots can take half of the room for the ends of holds, and tiny ones more, even if the neighbour only restarts. A range that does not fit in that still waits for space. So does one of which the node has no replica, since it [has missed the split](bug-reboot-beside-missed-split.md).

@@ -329,10 +329,10 @@ func TestAWriteInDoubtIsSettledOnFullDisks(t *testing.T) {
 
 func TestAFullFollowerTakesASnapshotOnlyIfItsRangeNeedsIt(t *testing.T) {
 	t.Parallel()
-	for _, rows := range []int{2, 12} { // the larger would exhaust its reserve
+	for _, rows := range []int{2, 4, 12} { // the second would leave too little for the ends of holds, and the third would exhaust its reserve
 		t.Run(fmt.Sprint(rows), func(t *testing.T) {
 			w := scaledSmallDisk(t, false, 8)
-			w.rowsThatFit = 119
+			w.rowsThatFit = 120
 			w.run(2 * time.Second)
 			mend := w.Isolate(w.small)
 			w.writeUnder("1/", command.Set, 0, rows)

@@ -155,7 +155,7 @@ func (s *diskSpace) declines(d *keyspace.Descriptor, m *replica.Message) bool {
 
 // claim sets aside the space for a range's snapshot of that size, in place of a group's state if g is not nil, or returns nil.
 // One that is smaller than what it replaces may draw on the reserve: the node may have missed the very deletions that would save it.
-// So may one whose replica has been erased to make room for it, and one for a voter that is needed, if the whole of it leaves the reserve unexhausted.
+// So may one whose replica has been erased to make room for it, and one for a voter that is needed, if the whole of it leaves room for deletes and the ends of holds.
 func (s *diskSpace) claim(id keyspace.RangeID, bytes int64, g *group) *room.Claim {
 	quota, growth, now := s.host.cfg.Store.State.Quota(), bytes, s.get()
 	if g != nil {
@@ -165,11 +165,21 @@ func (s *diskSpace) claim(id keyspace.RangeID, bytes int64, g *group) *room.Clai
 	if s.rebuilds.underWay(id) {
 		full, left = false, now.Exhaustion()
 	}
-	needed := g != nil && g.isNeededVoter() && bytes+now.Exhaustion()-2*now.Floor <= quota.Unclaimed()
+	needed := g != nil && g.isNeededVoter() && bytes+keptFromNeeded(now, bytes)-2*now.Floor <= quota.Unclaimed()
 	if growth >= 0 && !needed && (full || growth+left-2*now.Floor > quota.Unclaimed()) {
 		return nil
 	}
 	return quota.Claim(bytes)
+}
+
+// keptFromNeeded returns the free space that a needed voter's snapshot of that size must leave. Its other ranges need
+// the reserve too, and many snapshots come at once. So they get half of what a full follower has, and only tiny ones more.
+func keptFromNeeded(s datadir.Space, bytes int64) int64 {
+	forEnds := max(s.Floor, s.Kept+s.Reserve/2-s.Exhaustion())
+	if bytes <= s.Floor/256 {
+		return s.Exhaustion() + min(s.Floor, forEnds/2)
+	}
+	return s.Exhaustion() + forEnds/2
 }
 
 // fitsOnlyInstead reports whether a snapshot of that size has no room beside a state of the old size, but would have in its place.
