@@ -278,6 +278,18 @@ func TestAStoppingPortWaitsForThePipelineThatIsStillComing(t *testing.T) {
 	c.expect("-TRYAGAIN")
 }
 
+func TestAStoppingPortWaitsForALongPipelineThatPausesBetweenCommands(t *testing.T) {
+	t.Parallel()
+	s := serve(t, new(fake), Config{Timeout: time.Minute})
+	c := s.dial(t)
+	sent := time.Now()
+	c.send(slices.Repeat([]string{"SET k v"}, 100)...)
+	c.expect(slices.Repeat([]string{"OK"}, 100)...)
+	if s.Drain(); time.Since(sent) < bulkPause || time.Since(sent) >= time.Minute {
+		t.Errorf("it would have closed %v after the last of it came", time.Since(sent))
+	}
+}
+
 // timeouts returns a node that answers at once, and tells how long it was given for each call.
 func timeouts() (*fake, <-chan time.Duration) {
 	f, given := new(fake), make(chan time.Duration, 16)

@@ -72,6 +72,9 @@ func (c *conn) fill() error {
 		}
 		return err
 	}
+	if n >= bulkBytes {
+		c.server.bulkAt.Store(int64(p.now.Sub(c.server.started)))
+	}
 	midCommand := c.parser.midCommand()
 	paused := (p.habit == resends || p.habit == listens) && p.now.Sub(p.dryAt) < p.timeout // so this may be more of the same pipeline
 	p.wrote = p.wrote && (p.dryAt.IsZero() || midCommand || !p.idle() || paused)

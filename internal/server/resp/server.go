@@ -67,6 +67,7 @@ type Server struct {
 	turnedAway            atomic.Uint64
 	loaders               atomic.Int32 // connections; see loader
 	writers               atomic.Int32 // connections that have written, and have yet to be answered in full
+	bulkAt                atomic.Int64 // when, since the start, a connection last brought bulkBytes at once
 	draining              atomic.Bool
 }
 
@@ -82,6 +83,12 @@ func New(cfg Config) *Server {
 // Open lets commands through. Until then each is answered TRYAGAIN.
 func (s *Server) Open(n Node) { s.node.Store(&n) }
 
+// Input that comes in full segments may be a long pipeline, though it ends between two commands. TCP can pause it for bulkPause.
+const (
+	bulkBytes = 1 << 10
+	bulkPause = time.Second
+)
+
 // Drain refuses further writes, and returns once those under way have been answered. It precedes
 // the closing of the connections, after which libraries send again whatever they have no answer to.
 func (s *Server) Drain() {
@@ -89,11 +96,16 @@ func (s *Server) Drain() {
 	s.draining.Store(true)
 	// Two quiet looks leave time for a turn that has missed the news, and for clients to read their replies.
 	for quiet, end := 0, time.Now().Add(s.cfg.Timeout+4*period); quiet < 2 && s.Connections() > 0 && time.Now().Before(end); {
-		if quiet++; s.writers.Load() > 0 {
+		if quiet++; s.writers.Load() > 0 || s.bulkMayGoOn() {
 			quiet = 0
 		}
 		time.Sleep(period)
 	}
+}
+
+func (s *Server) bulkMayGoOn() bool {
+	at := time.Duration(s.bulkAt.Load())
+	return at != 0 && time.Since(s.started) < at+bulkPause
 }
 
 // Accept is for a reactor.Reactor to Serve, from one listener.
