@@ -20,6 +20,9 @@ The lead is measured from the last reading that was heard, and grows with our ow
 
 **Cost.** A write gets `TRYAGAIN` or `UNKNOWN` if it began before its node had heard of the range's majority, even if they start in time.
 A write that began with a lead can find a name that is past its window by as much, and get its first answer. So it is for a heartbeat or so after a leap or a pause.
-News of a distant node takes up to 200 ms for each hop, and that looks like a lead too. No format has changed.
+No format has changed.
+
+**Mended later.** News of a distant node was rounded down, by up to a sixteenth of a window, and a node that had just started took that for a lead. An independent tester's deliveries, under names that were 2.9 s past their window,
+then got the old answer. A reading now runs on while it waits to be passed on, within its sixteenth. `TestOldNewsIsNoLeadAndVouchesForNoMore` failed before.
 
 **Thought through, and dropped.** A range could remember every id for longer, by the lag that is allowed. But a name is promised to be free again after the window.

@@ -12,4 +12,4 @@ The callers repeated the deliveries elsewhere. The member woke and led again, an
 **Test.** `TestNoWriteAppliesTwiceThoughItsNodeSleepsWithAMember` and `TestNoWriteAppliesTwiceThoughItsClientSleepsWithAMember`, which failed before. The tester's case, on real processes, now counts each delivery once.
 
 **Cost.** A Go client's write gets `TRYAGAIN` or `UNKNOWN` if it began before its range's leader last started, or when that had heard nothing of the majority for half a window. So it is for those in hand through a restart of every node, however brief.
-Each such write takes the router's lock once on its node, to find its range. Writes to distant ranges are older by the time that news of their voters takes, even on a busy link. No format has changed.
+Each such write takes the router's lock once on its node, to find its range. No format has changed.

@@ -10,7 +10,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
-// Reading is a time that a node's clock has reached.
+// Reading is a time that a node's clock has reached, once it is rounded down.
 type Reading struct {
 	Node keyspace.NodeID
 	Time time.Duration
@@ -119,16 +119,17 @@ func (r *Readings) get(node keyspace.NodeID) known {
 }
 
 // News returns the readings that have changed since a version and can still vouch for something, and the present version.
+// Each has run on since its sample, so that its age does not look like a lead. But it stays within the step that the node is known to have reached.
 func (r *Readings) News(since uint64) (news []Reading, version uint64) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	if since == r.version {
 		return nil, since
 	}
-	oldest := r.Clock.Now() - r.slack()
+	oldest, at := r.Clock.Now()-r.slack(), r.Clock.rt.Now()
 	for node, k := range r.nodes {
 		if k.version > since && k.time >= oldest {
-			news = append(news, Reading{node, k.time})
+			news = append(news, Reading{node, min(k.last.reading+at-k.last.at, k.time+r.step()-1)})
 		}
 	}
 	slices.SortFunc(news, func(a, b Reading) int { return cmp.Compare(a.Node, b.Node) })

@@ -133,6 +133,28 @@ func TestANodeIsSteadyOnlyIfItWasNearForAWholeWindow(t *testing.T) {
 	}
 }
 
+func TestOldNewsIsNoLeadAndVouchesForNoMore(t *testing.T) {
+	m := &machine{}
+	clock := clustertime.NewClock(m)
+	teller := clustertime.Readings{Clock: clock, Window: window}
+	tell := func() *clustertime.Readings {
+		started := &clustertime.Readings{Clock: clock, Window: window}
+		news, _ := teller.News(0)
+		started.Hear(news[0])
+		return started
+	}
+	m.now = time.Hour
+	teller.Hear(clustertime.Reading{Node: 1, Time: m.now})
+	m.now += window / 20
+	if older := m.now - tell().Timestamp(1, m.now); older != 0 {
+		t.Errorf("a node that has just started makes a copy older by %v", older)
+	}
+	m.now += window / 4
+	if lag := tell().Lag(1); lag != teller.Lag(1) {
+		t.Errorf("a lag of %v is passed on as %v", teller.Lag(1), lag)
+	}
+}
+
 func TestAReadingIsNewsOnceAndNotForLong(t *testing.T) {
 	m := &machine{}
 	r := clustertime.Readings{Clock: clustertime.NewClock(m), Window: window}
