@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -301,6 +302,24 @@ func leapAndSleep(seed uint64) error {
 	heal()
 	w.Run(warpWindow)
 	return w.countedOnce(b)
+}
+
+// After a pause, a node dates the first command of each open connection from before that.
+func TestANameIsFreeAfterItsWindowThoughItsCommandIsDatedEarly(t *testing.T) {
+	t.Parallel()
+	w := newTimeWarp(0)
+	defer w.Close()
+	m := w.Machines[0]
+	b := &bump{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.StockAdd, N: 1, ID: "id"}}}}
+	w.ask(m.Router(), b.Request)
+	w.Run(warpWindow)
+	b.IssuedAt = m.Member().Clock.Now()
+	w.Run(warpWindow / 2)
+	var shown error
+	if w.ask(m.Router(), b.Request).Status == command.Done && w.count(b) != 2 {
+		shown = errors.New("a new delivery was acknowledged, and not counted")
+	}
+	knownissue.Expect(t, "early-date-keeps-name", shown)
 }
 
 // A node that has just started cannot tell how far behind the members are that it has yet to hear.
