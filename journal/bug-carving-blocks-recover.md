@@ -5,7 +5,7 @@ That failed, blaming the node's disk, and no other range was recovered, however 
 
 **Found by.** An independent tester of the operator's tools.
 
-**Cause.** Only the directory gives ids, and the plan did not ask whether there would be one. Reforms wait for carvings, since they have the carved replicas erased.
+**Cause.** Only the directory gave ids, and the plan did not ask whether there would be one. Reforms wait for carvings, since they have the carved replicas erased.
 
 **Fix.** If the directory has no leader and no remedy, a remedy that needs an id is planned as none: "the directory comes first". So is the reform of the same range. All others go ahead.
 

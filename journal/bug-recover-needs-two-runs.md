@@ -7,8 +7,8 @@ Its node waits five seconds for an id, so it failed if that reform took longer. 
 
 **Cause.** The two were applied together.
 
-**Fix.** A carving that needs an id begins when the directory's remedy has ended. Other carvings still begin at once, before their replicas can be erased.
+**Fix.** A run that recovers the directory asks it for no ids: [it draws them itself](bug-directory-first-erases-kept-keys.md).
 
-**Test.** `TestRecoverReformsTheDirectoryFirstAndCarvesNext`.
+**Test.** `TestRecoverCarvesFirstAndReformsTheDirectoryLast`.
 
-**Cost.** None. **Tried and failed.** Nothing.
+**Cost.** None. **Tried and failed.** Reforming the directory first. It had the replicas erased that were to be carved.

@@ -22,6 +22,7 @@ Changes that only follow a renamed function or a new format, or only add cases, 
 |---|---|---|
 | `harness/check`, `rules`, the models, `audit/contract.py`, `audit/shelves` | A refusal for the wrong type or for overflow is remembered, as the contract now says. | Stricter. |
 | `TestKilledImportKeepsSales` | It allows no row in doubt, and adds a row that sold out, one that was deleted and a run that wakes. | Stricter. Tried. |
+| `TestRecoverReformsTheDirectoryFirstAndCarvesNext` | It is now `TestRecoverCarvesFirstAndReformsTheDirectoryLast`. [The order that it required lost keys](bug-directory-first-erases-kept-keys.md). This came after the review. | The old order was the bug. One run must still do all, and no node may be left to ask a lost directory for an id. Tried. |
 | `FuzzRecovery` | [A whole batch that is not understood](bug-make-fuzz-fails.md) is no damage, and must be left alone. | The old test was wrong. Nothing else is excused. |
 | `TestFind` | One seed of two is no longer believed, so its cases have two. | The old case was the bug. Tried. |
 | `TestErrorCodes` | [A `DEL` of both kinds](bug-del-of-both-kinds.md) gives its count. `UNKNOWN` is still required where a key is out of reach. | The old case was the bug. |

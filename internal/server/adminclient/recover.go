@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -403,8 +405,15 @@ func (c *Client) Recover(ctx context.Context, confirmed []Remedy) error {
 	if err != nil {
 		return err
 	}
+	plan := r.plan(views)
+	withDirectory := slices.ContainsFunc(confirmed, func(r Remedy) bool { return r.Range == keyspace.DirectoryRange })
+	if withDirectory {
+		if err := objectToDirectory(plan, confirmed); err != nil {
+			return err
+		}
+	}
 	current := map[remedyKey]Remedy{}
-	for _, remedy := range r.plan(views) {
+	for _, remedy := range plan {
 		current[remedy.key()] = remedy
 	}
 	generation := nextGeneration(views, time.Now())
@@ -417,7 +426,7 @@ func (c *Client) Recover(ctx context.Context, confirmed []Remedy) error {
 				continue
 			}
 			all.Go(func() error {
-				if err := r.apply(ctx, remedy, current[remedy.key()], generation); err != nil {
+				if err := r.apply(ctx, remedy, current[remedy.key()], generation, withDirectory); err != nil {
 					failures[i] = fmt.Errorf("%s: %w", remedy.Name(), err)
 				}
 				return nil
@@ -434,19 +443,41 @@ func (c *Client) Recover(ctx context.Context, confirmed []Remedy) error {
 	return nil
 }
 
-// phases is how many sets of remedies are applied, each when the one before has ended.
-const phases = 3
+// phases is how many sets of remedies are applied, each when the one before has succeeded.
+const phases = 4
 
-// phase puts carvings before other ranges, since one that has a leader again has the replicas that it has left out erased. Those that need ids wait for the directory.
+// phase puts whatever goes on from a replica before whatever could have it erased. A range that has a leader again
+// does that to the replicas that it has left out, and the directory to every replica that it knows to be removed.
 func (r Remedy) phase() int {
 	switch {
 	case r.Range == keyspace.DirectoryRange:
-		return 0
+		return 2
 	case r.Action == Carve:
-		return count(r.needsID())
+		return 0
+	case r.Action == Reform:
+		return 1
 	}
-	return phases - 1
+	return 3
 }
+
+// objectToDirectory refuses to bring the directory back without the remedies that go on from removed replicas.
+func objectToDirectory(plan, confirmed []Remedy) error {
+	var left []string
+	for _, remedy := range plan {
+		chosen := slices.ContainsFunc(confirmed, func(c Remedy) bool { return c.key() == remedy.key() })
+		if !chosen && (remedy.Action == Carve || remedy.Action == Reform) && !remedy.view.isMember(remedy.view.best()) {
+			left = append(left, fmt.Sprint(remedy.Range))
+		}
+	}
+	if len(left) == 0 {
+		return nil
+	}
+	return fmt.Errorf("nothing changed, since the directory would have the last replicas of some keys erased; run larch recover again, and add %s to any --range",
+		strings.Join(slices.Compact(left), ","))
+}
+
+// drawRangeID stands in for a directory that must not come back yet. Its own ids never get so high, and these are still exact in JSON.
+func drawRangeID() keyspace.RangeID { return 1<<52 + rand.N[keyspace.RangeID](1<<52) }
 
 type remedyKey struct {
 	Label
@@ -469,7 +500,8 @@ func nextGeneration(views []*view, now time.Time) uint32 {
 
 var errChanged = errors.New("left alone, because its state has changed; run larch recover again")
 
-func (r *roster) apply(ctx context.Context, confirmed, current Remedy, generation uint32) error {
+// apply carries out one remedy. A piece that has no id gets one from its node, which asks the directory, unless drawIDs is set.
+func (r *roster) apply(ctx context.Context, confirmed, current Remedy, generation uint32, drawIDs bool) error {
 	if current.Action != confirmed.Action || !slices.Equal(current.On, confirmed.On) || !slices.Equal(current.Pieces, confirmed.Pieces) || current.KeptIndex < confirmed.KeptIndex {
 		return errChanged
 	}
@@ -484,6 +516,9 @@ func (r *roster) apply(ctx context.Context, confirmed, current Remedy, generatio
 		}
 		request.Step = map[Action]adminpb.RecoverRequest_Step{Reform: adminpb.RecoverRequest_REFORM, Carve: adminpb.RecoverRequest_CARVE}[current.Action]
 		for _, p := range current.Pieces {
+			if p.Range == 0 && drawIDs {
+				p.Range = drawRangeID()
+			}
 			request.Pieces = append(request.Pieces, &adminpb.Range{Id: uint64(p.Range), Start: []byte(p.Start), End: []byte(p.End)})
 		}
 	}

@@ -2,8 +2,10 @@ package adminclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -12,58 +14,116 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
-// A node that is asked for a piece's id waits five seconds for the directory, which may take longer to reform.
-func TestRecoverReformsTheDirectoryFirstAndCarvesNext(t *testing.T) {
-	directory, stale, parent := bounded(1, "", "", 4), bounded(2, "", "", 3), bounded(2, "", "m", 4)
+// survivors stands in for n1 and n4, which are all that is left. n4 has the directory, and r2 as it is after a split. n1 has r2 from
+// before that, and r3. Once the directory is back, n1 hears that it was removed from both. Until then no node has an id to give.
+type survivors struct {
+	published *adminpb.DirectoryReply
+	replicas  map[uint32][]*adminpb.Replica
+	refused   uint64 // a range whose remedy fails
+
+	mu    sync.Mutex
+	steps []string
+}
+
+// newSurvivors takes whether the directory has applied n1's removal from r3, or only has that in its log.
+func newSurvivors(applied bool) *survivors {
+	directory, stale, parent, old := bounded(1, "", "", 4), bounded(2, "", "t", 3), bounded(2, "", "m", 4), bounded(3, "t", "", 3)
 	parent.Epoch = 5
-	dir := &adminpb.DirectoryReply{Cluster: 1, Replicas: 3, Ranges: []*adminpb.Range{directory, parent}}
-	for id := uint32(1); id <= 4; id++ {
-		dir.Nodes = append(dir.Nodes, &adminpb.Node{Id: id, Addr: fmt.Sprint("n", id)})
+	moved := old
+	if applied {
+		moved = bounded(3, "t", "", 4)
+		moved.Epoch, moved.Members, parent.Members = 5, moved.Members[1:], parent.Members[1:]
 	}
-	replicas := map[uint32][]*adminpb.Replica{1: {replicaOf(stale, 1, 1, 5)}, 4: {replicaOf(directory, 4, 1, 9), replicaOf(parent, 4, 1, 9)}}
-	synctest.Test(t, func(t *testing.T) {
-		var mu sync.Mutex
-		var steps []string
-		note := func(step string) {
-			mu.Lock()
-			defer mu.Unlock()
-			steps = append(steps, step)
-		}
-		answer := func(_ context.Context, _ string, request, reply any, conn *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
-			var node uint32
-			if fmt.Sscanf(conn.Target(), "passthrough:///n%d", &node); replicas[node] == nil {
-				return context.DeadlineExceeded
-			}
-			switch reply := reply.(type) {
-			case *adminpb.DirectoryReply:
-				proto.Merge(reply, dir)
-				reply.Node = node
-			case *adminpb.ReplicaList:
-				reply.Replicas = replicas[node]
-			case *adminpb.RecoverReply:
-				asked := request.(*adminpb.RecoverRequest)
-				reply.Replica = replicas[node][slices.IndexFunc(replicas[node], func(r *adminpb.Replica) bool { return r.Range.Id == asked.Range.Id })]
-				if asked.Step != adminpb.RecoverRequest_HALT {
-					note(fmt.Sprintf("%v r%d", asked.Step, asked.Range.Id))
-					time.Sleep(6 * time.Second)
-					note("done")
-				}
-			}
+	s := &survivors{
+		published: &adminpb.DirectoryReply{Cluster: 1, Replicas: 3, Ranges: []*adminpb.Range{directory, parent, moved}},
+		replicas: map[uint32][]*adminpb.Replica{
+			1: {replicaOf(stale, 1, 1, 5), replicaOf(old, 1, 1, 5)},
+			4: {replicaOf(directory, 4, 1, 9), replicaOf(parent, 4, 1, 9)},
+		},
+	}
+	for id := uint32(1); id <= 4; id++ {
+		s.published.Nodes = append(s.published.Nodes, &adminpb.Node{Id: id, Addr: fmt.Sprint("n", id)})
+	}
+	return s
+}
+
+func (s *survivors) answer(_ context.Context, _ string, request, reply any, conn *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+	var node uint32
+	if fmt.Sscanf(conn.Target(), "passthrough:///n%d", &node); s.replicas[node] == nil {
+		return context.DeadlineExceeded
+	}
+	switch reply := reply.(type) {
+	case *adminpb.DirectoryReply:
+		proto.Merge(reply, s.published)
+		reply.Node = node
+	case *adminpb.ReplicaList:
+		reply.Replicas = s.replicas[node]
+	case *adminpb.RecoverReply:
+		asked := request.(*adminpb.RecoverRequest)
+		reply.Replica = s.replicas[node][slices.IndexFunc(s.replicas[node], func(r *adminpb.Replica) bool { return r.Range.Id == asked.Range.Id })]
+		if asked.Step == adminpb.RecoverRequest_HALT {
 			return nil
 		}
-		c := New([]string{"n1", "n4"}, grpc.WithUnaryInterceptor(answer))
-		defer c.Close()
-		plan, err := c.PlanRecovery(t.Context())
-		if err == nil {
-			err = c.Recover(t.Context(), plan)
+		time.Sleep(time.Duration(asked.Range.Id) * time.Second) // so of those that begin together, the directory ends first
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		unnumbered := slices.ContainsFunc(asked.Pieces, func(p *adminpb.Range) bool { return p.Id == 0 })
+		if back := slices.Contains(s.steps, "REFORM r1"); back && node == 1 || !back && unnumbered || asked.Range.Id == s.refused {
+			return errors.New("no such replica, no id, or no room")
 		}
-		if want := []string{"REFORM r1", "done", "CARVE r2", "done", "REFORM r2", "done"}; err != nil || !slices.Equal(steps, want) {
+		s.steps = append(s.steps, fmt.Sprintf("%v r%d", asked.Step, asked.Range.Id))
+	}
+	return nil
+}
+
+// recoverOnly carries out the plan for some ranges, and returns the steps that took effect.
+func (s *survivors) recoverOnly(t *testing.T, ranges ...keyspace.RangeID) (steps string, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New([]string{"n1", "n4"}, grpc.WithUnaryInterceptor(s.answer))
+		defer c.Close()
+		var plan []Remedy
+		if plan, err = c.PlanRecovery(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		err = c.Recover(t.Context(), slices.DeleteFunc(plan, func(r Remedy) bool { return !slices.Contains(ranges, r.Range) }))
+	})
+	return strings.Join(s.steps, ", "), err
+}
+
+func TestRecoverCarvesFirstAndReformsTheDirectoryLast(t *testing.T) {
+	for _, applied := range []bool{true, false} {
+		if steps, err := newSurvivors(applied).recoverOnly(t, 1, 2, 3); err != nil || steps != "CARVE r2, REFORM r2, REFORM r3, REFORM r1" {
 			t.Errorf("the steps were %q, and the error %v", steps, err)
 		}
-	})
+	}
+}
+
+func TestTheDirectoryWaitsForARemedyThatFailed(t *testing.T) {
+	s := newSurvivors(true)
+	s.refused = 3
+	if steps, err := s.recoverOnly(t, 1, 2, 3); err == nil || steps != "CARVE r2, REFORM r2" {
+		t.Errorf("the steps were %q, and the error %v", steps, err)
+	}
+}
+
+func TestTheDirectoryIsNotRecoveredWithoutWhatItWouldHaveErased(t *testing.T) {
+	if steps, err := newSurvivors(true).recoverOnly(t, 1); steps != "" || !strings.Contains(fmt.Sprint(err), "add 2,3 to") {
+		t.Errorf("the steps were %q, and the error %v", steps, err)
+	}
+}
+
+func TestTheDirectoryAloneErasesNothingByARemovalThatIsOnlyInItsLog(t *testing.T) {
+	s := newSurvivors(false)
+	var shown error
+	if steps, _ := s.recoverOnly(t, 1); steps != "" {
+		_, shown = s.recoverOnly(t, 3)
+	}
+	knownissue.Expect(t, "directory-alone-erases-replica", shown)
 }
 
 func TestALaterRoundGivesUpNoNodeThatTheFirstHeard(t *testing.T) {

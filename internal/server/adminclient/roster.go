@@ -226,7 +226,7 @@ func assemble(known []*adminpb.Range, replicas []*adminpb.Replica) []*view {
 	}
 	for _, r := range replicas {
 		v := byID[r.Range.Id]
-		if !slices.ContainsFunc(v.Members, func(m *adminpb.Member) bool { return m.Replica == r.Id && m.Node == r.Node }) {
+		if !v.isMember(r) {
 			v.removed = append(v.removed, r)
 			continue
 		}
@@ -242,6 +242,10 @@ func assemble(known []*adminpb.Range, replicas []*adminpb.Replica) []*view {
 	}
 	views := slices.SortedFunc(maps.Values(byID), func(a, b *view) int { return inKeyOrder(a.Range, b.Range) })
 	return keyspace.WithoutReclaimed(views, func(v *view) *keyspace.Descriptor { return adminpb.DecodeBounds(v.Range) })
+}
+
+func (v *view) isMember(r *adminpb.Replica) bool {
+	return slices.ContainsFunc(v.Members, func(m *adminpb.Member) bool { return m.Replica == r.Id && m.Node == r.Node })
 }
 
 // leaderHasMajority leaves out the followers that are waiting to recover. The leader counts them
