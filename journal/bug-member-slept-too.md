@@ -13,3 +13,6 @@ The callers repeated the deliveries elsewhere. The member woke and led again, an
 
 **Cost.** A Go client's write gets `TRYAGAIN` or `UNKNOWN` if it began before its range's leader last started, or when that had heard nothing of the majority for half a window. So it is for those in hand through a restart of every node, however brief.
 Each such write takes the router's lock once on its node, to find its range. No format has changed.
+
+**Mended later.** The client did not know why such a write was refused, and sent it again until its time was up. An independent tester saw that after a restart of half a second.
+The refusal now has the cause `Undated`, on which the client gives up at once. An older client ignores that cause. `TestAClientsWriteDoesNotHangOnceEveryNodeHasRestarted` failed before.

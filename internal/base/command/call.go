@@ -217,6 +217,8 @@ const (
 	Storage
 	// Unreachable means that the reply is a link's own, or that of a node which takes no calls at all from this caller just now.
 	Unreachable
+	// Undated means that a copy was Stale because the node could not vouch for its timestamp. Nor could it for a later copy.
+	Undated
 )
 
 var causeTexts = [...]string{
@@ -224,6 +226,7 @@ var causeTexts = [...]string{
 	Memory:      "the node has no memory to spare for this command just now",
 	Storage:     "the node's store is behind with compacting",
 	Unreachable: "the node cannot be reached",
+	Undated:     "the node could not tell how old the command was",
 }
 
 // String explains c to a person.

@@ -218,6 +218,28 @@ func sleepWithAMember(seed uint64, byClient bool) error {
 	return cmp.Or(w.countedOnce(b), w.Failure())
 }
 
+// Nodes that have just started cannot vouch for a write that began before, however often it is sent.
+func TestAClientsWriteDoesNotHangOnceEveryNodeHasRestarted(t *testing.T) {
+	t.Parallel()
+	w := newTimeWarp(0)
+	defer w.Close()
+	w.Run(2 * warpWindow)
+	w.ask(w.clients[0], command.Request{Key: "k", Commands: []command.Command{{Op: command.Get}}}) // or the client would leap by the quiet spell
+	for _, m := range w.Machines {
+		m.Kill()
+	}
+	w.After(500*time.Millisecond, func() {
+		for _, m := range w.Machines {
+			m.Start()
+		}
+	})
+	began := w.Now()
+	c := w.ask(w.clients[0], command.Request{Key: "k", Commands: []command.Command{{Op: command.StockAdd, N: 1, ID: "id"}}})
+	if took := w.Now() - began; took > 2500*time.Millisecond {
+		t.Errorf("it ended %v after %v", c.Status, took)
+	}
+}
+
 // A lag that is too small to be held against the others still hides as much of a suspension.
 func TestALateRepeatIsKnownThoughItsNodeSleepsUnheard(t *testing.T) {
 	t.Parallel()

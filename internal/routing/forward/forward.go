@@ -94,13 +94,28 @@ func (l *Links) Send(node keyspace.NodeID, calls []*command.Call) {
 func (l *Links) Submit(calls []*command.Call) {
 	for _, c := range calls {
 		if l.cfg.Timestamp != nil && c.Writes() && !c.System() {
-			c.IssuedAt = l.cfg.Timestamp(l.cfg.Self, l.cfg.Locate(&c.Request), c.IssuedAt)
+			given := c.IssuedAt
+			if c.IssuedAt = l.cfg.Timestamp(l.cfg.Self, l.cfg.Locate(&c.Request), given); c.IssuedAt == 0 && given != 0 {
+				c.Caller = undated{c.Caller}
+			}
 		}
 		if c.Forward {
 			c.Caller = onward{l, c.Caller}
 		}
 	}
 	l.cfg.Host.Submit(calls)
+}
+
+// undated stands in for the caller of a write that goes as one of any age.
+type undated struct{ caller command.Caller }
+
+// Answer says why it was refused, or the client would try again until its time was up.
+func (u undated) Answer(c *command.Call) {
+	if c.Status == command.Stale {
+		c.Cause = command.Undated
+	}
+	c.Caller = u.caller
+	c.Caller.Answer(c)
 }
 
 // onward stands in for the caller of a call that has Forward.

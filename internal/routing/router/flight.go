@@ -418,7 +418,7 @@ func (r *Router) judgeStale(w *work, f *flight, a *attempt) {
 	f.age = r.ageOf(w, f)
 	f.refusal = ageUnknown
 	switch {
-	case f.age == young && a.IssuedAt == 0 && !f.resumed: // no later copy would do better
+	case f.age == young && (a.IssuedAt == 0 || a.Cause == command.Undated) && !f.resumed: // no later copy would do better
 		r.giveUp(w, f)
 	case f.age == young, f.resumed && whenSent == young:
 		// Only a copy that was sent after the window takes the range's time past the timestamps of all the others.
