@@ -8,7 +8,7 @@ The two came back on a whole network, gave up to 1,833 old counts, and acknowled
 **Cause.** A node that is just back does not doubt a later generation's stay, if it knows nothing against it. But one that heard nobody was not taken to be just back, since it may serve what needs nobody.
 So it kept the survivor out until its wait for news had ended. The wait for proof against a copy had just been lengthened by two seconds, and before that one run lost 8 writes.
 
-**Fix.** A node is just back until it may serve all its ranges (`doubtedStay`). That longer wait [has since been undone](bug-copy-outruns-proof.md).
+**Fix.** A node is just back until it may serve all its ranges (`doubtedStay`). That longer wait [was undone, and later made in another way](bug-copy-outruns-proof.md).
 
 **Test.** `TestNodesThatWereUnpluggedHearASurvivorThatHasRebootedAtOnce`. On real processes three runs then lost nothing.
 

@@ -113,7 +113,7 @@ Four mutants had come to survive, since fixes shifted the simulator's draws and 
 `fast-follower-passes-a-change`, `leader-quiesces-on-laggard` and `needless-fetch-holds-up-writes`. Their edits and their scenarios
 are unchanged. Each is now caught by a new test in the replica's package, which forces its case.
 
-Two fixes were undone, for [lost writes](bug-copy-outruns-proof.md) and [a double count](bug-old-write-hurries-reads.md). Their new tests are now expected to fail, and one that held an exception to the first has gone with it.
+Two fixes were undone, for [lost writes](bug-copy-outruns-proof.md) and [a double count](bug-old-write-hurries-reads.md). Their new tests became expected failures, and one that held an exception to the first went with it. The first has since been mended.
 
 `TestANodeIsBehindOnlyForWritesThatBeganInALapse` now requires that a node [is behind until it is first heard of](bug-lag-hides-suspension.md), where it required the opposite. That is a lapse, so the test waits two windows before its next.
 `TestALateRepeatIsKnownThoughItsNodeSleepsUnheard` repeats later, and has more cases.

@@ -27,7 +27,7 @@ They also named four things that this journal had never explained.
 | [A pair of nodes stayed apart after a reboot](separate-machines.md#a-link-that-did-not-come-back) | Not examined again. Such a pair now [goes on serving, and is named in `larch status`](bug-one-dead-link.md). |
 | [Commands given up after nodes had moved](../docs/faults.md) | Not examined. |
 
-These were suspected while the bugs were mended, by reading. None has been reproduced, and none has a test.
+These were suspected while the bugs were mended, by reading. None had then been reproduced, or had a test.
 
 | Suspicion | Outcome |
 |---|---|
@@ -60,7 +60,7 @@ The latest attacks left these.
 |---|---|
 | After most of a range's disks were restored from earlier backups than the rest, a replica from a later one stays "catching up after a reboot", and `larch recover` finds nothing to do | Seen, on older builds too. It has committed beyond its leader. Only a minority of old disks is promised for. Emptying that node was not tried. |
 | A seed that has seen a node go further takes 6 s to admit its restored folder while the directory is down, and the node asks for only 5 | Seen in a unit test, and not on real nodes |
-| Nodes that were given up take 6 s to hear a survivor that came from a backup and has rebooted since, and serve meanwhile | Likewise |
+| Nodes that were given up take 6 s to hear a survivor that came from a backup and has rebooted since, and serve meanwhile | Likewise. [Their wait is now longer](bug-pair-doubts-rebooted-nodes.md), and this was not tried again. |
 | A leader that is just back waits without a limit for a page of the directory, which may be behind a snapshot on a narrow link | Not staged |
 | Snapshots go at 64 MiB a second from each sender, so a node with over about 8 GB may miss the 60 s | Not staged |
 | `larch status` does not notice keys that no range holds | Not staged. `larch verify` does. |
