@@ -22,7 +22,7 @@ Changes that only follow a renamed function or a new format, or only add cases, 
 |---|---|---|
 | `harness/check`, `rules`, the models, `audit/contract.py`, `audit/shelves` | A refusal for the wrong type or for overflow is remembered, as the contract now says. | Stricter. |
 | `TestKilledImportKeepsSales` | It allows no row in doubt, and adds a row that sold out, one that was deleted and a run that wakes. | Stricter. Tried. |
-| `TestRecoverReformsTheDirectoryFirstAndCarvesNext` | It is now `TestRecoverCarvesFirstAndReformsTheDirectoryLast`. [The order that it required lost keys](bug-directory-first-erases-kept-keys.md). This came after the review. | The old order was the bug. One run must still do all, and no node may be left to ask a lost directory for an id. Tried. |
+| `TestRecoverReformsTheDirectoryFirstAndCarvesNext` | It is now `TestRecoverCarvesFirstAndReformsTheDirectoryLast`. [The order that it required lost keys](bug-directory-first-erases-kept-keys.md). A later review judged it: see the end of this page. | The old order was the bug. One run must still do all, and no node may be left to ask a lost directory for an id. Tried. |
 | `FuzzRecovery` | [A whole batch that is not understood](bug-make-fuzz-fails.md) is no damage, and must be left alone. | The old test was wrong. Nothing else is excused. |
 | `TestFind` | One seed of two is no longer believed, so its cases have two. | The old case was the bug. Tried. |
 | `TestErrorCodes` | [A `DEL` of both kinds](bug-del-of-both-kinds.md) gives its count. `UNKNOWN` is still required where a key is out of reach. | The old case was the bug. |
@@ -136,3 +136,23 @@ Their edits and the scenarios are unchanged. Each is caught by `TestAClockLeapsF
 
 `TestACartThatIsReservedAgainIsWholeOrReleased` wanted a repeat of a sold cart to succeed though one reserve was unanswered. [That was a wrong answer](bug-changed-repeat-succeeds.md). The case now wants `ErrPartlySold`, still with no release, and a new one wants success when all are answered.
 An independent review found that as strict, and the earlier changes to the tests of carts sound.
+
+## Since `0ee2d1f`
+
+An independent review read every change since then to a test that already existed. It put in fifteen bugs, of which the tests caught fourteen, and ran the seven mutants that are new or changed.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The tests of package certs | They shake hands through `certs.Server`. | As strict, and nearer to a real port. Tried, with five bugs. |
+| `TestWhatALibraryKeptWhileANodeWithTokensWasFullIsAsOldAsThat` | An expected failure became an ordinary test. | As strict. Tried. What its comment asked was never checked, and is given up: [Security](../docs/security.md#what-this-does-not-protect-against) says so. |
+| The four mutants of witnesses | A unit test catches them, where scenarios did. | Each is caught. But only the leap is checked: no story shows any longer that a write counts twice without it. |
+| Mutant `distant-nodes-trusted` | Its edit follows a field that was merged with another. | The same bug, and still caught. |
+| `TestANodeIsBehindOnlyForWritesThatBeganInALapse` | A node is behind until it is first heard of. | The old case was the bug. The others are as strict. Tried. |
+| `TestALateRepeatIsKnownThoughItsNodeSleepsUnheard`, `TestNoWriteAppliesTwiceThoughItsNodeRestartsAndSleeps` | They are ordinary tests. The first repeats later, in four cases. | Stricter. The first was tried. |
+| The two tests of a node that is just back, and the story that moved to `only-what-waited-is-postponed` | They are ordinary tests. | As strict, or stricter. The one of a node that hears most of its directory was tried. |
+| `TestADiskErrorInSyncingTheFolderIsNoPanic` | It is an ordinary test, and requires that the node stops with the disk's error. | Stricter. Tried. |
+| `TestRecoverCarvesFirstAndReformsTheDirectoryLast` | It requires the new order. | As strict. Tried, with the old order and with no ids drawn. |
+| `TestACartIsSoldWholeThoughAnEarlierReserveIsStillFailing` | It wants the sale to sell nothing and say `ErrReleased`. As an expected failure it had wanted every line sold. | It holds the promise, which is all lines or none, and it now checks the counts. Tried. |
+| `TestACartThatIsReservedAgainIsWholeOrReleased`, `TestARefusedRepeatOfASoldCartReleasesTheLineThatItAdded` | See above. | As strict. No case allows a release that it forbade. |
+| `TestACartsReleasesAndSalesWaitOutAnOverload` | It lets a sale's claim pass. | As strict for commits. Tried. No test of carts fails if the claim itself gives up under an overload, which was the fifteenth bug. Such a sale would sell nothing. |
+| The model of `audit/promises` | An addition that overflows must be `ERR`. | Stricter, with a doctored record. |
