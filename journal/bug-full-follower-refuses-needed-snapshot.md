@@ -16,3 +16,4 @@ A tiny one may take more. No message has changed.
 On real processes all eight carts were sold at the first try, 8 s after either fault. Beside 250 ranges that were behind, 500,000 carts were sold in 8 s.
 
 **Cost.** Such snapshots can take half of the room for the ends of holds, and tiny ones more, even if the neighbour only restarts. A range that does not fit in that still waits for space. So does one of which the node has no replica, since it [has missed the split](bug-reboot-beside-missed-split.md).
+On disks of 400 MiB, which keep only 10 MiB for the ends of holds, an independent tester then sold 94,000 of 100,000 held carts, where all had been sold before. In one run of four the node exhausted its reserve with no fault, and sold none. The cause of that was not found.

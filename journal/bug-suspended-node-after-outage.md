@@ -16,7 +16,7 @@ A leap also ate into callers' deadlines, which are in cluster time, so the route
 A lone survivor meets nobody, and so goes on taking writes.
 
 **Test.** Scenarios `suspended-after-outage` and `suspended-client`, which catch the mutants `no-witness-needed`, `idle-cluster-time-not-recorded` and `client-ignores-eras`. The first of those [now takes a unit test](changed-tests.md).
-`restart-has-a-witness` shows that an ordinary restart refuses nothing. `TestNoWriteAppliesTwiceThroughSuspensions` draws such stories at random; it fails without the leap, and passed 120 seeds with it.
+`restart-has-a-witness` shows that an ordinary restart refuses nothing. `TestNoWriteAppliesTwiceThroughSuspensions` draws such stories at random; it failed without the leap until [a later fix](bug-lag-hides-suspension.md) stopped those copies too, and passed 120 seeds with it.
 
 **Cost.** When a node restarts, writes in hand wait for one round trip. After an outage of about a window they get `TRYAGAIN` or `UNKNOWN`, as may a Go client's first.
 Heartbeats carry the era, which changes the nodes' wire format. The client's stream has it in spare bits of the node's run, and the topology in a new field.

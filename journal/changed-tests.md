@@ -145,7 +145,7 @@ An independent review read every change since then to a test that already existe
 |---|---|---|
 | The tests of package certs | They shake hands through `certs.Server`. | As strict, and nearer to a real port. Tried, with five bugs. |
 | `TestWhatALibraryKeptWhileANodeWithTokensWasFullIsAsOldAsThat` | An expected failure became an ordinary test. | As strict. Tried. What its comment asked was never checked, and is given up: [Security](../docs/security.md#what-this-does-not-protect-against) says so. |
-| The four mutants of witnesses | A unit test catches them, where scenarios did. | Each is caught. But only the leap is checked: no story shows any longer that a write counts twice without it. |
+| The four mutants of witnesses | A unit test catches them, where scenarios did. | Each is caught, though that test checks the leap and not a count. With no leap at all, `TestNoWriteAppliesTwiceThoughItsClientSleepsWithAMember` fails too. |
 | Mutant `distant-nodes-trusted` | Its edit follows a field that was merged with another. | The same bug, and still caught. |
 | `TestANodeIsBehindOnlyForWritesThatBeganInALapse` | A node is behind until it is first heard of. | The old case was the bug. The others are as strict. Tried. |
 | `TestALateRepeatIsKnownThoughItsNodeSleepsUnheard`, `TestNoWriteAppliesTwiceThoughItsNodeRestartsAndSleeps` | They are ordinary tests. The first repeats later, in four cases. | Stricter. The first was tried. |
