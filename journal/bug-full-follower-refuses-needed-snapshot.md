@@ -11,9 +11,10 @@ None of eight held carts could be sold until space was freed, and half of their 
 A tiny one may take more. No message has changed.
 
 **Tried and failed.** Letting them go on until the reserve was exhausted. After a neighbour's death or mere restart, the snapshots of 250 ranges took it all, and none of 100,000 carts could be sold in ranges that were not behind.
+Letting them take half on a disk of 400 MiB too, where that room is 10 MiB: up to 40,000 of those carts were then refused. So 12 MiB is always left, or all that a smaller disk has.
 
 **Test.** `TestAFullFollowerTakesASnapshotOnlyIfItsRangeNeedsIt` fails without the fix. It also holds the limits: nothing is taken before it is needed, nor if it would leave too little for the ends of holds.
+`TestNeededSnapshotsLeaveRoomForTheEndsOfHolds` holds the lines for a small disk and a large one.
 On real processes all eight carts were sold at the first try, 8 s after either fault. Beside 250 ranges that were behind, 500,000 carts were sold in 8 s.
 
-**Cost.** Such snapshots can take half of the room for the ends of holds, and tiny ones more, even if the neighbour only restarts. A range that does not fit in that still waits for space. So does one of which the node has no replica, since it [has missed the split](bug-reboot-beside-missed-split.md).
-On disks of 400 MiB, which keep only 10 MiB for the ends of holds, an independent tester then sold 94,000 of 100,000 held carts, where all had been sold before. In one run of four the node exhausted its reserve with no fault, and sold none. The cause of that was not found.
+**Cost.** Such snapshots can take half of the room for the ends of holds, and tiny ones more, even if the neighbour only restarts. A range that does not fit in that still waits for space, as all do on a disk below 480 MiB that declines entries. So does one of which the node has no replica, since it [has missed the split](bug-reboot-beside-missed-split.md).

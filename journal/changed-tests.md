@@ -156,3 +156,5 @@ An independent review read every change since then to a test that already existe
 | `TestACartThatIsReservedAgainIsWholeOrReleased`, `TestARefusedRepeatOfASoldCartReleasesTheLineThatItAdded` | See above. | As strict. No case allows a release that it forbade. |
 | `TestACartsReleasesAndSalesWaitOutAnOverload` | It lets a sale's claim pass. | As strict for commits. Tried. No test of carts fails if the claim itself gives up under an overload, which was the fifteenth bug. Such a sale would sell nothing. |
 | The model of `audit/promises` | An addition that overflows must be `ERR`. | Stricter, with a doctored record. |
+
+`TestAFullFollowerTakesASnapshotOnlyIfItsRangeNeedsIt` has a disk and rows three times as large, since [a small disk now keeps all of its room for the ends of holds](bug-full-follower-refuses-needed-snapshot.md). Its checks are the same.

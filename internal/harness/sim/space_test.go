@@ -331,7 +331,7 @@ func TestAFullFollowerTakesASnapshotOnlyIfItsRangeNeedsIt(t *testing.T) {
 	t.Parallel()
 	for _, rows := range []int{2, 4, 12} { // the second would leave too little for the ends of holds, and the third would exhaust its reserve
 		t.Run(fmt.Sprint(rows), func(t *testing.T) {
-			w := scaledSmallDisk(t, false, 8)
+			w := scaledSmallDisk(t, false, 24) // on a smaller disk, all that a follower has once it declines entries is for the ends of holds
 			w.rowsThatFit = 120
 			w.run(2 * time.Second)
 			mend := w.Isolate(w.small)

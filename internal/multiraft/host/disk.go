@@ -174,12 +174,13 @@ func (s *diskSpace) claim(id keyspace.RangeID, bytes int64, g *group) *room.Clai
 
 // keptFromNeeded returns the free space that a needed voter's snapshot of that size must leave. Its other ranges need
 // the reserve too, and many snapshots come at once. So they get half of what a full follower has, and only tiny ones more.
+// A Floor is always left, which on a small disk is all that it has.
 func keptFromNeeded(s datadir.Space, bytes int64) int64 {
-	forEnds := max(s.Floor, s.Kept+s.Reserve/2-s.Exhaustion())
 	if bytes <= s.Floor/256 {
-		return s.Exhaustion() + min(s.Floor, forEnds/2)
+		return s.Exhaustion() + s.Floor
 	}
-	return s.Exhaustion() + forEnds/2
+	forEnds := s.Kept + s.Reserve/2 - s.Exhaustion()
+	return s.Exhaustion() + max(s.Floor, forEnds/2)
 }
 
 // fitsOnlyInstead reports whether a snapshot of that size has no room beside a state of the old size, but would have in its place.

@@ -399,3 +399,16 @@ func TestTheLogMakesNoSpareOutOfTheReserve(t *testing.T) {
 		t.Errorf("the log has %d files on a disk with room, and %d on a full one", roomy, full)
 	}
 }
+
+func TestNeededSnapshotsLeaveRoomForTheEndsOfHolds(t *testing.T) {
+	const mib = 1 << 20
+	small, large := datadir.Space{Reserve: 80 * mib, Floor: 10 * mib}, datadir.Space{Reserve: 200 * mib, Floor: 12 * mib}
+	for _, c := range []struct {
+		space       datadir.Space
+		bytes, want int64
+	}{{small, 1 << 10, 40 * mib}, {small, mib, 40 * mib}, {large, 1 << 10, 48 * mib}, {large, mib, 68 * mib}} {
+		if got := keptFromNeeded(c.space, c.bytes); got != c.want {
+			t.Errorf("with a reserve of %d MiB, %d bytes must leave %d MiB", c.space.Reserve/mib, c.bytes, got/mib)
+		}
+	}
+}
