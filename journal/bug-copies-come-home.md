@@ -7,7 +7,7 @@
 - The copies keep their machines' marks, as when staging's machines take over production's addresses without a reboot. Where they are a range's majority, they serve staging's values to clients that reach them until they hear of a proof.
   If they are the directory's majority, none is ever made: that was seen in 4 keys of 20. Production's other nodes do not hear them.
 
-The verbs can be misled too. `larch recover` [goes on from a copy that no node has met yet](bug-recover-goes-on-from-copy.md), and `larch node remove` [believes some copies](bug-remove-believes-copy.md). The test shows neither.
+The verbs can be misled too. `larch recover` [goes on from a copy that no node has met yet](bug-recover-goes-on-from-copy.md), and `larch node remove` [believes some copies](bug-remove-believes-copy.md). `TestTheVerbsAskNoCopiesThatHearEachOther` shows the second, and is expected to fail. No test shows the first.
 
 **Found by.** An independent attack on the fix for [a copy that had moved](bug-unreformed-copy-after-recover.md), and the developer of the fix above.
 

@@ -25,17 +25,17 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 
 - [What a standstill held up looks new if it takes over two minutes to cross its link](bug-backlog-crosses-slow-link.md)
 - [With a short id window, a brief pause can have large batches refused for minutes](bug-brief-pause-refuses-large-batches.md)
+- [A node that missed a chain of splits gets the children one at a time](bug-chain-of-splits-catches-up-slowly.md)
 - [Folders from a cluster of copies are heard at their originals' addresses by a node that can prove nothing](bug-copies-come-home.md)
-- [A node that has just restarted believes a copy before the others can prove it one](bug-copy-outruns-proof.md)
-- [A `ReserveCart` that fails can release lines from under a sale](bug-failed-reserve-meets-sale.md)
-- [A node panics if its disk fails just as the store syncs its folder](bug-folder-sync-panics.md)
-- [A client with a good token is turned away if it shows another authority's certificate](bug-foreign-certificate-bars-token.md)
+- [`larch recover --range 1` can have a replica erased that a later run would go on from](bug-directory-alone-erases-replica.md)
+- [A command that is dated early can find a name that is past its window](bug-early-date-keeps-name.md)
 - [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](bug-fork-at-own-address.md)
 - [A recovered copy is believed by a node that has no majority, and has not seen the original go further](bug-fork-meets-lone-seed.md)
-- [What ioredis keeps while a full node with tokens turns it away can count twice](bug-full-node-holds-repeat.md)
+- [A recovered copy is believed by nodes that are just back, and have not seen the original go further](bug-fork-meets-seeds-just-back.md)
+- [A full voter that has fallen behind a large range does not catch up](bug-full-voter-stays-behind.md)
 - [`larch init` on a new disk founds a second cluster, if no seed has answered](bug-init-without-seeds.md)
 - [A journal that is larger than all the room left gives none of its garbage back](bug-journal-larger-than-room-left.md)
-- [Clocks that are behind can still hide a suspension](bug-lag-hides-suspension.md)
+- [When a long cut heals, busy connections to healthy nodes have their writes refused](bug-leap-refuses-batches.md)
 - [A library can keep a command through an outage, and send it again after the id window](bug-library-resends-after-window.md)
 - [A backup from when a node was alone serves its old counts, if it has no `--join` and nobody dials it](bug-lone-backup-without-seeds.md)
 - [A Go client's lone large value stays on a narrow link](bug-lone-value-stays-on-narrow-link.md)
@@ -43,6 +43,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A very long pipeline can outlast its library's timeout](bug-long-pipeline-outlasts-library.md)
 - [A reform that a restart has lost leaves its range waiting, though every node is up](bug-lost-reform-leaves-all-waiting.md)
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
+- [A majority that is suspended just after a leap can apply a late repeat twice](bug-majority-sleeps-after-leap.md)
 - [A machine that is resumed from an image of its memory trusts its old disk](bug-memory-image.md)
 - [Two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
 - [Lost nodes that return ignore a survivor that has a new address, and serve their old counts](bug-moved-survivor-ignored.md)
@@ -52,17 +53,18 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A range's only voter waits for silent seeds, though only its process has restarted](bug-only-voter-restart-waits.md)
 - [Holds and ids last longer by the time for which all of their range's machines were off](bug-outage-stops-time.md)
 - [Many gRPC calls with overlong keys close their connection](bug-overlong-key-closes-connection.md)
-- [Nodes that were given up can serve for a moment while they doubt those that have rebooted since](bug-pair-doubts-rebooted-nodes.md)
 - [`/readyz` passes on a node that has heard from nobody](bug-ready-while-cut-off.md)
 - [A reboot just after a new disk has been admitted leaves its ranges waiting](bug-reboot-after-disk-replaced.md)
 - [A reboot just after another node has lost its disk leaves their ranges waiting](bug-reboot-after-new-disk.md)
 - [A reboot beside a full node that has missed a split leaves the children waiting](bug-reboot-beside-missed-split.md)
 - [A reboot beside a disk that can write nothing leaves their ranges waiting](bug-reboot-beside-unwritable-disk.md)
 - [A reboot while another machine is away leaves their ranges waiting](bug-reboot-while-one-away.md)
-- [A refused repeat of a cart that is being sold keeps the lines that it added](bug-refused-repeat-keeps-added-line.md)
+- [A refused repeat keeps the lines that it added, if the cart's sale begins meanwhile](bug-refused-repeat-keeps-added-line.md)
 - [Removed nodes that were a range's majority go on accepting a revoked token](bug-removed-majority-trusts-token.md)
 - [Nodes that keep standing still or losing touch serve nothing while a neighbour is dead](bug-repeated-stalls-never-serve.md)
 - [A shared Redis connection is still taken for a pipeline if its callers are slow to serve](bug-slow-shared-connection-refused.md)
+- [A `ReserveCart` that fails can release lines from under a sale that has no claims](bug-unclaimed-sale-meets-release.md)
+- [On full disks, a write in doubt bars its key on its Redis connection](bug-unknown-write-bars-key-on-full-disks.md)
 - [A zone that fails while a replica moves within it stops that range](bug-zone-lost-during-move.md)
 
 ## Mended
@@ -80,8 +82,11 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A callback that retried a refusal killed its program with a stack overflow](bug-callback-retry-overflows.md)
 - [A named `ReserveCart` that was cancelled waited out its whole deadline](bug-cancelled-cart-waits.md)
 - [A cancelled scan read its page's request while the router wrote to it](bug-cancelled-scan-races.md)
+- [A cancelled `ReserveCart` succeeded without a line or split a sale, and a failed one kept its stock on full disks](bug-cart-claims-did-harm.md)
 - [In a rush, a cart that had failed left its lines held](bug-cart-under-rush.md)
+- [A carving that needed an id kept `larch recover` from every other range, if the directory was lost](bug-carving-blocks-recover.md)
 - [A follower behind a narrow link was sent the same entries again and again](bug-catch-up-floods-its-link.md)
+- [A repeat of a sold cart succeeded with quantities that nobody had checked](bug-changed-repeat-succeeds.md)
 - [Several checks excused what they should have caught](bug-checks-that-could-not-fail.md)
 - [The command line read a number with a leading zero as octal](bug-cli-reads-octal.md)
 - [A running Go client kept the removals and moves that `larch recover` had given up](bug-client-ignores-recover.md)
@@ -93,6 +98,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A web page could read the console of a node on loopback](bug-console-checks-no-host.md)
 - [A copy took the place of a member that was only cut off, for good](bug-copy-displaces-cut-off-node.md)
 - [Folders from a cluster of copies were heard at their originals' addresses](bug-copy-in-originals-place.md)
+- [A node that had just restarted believed a copy before the others could prove it one](bug-copy-outruns-proof.md)
 - [A node that waited with a corrupt store served gRPC with no limits](bug-corrupt-node-serves-without-limits.md)
 - [The leader's fast path reported a match that it had not counted](bug-cross-check-meets-catch-up.md)
 - [A node that was cut off from all its peers refused every command, and no problem was listed](bug-cut-off-node-not-listed.md)
@@ -105,6 +111,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [`larch dev` did not resume a cluster that had lost a node or a folder](bug-dev-cannot-resume.md)
 - [A copy of a `larch dev` folder kept the original, and then itself, from resuming](bug-dev-copy-stops-both.md)
 - [`Dial` never ended on a narrow link to a large cluster](bug-dial-on-narrow-link.md)
+- [`larch recover` had the replicas erased that its plan went on from](bug-directory-first-erases-kept-keys.md)
 - [A disk error in a flush, a compaction or a snapshot did not stop the node](bug-disk-error-does-not-stop-node.md)
 - [In a large cluster, a suspension of distant nodes could hide another](bug-distant-nodes-sleep-in-turn.md)
 - [Reads of a range that was down starved those of healthy ranges, over gRPC](bug-down-range-starves-grpc-reads.md)
@@ -119,18 +126,23 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Extending holds used up the reserve of full disks for good](bug-extensions-wedge-full-disks.md)
 - [A part of an export was imported as the whole](bug-failed-export-imports-as-whole.md)
 - [A `larch recover` that had failed erased later writes, once its survivor's disk had room](bug-failed-recover-strikes-later.md)
+- [A `ReserveCart` that failed released lines from under a sale](bug-failed-reserve-meets-sale.md)
 - [One flipped bit in Pebble's manifest made a node exit at every start](bug-flipped-manifest-not-rebuilt.md)
 - [A flood of gRPC calls that were reset outlasted its sender](bug-flood-outlasts-flooder.md)
 - [Strangers that had gone kept the probes waiting](bug-flood-outlasts-its-probes.md)
 - [The flood test failed on busy cores, and passed a crowd that was wholly refused](bug-flood-test-fails-on-busy-cores.md)
+- [A node panicked if its disk failed just as the store synced its folder](bug-folder-sync-panics.md)
 - [Under large writes a follower took minutes to catch up](bug-follower-never-gains.md)
+- [A client with a good token was turned away if it showed another authority's certificate](bug-foreign-certificate-bars-token.md)
 - [Fixes changed both formats, and left their numbers as they were](bug-formats-changed-unannounced.md)
 - [A replica that was removed to make room for itself did not always get that room](bug-freed-room-is-taken.md)
 - [A full disk beside a dead link refused writes, though two nodes had space](bug-full-disk-beside-dead-link.md)
 - [A node with a full disk confirmed a revocation, and forgot it](bug-full-disk-forgets-revocation.md)
 - [A full follower left the entries to a member that was lost](bug-full-follower-counts-lost-member.md)
 - [Leaders sent a full follower the same entries again and again](bug-full-follower-is-flooded.md)
+- [A full follower refused a small snapshot, though its range could not do without it](bug-full-follower-refuses-needed-snapshot.md)
 - [A full leader handed its ranges to nodes that could accept no token](bug-full-leader-yields-to-uninformed.md)
+- [What ioredis kept while a full node with tokens turned it away counted twice](bug-full-node-holds-repeat.md)
 - [A shared Redis connection whose socket was always full was refused every few seconds](bug-full-shared-connection-refused.md)
 - [`larch get` let a value drive the terminal](bug-get-prints-escapes.md)
 - [GETs of a key that was down held up their pipeline for 30 s](bug-gets-stall-pipeline.md)
@@ -138,6 +150,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A node that returned after `larch recover` brought back the tokens of the directory that had been given up](bug-given-up-token-returns.md)
 - [A token for one prefix stalled a node through gRPC](bug-grpc-flood-stalls-node.md)
 - [Repeats that gRPC's limit on calls held back were applied again](bug-grpc-limit-holds-repeats-back.md)
+- [A token that was refused over gRPC had no reason](bug-grpc-refusal-lacks-reason.md)
 - [A woken node closed its gRPC connections, and the repeats behind them came again as new](bug-grpc-resends-after-pause.md)
 - [A crash in the middle of `larch recover` left a replica that had applied uncommitted entries](bug-half-a-reform.md)
 - [Unfinished TLS messages took a node to three times its memory](bug-half-handshakes-exhaust-memory.md)
@@ -163,7 +176,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A stored row with impossible counts was shown, or made the node panic](bug-impossible-counts-in-snapshot.md)
 - [`larch init` on a machine with a new disk founded a second cluster](bug-init-on-a-new-disk.md)
 - [An inline command stored other bytes than it does in Redis](bug-inline-quotes-store-other-bytes.md)
+- [The room kept for a rebuilt replica kept it from being sent again](bug-kept-room-bars-its-own-learner.md)
 - [A stranger stalled the cluster by asking TLS for new keys](bug-key-updates-stall-cluster.md)
+- [Clocks that were behind by little, or had not been heard, hid a suspension](bug-lag-hides-suspension.md)
 - [A large SET waited for minutes behind senders that had stalled](bug-large-set-behind-stalled-senders.md)
 - [A node without a free byte exited, and could not start](bug-last-byte-stops-node.md)
 - [The simulator expected a range to serve with two replicas of three out](bug-lasting-fault-meets-damage.md)
@@ -192,6 +207,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [`make fuzz` failed within a second of reaching `FuzzRecovery`](bug-make-fuzz-fails.md)
 - [Another user could make a node overwrite any of its files](bug-marks-folder-of-another-user.md)
 - [A mark inside the data folder went back with it](bug-marks-inside-data.md)
+- [A write was trusted to one member of its range, which had slept with its sender](bug-member-slept-too.md)
 - [`ms_left` could promise more than a hold had](bug-ms-left-overstates.md)
 - [A named `ReserveCart` lost its deadline, and could still release part of a sale](bug-named-cart-loses-deadline.md)
 - [Behind a narrow link, the Go client never finished what gRPC did](bug-narrow-link-starves-client.md)
@@ -212,9 +228,11 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [The loss of most nodes paged nobody](bug-outage-pages-nobody.md)
 - [Two exports to one file left it damaged, and the first succeeded](bug-overlapping-exports.md)
 - [A small disk with one large range counted as full with half of it free](bug-overwrites-fill-small-disk.md)
+- [Nodes that were given up served for a moment while they doubted those that had rebooted since](bug-pair-doubts-rebooted-nodes.md)
 - [A node that had stood still broke its Redis connections, on which libraries repeat what was applied](bug-pause-breaks-connections.md)
 - [A pause in a pipeline hid its write, and go-redis sent it again](bug-pause-hides-write.md)
 - [Holds were late by a pause of the followers, if their leader died meanwhile](bug-paused-followers-lose-time.md)
+- [`larch recover` dropped an acknowledged write that the survivor had in its log](bug-pieces-drop-log-tail.md)
 - [A long pipeline's deadline began again, and go-redis sent it twice](bug-pipeline-deadline-begins-again.md)
 - [After a power cut, ranges with two voters and a learner never elected a leader](bug-power-cut-strands-two-voters.md)
 - [A test's node could find its own port in use](bug-probe-keeps-its-port.md)
@@ -225,6 +243,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Once production had been recovered, an older staging copy was no longer known for one](bug-recover-disarms-fork-check.md)
 - [`larch recover` said that it kept the best log, and lost it](bug-recover-drops-best-log.md)
 - [`larch recover` emptied keys that the survivor had, and no plan said so](bug-recover-empties-kept-keys.md)
+- [`larch recover --yes` could give up its own survivor, if that restarted between rounds](bug-recover-gives-up-restarting-survivor.md)
 - [`larch recover` went on from a copy that the cluster had turned away](bug-recover-goes-on-from-copy.md)
 - [`larch recover` went on from a stale node, though a running one had every write](bug-recover-ignores-new-node.md)
 - [A child that the survivor had never seen stayed in the directory after `larch recover`](bug-recover-leaves-ghost-range.md)
@@ -252,6 +271,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Writes that were refused kept a range's holds from expiring](bug-refused-writes-stop-expiry.md)
 - [After a restart on disks with no room, a range could not be read](bug-regain-on-full-disks.md)
 - [The replicas of a rebooted node could rejoin in bunches](bug-rejoining-replicas-bunch.md)
+- [`larch node remove` believed a copy that the cluster had shut out](bug-remove-believes-copy.md)
 - [`larch node remove` outlasted its `--timeout`](bug-remove-outlasts-timeout.md)
 - [Lost nodes that had been removed served their old counts for good, though their seeds knew better](bug-removed-majority-serves-on.md)
 - [A removed node kept a cut-off member sure of a revoked token](bug-removed-node-keeps-revoked-token-alive.md)
@@ -301,10 +321,14 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A staging cluster made from one folder with `larch recover` replaced production's counts](bug-staging-from-one-folder.md)
 - [A node that was added to a staging copy stopped production](bug-staging-newcomer.md)
 - [One staging node with production's `--join` stopped production for good](bug-staging-node-stops-production.md)
+- [Two nodes that were cut off made the Go client give up on a new token](bug-stale-pair-refuses-new-token.md)
 - [A hold that ran out during a stall had its name forgotten early](bug-stall-uses-up-a-window.md)
 - [Brief stalls added up to a lockout](bug-stalls-add-up-to-lockout.md)
 - [A starved node applied timely gRPC repeats again](bug-starved-grpc-counts-twice.md)
 - [Changes of nodes' states could land late, or pass the check for too few nodes together](bug-state-changes-race.md)
+- [`larch status` said nothing of a node that refused every token](bug-status-silent-on-refused-tokens.md)
+- [A stock-take that ended before its first row was dropped, or advised undoing sales](bug-stock-take-recorded-late.md)
+- [A node that was told to stop cut off a pipeline that was still coming, and it counted twice](bug-stop-cuts-pipeline.md)
 - [A node that was told to stop left writes unanswered, which libraries send again](bug-stop-leaves-writes-unanswered.md)
 - [Another cluster was believed when the right seeds were slow](bug-stranger-answers-first.md)
 - [Lines of spaces from a stranger stopped every write](bug-stranger-stalls-cluster.md)
@@ -334,6 +358,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A machine that woke with all its clocks stopped trusted its old tokens for five seconds](bug-unseen-suspension-trusts-token.md)
 - [A running Go client was refused the ranges of a leader that was unsure of its tokens](bug-unsure-leader-refuses-client.md)
 - [A stored value could pass for a batch of the log](bug-value-poisons-log.md)
+- [The verbs believed a seed that was cut off or behind](bug-verbs-believe-first-seed.md)
 - [`larch verify` ran for minutes beyond its timeout](bug-verify-ignores-timeout.md)
 - [`larch verify` ran for five minutes in silence if a range could take no entry](bug-verify-waits-on-full-disks.md)
 - [A suspended import that woke after another run had finished undid sales](bug-woken-import-undoes-sales.md)

@@ -68,4 +68,15 @@ The latest attacks left these.
 | A write in doubt that was not resumed can end `STALE` on the answer to a copy that was sent while it was young | Not staged |
 | Nodes that were given up serve for up to 2 s if only a node that they have never heard of has the news | Not staged |
 
+The last attacks left these.
+
+| Suspicion | Outcome |
+|---|---|
+| After a pause of about half a window, a write in doubt barred its key on its connection until the window had ended | Seen once. Six attempts to repeat it failed. |
+| Under pauses, kills and reboots, some holds were seen up to 5.6 s past their ttl | Not examined. Their ranges may have been unable to serve for that long. |
+| With an admin's certificate that has expired, `larch status` says that the node does not speak gRPC | Seen, and not mended |
+
+They also found code that no test of its package holds: `!told.Load()` in `vet`; `longestNewsWait`, both stores to `nearly` and the `!provable` branch in `directory/absence.go`; the log's tail in `Host.Carve`;
+a change of members in `applyTail`; and that a sale's claim waits out an overload.
+
 In one of three runs of `larch bench --local` on `1c65fba` a node reached 3,644 MiB, where the others had about 1,500. That is within the 4 GiB that it was given, and has not been examined further.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
@@ -102,6 +103,19 @@ func TestVerbsGoByTheMemberThatKnowsMost(t *testing.T) {
 			t.Errorf("%s: the ranges are %v (%v)", name, ranges, err)
 		}
 	}
+}
+
+func TestTheVerbsAskNoCopiesThatHearEachOther(t *testing.T) {
+	r := &roster{absent: map[uint32]error{}, present: map[uint32]*adminpb.Summary{
+		1: {Version: 1, InTouch: []uint32{2, 3}}, 2: {Version: 1, InTouch: []uint32{1, 3}}, 3: {Version: 1, InTouch: []uint32{1, 2}},
+		4: {Version: 2, InTouch: []uint32{5}}, 5: {Version: 2, InTouch: []uint32{4}},
+	}, nodes: map[uint32]*adminpb.Node{4: {Addr: "n4"}, 5: {Addr: "n5"}}}
+	r.dropStrays(&adminpb.DirectoryReply{Node: 1, Version: 1})
+	var shown error
+	if r.present[4] != nil {
+		shown = errors.New("their replicas would count")
+	}
+	knownissue.Expect(t, "copies-come-home", shown)
 }
 
 func TestOneSeedsWordOnATokenIsNotFinal(t *testing.T) {
