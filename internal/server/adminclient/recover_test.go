@@ -70,6 +70,9 @@ func (s *survivors) answer(_ context.Context, _ string, request, reply any, conn
 			return nil
 		}
 		time.Sleep(time.Duration(asked.Range.Id) * time.Second) // so of those that begin together, the directory ends first
+		if asked.Step == adminpb.RecoverRequest_CARVE {
+			time.Sleep(2 * time.Second) // and a carving last
+		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		unnumbered := slices.ContainsFunc(asked.Pieces, func(p *adminpb.Range) bool { return p.Id == 0 })
