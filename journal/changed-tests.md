@@ -158,3 +158,5 @@ An independent review read every change since then to a test that already existe
 | The model of `audit/promises` | An addition that overflows must be `ERR`. | Stricter, with a doctored record. |
 
 `TestAFullFollowerTakesASnapshotOnlyIfItsRangeNeedsIt` has a disk and rows three times as large, since [a small disk now keeps all of its room for the ends of holds](bug-full-follower-refuses-needed-snapshot.md). Its checks are the same.
+
+`TestMessagesArriveWholeAndInOrder` [no longer runs its sender's watchdog](bug-transport-test-starves.md). `TestRecoverCarvesFirstAndReformsTheDirectoryLast` at first missed carvings that overlapped reforms, as another review found, and now does not.

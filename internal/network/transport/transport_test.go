@@ -17,6 +17,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/network/pauseguard"
 	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/network/watchdog"
 	"github.com/larchkv/larch/internal/routing/stream"
 )
 
@@ -113,6 +114,7 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 	t.Parallel()
 	a, b := startNode(t, 1), startNode(t, 2)
 	a.meet(b)
+	a.watchdog = watchdog.New(time.Hour) // on starved cores b can take ackTimeout over the largest, and a would rightly drop the rest
 	sizes := make([]int, 5000)
 	for i := range sizes {
 		sizes[i] = i % 300
