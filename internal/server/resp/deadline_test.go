@@ -283,8 +283,8 @@ func TestAStoppingPortWaitsForALongPipelineThatPausesBetweenCommands(t *testing.
 	s := serve(t, new(fake), Config{Timeout: time.Minute})
 	c := s.dial(t)
 	sent := time.Now()
-	c.send(slices.Repeat([]string{"SET k v"}, 100)...)
-	c.expect(slices.Repeat([]string{"OK"}, 100)...)
+	c.send(slices.Repeat([]string{"SET k v"}, 19)...) // one small segment
+	c.expect(slices.Repeat([]string{"OK"}, 19)...)
 	if s.Drain(); time.Since(sent) < bulkPause || time.Since(sent) >= time.Minute {
 		t.Errorf("it would have closed %v after the last of it came", time.Since(sent))
 	}

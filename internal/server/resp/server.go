@@ -85,7 +85,7 @@ func (s *Server) Open(n Node) { s.node.Store(&n) }
 
 // Input that comes in full segments may be a long pipeline, though it ends between two commands. TCP can pause it for bulkPause.
 const (
-	bulkBytes = 1 << 10
+	bulkBytes = 512 // less than the smallest segment that TCP falls back to
 	bulkPause = time.Second
 )
 
