@@ -346,6 +346,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Cluster time went unrecorded while the directory had no majority, and a sleeper's write then applied twice](bug-time-without-directory.md)
 - [Streams and gRPC judged a token before a command waited, and kept its connection](bug-token-judged-too-early.md)
 - [A token that had taken every place could not be revoked](bug-token-keeps-admin-out.md)
+- [A test of the transport failed on busy cores](bug-transport-test-starves.md)
 - [What ioredis kept while a full node turned it away counted twice](bug-turned-away-holds-repeat.md)
 - [Input that waited through two pauses in a row looked younger than it was](bug-two-pauses-count-twice.md)
 - [Two tests failed now and then on busy cores](bug-two-tests-race-their-set-up.md)
