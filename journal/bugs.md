@@ -249,6 +249,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A child that the survivor had never seen stayed in the directory after `larch recover`](bug-recover-leaves-ghost-range.md)
 - [`larch recover` could have to be run twice, if a piece needed an id](bug-recover-needs-two-runs.md)
 - [`larch recover` went on from a stale node that had just started, before a newer member had found it](bug-recover-outruns-newcomer.md)
+- [`larch recover` gave up writes that a running node had, if only the operator could not reach it](bug-recover-overlooks-hidden-node.md)
 - [`larch recover` said that no replica was left of keys which a running node had](bug-recover-overlooks-stale-parent.md)
 - [`larch recover` from behind a firewall reformed ranges that had leaders](bug-recover-overrules-live-leader.md)
 - [`larch recover` panicked if a removed node was still running](bug-recover-panics-on-removed-node.md)

@@ -77,6 +77,6 @@ The last attacks left these.
 | With an admin's certificate that has expired, `larch status` says that the node does not speak gRPC | Seen, and not mended |
 
 They also found code that no test of its package holds: `!told.Load()` in `vet`; `longestNewsWait`, both stores to `nearly` and the `!provable` branch in `directory/absence.go`; the log's tail in `Host.Carve`;
-a change of members in `applyTail`; and that a sale's claim waits out an overload.
+a change of members in `applyTail`; that `recover` recreates ranges last; and that a sale's claim waits out an overload.
 
 In one of three runs of `larch bench --local` on `1c65fba` a node reached 3,644 MiB, where the others had about 1,500. That is within the 4 GiB that it was given, and has not been examined further.

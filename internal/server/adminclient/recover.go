@@ -168,9 +168,7 @@ func (r *roster) plan(views []*view) []Remedy {
 		kept, discarded := v.usable(), v.removed
 		if v.stuck() {
 			remedy := Remedy{Label: labelOf(v.Range), Why: r.diagnose(v).Why, Action: Nothing, view: kept}
-			if witness, hidden := r.hiddenMember(v); witness != 0 {
-				remedy.Risk = outOfReach(witness, hidden)
-			} else if len(kept.replicas) == 0 {
+			if len(kept.replicas) == 0 {
 				remedy.End = v.endBefore(views[i+1:])
 				r.planRecreation(&remedy, views[:i])
 			} else {
@@ -187,7 +185,7 @@ func (r *roster) plan(views []*view) []Remedy {
 	if len(views) > 0 && isDirectory(views[0].Range) && views[0].leader == nil && (!views[0].stuck() || plan[0].Action == Nothing) {
 		awaitDirectory(plan)
 	}
-	return append(plan, r.planGaps(views)...)
+	return r.awaitHidden(append(plan, r.planGaps(views)...))
 }
 
 // awaitDirectory withholds the remedies that need an id, which no directory will give, and any reform that would have their replicas erased.
@@ -257,20 +255,22 @@ func (r *roster) planGaps(views []*view) (plan []Remedy) {
 	return plan
 }
 
-// hiddenMember finds a member's node that does not answer us, and one that does and is in touch with it.
-func (r *roster) hiddenMember(v *view) (witness, hidden uint32) {
-	for _, hidden := range r.unheard(v) {
-		for _, witness := range slices.Sorted(maps.Keys(r.present)) {
-			if slices.Contains(r.present[witness].InTouch, hidden) {
-				return witness, hidden
+// awaitHidden withholds a whole plan if a node does not answer us, though one that does is in touch with it.
+// It may have any range, under descriptors that no survivor has heard of.
+func (r *roster) awaitHidden(plan []Remedy) []Remedy {
+	for _, witness := range slices.Sorted(maps.Keys(r.present)) {
+		for _, hidden := range slices.Sorted(slices.Values(r.present[witness].InTouch)) {
+			if r.nodes[hidden] == nil || r.present[hidden] != nil {
+				continue
 			}
+			for i, remedy := range plan {
+				remedy.Label = labelOf(remedy.view.Range) // it takes back no keys
+				plan[i] = remedy.withheld(fmt.Sprintf("n%d is running, since n%d is in touch with it: run larch recover from where it can be reached, or stop it", hidden, witness))
+			}
+			return plan
 		}
 	}
-	return 0, 0
-}
-
-func outOfReach(witness, hidden uint32) string {
-	return fmt.Sprintf("n%d is running, since n%d is in touch with it: run larch recover from where it can be reached, or stop it", hidden, witness)
+	return plan
 }
 
 func byLog(a, b *adminpb.Replica) int {
@@ -325,7 +325,6 @@ func (r *roster) planCarvings(v *view, discarded []*adminpb.Replica, later []*vi
 
 // takeBack divides what a replica has among ranges. kept is that, with the part that stays with the parent first. It returns the children that are given up.
 func (r *roster) takeBack(remedy *Remedy, best *adminpb.Replica, kept []Label, later []*view) (reclaimed []*view) {
-	v := remedy.view
 	for _, child := range later {
 		rest, start := &kept[len(kept)-1], string(child.Start)
 		if !spanOf(best.Range).Contains(start) {
@@ -337,10 +336,6 @@ func (r *roster) takeBack(remedy *Remedy, best *adminpb.Replica, kept []Label, l
 		}
 		if !rest.span().Contains(start) { // a replica of an earlier child has its keys
 			continue
-		}
-		if witness, hidden := r.hiddenMember(child); witness != 0 { // it may be serving those keys
-			*remedy = Remedy{Label: labelOf(v.Range), Why: remedy.Why, Action: Nothing, Risk: outOfReach(witness, hidden), view: v}
-			return nil
 		}
 		if start == rest.Start {
 			rest.Range = keyspace.RangeID(child.Id)

@@ -129,6 +129,16 @@ func TestTheDirectoryAloneErasesNothingByARemovalThatIsOnlyInItsLog(t *testing.T
 	knownissue.Expect(t, "directory-alone-erases-replica", shown)
 }
 
+// The running node may have joined the range since its survivor last heard of it.
+func TestNothingIsRecoveredWhileAnyNodeRunsOutOfReach(t *testing.T) {
+	r := rosterOf(5, 2, 3, 4)
+	r.present[5].InTouch = []uint32{4}
+	plan := r.plan(assemble(nil, []*adminpb.Replica{replicaOf(bounded(2, "", "", 3), 1, 1, 5)}))
+	if len(plan) != 1 || plan[0].Action != Nothing || !strings.Contains(plan[0].Risk, "n4 is running") {
+		t.Errorf("the plan is %+v", plan)
+	}
+}
+
 func TestALaterRoundGivesUpNoNodeThatTheFirstHeard(t *testing.T) {
 	d := bounded(2, "", "", 5)
 	best, stale := replicaOf(d, 1, 1, 9), replicaOf(d, 2, 1, 5)
