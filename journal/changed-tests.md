@@ -160,3 +160,5 @@ An independent review read every change since then to a test that already existe
 `TestAFullFollowerTakesASnapshotOnlyIfItsRangeNeedsIt` has a disk and rows three times as large, since [a small disk now keeps all of its room for the ends of holds](bug-full-follower-refuses-needed-snapshot.md). Its checks are the same.
 
 `TestMessagesArriveWholeAndInOrder` [no longer runs its sender's watchdog](bug-transport-test-starves.md). `TestRecoverCarvesFirstAndReformsTheDirectoryLast` at first missed carvings that overlapped reforms, as another review found, and now does not.
+
+The simulator [no longer delivers a message that has had no handshake](bug-simulator-skips-handshake.md).

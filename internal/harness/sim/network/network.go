@@ -184,13 +184,18 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 	if l.cuts > 0 || w.Chance(n.Loss) || n.Lose != nil && n.Lose(topic, message) {
 		return true
 	}
-	if r := receiver(); r != nil && r.refusing {
+	listening := receiver()
+	if listening != nil && listening.refusing {
 		return false
-	} else if r != nil && !r.hears(p) {
+	} else if listening != nil && !listening.hears(p) {
 		return true
 	}
 	message = slices.Clone(message)
-	deliver := func() { n.deliver(p.node, receiver(), topic, message) }
+	deliver := func() {
+		if r := receiver(); listening != nil || r != nil && r.hears(p) { // nothing comes without a handshake
+			n.deliver(p.node, r, topic, message)
+		}
+	}
 	if l.holding && !(l.passHeartbeats && topic == peer.Heartbeat) {
 		l.held = append(l.held, deliver)
 		return true
