@@ -10,6 +10,6 @@
 
 **Test.** `TestWhatARefusedHandshakeHeldUpIsAsOldAsThat`, which failed before, and `TestALockoutIsSoonOver`. In the tester's case, with a window of 10 s and a cut of 45, 119 and 60 of 120 counts were too high before, and none after.
 
-**Cost.** If a node has refused some handshake in every 10 s for an id window, each new connection has its first writes refused with `TRYAGAIN`, if it is made within 10 s of the last. One that brings batches without a pause has them refused for up to two minutes, as after a standstill.
+**Cost.** If a node has refused some handshake in every 10 s for an id window, each new connection has its first writes refused with `TRYAGAIN`, if it is made within 10 s of the last. One that brings batches without a pause has them refused for up to two minutes, as after a standstill. [So it is for a moment after a start](bug-start-refuses-new-connections.md), however brief the refusals.
 
 **What is left.** [Pauses and certificates](bug-lockout-forgets-pause.md), which were mended later, and [outages that the node which takes the copy did not see](bug-library-resends-after-window.md).

@@ -11,7 +11,7 @@ And one that was suspended while it split, and finished from another terminal, w
 
 **Test.** `TestAStockTakeThatEndsBeforeItsFirstRowGoesOn`, which failed before. The tester's cases pass, and only those cover the full disks.
 
-**Cost.** One more write for each import.
+**Cost.** One more write for each import. A writer's `--ranges` is refused even if the file was imported before.
 
 **Tried and failed.** At first a writer's `--again --ranges 4` saved the record, and was then forbidden to split. An independent attack showed that the next plain import finished that stock-take, and undid sales.
 The right to split is now checked first: `TestAStockTakeThatIsForbiddenLeavesNothingToFinish`.

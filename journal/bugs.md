@@ -63,6 +63,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Removed nodes that were a range's majority go on accepting a revoked token](bug-removed-majority-trusts-token.md)
 - [Nodes that keep standing still or losing touch serve nothing while a neighbour is dead](bug-repeated-stalls-never-serve.md)
 - [A shared Redis connection is still taken for a pipeline if its callers are slow to serve](bug-slow-shared-connection-refused.md)
+- [A node that refused handshakes as it started refuses new connections' first writes](bug-start-refuses-new-connections.md)
 - [A `ReserveCart` that fails can release lines from under a sale that has no claims](bug-unclaimed-sale-meets-release.md)
 - [On full disks, a write in doubt bars its key on its Redis connection](bug-unknown-write-bars-key-on-full-disks.md)
 - [A zone that fails while a replica moves within it stops that range](bug-zone-lost-during-move.md)
@@ -305,6 +306,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A token for one prefix kept Raft waiting with cheap commands](bug-short-turns-stall-raft.md)
 - [A leader that was cut off could cost a command more than a second](bug-silent-node-costs-a-second.md)
 - [A seed failed once in fifty runs](bug-simulated-pebble-flushes.md)
+- [The simulator delivered a message that had had no handshake](bug-simulator-skips-handshake.md)
 - [Holds ended early while a time daemon slewed the clock](bug-slewed-clock-ends-hold.md)
 - [`ReserveCart` succeeded though a line had lapsed while another was awaited](bug-slow-cart-has-lapsed-line.md)
 - [CommitCart sold part of a cart whose line had lapsed while another was awaited](bug-slow-cart-partly-sold.md)

@@ -74,6 +74,10 @@ The last attacks left these.
 |---|---|
 | After a pause of about half a window, a write in doubt barred its key on its connection until the window had ended | Seen once. Six attempts to repeat it failed. |
 | Under pauses, kills and reboots, some holds were seen up to 5.6 s past their ttl | Not examined. Their ranges may have been unable to serve for that long. |
+| An import whose check of its right to split fails for another reason, and whose split is then forbidden, leaves its stock-take for the next import to finish | Not staged |
+| A verb says `NOAUTH` if one seed denies its token, though its change may have applied at another that did not answer | Not staged |
+| `larch recover` overlooks a hidden node that is missing from the newest copy of the directory, or with which no node that answers is in touch | Not seen with 15 nodes |
+| An 8 s cut of one of 13 nodes, with a window of 12 s, had 13 and 23 of a Go client's writes refused, where an earlier build refused one | Seen, and not traced |
 | With an admin's certificate that has expired, `larch status` says that the node does not speak gRPC | Seen, and not mended |
 
 They also found code that no test of its package holds: `!told.Load()` in `vet`; `longestNewsWait`, both stores to `nearly` and the `!provable` branch in `directory/absence.go`; the log's tail in `Host.Carve`;

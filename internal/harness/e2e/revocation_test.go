@@ -19,6 +19,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/network/transport"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/adminclient"
@@ -88,6 +89,39 @@ func TestANodeThatMissedARevocationRefusesTheToken(t *testing.T) {
 		c.awaitAnswer(stolen, "NOAUTH -NOAUTH")
 		c.awaitAnswer(kept, "+OK")
 	}
+}
+
+func TestANodeThatRefusedHandshakesAsItStartedTakesANewConnectionsWrite(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t)
+	token := c.token("kept --role admin")
+	c.Node(1).Kill()
+	c.Node(0).Pause()
+	c.Node(2).Pause()
+	must(t, c.Node(1).Spawn())
+	c.awaitAnswer(token, "TRYAGAIN -TRYAGAIN")
+	for began := time.Now(); time.Since(began) < 8*time.Second; time.Sleep(100 * time.Millisecond) {
+		c.offer(token)
+	}
+	c.Node(0).Resume()
+	c.Node(2).Resume()
+	var shown error
+	eventually(t, func() error {
+		port, err := tls.Dial("tcp", c.Node(1).Resp, c.tls(c.ca))
+		must(t, err)
+		defer port.Close()
+		must(t, port.SetDeadline(time.Now().Add(waitLimit)))
+		fmt.Fprintf(port, "AUTH %s\r\nSET k v\r\nQUIT\r\n", token)
+		replies, _ := io.ReadAll(port)
+		if !strings.HasPrefix(string(replies), "+OK") {
+			return fmt.Errorf("the token is answered %q", replies)
+		}
+		if strings.Contains(string(replies), "-TRYAGAIN") {
+			shown = fmt.Errorf("the replies are %q", replies)
+		}
+		return nil
+	})
+	knownissue.Expect(t, "start-refuses-new-connections", shown)
 }
 
 func TestALateCopyOfACreationDoesNotUndoARevocation(t *testing.T) {
