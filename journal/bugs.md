@@ -57,6 +57,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A reboot just after a new disk has been admitted leaves its ranges waiting](bug-reboot-after-disk-replaced.md)
 - [A reboot just after another node has lost its disk leaves their ranges waiting](bug-reboot-after-new-disk.md)
 - [A reboot beside a full node that has missed a split leaves the children waiting](bug-reboot-beside-missed-split.md)
+- [A rebooted voter waits for a learner that never got its replica](bug-reboot-beside-new-learner.md)
 - [A reboot beside a disk that can write nothing leaves their ranges waiting](bug-reboot-beside-unwritable-disk.md)
 - [A reboot while another machine is away leaves their ranges waiting](bug-reboot-while-one-away.md)
 - [A refused repeat keeps the lines that it added, if the cart's sale begins meanwhile](bug-refused-repeat-keeps-added-line.md)
@@ -351,6 +352,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A token that had taken every place could not be revoked](bug-token-keeps-admin-out.md)
 - [A test of the transport failed on busy cores](bug-transport-test-starves.md)
 - [What ioredis kept while a full node turned it away counted twice](bug-turned-away-holds-repeat.md)
+- [Two more tests raced their own set-up or ending](bug-two-more-tests-race.md)
 - [Input that waited through two pauses in a row looked younger than it was](bug-two-pauses-count-twice.md)
 - [Two tests failed now and then on busy cores](bug-two-tests-race-their-set-up.md)
 - [A rebooted node led ranges for which it could accept no token](bug-uninformed-leader-blocks-range.md)

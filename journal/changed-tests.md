@@ -162,3 +162,4 @@ An independent review read every change since then to a test that already existe
 `TestMessagesArriveWholeAndInOrder` [no longer runs its sender's watchdog](bug-transport-test-starves.md). `TestRecoverCarvesFirstAndReformsTheDirectoryLast` at first missed carvings that overlapped reforms, as another review found, and now does not.
 
 The simulator [no longer delivers a message that has had no handshake](bug-simulator-skips-handshake.md).
+`TestAnOutageExcusesNoHoldAtTheAudit`, and the check for leaks that ends each test of the Redis port, [no longer race](bug-two-more-tests-race.md).

@@ -178,6 +178,12 @@ func TestAnUnfinishedDeliveryTakesNothingFromAFill(t *testing.T) {
 func TestAnOutageExcusesNoHoldAtTheAudit(t *testing.T) {
 	const outage = 1100 * time.Millisecond
 	f := newFake(t)
+	f.doctor = func(f *fake, key string, c command.Command) command.Result {
+		if c.Op == command.Reserve {
+			c.M += time.Hour.Milliseconds()
+		}
+		return f.apply(key, c)
+	}
 	b := loadedShop(t, f, Config{})
 	l := b.lanes[0]
 	s := l.shoppers.(*larchmontShoppers)
@@ -191,9 +197,6 @@ func TestAnOutageExcusesNoHoldAtTheAudit(t *testing.T) {
 
 	l.read(l.now, 0)
 	f.mu.Lock()
-	for _, held := range f.at(b.Catalogue().Key(0)).live {
-		held.expires += time.Hour
-	}
 	time.AfterFunc(outage, f.mu.Unlock)
 	must(t, b.Audit(t.Context(), AllKeys))
 	if b.Report().Ledger.Err() == nil {

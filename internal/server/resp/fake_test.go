@@ -197,6 +197,9 @@ func listen(t testing.TB, cfg Config, patience time.Duration) testServer {
 		serving.Wait()
 		clients.Close()
 		rt.Stop()
+		for began := time.Now(); s.cfg.Budget.Used() != 0 && time.Since(began) < testTimeout; {
+			time.Sleep(time.Millisecond) // a closed connection keeps its memory until its last call is answered
+		}
 		if used := s.cfg.Budget.Used(); used != 0 {
 			t.Errorf("%d bytes are still claimed by closed connections", used)
 		}
