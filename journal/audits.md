@@ -4,6 +4,9 @@
 
 ## Since the serving path was rewritten
 
+On `4e6cdf9` the audit, with seed 660771, failed two scenarios: for [a bug](bug-new-disk-distrusts-its-cluster.md) and for [a mistake of its own](bug-audit-reboots-nothing.md). Both passed once those were mended.
+The soak passed there, with 935 faults. On `b66c1c0` four of 180 mutants survived, and each was given a test.
+
 **The whole audit passed on `4f1d1d7`.** Independent reviews afterwards found [some seventy bugs](bugs.md) that it had missed.
 
 | Check | What it covered | Result |

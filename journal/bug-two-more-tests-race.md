@@ -11,4 +11,6 @@ The second ends with calls still out. A closed connection keeps its memory until
 
 **Test.** Each then passed 1,200 runs on starved cores. Of the 960 that we watched, the second had to wait in three, for a millisecond or two.
 
+An independent review put bugs in, and found both as strict as before. Neither version of the first would notice an audit that waits out an outage before it judges.
+
 **Cost.** None. **Tried and failed.** Nothing.

@@ -19,6 +19,9 @@ A later sitting, in the same way, gave 35.3, 34.0 and 34.3 µs for `3ab6a5b`, an
 
 A third gave 35.3, 33.6 and 35.3 µs for `3ab6a5b`, and 35.2, 36.4 and 35.3 for `1c65fba`.
 
+The last gave 33.7, 32.6 and 31.9 µs for `3ab6a5b`, and 31.9, 34.3 and 33.9 for `3b779c7`, which is 4% more by the medians. The p99 of writes was 32.0, 10.7 and 9.7 ms, against 22.4, 13.8 and 11.5.
+The machine's host was taking CPU away from both builds in that sitting, and neither held the rate in its first run. The bench does not use the Go client's carts, which [now take half as many writes again](bug-failed-reserve-meets-sale.md).
+
 ## Open
 
 The README's [known issues](../README.md#known-issues) say what to do about these.
