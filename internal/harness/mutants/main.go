@@ -18,19 +18,27 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // patience bounds one command, on the slowest machine.
 const patience = 30 * time.Minute
+
+const scenarios = "./internal/harness/sim/scenario"
 
 var (
 	seeds = flag.Int("seeds", 3000, "how many seeds a bug may survive")
 	// both shows which bugs the seeds would find by themselves. It is off since seeds take far longer than a scenario:
 	// turn it on after changing how they are drawn. The time was not measured. See journal/sharper-seeds.md.
 	both = flag.Bool("both", false, "try the seeds even on a bug that a scenario catches")
+
+	atOnce = flag.Int("j", max(1, runtime.NumCPU()/4), "how many bugs to try side by side")
+	share  = flag.String("share", "0/1", "try only the Kth of every N bugs, given as K/N; K may be any number, such as the count of commits")
 
 	failedScenario = regexp.MustCompile(`--- FAIL: TestScenarios/([\w-]+)`)
 	failedTest     = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
@@ -46,29 +54,51 @@ func main() {
 }
 
 func run(names []string) error {
-	for _, name := range names {
-		if !slices.ContainsFunc(bugs, func(b bug) bool { return b.name == name }) {
-			return fmt.Errorf("there is no bug named %s", name)
-		}
+	chosen, err := choose(names)
+	if err != nil {
+		return err
 	}
-	if out, err := command("go", "test", "./internal/harness/sim/scenario"); err != nil {
+	if out, err := command("go", "test", scenarios); err != nil {
 		return fmt.Errorf("the scenarios fail with no bug put back:\n%s", out)
 	}
-	var failures []error
-	for _, b := range bugs {
-		if len(names) > 0 && !slices.Contains(names, b.name) {
-			continue
-		}
-		catchers, err := b.hunt()
-		if err == nil && len(catchers) == 0 {
-			err = errors.New("it survived")
-		}
-		if err != nil {
-			failures, catchers = append(failures, fmt.Errorf("%s: %w", b.name, err)), []string{"NOT CAUGHT"}
-		}
-		fmt.Printf("%-30s %s\n", b.name, strings.Join(catchers, ", "))
+	failures := make([]error, len(chosen))
+	var hunters errgroup.Group
+	hunters.SetLimit(*atOnce)
+	for i, b := range chosen {
+		hunters.Go(func() error {
+			catchers, err := b.hunt()
+			if err == nil && len(catchers) == 0 {
+				err = errors.New("it survived")
+			}
+			if err != nil {
+				failures[i], catchers = fmt.Errorf("%s: %w", b.name, err), []string{"NOT CAUGHT"}
+			}
+			_, err = fmt.Printf("%-30s %s\n", b.name, strings.Join(catchers, ", "))
+			return err
+		})
 	}
-	return errors.Join(failures...)
+	return errors.Join(hunters.Wait(), errors.Join(failures...))
+}
+
+// choose returns the named bugs, or all if none is named, thinned out as -share says.
+func choose(names []string) ([]bug, error) {
+	var k, n uint
+	if _, err := fmt.Sscanf(*share, "%d/%d", &k, &n); err != nil || n == 0 {
+		return nil, fmt.Errorf("-share must be K/N, not %q", *share)
+	}
+	for _, name := range names {
+		if !slices.ContainsFunc(bugs, func(b bug) bool { return b.name == name }) {
+			return nil, fmt.Errorf("there is no bug named %s", name)
+		}
+	}
+	var chosen []bug
+	for i, b := range bugs {
+		named := len(names) == 0 || slices.Contains(names, b.name)
+		if named && uint(i)%n == k%n {
+			chosen = append(chosen, b)
+		}
+	}
+	return chosen, nil
 }
 
 // hunt returns the scenarios, the seed or the tests that catch b.
@@ -88,7 +118,7 @@ func (b bug) hunt() (catchers []string, err error) {
 		}
 		return failures(failedTest, overlay, "./internal/"+b.unit)
 	}
-	if catchers, err = failures(failedScenario, overlay, "./internal/harness/sim/scenario"); err != nil || len(catchers) > 0 && !*both {
+	if catchers, err = failures(failedScenario, overlay, scenarios); err != nil || len(catchers) > 0 && !*both {
 		return catchers, err
 	}
 	seed, err := failingSeed(overlay, filepath.Join(dir, "sim"))
@@ -98,9 +128,9 @@ func (b bug) hunt() (catchers []string, err error) {
 	return catchers, err
 }
 
-// failures names a package's tests that fail. Any other failure, of the build above all, is an error.
+// failures names the first of a package's tests that fail. Any other failure, of the build above all, is an error.
 func failures(pattern *regexp.Regexp, overlay, pkg string) (names []string, err error) {
-	out, err := command("go", "test", "-vet=off", overlay, pkg)
+	out, err := command("go", "test", "-vet=off", "-failfast", overlay, pkg)
 	for _, match := range pattern.FindAllSubmatch(out, -1) {
 		names = append(names, string(match[1]))
 	}
@@ -140,7 +170,7 @@ func (b bug) apply(internal string) (map[string][]byte, error) {
 			}
 		}
 		if n := bytes.Count(text, []byte(e.old)); n != 1 {
-			return nil, fmt.Errorf("%s has %q %d times; bring internal/harness/mutants/bugs.go up to date", e.file, e.old, n)
+			return nil, fmt.Errorf("%s has %q %d times; bring the mutant up to date", e.file, e.old, n)
 		}
 		files[path] = bytes.Replace(text, []byte(e.old), []byte(e.new), 1)
 	}

@@ -1,0 +1,38 @@
+package main
+
+// These bugs break the rules of stock, or the look-ups that feed them.
+var _ = register([]bug{
+	{name: "delete-ignores-holds", edits: []edit{
+		{"statemachine/rules/rules.go", "command.StockDel && row.Held == 0", "command.StockDel"},
+	}},
+	{name: "plain-value-hides-ids", edits: []edit{
+		{"statemachine/rules/rules.go", "unused && row.Kind == Plain && c.Op.OnHold()", "row.Kind == Plain"},
+	}},
+	{name: "wrongtype-forgotten", edits: []edit{
+		{"statemachine/rules/rules.go", "row.Kind == Plain && c.Op.OnHold()", "row.Kind == Plain"},
+	}},
+	{name: "late-lookup-ignores-write", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/shared.go", "return !iv.mayHaveChanged(tag) && s.current", "return s.current"},
+	}},
+	{name: "late-lookup-ignores-save", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/shared.go", " && s.current.Load() == iv", ""},
+	}},
+	{name: "indexed-hold-never-expires", edits: []edit{
+		{"statemachine/holds/holds.go", "row.Held -= quantity", ""},
+	}},
+	{name: "held-recount", edits: []edit{
+		{"statemachine/holds/holds.go", "= calendar.Round(clock), 0", "= clock, 0"},
+	}},
+	{name: "clock-read-after-row", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/shared.go", "holds.Settled(row, clock)", "holds.Settled(row, max(clock, time.Duration(s.clock.Load())))"},
+	}},
+	{name: "extension-leaves-indexed-row", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/write.go", "|| row.Indexed &&", "|| false &&"},
+	}},
+	{name: "swap-leaves-indexed-row", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/write.go", "return c.Op.OnHold()", "return c.Op == command.Extend"},
+	}},
+	{name: "forgotten-id-shows", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/dedup/dedup.go", "max(oldest, t.meta.Forgotten)", "oldest"},
+	}},
+})
