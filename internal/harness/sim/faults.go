@@ -314,10 +314,11 @@ func (r *run) delayFlushes(m *cluster.Machine, d time.Duration) {
 	r.After(d, r.undoLater(func() { m.LateFlush = 0 }))
 }
 
-func (r *run) moveFolder() { r.moveToNewBox(r.victim()) }
+// moveFolder has a volume follow its node to another machine. A copy of its files would count as harm: see planHarm.
+func (r *run) moveFolder() { r.moveToNewBox(r.victim(), cluster.VolumeClone) }
 
-func (r *run) moveToNewBox(m *cluster.Machine) {
-	m.MoveTo(newBox(m))
+func (r *run) moveToNewBox(m *cluster.Machine, as cluster.Duplicate) {
+	m.MoveTo(newBox(m), as)
 	r.restart(m, "moves to a new machine")
 }
 

@@ -25,25 +25,26 @@ func (r *run) planHarm() {
 		return
 	}
 	if r.Chance(0.15) {
-		r.After(r.Between(0, r.plan.length-time.Millisecond), func() { r.clone(m) })
+		r.After(r.Between(0, r.plan.length-time.Millisecond), func() { r.amidChange(func() { r.clone(m) }) })
 		return
 	}
 	var old *disk.Disk
 	keep, harm := func() { old = m.Disk.Copy() }, func() { r.harm(m, old) }
 	if r.Chance(0.4) {
-		keep, harm = func() { r.moveToNewBox(m); m.Start() }, func() { r.fallBack(m) }
+		keep, harm = func() { r.moveToNewBox(m, r.anyDuplicate()); m.Start() }, func() { r.fallBack(m) }
 	}
 	keepAt := r.Between(0, r.plan.length/2)
 	r.After(keepAt, keep)
+	strike := func() {
+		if r.Chance(0.5) {
+			r.forgetMajority(m, harm)
+		} else {
+			harm()
+			r.restart(m, "is down")
+		}
+	}
 	for range 1 + r.IntN(3) {
-		r.After(r.Between(keepAt, r.plan.length-time.Millisecond), func() {
-			if r.Chance(0.5) {
-				r.forgetMajority(m, harm)
-			} else {
-				harm()
-				r.restart(m, "is down")
-			}
-		})
+		r.After(r.Between(keepAt, r.plan.length-time.Millisecond), func() { r.amidChange(strike) })
 	}
 }
 
@@ -64,7 +65,21 @@ func (r *run) forgetMajority(m *cluster.Machine, harm func()) {
 func (r *run) fallBack(m *cluster.Machine) {
 	box := world.Pick(r.World, m.Left()...)
 	r.Logf("FAULT: %v returns to box %s", m, box)
-	world.Pick(r.World, m.FallBackTo, m.FallBackTo, m.FallBackTo, m.MoveTo)(box)
+	if r.Chance(0.75) {
+		m.FallBackTo(box)
+	} else {
+		m.MoveTo(box, r.anyDuplicate())
+	}
+}
+
+func (r *run) anyDuplicate() cluster.Duplicate {
+	return world.Pick(r.World, cluster.FileCopy, cluster.VolumeClone)
+}
+
+// amidChange calls f while a split, a move or a change of members is under way, or sometimes with none.
+func (r *run) amidChange(f func()) {
+	world.Pick(r.World, r.split, r.relocate, r.changeMember, func() {})()
+	r.later(r.Spread(time.Millisecond, 500*time.Millisecond), f)
 }
 
 // clone runs a second copy of m beside it, with peers changing their minds about which is which. Then one of the two is stopped.
@@ -72,7 +87,7 @@ func (r *run) clone(m *cluster.Machine) {
 	r.faults++
 	lasts := r.Between(200*time.Millisecond, 8*time.Second)
 	r.Logf("FAULT for %v: %v has a clone", lasts.Round(time.Millisecond), m)
-	clone := m.Clone()
+	clone := m.Clone(r.anyDuplicate())
 	r.After(lasts, r.undoLater(func() {
 		box := newBox(m)
 		m.EndClone(clone, box)
@@ -129,9 +144,10 @@ func (r *run) harm(m *cluster.Machine, old *disk.Disk) {
 		}
 		fallthrough
 	default:
-		m.PutBack(old.Copy())
+		as := r.anyDuplicate()
+		m.PutBack(r.Duplicate(old, as))
 		m.Disk.Free = m.Disk.Size / 2
-		r.Logf("FAULT: %v's disk is put back to an old copy", m)
+		r.Logf("FAULT: %v's disk is put back to an old %s", m, as)
 	}
 }
 

@@ -24,7 +24,7 @@ func (r *run) stage() {
 			originals = append(originals, m)
 		}
 	}
-	stop := r.Stage(originals)
+	stop := r.Stage(r.anyDuplicate(), originals)
 	r.staging = true
 	r.fault(func() { stop(); r.staging = false }, "copies of %v run at other addresses", originals)
 }

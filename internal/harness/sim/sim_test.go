@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"runtime"
 	"runtime/pprof"
@@ -11,8 +10,6 @@ import (
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 func TestOneSeedGivesOneTrace(t *testing.T) {
@@ -52,20 +49,6 @@ func TestBatch(t *testing.T) {
 	if batch.Commands < minCommands*batch.Seeds || batch.Faults < 5*batch.Seeds {
 		t.Error("the seeds have become too easy")
 	}
-}
-
-func TestARebootedVoterDoesNotWaitForALearnerThatNeverGotItsReplica(t *testing.T) {
-	if testing.Short() {
-		t.Skip("slow under the race detector")
-	}
-	t.Parallel()
-	var shown error
-	if failure := Run(630367, nil).Failure; strings.Contains(failure, "r2 has no leader") {
-		shown = errors.New(failure)
-	} else if failure != "" {
-		t.Fatal(failure)
-	}
-	knownissue.Expect(t, "reboot-beside-new-learner", shown)
 }
 
 func TestSeedsThatOnceFailed(t *testing.T) {

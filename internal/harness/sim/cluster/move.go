@@ -21,14 +21,32 @@ type box struct {
 	marks marks
 }
 
+// Duplicate is a way to make a second data folder from a first.
+type Duplicate string
+
+const (
+	// FileCopy copies the folder's files, as cp -a or tar does. The result has lost its anchor.
+	FileCopy Duplicate = "copy"
+	// VolumeClone copies the whole volume, block for block. Nothing on the disk tells the result from its original.
+	VolumeClone Duplicate = "clone"
+)
+
+// Duplicate returns a second disk with the folder that a first has at this instant.
+func (c *Cluster) Duplicate(d *disk.Disk, as Duplicate) *disk.Disk {
+	if as == FileCopy {
+		return d.CopyFiles(c.Uint32())
+	}
+	return d.Copy()
+}
+
 // Left names the boxes that the node has been on, other than the one that it is on, in order.
 func (m *Machine) Left() []string { return slices.Sorted(maps.Keys(m.left)) }
 
 // MoveTo kills the process and copies its folder to another box, over any that is there.
 // That box has marks of its own: none, unless the node has been there before.
-func (m *Machine) MoveTo(name string) {
-	m.leaveFor(name, m.Disk.Copy)
-	m.cluster.Logf("%v's folder is copied to box %s", m, name)
+func (m *Machine) MoveTo(name string, as Duplicate) {
+	m.leaveFor(name, func() *disk.Disk { return m.cluster.Duplicate(m.Disk, as) })
+	m.cluster.Logf("%v moves to a %s of its folder on box %s", m, as, name)
 }
 
 // FallBackTo kills the process and returns to a box that the node has left, with the folder that it left there.
@@ -51,9 +69,9 @@ func (m *Machine) leaveFor(name string, folder func() *disk.Disk) {
 
 // Clone starts a copy of the node's folder, as it is at this instant, on another box. The node
 // goes on running. Peers hear both, and each sends to one of them: see network.Network.Divert.
-func (m *Machine) Clone() *Machine {
+func (m *Machine) Clone(as Duplicate) *Machine {
 	clone := &Machine{
-		ID: m.ID, Addr: m.Addr, Disk: m.Disk.Copy(), Events: m.Events, DirectoryEvents: m.DirectoryEvents,
+		ID: m.ID, Addr: m.Addr, Disk: m.cluster.Duplicate(m.Disk, as), Events: m.Events, DirectoryEvents: m.DirectoryEvents,
 		cluster: m.cluster, zone: m.zone, marks: marks{}, cloned: true,
 	}
 	clone.Start()
@@ -72,12 +90,12 @@ func (m *Machine) EndClone(clone *Machine, name string) {
 
 // Stage starts copies of some machines' folders, as they are at this instant, on other boxes and at other addresses.
 // Their seeds are each other, and any that are given. None looks for its original first, as a real process would.
-func (c *Cluster) Stage(originals []*Machine, seeds ...*Machine) (stop func()) {
+func (c *Cluster) Stage(as Duplicate, originals []*Machine, seeds ...*Machine) (stop func()) {
 	var copies []*Machine
 	for _, m := range originals {
 		c.staged++
 		copies = append(copies, &Machine{
-			ID: m.ID, Addr: fmt.Sprint("staging", c.staged), Disk: m.Disk.Copy(),
+			ID: m.ID, Addr: fmt.Sprint("staging", c.staged), Disk: c.Duplicate(m.Disk, as),
 			Events: map[observe.Event]int{}, DirectoryEvents: map[observe.Event]int{},
 			cluster: c, zone: m.zone, marks: marks{}, cloned: true,
 		})

@@ -42,10 +42,19 @@ func (d *Disk) Unmount() {
 	d.root, d.mounted = d.Copy().root, nil
 }
 
-// Copy returns a disk with the same contents, synced and unsynced.
+// Copy returns a snapshot of the whole volume: a disk with the same contents, synced and unsynced, and the same
+// anchors. It serves for a clone and for a rollback.
 func (d *Disk) Copy() *Disk {
 	defer d.lock()()
 	return &Disk{Size: d.Size, Free: d.Free, root: d.root.clone(map[*inode]*inode{})}
+}
+
+// CopyFiles returns a disk to which the files have been copied, as by cp -a. Its directories have other anchors,
+// which depend on the seed.
+func (d *Disk) CopyFiles(seed uint32) *Disk {
+	copied := d.Copy()
+	copied.root.delayBirths(uint64(seed) + 1)
+	return copied
 }
 
 // lock keeps out Pebble's cleaner, if the disk is mounted.

@@ -105,3 +105,30 @@ func TestPebbleSurvivesAPowerCutAtEveryWrite(t *testing.T) {
 type quiet struct{ pebble.Logger }
 
 func (quiet) Infof(string, ...any) {}
+
+func TestOnlyACopyOfFilesLosesAnAnchor(t *testing.T) {
+	anchor := func(d *Disk) uint64 {
+		t.Helper()
+		fs := d.Mount(nil)
+		defer d.Unmount()
+		if err := fs.MkdirAll("/data/anchor", 0); err != nil {
+			t.Fatal(err)
+		}
+		anchor, err := fs.Anchor("/data/anchor")
+		if err != nil || anchor == 0 {
+			t.Fatalf("the anchor is %d: %v", anchor, err)
+		}
+		return anchor
+	}
+	d := New()
+	original := anchor(d)
+	if anchor(d.Copy()) != original {
+		t.Error("a snapshot of the volume has lost the anchor")
+	}
+	if anchor(d.CopyFiles(0)) == original {
+		t.Error("a copy of the files has kept the anchor")
+	}
+	if err := d.Mount(nil).RemoveAll("/data"); err != nil || anchor(d) == original {
+		t.Errorf("a directory that was made again has its old anchor: %v", err)
+	}
+}

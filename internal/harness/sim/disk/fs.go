@@ -180,7 +180,10 @@ func (f *FS) MkdirAll(name string, _ os.FileMode) error {
 			continue
 		}
 		if dir.entries[base] == nil {
-			dir.change(rename{to: base, inode: newDir()})
+			made := newDir()
+			f.root.birth++
+			made.birth = f.root.birth
+			dir.change(rename{to: base, inode: made})
 		}
 		dir = dir.entries[base]
 		if !dir.isDir() {
@@ -188,6 +191,17 @@ func (f *FS) MkdirAll(name string, _ os.FileMode) error {
 		}
 	}
 	return nil
+}
+
+// Anchor returns a number, never zero, that a directory keeps in a Disk's Copy and loses in its CopyFiles.
+func (f *FS) Anchor(name string) (uint64, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	dir := f.root.lookup(name)
+	if dir == nil {
+		return 0, &fs.PathError{Op: "stat", Path: name, Err: fs.ErrNotExist}
+	}
+	return dir.birth, nil
 }
 
 // Lock implements vfs.FS. Only one process has the disk, so it always succeeds.

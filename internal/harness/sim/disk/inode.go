@@ -14,6 +14,10 @@ type inode struct {
 
 	entries, durableEntries map[string]*inode // nil for a file
 	renames                 []rename          // what leads from the one to the other
+
+	// birth tells a directory from every other that has had its name, as an inode number and a birth time do.
+	// The root's is the latest that has been given out.
+	birth uint64
 }
 
 type extent struct{ start, end int }
@@ -143,6 +147,7 @@ func (n *inode) clone(seen map[*inode]*inode) *inode {
 	c := &inode{data: slices.Clone(n.data), durable: slices.Clone(n.durable), dirty: slices.Clone(n.dirty)}
 	if n.isDir() {
 		c = newDir()
+		c.birth = n.birth
 	}
 	seen[n] = c
 	for name, child := range n.entries {
@@ -155,4 +160,12 @@ func (n *inode) clone(seen map[*inode]*inode) *inode {
 		c.renames = append(c.renames, rename{r.from, r.to, r.inode.clone(seen)})
 	}
 	return c
+}
+
+// delayBirths makes every directory in a tree seem to have been made later than it was.
+func (n *inode) delayBirths(by uint64) {
+	n.birth += by
+	for _, child := range n.entries {
+		child.delayBirths(by)
+	}
 }

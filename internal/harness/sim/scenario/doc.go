@@ -45,11 +45,14 @@
 //	slow-replay n1... D                     so does each batch of entries read back from the log; see apply-bytes
 //	late-flush n1... D                      each flush waits for D before it begins
 //	fail-sync n1 | fill-disk n1... | exhaust-disk n1... | free-disk n1... | tamper n1
-//	copy-disk n1 | restore-disk n1 | empty-disk n1
+//	copy-disk n1 | restore-disk n1          take a snapshot of the volume; roll back to it, which keeps the anchor
+//	restore-files n1 | empty-disk n1        a new disk: with that snapshot's files, which lose the anchor, or with none
 //	flip-bit | lose-files n1 PATH-PREFIX [holding=TEXT]
 //	move n1 [to=b]                          kill it, and copy its folder to a machine with other marks; all begin on a
 //	readdress n1... | swap-addresses n1 n2  kill them, and give them other addresses
 //	stage n1... [join=n2]                   until heal, run copies at other addresses, with each other for seeds
+//	twin n1 [for=(n2, n3)]                  until heal, run a second n1 at its address, to which those nodes send
+//	  ... as=copy|clone                     with move, stage or twin: of the files, or by default of the volume
 //	misjoin n1 join=n2                      stop those copies, and start n1's again with that seed; see also "reform staged"
 //	ask-copy n1                             have a member ask the first of those copies, as if its --join named that
 //	fall-back n1 [to=a]                     kill it, and return to the folder and marks that it left there

@@ -39,13 +39,40 @@ func (s *story) stage(l line) string {
 	for i, a := range l.CmdArgs {
 		if a.Key == "join" {
 			seeds = append(seeds, s.named(a.Vals[0]))
-		} else {
+		} else if a.Key != "as" {
 			originals = append(originals, s.machine(l, i))
 		}
 	}
-	s.mends = append(s.mends, s.Stage(originals, seeds...))
+	s.mends = append(s.mends, s.Stage(l.duplicate(), originals, seeds...))
 	return ""
 }
+
+// duplicate returns what a line's as= asks for.
+func (l line) duplicate() cluster.Duplicate {
+	as := cluster.Duplicate(arg(l, "as", string(cluster.VolumeClone)))
+	if as != cluster.FileCopy && as != cluster.VolumeClone {
+		l.Fatalf(l.t, "as=%s is neither copy nor clone", as)
+	}
+	return as
+}
+
+func (s *story) move(l line) string {
+	s.machine(l, 0).MoveTo(arg(l, "to", "b"), l.duplicate())
+	return ""
+}
+
+// twin runs a duplicate of a node at the node's own address until the next heal. The nodes in for= reach the duplicate.
+func (s *story) twin(l line) string {
+	m := s.machine(l, 0)
+	twin := m.Clone(l.duplicate())
+	for _, name := range arg[[]string](l, "for", nil) {
+		s.Net.Divert(s.named(name).ID, m.ID, true)
+	}
+	s.mends = append(s.mends, func() { m.EndClone(twin, "twin") })
+	return ""
+}
+
+func (s *story) restoreFiles(m *cluster.Machine) { m.Disk = s.Duplicate(s.copies[m], cluster.FileCopy) }
 
 func (s *story) heal(line) string {
 	for _, mend := range s.mends {
