@@ -56,7 +56,7 @@ func ReadCredential(r *wire.Reader) (c Credential) {
 // Most requests hold one command. A repeat of a longer one finds the answers remembered
 // up to its last write, so the reads before that must be Brief; those after it are
 // answered afresh, from a state that follows the writes.
-// There is one Get at most. Scan, Holds, StockLoad and system commands travel alone.
+// There is one Get at most. Some ops travel Alone.
 type Request struct {
 	Key      string
 	Commands []Command
@@ -88,7 +88,7 @@ func (q *Request) Writes() bool {
 // AnswerBinds reports whether any later copy of q is sure to get the answer that this one does.
 // The first copy of a stock command may leave no trace, if it does nothing, and a later one may then do something.
 func (q *Request) AnswerBinds() bool {
-	return q.Resent || !slices.ContainsFunc(q.Commands, func(c Command) bool { return c.Op.Stock() })
+	return q.Resent || !slices.ContainsFunc(q.Commands, func(c Command) bool { return c.Op.Stock() || c.Op.Cart() })
 }
 
 // System reports whether q addresses the directory range.
@@ -110,7 +110,7 @@ func (q *Request) MayFree() bool {
 // prolongs a hold, settles a write that is in doubt, or is the cluster's own.
 func (q *Request) HighPriority() bool {
 	for i := range q.Commands {
-		if op := q.Commands[i].Op; op == Commit || op == Release || op == Extend || op.System() {
+		if q.Commands[i].Op.Urgent() {
 			return true
 		}
 	}
@@ -149,8 +149,8 @@ func (q *Request) Validate() error {
 		if err := c.Validate(q.Key); err != nil {
 			return err
 		}
-		if len(q.Commands) > 1 && (c.Op == Scan || c.Op == Holds || c.Op == StockLoad || c.Op.System()) {
-			return errors.New("a scan, a listing of holds or a load needs a request of its own")
+		if len(q.Commands) > 1 && c.Op.Alone() {
+			return errors.New("a scan, a listing of holds, a load or a command on a cart needs a request of its own")
 		}
 		if got && !c.Op.Brief() {
 			return errors.New("a request may have one get, and that must come after its last write")

@@ -73,7 +73,7 @@ func (o Op) Writes() bool { return o >= Set }
 func (o Op) Brief() bool { return o == Exists || o == StockGet }
 
 // Bulky reports whether the op is a read whose answer may be large.
-func (o Op) Bulky() bool { return o == Get || o == Scan || o == Holds }
+func (o Op) Bulky() bool { return o == Get || o == Scan || o == Holds || o == CartGet || o == CartList }
 
 // Plain reports whether the op writes a plain value, and so has no id from its caller.
 func (o Op) Plain() bool { return o >= Set && o < StockAdd }
@@ -85,7 +85,30 @@ func (o Op) Stock() bool { return o >= StockAdd && o < Publish }
 func (o Op) OnHold() bool { return o == Commit || o == Release || o == Extend }
 
 // Grows reports whether the op is a write that neither frees space nor leads to the end of a hold.
-func (o Op) Grows() bool { return o.Writes() && o != Del && o != StockDel && !o.OnHold() }
+func (o Op) Grows() bool {
+	if o.Cart() || o.Internal() { // what a cart has begun must be finished, even on a full disk
+		return o == CartReserve || o == StockAdjust
+	}
+	return o.Writes() && o != Del && o != StockDel && !o.OnHold()
+}
+
+// Alone reports whether the op needs more than its key's row, and so has a request to itself.
+func (o Op) Alone() bool {
+	switch o {
+	case Scan, Holds, StockLoad:
+		return true
+	}
+	return o.System() || o.Cart() || o.Internal()
+}
+
+// Urgent reports whether the op ends or prolongs something that is held, or is the cluster's own.
+func (o Op) Urgent() bool {
+	switch o {
+	case CartExtend, CartCommit, CartSell, CartRelease:
+		return true
+	}
+	return o.OnHold() || o.System() || o.Internal()
+}
 
 // System reports whether the op addresses the directory. Only nodes may send those.
 func (o Op) System() bool { return o == Lookup || o == Publish }
@@ -161,11 +184,21 @@ func (c *Command) validateArguments(key string) error {
 		if c.Op == Reserve && c.N < 1 {
 			return errors.New("the quantity must be at least 1")
 		}
-		if c.M < 1 || c.M > MaxTTLMillis {
-			return fmt.Errorf("the ttl must be 1 to %d milliseconds", int64(MaxTTLMillis))
-		}
+		return validateTTL(c.M)
 	default:
-		return fmt.Errorf("unknown operation %d: the client may be newer than this node", c.Op)
+		if c.Op.Cart() {
+			return c.validateCart(key)
+		}
+		if !c.Op.Internal() {
+			return fmt.Errorf("unknown operation %d: the client may be newer than this node", c.Op)
+		}
+	}
+	return nil
+}
+
+func validateTTL(millis int64) error {
+	if millis < 1 || millis > MaxTTLMillis {
+		return fmt.Errorf("the ttl must be 1 to %d milliseconds", int64(MaxTTLMillis))
 	}
 	return nil
 }

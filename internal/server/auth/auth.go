@@ -86,6 +86,9 @@ func (g Grant) Require(role Role) error {
 // Permit says why g does not allow a command on key, if it does not. A scan
 // must lie wholly within the prefix: a refusal is plainer than a shortened answer.
 func (g Grant) Permit(key string, c *command.Command) error {
+	if c.Op.Internal() { // nodes send these over their own connections, which do not come here
+		return errors.New("only the cluster's nodes may send this command")
+	}
 	needs := Read
 	if c.Op.System() {
 		needs = Node

@@ -61,6 +61,7 @@ type Machine struct {
 	trees *statedb.Range
 	holds holds.Index
 	dedup dedup.Table
+	carts cartScratch
 
 	diskFull bool          // as the entry being applied says
 	margin   time.Duration // likewise
@@ -164,6 +165,7 @@ func (m *Machine) advanceTime(s entry.Stamp) error {
 	m.meta.Now = max(s.Now, m.meta.Now+s.Elapsed)
 	m.meta.Horizon = max(m.meta.Horizon, m.meta.Now-m.meta.Window)
 	m.meta.Expiries.Pass(m.meta.Clock)
+	m.followHint(s.Now)
 	if m.dedup.Margin = s.Margin; s.Unseen || s.Regained > 0 {
 		m.dedup.NoteStall(stalled)
 	}

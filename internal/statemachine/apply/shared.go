@@ -84,10 +84,7 @@ func (s *Shared) Packed(rowBytes int64) int64 {
 }
 
 // OfOneRow reports whether all that a call needs of the rows is its key's.
-func OfOneRow(call *command.Call) bool {
-	op := call.Commands[0].Op
-	return op != command.Scan && op != command.Holds && op != command.StockLoad && !op.System()
-}
+func OfOneRow(call *command.Call) bool { return !call.Commands[0].Op.Alone() }
 
 // Outcome says how far a look-up by another goroutine has got.
 type Outcome uint8

@@ -47,17 +47,22 @@ func (m *Machine) forgetReplayed() {
 // write applies one request, unless it has come to the wrong range or at the wrong time.
 func (m *Machine) write(call *command.Call) (err error) {
 	call.Status, call.Results = command.Done, call.Results[:0]
+	m.meta.Logical++
 	switch {
 	case !m.owns(call):
 		call.Status = command.Redirect
 		m.event(observe.OutOfBounds)
 	case call.System():
 		err = m.publish(call)
+	case call.Commands[0].Op.Internal(): // logical time orders these, so they may be of any age
+		err = m.writeInternal(call)
 	case call.IssuedAt < m.meta.Horizon:
 		call.Status = command.Stale
 		m.event(observe.StaleRefused)
 	case call.IssuedAt > m.meta.Now+dedup.Tolerance(m.meta.Window):
 		call.Status = command.Early
+	case call.Commands[0].Op.Cart():
+		err = m.writeCart(call)
 	default:
 		err = m.writeOnce(call)
 	}

@@ -10,9 +10,14 @@ import (
 // with it. The log is trimmed up to the applied index, and compactions drop what is forgotten or
 // lies outside the span, so none of those may go back. The range must be locked.
 func (r *Range) assertFollows(meta *Meta, span keyspace.Span) {
-	if r.closed || meta.Range.ID != r.id || span != r.span || meta.Applied.Index < r.applied || meta.Forgotten < r.forgotten {
+	goesBack := meta.Applied.Index < r.applied
+	for t, forgotten := range meta.forgotten() {
+		goesBack = goesBack || forgotten < r.forgotten[t]
+	}
+	sameRange := meta.Range.ID == r.id && span == r.span
+	if r.closed || !sameRange || goesBack {
 		panic(fmt.Sprintf("r%d %v (applied %d, forgotten %v, closed %v) is saved as r%d %v (applied %d, forgotten %v)",
-			r.id, r.span, r.applied, r.forgotten, r.closed, meta.Range.ID, span, meta.Applied.Index, meta.Forgotten))
+			r.id, r.span, r.applied, r.forgotten, r.closed, meta.Range.ID, span, meta.Applied.Index, meta.forgotten()))
 	}
 }
 

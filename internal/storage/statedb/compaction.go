@@ -54,10 +54,10 @@ func (r *Range) wasteful(t Tree) bool {
 	}
 	for _, l := range layers {
 		switch {
-		case t == Rows:
-		case l.halfLife < r.forgotten:
+		case !t.timestamped():
+		case l.halfLife < r.forgotten[t]:
 			garbage += l.Logical/2 + 1
-		case l.shortLife < r.forgotten && p.Scarce: // the rest may be long holds
+		case l.shortLife < r.forgotten[t] && p.Scarce: // the rest may be long holds
 			garbage += l.Logical/8 + 1
 		}
 	}
@@ -82,7 +82,7 @@ type merge struct {
 // newMerge begins a merge of a tree's newest layers. The range must be locked.
 func (r *Range) newMerge(t Tree, n int) *merge {
 	layers := r.trees[t].current()
-	m := &merge{inputs: layers[:n], whole: n == len(layers), bounds: t.Bounds(r.span), forgotten: r.forgotten}
+	m := &merge{inputs: layers[:n], whole: n == len(layers), bounds: t.Bounds(r.span), forgotten: r.forgotten[t]}
 	if m.whole {
 		m.garbage, m.splits = r.trees[t].garbage, r.trees[t].splits
 	}
@@ -232,7 +232,7 @@ func (m *merge) runs() []*sortedrun.Run { return slices.Concat(m.newer, runsOf(m
 // ids need no space, and a full disk depends on that. The range must be locked.
 func (r *Range) liveBytes(t Tree) int64 {
 	layers := r.trees[t].current()
-	live := sum(slices.DeleteFunc(slices.Clone(layers), func(l layer) bool { return t == IDs && l.life < r.forgotten }))
+	live := sum(slices.DeleteFunc(slices.Clone(layers), func(l layer) bool { return t.timestamped() && l.life < r.forgotten[t] }))
 	return int64(float64(live.bytes) * (1 - min(float64(r.trees[t].garbage)/float64(sum(layers).logical), 1)))
 }
 

@@ -48,7 +48,7 @@ func journalKey(id keyspace.RangeID, t Tree, number uint64) []byte {
 
 func treeOfJournalKey(key []byte) Tree { return Tree(key[9]) }
 
-// Tree names one of a range's two trees. The numbers are part of the disk format.
+// Tree names one of a range's trees. The numbers are part of the disk format.
 type Tree uint8
 
 const (
@@ -57,15 +57,29 @@ const (
 	// IDs has what belongs to a key for a while, under a name. Each value begins with a time of the
 	// range's clock, and counts as deleted once that is before Meta.Forgotten.
 	IDs
+	// Carts has what a range's leader must attend to, under a name: the records of unfinished carts, the lines
+	// that carts have on the range's keys, and the keys that are short. Each value begins with a logical time,
+	// and counts as deleted once that is before Meta.Floor.
+	Carts
 
 	trees
 )
+
+// timestamped reports whether the tree's keys are names, and its values begin with a time at which they are forgotten.
+func (t Tree) timestamped() bool { return t != Rows }
+
+// Forever is the timestamp of a value that stays until it is deleted.
+const Forever = (1<<42 - 1) * time.Millisecond
 
 // A name is a key, escaped and terminated so that it sorts as the key does, then one of these, and then the rest.
 const (
 	idName     = 1 // a caller's id
 	tokenName  = 2 // a request's token
 	expiryName = 3 // the time at which some of the key's holds expire
+	cartName   = 4 // nothing: it is the record of the cart that the key names
+	saleName   = 5 // the version of one of that cart's part sales
+	lineName   = 6 // a cart that has a line on the key
+	shortName  = 7 // nothing: it marks a key that has a shortfall
 )
 
 func beginName(b []byte, key string, kind byte) []byte {
@@ -96,14 +110,19 @@ func ExpiryName(b []byte, key string, at time.Duration) []byte {
 
 // SplitName returns the key of any name, and the id of a Name. It may not copy them.
 func SplitName(name []byte) (key, id string) {
-	end := 0
-	for end+1 < len(name) && (name[end] != 0 || name[end+1] == 0xff) {
-		end++
-	}
+	end := endOfKey(name)
 	return strings.ReplaceAll(wire.View(name[:end]), "\x00\xff", "\x00"), wire.View(name[min(end+2, len(name)):])
 }
 
-// AppendTimestamp appends the beginning of a value of the IDs. The time must be whole milliseconds.
+// endOfKey returns the place of the zero that terminates a name's key.
+func endOfKey(name []byte) (end int) {
+	for end+1 < len(name) && (name[end] != 0 || name[end+1] == 0xff) {
+		end++
+	}
+	return end
+}
+
+// AppendTimestamp appends the beginning of a timestamped value. The time must be whole milliseconds.
 func AppendTimestamp(b []byte, at time.Duration) []byte {
 	return wire.Uint(b, uint64(at.Milliseconds()))
 }

@@ -95,7 +95,7 @@ func (s *Store) loadFiles() error {
 	summaries := map[uint64]sortedrun.Summary{}
 	err := s.each(filesPrefix, func(key, value []byte) error {
 		r := wire.Read(value)
-		for t := range trees {
+		for t := Rows; t < trees && r.More(); t++ { // a range that was saved before a tree existed lists no files for it
 			tree, err := s.treeOf(rangeOfKey(key), t)
 			if err != nil {
 				return err

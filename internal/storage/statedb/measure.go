@@ -17,13 +17,13 @@ type Measurement struct {
 // Measure reads through the range, whose rows have the given size, using up the view. It calls yield every so often.
 func (v *View) Measure(rowSize func(key, value []byte) int64, yield func()) (m Measurement, err error) {
 	const pairsPerYield = 8192
-	tallies, pairs := [trees]tally{{step: 1}, {step: 1}}, 0
+	tallies, pairs := [trees]tally{{step: 1}, {step: 1}, {step: 1}}, 0
 	_, err = v.read(func(t Tree, key, value []byte) bool {
 		pairs++
 		if pairs%pairsPerYield == 0 {
 			yield()
 		}
-		if t == IDs {
+		if t.timestamped() {
 			tallies[t].add(int64(len(key)+len(value)), key, keyOfName)
 			return true
 		}
@@ -32,7 +32,7 @@ func (v *View) Measure(rowSize func(key, value []byte) int64, yield func()) (m M
 		tallies[t].add(size, key, wire.View)
 		return true
 	})
-	m.Middle = append(tallies[Rows].weights, tallies[IDs].weights...).middle()
+	m.Middle = slices.Concat(tallies[Rows].weights, tallies[IDs].weights, tallies[Carts].weights).middle()
 	return m, err
 }
 

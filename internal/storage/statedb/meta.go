@@ -3,6 +3,7 @@ package statedb
 import (
 	"time"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/calendar"
@@ -43,6 +44,12 @@ type Meta struct {
 	Horizon time.Duration
 	// Window is the longest id window that an entry has had. A leader that has lost the cluster's setting cannot shorten it.
 	Window time.Duration
+
+	// Logical is the logical time of the range's last write. It never goes back. Both halves of a split begin with it.
+	Logical command.LogicalTime
+	// Floor is the logical time before which a cart's write makes no new line, and so before which
+	// an empty line may be forgotten. It never goes back. Both halves of a split begin with it.
+	Floor command.LogicalTime
 
 	Bytes     int64  // of the rows
 	Estimated bool   // a split has halved that blindly
@@ -100,6 +107,7 @@ func (m *Meta) Append(b []byte) []byte {
 	for i := range m.Pending {
 		b = m.Pending[i].append(b)
 	}
+	b = wire.Int(wire.Int(b, m.Logical), m.Floor)
 	return wire.Uint(wire.Uint(wire.Bool(wire.Int(b, m.Bytes), m.Estimated), m.Version), m.Halted)
 }
 
@@ -114,6 +122,7 @@ func ReadMeta(r *wire.Reader) Meta {
 	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
 		m.Pending = append(m.Pending, readPending(r))
 	}
+	m.Logical, m.Floor = command.LogicalTime(r.Int()), command.LogicalTime(r.Int())
 	m.Bytes, m.Estimated, m.Version, m.Halted = r.Int(), r.Bool(), r.Uint(), keyspace.ReplicaID(r.Uint())
 	return m
 }

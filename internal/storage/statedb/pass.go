@@ -28,7 +28,7 @@ func (r *Range) outgrown(tree Tree, quota int64) bool {
 	t := &r.trees[tree]
 	layers := t.current()
 	all := sum(layers)
-	if tree == IDs && r.store.policy.Load().Exhausted { // a full disk still extends holds, so that may be all that has taken the reserve
+	if tree.timestamped() && r.store.policy.Load().Exhausted { // a full disk still extends holds, so that may be all that has taken the reserve
 		return !t.passedAll && runLength(layers) < len(layers)
 	}
 	if all.files == 0 || all.bytes <= quota {
@@ -43,7 +43,7 @@ func (r *Range) outgrown(tree Tree, quota int64) bool {
 func (r *Range) beginPass(tree Tree) {
 	t := &r.trees[tree]
 	if layers := t.current(); !t.pass.begun() && sum(layers).files > 0 && leading(layers, true) == len(layers) {
-		t.pass, t.passedAt = pass{upTo: r.store.folder.LastNumber(), garbage: t.garbage, splits: t.splits}, r.forgotten
+		t.pass, t.passedAt = pass{upTo: r.store.folder.LastNumber(), garbage: t.garbage, splits: t.splits}, r.forgotten[tree]
 		t.passedAll = true
 	}
 }
@@ -52,7 +52,7 @@ func (r *Range) beginPass(tree Tree) {
 func (r *Range) gainsByPass(tree Tree) bool {
 	t := &r.trees[tree]
 	return tree == Rows || t.splits > 0 || slices.ContainsFunc(t.current(), func(l layer) bool {
-		gains := func(at time.Duration) bool { return at < r.forgotten && (l.InFile() || at >= t.passedAt) }
+		gains := func(at time.Duration) bool { return at < r.forgotten[tree] && (l.InFile() || at >= t.passedAt) }
 		return gains(l.shortLife) || gains(l.halfLife)
 	})
 }
@@ -121,7 +121,7 @@ func (r *Range) rewrite(tree Tree, number uint64, needed int64) *Compaction {
 	if claim == nil {
 		return nil
 	}
-	m := &merge{inputs: layers[from:to], bounds: tree.Bounds(r.span), forgotten: r.forgotten, inPass: true}
+	m := &merge{inputs: layers[from:to], bounds: tree.Bounds(r.span), forgotten: r.forgotten[tree], inPass: true}
 	m.newer, m.older = runsOf(layers[:from]), runsOf(layers[to:])
 	m.output = newOutput(tree, runLength(layers[from:]) == len(layers[from:]), sum(m.inputs).pairs)
 	return r.begin(m, claim)

@@ -31,10 +31,10 @@ type Range struct {
 
 	// mu orders the batches that change the range, and guards its trees.
 	mu        sync.Mutex
-	span      keyspace.Span // as saved
-	applied   uint64        // likewise
-	forgotten time.Duration // likewise
-	closed    bool          // it has been erased or replaced
+	span      keyspace.Span        // as saved
+	applied   uint64               // likewise
+	forgotten [trees]time.Duration // likewise
+	closed    bool                 // it has been erased or replaced
 }
 
 // Put sets a key's value, and copies both. An empty value deletes the key.
@@ -94,13 +94,21 @@ func (r *Range) unsaved(t Tree, b Bounds) []layer {
 }
 
 // UnsavedBytes is roughly the memory that Save would free.
-func (r *Range) UnsavedBytes() int {
-	return r.trees[Rows].memtable.bytes() + r.trees[IDs].memtable.bytes()
+func (r *Range) UnsavedBytes() (bytes int) {
+	for t := range trees {
+		bytes += r.trees[t].memtable.bytes()
+	}
+	return bytes
 }
 
 // Idle reports whether the range has nothing to save, and nothing to Release.
 func (r *Range) Idle() bool {
-	return r.trees[Rows].memtable.buffer == nil && r.trees[IDs].memtable.buffer == nil
+	for t := range trees {
+		if r.trees[t].memtable.buffer != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // Release frees the memory that the last Save kept, unless it is in use.
@@ -113,9 +121,10 @@ func (r *Range) Release() {
 }
 
 // HasIDs reports whether that tree takes any space.
-func (r *Range) HasIDs() bool {
-	return len(r.trees[IDs].memtable.pairs)+len(r.trees[IDs].current()) > 0
-}
+func (r *Range) HasIDs() bool { return r.Has(IDs) }
+
+// Has reports whether a tree takes any space.
+func (r *Range) Has(t Tree) bool { return len(r.trees[t].memtable.pairs)+len(r.trees[t].current()) > 0 }
 
 // IDBytes estimates the logical size of the saved IDs, with those that are forgotten and still take space.
 // It never waits, since a save holds the lock for as long as Pebble cannot flush.
@@ -166,7 +175,7 @@ func (r *Range) stage(b *batch, meta *Meta) {
 
 // noteMeta keeps what the range needs to know of the Meta that the store has.
 func (r *Range) noteMeta(meta *Meta) {
-	r.span, r.applied, r.forgotten = meta.Range.Span, meta.Applied.Index, meta.Forgotten
+	r.span, r.applied, r.forgotten = meta.Range.Span, meta.Applied.Index, meta.forgotten()
 }
 
 // push puts layers, newest first, on top of a tree. The caller's references become the tree's.

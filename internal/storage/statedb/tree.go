@@ -214,7 +214,7 @@ func newOutput(t Tree, oldest bool, pairs int64) *output {
 
 func (o *output) add(key, value []byte) {
 	o.writer.Add(key, value)
-	if o.tree == IDs && o.added%o.skip == 0 {
+	if o.tree.timestamped() && o.added%o.skip == 0 {
 		at, _ := SplitTimestamp(value)
 		o.times = append(o.times, at)
 	}
@@ -282,9 +282,14 @@ func (o *output) abandon() {
 	o.file, o.files = nil, nil
 }
 
+// forgotten returns, for each timestamped tree, the time before which its values count as deleted.
+func (m *Meta) forgotten() [trees]time.Duration {
+	return [trees]time.Duration{IDs: m.Forgotten, Carts: m.Floor.Duration()}
+}
+
 // counts reports whether a pair is part of its tree's contents, and not a deletion or a forgotten id.
 func (t Tree) counts(value []byte, forgotten time.Duration) bool {
-	if t == Rows || len(value) == 0 {
+	if !t.timestamped() || len(value) == 0 {
 		return len(value) > 0
 	}
 	at, _ := SplitTimestamp(value)

@@ -38,7 +38,7 @@ func (v *View) Close() {
 	}
 }
 
-// read passes pairs to visit, the rows and then the ids, until it returns false. The next call
+// read passes pairs to visit, tree by tree, until it returns false. The next call
 // goes on from there. It reports whether it has reached the end.
 func (v *View) read(visit func(t Tree, key, value []byte) bool) (ended bool, err error) {
 	for ; v.tree < trees; v.tree, v.reader = v.tree+1, nil {
@@ -46,8 +46,9 @@ func (v *View) read(visit func(t Tree, key, value []byte) bool) (ended bool, err
 			b := v.tree.Bounds(v.Meta.Range.Span)
 			v.reader = sortedrun.NewMerge(v.runs[v.tree], b.Lower, b.Upper)
 		}
+		forgotten := v.Meta.forgotten()[v.tree]
 		for in := v.reader; in.Next(); {
-			if v.tree.counts(in.Value, v.Meta.Forgotten) && !visit(v.tree, in.Key, in.Value) {
+			if v.tree.counts(in.Value, forgotten) && !visit(v.tree, in.Key, in.Value) {
 				return false, nil
 			}
 		}
@@ -58,6 +59,18 @@ func (v *View) read(visit func(t Tree, key, value []byte) bool) (ended bool, err
 	return true, nil
 }
 
+// Each passes the pairs of one tree to visit, in order, using up the view. It must not keep them.
+func (v *View) Each(t Tree, visit func(key, value []byte)) error {
+	v.tree, v.reader = t, nil
+	_, err := v.read(func(from Tree, key, value []byte) bool {
+		if from == t {
+			visit(key, value)
+		}
+		return from == t
+	})
+	return err
+}
+
 // Next appends about maxBytes of the view's pairs to b, going on from the last call, and reports whether
 // they were the last. For each tree, a chunk has a bound on how many pairs it holds in all, and one page.
 func (v *View) Next(b []byte, maxBytes int) (chunk []byte, last bool, err error) {
@@ -65,7 +78,7 @@ func (v *View) Next(b []byte, maxBytes int) (chunk []byte, last bool, err error)
 	var builders [trees]page.Builder
 	last, err = v.read(func(t Tree, key, value []byte) bool {
 		pages[t] = builders[t].Append(pages[t], key, value)
-		return len(pages[Rows])+len(pages[IDs]) < maxBytes
+		return len(pages[Rows])+len(pages[IDs])+len(pages[Carts]) < maxBytes
 	})
 	for t := range trees {
 		var pairs int64

@@ -1,0 +1,34 @@
+package command
+
+import "time"
+
+// LogicalTime is a reading of a range's hybrid logical clock, in microseconds. Every write advances that clock, and
+// a command by which one range acts on another raises the receiver's to the sender's. An effect therefore has a later
+// time than its cause, in whichever range it lies. The clocks also follow cluster time, but no answer rests on that.
+type LogicalTime int64
+
+// LogicalTimeOf returns the logical time that corresponds to a cluster time.
+func LogicalTimeOf(clusterTime time.Duration) LogicalTime {
+	return LogicalTime(clusterTime.Microseconds())
+}
+
+// Duration returns t as a time since the cluster began.
+func (t LogicalTime) Duration() time.Duration { return time.Duration(t) * time.Microsecond }
+
+// The commands by which nodes carry out carts, and check them. Each travels alone. They are ordered by logical time
+// and not by ids, so any of them may be repeated or delayed without limit. Package carts makes and reads them.
+const (
+	CartList Op = 13 // a page of the lines that the range's records name, and of the lines that it stores
+	CartPeek Op = 14 // what a record says of one line, or what the line itself holds
+
+	CartLine    Op = 80 // a record's write to one of its lines, whose key is the request's
+	CartNote    Op = 81 // the lines' replies, for the record
+	CartTend    Op = 82 // has the record expire if it is due, and go on with whatever it owes
+	CartMend    Op = 83 // has the record write one line again
+	StockSettle Op = 84 // stores a row without the holds that have expired
+)
+
+// Internal reports whether the op is one that only a node may send, and only to another node.
+func (o Op) Internal() bool {
+	return o == CartList || o == CartPeek || o >= CartLine && o <= StockSettle
+}
