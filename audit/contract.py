@@ -154,11 +154,11 @@ def check_import(cluster, verdicts):
     rows = 'key,on_hand\ni/held,6\n"i/a,b",3\n'
     load(rows, True)
     play(cluster, verdicts, [("STOCK.GET i/held", [6, 5]), ("STOCK.ADD i/a,b -1 a", 2)])
-    load(rows, True)
+    load(rows, False, naming="imported before")
     export = cluster.run("export", "--start", "i/", "--end", "i0").stdout
     verdicts.expect("command-line", export.endswith('i/a,7\n"i/a,b",2\ni/held,6\n'), "export gave", export)
     play(cluster, verdicts, [("STOCK.DEL i/a,b d", OK)])
-    load(rows, True)
+    load(rows, False, naming="imported before")
     export = cluster.run("export", "--start", "i/", "--end", "i0").stdout
     verdicts.expect("command-line", export.endswith("i/a,7\ni/held,6\n"), "after a delete, export gave", export)
     load(rows, True, "--again")

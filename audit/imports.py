@@ -12,6 +12,7 @@ from resp import exchange, now
 from scenarios import CATCH_UP, Trial, blackout, kill_all, kill_leader, pause_in_turn
 
 ROWS = 600_000
+SKIPPED = 3  # The exit status of a run that finds every row set by earlier ones.
 WATCHED = 1000  # One row in this many is sold from, so every block of 1,024 has one.
 
 
@@ -84,14 +85,14 @@ def finish(job, process):
     """Runs the import until it says that it is done, and once more, with sales between the runs."""
     job.trial.insist([("STOCK.GET", key) for key in job.watched], calls=[])
     statuses = []
-    while len(statuses) < 4 and statuses[-2:] != [0, 0]:
+    while len(statuses) < 4 and statuses[-2:] not in ([0, SKIPPED], [SKIPPED, SKIPPED]):
         job.sell()
         statuses.append(process.wait(3 * CATCH_UP))
         job.sell()
         process = job.start()
     statuses.append(process.wait(3 * CATCH_UP))
     job.trial.note(f"the imports exited with {statuses}")
-    job.trial.verdicts.expect("command-line", statuses[-1] == 0, "an import never finished:", statuses)
+    job.trial.verdicts.expect("command-line", statuses[-1] == SKIPPED, "an import never finished:", statuses)
     job.trial.record.imports.append((job.counts, job.sold, job.exported()))
 
 

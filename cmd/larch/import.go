@@ -1,17 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"strings"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/cmd/larch/internal/bulk"
-	"github.com/larchkv/larch/internal/harness/bench"
 	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
@@ -20,13 +20,36 @@ func init() {
 }
 
 type importCmd struct {
-	File string `arg:"" help:"Rows of key,on_hand; or - for standard input."`
+	File string `arg:"" help:"A CSV file with a row for each key; or - for standard input."`
 	clusterFlags
-	Ranges int `help:"Split the keys into this many ranges first. By default it follows from the rows and nodes."`
-	// Again makes a file count a second time. It is off since that undoes every sale since the first: turn it on for a new
-	// stock-take with the same contents. There is no gain to measure. See journal/import.md.
-	Again    bool          `help:"Set every count afresh, although these contents were imported before. An unfinished import goes on instead."`
+	Key         string `help:"The columns that make a key, as in {Location}/{SKU}." placeholder:"TEMPLATE"`
+	Count       string `help:"The column that has the count on hand." placeholder:"COLUMN"`
+	DecimalMark string `help:"The file's mark before decimals, . or , for counts such as 1.000." placeholder:"MARK"`
+	// ExactKeys lets in keys that look like accidents. It is off since a stray space then makes a second product: turn it
+	// on for a file that a program wrote, such as an earlier build's export. See journal/import-files.md.
+	ExactKeys bool `help:"Take each key byte for byte: trim nothing, and refuse none for how it looks."`
+	// DryRun shows a wrong template or column before it does harm: turn it on for a new kind of file. It is off since
+	// it imports nothing. See journal/import-files.md.
+	DryRun bool   `help:"Show what would change, and how many keys are new. Change nothing."`
+	ID     string `help:"Names this stock-take, as with a feed's date. A file applies once under each id." xor:"again"`
+	// Again makes a file count a second time. It is off since that undoes every sale since the first: turn it on for
+	// a new stock-take with the same contents. There is no gain to measure. See journal/import.md.
+	Again    bool          `help:"Set every count afresh, though the file was imported before. An unfinished import goes on." xor:"again"`
+	Ranges   int           `help:"Spread the keys over about this many ranges first. By default, as suits the rows and nodes."`
 	IDWindow time.Duration `help:"Ignored, since the cluster says what its window is." hidden:"" name:"id-window"`
+}
+
+// errSkipped has an exit status of its own, so that a script which retries an import knows when to stop.
+var errSkipped = statusError{3, errors.New("these contents were imported before, so this run sets nothing. " +
+	"To set every count afresh, which undoes the sales made since, add --again or give a new --id. " +
+	"A scheduled feed should give each file its own --id, such as its date")}
+
+// Validate is called by kong.
+func (c *importCmd) Validate() error {
+	if !slices.Contains([]string{"", ".", ","}, c.DecimalMark) {
+		return fmt.Errorf("--decimal-mark must be a point or a comma, not %q", c.DecimalMark)
+	}
+	return nil
 }
 
 func (c *importCmd) Run(ctx context.Context) error {
@@ -40,6 +63,12 @@ func (c *importCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
+	if err := source.CheckTidied(cluster); err != nil {
+		return c.refusal(err)
+	}
+	if c.DryRun {
+		return c.preview(ctx, cluster, source)
+	}
 	if err := c.checkMaySplit(ctx, source); err != nil {
 		return err
 	}
@@ -59,7 +88,8 @@ func (c *importCmd) Run(ctx context.Context) error {
 		err = errors.New("interrupted")
 	}
 	switch {
-	case errors.Is(err, client.ErrForbidden), errors.Is(err, adminclient.ErrForbidden): // the same command would fare no better
+	case errors.Is(err, client.ErrForbidden), errors.Is(err, adminclient.ErrForbidden), errors.Is(err, bulk.ErrOtherRecord):
+		// The same command would fare no better.
 	case err != nil && c.Again && outcome.Begun:
 		// This run or another may have finished it, and the same command would then start afresh.
 		err = fmt.Errorf("%w; run it without --again to go on", err)
@@ -69,6 +99,9 @@ func (c *importCmd) Run(ctx context.Context) error {
 		err = fmt.Errorf("%d rows may not have been set, and %d were refused", outcome.Doubtful, outcome.Refused)
 	case outcome.Refused > 0:
 		err = fmt.Errorf("%d rows were refused", outcome.Refused)
+	}
+	if outcome.FinishedEarlier {
+		err = skipped(err)
 	}
 	return errors.Join(c.print(outcome, func() { printImport(outcome, bar.rate()) }), err)
 }
@@ -82,37 +115,50 @@ func (c *importCmd) check(ctx context.Context) (source *bulk.Source, err error) 
 		}
 	}
 	defer file.Close()
-	var rows io.Reader = file
-	if info, err := file.Stat(); err == nil && !info.Mode().IsRegular() {
-		rows = &wholeLines{Reader: file}
-	}
-	source, err = bulk.Check(ctx, rows)
+	info, err := file.Stat()
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w; nothing was imported", c.File, err)
+		return nil, err
 	}
+	source, err = bulk.Check(ctx, file, bulk.Format{
+		Key: c.Key, Count: c.Count, DecimalMark: c.DecimalMark, ExactKeys: c.ExactKeys, Piped: !info.Mode().IsRegular(),
+	})
+	if err != nil {
+		return nil, c.refusal(err)
+	}
+	source.ID = c.ID
 	return source, nil
 }
 
-// wholeLines fails unless its input ends with a line's end. Whatever fed a pipe may have died in the middle of a count, or before its first.
-type wholeLines struct {
-	io.Reader
-	ended bool
+func (c *importCmd) refusal(why error) error {
+	return fmt.Errorf("%s: %w; nothing was imported", c.File, why)
 }
 
-func (r *wholeLines) Read(b []byte) (int, error) {
-	n, err := r.Reader.Read(b)
-	if n > 0 {
-		r.ended = b[n-1] == '\n'
+// skipped is the error of a run that had nothing left to send. If earlier runs left rows unset, it is an ordinary
+// failure, since a script may take errSkipped's status to mean that every row is in.
+func skipped(unset error) error {
+	if unset != nil {
+		return fmt.Errorf("%w; %v", unset, errSkipped)
 	}
-	if err == io.EOF && !r.ended {
-		err = errors.New("the input is empty or its last line has no end, so it may have been cut short")
+	return errSkipped
+}
+
+// preview fails if the import would.
+func (c *importCmd) preview(ctx context.Context, cluster *client.Client, source *bulk.Source) error {
+	p, err := bulk.DryRun(ctx, cluster, source, c.Again)
+	switch {
+	case err != nil:
+		return err
+	case p.FinishedEarlier:
+		err = errSkipped
+	case p.Refused > 0:
+		err = fmt.Errorf("%s would be refused", plural(int(p.Refused), "row"))
 	}
-	return n, err
+	return errors.Join(c.print(p, func() { printPreview(p) }), err)
 }
 
 // checkMaySplit precedes the import's record. A stock-take that was refused after that would be finished by whoever next imports the file.
 func (c *importCmd) checkMaySplit(ctx context.Context, source *bulk.Source) error {
-	if len(source.SplitKeys(c.Ranges)) == 0 {
+	if len(source.SplitKeys(c.Ranges, nil)) == 0 {
 		return nil
 	}
 	operator := c.admin()
@@ -126,10 +172,13 @@ func (c *importCmd) checkMaySplit(ctx context.Context, source *bulk.Source) erro
 // split gives every node several ranges to work on, and leaves each range room to grow.
 func (c *importCmd) split(ctx context.Context, source *bulk.Source) error {
 	const fewestRows, mostRows, rangesPerNode = 20_000, 500_000, 16
+	ranges := cmp.Or(int64(c.Ranges), source.Rows/fewestRows)
+	if len(source.SplitKeys(int(ranges), nil)) == 0 {
+		return nil
+	}
 	operator := c.admin()
 	defer operator.Close()
-	ranges := int64(c.Ranges)
-	if ranges == 0 {
+	if c.Ranges == 0 {
 		status, err := operator.Status(ctx)
 		if errors.Is(err, adminclient.ErrForbidden) {
 			fmt.Fprintln(os.Stderr, "only an admin may split ahead of the data, so ranges will split as they grow")
@@ -137,76 +186,19 @@ func (c *importCmd) split(ctx context.Context, source *bulk.Source) error {
 		} else if err != nil {
 			return err
 		}
-		ranges = max(source.Rows/mostRows, min(source.Rows/fewestRows, int64(rangesPerNode*status.Live())))
+		ranges = max(source.Rows/mostRows, min(ranges, int64(rangesPerNode*status.Live())))
 	}
-	keys := source.SplitKeys(int(ranges))
+	existing, err := operator.Ranges(ctx)
+	if err != nil {
+		return err
+	}
+	starts := make([]string, len(existing))
+	for i, r := range existing {
+		starts[i] = r.Start
+	}
+	keys := source.SplitKeys(int(ranges), starts)
 	if len(keys) > 0 {
-		fmt.Fprintf(os.Stderr, "splitting into %d ranges ahead of the data\n", len(keys)+1)
+		fmt.Fprintf(os.Stderr, "splitting off %s ahead of the data\n", plural(len(keys), "range"))
 	}
 	return splitAndSpread(ctx, operator, keys, operator.AwaitReplicas)
-}
-
-func printImport(o bulk.Outcome, rate float64) {
-	if o.Unlisted > 0 {
-		fmt.Fprintf(stdout, "%s more rows were not set, and were named by the run that sent them.\n", bench.Grouped(o.Unlisted))
-	}
-	fmt.Fprintf(stdout, "Imported %s of %s rows", bench.Grouped(o.Imported), bench.Grouped(o.Rows))
-	if rate > 0 {
-		fmt.Fprintf(stdout, ", %s a second", bench.Grouped(rate))
-	}
-	fmt.Fprintln(stdout, ".")
-	switch {
-	case o.FinishedEarlier && o.Rows > 0:
-		fmt.Fprintln(stdout, "These contents were imported before. To set every count afresh, add --again.")
-	case o.Earlier > 0:
-		fmt.Fprintf(stdout, "An earlier, unfinished run had done %s, which were not set again.\n", bench.Grouped(o.Earlier))
-	}
-}
-
-// progressBar draws on standard error: in place on a terminal, and otherwise a line now and then.
-type progressBar struct {
-	total        int64
-	terminal     bool
-	first, last  int64
-	began, shown time.Time
-	elapsed      time.Duration
-}
-
-func newProgressBar(total int64) *progressBar {
-	return &progressBar{total: total, terminal: isTerminal(os.Stderr)}
-}
-
-func (b *progressBar) show(done int64) {
-	const width = 30
-	now := time.Now()
-	if b.began.IsZero() {
-		b.first, b.began, b.shown = done, now, now
-	}
-	b.last, b.elapsed = done, now.Sub(b.began)
-	period, layout := 2*time.Second, "%s\n"
-	if b.terminal {
-		period, layout = 100*time.Millisecond, "\r%s\x1b[K"
-	}
-	if now.Sub(b.shown) < period {
-		return
-	}
-	b.shown = now
-	filled := int(width * done / b.total)
-	fmt.Fprintf(os.Stderr, layout, fmt.Sprintf("[%s%s] %3d%%  %s of %s rows, %s a second",
-		strings.Repeat("=", filled), strings.Repeat(" ", width-filled), 100*done/b.total,
-		bench.Grouped(done), bench.Grouped(b.total), bench.Grouped(b.rate())))
-}
-
-// rate is in rows a second, or zero if it is too early to tell.
-func (b *progressBar) rate() float64 {
-	if b.elapsed < 100*time.Millisecond {
-		return 0
-	}
-	return float64(b.last-b.first) / b.elapsed.Seconds()
-}
-
-func (b *progressBar) clear() {
-	if b.terminal {
-		fmt.Fprint(os.Stderr, "\r\x1b[K")
-	}
 }

@@ -117,6 +117,6 @@ func main() {
 	if err := cmp.Or(chosen.Run(), stdout.err); err != nil {
 		// The client's errors name the program already.
 		fmt.Fprintln(os.Stderr, "larch:", strings.TrimPrefix(err.Error(), "larch: "))
-		os.Exit(1)
+		os.Exit(exitStatus(err))
 	}
 }

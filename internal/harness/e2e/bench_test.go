@@ -75,7 +75,7 @@ func TestImportAndExport(t *testing.T) {
 		t.Errorf("exported %q", got)
 	}
 	c.script("STOCK.ADD apples -1 sale -> 2")
-	c.feed(rows, "import -").prints("imported before")
+	c.feed(rows, "import -").fails("imported before")
 	c.script("STOCK.GET apples -> [2 0]")
 }
 

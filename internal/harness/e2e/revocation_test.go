@@ -223,7 +223,7 @@ func TestAStockTakeThatIsForbiddenLeavesNothingToFinish(t *testing.T) {
 	writer := " --certs " + c.ca + " --token " + c.token("till --role write")
 	c.feed(rows.String(), "import -"+writer).prints("Imported 20,000 of")
 	c.feed(rows.String(), "import - --again --ranges 4"+writer).fails("NOPERM")
-	c.feed(rows.String(), "import -"+writer).prints("imported before")
+	c.feed(rows.String(), "import -"+writer).fails("imported before")
 }
 
 func TestARefusedTokenHasAReasonOverGRPC(t *testing.T) {

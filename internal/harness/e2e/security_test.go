@@ -228,7 +228,7 @@ func TestWriteTokenImportsWithinItsPrefix(t *testing.T) {
 	writer, till := as("writer --role write"), as("till --role write --prefix s1/")
 	const own, mixed = "s1/a,1\ns1/b,2\n", "s1/c,3\ns1x,4\n"
 	c.feed(own, "import -"+till).prints("Imported 2 of 2 rows")
-	c.feed(own, "import -"+writer).prints("imported before")
+	c.feed(own, "import -"+writer).fails("imported before")
 	c.feed(mixed, "import -"+till).fails(`only keys that start with "s1/"`)
 	if got := c.verb("export" + writer).prints().stdout; got != "key,on_hand\n"+own {
 		t.Errorf("after a refused import: %q", got)

@@ -24,7 +24,12 @@ const testPieceBytes = 200 << 10
 
 func checked(t *testing.T, text string) *Source {
 	t.Helper()
-	s, err := check(t.Context(), strings.NewReader(text), testPieceBytes)
+	return checkedAs(t, Format{}, text)
+}
+
+func checkedAs(t *testing.T, format Format, text string) *Source {
+	t.Helper()
+	s, err := check(t.Context(), newCutter(strings.NewReader(text), format, testPieceBytes))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,7 +49,7 @@ func catalogue(prefix string, rows int) string {
 func TestBadLineIsReportedByNumber(t *testing.T) {
 	for _, bad := range []string{"k", "k,1,2", ",1", "k,-1", "k,1.5", "k,", `"k,1`, `k"x,1`, strings.Repeat("k", 1025) + ",1", "\"two\nlines\",2"} {
 		text := "key,on_hand\n\"two\nlines\",1\n\n" + bad + "\nz,1\n"
-		_, err := Check(t.Context(), strings.NewReader(text))
+		_, err := Check(t.Context(), strings.NewReader(text), Format{ExactKeys: true})
 		if e, ok := errors.AsType[LineError](err); !ok || e.Line != 5 {
 			t.Errorf("%.20q: %v", bad, err)
 		}
@@ -59,7 +64,7 @@ func TestPiecesOfAnySizeReadAlike(t *testing.T) {
 		want = append(want, row{client.Count{Key: fmt.Sprintf("k%02d\n\"\n,", i), OnHand: int64(i)}, 1 + 4*i})
 	}
 	for size := 20; size < 60; size++ {
-		s, err := check(t.Context(), strings.NewReader(text.String()), size)
+		s, err := check(t.Context(), newCutter(strings.NewReader(text.String()), Format{ExactKeys: true}, size))
 		if err != nil {
 			t.Fatalf("in pieces of %d: %v", size, err)
 		}
@@ -73,7 +78,7 @@ func TestPiecesOfAnySizeReadAlike(t *testing.T) {
 			t.Fatalf("in pieces of %d: %v", size, got)
 		}
 		for _, bad := range []string{"k", `"k,1`, `k"x,1`, strings.Repeat("k", size) + ",1"} {
-			_, err := check(t.Context(), strings.NewReader(text.String()+bad+"\n"+text.String()+"worse\n"), size)
+			_, err := check(t.Context(), newCutter(strings.NewReader(text.String()+bad+"\n"+text.String()+"worse\n"), Format{ExactKeys: true}, size))
 			if e, ok := errors.AsType[LineError](err); !ok || e.Line != 161 {
 				t.Errorf("%q in pieces of %d: %v", bad, size, err)
 			}
@@ -94,7 +99,7 @@ func TestBlocksHoldEveryRowOnce(t *testing.T) {
 			t.Fatalf("row %d is %v, not %v", i, all[i], want)
 		}
 	}
-	if keys := s.SplitKeys(4); len(all) != rows || len(keys) != 3 || !slices.IsSorted(keys) {
+	if keys := s.SplitKeys(4, nil); len(all) != rows || len(keys) != 3 || !slices.IsSorted(keys) {
 		t.Errorf("%d rows, split at %q", len(all), keys)
 	}
 }
@@ -125,7 +130,7 @@ func TestRowsAreSortedAndRepeatsFound(t *testing.T) {
 	if next != rows || s.Rows != rows {
 		t.Errorf("%d rows, counted as %d", next, s.Rows)
 	}
-	_, err := check(t.Context(), strings.NewReader(text+strings.Replace(lines[6], ",", ",1", 1)), testPieceBytes)
+	_, err := check(t.Context(), newCutter(strings.NewReader(text+strings.Replace(lines[6], ",", ",1", 1)), Format{}, testPieceBytes))
 	if e, ok := errors.AsType[LineError](err); !ok || e.Line != rows+1 || !strings.HasSuffix(e.Why, "line 7") {
 		t.Errorf("a key with two counts: %v", err)
 	}
@@ -420,7 +425,7 @@ func TestEveryKeySurvivesExportAndImport(t *testing.T) {
 }
 
 func TestQuotedKeyKeepsItsLineEnds(t *testing.T) {
-	s := checked(t, "\r\n\"a\r\n,\"\"b\",\"1\"\r\n\r\n\"a\n,\"\"b\",2")
+	s := checkedAs(t, Format{ExactKeys: true}, "\r\n\"a\r\n,\"\"b\",\"1\"\r\n\r\n\"a\n,\"\"b\",2")
 	want := []row{{client.Count{Key: "a\n,\"b", OnHand: 2}, 5}, {client.Count{Key: "a\r\n,\"b", OnHand: 1}, 2}}
 	if got := rowsOf(t, s, s.blocks[0]); !slices.Equal(got, want) {
 		t.Errorf("got %#v", got)
@@ -450,7 +455,7 @@ func TestNoPartOfAnExportPassesForTheWhole(t *testing.T) {
 			if latest > 4096 {
 				t.Errorf("a pipe may take a part of %d bytes", latest)
 			}
-			if source, err := Check(t.Context(), strings.NewReader(text)); err == nil {
+			if source, err := Check(t.Context(), strings.NewReader(text), Format{}); err == nil {
 				if whole++; failure != nil || source.Rows != int64(len(keys)) {
 					t.Errorf("%d rows of %d can be imported, from an export that ends with %v", source.Rows, len(keys), failure)
 				}

@@ -1,17 +1,19 @@
 package bulk
 
 import (
-	"bytes"
-	"encoding/csv"
 	"io"
 	"iter"
+	"slices"
 	"strconv"
 
 	"github.com/larchkv/larch/client"
 )
 
-// writeBytes and one more row fit in the 4 KiB that a pipe takes whole or not at all.
-const writeBytes = 2000
+const (
+	exportHeader = "key,on_hand\n"
+	// writeBytes and a count fit in the 4 KiB that a pipe takes whole or not at all. The longest escaped key is shorter.
+	writeBytes = 4000
+)
 
 // Export writes the stock records of a scan in the form that Import reads, and
 // counts them. Plain values and holds are left out.
@@ -19,11 +21,8 @@ const writeBytes = 2000
 // Every write but the last ends just after a comma. So however an export fails or is killed,
 // what it has written ends in a row without a count, and no import takes it for the whole.
 func Export(w io.Writer, scan iter.Seq2[client.Row, error]) (rows int64, err error) {
-	var unsent bytes.Buffer
-	out := csv.NewWriter(&unsent)
-	if err := out.Write(header); err != nil {
-		return 0, err
-	}
+	unsent := []byte(exportHeader)
+	lastComma := 0 // the length of unsent up to the comma of its last whole row
 	for r, err := range scan {
 		switch {
 		case err != nil:
@@ -31,17 +30,17 @@ func Export(w io.Writer, scan iter.Seq2[client.Row, error]) (rows int64, err err
 		case r.Stock == nil:
 			continue
 		}
-		if err := out.Write([]string{r.Key, strconv.FormatInt(r.Stock.OnHand, 10)}); err != nil {
-			return rows, err
-		}
-		rows++
-		if out.Flush(); unsent.Len() >= writeBytes {
-			if _, err := w.Write(unsent.Next(bytes.LastIndexByte(unsent.Bytes(), ',') + 1)); err != nil {
+		unsent = append(appendKey(unsent, r.Key), ',')
+		if len(unsent) > writeBytes {
+			if _, err := w.Write(unsent[:lastComma]); err != nil {
 				return rows, err
 			}
+			unsent = slices.Delete(unsent, 0, lastComma)
 		}
+		lastComma = len(unsent)
+		unsent = append(strconv.AppendInt(unsent, r.Stock.OnHand, 10), '\n')
+		rows++
 	}
-	out.Flush()
-	_, err = unsent.WriteTo(w)
+	_, err = w.Write(unsent)
 	return rows, err
 }

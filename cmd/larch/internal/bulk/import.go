@@ -55,6 +55,7 @@ type Outcome struct {
 	Begun bool `json:"-"`
 	// Problems lists some of the doubtful and refused rows.
 	Problems []LineError `json:"problems"`
+	Notes
 }
 
 // Settled counts the rows that need no more sending.
@@ -82,7 +83,7 @@ func Import(ctx context.Context, cluster *client.Client, source *Source, opts Op
 	}
 	m := &importer{cluster: cluster, source: source, record: rec, Options: opts, answered: map[int][]stretch{}}
 	err = m.recall()
-	if err == nil && !m.outcome.FinishedEarlier {
+	if err == nil && rec.Done < rec.Blocks {
 		err = m.run(ctx)
 	}
 	m.outcome.Begun = !rec.unsent
@@ -93,10 +94,10 @@ func Import(ctx context.Context, cluster *client.Client, source *Source, opts Op
 // recall counts what earlier runs did, and names again the rows that they did not set.
 func (m *importer) recall() error {
 	rec := m.record
-	m.outcome = Outcome{Rows: m.source.Rows, Earlier: -rec.Unlisted, Refused: rec.Unlisted, Unlisted: rec.Unlisted, Problems: []LineError{}}
-	m.outcome.FinishedEarlier = rec.Done == rec.Blocks
-	for _, b := range m.source.blocks[:rec.Done] {
-		m.outcome.Earlier += int64(b.rows)
+	m.outcome = Outcome{
+		Rows: m.source.Rows, Earlier: countRows(m.source.blocks[:rec.Done]) - rec.Unlisted,
+		Refused: rec.Unlisted, Unlisted: rec.Unlisted, FinishedEarlier: rec.finished(),
+		Problems: []LineError{}, Notes: m.source.Notes,
 	}
 	for _, s := range rec.Unset {
 		rows, err := m.source.spool.read(m.source.blocks[s.Block])
@@ -266,7 +267,7 @@ func (m *importer) report(s stretch, rows []row) {
 		o.Refused += int64(s.Rows)
 	}
 	for _, r := range rows[s.From : s.From+s.Rows] {
-		problem := LineError{r.line, fmt.Sprintf("%.100q %s", r.Key, cmp.Or(reasonTexts[s.Why], "was refused"))}
+		problem := s.Why.about(r)
 		if len(o.Problems) < maxListed {
 			o.Problems = append(o.Problems, problem)
 		}
@@ -289,6 +290,10 @@ var reasonTexts = map[reason]string{
 	tooMuchHeld: "has more held than this count",
 	plainValue:  "holds a plain value, not stock",
 	tooLate:     "was on its way too long ago to tell whether it arrived, and was left as it is",
+}
+
+func (why reason) about(r row) LineError {
+	return LineError{r.line, fmt.Sprintf("%.100q %s", r.Key, cmp.Or(reasonTexts[why], "was refused"))}
 }
 
 func whyRefused(err error) reason {

@@ -5,134 +5,115 @@ import (
 	"bytes"
 	"encoding/csv"
 	"errors"
-	"fmt"
 	"io"
-	"iter"
-	"slices"
-	"strconv"
-	"strings"
 
-	"github.com/larchkv/larch/client"
-	"github.com/larchkv/larch/internal/base/command"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
-const byteOrderMark = "\ufeff" // which spreadsheets write
+// readBytes are asked of the file at a time. The decoder by itself would ask for 4 KiB.
+const readBytes = 64 << 10
 
 var newline, quote = []byte{'\n'}, []byte{'"'}
 
 // piece is whole rows of a file, so that it can be parsed apart from the others.
 type piece struct {
 	text         []byte
-	above, lines int // how many lines end before it, and in it
+	above, lines int // how many lines end before the piece, and in it
 	last         bool
 }
 
-// sortPieces cuts a file into pieces of up to a size, and yields a job to sort each. It copies the contents to hash.
-func sortPieces(file io.Reader, hash io.Writer, size int) iter.Seq[job] {
-	return func(yield func(job) bool) {
-		in := bufio.NewReaderSize(file, size)
-		if first, _ := in.Peek(len(byteOrderMark)); string(first) == byteOrderMark {
-			in.Discard(len(first))
-		}
-		for above := 0; ; {
-			p, err := nextPiece(in, above)
-			if err != nil {
-				yield(func(*runWriter) error { return err })
-				return
-			}
-			hash.Write(p.text)
-			above += p.lines
-			if !yield(p.sort) || p.last {
-				return
-			}
-		}
-	}
+// cutter decodes a file, and cuts its text into pieces.
+type cutter struct {
+	text   io.Reader
+	format Format
+	size   int // bounds a piece
+
+	rest  []byte // has been read, and begins the next piece
+	lines int    // how many have ended in the pieces so far
 }
 
-// nextPiece takes as many rows as in's buffer holds.
-func nextPiece(in *bufio.Reader, above int) (piece, error) {
-	text, err := in.Peek(in.Size())
-	if err == nil {
-		text = wholeRows(text)
-		if len(text) == 0 {
-			return piece{}, LineError{above + 1, "a quote has no partner, or the row is far too long"}
-		}
-	} else if !errors.Is(err, io.EOF) {
+func newCutter(file io.Reader, format Format, size int) *cutter {
+	text := transform.NewReader(bufio.NewReaderSize(file, readBytes), unicode.BOMOverride(transform.Nop))
+	return &cutter{text: text, format: format, size: size}
+}
+
+// next must not be called after it has returned the last piece.
+func (c *cutter) next() (piece, error) {
+	buffer := make([]byte, c.size)
+	kept := copy(buffer, c.rest)
+	read, err := io.ReadFull(c.text, buffer[kept:])
+	p := piece{text: buffer[:kept+read], above: c.lines, last: err == io.EOF || err == io.ErrUnexpectedEOF}
+	if err != nil && !p.last {
 		return piece{}, err
 	}
-	p := piece{text: bytes.Clone(text), above: above, lines: bytes.Count(text, newline), last: err != nil}
-	in.Discard(len(text))
+	if !c.format.ExactKeys {
+		replaceLoneReturns(p.text, p.last)
+	}
+	if !p.last {
+		p.text = wholeRows(p.text)
+		c.rest = buffer[len(p.text):]
+		if len(p.text) == 0 {
+			return piece{}, LineError{p.above + 1, "the row is far too long"}
+		}
+	} else if c.format.Piped && !p.endsWithLine() {
+		return piece{}, errors.New("the input is empty or its last line has no end, so it may have been cut short")
+	}
+	p.lines = bytes.Count(p.text, newline)
+	c.lines += p.lines
 	return p, nil
 }
 
-// wholeRows cuts text after its last newline that is not between quotes. Counting them is enough to tell, as far
-// as the first malformed row. The cuts after that do not matter, since that row's error is the one reported.
-func wholeRows(text []byte) []byte {
-	for quotes := bytes.Count(text, quote); ; {
-		end := bytes.LastIndexByte(text, '\n')
-		quotes -= bytes.Count(text[end+1:], quote)
-		if quotes%2 == 0 {
-			return text[:end+1]
-		}
-		text = text[:end]
+// endsWithLine reports whether the file, as far as the end of p, ends with a line's end.
+func (p piece) endsWithLine() bool {
+	if len(p.text) == 0 {
+		return p.above > 0
 	}
+	return bytes.HasSuffix(p.text, newline)
 }
 
-func (p piece) sort(w *runWriter) error {
-	in := csv.NewReader(bytes.NewReader(p.text))
-	in.ReuseRecord, in.FieldsPerRecord = true, -1
-	rows := make([]row, 0, p.lines+1)
+// replaceLoneReturns turns the line ends of Excel's "CSV (Macintosh)", which package csv does not know, into line
+// feeds. A return that ends the text is left alone unless it also ends the file, since a line feed may follow.
+func replaceLoneReturns(text []byte, endsFile bool) {
 	for {
-		from := in.InputOffset()
-		fields, err := in.Read()
-		if errors.Is(err, io.EOF) {
-			break
-		} else if p.above == 0 && from == 0 && slices.Equal(fields, header) {
-			continue
+		i := bytes.IndexByte(text, '\r')
+		if i < 0 {
+			return
 		}
-		r, err := p.parse(in, from, fields, err)
-		if err != nil {
-			return err
+		lone := endsFile
+		if i+1 < len(text) {
+			lone = text[i+1] != '\n'
 		}
-		rows = append(rows, r)
+		if lone {
+			text[i] = '\n'
+		}
+		text = text[i+1:]
 	}
-	slices.SortFunc(rows, compareRows)
-	for _, r := range rows {
-		if err := w.add(r); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
-// parse makes a row of what in.Read returned, having begun at an offset.
-func (p piece) parse(in *csv.Reader, from int64, fields []string, err error) (row, error) {
-	if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-		return row{}, LineError{p.above + bad.StartLine, bad.Err.Error()}
-	} else if err != nil {
-		return row{}, err
+// wholeRows cuts text after its last newline that is not between quotes. Counting quotes is enough to tell, as far
+// as the first malformed row. The cuts after that do not matter, since that row's error is the one reported.
+// If a quote in the first row has no partner, the cut is after the last newline, and the parser judges that row.
+func wholeRows(text []byte) []byte {
+	rows, quotes := text, bytes.Count(text, quote)
+	for {
+		end := bytes.LastIndexByte(rows, '\n')
+		if end < 0 {
+			return text[:bytes.LastIndexByte(text, '\n')+1]
+		}
+		quotes -= bytes.Count(rows[end+1:], quote)
+		if quotes%2 == 0 {
+			return rows[:end+1]
+		}
+		rows = rows[:end]
 	}
-	line, _ := in.FieldPos(0)
-	line += p.above
-	if len(fields) != len(header) {
-		return row{}, LineError{line, fmt.Sprintf("expected 2 fields, a key and a count, but found %d", len(fields))}
-	}
-	count, err := strconv.ParseInt(strings.TrimSpace(fields[1]), 10, 64)
-	if err != nil || count < 0 {
-		return row{}, LineError{line, fmt.Sprintf("the count must be a whole number, zero or more, not %.40q", fields[1])}
-	}
-	key := fields[0]
-	if strings.Contains(key, "\n") {
-		key = quotedKey(p.text[from:in.InputOffset()])
-	}
-	if n := len(key); n == 0 || n > command.MaxKeyBytes {
-		return row{}, LineError{line, fmt.Sprintf("a key must be 1 to %d bytes long, not %d", command.MaxKeyBytes, n)}
-	}
-	return row{client.Count{Key: key, OnHand: count}, line}, nil
 }
 
-// quotedKey returns the key of a well-formed row, byte for byte. Package csv turns CR LF into LF even between quotes.
-func quotedKey(row []byte) string {
-	opening, closing := bytes.IndexByte(row, '"'), bytes.LastIndexByte(row, ',')-1 // a count has no comma
-	return strings.ReplaceAll(string(row[opening+1:closing]), `""`, `"`)
+// newCSVReader returns a reader of rows of any width. Each row that it returns overwrites the one before.
+func newCSVReader(text []byte, separator rune) *csv.Reader {
+	in := csv.NewReader(bytes.NewReader(text))
+	in.Comma, in.ReuseRecord, in.FieldsPerRecord = separator, true, -1
+	in.LazyQuotes = separator == '\t'       // feeds with tabs quote nothing, not even a title such as: 12" pan
+	in.TrimLeadingSpace = separator != '\t' // it would take an empty cell's tab for a space
+	return in
 }

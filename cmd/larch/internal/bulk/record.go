@@ -2,10 +2,12 @@ package bulk
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchkv/larch/client"
@@ -33,6 +35,10 @@ type progress struct {
 	Claimed int           `json:"claimed"`
 	Until   time.Duration `json:"until"` // the deadline of the blocks in doubt, in cluster time
 
+	// Manner is how the file's cells were read. Another manner may give other blocks, so it cannot go on from here.
+	// It is not part of the record's name, or a retry with one flag more would start afresh, and undo sales.
+	Manner string `json:"manner,omitempty"`
+
 	// Unset has the rows before Done that were not set, as far as it has room, and Unlisted counts the others.
 	Unset    []stretch `json:"unset,omitempty"`
 	Unlisted int64     `json:"unlisted,omitempty"`
@@ -45,6 +51,9 @@ type stretch struct {
 	Rows  int    `json:"rows"`
 	Why   reason `json:"why"`
 }
+
+// finished reports whether there were blocks to send, and all have been answered.
+func (p *progress) finished() bool { return p.Blocks > 0 && p.Done == p.Blocks }
 
 // fits reports whether p can be the progress of these blocks.
 func (p *progress) fits(blocks []block) bool {
@@ -63,22 +72,37 @@ type record struct {
 	unsent  bool   // the stock-take is new, and the cluster has surely taken no word of it
 }
 
-// recordKey names the record of a file with these sorted blocks. It does not depend on who imports the file.
-func recordKey(digest []byte, blocks []block) string {
-	key := fmt.Appendf(nil, "%s%x/", keyspace.ImportPrefix, digest)
-	if len(blocks) == 0 {
-		return string(key)
+// recordKey names the import's record. It does not depend on who imports the file.
+func (s *Source) recordKey() string {
+	digest := s.digest
+	if s.ID != "" {
+		named := sha256.Sum256(slices.Concat(digest, []byte(s.ID)))
+		digest = named[:]
 	}
-	first, last := blocks[0].first, blocks[len(blocks)-1].last
-	for i := 0; i < len(first) && first[i] == last[i] && len(key) < command.MaxKeyBytes; i++ {
-		key = append(key, first[i])
-	}
-	return string(key)
+	key := fmt.Sprintf("%s%x/%s", keyspace.ImportPrefix, digest[:12], s.shared)
+	return key[:min(len(key), command.MaxKeyBytes)]
 }
+
+func manner(format Format, notes Notes) string {
+	var ways []string
+	if format.ExactKeys {
+		ways = append(ways, "--exact-keys")
+	}
+	if format.DecimalMark != "" {
+		ways = append(ways, "--decimal-mark "+format.DecimalMark)
+	}
+	if notes.Tidied.Rows > 0 {
+		ways = append(ways, "tidied keys")
+	}
+	return strings.Join(ways, " and ")
+}
+
+// ErrOtherRecord is why a run cannot go on from an earlier one. The same command would fare no better.
+var ErrOtherRecord = errors.New("cannot go on from an earlier import of this file")
 
 // openRecord never drops an unfinished record: the rows behind it may have been sold from.
 func openRecord(ctx context.Context, cluster *client.Client, source *Source, again bool) (*record, error) {
-	r := &record{cluster: cluster, key: source.recordKey}
+	r := &record{cluster: cluster, key: source.recordKey()}
 	res, err := cluster.Do(ctx, client.Get(r.key))
 	if err != nil {
 		return nil, fmt.Errorf("looking for an earlier import: %w", err)
@@ -87,9 +111,13 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 	unreadable := json.Unmarshal(res.Value, &r.progress) != nil || r.Done < 0 || r.ID == "" || r.Run == ""
 	switch {
 	case !res.Found, again && !unreadable && r.Done >= r.Blocks:
-		r.progress, r.unsent = progress{ID: client.NewID(), Blocks: len(source.blocks)}, true
+		r.progress, r.unsent = progress{ID: client.NewID(), Blocks: len(source.blocks), Manner: source.manner}, true
+	case !unreadable && !r.finished() && r.Manner != source.manner:
+		return nil, fmt.Errorf("%w, which read it as %q and not as %q: finish that with the same flags and build, "+
+			"or delete the key %q to set every count afresh", ErrOtherRecord, r.Manner, source.manner, r.key)
 	case unreadable || !r.fits(source.blocks):
-		return nil, fmt.Errorf("%q is not a record that this version can go on from: delete that key to set every count afresh", r.key)
+		return nil, fmt.Errorf("%w, which another build made: delete the key %q to set every count afresh",
+			ErrOtherRecord, r.key)
 	}
 	r.Run = client.NewID()
 	return r, nil

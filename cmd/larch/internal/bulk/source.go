@@ -1,7 +1,9 @@
 // Package bulk moves stock counts between CSV files and a cluster.
 //
-// A file has a row for each key: the key, and its count on hand. It may begin
-// with the header "key,on_hand".
+// A file has a row for each key, with its count on hand. Reading one follows a single rule: what can mean only one
+// thing is taken, and what can mean two is refused with its line, before anything changes. The text is cut into pieces
+// (pieces.go), the first of which decides the layout (layout.go, columns.go). The pieces are then parsed in parallel
+// (rows.go, keys.go, counts.go), sorted, and merged on disk.
 //
 // An import sorts the rows, and sends them a block at a time, as loads. What is
 // in each block depends only on the file's contents.
@@ -22,6 +24,8 @@ import (
 	"iter"
 	"runtime"
 	"slices"
+	"sort"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -49,35 +53,100 @@ func (e LineError) Error() string { return fmt.Sprintf("line %d: %s", e.Line, e.
 // Source is a file that has been read through, found well formed, and sorted. It must be closed.
 type Source struct {
 	Rows int64 // not counting repeats
+	Notes
+	// ID, which the caller may set, names the stock-take. The same contents under another ID are another import.
+	ID string
 
-	spool     *spool
-	recordKey string
-	blocks    []block // in the order in which they are sent
+	spool  *spool
+	digest []byte  // of the text and its layout
+	manner string  // what else decides the rows; see progress.Manner
+	shared string  // the start that all keys have
+	blocks []block // in the order in which they are sent
 }
 
 // Check reads a whole file, so that a bad line is found before anything changes.
-func Check(ctx context.Context, file io.Reader) (*Source, error) { return check(ctx, file, pieceBytes) }
+func Check(ctx context.Context, file io.Reader, format Format) (*Source, error) {
+	return check(ctx, newCutter(file, format, pieceBytes))
+}
 
-func check(ctx context.Context, file io.Reader, pieceBytes int) (*Source, error) {
+func check(ctx context.Context, file *cutter) (*Source, error) {
 	spool, err := newSpool()
 	if err != nil {
 		return nil, err
 	}
-	s, hash := &Source{spool: spool}, sha256.New()
-	runs, err := spool.perform(ctx, sortPieces(file, hash, pieceBytes))
+	s := &Source{spool: spool}
+	runs, err := s.sortPieces(ctx, file)
 	if err == nil && !ascending(slices.Concat(runs...)) {
 		runs, err = spool.perform(ctx, mergeParts(runs))
 	}
-	blocks := slices.Concat(runs...)
+	if err == nil && len(runs) == 0 && s.Uncounted.Rows > 0 {
+		err = LineError{s.Uncounted.FirstLine, "neither this row nor any other has a count: choose another --count"}
+	}
 	if err != nil {
 		s.Close()
 		return nil, err
 	}
-	for _, b := range blocks {
-		s.Rows += int64(b.rows)
-	}
-	s.recordKey, s.blocks = recordKey(hash.Sum(nil)[:12], blocks), interleave(blocks)
+	blocks := slices.Concat(runs...)
+	s.Rows, s.shared, s.blocks = countRows(blocks), sharedStart(blocks), interleave(blocks)
 	return s, nil
+}
+
+// sortPieces makes a run of each piece of a file, and fills in the digest and the notes.
+func (s *Source) sortPieces(ctx context.Context, file *cutter) ([][]block, error) {
+	first, err := file.next()
+	if err != nil {
+		return nil, err
+	}
+	layout, err := findLayout(first.text, file.format)
+	if err != nil {
+		return nil, err
+	}
+	s.spool.refuseRepeats = layout.wide()
+	hash := sha256.New()
+	var notes []*Notes
+	var readErr error
+	runs, err := s.spool.perform(ctx, func(yield func(job) bool) {
+		for p := first; readErr == nil; p, readErr = file.next() {
+			noted := new(Notes)
+			notes = append(notes, noted)
+			wanted := yield(func(w *runWriter) (err error) {
+				rows := newSorter(p)
+				if *noted, err = layout.parse(p, rows); err != nil {
+					return err
+				}
+				return rows.writeTo(w)
+			})
+			hash.Write(p.text)
+			if !wanted || p.last {
+				return
+			}
+		}
+	})
+	for _, noted := range notes {
+		s.extend(*noted)
+	}
+	io.WriteString(hash, layout.identity())
+	s.digest, s.manner = hash.Sum(nil), manner(file.format, s.Notes)
+	return runs, cmp.Or(err, readErr)
+}
+
+func countRows(blocks []block) (rows int64) {
+	for _, b := range blocks {
+		rows += int64(b.rows)
+	}
+	return rows
+}
+
+// sharedStart returns what all the keys of these sorted blocks begin with.
+func sharedStart(blocks []block) string {
+	if len(blocks) == 0 {
+		return ""
+	}
+	shared := blocks[0].first
+	for !strings.HasPrefix(blocks[len(blocks)-1].last, shared) {
+		shared = shared[:len(shared)-1]
+	}
+	return shared
 }
 
 // Close frees the disk space that the sorted rows take.
@@ -142,13 +211,22 @@ func interleave(blocks []block) []block {
 	return order
 }
 
-// SplitKeys returns keys that cut the rows into about equal ranges.
-func (s *Source) SplitKeys(ranges int) []string {
+// SplitKeys returns where to split so that the rows lie in about this many ranges, given the keys at which the
+// cluster's ranges start, in order. Only a range that would get at least two shares of the rows is split. Each of
+// its parts gets less than that, so a later file of much the same keys splits nothing.
+func (s *Source) SplitKeys(ranges int, starts []string) (keys []string) {
 	sample := firstKeys(s.blocks)
 	ranges = min(ranges, len(sample))
-	var keys []string
-	for i := 1; i < ranges; i++ {
-		keys = append(keys, sample[i*len(sample)/ranges])
+	for rest := sample; len(rest) > 0; {
+		inRange := len(rest)
+		if next := sort.Search(len(starts), func(i int) bool { return starts[i] > rest[0] }); next < len(starts) {
+			inRange = sort.SearchStrings(rest, starts[next])
+		}
+		shares := inRange * ranges / len(sample)
+		for i := 1; i < shares; i++ {
+			keys = append(keys, rest[i*inRange/shares])
+		}
+		rest = rest[inRange:]
 	}
-	return slices.Compact(keys)
+	return keys
 }

@@ -43,6 +43,9 @@ type block struct {
 type spool struct {
 	file *os.File
 	size atomic.Int64
+	// refuseRepeats is for a file with columns that are not read. Two of its rows with the same key and count
+	// may be about two shelves, so neither can be dropped.
+	refuseRepeats bool
 }
 
 func newSpool() (*spool, error) {
@@ -86,6 +89,10 @@ type runWriter struct {
 
 func (w *runWriter) add(r row) error {
 	if before := w.previous; r.Key == before.Key {
+		if w.spool.refuseRepeats {
+			const why = "%.100q is also on line %d: keep one row, or add to --key the column that tells them apart"
+			return LineError{r.line, fmt.Sprintf(why, r.Key, before.line)}
+		}
 		if r.OnHand == before.OnHand {
 			return nil
 		}

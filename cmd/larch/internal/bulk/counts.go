@@ -1,0 +1,82 @@
+package bulk
+
+import (
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// A notation is a way to write numbers.
+type notation struct {
+	decimalMark string
+	groupMarks  []string // any one of these may stand between thousands
+}
+
+var notations = [...]notation{
+	{".", []string{",", " ", "\u00a0", "\u202f", "'", "’"}},
+	{",", []string{".", " ", "\u00a0", "\u202f", "'", "’"}},
+}
+
+var (
+	// grouped matches digits in threes, or in India's twos and a three.
+	grouped = regexp.MustCompile(`^[1-9](\d{0,2}(_\d{3})+|\d?(_\d\d)+_\d{3})$`)
+	// exponent matches a number as a spreadsheet shortens it.
+	exponent = regexp.MustCompile(`^\d([.,]\d+)?[eE]\+\d+$`)
+)
+
+// parseCount reads a trimmed cell. Every notation that the user allows, and in which the cell is a number, must give
+// the same whole number. So 12,00 and 1,250.00 are clear, and 1.000 is not.
+func parseCount(cell, decimalMark string) (int64, error) {
+	whole, fraction, valid := cell, "", allDigits(cell)
+	if !valid {
+		for _, n := range notations {
+			if decimalMark != "" && decimalMark != n.decimalMark {
+				continue
+			}
+			w, f, ok := n.split(strings.TrimPrefix(cell, "+"))
+			if ok && valid && w != whole {
+				return 0, fmt.Errorf("the count %.40q may have decimals or thousands: "+
+					"say which mark comes before decimals, with --decimal-mark . or --decimal-mark ,", cell)
+			} else if ok {
+				whole, fraction, valid = w, f, true
+			}
+		}
+	}
+	count, err := strconv.ParseInt(whole, 10, 64)
+	switch {
+	case valid && fraction == "" && err == nil:
+		return count, nil
+	case exponent.MatchString(cell):
+		return 0, fmt.Errorf("the count %.40q may have been rounded: format its column as whole numbers", cell)
+	}
+	return 0, fmt.Errorf("the count must be a whole number, zero or more, not %.40q", cell)
+}
+
+// split returns a number's digits before its decimal mark, and those after it without the zeros at their end.
+func (n notation) split(number string) (whole, fraction string, ok bool) {
+	whole, fraction, hasMark := strings.Cut(number, n.decimalMark)
+	if hasMark && !allDigits(fraction) {
+		return "", "", false
+	}
+	fraction = strings.TrimRight(fraction, "0")
+	if allDigits(whole) {
+		return whole, fraction, true
+	}
+	beforeLastGroup := whole[:max(0, len(whole)-3)]
+	for _, mark := range n.groupMarks {
+		if strings.HasSuffix(beforeLastGroup, mark) && grouped.MatchString(strings.ReplaceAll(whole, mark, "_")) {
+			return strings.ReplaceAll(whole, mark, ""), fraction, true
+		}
+	}
+	return "", "", false
+}
+
+func allDigits(text string) bool {
+	for i := range len(text) {
+		if text[i] < '0' || text[i] > '9' {
+			return false
+		}
+	}
+	return text != ""
+}

@@ -1,0 +1,176 @@
+package bulk
+
+import (
+	"fmt"
+	"net/url"
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+// This file has both halves of one rule: an import doubts a key that looks like an accident, and an export escapes
+// every key that an import would doubt or change, or that a spreadsheet would run.
+//
+// An escaped key is an apostrophe and then the key, percent-encoded where it must be, in quotes: "'=1+1", "'a%0Ab".
+// Nothing between those quotes needs quoting. Earlier exports, which escaped nothing, quoted only what needed it,
+// so none of them has a cell that looks like an escaped key.
+
+const (
+	byteOrderMark = "\ufeff"
+	formulaStarts = "=+-@"
+	needQuotes    = ",\"\r\n"
+)
+
+var (
+	spreadsheetError = regexp.MustCompile(`^#(N/A|NV|NAME\?|[A-Z/0]+!)$`)
+	spreadsheetDate  = regexp.MustCompile(`^(\d\d?-(` + months + `)|(` + months + `)-\d\d)$`)
+)
+
+const months = "Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec"
+
+// Most keys have none of these kinds of byte, which spares them nearly all of doubt's tests.
+const (
+	unusualByte = 1 << iota // anything but printable ASCII
+	spaceByte
+	plusByte
+)
+
+var byteKinds = func() (kinds [256]uint8) {
+	for b := range kinds {
+		if b < ' ' || b > '~' {
+			kinds[b] = unusualByte
+		}
+	}
+	kinds[' '], kinds['+'] = spaceByte, plusByte
+	return kinds
+}()
+
+// doubt says why a key, which is trimmed and not empty, is probably not what its author meant. Usually it returns "".
+func doubt(key string) string {
+	var kinds uint8
+	for i := range len(key) {
+		kinds |= byteKinds[key[i]]
+	}
+	if kinds&unusualByte != 0 {
+		if why := doubtCharacters(key); why != "" {
+			return why
+		}
+	}
+	sizedLikeDate := len(key) == len("2-Mar") || len(key) == len("Mar-02")
+	switch {
+	case isTotal(key), kinds&spaceByte != 0 && beginsOrEndsWithTotal(key):
+		return "looks like a row of totals: delete the row"
+	case kinds&plusByte != 0 && exponent.MatchString(key):
+		return "looks like a long number that a spreadsheet has rounded: format its column as text, and fill it again"
+	case sizedLikeDate && spreadsheetDate.MatchString(key):
+		return "looks like a code that a spreadsheet took for a date: format its column as text, and fill it again"
+	case key[0] == '#' && spreadsheetError.MatchString(key):
+		return "looks like a spreadsheet's error: mend the formula"
+	}
+	return ""
+}
+
+func doubtCharacters(key string) string {
+	for i, r := range key {
+		if r == utf8.RuneError {
+			return `is not UTF-8, or has lost a letter: save the file as "CSV UTF-8"`
+		} else if hidden(r) && !joinsLetters(key, i, r) {
+			return fmt.Sprintf("has the invisible character %U: delete that", r)
+		}
+	}
+	if !norm.NFC.IsNormalString(key) {
+		return "is not in Unicode's usual form, as when accents are apart from their letters: convert the file to NFC"
+	}
+	return ""
+}
+
+// hidden reports whether a reader would overlook r, or take it for an ordinary space.
+func hidden(r rune) bool {
+	const ideographicSpace = '\u3000'
+	if r < utf8.RuneSelf {
+		return unicode.IsControl(r)
+	}
+	return r != ideographicSpace && unicode.In(r, unicode.Cc, unicode.Cf, unicode.Z)
+}
+
+// joinsLetters reports whether r, at key[i], is a joiner where Persian, Indic scripts and emoji need one.
+func joinsLetters(key string, i int, r rune) bool {
+	next := i + utf8.RuneLen(r)
+	inside := i > 0 && next < len(key)
+	return unicode.Is(unicode.Join_Control, r) && inside && min(key[i-1], key[next]) >= utf8.RuneSelf
+}
+
+func isTotal(word string) bool {
+	endsWithDigit := word != "" && allDigits(word[len(word)-1:])
+	if endsWithDigit || len(word) > len("gesamtergebnis:") {
+		return false
+	}
+	switch strings.ToLower(strings.TrimSuffix(word, ":")) {
+	case "total", "totals", "subtotal", "sub-total", "sum", "summe", "gesamt", "gesamtsumme", "gesamtergebnis",
+		"zwischensumme", "ergebnis", "totaal", "totale", "totalt", "totaux", "sous-total", "suma", "summa", "razem",
+		"итого", "всего", "合計", "合计", "总计", "総計", "합계":
+		return true
+	}
+	return false
+}
+
+func beginsOrEndsWithTotal(key string) bool {
+	first, _, _ := strings.Cut(key, " ")
+	return isTotal(first) || isTotal(key[strings.LastIndexByte(key, ' ')+1:])
+}
+
+func startsFormula(text string) bool {
+	return text != "" && strings.IndexByte(formulaStarts, text[0]) >= 0
+}
+
+// unguard returns the key in a cell that was written so as to stay text in a spreadsheet. That is an escaped key,
+// an apostrophe before a number or a formula, or a formula such as ="00123". Any other cell is returned as it is.
+func unguard(cell string) (key string, escaped bool) {
+	if rest, ok := strings.CutPrefix(cell, "'"); ok && rest != "" {
+		key, err := url.PathUnescape(rest)
+		if err == nil && !strings.ContainsAny(rest, needQuotes) && needsEscape(key) {
+			return key, true
+		}
+		if allDigits(rest) || startsFormula(rest) {
+			return rest, false
+		}
+	}
+	if rest, ok := strings.CutPrefix(cell, `="`); ok {
+		if text, after, closed := strings.Cut(rest, `"`); closed && after == "" {
+			return strings.TrimSpace(text), false
+		}
+	}
+	return cell, false
+}
+
+// needsEscape may come to hold for more keys, but never for fewer, or earlier exports would be read otherwise.
+func needsEscape(key string) bool {
+	likeGuard := startsFormula(key) || key[0] == '\''
+	return likeGuard || strings.TrimSpace(key) != key || doubt(key) != ""
+}
+
+// appendKey appends a key as an export's cell.
+func appendKey(cell []byte, key string) []byte {
+	switch {
+	case needsEscape(key):
+		return append(appendEncoded(append(cell, `"'`...), key), '"')
+	case strings.ContainsAny(key, needQuotes+separators):
+		return append(append(append(cell, '"'), strings.ReplaceAll(key, `"`, `""`)...), '"')
+	}
+	return append(cell, key...)
+}
+
+// appendEncoded percent-encodes all but the printable ASCII that means nothing in CSV.
+func appendEncoded(cell []byte, key string) []byte {
+	for _, b := range []byte(key) {
+		if byteKinds[b] == unusualByte || strings.IndexByte("% "+needQuotes+separators, b) >= 0 {
+			cell = fmt.Appendf(cell, "%%%02X", b)
+		} else {
+			cell = append(cell, b)
+		}
+	}
+	return cell
+}

@@ -1,0 +1,55 @@
+package bulk
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/larchkv/larch/client"
+)
+
+// maxUntidy bounds how many tidied keys are looked up as they were written.
+const maxUntidy = 1000
+
+// Notes count the rows of a file that were not taken as they stand, so that the user can be told.
+type Notes struct {
+	// Uncounted rows list a product without a count. They are left out.
+	Uncounted Tally `json:"uncounted"`
+	// Tidied rows had space or a spreadsheet's guard around their keys.
+	Tidied Tally `json:"tidied"`
+
+	untidy []row // the first tidied rows, with their keys as they were written
+}
+
+// Tally counts rows of one kind.
+type Tally struct {
+	Rows      int64 `json:"rows"`
+	FirstLine int   `json:"first_line,omitempty"`
+}
+
+func (t *Tally) add(line int) { t.extend(Tally{1, line}) }
+
+func (t *Tally) extend(later Tally) {
+	t.Rows, t.FirstLine = t.Rows+later.Rows, cmp.Or(t.FirstLine, later.FirstLine)
+}
+
+// extend adds the notes on the next piece of the file.
+func (n *Notes) extend(later Notes) {
+	n.Uncounted.extend(later.Uncounted)
+	n.Tidied.extend(later.Tidied)
+	n.untidy = append(n.untidy, later.untidy[:min(len(later.untidy), maxUntidy-len(n.untidy))]...)
+}
+
+// CheckTidied refuses a file in which a key was tidied although the cluster has stock under it as it was written.
+// Such a row may mean either key.
+func (n *Notes) CheckTidied(cluster *client.Client) error {
+	for i, found := range lookUp(cluster, n.untidy) {
+		if found.unknown() {
+			return found.err
+		}
+		if r := n.untidy[i]; found.exists {
+			const why = "the key %.100q would be tidied, but the cluster has it just so: delete that key, or %s"
+			return LineError{r.line, fmt.Sprintf(why, r.Key, exactAdvice)}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,155 @@
+package bulk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchkv/larch/client"
+)
+
+// previewers each look up the keys of one block at a time.
+const previewers = 8
+
+// Preview is what an import would do now. Each row is counted in one of Earlier, New, Changed, Unchanged and Refused.
+type Preview struct {
+	Rows      int64 `json:"rows"`
+	Earlier   int64 `json:"earlier"` // an earlier run has dealt with these, so they would not be sent
+	New       int64 `json:"new"`
+	Changed   int64 `json:"changed"`
+	Unchanged int64 `json:"unchanged"`
+	Refused   int64 `json:"refused"`
+	// Short is how many rows have a count below what is held.
+	Short int64 `json:"short"`
+	// FinishedEarlier says that the import would be skipped.
+	FinishedEarlier bool `json:"finished_earlier"`
+	// Changes and Problems have the first few, by line, of the new or changed rows, and of the short or refused ones.
+	Changes  []Change    `json:"changes"`
+	Problems []LineError `json:"problems"`
+	Notes
+}
+
+// Change is what a row would do to its key's count.
+type Change struct {
+	Line int    `json:"line"`
+	Key  string `json:"key"`
+	From *int64 `json:"from"` // nil for a new key
+	To   int64  `json:"to"`
+}
+
+// DryRun compares a file with the cluster, and writes nothing. again is as in Options.
+func DryRun(ctx context.Context, cluster *client.Client, source *Source, again bool) (Preview, error) {
+	rec, err := openRecord(ctx, cluster, source, again)
+	if err != nil {
+		return Preview{}, err
+	}
+	p := Preview{
+		Rows: source.Rows, Earlier: countRows(source.blocks[:rec.Done]), FinishedEarlier: rec.finished(),
+		Changes: []Change{}, Problems: []LineError{}, Notes: source.Notes,
+	}
+	var mu sync.Mutex
+	group, going := errgroup.WithContext(ctx)
+	group.SetLimit(previewers)
+	for _, b := range source.blocks[rec.Done:] {
+		if going.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			rows, err := source.spool.read(b)
+			if err != nil {
+				return err
+			}
+			found := lookUp(cluster, rows)
+			mu.Lock()
+			defer mu.Unlock()
+			return p.add(rows, found)
+		})
+	}
+	err = cmp.Or(group.Wait(), ctx.Err())
+	return p, err
+}
+
+func (p *Preview) add(rows []row, found []lookup) error {
+	for i, r := range rows {
+		now := found[i]
+		counted := now.stock.OnHand
+		switch {
+		case errors.Is(now.err, client.ErrWrongType):
+			p.Refused++
+			p.Problems = append(p.Problems, plainValue.about(r))
+		case now.err != nil:
+			return fmt.Errorf("line %d: %w", r.line, now.err)
+		case !now.exists:
+			p.New++
+			p.Changes = append(p.Changes, Change{r.line, r.Key, nil, r.OnHand})
+		case counted != r.OnHand:
+			p.Changed++
+			p.Changes = append(p.Changes, Change{r.line, r.Key, new(counted), r.OnHand})
+		default:
+			p.Unchanged++
+		}
+		if r.OnHand < now.stock.Held {
+			p.Short++
+			p.Problems = append(p.Problems, tooMuchHeld.about(r))
+		}
+	}
+	p.Changes = firstByLine(p.Changes, func(c Change) int { return c.Line })
+	p.Problems = firstByLine(p.Problems, func(e LineError) int { return e.Line })
+	return nil
+}
+
+func firstByLine[T any](items []T, line func(T) int) []T {
+	slices.SortFunc(items, func(a, b T) int { return line(a) - line(b) })
+	return items[:min(len(items), maxListed)]
+}
+
+// lookup is what the cluster has under a row's key.
+type lookup struct {
+	exists bool // as a stock record
+	stock  client.Stock
+	err    error
+}
+
+// unknown reports whether the look-up failed to tell if an import could set stock under the key.
+func (l lookup) unknown() bool {
+	return l.err != nil && !errors.Is(l.err, client.ErrWrongType) && !errors.Is(l.err, client.ErrForbidden)
+}
+
+// lookUp reads each row's key. A scan would also read whatever lies between them, which may be most of the cluster.
+func lookUp(cluster *client.Client, rows []row) []lookup {
+	ops, found := make([]client.Op, len(rows)), make([]lookup, len(rows))
+	for i, r := range rows {
+		ops[i] = client.StockGet(r.Key)
+	}
+	doAll(cluster, ops, func(i int, res client.Result, err error) {
+		found[i] = lookup{exists: err == nil, stock: res.Stock, err: err}
+	})
+
+	// A key that has sold out reads the same as a missing one.
+	var empty []int
+	ops = ops[:0]
+	for i, f := range found {
+		if f.err == nil && f.stock == (client.Stock{}) {
+			empty, ops = append(empty, i), append(ops, client.Exists(rows[i].Key))
+		}
+	}
+	doAll(cluster, ops, func(i int, res client.Result, err error) {
+		found[empty[i]] = lookup{exists: res.Found, err: err}
+	})
+	return found
+}
+
+func doAll(cluster *client.Client, ops []client.Op, done func(i int, res client.Result, err error)) {
+	var answered sync.WaitGroup
+	answered.Add(len(ops))
+	cluster.GoAll(ops, func(i int, res client.Result, err error) {
+		done(i, res, err)
+		answered.Done()
+	})
+	answered.Wait()
+}

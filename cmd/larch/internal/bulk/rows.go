@@ -1,0 +1,207 @@
+package bulk
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+const exactAdvice = "add --exact-keys to take every key as it is written"
+
+// parser makes rows of one piece of a file.
+type parser struct {
+	*layout
+	rows  *sorter
+	notes Notes
+
+	// These describe the row that is being parsed.
+	line int
+	text []byte // with any empty lines above it
+}
+
+// parse adds a piece's rows to a sorter.
+func (l *layout) parse(from piece, rows *sorter) (Notes, error) {
+	p, text := parser{layout: l, rows: rows}, from.text
+	for ; from.above < l.headerLine-1; from.above++ { // titles need not be well formed
+		_, text, _ = bytes.Cut(text, newline)
+	}
+	if !l.likeExport && !l.ExactKeys && bytes.Contains(text, []byte(byteOrderMark)) {
+		// Each of several files that were joined may begin with a mark.
+		text = bytes.TrimPrefix(text, []byte(byteOrderMark))
+		text = bytes.ReplaceAll(text, []byte("\n"+byteOrderMark), newline)
+	}
+	in := newCSVReader(text, l.separator)
+	in.TrimLeadingSpace = in.TrimLeadingSpace && !l.ExactKeys
+	for {
+		start := in.InputOffset()
+		cells, err := in.Read()
+		if err == io.EOF {
+			return p.notes, nil
+		} else if err != nil {
+			if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+				err = LineError{from.above + bad.StartLine, bad.Err.Error()}
+			}
+			return Notes{}, err
+		}
+		line, _ := in.FieldPos(0)
+		p.line, p.text = from.above+line, text[start:in.InputOffset()]
+		if p.line == l.headerLine {
+			continue
+		}
+		if err := p.add(cells); err != nil && !p.isFiller(cells) {
+			return Notes{}, LineError{p.line, err.Error()}
+		}
+	}
+}
+
+// isFiller reports whether a row is empty, or repeats the header as joined files do.
+func (p *parser) isFiller(cells []string) bool {
+	cells = trimCells(cells)
+	return len(cells) == 0 || slices.Equal(cells, p.columns)
+}
+
+func (p *parser) add(cells []string) error {
+	if err := p.checkShape(cells); err != nil {
+		return err
+	}
+	countCell := strings.TrimSpace(cells[p.count])
+	if countCell == p.columns[p.count] && p.isFiller(cells) { // a column's name may be a number
+		return nil
+	}
+	if p.saysNoCount(countCell) {
+		p.notes.Uncounted.add(p.line)
+		return nil
+	}
+	count, err := parseCount(countCell, p.DecimalMark)
+	if err != nil {
+		return err
+	}
+	key, tidied := p.rows.nextKey(), false
+	for _, part := range p.key {
+		text := part.text
+		if text == "" {
+			var changed bool
+			if text, changed, err = p.keyCell(cells, part.column); err != nil {
+				return err
+			}
+			tidied = tidied || changed
+		}
+		if text == "" {
+			return fmt.Errorf("the row has a count, but nothing under %q to make its key of", p.columns[part.column])
+		}
+		key = append(key, text...)
+	}
+	if len(key) > command.MaxKeyBytes {
+		return fmt.Errorf("a key must be 1 to %d bytes long, not %d", command.MaxKeyBytes, len(key))
+	}
+	if tidied {
+		p.noteTidied(cells)
+	}
+	p.rows.add(key, count, p.line)
+	return nil
+}
+
+// checkShape refuses a row whose cells may not be under their headings. Only in a file of two columns may a row have
+// more or fewer empty cells at its end than the header: in a wider one, a stray separator may have shifted the rest.
+func (p *parser) checkShape(cells []string) error {
+	named := len(p.columns)
+	fits := len(cells) == p.width || !p.wide() && len(cells) >= named
+	if !fits || len(cells) > named && slices.ContainsFunc(cells[named:], isFilled) {
+		return fmt.Errorf("expected %d cells with %q between them, but found %d", named, p.separator, len(cells))
+	}
+	if p.separator == '\t' && slices.ContainsFunc(cells, holdsRows) { // quotes are lazy there, so one can run on
+		return errors.New("a quote at the start of a cell has no partner")
+	}
+	return nil
+}
+
+func isFilled(cell string) bool { return strings.TrimSpace(cell) != "" }
+
+func holdsRows(cell string) bool { return strings.Contains(cell, "\n") && strings.Contains(cell, "\t") }
+
+// saysNoCount knows how shops list a product whose stock they do not count. A file of only keys and counts has
+// no reason to leave one empty, and that is how an export ends if it is cut short.
+func (p *parser) saysNoCount(cell string) bool {
+	return cell == "" && p.wide() || cell == "not stocked" || cell == "parent"
+}
+
+// keyCell returns what a cell adds to its row's key, and whether that took any tidying.
+func (p *parser) keyCell(cells []string, column int) (key string, tidied bool, err error) {
+	cell := cells[column]
+	if p.ExactKeys {
+		key, err = p.exactCell(cell, column)
+		return key, false, err
+	}
+	trimmed := strings.TrimSpace(cell)
+	key, escaped := unguard(trimmed)
+	var why string
+	switch padded, guarded := len(trimmed) < len(cell), len(key) < len(trimmed); {
+	case padded && p.quotesAreExact() && p.beginsWithQuote():
+		why = "has space around it, inside its quotes: delete the space"
+	case escaped && p.beginsWithQuote():
+		return key, false, nil
+	case guarded && p.likeExport:
+		why = fmt.Sprintf("may stand for %.100q: if so, write it as %s", key, spelling(key))
+	case escaped, key == "":
+	case p.separator == ',' && !p.wide() && endsWithCell(key) && !p.beginsWithQuote():
+		why = "may be a key and a count with a decimal comma: separate the cells as on the other lines, or quote the key"
+	default:
+		why = doubt(key)
+	}
+	if why != "" {
+		return "", false, fmt.Errorf("the key %.100q %s, or %s", cell, why, exactAdvice)
+	}
+	return key, len(key) < len(cell), nil
+}
+
+// spelling returns a key as an export would write it.
+func spelling(key string) []byte {
+	if key == "" {
+		return []byte(`""`)
+	}
+	return appendKey(nil, key)
+}
+
+// quotesAreExact reports whether the file may have been written for Larch, by a program that quotes a key to keep
+// its spaces. Shops' programs quote any cell that has a space, even a stray one.
+func (p *parser) quotesAreExact() bool { return p.separator == ',' && slices.Equal(p.columns, header) }
+
+func (p *parser) beginsWithQuote() bool { return bytes.HasPrefix(bytes.TrimSpace(p.text), quote) }
+
+// endsWithCell reports whether a key ends with another separator than the comma and a number, as KET-2;12 does.
+func endsWithCell(key string) bool {
+	_, rest, found := strings.Cut(key, ";")
+	return found && numberLike.MatchString(strings.TrimSpace(rest))
+}
+
+// exactCell restores the line ends within a cell, since package csv turns CR LF into LF even between quotes.
+func (p *parser) exactCell(cell string, column int) (string, error) {
+	if !strings.Contains(cell, "\n") {
+		return cell, nil
+	} else if column > 0 {
+		return "", errors.New("a key with a line break must be in the first column")
+	}
+	quotes := 2 + 2*strings.Count(cell, `"`) // that the cell has as it is written
+	between := bytes.SplitN(p.text, quote, quotes+1)
+	return strings.ReplaceAll(string(bytes.Join(between[1:len(between)-1], quote)), `""`, `"`), nil
+}
+
+func (p *parser) noteTidied(cells []string) {
+	p.notes.Tidied.add(p.line)
+	if len(p.notes.untidy) == maxUntidy {
+		return
+	}
+	written := row{line: p.line}
+	for _, part := range p.key {
+		if written.Key += part.text; part.text == "" {
+			written.Key += cells[part.column]
+		}
+	}
+	p.notes.untidy = append(p.notes.untidy, written)
+}
