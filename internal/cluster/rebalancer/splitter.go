@@ -45,14 +45,14 @@ func (p *splitter) round(led []*ledRange) {
 }
 
 func (p *splitter) large(w *ledRange) bool {
-	return p.cfg.SplitBytes > 0 && w.bytes() > max(float64(p.cfg.SplitBytes), w.indivisible*5/4)
+	return p.cfg.SplitBytes > 0 && w.splitBytes > max(float64(p.cfg.SplitBytes), w.indivisible*5/4)
 }
 
 // divisible reports whether now is a good time to split w. A follower that is up but behind may
 // be receiving a snapshot, and would then need one of each half; it is waited for, within reason.
 func (p *splitter) divisible(w *ledRange) bool {
 	catchingUp := slices.ContainsFunc(w.Lagging, func(id keyspace.NodeID) bool { return p.nodePool.wellFor(id) > 0 })
-	return !catchingUp || w.bytes() > 2*float64(p.cfg.SplitBytes)
+	return !catchingUp || w.splitBytes > 2*float64(p.cfg.SplitBytes)
 }
 
 // measure reads through the queued ranges, one at a time.
@@ -72,7 +72,7 @@ func (p *splitter) measure() {
 				p.refresh(w, &status)
 				p.measured(w, middle)
 			}
-			gap := leastMeasureGap + seconds(w.bytes()/measureBytesPerSec)
+			gap := leastMeasureGap + seconds(w.splitBytes/measureBytesPerSec)
 			p.notBefore = p.now() + gap
 			p.after(gap, p.measure)
 			p.measure()
@@ -84,7 +84,7 @@ func (p *splitter) measured(w *ledRange, middle string) {
 	switch {
 	case !p.large(w):
 	case middle == "":
-		w.indivisible = w.bytes()
+		w.indivisible = w.splitBytes
 	case w.Contains(middle):
 		p.split(w, middle, "size", func(keyspace.RangeID) {})
 	}

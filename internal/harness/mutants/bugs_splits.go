@@ -20,8 +20,8 @@ var _ = register([]bug{
 	{name: "holds-lost-in-split", edits: []edit{
 		{"statemachine/apply/admin.go", "right.Applied = statedb.InitialApplied", "right.Applied, right.Expiries = statedb.InitialApplied, nil"},
 	}},
-	{name: "size-omits-ids", edits: []edit{
-		{"multiraft/host/applier.go", " + shared.IDBytes()", ""},
+	{name: "size-omits-holds", edits: []edit{
+		{"multiraft/host/applier.go", " + shared.HoldBytes(a.holds.Load())", ""},
 	}},
 	{name: "replayed-split-resets-child", edits: []edit{ // trap 11
 		{"multiraft/host/lifecycle.go", "orphan == nil ||", "orphan == nil || from != nil ||"},

@@ -256,10 +256,19 @@ func (a *applier) showProgress() {
 	a.group.host.cfg.Clock.Observe(meta.Now)
 }
 
-// size is what the range counts as for splitting and moving: its rows, holds and ids.
+// size is what the range counts as for moving: its rows, holds, carts and ids.
 func (a *applier) size() int64 {
 	if shared := a.shared.Load(); shared != nil {
-		return a.bytes.Load() + shared.IDBytes()
+		return a.bytes.Load() + shared.IDBytes() + shared.CartBytes()
+	}
+	return 0
+}
+
+// splitSize is what the range counts as for splitting: its rows, live holds and carts. Settled ids do not count,
+// since they follow the traffic of the last day, and a sale would leave its ranges in splinters.
+func (a *applier) splitSize() int64 {
+	if shared := a.shared.Load(); shared != nil {
+		return a.bytes.Load() + shared.HoldBytes(a.holds.Load()) + shared.CartBytes()
 	}
 	return 0
 }

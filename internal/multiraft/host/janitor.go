@@ -12,15 +12,15 @@ import (
 const (
 	janitorPeriod = 500 * time.Millisecond
 	watchPeriod   = 5 * time.Second
-	// coldReads from the disk in one pass show that the page cache lacks much of the store.
-	coldReads = 50
+	// coldReads from the disk in one pass show that the page cache lacks part of the store.
+	coldReads = 10
 )
 
 // janitor is the node's housekeeping: it watches the disk, and keeps the log within its budget.
 type janitor struct {
 	host *Host
 
-	cold          atomic.Bool // rows are worth asking the disk for before they are needed
+	cold          atomic.Bool // rows and ids are worth asking the disk for before they are needed
 	logOverBudget atomic.Bool // the log is far beyond its budget
 
 	// These belong to the pass.
@@ -92,7 +92,7 @@ func (j *janitor) pass() {
 }
 
 func (j *janitor) watchCache() {
-	reads, _ := j.host.cfg.Store.State.DiskReads()
+	reads := j.host.cfg.Store.State.CacheMisses() // prefetches count, or they would stop as soon as they worked
 	j.cold.Store(reads >= j.diskReads+coldReads)
 	j.diskReads = reads
 }

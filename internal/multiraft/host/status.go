@@ -14,9 +14,10 @@ import (
 type Status struct {
 	replica.Status
 
-	Bytes     int64 // of rows, holds and ids
-	Estimated bool  // Bytes is a guess, after a split, until Measure
-	Holds     int
+	Bytes      int64 // of rows, holds and ids
+	SplitBytes int64 // of rows and live holds
+	Estimated  bool  // both are guesses, after a split, until Measure
+	Holds      int
 
 	Reads, Writes uint64 // commands served here since the process started
 }
@@ -42,7 +43,7 @@ func (h *Host) Replica(id keyspace.RangeID) (Status, bool) {
 func (g *group) status() Status {
 	a := &g.applier
 	s := Status{
-		Bytes: a.size(), Estimated: a.estimated.Load(), Holds: int(a.holds.Load()),
+		Bytes: a.size(), SplitBytes: a.splitSize(), Estimated: a.estimated.Load(), Holds: int(a.holds.Load()),
 		Reads: g.traffic.reads.Load(), Writes: g.traffic.writes.Load(),
 	}
 	g.stepping.Lock()

@@ -103,7 +103,7 @@ func (g *group) serve(c *command.Call) readindex.Read {
 	case !writes:
 		outcome, _ = r.rows.Read(c, false)
 	case g.host.janitor.cold.Load():
-		_, _, _ = r.rows.Fetch(c.Key, false) // the disk reads the row while the write is being replicated
+		r.rows.Prefetch(c) // the disk reads while the write is being replicated
 	}
 	switch {
 	case outcome == apply.Found && g.stillReads(r.ReadState):

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -76,11 +77,18 @@ func (iv *interval) mayHaveChanged(tag uint32) bool {
 func (m *Machine) Shared() *Shared { return m.shared }
 
 // IDBytes estimates the size of the range's holds and dedup records.
-func (s *Shared) IDBytes() int64 { return s.trees.IDBytes() }
+func (s *Shared) IDBytes() int64 { return s.trees.LogicalBytes(statedb.IDs) }
+
+// CartBytes estimates the size of the range's unfinished carts and of the lines on its keys.
+func (s *Shared) CartBytes() int64 { return s.trees.LogicalBytes(statedb.Carts) }
+
+// HoldBytes estimates the part of IDBytes that so many live holds take.
+func (s *Shared) HoldBytes(holds int64) int64 { return min(holds*s.trees.BytesPerID(), s.IDBytes()) }
 
 // Packed estimates the disk space of the range, if its rows have that size.
 func (s *Shared) Packed(rowBytes int64) int64 {
-	return s.trees.Packed(statedb.Rows, rowBytes) + s.trees.Packed(statedb.IDs, s.IDBytes())
+	return s.trees.Packed(statedb.Rows, rowBytes) + s.trees.Packed(statedb.IDs, s.IDBytes()) +
+		s.trees.Packed(statedb.Carts, s.CartBytes())
 }
 
 // OfOneRow reports whether all that a call needs of the rows is its key's.
@@ -154,8 +162,23 @@ func (s *Shared) Fetch(key string, wait bool) (row rules.Row, outcome Outcome, e
 	return row, Found, nil
 }
 
-// Prefetch has the disk begin to read, all at once, the rows that some entries will
-// write. They would otherwise be read one after another. No answer depends on it.
+// Prefetch has the disk begin to read the row and the ids that a write OfOneRow will look up. It does not wait.
+func (s *Shared) Prefetch(call *command.Call) {
+	_, _, _ = s.Fetch(call.Key, false) // whoever applies the write meets any error again
+	name := spareNames.Get().(*[]byte)
+	defer spareNames.Put(name)
+	for i := range call.Commands {
+		if c := &call.Commands[i]; c.Op.Stock() {
+			*name = statedb.Name((*name)[:0], call.Key, c.ID)
+			s.trees.PrefetchID(*name)
+		}
+	}
+}
+
+var spareNames = sync.Pool{New: func() any { return new([]byte) }}
+
+// Prefetch has the disk begin to read, all at once, the rows and ids that some entries will
+// need. They would otherwise be read one after another. No answer depends on it.
 func (m *Machine) Prefetch(entries []*pb.Entry) {
 	defer m.forgetReplayed()
 	for _, raw := range entries {
@@ -163,7 +186,7 @@ func (m *Machine) Prefetch(entries []*pb.Entry) {
 		for q := &m.replayed; e.Requests.More(); {
 			q.Request.Read(&e.Requests)
 			if e.Requests.Err() == nil && OfOneRow(q) {
-				_, _, _ = m.shared.Fetch(q.Key, false)
+				m.shared.Prefetch(q)
 			}
 		}
 	}

@@ -15,8 +15,10 @@ type clock struct {
 	weight int64
 }
 
+func (c *clock) fits(weight int64) bool { return c.weight+weight <= c.limit }
+
 func (c *clock) add(r *Run) {
-	for len(c.ring) > 0 && c.weight+c.weigh(r) > c.limit {
+	for len(c.ring) > 0 && !c.fits(c.weigh(r)) {
 		c.hand = (c.hand + 1) % len(c.ring)
 		if !c.used(c.ring[c.hand]) {
 			c.evict(c.hand)

@@ -36,6 +36,7 @@ type Folder struct {
 	number atomic.Uint64 // the highest in use
 	bytes  atomic.Int64
 	waits  pread.Waits
+	misses atomic.Uint64 // reads that were not to wait, and that the page cache could not serve
 	// reading counts the reads under way that began in even rounds, and in odd ones; see ReadRound.
 	reading [2]atomic.Int64
 	round   atomic.Uint64
@@ -57,7 +58,7 @@ func OpenFolder(fs vfs.FS, dir string, limits Limits, named map[uint64]Summary) 
 	}
 	f.indexes = clock{
 		limit: limits.Bytes,
-		weigh: func(r *Run) int64 { return r.indexBytes },
+		weigh: func(r *Run) int64 { return r.reader.Load().bytes },
 		used:  func(r *Run) bool { return r.reader.Load().used.Swap(false) },
 		take:  func(r *Run) { r.reader.Store(nil) },
 	}
@@ -122,6 +123,19 @@ func (f *Folder) LastNumber() uint64 { return f.number.Load() }
 // DiskReads counts the reads that the page cache could not serve, and their time.
 func (f *Folder) DiskReads() (count uint64, took time.Duration) { return f.waits.Total() }
 
+// CacheMisses counts the DiskReads, and also the reads that were left to the kernel and not waited for.
+func (f *Folder) CacheMisses() uint64 {
+	waited, _ := f.waits.Total()
+	return waited + f.misses.Load()
+}
+
+// IndexBytes returns the memory of the indexes and filters that the folder keeps.
+func (f *Folder) IndexBytes() int64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.indexes.weight
+}
+
 // ReadRound returns a number that grows with each call, unless a read is still under way from before it last did.
 // So one read that hangs stops it, however many others end. Calls must not overlap.
 func (f *Folder) ReadRound() uint64 {
@@ -156,16 +170,40 @@ func (f *Folder) openFile(r *Run) (*descriptor, error) {
 }
 
 // keepIndex returns a reader for a run's index, and keeps it likewise.
+//
+// When memory is short, the filters of archives go before any index does. A look-up without a filter reads one page, which
+// can be prefetched. One without an index must first wait for all of that.
 func (f *Folder) keepIndex(r *Run, encoded []byte) *reader {
-	rd := &reader{index: readIndex(encoded)}
-	rd.used.Store(true)
+	rd := newReader(encoded)
+	if r.Extent() == nil && len(rd.last) > 0 {
+		r.extent.Store(&Extent{string(rd.first), string(rd.last)})
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if r.reader.Load() == nil && !r.deleted.Load() {
-		r.reader.Store(rd)
-		f.indexes.add(r)
+	if r.reader.Load() != nil || r.deleted.Load() {
+		return rd
 	}
+	if !f.indexes.fits(rd.bytes) && r.archive.Load() {
+		rd = rd.withoutFilter()
+	}
+	f.dropArchiveFilters(rd.bytes)
+	r.reader.Store(rd)
+	f.indexes.add(r)
 	return rd
+}
+
+// dropArchiveFilters does so until there is room for so many bytes, or none is left. The folder must be locked.
+func (f *Folder) dropArchiveFilters(needed int64) {
+	for _, r := range f.indexes.ring {
+		if f.indexes.fits(needed) {
+			return
+		}
+		if rd := r.reader.Load(); r.archive.Load() && len(rd.filter) > 0 {
+			smaller := rd.withoutFilter()
+			r.reader.Store(smaller)
+			f.indexes.weight -= rd.bytes - smaller.bytes
+		}
+	}
 }
 
 func (f *Folder) discard(r *Run) {
@@ -235,6 +273,7 @@ func (f *File) Finish() (*Run, error) {
 		return nil, err
 	}
 	r := f.folder.adopt(f.number, f.writer.summary)
+	r.archive.Store(f.writer.Archive)
 	f.folder.keepIndex(r, encoded) // to spare its first reader the wait
 	return r, nil
 }

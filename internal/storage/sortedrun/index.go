@@ -3,8 +3,10 @@ package sortedrun
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -62,9 +64,12 @@ type index struct {
 	tails   []byte // what the heads have no room for
 	// first and last are the run's keys, by which it is passed over unread. One that was made in memory has neither.
 	first, last []byte
+	// latest has, for each page, the second of the latest timestamp among its pairs. It is empty if the run was
+	// made in memory, or if its Writer was told no timestamps.
+	latest []byte
 }
 
-const entryBytes, headBytes = 24, 7
+const entryBytes, headBytes, latestBytes = 24, 7, 4
 
 // headOf orders keys by their first bytes and then by their lengths. Equal heads are equal keys, unless both have tails.
 func headOf(key []byte) (head uint64, tail []byte) {
@@ -92,7 +97,7 @@ func (x *index) append(b []byte) []byte {
 	if len(x.last) == 0 {
 		return b
 	}
-	return wire.Bytes(wire.Bytes(b, x.first), x.last)
+	return append(wire.Bytes(wire.Bytes(b, x.first), x.last), x.latest...)
 }
 
 func readIndex(data []byte) index {
@@ -100,6 +105,7 @@ func readIndex(data []byte) index {
 	x := index{filter: r.Bytes(), prefix: r.Bytes(), entries: r.Bytes(), tails: r.Bytes()}
 	if r.More() {
 		x.first, x.last = r.Bytes(), r.Bytes()
+		x.latest = r.Rest()
 	}
 	return x
 }
@@ -122,6 +128,26 @@ func (x *index) offset(page int) int64 {
 
 func (x *index) checksum(page int) uint32 {
 	return binary.LittleEndian.Uint32(x.entries[page*entryBytes+20:])
+}
+
+// allBefore reports whether every pair of a page is known to have a timestamp before t.
+func (x *index) allBefore(page int, t time.Duration) bool {
+	return t > 0 && len(x.latest) > 0 && binary.LittleEndian.Uint32(x.latest[page*latestBytes:]) < secondOf(t)
+}
+
+// secondOf returns the second in which a timestamp lies. A later timestamp never has an earlier one.
+func secondOf(t time.Duration) uint32 { return uint32(min(t/time.Second, math.MaxUint32)) }
+
+// pagesWithin returns the pages that may have keys from lower up to upper, which is no bound if it is empty.
+func (x *index) pagesWithin(lower, upper []byte) (from, to int) {
+	from, _ = x.locate(lower)
+	to, possible := x.locate(upper)
+	if len(upper) == 0 {
+		to = x.pages()
+	} else if possible {
+		to++
+	}
+	return from, to
 }
 
 func (x *index) tail(page int) []byte {

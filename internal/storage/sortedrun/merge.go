@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/larchkv/larch/internal/storage/page"
 )
@@ -17,6 +18,9 @@ type cursor struct {
 	run *Run
 	rd  *reader
 	age int // the higher, the older the run
+
+	since time.Duration // pages that have only earlier timestamps are passed over
+	end   int           // the page before which it stops
 
 	page   int    // the next to be opened
 	loaded []byte // it, and any that follow
@@ -39,7 +43,10 @@ func (c *cursor) next() (more bool, err error) {
 		}
 	}
 	for !c.Next() {
-		if c.Err() != nil || c.page == c.rd.pages() {
+		for c.page < c.end && c.rd.allBefore(c.page, c.since) {
+			c.page++
+		}
+		if c.Err() != nil || c.page >= c.end {
 			return false, c.Err()
 		}
 		if err := c.turnPage(); err != nil {
@@ -53,8 +60,10 @@ func (c *cursor) turnPage() (err error) {
 	start := c.rd.offset(c.page)
 	if len(c.loaded) == 0 {
 		end := c.page + 1
-		for end < min(c.page+c.ahead, c.rd.pages()) && c.rd.offset(end+1)-start <= maxReadAheadBytes {
-			end++
+		for ; end < min(c.page+c.ahead, c.end); end++ {
+			if c.rd.offset(end+1)-start > maxReadAheadBytes || c.rd.allBefore(end, c.since) {
+				break
+			}
 		}
 		c.loaded, err = c.run.load(c.rd, c.page, end, c.buffer, true)
 		if err != nil {
@@ -74,17 +83,22 @@ func (c *cursor) turnPage() (err error) {
 	return nil
 }
 
-// seek moves to the first pair whose key is no lower than key.
-func (c *cursor) seek(key []byte) (more bool, err error) {
+// seek moves to the first pair whose key is no lower than key. No pair from upper on will be wanted.
+func (c *cursor) seek(key, upper []byte) (more bool, err error) {
 	c.rd, err = c.run.open(true)
 	if err != nil {
 		return false, err
 	}
-	if bytes.Compare(key, c.rd.first) < 0 { // a short scan may never come so far
+	c.end = c.rd.pages()
+	switch {
+	case c.since > 0 && c.run.InFile(): // the next page that is not passed over may lie far beyond upper
+		c.page, c.end = c.rd.pagesWithin(key, upper)
+	case bytes.Compare(key, c.rd.first) < 0: // a short scan may never come so far
 		c.Key, c.unread = bytes.Clone(c.rd.first), true
 		return true, nil
+	default:
+		c.page, _ = c.rd.locate(key)
 	}
-	c.page, _ = c.rd.locate(key)
 	for more, err = c.next(); more && bytes.Compare(c.Key, key) < 0; {
 		more, err = c.next()
 	}
@@ -104,13 +118,17 @@ type Merge struct {
 
 // NewMerge returns a Merge, before its first pair, of the keys from lower up to upper. The runs
 // come newest first. An empty upper is no bound.
-func NewMerge(runs []*Run, lower, upper []byte) *Merge {
+func NewMerge(runs []*Run, lower, upper []byte) *Merge { return NewMergeSince(runs, lower, upper, 0) }
+
+// NewMergeSince is like NewMerge, but does not read the pages of files whose timestamps are all before since.
+// So it may give a pair that is hidden by one in such a page, which the caller can tell by asking the newer files.
+func NewMergeSince(runs []*Run, lower, upper []byte, since time.Duration) *Merge {
 	m := &Merge{upper: upper, waiting: make([]*cursor, 0, len(runs))}
 	cursors := make([]cursor, len(runs))
 	for age, r := range runs {
 		c := &cursors[age]
-		c.run, c.age, c.ahead = r, age, 1
-		if m.note(c.seek(lower)) {
+		c.run, c.age, c.ahead, c.since = r, age, 1, since
+		if m.note(c.seek(lower, upper)) {
 			m.place(c)
 		}
 	}
@@ -161,6 +179,9 @@ func (m *Merge) Next() bool {
 	m.current, m.Key, m.Value = c, c.Key, c.Value
 	return true
 }
+
+// Source returns the place, among the Merge's runs, of the one that its pair is from.
+func (m *Merge) Source() int { return m.current.age }
 
 // Err returns what stopped the Merge before its end, if anything did.
 func (m *Merge) Err() error { return m.err }

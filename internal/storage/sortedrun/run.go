@@ -1,6 +1,6 @@
 // Package sortedrun reads and writes sorted runs: immutable sequences of pairs, in order of key.
 //
-// A run is pages of about a kilobyte, and then an index and a Bloom filter. The
+// A run is pages of one to four kilobytes, and then an index and a Bloom filter. The
 // bytes are the same in memory as in a file. While a file is in use its index and filter are in memory,
 // so a look-up is at most one read of one page. No page is cached here, since the kernel does that.
 //
@@ -18,6 +18,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -64,13 +65,40 @@ type Run struct {
 	folder  *Folder
 	refs    atomic.Int32
 	deleted atomic.Bool
+
+	extent  atomic.Pointer[Extent] // nil until the index of its file has been read
+	archive atomic.Bool
 }
+
+// Extent is the first and the last key of a run.
+type Extent struct{ First, Last string }
+
+// Extent returns that of a run in a file, or nil if its index has never been in memory. It does not wait.
+func (r *Run) Extent() *Extent { return r.extent.Load() }
+
+// MarkArchive says that a run is large, and seldom has the key that is sought. Its filter is then the first thing to go
+// when the folder is short of memory. Without a filter, a look-up of a key that the run lacks reads a page.
+func (r *Run) MarkArchive() { r.archive.Store(true) }
 
 // reader is what a run has in memory. Most look-ups end at the filter, so that and used share a cache line.
 type reader struct {
 	used atomic.Bool // since the folder last asked
 	index
-	data []byte // all of a run that has no file
+	data  []byte // all of a run that has no file
+	bytes int64  // of the index, with the filter if it has one
+}
+
+func newReader(encodedIndex []byte) *reader {
+	rd := &reader{index: readIndex(encodedIndex), bytes: int64(len(encodedIndex))}
+	rd.used.Store(true)
+	return rd
+}
+
+// withoutFilter returns a reader of the same file that shares no memory with rd.
+func (rd *reader) withoutFilter() *reader {
+	x := rd.index
+	x.filter = nil
+	return newReader(x.append(make([]byte, 0, int(rd.bytes)-len(rd.filter))))
 }
 
 // descriptor is a run's open file.
@@ -186,7 +214,10 @@ func (r *Run) read(p []byte, offset int64, wait bool) error {
 		_, err = d.file.ReadAt(p, offset)
 	case wait:
 		_, err = pread.At(d.fd, d.file, p, offset, &r.folder.waits)
-	case d.fd == vfs.InvalidFd || !pread.Cached(d.fd, p, offset):
+	case d.fd == vfs.InvalidFd:
+		return ErrWouldWait
+	case !pread.Cached(d.fd, p, offset):
+		r.folder.misses.Add(1)
 		return ErrWouldWait
 	}
 	if errors.Is(err, io.EOF) {
@@ -202,28 +233,25 @@ func (r *Run) BytesWithin(lower, upper []byte) int64 {
 	if err != nil {
 		return r.Bytes
 	}
-	from, _ := rd.locate(lower)
-	to, possible := rd.locate(upper)
-	if len(upper) == 0 {
-		to = rd.pages()
-	} else if possible {
-		to++
-	}
+	from, to := rd.pagesWithin(lower, upper)
 	return rd.offset(to) - rd.offset(from)
 }
 
-// Warm loads the run's index, and has the kernel cache whatever of its file seems not to be cached. Errors are left for a look-up to meet.
-func (r *Run) Warm(buffer []byte) {
+// Warm loads the run's index, and has the kernel cache whatever of its file seems not to be cached. It returns how much
+// of the page cache that takes. An archive's pages are left alone, since they would crowd out those that are read more.
+// Errors are left for a look-up to meet.
+func (r *Run) Warm(buffer []byte) (cached int64) {
 	const probeBytes = 8 << 10
-	if _, err := r.open(true); err != nil || !r.InFile() {
-		return
+	if _, err := r.open(true); err != nil || !r.InFile() || r.archive.Load() {
+		return 0
 	}
 	for offset := int64(0); offset < r.Bytes; offset += int64(len(buffer)) {
 		chunk := buffer[:min(int64(len(buffer)), r.Bytes-offset)]
 		if r.read(chunk[:min(probeBytes, len(chunk))], offset, false) != nil && r.read(chunk, offset, true) != nil {
-			return
+			break
 		}
 	}
+	return r.Bytes
 }
 
 func (r *Run) name() string { return r.folder.path(r.Number) }
@@ -272,6 +300,16 @@ func (r *Run) Get(key []byte, hash uint64, wait bool, use func(value []byte) err
 		return false, nil
 	}
 	return true, use(value)
+}
+
+// MayHoldSince reports whether the run may have a pair for a key with a timestamp of since or later. It does not wait.
+func (r *Run) MayHoldSince(key []byte, since time.Duration) bool {
+	rd := r.reader.Load()
+	if rd == nil {
+		return true
+	}
+	page, possible := rd.locate(key)
+	return possible && !rd.allBefore(page, since)
 }
 
 // load returns the pages from one up to another, unverified. It reads them into buffer if they fit.

@@ -2,9 +2,11 @@ package sortedrun
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/crc32"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/page"
@@ -13,6 +15,8 @@ import (
 const (
 	// pageBytes keeps the search of a page, which is linear, to a fraction of a microsecond.
 	pageBytes = 1000
+	// archivePageBytes makes an index a quarter of the size, and costs the disk no more than a small page does.
+	archivePageBytes = 4000
 	// A page takes leastPagePairs, and as many times a key's length, unless it reaches maxPageBytes.
 	// With large values or long keys, the index would otherwise be a large part of the run.
 	leastPagePairs, maxPageBytes = 12, 16 << 10
@@ -22,6 +26,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Writer makes a run of pairs in ascending order. It does no I/O: a File drains it, or it ends in memory.
 type Writer struct {
+	// Archive, if it is set before the first pair, gives the run larger pages, and marks it: see Run.MarkArchive.
+	Archive bool
+
 	summary Summary
 	filter  Filter
 	builder page.Builder
@@ -34,6 +41,10 @@ type Writer struct {
 	first      []byte // key
 	separators []byte // each after its length
 	ends       []pageEnd
+
+	timestamped bool          // NoteTimestamp has been called
+	openLatest  time.Duration // the latest timestamp in the open page
+	latest      []byte        // see index
 }
 
 // spareWriters have ended, and lend their memory to the next. Making a run thus allocates little but the run.
@@ -43,7 +54,10 @@ var spareWriters = sync.Pool{New: func() any { return new(Writer) }}
 // Once it has been made into a run, it must not be used.
 func NewWriter(keys int64) *Writer {
 	w := spareWriters.Get().(*Writer)
-	*w = Writer{filter: newFilter(w.filter, keys), builder: w.builder, buffer: w.buffer[:0], separators: w.separators[:0], ends: w.ends[:0]}
+	*w = Writer{
+		filter: newFilter(w.filter, keys), builder: w.builder,
+		buffer: w.buffer[:0], separators: w.separators[:0], ends: w.ends[:0], latest: w.latest[:0],
+	}
 	w.builder.Begin()
 	return w
 }
@@ -58,11 +72,14 @@ func (w *Writer) release() {
 
 // Add appends a pair.
 func (w *Writer) Add(key, value []byte) {
-	size := len(w.buffer) - w.start
+	size, wanted := len(w.buffer)-w.start, pageBytes
+	if w.Archive {
+		wanted = archivePageBytes
+	}
 	switch {
 	case w.summary.Pairs == 0:
 		w.first = bytes.Clone(key)
-	case size >= max(pageBytes, leastPagePairs*len(key)) && w.pairs >= leastPagePairs, size+len(value) >= maxPageBytes:
+	case size >= max(wanted, leastPagePairs*len(key)) && w.pairs >= leastPagePairs, size+len(value) >= maxPageBytes:
 		w.separators = wire.Bytes(w.separators, key[:page.Shared(key, w.builder.Key())+1])
 		w.endPage()
 	}
@@ -73,6 +90,12 @@ func (w *Writer) Add(key, value []byte) {
 	if len(w.filter) > 0 {
 		w.filter.add(NewProbe(Hash(key)))
 	}
+}
+
+// NoteTimestamp gives the timestamp of the pair that was just added. It must be called for all pairs or for none.
+// Readers that want only recent pairs can then pass over the pages of a file that have none.
+func (w *Writer) NoteTimestamp(at time.Duration) {
+	w.timestamped, w.openLatest = true, max(w.openLatest, at)
 }
 
 // Drained is how many bytes have gone to a File.
@@ -86,7 +109,10 @@ func (w *Writer) Drainable() int { return w.start }
 
 func (w *Writer) endPage() {
 	w.ends = append(w.ends, pageEnd{w.drained + int64(len(w.buffer)), crc32.Checksum(w.buffer[w.start:], castagnoli)})
-	w.start, w.pairs = len(w.buffer), 0
+	if w.timestamped {
+		w.latest = binary.LittleEndian.AppendUint32(w.latest, secondOf(w.openLatest))
+	}
+	w.start, w.pairs, w.openLatest = len(w.buffer), 0, 0
 	w.builder.Begin()
 }
 
@@ -112,6 +138,7 @@ func (w *Writer) finish(inFile bool) (encoded []byte) {
 			x.addPage(r.Bytes()[len(x.prefix):], end)
 		}
 	}
+	x.latest = w.latest
 	w.buffer = x.append(w.buffer)
 	encoded = w.buffer[w.start:]
 	w.start = len(w.buffer)

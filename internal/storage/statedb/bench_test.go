@@ -45,7 +45,7 @@ func BenchmarkLookUp(b *testing.B) {
 		var key []byte
 		for b.Loop() {
 			key = benchKey(key, firstRow+rand.IntN(benchRows))
-			_ = all[rand.IntN(len(all))].get(key, sortedrun.Hash(key), true, func([]byte) error { return nil })
+			_ = all[rand.IntN(len(all))].get(key, sortedrun.Hash(key), 0, true, func([]byte) error { return nil })
 		}
 	}
 	b.Run("row", func(b *testing.B) { lookUp(b, benchTrees(Rows, 100, 400, 1600, 6400, 20_000, benchRows), 0) })

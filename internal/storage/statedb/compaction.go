@@ -23,7 +23,7 @@ const (
 	smallBytes, smallPairs = 256 << 10, 24 << 10
 	// maxSaves is how many runs in the journal one in memory may stand for, since a restart reads them all.
 	maxSaves = 64
-	// baseShare of the oldest run of the rows is how large the others may grow together. Those have filters in memory.
+	// baseShare of the oldest run of rows or ids is how large the others may grow together. Those have filters in memory.
 	baseShare = 8
 )
 
@@ -35,7 +35,8 @@ func (t Tree) bySize(layers []layer, allowed int) (n int) {
 	for from := 0; from < allowed; {
 		to := from + runLength(layers[from:])
 		bytes := sum(layers[from:to]).bytes
-		if to <= allowed && (newer >= bytes || t == Rows && to == len(layers) && layers[from].InFile() && newer >= bytes/baseShare) {
+		isBase := t != Carts && to == len(layers) && layers[from].InFile() // carts are few, and soon gone
+		if due := newer >= bytes || isBase && newer >= bytes/baseShare; due && to <= allowed {
 			n = to
 		}
 		newer, from = newer+bytes, to

@@ -113,7 +113,10 @@ func (s *Store) loadFiles() error {
 		return err
 	}
 	const leastFiles, leastBytes = 16, 4 << 20
-	limits := sortedrun.Limits{Files: max(s.cfg.OpenFiles-pebbleFiles, leastFiles), Bytes: max(s.cfg.MemoryBytes/indexShare, leastBytes)}
+	limits := sortedrun.Limits{
+		Files: max(s.cfg.OpenFiles-pebbleFiles, leastFiles),
+		Bytes: cmp.Or(s.cfg.IndexBytes, max(s.cfg.MemoryBytes/indexShare, leastBytes)),
+	}
 	folder, runs, err := sortedrun.OpenFolder(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, RunsDir), limits, summaries)
 	if err != nil {
 		return err
@@ -126,6 +129,9 @@ func (s *Store) loadFiles() error {
 	}
 	for _, r := range runs {
 		r.Unref()
+	}
+	for _, r := range s.ranges {
+		r.trees[IDs].markArchive()
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package statedb
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/wire"
 )
@@ -10,7 +11,7 @@ import (
 // Measurement is what a range really holds.
 type Measurement struct {
 	Bytes int64 // of its rows; see Meta
-	// Middle is a key that divides its rows and ids about evenly. There is none if they all belong to one key.
+	// Middle is a key that divides its rows, live holds and carts about evenly. There is none if they all belong to one key.
 	Middle string
 }
 
@@ -18,13 +19,16 @@ type Measurement struct {
 func (v *View) Measure(rowSize func(key, value []byte) int64, yield func()) (m Measurement, err error) {
 	const pairsPerYield = 8192
 	tallies, pairs := [trees]tally{{step: 1}, {step: 1}, {step: 1}}, 0
+	v.idsSince = v.Meta.Clock + time.Millisecond // what has settled is dated by the clock, rounded up
 	_, err = v.read(func(t Tree, key, value []byte) bool {
 		pairs++
 		if pairs%pairsPerYield == 0 {
 			yield()
 		}
 		if t.timestamped() {
-			tallies[t].add(int64(len(key)+len(value)), key, keyOfName)
+			if at, _ := SplitTimestamp(value); t != IDs || at >= v.idsSince {
+				tallies[t].add(int64(len(key)+len(value)), key, keyOfName)
+			}
 			return true
 		}
 		size := rowSize(key, value)

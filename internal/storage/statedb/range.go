@@ -16,8 +16,8 @@ import (
 // ErrWouldWait ends a look-up that must not wait for the disk, and would have had to.
 var ErrWouldWait = sortedrun.ErrWouldWait
 
-// Range is the trees of one replica. It has one owner, who alone may use it but for SavedRow, Packed and
-// IDBytes. Compactions change its runs meanwhile, and never what they hold.
+// Range is the trees of one replica. It has one owner, who alone may use it but for SavedRow, Packed,
+// LogicalBytes, BytesPerID and PrefetchID. Compactions change its runs meanwhile, and never what they hold.
 //
 // After a split both halves have the parent's runs, with keys beyond their own spans in them.
 // Nobody may ask for those, and merges leave them out.
@@ -27,7 +27,7 @@ type Range struct {
 	trees [trees]tree
 	freed int64 // the owner's addition to the garbage of the rows, since the last save
 
-	idBytes atomic.Int64 // what IDBytes last found
+	logicalBytes [trees]atomic.Int64 // what LogicalBytes last found
 
 	// mu orders the batches that change the range, and guards its trees.
 	mu        sync.Mutex
@@ -47,17 +47,21 @@ func (r *Range) Free(bytes int64) { r.freed += bytes }
 
 // Get passes a key's value, which is empty if it has none, to use, which must not keep it.
 func (r *Range) Get(t Tree, key []byte, use func(value []byte) error) error {
+	return r.get(t, key, 0, use)
+}
+
+func (r *Range) get(t Tree, key []byte, since time.Duration, use func(value []byte) error) error {
 	hash := sortedrun.Hash(key)
 	if value, found := r.trees[t].memtable.get(key, hash); found {
 		return use(value)
 	}
-	return r.trees[t].get(key, hash, true, use)
+	return r.trees[t].get(key, hash, since, true, use)
 }
 
 // SavedRow is Get of a row as it was last saved, for any goroutine. It may show
 // anything of a key that is no longer the range's, or of a range that has been closed.
 func (r *Range) SavedRow(key []byte, wait bool, use func(value []byte) error) error {
-	return r.trees[Rows].get(key, sortedrun.Hash(key), wait, use)
+	return r.trees[Rows].get(key, sortedrun.Hash(key), 0, wait, use)
 }
 
 // Scan passes the pairs within b, in order, to visit until it returns false. It must not keep them.
@@ -126,14 +130,14 @@ func (r *Range) HasIDs() bool { return r.Has(IDs) }
 // Has reports whether a tree takes any space.
 func (r *Range) Has(t Tree) bool { return len(r.trees[t].memtable.pairs)+len(r.trees[t].current()) > 0 }
 
-// IDBytes estimates the logical size of the saved IDs, with those that are forgotten and still take space.
+// LogicalBytes estimates the size of a tree's saved keys and values, with those that are forgotten and still take space.
 // It never waits, since a save holds the lock for as long as Pebble cannot flush.
-func (r *Range) IDBytes() int64 {
+func (r *Range) LogicalBytes(t Tree) int64 {
 	if r.mu.TryLock() {
-		r.idBytes.Store(max(0, sum(r.trees[IDs].current()).logical-r.trees[IDs].garbage))
+		r.logicalBytes[t].Store(max(0, sum(r.trees[t].current()).logical-r.trees[t].garbage))
 		r.mu.Unlock()
 	}
-	return r.idBytes.Load()
+	return r.logicalBytes[t].Load()
 }
 
 // Packed estimates the space that so many logical bytes of a tree take in runs. Keys that share much take little.

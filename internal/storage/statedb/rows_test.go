@@ -165,11 +165,45 @@ func (s *shop) check(m *Meta) {
 			s.t.Fatalf("tree %d of %v shows %d pairs to a view and %d to a scan, which are not its %d", t, m.Range, len(viewed[t]), scanned, len(want))
 		}
 	}
+	s.checkRecent(r, m, viewed[IDs])
 	for range 100 {
 		if key := shopKey(s.random.IntN(shopKeys)); m.Range.Contains(key) {
 			must(s.t, r.SavedRow([]byte(key), true, func(value []byte) error {
 				if string(value) != s.want[Rows][key] {
 					return fmt.Errorf("%s is %q, want %q", key, value, s.want[Rows][key])
+				}
+				return nil
+			}))
+		}
+	}
+}
+
+// checkRecent compares the ids from some time on with those that a view has shown.
+func (s *shop) checkRecent(r *Range, m *Meta, want map[string]string) {
+	s.t.Helper()
+	since, scanned := m.Forgotten+time.Duration(s.random.IntN(20_000))*time.Millisecond, map[string]string{}
+	maps.DeleteFunc(want, func(_, value string) bool { at, _ := SplitTimestamp([]byte(value)); return at < since })
+	recent := func(value []byte) string {
+		if at, _ := SplitTimestamp(value); at < since {
+			return ""
+		}
+		return string(value)
+	}
+	must(s.t, r.ScanSince(IDs.Bounds(m.Range.Span), since, func(name, value []byte) bool {
+		if recent(value) != "" {
+			scanned[string(name)] = string(value)
+		}
+		return true
+	}))
+	if !maps.Equal(scanned, want) {
+		s.t.Fatalf("%v has %d ids since %v, and a scan shows %d", m.Range, len(want), since, len(scanned))
+	}
+	for range 200 {
+		if key := shopKey(s.random.IntN(shopKeys)); m.Range.Contains(key) {
+			name := Name(nil, key, "0")
+			must(s.t, r.GetSince(name, since, func(value []byte) error {
+				if recent(value) != want[string(name)] {
+					return fmt.Errorf("since %v, %q is %q, want %q", since, name, value, want[string(name)])
 				}
 				return nil
 			}))

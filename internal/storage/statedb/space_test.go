@@ -272,10 +272,10 @@ func TestAFlushThatKeepsFailingMakesNoProgress(t *testing.T) {
 func TestTheSizeOfARangeIsKnownWhileItsSaveWaits(t *testing.T) {
 	s := open(t, disk.New())
 	r := s.Range(fill(t, s, describe(2, "", ""), "value", 10).Range.ID)
-	before, got := r.IDBytes(), make(chan int64, 1)
+	before, got := r.LogicalBytes(IDs), make(chan int64, 1)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	go func() { got <- r.IDBytes() }()
+	go func() { got <- r.LogicalBytes(IDs) }()
 	select {
 	case bytes := <-got:
 		if bytes != before || bytes == 0 {

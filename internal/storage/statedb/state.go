@@ -51,6 +51,7 @@ type Config struct {
 	MemoryBytes int64 // the node's whole budget
 	OpenFiles   int   // the most descriptors to use, or zero for no limit
 	FileBytes   int64 // unless it is zero, it replaces defaultFileBytes, which tests have too little data to reach
+	IndexBytes  int64 // likewise, it replaces the share of memory for indexes and filters
 	Observer    observe.Observer
 	Logger      *slog.Logger
 	Fatal       func(error) // told of failures in the background
@@ -60,7 +61,7 @@ type Config struct {
 // The store's shares of the node's memory: one part in so many.
 const (
 	journalShare  = 8   // beyond it the largest runs in memory go to files, and at twice that, writes are refused
-	indexShare    = 8   // the indexes and filters that have not been used lately are dropped
+	indexShare    = 8   // beyond it the filters of the oldest ids are dropped, and then the indexes that are not in use
 	memtableShare = 128 // for each of Pebble's, of which there are mostly two
 )
 
@@ -276,6 +277,12 @@ func (s *Store) ReadRound() uint64 { return s.folder.ReadRound() }
 
 // DiskReads counts the reads of runs that the page cache could not serve, those of compactions included, and their time.
 func (s *Store) DiskReads() (count uint64, took time.Duration) { return s.folder.DiskReads() }
+
+// CacheMisses counts the DiskReads, and also the reads that were left to the kernel and not waited for.
+func (s *Store) CacheMisses() uint64 { return s.folder.CacheMisses() }
+
+// IndexBytes returns the memory that the indexes and filters of files take.
+func (s *Store) IndexBytes() int64 { return s.folder.IndexBytes() }
 
 // Close closes the store without flushing it.
 func (s *Store) Close() error {

@@ -52,6 +52,10 @@ type layer struct {
 	journalBytes        int64
 	// busy says that a Compaction has it as an input.
 	busy bool
+	// below counts the layers that follow, each with all its keys before those of the one above it, as the files of a
+	// run do. A look-up need ask only one of them, which it finds by first. Both are set by tree.replace.
+	below int
+	first string
 }
 
 func (l *layer) append(b []byte) []byte {
@@ -73,17 +77,49 @@ func (t *tree) current() []layer {
 // replace puts some layers in the place of those from one up to another.
 func (t *tree) replace(from, to int, with ...layer) {
 	old := t.current()
-	t.layers.Store(new(slices.Concat(old[:from], with, old[to:])))
+	layers := slices.Concat(old[:from], with, old[to:])
+	noteOrder(layers)
+	t.layers.Store(&layers)
 	if invariants.Enabled {
 		t.assertOrdered()
 	}
 }
 
-// get passes a key's saved value, which may be empty, to use.
-func (t *tree) get(key []byte, hash uint64, wait bool, use func(value []byte) error) error {
+// noteOrder sets the layers' below and first, as far as their extents are known.
+func noteOrder(layers []layer) {
+	var next *sortedrun.Extent
+	for i := range slices.Backward(layers) {
+		l := &layers[i]
+		extent := l.Extent()
+		l.below = 0
+		if extent != nil {
+			l.first = extent.First
+			if next != nil && next.Last < extent.First {
+				l.below = layers[i+1].below + 1
+			}
+		}
+		next = extent
+	}
+}
+
+// nextFor returns the newest of some layers that could have a key, and the older layers that could too.
+func nextFor(layers []layer, key []byte) (*sortedrun.Run, []layer) {
+	low, high := 0, layers[0].below
+	for low < high {
+		if middle := (low + high) / 2; layers[middle].first <= string(key) {
+			high = middle
+		} else {
+			low = middle + 1
+		}
+	}
+	return layers[low].Run, layers[layers[0].below+1:]
+}
+
+// get passes a key's saved value, which may be empty, to use. One with a timestamp before since may be given as empty.
+func (t *tree) get(key []byte, hash uint64, since time.Duration, wait bool, use func(value []byte) error) error {
 	for {
 		layers := t.layers.Load()
-		err := getFrom(layers, key, hash, wait, use)
+		err := getFrom(layers, key, hash, since, wait, use)
 		// A look-up holds no references, so a compaction can overtake it.
 		if err == nil || !errors.Is(err, sortedrun.ErrDeleted) || t.layers.Load() == layers {
 			return err
@@ -93,21 +129,27 @@ func (t *tree) get(key []byte, hash uint64, wait bool, use func(value []byte) er
 
 // getFrom finds all the filters before it tests any. Each is three cache misses
 // away, and only in loops as short as these do the misses of several runs overlap.
-func getFrom(layers *[]layer, key []byte, hash uint64, wait bool, use func(value []byte) error) error {
+func getFrom(layers *[]layer, key []byte, hash uint64, since time.Duration, wait bool, use func([]byte) error) error {
 	if layers == nil {
 		return use(nil)
 	}
-	var filters [12]sortedrun.Filter
+	const together = 12
+	var runs [together]*sortedrun.Run
+	var filters [together]sortedrun.Filter
 	probe := sortedrun.NewProbe(hash)
-	for some := range slices.Chunk(*layers, len(filters)) {
-		for i := range some {
-			filters[i] = some[i].Filter()
+	for rest := *layers; len(rest) > 0; {
+		n := 0
+		for ; n < together && len(rest) > 0; n++ {
+			runs[n], rest = nextFor(rest, key)
+			filters[n] = runs[n].Filter()
 		}
-		for i := range some {
-			if !filters[i].MayHold(probe) {
+		for i, run := range runs[:n] {
+			// An early value in any run but the oldest must be found, since it may hide a late one.
+			oldest := i == n-1 && len(rest) == 0
+			if !filters[i].MayHold(probe) || since > 0 && oldest && !run.MayHoldSince(key, since) {
 				continue
 			}
-			if found, err := some[i].Get(key, hash, wait, use); found || err != nil {
+			if found, err := run.Get(key, hash, wait, use); found || err != nil {
 				return err
 			}
 		}
@@ -186,6 +228,8 @@ type output struct {
 	claim  *room.Claim // on which the file draws, if any
 	keys   int64       // that the writer's filter suits, if it has one
 
+	archive bool // see sortedrun.Writer
+
 	fileBytes int64   // at which a file ends and the next begins, or zero
 	files     []layer // those that have ended
 
@@ -199,6 +243,9 @@ const (
 	drainBytes = 64 << 10
 	// timeSamples is about how many times a layer's halfLife is the median of.
 	timeSamples = 16
+	// archivePairs is the size from which the oldest run of the IDs is an archive. It has nearly all of a window's
+	// ids, and nearly every look-up is for a new id or a recent hold.
+	archivePairs = 8 << 10
 )
 
 // newOutput begins a run of about so many pairs. The oldest run of the rows gets no filter:
@@ -208,15 +255,26 @@ func newOutput(t Tree, oldest bool, pairs int64) *output {
 	if oldest && t == Rows {
 		o.keys = 0
 	}
-	o.writer = sortedrun.NewWriter(o.keys)
+	o.archive = oldest && t == IDs && pairs > archivePairs
+	o.beginFile()
 	return o
+}
+
+func (o *output) beginFile() {
+	o.writer, o.added, o.times = sortedrun.NewWriter(o.keys), 0, nil
+	o.writer.Archive = o.archive
 }
 
 func (o *output) add(key, value []byte) {
 	o.writer.Add(key, value)
-	if o.tree.timestamped() && o.added%o.skip == 0 {
+	if o.tree.timestamped() {
 		at, _ := SplitTimestamp(value)
-		o.times = append(o.times, at)
+		if o.tree == IDs {
+			o.writer.NoteTimestamp(at)
+		}
+		if o.added%o.skip == 0 {
+			o.times = append(o.times, at)
+		}
 	}
 	o.added++
 }
@@ -244,7 +302,8 @@ func (o *output) spill(folder *sortedrun.Folder) (err error) {
 func (o *output) endFile() error {
 	made, err := o.finish()
 	if err == nil {
-		o.files, o.writer, o.added, o.times = made, sortedrun.NewWriter(o.keys), 0, nil
+		o.files = made
+		o.beginFile()
 	}
 	return err
 }

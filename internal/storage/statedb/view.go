@@ -2,6 +2,7 @@ package statedb
 
 import (
 	"io"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -18,6 +19,8 @@ type View struct {
 
 	tree   Tree             // that is being read
 	reader *sortedrun.Merge // of that tree, once it has been begun
+
+	idsSince time.Duration // pages of the IDs that have only earlier timestamps are not read; for estimates alone
 }
 
 // View captures a range that has just been saved with that Meta.
@@ -44,7 +47,7 @@ func (v *View) read(visit func(t Tree, key, value []byte) bool) (ended bool, err
 	for ; v.tree < trees; v.tree, v.reader = v.tree+1, nil {
 		if v.reader == nil {
 			b := v.tree.Bounds(v.Meta.Range.Span)
-			v.reader = sortedrun.NewMerge(v.runs[v.tree], b.Lower, b.Upper)
+			v.reader = sortedrun.NewMergeSince(v.runs[v.tree], b.Lower, b.Upper, v.idsSince)
 		}
 		forgotten := v.Meta.forgotten()[v.tree]
 		for in := v.reader; in.Next(); {

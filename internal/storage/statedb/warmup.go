@@ -31,8 +31,7 @@ func (w *Warmup) Step(buffer []byte) (more bool) {
 	for t := range trees {
 		runs := w.ranges[i].hold(t)
 		for _, r := range runs {
-			r.Warm(buffer)
-			w.left.Add(-r.Bytes)
+			w.left.Add(-r.Warm(buffer))
 		}
 		unref(runs)
 	}

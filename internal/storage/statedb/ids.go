@@ -1,0 +1,65 @@
+package statedb
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/storage/sortedrun"
+)
+
+// The tree of IDs has a whole id window of records, a day's by default, and nearly all of them lie in its oldest run.
+// That run need not be in the page cache, nor its filter in memory. This file has the ways to use the tree without
+// waiting for the disk: a live hold is found without reading old pages, and a new id's page is asked for early.
+
+// GetSince is Get of the IDs, for a caller to whom a value with a timestamp before since is as good as none.
+func (r *Range) GetSince(name []byte, since time.Duration, use func(value []byte) error) error {
+	return r.get(IDs, name, since, use)
+}
+
+// ScanSince is Scan of the IDs, but leaves out some of the pairs that have timestamps before since.
+// Its cost follows the recent pairs, however many old ones lie within b.
+func (r *Range) ScanSince(b Bounds, since time.Duration, visit func(name, value []byte) bool) error {
+	runs := append(runsOf(r.unsaved(IDs, b)), r.hold(IDs)...)
+	defer unref(runs)
+	firstFile := slices.IndexFunc(runs, (*sortedrun.Run).InFile)
+	m := sortedrun.NewMergeSince(runs, b.Lower, b.Upper, since)
+	for m.Next() {
+		if len(m.Value) == 0 {
+			continue
+		}
+		// The merge reads all of a run in memory, but may have passed over the page of a file that hides this pair.
+		if source := m.Source(); firstFile >= 0 && source > firstFile {
+			if hidden, err := anyHas(runs[firstFile:source], m.Key); err != nil {
+				return err
+			} else if hidden {
+				continue
+			}
+		}
+		if !visit(m.Key, m.Value) {
+			break
+		}
+	}
+	return m.Err()
+}
+
+// PrefetchID has the kernel begin to read the page that a Get of a name will need. Any goroutine may call it.
+func (r *Range) PrefetchID(name []byte) {
+	_ = r.trees[IDs].get(name, sortedrun.Hash(name), 0, false, func([]byte) error { return nil })
+}
+
+// BytesPerID estimates the logical size of a pair of the IDs.
+func (r *Range) BytesPerID() int64 {
+	all := sum(r.trees[IDs].current())
+	return all.logical / cmp.Or(all.pairs, 1)
+}
+
+// markArchive does for a tree of IDs that has been loaded what its output did when it was written.
+func (t *tree) markArchive() {
+	layers := t.current()
+	for i := range layers {
+		if sameRun(&layers[i], &layers[len(layers)-1]) {
+			layers[i].MarkArchive()
+		}
+	}
+}
