@@ -20,6 +20,8 @@ const (
 	resubmitDelay = 50 * time.Millisecond
 	// lingerTime lets a client finish sending, so that a reset does not destroy our last reply.
 	lingerTime = time.Second
+	// idleLingerTime takes its place for a client that was not sending, and which may leave a pooled connection open.
+	idleLingerTime = 100 * time.Millisecond
 )
 
 // conn is the reactor.Protocol of one client.
@@ -34,15 +36,18 @@ type conn struct {
 	vouching  chan error // not nil while next has given a token, and waits for the verdict of a second node
 	oldName   string     // from before next, to go back to if that is refused after all
 	lingering bool       // it has quit, and has been sent all its replies
-	writer    bool       // it is one of the server's writers
 	pipeline  pipeline
 	loader    loader
 	resendAt  time.Time // when the pipeline's calls that are to go again will, if it has any
 	alarm     *time.Timer
 	alarmAt   time.Time
 
+	movedByLastRead uint64      // Socket.Moved as the last turn ended, so that any more is replies that have been taken
+	bulkAt          time.Time   // when the client last brought bulkBytes at once
+	drainingSince   time.Time   // zero unless the connection is draining
+	forgetDrain     func() bool // ends the server's duty to wake the connection for a drain
+
 	out                      []byte      // replies that the reactor has yet to take
-	withheld                 bool        // out is not to be taken yet
 	outMemory, writingMemory replyMemory // held by those, and by the ones that the reactor is writing
 
 	settled []*keyQueue // swapped with the inbox's
@@ -85,7 +90,7 @@ func (c *conn) Greet() bool {
 		} else if err != nil {
 			return false
 		}
-		c.pipeline.dryAt = c.Secured // a command that came with the handshake is not as old as its connection
+		c.pipeline.backlog.dryAt = c.Secured // a command that came with the handshake is not as old as its connection
 	}
 	c.login, _ = cfg.Gate.Login(&state, "")
 	return true
@@ -95,40 +100,26 @@ func (c *conn) Greet() bool {
 func (c *conn) Read() error {
 	before := len(c.out)
 	c.grant, c.denied = c.login.Grant()
+	c.allowForSlowReader()
 	c.collect()
 	err := c.admit()
 	c.collect()
 	c.submit()
 	c.answer() // what was refused instead
-	withheld := c.withheld
-	// Once all has been read, or nothing more can be done without writing, there is no more to learn.
-	c.withheld = (err == poller.ErrTurnOver || err == nil && c.inbox.busy()) && c.pipeline.withholds()
+	if c.draining() && !c.quitting {
+		c.quitIfIdle()
+	}
 	c.setAlarm()
-	c.countAsWriter(c.midPipeline())
+	c.movedByLastRead = c.Socket.Moved()
 	if p := &c.pipeline; len(p.queues) > 0 {
 		c.widest = max(c.widest, len(p.queues))
 	} else if c.widest > turnParts { // no budget counts these, and they never shrink
 		c.widest, p.queues, p.ready, c.calls, c.settled, c.inbox.queues = 0, map[string]*keyQueue{}, nil, nil, nil, nil
 	}
-	if len(c.out) > before || withheld && !c.withheld {
+	if len(c.out) > before {
 		c.Wake() // to write those, or to use the memory that they have freed
 	}
 	return err
-}
-
-// midPipeline reports whether a pipeline that has written is still coming, or lacks a reply. For want of any, a library repeats all of it.
-func (c *conn) midPipeline() bool {
-	p := &c.pipeline
-	return p.wrote && (!p.idle() || p.dryAt.IsZero() || c.parser.midCommand())
-}
-
-func (c *conn) countAsWriter(is bool) {
-	if is && !c.writer {
-		c.server.writers.Add(1)
-	} else if !is && c.writer {
-		c.server.writers.Add(-1)
-	}
-	c.writer = is
 }
 
 // setAlarm has the connection woken when its pipeline asked to be.
@@ -170,7 +161,7 @@ func (c *conn) admit() (err error) {
 			c.next, err = c.parse()
 			c.oldName, before.name = before.name, c.name
 			if c.next != nil {
-				c.next.binding = c.next.binding || len(c.next.parts) == 0 && c.session != before
+				c.next.binding = len(c.next.parts) == 0 && c.session != before
 			} else if !c.quitting {
 				return err
 			}
@@ -187,7 +178,11 @@ func (c *conn) linger() error {
 	if !c.lingering {
 		c.lingering = true
 		c.Stream.(interface{ CloseWrite() error }).CloseWrite()
-		time.AfterFunc(lingerTime, c.HangUp)
+		if c.draining() && c.pipeline.backlog.isDry() {
+			time.AfterFunc(idleLingerTime, c.HangUp)
+		} else {
+			time.AfterFunc(lingerTime, c.HangUp)
+		}
 	}
 	if _, err := io.Copy(io.Discard, c.Socket); err != nil {
 		return err
@@ -248,10 +243,6 @@ func (c *conn) submit() {
 // Replies implements reactor.Protocol.
 func (c *conn) Replies(buffer []byte) (replies []byte) {
 	c.collect()
-	if c.withheld {
-		c.writingMemory = replyMemory{}
-		return buffer
-	}
 	replies, c.out, c.writingMemory, c.outMemory = c.out, buffer, c.outMemory, replyMemory{}
 	return replies
 }
@@ -260,7 +251,6 @@ func (c *conn) Replies(buffer []byte) (replies []byte) {
 func (c *conn) Sent() {
 	c.pipeline.releaseReplies(c.writingMemory)
 	c.pipeline.taken(c.writingMemory.served)
-	c.countAsWriter(c.midPipeline())
 }
 
 // Welcome implements reactor.Protocol.
@@ -281,7 +271,7 @@ func (c *conn) Stall(reading, writing bool) slowclient.Stall {
 func (c *conn) Close() {
 	c.server.connections.Add(-1)
 	c.loader.count(&c.server.loaders, false)
-	c.countAsWriter(false)
+	c.forgetDrain()
 	if c.alarm != nil {
 		c.alarm.Stop()
 	}

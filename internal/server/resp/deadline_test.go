@@ -14,7 +14,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 // sluggish is a fake whose keys that begin with "down" never answer, and whose keys that begin with "slow" take that long.
@@ -47,7 +46,7 @@ func TestOneDeadlineRunsThroughEveryQueue(t *testing.T) {
 	const timeout = 4 * time.Second // longer than the default, which leaves a busy machine more room
 	const limit = 2*timeout - time.Second/4
 	large := strings.Repeat("v", command.MaxValueBytes)
-	f, memory := sluggish(timeout/3), budget.New(tinyNodeBytes)
+	f, memory := sluggish(timeout/4), budget.New(tinyNodeBytes)
 	f.values = map[string]string{"large": large}
 	defer memory.Requests.Ask(memory.Requests.Limit(), nil).Release()
 	defer memory.Replies.Ask(memory.Replies.Limit(), nil).Release()
@@ -63,7 +62,7 @@ func TestOneDeadlineRunsThroughEveryQueue(t *testing.T) {
 		"behind a listing":    {ample, []string{"SET down v", "RANGE a b", "INCR untried"}, "-TRYAGAIN"},
 		"slow listings":       {ample, append([]string{"INCR n"}, numbered("STOCK.HOLDS slow%d", 8)...), "-TRYAGAIN"},
 		"after a slowed read": {ample, slices.Concat([]string{"STOCK.HOLDS slow"}, numbered("GET down%d", 8), []string{"INCR untried"}), "-TRYAGAIN"},
-		"one key":             {ample, slices.Repeat([]string{"SET slow v", "GET slow"}, 8), "-TRYAGAIN"},
+		"one key":             {ample, slices.Repeat([]string{"INCR slow", "GET slow"}, 8), "-TRYAGAIN"},
 		"gets of one key":     {ample, append(slices.Repeat([]string{"GET down"}, 24), "SET well v"), "OK"},
 		"gets of many keys":   {ample, append(numbered("GET down%d", 24), "GET none"), "nil"},
 		"memory for a value":  {starved, []string{"SET k " + large, "SET k " + large, "PING"}, "PONG"},
@@ -142,7 +141,7 @@ func TestGoRedisIsAnsweredInTimeHoweverLongItsPipeline(t *testing.T) {
 	c := redis.NewClient(&redis.Options{Addr: serve(t, f, Config{Timeout: timeout}).address, ReadTimeout: time.Hour})
 	defer c.Close()
 	pipe := c.Pipeline()
-	for range longBacklogBytes / partBytes {
+	for range 4 * maxPendingParts {
 		pipe.Do(ctx, "PING")
 	}
 	for range listings {
@@ -162,7 +161,7 @@ func TestGoRedisIsAnsweredInTimeThoughItGivesNoName(t *testing.T) {
 	defer c.Close()
 	pipe := c.Pipeline()
 	pipe.Incr(ctx, "n")
-	for range longBacklogBytes / partBytes {
+	for range 4 * maxPendingParts {
 		pipe.Do(ctx, "PING")
 	}
 	for range listings {
@@ -174,119 +173,63 @@ func TestGoRedisIsAnsweredInTimeThoughItGivesNoName(t *testing.T) {
 	}
 }
 
-func TestALibrarysHabitShowsByItsNameOrItsSpelling(t *testing.T) {
-	for commands, want := range map[string]deadlines{
-		"INCR n":              {habit: unknownHabit, timeout: DefaultTimeout},
-		"get n,incr n,incr n": {habit: resends, timeout: DefaultTimeout / 3},
-		"hello 3,incr n":      {habit: resends, timeout: DefaultTimeout},
-		"get n,info,incr n":   {habit: resends, timeout: DefaultTimeout / 3},
-		"info,get n":          {habit: asked, timeout: DefaultTimeout},
-		"info,incr n,incr n":  {habit: listens, timeout: DefaultTimeout / 3},
-		"hello 3,client SETINFO LIB-NAME ioredis,incr n": {habit: shares, timeout: DefaultTimeout},
-	} {
-		d := deadlines{timeout: DefaultTimeout}
-		for command := range strings.SplitSeq(commands, ",") {
-			words := strings.Fields(command)
-			d.learnHabit(words[0], words[1:])
-		}
-		if d.habit != want.habit || d.timeout != want.timeout {
-			t.Errorf("after %s, the habit is %d, with %v for a command", commands, d.habit, d.timeout)
-		}
-	}
-}
-
-func TestRedisRbIsKnownThoughItBeginsWithInfo(t *testing.T) {
+func TestOnlyAWriteThatAResendWouldDoubleIsHurriedWhoeverSendsIt(t *testing.T) {
 	f, given := timeouts()
-	c := serve(t, f, Config{Timeout: time.Hour}).dial(t)
-	c.send("info")
-	c.reply()
-	c.send("incr n")
-	if d := <-given; d > time.Hour/3 {
-		t.Errorf("its write was given %v of an hour", d)
-	}
-}
-
-// Such a connection may be ioredis's, whose pipelines are not to be refused while they move.
-func TestWhatBeganWithInfoHasItsTimeFromItsLastReply(t *testing.T) {
-	const short = DefaultTimeout / 3
-	arrived := time.Now().Add(-short / 2)
-	d := deadlines{timeout: DefaultTimeout, now: arrived}
-	d.learnHabit("info", nil)
-	d.learnHabit("incr", []string{"n"})
-	expect := func(what string, want time.Time) {
-		if got := d.dueIfWrite(arrived); !got.Equal(want) {
-			t.Errorf("%s, a write has %v and not %v", what, got.Sub(arrived), want.Sub(arrived))
+	s := serve(t, f, Config{Timeout: time.Hour})
+	greetings := []string{"PING", "info", "hello 3", "client setinfo lib-name go-redis", "CLIENT SETINFO LIB-NAME ioredis"}
+	for line, want := range map[string]bool{
+		"incr n": true, "INCR n": true, "DECRBY n 2": true, "setnx k v": true, "SET k v IFEQ w": true,
+		"set k v": false, "del k": false, "get k": false, "STOCK.ADD k 1 id": false, "stock.commit k hold": false,
+	} {
+		for _, greeting := range greetings {
+			c := s.dial(t)
+			c.send(greeting, line)
+			if has := <-given; (has <= time.Hour/3) != want {
+				t.Errorf("after %s, %s was given %v of an hour", greeting, line, has)
+			}
 		}
 	}
-	d.servedAt = arrived.Add(short)
-	expect("while only the queue for memory moves", arrived.Add(short))
-	d.served()
-	d.now = arrived.Add(short)
-	expect("while a reply waits for a client that is still sending", arrived.Add(short))
-	d.taken(1)
-	expect("once only that client's machine has it", arrived.Add(short))
-	d.ranDry()
-	d.served()
-	d.taken(1)
-	arrived = d.takenAt.Add(-time.Hour)
-	expect("however late that is taken", arrived.Add(3*short))
-	arrived = d.takenAt.Add(-short)
-	expect("once it has been taken", d.takenAt.Add(short))
-	d.overdueAt = d.now
-	expect("behind a command that ran out of time", arrived.Add(short))
 }
 
-func TestAStoppingPortAnswersAllOfAPipelineThatHasWritten(t *testing.T) {
-	t.Parallel()
-	var answered atomic.Bool
-	f, read := new(fake), make(chan *command.Call, 1)
-	f.divert = func(c *command.Call) bool {
-		if c.Key == "slow" {
-			read <- c
+// A library that is still sending hears nothing, though its machine takes the replies.
+func TestNothingRenewsTheDeadlineOfAHurriedPipeline(t *testing.T) {
+	began := time.Now().Add(-time.Second / 2)
+	d := deadlines{timeout: timeout(DefaultTimeout), now: began, hurried: true, hurriedAt: began}
+	d.backlog = backlog{since: began, commands: 1 << 20}
+	d.received(1<<30, began, false, false)
+	d.now = time.Now()
+	d.served()
+	d.taken(1)
+	if has := d.dueFrom(d.backlog.since).Sub(began); has != DefaultTimeout/3 {
+		t.Errorf("its next command has until %v", has)
+	}
+}
+
+func TestForHowLongAWriteHurriesItsConnection(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		gap                    time.Duration
+		commands               int
+		midCommand, unanswered bool
+		want                   bool
+	}{
+		"a pause in a pipeline":            {gap: 200 * ms, commands: 1, want: true},
+		"a library that is slow to send":   {gap: 10 * ms, commands: 400, want: true},
+		"a long pause within a command":    {gap: 2000 * ms, commands: 1, midCommand: true, want: true},
+		"a long pause with a reply owed":   {gap: 500 * ms, commands: 1, unanswered: true, want: true},
+		"a caller that comes back later":   {gap: 300 * ms, commands: 1},
+		"a connection that is always busy": {gap: 10 * ms, commands: 500, unanswered: true},
+	} {
+		now := time.Now()
+		d := deadlines{timeout: timeout(DefaultTimeout), now: now, hurried: true, hurriedAt: now}
+		for range test.commands {
+			d.backlog.noteDry(d.now)
+			d.now = d.now.Add(test.gap)
+			d.received(32, d.now, test.midCommand, !test.unanswered)
 		}
-		return c.Key == "slow"
-	}
-	s := serve(t, f, Config{})
-	c := s.dial(t)
-	c.send("INCR n", "GET slow")
-	c.expect("1")
-	time.AfterFunc(500*time.Millisecond, func() {
-		answered.Store(true)
-		f.finish(<-read)
-	})
-	if s.Drain(); !answered.Load() {
-		t.Error("it would have closed before the read was answered")
-	}
-}
-
-func TestAStoppingPortWaitsForThePipelineThatIsStillComing(t *testing.T) {
-	t.Parallel()
-	s := serve(t, new(fake), Config{Timeout: time.Minute})
-	c := s.dial(t)
-	pipeline := encode("INCR n", "INCR m")
-	c.Write(pipeline[:len(pipeline)-3])
-	c.expect("1")
-	var whole atomic.Bool
-	time.AfterFunc(500*time.Millisecond, func() {
-		whole.Store(true)
-		c.Write(pipeline[len(pipeline)-3:])
-	})
-	began := time.Now()
-	if s.Drain(); !whole.Load() || time.Since(began) >= time.Minute {
-		t.Errorf("it would have closed after %v", time.Since(began))
-	}
-	c.expect("-TRYAGAIN")
-}
-
-func TestAStoppingPortWaitsForALongPipelineThatPausesBetweenCommands(t *testing.T) {
-	t.Parallel()
-	s := serve(t, new(fake), Config{Timeout: time.Minute})
-	c := s.dial(t)
-	sent := time.Now()
-	c.send(slices.Repeat([]string{"SET k v"}, 19)...) // one small segment
-	c.expect(slices.Repeat([]string{"OK"}, 19)...)
-	if s.Drain(); time.Since(sent) < bulkPause || time.Since(sent) >= time.Minute {
-		t.Errorf("it would have closed %v after the last of it came", time.Since(sent))
+		if d.hurried != test.want {
+			t.Errorf("%s: hurried is %v", name, d.hurried)
+		}
 	}
 }
 
@@ -300,34 +243,12 @@ func timeouts() (*fake, <-chan time.Duration) {
 	return f, given
 }
 
-func TestAWriteThatIsSpeltAsByRedisRbHasAThirdOfTheTime(t *testing.T) {
-	f, given := timeouts()
-	c := serve(t, f, Config{Timeout: time.Hour}).dial(t)
-	c.send("incr n")
-	if d := <-given; d > time.Hour/3 {
-		t.Errorf("it was given %v of an hour", d)
-	}
-}
-
-func TestALibraryThatGaveItsNameBeforeTheNodeHadJoinedIsKnown(t *testing.T) {
-	f, given := timeouts()
-	s := serveUnopened(t, Config{Timeout: time.Hour})
-	c := s.dial(t)
-	c.send("client setinfo lib-name go-redis")
-	c.expect("-TRYAGAIN")
-	s.open(f)
-	c.send("incr n")
-	if d := <-given; d <= time.Hour/3 {
-		t.Errorf("its write was given %v of an hour, as if it had no name", d)
-	}
-}
-
 // Like go-redis, the client reads nothing until it has sent everything. Both the replies and what follows them are more than the sockets hold.
 func TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom(t *testing.T) {
 	t.Parallel()
 	const gets, sets = 12, 1500
 	large := strings.Repeat("v", command.MaxValueBytes)
-	for first, local := range map[string]string{"SET n 1": "CLIENT SETNAME late", "CLIENT SETINFO LIB-NAME go-redis": "ECHO OK"} {
+	for first, local := range map[string]string{"SET n 1": "CLIENT SETNAME late", "CLIENT SETINFO LIB-NAME go-redis": "ECHO OK", "SET n 1 NX": "ECHO OK"} {
 		t.Run(first, func(t *testing.T) {
 			t.Parallel()
 			memory := budget.New(tinyNodeBytes)
@@ -341,12 +262,16 @@ func TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom(t *testing.T) {
 				t.Fatal(err)
 			}
 			c.expect("OK")
-			for _, inTime := range slices.Concat(slices.Repeat([]string{large}, gets), []string{"-TRYAGAIN"}, slices.Repeat([]string{"-TRYAGAIN", "PONG", "OK", "-ERR"}, sets)) {
+			set := "OK" // the last of them may be served, once the client has begun to read
+			if hurried := strings.HasSuffix(first, "NX"); hurried {
+				set = "-TRYAGAIN"
+			}
+			for _, inTime := range slices.Concat(slices.Repeat([]string{large}, gets), []string{"-TRYAGAIN"}, slices.Repeat([]string{set, "PONG", "OK", "-ERR"}, sets)) {
 				if got := c.reply(); got != inTime && got != "-TRYAGAIN" {
 					t.Fatalf("got %.20q, want %.20q", got, inTime)
 				}
 			}
-			if got := c.reply(); got != "end" && first == "SET n 1" {
+			if got := c.reply(); got != "end" {
 				t.Errorf("redis-cli --pipe would never see its end, but %q", got)
 			}
 		})
@@ -354,7 +279,7 @@ func TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom(t *testing.T) {
 }
 
 func TestWhatIsCountedAsRefusedHasChangedNothingAndHasAnEnd(t *testing.T) {
-	p := pipeline{deadlines: deadlines{timeout: DefaultTimeout, now: time.Now()}, connQuota: connQuota{unwritten: maxUnwrittenBytes}}
+	p := pipeline{deadlines: deadlines{timeout: timeout(DefaultTimeout), now: time.Now()}, connQuota: connQuota{unwritten: maxUnwrittenBytes}}
 	p.account = budget.New(tinyNodeBytes).TryPool.Open(allowanceBytes)
 	early, binding := p.admit(new(task)), p.admit(&task{binding: true})
 	p.now = p.now.Add(DefaultTimeout)
@@ -363,79 +288,33 @@ func TestWhatIsCountedAsRefusedHasChangedNothingAndHasAnEnd(t *testing.T) {
 	}
 }
 
-func TestAPauseAfterInfoDoesNotHideAWrite(t *testing.T) {
-	t.Parallel()
-	const reads = 32
-	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: impatience * DefaultTimeout / 2}).dial(t)
-	c.send("info")
-	c.reply()
-	c.script("incr n => 1")
-	time.Sleep(50 * time.Millisecond)
-	c.send(numbered("STOCK.HOLDS slow%d", reads)...)
-	for range reads - 1 {
-		c.reply()
-	}
-	c.expect("-TRYAGAIN")
-}
-
-// The node gets what it does in the next test. But this is redis-rb, which is slow to send one pipeline, and would send all of it again.
-func TestAWriteCountsForAsLongAsItsPipelineKeepsComing(t *testing.T) {
-	t.Parallel()
-	const reads, short = 32, DefaultTimeout / 2
-	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: impatience * short}).dial(t)
-	c.send("info")
-	c.reply()
-	var wrote, sent time.Time
-	for wrote.IsZero() || sent.Sub(wrote) < short+short/8 {
-		time.Sleep(short / 50)
-		last := sent
-		sent = time.Now()
-		c.script("ping => PONG")
-		if time.Since(last) > short/2 { // at first, and if a busy machine has left a silence
-			c.script("set k v => OK")
-			wrote = time.Now()
-		}
-	}
-	c.send(numbered("STOCK.HOLDS slow%d", reads)...)
-	for range reads - 1 {
-		c.reply()
-	}
-	c.expect("-TRYAGAIN")
-}
-
 func TestAnOldWriteDoesNotHurryTheReadsOfABusyConnection(t *testing.T) {
 	t.Parallel()
-	const reads, short = 32, DefaultTimeout / 2
-	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: impatience * short}).dial(t)
-	c.send("info")
-	c.reply()
+	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
 	c.script("incr n => 1")
-	for range 60 {
-		time.Sleep(short / 50)
+	for began := time.Now(); time.Since(began) < timeout(DefaultTimeout).longestSending(); {
+		time.Sleep(25 * time.Millisecond)
 		c.script("ping => PONG")
 	}
-	c.send(numbered("STOCK.HOLDS slow%d", reads)...)
-	var shown error
-	for range reads {
-		if reply := fmt.Sprint(c.reply()); strings.Contains(reply, "TRYAGAIN") {
-			shown = fmt.Errorf("a read gets %s", reply)
-		}
-	}
-	knownissue.Expect(t, "old-write-hurries-reads", shown)
+	c.script(numbered("STOCK.HOLDS slow%d => []", 8)...)
 }
 
-func TestAPipelineThatMayBeIoredissHasItsTimeWhileRepliesAreTaken(t *testing.T) {
-	arrived := time.Now().Add(-DefaultTimeout / 6)
-	d := deadlines{timeout: DefaultTimeout, now: arrived}
-	d.learnHabit("info", nil)
-	d.learnHabit("set", []string{"k", "v"})
-	d.served()
-	d.taken(1) // before the node has read the rest
-	var shown error
-	if has := d.dueIfWrite(arrived).Sub(arrived); has <= DefaultTimeout/impatience {
-		shown = fmt.Errorf("it has only %v", has)
-	}
-	knownissue.Expect(t, "old-ioredis-pipeline-refused", shown)
+func TestAPipelineThatIsSafeToRepeatIsSlowedAndNotRefused(t *testing.T) {
+	t.Parallel()
+	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
+	c.script("client setinfo lib-name go-redis => OK")
+	round := []string{"set k v => OK", "STOCK.ADD s 1 id => 0", "STOCK.HOLDS slow => []", "del k => 1"}
+	c.script(slices.Repeat(round, 32)...)
+}
+
+func TestAClientThatIsSlowToTakeItsRepliesIsNotRefused(t *testing.T) {
+	t.Parallel()
+	const gets = 64
+	large := strings.Repeat("v", command.MaxValueBytes)
+	c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: DefaultTimeout}).dial(t)
+	c.send(slices.Repeat([]string{"GET large", "STOCK.HOLDS k"}, gets)...)
+	time.Sleep(2 * DefaultTimeout)
+	c.expect(slices.Repeat([]string{large, "[]"}, gets)...)
 }
 
 func TestAPauseInALibrarysPipelineDoesNotHideItsWrite(t *testing.T) {
@@ -456,7 +335,7 @@ func TestAPipelineThatOnlyReadsIsSlowedAndNotRefused(t *testing.T) {
 	const reads = 32
 	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
 	c.script("INCR n => 1")
-	time.Sleep(100 * time.Millisecond)
+	time.Sleep(2 * timeout(DefaultTimeout).pause())
 	c.script(append(numbered("STOCK.HOLDS slow%d => []", reads), "INCR n => -TRYAGAIN")...)
 }
 
@@ -479,19 +358,6 @@ func TestAReaderWaitsInAQueueForMemoryThatMovesUnlessItHasWritten(t *testing.T) 
 	writer.expect("1", "-TRYAGAIN")
 }
 
-// If its library shows neither by name nor by spelling, a node cannot tell such a pipeline from a bulk load, which no deadline could be long enough for.
-func TestAVeryLongPipelineIsAnsweredBeforeItsLibraryGivesUp(t *testing.T) {
-	began := time.Now()
-	d := deadlines{timeout: DefaultTimeout, now: began, backlog: backlog{since: began, commands: 8 * maxPendingParts}}
-	d.now = began.Add(time.Second)
-	d.served()
-	var err error
-	if due := d.since.Add(d.timeout).Sub(began); due > 3*time.Second {
-		err = fmt.Errorf("after a second of service, its next command has until %v", due)
-	}
-	knownissue.Expect(t, "long-pipeline-outlasts-library", err)
-}
-
 func TestASharedConnectionThatKeepsItsSocketFullIsNeverLate(t *testing.T) {
 	t.Parallel()
 	const callers, timeout = 16, 4 * time.Second
@@ -512,136 +378,109 @@ func TestASharedConnectionWhoseCallersAreSlowToServeIsNeverLate(t *testing.T) {
 	for range callers {
 		c.send("STOCK.HOLDS slow", set)
 	}
-	var shown error
-	for began := time.Now(); shown == nil && time.Since(began) < 4*timeout; c.send("STOCK.HOLDS slow", set) {
-		if got := c.reply() + " " + c.reply(); strings.Contains(got, "TRYAGAIN") {
-			shown = fmt.Errorf("after %v a caller got %q", time.Since(began), got)
-		}
+	for began := time.Now(); time.Since(began) < 2*timeout; c.send("STOCK.HOLDS slow", set) {
+		c.expect("[]", "OK")
 	}
-	knownissue.Expect(t, "slow-shared-connection-refused", shown)
 }
 
 func TestHowABacklogIsDated(t *testing.T) {
+	const patience = DefaultTimeout / 3
 	began := time.Now()
 	var d deadlines
 	pass := func(wait time.Duration) { d.now = d.now.Add(wait) }
 	read := func(commands int) {
-		d.received(32*commands, began, false)
-		d.commands += commands
+		d.received(32*commands, began, false, false)
+		d.backlog.commands += commands
 	}
-	late := func() bool { return d.expired(d.since.Add(d.timeout)) }
+	readFresh := func() { d.received(1, d.now, false, false) }
+	runDry := func() { d.backlog.noteDry(d.now) }
+	late := func() bool { return d.expired(d.dueFrom(d.backlog.since)) }
 	for name, story := range map[string]func() bool{
-		"a short one is late although it is served": func() bool {
-			read(maxPendingParts)
-			pass(DefaultTimeout)
+		"a hurried one is late although it is served": func() bool {
+			read(8 * maxPendingParts)
+			pass(patience)
 			d.served()
 			return late()
 		},
-		"a long one is not": func() bool {
+		"any other is not": func() bool {
+			d.hurried = false
 			read(8 * maxPendingParts)
 			pass(DefaultTimeout)
 			d.served()
 			return !late()
 		},
-		"an overdue one stays so, across a dry moment, until its library has given up": func() bool {
+		"an overdue one stays so, across a dry moment, until there has been time to refuse all of it": func() bool {
 			read(8 * maxPendingParts)
-			pass(DefaultTimeout)
+			pass(patience)
 			late()
-			d.served()
-			d.ranDry()
+			runDry()
 			pass(time.Millisecond)
 			read(1)
 			stays := late()
-			d.ranDry()
 			pass(DefaultTimeout / 2)
+			runDry()
 			read(1)
 			return stays && !late()
 		},
 		"one that had all been read does not count against the next": func() bool {
 			read(maxPendingParts)
-			d.ranDry()
-			pass(DefaultTimeout)
+			runDry()
+			pass(patience)
 			late()
-			d.received(1, d.now, false)
+			readFresh()
 			return !late()
 		},
-		"a connection whose socket stays roomy is not taken for one pipeline, though some command is always unanswered": func() bool {
-			read(1)
-			d.habit, d.unanswered = resends, true
-			read(maxPendingParts)
+		"a connection that the node keeps up with is not taken for one pipeline": func() bool {
 			for range 20 {
-				d.ranDry()
-				pass(DefaultTimeout / 10)
-				if d.received(1, d.now, false); late() {
+				runDry()
+				pass(patience / 10)
+				if d.received(2*fullSocketBytes, d.now, false, false); late() {
 					return false
 				}
 			}
 			return true
 		},
-		"a library's goes on through a dry moment, while any of it is unanswered": func() bool {
-			read(1)
-			d.habit, d.unanswered = resends, true
-			pass(DefaultTimeout * 3 / 4)
-			read(maxPendingParts)
-			d.ranDry()
-			pass(DefaultTimeout / 4)
-			d.received(1, d.now, false)
-			stays := late()
-			d.ranDry()
-			d.unanswered = false
-			d.received(1, d.now, false)
-			return stays && !late()
-		},
-		"one that fits in the sockets stays overdue, however long it takes to refuse": func() bool {
-			read(8 * maxPendingParts)
-			pass(DefaultTimeout)
+		"a hurried one stays overdue, however long it takes to refuse": func() bool {
+			read(1 << 20)
+			pass(patience)
 			late()
 			pass(DefaultTimeout)
 			read(1)
-			d.received(1, d.now, false)
+			readFresh()
 			return late()
 		},
-		"a bulk load goes on after a while, unless its library would send it again": func() bool {
-			read(longBacklogBytes / 32)
+		"a bulk load that has met an outage goes on after a while": func() bool {
+			d.hurried = false
+			read(8 * maxPendingParts)
 			pass(DefaultTimeout)
-			late()
+			refused := late()
 			pass(DefaultTimeout)
-			d.habit = resends
 			read(1)
-			stays := late()
-			d.habit = unknownHabit
-			read(1)
-			return stays && !late()
+			return refused && !late()
 		},
 		"what follows a full socket is as old, until that has long had room": func() bool {
 			read(16)
-			pass(DefaultTimeout)
+			pass(patience)
 			read(maxPendingParts)
-			d.received(1, d.now, false)
+			readFresh()
 			stays := late()
 			pass(DefaultTimeout / 4)
-			d.received(1, d.now, false)
+			readFresh()
 			return stays && !late()
-		},
-		"on a connection that is known to be shared, it is only as old as its arrival": func() bool {
-			d.habit = habitOf("Lettuce(spring-data-redis)")
-			pass(DefaultTimeout)
-			read(maxPendingParts)
-			d.received(1, d.now, false)
-			return !late()
 		},
 		"a wait for memory counts, and a slow sender's own time does not": func() bool {
 			read(1)
-			pass(DefaultTimeout - time.Second)
-			d.ranDry()
-			pass(time.Minute)
-			d.received(1, d.now, true)
+			pass(patience / 2)
+			runDry()
+			pass(DefaultTimeout)
+			d.received(1, d.now, true, false)
 			early := late()
-			pass(time.Second)
+			pass(patience/2 + 1)
 			return !early && late()
 		},
 	} {
-		d = deadlines{timeout: DefaultTimeout, now: began, backlog: backlog{dryAt: began}}
+		d = deadlines{timeout: timeout(DefaultTimeout), now: began, hurried: true, hurriedAt: began}
+		runDry()
 		if !story() {
 			t.Errorf("it is untrue that %s", name)
 		}

@@ -15,7 +15,7 @@ const (
 
 func (c *conn) newTask() *task {
 	t := taskPool.Get().(*task)
-	t.arrived, t.issuedAt, t.login, t.resp3 = c.pipeline.since, c.issuedAt, c.login, c.resp3
+	t.arrived, t.issuedAt, t.login, t.resp3 = c.pipeline.backlog.since, c.issuedAt, c.login, c.resp3
 	return t
 }
 
@@ -47,7 +47,7 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 	case v.local != nil:
 		var err error
 		t.text, err = v.local(c, args)
-		t.binding = c.pipeline.habit != resends && strings.EqualFold(name, "ECHO") // by which redis-cli --pipe finds the end of its replies
+		t.echo = strings.EqualFold(name, "ECHO")
 		if err == errSyntax {
 			t.refuse("ERR syntax error; " + v.help(name))
 		} else if err != nil {
@@ -57,8 +57,6 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 		c.Socket.Input.NoteCommand()
 		if problem := c.prepare(t, v, name, args); problem != "" {
 			t.refuse(problem)
-		} else if t.writes() && c.server.draining.Load() {
-			t.refuse(tryAgain + "this node is shutting down")
 		} else if p := &t.parts[0]; isListing(p.command.Op) {
 			p.command.M = int64(router.FirstReplyBytes(c.server.node.Load().Router, p.key, &p.command, firstListingBytes, c.pipeline.maxAnswer))
 		}

@@ -50,9 +50,6 @@ func (c *conn) parse() (*task, error) {
 			return nil, nil
 		case len(c.args) > 0:
 			name, args := c.args[0], c.args[1:]
-			if c.parser.array {
-				c.pipeline.learnHabit(name, args)
-			}
 			return c.execute(c.endCommand(), name, args), nil
 		}
 		if err := c.fill(); err != nil {
@@ -68,18 +65,14 @@ func (c *conn) fill() error {
 	p := &c.pipeline
 	if n == 0 {
 		if err == poller.ErrNotReady {
-			p.ranDry()
+			p.backlog.noteDry(p.now)
 		}
 		return err
 	}
 	if n >= bulkBytes {
-		c.server.bulkAt.Store(int64(p.now.Sub(c.server.started)))
+		c.bulkAt = p.now
 	}
-	midCommand := c.parser.midCommand()
-	paused := (p.habit == resends || p.habit == listens) && p.now.Sub(p.dryAt) < p.timeout // so this may be more of the same pipeline
-	p.wrote = p.wrote && (p.dryAt.IsZero() || midCommand || !p.idle() || paused)
-	p.unanswered = p.head != nil || p.owed > 0
-	p.received(n, c.Socket.Arrived(), midCommand)
+	p.received(n, c.Socket.Arrived(), c.parser.midCommand(), p.idle())
 	c.parser.filled(n)
 	if c.joined = c.server.node.Load() != nil; c.joined && !c.dated {
 		c.dated = true
@@ -114,7 +107,7 @@ func (c *conn) claimCommand() (ready bool, problem string) {
 
 // awaitMemory has the command that is being read wait until its deadline, and then returns its refusal.
 func (p *pipeline) awaitMemory() (problem string) {
-	due := p.dueIfRead(p.since)
+	due := p.dueFrom(p.backlog.since)
 	if p.expired(due) {
 		return tryAgain + tooLate
 	}
@@ -142,7 +135,7 @@ func (c *conn) refuseCommand(problem string) *task {
 func (c *conn) endCommand() *task {
 	t := c.newTask()
 	t.bytes, t.claimed = c.bytes, c.claimed
-	c.pipeline.commands++
+	c.pipeline.backlog.commands++
 	if c.claimed {
 		bytes, _ := c.parser.announced()
 		c.pipeline.request.Keep(bytes)

@@ -49,7 +49,6 @@ type parser struct {
 
 	// The command so far.
 	args     []string
-	array    bool // it is not inline
 	missing  int  // arguments still to come
 	sized    bool // the next one's header has been read
 	size     int  // and said this, less what has been skipped
@@ -120,7 +119,7 @@ func (p *parser) next(maxBytes int) ([]string, error) {
 		if len(p.buf) == 0 {
 			return nil, nil
 		}
-		if p.array = p.buf[0] == '*'; !p.array {
+		if p.buf[0] != '*' {
 			if whole, err := p.inline(); !whole || len(p.args) > 0 {
 				return p.args, err
 			}

@@ -36,6 +36,7 @@ type task struct {
 	login    auth.Session  // under which it was sent
 	resp3    bool
 	binding  bool                       // no refusal can stand for its reply, as when it has changed the session
+	echo     bool                       // it is an ECHO
 	lenient  bool                       // a key of the wrong type counts as missing, as it does for MGET in Redis
 	render   func([]byte, *task) []byte // if nil, the reply is text
 	text     []byte
@@ -285,7 +286,7 @@ func (p *pipeline) settle(q *keyQueue) {
 		return
 	}
 	if ranOut && p.mayReadLarge() && p.budget.Contended() {
-		p.servedAt = p.now // a flood is the likely cause, so the reads behind this one need not share its fate
+		p.movedAt = p.now // a flood is the likely cause, so the reads behind this one need not share its fate
 	}
 	q.retries, q.Reason = 0, strings.Clone(q.Reason)
 	for ; q.inFlight > 0; q.inFlight-- {

@@ -44,6 +44,9 @@ type connQuota struct {
 	unwritten      int           // bytes of replies
 	owed           int           // refusals of late commands, which follow the last task and take no memory
 	owedSince      time.Time
+	// owedEcho takes the place of the last of those refusals, if that command is a short ECHO. redis-cli --pipe ends
+	// with one, and waits for ever unless it is answered.
+	owedEcho []byte
 }
 
 // replyMemory is the memory that some replies hold until they have been written.
@@ -85,8 +88,11 @@ func (p *pipeline) admit(t *task) bool {
 		}
 		p.owedSince = p.now
 	}
-	if !t.binding && p.late(t) && p.now.Sub(p.owedSince) < p.timeout {
-		p.owed++
+	if !t.binding && p.late(t) && p.now.Sub(p.owedSince) < p.timeout.whole() {
+		p.owed, p.owedEcho = p.owed+1, nil
+		if t.echo && len(t.text) <= len(lateReply) {
+			p.owedEcho = t.text
+		}
 		p.account.Release(t.bytes)
 		t.release()
 		return true
@@ -102,9 +108,15 @@ func (p *pipeline) payOwed(out []byte, held *replyMemory) []byte {
 	if p.owed == 0 || p.head != nil || p.unwritten > 0 {
 		return out
 	}
+	before := len(out)
 	for range min(p.owed, turnParts) {
-		out, p.owed, p.unwritten = append(out, lateReply...), p.owed-1, p.unwritten+len(lateReply)
+		if p.owed--; p.owed == 0 && p.owedEcho != nil {
+			out = append(out, p.owedEcho...)
+		} else {
+			out = append(out, lateReply...)
+		}
 	}
+	p.unwritten = len(out) - before
 	held.bytes += p.unwritten
 	return out
 }
@@ -143,7 +155,10 @@ func (p *pipeline) enter(t *task) bool {
 	if t.lists() {
 		p.markShort(&t.parts[0], int(t.parts[0].command.M))
 	}
-	p.gets, p.wrote = p.gets+gets, p.wrote || t.writes()
+	if t.doublesIfResent() {
+		p.hurried, p.hurriedAt = true, p.now
+	}
+	p.gets += gets
 	p.add(t)
 	return true
 }
@@ -153,14 +168,14 @@ func (p *pipeline) enter(t *task) bool {
 func (p *pipeline) widensForGets() bool {
 	const growth = 16
 	if p.widenAt.IsZero() {
-		p.widenAt = p.now.Add(p.timeout / 4)
+		p.widenAt = p.now.Add(p.patience() / 4)
 	}
 	if p.now.Before(p.widenAt) {
 		p.wakeBy(p.widenAt)
 		return false
 	}
 	if p.short > 0 || p.budget.Contended() {
-		p.widenAt = p.now.Add(p.timeout / 4)
+		p.widenAt = p.now.Add(p.patience() / 4)
 		p.wakeBy(p.widenAt)
 		return false
 	}
@@ -245,7 +260,7 @@ func (p *pipeline) mayReadLarge() bool { return p.readsLarge || !p.sized && p.ge
 func (p *pipeline) followPool() {
 	turns := p.budget.Replies.Turns()
 	if turns != p.turns && (p.queued || p.mayReadLarge()) {
-		p.servedAt = p.now
+		p.movedAt = p.now
 	}
 	p.turns = turns
 }
@@ -256,11 +271,11 @@ func (p *pipeline) endsWait(t *task) bool {
 	if !granted && !p.late(t) {
 		p.queued = true
 		p.wakeBy(p.due(t))
-		p.wakeBy(p.now.Add(p.timeout / 8)) // to followPool
+		p.wakeBy(p.now.Add(p.patience() / 8)) // to followPool
 		return false
 	}
 	if p.queued {
-		p.servedAt, p.queued = p.now, false
+		p.movedAt, p.queued = p.now, false
 	}
 	if !granted {
 		p.reply.Release()

@@ -14,6 +14,7 @@ package resp
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"sync/atomic"
 	"time"
@@ -53,7 +54,7 @@ type Config struct {
 	Budget         *budget.Budget
 	// MaxAnswerBytes bounds the answer to an MGET, a RANGE or a STOCK.HOLDS.
 	MaxAnswerBytes int
-	// Timeout is how long after its arrival a command is answered at the latest; see deadlines.
+	// Timeout is how long a command may wait while nothing on its connection moves; see deadline.go.
 	Timeout time.Duration
 }
 
@@ -66,9 +67,9 @@ type Server struct {
 	accepted, connections atomic.Int64
 	turnedAway            atomic.Uint64
 	loaders               atomic.Int32 // connections; see loader
-	writers               atomic.Int32 // connections that have written, and have yet to be answered in full
-	bulkAt                atomic.Int64 // when, since the start, a connection last brought bulkBytes at once
-	draining              atomic.Bool
+
+	drainBegun context.Context // ends when Drain is called
+	beginDrain context.CancelFunc
 }
 
 // New returns a Server with no connections.
@@ -77,36 +78,13 @@ func New(cfg Config) *Server {
 	cfg.MaxAnswerBytes = cmp.Or(cfg.MaxAnswerBytes, DefaultMaxAnswerBytes)
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
-	return &Server{cfg: cfg, started: time.Now()}
+	s := &Server{cfg: cfg, started: time.Now()}
+	s.drainBegun, s.beginDrain = context.WithCancel(context.Background())
+	return s
 }
 
 // Open lets commands through. Until then each is answered TRYAGAIN.
 func (s *Server) Open(n Node) { s.node.Store(&n) }
-
-// Input that comes in full segments may be a long pipeline, though it ends between two commands. TCP can pause it for bulkPause.
-const (
-	bulkBytes = 512 // less than the smallest segment that TCP falls back to
-	bulkPause = time.Second
-)
-
-// Drain refuses further writes, and returns once those under way have been answered. It precedes
-// the closing of the connections, after which libraries send again whatever they have no answer to.
-func (s *Server) Drain() {
-	const period = 50 * time.Millisecond
-	s.draining.Store(true)
-	// Two quiet looks leave time for a turn that has missed the news, and for clients to read their replies.
-	for quiet, end := 0, time.Now().Add(s.cfg.Timeout+4*period); quiet < 2 && s.Connections() > 0 && time.Now().Before(end); {
-		if quiet++; s.writers.Load() > 0 || s.bulkMayGoOn() {
-			quiet = 0
-		}
-		time.Sleep(period)
-	}
-}
-
-func (s *Server) bulkMayGoOn() bool {
-	at := time.Duration(s.bulkAt.Load())
-	return at != 0 && time.Since(s.started) < at+bulkPause
-}
 
 // Accept is for a reactor.Reactor to Serve, from one listener.
 func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
@@ -124,7 +102,8 @@ func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
 	c.pipeline = pipeline{inbox: &c.inbox, queues: map[string]*keyQueue{}, connQuota: connQuota{
 		budget: s.cfg.Budget, account: s.cfg.Budget.TryPool.Open(allowanceBytes), maxAnswer: s.cfg.MaxAnswerBytes, granted: client.Wake,
 	}}
-	c.pipeline.timeout, c.pipeline.dryAt = s.cfg.Timeout, time.Now()
+	c.pipeline.timeout, c.pipeline.backlog.dryAt = timeout(s.cfg.Timeout), time.Now()
+	c.forgetDrain = context.AfterFunc(s.drainBegun, client.Wake)
 	return c
 }
 
