@@ -169,9 +169,12 @@ func (s *segments) recycle() error {
 		return nil
 	}
 	if err := s.zero(s.sparePath()); err != nil {
-		// Most likely the disk is full. The writer can do without.
-		_ = s.cfg.FS.Remove(s.sparePath())
-		return nil
+		_ = s.cfg.FS.Remove(s.sparePath()) // it may never have been made, and the next attempt replaces it
+		if room.Shortage(err) {
+			return nil // the writer can do without a spare
+		}
+		// A disk that has failed one write or sync may have lost others, and Linux does not report that twice.
+		return err
 	}
 	return s.add(s.next(), s.sparePath())
 }
@@ -217,7 +220,12 @@ func (s *segments) zero(path string) error {
 		_, err = f.Write(zeros[:min(left, zeroBytes)])
 		s.cfg.Runtime.Yield()
 	}
-	return errors.Join(err, f.Sync(), f.Close())
+	// A shortage must not hide a failure that follows it.
+	errs := []error{err, f.Sync(), f.Close()}
+	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil && !room.Shortage(err) }); i >= 0 {
+		return errs[i]
+	}
+	return errors.Join(errs...)
 }
 
 func (s *segments) close() error {

@@ -17,6 +17,13 @@ const Pause = 100 * time.Millisecond
 // Lacking reports whether err says that the disk is full.
 func Lacking(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
+// Shortage reports whether err says that space, descriptors or memory ran out. That may pass, and is no sign of a
+// failing disk.
+func Shortage(err error) bool {
+	descriptors := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+	return Lacking(err) || descriptors || errors.Is(err, syscall.ENOMEM)
+}
+
 // Await repeats a write until there is room for it, so that a full disk is only a stalled one.
 // It is not for a sync: after one has failed, a second try can falsely succeed.
 func Await(write func() error) error {
