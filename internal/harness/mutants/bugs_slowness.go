@@ -27,7 +27,7 @@ var _ = register([]bug{
 		{"multiraft/replica/catchup.go", "\tif c.out {", "if c.out && len(m.Entries) == 0 {"},
 	}},
 	{name: "needless-fetch-holds-up-writes", unit: "multiraft/replica", edits: []edit{
-		{"multiraft/replica/leadership.go", "l.r.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(),", "_ = (&pb.Message{Type: pb.MsgHeartbeatResp.Enum(),"},
+		{"multiraft/replica/leadership.go", "l.r.step(forgeFollowerAlive(", "_ = (forgeFollowerAlive("},
 	}},
 	{name: "slow-chunk-sent-again", unit: "multiraft/snapshot", edits: []edit{
 		{"multiraft/snapshot/sender.go", "o.reminder())", "o.message)"},

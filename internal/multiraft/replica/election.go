@@ -77,7 +77,7 @@ func (r *Replica) Campaign() {
 }
 
 func (e *election) skipPreVote() {
-	e.r.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(e.r.self))})
+	e.r.step(forgeCampaignNow(e.r.self))
 }
 
 func (e *election) campaignIn(about time.Duration) {
@@ -212,8 +212,7 @@ func (e *election) learnCommit(request *Message) {
 	r := e.r
 	r.processReady()
 	if r.leader == 0 && r.role() != recovering && request.End.Index > r.log.Commit && r.logHas(request.End) {
-		// Raft takes a commit index only from a leader, so the sender plays one for an instant.
-		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(request.From)), Term: new(r.log.Term), Commit: &request.End.Index})
+		r.step(forgeCommit(request.From, r.log.Term, request.End.Index))
 		e.forgetLeader()
 	}
 }

@@ -62,12 +62,9 @@ func (p *followerFastPath) leave() {
 	r := p.r
 	r.startRaft()
 	p.endBatch()
-	r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(r.leader)), Term: new(r.log.Term), Context: localHeartbeat})
+	r.step(forgeLeader(r.leader, r.log.Term))
 	r.processReady() // raft reports only changes, so it must have reported this leader before it can report losing it
 }
-
-// localHeartbeat marks the heartbeat by which a new RawNode learns its leader, so that the answer is not sent.
-var localHeartbeat = []byte{0}
 
 // take deals with a message if that needs no decision, and reports whether it did.
 func (p *followerFastPath) take(m *Message) bool {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -134,8 +133,8 @@ func (p *leaderFastPath) commit() {
 // The appends that it then wants made have been, with the real data, so they are dropped.
 func (p *leaderFastPath) report() {
 	r, l, last := p.r, p.r.leadership, p.r.log.Last()
-	known, blanks := last.Index-p.unreported, slices.Repeat([]*pb.Entry{{}}, int(p.unreported))
-	if err := r.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), Entries: blanks}); err != nil {
+	known := last.Index - p.unreported
+	if err := r.raft.Step(forgeBlankProposals(p.unreported)); err != nil {
 		panic(r.desc.String() + ": raft has ceased to lead during the fast path: " + err.Error())
 	}
 	p.unreported, p.unreportedBytes = 0, 0
@@ -144,7 +143,7 @@ func (p *leaderFastPath) report() {
 			r.sendSnapshot(keyspace.ReplicaID(m.GetTo()))
 		}
 	}
-	r.step(&pb.Message{Type: pb.MsgStorageAppendResp.Enum(), From: new(raft.LocalAppendThread), Index: &last.Index, LogTerm: &last.Term})
+	r.step(forgeLogged(last))
 
 	p.reportAcknowledgement(r.self, l.synced)
 	for i := range l.followers {
@@ -159,5 +158,5 @@ func (p *leaderFastPath) report() {
 }
 
 func (p *leaderFastPath) reportAcknowledgement(from keyspace.ReplicaID, index uint64) {
-	p.r.step(&pb.Message{Type: appendResponse, From: new(uint64(from)), Term: new(p.r.log.Term), Index: &index})
+	p.r.step(forgeAcknowledgement(from, p.r.log.Term, index))
 }

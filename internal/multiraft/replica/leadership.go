@@ -180,7 +180,7 @@ func (l *leadership) observe(m *Message) {
 	case kind == pb.MsgAppResp && f.catchUp.acknowledged(m.Raft.GetIndex()):
 		// It had the fetched entries already, which is no news to raft. That may be waiting
 		// for the answer to an append that we withheld, and only a heartbeat's would move it.
-		l.r.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(uint64(f.Replica)), Term: new(l.r.log.Term)})
+		l.r.step(forgeFollowerAlive(f.Replica, l.r.log.Term))
 	}
 }
 

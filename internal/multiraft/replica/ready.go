@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -43,18 +42,22 @@ func (r *Replica) startRaft() { r.raft, r.mayBeReady = r.newRaft(), true }
 
 // newRaft makes a RawNode from the log. No entry that has been dispatched may be a change that is still to be applied.
 func (r *Replica) newRaft() *raft.RawNode {
-	node, err := raft.NewRawNode(&raft.Config{
-		ID: uint64(r.self), Applied: r.dispatcher.last, Storage: storage{r.log, r.desc, &r.leaderFast.unreported}, Logger: quietLogger,
-		ElectionTick: quorumTicks, HeartbeatTick: 1,
-		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: 256, MaxInflightBytes: maxInflightBytes,
-		MaxCommittedSizePerReady: 1,
-		AsyncStorageWrites:       true, PreVote: true, CheckQuorum: true,
-		StepDownOnRemoval: true, DisableProposalForwarding: true,
-	})
+	node, err := raft.NewRawNode(raftConfig(r.self, r.dispatcher.last, storage{r.log, r.desc, &r.leaderFast.unreported}))
 	if err != nil {
 		panic(fmt.Sprintf("%v: %v", r.desc, err))
 	}
 	return node
+}
+
+func raftConfig(self keyspace.ReplicaID, applied uint64, log raft.Storage) *raft.Config {
+	return &raft.Config{
+		ID: uint64(self), Applied: applied, Storage: log, Logger: quietLogger,
+		ElectionTick: quorumTicks, HeartbeatTick: 1,
+		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: 256, MaxInflightBytes: maxInflightBytes,
+		MaxCommittedSizePerReady: maxOfferedBytes,
+		AsyncStorageWrites:       true, PreVote: true, CheckQuorum: true,
+		StepDownOnRemoval: true, DisableProposalForwarding: true,
+	}
 }
 
 // rawNode returns raft, after leaving either fast path. Whoever may be on one asks raft for nothing in any other way.
@@ -74,14 +77,13 @@ func (r *Replica) step(m *pb.Message) {
 
 // moveToTerm makes us a follower of nobody in a later term.
 func (r *Replica) moveToTerm(term uint64) {
-	r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: &term})
+	r.step(forgeLaterTerm(term))
 	r.processReady()
 }
 
 // reportApplied lets raft know that no change of members is pending up to the applied index.
 func (r *Replica) reportApplied() {
-	applied := []*pb.Entry{{Index: new(r.applied.Index)}}
-	r.step(&pb.Message{Type: pb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: applied})
+	r.step(forgeApplied(r.applied.Index))
 }
 
 // processReady carries out whatever raft wants done, and has what is committed applied.
@@ -131,13 +133,14 @@ func (r *Replica) handleReady(rd raft.Ready) {
 	// The log now shows every entry that the rest can refer to.
 	for _, m := range rd.Messages {
 		switch m.GetType() {
-		case pb.MsgVote, pb.MsgStorageAppend, pb.MsgStorageApply:
+		case pb.MsgVote, pb.MsgStorageAppend:
+		case pb.MsgStorageApply: // the dispatcher applies its entries, and reportApplied answers; see maxOfferedBytes
 		case pb.MsgSnap:
 			r.sendSnapshot(keyspace.ReplicaID(m.GetTo()))
 		case pb.MsgApp:
 			r.leadership.sendAppend(m)
 		default:
-			if !bytes.Equal(m.Context, localHeartbeat) {
+			if !answersForgedLeader(m) {
 				r.host.Send(r.wrap(m))
 			}
 		}

@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"bytes"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+// This file has every message that a replica forges for its own RawNode: one that no peer sent, and that raft did not
+// ask to have delivered. Each tells raft something true for which it has no method, and each relies on behaviour that
+// raft does not document. The comments say which, and raftadapter_test.go checks it against a bare RawNode, so that a
+// new version of raft which behaves otherwise fails there. A test also keeps forged messages out of the other files.
+
+// forgeLaterTerm makes raft a follower of nobody in a later term.
+//
+// It relies on raft adopting the term of any message before it looks at the type, and on this type having no answer.
+func forgeLaterTerm(term uint64) *pb.Message {
+	return &pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: &term}
+}
+
+// forgeCampaignNow makes a follower stand for election without a round of pre-votes.
+//
+// It relies on raft not checking that a transfer of the leadership comes from the leader.
+func forgeCampaignNow(self keyspace.ReplicaID) *pb.Message {
+	return &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(self))}
+}
+
+// forgeCommit tells a follower without a leader that an entry of its log is committed. The caller must then have raft
+// forget the informant, whom it has taken for the leader.
+//
+// It relies on raft taking the commit index from any heartbeat of its own term.
+func forgeCommit(informant keyspace.ReplicaID, term, commit uint64) *pb.Message {
+	return &pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(informant)), Term: &term, Commit: &commit}
+}
+
+// forgedLeaderContext marks the heartbeat of forgeLeader. Real heartbeats have no context, since reads do without raft.
+var forgedLeaderContext = []byte{0}
+
+// forgeLeader tells a new RawNode who leads its term. The leader did not ask, so the answer must not be sent.
+//
+// It relies on raft copying a heartbeat's context into the answer, by which answersForgedLeader knows that.
+func forgeLeader(leader keyspace.ReplicaID, term uint64) *pb.Message {
+	return &pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(leader)), Term: &term, Context: forgedLeaderContext}
+}
+
+func answersForgedLeader(m *pb.Message) bool { return bytes.Equal(m.Context, forgedLeaderContext) }
+
+// forgeFollowerAlive makes a leader probe a follower again, though its last probe has had no answer.
+//
+// It relies on raft resuming a paused follower at the answer to any heartbeat.
+func forgeFollowerAlive(follower keyspace.ReplicaID, term uint64) *pb.Message {
+	return &pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(uint64(follower)), Term: &term}
+}
+
+// forgeBlankProposals makes a leader append so many entries, which stand for those that the fast path has logged.
+// Raft may write to the entries that it is given, so no two are the same object.
+func forgeBlankProposals(count uint64) *pb.Message {
+	blanks, entries := make([]pb.Entry, count), make([]*pb.Entry, count)
+	for i := range blanks {
+		entries[i] = &blanks[i]
+	}
+	return &pb.Message{Type: pb.MsgProp.Enum(), Entries: entries}
+}
+
+// forgeLogged tells raft that its storage has the entries up to last, so that it drops its own blank copies.
+//
+// It relies on raft not counting them as durable for that. The leader's own copy counts only by forgeAcknowledgement.
+func forgeLogged(last raftlog.EntryID) *pb.Message {
+	return &pb.Message{
+		Type: pb.MsgStorageAppendResp.Enum(), From: new(raft.LocalAppendThread), Index: &last.Index, LogTerm: &last.Term,
+	}
+}
+
+// forgeAcknowledgement tells a leader that a member, which may be itself, has synced its log up to an index.
+//
+// It relies on raft counting its own copy by the same message as a follower's.
+func forgeAcknowledgement(member keyspace.ReplicaID, term, index uint64) *pb.Message {
+	return &pb.Message{Type: appendResponse, From: new(uint64(member)), Term: &term, Index: &index}
+}
+
+// maxOfferedBytes is raft's limit on the committed entries that it has offered to be applied, and has not had back.
+//
+// Raft requires that the entries of a MsgStorageApply be applied, in order, and be reported. The dispatcher does that
+// for every committed entry, but takes them from the log, since the fast paths commit entries that raft has not seen.
+// The message is thus redundant, and this limit keeps it to one entry.
+const maxOfferedBytes = 1
+
+// forgeApplied tells raft that all entries up to an index have been applied, and stands for the responses of all the
+// MsgStorageApply that those were or would have been in. Raft needs that to know that no change of members is pending.
+//
+// It relies on raft taking the applied index from the message's last entry, whether or not it has offered that entry,
+// and on unanswered offers holding up nothing but further offers.
+func forgeApplied(index uint64) *pb.Message {
+	applied := []*pb.Entry{{Index: &index}}
+	return &pb.Message{Type: pb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: applied}
+}
