@@ -131,7 +131,7 @@ func MakePrivate(dir string) error {
 	}
 	entries, err := os.ReadDir(dir)
 	for _, e := range entries {
-		if e.IsDir() && !slices.Contains([]string{logDir, stateDir, asideDir, "lost+found"}, e.Name()) {
+		if e.IsDir() && !slices.Contains([]string{logDir, stateDir, asideDir, anchorDir, "lost+found"}, e.Name()) {
 			err = fmt.Errorf("it holds %s, which is not Larch's", e.Name())
 		}
 	}

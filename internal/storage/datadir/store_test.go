@@ -28,11 +28,13 @@ import (
 type machine struct {
 	*world.World
 	*Store
-	t     *testing.T
-	disk  *disk.Disk
-	addr  string
-	marks Marks
-	anew  bool
+	t       *testing.T
+	disk    *disk.Disk
+	addr    string
+	marks   Marks
+	anew    bool
+	moved   bool
+	replace *Replacement
 }
 
 func must(t *testing.T, err error) {
@@ -57,8 +59,10 @@ func newMachine(t *testing.T) *machine {
 }
 
 func (m *machine) start() (err error) {
+	fs := m.disk.Mount(nil)
 	m.Store, err = Open(Config{
-		FS: m.disk.Mount(nil), Dir: "/data", Addr: m.addr, Marks: m.marks, Runtime: m.Spawn(0), Observer: observe.Nobody{},
+		Anchor: fs.Anchor, Moved: m.moved, Replace: m.replace,
+		FS: fs, Dir: "/data", Addr: m.addr, Marks: m.marks, Runtime: m.Spawn(0), Observer: observe.Nobody{},
 		Logger: slog.New(slog.DiscardHandler), Fatal: func(error) {}, MemoryBytes: 8 << 20, SegmentBytes: 4 << 10, StartAnew: m.anew,
 	})
 	return err
