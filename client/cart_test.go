@@ -28,7 +28,7 @@ type shop struct {
 func newShop(t *testing.T, intercept func(*command.Call) (taken bool)) *shop {
 	s := &shop{rows: map[string]*rules.Row{}, outcomes: map[[2]string]*rules.Outcome{}}
 	for _, key := range []string{"a", "b", "c"} {
-		s.rows[key] = &rules.Row{Kind: rules.Stock, OnHand: 9}
+		s.rows[key] = &rules.Row{Kind: rules.Stock, Count: 9}
 	}
 	s.fake = newFakeWithWindow(t, time.Hour, func(_ keyspace.NodeID, c *command.Call) {
 		if !intercept(c) {
@@ -62,7 +62,7 @@ func (s *shop) want(t *testing.T, counts string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	a, b, c := s.rows["a"], s.rows["b"], s.rows["c"]
-	if got := fmt.Sprintf("%d/%d %d/%d %d/%d", a.OnHand, a.Held, b.OnHand, b.Held, c.OnHand, c.Held); got != counts {
+	if got := fmt.Sprintf("%d/%d %d/%d %d/%d", a.Count, a.Held, b.Count, b.Held, c.Count, c.Held); got != counts {
 		t.Errorf("the counts are %s, want %s", got, counts)
 	}
 }
@@ -259,7 +259,7 @@ func TestAFailedRepeatLeavesAStoppedSale(t *testing.T) {
 func TestARepeatThatIsOvertakenByASaleReleasesOnlyTheLineThatItAdded(t *testing.T) {
 	var s *shop
 	s = newShop(t, func(c *command.Call) bool {
-		if c.Commands[0].Op == command.Reserve && s.rows["a"].OnHand == 9 {
+		if c.Commands[0].Op == command.Reserve && s.rows["a"].Count == 9 {
 			for _, l := range twoLines {
 				first := &rules.Outcome{}
 				rules.WriteStock(&command.Command{Op: command.Reserve, N: l.Quantity, M: time.Minute.Milliseconds()}, s.rows[l.Key], first)

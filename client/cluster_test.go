@@ -131,7 +131,7 @@ func TestACartIsSoldWholeOrNotAtAll(t *testing.T) {
 	if err := c.CommitCart(ctx, cart); !errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrPartlySold) {
 		t.Fatalf("a cart with a lapsed line: %v", err)
 	}
-	want("[{9 1} {9 0} {9 1}]")
+	want("[{9 1 0} {9 0 0} {9 1 0}]")
 	for hold, err := range c.Holds(ctx, "a", "", 0) {
 		if err != nil || hold.Left <= client.CartGrace/2 {
 			t.Errorf("a live line was not extended: %+v, %v", hold, err)

@@ -47,6 +47,13 @@ func (c *Client) StockDelete(ctx context.Context, key, id string) error {
 	return err
 }
 
+// StockStatus says what has become of an id or a hold on a key. It changes nothing, so after
+// StatusUnknown a command that is still on its way may yet apply.
+func (c *Client) StockStatus(ctx context.Context, key, id string) (Status, error) {
+	res, err := c.Do(ctx, StockStatus(key, id))
+	return res.Status, err
+}
+
 // Reservation is a hold that was granted.
 type Reservation struct {
 	Hold      string
@@ -55,8 +62,8 @@ type Reservation struct {
 
 // Reserve holds stock for at least ttl, unless the hold is committed or released
 // sooner. It is refused with ErrInsufficient, or with ErrReleased if the hold's
-// release came first. Repeating it returns its first answer, even if the hold
-// has ended since. An empty hold stands for a new one.
+// release came first. Repeating it returns its first answer, or ErrReleased or
+// ErrExpired if the hold has so ended since. An empty hold stands for a new one.
 func (c *Client) Reserve(ctx context.Context, key, hold string, quantity int64, ttl time.Duration) (Reservation, error) {
 	op := Reserve(key, hold, quantity, ttl)
 	res, err := c.Do(ctx, op)
@@ -135,7 +142,7 @@ type Row struct {
 func (c *Client) Scan(ctx context.Context, start, end string, limit int) iter.Seq2[Row, error] {
 	return list(ctx, c, Op{start, command.Command{Op: command.Scan, End: end}}, limit, func(it command.Item) Row {
 		if it.Stock {
-			return Row{Key: strings.Clone(it.Key), Stock: &Stock{OnHand: it.N, Held: it.M}}
+			return Row{Key: strings.Clone(it.Key), Stock: &Stock{OnHand: it.N, Held: it.M, Shortfall: it.Shortfall}}
 		}
 		return Row{Key: strings.Clone(it.Key), Value: []byte(it.Value)}
 	})

@@ -62,3 +62,6 @@ func (r Result) Refusal(i int) error {
 	}
 	return nil
 }
+
+// Short reports whether one of the N counts that a forced StockLoad took was set below what is held.
+func (r Result) Short(i int) bool { return (&command.Result{Value: r.rowCodes}).RowShort(i) }

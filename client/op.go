@@ -20,19 +20,42 @@ type Op struct {
 
 // Result is the answer to an Op.
 type Result struct {
-	Found bool
-	Value []byte
-	N     int64
-	Stock Stock
+	Found  bool
+	Value  []byte
+	N      int64
+	Stock  Stock
+	Status Status
 
 	rowCodes string
 }
 
 // Stock is a key's counts. Always, 0 <= Held <= OnHand.
-type Stock struct{ OnHand, Held int64 }
+type Stock struct {
+	OnHand, Held int64
+	// Shortfall is what forced changes took beyond the units that were available. It is
+	// paid off by whatever is released, expires or is delivered, before that can be reserved.
+	Shortfall int64
+}
 
 // Available is how much can be reserved.
 func (s Stock) Available() int64 { return s.OnHand - s.Held }
+
+// Status is what has become of an id or a hold.
+type Status uint8
+
+// An id is applied or refused for good. A hold that is not refused is held, and then ends once.
+const (
+	StatusUnknown   = Status(command.IDUnknown) // it has not arrived, or has been forgotten
+	StatusApplied   = Status(command.IDApplied)
+	StatusRefused   = Status(command.IDRefused)
+	StatusHeld      = Status(command.IDHeld)
+	StatusCommitted = Status(command.IDCommitted)
+	StatusReleased  = Status(command.IDReleased)
+	StatusExpired   = Status(command.IDExpired)
+)
+
+// String returns a word such as "HELD".
+func (s Status) String() string { return command.IDStatus(s).String() }
 
 // NewID returns an id, or a name for a hold, made of 128 random bits.
 func NewID() string {
@@ -51,6 +74,16 @@ func orNewID(id string) string {
 
 // ID returns the op's id or hold, which was made for it if none was given.
 func (op Op) ID() string { return op.command.ID }
+
+// Force returns a StockAdd, a StockSet or a StockLoad as the record of something that has already happened, such
+// as a sale at a till. It is never refused with ErrInsufficient: holds stand, and what is missing is the Shortfall.
+func (op Op) Force() Op {
+	op.command.Force = true
+	return op
+}
+
+// StockStatus fills Status.
+func StockStatus(key, id string) Op { return Op{key, command.Command{Op: command.StockStatus, ID: id}} }
 
 // StockGet fills Stock.
 func StockGet(key string) Op { return Op{key, command.Command{Op: command.StockGet}} }
@@ -141,7 +174,9 @@ func IfEqual(value []byte) Condition { return Condition{command.IfEqual, string(
 func resultOf(op command.Op, res *command.Result) Result {
 	switch {
 	case op == command.StockGet:
-		return Result{Stock: Stock{OnHand: res.N, Held: res.Held}}
+		return Result{Stock: Stock{OnHand: res.N, Held: res.Held, Shortfall: res.Shortfall}}
+	case op == command.StockStatus:
+		return Result{Status: Status(res.N)}
 	case op == command.StockLoad:
 		return Result{N: res.N, rowCodes: strings.Clone(res.Value)}
 	case op == command.Get && res.Found:

@@ -150,7 +150,7 @@ func (q *Request) Validate() error {
 			return err
 		}
 		if len(q.Commands) > 1 && c.Op.Alone() {
-			return errors.New("a scan, a listing of holds, a load or a command on a cart needs a request of its own")
+			return errors.New("a listing, a status, a load or a command on a cart needs a request of its own")
 		}
 		if got && !c.Op.Brief() {
 			return errors.New("a request may have one get, and that must come after its last write")

@@ -15,7 +15,7 @@ const (
 	MaxKeyBytes   = 1 << 10
 	MaxValueBytes = 1 << 20
 	MaxIDBytes    = 128
-	MaxTTLMillis  = 10 * 365 * 24 * 60 * 60 * 1000
+	MaxTTLMillis  = maxTTLDays * dayMillis
 
 	// A Scan or Holds stops early, with More set, at either of these.
 	MaxPageItems = 10_000
@@ -25,6 +25,11 @@ const (
 	ItemBytes = 64
 	// MaxItemBytes is a reply size limit that suffices for any value, and for any one Item.
 	MaxItemBytes = ItemBytes + MaxKeyBytes + MaxValueBytes
+)
+
+const (
+	maxTTLDays = 90
+	dayMillis  = 24 * 60 * 60 * 1000
 )
 
 // Op says what a command does. The numbers are part of the disk and wire formats.
@@ -37,22 +42,26 @@ const (
 	Get      Op = 1 // → Found, Value
 	Exists   Op = 2 // → Found
 	Scan     Op = 3 // from the key up to End, at most N → Items, More, Value (the key to go on from)
-	StockGet Op = 4 // → N (on hand), Held
+	StockGet Op = 4 // → N (on hand), Held, Shortfall
 	Holds    Op = 5 // after ID, at most N → Items, More, and Value if the next page begins later than after the last item
 	Lookup   Op = 6 // the directory record named by the key → Found, N (epoch), Value, Held (the directory's version)
+
+	StockStatus Op = 7 // ID → N (an IDStatus)
 
 	Set  Op = 16 // Value, If, Expect → Found (the value was stored)
 	Del  Op = 17 // → Found
 	Incr Op = 18 // by N → N
 
-	StockAdd Op = 32 // ID, N (delta) → N (on hand)
-	StockSet Op = 33 // ID, N (count), If, M (expected on hand)
+	// A refusal of these with Insufficient has N (available).
+	StockAdd Op = 32 // ID, N (delta), Force → N (on hand)
+	StockSet Op = 33 // ID, N (count), If, M (expected on hand), Force
 	Reserve  Op = 34 // ID (hold), N (quantity), M (ttl in ms) → N (available)
 	Commit   Op = 35 // ID (hold)
 	Release  Op = 36 // ID (hold)
 
 	// StockLoad is a StockSet of each row in Value, whose keys ascend from the request's key to End.
-	// It takes the rows up to the end of that key's range. ID, If, M → N (rows taken), Value (see RowCode).
+	// It takes the rows up to the end of that key's range.
+	// ID, If, M, Force → N (rows taken), Value (see RowCode and RowShort).
 	// With IfInTime, M is a deadline in milliseconds of cluster time. The id is remembered until then, and afterwards the load is Expired.
 	StockLoad Op = 37
 
@@ -95,7 +104,7 @@ func (o Op) Grows() bool {
 // Alone reports whether the op needs more than its key's row, and so has a request to itself.
 func (o Op) Alone() bool {
 	switch o {
-	case Scan, Holds, StockLoad:
+	case Scan, Holds, StockStatus, StockLoad:
 		return true
 	}
 	return o.System() || o.Cart() || o.Internal()
@@ -129,6 +138,7 @@ const (
 type Command struct {
 	Op     Op
 	If     Condition
+	Force  bool // the change has already happened in the shop, so it is never Insufficient
 	N, M   int64
 	ID     string
 	Value  string
@@ -147,7 +157,7 @@ func (c *Command) Validate(key string) error {
 	if len(c.Value) > MaxValueBytes || len(c.Expect) > MaxValueBytes {
 		return fmt.Errorf("a value may be at most %d bytes long", MaxValueBytes)
 	}
-	if len(c.ID) > MaxIDBytes || c.Op.Stock() && c.ID == "" {
+	if needsID := c.Op.Stock() || c.Op == StockStatus; len(c.ID) > MaxIDBytes || needsID && c.ID == "" {
 		return fmt.Errorf("an id or hold must be 1 to %d bytes long, not %d", MaxIDBytes, len(c.ID))
 	}
 	if len(c.End) > MaxKeyBytes+1 {
@@ -160,8 +170,11 @@ func (c *Command) validateArguments(key string) error {
 	if c.If != Always && c.Op != Set && c.Op != StockSet && c.Op != StockLoad {
 		return errors.New("only a set or a stock-take can have a condition")
 	}
+	if c.Force && c.Op != StockAdd && c.Op != StockSet && c.Op != StockLoad {
+		return errors.New("only an add or a stock-take can be forced")
+	}
 	switch c.Op {
-	case Get, Exists, StockGet, Lookup, Del, Incr, StockAdd, StockDel, Commit, Release, Publish:
+	case Get, Exists, StockGet, StockStatus, Lookup, Del, Incr, StockAdd, StockDel, Commit, Release, Publish:
 	case Scan, Holds:
 		if c.N < 1 {
 			return errors.New("the limit must be at least 1")
@@ -196,9 +209,10 @@ func (c *Command) validateArguments(key string) error {
 	return nil
 }
 
+// validateTTL names the unit, since a ttl that is too long was most likely given in nanoseconds.
 func validateTTL(millis int64) error {
 	if millis < 1 || millis > MaxTTLMillis {
-		return fmt.Errorf("the ttl must be 1 to %d milliseconds", int64(MaxTTLMillis))
+		return fmt.Errorf("the ttl must be 1 to %d milliseconds (%d days), not %d", int64(MaxTTLMillis), maxTTLDays, millis)
 	}
 	return nil
 }
@@ -246,12 +260,13 @@ func (c Code) Advice() string { return codeTexts[c].advice }
 
 // Result is the answer to one command. See Op for the meaning of its fields.
 type Result struct {
-	Code    Code
-	Found   bool
-	More    bool
-	N, Held int64
-	Value   string
-	Items   []Item
+	Code      Code
+	Found     bool
+	More      bool
+	N, Held   int64
+	Shortfall int64
+	Value     string
+	Items     []Item
 }
 
 // Needs returns the size of the value or the item that exceeded a Bulky read's limit, or zero.
@@ -278,6 +293,8 @@ type Item struct {
 	Value string
 	N     int64 // on hand, or the hold's quantity
 	M     int64 // held, or the milliseconds that the hold has left
+
+	Shortfall int64 // of a stock record
 }
 
 // Size returns the memory that it takes.

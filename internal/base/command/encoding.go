@@ -18,6 +18,7 @@ const (
 	hasValue
 	hasExpect
 	hasEnd
+	isForced
 )
 
 const (
@@ -27,6 +28,7 @@ const (
 	hasHeld
 	hasText
 	hasItems
+	hasShortfall
 )
 
 func bit(present bool, b byte) byte {
@@ -70,7 +72,7 @@ func (q *Request) Read(r *wire.Reader) {
 // Append encodes c.
 func (c *Command) Append(b []byte) []byte {
 	has := bit(c.If != Always, hasIf) | bit(c.N != 0, hasN) | bit(c.M != 0, hasM) | bit(c.ID != "", hasID) |
-		bit(c.Value != "", hasValue) | bit(c.Expect != "", hasExpect) | bit(c.End != "", hasEnd)
+		bit(c.Value != "", hasValue) | bit(c.Expect != "", hasExpect) | bit(c.End != "", hasEnd) | bit(c.Force, isForced)
 	b = append(b, byte(c.Op), has)
 	if has&hasIf != 0 {
 		b = append(b, byte(c.If))
@@ -82,6 +84,7 @@ func (c *Command) Append(b []byte) []byte {
 func (c *Command) read(r *wire.Reader) {
 	*c = Command{Op: Op(r.Byte())}
 	has := r.Byte()
+	c.Force = has&isForced != 0
 	if has&hasIf != 0 {
 		c.If = Condition(r.Byte())
 	}
@@ -93,14 +96,16 @@ func (c *Command) read(r *wire.Reader) {
 // Append encodes res.
 func (res *Result) Append(b []byte) []byte {
 	has := bit(res.Found, isFound) | bit(res.More, isMore) | bit(res.N != 0, hasNumber) |
-		bit(res.Held != 0, hasHeld) | bit(res.Value != "", hasText) | bit(len(res.Items) > 0, hasItems)
+		bit(res.Held != 0, hasHeld) | bit(res.Value != "", hasText) | bit(len(res.Items) > 0, hasItems) |
+		bit(res.Shortfall != 0, hasShortfall)
 	b = append(b, byte(res.Code), has)
 	b = appendText(appendNumber(appendNumber(b, res.N), res.Held), res.Value)
+	b = appendNumber(b, res.Shortfall)
 	if has&hasItems != 0 {
 		b = wire.Len(b, len(res.Items))
 		for _, it := range res.Items {
 			b = wire.Bytes(wire.Bool(wire.Bytes(b, it.Key), it.Stock), it.Value)
-			b = wire.Int(wire.Int(b, it.N), it.M)
+			b = wire.Int(wire.Int(wire.Int(b, it.N), it.M), it.Shortfall)
 		}
 	}
 	return b
@@ -115,9 +120,12 @@ func (res *Result) Read(r *wire.Reader) {
 	}
 	*res = Result{Code: code, Found: has&isFound != 0, More: has&isMore != 0}
 	res.N, res.Held, res.Value = readNumber(r, has&hasNumber), readNumber(r, has&hasHeld), readText(r, has&hasText)
+	res.Shortfall = readNumber(r, has&hasShortfall)
 	if has&hasItems != 0 {
 		for n := r.Len(); n > 0 && r.Err() == nil; n-- {
-			res.Items = append(res.Items, Item{Key: r.Text(), Stock: r.Bool(), Value: r.Text(), N: r.Int(), M: r.Int()})
+			res.Items = append(res.Items, Item{
+				Key: r.Text(), Stock: r.Bool(), Value: r.Text(), N: r.Int(), M: r.Int(), Shortfall: r.Int(),
+			})
 		}
 	}
 }

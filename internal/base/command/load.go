@@ -12,7 +12,7 @@ import (
 const MaxLoadRows = 1024
 
 // maxLoadDeadline is a century, so that sums of times do not overflow.
-const maxLoadDeadline = 10 * MaxTTLMillis
+const maxLoadDeadline = 100 * 365 * dayMillis
 
 // AppendLoadRow adds a row to the Value of a StockLoad.
 func AppendLoadRow(b []byte, key string, count int64) []byte {
@@ -59,9 +59,15 @@ func (c *Command) validateLoad(key string) error {
 	return nil
 }
 
+// ShortRow stands in place of a Code for a row that a forced StockLoad set below what is held.
+const ShortRow = 0x80
+
+// RowShort reports whether one of the rows that a StockLoad took was set, and left with a shortfall.
+func (res *Result) RowShort(i int) bool { return i < len(res.Value) && res.Value[i] == ShortRow }
+
 // RowCode returns the answer to one of the rows that a StockLoad took.
 func (res *Result) RowCode(i int) Code {
-	if i >= len(res.Value) {
+	if i >= len(res.Value) || res.RowShort(i) {
 		return OK
 	}
 	return min(Code(res.Value[i]), Overflow) // a code that is new to us is a refusal all the same

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 )
@@ -15,7 +16,8 @@ var opNames = map[command.Op]string{
 func (l *lane) check(o *op, res *command.Result) {
 	l.totals.Checked++
 	if o.account == nil {
-		if res.Code != o.want.code || o.want.carriesCount() && res.N != o.want.n {
+		differs := res.Code != o.want.code || o.want.carriesCount() && res.N != o.want.n
+		if differs && !o.want.mayEndAs(res.Code, o.answered) {
 			l.complain(o, "answered %v %d where it must answer %v %d", res.Code, res.N, o.want.code, o.want.n)
 		}
 		if h := o.hold; h != nil { // it stood in for an extension
@@ -45,6 +47,14 @@ func (l *lane) check(o *op, res *command.Result) {
 		l.remember(o, res)
 	}
 	l.ledger.leave(o.account)
+}
+
+// mayEndAs reports whether a is the grant of a hold that can have had that ending by a time.
+// A repeat of the reserve is then told the ending.
+func (a *answer) mayEndAs(code command.Code, by time.Duration) bool {
+	granted := a.command.Op == command.Reserve && a.code == command.OK
+	due := by >= a.sent+time.Duration(a.command.M)*time.Millisecond
+	return granted && (code == command.Released || code == command.Expired && due)
 }
 
 func (a *answer) carriesCount() bool {

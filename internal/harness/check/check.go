@@ -46,6 +46,7 @@ func LoadOps(load Op) (ops []Op) {
 			op.Result = command.Result{Code: load.Result.RowCode(i)}
 		}
 		op.Command = command.Command{Op: command.StockSet, ID: load.Command.ID, N: count, If: load.Command.If, M: load.Command.M}
+		op.Command.Force = load.Command.Force
 		ops = append(ops, op)
 	}
 	return ops

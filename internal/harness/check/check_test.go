@@ -111,7 +111,7 @@ func TestHonestHistoriesPass(t *testing.T) {
 		"a retry settles an unknown":          {ten.lost(), counts(10, 0), add("b", 1, 11), ten, counts(11, 0)},
 		"a sale after an unanswered conflict": {ten, reserve("h", 3, 500, 7), reserve("h", 4, 500, 0).lost(), commit("h"), counts(7, 0)},
 		"a sale":                              {ten, reserve("h", 3, 500, 7), counts(10, 3), commit("h"), commit("h"), counts(7, 0)},
-		"a repeat after the hold's end":       {ten, reserve("h", 3, 500, 7), release("h"), reserve("h", 3, 500, 7), counts(10, 0)},
+		"a repeat after the hold's end":       {ten, reserve("h", 3, 500, 7), commit("h"), reserve("h", 3, 500, 7), counts(7, 0)},
 		"a release that came first":           {ten, release("h"), reserve("h", 3, 500, 0).refused(command.Released)},
 		"another use of an id":                {ten, add("a", 5, 0).refused(command.Conflict), counts(10, 0)},
 		"an id used again after the window":   {ten, add("a", 10, 20).during(1500, 1501), counts(20, 0)},

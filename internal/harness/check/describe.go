@@ -31,7 +31,7 @@ func (s *state) String() string {
 	case plain:
 		return fmt.Sprintf("%.40q", s.value)
 	}
-	text := fmt.Sprintf("[%d, %d]", s.onHand, s.held)
+	text := describeCounts(s.onHand(), s.held, s.shortfall())
 	for _, id := range s.ids {
 		if id.phase == live {
 			text += fmt.Sprintf(" %s×%d until %v", id.first.Command.ID, id.first.Command.N, id.settled)
@@ -40,7 +40,19 @@ func (s *state) String() string {
 	return text
 }
 
+func describeCounts(onHand, held, shortfall int64) string {
+	if shortfall != 0 {
+		return fmt.Sprintf("[%d, %d] short %d", onHand, held, shortfall)
+	}
+	return fmt.Sprintf("[%d, %d]", onHand, held)
+}
+
 func describeCommand(c *command.Command) string {
+	if c.Force {
+		unforced := *c
+		unforced.Force = false
+		return describeCommand(&unforced) + " FORCE"
+	}
 	switch c.Op {
 	case command.Get:
 		return "GET"
@@ -50,6 +62,8 @@ func describeCommand(c *command.Command) string {
 		return fmt.Sprintf("RANGE to %q LIMIT %d", c.End, c.N)
 	case command.StockGet:
 		return "STOCK.GET"
+	case command.StockStatus:
+		return "STOCK.STATUS " + c.ID
 	case command.Holds:
 		return fmt.Sprintf("STOCK.HOLDS AFTER %q LIMIT %d", c.ID, c.N)
 	case command.Set:
@@ -95,7 +109,9 @@ func describeResult(op command.Op, res *command.Result) string {
 	case command.Incr, command.StockAdd, command.Reserve:
 		return strconv.FormatInt(res.N, 10)
 	case command.StockGet:
-		return fmt.Sprintf("[%d, %d]", res.N, res.Held)
+		return describeCounts(res.N, res.Held, res.Shortfall)
+	case command.StockStatus:
+		return command.IDStatus(res.N).String()
 	case command.Scan, command.Holds:
 		return describeItems(res.Items)
 	}

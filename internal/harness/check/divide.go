@@ -63,6 +63,11 @@ func divide(ops []Op, scans *Verdict) []*keyHistory {
 				e.Return = never
 			}
 			k := of(o.Key)
+			if e.reportsEnding() { // Larch may have retried it, and an earlier copy made the hold
+				earlier := &event{Op: *o, unsure: true}
+				earlier.Return = never
+				k.events = append(k.events, earlier)
+			}
 			k.events = append(k.events, e)
 		}
 	}
@@ -116,10 +121,20 @@ func spreadScan(scan *Op, keys []*keyHistory) {
 	}
 }
 
-func (e *event) hasID() bool { return e.Command.Op.Stock() }
+func (e *event) hasID() bool { return e.Command.Op.Stock() || e.Command.Op == command.StockStatus }
 
-// binding reports whether e's answer must also be given to every repeat. One that found no hold need not.
+// reportsEnding reports whether e is a RESERVE that was told how its hold has ended.
+func (e *event) reportsEnding() bool {
+	ended := e.Result.Code == command.Released || e.Result.Code == command.Expired
+	return e.Command.Op == command.Reserve && !e.unsure && ended
+}
+
+// binding reports whether e's answer must also be given to every repeat. One that found no hold need not,
+// nor one that says how a hold stands just now.
 func (e *event) binding() bool {
+	if e.Command.Op == command.StockStatus || e.reportsEnding() {
+		return false
+	}
 	return !e.Command.Op.OnHold() || e.Result.Code != command.NoHold && e.Result.Code != command.WrongType
 }
 
@@ -135,6 +150,7 @@ func (k *keyHistory) mergeRepeats(v *Verdict, window time.Duration) {
 		}
 	}
 	merged := map[command.Command]*event{}
+	var grants []event
 	k.events = slices.DeleteFunc(k.events, func(e *event) bool {
 		if !e.hasID() || e.Command.Op == command.Extend || !e.unsure && !e.binding() {
 			return false
@@ -142,6 +158,9 @@ func (k *keyHistory) mergeRepeats(v *Verdict, window time.Duration) {
 		e.repeat = e.Call-firstSent[e.Command.ID] >= window
 		if e.repeat {
 			return false
+		}
+		if e.Command.Op == command.Reserve && !e.unsure && e.Result.Code == command.OK {
+			grants = append(grants, *e)
 		}
 		first := merged[e.Command]
 		if first == nil {
@@ -155,6 +174,14 @@ func (k *keyHistory) mergeRepeats(v *Verdict, window time.Duration) {
 		first.absorb(e)
 		return true
 	})
+	// A RESERVE that is granted again also says that its hold has been neither released nor expired since.
+	for _, again := range grants {
+		first := merged[again.Command]
+		if again.Call > first.Return && sameAnswer(command.Reserve, &first.Result, &again.Result) {
+			again.Pipeline = 0
+			k.events = append(k.events, &again)
+		}
+	}
 }
 
 func (e *event) absorb(other *event) {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -31,10 +32,16 @@ func (k *keyHistory) judgeLedger(v *Verdict) {
 		return
 	}
 	v.Cases++
-	if onHand, _, _ := last.counts(); onHand < least || onHand > most {
+	onHand, held, _ := last.counts()
+	if last.Command.Op == command.Scan && onHand == held && slices.ContainsFunc(k.events, isForced) {
+		most = max(most, held) // a scan shows no shortfall
+	}
+	if onHand -= last.Result.Shortfall; onHand < least || onHand > most {
 		v.Failf("%q: %d on hand at the end, but deliveries less sales come to between %d and %d", k.key, onHand, least, most)
 	}
 }
+
+func isForced(e *event) bool { return e.Command.Force }
 
 // counts returns the stock record that e read, if it read one.
 func (e *event) counts() (onHand, held int64, ok bool) {

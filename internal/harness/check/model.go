@@ -32,12 +32,12 @@ const (
 
 // state is one key. Its slices are shared between states, and so never changed in place.
 type state struct {
-	kind         kind
-	value        string
-	onHand, held int64
-	now          time.Duration // the true time is at least this
-	ids          []memory      // by number; only live holds, and ids with events to come
-	pipelines    []progress    // by number; only those with events to come
+	kind        kind
+	value       string
+	count, held int64         // count is what is on hand, less the shortfall
+	now         time.Duration // the true time is at least this
+	ids         []memory      // by number; only live holds, and ids with events to come
+	pipelines   []progress    // by number; only those with events to come
 }
 
 // phase is what an id stands for.
@@ -67,8 +67,11 @@ type memory struct {
 // progress is how far a pipeline has come.
 type progress struct{ number, left, place int }
 
+func (s *state) onHand() int64    { return max(s.count, s.held) }
+func (s *state) shortfall() int64 { return s.onHand() - s.count }
+
 func (s *state) equal(o *state) bool {
-	return s.kind == o.kind && s.value == o.value && s.onHand == o.onHand && s.held == o.held && s.now == o.now &&
+	return s.kind == o.kind && s.value == o.value && s.count == o.count && s.held == o.held && s.now == o.now &&
 		slices.Equal(s.ids, o.ids) && slices.Equal(s.pipelines, o.pipelines)
 }
 
@@ -188,7 +191,7 @@ func (m *model) expire(s *state, id memory) {
 // sent within the window must be recognised, however long it was held up.
 func (m *model) forgettable(id memory, e *event) bool {
 	at := e.Call
-	if !e.unsure && e.Command.Op.OnHold() {
+	if !e.unsure && (e.Command.Op.OnHold() || e.Command.Op == command.StockStatus) {
 		at = e.Return
 	}
 	return id.phase != unused && id.phase != live && at-id.settled >= m.window
@@ -236,18 +239,38 @@ func heldAtMost(s *state, e *event) int64 {
 	if _, held, ok := e.counts(); ok {
 		return held
 	}
+	return min(heldToBeGranted(s, e), heldToShow(s, e))
+}
+
+// heldToBeGranted is the most that can be held in s if e is not to be refused as insufficient.
+func heldToBeGranted(s *state, e *event) int64 {
 	switch c := &e.Command; {
-	case !e.mayHaveSucceeded():
+	case !e.mayHaveSucceeded(), c.Force:
 	case c.Op == command.StockAdd && c.N < 0:
-		return s.onHand + c.N
+		return s.count + c.N
 	case c.Op == command.StockSet:
 		return c.N
 	case c.Op == command.StockDel:
 		return 0
 	case c.Op == command.Reserve && e.unsure:
-		return s.onHand - c.N
+		return s.count - c.N
 	case c.Op == command.Reserve:
-		return s.onHand - c.N - e.Result.N
+		return s.count - c.N - e.Result.N
+	}
+	return s.held
+}
+
+// heldToShow is the most that can be held in s if a write is to see the count on hand that it did.
+// Under a shortfall that count falls with each expiry.
+func heldToShow(s *state, e *event) int64 {
+	conditional := e.Command.Op == command.StockSet && e.Command.If == command.IfEqual
+	switch {
+	case e.Command.Op == command.StockAdd && !e.unsure && e.Result.Code == command.OK:
+		return e.Result.N
+	case conditional && e.mayHaveSucceeded() && e.Command.M != s.onHand():
+		return e.Command.M
+	case conditional && e.Command.M == s.onHand() && s.shortfall() > 0:
+		return s.held - 1 // for a mismatch
 	}
 	return s.held
 }

@@ -21,6 +21,8 @@ func apply(s state, e *event, may outcome) {
 	switch {
 	case c.Op == command.Scan:
 		may(s, command.Result{Items: s.rows()})
+	case c.Op == command.StockStatus:
+		may(s, command.Result{N: int64(s.recall(e.id).status())})
 	case e.hasID():
 		applyStockWrite(s, e, may)
 	case c.Op == command.StockGet || c.Op == command.Holds:
@@ -40,7 +42,7 @@ func (s *state) rows() []command.Item {
 	if s.kind == absent {
 		return nil
 	}
-	return []command.Item{{Stock: s.kind == stock, Value: s.value, N: s.onHand, M: s.held}}
+	return []command.Item{{Stock: s.kind == stock, Value: s.value, N: s.onHand(), M: s.held}}
 }
 
 func (s *state) applyPlain(c *command.Command) command.Result {
@@ -78,7 +80,7 @@ func applyStockRead(s state, e *event, may outcome) {
 		may(s, coded(command.WrongType))
 		return
 	}
-	res := command.Result{N: s.onHand, Held: s.held}
+	res := command.Result{N: s.onHand(), Held: s.held, Shortfall: s.shortfall()}
 	if e.Command.Op == command.Holds {
 		for _, id := range s.ids {
 			if id.phase == live && id.first.Command.ID > e.Command.ID {
@@ -125,8 +127,23 @@ func (id memory) answer(c *command.Command) command.Result {
 		return coded(command.Released)
 	case id.first == nil || id.first.Command != *c:
 		return coded(command.Conflict)
+	case id.status() == command.IDReleased:
+		return coded(command.Released)
+	case id.phase == expired:
+		return coded(command.Expired)
 	}
 	return command.Result{Code: id.code, N: id.n}
+}
+
+// status is what STOCK.STATUS says of an id.
+func (id memory) status() command.IDStatus {
+	if id.code != command.OK {
+		return command.IDRefused
+	}
+	return [...]command.IDStatus{
+		unused: command.IDUnknown, counted: command.IDApplied, live: command.IDHeld,
+		committed: command.IDCommitted, released: command.IDReleased, expired: command.IDExpired,
+	}[id.phase]
 }
 
 // applyFirst runs an ADD, SET, DEL or RESERVE with a new id, and remembers its answer.
@@ -149,15 +166,15 @@ func applyFirst(s state, e *event, id memory, may outcome) {
 	s.kind = stock
 	switch c.Op {
 	case command.StockAdd:
-		s.onHand += c.N
-		id.n = s.onHand
+		s.count += c.N
+		id.n = s.onHand()
 	case command.StockSet:
-		s.onHand = c.N
+		s.count = c.N
 	case command.StockDel:
-		s.kind, s.onHand = absent, 0
+		s.kind, s.count = absent, 0
 	case command.Reserve:
 		s.held += c.N
-		id.n, id.phase = s.onHand-s.held, live
+		id.n, id.phase = s.count-s.held, live
 		id.prolong(e)
 	}
 	s.remember(id)
@@ -169,15 +186,16 @@ func (s *state) refusals(c *command.Command) (codes []command.Code) {
 	switch {
 	case s.kind == plain:
 		return []command.Code{command.WrongType}
-	case c.Op == command.StockAdd && overflows(s.onHand, c.N):
+	case c.Op == command.StockAdd && (overflows(s.count, c.N) || s.count+c.N < s.held-math.MaxInt64):
 		return []command.Code{command.Overflow}
-	case c.Op == command.StockAdd && s.onHand+c.N < s.held,
+	case c.Force:
+	case c.Op == command.StockAdd && c.N < 0 && s.count+c.N < s.held,
 		c.Op == command.StockSet && c.N < s.held,
 		c.Op == command.StockDel && s.held > 0,
-		c.Op == command.Reserve && c.N > s.onHand-s.held:
+		c.Op == command.Reserve && c.N > s.count-s.held:
 		codes = append(codes, command.Insufficient)
 	}
-	if c.Op == command.StockSet && c.If == command.IfEqual && c.M != s.onHand {
+	if c.Op == command.StockSet && c.If == command.IfEqual && c.M != s.onHand() {
 		codes = append(codes, command.Mismatch)
 	}
 	return codes
@@ -205,7 +223,7 @@ func applyExtend(s state, e *event, id memory, may outcome) {
 func applyCommit(s state, e *event, id memory, may outcome) {
 	switch id.phase {
 	case live:
-		s.onHand -= id.first.Command.N
+		s.count -= id.first.Command.N
 		s.end(id, committed, e)
 		may(s, coded(command.OK))
 	case committed:
@@ -268,14 +286,17 @@ func sameAnswer(op command.Op, a, b *command.Result) bool {
 		return a.Found == b.Found && a.Value == b.Value
 	case command.Exists, command.Set, command.Del:
 		return a.Found == b.Found
-	case command.Incr, command.StockAdd, command.Reserve:
+	case command.Incr, command.StockAdd, command.Reserve, command.StockStatus:
 		return a.N == b.N
 	case command.StockGet:
-		return a.N == b.N && a.Held == b.Held
+		return a.N == b.N && a.Held == b.Held && a.Shortfall == b.Shortfall
 	case command.Holds:
 		return slices.EqualFunc(a.Items, b.Items, func(x, y command.Item) bool { return x.Key == y.Key && x.N == y.N })
 	case command.Scan:
-		return slices.EqualFunc(a.Items, b.Items, func(x, y command.Item) bool { x.Key = y.Key; return x == y })
+		return slices.EqualFunc(a.Items, b.Items, func(x, y command.Item) bool {
+			x.Key, x.Shortfall = y.Key, y.Shortfall // RANGE shows no shortfall
+			return x == y
+		})
 	}
 	return true
 }

@@ -38,7 +38,7 @@ func TestADivergedReplicaIsKeptAsideAndRebuilt(t *testing.T) {
 	must(t, err)
 	meta := &metas[slices.IndexFunc(metas, func(m statedb.Meta) bool { return m.Range.ID == keyspace.FirstRange })]
 	trees := store.Range(keyspace.FirstRange)
-	trees.Put(statedb.Rows, []byte("forged"), rules.Row{Kind: rules.Stock, OnHand: 999}.Append(nil))
+	trees.Put(statedb.Rows, []byte("forged"), rules.Row{Kind: rules.Stock, Count: 999}.Append(nil))
 	must(t, errors.Join(trees.Save(meta), store.Flush(), store.Close()))
 	must(t, victim.Start(bounded(t)))
 

@@ -3,7 +3,7 @@ package main
 // These bugs break the rules of stock, or the look-ups that feed them.
 var _ = register([]bug{
 	{name: "delete-ignores-holds", edits: []edit{
-		{"statemachine/rules/rules.go", "command.StockDel && row.Held == 0", "command.StockDel"},
+		{"statemachine/rules/rules.go", "return row.Held > 0", "return false"},
 	}},
 	{name: "plain-value-hides-ids", edits: []edit{
 		{"statemachine/rules/rules.go", "unused && row.Kind == Plain && c.Op.OnHold()", "row.Kind == Plain"},

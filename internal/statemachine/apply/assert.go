@@ -24,12 +24,11 @@ func (m *Machine) checkHold(key string, row rules.Row, h holds.Hold) error {
 	return nil
 }
 
-// checkRow checks a row that has been settled or is about to be written: it is the range's own, it holds no more than is on
-// hand, and it says when its holds expire only if it has any. Every build checks, since going on would sell what is not there.
+// checkRow checks a row that has been settled or is about to be written: it is the range's own, its counts are
+// valid, and it says when its holds expire only if it has any. Every build checks, since going on would sell what is not there.
 func (m *Machine) checkRow(key string, row rules.Row) error {
-	counts := 0 <= row.Held && row.Held <= row.OnHand
 	expiry := row.Held > 0 && row.Due >= m.meta.Clock || row.Held == 0 && row.Due == 0 && !row.Indexed
-	if !m.meta.Range.Contains(key) || !counts || !expiry {
+	if !m.meta.Range.Contains(key) || !row.CountsValid() || !expiry {
 		return fmt.Errorf("r%d %v: entry %d leaves %q = %+v at %v", m.meta.Range.ID, m.meta.Range.Span, m.meta.Applied.Index, key, row, m.meta.Clock)
 	}
 	return nil

@@ -144,7 +144,7 @@ func FuzzRequests(f *testing.F) {
 // be refused as damaged, but nothing may panic.
 func FuzzSnapshot(f *testing.F) {
 	meta := statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: statedb.InitialApplied}
-	row := rules.Row{Kind: rules.Stock, OnHand: 5, Held: 2, Due: time.Second, Indexed: true}
+	row := rules.Row{Kind: rules.Stock, Count: 5, Held: 2, Due: time.Second, Indexed: true}
 	hold := holds.Hold{Outcome: rules.Outcome{Op: command.Reserve, N: 2, Fate: rules.Live}, Deadline: time.Second}
 	chunk := wire.Bytes(wire.Int(nil, 1), new(page.Builder).Append(nil, []byte("k"), row.Append(nil)))
 	chunk = wire.Bytes(wire.Int(chunk, 1), new(page.Builder).Append(nil, statedb.Name(nil, "k", "h"), hold.Append(statedb.AppendTimestamp(nil, hold.Expiry()))))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -262,14 +263,14 @@ func TestARecountWithinAMillisecondOfAnExpiryKeepsEveryLiveHold(t *testing.T) {
 }
 
 func TestImpossibleCountsStopTheNodeInEveryBuild(t *testing.T) {
-	for _, held := range []int64{-1, 6} {
+	for count, held := range map[int64]int64{5: -1, -math.MaxInt64: 1} {
 		func() {
 			defer func() {
 				if recover() == nil {
-					t.Errorf("a row was written with %d of 5 held", held)
+					t.Errorf("a row was written with %d of %d held", held, count)
 				}
 			}()
-			newNode(t, 1<<20).machines[0].putRow("k", rules.Row{}, rules.Row{Kind: rules.Stock, OnHand: 5, Held: held})
+			newNode(t, 1<<20).machines[0].putRow("k", rules.Row{}, rules.Row{Kind: rules.Stock, Count: count, Held: held})
 		}()
 	}
 }
@@ -307,10 +308,11 @@ func TestOnFullDisksEachCommandOfARequestIsJudgedByItself(t *testing.T) {
 
 func TestARowThatWasStoredWithImpossibleCountsIsAnError(t *testing.T) {
 	for _, row := range []rules.Row{
-		{Kind: rules.Stock, OnHand: -1},
-		{Kind: rules.Stock, OnHand: 5, Held: 6, Due: time.Hour},
-		{Kind: rules.Stock, OnHand: -25, Held: 24},
-		{Kind: rules.Stock, OnHand: 5, Held: 2},
+		{Kind: rules.Stock, Count: math.MinInt64},
+		{Kind: rules.Stock, Count: 5, Held: -1, Due: time.Hour},
+		{Kind: rules.Stock, Count: -math.MaxInt64, Held: 6, Due: time.Hour},
+		{Kind: rules.Stock, Count: -25, Held: 24},
+		{Kind: rules.Stock, Count: 5, Held: 2},
 	} {
 		n := newNode(t, 1<<20)
 		m := n.machines[0]
@@ -346,7 +348,7 @@ func TestAStoredHoldThatIsLargerThanItsRowIsAnError(t *testing.T) {
 
 func TestAnIndexThatHoldsMoreThanItsRowIsAnError(t *testing.T) {
 	m := newNode(t, 1<<20).machines[0]
-	row := rules.Row{Kind: rules.Stock, OnHand: 5, Held: 2, Due: time.Millisecond, Indexed: true}
+	row := rules.Row{Kind: rules.Stock, Count: 5, Held: 2, Due: time.Millisecond, Indexed: true}
 	hold := holds.Hold{Outcome: rules.Outcome{Op: command.Reserve, N: 3, Fate: rules.Live}, Deadline: time.Millisecond}
 	if err := m.holds.Add("k", &row, hold); err != nil {
 		t.Fatal(err)

@@ -66,13 +66,18 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 	if err := m.findAll(rows, scanFactor*len(c.Value)); err != nil {
 		return command.Result{}, err
 	}
-	var codes []byte // up to the last refusal
+	var codes []byte // up to the last row that was refused or short
 	changed := make([]string, 0, len(rows))
 	for i, r := range rows {
-		row, set := r.old, command.Command{Op: command.StockSet, N: r.count, If: c.If, M: c.M}
-		if code := rules.WriteStock(&set, &row, new(rules.Outcome)).Code; code != command.OK {
+		row, set := r.old, command.Command{Op: command.StockSet, N: r.count, If: c.If, M: c.M, Force: c.Force}
+		code := rules.WriteStock(&set, &row, new(rules.Outcome)).Code
+		if code == command.OK && row.Shortfall() > 0 {
+			code = command.ShortRow
+		}
+		if code != command.OK {
 			codes = append(append(codes, make([]byte, i-len(codes))...), byte(code))
-		} else if row != r.old {
+		}
+		if row != r.old {
 			m.changeRow(r.key, r.old, row)
 			changed = append(changed, r.key)
 		}

@@ -30,6 +30,8 @@ func (m *Machine) Read(call *command.Call, began time.Duration) (err error) {
 		result, err = m.scan(call.Key, c, began)
 	case command.Holds:
 		result, err = m.listHolds(call.Key, c, began)
+	case command.StockStatus:
+		result, err = m.status(call.Key, c.ID, began)
 	case command.Lookup:
 		result, err = m.lookUp(call.Key)
 	default:
@@ -119,7 +121,10 @@ func (m *Machine) scan(start string, c *command.Command, began time.Duration) (c
 			err = m.checkOverdue(p.Value, row, began)
 		}
 		failure = err
-		return err == nil && p.add(command.Item{Key: p.Value, Stock: row.Kind == rules.Stock, Value: row.Value, N: row.OnHand, M: row.Held})
+		return err == nil && p.add(command.Item{
+			Key: p.Value, Stock: row.Kind == rules.Stock, Value: row.Value,
+			N: row.OnHand(), M: row.Held, Shortfall: row.Shortfall(),
+		})
 	})
 	if !p.More {
 		p.More, p.Value = beyond, ""

@@ -59,7 +59,7 @@ func Settled(row rules.Row, clock time.Duration) (settled rules.Row, ok bool) {
 	case row.Indexed:
 		return row, false
 	}
-	return rules.Row{Kind: row.Kind, OnHand: row.OnHand}, true
+	return rules.Row{Kind: row.Kind, Count: row.Count}, true
 }
 
 // Index is a range's holds by key and by expiry. It keeps the range's calendar too.

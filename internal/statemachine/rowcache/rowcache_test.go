@@ -27,7 +27,7 @@ func TestARowThatIsFoundIsItsOwnersNewest(t *testing.T) {
 				}
 				// Some rows are too large to keep, and must displace their predecessors all the same.
 				newest[key] = []rules.Row{
-					{}, {Kind: rules.Stock, OnHand: r.Int64(), Held: r.Int64()}, {Kind: rules.Plain, Value: strings.Repeat("v", r.IntN(300))},
+					{}, {Kind: rules.Stock, Count: r.Int64(), Held: r.Int64()}, {Kind: rules.Plain, Value: strings.Repeat("v", r.IntN(300))},
 				}[r.IntN(3)]
 				c.Put(owner, key, newest[key])
 			}

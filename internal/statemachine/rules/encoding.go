@@ -15,7 +15,7 @@ func (row Row) Append(b []byte) []byte {
 	case Plain:
 		return append(append(b, byte(Plain)), row.Value...)
 	}
-	b = wire.Int(wire.Int(append(b, byte(Stock)), row.OnHand), row.Held)
+	b = wire.Int(wire.Int(append(b, byte(Stock)), row.Count), row.Held)
 	if row.Held == 0 {
 		return b
 	}
@@ -33,11 +33,11 @@ func DecodeRow(data []byte) (row Row, err error) {
 		row.Value = string(r.Rest())
 		return row, nil
 	}
-	row.OnHand, row.Held = r.Int(), r.Int()
+	row.Count, row.Held = r.Int(), r.Int()
 	if row.Held != 0 {
 		row.Due, row.Indexed = time.Duration(r.Uint())*time.Millisecond, r.Bool()
 	}
-	if row.Kind != Stock || row.Held < 0 || row.Held > row.OnHand || row.Held > 0 && row.Due <= 0 {
+	if row.Kind != Stock || !row.CountsValid() || row.Held > 0 && row.Due <= 0 {
 		r.Fail()
 	}
 	return row, r.Err()
@@ -55,16 +55,24 @@ func (row Row) Size(key string) int64 {
 	return 0
 }
 
+// An Outcome's second byte has its condition in the high four bits, then forcedBit, then its Fate.
+const forcedBit = 1 << 3
+
 // Append encodes r.
 func (r Outcome) Append(b []byte) []byte {
-	b = append(b, byte(r.Op), byte(r.If)<<4|byte(r.Fate), byte(r.Code))
+	packed := byte(r.If)<<4 | byte(r.Fate)
+	if r.Force {
+		packed |= forcedBit
+	}
+	b = append(b, byte(r.Op), packed, byte(r.Code))
 	return wire.Int(wire.Int(wire.Int(b, r.N), r.M), r.Answer)
 }
 
 // ReadOutcome decodes an Outcome.
 func ReadOutcome(in *wire.Reader) Outcome {
 	op, packed, code := in.Byte(), in.Byte(), in.Byte()
-	r := Outcome{Op: command.Op(op), If: command.Condition(packed >> 4), Fate: Fate(packed & 15), Code: command.Code(code)}
+	r := Outcome{Op: command.Op(op), If: command.Condition(packed >> 4), Code: command.Code(code)}
+	r.Force, r.Fate = packed&forcedBit != 0, Fate(packed&(forcedBit-1))
 	r.N, r.M, r.Answer = in.Int(), in.Int(), in.Int()
 	if r.Fate > Expired {
 		in.Fail()

@@ -2,8 +2,8 @@
 //
 // A command sees the key's row and the Outcome kept under the command's id, and
 // may change both. Where they are stored, and for how long, is not known here.
-// For a stock record, 0 <= Held <= OnHand always, and Held is the sum of the
-// quantities of the Outcomes that are Live. Outcomes outlast a deleted record,
+// For a stock record, Held is the sum of the quantities of the Outcomes that
+// are Live. Outcomes outlast a deleted record,
 // so the row beside one that is not Live may be of any Kind.
 package rules
 
@@ -27,14 +27,30 @@ const (
 
 // Row is what a key holds.
 type Row struct {
-	Kind         Kind
-	OnHand, Held int64
-	Value        string
+	Kind Kind
+	// Count is the last stock-take, plus deliveries, less sales. Only a forced change takes it below Held, and it
+	// may then be negative. Callers see it as OnHand less Shortfall. Since both are derived, whatever lowers Held
+	// or raises Count pays off a shortfall first, with no rule of its own.
+	Count int64
+	Held  int64
+	Value string
 
 	// These say when what is held expires, and are zero if nothing is. Package holds keeps them.
 	Due     time.Duration // by the range's clock, in whole milliseconds; no hold expires before it
 	Indexed bool          // they may expire at different times
 }
+
+// OnHand is the count that callers see. Holds stand whatever is forced, so it is never below Held.
+func (row Row) OnHand() int64 { return max(row.Count, row.Held) }
+
+// Available is how many units can be reserved or taken away. It is zero while there is a shortfall.
+func (row Row) Available() int64 { return row.OnHand() - row.Held }
+
+// Shortfall is how many units have been sold or promised beyond those that exist.
+func (row Row) Shortfall() int64 { return row.OnHand() - row.Count }
+
+// CountsValid reports whether Held is not negative and the shortfall fits in 64 bits, as in every stored row.
+func (row Row) CountsValid() bool { return row.Held >= 0 && row.Count >= row.Held-math.MaxInt64 }
 
 // Fate is what has become of a hold. The numbers are part of the disk format.
 type Fate uint8
@@ -53,10 +69,33 @@ const (
 type Outcome struct {
 	Op     command.Op
 	If     command.Condition
+	Force  bool
 	Code   command.Code
 	Fate   Fate
 	N, M   int64
 	Answer int64
+}
+
+// Status answers a StockStatus.
+func (r Outcome) Status() command.IDStatus {
+	switch {
+	case r.Op == 0:
+		return command.IDUnknown
+	case r.Code != command.OK:
+		return command.IDRefused
+	}
+	return statusOfFate[r.Fate]
+}
+
+var statusOfFate = [...]command.IDStatus{
+	NoHold: command.IDApplied, Live: command.IDHeld,
+	Committed: command.IDCommitted, Released: command.IDReleased, Expired: command.IDExpired,
+}
+
+// isOf reports whether c repeats the command that r remembers, with the same arguments.
+func (r Outcome) isOf(c *command.Command) bool {
+	sameKind := r.Op == c.Op && r.If == c.If && r.Force == c.Force
+	return sameKind && r.N == c.N && r.M == c.M
 }
 
 // Read answers a Get, Exists or StockGet.
@@ -69,7 +108,7 @@ func Read(c *command.Command, row Row) command.Result {
 	case op == command.Get && row.Kind != Stock:
 		return command.Result{Found: row.Kind == Plain, Value: row.Value}
 	case op == command.StockGet && row.Kind != Plain:
-		return command.Result{N: row.OnHand, Held: row.Held}
+		return command.Result{N: row.OnHand(), Held: row.Held, Shortfall: row.Shortfall()}
 	}
 	return command.Result{Code: command.WrongType}
 }
@@ -134,8 +173,10 @@ func WriteStock(c *command.Command, row *Row, outcome *Outcome) command.Result {
 		*outcome = first(c, row)
 	case outcome.Op == command.Release && c.Op == command.Reserve:
 		return command.Result{Code: command.Released}
-	case outcome.Op != c.Op || outcome.If != c.If || outcome.N != c.N || outcome.M != c.M:
+	case !outcome.isOf(c):
 		return command.Result{Code: command.Conflict}
+	case outcome.Fate == Released, outcome.Fate == Expired: // success would say that something is held or sold
+		return command.Result{Code: commitAnswers[outcome.Fate]}
 	}
 	return command.Result{Code: outcome.Code, N: outcome.Answer}
 }
@@ -143,32 +184,56 @@ func WriteStock(c *command.Command, row *Row, outcome *Outcome) command.Result {
 // first carries out an add, a stock-take, a delete or a reserve whose id is new. Refusals
 // get an Outcome too, or a delayed copy could succeed after its caller was told no.
 func first(c *command.Command, row *Row) Outcome {
-	r := Outcome{Op: c.Op, If: c.If, N: c.N, M: c.M}
+	r := Outcome{Op: c.Op, If: c.If, Force: c.Force, N: c.N, M: c.M, Code: refusal(c, row)}
 	switch {
-	case row.Kind == Plain:
-		r.Code = command.WrongType
-	case c.Op == command.StockAdd && overflows(row.OnHand, c.N):
-		r.Code = command.Overflow
-	case c.Op == command.StockAdd && row.OnHand+c.N >= row.Held:
-		row.OnHand += c.N
-		r.Answer = row.OnHand
-	case c.Op == command.StockSet && c.If == command.IfEqual && c.M != row.OnHand:
-		r.Code = command.Mismatch
-	case c.Op == command.StockSet && c.N >= row.Held:
-		row.OnHand = c.N
-	case c.Op == command.StockDel && row.Held == 0:
+	case r.Code == command.Insufficient:
+		r.Answer = row.Available()
+	case r.Code != command.OK:
+	case c.Op == command.StockAdd:
+		row.Kind, row.Count = Stock, row.Count+c.N
+		r.Answer = row.OnHand()
+	case c.Op == command.StockSet:
+		row.Kind, row.Count = Stock, c.N
+	case c.Op == command.StockDel:
 		*row = Row{}
-		return r
-	case c.Op == command.Reserve && c.N <= row.OnHand-row.Held:
+	case c.Op == command.Reserve:
 		row.Held += c.N
-		r.Answer, r.Fate = row.OnHand-row.Held, Live
-	default:
-		r.Code = command.Insufficient
-	}
-	if r.Code == command.OK {
-		row.Kind = Stock
+		r.Answer, r.Fate = row.Available(), Live
 	}
 	return r
+}
+
+// refusal says why an add, a stock-take, a delete or a reserve cannot be carried out on row, or returns OK.
+func refusal(c *command.Command, row *Row) command.Code {
+	switch {
+	case row.Kind == Plain:
+		return command.WrongType
+	case c.Op == command.StockAdd && !row.canAdd(c.N):
+		return command.Overflow
+	case c.If == command.IfEqual && c.M != row.OnHand():
+		return command.Mismatch
+	case !c.Force && takesTooMuch(c, row):
+		return command.Insufficient
+	}
+	return command.OK
+}
+
+// canAdd reports whether the count and the shortfall would still fit in 64 bits after a change.
+func (row Row) canAdd(delta int64) bool {
+	return !overflows(row.Count, delta) && Row{Count: row.Count + delta, Held: row.Held}.CountsValid()
+}
+
+// takesTooMuch reports whether c needs units that are held or do not exist. A delivery never does.
+func takesTooMuch(c *command.Command, row *Row) bool {
+	switch c.Op {
+	case command.StockAdd:
+		return c.N < -row.Available()
+	case command.StockSet:
+		return c.N < row.Held
+	case command.StockDel:
+		return row.Held > 0
+	}
+	return c.N > row.Available()
 }
 
 var (
@@ -187,7 +252,7 @@ func end(op command.Op, row *Row, r *Outcome) command.Code {
 	case r.Op == 0 && op == command.Release:
 		*r = Outcome{Op: command.Release, Fate: Released} // in case the reserve is still on its way
 	case r.Fate == Live && op == command.Commit:
-		row.OnHand -= r.N
+		row.Count -= r.N
 		row.Held -= r.N
 		r.Fate = Committed
 	case r.Fate == Live:

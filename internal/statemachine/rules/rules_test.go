@@ -28,6 +28,11 @@ func takeIf(id string, n, expected int64) cmd {
 	return cmd{Op: command.StockSet, ID: id, N: n, If: command.IfEqual, M: expected}
 }
 
+func forced(c cmd) cmd {
+	c.Force = true
+	return c
+}
+
 func set(value string, when command.Condition) cmd {
 	return cmd{Op: command.Set, Value: value, If: when, Expect: "x"}
 }
@@ -46,15 +51,40 @@ var stories = map[string][]struct {
 	},
 	"a release": {
 		{add("a", 10), "10"}, {reserve("h", 3), "7"}, {release("h"), "0"}, {release("h"), "0"},
-		{commit("h"), "RELEASED"}, {reserve("h", 3), "7"}, {counts, "10/0"},
+		{commit("h"), "RELEASED"}, {reserve("h", 3), "RELEASED"}, {reserve("h", 4), "CONFLICT"}, {counts, "10/0"},
 	},
 	"an expiry": {
 		{add("a", 10), "10"}, {reserve("h", 3), "7"}, {expire("h"), ""}, {counts, "10/0"},
-		{release("h"), "0"}, {commit("h"), "EXPIRED"}, {reserve("h", 3), "7"}, {counts, "10/0"},
+		{release("h"), "0"}, {commit("h"), "EXPIRED"}, {reserve("h", 3), "EXPIRED"}, {counts, "10/0"},
 	},
 	"held stock cannot be taken away": {
 		{add("a", 10), "10"}, {reserve("h", 8), "2"}, {reserve("i", 3), "INSUFFICIENT"},
 		{add("b", -3), "INSUFFICIENT"}, {take("c", 7), "INSUFFICIENT"}, {take("d", 8), "0"}, {counts, "8/8"},
+	},
+	"a shortfall is taken from what is released, expires or is delivered": {
+		{add("a", 10), "10"}, {reserve("h", 3), "7"}, {reserve("i", 2), "5"}, {forced(add("till", -12)), "5"},
+		{counts, "5/5 short 7"}, {release("h"), "0"}, {counts, "2/2 short 4"}, {reserve("j", 1), "INSUFFICIENT"},
+		{expire("i"), ""}, {counts, "0/0 short 2"}, {add("b", -1), "INSUFFICIENT"}, {add("c", 1), "0"},
+		{add("d", 0), "0"}, {counts, "0/0 short 1"}, {add("e", 4), "3"}, {counts, "3/0"},
+	},
+	"a hold stands under a shortfall": {
+		{add("a", 40), "40"}, {reserve("h", 2), "38"}, {forced(take("t", 0)), "0"}, {counts, "2/2 short 2"},
+		{remove("d"), "INSUFFICIENT"}, {extend("h"), "0"}, {commit("h"), "0"}, {counts, "0/0 short 2"},
+		{remove("e"), "0"}, {counts, "0/0"}, {exists, "false"},
+	},
+	"a stock-take replaces the shortfall": {
+		{add("a", 3), "3"}, {reserve("h", 3), "0"}, {forced(add("b", -9)), "3"}, {take("c", 2), "INSUFFICIENT"},
+		{forced(takeIf("d", 2, 0)), "MISMATCH"}, {forced(takeIf("e", 2, 3)), "0"}, {counts, "3/3 short 1"},
+		{take("f", 5), "0"}, {counts, "5/3"},
+	},
+	"a forced change happens once": {
+		{forced(add("a", -2)), "0"}, {forced(add("a", -2)), "0"}, {add("a", -2), "CONFLICT"}, {counts, "0/0 short 2"},
+		{add("b", -1), "INSUFFICIENT"}, {forced(add("b", -1)), "CONFLICT"}, {exists, "true"},
+	},
+	"a shortfall does not overflow": {
+		{forced(add("a", math.MinInt64)), "ERR"}, {add("b", 5), "5"}, {reserve("h", 5), "0"},
+		{forced(add("c", -math.MaxInt64)), "5"}, {forced(add("d", -1)), "ERR"}, {commit("h"), "0"},
+		{counts, fmt.Sprint("0/0 short ", math.MaxInt64)}, {add("e", math.MaxInt64), "0"}, {counts, "0/0"},
 	},
 	"a refusal is remembered": {
 		{reserve("h", 1), "INSUFFICIENT"}, {add("b", -1), "INSUFFICIENT"}, {add("a", 5), "5"},
@@ -122,8 +152,10 @@ func TestStories(t *testing.T) {
 			// Both go through their encodings, as they do in a store.
 			in := wire.Read(outcome.Append(nil))
 			outcomes[step.ID] = ReadOutcome(&in)
-			row, _ = DecodeRow(row.Append(nil))
-			if row.Held < 0 || row.Held > row.OnHand {
+			var err error
+			row.Due = time.Second // as package holds would have it, if anything is held
+			row, err = DecodeRow(row.Append(nil))
+			if err != nil || row.Held < 0 || row.Held > row.OnHand() {
 				t.Errorf("%s, step %d: the row is %+v", name, i+1, row)
 			}
 		}
@@ -160,6 +192,8 @@ func run(c *cmd, row *Row, outcome *Outcome) string {
 	switch {
 	case r.Code != command.OK:
 		return r.Code.String()
+	case r.Shortfall != 0:
+		return fmt.Sprint(r.N, "/", r.Held, " short ", r.Shortfall)
 	case c.Op == command.StockGet:
 		return fmt.Sprint(r.N, "/", r.Held)
 	case c.Op == command.Get:

@@ -196,7 +196,7 @@ func (s *story) tamper(l line) string {
 	metas, err := store.Metas()
 	meta := &metas[slices.IndexFunc(metas, func(m statedb.Meta) bool { return m.Range.ID == s.rangeID(l) })]
 	trees := store.Range(meta.Range.ID)
-	trees.Put(statedb.Rows, []byte(l.key()), rules.Row{Kind: rules.Stock, OnHand: 999}.Append(nil))
+	trees.Put(statedb.Rows, []byte(l.key()), rules.Row{Kind: rules.Stock, Count: 999}.Append(nil))
 	if err := errors.Join(err, trees.Save(meta), store.Flush(), store.Close()); err != nil {
 		return err.Error()
 	}

@@ -19,6 +19,8 @@ func (w *Workload) draw(k *key) []command.Command {
 		return []command.Command{{Op: command.Scan, N: 1 + w.c.Int64N(8), End: world.Pick(w.c.World, "", k.name+"~")}}
 	case roll < 6 && k.stock:
 		return []command.Command{{Op: command.Holds, N: 10}}
+	case roll < 11 && len(k.sent) > 0:
+		return []command.Command{w.status(k)}
 	case roll < 35 || k.unknown >= maxUnknown:
 		return []command.Command{k.read()}
 	case roll < 42 && k.unknown == 0:
@@ -51,6 +53,12 @@ func (w *Workload) borrow(k *key) []command.Command {
 		earlier = w.write(k)
 	}
 	return []command.Command{{Op: command.StockDel, ID: w.newID()}, {Op: command.Set, Value: "borrowed"}, earlier, {Op: command.Del}}
+}
+
+// status asks what has become of one of the key's last few writes, which may have been forgotten.
+func (w *Workload) status(k *key) command.Command {
+	earlier, _ := w.recall(k)
+	return command.Command{Op: command.StockStatus, ID: earlier.ID}
 }
 
 func (k *key) read() command.Command {
@@ -101,7 +109,11 @@ func (w *Workload) stockWrite(k *key) command.Command {
 		return command.Command{Op: command.Reserve, ID: w.newID(), N: 1 + w.c.Int64N(20), M: w.ttl()}
 	case roll < 47:
 		return command.Command{Op: command.StockSet, ID: w.newID(), N: w.c.Int64N(200)}
-	case roll < 50:
+	case roll < 49:
+		return command.Command{Op: command.StockSet, ID: w.newID(), N: w.c.Int64N(20), Force: true}
+	case roll < 52:
+		return command.Command{Op: command.StockAdd, ID: w.newID(), N: -w.c.Int64N(80), Force: true}
+	case roll < 55:
 		return command.Command{Op: command.StockDel, ID: w.newID()}
 	}
 	return command.Command{Op: command.StockAdd, ID: w.newID(), N: w.c.Int64N(80) - 25}

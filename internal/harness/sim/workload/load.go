@@ -12,7 +12,7 @@ const maxLoadSpan = 6
 
 // startLoad sends one stock-take for several keys from first on.
 func (w *Workload) startLoad(first *key, viaNode func() command.Submitter) {
-	c := command.Command{Op: command.StockLoad, ID: w.newID()}
+	c := command.Command{Op: command.StockLoad, ID: w.newID(), Force: w.c.Chance(0.5)}
 	if w.c.Chance(0.2) {
 		c.If = command.IfEqual
 	}

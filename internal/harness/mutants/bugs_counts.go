@@ -1,0 +1,17 @@
+package main
+
+// These bugs break forced changes, or what a key says of an id.
+var _ = register([]bug{
+	{name: "forced-change-refused", edits: []edit{
+		{"statemachine/rules/rules.go", "!c.Force && takesTooMuch", "takesTooMuch"},
+	}},
+	{name: "delivery-forgives-shortfall", edits: []edit{
+		{"statemachine/rules/rules.go", "Stock, row.Count+c.N", "Stock, row.OnHand()+c.N"},
+	}},
+	{name: "repeat-hides-ending", edits: []edit{
+		{"statemachine/rules/rules.go", "case outcome.Fate == Released, outcome.Fate == Expired:", "case false:"},
+	}},
+	{name: "refusal-shown-as-applied", edits: []edit{
+		{"statemachine/rules/rules.go", "return command.IDRefused", "return command.IDApplied"},
+	}},
+})
