@@ -44,6 +44,7 @@ type startCmd struct {
 	// change any count. Turn it on only for trials, on a network that nobody else can reach. See journal/security.md.
 	Insecure bool   `help:"Serve off loopback without TLS or tokens."`
 	Marks    string `help:"Folder for the proof that the disk is current. It should outlive the process, and not a reboot. The default is in /dev/shm." placeholder:"DIR"`
+	lendFlags
 	policyFlags
 
 	// NoFastPath leaves all replication to the Raft library, which others have tested too. It is off since the fast paths save a fifth of the CPU: 22.7 to
@@ -110,6 +111,7 @@ func (c *startCmd) Run(ctx context.Context) error {
 	if err := tune(&cfg, c.Tune); err != nil {
 		return err
 	}
+	ctx, cfg.LendMark = c.watchForReboot(ctx)
 	return node.Run(ctx, cfg)
 }
 

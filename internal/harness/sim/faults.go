@@ -21,6 +21,7 @@ var faultKinds = []func(*run){
 	(*run).holdUp, (*run).flushLate, (*run).moveFolder, (*run).depose, (*run).readdress, (*run).rebootInTurn,
 	(*run).stutter, (*run).slowLinks, (*run).sale, (*run).surge, (*run).shortenTimeouts, (*run).stage, (*run).forgetMounts,
 	(*run).recoverHastily, (*run).hangDisk, (*run).crawlingDisk, (*run).cutLink, (*run).cutOffClients, (*run).cutPowerDuringChange,
+	(*run).plannedReboot, (*run).plannedRebootOfMany, (*run).plannedRebootAfterWrite,
 }
 
 // crashPoints lie between two steps that recovery must reconcile.
@@ -139,21 +140,6 @@ func (r *run) cutPowerDuringChange() {
 		return nil
 	})
 	r.relocate()
-}
-
-// rebootInTurn is an operator who waits for each node to be ready. Other faults go on meanwhile.
-func (r *run) rebootInTurn() {
-	r.faults++
-	r.Logf("FAULT: the machines reboot in turn")
-	var reboot func(machines []*cluster.Machine)
-	reboot = func(machines []*cluster.Machine) {
-		if len(machines) > 0 {
-			machines[0].LosePower()
-			r.later(r.Between(0, time.Second), machines[0].Start)
-			r.when(r.plan.length, machines[0].Ready, func() { reboot(machines[1:]) })
-		}
-	}
-	reboot(r.Machines)
 }
 
 func (r *run) failSync() {

@@ -28,6 +28,10 @@ func (r *run) planHarm() {
 		r.After(r.Between(0, r.plan.length-time.Millisecond), func() { r.amidChange(func() { r.clone(m) }) })
 		return
 	}
+	if r.Chance(0.3) {
+		r.After(r.Between(0, r.plan.length/2), func() { r.amidChange(func() { r.rollBackOverLoan(m) }) })
+		return
+	}
 	var old *disk.Disk
 	keep, harm := func() { old = m.Disk.Copy() }, func() { r.harm(m, old) }
 	if r.Chance(0.4) {
@@ -53,7 +57,14 @@ func (r *run) planHarm() {
 func (r *run) forgetMajority(m *cluster.Machine, harm func()) {
 	r.divide(r.RangeOf(r.load.AnyKey()).ID, m, func(s *partition) {
 		harm()
-		m.Start()
+		r.joinMinority(m, s)
+	})
+}
+
+// joinMinority starts m, gives it a moment to reach any keepers of its mark, and leaves it alone with a minority.
+func (r *run) joinMinority(m *cluster.Machine, s *partition) {
+	m.Start()
+	r.when(time.Second, func() bool { return !m.HasLoan() }, func() {
 		s.mend()
 		side := append(s.minority, m)
 		r.After(r.Between(time.Second, 5*time.Second), r.undoLater(r.Isolate(side...)))

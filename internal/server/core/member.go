@@ -13,6 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/loan"
 	"github.com/larchkv/larch/internal/cluster/placement"
 	"github.com/larchkv/larch/internal/cluster/readiness"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
@@ -45,6 +46,7 @@ type Member struct {
 	Host       *host.Host
 	Directory  *directory.Directory
 	Readiness  *readiness.Probe
+	Keeper     *loan.Keeper   // has the marks that other nodes have lent to this one
 	Router     *router.Router // runs calls wherever their ranges are led
 	Links      *forward.Links // carries them there
 	Relay      *relay.Network // takes every message round dead links
@@ -92,6 +94,7 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 		Node: m.Node, Store: m.Store, Runtime: rt, Network: network, Mux: cfg.Mux,
 		Liveness: m.Liveness, Directory: m.Directory, Host: m.Host, Logger: cfg.Logger, Tuning: cfg.Rebalancer,
 	})
+	m.Keeper = loan.NewKeeper(m.acceptsTicket)
 	m.Readiness = readiness.Start(readiness.Config{
 		Node: m.Node, Runtime: rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Replicas: m.Host.Replicas,
 		Wanted: func() int { return m.Directory.Fleet().Replicas },

@@ -28,6 +28,8 @@ type Config struct {
 	SegmentBytes int64 // of the log; zero for the default
 
 	MarksDir string // see datadir.MachineMarks
+	// LendMark is asked when the node stops whether it should lend its mark to other nodes. Nil means never.
+	LendMark func() bool
 	// FreeBytesFile lets a test fill a disk without root; see limitedDisk. It is off since a server must go by its real
 	// disk: set it only in such tests. There is no gain to measure. journal/full-disks.md is on what they test.
 	FreeBytesFile string

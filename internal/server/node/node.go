@@ -111,6 +111,10 @@ func run(parent context.Context, cfg Config, tenure *tenure, startAnew, supersed
 		MaxConnections: n.limits.redis, Budget: n.budget,
 		MaxAnswerBytes: maxAnswerBytes(cfg.Host.MemoryBytes),
 	})
+	if interrupted := n.reclaimMark(ctx); interrupted {
+		n.closeListeners()
+		return nil
+	}
 	if err := n.open(startAnew, end); err != nil {
 		n.closeListeners()
 		return err
@@ -284,9 +288,10 @@ func (n *node) stop() error {
 	stopped := make(chan error, 1)
 	go func() {
 		n.transferLeaderships()
+		loan := n.findKeepers()
 		n.closeAPIs()
 		n.runtime.Stop()
-		stopped <- n.core.Close()
+		stopped <- n.closeStore(loan)
 	}()
 	select {
 	case err := <-stopped:

@@ -7,7 +7,7 @@ import (
 )
 
 // The log has readings of the machine's clock, from which a later process knows for how long the node was down.
-// They are of this boot's clock just if the folder is current: any other start voids them, before it sets the mark.
+// They are of this boot's clock just if the folder is current, by a mark that was not lent. Any other start voids them.
 
 // resumeTime finds the Origin, and voids the log's readings unless they are of the same clock.
 func (s *Store) resumeTime(sameClock bool) {

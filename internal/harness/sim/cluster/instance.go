@@ -57,12 +57,16 @@ type instance struct {
 	fetched map[keyspace.RangeID]bool
 }
 
-func begin(m *Machine) *instance {
+// spawn starts a process, which mounts the machine's disk and then runs main.
+func spawn(m *Machine, main func(*instance)) *instance {
 	c := m.cluster
 	l := &instance{machine: m, cluster: c, process: c.Spawn(c.Config.Drift * world.Pick(c.World, -1, 1, 2*c.Float64()-1))}
 	l.process.Latency, l.process.Lag, l.fetched = c.Config.Latency, l.lag, map[keyspace.RangeID]bool{}
 	l.main = l.process.Pool(mainPool, 1)
-	l.main.Submit(sched.Func(l.open))
+	l.main.Submit(sched.Func(func() {
+		l.fs = m.Disk.Mount(l.useDisk)
+		main(l)
+	}))
 	return l
 }
 
@@ -70,7 +74,6 @@ func (l *instance) open() {
 	c, m := l.cluster, l.machine
 	mux := new(peer.Mux)
 	var port *network.Port
-	l.fs = m.Disk.Mount(l.useDisk)
 	before := m.store
 	m.store = 0
 	e, err := core.Open(core.Config{

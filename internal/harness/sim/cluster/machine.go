@@ -58,6 +58,8 @@ type Machine struct {
 	seeds    []*Machine // of a copy that has an address of its own; see Stage
 	instance *instance  // nil while there is no process
 	traps    []*Trap
+
+	poweredOff bool // so a call to it is not even refused
 }
 
 func (m *Machine) String() string {
@@ -116,7 +118,7 @@ func (m *Machine) Start() {
 	if m.instance == nil && !m.Scrapped {
 		m.cluster.Logf("%v starts", m)
 		m.refuse()
-		m.instance = begin(m)
+		m.instance, m.poweredOff = spawn(m, (*instance).reclaimMark), false
 	}
 }
 
@@ -205,7 +207,7 @@ func (m *Machine) reboot() {
 	if m.instance != nil {
 		m.stop()
 	}
-	m.marks = marks{}
+	m.marks, m.poweredOff = marks{}, true
 }
 
 func (m *Machine) stop() {

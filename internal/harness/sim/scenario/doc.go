@@ -32,6 +32,7 @@
 //	reform n1... [background]               larch recover, by an operator who reaches only these; without key=, of all their ranges
 //
 //	kill n1... | shut-down n1 | power-off n1... | start n1... | pause n1 | resume n1
+//	lend n1... | power-down n1...           shut down and lend the mark; the same, and power off, as in a planned reboot
 //	suspend n1|client | wake n1|client      a pause in which the clock stands still too
 //	isolate n1 | cut n1 n2 | heal           cut is one way
 //	partition n1 n2...                      cut these off from the rest

@@ -208,6 +208,16 @@ func (s *story) shutDown(m *cluster.Machine) {
 	s.Require("the node shuts down", limit, func() bool { return m.Process() == nil })
 }
 
+func (s *story) lend(m *cluster.Machine) {
+	m.ShutDownLending(func() {})
+	s.Require("the node shuts down", limit, func() bool { return m.Process() == nil })
+}
+
+func (s *story) powerDown(m *cluster.Machine) {
+	s.lend(m)
+	m.LoseUnsynced()
+}
+
 func suspend(suspended bool) func(*story, line) string {
 	return func(s *story, l line) string {
 		p := s.client.Process

@@ -33,6 +33,7 @@ var verbs = map[string]func(*story, line) string{
 
 	"grow": (*story).grow,
 
+	"power-down": each((*story).powerDown), "lend": each((*story).lend),
 	"shut-down": each((*story).shutDown),
 	"kill":      each(func(_ *story, m *cluster.Machine) { m.Kill() }),
 	"power-off": each(func(_ *story, m *cluster.Machine) { m.LoseUnsynced() }),

@@ -73,7 +73,112 @@ func (x RecoverRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RecoverRequest_Step.Descriptor instead.
 func (RecoverRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24, 0}
+	return file_admin_proto_rawDescGZIP(), []int{26, 0}
+}
+
+// LoanRequest is package loan's Request.
+type LoanRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lender        uint32                 `protobuf:"varint,1,opt,name=lender,proto3" json:"lender,omitempty"`
+	Ticket        uint64                 `protobuf:"fixed64,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Claimant      uint64                 `protobuf:"fixed64,3,opt,name=claimant,proto3" json:"claimant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoanRequest) Reset() {
+	*x = LoanRequest{}
+	mi := &file_admin_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoanRequest) ProtoMessage() {}
+
+func (x *LoanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoanRequest.ProtoReflect.Descriptor instead.
+func (*LoanRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *LoanRequest) GetLender() uint32 {
+	if x != nil {
+		return x.Lender
+	}
+	return 0
+}
+
+func (x *LoanRequest) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *LoanRequest) GetClaimant() uint64 {
+	if x != nil {
+		return x.Claimant
+	}
+	return 0
+}
+
+type LoanReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Granted       bool                   `protobuf:"varint,1,opt,name=granted,proto3" json:"granted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoanReply) Reset() {
+	*x = LoanReply{}
+	mi := &file_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoanReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoanReply) ProtoMessage() {}
+
+func (x *LoanReply) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoanReply.ProtoReflect.Descriptor instead.
+func (*LoanReply) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LoanReply) GetGranted() bool {
+	if x != nil {
+		return x.Granted
+	}
+	return false
 }
 
 type Empty struct {
@@ -84,7 +189,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_admin_proto_msgTypes[0]
+	mi := &file_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -96,7 +201,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[0]
+	mi := &file_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -109,7 +214,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{0}
+	return file_admin_proto_rawDescGZIP(), []int{2}
 }
 
 type Profile struct {
@@ -132,7 +237,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -144,7 +249,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -157,7 +262,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{1}
+	return file_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Profile) GetAddr() string {
@@ -257,7 +362,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +374,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +387,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{2}
+	return file_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Identity) GetProfile() *Profile {
@@ -329,7 +434,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +446,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +459,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PrepareRequest) GetPlan() []byte {
@@ -373,7 +478,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +490,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +503,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BootstrapRequest) GetCluster() uint64 {
@@ -421,7 +526,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +538,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +551,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Welcome) GetCluster() uint64 {
@@ -494,7 +599,7 @@ type DirectoryRequest struct {
 
 func (x *DirectoryRequest) Reset() {
 	*x = DirectoryRequest{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +611,7 @@ func (x *DirectoryRequest) String() string {
 func (*DirectoryRequest) ProtoMessage() {}
 
 func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +624,7 @@ func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRequest.ProtoReflect.Descriptor instead.
 func (*DirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DirectoryRequest) GetWithRanges() bool {
@@ -553,7 +658,7 @@ type DirectoryReply struct {
 
 func (x *DirectoryReply) Reset() {
 	*x = DirectoryReply{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +670,7 @@ func (x *DirectoryReply) String() string {
 func (*DirectoryReply) ProtoMessage() {}
 
 func (x *DirectoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +683,7 @@ func (x *DirectoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryReply.ProtoReflect.Descriptor instead.
 func (*DirectoryReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DirectoryReply) GetCluster() uint64 {
@@ -656,7 +761,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +773,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +786,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Node) GetId() uint32 {
@@ -725,7 +830,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +842,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +855,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Range) GetId() uint64 {
@@ -799,7 +904,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +916,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +929,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -872,7 +977,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +989,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1002,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Summary) GetResp() string {
@@ -1023,7 +1128,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1140,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1153,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Problem) GetWhy() string {
@@ -1078,7 +1183,7 @@ type ReplicaFilter struct {
 
 func (x *ReplicaFilter) Reset() {
 	*x = ReplicaFilter{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1195,7 @@ func (x *ReplicaFilter) String() string {
 func (*ReplicaFilter) ProtoMessage() {}
 
 func (x *ReplicaFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1208,7 @@ func (x *ReplicaFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFilter.ProtoReflect.Descriptor instead.
 func (*ReplicaFilter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReplicaFilter) GetAll() bool {
@@ -1143,7 +1248,7 @@ type ReplicaList struct {
 
 func (x *ReplicaList) Reset() {
 	*x = ReplicaList{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1260,7 @@ func (x *ReplicaList) String() string {
 func (*ReplicaList) ProtoMessage() {}
 
 func (x *ReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1273,7 @@ func (x *ReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaList.ProtoReflect.Descriptor instead.
 func (*ReplicaList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaList) GetReplicas() []*Replica {
@@ -1203,7 +1308,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1320,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1333,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Replica) GetRange() *Range {
@@ -1366,7 +1471,7 @@ type TrafficReport struct {
 
 func (x *TrafficReport) Reset() {
 	*x = TrafficReport{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1483,7 @@ func (x *TrafficReport) String() string {
 func (*TrafficReport) ProtoMessage() {}
 
 func (x *TrafficReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1496,7 @@ func (x *TrafficReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
 func (*TrafficReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TrafficReport) GetRefused() float32 {
@@ -1447,7 +1552,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1564,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1577,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HotKey) GetKey() []byte {
@@ -1508,7 +1613,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1625,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1638,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Bucket) GetStage() string {
@@ -1566,7 +1671,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1683,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1696,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SplitRequest) GetKeys() [][]byte {
@@ -1610,7 +1715,7 @@ type SplitReply struct {
 
 func (x *SplitReply) Reset() {
 	*x = SplitReply{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1727,7 @@ func (x *SplitReply) String() string {
 func (*SplitReply) ProtoMessage() {}
 
 func (x *SplitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1740,7 @@ func (x *SplitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReply.ProtoReflect.Descriptor instead.
 func (*SplitReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SplitReply) GetErrors() []string {
@@ -1654,7 +1759,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1771,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1784,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *VerifyRequest) GetRanges() []uint64 {
@@ -1698,7 +1803,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1815,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1828,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VerifyReply) GetVerdicts() []*Verdict {
@@ -1745,7 +1850,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1757,7 +1862,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1770,7 +1875,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Verdict) GetError() string {
@@ -1815,7 +1920,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1932,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1945,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecoverRequest) GetStep() RecoverRequest_Step {
@@ -1887,7 +1992,7 @@ type RecoverReply struct {
 
 func (x *RecoverReply) Reset() {
 	*x = RecoverReply{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2004,7 @@ func (x *RecoverReply) String() string {
 func (*RecoverReply) ProtoMessage() {}
 
 func (x *RecoverReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2017,7 @@ func (x *RecoverReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReply.ProtoReflect.Descriptor instead.
 func (*RecoverReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecoverReply) GetReplica() *Replica {
@@ -1933,7 +2038,7 @@ type NodeStateRequest struct {
 
 func (x *NodeStateRequest) Reset() {
 	*x = NodeStateRequest{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2050,7 @@ func (x *NodeStateRequest) String() string {
 func (*NodeStateRequest) ProtoMessage() {}
 
 func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2063,7 @@ func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateRequest.ProtoReflect.Descriptor instead.
 func (*NodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *NodeStateRequest) GetNode() uint32 {
@@ -1991,7 +2096,7 @@ type NodeStateReply struct {
 
 func (x *NodeStateReply) Reset() {
 	*x = NodeStateReply{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2108,7 @@ func (x *NodeStateReply) String() string {
 func (*NodeStateReply) ProtoMessage() {}
 
 func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2121,7 @@ func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateReply.ProtoReflect.Descriptor instead.
 func (*NodeStateReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodeStateReply) GetNextTurn() int64 {
@@ -2037,7 +2142,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2154,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2167,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -2097,7 +2202,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2214,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2227,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Token) GetName() string {
@@ -2156,7 +2261,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2273,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2286,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -2211,7 +2316,7 @@ type PutTokenReply struct {
 
 func (x *PutTokenReply) Reset() {
 	*x = PutTokenReply{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2328,7 @@ func (x *PutTokenReply) String() string {
 func (*PutTokenReply) ProtoMessage() {}
 
 func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2341,7 @@ func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenReply.ProtoReflect.Descriptor instead.
 func (*PutTokenReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PutTokenReply) GetVersion() uint64 {
@@ -2271,7 +2376,13 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\x0elarch.admin.v1\"\a\n" +
+	"\vadmin.proto\x12\x0elarch.admin.v1\"Y\n" +
+	"\vLoanRequest\x12\x16\n" +
+	"\x06lender\x18\x01 \x01(\rR\x06lender\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\x06R\x06ticket\x12\x1a\n" +
+	"\bclaimant\x18\x03 \x01(\x06R\bclaimant\"%\n" +
+	"\tLoanReply\x12\x18\n" +
+	"\agranted\x18\x01 \x01(\bR\agranted\"\a\n" +
 	"\x05Empty\"\xb7\x02\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x12\n" +
@@ -2483,10 +2594,11 @@ const file_admin_proto_rawDesc = "" +
 	"\fSetNodeState\x12 .larch.admin.v1.NodeStateRequest\x1a\x1e.larch.admin.v1.NodeStateReply\x12>\n" +
 	"\n" +
 	"ListTokens\x12\x15.larch.admin.v1.Empty\x1a\x19.larch.admin.v1.TokenList\x12J\n" +
-	"\bPutToken\x12\x1f.larch.admin.v1.PutTokenRequest\x1a\x1d.larch.admin.v1.PutTokenReply2F\n" +
+	"\bPutToken\x12\x1f.larch.admin.v1.PutTokenRequest\x1a\x1d.larch.admin.v1.PutTokenReply2\x86\x01\n" +
 	"\n" +
 	"Membership\x128\n" +
-	"\x04Join\x12\x17.larch.admin.v1.Profile\x1a\x17.larch.admin.v1.WelcomeB8Z6github.com/larchkv/larch/internal/server/admin/adminpbb\x06proto3"
+	"\x04Join\x12\x17.larch.admin.v1.Profile\x1a\x17.larch.admin.v1.Welcome\x12>\n" +
+	"\x04Loan\x12\x1b.larch.admin.v1.LoanRequest\x1a\x19.larch.admin.v1.LoanReplyB8Z6github.com/larchkv/larch/internal/server/admin/adminpbb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once
@@ -2501,99 +2613,103 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_admin_proto_goTypes = []any{
 	(RecoverRequest_Step)(0), // 0: larch.admin.v1.RecoverRequest.Step
-	(*Empty)(nil),            // 1: larch.admin.v1.Empty
-	(*Profile)(nil),          // 2: larch.admin.v1.Profile
-	(*Identity)(nil),         // 3: larch.admin.v1.Identity
-	(*PrepareRequest)(nil),   // 4: larch.admin.v1.PrepareRequest
-	(*BootstrapRequest)(nil), // 5: larch.admin.v1.BootstrapRequest
-	(*Welcome)(nil),          // 6: larch.admin.v1.Welcome
-	(*DirectoryRequest)(nil), // 7: larch.admin.v1.DirectoryRequest
-	(*DirectoryReply)(nil),   // 8: larch.admin.v1.DirectoryReply
-	(*Node)(nil),             // 9: larch.admin.v1.Node
-	(*Range)(nil),            // 10: larch.admin.v1.Range
-	(*Member)(nil),           // 11: larch.admin.v1.Member
-	(*Summary)(nil),          // 12: larch.admin.v1.Summary
-	(*Problem)(nil),          // 13: larch.admin.v1.Problem
-	(*ReplicaFilter)(nil),    // 14: larch.admin.v1.ReplicaFilter
-	(*ReplicaList)(nil),      // 15: larch.admin.v1.ReplicaList
-	(*Replica)(nil),          // 16: larch.admin.v1.Replica
-	(*TrafficReport)(nil),    // 17: larch.admin.v1.TrafficReport
-	(*HotKey)(nil),           // 18: larch.admin.v1.HotKey
-	(*Bucket)(nil),           // 19: larch.admin.v1.Bucket
-	(*SplitRequest)(nil),     // 20: larch.admin.v1.SplitRequest
-	(*SplitReply)(nil),       // 21: larch.admin.v1.SplitReply
-	(*VerifyRequest)(nil),    // 22: larch.admin.v1.VerifyRequest
-	(*VerifyReply)(nil),      // 23: larch.admin.v1.VerifyReply
-	(*Verdict)(nil),          // 24: larch.admin.v1.Verdict
-	(*RecoverRequest)(nil),   // 25: larch.admin.v1.RecoverRequest
-	(*RecoverReply)(nil),     // 26: larch.admin.v1.RecoverReply
-	(*NodeStateRequest)(nil), // 27: larch.admin.v1.NodeStateRequest
-	(*NodeStateReply)(nil),   // 28: larch.admin.v1.NodeStateReply
-	(*TokenList)(nil),        // 29: larch.admin.v1.TokenList
-	(*Token)(nil),            // 30: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),  // 31: larch.admin.v1.PutTokenRequest
-	(*PutTokenReply)(nil),    // 32: larch.admin.v1.PutTokenReply
-	nil,                      // 33: larch.admin.v1.DirectoryReply.ShunnedEntry
-	nil,                      // 34: larch.admin.v1.Verdict.SumsEntry
-	nil,                      // 35: larch.admin.v1.TokenList.HeardEntry
-	nil,                      // 36: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	(*LoanRequest)(nil),      // 1: larch.admin.v1.LoanRequest
+	(*LoanReply)(nil),        // 2: larch.admin.v1.LoanReply
+	(*Empty)(nil),            // 3: larch.admin.v1.Empty
+	(*Profile)(nil),          // 4: larch.admin.v1.Profile
+	(*Identity)(nil),         // 5: larch.admin.v1.Identity
+	(*PrepareRequest)(nil),   // 6: larch.admin.v1.PrepareRequest
+	(*BootstrapRequest)(nil), // 7: larch.admin.v1.BootstrapRequest
+	(*Welcome)(nil),          // 8: larch.admin.v1.Welcome
+	(*DirectoryRequest)(nil), // 9: larch.admin.v1.DirectoryRequest
+	(*DirectoryReply)(nil),   // 10: larch.admin.v1.DirectoryReply
+	(*Node)(nil),             // 11: larch.admin.v1.Node
+	(*Range)(nil),            // 12: larch.admin.v1.Range
+	(*Member)(nil),           // 13: larch.admin.v1.Member
+	(*Summary)(nil),          // 14: larch.admin.v1.Summary
+	(*Problem)(nil),          // 15: larch.admin.v1.Problem
+	(*ReplicaFilter)(nil),    // 16: larch.admin.v1.ReplicaFilter
+	(*ReplicaList)(nil),      // 17: larch.admin.v1.ReplicaList
+	(*Replica)(nil),          // 18: larch.admin.v1.Replica
+	(*TrafficReport)(nil),    // 19: larch.admin.v1.TrafficReport
+	(*HotKey)(nil),           // 20: larch.admin.v1.HotKey
+	(*Bucket)(nil),           // 21: larch.admin.v1.Bucket
+	(*SplitRequest)(nil),     // 22: larch.admin.v1.SplitRequest
+	(*SplitReply)(nil),       // 23: larch.admin.v1.SplitReply
+	(*VerifyRequest)(nil),    // 24: larch.admin.v1.VerifyRequest
+	(*VerifyReply)(nil),      // 25: larch.admin.v1.VerifyReply
+	(*Verdict)(nil),          // 26: larch.admin.v1.Verdict
+	(*RecoverRequest)(nil),   // 27: larch.admin.v1.RecoverRequest
+	(*RecoverReply)(nil),     // 28: larch.admin.v1.RecoverReply
+	(*NodeStateRequest)(nil), // 29: larch.admin.v1.NodeStateRequest
+	(*NodeStateReply)(nil),   // 30: larch.admin.v1.NodeStateReply
+	(*TokenList)(nil),        // 31: larch.admin.v1.TokenList
+	(*Token)(nil),            // 32: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),  // 33: larch.admin.v1.PutTokenRequest
+	(*PutTokenReply)(nil),    // 34: larch.admin.v1.PutTokenReply
+	nil,                      // 35: larch.admin.v1.DirectoryReply.ShunnedEntry
+	nil,                      // 36: larch.admin.v1.Verdict.SumsEntry
+	nil,                      // 37: larch.admin.v1.TokenList.HeardEntry
+	nil,                      // 38: larch.admin.v1.PutTokenReply.RemovedAtEntry
 }
 var file_admin_proto_depIdxs = []int32{
-	2,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
-	9,  // 1: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
-	10, // 2: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
-	33, // 3: larch.admin.v1.DirectoryReply.shunned:type_name -> larch.admin.v1.DirectoryReply.ShunnedEntry
-	11, // 4: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
-	10, // 5: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
-	13, // 6: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
-	16, // 7: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
-	10, // 8: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
-	18, // 9: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
-	19, // 10: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
-	24, // 11: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	10, // 12: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	34, // 13: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	4,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
+	11, // 1: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
+	12, // 2: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
+	35, // 3: larch.admin.v1.DirectoryReply.shunned:type_name -> larch.admin.v1.DirectoryReply.ShunnedEntry
+	13, // 4: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
+	12, // 5: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
+	15, // 6: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
+	18, // 7: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
+	12, // 8: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
+	20, // 9: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
+	21, // 10: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
+	26, // 11: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	12, // 12: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	36, // 13: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
 	0,  // 14: larch.admin.v1.RecoverRequest.step:type_name -> larch.admin.v1.RecoverRequest.Step
-	10, // 15: larch.admin.v1.RecoverRequest.range:type_name -> larch.admin.v1.Range
-	10, // 16: larch.admin.v1.RecoverRequest.pieces:type_name -> larch.admin.v1.Range
-	16, // 17: larch.admin.v1.RecoverReply.replica:type_name -> larch.admin.v1.Replica
-	30, // 18: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	35, // 19: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	9,  // 20: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	36, // 21: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	1,  // 22: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	4,  // 23: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	5,  // 24: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	7,  // 25: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	1,  // 26: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	14, // 27: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	1,  // 28: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	20, // 29: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	22, // 30: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	25, // 31: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
-	27, // 32: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	1,  // 33: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	31, // 34: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	2,  // 35: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	3,  // 36: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	1,  // 37: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	1,  // 38: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	8,  // 39: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	12, // 40: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	15, // 41: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	17, // 42: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	21, // 43: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	23, // 44: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	26, // 45: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.RecoverReply
-	28, // 46: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	29, // 47: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	32, // 48: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	6,  // 49: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	36, // [36:50] is the sub-list for method output_type
-	22, // [22:36] is the sub-list for method input_type
+	12, // 15: larch.admin.v1.RecoverRequest.range:type_name -> larch.admin.v1.Range
+	12, // 16: larch.admin.v1.RecoverRequest.pieces:type_name -> larch.admin.v1.Range
+	18, // 17: larch.admin.v1.RecoverReply.replica:type_name -> larch.admin.v1.Replica
+	32, // 18: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	37, // 19: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	11, // 20: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	38, // 21: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	3,  // 22: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	6,  // 23: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	7,  // 24: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	9,  // 25: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	3,  // 26: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
+	16, // 27: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	3,  // 28: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	22, // 29: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	24, // 30: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	27, // 31: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
+	29, // 32: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	3,  // 33: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	33, // 34: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	4,  // 35: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	1,  // 36: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	5,  // 37: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	3,  // 38: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	3,  // 39: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	10, // 40: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	14, // 41: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	17, // 42: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	19, // 43: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	23, // 44: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	25, // 45: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	28, // 46: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.RecoverReply
+	30, // 47: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	31, // 48: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	34, // 49: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	8,  // 50: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	2,  // 51: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	37, // [37:52] is the sub-list for method output_type
+	22, // [22:37] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -2610,7 +2726,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

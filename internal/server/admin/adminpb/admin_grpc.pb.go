@@ -608,6 +608,7 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Membership_Join_FullMethodName = "/larch.admin.v1.Membership/Join"
+	Membership_Loan_FullMethodName = "/larch.admin.v1.Membership/Loan"
 )
 
 // MembershipClient is the client API for Membership service.
@@ -617,6 +618,8 @@ const (
 // Membership is for nodes only: its answers include the directory's secrets.
 type MembershipClient interface {
 	Join(ctx context.Context, in *Profile, opts ...grpc.CallOption) (*Welcome, error)
+	// Loan asks the node to keep the ticket for another node's mark, or to return it.
+	Loan(ctx context.Context, in *LoanRequest, opts ...grpc.CallOption) (*LoanReply, error)
 }
 
 type membershipClient struct {
@@ -637,6 +640,16 @@ func (c *membershipClient) Join(ctx context.Context, in *Profile, opts ...grpc.C
 	return out, nil
 }
 
+func (c *membershipClient) Loan(ctx context.Context, in *LoanRequest, opts ...grpc.CallOption) (*LoanReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LoanReply)
+	err := c.cc.Invoke(ctx, Membership_Loan_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // MembershipServer is the server API for Membership service.
 // All implementations must embed UnimplementedMembershipServer
 // for forward compatibility.
@@ -644,6 +657,8 @@ func (c *membershipClient) Join(ctx context.Context, in *Profile, opts ...grpc.C
 // Membership is for nodes only: its answers include the directory's secrets.
 type MembershipServer interface {
 	Join(context.Context, *Profile) (*Welcome, error)
+	// Loan asks the node to keep the ticket for another node's mark, or to return it.
+	Loan(context.Context, *LoanRequest) (*LoanReply, error)
 	mustEmbedUnimplementedMembershipServer()
 }
 
@@ -656,6 +671,9 @@ type UnimplementedMembershipServer struct{}
 
 func (UnimplementedMembershipServer) Join(context.Context, *Profile) (*Welcome, error) {
 	return nil, status.Error(codes.Unimplemented, "method Join not implemented")
+}
+func (UnimplementedMembershipServer) Loan(context.Context, *LoanRequest) (*LoanReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Loan not implemented")
 }
 func (UnimplementedMembershipServer) mustEmbedUnimplementedMembershipServer() {}
 func (UnimplementedMembershipServer) testEmbeddedByValue()                    {}
@@ -696,6 +714,24 @@ func _Membership_Join_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Membership_Loan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LoanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(MembershipServer).Loan(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Membership_Loan_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(MembershipServer).Loan(ctx, req.(*LoanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Membership_ServiceDesc is the grpc.ServiceDesc for Membership service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -706,6 +742,10 @@ var Membership_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Join",
 			Handler:    _Membership_Join_Handler,
+		},
+		{
+			MethodName: "Loan",
+			Handler:    _Membership_Loan_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

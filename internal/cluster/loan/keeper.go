@@ -1,0 +1,81 @@
+// Package loan carries a node's mark over a planned reboot, in the memory of other nodes.
+//
+// A mark proves that a data folder is current because no image of a disk includes it (package datadir). A reboot
+// loses it, and each replica must then hear from every other member of its range before it votes. To spare them that:
+//
+//  1. A stopping node gives a random ticket to an odd number of live nodes, its keepers (Place).
+//  2. Once its store is closed, it destroys its mark, and only then writes the ticket and what the mark said into its
+//     folder (datadir.Folder.LendMark).
+//  3. The next process shows the ticket to the keepers (Reclaim). Each returns it to one process only. A process that
+//     gets it back from a majority puts the mark on its machine (datadir.Folder.RestoreMark).
+//
+// The invariant is that an incarnation's mark is moved and never copied. An image of the disk from before step 2 has
+// no ticket. Of all the images from after it, one at most gets a majority, and until then none has acknowledged
+// anything more. So the node that continues an incarnation has forgotten nothing. The argument does not mention ranges,
+// and so holds whatever splits or changes of members take place meanwhile.
+//
+// Every failure leaves the folder without a mark, as a crash does.
+package loan
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+// ErrRefused is a keeper's final answer. Any other failure of a call means only that no answer came.
+var ErrRefused = errors.New("the node does not keep that ticket")
+
+// A Request asks a keeper to keep a ticket, or to return it.
+type Request struct {
+	Lender keyspace.NodeID
+	Ticket uint64
+	// Claimant is zero in a request to keep the ticket. Otherwise it is a random number that only the asking process
+	// knows, which can therefore ask again if an answer is lost.
+	Claimant uint64
+}
+
+// A Keeper holds other nodes' tickets, in memory only: on a disk they could be rolled back, and returned twice.
+type Keeper struct {
+	accepts func(lender keyspace.NodeID) bool
+
+	mu sync.Mutex
+	// kept has the latest ticket of each lender. Its Claimant is zero until it has been returned, and then never changes.
+	kept map[keyspace.NodeID]Request
+}
+
+// NewKeeper returns a Keeper with no tickets. It takes one only from a lender that accepts allows, which bounds them.
+func NewKeeper(accepts func(lender keyspace.NodeID) bool) *Keeper {
+	return &Keeper{accepts: accepts, kept: map[keyspace.NodeID]Request{}}
+}
+
+// Serve grants a request, or returns ErrRefused. It does not block.
+func (k *Keeper) Serve(q Request) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if q.Claimant == 0 {
+		return k.keep(q)
+	}
+	return k.giveBack(q)
+}
+
+func (k *Keeper) keep(q Request) error {
+	if !k.accepts(q.Lender) {
+		return ErrRefused
+	}
+	if k.kept[q.Lender].Ticket != q.Ticket { // a repeat must not make a returned ticket good again
+		k.kept[q.Lender] = q
+	}
+	return nil
+}
+
+func (k *Keeper) giveBack(q Request) error {
+	kept, ok := k.kept[q.Lender]
+	returnedToAnother := kept.Claimant != 0 && kept.Claimant != q.Claimant
+	if !ok || kept.Ticket != q.Ticket || returnedToAnother {
+		return ErrRefused
+	}
+	k.kept[q.Lender] = q
+	return nil
+}

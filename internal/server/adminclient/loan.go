@@ -1,0 +1,33 @@
+package adminclient
+
+import (
+	"context"
+	"strings"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/larchkv/larch/internal/cluster/loan"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/storage/datadir"
+)
+
+// Loan takes a request to a keeper. Only a node may call it.
+// An address at which nothing listens counts as loan.ErrRefused, since tickets end with their keeper's process.
+func (c *Client) Loan(ctx context.Context, cluster uint64, keeper datadir.Keeper, q loan.Request) error {
+	conn, err := c.conn(keeper.Addr)
+	if err != nil {
+		return err
+	}
+	ctx = metadata.AppendToOutgoingContext(ctx, adminpb.AddresseeKey, adminpb.Addressee(cluster, keeper.Node))
+	ctx, cancel := context.WithTimeout(ctx, loan.CallTimeout)
+	defer cancel()
+	request := &adminpb.LoanRequest{Lender: uint32(q.Lender), Ticket: q.Ticket, Claimant: q.Claimant}
+	switch reply, err := adminpb.NewMembershipClient(conn).Loan(ctx, request); {
+	case reply.GetGranted():
+		return nil
+	case err == nil || strings.Contains(err.Error(), "connection refused"):
+		return loan.ErrRefused
+	default:
+		return explain(keeper.Addr, err)
+	}
+}

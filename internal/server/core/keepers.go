@@ -1,0 +1,39 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/storage/datadir"
+)
+
+// KeeperCandidates returns the nodes to which this one could lend its mark, the likeliest to outlast its reboot first:
+// those in other zones, since a zone may be rebooted all at once, and then those that have been in touch the longest.
+func (m *Member) KeeperCandidates() (candidates []datadir.Keeper) {
+	fleet, neighbours := m.Directory.Fleet(), m.Liveness.All()
+	nodes := slices.DeleteFunc(slices.Clone(fleet.Nodes), func(n directory.Node) bool {
+		heard := neighbours[n.ID].Live && neighbours[n.ID].Boot != 0
+		return !heard || neighbours[n.ID].Leaving || n.State == directory.Removed
+	})
+	self, _ := fleet.Node(m.Node)
+	zoneRank := func(n directory.Node) int {
+		if n.Zone == self.Zone {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(nodes, func(a, b directory.Node) int {
+		return cmp.Or(zoneRank(a)-zoneRank(b), cmp.Compare(neighbours[a.ID].Since, neighbours[b.ID].Since))
+	})
+	for _, n := range nodes {
+		candidates = append(candidates, datadir.Keeper{Node: n.ID, Addr: n.Addr})
+	}
+	return candidates
+}
+
+// acceptsTicket is false while this node is stopping, so the nodes of a cluster that stops as a whole keep their marks.
+func (m *Member) acceptsTicket(lender keyspace.NodeID) bool {
+	return m.belongs(lender) && !m.Host.Health().Leaving
+}

@@ -1,0 +1,103 @@
+package datadir
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+// loanFile exists from when a folder's mark is lent until the folder has next been opened.
+const loanFile = "LOAN"
+
+// A Loan says how a stopped node can get back the mark that it has lent over a reboot. Package loan has the protocol.
+type Loan struct {
+	Lender  Identity
+	Ticket  uint64
+	Keepers []Keeper
+	// Progress is what the mark said when it was destroyed. LendMark fills it in.
+	Progress Progress
+}
+
+// A Keeper is a node that has a Loan's ticket in its memory. It cannot change its address without forgetting that.
+type Keeper struct {
+	Node keyspace.NodeID
+	Addr string
+}
+
+// LendMark moves the mark of a closed store from the machine into a loan, whose keepers must have the ticket already.
+//
+// The mark is destroyed before the ticket reaches the disk, and is not put back after a failure. So every image
+// of the folder that has the ticket also has all that the store acknowledged, until the ticket is used.
+func (d Folder) LendMark(marks Marks, loan Loan) error {
+	return d.withMark(marks, loan, func(mark Mark) error {
+		loan.Progress = mark.Get()
+		blank := loan.Progress
+		blank.Incarnation = 0 // one word changes, so a kill cannot leave a weaker mark
+		mark.Set(blank)
+		data, err := json.Marshal(loan)
+		if err != nil {
+			return err
+		}
+		return d.WriteFile(loanFile, data)
+	})
+}
+
+// OutstandingLoan returns the loan that a node should reclaim before it opens the folder, or nil if there is none.
+func (d Folder) OutstandingLoan(marks Marks) (outstanding *Loan, err error) {
+	data, err := d.ReadFile(loanFile)
+	if data == nil {
+		return nil, err
+	}
+	var loan Loan
+	if err := json.Unmarshal(data, &loan); err != nil {
+		return nil, fmt.Errorf("reading %s: %w", d.path(loanFile), err)
+	}
+	err = d.withMark(marks, loan, func(mark Mark) error {
+		if loan.isNewerThan(mark) {
+			outstanding = &loan
+		}
+		return nil
+	})
+	return outstanding, err
+}
+
+// RestoreMark gives the machine the mark of a loan that a majority of its keepers have returned to this process.
+// Open then compares the folder with that mark, as after any restart.
+func (d Folder) RestoreMark(marks Marks, loan Loan) error {
+	return d.withMark(marks, loan, func(mark Mark) error {
+		if loan.isNewerThan(mark) {
+			mark.Set(loan.Progress)
+		}
+		return nil
+	})
+}
+
+// isNewerThan is false if the store has run on this machine since the loan. The machine's mark then knows better.
+func (l Loan) isNewerThan(mark Mark) bool { return l.Progress.Incarnation > mark.Get().Incarnation }
+
+// withMark calls use with the lender's mark, while no other process can open the folder.
+func (d Folder) withMark(marks Marks, loan Loan, use func(Mark) error) error {
+	lock, err := d.FS.Lock(d.path(lockFile))
+	if err != nil {
+		return fmt.Errorf("the data folder %s is in use by another process (%w)", d.Dir, err)
+	}
+	mark, err := marks.Open(loan.Lender.Store.Disk)
+	if err != nil {
+		return errors.Join(err, lock.Close())
+	}
+	return errors.Join(use(mark), mark.Close(), lock.Close())
+}
+
+// markWasLent reports whether the log's clock readings may be from before a reboot, though the folder is at its mark.
+func (s *Store) markWasLent() bool { return s.exists(loanFile) }
+
+// endLoan is called once those readings are durably void. The removal need not be durable: either the ticket has
+// been used, or the folder has left the incarnation of which the loan speaks.
+func (s *Store) endLoan() error {
+	if !s.markWasLent() {
+		return nil
+	}
+	return s.FS.Remove(s.path(loanFile))
+}
