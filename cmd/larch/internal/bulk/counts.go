@@ -28,19 +28,20 @@ var (
 // parseCount reads a trimmed cell. Every notation that the user allows, and in which the cell is a number, must give
 // the same whole number. So 12,00 and 1,250.00 are clear, and 1.000 is not.
 func parseCount(cell, decimalMark string) (int64, error) {
-	whole, fraction, valid := cell, "", allDigits(cell)
-	if !valid {
-		for _, n := range notations {
-			if decimalMark != "" && decimalMark != n.decimalMark {
-				continue
-			}
-			w, f, ok := n.split(strings.TrimPrefix(cell, "+"))
-			if ok && valid && w != whole {
-				return 0, fmt.Errorf("the count %.40q may have decimals or thousands: "+
-					"say which mark comes before decimals, with --decimal-mark . or --decimal-mark ,", cell)
-			} else if ok {
-				whole, fraction, valid = w, f, true
-			}
+	if count, err := strconv.Atoi(cell); err == nil && count >= 0 {
+		return int64(count), nil
+	}
+	whole, fraction, valid := "", "", false
+	for _, n := range notations {
+		if decimalMark != "" && decimalMark != n.decimalMark {
+			continue
+		}
+		w, f, ok := n.split(cell)
+		if ok && valid && w != whole {
+			return 0, fmt.Errorf("the count %.40q may have decimals or thousands: "+
+				"say which mark comes before decimals, with --decimal-mark . or --decimal-mark ,", cell)
+		} else if ok {
+			whole, fraction, valid = w, f, true
 		}
 	}
 	count, err := strconv.ParseInt(whole, 10, 64)

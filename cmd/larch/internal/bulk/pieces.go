@@ -40,13 +40,11 @@ func newCutter(file io.Reader, format Format, size int) *cutter {
 
 // next must not be called after it has returned the last piece.
 func (c *cutter) next() (piece, error) {
-	buffer := make([]byte, c.size)
-	kept := copy(buffer, c.rest)
-	read, err := io.ReadFull(c.text, buffer[kept:])
-	p := piece{text: buffer[:kept+read], above: c.lines, last: err == io.EOF || err == io.ErrUnexpectedEOF}
-	if err != nil && !p.last {
+	buffer, last, err := c.fill()
+	if err != nil {
 		return piece{}, err
 	}
+	p := piece{text: buffer, above: c.lines, last: last}
 	if !c.format.ExactKeys {
 		replaceLoneReturns(p.text, p.last)
 	}
@@ -62,6 +60,25 @@ func (c *cutter) next() (piece, error) {
 	p.lines = bytes.Count(p.text, newline)
 	c.lines += p.lines
 	return p, nil
+}
+
+// fill returns the rest and what follows it, up to the size of a piece. A small file gets a small buffer.
+func (c *cutter) fill() (buffer []byte, last bool, err error) {
+	buffer = c.rest
+	for err == nil && len(buffer) < c.size {
+		size := c.size
+		if len(buffer) == 0 {
+			size = min(size, readBytes)
+		}
+		larger := make([]byte, size)
+		var read int
+		read, err = io.ReadFull(c.text, larger[copy(larger, buffer):])
+		buffer = larger[:len(buffer)+read]
+	}
+	if err == io.EOF || err == io.ErrUnexpectedEOF {
+		return buffer, true, nil
+	}
+	return buffer, false, err
 }
 
 // endsWithLine reports whether the file, as far as the end of p, ends with a line's end.

@@ -37,7 +37,8 @@ func (l *layout) parse(from piece, rows *sorter) (Notes, error) {
 		text = bytes.ReplaceAll(text, []byte("\n"+byteOrderMark), newline)
 	}
 	in := newCSVReader(text, l.separator)
-	in.TrimLeadingSpace = in.TrimLeadingSpace && !l.ExactKeys
+	// Only a quote needs the reader to drop the space before it. Other cells are trimmed below, where that is noted.
+	in.TrimLeadingSpace = in.TrimLeadingSpace && !l.ExactKeys && bytes.Contains(text, []byte(` "`))
 	for {
 		start := in.InputOffset()
 		cells, err := in.Read()
@@ -82,7 +83,7 @@ func (p *parser) add(cells []string) error {
 	if err != nil {
 		return err
 	}
-	key, tidied := p.rows.nextKey(), false
+	tidied := false
 	for _, part := range p.key {
 		text := part.text
 		if text == "" {
@@ -95,15 +96,14 @@ func (p *parser) add(cells []string) error {
 		if text == "" {
 			return fmt.Errorf("the row has a count, but nothing under %q to make its key of", p.columns[part.column])
 		}
-		key = append(key, text...)
+		p.rows.extendKey(text)
 	}
-	if len(key) > command.MaxKeyBytes {
-		return fmt.Errorf("a key must be 1 to %d bytes long, not %d", command.MaxKeyBytes, len(key))
+	if size := p.rows.add(count, p.line); size > command.MaxKeyBytes {
+		return fmt.Errorf("a key must be 1 to %d bytes long, not %d", command.MaxKeyBytes, size)
 	}
 	if tidied {
 		p.noteTidied(cells)
 	}
-	p.rows.add(key, count, p.line)
 	return nil
 }
 

@@ -2,75 +2,115 @@ package bulk
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
+// fewRows are sorted by comparing them, which costs less than a pass over all the buckets.
+const fewRows = 16
+
 // sorter puts the rows of one piece in key order. Its rows have no pointers, so the garbage collector passes them by.
 type sorter struct {
-	keys []byte // one after another
-	rows []sortedRow
+	keys        []byte // one after another, and then as much of the next as has been given
+	rows, spare []sortedRow
+	disordered  bool // some key is less than the one before it
 }
 
 type sortedRow struct {
-	// abbreviation is the eight bytes of the key that follow the start which all keys share.
-	// It decides most comparisons without a visit to the keys.
-	abbreviation uint64
-	start, end   int // of the key, in keys
-	count        int64
-	line         int
+	start, end uint32 // of the key, in keys
+	count      int64
+	line       int
 }
 
+// sorters has empty ones, with the room that earlier pieces needed.
+var sorters = sync.Pool{New: func() any { return new(sorter) }}
+
+// newSorter returns a sorter with room for a piece. It must be released.
 func newSorter(p piece) *sorter {
-	return &sorter{keys: make([]byte, 0, len(p.text)), rows: make([]sortedRow, 0, p.lines+1)}
+	s := sorters.Get().(*sorter)
+	s.keys, s.rows = slices.Grow(s.keys, len(p.text)), slices.Grow(s.rows, p.lines+1)
+	return s
 }
 
-// nextKey returns an empty buffer in which to build the key for the next call of add.
-func (s *sorter) nextKey() []byte { return s.keys[len(s.keys):] }
+func (s *sorter) release() {
+	s.keys, s.rows, s.disordered = s.keys[:0], s.rows[:0], false
+	sorters.Put(s)
+}
 
-func (s *sorter) add(key []byte, count int64, line int) {
-	start := len(s.keys)
-	s.keys = append(s.keys, key...)
-	s.rows = append(s.rows, sortedRow{start: start, end: len(s.keys), count: count, line: line})
+// extendKey adds text to the key of the next row.
+func (s *sorter) extendKey(text string) { s.keys = append(s.keys, text...) }
+
+// add completes a row, and returns the length of its key.
+func (s *sorter) add(count int64, line int) int {
+	r := sortedRow{end: uint32(len(s.keys)), count: count, line: line}
+	if len(s.rows) > 0 {
+		before := s.rows[len(s.rows)-1]
+		r.start = before.end
+		s.disordered = s.disordered || bytes.Compare(s.key(r), s.key(before)) < 0
+	}
+	s.rows = append(s.rows, r)
+	return len(s.key(r))
 }
 
 func (s *sorter) key(r sortedRow) []byte { return s.keys[r.start:r.end] }
 
-func (s *sorter) compare(a, b sortedRow) int {
-	if a.abbreviation != b.abbreviation {
-		return cmp.Compare(a.abbreviation, b.abbreviation)
-	}
-	return cmp.Or(bytes.Compare(s.key(a), s.key(b)), a.line-b.line)
-}
-
-// abbreviate needs at least one row.
-func (s *sorter) abbreviate() {
-	shared := s.key(s.rows[0])
-	for _, r := range s.rows {
-		for !bytes.HasPrefix(s.key(r), shared) {
-			shared = shared[:len(shared)-1]
-		}
-	}
-	for i, r := range s.rows {
-		var next [8]byte
-		copy(next[:], s.key(r)[len(shared):])
-		s.rows[i].abbreviation = binary.BigEndian.Uint64(next[:])
-	}
-}
-
+// writeTo flushes w, which would otherwise go on referring to the sorter's keys.
 func (s *sorter) writeTo(w *runWriter) error {
-	if !slices.IsSortedFunc(s.rows, s.compare) {
-		s.abbreviate()
-		slices.SortFunc(s.rows, s.compare)
+	if s.disordered {
+		s.spare = slices.Grow(s.spare[:0], len(s.rows))[:len(s.rows)]
+		s.sort(s.rows, 0)
 	}
 	for _, r := range s.rows {
 		if err := w.add(row{client.Count{Key: wire.View(s.key(r)), OnHand: r.count}, r.line}); err != nil {
 			return err
 		}
 	}
-	return nil
+	return w.flush()
+}
+
+// sort orders rows whose keys agree in their first depth bytes, and keeps equal keys in the order of their lines.
+// It is a radix sort, since keys share long stretches that each comparison would read again.
+func (s *sorter) sort(rows []sortedRow, depth int) {
+	if len(rows) <= fewRows {
+		slices.SortStableFunc(rows, func(a, b sortedRow) int { return bytes.Compare(s.key(a), s.key(b)) })
+		return
+	}
+	shared := s.key(rows[0])[depth:]
+	for i := 1; i < len(rows) && len(shared) > 0; i++ {
+		for !bytes.HasPrefix(s.key(rows[i])[depth:], shared) {
+			shared = shared[:len(shared)-1]
+		}
+	}
+	depth += len(shared)
+
+	var next [1 + 256]int32 // for each bucket: its size, and then where its next row goes
+	for _, r := range rows {
+		next[s.bucket(r, depth)]++
+	}
+	var total int32
+	for b, size := range next {
+		next[b], total = total, total+size
+	}
+	for _, r := range rows {
+		b := s.bucket(r, depth)
+		s.spare[next[b]] = r
+		next[b]++
+	}
+	copy(rows, s.spare)
+	for b := 1; b < len(next); b++ {
+		if bucket := rows[next[b-1]:next[b]]; len(bucket) > 1 {
+			s.sort(bucket, depth+1)
+		}
+	}
+}
+
+// bucket is zero for a key that ends at this depth, and otherwise one more than its byte there.
+func (s *sorter) bucket(r sortedRow, depth int) int {
+	if key := s.key(r); depth < len(key) {
+		return 1 + int(key[depth])
+	}
+	return 0
 }

@@ -111,6 +111,7 @@ func (s *Source) sortPieces(ctx context.Context, file *cutter) ([][]block, error
 			notes = append(notes, noted)
 			wanted := yield(func(w *runWriter) (err error) {
 				rows := newSorter(p)
+				defer rows.release()
 				if *noted, err = layout.parse(p, rows); err != nil {
 					return err
 				}
