@@ -149,8 +149,9 @@ def check_import(cluster, verdicts):
     load("i/a,1\ni/b,2\ni/a,3\n", False, naming="line 3")
     play(cluster, verdicts, [("RANGE i/ i0", []), ("SET i/plain v", OK), ("STOCK.ADD i/held 9 a", 9),
                              (f"STOCK.RESERVE i/held h 5 {HOUR}", 4)])
-    load("i/plain,1\ni/held,4\ni/a,7\n", False, naming="line 2")
-    play(cluster, verdicts, [("RANGE i/ i0", [["i/a", [7, 0]], ["i/held", [9, 5]], ["i/plain", "v"]])])
+    load("i/plain,1\ni/held,4\ni/a,7\n", False, naming='line 2: "i/held" is short')
+    play(cluster, verdicts, [("RANGE i/ i0", [["i/a", [7, 0]], ["i/held", [5, 5]], ["i/plain", "v"]]),
+                             ("STOCK.GET i/held SHORT", [5, 5, 1])])
     rows = 'key,on_hand\ni/held,6\n"i/a,b",3\n'
     load(rows, True)
     play(cluster, verdicts, [("STOCK.GET i/held", [6, 5]), ("STOCK.ADD i/a,b -1 a", 2)])

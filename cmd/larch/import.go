@@ -80,7 +80,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 	}
 	outcome, err := bulk.Import(ctx, cluster, source, bulk.Options{
 		Again: c.Again, Progress: bar.show,
-		Unset:   func(p bulk.LineError) { bar.clear(); fmt.Fprintln(problems, p) },
+		Problem: func(p bulk.LineError) { bar.clear(); fmt.Fprintln(problems, p) },
 		Prepare: func(ctx context.Context) error { return c.split(ctx, source) },
 	})
 	bar.clear()

@@ -14,7 +14,7 @@ import (
 func printImport(o bulk.Outcome, rate int64) {
 	printNotes(o.Notes)
 	if o.Unlisted > 0 {
-		fmt.Fprintf(stdout, "%s more rows were not set, and were named by the run that sent them.\n",
+		fmt.Fprintf(stdout, "%s more rows were not set or are short, and were named by the run that sent them.\n",
 			humanize.Comma(o.Unlisted))
 	}
 	fmt.Fprintf(stdout, "Imported %s of %s rows", humanize.Comma(o.Imported), humanize.Comma(o.Rows))
@@ -22,6 +22,10 @@ func printImport(o bulk.Outcome, rate int64) {
 		fmt.Fprintf(stdout, ", %s a second", humanize.Comma(rate))
 	}
 	fmt.Fprintln(stdout, ".")
+	if o.Short > 0 {
+		fmt.Fprintf(stdout, "%s came up short. Holds stand, and such a key has nothing to reserve until that is made good.\n",
+			plural(int(o.Short), "row"))
+	}
 	if o.Earlier > 0 && !o.FinishedEarlier {
 		fmt.Fprintf(stdout, "An earlier, unfinished run had done %s, which were not set again.\n", humanize.Comma(o.Earlier))
 	}

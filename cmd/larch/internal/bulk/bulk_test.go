@@ -205,7 +205,7 @@ func (s shop) killedRun(source *Source, left time.Duration) *importer {
 
 // importNaming returns the lines that an import says are not set.
 func (s shop) importNaming(source *Source) (o Outcome, lines []int) {
-	o, err := Import(s.Context(), s.Client, source, Options{Unset: func(p LineError) { lines = append(lines, p.Line) }})
+	o, err := Import(s.Context(), s.Client, source, Options{Problem: func(p LineError) { lines = append(lines, p.Line) }})
 	s.must(err)
 	slices.Sort(lines)
 	return o, lines
@@ -383,6 +383,39 @@ func TestRefusedRowsAreListed(t *testing.T) {
 	}
 	if got := s.export(); !strings.HasPrefix(got, "key,on_hand\n\"a,\"\"b\",1\n") || strings.Contains(got, "plain") {
 		t.Errorf("exported %q", got)
+	}
+}
+
+func TestARowBelowWhatIsHeldIsForcedAndNamed(t *testing.T) {
+	t.Parallel()
+	s, source := openShop(t), checked(t, "cups,3\npots,4\n")
+	s.must(s.StockSet(t.Context(), "cups", 9, ""))
+	_, err := s.Reserve(t.Context(), "cups", "cart", 5, time.Hour)
+	s.must(err)
+	if p, err := DryRun(t.Context(), s.Client, source, false); err != nil || p.Short != 1 || p.Changed != 1 {
+		t.Errorf("the dry run: %+v, %v", p, err)
+	}
+	for run := range 2 {
+		o, named := s.importNaming(source)
+		if o.Short != 1 || o.Imported+o.Earlier != 2 || !slices.Equal(named, []int{1}) {
+			t.Errorf("run %d named %v: %+v", run, named, o)
+		}
+	}
+	if got, err := s.StockGet(t.Context(), "cups"); got != (client.Stock{OnHand: 5, Held: 5, Shortfall: 2}) {
+		t.Errorf("cups has %+v, %v", got, err)
+	}
+	if got := s.export(); got != exportHeader+"cups,3\npots,4\n" {
+		t.Errorf("exported %q", got)
+	}
+}
+
+func TestAnImportDoesNotGoOnInAnotherManner(t *testing.T) {
+	t.Parallel()
+	s, text := openShop(t), catalogue("k", 3*blockRows-1)+" z,1\n"
+	s.killedRun(checked(t, text), resumeLimit)
+	_, err := Import(t.Context(), s.Client, checkedAs(t, Format{ExactKeys: true}, text), Options{})
+	if !errors.Is(err, ErrOtherRecord) {
+		t.Errorf("blocks of other rows were taken for the same: %v", err)
 	}
 }
 

@@ -15,6 +15,10 @@ const (
 	writeBytes = 4000
 )
 
+// counted returns what a stock-take would find. The count on hand is more than that while a key is short, since it
+// covers the holds; restoring that count would put on sale units that are not there.
+func counted(s client.Stock) int64 { return s.OnHand - s.Shortfall }
+
 // Export writes the stock records of a scan in the form that Import reads, and
 // counts them. Plain values and holds are left out.
 //
@@ -38,7 +42,7 @@ func Export(w io.Writer, scan iter.Seq2[client.Row, error]) (rows int64, err err
 			unsent = slices.Delete(unsent, 0, lastComma)
 		}
 		lastComma = len(unsent)
-		unsent = append(strconv.AppendInt(unsent, r.Stock.OnHand, 10), '\n')
+		unsent = append(strconv.AppendInt(unsent, max(0, counted(*r.Stock)), 10), '\n')
 		rows++
 	}
 	_, err = w.Write(unsent)

@@ -281,7 +281,7 @@ func TestFilesOfMuchTheSameKeysSplitOnce(t *testing.T) {
 }
 
 func BenchmarkCheck(b *testing.B) {
-	for _, rows := range []int{100, 100_000, 5_000_000} {
+	for _, rows := range []int{100, 10_000, 100_000, 1_000_000, 5_000_000} {
 		lines := make([]string, rows)
 		for i := range lines {
 			lines[i] = fmt.Sprintf("big/s%03d/p%08d,%d\n", i/22223, i%22223, 20+i%200)

@@ -32,8 +32,8 @@ type Options struct {
 	Prepare func(context.Context) error
 	// Progress, if set, is told often how many rows are behind it.
 	Progress func(rows int64)
-	// Unset, if set, is told of every row that this run or an earlier one has not set. Calls do not overlap.
-	Unset func(LineError)
+	// Problem, if set, is told of every doubtful, refused or short row, also of earlier runs. Calls do not overlap.
+	Problem func(LineError)
 }
 
 // Outcome counts what became of a file's rows.
@@ -47,13 +47,15 @@ type Outcome struct {
 	Doubtful int64 `json:"doubtful"`
 	// Refused rows were not set, by this run or an earlier one.
 	Refused int64 `json:"refused"`
-	// Unlisted is how many of those only an earlier run has named, since the record had no room for them.
+	// Short rows were set below what their keys have held, by this run or an earlier one. The holds stand.
+	Short int64 `json:"short"`
+	// Unlisted is how many refused or short rows only an earlier run has named, since the record had no room for them.
 	Unlisted int64 `json:"unlisted"`
 	// FinishedEarlier says that an earlier run had dealt with every row, so that this one sent nothing.
 	FinishedEarlier bool `json:"finished_earlier"`
 	// Begun says that the cluster may have a record of this stock-take, from this run or an earlier one.
 	Begun bool `json:"-"`
-	// Problems lists some of the doubtful and refused rows.
+	// Problems lists some of the doubtful, refused and short rows.
 	Problems []LineError `json:"problems"`
 	Notes
 }
@@ -69,7 +71,7 @@ type importer struct {
 	Options
 
 	mu       sync.Mutex
-	answered map[int][]stretch // the blocks that the record has yet to pass, and their rows that were not set
+	answered map[int][]stretch // the blocks that the record has yet to pass, and their problems
 	outcome  Outcome
 }
 
@@ -96,15 +98,15 @@ func (m *importer) recall() error {
 	rec := m.record
 	m.outcome = Outcome{
 		Rows: m.source.Rows, Earlier: countRows(m.source.blocks[:rec.Done]) - rec.Unlisted,
-		Refused: rec.Unlisted, Unlisted: rec.Unlisted, FinishedEarlier: rec.finished(),
-		Problems: []LineError{}, Notes: m.source.Notes,
+		Refused: rec.Unlisted, Short: rec.UnlistedShort, Unlisted: rec.Unlisted + rec.UnlistedShort,
+		FinishedEarlier: rec.finished(), Problems: []LineError{}, Notes: m.source.Notes,
 	}
-	for _, s := range rec.Unset {
+	for _, s := range rec.Problems {
 		rows, err := m.source.spool.read(m.source.blocks[s.Block])
 		if err != nil {
 			return err
 		}
-		m.outcome.Earlier -= int64(s.Rows)
+		m.outcome.Earlier -= s.unset()
 		m.report(s, rows)
 	}
 	return nil
@@ -174,9 +176,9 @@ func (m *importer) sendUpTo(ctx context.Context, end int, inDoubt bool) error {
 func (m *importer) save() error {
 	rec := m.record
 	m.mu.Lock()
-	for unset, ok := m.answered[rec.Done]; ok; unset, ok = m.answered[rec.Done] {
+	for problems, ok := m.answered[rec.Done]; ok; problems, ok = m.answered[rec.Done] {
 		delete(m.answered, rec.Done)
-		rec.pass(unset)
+		rec.pass(problems)
 	}
 	m.mu.Unlock()
 	return rec.save()
@@ -190,21 +192,21 @@ func (m *importer) send(i int, inDoubt bool) error {
 	if err != nil {
 		return err
 	}
-	var unset []stretch
+	var problems []stretch
 	for from := 0; from < len(rows); {
 		res, err := m.load(rows[from:])
 		switch {
 		case errors.Is(err, client.ErrExpired) && inDoubt:
-			unset, from = append(unset, stretch{i, from, len(rows) - from, tooLate}), len(rows)
+			problems, from = append(problems, stretch{i, from, len(rows) - from, tooLate}), len(rows)
 		case errors.Is(err, client.ErrExpired): // the next run settles what is in doubt, and sends the rest in time
 			return errors.New("this run has outlasted its deadline")
 		case err != nil:
 			return fmt.Errorf("line %d: %w", rows[from].line, err)
 		default:
-			unset, from = appendRefused(unset, i, from, res), from+int(res.N)
+			problems, from = appendProblems(problems, i, from, res), from+int(res.N)
 		}
 	}
-	m.tally(i, rows, unset)
+	m.tally(i, rows, problems)
 	return nil
 }
 
@@ -214,7 +216,7 @@ func (m *importer) load(rows []row) (client.Result, error) {
 	for i, r := range rows {
 		counts[i] = r.Count
 	}
-	op := client.StockLoadUntil(counts, m.record.ID, m.record.Until)
+	op := client.StockLoadUntil(counts, m.record.ID, m.record.Until).Force()
 	for began := time.Now(); ; time.Sleep(retryDelay) {
 		res, err := m.cluster.Do(context.Background(), op)
 		if err == nil && (res.N < 1 || res.N > int64(len(rows))) {
@@ -226,33 +228,34 @@ func (m *importer) load(rows []row) (client.Result, error) {
 	}
 }
 
-// appendRefused adds the rows that a load refused. It began at a place in a block.
-func appendRefused(unset []stretch, block, from int, res client.Result) []stretch {
+// appendProblems adds the rows that a load refused or left short. The load began at a place in a block.
+func appendProblems(problems []stretch, block, from int, res client.Result) []stretch {
 	for i := range int(res.N) {
-		err := res.Refusal(i)
-		if err == nil {
+		why, last := short, len(problems)-1
+		if err := res.Refusal(i); err != nil {
+			why = whyRefused(err)
+		} else if !res.Short(i) {
 			continue
 		}
-		why, last := whyRefused(err), len(unset)-1
-		if last >= 0 && unset[last].Why == why && unset[last].From+unset[last].Rows == from+i {
-			unset[last].Rows++
+		if last >= 0 && problems[last].Why == why && problems[last].From+problems[last].Rows == from+i {
+			problems[last].Rows++
 		} else {
-			unset = append(unset, stretch{block, from + i, 1, why})
+			problems = append(problems, stretch{block, from + i, 1, why})
 		}
 	}
-	return unset
+	return problems
 }
 
 // tally counts what became of a block's rows.
-func (m *importer) tally(block int, rows []row, unset []stretch) {
+func (m *importer) tally(block int, rows []row, problems []stretch) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.outcome.Imported += int64(len(rows))
-	for _, s := range unset {
-		m.outcome.Imported -= int64(s.Rows)
+	for _, s := range problems {
+		m.outcome.Imported -= s.unset()
 		m.report(s, rows)
 	}
-	m.answered[block] = unset
+	m.answered[block] = problems
 	if m.Progress != nil {
 		m.Progress(m.outcome.Settled())
 	}
@@ -261,9 +264,12 @@ func (m *importer) tally(block int, rows []row, unset []stretch) {
 // report counts and names a stretch of a block's rows.
 func (m *importer) report(s stretch, rows []row) {
 	o := &m.outcome
-	if s.Why == tooLate {
+	switch s.Why {
+	case tooLate:
 		o.Doubtful += int64(s.Rows)
-	} else {
+	case short:
+		o.Short += int64(s.Rows)
+	default:
 		o.Refused += int64(s.Rows)
 	}
 	for _, r := range rows[s.From : s.From+s.Rows] {
@@ -271,23 +277,25 @@ func (m *importer) report(s stretch, rows []row) {
 		if len(o.Problems) < maxListed {
 			o.Problems = append(o.Problems, problem)
 		}
-		if m.Unset != nil {
-			m.Unset(problem)
+		if m.Problem != nil {
+			m.Problem(problem)
 		}
 	}
 }
 
-// reason is why a row was not set, as a record has it.
+// reason is why a row is named to the user, as a record has it.
 type reason string
 
 const (
-	tooMuchHeld reason = "held"
+	short       reason = "short"
+	tooMuchHeld reason = "held" // in the records of builds that did not force
 	plainValue  reason = "plain"
 	tooLate     reason = "late"
 )
 
 var reasonTexts = map[reason]string{
-	tooMuchHeld: "has more held than this count",
+	short:       "is short: more is held than this count",
+	tooMuchHeld: "had more held than this count, and was not set",
 	plainValue:  "holds a plain value, not stock",
 	tooLate:     "was on its way too long ago to tell whether it arrived, and was left as it is",
 }
@@ -297,10 +305,7 @@ func (why reason) about(r row) LineError {
 }
 
 func whyRefused(err error) reason {
-	switch {
-	case errors.Is(err, client.ErrInsufficient):
-		return tooMuchHeld
-	case errors.Is(err, client.ErrWrongType):
+	if errors.Is(err, client.ErrWrongType) {
 		return plainValue
 	}
 	return ""

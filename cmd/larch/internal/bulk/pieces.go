@@ -6,13 +6,18 @@ import (
 	"encoding/csv"
 	"errors"
 	"io"
+	"iter"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
 
-// readBytes are asked of the file at a time. The decoder by itself would ask for 4 KiB.
-const readBytes = 64 << 10
+const (
+	// readBytes are asked of the file at a time. The decoder by itself would ask for 4 KiB.
+	readBytes = 64 << 10
+	// partBytes of a piece are parsed by one goroutine.
+	partBytes = 128 << 10
+)
 
 var newline, quote = []byte{'\n'}, []byte{'"'}
 
@@ -29,8 +34,9 @@ type cutter struct {
 	format Format
 	size   int // bounds a piece
 
-	rest  []byte // has been read, and begins the next piece
-	lines int    // how many have ended in the pieces so far
+	rest   []byte // has been read, and begins the next piece
+	passed int    // how many bytes the pieces so far have had
+	lines  int    // how many have ended in the pieces so far
 }
 
 func newCutter(file io.Reader, format Format, size int) *cutter {
@@ -49,7 +55,10 @@ func (c *cutter) next() (piece, error) {
 		replaceLoneReturns(p.text, p.last)
 	}
 	if !p.last {
-		p.text = wholeRows(p.text)
+		if p.text = wholeRows(buffer); len(p.text) == 0 {
+			// A quote in the first row has no partner. The parser judges whether it needs one.
+			p.text = buffer[:bytes.LastIndexByte(buffer, '\n')+1]
+		}
 		c.rest = buffer[len(p.text):]
 		if len(p.text) == 0 {
 			return piece{}, LineError{p.above + 1, "the row is far too long"}
@@ -58,19 +67,16 @@ func (c *cutter) next() (piece, error) {
 		return piece{}, errors.New("the input is empty or its last line has no end, so it may have been cut short")
 	}
 	p.lines = bytes.Count(p.text, newline)
-	c.lines += p.lines
+	c.lines, c.passed = c.lines+p.lines, c.passed+len(p.text)
 	return p, nil
 }
 
 // fill returns the rest and what follows it, up to the size of a piece. A small file gets a small buffer.
 func (c *cutter) fill() (buffer []byte, last bool, err error) {
+	const growth = 12
 	buffer = c.rest
 	for err == nil && len(buffer) < c.size {
-		size := c.size
-		if len(buffer) == 0 {
-			size = min(size, readBytes)
-		}
-		larger := make([]byte, size)
+		larger := make([]byte, min(c.size, max(readBytes, growth*(c.passed+len(buffer)))))
 		var read int
 		read, err = io.ReadFull(c.text, larger[copy(larger, buffer):])
 		buffer = larger[:len(buffer)+read]
@@ -79,6 +85,23 @@ func (c *cutter) fill() (buffer []byte, last bool, err error) {
 		return buffer, true, nil
 	}
 	return buffer, false, err
+}
+
+// parts cuts a piece into smaller ones, of about partBytes.
+func (p piece) parts() iter.Seq[piece] {
+	return func(yield func(piece) bool) {
+		for rest, above := p.text, p.above; len(rest) > 0; {
+			text := wholeRows(rest[:min(len(rest), partBytes)])
+			if len(text) == 0 {
+				text = rest
+			}
+			part := piece{text: text, above: above, lines: bytes.Count(text, newline)}
+			if !yield(part) {
+				return
+			}
+			rest, above = rest[len(text):], above+part.lines
+		}
+	}
 }
 
 // endsWithLine reports whether the file, as far as the end of p, ends with a line's end.
@@ -110,19 +133,14 @@ func replaceLoneReturns(text []byte, endsFile bool) {
 
 // wholeRows cuts text after its last newline that is not between quotes. Counting quotes is enough to tell, as far
 // as the first malformed row. The cuts after that do not matter, since that row's error is the one reported.
-// If a quote in the first row has no partner, the cut is after the last newline, and the parser judges that row.
 func wholeRows(text []byte) []byte {
-	rows, quotes := text, bytes.Count(text, quote)
-	for {
-		end := bytes.LastIndexByte(rows, '\n')
-		if end < 0 {
-			return text[:bytes.LastIndexByte(text, '\n')+1]
-		}
-		quotes -= bytes.Count(rows[end+1:], quote)
+	for quotes := bytes.Count(text, quote); ; {
+		end := bytes.LastIndexByte(text, '\n')
+		quotes -= bytes.Count(text[end+1:], quote)
 		if quotes%2 == 0 {
-			return rows[:end+1]
+			return text[:end+1]
 		}
-		rows = rows[:end]
+		text = text[:end]
 	}
 }
 

@@ -77,7 +77,7 @@ func DryRun(ctx context.Context, cluster *client.Client, source *Source, again b
 func (p *Preview) add(rows []row, found []lookup) error {
 	for i, r := range rows {
 		now := found[i]
-		counted := now.stock.OnHand
+		before := counted(now.stock)
 		switch {
 		case errors.Is(now.err, client.ErrWrongType):
 			p.Refused++
@@ -87,15 +87,15 @@ func (p *Preview) add(rows []row, found []lookup) error {
 		case !now.exists:
 			p.New++
 			p.Changes = append(p.Changes, Change{r.line, r.Key, nil, r.OnHand})
-		case counted != r.OnHand:
+		case before != r.OnHand:
 			p.Changed++
-			p.Changes = append(p.Changes, Change{r.line, r.Key, new(counted), r.OnHand})
+			p.Changes = append(p.Changes, Change{r.line, r.Key, new(before), r.OnHand})
 		default:
 			p.Unchanged++
 		}
 		if r.OnHand < now.stock.Held {
 			p.Short++
-			p.Problems = append(p.Problems, tooMuchHeld.about(r))
+			p.Problems = append(p.Problems, short.about(r))
 		}
 	}
 	p.Changes = firstByLine(p.Changes, func(c Change) int { return c.Line })

@@ -39,12 +39,14 @@ type progress struct {
 	// It is not part of the record's name, or a retry with one flag more would start afresh, and undo sales.
 	Manner string `json:"manner,omitempty"`
 
-	// Unset has the rows before Done that were not set, as far as it has room, and Unlisted counts the others.
-	Unset    []stretch `json:"unset,omitempty"`
-	Unlisted int64     `json:"unlisted,omitempty"`
+	// Problems has the rows before Done that were not set or are short, as far as it has room.
+	// Unlisted counts the others that were not set, and UnlistedShort the others that are short.
+	Problems      []stretch `json:"unset,omitempty"`
+	Unlisted      int64     `json:"unlisted,omitempty"`
+	UnlistedShort int64     `json:"unlisted_short,omitempty"`
 }
 
-// stretch is neighbouring rows of a block that were not set, all for one reason.
+// stretch is neighbouring rows of a block that have the same problem.
 type stretch struct {
 	Block int    `json:"block"`
 	From  int    `json:"from"`
@@ -52,14 +54,25 @@ type stretch struct {
 	Why   reason `json:"why"`
 }
 
+// unset returns how many of the stretch's rows were not set.
+func (s stretch) unset() int64 {
+	if s.Why == short {
+		return 0
+	}
+	return int64(s.Rows)
+}
+
 // finished reports whether there were blocks to send, and all have been answered.
 func (p *progress) finished() bool { return p.Blocks > 0 && p.Done == p.Blocks }
 
 // fits reports whether p can be the progress of these blocks.
 func (p *progress) fits(blocks []block) bool {
-	return p.Blocks == len(blocks) && p.Done <= p.Claimed && p.Claimed <= p.Blocks && !slices.ContainsFunc(p.Unset, func(s stretch) bool {
-		return s.Block < 0 || s.Block >= p.Done || s.From < 0 || s.Rows < 0 || s.Rows > blocks[s.Block].rows-s.From
-	})
+	misplaced := func(s stretch) bool {
+		passed := 0 <= s.Block && s.Block < p.Done
+		return !passed || min(s.From, s.Rows) < 0 || s.Rows > blocks[s.Block].rows-s.From
+	}
+	ordered := p.Done <= p.Claimed && p.Claimed <= p.Blocks
+	return p.Blocks == len(blocks) && ordered && !slices.ContainsFunc(p.Problems, misplaced)
 }
 
 // record is an import's progress as the cluster keeps it. It lives there, not
@@ -124,13 +137,14 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 }
 
 // pass moves Done past a block that has been answered.
-func (r *record) pass(unset []stretch) {
+func (r *record) pass(problems []stretch) {
 	r.Done++
-	for _, s := range unset {
-		if len(r.Unset) < maxStretches {
-			r.Unset = append(r.Unset, s)
+	for _, s := range problems {
+		if len(r.Problems) < maxStretches {
+			r.Problems = append(r.Problems, s)
 		} else {
-			r.Unlisted += int64(s.Rows)
+			r.Unlisted += s.unset()
+			r.UnlistedShort += int64(s.Rows) - s.unset()
 		}
 	}
 }

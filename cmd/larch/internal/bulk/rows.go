@@ -25,12 +25,44 @@ type parser struct {
 	text []byte // with any empty lines above it
 }
 
+// sort writes a piece's rows in key order. Its parts are parsed at once, so that a file of few pieces uses every core.
+func (l *layout) sort(whole piece, w *runWriter) (Notes, error) {
+	type parsed struct {
+		rows  *sorter
+		notes Notes
+		err   error
+	}
+	for ; whole.above < l.headerLine-1; whole.above++ { // titles need not be well formed
+		_, whole.text, _ = bytes.Cut(whole.text, newline)
+	}
+	var results []chan parsed
+	for part := range whole.parts() {
+		result := make(chan parsed, 1)
+		results = append(results, result)
+		go func() {
+			rows := partSorters.get(part)
+			notes, err := l.parse(part, rows)
+			result <- parsed{rows, notes, err}
+		}()
+	}
+	var notes Notes
+	rows := pieceSorters.get(whole)
+	defer pieceSorters.put(rows)
+	for _, result := range results {
+		part := <-result
+		if part.err != nil {
+			return Notes{}, part.err
+		}
+		notes.extend(part.notes)
+		rows.addAll(part.rows)
+		partSorters.put(part.rows)
+	}
+	return notes, rows.writeTo(w)
+}
+
 // parse adds a piece's rows to a sorter.
 func (l *layout) parse(from piece, rows *sorter) (Notes, error) {
 	p, text := parser{layout: l, rows: rows}, from.text
-	for ; from.above < l.headerLine-1; from.above++ { // titles need not be well formed
-		_, text, _ = bytes.Cut(text, newline)
-	}
 	if !l.likeExport && !l.ExactKeys && bytes.Contains(text, []byte(byteOrderMark)) {
 		// Each of several files that were joined may begin with a mark.
 		text = bytes.TrimPrefix(text, []byte(byteOrderMark))

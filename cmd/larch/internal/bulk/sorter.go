@@ -25,19 +25,24 @@ type sortedRow struct {
 	line       int
 }
 
-// sorters has empty ones, with the room that earlier pieces needed.
-var sorters = sync.Pool{New: func() any { return new(sorter) }}
+// sorterPool has empty sorters, with the room that earlier pieces needed.
+type sorterPool struct{ idle sync.Pool }
 
-// newSorter returns a sorter with room for a piece. It must be released.
-func newSorter(p piece) *sorter {
-	s := sorters.Get().(*sorter)
+// Pieces are much larger than their parts.
+var pieceSorters, partSorters sorterPool
+
+func (pool *sorterPool) get(p piece) *sorter {
+	s, ok := pool.idle.Get().(*sorter)
+	if !ok {
+		s = new(sorter)
+	}
 	s.keys, s.rows = slices.Grow(s.keys, len(p.text)), slices.Grow(s.rows, p.lines+1)
 	return s
 }
 
-func (s *sorter) release() {
+func (pool *sorterPool) put(s *sorter) {
 	s.keys, s.rows, s.disordered = s.keys[:0], s.rows[:0], false
-	sorters.Put(s)
+	pool.idle.Put(s)
 }
 
 // extendKey adds text to the key of the next row.
@@ -53,6 +58,19 @@ func (s *sorter) add(count int64, line int) int {
 	}
 	s.rows = append(s.rows, r)
 	return len(s.key(r))
+}
+
+// addAll adds the rows of the next part of a piece.
+func (s *sorter) addAll(part *sorter) {
+	if len(s.rows) > 0 && len(part.rows) > 0 {
+		s.disordered = s.disordered || bytes.Compare(part.key(part.rows[0]), s.key(s.rows[len(s.rows)-1])) < 0
+	}
+	offset := uint32(len(s.keys))
+	s.keys, s.disordered = append(s.keys, part.keys...), s.disordered || part.disordered
+	for _, r := range part.rows {
+		r.start, r.end = r.start+offset, r.end+offset
+		s.rows = append(s.rows, r)
+	}
 }
 
 func (s *sorter) key(r sortedRow) []byte { return s.keys[r.start:r.end] }

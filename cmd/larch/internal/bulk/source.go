@@ -110,12 +110,8 @@ func (s *Source) sortPieces(ctx context.Context, file *cutter) ([][]block, error
 			noted := new(Notes)
 			notes = append(notes, noted)
 			wanted := yield(func(w *runWriter) (err error) {
-				rows := newSorter(p)
-				defer rows.release()
-				if *noted, err = layout.parse(p, rows); err != nil {
-					return err
-				}
-				return rows.writeTo(w)
+				*noted, err = layout.sort(p, w)
+				return err
 			})
 			hash.Write(p.text)
 			if !wanted || p.last {
