@@ -43,6 +43,7 @@ type benchCmd struct {
 	TimeScale  float64       `group:"The larchmont profile" help:"Shorten ttl, thinking and the id window so many times." default:"1"`
 	Fill       string        `group:"The larchmont profile" help:"What to make before each trial, as many as a long run would have: none, holds, or all with ids. By default all if time is scaled." enum:",none,holds,all" default:""`
 	ExtraHolds int64         `group:"The larchmont profile" help:"Keep so many more holds alive." placeholder:"N"`
+	ExtraIDs   int64         `group:"The larchmont profile" help:"Make so many more ids before the first trial, such as a day's." name:"extra-ids" placeholder:"N"`
 	HoldsTTL   time.Duration `group:"The larchmont profile" help:"The ttl of those, and of the holds that make up for the time scale. By default they outlast the run." name:"holds-ttl"`
 	// AwaitExpiry checks that many holds expire on time: with 20 million it found 907 late, of 110,078 probed. It is off since
 	// the run must outlast their ttl. Turn it on, with a short --holds-ttl, to test expiry. See journal/shop-on-vms.md.
@@ -143,7 +144,8 @@ func (c *benchCmd) config(cluster *benchCluster) bench.Config {
 	cfg := bench.Config{
 		Catalogue: bench.Catalogue{Name: c.Catalogue, Keys: c.Keys},
 		Profile:   bench.Profile(c.Profile), SalePeriod: c.SalePeriod,
-		TimeScale: c.TimeScale, Fill: bench.Fill(c.Fill), ExtraHolds: c.ExtraHolds, StandingTTL: c.standingTTL(), NoExtend: c.NoExtend,
+		TimeScale: c.TimeScale, Fill: bench.Fill(c.Fill), ExtraHolds: c.ExtraHolds, ExtraIDs: c.ExtraIDs,
+		StandingTTL: c.standingTTL(), NoExtend: c.NoExtend,
 		Shard: c.Shard, Shards: c.Shards, Lanes: c.Lanes, Tick: c.Tick, LoadOnly: c.LoadOnly, IDWindow: c.IDWindow,
 		Meter: cluster.meter, Watcher: bench.Printer{To: os.Stderr, Brief: c.Quiet, Wide: c.larchmont()},
 		Interval: int(c.Interval / time.Second),

@@ -66,6 +66,8 @@ type Config struct {
 	Fill Fill
 	// ExtraHolds are kept alive beside the shoppers' own, by all shards together.
 	ExtraHolds int64
+	// ExtraIDs are made before the first trial, likewise, by writes other than reserves.
+	ExtraIDs int64
 	// StandingTTL is the life of those, and of the holds that make up for the time scale. The default is an hour.
 	StandingTTL time.Duration
 	// NoExtend repeats a hold's reserve in place of extending it, for a store that cannot.
@@ -176,7 +178,7 @@ func (cfg *Config) validate() error {
 		return fmt.Errorf("unknown profile %q: choose larchmont, ordinary, uniform, sale or hot", cfg.Profile)
 	case (cfg.Profile == Larchmont) != (cfg.Catalogue.Stores > 0):
 		return errors.New("the larchmont profile and its catalogue go together")
-	case cfg.Profile != Larchmont && (cfg.TimeScale != 1 || cfg.Fill != FillNone || cfg.ExtraHolds != 0):
+	case cfg.Profile != Larchmont && (cfg.TimeScale != 1 || cfg.Fill != FillNone || cfg.ExtraHolds+cfg.ExtraIDs != 0):
 		return errors.New("only the larchmont profile has a time scale, a fill and extra holds")
 	case cfg.TimeScale < 1:
 		return errors.New("the time scale must be at least 1")

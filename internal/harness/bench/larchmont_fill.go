@@ -52,8 +52,11 @@ func (s *larchmontShoppers) prepare(ctx context.Context, rate float64) error {
 	if err := s.keepStanding(ctx, int(float64(s.cfg.ExtraHolds)*s.share()+(want.shopped+want.abandoned)*(1-inCarts))); err != nil {
 		return err
 	}
+	ids := float64(s.cfg.ExtraIDs) * s.share()
 	if s.cfg.Fill == FillAll {
-		missing := max(0, int(want.ids)-s.filledIDs)
+		ids += want.ids
+	}
+	if missing := int(ids) - s.filledIDs; missing > 0 {
 		s.filledIDs += missing
 		s.totals.FilledIDs += int64(missing)
 		if err := s.fill(ctx, missing, func() { s.otherWrite(s.now) }); err != nil {

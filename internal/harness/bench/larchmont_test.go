@@ -162,6 +162,17 @@ func TestFillFollowsTheRate(t *testing.T) {
 	}
 }
 
+func TestExtraIDsAreMadeOnceAndWithoutHolds(t *testing.T) {
+	f := newFake(t)
+	b := loadedShop(t, f, Config{ExtraIDs: 3000})
+	for range 2 {
+		must(t, b.inLanes(t.Context(), func(l *lane, ctx context.Context) error { return l.shoppers.prepare(ctx, 0) }))
+	}
+	if g := b.Report().Ledger; g.Err() != nil || math.Abs(float64(g.FilledIDs)-3000) > 10 || f.liveHolds() > 0 {
+		t.Errorf("there are %d holds; ledger: %+v", f.liveHolds(), g)
+	}
+}
+
 func TestAnUnfinishedDeliveryTakesNothingFromAFill(t *testing.T) {
 	b := loadedShop(t, newFake(t), Config{})
 	s := b.lanes[0].shoppers.(*larchmontShoppers)
