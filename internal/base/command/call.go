@@ -215,6 +215,8 @@ const (
 	Memory
 	// Storage means that the node's store is behind with compacting.
 	Storage
+	// Unsettled means that a cart waits for one of its lines. The range that says so is itself serving.
+	Unsettled
 	// Unreachable means that the reply is a link's own, or that of a node which takes no calls at all from this caller just now.
 	Unreachable
 	// Undated means that a copy was Stale because the node could not vouch for its timestamp. Nor could it for a later copy.
@@ -225,6 +227,7 @@ var causeTexts = [...]string{
 	NodeLoad:    "the node is overloaded; retry after a pause",
 	Memory:      "the node has no memory to spare for this command just now",
 	Storage:     "the node's store is behind with compacting",
+	Unsettled:   "the range of one of the cart's lines is not answering",
 	Unreachable: "the node cannot be reached",
 	Undated:     "the node could not tell how old the command was",
 }

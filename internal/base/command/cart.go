@@ -17,6 +17,9 @@ const (
 	MaxCartLines     = 256 // as the caller gives them, before the lines of one key are added up
 )
 
+// EndsWithCart is the time left that a listing of holds shows for a cart's line, which it lists under the cart's name.
+const EndsWithCart = -1
+
 // The commands on carts. Each travels alone in a request whose key is the cart's name, and is safe to repeat.
 // A name does not collide with a row that has the same key, but carts and adjustments share their names.
 //

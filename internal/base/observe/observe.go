@@ -29,6 +29,9 @@ const (
 	OutOfBounds    Event = "out-of-bounds" // proposed before a split, applied after it
 )
 
+// CartStepTooOld says that a line would not take a write of a cart's step, which is therefore repeated at a later time.
+const CartStepTooOld Event = "cart-step-too-old"
+
 // RowFetched comes after a row has been read from the store for a command, and before it is known to be current.
 const RowFetched Event = "row-fetched"
 

@@ -29,6 +29,7 @@ type applier struct {
 
 	// These belong to the worker.
 	machine   *apply.Machine // nil once erased, or after a failure
+	carts     cartDuty
 	spare     []job
 	read      []readindex.Read
 	overdue   []job  // reads that wait for an entry to expire a hold
@@ -136,14 +137,22 @@ func (a *applier) answer(j job) error {
 			return err
 		}
 	}
+	if a.waitsForCart(call) {
+		g.release(call)
+		a.updateDriver()
+		return nil
+	}
 	if call.Status == command.Unavailable {
 		a.awaitExpiry(j)
 		return nil
 	}
 	g.release(call)
-	if call.Status == command.Done {
+	switch call.Status {
+	case command.Done:
 		a.read = append(a.read, read)
-	} else {
+	case command.Forbidden:
+		call.Finish(call.Status)
+	default:
 		g.host.reroute(g, call)
 	}
 	return nil
@@ -199,6 +208,7 @@ func (a *applier) work(w *replica.Work) (err error) {
 
 func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
 	g, h, proposals := a.group, a.group.host, w.Proposals
+	a.beginCartWork(w)
 	for _, e := range entries {
 		var calls []*command.Call
 		if len(proposals) > 0 && proposals[0].Index == e.GetIndex() {
@@ -212,6 +222,7 @@ func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
 			a.carryOut(w, e, effect)
 		}
 		g.finish(calls)
+		a.updateDriver()
 		if calls != nil && replica.Sampled(e.GetIndex()) {
 			h.cfg.Observer.Took(observe.Apply, h.cfg.Runtime.Now()-w.Committed)
 		}

@@ -224,6 +224,7 @@ func (g *group) Publish(term uint64, leader keyspace.NodeID, r *replica.ReadStat
 		g.host.counts.leaders.Add(1)
 	case was == self && leader != self:
 		g.host.counts.leaders.Add(-1)
+		g.applier.deposed()
 	}
 }
 

@@ -37,6 +37,7 @@ type Config struct {
 	Fence    *fence.Fence
 	Observer observe.Observer
 	Logger   *slog.Logger
+	Carts    CartDriver
 	Tuning
 
 	// CPUTime returns the processor time that the process has used. It must not block.
@@ -165,6 +166,7 @@ type pools struct {
 	fetch            sched.Pool // see coldRead
 	background       sched.Pool // routine checksums, and measuring ranges
 	verify           sched.Pool // checksums that an operator awaits
+	survey           sched.Pool // of carts, which must not wait behind checksums to expire
 	install          sched.Pool // on apply workers, new replicas would hold up every range
 }
 
@@ -179,6 +181,7 @@ func newPools(cfg *Config) pools {
 		fetch:            rt.DiskPool("fetch", fetchersPerCore*max(1, cfg.Cores)),
 		background:       rt.Pool("background", 2),
 		verify:           rt.Pool("verify", 2),
+		survey:           rt.Pool("survey", 1),
 		install:          rt.Pool("install", 2),
 	}
 }

@@ -63,6 +63,7 @@ func (h *Host) accept(g *group, c *command.Call, quota *admission.Quota, abreast
 		h.admission.Refuse(c, command.Overloaded, command.Storage)
 	case !abreast && h.awaitsNews(g, c) || c.PastDeadline(h.cfg.Clock):
 		h.admission.Refuse(c, command.Unavailable, command.NoCause)
+	case h.refusesCart(c):
 	case quota.Take(c):
 		return true
 	case g.leaderNode() == 0 || h.Health().Unfit(): // the range is passing to another node, so its router should ask around
@@ -137,7 +138,9 @@ func (g *group) enqueue(c *command.Call) {
 // finish answers calls that have been applied.
 func (g *group) finish(calls []*command.Call) {
 	for _, c := range calls {
-		g.release(c)
+		if g.release(c); g.applier.waitsForCart(c) {
+			continue
+		}
 		switch c.Status {
 		case command.Redirect:
 			g.host.reroute(g, c)

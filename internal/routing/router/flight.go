@@ -342,9 +342,12 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 	default:
 		f.inDoubt = f.inDoubt || a.Status == command.Unknown && a.Writes()
 		f.refusal = outcome{command.Unavailable, a.Cause, a.Reason}
-		if a.Cause == command.Memory { // no other node would do better
+		switch {
+		case a.Cause == command.Unsettled && f.tries < quickTries: // the leader has done the waiting
+			r.retry(w, f, nil)
+		case a.Cause == command.Memory, a.Cause == command.Unsettled: // no other node would do better
 			r.pause(w, f)
-		} else {
+		default:
 			r.retry(w, f, r.redirect(w, f, a))
 		}
 	}

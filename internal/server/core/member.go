@@ -21,6 +21,7 @@ import (
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/routing/cartdriver"
 	"github.com/larchkv/larch/internal/routing/forward"
 	"github.com/larchkv/larch/internal/routing/relay"
 	"github.com/larchkv/larch/internal/routing/router"
@@ -46,6 +47,7 @@ type Member struct {
 	Host       *host.Host
 	Directory  *directory.Directory
 	Readiness  *readiness.Probe
+	Carts      *cartdriver.Driver
 	Keeper     *loan.Keeper   // has the marks that other nodes have lent to this one
 	Router     *router.Router // runs calls wherever their ranges are led
 	Links      *forward.Links // carries them there
@@ -86,6 +88,7 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 		Removed: m.Removed, Vouch: m.vouch, Meet: m.Liveness.Meet, Readings: &m.Liveness.Readings, Timestamp: m.timestamp,
 	})
 	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Timestamps.Window, AwaitTime: true, Timestamp: m.timestamp, Links: m.Links})
+	m.Carts = m.newCartDriver(cfg)
 	if err := m.openHost(cfg, s, network); err != nil {
 		return nil, err
 	}
@@ -140,6 +143,7 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime, HasDeadLink: m.Relay.HasDeadLink, Uninformed: m.Directory.Uninformed,
 		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch, DirectoryCurrent: m.Directory.Current,
 		AnyRange: m.Directory.AnyRange, Abreast: m.Directory.Abreast, NearlyAbreast: m.Directory.NearlyAbreast,
+		Carts:   m.Carts,
 		OnRange: m.Router.Learn, OnRecords: m.Directory.Apply, Salvage: m.Directory.Salvage,
 	})
 	if err != nil {

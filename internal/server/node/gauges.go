@@ -32,6 +32,7 @@ func (g gauges) Collect(series chan<- prometheus.Metric) {
 	g.problems(out)
 	g.host(out)
 	g.replicas(out)
+	g.carts(out)
 	g.neighbours(out)
 }
 
@@ -99,7 +100,14 @@ func (g gauges) replicas(out scrape) {
 	out.gauge("replicas_recovering", "Replicas here that may not vote until their disk is proven current.", recovering)
 	out.gauge("ranges_under_replicated", "Ranges led here with fewer current voters than they should have.", short)
 	out.gauge("apply_lag_entries", "The most that a replica here has committed and not yet applied.", lag)
-	out.gauge("holds", "Live holds in the ranges led here.", holds)
+	out.gauge("holds", "Live holds and open carts in the ranges led here.", holds)
+}
+
+func (g gauges) carts(out scrape) {
+	s := g.member.Carts.Stats()
+	out.gauge("carts_open", "Open carts in the ranges led here.", s.OpenCarts)
+	out.gauge("cart_lines_owed", "Lines to which the carts of the ranges led here owe a write.", s.OwedLines)
+	out.gauge("keys_short", "Stock records with a shortfall in the ranges led here.", s.ShortKeys)
 }
 
 func (g gauges) neighbours(out scrape) {

@@ -18,7 +18,7 @@ func (m *Machine) assertNext(id raftlog.EntryID) {
 
 // checkHold checks a stored hold against its settled row. Both may have come in a snapshot, so that is no matter for a panic.
 func (m *Machine) checkHold(key string, row rules.Row, h holds.Hold) error {
-	if n := h.Outcome.N; h.Outcome.Fate == rules.Live && (n <= 0 || n > row.Held) {
+	if n := h.Outcome.N; h.Outcome.Fate == rules.Live && (n <= 0 || n > row.Expiring()) {
 		return fmt.Errorf("r%d: entry %d finds a live hold of %d on %q = %+v", m.meta.Range.ID, m.meta.Applied.Index, n, key, row)
 	}
 	return nil
@@ -27,7 +27,10 @@ func (m *Machine) checkHold(key string, row rules.Row, h holds.Hold) error {
 // checkRow checks a row that has been settled or is about to be written: it is the range's own, its counts are
 // valid, and it says when its holds expire only if it has any. Every build checks, since going on would sell what is not there.
 func (m *Machine) checkRow(key string, row rules.Row) error {
-	expiry := row.Held > 0 && row.Due >= m.meta.Clock || row.Held == 0 && row.Due == 0 && !row.Indexed
+	expiry := row.Due >= m.meta.Clock
+	if row.Expiring() == 0 {
+		expiry = row.Due == 0 && !row.Indexed
+	}
 	if !m.meta.Range.Contains(key) || !row.CountsValid() || !expiry {
 		return fmt.Errorf("r%d %v: entry %d leaves %q = %+v at %v", m.meta.Range.ID, m.meta.Range.Span, m.meta.Applied.Index, key, row, m.meta.Clock)
 	}

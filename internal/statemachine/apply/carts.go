@@ -1,31 +1,233 @@
 package apply
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/statemachine/carts"
+	"github.com/larchkv/larch/internal/statemachine/rules"
+	"github.com/larchkv/larch/internal/storage/calendar"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// floorLag is how far a range's floor trails its logical time, and so how long it keeps an empty line.
-const floorLag = time.Minute
+// This file stores the records of carts. A record lies in the tree of carts until it is finished. It then moves to
+// the dedup table, which keeps it for the id window. A leader thus finds its work without reading a day's carts.
 
-// followHint raises the range's logical time to the cluster time at which a leader made an entry, and has the floor
-// follow. The hint only keeps the ranges' logical times close together. A wrong one costs retries and space.
-func (m *Machine) followHint(clusterTime time.Duration) {
-	m.meta.Logical = max(m.meta.Logical, command.LogicalTimeOf(clusterTime))
-	m.meta.Floor = max(m.meta.Floor, m.meta.Logical-command.LogicalTimeOf(floorLag))
+// cartScratch is the record that a machine is working on. Its memory serves the next one too.
+type cartScratch struct {
+	record  carts.Record
+	stored  []byte        // its encoding when it was loaded, in which its strings lie
+	expiry  time.Duration // its Expiry at that time
+	listed  bool          // it was in the tree of carts
+	encoded []byte        // what it has been stored as since
+	lines   []command.Line
 }
 
-// cartScratch is the memory that a machine uses again for each command on a cart.
-type cartScratch struct{ lines []command.Line }
-
-func (m *Machine) writeCart(call *command.Call) (err error) {
-	m.carts.lines, err = call.Commands[0].SummedLines(m.carts.lines)
-	call.Status, call.Reason = command.Invalid, "this build does not carry out carts"
-	return err
+func (m *Machine) moment() carts.Moment {
+	return carts.Moment{Clock: m.meta.Clock, Time: m.meta.Logical}
 }
 
-func (m *Machine) writeInternal(call *command.Call) error {
-	call.Status, call.Reason = command.Invalid, "this build does not carry out carts"
+// loadCart returns the record of a name. It is valid until the next is loaded.
+func (m *Machine) loadCart(name string) (*carts.Record, error) {
+	s := &m.carts
+	m.name = statedb.CartName(m.name[:0], name)
+	err := m.trees.Get(statedb.Carts, m.name, func(value []byte) error {
+		_, encoded := statedb.SplitTimestamp(value)
+		s.stored, s.listed = append(s.stored[:0], encoded...), len(encoded) > 0
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !s.listed {
+		finished, err := m.remembered(m.name)
+		if err != nil {
+			return nil, err
+		}
+		s.stored = append(s.stored, finished...)
+	}
+	if err := s.record.Decode(wire.View(s.stored)); err != nil { // not a panic: it may have come in a snapshot
+		return nil, fmt.Errorf("r%d: cart %q: %w", m.meta.Range.ID, name, err)
+	}
+	s.expiry = s.record.Expiry()
+	return &s.record, nil
+}
+
+// storeCart writes back the record that was loaded last, if it has changed, and tells the driver of it.
+func (m *Machine) storeCart(name string, waiter *command.Call) {
+	s := &m.carts
+	r := &s.record
+	if err := r.Check(); err != nil {
+		panic(fmt.Sprintf("r%d: entry %d: cart %q: %v", m.meta.Range.ID, m.meta.Applied.Index, name, err))
+	}
+	s.encoded, m.name = r.Append(s.encoded[:0]), statedb.CartName(m.name[:0], name)
+	switch {
+	case string(s.encoded) == string(s.stored):
+	case r.Finished() || r.Void():
+		if r.Finished() {
+			m.dedup.Put(m.name, s.encoded)
+		}
+		if s.listed {
+			m.trees.Put(statedb.Carts, m.name, nil)
+		}
+	default:
+		m.payload = append(statedb.AppendTimestamp(m.payload[:0], statedb.Forever), s.encoded...)
+		m.trees.Put(statedb.Carts, m.name, m.payload)
+	}
+	if !r.Adjustment { // which is open only for a moment
+		m.moveExpiry(s.expiry, r.Expiry())
+	}
+	m.reportCart(name, s.encoded, waiter)
+	// The keys may lie in an entry of megabytes.
+	clear(r.Items[:cap(r.Items)])
+	clear(s.lines[:cap(s.lines)])
+}
+
+// moveExpiry keeps the tally of open carts, and the calendar by which an idle range knows to record its clock.
+func (m *Machine) moveExpiry(from, to time.Duration) {
+	if from == to {
+		return
+	}
+	if from != 0 {
+		m.news.tally.OpenCarts--
+	}
+	if from != 0 && calendar.Round(from) >= m.meta.Clock {
+		m.meta.Expiries.Remove(calendar.Round(from))
+	}
+	if to != 0 {
+		m.news.tally.OpenCarts++
+		m.meta.Expiries.Add(calendar.Round(to))
+	}
+}
+
+// writeCart runs a caller's write to a cart, unless another copy of the request has been answered.
+func (m *Machine) writeCart(call *command.Call) error {
+	if repeated, err := m.repeatIfAnswered(call); repeated || err != nil {
+		return err
+	}
+	q, err := m.cartRequest(call)
+	if err != nil {
+		return err
+	}
+	r, err := m.loadCart(call.Key)
+	if err != nil {
+		return err
+	}
+	if forbids(call, r) {
+		return nil
+	}
+	if m.diskFull && (r.State == command.NoCart || q.Op.Grows()) { // it would take space, and give none back
+		call.Status = command.DiskFull
+		return nil
+	}
+	r.Expire(m.moment())
+	result, verdict := r.Run(&q, m.moment())
+	if verdict == carts.Accepted && q.Op == command.CartSell {
+		m.name, m.payload = statedb.SaleName(m.name[:0], call.Key, q.N), wire.Fixed(m.payload[:0], q.Digest)
+		m.dedup.Put(m.name, m.payload)
+	}
+	var waiter *command.Call
+	switch {
+	case verdict == carts.Answered:
+		carts.Answer(call, result)
+		m.putToken(call) // the record may keep no trace of this answer, and an earlier copy may still come
+	case verdict == carts.Blocked:
+		waiter, call.Status, call.Cause = call, command.Unavailable, command.Unsettled
+	case r.Settled():
+		carts.Answer(call, r.Outcome(q.Op))
+	default:
+		waiter, call.Status, call.Cause = call, command.Unknown, command.Unsettled
+	}
+	m.storeCart(call.Key, waiter)
 	return nil
+}
+
+// forbids refuses a call if the cart has lines outside the prefix of the caller's token, which is in Expect.
+// The API has checked the lines that the command names, but only the record knows the others.
+func forbids(call *command.Call, r *carts.Record) bool {
+	prefix := call.Commands[0].Expect
+	if !slices.ContainsFunc(r.Items, func(it carts.Item) bool { return !strings.HasPrefix(it.Key, prefix) }) {
+		return false
+	}
+	call.Status, call.Reason = command.Forbidden, "the cart has lines outside the prefix of the token"
+	return true
+}
+
+func (m *Machine) cartRequest(call *command.Call) (carts.Request, error) {
+	q, err := carts.NewRequest(&call.Commands[0], m.carts.lines)
+	if err != nil {
+		return q, m.unreadable(err)
+	}
+	if m.carts.lines = q.Lines; q.Op != command.CartSell {
+		return q, nil
+	}
+	m.name = statedb.SaleName(m.name[:0], call.Key, q.N)
+	sale, err := m.remembered(m.name)
+	in := wire.Read(sale)
+	q.Sale = carts.Digest(in.Fixed())
+	return q, err
+}
+
+// writeInternal runs a write that a node has sent.
+func (m *Machine) writeInternal(call *command.Call) error {
+	c := &call.Commands[0]
+	call.Results = append(call.Results, command.Result{})
+	switch c.Op {
+	case command.CartLine:
+		return m.writeLine(call)
+	case command.StockSettle:
+		return m.settleShortKey(call.Key)
+	}
+	r, err := m.loadCart(call.Key)
+	if err != nil {
+		return err
+	}
+	switch c.Op {
+	case command.CartNote:
+		m.takeNote(call, r)
+	case command.CartMend:
+		r.Mend(c.Value, m.moment())
+	}
+	r.Expire(m.moment())
+	m.storeCart(call.Key, nil)
+	return nil
+}
+
+func (m *Machine) takeNote(call *command.Call, r *carts.Record) {
+	note, err := carts.DecodeNote(call.Commands[0].Value)
+	if err != nil {
+		call.Status, call.Reason = command.Invalid, err.Error()
+		return
+	}
+	if m.follow(note.Latest); note.TooOld && note.Step == r.Step {
+		m.event(observe.CartStepTooOld)
+	}
+	r.Take(&note, m.moment())
+}
+
+// readCart answers a CartGet that began at a local time. Like a write, it waits until the cart is settled.
+func (m *Machine) readCart(call *command.Call, began time.Duration) (command.Result, error) {
+	r, err := m.loadCart(call.Key)
+	switch {
+	case err != nil || r.State == command.NoCart || forbids(call, r):
+		return command.Result{}, err
+	case !r.Settled():
+		call.Status, call.Cause = command.Unavailable, command.Unsettled
+		m.reportCart(call.Key, m.carts.stored, call)
+		return command.Result{}, nil
+	case r.Expiry() != 0 && r.Expiry() < m.shared.overdue(began):
+		return command.Result{}, errOverdue
+	}
+	cart := r.Show()
+	cart.MillisLeft = rules.MillisLeft(r.Expiry(), m.runningClock())
+	value := cart.Append(nil)
+	if !call.Commands[0].Fits(len(value)) {
+		return command.Result{Found: true, More: true, N: int64(len(value))}, nil
+	}
+	return command.Result{Found: true, Value: wire.View(value)}, nil
 }

@@ -62,6 +62,7 @@ type Machine struct {
 	holds holds.Index
 	dedup dedup.Table
 	carts cartScratch
+	news  news
 
 	diskFull bool          // as the entry being applied says
 	margin   time.Duration // likewise

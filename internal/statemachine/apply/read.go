@@ -32,6 +32,8 @@ func (m *Machine) Read(call *command.Call, began time.Duration) (err error) {
 		result, err = m.listHolds(call.Key, c, began)
 	case command.StockStatus:
 		result, err = m.status(call.Key, c.ID, began)
+	case command.CartGet:
+		result, err = m.readCart(call, began)
 	case command.Lookup:
 		result, err = m.lookUp(call.Key)
 	default:
@@ -143,12 +145,20 @@ func (m *Machine) listHolds(key string, c *command.Command, began time.Duration)
 	if err != nil || row.Kind == rules.Plain {
 		return command.Result{Code: command.WrongType}, err
 	}
-	if row.Held == 0 {
-		return command.Result{}, nil
+	var result command.Result
+	if row.Expiring() > 0 {
+		result, err = m.listSingleHolds(key, c)
 	}
+	if row.Pinned > 0 && err == nil {
+		return m.withLines(key, c, result)
+	}
+	return result, err
+}
+
+func (m *Machine) listSingleHolds(key string, c *command.Command) (command.Result, error) {
 	p, listed := newPage(c), 0
 	var malformed error
-	err = m.trees.Scan(statedb.IDs, statedb.IDBounds(key, c.ID), func(name, value []byte) bool {
+	err := m.trees.Scan(statedb.IDs, statedb.IDBounds(key, c.ID), func(name, value []byte) bool {
 		var h holds.Hold
 		if timestamp, payload := statedb.SplitTimestamp(value); timestamp >= m.meta.Clock && len(payload) > 0 {
 			h, malformed = holds.Decode(timestamp, payload, m.meta.Clock)

@@ -36,7 +36,7 @@ func (m *Machine) storedRow(key string) (row rules.Row, err error) {
 }
 
 func (m *Machine) settle(key string, row rules.Row) (rules.Row, error) {
-	if row.Held == 0 {
+	if row.Expiring() == 0 {
 		return row, nil
 	}
 	settled, err := m.holds.Settle(key, row)
@@ -49,12 +49,12 @@ func (m *Machine) settle(key string, row rules.Row) (rules.Row, error) {
 
 // putRow replaces the row old.
 func (m *Machine) putRow(key string, old, row rules.Row) {
-	m.changeRow(key, old, row)
-	m.env.Cache.Put(m.shared.owner, key, row)
+	m.env.Cache.Put(m.shared.owner, key, m.changeRow(key, old, row))
 }
 
-// changeRow is putRow without the cache, which the caller must then have forget the key.
-func (m *Machine) changeRow(key string, old, row rules.Row) {
+// changeRow is putRow without the cache, which the caller must then have forget the key. It returns the stored row.
+func (m *Machine) changeRow(key string, old, row rules.Row) rules.Row {
+	m.listIfShort(key, old, &row)
 	if err := m.checkRow(key, row); err != nil {
 		panic(err)
 	}
@@ -66,6 +66,7 @@ func (m *Machine) changeRow(key string, old, row rules.Row) {
 	}
 	var small [64]byte
 	m.trees.Put(statedb.Rows, wire.ViewBytes(key), row.Append(small[:0]))
+	return row
 }
 
 // RowSize is the size of a stored row, as Meta.Bytes counts it.

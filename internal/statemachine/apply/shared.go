@@ -113,7 +113,7 @@ func (s *Shared) Read(call *command.Call, wait bool) (Outcome, error) {
 		return outcome, err
 	}
 	row, settled := holds.Settled(row, clock)
-	if !settled || row.Held > 0 && row.Due < s.overdue(s.env.Runtime.Now()) {
+	if !settled || row.Expiring() > 0 && row.Due < s.overdue(s.env.Runtime.Now()) {
 		return NeedsMachine, nil
 	}
 	call.Results = readRow(call.Results[:0], call.Commands, row)

@@ -54,12 +54,13 @@ func Decode(timestamp time.Duration, payload []byte, clock time.Duration) (Hold,
 // Settled returns a row as it stands at a time of its range's clock, unless that takes its Index.
 func Settled(row rules.Row, clock time.Duration) (settled rules.Row, ok bool) {
 	switch {
-	case row.Held == 0 || row.Due >= clock:
+	case row.Expiring() == 0 || row.Due >= clock:
 		return row, true
 	case row.Indexed:
 		return row, false
 	}
-	return rules.Row{Kind: row.Kind, Count: row.Count}, true
+	row.Held, row.Due = row.Pinned, 0
+	return row, true
 }
 
 // Index is a range's holds by key and by expiry. It keeps the range's calendar too.
@@ -81,7 +82,7 @@ func (x *Index) Settle(key string, row rules.Row) (rules.Row, error) {
 	// We take away what has expired, which is little. But if some of that has been forgotten, we add up the rest.
 	from, recount := row.Due, row.Due < x.meta.Forgotten
 	if recount {
-		from, row.Held = calendar.Round(clock), 0 // the first expiry that has not passed
+		from, row.Held = calendar.Round(clock), row.Pinned // the first expiry that has not passed
 	}
 	row.Due = 0
 	err := x.trees.Scan(statedb.IDs, statedb.ExpiryBounds(key, from), func(_, value []byte) bool {
@@ -96,13 +97,13 @@ func (x *Index) Settle(key string, row rules.Row) (rules.Row, error) {
 		}
 		return recount
 	})
-	row.Indexed = row.Held > 0
+	row.Indexed = row.Expiring() > 0
 	return row, err
 }
 
 // ExpiresBefore reports whether a settled row counts a hold that expires before a time.
 func (x *Index) ExpiresBefore(key string, row rules.Row, t time.Duration) (expires bool, err error) {
-	if expires = row.Held > 0 && row.Due < t; !expires || !row.Indexed {
+	if expires = row.Expiring() > 0 && row.Due < t; !expires || !row.Indexed {
 		return expires, nil
 	}
 	err = x.trees.Scan(statedb.IDs, statedb.ExpiryBounds(key, row.Due), func(_, value []byte) bool { // Due may be too early
@@ -124,13 +125,13 @@ func (x *Index) Add(key string, row *rules.Row, h Hold) error {
 	quantity, expiry := h.Outcome.N, h.Expiry()
 	x.meta.Expiries.Add(expiry)
 	switch {
-	case row.Held == quantity:
+	case row.Expiring() == quantity:
 		row.Due = expiry
 		return nil
 	case !row.Indexed && row.Due == expiry:
 		return nil
 	case !row.Indexed:
-		x.put(key, row.Due, row.Held-quantity)
+		x.put(key, row.Due, row.Expiring()-quantity)
 	}
 	row.Due, row.Indexed = min(row.Due, expiry), true
 	return x.change(key, expiry, quantity)
@@ -142,7 +143,7 @@ func (x *Index) Remove(key string, row *rules.Row, h Hold) (err error) {
 	if row.Indexed {
 		err = x.change(key, h.Expiry(), -h.Outcome.N)
 	}
-	if row.Held == 0 {
+	if row.Expiring() == 0 {
 		row.Due, row.Indexed = 0, false
 	}
 	return err

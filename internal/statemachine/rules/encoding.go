@@ -16,10 +16,13 @@ func (row Row) Append(b []byte) []byte {
 		return append(append(b, byte(Plain)), row.Value...)
 	}
 	b = wire.Int(wire.Int(append(b, byte(Stock)), row.Count), row.Held)
-	if row.Held == 0 {
-		return b
+	if row.Held != 0 {
+		b = wire.Bool(wire.Uint(b, uint64(row.Due.Milliseconds())), row.Indexed)
 	}
-	return wire.Bool(wire.Uint(b, uint64(row.Due.Milliseconds())), row.Indexed)
+	if row.Pinned != 0 || row.Incoming != 0 || row.Listed { // few rows have these
+		b = wire.Bool(wire.Bool(wire.Int(wire.Int(b, row.Pinned), row.Incoming), row.Provisional), row.Listed)
+	}
+	return b
 }
 
 // DecodeRow decodes a row, which shares no memory with the input.
@@ -37,7 +40,11 @@ func DecodeRow(data []byte) (row Row, err error) {
 	if row.Held != 0 {
 		row.Due, row.Indexed = time.Duration(r.Uint())*time.Millisecond, r.Bool()
 	}
-	if row.Kind != Stock || !row.CountsValid() || row.Held > 0 && row.Due <= 0 {
+	if r.More() {
+		row.Pinned, row.Incoming, row.Provisional, row.Listed = r.Int(), r.Int(), r.Bool(), r.Bool()
+	}
+	lacksDue := row.Expiring() > 0 && row.Due <= 0
+	if row.Kind != Stock || !row.CountsValid() || lacksDue {
 		r.Fail()
 	}
 	return row, r.Err()

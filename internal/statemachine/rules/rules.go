@@ -3,7 +3,7 @@
 // A command sees the key's row and the Outcome kept under the command's id, and
 // may change both. Where they are stored, and for how long, is not known here.
 // For a stock record, Held is the sum of the quantities of the Outcomes that
-// are Live. Outcomes outlast a deleted record,
+// are Live, and of what carts have Pinned. Outcomes outlast a deleted record,
 // so the row beside one that is not Live may be of any Kind.
 package rules
 
@@ -35,9 +35,20 @@ type Row struct {
 	Held  int64
 	Value string
 
-	// These say when what is held expires, and are zero if nothing is. Package holds keeps them.
+	// Pinned is the part of Held that the lines of carts have. It does not expire.
+	Pinned int64
+	// Incoming is the sum of the credits that adjustments have been granted, and have yet to make.
+	// Invariant: Count + Incoming fits in 64 bits.
+	Incoming int64
+
+	// These say when the rest of Held expires, and are zero if there is none. Package holds keeps them.
 	Due     time.Duration // by the range's clock, in whole milliseconds; no hold expires before it
 	Indexed bool          // they may expire at different times
+
+	// Provisional says that the record exists only for the sake of Incoming, and goes if no credit is made.
+	Provisional bool
+	// Listed says that the range lists the key as having a shortfall. Package apply keeps it.
+	Listed bool
 }
 
 // OnHand is the count that callers see. Holds stand whatever is forced, so it is never below Held.
@@ -49,8 +60,11 @@ func (row Row) Available() int64 { return row.OnHand() - row.Held }
 // Shortfall is how many units have been sold or promised beyond those that exist.
 func (row Row) Shortfall() int64 { return row.OnHand() - row.Count }
 
-// CountsValid reports whether Held is not negative and the shortfall fits in 64 bits, as in every stored row.
-func (row Row) CountsValid() bool { return row.Held >= 0 && row.Count >= row.Held-math.MaxInt64 }
+// CountsValid reports whether Held is not negative, the shortfall fits in 64 bits, and the lines of carts fit
+// the counts, as in every stored row.
+func (row Row) CountsValid() bool {
+	return row.Held >= 0 && row.Count >= row.Held-math.MaxInt64 && row.linesValid()
+}
 
 // Fate is what has become of a hold. The numbers are part of the disk format.
 type Fate uint8
@@ -190,12 +204,12 @@ func first(c *command.Command, row *Row) Outcome {
 		r.Answer = row.Available()
 	case r.Code != command.OK:
 	case c.Op == command.StockAdd:
-		row.Kind, row.Count = Stock, row.Count+c.N
+		row.setCount(row.Count + c.N)
 		r.Answer = row.OnHand()
 	case c.Op == command.StockSet:
-		row.Kind, row.Count = Stock, c.N
+		row.setCount(c.N)
 	case c.Op == command.StockDel:
-		*row = Row{}
+		row.remove()
 	case c.Op == command.Reserve:
 		row.Held += c.N
 		r.Answer, r.Fate = row.Available(), Live
@@ -208,7 +222,7 @@ func refusal(c *command.Command, row *Row) command.Code {
 	switch {
 	case row.Kind == Plain:
 		return command.WrongType
-	case c.Op == command.StockAdd && !row.canAdd(c.N):
+	case c.Op == command.StockAdd && !row.canAdd(c.N), c.Op == command.StockSet && !row.hasRoomFor(c.N):
 		return command.Overflow
 	case c.If == command.IfEqual && c.M != row.OnHand():
 		return command.Mismatch
@@ -220,7 +234,8 @@ func refusal(c *command.Command, row *Row) command.Code {
 
 // canAdd reports whether the count and the shortfall would still fit in 64 bits after a change.
 func (row Row) canAdd(delta int64) bool {
-	return !overflows(row.Count, delta) && Row{Count: row.Count + delta, Held: row.Held}.CountsValid()
+	changed := Row{Count: row.Count + delta, Held: row.Held, Incoming: row.Incoming}
+	return !overflows(row.Count, delta) && changed.CountsValid()
 }
 
 // takesTooMuch reports whether c needs units that are held or do not exist. A delivery never does.

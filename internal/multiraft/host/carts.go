@@ -1,0 +1,108 @@
+package host
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/statemachine/carts"
+)
+
+// CartDriver finishes the carts of the ranges that are led here. It is cartdriver.Driver, which documents the methods.
+// Only a range's apply worker tells it of that range, so it hears of everything in the order in which it happened.
+type CartDriver interface {
+	Lead(keyspace.RangeID, carts.SurveyFunc)
+	Resign(keyspace.RangeID)
+	Update(keyspace.RangeID, []carts.Update, carts.Tally)
+	Admit(*command.Command) (command.Status, command.Cause)
+}
+
+// cartDuty is what an applier has told the driver. It belongs to the apply worker.
+type cartDuty struct {
+	leading bool
+	span    keyspace.Span
+}
+
+// beginCartWork precedes the applying of a Work. Every leadership has one, for the entry that begins its term.
+func (a *applier) beginCartWork(w *replica.Work) {
+	switch {
+	case !w.Leading:
+		a.resignCarts()
+	case !a.carts.leading:
+		a.leadCarts()
+	}
+}
+
+func (a *applier) leadCarts() {
+	a.carts = cartDuty{leading: true, span: a.machine.Meta().Range.Span}
+	a.machine.ReportCarts(true)
+	a.group.host.cfg.Carts.Lead(a.group.id, a.surveyCarts)
+}
+
+func (a *applier) resignCarts() {
+	if !a.carts.leading {
+		return
+	}
+	if a.carts = (cartDuty{}); a.machine != nil {
+		a.machine.ReportCarts(false)
+	}
+	a.group.host.cfg.Carts.Resign(a.group.id)
+}
+
+// deposed has the driver let go of the range, once the entries that were committed under this leader are applied.
+func (a *applier) deposed() {
+	a.do(func() error {
+		a.resignCarts()
+		return nil
+	})
+}
+
+// waitsForCart reports whether a call that has been applied or read is the driver's to finish.
+func (a *applier) waitsForCart(c *command.Call) bool {
+	return c.Cause == command.Unsettled && a.carts.leading
+}
+
+// updateDriver passes on what the machine has done to carts, with the calls that wait for them.
+// After a split, the driver begins afresh with the keys that are left.
+func (a *applier) updateDriver() {
+	g := a.group
+	a.machine.CartUpdates(func(updates []carts.Update, tally carts.Tally) {
+		g.host.cfg.Carts.Update(g.id, updates, tally)
+	})
+	if a.carts.leading && a.carts.span != a.machine.Meta().Range.Span {
+		a.leadCarts()
+	}
+}
+
+// refusesCart refuses a call that would begin a change to a cart, if the driver cannot take it on.
+func (h *Host) refusesCart(c *command.Call) bool {
+	if first := &c.Commands[0]; first.Op.Cart() && first.Op.Grows() {
+		if status, cause := h.cfg.Carts.Admit(first); status != command.Done {
+			h.admission.Refuse(c, status, cause)
+			return true
+		}
+	}
+	return false
+}
+
+// surveyCarts is a carts.SurveyFunc.
+func (a *applier) surveyCarts(before time.Duration, done func(carts.Survey)) {
+	h := a.group.host
+	a.do(func() error {
+		if a.machine == nil {
+			return nil
+		}
+		surveyor, err := a.machine.Surveyor(before)
+		if err != nil {
+			return err
+		}
+		h.pools.survey.Submit(sched.Func(func() {
+			if survey, err := surveyor.Run(sched.YieldSparingly(h.cfg.Runtime)); !h.failed(err) {
+				done(survey)
+			}
+		}))
+		return nil
+	})
+}

@@ -1,0 +1,179 @@
+package cartdriver
+
+import (
+	"container/heap"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/statemachine/carts"
+)
+
+// Most carts end long before their deadlines, so the driver keeps an appointment only for what is due soon.
+// Of all the others it knows only the earliest time in each range, and surveys the range shortly before that.
+const (
+	// lookahead is what counts as soon. A range whose carts keep expiring is surveyed about this often.
+	lookahead = 30 * time.Second
+	// surveyLead is how long a survey has before the first appointment that it is to find.
+	surveyLead = time.Second
+	// surveyGap is the least time until a range's next survey.
+	surveyGap = 250 * time.Millisecond
+	// appointmentBytes is about what an appointment takes in memory, besides its key.
+	appointmentBytes = 160
+	// maxKeptPerTick paces a crowd of expiries, so that callers' commands are not starved.
+	maxKeptPerTick = 2048
+)
+
+// appointment is a subject that will be sent a command when it is due, or else its range's next survey.
+// It stays in its ledRange until the subject's next Update, so that no survey makes a second one meanwhile.
+type appointment struct {
+	carts.Appointment
+	led       *ledRange
+	place     int // in the agenda, or unscheduled
+	cancelled bool
+}
+
+const unscheduled = -1
+
+// atOnce is a time that has passed. Zero would mean never.
+const atOnce time.Duration = 1
+
+// agenda is a heap of appointments, with the earliest first.
+type agenda struct {
+	heap  []*appointment
+	bytes int64 // of all the appointments that ranges have, whether or not they are still in the heap
+}
+
+func (a *agenda) Len() int           { return len(a.heap) }
+func (a *agenda) Less(i, j int) bool { return a.heap[i].Due < a.heap[j].Due }
+
+func (a *agenda) Swap(i, j int) {
+	a.heap[i], a.heap[j] = a.heap[j], a.heap[i]
+	a.heap[i].place, a.heap[j].place = i, j
+}
+
+func (a *agenda) Push(x any) {
+	added := x.(*appointment)
+	added.place, a.heap = len(a.heap), append(a.heap, added)
+}
+
+func (a *agenda) Pop() any {
+	last := len(a.heap) - 1
+	removed := a.heap[last]
+	removed.place, a.heap = unscheduled, slices.Delete(a.heap, last, last+1)
+	return removed
+}
+
+func (a *agenda) next() (due time.Duration, ok bool) {
+	if len(a.heap) == 0 {
+		return 0, false
+	}
+	return a.heap[0].Due, true
+}
+
+func (a *agenda) remove(x *appointment) {
+	if x.place != unscheduled {
+		heap.Remove(a, x.place)
+	}
+}
+
+// reschedule replaces whatever appointment a subject had.
+func (d *Driver) reschedule(led *ledRange, wanted carts.Appointment) {
+	if old := led.appointments[wanted.Subject]; old != nil {
+		d.cancel(old)
+	}
+	// What is not yet due may take only half of the room, or it could keep out what is overdue.
+	room := d.cfg.MaxBytes
+	if wanted.Due > d.now+surveyLead {
+		room /= 2
+	}
+	switch {
+	case wanted.Due == 0:
+	case wanted.Due > d.now+lookahead || d.agenda.bytes >= room:
+		d.surveyBefore(led, wanted.Due)
+	default:
+		wanted.Key = strings.Clone(wanted.Key) // or it would keep its record in memory
+		added := &appointment{Appointment: wanted, led: led}
+		led.appointments[added.Subject] = added
+		d.agenda.bytes += appointmentBytes + int64(len(added.Key))
+		heap.Push(&d.agenda, added)
+	}
+}
+
+func (d *Driver) cancel(a *appointment) {
+	d.agenda.remove(a)
+	d.agenda.bytes -= appointmentBytes + int64(len(a.Key))
+	delete(a.led.appointments, a.Subject)
+	a.cancelled = true
+}
+
+// cancelAll goes through the heap before the map, since the order of removals shapes the heap.
+func (d *Driver) cancelAll(led *ledRange) {
+	d.agenda.remove(&led.survey)
+	if len(led.appointments) == 0 {
+		return
+	}
+	for _, a := range slices.Clone(d.agenda.heap) {
+		if a.led == led {
+			d.agenda.remove(a)
+		}
+	}
+	for _, a := range led.appointments {
+		d.cancel(a)
+	}
+}
+
+// surveyBefore makes sure of a survey in time for something that falls due.
+func (d *Driver) surveyBefore(led *ledRange, due time.Duration) {
+	at, survey := max(due-surveyLead, d.now+surveyGap), &led.survey
+	if survey.place == unscheduled || at < survey.Due {
+		d.agenda.remove(survey)
+		survey.Due = at
+		heap.Push(&d.agenda, survey)
+	}
+}
+
+// keepAppointments begins what has fallen due, unless so many carts are unsettled that more should not join them.
+func (d *Driver) keepAppointments() {
+	for range maxKeptPerTick {
+		if due, ok := d.agenda.next(); !ok || due > d.now || d.bytes.Load() > d.cfg.MaxBytes/2 {
+			return
+		}
+		if a := heap.Pop(&d.agenda).(*appointment); a == &a.led.survey {
+			d.beginSurvey(a.led)
+		} else {
+			d.sender.add(errand{appointment: a})
+		}
+	}
+}
+
+func (d *Driver) beginSurvey(led *ledRange) {
+	if led.surveying { // that one may have looked too early
+		d.surveyBefore(led, d.now)
+		return
+	}
+	led.surveying = true
+	led.scan(d.now+lookahead, func(s carts.Survey) { d.do(func() { d.endSurvey(led, s) }) })
+}
+
+// endSurvey takes a survey's findings. Updates may have overtaken them, which costs a needless command at worst.
+func (d *Driver) endSurvey(led *ledRange, s carts.Survey) {
+	if led.resigned {
+		return
+	}
+	d.count(s.Base.Minus(led.base))
+	led.base, led.surveying = s.Base, false
+	for _, name := range s.Unsettled {
+		if led.carts[name] == nil { // the command has the range send an Update, with the record
+			d.reschedule(led, carts.Appointment{Subject: carts.Subject{Key: name}, Due: atOnce})
+		}
+	}
+	for _, found := range s.Soon {
+		if led.appointments[found.Subject] == nil {
+			d.reschedule(led, found)
+		}
+	}
+	if s.Later != 0 {
+		d.surveyBefore(led, s.Later)
+	}
+}

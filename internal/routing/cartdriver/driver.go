@@ -1,0 +1,251 @@
+// Package cartdriver finishes what the carts of a node's ranges have begun, whether or not their callers come back.
+//
+// A node has one Driver. For each range that the node leads, it sends the writes that records owe their lines, puts
+// the replies in the record's log, answers the callers who wait for that, and has carts expire when they are due.
+// Package carts has the protocol.
+//
+// A Driver decides nothing, and knows nothing that the ranges do not. A new leader finds its work by a survey of the
+// range, and an old one that is still at work does no harm. Of the open carts it has in memory only those that owe
+// something, and those that expire soon. It has one worker and one timer, however many carts there are.
+package cartdriver
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/statemachine/carts"
+)
+
+// tickPeriod is the grain of the timer. What falls due within one period shares its entries.
+const tickPeriod = 50 * time.Millisecond
+
+// Router takes commands to their ranges' leaders. It is router.Router.
+type Router interface {
+	command.Submitter
+	Locate(*command.Request) *keyspace.Descriptor
+}
+
+// Config is what a Driver needs.
+type Config struct {
+	Runtime sched.Runtime
+	Workers sched.Pool
+	Router  Router
+	// MaxBytes is the memory of unsettled carts at which new ones are refused. Expiries wait at half of it.
+	// Endings that callers ask for are always taken. Appointments may take as much again.
+	MaxBytes int64
+}
+
+// Driver is a node's driver. Any goroutine may call its methods, and they never block.
+type Driver struct {
+	cfg    Config
+	serial *sched.Serial
+
+	mu    sync.Mutex
+	inbox inbox
+
+	// The worker writes these, and any goroutine may read them.
+	bytes, owedLines, openCarts, shortKeys atomic.Int64
+
+	// These belong to the worker.
+	now     time.Duration
+	spare   inbox
+	ranges  map[keyspace.RangeID]*ledRange
+	awaited []*cart // those that have waiters
+	answers []*command.Call
+	agenda  agenda
+	sender  sender
+	tickAt  time.Duration // when the timer is next due, or zero
+	ahead   carts.Record  // scratch: a record as its note will leave it
+}
+
+// inbox is what the worker has yet to see.
+type inbox struct {
+	events   []event // in order
+	answered []*flight
+}
+
+// event is an update of a range, or a task if that is not nil.
+type event struct {
+	task   func()
+	id     keyspace.RangeID
+	update carts.Update
+	tally  carts.Tally
+}
+
+// ledRange is a range for as long as this node leads it, and its keys stay the same.
+type ledRange struct {
+	id           keyspace.RangeID
+	carts        map[string]*cart // that are not settled
+	appointments map[carts.Subject]*appointment
+	scan         carts.SurveyFunc
+	survey       appointment // the next, if it is on the agenda
+	surveying    bool
+	base, tally  carts.Tally // their sum is the range's part of the gauges
+	resigned     bool
+}
+
+// New returns a Driver that leads nothing.
+func New(cfg Config) *Driver {
+	d := &Driver{cfg: cfg, ranges: map[keyspace.RangeID]*ledRange{}}
+	d.serial, d.sender.driver = sched.NewSerial(cfg.Workers, d.run), d
+	return d
+}
+
+// Lead says that the node now leads a range, or that a range which it leads has split. Until Resign, the driver must
+// be given every Update of the range, in order.
+func (d *Driver) Lead(id keyspace.RangeID, scan carts.SurveyFunc) {
+	d.do(func() {
+		d.resign(id)
+		led := &ledRange{id: id, carts: map[string]*cart{}, appointments: map[carts.Subject]*appointment{}}
+		led.scan, led.survey = scan, appointment{led: led, place: unscheduled}
+		d.ranges[id] = led
+		d.beginSurvey(led)
+	})
+}
+
+// Resign says that the node no longer leads a range. Callers who wait for its carts are told to ask again.
+func (d *Driver) Resign(id keyspace.RangeID) { d.do(func() { d.resign(id) }) }
+
+// Update takes what commands have done to a range's carts, and its machine's running tally. It does not keep the slice.
+func (d *Driver) Update(id keyspace.RangeID, updates []carts.Update, tally carts.Tally) {
+	d.mu.Lock()
+	for _, u := range updates {
+		d.inbox.events = append(d.inbox.events, event{id: id, update: u, tally: tally})
+	}
+	d.mu.Unlock()
+	d.serial.Wake()
+}
+
+// Admit returns Done if a reserve or an adjustment may begin, and otherwise how to refuse it. A cart that needs a range
+// which is known not to answer would only hold its other lines for nothing, and leave its caller in doubt.
+func (d *Driver) Admit(c *command.Command) (command.Status, command.Cause) {
+	switch {
+	case d.bytes.Load() > d.cfg.MaxBytes:
+		return command.Overloaded, command.Memory
+	case d.sender.congested(c):
+		return command.Overloaded, command.Unsettled
+	}
+	return command.Done, command.NoCause
+}
+
+// Stats describes the carts of the ranges that a node leads.
+type Stats struct {
+	carts.Tally
+	OwedLines int64
+}
+
+// Stats describes the driver. It is cheap.
+func (d *Driver) Stats() Stats {
+	tally := carts.Tally{OpenCarts: max(d.openCarts.Load(), 0), ShortKeys: max(d.shortKeys.Load(), 0)}
+	return Stats{Tally: tally, OwedLines: d.owedLines.Load()}
+}
+
+// do runs a task on the worker, behind the updates that have come.
+func (d *Driver) do(task func()) {
+	d.mu.Lock()
+	d.inbox.events = append(d.inbox.events, event{task: task})
+	d.mu.Unlock()
+	d.serial.Wake()
+}
+
+// run takes all that has come, and sends what follows from it together.
+func (d *Driver) run() {
+	d.mu.Lock()
+	in := d.inbox
+	d.inbox = d.spare
+	d.mu.Unlock()
+
+	d.now = d.cfg.Runtime.Now()
+	for i := range in.events {
+		if e := &in.events[i]; e.task != nil {
+			e.task()
+		} else {
+			d.take(e)
+		}
+	}
+	for _, f := range in.answered {
+		d.sender.take(f)
+	}
+	// Notes go before answers, so that a caller's next command follows the note in the record's log.
+	d.sender.flush()
+	for _, c := range d.answers {
+		c.Finish(c.Status)
+	}
+	d.answers, d.spare = emptied(d.answers), inbox{emptied(in.events), emptied(in.answered)}
+	d.setTimer()
+}
+
+// emptied returns s for reuse, unless a burst has made it too large to keep.
+func emptied[T any](s []T) []T {
+	const mostKept = 4096
+	if clear(s); cap(s) > mostKept {
+		return nil
+	}
+	return s[:0]
+}
+
+func (d *Driver) take(e *event) {
+	led := d.ranges[e.id]
+	if led == nil {
+		panic(fmt.Sprintf("r%d is not led here, and has an update of %q", e.id, e.update.Key))
+	}
+	d.count(e.tally.Minus(led.tally))
+	led.tally = e.tally
+	d.reschedule(led, e.update.Appointment)
+	if !e.update.Row {
+		d.follow(led, &e.update)
+	}
+}
+
+func (d *Driver) count(change carts.Tally) {
+	if change != (carts.Tally{}) {
+		d.openCarts.Add(change.OpenCarts)
+		d.shortKeys.Add(change.ShortKeys)
+	}
+}
+
+func (d *Driver) resign(id keyspace.RangeID) {
+	led := d.ranges[id]
+	if led == nil {
+		return
+	}
+	delete(d.ranges, id)
+	led.resigned = true
+	for _, name := range slices.Sorted(maps.Keys(led.carts)) {
+		d.drop(led.carts[name])
+	}
+	d.cancelAll(led)
+	d.count(carts.Tally{}.Minus(led.base).Minus(led.tally))
+}
+
+// setTimer makes sure of a tick when something next falls due. An idle driver has no timer.
+func (d *Driver) setTimer() {
+	due, needed := d.agenda.next()
+	if len(d.awaited) > 0 || len(d.sender.stalls) > 0 {
+		due, needed = d.now, true
+	}
+	// A timer cannot be cancelled, so one that is far off would linger each time that a nearer one took its place.
+	const farthest = 5 * time.Second
+	at := min(max(due, d.now), d.now+farthest).Truncate(tickPeriod) + tickPeriod
+	if needed && (d.tickAt == 0 || at < d.tickAt) {
+		d.tickAt = at
+		d.cfg.Runtime.After(at-d.now, func() { d.do(func() { d.tick(at) }) })
+	}
+}
+
+func (d *Driver) tick(at time.Duration) {
+	if d.tickAt != at {
+		return // an earlier tick took this one's place
+	}
+	d.tickAt = 0
+	d.dismissOverdueWaiters()
+	d.keepAppointments()
+	d.sender.probe()
+}

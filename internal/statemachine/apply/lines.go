@@ -1,0 +1,111 @@
+package apply
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/statemachine/carts"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// This file stores the lines that carts have on the range's keys.
+
+// writeLine runs a record's write to one of its lines.
+func (m *Machine) writeLine(call *command.Call) error {
+	key, c := call.Key, &call.Commands[0]
+	write, err := carts.DecodeWrite(c.Value)
+	if err != nil {
+		call.Status, call.Reason = command.Invalid, err.Error()
+		return nil
+	}
+	before := carts.Shelf{Floor: m.meta.Floor, DiskFull: m.diskFull}
+	if before.Row, err = m.row(key); err != nil {
+		return err
+	}
+	if before.Line, err = m.line(key, c.ID); err != nil {
+		return err
+	}
+	if held := before.Line.Held; held > before.Row.Pinned || -held > before.Row.Incoming { // both may be a snapshot's
+		return fmt.Errorf("r%d: cart %q has a line of %d on %q = %+v", m.meta.Range.ID, c.ID, held, key, before.Row)
+	}
+
+	m.follow(write.Step)
+	after := before
+	reply := after.Take(write)
+	if m.meta.Floor = after.Floor; after.Line != before.Line {
+		m.putLine(key, c.ID, after.Line)
+	}
+	if after.Row != before.Row {
+		m.putRow(key, before.Row, after.Row)
+	}
+	reply.Time = m.meta.Logical
+	call.Results[0] = reply.Result()
+	return nil
+}
+
+// line returns a cart's line on a key. One that has been forgotten must not show, since only some replicas have it.
+func (m *Machine) line(key, cart string) (line carts.Line, err error) {
+	m.name = statedb.LineName(m.name[:0], key, cart)
+	err = m.trees.Get(statedb.Carts, m.name, func(value []byte) (err error) {
+		if timestamp, encoded := statedb.SplitTimestamp(value); len(value) > 0 && timestamp >= m.meta.Floor.Duration() {
+			line, err = carts.DecodeLine(encoded)
+		}
+		return err
+	})
+	return line, err
+}
+
+// putLine stores a line. An empty one needs no deleting: it is forgotten when the floor has passed its time.
+func (m *Machine) putLine(key, cart string, line carts.Line) {
+	timestamp := statedb.Forever
+	if line.Held == 0 {
+		timestamp = line.Time.Duration().Truncate(time.Millisecond) + time.Millisecond
+	}
+	m.name = statedb.LineName(m.name[:0], key, cart)
+	m.payload = line.Append(statedb.AppendTimestamp(m.payload[:0], timestamp))
+	m.trees.Put(statedb.Carts, m.name, m.payload)
+}
+
+// eachLine passes visit the lines on a key that pin units, as items of a listing of holds, until it returns false.
+// They come in the order of their carts' names, from after one.
+func (m *Machine) eachLine(key, after string, visit func(command.Item) bool) error {
+	var malformed error
+	err := m.trees.Scan(statedb.Carts, statedb.LineBounds(key, after), func(name, value []byte) bool {
+		var line carts.Line
+		if timestamp, encoded := statedb.SplitTimestamp(value); timestamp == statedb.Forever {
+			line, malformed = carts.DecodeLine(encoded)
+		}
+		if malformed != nil || line.Held <= 0 {
+			return malformed == nil
+		}
+		_, cart := statedb.SplitName(name)
+		return visit(command.Item{Key: strings.Clone(cart), N: line.Held, M: command.EndsWithCart})
+	})
+	return errors.Join(err, malformed)
+}
+
+// withLines merges the lines on a key into a page of its single holds, as far as that page reaches.
+func (m *Machine) withLines(key string, c *command.Command, singles command.Result) (command.Result, error) {
+	reach := singles.Value // the last name that the page covers, if it is not the last page
+	if n := len(singles.Items); n > 0 {
+		reach = max(reach, singles.Items[n-1].Key)
+	}
+	p, rest := newPage(c), singles.Items
+	err := m.eachLine(key, c.ID, func(line command.Item) bool {
+		for len(rest) > 0 && rest[0].Key <= line.Key && p.add(rest[0]) {
+			rest = rest[1:]
+		}
+		beyond := singles.More && line.Key > reach
+		return !p.More && !beyond && p.add(line)
+	})
+	for !p.More && len(rest) > 0 && p.add(rest[0]) {
+		rest = rest[1:]
+	}
+	if !p.More {
+		p.More, p.N, p.Value = singles.More, singles.N, singles.Value
+	}
+	return p.Result, err
+}

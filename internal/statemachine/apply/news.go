@@ -1,0 +1,153 @@
+package apply
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/statemachine/carts"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// news is what a machine has to tell its node's driver of carts. No replicated state depends on it.
+type news struct {
+	wanted  bool
+	updates []carts.Update
+	tally   carts.Tally // of the changes since ReportCarts
+}
+
+// ReportCarts says whether the machine should gather CartUpdates, as a leader's must. It resets the tally.
+func (m *Machine) ReportCarts(wanted bool) { m.news = news{wanted: wanted} }
+
+// CartUpdates passes take the updates since it was last called, if there are any, and the running tally.
+func (m *Machine) CartUpdates(take func([]carts.Update, carts.Tally)) {
+	if n := &m.news; len(n.updates) > 0 {
+		take(n.updates, n.tally)
+		clear(n.updates)
+		n.updates = n.updates[:0]
+	}
+}
+
+// clockOrigin returns the local time at which the range's clock, running on as it does now, would have read zero.
+func (m *Machine) clockOrigin() time.Duration { return m.env.Runtime.Now() - m.runningClock() }
+
+// dueAt returns the local time at which a clock with that origin will have passed an expiry. Zero is never, for both.
+func dueAt(origin, expiry time.Duration) time.Duration {
+	if expiry == 0 {
+		return 0
+	}
+	return max(origin+expiry+time.Millisecond, 1)
+}
+
+// reportCart tells of the record that was loaded last.
+func (m *Machine) reportCart(name string, encoded []byte, waiter *command.Call) {
+	if !m.news.wanted {
+		return
+	}
+	if waiter == &m.replayed { // the entry was proposed elsewhere, or its callers have been given up
+		waiter = nil
+	}
+	both := name + string(encoded) // in one allocation
+	u := carts.Update{Record: both[len(name):], Waiter: waiter}
+	u.Key, u.Due = both[:len(name)], dueAt(m.clockOrigin(), m.carts.record.Expiry())
+	m.news.updates = append(m.news.updates, u)
+}
+
+// reportShortKey tells when a key should next be settled.
+func (m *Machine) reportShortKey(key string, expiry time.Duration) {
+	if m.news.wanted {
+		var u carts.Update
+		u.Key, u.Row, u.Due = strings.Clone(key), true, dueAt(m.clockOrigin(), expiry)
+		m.news.updates = append(m.news.updates, u)
+	}
+}
+
+// maxSurveyed bounds the appointments that one survey returns.
+const maxSurveyed = 16 << 10
+
+// Surveyor finds a leader's work in a view of the range, so that the range's commands need not wait for it.
+type Surveyor struct {
+	view           *statedb.View // nil if the tree of carts is empty
+	origin, before time.Duration
+	found          carts.Survey
+	record         carts.Record // scratch
+}
+
+// Surveyor captures the range for a survey of what falls due before a local time. It must be Run.
+func (m *Machine) Surveyor(before time.Duration) (s *Surveyor, err error) {
+	s = &Surveyor{origin: m.clockOrigin(), before: before}
+	s.found.Base = carts.Tally{}.Minus(m.news.tally)
+	if m.trees.Has(statedb.Carts) {
+		s.view, err = m.View()
+	}
+	return s, err
+}
+
+// Run makes the survey, on any goroutine. It calls yield every so often.
+func (s *Surveyor) Run(yield func()) (carts.Survey, error) {
+	if s.view == nil {
+		return s.found, nil
+	}
+	defer s.view.Close()
+	const pairsPerYield = 2048
+	var malformed error
+	pairs := 0
+	err := s.view.Each(statedb.Carts, func(name, value []byte) {
+		if pairs++; pairs%pairsPerYield == 0 {
+			yield()
+		}
+		if !statedb.IsLineName(name) {
+			malformed = cmp.Or(malformed, s.take(name, value))
+		}
+	})
+	s.keepSoonest()
+	return s.found, cmp.Or(err, malformed)
+}
+
+func (s *Surveyor) take(name, value []byte) error {
+	key, _ := statedb.SplitName(name)
+	_, encoded := statedb.SplitTimestamp(value)
+	if statedb.IsShortName(name) {
+		s.found.Base.ShortKeys++
+		expiry, _ := statedb.SplitTimestamp(encoded)
+		s.consider(carts.Subject{Key: key, Row: true}, expiry)
+		return nil
+	}
+	err := s.record.Decode(wire.View(encoded))
+	if s.record.Expiry() != 0 && !s.record.Adjustment {
+		s.found.Base.OpenCarts++
+	}
+	if !s.record.Settled() {
+		s.found.Unsettled = append(s.found.Unsettled, strings.Clone(key))
+	}
+	s.consider(carts.Subject{Key: key}, s.record.Expiry())
+	return err
+}
+
+func (s *Surveyor) consider(subject carts.Subject, expiry time.Duration) {
+	switch due := dueAt(s.origin, expiry); {
+	case due == 0:
+	case due >= s.before:
+		s.leaveOut(due)
+	default:
+		subject.Key = strings.Clone(subject.Key)
+		s.found.Soon = append(s.found.Soon, carts.Appointment{Subject: subject, Due: due})
+		if len(s.found.Soon) == 2*maxSurveyed {
+			s.keepSoonest()
+		}
+	}
+}
+
+func (s *Surveyor) keepSoonest() {
+	soon := s.found.Soon
+	slices.SortStableFunc(soon, func(a, b carts.Appointment) int { return cmp.Compare(a.Due, b.Due) })
+	if len(soon) > maxSurveyed {
+		s.found.Soon, s.before = soon[:maxSurveyed], soon[maxSurveyed].Due
+		s.leaveOut(s.before)
+	}
+}
+
+func (s *Surveyor) leaveOut(due time.Duration) { s.found.Later = min(cmp.Or(s.found.Later, due), due) }

@@ -1,0 +1,158 @@
+package carts
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// Append encodes r. An ended record is kept for the id window, so it leaves out what only an open one has.
+func (r *Record) Append(b []byte) []byte {
+	b = wire.Bool(append(b, byte(r.State)), r.Adjustment)
+	b = wire.Int(wire.Int(b, r.Step), r.Step-r.SoldAt)
+	b = r.Tried.append(r.InForce.append(b))
+	b = wire.Bytes(append(b, byte(r.Refusal)), r.Shortages)
+	if r.State == command.CartOpen {
+		b = wire.Int(wire.Int(b, r.Deadline.Milliseconds()), r.ChangeDeadline.Milliseconds())
+		b = wire.Bool(r.Change.append(b), r.Withdrawn)
+	}
+	for _, it := range r.Items {
+		b = wire.Bool(wire.Int(wire.Int(wire.Int(wire.Bytes(b, it.Key), it.Held), it.Want), it.Sell), it.Owed)
+	}
+	return b
+}
+
+// Decode reads into r, and reuses the capacity of its Items. Its strings lie in data, which is empty for no record.
+func (r *Record) Decode(data string) error {
+	*r = Record{Items: r.Items[:0]}
+	if data == "" {
+		return nil
+	}
+	in := wire.ReadString(data)
+	r.State, r.Adjustment, r.Step = command.ReadCartState(&in), in.Bool(), readTime(&in)
+	r.SoldAt = r.Step - readTime(&in)
+	r.InForce, r.Tried, r.Refusal, r.Shortages = readVersion(&in), readVersion(&in), readCode(&in), in.Text()
+	if r.State == command.CartOpen {
+		r.Deadline, r.ChangeDeadline = readMillis(&in), readMillis(&in)
+		r.Change, r.Withdrawn = readVersion(&in), in.Bool()
+	}
+	for in.More() {
+		r.Items = append(r.Items, Item{Key: in.Text(), Held: in.Int(), Want: in.Int(), Sell: in.Int(), Owed: in.Bool()})
+	}
+	if in.Err() != nil {
+		return in.Err()
+	}
+	return r.Check()
+}
+
+func (v Version) append(b []byte) []byte {
+	if b = wire.Bool(wire.Int(b, v.Number), v.Digest != 0); v.Digest != 0 {
+		b = wire.Fixed(b, v.Digest)
+	}
+	return b
+}
+
+func readVersion(in *wire.Reader) Version {
+	v := Version{Number: in.Int()}
+	if in.Bool() {
+		v.Digest = Digest(in.Fixed())
+	}
+	return v
+}
+
+// maxTime is a century. No range gets so far, and sums of such times do not overflow.
+var maxTime = command.LogicalTimeOf(100 * 365 * 24 * time.Hour)
+
+func readTime(in *wire.Reader) command.LogicalTime {
+	t := command.LogicalTime(in.Int())
+	if t < 0 || t > maxTime {
+		in.Fail()
+	}
+	return t
+}
+
+func readMillis(in *wire.Reader) time.Duration { return time.Duration(in.Int()) * time.Millisecond }
+
+func readCode(in *wire.Reader) command.Code {
+	code := command.Code(in.Byte())
+	if code > command.NoSpace {
+		in.Fail()
+	}
+	return code
+}
+
+// readQuantity reads a number that can be negated.
+func readQuantity(in *wire.Reader) int64 {
+	n := in.Int()
+	if n < 0 && -n < 0 {
+		in.Fail()
+	}
+	return n
+}
+
+// Append encodes l.
+func (l Line) Append(b []byte) []byte {
+	if b = wire.Int(wire.Int(b, l.Time), l.Held); l.Code != command.OK {
+		b = wire.Int(append(b, byte(l.Code)), l.Available)
+	}
+	return b
+}
+
+// DecodeLine decodes a Line.
+func DecodeLine(data []byte) (Line, error) {
+	in := wire.Read(data)
+	l := Line{Time: readTime(&in), Held: readQuantity(&in)}
+	if in.More() {
+		l.Code, l.Available = readCode(&in), in.Int()
+	}
+	return l, in.Err()
+}
+
+// Append encodes w, as the Value of a CartLine.
+func (w Write) Append(b []byte) []byte {
+	if b = wire.Int(wire.Int(b, w.Step), w.Hold); w.Sell != 0 {
+		b = wire.Int(wire.Int(b, w.Sell), w.Step-w.SoldAt)
+	}
+	return b
+}
+
+// DecodeWrite decodes a Write.
+func DecodeWrite(data string) (Write, error) {
+	in := wire.ReadString(data)
+	w := Write{Step: readTime(&in), Hold: readQuantity(&in)}
+	if in.More() {
+		w.Sell = readQuantity(&in)
+		w.SoldAt = w.Step - readTime(&in)
+	}
+	return w, in.Err()
+}
+
+// Result returns r as the answer to a CartLine.
+func (r Reply) Result() command.Result {
+	return command.Result{Code: r.Code, Found: r.TooOld, N: r.Available, Held: int64(r.Time)}
+}
+
+// ReplyOf undoes Reply.Result.
+func ReplyOf(res *command.Result) Reply {
+	return Reply{Code: res.Code, TooOld: res.Found, Available: res.N, Time: command.LogicalTime(res.Held)}
+}
+
+// Append encodes n, as the Value of a CartNote.
+func (n *Note) Append(b []byte) []byte {
+	b = wire.Bool(wire.Int(wire.Int(b, n.Step), n.Latest), n.TooOld)
+	for _, r := range n.Refusals {
+		b = wire.Int(append(wire.Int(b, r.Place), byte(r.Code)), r.Available)
+	}
+	return b
+}
+
+// DecodeNote decodes a Note.
+func DecodeNote(data string) (Note, error) {
+	in := wire.ReadString(data)
+	n := Note{Step: readTime(&in), Latest: readTime(&in), TooOld: in.Bool()}
+	for in.More() {
+		n.Refusals = append(n.Refusals, Refusal{int(in.Int()), readCode(&in), in.Int()})
+	}
+	return n, in.Err()
+}

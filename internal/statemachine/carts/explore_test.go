@@ -1,0 +1,77 @@
+package carts_test
+
+import (
+	"flag"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var large = flag.Bool("large", false, "explore larger instances, which takes a minute and a few gigabytes")
+
+func TestEveryStateIsSafeAndCanBeFinished(t *testing.T) {
+	some := []quantities{{1, 1}, {2, 0}, {1, 2}}
+	instances := []instance{
+		{name: "changes", versions: 3, menu: some, until: 5, sees: "step is refused"},
+		{name: "floors", versions: 1, menu: some[:2], until: 1, floors: true, adjusts: true, sees: "step is too old"},
+		{name: "full disks", versions: 2, menu: some[:2], until: 3, fullDisks: true, adjusts: true, sees: "no space"},
+		{name: "sales and changes", versions: 3, menu: some, until: 5, sells: true, sees: "SELL version 3 [1 1]"},
+		{name: "sales and floors", versions: 3, menu: some[2:], until: 1, sells: true, floors: true},
+		{name: "sold out and added again", versions: 3, menu: []quantities{{1, 0}}, until: 4, sells: true, floors: true},
+		{name: "name reused", versions: 1, menu: some[1:2], until: 5, reuse: true, floors: true, sees: "is forgotten"},
+		{name: "backed up", versions: 2, menu: some[2:], until: 1, backups: true, sells: true, adjusts: true},
+	}
+	if *large {
+		instances = []instance{
+			{name: "changes and floors", versions: 2, menu: some, until: 3, floors: true, adjusts: true},
+			{name: "sales, changes and floors", versions: 3, menu: some[1:], until: 4, sells: true, floors: true},
+			{name: "full disks", versions: 3, menu: some[:2], until: 5, fullDisks: true, sells: true, adjusts: true},
+			{name: "name reused", versions: 1, menu: some[:2], until: 4, reuse: true, floors: true},
+			{name: "changes backed up", versions: 3, menu: some[1:], until: 4, backups: true, sells: true},
+			{name: "floors backed up", versions: 2, menu: some[1:2], until: 1, backups: true, sells: true, floors: true},
+		}
+	}
+	for _, in := range instances {
+		t.Run(in.name, func(t *testing.T) {
+			if !*large {
+				t.Parallel()
+			}
+			explore(t, newModel(in))
+		})
+	}
+}
+
+// explore searches breadth first, so that a violation comes with a shortest trace. It compares whole states.
+func explore(t *testing.T, m *model) {
+	states, parents, seen := []world{{}}, []int32{0}, map[world]struct{}{{}: {}}
+	saw := m.sees == ""
+	for i := 0; i < len(states); i++ {
+		if violation := m.check(states[i]); violation != "" {
+			t.Fatalf("%s:\n%s", violation, strings.Join(trace(m, states, parents, i), "\n"))
+		}
+		m.next(states[i], func(step string, to world) {
+			if _, known := seen[to]; !known {
+				seen[to], saw = struct{}{}, saw || strings.Contains(step, m.sees)
+				states, parents = append(states, to), append(parents, int32(i))
+			}
+		})
+	}
+	t.Logf("%d states", len(states))
+	if !saw {
+		t.Errorf("%q never happened", m.sees)
+	}
+}
+
+func trace(m *model, states []world, parents []int32, i int) (steps []string) {
+	for ; i != 0; i = int(parents[i]) {
+		var name string
+		m.next(states[parents[i]], func(step string, to world) {
+			if to == states[i] && name == "" {
+				name = step
+			}
+		})
+		steps = append(steps, name)
+	}
+	slices.Reverse(steps)
+	return steps
+}

@@ -1,0 +1,102 @@
+package carts
+
+import (
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/statemachine/rules"
+)
+
+// Line is what a stock key's range has of one cart. The zero Line is none.
+//
+// A row's Pinned is the sum of its lines' positive quantities, and its Incoming that of the negative ones.
+type Line struct {
+	// Time is that of the last Write that the line took or refused.
+	Time command.LogicalTime
+	Held int64
+	// Code and Available are its reply to that write.
+	Code      command.Code
+	Available int64
+}
+
+// Write is a record's word on one line. It says what the line must hold, and not by how much to change, so a later
+// write makes an earlier one needless.
+type Write struct {
+	Step command.LogicalTime
+	Hold int64
+	// Sell units are to be sold first, unless the line has taken a write of the time SoldAt or later.
+	Sell   int64
+	SoldAt command.LogicalTime
+}
+
+// Reply is a line's answer to a Write.
+type Reply struct {
+	Time command.LogicalTime // of the line's range, when it answered
+	// TooOld says that the write did nothing, since the line or its range's floor is past the write's time.
+	TooOld bool
+	// Code says why the line could not grow, and Available how much it could have held.
+	Code      command.Code
+	Available int64
+}
+
+// WriteTo returns what the record's step says to the line at a place among its Items.
+func (r *Record) WriteTo(place int) Write {
+	it := &r.Items[place]
+	w := Write{Step: r.Step, Hold: it.target(), Sell: it.Sell}
+	if w.Sell != 0 {
+		w.SoldAt = r.SoldAt
+	}
+	return w
+}
+
+// Shelf is what a Write sees of a key's range, and may change.
+type Shelf struct {
+	Row  rules.Row
+	Line Line
+	// Floor is the range's. A line that is absent may have had any time before it.
+	Floor command.LogicalTime
+	// DiskFull says that no new line may be stored.
+	DiskFull bool
+}
+
+// Take applies a write to the line and its row. The caller fills in the reply's Time.
+func (s *Shelf) Take(w Write) Reply {
+	l := &s.Line
+	switch absent := l.Time == 0; {
+	case absent && (s.DiskFull || w.Step < s.Floor):
+		return s.takeWithoutLine(w)
+	case w.Step < l.Time:
+		return Reply{TooOld: true}
+	case w.Step > l.Time:
+		s.sell(w)
+		l.Time, l.Available = w.Step, 0
+		if l.Code = s.Row.Pin(l.Held, w.Hold); l.Code == command.OK {
+			l.Held = w.Hold
+		} else {
+			l.Available = s.Row.Available() + max(l.Held, 0)
+		}
+	}
+	return Reply{Code: l.Code, Available: l.Available}
+}
+
+// takeWithoutLine is for a write that may make no line. The floor then does the work of an empty line: it bars
+// the copies of this write, and all earlier ones.
+func (s *Shelf) takeWithoutLine(w Write) Reply {
+	s.sell(w)
+	s.Floor = max(s.Floor, w.Step+1)
+	switch {
+	case w.Hold == 0:
+		return Reply{}
+	case s.DiskFull:
+		return Reply{Code: command.NoSpace}
+	}
+	return Reply{TooOld: true}
+}
+
+// sell makes a write's sale, unless the line may have made it already. The line always holds enough, except after
+// `larch recover` has lost writes. The goods are sold all the same, so the rest is then taken as a till would take it.
+func (s *Shelf) sell(w Write) {
+	l := &s.Line
+	made := w.SoldAt <= l.Time || l.Time == 0 && w.SoldAt < s.Floor
+	if w.Sell != 0 && !made {
+		l.Held = s.Row.SellPinned(l.Held, w.Sell)
+	}
+}

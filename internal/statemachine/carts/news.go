@@ -1,0 +1,68 @@
+package carts
+
+import (
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// This file is what a range's leader tells its node's driver. None of it is replicated, and its times are local.
+
+// Subject is something that may need a write although no caller sends one.
+type Subject struct {
+	Key string
+	// Row says that it is a short key, whose shortfall the expiry of a hold may end. Otherwise Key names a cart.
+	Row bool
+}
+
+// Appointment is when a subject must next be looked at.
+type Appointment struct {
+	Subject
+	Due time.Duration // or zero, for never
+}
+
+// Update is a subject as a command has left it. It shares no memory with the range.
+type Update struct {
+	Appointment
+	Record string // encoded
+	// Waiter, if not nil, is a call that cannot be answered until the record is Settled. The driver must finish it.
+	// Its Status is Unknown if it was Accepted, and Unavailable if it was Blocked.
+	Waiter *command.Call
+}
+
+// Tally counts a range's open carts, and its keys that have a shortfall.
+type Tally struct{ OpenCarts, ShortKeys int64 }
+
+// Plus returns the sum of two tallies.
+func (t Tally) Plus(u Tally) Tally {
+	return Tally{t.OpenCarts + u.OpenCarts, t.ShortKeys + u.ShortKeys}
+}
+
+// Minus returns the difference of two tallies.
+func (t Tally) Minus(u Tally) Tally { return t.Plus(Tally{-u.OpenCarts, -u.ShortKeys}) }
+
+// SurveyFunc surveys a range for the carts that are unsettled, and for what falls due before a time.
+// It never blocks, and need not call done if the replica has gone.
+type SurveyFunc func(before time.Duration, done func(Survey))
+
+// Survey is what a scan of a range's tree of carts has found.
+type Survey struct {
+	// Unsettled names the records that owe something. There are no more than an earlier driver had in memory.
+	Unsettled []string
+	// Soon has the earliest appointments, in order.
+	Soon []Appointment
+	// Later is the earliest time of the appointments that were left out, or zero.
+	Later time.Duration
+	// Base is what must be added to the machine's running Tally, which counts only the changes that it has made.
+	Base Tally
+}
+
+// Answer fills in the reply to a call on a cart.
+func Answer(call *command.Call, result command.Result) {
+	result.Value = strings.Clone(result.Value) // it may lie in a record's encoding, whose memory is used again
+	call.Status, call.Cause, call.Results = command.Done, command.NoCause, append(call.Results[:0], result)
+	if result.Code == command.NoSpace {
+		call.Status = command.DiskFull
+	}
+}

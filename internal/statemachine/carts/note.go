@@ -1,0 +1,127 @@
+package carts
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// Note is the replies of all the lines that one step owed a write.
+type Note struct {
+	Step command.LogicalTime
+	// Latest is the latest logical time of the replies. The record's range raises its own to it.
+	Latest command.LogicalTime
+	// TooOld says that some line would not take a write of that step's time.
+	TooOld   bool
+	Refusals []Refusal
+}
+
+// Refusal is a line that could not grow.
+type Refusal struct {
+	Place     int // among the record's Items
+	Code      command.Code
+	Available int64
+}
+
+// Add takes in the reply of the line at a place among the record's Items.
+func (n *Note) Add(place int, reply Reply) {
+	n.Latest, n.TooOld = max(n.Latest, reply.Time), n.TooOld || reply.TooOld
+	if reply.Code != command.OK {
+		n.Refusals = append(n.Refusals, Refusal{place, reply.Code, reply.Available})
+	}
+}
+
+// Foregone reports whether any other note of the same step must have the same effect, so that a caller can be answered
+// before this one is applied. A line that has said yes always will. One that has refused may forget that it did.
+func (n *Note) Foregone() bool { return !n.TooOld && len(n.Refusals) == 0 }
+
+// refusal returns that of the line at a place, or one whose Code is OK.
+func (n *Note) refusal(place int) Refusal {
+	if i := slices.IndexFunc(n.Refusals, func(r Refusal) bool { return r.Place == place }); i >= 0 {
+		return n.Refusals[i]
+	}
+	return Refusal{}
+}
+
+// code returns the answer to a change that was refused. What the caller must mend comes before what may pass.
+func (n *Note) code() command.Code {
+	for _, code := range [...]command.Code{command.WrongType, command.Overflow, command.Insufficient} {
+		if slices.ContainsFunc(n.Refusals, func(r Refusal) bool { return r.Code == code }) {
+			return code
+		}
+	}
+	return command.NoSpace
+}
+
+// Take ends the record's step with its note, and begins the step that follows from it, if any.
+func (r *Record) Take(n *Note, at Moment) {
+	if at.Time <= n.Latest {
+		panic(fmt.Sprintf("the note %+v is applied at logical time %d, which is not after its replies", *n, at.Time))
+	}
+	switch {
+	case n.Step != r.Step || r.Settled():
+		return
+	case r.changing() && len(n.Refusals) > 0:
+		r.refuse(n, at)
+	case n.TooOld:
+		r.Step = at.Time
+	case r.changing():
+		r.grant(at)
+	default:
+		r.conclude()
+	}
+	r.Items = slices.DeleteFunc(r.Items, func(it Item) bool { return it == Item{Key: it.Key} })
+}
+
+// grant puts the Change in force, and has the lines shrink that hold more than it wants. It commits an adjustment.
+func (r *Record) grant(at Moment) {
+	for i := range r.Items {
+		it := &r.Items[i]
+		it.Held, it.Want, it.Owed = it.Want, 0, it.target() != it.Want
+	}
+	r.spend(r.Change, command.OK, "")
+	r.Step, r.Deadline = at.Time, max(r.Deadline, r.ChangeDeadline)
+	r.Change, r.ChangeDeadline = Version{}, 0
+	if r.Adjustment {
+		r.sellAll(at)
+		r.end(command.CartCommitted, at)
+	}
+}
+
+// refuse gives up the Change, and has the lines go back that were asked to grow. One that refused has nothing to give
+// back, so a product that is sold out costs its range one write for each cart. It ends an adjustment.
+func (r *Record) refuse(n *Note, at Moment) {
+	var shortages []byte
+	wanted, code := 0, n.code()
+	for i := range r.Items {
+		it, refusal := &r.Items[i], n.refusal(i)
+		if refusal.Code == command.Insufficient && code == command.Insufficient {
+			shortages = command.AppendShortage(shortages, wanted, refusal.Available)
+		}
+		if it.Want != 0 {
+			wanted++
+		}
+		it.Want, it.Owed = 0, it.Owed && refusal.Code == command.OK
+	}
+	refused := r.Change
+	r.Step, r.Change, r.ChangeDeadline, r.Withdrawn = at.Time, Version{}, 0, code == command.NoSpace
+	if r.Withdrawn {
+		return
+	}
+	r.spend(refused, code, string(shortages))
+	if r.Adjustment {
+		r.end(command.CartReleased, at)
+	}
+}
+
+// conclude ends a step that could not be refused. A commit's sale stays in the items, for callers to see.
+func (r *Record) conclude() {
+	for i := range r.Items {
+		it := &r.Items[i]
+		it.Owed = false
+		if r.State != command.CartCommitted {
+			it.Sell = 0
+		}
+	}
+}

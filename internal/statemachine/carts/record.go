@@ -1,0 +1,186 @@
+package carts
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// Record is a cart or an adjustment. The zero Record is a name that has not been used.
+type Record struct {
+	State      command.CartState
+	Adjustment bool
+	// Step is the logical time of the writes that are owed, or were last owed.
+	Step command.LogicalTime
+	// SoldAt is the Step that decided the quantities in the items' Sell.
+	SoldAt command.LogicalTime
+	// Items are in key order.
+	Items []Item
+
+	// InForce is the version whose lines the cart holds. Its number is zero until one has been granted.
+	InForce Version
+	// Tried is the highest version that has been granted or refused. Invariant: InForce.Number <= Tried.Number.
+	Tried Version
+	// Refusal is the Code that Tried was answered with, and Shortages that answer's Value.
+	Refusal   command.Code
+	Shortages string
+	// Deadline is the last moment, by the range's clock, at which the cart is open.
+	Deadline time.Duration
+
+	// Change is the version whose lines are being asked for. Its number is zero if there is none, and otherwise
+	// exceeds that of Tried. ChangeDeadline is the deadline that it asks for.
+	Change         Version
+	ChangeDeadline time.Duration
+	// Withdrawn says that the last change met a full disk. It was undone, and its version was not spent.
+	Withdrawn bool
+}
+
+// Version is a number that a caller gave a change, and a digest of that command's arguments.
+// When a cart is committed, the digest of the version in force becomes that of the commit.
+type Version struct {
+	Number int64
+	Digest Digest
+}
+
+// Item is what a record knows of one line. Quantities are negative for the credits of an adjustment.
+type Item struct {
+	Key  string
+	Held int64 // under the version in force; zero once the cart has ended
+	Want int64 // under the Change, if there is one
+	Sell int64 // by a part sale that has yet to be noted, or by the commit
+	Owed bool  // the line has yet to be heard from about the record's Step
+}
+
+// target is what the line must hold at this step. While a change is undecided, that is enough for either outcome.
+func (it *Item) target() int64 {
+	if grows(it.Held, it.Want) {
+		return it.Want
+	}
+	return it.Held
+}
+
+// grows reports whether a line would have to take more units or more room, which can be refused.
+func grows(from, to int64) bool { return to > max(from, 0) || to < min(from, 0) }
+
+// Moment is when a write is applied to a record.
+type Moment struct {
+	Clock time.Duration       // the range's
+	Time  command.LogicalTime // later than that of any earlier write to the range
+}
+
+// Owed counts the lines that are owed a write.
+func (r *Record) Owed() (lines int) {
+	for i := range r.Items {
+		if r.Items[i].Owed {
+			lines++
+		}
+	}
+	return lines
+}
+
+// Settled reports whether the record owes nothing. Its lines then hold exactly what it says.
+func (r *Record) Settled() bool { return r.Owed() == 0 }
+
+// Finished reports whether the record is kept only to answer repeats, and so may be forgotten like an id.
+func (r *Record) Finished() bool { return r.State.Ended() && r.Settled() }
+
+// Void reports whether there is nothing to keep: the name is unused, or its only change has been withdrawn.
+func (r *Record) Void() bool { return !r.State.Ended() && r.Tried.Number == 0 && r.Settled() }
+
+func (r *Record) changing() bool { return r.Change.Number != 0 }
+
+// Expiry returns the last moment at which the cart is open, or zero if it is not open. The caller of a change
+// can be answered before the note is applied, so the deadline that a change asks for counts from its beginning.
+func (r *Record) Expiry() time.Duration {
+	if r.State != command.CartOpen || r.Void() {
+		return 0
+	}
+	return max(r.Deadline, r.ChangeDeadline)
+}
+
+// Expire ends the cart if the range's clock has passed its Expiry. It must precede each Run.
+func (r *Record) Expire(at Moment) {
+	if expiry := r.Expiry(); expiry != 0 && expiry < at.Clock {
+		r.end(command.CartExpired, at)
+	}
+}
+
+// end is the commit point of a cart. A sale that has yet to be noted stays in the items, and rides on the new step.
+func (r *Record) end(state command.CartState, at Moment) {
+	for i := range r.Items {
+		it := &r.Items[i]
+		it.Owed = it.Owed || it.Held != 0 // a line that is being added may have been granted, or may yet be
+		it.Held, it.Want = 0, 0
+	}
+	r.State, r.Step = state, at.Time
+	r.Change, r.Deadline, r.ChangeDeadline = Version{}, 0, 0
+}
+
+// Mend has a settled record write to one key's line again, whether or not it knows of that line. That changes nothing
+// unless `larch recover` has lost writes. An unknown cart is recorded as released.
+func (r *Record) Mend(key string, at Moment) {
+	if !r.Settled() {
+		return
+	}
+	if r.State == command.NoCart {
+		r.State = command.CartReleased
+	}
+	r.item(key).Owed, r.Step = true, at.Time
+}
+
+// Held returns what the version in force holds of a key.
+func (r *Record) Held(key string) int64 {
+	if i, found := r.find(key); found {
+		return r.Items[i].Held
+	}
+	return 0
+}
+
+func (r *Record) find(key string) (place int, found bool) {
+	return slices.BinarySearchFunc(r.Items, key, func(it Item, key string) int { return strings.Compare(it.Key, key) })
+}
+
+// item returns the item of a key, which it adds if need be. The pointer is valid until the next is added.
+func (r *Record) item(key string) *Item {
+	i, found := r.find(key)
+	if !found {
+		r.Items = slices.Insert(r.Items, i, Item{Key: key})
+	}
+	return &r.Items[i]
+}
+
+// Show returns what a CartGet finds in a settled record, but for the time that it has left.
+func (r *Record) Show() command.Cart {
+	cart := command.Cart{State: r.State, Version: r.InForce.Number, LastTried: r.Tried.Number}
+	for _, it := range r.Items {
+		line := command.Line{Key: it.Key, Quantity: it.Held + it.Sell} // one of the two is zero
+		if r.Adjustment {
+			line.Quantity = -line.Quantity
+		}
+		cart.Lines = append(cart.Lines, line)
+	}
+	return cart
+}
+
+// Check says which of a record's invariants does not hold. It runs before a record is stored, and after one is read.
+func (r *Record) Check() error {
+	ordered := 0 <= r.InForce.Number && r.InForce.Number <= r.Tried.Number
+	if r.changing() {
+		awaited := r.State == command.CartOpen && !r.Settled()
+		ordered = ordered && awaited && r.Tried.Number < r.Change.Number
+	}
+	if !ordered || r.SoldAt > r.Step {
+		return fmt.Errorf("a cart's versions or times are out of order: %+v", *r)
+	}
+	for i, it := range r.Items {
+		ascends := i == 0 || r.Items[i-1].Key < it.Key
+		heldAfterEnd, wantedByNobody := it.Held != 0 && r.State != command.CartOpen, it.Want != 0 && !r.changing()
+		if !ascends || heldAfterEnd || wantedByNobody {
+			return fmt.Errorf("item %d does not fit its cart: %+v", i, *r)
+		}
+	}
+	return nil
+}
