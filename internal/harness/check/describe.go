@@ -87,7 +87,24 @@ func describeCommand(c *command.Command) string {
 	case command.Release:
 		return "STOCK.RELEASE " + c.ID
 	}
+	if c.Op.Cart() {
+		return describeCartCommand(c)
+	}
 	return fmt.Sprintf("operation %d", c.Op)
+}
+
+func describeCartCommand(c *command.Command) string {
+	text := map[command.Op]string{
+		command.CartGet: "CART.GET", command.CartRelease: "CART.RELEASE", command.StockAdjust: "STOCK.ADJUST",
+		command.CartReserve: fmt.Sprintf("CART.RESERVE %d %dms", c.N, c.M),
+		command.CartExtend:  fmt.Sprintf("CART.EXTEND %dms", c.M),
+		command.CartCommit:  fmt.Sprintf("CART.COMMIT %d", c.N),
+		command.CartSell:    fmt.Sprintf("CART.SELL %d", c.N),
+	}[c.Op]
+	for key, quantity := range c.Lines() {
+		text += fmt.Sprintf(" %q %d", key, quantity)
+	}
+	return text
 }
 
 func describeCondition(c command.Condition, expected string) string {
@@ -112,6 +129,8 @@ func describeResult(op command.Op, res *command.Result) string {
 		return describeCounts(res.N, res.Held, res.Shortfall)
 	case command.StockStatus:
 		return command.IDStatus(res.N).String()
+	case command.CartGet:
+		return fmt.Sprint(res.Cart())
 	case command.Scan, command.Holds:
 		return describeItems(res.Items)
 	}

@@ -52,8 +52,9 @@ type run struct {
 	*cluster.Cluster
 	plan      plan
 	load      *workload.Workload
-	injecting bool     // faults and traffic are being drawn
-	undos     []func() // of the faults so far; each does nothing the second time
+	shop      *workload.Shop // nil unless the seed uses carts
+	injecting bool           // faults and traffic are being drawn
+	undos     []func()       // of the faults so far; each does nothing the second time
 	faults    int
 	healedAt  time.Duration // when the fault phase ended
 
@@ -80,6 +81,9 @@ func Run(seed uint64, trace io.Writer) Result {
 	w.Logf("seed %d: %+v", seed, r.plan)
 	r.Cluster = cluster.Bootstrap(w, r.plan.Config)
 	r.load = workload.New(r.Cluster, r.plan.keys)
+	if usesCarts(seed) {
+		r.shop = r.load.NewShop()
+	}
 
 	r.runFaults()
 	r.recover()
@@ -119,6 +123,9 @@ func (r *run) runFaults() {
 	}
 	if p.harms {
 		r.planHarm()
+	}
+	if r.shop != nil {
+		r.openShop()
 	}
 	r.Run(p.length)
 
@@ -208,6 +215,9 @@ func (r *run) inspect() {
 	}
 	r.Require("every request ends", recoveryLimit, idle)
 
+	if r.shop != nil {
+		r.closeShop()
+	}
 	r.awaitExpiry()
 
 	answered, sent := r.load.Answered, r.load.Sent()

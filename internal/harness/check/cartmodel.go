@@ -1,0 +1,222 @@
+package check
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// Limits on one cart of a history, which keep the model's states small and comparable.
+const (
+	maxCartKeys     = 8
+	maxCartVersions = 8
+)
+
+// basket is a quantity of each of a cart's keys.
+type basket [maxCartKeys]int64
+
+func (b basket) plus(other basket, times int64) basket {
+	for i := range b {
+		b[i] += other[i] * times
+	}
+	return b
+}
+
+func (b basket) covers(other basket) bool {
+	for i := range b {
+		if b[i] < other[i] {
+			return false
+		}
+	}
+	return true
+}
+
+// cartOp is an attempt at a command on one cart.
+type cartOp struct {
+	Op
+	lines basket
+	// arguments is the same, and not zero, for the attempts at one command.
+	arguments uint8
+	// shown is the lines in the answer to a CartGet.
+	shown basket
+}
+
+// adjustmentTTL is how long an adjustment must wait for a silent line.
+const adjustmentTTL = time.Minute
+
+// deadline is the earliest time at which the ttl of the op can have passed.
+func (o *cartOp) deadline() time.Duration {
+	if o.Command.Op == command.StockAdjust {
+		return o.Call + adjustmentTTL
+	}
+	return o.Call + time.Duration(o.Command.M)*time.Millisecond
+}
+
+// cart is the model of a cart or an adjustment, as the documents describe it.
+type cart struct {
+	state          command.CartState
+	version, tried int64
+	held, sold     basket
+	committed      basket // the part of sold that the commit made
+	deadline       time.Duration
+
+	// These are the arguments of the commands that made the version in force, that was tried last, and that committed.
+	inForceBy, triedBy, committedBy uint8
+	triedCode                       command.Code
+	sales                           [maxCartVersions + 1]uint8 // likewise of the part sales, by version
+}
+
+var cartEndings = map[command.CartState]command.Code{
+	command.NoCart: command.NoHold, command.CartCommitted: command.Committed,
+	command.CartReleased: command.Released, command.CartExpired: command.Expired,
+}
+
+// cartOutcome is one way in which a command can go.
+type cartOutcome struct {
+	cart
+	code command.Code
+}
+
+// run returns the ways in which a write can go. The model does not know the stock, so a change may be refused.
+func (c cart) run(o *cartOp) []cartOutcome {
+	switch o.Command.Op {
+	case command.CartReserve:
+		return c.reserve(o)
+	case command.StockAdjust:
+		return c.adjust(o)
+	case command.CartExtend:
+		return c.extend(o)
+	case command.CartCommit:
+		return c.commit(o)
+	case command.CartSell:
+		return c.sell(o)
+	}
+	if c.state == command.CartCommitted {
+		return c.answers(command.Committed)
+	}
+	return c.ended(command.CartReleased).answers(command.OK)
+}
+
+func (c cart) answers(code command.Code) []cartOutcome { return []cartOutcome{{c, code}} }
+
+// ended returns the cart with an ending, unless it has one.
+func (c cart) ended(state command.CartState) cart {
+	if !c.state.Ended() {
+		c.state, c.held, c.deadline = state, basket{}, 0
+	}
+	return c
+}
+
+// opened returns the cart as it is while its first change is under way. It can end in that state.
+func (c cart) opened(o *cartOp) cart {
+	if c.state == command.NoCart && o.Command.Op.Grows() {
+		c.state, c.deadline = command.CartOpen, o.deadline()
+	}
+	return c
+}
+
+func (c cart) spent(o *cartOp, code command.Code) cart {
+	c.tried, c.triedBy, c.triedCode = max(o.Command.N, 1), o.arguments, code
+	if code == command.OK {
+		c.version, c.inForceBy = c.tried, o.arguments
+	}
+	return c
+}
+
+// repeat is the answer to a version that is not new.
+func (c cart) repeat(o *cartOp) []cartOutcome {
+	switch {
+	case o.arguments == c.triedBy:
+		return c.answers(c.triedCode)
+	case o.arguments == c.inForceBy:
+		return c.answers(command.OK)
+	case o.Command.N == c.tried, o.Command.N == c.version:
+		return c.answers(command.Conflict)
+	}
+	return c.answers(command.Mismatch)
+}
+
+func (c cart) reserve(o *cartOp) []cartOutcome {
+	switch {
+	case c.state.Ended():
+		return c.answers(cartEndings[c.state])
+	case o.Command.N <= c.tried:
+		return c.repeat(o)
+	}
+	c = c.opened(o)
+	granted := c.spent(o, command.OK)
+	granted.held, granted.deadline = o.lines, max(c.deadline, o.deadline())
+	if c.held.covers(o.lines) {
+		return granted.answers(command.OK)
+	}
+	return []cartOutcome{{granted, command.OK}, {c.spent(o, command.Insufficient), command.Insufficient}}
+}
+
+// adjust takes all the commands on an adjustment's name to be the same.
+func (c cart) adjust(o *cartOp) []cartOutcome {
+	switch {
+	case c.state == command.CartExpired:
+		return c.answers(command.Expired)
+	case c.state.Ended():
+		return c.answers(c.triedCode)
+	}
+	made := c.spent(o, command.OK).ended(command.CartCommitted)
+	made.sold, made.committed = o.lines, basket{}.plus(o.lines, -1)
+	refused := c.spent(o, command.Insufficient).ended(command.CartReleased)
+	return []cartOutcome{{made, command.OK}, {refused, command.Insufficient}}
+}
+
+func (c cart) extend(o *cartOp) []cartOutcome {
+	switch {
+	case c.state != command.CartOpen:
+		return c.answers(cartEndings[c.state])
+	case c.version == 0:
+		return c.answers(command.NoHold)
+	}
+	c.deadline = max(c.deadline, o.deadline())
+	return c.answers(command.OK)
+}
+
+func (c cart) commit(o *cartOp) []cartOutcome {
+	switch {
+	case o.arguments == c.committedBy:
+		return c.answers(command.OK)
+	case c.state == command.CartCommitted:
+		return c.answers(command.Conflict)
+	case c.state != command.CartOpen:
+		return c.answers(cartEndings[c.state])
+	case o.Command.N != c.version || !c.held.covers(o.lines):
+		return c.answers(command.Mismatch)
+	}
+	if c.committed = o.lines; o.Command.Value == "" {
+		c.committed = c.held
+	}
+	c.sold, c.committedBy = c.sold.plus(c.committed, 1), o.arguments
+	return c.ended(command.CartCommitted).answers(command.OK)
+}
+
+func (c cart) sell(o *cartOp) []cartOutcome {
+	switch first := c.sales[o.Command.N]; {
+	case first == o.arguments:
+		return c.answers(command.OK)
+	case first != 0:
+		return c.answers(command.Conflict)
+	case c.state != command.CartOpen:
+		return c.answers(cartEndings[c.state])
+	case o.Command.N <= c.tried:
+		return c.repeat(o)
+	case !c.held.covers(o.lines):
+		return c.spent(o, command.Mismatch).answers(command.Mismatch)
+	}
+	c.held, c.sold, c.sales[o.Command.N] = c.held.plus(o.lines, -1), c.sold.plus(o.lines, 1), o.arguments
+	return c.spent(o, command.OK).answers(command.OK)
+}
+
+// shows reports whether a CartGet's answer describes the cart. One that was released or has expired
+// need not count a change that was under way.
+func (c cart) shows(o *cartOp) bool {
+	got := o.Result.Cart()
+	cutShort := c.state == command.CartReleased || c.state == command.CartExpired
+	versions := cutShort || got.Version == c.version && got.LastTried == c.tried
+	return got.State == c.state && versions && o.shown == c.held.plus(c.committed, 1)
+}

@@ -1,0 +1,86 @@
+package check
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// The promises that a history of carts can show broken.
+const (
+	CartsEndOnce  Promise = "a cart holds one version and ends once"
+	CartsWhole    Promise = "every cart and transfer changes its keys whole, and once"
+	NothingHeld   Promise = "no cart stays held"
+	NoOverselling Promise = "a cart gets stock just if there is some"
+	ForceApplies  Promise = "a forced change is never refused"
+)
+
+// CartPromises lists them, in the order of a report.
+var CartPromises = []Promise{CartsEndOnce, CartsWhole, NothingHeld, NoOverselling, ForceApplies}
+
+// CartOptions is what Carts needs to know besides the history.
+type CartOptions struct {
+	IDWindow time.Duration
+	// Quiet is a time by which every command of unknown outcome has taken effect or never will,
+	// and every cart and hold is past its ttl on a healthy cluster.
+	Quiet time.Duration
+}
+
+// Carts judges a history of commands on carts and adjustments, and on the stock keys that those name. The keys must
+// start out absent, and may otherwise only be read, added to, or given single holds that are left to expire.
+//
+// Each cart's answers must fit some order of its commands, under a model that knows nothing of lines' writes. That
+// search also yields, for each moment, the least and the most that the cart can have held and sold of each key. Summed
+// over the carts, those bounds must contain every read of the key. They close up as callers learn what has happened,
+// so a read after the last answer must match to the unit.
+func Carts(ops []Op, opts CartOptions) *Report {
+	r := new(Report)
+	for _, p := range CartPromises {
+		r.Of(p)
+	}
+	judgeErrors(r.Of(OnlyRetryable), ops, opts.IDWindow)
+	ops = slices.Clone(ops)
+	slices.SortStableFunc(ops, func(a, b Op) int { return cmp.Compare(a.Call, b.Call) })
+	carts, shelves := map[string][]Op{}, shelves{}
+	for _, o := range ops {
+		if o.Command.Op.Cart() {
+			carts[o.Key] = append(carts[o.Key], o)
+		} else {
+			shelves.of(o.Key).ops = append(shelves.of(o.Key).ops, o)
+		}
+	}
+	names := slices.Sorted(maps.Keys(carts))
+	for _, name := range names {
+		if !followCart(carts[name], opts, shelves, r.Of(CartsEndOnce)) {
+			return r // the keys cannot be judged without it
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(shelves)) {
+		shelves[key].takeWrites(opts, r.Of(ForceApplies))
+		shelves[key].judgeReads(opts, r)
+	}
+	for _, name := range names {
+		shelves.judgeGrants(carts[name], r.Of(NoOverselling))
+	}
+	return r
+}
+
+// inDoubt reports whether o is a write that may take effect at any time after it was sent.
+func (o *Op) inDoubt() bool {
+	return o.Command.Op.Writes() && (o.Status == command.Unknown || o.Status == command.Stale)
+}
+
+// wanted returns how much a command's lines take from each key. The credits of an adjustment are negative.
+func wanted(c *command.Command) map[string]int64 {
+	sums := map[string]int64{}
+	for key, quantity := range c.Lines() {
+		if c.Op == command.StockAdjust {
+			quantity = -quantity
+		}
+		sums[key] += quantity
+	}
+	return sums
+}
