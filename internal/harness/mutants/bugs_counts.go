@@ -6,7 +6,7 @@ var _ = register([]bug{
 		{"statemachine/rules/rules.go", "!c.Force && takesTooMuch", "takesTooMuch"},
 	}},
 	{name: "delivery-forgives-shortfall", edits: []edit{
-		{"statemachine/rules/rules.go", "Stock, row.Count+c.N", "Stock, row.OnHand()+c.N"},
+		{"statemachine/rules/rules.go", "(row.Count + c.N)", "(row.OnHand()+c.N)"},
 	}},
 	{name: "repeat-hides-ending", edits: []edit{
 		{"statemachine/rules/rules.go", "case outcome.Fate == Released, outcome.Fate == Expired:", "case false:"},

@@ -21,7 +21,7 @@ var _ = register([]bug{
 		{"statemachine/holds/holds.go", "row.Held -= quantity", ""},
 	}},
 	{name: "held-recount", edits: []edit{
-		{"statemachine/holds/holds.go", "= calendar.Round(clock), 0", "= clock, 0"},
+		{"statemachine/holds/holds.go", "= calendar.Round(clock), row", "= clock, row"},
 	}},
 	{name: "clock-read-after-row", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/shared.go", "holds.Settled(row, clock)", "holds.Settled(row, max(clock, time.Duration(s.clock.Load())))"},
