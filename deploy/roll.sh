@@ -1,18 +1,47 @@
 #!/bin/sh
 # Reboots machines in turn, and leaves no range unavailable. See docs/operations.md.
 #
-#   LARCH_CERTS=ann LARCH_ADDR=a.example.com:7400 deploy/roll.sh a.example.com b.example.com c.example.com
+#   LARCH_CERTS=ann LARCH_ADDR=a.example.com:7400,b.example.com:7400 deploy/roll.sh a.example.com b.example.com c.example.com
+#
+# Name each machine by the host in its node's address. If ssh knows it by another name, write NODE=HOST, as in n4=d.example.com.
+# A dead machine is skipped. The roll ends with an error as soon as a step has taken longer than PATIENCE seconds.
 set -eu
+: "${PATIENCE:=1800}" "${HTTP_PORT:=7402}"
 
-boot() { ssh -o ConnectTimeout=5 "root@$1" cat /proc/sys/kernel/random/boot_id; }
+fail() { echo "roll.sh: $*" >&2; exit 1; }
+remote() { ssh -o ConnectTimeout=5 "root@$host" "$@"; }
+boot_id() { remote cat /proc/sys/kernel/random/boot_id; }
+has_rebooted() { now=$(boot_id 2>/dev/null) && [ "$now" != "$before" ]; }
 
-larch status --wait 5m
-for host in "$@"; do
-	before=$(boot "$host")
-	ssh "root@$host" systemctl reboot || true # the connection may end first
-	# Until the machine has gone down, it is the old process that answers.
-	until now=$(boot "$host") && [ "$now" != "$before" ]; do sleep 1; done
-	until curl --fail --silent --max-time 5 --cacert "$LARCH_CERTS/ca.crt" "https://$host:7402/readyz"; do sleep 1; done
-	# A node that is cut off cannot tell that from a cluster that is starting, and passes /readyz after a while.
-	larch status --wait 5m
+probe() {
+	curl --fail --silent --output /dev/null --max-time 5 ${LARCH_CERTS:+--cacert "$LARCH_CERTS/ca.crt"} \
+		"http${LARCH_CERTS:+s}://$host:$HTTP_PORT$1"
+}
+
+# await WHAT COMMAND... repeats a command until it succeeds.
+await() {
+	what=$1 deadline=$(($(date +%s) + PATIENCE))
+	shift
+	until "$@"; do
+		[ "$(date +%s)" -lt "$deadline" ] || fail "$host is not $what after $PATIENCE s"
+		sleep 1
+	done
+}
+
+[ $# -gt 0 ] || fail "name the machines to reboot"
+skipped=
+for machine in "$@"; do
+	node=${machine%%=*} host=${machine#*=}
+	if ! before=$(boot_id); then
+		! probe /healthz || fail "the node on $host is running, but ssh cannot reach its machine"
+		skipped="$skipped $host"
+		continue
+	fi
+	# Beside a dead machine, this waits until the replicas that the two shared have been rebuilt elsewhere.
+	larch node can-stop "$node" --wait "${PATIENCE}s"
+	remote systemctl reboot || true # the connection may end first
+	await rebooted has_rebooted    # until then it is the old process that answers
+	await ready probe /readyz
+	echo "$host is back."
 done
+[ -z "$skipped" ] || echo "Down, and so not rebooted:$skipped"

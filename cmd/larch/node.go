@@ -14,10 +14,11 @@ import (
 )
 
 func init() {
-	register(operating, "node", "Drain a node, remove it, or put it back to work.", &nodeCmd{})
+	register(operating, "node", "Ask whether a node can stop; drain it, remove it, or put it back to work.", &nodeCmd{})
 }
 
 type nodeCmd struct {
+	CanStop  canStopCmd  `cmd:"" help:"Succeed only if a node can now be stopped or rebooted without stopping a range."`
 	Drain    drainCmd    `cmd:"" help:"Move every replica off a node, live or dead, and wait until that is done."`
 	Remove   removeCmd   `cmd:"" help:"Drain a node, then take it out of the cluster for good."`
 	Activate activateCmd `cmd:"" help:"Let a drained node take its share again."`

@@ -16,11 +16,12 @@ const (
 	// placeTimeout is the most by which silent candidates hold up a stop.
 	placeTimeout = time.Second
 
-	// isolationTimeout is how long a start waits while no keeper answers. The machine's network may not be up yet, and
+	// isolationTimeout is how long a start waits while no node answers. The machine's network may not be up yet, and
 	// until it is, the node could serve nothing anyway.
 	isolationTimeout = 30 * time.Second
-	// stragglerTimeout is how long a start waits for the keepers that it still needs, once one has answered.
-	stragglerTimeout = 3 * time.Second
+	// stragglerTimeout is how long a start waits for the keepers that it still needs, once any node has answered.
+	// It is well within the silence after which larch recover gives a node up.
+	stragglerTimeout = 10 * time.Second
 	retryDelay       = 100 * time.Millisecond
 )
 
@@ -94,6 +95,9 @@ func (l Lender) Reclaim(loan datadir.Loan, done func(error)) {
 	for _, keeper := range loan.Keepers {
 		c.ask(keeper)
 	}
+	for _, bystander := range loan.Bystanders {
+		c.hail(bystander)
+	}
 	l.Runtime.After(isolationTimeout, c.giveUp)
 }
 
@@ -111,6 +115,19 @@ type claim struct {
 
 func (c *claim) ask(keeper datadir.Keeper) {
 	c.Call(c.loan.Lender.Cluster, keeper, c.request, func(err error) { c.hear(keeper, err) })
+}
+
+// hail asks a bystander for a ticket that nobody has, until it answers or the claim ends.
+func (c *claim) hail(bystander datadir.Keeper) {
+	c.Call(c.loan.Lender.Cluster, bystander, Request{Claimant: c.request.Claimant}, func(answer error) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if errors.Is(answer, ErrRefused) {
+			c.Runtime.After(stragglerTimeout, c.giveUp)
+		} else if c.done != nil {
+			c.Runtime.After(retryDelay, func() { c.hail(bystander) })
+		}
+	})
 }
 
 func (c *claim) hear(keeper datadir.Keeper, answer error) {

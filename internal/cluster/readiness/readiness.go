@@ -4,12 +4,13 @@
 // applied it. Only a leader knows whether a follower is current, or even that it should
 // exist, so the node asks its neighbours. Whoever restarts nodes in turn waits for this.
 //
-// The answer never turns back to no, and it does not wait for ever on other nodes' troubles:
-// whoever starts a whole cluster in turn may ask the same question.
+// A node that has heard from none of its neighbours is not ready, so a whole cluster must be started in parallel.
+// Otherwise the answer does not wait for ever on other nodes' troubles, and it never turns back to no.
 // It is advice to operators, and nothing in the node depends on it.
 package readiness
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -35,6 +36,8 @@ const (
 	// leaderlessTimeout is how long a range is waited for that lacks a leader though its nodes are there, or that lacks a member.
 	leaderlessTimeout = 30 * time.Second
 )
+
+var errHeardNobody = errors.New("this node has heard from no other since it started")
 
 // The kinds of message on peer.Readiness. Each begins with its kind and the asker's boot.
 const (
@@ -143,6 +146,9 @@ func (p *Probe) poll() (reported map[keyspace.RangeID]standing, unheard error) {
 			unheard = fmt.Errorf("n%d has yet to say whether this node has caught up", id)
 		}
 		maps.Copy(reported, said.ranges)
+	}
+	if len(neighbours) > 0 && len(answers) == 0 {
+		unheard = cmp.Or(unheard, errHeardNobody)
 	}
 	return reported, unheard
 }

@@ -114,8 +114,15 @@ func TestANodeWaitsForEveryLiveNeighbourToAnswer(t *testing.T) {
 	p.wantObstacle(time.Minute, "n1 has yet to say")
 }
 
+func TestANodeThatHasHeardFromNobodyIsNotReady(t *testing.T) {
+	p := newPair(t)
+	p.net.Cut(1, 2)
+	p.wantObstacle(time.Minute, "heard from no other")
+}
+
 func TestANodeDoesNotWaitForEverOnAnAbsentMember(t *testing.T) {
 	p := newPair(t)
+	p.Run(time.Second)
 	p.net.Cut(1, 2)
 	p.wantObstacle(4*time.Second, "r2")
 	p.wantReady(4 * time.Second)

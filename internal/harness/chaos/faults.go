@@ -62,6 +62,7 @@ var graveFaults = []fault{
 	{"reboot", func(s *injection) error { return s.onOne(s.aimed(), reboot) }},
 	{"reboot-all", func(s *injection) error { return s.onAll(s.all(), reboot) }},
 	{"rolling-reboot", (*injection).rollingReboot},
+	{"planned-reboots", (*injection).plannedReboots},
 	{"new-addresses", (*injection).newAddresses},
 	{"full-disk", (*injection).fillDisks},
 	{"long-pause", (*injection).longPause},

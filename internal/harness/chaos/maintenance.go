@@ -40,20 +40,30 @@ func (s *injection) newAddresses() error {
 	})
 }
 
-// rollingReboot reboots every machine in turn, and waits for each node to be ready, as an operator's script would.
-// With five replicas, one of the nodes is away throughout.
-func (s *injection) rollingReboot() error {
+// rollingReboot crashes every machine in turn. With five replicas, one of the nodes is away throughout.
+func (s *injection) rollingReboot() error { return s.roll(reboot, s.Replicas == 5) }
+
+// plannedReboots has each node lend its mark over its reboot. Half of the time, one of the nodes is away throughout.
+func (s *injection) plannedReboots() error {
+	return s.roll(func(m *member) error {
+		m.StopForReboot()
+		return reboot(m)
+	}, s.random.IntN(2) == 0)
+}
+
+// roll takes every machine down in turn, and waits for each node to be ready, as an operator's script would.
+func (s *injection) roll(takeDown action, oneAway bool) error {
 	members := s.shuffled()
 	if !s.claim(members...) {
 		return nil
 	}
 	s.begin(members...)
-	if s.Replicas == 5 {
+	if oneAway {
 		members[0].Kill()
 		members = members[1:]
 	}
 	for _, m := range members {
-		if err := reboot(m); err != nil {
+		if err := takeDown(m); err != nil {
 			return err
 		}
 		s.startAndAwait(m)

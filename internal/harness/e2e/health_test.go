@@ -55,8 +55,11 @@ func TestFullDisks(t *testing.T) {
 	c.verify()
 }
 
+// giveOwnMarks lets a test reboot one node's machine alone.
+func giveOwnMarks(_ int, s *devcluster.Spec) { s.Flags = append(s.Flags, "--marks", s.Data+".marks") }
+
 func startWithOwnMarks(t *testing.T) *cluster {
-	return start(t, devcluster.Config{Customize: func(_ int, s *devcluster.Spec) { s.Flags = append(s.Flags, "--marks", s.Data+".marks") }})
+	return start(t, devcluster.Config{Customize: giveOwnMarks})
 }
 
 func reboot(t *testing.T, n *devcluster.Node) {

@@ -6,12 +6,36 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/loan"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
-// KeeperCandidates returns the nodes to which this one could lend its mark, the likeliest to outlast its reboot first:
+// maxBystanders bounds a loan's. One that answers is enough.
+const maxBystanders = 3
+
+// PlaceTicket finds keepers for the mark of this node, which is about to stop. For done, see loan.Lender.Place.
+func (m *Member) PlaceTicket(lender loan.Lender, done func(*datadir.Loan)) {
+	lender.Place(m.Identity, m.keeperCandidates(), func(placed *datadir.Loan) {
+		if placed != nil {
+			placed.Bystanders = m.bystanders(placed.Keepers)
+		}
+		done(placed)
+	})
+}
+
+func (m *Member) bystanders(keepers []datadir.Keeper) (others []datadir.Keeper) {
+	for _, n := range m.Directory.Fleet().Nodes {
+		other := datadir.Keeper{Node: n.ID, Addr: n.Addr}
+		if n.ID != m.Node && n.State != directory.Removed && !slices.Contains(keepers, other) {
+			others = append(others, other)
+		}
+	}
+	return others[:min(len(others), maxBystanders)]
+}
+
+// keeperCandidates returns the nodes to which this one could lend its mark, the likeliest to outlast its reboot first:
 // those in other zones, since a zone may be rebooted all at once, and then those that have been in touch the longest.
-func (m *Member) KeeperCandidates() (candidates []datadir.Keeper) {
+func (m *Member) keeperCandidates() (candidates []datadir.Keeper) {
 	fleet, neighbours := m.Directory.Fleet(), m.Liveness.All()
 	nodes := slices.DeleteFunc(slices.Clone(fleet.Nodes), func(n directory.Node) bool {
 		heard := neighbours[n.ID].Live && neighbours[n.ID].Boot != 0

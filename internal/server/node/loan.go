@@ -20,7 +20,7 @@ func (n *node) findKeepers() *datadir.Loan {
 		return nil
 	}
 	placed := make(chan *datadir.Loan, 1)
-	n.lender().Place(m.Identity, m.KeeperCandidates(), func(l *datadir.Loan) { placed <- l })
+	m.PlaceTicket(n.lender(), func(l *datadir.Loan) { placed <- l })
 	l := <-placed
 	if l == nil {
 		n.cfg.Logger.Warn("no running node can keep this node's mark; after a reboot, its replicas will wait for all other members")
@@ -45,7 +45,7 @@ func (n *node) closeStore(l *datadir.Loan) error {
 // stay unopened, so that the next process can ask again.
 func (n *node) reclaimMark(ctx context.Context) (interrupted bool) {
 	marks := datadir.MachineMarks(n.cfg.MarksDir)
-	l, err := n.folder().OutstandingLoan(marks)
+	l, err := n.folder().OutstandingLoan(marks, datadir.MachineAnchor)
 	if l != nil {
 		n.cfg.Logger.Info("asking for this node's mark back", "keepers", l.Keepers)
 		outcome := make(chan error, 1)

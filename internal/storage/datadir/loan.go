@@ -16,6 +16,8 @@ type Loan struct {
 	Lender  Identity
 	Ticket  uint64
 	Keepers []Keeper
+	// Bystanders are a few other nodes. An answer from one shows that the network is up, though the keepers be silent.
+	Bystanders []Keeper
 	// Progress is what the mark said when it was destroyed. LendMark fills it in.
 	Progress Progress
 }
@@ -45,9 +47,10 @@ func (d Folder) LendMark(marks Marks, loan Loan) error {
 }
 
 // OutstandingLoan returns the loan that a node should reclaim before it opens the folder, or nil if there is none.
-func (d Folder) OutstandingLoan(marks Marks) (outstanding *Loan, err error) {
+// A copy of the folder has none: it could not use the mark, and would deprive its original. For anchor, see Config.
+func (d Folder) OutstandingLoan(marks Marks, anchor func(dir string) (uint64, error)) (outstanding *Loan, err error) {
 	data, err := d.ReadFile(loanFile)
-	if data == nil {
+	if data == nil || d.IsCopy(anchor) {
 		return nil, err
 	}
 	var loan Loan

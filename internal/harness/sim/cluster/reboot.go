@@ -27,7 +27,7 @@ func (m *Machine) ShutDownLending(stopped func()) {
 	l := m.instance
 	m.Do(func(member *core.Member) {
 		member.Leave(func() {
-			l.lender().Place(member.Identity, member.KeeperCandidates(), func(placed *datadir.Loan) {
+			member.PlaceTicket(l.lender(), func(placed *datadir.Loan) {
 				if !l.process.Alive() {
 					return
 				}
@@ -62,7 +62,7 @@ func (m *Machine) lendMark(placed datadir.Loan, stopped func()) {
 
 // reclaimMark is a process's first step. It gets back a mark that was lent, if it can, and then opens the node.
 func (l *instance) reclaimMark() {
-	lent, err := l.folder().OutstandingLoan(l)
+	lent, err := l.folder().OutstandingLoan(l, l.fs.Anchor)
 	if err != nil {
 		l.fatal(err)
 		return

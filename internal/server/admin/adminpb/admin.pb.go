@@ -971,6 +971,7 @@ type Summary struct {
 	Problems      []*Problem             `protobuf:"bytes,14,rep,name=problems,proto3" json:"problems,omitempty"`
 	InTouch       []uint32               `protobuf:"varint,15,rep,packed,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"` // the nodes whose heartbeats it hears
 	Version       uint64                 `protobuf:"varint,16,opt,name=version,proto3" json:"version,omitempty"`                       // as in DirectoryReply
+	DeadLink      bool                   `protobuf:"varint,20,opt,name=dead_link,json=deadLink,proto3" json:"dead_link,omitempty"`     // some neighbour answers it only through another
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1115,6 +1116,13 @@ func (x *Summary) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Summary) GetDeadLink() bool {
+	if x != nil {
+		return x.DeadLink
+	}
+	return false
 }
 
 // Problem is a reason why a node refuses or slows commands: see package problem.
@@ -2448,7 +2456,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\"\xee\x03\n" +
+	"\alearner\x18\x03 \x01(\bR\alearner\"\x8b\x04\n" +
 	"\aSummary\x12\x12\n" +
 	"\x04resp\x18\x01 \x01(\tR\x04resp\x12\x12\n" +
 	"\x04http\x18\x02 \x01(\tR\x04http\x12\x1a\n" +
@@ -2468,7 +2476,8 @@ const file_admin_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\r \x01(\x03R\vmemoryBytes\x123\n" +
 	"\bproblems\x18\x0e \x03(\v2\x17.larch.admin.v1.ProblemR\bproblems\x12\x19\n" +
 	"\bin_touch\x18\x0f \x03(\rR\ainTouch\x12\x18\n" +
-	"\aversion\x18\x10 \x01(\x04R\aversion\"3\n" +
+	"\aversion\x18\x10 \x01(\x04R\aversion\x12\x1b\n" +
+	"\tdead_link\x18\x14 \x01(\bR\bdeadLink\"3\n" +
 	"\aProblem\x12\x10\n" +
 	"\x03why\x18\x01 \x01(\tR\x03why\x12\x16\n" +
 	"\x06advice\x18\x02 \x01(\tR\x06advice\"t\n" +
