@@ -201,17 +201,27 @@ func (c *Client) insist(ctx context.Context, op Op) (command.Result, error) {
 }
 
 func (c *Client) await(ctx context.Context, p *pending) (command.Result, error) {
-	defer p.release()
 	if err := ctx.Err(); err != nil {
+		defer p.release()
 		p.Status = command.Unavailable
 		return command.Result{}, c.failure(&p.Call, err)
 	}
+	return c.finish(ctx, p, c.start(ctx, p))
+}
+
+// start sends p on its way. The caller must then finish it.
+func (c *Client) start(ctx context.Context, p *pending) router.Ticket {
 	var timeout time.Duration
 	timeout, p.Deadline = c.timeFor(ctx)
 	if p.finished == nil {
 		p.finished = make(chan struct{}, 1)
 	}
-	ticket := c.router.Start(&p.Call, timeout)
+	return c.router.Start(&p.Call, timeout)
+}
+
+// finish waits for p's answer, or cancels it when ctx ends.
+func (c *Client) finish(ctx context.Context, p *pending, ticket router.Ticket) (command.Result, error) {
+	defer p.release()
 	select {
 	case <-p.finished:
 	case <-ctx.Done():

@@ -18,6 +18,42 @@ func (c *Client) StockGet(ctx context.Context, key string) (Stock, error) {
 	return res.Stock, err
 }
 
+// StockGetMany reads the counts of any number of keys. Each is read linearizably, but not all at one moment.
+func (c *Client) StockGetMany(ctx context.Context, keys ...string) ([]Stock, error) {
+	stocks := make([]Stock, len(keys))
+	if err := c.readAll(ctx, keys, StockGet, func(i int, res Result) { stocks[i] = res.Stock }); err != nil {
+		return nil, err
+	}
+	return stocks, nil
+}
+
+// maxReads bounds the reads that one readAll has under way.
+const maxReads = 2048
+
+// readAll runs a read of each key, and passes take the results in order. It starts no more once one has failed.
+func (c *Client) readAll(ctx context.Context, keys []string, read func(string) Op, take func(int, Result)) error {
+	type started struct {
+		*pending
+		ticket router.Ticket
+	}
+	var failure error
+	window := make([]started, min(len(keys), maxReads))
+	for sent, taken := 0, 0; taken < sent || failure == nil && sent < len(keys); taken++ {
+		for ; failure == nil && sent < min(len(keys), taken+len(window)); sent++ {
+			p := newPending(read(keys[sent]))
+			p.WaitOnOverload = true // or the overload that these reads cause would fail them all
+			window[sent%len(window)] = started{p, c.start(ctx, p)}
+		}
+		oldest := window[taken%len(window)]
+		op := oldest.command[0].Op
+		res, err := c.finish(ctx, oldest.pending, oldest.ticket)
+		if failure = cmp.Or(failure, err); failure == nil {
+			take(taken, resultOf(op, &res))
+		}
+	}
+	return failure
+}
+
 // StockAdd changes the count on hand, once for each id, and returns the new
 // count. It is refused with ErrInsufficient if that would be below the count
 // held. An empty id stands for a new one.
@@ -30,6 +66,18 @@ func (c *Client) StockAdd(ctx context.Context, key string, delta int64, id strin
 // ErrInsufficient if count is below the count held. An empty id stands for a new one.
 func (c *Client) StockSet(ctx context.Context, key string, count int64, id string) error {
 	_, err := c.Do(ctx, StockSet(key, count, id))
+	return err
+}
+
+// StockAddForced is StockAdd for a change that has already happened, such as a sale at a till. See Op.Force.
+func (c *Client) StockAddForced(ctx context.Context, key string, delta int64, id string) (onHand int64, err error) {
+	res, err := c.Do(ctx, StockAdd(key, delta, id).Force())
+	return res.N, err
+}
+
+// StockSetForced is StockSet for a count that stands even if it is below the count held. See Op.Force.
+func (c *Client) StockSetForced(ctx context.Context, key string, count int64, id string) error {
+	_, err := c.Do(ctx, StockSet(key, count, id).Force())
 	return err
 }
 
@@ -152,7 +200,7 @@ func (c *Client) Scan(ctx context.Context, start, end string, limit int) iter.Se
 type Hold struct {
 	Hold     string
 	Quantity int64
-	Left     time.Duration
+	Left     time.Duration // negative for the line of a cart, whose name is in Hold
 }
 
 // Holds yields a key's live holds whose names come after a given one, in order.

@@ -43,7 +43,8 @@ var ErrRefused = errors.New("refused")
 var (
 	// ErrInsufficient means that too little stock is free of holds.
 	ErrInsufficient error = refusal(command.Insufficient)
-	// ErrMismatch means that the count was not the one that StockSetIf expected.
+	// ErrMismatch means that the count was not the one that StockSetIf expected, or that a cart is at another
+	// version or holds too few.
 	ErrMismatch error = refusal(command.Mismatch)
 	// ErrConflict means that the id or hold was used before with other arguments.
 	ErrConflict error = refusal(command.Conflict)
@@ -53,7 +54,7 @@ var (
 	ErrReleased error = refusal(command.Released)
 	// ErrCommitted means that the hold was already sold.
 	ErrCommitted error = refusal(command.Committed)
-	// ErrNoHold means that the key has no such hold.
+	// ErrNoHold means that the key has no such hold, or that there is no such cart. It may have been forgotten.
 	ErrNoHold error = refusal(command.NoHold)
 	// ErrWrongType means a stock command on a plain value, or the reverse.
 	ErrWrongType error = refusal(command.WrongType)
@@ -73,18 +74,42 @@ func (r refusal) Is(target error) bool { return target == ErrRefused }
 // above. If a context ended the command, it matches that context's error too.
 type Error struct {
 	Op  string // such as "reserve"
-	Key string
+	Key string // or the name of a cart or an adjustment
 	ID  string // the id or hold, whether given or made by the Client
 	Err error  // one of the errors above
+	// Shortages, with ErrInsufficient, has each key of which there was too little.
+	Shortages []Shortage
 
+	advice   string // takes the place of a refusal's usual words
 	detail   string
 	cause    error
 	diskFull bool
 }
 
+// Shortage is how much a command could have had of a key. For a cart, that includes what the cart holds already.
+type Shortage struct {
+	Key       string
+	Available int64
+}
+
+func shortagesOf(call *command.Call) (shortages []Shortage) {
+	cmd, res := &call.Commands[0], &call.Results[0]
+	if res.Code == command.Insufficient && !cmd.Op.Cart() {
+		return []Shortage{{call.Key, res.N}}
+	}
+	for _, s := range res.Shortages(cmd) {
+		shortages = append(shortages, Shortage{s.Key, s.Available})
+	}
+	return shortages
+}
+
 // Error implements error.
 func (e *Error) Error() string {
-	text := fmt.Sprintf("larch: %s %.100q: %v", e.Op, e.Key, e.Err)
+	why := fmt.Sprint(e.Err)
+	if code, refused := e.Err.(refusal); refused && e.advice != "" {
+		why = command.Code(code).String() + " " + e.advice
+	}
+	text := fmt.Sprintf("larch: %s %.100q: %s", e.Op, e.Key, why)
 	if e.Err == ErrUnknown && e.ID != "" {
 		text += fmt.Sprintf("; retry with id %q", e.ID)
 	}
@@ -110,7 +135,10 @@ var opNames = map[command.Op]string{
 	command.Holds: "holds", command.Set: "set", command.Del: "delete", command.Incr: "increment",
 	command.StockAdd: "stock add", command.StockSet: "stock set", command.Reserve: "reserve",
 	command.Commit: "commit", command.Release: "release", command.StockLoad: "stock load",
-	command.Extend: "extend", command.StockDel: "stock delete",
+	command.Extend: "extend", command.StockDel: "stock delete", command.StockStatus: "stock status",
+	command.StockAdjust: "stock adjust", command.CartGet: "cart get", command.CartReserve: "cart reserve",
+	command.CartExtend: "cart extend", command.CartCommit: "cart commit", command.CartSell: "cart sell",
+	command.CartRelease: "cart release",
 }
 
 // failure returns how a finished call failed, or nil. cause is what cut it short, if anything did.
@@ -122,7 +150,7 @@ func (c *Client) failure(call *command.Call, cause error) error {
 	e := &Error{Op: opNames[cmd.Op], Key: call.Key, ID: cmd.ID, detail: call.Reason, diskFull: call.Status == command.DiskFull}
 	switch call.Status {
 	case command.Done:
-		e.Err = refusal(call.Results[0].Code)
+		e.Err, e.advice, e.Shortages = refusal(call.Results[0].Code), call.Results[0].Explain(cmd), shortagesOf(call)
 	case command.Unknown:
 		e.Err, e.cause = ErrUnknown, cause
 	case command.Stale:

@@ -44,7 +44,7 @@ func Example() {
 	// Output:
 	// left for others: 7
 	// too few for order 1043
-	// {OnHand:7 Held:0}
+	// {OnHand:7 Held:0 Shortfall:0}
 }
 
 // The Client retries until the context ends. A program that goes on after that

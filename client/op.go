@@ -25,6 +25,7 @@ type Result struct {
 	N      int64
 	Stock  Stock
 	Status Status
+	Cart   *CartRecord
 
 	rowCodes string
 }
@@ -177,6 +178,8 @@ func resultOf(op command.Op, res *command.Result) Result {
 		return Result{Stock: Stock{OnHand: res.N, Held: res.Held, Shortfall: res.Shortfall}}
 	case op == command.StockStatus:
 		return Result{Status: Status(res.N)}
+	case op == command.CartGet && res.Found:
+		return Result{Found: true, Cart: cartRecordOf(res)}
 	case op == command.StockLoad:
 		return Result{N: res.N, rowCodes: strings.Clone(res.Value)}
 	case op == command.Get && res.Found:

@@ -21,6 +21,124 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type StockStatusResponse_Status int32
+
+const (
+	// The name has not arrived, or has been forgotten.
+	StockStatusResponse_UNKNOWN   StockStatusResponse_Status = 0
+	StockStatusResponse_APPLIED   StockStatusResponse_Status = 1
+	StockStatusResponse_REFUSED   StockStatusResponse_Status = 2
+	StockStatusResponse_HELD      StockStatusResponse_Status = 3
+	StockStatusResponse_COMMITTED StockStatusResponse_Status = 4
+	StockStatusResponse_RELEASED  StockStatusResponse_Status = 5
+	StockStatusResponse_EXPIRED   StockStatusResponse_Status = 6
+)
+
+// Enum value maps for StockStatusResponse_Status.
+var (
+	StockStatusResponse_Status_name = map[int32]string{
+		0: "UNKNOWN",
+		1: "APPLIED",
+		2: "REFUSED",
+		3: "HELD",
+		4: "COMMITTED",
+		5: "RELEASED",
+		6: "EXPIRED",
+	}
+	StockStatusResponse_Status_value = map[string]int32{
+		"UNKNOWN":   0,
+		"APPLIED":   1,
+		"REFUSED":   2,
+		"HELD":      3,
+		"COMMITTED": 4,
+		"RELEASED":  5,
+		"EXPIRED":   6,
+	}
+)
+
+func (x StockStatusResponse_Status) Enum() *StockStatusResponse_Status {
+	p := new(StockStatusResponse_Status)
+	*p = x
+	return p
+}
+
+func (x StockStatusResponse_Status) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StockStatusResponse_Status) Descriptor() protoreflect.EnumDescriptor {
+	return file_larch_proto_enumTypes[0].Descriptor()
+}
+
+func (StockStatusResponse_Status) Type() protoreflect.EnumType {
+	return &file_larch_proto_enumTypes[0]
+}
+
+func (x StockStatusResponse_Status) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StockStatusResponse_Status.Descriptor instead.
+func (StockStatusResponse_Status) EnumDescriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{6, 0}
+}
+
+type Cart_State int32
+
+const (
+	// There is no such cart, or it has been forgotten.
+	Cart_UNKNOWN   Cart_State = 0
+	Cart_OPEN      Cart_State = 1
+	Cart_COMMITTED Cart_State = 2
+	Cart_RELEASED  Cart_State = 3
+	Cart_EXPIRED   Cart_State = 4
+)
+
+// Enum value maps for Cart_State.
+var (
+	Cart_State_name = map[int32]string{
+		0: "UNKNOWN",
+		1: "OPEN",
+		2: "COMMITTED",
+		3: "RELEASED",
+		4: "EXPIRED",
+	}
+	Cart_State_value = map[string]int32{
+		"UNKNOWN":   0,
+		"OPEN":      1,
+		"COMMITTED": 2,
+		"RELEASED":  3,
+		"EXPIRED":   4,
+	}
+)
+
+func (x Cart_State) Enum() *Cart_State {
+	p := new(Cart_State)
+	*p = x
+	return p
+}
+
+func (x Cart_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Cart_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_larch_proto_enumTypes[1].Descriptor()
+}
+
+func (Cart_State) Type() protoreflect.EnumType {
+	return &file_larch_proto_enumTypes[1]
+}
+
+func (x Cart_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Cart_State.Descriptor instead.
+func (Cart_State) EnumDescriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{13, 0}
+}
+
 type KeyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -102,9 +220,11 @@ func (*Done) Descriptor() ([]byte, []int) {
 }
 
 type Stock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	OnHand        int64                  `protobuf:"varint,1,opt,name=on_hand,json=onHand,proto3" json:"on_hand,omitempty"`
-	Held          int64                  `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	OnHand int64                  `protobuf:"varint,1,opt,name=on_hand,json=onHand,proto3" json:"on_hand,omitempty"`
+	Held   int64                  `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`
+	// What forced changes took beyond the units that were available.
+	Shortfall     int64 `protobuf:"varint,3,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,18 +273,623 @@ func (x *Stock) GetHeld() int64 {
 	return 0
 }
 
-type StockAddRequest struct {
+func (x *Stock) GetShortfall() int64 {
+	if x != nil {
+		return x.Shortfall
+	}
+	return 0
+}
+
+type KeysRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Delta         int64                  `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
-	Id            []byte                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeysRequest) Reset() {
+	*x = KeysRequest{}
+	mi := &file_larch_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeysRequest) ProtoMessage() {}
+
+func (x *KeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeysRequest.ProtoReflect.Descriptor instead.
+func (*KeysRequest) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeysRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type StockGetManyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each key, in the order asked.
+	Stocks        []*Stock `protobuf:"bytes,1,rep,name=stocks,proto3" json:"stocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StockGetManyResponse) Reset() {
+	*x = StockGetManyResponse{}
+	mi := &file_larch_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StockGetManyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StockGetManyResponse) ProtoMessage() {}
+
+func (x *StockGetManyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StockGetManyResponse.ProtoReflect.Descriptor instead.
+func (*StockGetManyResponse) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StockGetManyResponse) GetStocks() []*Stock {
+	if x != nil {
+		return x.Stocks
+	}
+	return nil
+}
+
+type StockStatusRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// An id or a hold.
+	Name          []byte `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StockStatusRequest) Reset() {
+	*x = StockStatusRequest{}
+	mi := &file_larch_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StockStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StockStatusRequest) ProtoMessage() {}
+
+func (x *StockStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StockStatusRequest.ProtoReflect.Descriptor instead.
+func (*StockStatusRequest) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StockStatusRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *StockStatusRequest) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+type StockStatusResponse struct {
+	state         protoimpl.MessageState     `protogen:"open.v1"`
+	Status        StockStatusResponse_Status `protobuf:"varint,1,opt,name=status,proto3,enum=larch.v1.StockStatusResponse_Status" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StockStatusResponse) Reset() {
+	*x = StockStatusResponse{}
+	mi := &file_larch_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StockStatusResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StockStatusResponse) ProtoMessage() {}
+
+func (x *StockStatusResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StockStatusResponse.ProtoReflect.Descriptor instead.
+func (*StockStatusResponse) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StockStatusResponse) GetStatus() StockStatusResponse_Status {
+	if x != nil {
+		return x.Status
+	}
+	return StockStatusResponse_UNKNOWN
+}
+
+// A request may have 256 lines. Those of one key are added up.
+type Line struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// In a StockAdjustRequest this is a delta, and may be negative.
+	Quantity      int64 `protobuf:"varint,2,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Line) Reset() {
+	*x = Line{}
+	mi := &file_larch_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Line) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Line) ProtoMessage() {}
+
+func (x *Line) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Line.ProtoReflect.Descriptor instead.
+func (*Line) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Line) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Line) GetQuantity() int64 {
+	if x != nil {
+		return x.Quantity
+	}
+	return 0
+}
+
+type StockAdjustRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Lines         []*Line                `protobuf:"bytes,2,rep,name=lines,proto3" json:"lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StockAdjustRequest) Reset() {
+	*x = StockAdjustRequest{}
+	mi := &file_larch_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StockAdjustRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StockAdjustRequest) ProtoMessage() {}
+
+func (x *StockAdjustRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StockAdjustRequest.ProtoReflect.Descriptor instead.
+func (*StockAdjustRequest) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StockAdjustRequest) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *StockAdjustRequest) GetLines() []*Line {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+type CartRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cart          []byte                 `protobuf:"bytes,1,opt,name=cart,proto3" json:"cart,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CartRequest) Reset() {
+	*x = CartRequest{}
+	mi := &file_larch_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CartRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CartRequest) ProtoMessage() {}
+
+func (x *CartRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CartRequest.ProtoReflect.Descriptor instead.
+func (*CartRequest) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CartRequest) GetCart() []byte {
+	if x != nil {
+		return x.Cart
+	}
+	return nil
+}
+
+type CartReserveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cart  []byte                 `protobuf:"bytes,1,opt,name=cart,proto3" json:"cart,omitempty"`
+	// At least 1. A higher version replaces the cart's lines.
+	Version       int64   `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	TtlMs         int64   `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	Lines         []*Line `protobuf:"bytes,4,rep,name=lines,proto3" json:"lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CartReserveRequest) Reset() {
+	*x = CartReserveRequest{}
+	mi := &file_larch_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CartReserveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CartReserveRequest) ProtoMessage() {}
+
+func (x *CartReserveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CartReserveRequest.ProtoReflect.Descriptor instead.
+func (*CartReserveRequest) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CartReserveRequest) GetCart() []byte {
+	if x != nil {
+		return x.Cart
+	}
+	return nil
+}
+
+func (x *CartReserveRequest) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CartReserveRequest) GetTtlMs() int64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *CartReserveRequest) GetLines() []*Line {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+type CartExtendRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cart          []byte                 `protobuf:"bytes,1,opt,name=cart,proto3" json:"cart,omitempty"`
+	TtlMs         int64                  `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CartExtendRequest) Reset() {
+	*x = CartExtendRequest{}
+	mi := &file_larch_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CartExtendRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CartExtendRequest) ProtoMessage() {}
+
+func (x *CartExtendRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CartExtendRequest.ProtoReflect.Descriptor instead.
+func (*CartExtendRequest) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CartExtendRequest) GetCart() []byte {
+	if x != nil {
+		return x.Cart
+	}
+	return nil
+}
+
+func (x *CartExtendRequest) GetTtlMs() int64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+type CartSaleRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cart          []byte                 `protobuf:"bytes,1,opt,name=cart,proto3" json:"cart,omitempty"`
+	Version       int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Lines         []*Line                `protobuf:"bytes,3,rep,name=lines,proto3" json:"lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CartSaleRequest) Reset() {
+	*x = CartSaleRequest{}
+	mi := &file_larch_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CartSaleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CartSaleRequest) ProtoMessage() {}
+
+func (x *CartSaleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CartSaleRequest.ProtoReflect.Descriptor instead.
+func (*CartSaleRequest) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CartSaleRequest) GetCart() []byte {
+	if x != nil {
+		return x.Cart
+	}
+	return nil
+}
+
+func (x *CartSaleRequest) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CartSaleRequest) GetLines() []*Line {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+type Cart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	State Cart_State             `protobuf:"varint,1,opt,name=state,proto3,enum=larch.v1.Cart_State" json:"state,omitempty"`
+	// The version in force, or zero if none was granted.
+	Version int64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The highest version that has been granted or refused.
+	LastTried int64 `protobuf:"varint,3,opt,name=last_tried,json=lastTried,proto3" json:"last_tried,omitempty"`
+	MsLeft    int64 `protobuf:"varint,4,opt,name=ms_left,json=msLeft,proto3" json:"ms_left,omitempty"`
+	// In key order: what an open cart holds, or what its commit sold.
+	Lines         []*Line `protobuf:"bytes,5,rep,name=lines,proto3" json:"lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cart) Reset() {
+	*x = Cart{}
+	mi := &file_larch_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cart) ProtoMessage() {}
+
+func (x *Cart) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cart.ProtoReflect.Descriptor instead.
+func (*Cart) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Cart) GetState() Cart_State {
+	if x != nil {
+		return x.State
+	}
+	return Cart_UNKNOWN
+}
+
+func (x *Cart) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Cart) GetLastTried() int64 {
+	if x != nil {
+		return x.LastTried
+	}
+	return 0
+}
+
+func (x *Cart) GetMsLeft() int64 {
+	if x != nil {
+		return x.MsLeft
+	}
+	return 0
+}
+
+func (x *Cart) GetLines() []*Line {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+type StockAddRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Delta int64                  `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
+	Id    []byte                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// The change has already happened, as at a till, so it is never INSUFFICIENT.
+	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StockAddRequest) Reset() {
 	*x = StockAddRequest{}
-	mi := &file_larch_proto_msgTypes[3]
+	mi := &file_larch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +901,7 @@ func (x *StockAddRequest) String() string {
 func (*StockAddRequest) ProtoMessage() {}
 
 func (x *StockAddRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[3]
+	mi := &file_larch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +914,7 @@ func (x *StockAddRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockAddRequest.ProtoReflect.Descriptor instead.
 func (*StockAddRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{3}
+	return file_larch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StockAddRequest) GetKey() []byte {
@@ -213,6 +938,13 @@ func (x *StockAddRequest) GetId() []byte {
 	return nil
 }
 
+func (x *StockAddRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type StockAddResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OnHand        int64                  `protobuf:"varint,1,opt,name=on_hand,json=onHand,proto3" json:"on_hand,omitempty"`
@@ -222,7 +954,7 @@ type StockAddResponse struct {
 
 func (x *StockAddResponse) Reset() {
 	*x = StockAddResponse{}
-	mi := &file_larch_proto_msgTypes[4]
+	mi := &file_larch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +966,7 @@ func (x *StockAddResponse) String() string {
 func (*StockAddResponse) ProtoMessage() {}
 
 func (x *StockAddResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[4]
+	mi := &file_larch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +979,7 @@ func (x *StockAddResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockAddResponse.ProtoReflect.Descriptor instead.
 func (*StockAddResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{4}
+	return file_larch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StockAddResponse) GetOnHand() int64 {
@@ -260,17 +992,20 @@ func (x *StockAddResponse) GetOnHand() int64 {
 type StockSetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Count int64                  `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
-	Id    []byte                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// Required, so that a count which was forgotten is not taken for zero.
+	Count *int64 `protobuf:"varint,2,opt,name=count,proto3,oneof" json:"count,omitempty"`
+	Id    []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	// If present, the stock-take is refused with MISMATCH unless this many are on hand.
-	IfOnHand      *int64 `protobuf:"varint,4,opt,name=if_on_hand,json=ifOnHand,proto3,oneof" json:"if_on_hand,omitempty"`
+	IfOnHand *int64 `protobuf:"varint,4,opt,name=if_on_hand,json=ifOnHand,proto3,oneof" json:"if_on_hand,omitempty"`
+	// Accept a count below what is held. The difference becomes the shortfall.
+	Force         bool `protobuf:"varint,5,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StockSetRequest) Reset() {
 	*x = StockSetRequest{}
-	mi := &file_larch_proto_msgTypes[5]
+	mi := &file_larch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +1017,7 @@ func (x *StockSetRequest) String() string {
 func (*StockSetRequest) ProtoMessage() {}
 
 func (x *StockSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[5]
+	mi := &file_larch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +1030,7 @@ func (x *StockSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockSetRequest.ProtoReflect.Descriptor instead.
 func (*StockSetRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{5}
+	return file_larch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StockSetRequest) GetKey() []byte {
@@ -306,8 +1041,8 @@ func (x *StockSetRequest) GetKey() []byte {
 }
 
 func (x *StockSetRequest) GetCount() int64 {
-	if x != nil {
-		return x.Count
+	if x != nil && x.Count != nil {
+		return *x.Count
 	}
 	return 0
 }
@@ -326,6 +1061,13 @@ func (x *StockSetRequest) GetIfOnHand() int64 {
 	return 0
 }
 
+func (x *StockSetRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type StockDeleteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -336,7 +1078,7 @@ type StockDeleteRequest struct {
 
 func (x *StockDeleteRequest) Reset() {
 	*x = StockDeleteRequest{}
-	mi := &file_larch_proto_msgTypes[6]
+	mi := &file_larch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -348,7 +1090,7 @@ func (x *StockDeleteRequest) String() string {
 func (*StockDeleteRequest) ProtoMessage() {}
 
 func (x *StockDeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[6]
+	mi := &file_larch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -361,7 +1103,7 @@ func (x *StockDeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockDeleteRequest.ProtoReflect.Descriptor instead.
 func (*StockDeleteRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{6}
+	return file_larch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StockDeleteRequest) GetKey() []byte {
@@ -390,7 +1132,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_larch_proto_msgTypes[7]
+	mi := &file_larch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +1144,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[7]
+	mi := &file_larch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +1157,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{7}
+	return file_larch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReserveRequest) GetKey() []byte {
@@ -456,7 +1198,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_larch_proto_msgTypes[8]
+	mi := &file_larch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +1210,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[8]
+	mi := &file_larch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +1223,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{8}
+	return file_larch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReserveResponse) GetAvailable() int64 {
@@ -502,7 +1244,7 @@ type ExtendRequest struct {
 
 func (x *ExtendRequest) Reset() {
 	*x = ExtendRequest{}
-	mi := &file_larch_proto_msgTypes[9]
+	mi := &file_larch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +1256,7 @@ func (x *ExtendRequest) String() string {
 func (*ExtendRequest) ProtoMessage() {}
 
 func (x *ExtendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[9]
+	mi := &file_larch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +1269,7 @@ func (x *ExtendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendRequest.ProtoReflect.Descriptor instead.
 func (*ExtendRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{9}
+	return file_larch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExtendRequest) GetKey() []byte {
@@ -561,7 +1303,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_larch_proto_msgTypes[10]
+	mi := &file_larch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +1315,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[10]
+	mi := &file_larch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +1328,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{10}
+	return file_larch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HoldRequest) GetKey() []byte {
@@ -616,7 +1358,7 @@ type HoldsRequest struct {
 
 func (x *HoldsRequest) Reset() {
 	*x = HoldsRequest{}
-	mi := &file_larch_proto_msgTypes[11]
+	mi := &file_larch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +1370,7 @@ func (x *HoldsRequest) String() string {
 func (*HoldsRequest) ProtoMessage() {}
 
 func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[11]
+	mi := &file_larch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +1383,7 @@ func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
 func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{11}
+	return file_larch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HoldsRequest) GetKey() []byte {
@@ -676,7 +1418,7 @@ type HoldsResponse struct {
 
 func (x *HoldsResponse) Reset() {
 	*x = HoldsResponse{}
-	mi := &file_larch_proto_msgTypes[12]
+	mi := &file_larch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +1430,7 @@ func (x *HoldsResponse) String() string {
 func (*HoldsResponse) ProtoMessage() {}
 
 func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[12]
+	mi := &file_larch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +1443,7 @@ func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsResponse.ProtoReflect.Descriptor instead.
 func (*HoldsResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{12}
+	return file_larch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HoldsResponse) GetHolds() []*Hold {
@@ -719,17 +1461,18 @@ func (x *HoldsResponse) GetMore() bool {
 }
 
 type Hold struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hold          []byte                 `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
-	Quantity      int64                  `protobuf:"varint,2,opt,name=quantity,proto3" json:"quantity,omitempty"`
-	MsLeft        int64                  `protobuf:"varint,3,opt,name=ms_left,json=msLeft,proto3" json:"ms_left,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Hold     []byte                 `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	Quantity int64                  `protobuf:"varint,2,opt,name=quantity,proto3" json:"quantity,omitempty"`
+	// -1 for the line of a cart, which ends with its cart.
+	MsLeft        int64 `protobuf:"varint,3,opt,name=ms_left,json=msLeft,proto3" json:"ms_left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_larch_proto_msgTypes[13]
+	mi := &file_larch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +1484,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[13]
+	mi := &file_larch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +1497,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{13}
+	return file_larch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Hold) GetHold() []byte {
@@ -788,7 +1531,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_larch_proto_msgTypes[14]
+	mi := &file_larch_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +1543,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[14]
+	mi := &file_larch_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +1556,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{14}
+	return file_larch_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetResponse) GetFound() bool {
@@ -839,7 +1582,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_larch_proto_msgTypes[15]
+	mi := &file_larch_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +1594,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[15]
+	mi := &file_larch_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +1607,7 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{15}
+	return file_larch_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FoundResponse) GetFound() bool {
@@ -889,7 +1632,7 @@ type SetRequest struct {
 
 func (x *SetRequest) Reset() {
 	*x = SetRequest{}
-	mi := &file_larch_proto_msgTypes[16]
+	mi := &file_larch_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1644,7 @@ func (x *SetRequest) String() string {
 func (*SetRequest) ProtoMessage() {}
 
 func (x *SetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[16]
+	mi := &file_larch_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1657,7 @@ func (x *SetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRequest.ProtoReflect.Descriptor instead.
 func (*SetRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{16}
+	return file_larch_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetRequest) GetKey() []byte {
@@ -983,7 +1726,7 @@ type SetResponse struct {
 
 func (x *SetResponse) Reset() {
 	*x = SetResponse{}
-	mi := &file_larch_proto_msgTypes[17]
+	mi := &file_larch_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1738,7 @@ func (x *SetResponse) String() string {
 func (*SetResponse) ProtoMessage() {}
 
 func (x *SetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[17]
+	mi := &file_larch_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1751,7 @@ func (x *SetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetResponse.ProtoReflect.Descriptor instead.
 func (*SetResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{17}
+	return file_larch_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetResponse) GetStored() bool {
@@ -1028,7 +1771,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_larch_proto_msgTypes[18]
+	mi := &file_larch_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1783,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[18]
+	mi := &file_larch_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1796,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{18}
+	return file_larch_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -1079,7 +1822,7 @@ type IncrementResponse struct {
 
 func (x *IncrementResponse) Reset() {
 	*x = IncrementResponse{}
-	mi := &file_larch_proto_msgTypes[19]
+	mi := &file_larch_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1834,7 @@ func (x *IncrementResponse) String() string {
 func (*IncrementResponse) ProtoMessage() {}
 
 func (x *IncrementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[19]
+	mi := &file_larch_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1847,7 @@ func (x *IncrementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementResponse.ProtoReflect.Descriptor instead.
 func (*IncrementResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{19}
+	return file_larch_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *IncrementResponse) GetValue() int64 {
@@ -1127,7 +1870,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_larch_proto_msgTypes[20]
+	mi := &file_larch_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1882,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[20]
+	mi := &file_larch_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1895,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{20}
+	return file_larch_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ScanRequest) GetStart() []byte {
@@ -1187,7 +1930,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_larch_proto_msgTypes[21]
+	mi := &file_larch_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1942,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[21]
+	mi := &file_larch_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1955,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{21}
+	return file_larch_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1243,7 +1986,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_larch_proto_msgTypes[22]
+	mi := &file_larch_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1998,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[22]
+	mi := &file_larch_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +2011,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{22}
+	return file_larch_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1329,7 +2072,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_larch_proto_msgTypes[23]
+	mi := &file_larch_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +2084,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[23]
+	mi := &file_larch_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +2097,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{23}
+	return file_larch_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TopologyRequest) GetSince() uint64 {
@@ -1386,7 +2129,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_larch_proto_msgTypes[24]
+	mi := &file_larch_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +2141,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[24]
+	mi := &file_larch_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +2154,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{24}
+	return file_larch_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TopologyResponse) GetNodes() []*Node {
@@ -1486,7 +2229,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_larch_proto_msgTypes[25]
+	mi := &file_larch_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +2241,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[25]
+	mi := &file_larch_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +2254,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{25}
+	return file_larch_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Node) GetId() uint32 {
@@ -1565,7 +2308,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_larch_proto_msgTypes[26]
+	mi := &file_larch_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +2320,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[26]
+	mi := &file_larch_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +2333,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{26}
+	return file_larch_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Range) GetId() uint64 {
@@ -1636,22 +2379,76 @@ const file_larch_proto_rawDesc = "" +
 	"\n" +
 	"KeyRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x06\n" +
-	"\x04Done\"4\n" +
+	"\x04Done\"R\n" +
 	"\x05Stock\x12\x17\n" +
 	"\aon_hand\x18\x01 \x01(\x03R\x06onHand\x12\x12\n" +
-	"\x04held\x18\x02 \x01(\x03R\x04held\"I\n" +
+	"\x04held\x18\x02 \x01(\x03R\x04held\x12\x1c\n" +
+	"\tshortfall\x18\x03 \x01(\x03R\tshortfall\"!\n" +
+	"\vKeysRequest\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"?\n" +
+	"\x14StockGetManyResponse\x12'\n" +
+	"\x06stocks\x18\x01 \x03(\v2\x0f.larch.v1.StockR\x06stocks\":\n" +
+	"\x12StockStatusRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\"\xb8\x01\n" +
+	"\x13StockStatusResponse\x12<\n" +
+	"\x06status\x18\x01 \x01(\x0e2$.larch.v1.StockStatusResponse.StatusR\x06status\"c\n" +
+	"\x06Status\x12\v\n" +
+	"\aUNKNOWN\x10\x00\x12\v\n" +
+	"\aAPPLIED\x10\x01\x12\v\n" +
+	"\aREFUSED\x10\x02\x12\b\n" +
+	"\x04HELD\x10\x03\x12\r\n" +
+	"\tCOMMITTED\x10\x04\x12\f\n" +
+	"\bRELEASED\x10\x05\x12\v\n" +
+	"\aEXPIRED\x10\x06\"4\n" +
+	"\x04Line\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
+	"\bquantity\x18\x02 \x01(\x03R\bquantity\"N\n" +
+	"\x12StockAdjustRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12$\n" +
+	"\x05lines\x18\x02 \x03(\v2\x0e.larch.v1.LineR\x05lines\"!\n" +
+	"\vCartRequest\x12\x12\n" +
+	"\x04cart\x18\x01 \x01(\fR\x04cart\"\x7f\n" +
+	"\x12CartReserveRequest\x12\x12\n" +
+	"\x04cart\x18\x01 \x01(\fR\x04cart\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x15\n" +
+	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\x12$\n" +
+	"\x05lines\x18\x04 \x03(\v2\x0e.larch.v1.LineR\x05lines\">\n" +
+	"\x11CartExtendRequest\x12\x12\n" +
+	"\x04cart\x18\x01 \x01(\fR\x04cart\x12\x15\n" +
+	"\x06ttl_ms\x18\x02 \x01(\x03R\x05ttlMs\"e\n" +
+	"\x0fCartSaleRequest\x12\x12\n" +
+	"\x04cart\x18\x01 \x01(\fR\x04cart\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x03R\aversion\x12$\n" +
+	"\x05lines\x18\x03 \x03(\v2\x0e.larch.v1.LineR\x05lines\"\xf4\x01\n" +
+	"\x04Cart\x12*\n" +
+	"\x05state\x18\x01 \x01(\x0e2\x14.larch.v1.Cart.StateR\x05state\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1d\n" +
+	"\n" +
+	"last_tried\x18\x03 \x01(\x03R\tlastTried\x12\x17\n" +
+	"\ams_left\x18\x04 \x01(\x03R\x06msLeft\x12$\n" +
+	"\x05lines\x18\x05 \x03(\v2\x0e.larch.v1.LineR\x05lines\"H\n" +
+	"\x05State\x12\v\n" +
+	"\aUNKNOWN\x10\x00\x12\b\n" +
+	"\x04OPEN\x10\x01\x12\r\n" +
+	"\tCOMMITTED\x10\x02\x12\f\n" +
+	"\bRELEASED\x10\x03\x12\v\n" +
+	"\aEXPIRED\x10\x04\"_\n" +
 	"\x0fStockAddRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x03R\x05delta\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\fR\x02id\"+\n" +
+	"\x02id\x18\x03 \x01(\fR\x02id\x12\x14\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\"+\n" +
 	"\x10StockAddResponse\x12\x17\n" +
-	"\aon_hand\x18\x01 \x01(\x03R\x06onHand\"{\n" +
+	"\aon_hand\x18\x01 \x01(\x03R\x06onHand\"\xa0\x01\n" +
 	"\x0fStockSetRequest\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x03R\x05count\x12\x0e\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
+	"\x05count\x18\x02 \x01(\x03H\x00R\x05count\x88\x01\x01\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12!\n" +
 	"\n" +
-	"if_on_hand\x18\x04 \x01(\x03H\x00R\bifOnHand\x88\x01\x01B\r\n" +
+	"if_on_hand\x18\x04 \x01(\x03H\x01R\bifOnHand\x88\x01\x01\x12\x14\n" +
+	"\x05force\x18\x05 \x01(\bR\x05forceB\b\n" +
+	"\x06_countB\r\n" +
 	"\v_if_on_hand\"6\n" +
 	"\x12StockDeleteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +
@@ -1735,9 +2532,12 @@ const file_larch_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x16\n" +
-	"\x06voters\x18\x05 \x03(\rR\x06voters2\x9b\a\n" +
+	"\x06voters\x18\x05 \x03(\rR\x06voters2\xbb\v\n" +
 	"\x05Larch\x121\n" +
-	"\bStockGet\x12\x14.larch.v1.KeyRequest\x1a\x0f.larch.v1.Stock\x12A\n" +
+	"\bStockGet\x12\x14.larch.v1.KeyRequest\x1a\x0f.larch.v1.Stock\x12E\n" +
+	"\fStockGetMany\x12\x15.larch.v1.KeysRequest\x1a\x1e.larch.v1.StockGetManyResponse\x12J\n" +
+	"\vStockStatus\x12\x1c.larch.v1.StockStatusRequest\x1a\x1d.larch.v1.StockStatusResponse\x12;\n" +
+	"\vStockAdjust\x12\x1c.larch.v1.StockAdjustRequest\x1a\x0e.larch.v1.Done\x12A\n" +
 	"\bStockAdd\x12\x19.larch.v1.StockAddRequest\x1a\x1a.larch.v1.StockAddResponse\x125\n" +
 	"\bStockSet\x12\x19.larch.v1.StockSetRequest\x1a\x0e.larch.v1.Done\x12;\n" +
 	"\vStockDelete\x12\x1c.larch.v1.StockDeleteRequest\x1a\x0e.larch.v1.Done\x12>\n" +
@@ -1745,7 +2545,15 @@ const file_larch_proto_rawDesc = "" +
 	"\x06Extend\x12\x17.larch.v1.ExtendRequest\x1a\x0e.larch.v1.Done\x12/\n" +
 	"\x06Commit\x12\x15.larch.v1.HoldRequest\x1a\x0e.larch.v1.Done\x120\n" +
 	"\aRelease\x12\x15.larch.v1.HoldRequest\x1a\x0e.larch.v1.Done\x128\n" +
-	"\x05Holds\x12\x16.larch.v1.HoldsRequest\x1a\x17.larch.v1.HoldsResponse\x122\n" +
+	"\x05Holds\x12\x16.larch.v1.HoldsRequest\x1a\x17.larch.v1.HoldsResponse\x12;\n" +
+	"\vCartReserve\x12\x1c.larch.v1.CartReserveRequest\x1a\x0e.larch.v1.Done\x129\n" +
+	"\n" +
+	"CartExtend\x12\x1b.larch.v1.CartExtendRequest\x1a\x0e.larch.v1.Done\x127\n" +
+	"\n" +
+	"CartCommit\x12\x19.larch.v1.CartSaleRequest\x1a\x0e.larch.v1.Done\x125\n" +
+	"\bCartSell\x12\x19.larch.v1.CartSaleRequest\x1a\x0e.larch.v1.Done\x124\n" +
+	"\vCartRelease\x12\x15.larch.v1.CartRequest\x1a\x0e.larch.v1.Done\x120\n" +
+	"\aCartGet\x12\x15.larch.v1.CartRequest\x1a\x0e.larch.v1.Cart\x122\n" +
 	"\x03Get\x12\x14.larch.v1.KeyRequest\x1a\x15.larch.v1.GetResponse\x127\n" +
 	"\x06Exists\x12\x14.larch.v1.KeyRequest\x1a\x17.larch.v1.FoundResponse\x122\n" +
 	"\x03Set\x12\x14.larch.v1.SetRequest\x1a\x15.larch.v1.SetResponse\x127\n" +
@@ -1766,79 +2574,118 @@ func file_larch_proto_rawDescGZIP() []byte {
 	return file_larch_proto_rawDescData
 }
 
-var file_larch_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_larch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_larch_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_larch_proto_goTypes = []any{
-	(*KeyRequest)(nil),         // 0: larch.v1.KeyRequest
-	(*Done)(nil),               // 1: larch.v1.Done
-	(*Stock)(nil),              // 2: larch.v1.Stock
-	(*StockAddRequest)(nil),    // 3: larch.v1.StockAddRequest
-	(*StockAddResponse)(nil),   // 4: larch.v1.StockAddResponse
-	(*StockSetRequest)(nil),    // 5: larch.v1.StockSetRequest
-	(*StockDeleteRequest)(nil), // 6: larch.v1.StockDeleteRequest
-	(*ReserveRequest)(nil),     // 7: larch.v1.ReserveRequest
-	(*ReserveResponse)(nil),    // 8: larch.v1.ReserveResponse
-	(*ExtendRequest)(nil),      // 9: larch.v1.ExtendRequest
-	(*HoldRequest)(nil),        // 10: larch.v1.HoldRequest
-	(*HoldsRequest)(nil),       // 11: larch.v1.HoldsRequest
-	(*HoldsResponse)(nil),      // 12: larch.v1.HoldsResponse
-	(*Hold)(nil),               // 13: larch.v1.Hold
-	(*GetResponse)(nil),        // 14: larch.v1.GetResponse
-	(*FoundResponse)(nil),      // 15: larch.v1.FoundResponse
-	(*SetRequest)(nil),         // 16: larch.v1.SetRequest
-	(*SetResponse)(nil),        // 17: larch.v1.SetResponse
-	(*IncrementRequest)(nil),   // 18: larch.v1.IncrementRequest
-	(*IncrementResponse)(nil),  // 19: larch.v1.IncrementResponse
-	(*ScanRequest)(nil),        // 20: larch.v1.ScanRequest
-	(*ScanResponse)(nil),       // 21: larch.v1.ScanResponse
-	(*Row)(nil),                // 22: larch.v1.Row
-	(*TopologyRequest)(nil),    // 23: larch.v1.TopologyRequest
-	(*TopologyResponse)(nil),   // 24: larch.v1.TopologyResponse
-	(*Node)(nil),               // 25: larch.v1.Node
-	(*Range)(nil),              // 26: larch.v1.Range
+	(StockStatusResponse_Status)(0), // 0: larch.v1.StockStatusResponse.Status
+	(Cart_State)(0),                 // 1: larch.v1.Cart.State
+	(*KeyRequest)(nil),              // 2: larch.v1.KeyRequest
+	(*Done)(nil),                    // 3: larch.v1.Done
+	(*Stock)(nil),                   // 4: larch.v1.Stock
+	(*KeysRequest)(nil),             // 5: larch.v1.KeysRequest
+	(*StockGetManyResponse)(nil),    // 6: larch.v1.StockGetManyResponse
+	(*StockStatusRequest)(nil),      // 7: larch.v1.StockStatusRequest
+	(*StockStatusResponse)(nil),     // 8: larch.v1.StockStatusResponse
+	(*Line)(nil),                    // 9: larch.v1.Line
+	(*StockAdjustRequest)(nil),      // 10: larch.v1.StockAdjustRequest
+	(*CartRequest)(nil),             // 11: larch.v1.CartRequest
+	(*CartReserveRequest)(nil),      // 12: larch.v1.CartReserveRequest
+	(*CartExtendRequest)(nil),       // 13: larch.v1.CartExtendRequest
+	(*CartSaleRequest)(nil),         // 14: larch.v1.CartSaleRequest
+	(*Cart)(nil),                    // 15: larch.v1.Cart
+	(*StockAddRequest)(nil),         // 16: larch.v1.StockAddRequest
+	(*StockAddResponse)(nil),        // 17: larch.v1.StockAddResponse
+	(*StockSetRequest)(nil),         // 18: larch.v1.StockSetRequest
+	(*StockDeleteRequest)(nil),      // 19: larch.v1.StockDeleteRequest
+	(*ReserveRequest)(nil),          // 20: larch.v1.ReserveRequest
+	(*ReserveResponse)(nil),         // 21: larch.v1.ReserveResponse
+	(*ExtendRequest)(nil),           // 22: larch.v1.ExtendRequest
+	(*HoldRequest)(nil),             // 23: larch.v1.HoldRequest
+	(*HoldsRequest)(nil),            // 24: larch.v1.HoldsRequest
+	(*HoldsResponse)(nil),           // 25: larch.v1.HoldsResponse
+	(*Hold)(nil),                    // 26: larch.v1.Hold
+	(*GetResponse)(nil),             // 27: larch.v1.GetResponse
+	(*FoundResponse)(nil),           // 28: larch.v1.FoundResponse
+	(*SetRequest)(nil),              // 29: larch.v1.SetRequest
+	(*SetResponse)(nil),             // 30: larch.v1.SetResponse
+	(*IncrementRequest)(nil),        // 31: larch.v1.IncrementRequest
+	(*IncrementResponse)(nil),       // 32: larch.v1.IncrementResponse
+	(*ScanRequest)(nil),             // 33: larch.v1.ScanRequest
+	(*ScanResponse)(nil),            // 34: larch.v1.ScanResponse
+	(*Row)(nil),                     // 35: larch.v1.Row
+	(*TopologyRequest)(nil),         // 36: larch.v1.TopologyRequest
+	(*TopologyResponse)(nil),        // 37: larch.v1.TopologyResponse
+	(*Node)(nil),                    // 38: larch.v1.Node
+	(*Range)(nil),                   // 39: larch.v1.Range
 }
 var file_larch_proto_depIdxs = []int32{
-	13, // 0: larch.v1.HoldsResponse.holds:type_name -> larch.v1.Hold
-	22, // 1: larch.v1.ScanResponse.rows:type_name -> larch.v1.Row
-	2,  // 2: larch.v1.Row.stock:type_name -> larch.v1.Stock
-	25, // 3: larch.v1.TopologyResponse.nodes:type_name -> larch.v1.Node
-	26, // 4: larch.v1.TopologyResponse.ranges:type_name -> larch.v1.Range
-	0,  // 5: larch.v1.Larch.StockGet:input_type -> larch.v1.KeyRequest
-	3,  // 6: larch.v1.Larch.StockAdd:input_type -> larch.v1.StockAddRequest
-	5,  // 7: larch.v1.Larch.StockSet:input_type -> larch.v1.StockSetRequest
-	6,  // 8: larch.v1.Larch.StockDelete:input_type -> larch.v1.StockDeleteRequest
-	7,  // 9: larch.v1.Larch.Reserve:input_type -> larch.v1.ReserveRequest
-	9,  // 10: larch.v1.Larch.Extend:input_type -> larch.v1.ExtendRequest
-	10, // 11: larch.v1.Larch.Commit:input_type -> larch.v1.HoldRequest
-	10, // 12: larch.v1.Larch.Release:input_type -> larch.v1.HoldRequest
-	11, // 13: larch.v1.Larch.Holds:input_type -> larch.v1.HoldsRequest
-	0,  // 14: larch.v1.Larch.Get:input_type -> larch.v1.KeyRequest
-	0,  // 15: larch.v1.Larch.Exists:input_type -> larch.v1.KeyRequest
-	16, // 16: larch.v1.Larch.Set:input_type -> larch.v1.SetRequest
-	0,  // 17: larch.v1.Larch.Delete:input_type -> larch.v1.KeyRequest
-	18, // 18: larch.v1.Larch.Increment:input_type -> larch.v1.IncrementRequest
-	20, // 19: larch.v1.Larch.Scan:input_type -> larch.v1.ScanRequest
-	23, // 20: larch.v1.Larch.Topology:input_type -> larch.v1.TopologyRequest
-	2,  // 21: larch.v1.Larch.StockGet:output_type -> larch.v1.Stock
-	4,  // 22: larch.v1.Larch.StockAdd:output_type -> larch.v1.StockAddResponse
-	1,  // 23: larch.v1.Larch.StockSet:output_type -> larch.v1.Done
-	1,  // 24: larch.v1.Larch.StockDelete:output_type -> larch.v1.Done
-	8,  // 25: larch.v1.Larch.Reserve:output_type -> larch.v1.ReserveResponse
-	1,  // 26: larch.v1.Larch.Extend:output_type -> larch.v1.Done
-	1,  // 27: larch.v1.Larch.Commit:output_type -> larch.v1.Done
-	1,  // 28: larch.v1.Larch.Release:output_type -> larch.v1.Done
-	12, // 29: larch.v1.Larch.Holds:output_type -> larch.v1.HoldsResponse
-	14, // 30: larch.v1.Larch.Get:output_type -> larch.v1.GetResponse
-	15, // 31: larch.v1.Larch.Exists:output_type -> larch.v1.FoundResponse
-	17, // 32: larch.v1.Larch.Set:output_type -> larch.v1.SetResponse
-	15, // 33: larch.v1.Larch.Delete:output_type -> larch.v1.FoundResponse
-	19, // 34: larch.v1.Larch.Increment:output_type -> larch.v1.IncrementResponse
-	21, // 35: larch.v1.Larch.Scan:output_type -> larch.v1.ScanResponse
-	24, // 36: larch.v1.Larch.Topology:output_type -> larch.v1.TopologyResponse
-	21, // [21:37] is the sub-list for method output_type
-	5,  // [5:21] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	4,  // 0: larch.v1.StockGetManyResponse.stocks:type_name -> larch.v1.Stock
+	0,  // 1: larch.v1.StockStatusResponse.status:type_name -> larch.v1.StockStatusResponse.Status
+	9,  // 2: larch.v1.StockAdjustRequest.lines:type_name -> larch.v1.Line
+	9,  // 3: larch.v1.CartReserveRequest.lines:type_name -> larch.v1.Line
+	9,  // 4: larch.v1.CartSaleRequest.lines:type_name -> larch.v1.Line
+	1,  // 5: larch.v1.Cart.state:type_name -> larch.v1.Cart.State
+	9,  // 6: larch.v1.Cart.lines:type_name -> larch.v1.Line
+	26, // 7: larch.v1.HoldsResponse.holds:type_name -> larch.v1.Hold
+	35, // 8: larch.v1.ScanResponse.rows:type_name -> larch.v1.Row
+	4,  // 9: larch.v1.Row.stock:type_name -> larch.v1.Stock
+	38, // 10: larch.v1.TopologyResponse.nodes:type_name -> larch.v1.Node
+	39, // 11: larch.v1.TopologyResponse.ranges:type_name -> larch.v1.Range
+	2,  // 12: larch.v1.Larch.StockGet:input_type -> larch.v1.KeyRequest
+	5,  // 13: larch.v1.Larch.StockGetMany:input_type -> larch.v1.KeysRequest
+	7,  // 14: larch.v1.Larch.StockStatus:input_type -> larch.v1.StockStatusRequest
+	10, // 15: larch.v1.Larch.StockAdjust:input_type -> larch.v1.StockAdjustRequest
+	16, // 16: larch.v1.Larch.StockAdd:input_type -> larch.v1.StockAddRequest
+	18, // 17: larch.v1.Larch.StockSet:input_type -> larch.v1.StockSetRequest
+	19, // 18: larch.v1.Larch.StockDelete:input_type -> larch.v1.StockDeleteRequest
+	20, // 19: larch.v1.Larch.Reserve:input_type -> larch.v1.ReserveRequest
+	22, // 20: larch.v1.Larch.Extend:input_type -> larch.v1.ExtendRequest
+	23, // 21: larch.v1.Larch.Commit:input_type -> larch.v1.HoldRequest
+	23, // 22: larch.v1.Larch.Release:input_type -> larch.v1.HoldRequest
+	24, // 23: larch.v1.Larch.Holds:input_type -> larch.v1.HoldsRequest
+	12, // 24: larch.v1.Larch.CartReserve:input_type -> larch.v1.CartReserveRequest
+	13, // 25: larch.v1.Larch.CartExtend:input_type -> larch.v1.CartExtendRequest
+	14, // 26: larch.v1.Larch.CartCommit:input_type -> larch.v1.CartSaleRequest
+	14, // 27: larch.v1.Larch.CartSell:input_type -> larch.v1.CartSaleRequest
+	11, // 28: larch.v1.Larch.CartRelease:input_type -> larch.v1.CartRequest
+	11, // 29: larch.v1.Larch.CartGet:input_type -> larch.v1.CartRequest
+	2,  // 30: larch.v1.Larch.Get:input_type -> larch.v1.KeyRequest
+	2,  // 31: larch.v1.Larch.Exists:input_type -> larch.v1.KeyRequest
+	29, // 32: larch.v1.Larch.Set:input_type -> larch.v1.SetRequest
+	2,  // 33: larch.v1.Larch.Delete:input_type -> larch.v1.KeyRequest
+	31, // 34: larch.v1.Larch.Increment:input_type -> larch.v1.IncrementRequest
+	33, // 35: larch.v1.Larch.Scan:input_type -> larch.v1.ScanRequest
+	36, // 36: larch.v1.Larch.Topology:input_type -> larch.v1.TopologyRequest
+	4,  // 37: larch.v1.Larch.StockGet:output_type -> larch.v1.Stock
+	6,  // 38: larch.v1.Larch.StockGetMany:output_type -> larch.v1.StockGetManyResponse
+	8,  // 39: larch.v1.Larch.StockStatus:output_type -> larch.v1.StockStatusResponse
+	3,  // 40: larch.v1.Larch.StockAdjust:output_type -> larch.v1.Done
+	17, // 41: larch.v1.Larch.StockAdd:output_type -> larch.v1.StockAddResponse
+	3,  // 42: larch.v1.Larch.StockSet:output_type -> larch.v1.Done
+	3,  // 43: larch.v1.Larch.StockDelete:output_type -> larch.v1.Done
+	21, // 44: larch.v1.Larch.Reserve:output_type -> larch.v1.ReserveResponse
+	3,  // 45: larch.v1.Larch.Extend:output_type -> larch.v1.Done
+	3,  // 46: larch.v1.Larch.Commit:output_type -> larch.v1.Done
+	3,  // 47: larch.v1.Larch.Release:output_type -> larch.v1.Done
+	25, // 48: larch.v1.Larch.Holds:output_type -> larch.v1.HoldsResponse
+	3,  // 49: larch.v1.Larch.CartReserve:output_type -> larch.v1.Done
+	3,  // 50: larch.v1.Larch.CartExtend:output_type -> larch.v1.Done
+	3,  // 51: larch.v1.Larch.CartCommit:output_type -> larch.v1.Done
+	3,  // 52: larch.v1.Larch.CartSell:output_type -> larch.v1.Done
+	3,  // 53: larch.v1.Larch.CartRelease:output_type -> larch.v1.Done
+	15, // 54: larch.v1.Larch.CartGet:output_type -> larch.v1.Cart
+	27, // 55: larch.v1.Larch.Get:output_type -> larch.v1.GetResponse
+	28, // 56: larch.v1.Larch.Exists:output_type -> larch.v1.FoundResponse
+	30, // 57: larch.v1.Larch.Set:output_type -> larch.v1.SetResponse
+	28, // 58: larch.v1.Larch.Delete:output_type -> larch.v1.FoundResponse
+	32, // 59: larch.v1.Larch.Increment:output_type -> larch.v1.IncrementResponse
+	34, // 60: larch.v1.Larch.Scan:output_type -> larch.v1.ScanResponse
+	37, // 61: larch.v1.Larch.Topology:output_type -> larch.v1.TopologyResponse
+	37, // [37:62] is the sub-list for method output_type
+	12, // [12:37] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_larch_proto_init() }
@@ -1846,12 +2693,12 @@ func file_larch_proto_init() {
 	if File_larch_proto != nil {
 		return
 	}
-	file_larch_proto_msgTypes[5].OneofWrappers = []any{}
-	file_larch_proto_msgTypes[16].OneofWrappers = []any{
+	file_larch_proto_msgTypes[16].OneofWrappers = []any{}
+	file_larch_proto_msgTypes[27].OneofWrappers = []any{
 		(*SetRequest_IfExists)(nil),
 		(*SetRequest_IfEqual)(nil),
 	}
-	file_larch_proto_msgTypes[22].OneofWrappers = []any{
+	file_larch_proto_msgTypes[33].OneofWrappers = []any{
 		(*Row_Value)(nil),
 		(*Row_Stock)(nil),
 	}
@@ -1860,13 +2707,14 @@ func file_larch_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_larch_proto_rawDesc), len(file_larch_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   27,
+			NumEnums:      2,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_larch_proto_goTypes,
 		DependencyIndexes: file_larch_proto_depIdxs,
+		EnumInfos:         file_larch_proto_enumTypes,
 		MessageInfos:      file_larch_proto_msgTypes,
 	}.Build()
 	File_larch_proto = out.File

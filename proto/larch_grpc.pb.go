@@ -19,22 +19,31 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Larch_StockGet_FullMethodName    = "/larch.v1.Larch/StockGet"
-	Larch_StockAdd_FullMethodName    = "/larch.v1.Larch/StockAdd"
-	Larch_StockSet_FullMethodName    = "/larch.v1.Larch/StockSet"
-	Larch_StockDelete_FullMethodName = "/larch.v1.Larch/StockDelete"
-	Larch_Reserve_FullMethodName     = "/larch.v1.Larch/Reserve"
-	Larch_Extend_FullMethodName      = "/larch.v1.Larch/Extend"
-	Larch_Commit_FullMethodName      = "/larch.v1.Larch/Commit"
-	Larch_Release_FullMethodName     = "/larch.v1.Larch/Release"
-	Larch_Holds_FullMethodName       = "/larch.v1.Larch/Holds"
-	Larch_Get_FullMethodName         = "/larch.v1.Larch/Get"
-	Larch_Exists_FullMethodName      = "/larch.v1.Larch/Exists"
-	Larch_Set_FullMethodName         = "/larch.v1.Larch/Set"
-	Larch_Delete_FullMethodName      = "/larch.v1.Larch/Delete"
-	Larch_Increment_FullMethodName   = "/larch.v1.Larch/Increment"
-	Larch_Scan_FullMethodName        = "/larch.v1.Larch/Scan"
-	Larch_Topology_FullMethodName    = "/larch.v1.Larch/Topology"
+	Larch_StockGet_FullMethodName     = "/larch.v1.Larch/StockGet"
+	Larch_StockGetMany_FullMethodName = "/larch.v1.Larch/StockGetMany"
+	Larch_StockStatus_FullMethodName  = "/larch.v1.Larch/StockStatus"
+	Larch_StockAdjust_FullMethodName  = "/larch.v1.Larch/StockAdjust"
+	Larch_StockAdd_FullMethodName     = "/larch.v1.Larch/StockAdd"
+	Larch_StockSet_FullMethodName     = "/larch.v1.Larch/StockSet"
+	Larch_StockDelete_FullMethodName  = "/larch.v1.Larch/StockDelete"
+	Larch_Reserve_FullMethodName      = "/larch.v1.Larch/Reserve"
+	Larch_Extend_FullMethodName       = "/larch.v1.Larch/Extend"
+	Larch_Commit_FullMethodName       = "/larch.v1.Larch/Commit"
+	Larch_Release_FullMethodName      = "/larch.v1.Larch/Release"
+	Larch_Holds_FullMethodName        = "/larch.v1.Larch/Holds"
+	Larch_CartReserve_FullMethodName  = "/larch.v1.Larch/CartReserve"
+	Larch_CartExtend_FullMethodName   = "/larch.v1.Larch/CartExtend"
+	Larch_CartCommit_FullMethodName   = "/larch.v1.Larch/CartCommit"
+	Larch_CartSell_FullMethodName     = "/larch.v1.Larch/CartSell"
+	Larch_CartRelease_FullMethodName  = "/larch.v1.Larch/CartRelease"
+	Larch_CartGet_FullMethodName      = "/larch.v1.Larch/CartGet"
+	Larch_Get_FullMethodName          = "/larch.v1.Larch/Get"
+	Larch_Exists_FullMethodName       = "/larch.v1.Larch/Exists"
+	Larch_Set_FullMethodName          = "/larch.v1.Larch/Set"
+	Larch_Delete_FullMethodName       = "/larch.v1.Larch/Delete"
+	Larch_Increment_FullMethodName    = "/larch.v1.Larch/Increment"
+	Larch_Scan_FullMethodName         = "/larch.v1.Larch/Scan"
+	Larch_Topology_FullMethodName     = "/larch.v1.Larch/Topology"
 )
 
 // LarchClient is the client API for Larch service.
@@ -61,6 +70,12 @@ const (
 type LarchClient interface {
 	// StockGet reads a key's counts. Both are zero for a missing key.
 	StockGet(ctx context.Context, in *KeyRequest, opts ...grpc.CallOption) (*Stock, error)
+	// StockGetMany reads up to 1,024 keys. Each is read linearizably, but not all at one moment.
+	StockGetMany(ctx context.Context, in *KeysRequest, opts ...grpc.CallOption) (*StockGetManyResponse, error)
+	// StockStatus says what has become of an id or a hold. It changes nothing.
+	StockStatus(ctx context.Context, in *StockStatusRequest, opts ...grpc.CallOption) (*StockStatusResponse, error)
+	// StockAdjust changes several counts, all or none, once for each name.
+	StockAdjust(ctx context.Context, in *StockAdjustRequest, opts ...grpc.CallOption) (*Done, error)
 	// StockAdd changes the count on hand, once for each id.
 	StockAdd(ctx context.Context, in *StockAddRequest, opts ...grpc.CallOption) (*StockAddResponse, error)
 	// StockSet records a stock-take, once for each id.
@@ -77,6 +92,18 @@ type LarchClient interface {
 	Release(ctx context.Context, in *HoldRequest, opts ...grpc.CallOption) (*Done, error)
 	// Holds lists a key's live holds in order of their ids.
 	Holds(ctx context.Context, in *HoldsRequest, opts ...grpc.CallOption) (*HoldsResponse, error)
+	// CartReserve makes a cart hold exactly these lines. If it is refused, the cart's old lines stand.
+	CartReserve(ctx context.Context, in *CartReserveRequest, opts ...grpc.CallOption) (*Done, error)
+	// CartExtend makes an open cart last at least ttl_ms from now. It never shortens one.
+	CartExtend(ctx context.Context, in *CartExtendRequest, opts ...grpc.CallOption) (*Done, error)
+	// CartCommit ends the version that is in force. It sells all of it, or the lines given and releases the rest.
+	CartCommit(ctx context.Context, in *CartSaleRequest, opts ...grpc.CallOption) (*Done, error)
+	// CartSell sells the lines given, and keeps the rest held under this higher version.
+	CartSell(ctx context.Context, in *CartSaleRequest, opts ...grpc.CallOption) (*Done, error)
+	// CartRelease gives a cart up. It also succeeds for an expired or unknown cart.
+	CartRelease(ctx context.Context, in *CartRequest, opts ...grpc.CallOption) (*Done, error)
+	// CartGet reads a cart.
+	CartGet(ctx context.Context, in *CartRequest, opts ...grpc.CallOption) (*Cart, error)
 	// Get reads a plain value.
 	Get(ctx context.Context, in *KeyRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// Exists reports whether a key holds anything.
@@ -105,6 +132,36 @@ func (c *larchClient) StockGet(ctx context.Context, in *KeyRequest, opts ...grpc
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Stock)
 	err := c.cc.Invoke(ctx, Larch_StockGet_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *larchClient) StockGetMany(ctx context.Context, in *KeysRequest, opts ...grpc.CallOption) (*StockGetManyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StockGetManyResponse)
+	err := c.cc.Invoke(ctx, Larch_StockGetMany_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *larchClient) StockStatus(ctx context.Context, in *StockStatusRequest, opts ...grpc.CallOption) (*StockStatusResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StockStatusResponse)
+	err := c.cc.Invoke(ctx, Larch_StockStatus_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *larchClient) StockAdjust(ctx context.Context, in *StockAdjustRequest, opts ...grpc.CallOption) (*Done, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Done)
+	err := c.cc.Invoke(ctx, Larch_StockAdjust_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -185,6 +242,66 @@ func (c *larchClient) Holds(ctx context.Context, in *HoldsRequest, opts ...grpc.
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(HoldsResponse)
 	err := c.cc.Invoke(ctx, Larch_Holds_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *larchClient) CartReserve(ctx context.Context, in *CartReserveRequest, opts ...grpc.CallOption) (*Done, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Done)
+	err := c.cc.Invoke(ctx, Larch_CartReserve_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *larchClient) CartExtend(ctx context.Context, in *CartExtendRequest, opts ...grpc.CallOption) (*Done, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Done)
+	err := c.cc.Invoke(ctx, Larch_CartExtend_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *larchClient) CartCommit(ctx context.Context, in *CartSaleRequest, opts ...grpc.CallOption) (*Done, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Done)
+	err := c.cc.Invoke(ctx, Larch_CartCommit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *larchClient) CartSell(ctx context.Context, in *CartSaleRequest, opts ...grpc.CallOption) (*Done, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Done)
+	err := c.cc.Invoke(ctx, Larch_CartSell_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *larchClient) CartRelease(ctx context.Context, in *CartRequest, opts ...grpc.CallOption) (*Done, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Done)
+	err := c.cc.Invoke(ctx, Larch_CartRelease_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *larchClient) CartGet(ctx context.Context, in *CartRequest, opts ...grpc.CallOption) (*Cart, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Cart)
+	err := c.cc.Invoke(ctx, Larch_CartGet_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -285,6 +402,12 @@ func (c *larchClient) Topology(ctx context.Context, in *TopologyRequest, opts ..
 type LarchServer interface {
 	// StockGet reads a key's counts. Both are zero for a missing key.
 	StockGet(context.Context, *KeyRequest) (*Stock, error)
+	// StockGetMany reads up to 1,024 keys. Each is read linearizably, but not all at one moment.
+	StockGetMany(context.Context, *KeysRequest) (*StockGetManyResponse, error)
+	// StockStatus says what has become of an id or a hold. It changes nothing.
+	StockStatus(context.Context, *StockStatusRequest) (*StockStatusResponse, error)
+	// StockAdjust changes several counts, all or none, once for each name.
+	StockAdjust(context.Context, *StockAdjustRequest) (*Done, error)
 	// StockAdd changes the count on hand, once for each id.
 	StockAdd(context.Context, *StockAddRequest) (*StockAddResponse, error)
 	// StockSet records a stock-take, once for each id.
@@ -301,6 +424,18 @@ type LarchServer interface {
 	Release(context.Context, *HoldRequest) (*Done, error)
 	// Holds lists a key's live holds in order of their ids.
 	Holds(context.Context, *HoldsRequest) (*HoldsResponse, error)
+	// CartReserve makes a cart hold exactly these lines. If it is refused, the cart's old lines stand.
+	CartReserve(context.Context, *CartReserveRequest) (*Done, error)
+	// CartExtend makes an open cart last at least ttl_ms from now. It never shortens one.
+	CartExtend(context.Context, *CartExtendRequest) (*Done, error)
+	// CartCommit ends the version that is in force. It sells all of it, or the lines given and releases the rest.
+	CartCommit(context.Context, *CartSaleRequest) (*Done, error)
+	// CartSell sells the lines given, and keeps the rest held under this higher version.
+	CartSell(context.Context, *CartSaleRequest) (*Done, error)
+	// CartRelease gives a cart up. It also succeeds for an expired or unknown cart.
+	CartRelease(context.Context, *CartRequest) (*Done, error)
+	// CartGet reads a cart.
+	CartGet(context.Context, *CartRequest) (*Cart, error)
 	// Get reads a plain value.
 	Get(context.Context, *KeyRequest) (*GetResponse, error)
 	// Exists reports whether a key holds anything.
@@ -328,6 +463,15 @@ type UnimplementedLarchServer struct{}
 func (UnimplementedLarchServer) StockGet(context.Context, *KeyRequest) (*Stock, error) {
 	return nil, status.Error(codes.Unimplemented, "method StockGet not implemented")
 }
+func (UnimplementedLarchServer) StockGetMany(context.Context, *KeysRequest) (*StockGetManyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method StockGetMany not implemented")
+}
+func (UnimplementedLarchServer) StockStatus(context.Context, *StockStatusRequest) (*StockStatusResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method StockStatus not implemented")
+}
+func (UnimplementedLarchServer) StockAdjust(context.Context, *StockAdjustRequest) (*Done, error) {
+	return nil, status.Error(codes.Unimplemented, "method StockAdjust not implemented")
+}
 func (UnimplementedLarchServer) StockAdd(context.Context, *StockAddRequest) (*StockAddResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method StockAdd not implemented")
 }
@@ -351,6 +495,24 @@ func (UnimplementedLarchServer) Release(context.Context, *HoldRequest) (*Done, e
 }
 func (UnimplementedLarchServer) Holds(context.Context, *HoldsRequest) (*HoldsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Holds not implemented")
+}
+func (UnimplementedLarchServer) CartReserve(context.Context, *CartReserveRequest) (*Done, error) {
+	return nil, status.Error(codes.Unimplemented, "method CartReserve not implemented")
+}
+func (UnimplementedLarchServer) CartExtend(context.Context, *CartExtendRequest) (*Done, error) {
+	return nil, status.Error(codes.Unimplemented, "method CartExtend not implemented")
+}
+func (UnimplementedLarchServer) CartCommit(context.Context, *CartSaleRequest) (*Done, error) {
+	return nil, status.Error(codes.Unimplemented, "method CartCommit not implemented")
+}
+func (UnimplementedLarchServer) CartSell(context.Context, *CartSaleRequest) (*Done, error) {
+	return nil, status.Error(codes.Unimplemented, "method CartSell not implemented")
+}
+func (UnimplementedLarchServer) CartRelease(context.Context, *CartRequest) (*Done, error) {
+	return nil, status.Error(codes.Unimplemented, "method CartRelease not implemented")
+}
+func (UnimplementedLarchServer) CartGet(context.Context, *CartRequest) (*Cart, error) {
+	return nil, status.Error(codes.Unimplemented, "method CartGet not implemented")
 }
 func (UnimplementedLarchServer) Get(context.Context, *KeyRequest) (*GetResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Get not implemented")
@@ -408,6 +570,60 @@ func _Larch_StockGet_Handler(srv interface{}, ctx context.Context, dec func(inte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LarchServer).StockGet(ctx, req.(*KeyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Larch_StockGetMany_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeysRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).StockGetMany(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_StockGetMany_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).StockGetMany(ctx, req.(*KeysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Larch_StockStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StockStatusRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).StockStatus(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_StockStatus_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).StockStatus(ctx, req.(*StockStatusRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Larch_StockAdjust_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StockAdjustRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).StockAdjust(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_StockAdjust_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).StockAdjust(ctx, req.(*StockAdjustRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -556,6 +772,114 @@ func _Larch_Holds_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Larch_CartReserve_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CartReserveRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).CartReserve(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_CartReserve_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).CartReserve(ctx, req.(*CartReserveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Larch_CartExtend_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CartExtendRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).CartExtend(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_CartExtend_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).CartExtend(ctx, req.(*CartExtendRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Larch_CartCommit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CartSaleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).CartCommit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_CartCommit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).CartCommit(ctx, req.(*CartSaleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Larch_CartSell_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CartSaleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).CartSell(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_CartSell_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).CartSell(ctx, req.(*CartSaleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Larch_CartRelease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CartRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).CartRelease(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_CartRelease_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).CartRelease(ctx, req.(*CartRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Larch_CartGet_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CartRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).CartGet(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_CartGet_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).CartGet(ctx, req.(*CartRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Larch_Get_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(KeyRequest)
 	if err := dec(in); err != nil {
@@ -694,6 +1018,18 @@ var Larch_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Larch_StockGet_Handler,
 		},
 		{
+			MethodName: "StockGetMany",
+			Handler:    _Larch_StockGetMany_Handler,
+		},
+		{
+			MethodName: "StockStatus",
+			Handler:    _Larch_StockStatus_Handler,
+		},
+		{
+			MethodName: "StockAdjust",
+			Handler:    _Larch_StockAdjust_Handler,
+		},
+		{
 			MethodName: "StockAdd",
 			Handler:    _Larch_StockAdd_Handler,
 		},
@@ -724,6 +1060,30 @@ var Larch_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Holds",
 			Handler:    _Larch_Holds_Handler,
+		},
+		{
+			MethodName: "CartReserve",
+			Handler:    _Larch_CartReserve_Handler,
+		},
+		{
+			MethodName: "CartExtend",
+			Handler:    _Larch_CartExtend_Handler,
+		},
+		{
+			MethodName: "CartCommit",
+			Handler:    _Larch_CartCommit_Handler,
+		},
+		{
+			MethodName: "CartSell",
+			Handler:    _Larch_CartSell_Handler,
+		},
+		{
+			MethodName: "CartRelease",
+			Handler:    _Larch_CartRelease_Handler,
+		},
+		{
+			MethodName: "CartGet",
+			Handler:    _Larch_CartGet_Handler,
 		},
 		{
 			MethodName: "Get",

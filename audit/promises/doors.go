@@ -328,7 +328,7 @@ func viaGRPC(ctx context.Context, c pb.LarchClient, o *Op) string {
 		r, err := c.Set(ctx, request)
 		return or(found(r.GetStored(), "OK"), err)
 	case "STOCK.SET":
-		request := &pb.StockSetRequest{Key: key, Count: num(w[2]), Id: name}
+		request := &pb.StockSetRequest{Key: key, Count: new(num(w[2])), Id: name}
 		if len(w) > 4 {
 			onHand := num(w[5])
 			request.IfOnHand = &onHand

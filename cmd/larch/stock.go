@@ -12,6 +12,9 @@ func init() { register(using, "stock", "Count, reserve and sell stock.", &stockC
 
 type stockCmd struct {
 	Get     stockGetCmd     `cmd:"" help:"Show how many are on hand, and how many of them are held."`
+	Mget    stockMgetCmd    `cmd:"" help:"Show the counts of several keys."`
+	Status  stockStatusCmd  `cmd:"" help:"Show what has become of an id or a hold."`
+	Adjust  stockAdjustCmd  `cmd:"" help:"Change several counts, all or none, as for a transfer."`
 	Add     stockAddCmd     `cmd:"" help:"Change the count on hand."`
 	Set     stockSetCmd     `cmd:"" help:"Record a stock-take."`
 	Del     stockDelCmd     `cmd:"" help:"Remove a stock record of which nothing is held."`
@@ -41,12 +44,72 @@ type stockGetCmd struct {
 
 func (c *stockGetCmd) Run(ctx context.Context) error {
 	return c.do(ctx, client.StockGet(c.Key), func(r client.Result) (fields, string) {
-		return fields{"on_hand": r.Stock.OnHand, "held": r.Stock.Held}, describeStock(r.Stock)
+		return withStock(fields{}, r.Stock), describeStock(r.Stock)
 	})
 }
 
 func describeStock(s client.Stock) string {
-	return fmt.Sprintf("%d on hand, %d held, %d available", s.OnHand, s.Held, s.Available())
+	text := fmt.Sprintf("%d on hand, %d held, %d available", s.OnHand, s.Held, s.Available())
+	if s.Shortfall > 0 {
+		text += fmt.Sprintf(", %d short", s.Shortfall)
+	}
+	return text
+}
+
+func withStock(f fields, s client.Stock) fields {
+	f["on_hand"], f["held"] = s.OnHand, s.Held
+	if s.Shortfall > 0 {
+		f["shortfall"] = s.Shortfall
+	}
+	return f
+}
+
+type stockMgetCmd struct {
+	dataFlags
+	Keys []string `arg:"" help:"The keys."`
+}
+
+func (c *stockMgetCmd) Run(ctx context.Context) error {
+	return c.with(ctx, func(db *client.Client) error {
+		stocks, err := db.StockGetMany(ctx, c.Keys...)
+		if err != nil {
+			return err
+		}
+		rows, t := []fields{}, newTable("KEY", "ON HAND", "HELD", "AVAILABLE", "SHORT")
+		for i, s := range stocks {
+			rows = append(rows, withBytes(withStock(fields{}, s), "key", []byte(c.Keys[i])))
+			t.row(legible(c.Keys[i]), s.OnHand, s.Held, s.Available(), s.Shortfall)
+		}
+		return c.print(rows, t.flush)
+	})
+}
+
+type stockStatusCmd struct {
+	dataFlags
+	keyArg
+	Name string `arg:"" help:"The id or the hold."`
+}
+
+func (c *stockStatusCmd) Run(ctx context.Context) error {
+	return c.do(ctx, client.StockStatus(c.Key, c.Name), func(r client.Result) (fields, string) {
+		if r.Status == client.StatusUnknown {
+			return fields{"status": nil}, "unknown: it has not arrived, or has been forgotten"
+		}
+		return fields{"status": r.Status.String()}, r.Status.String()
+	})
+}
+
+// forceFlag is off by default since it lets a count fall below what is held. Turn it on for a till or a stock-take.
+// It has its own variable, so that no other --force turns it on. See journal/shortfall.md.
+type forceFlag struct {
+	Force bool `help:"It has already happened, so record it even if holds are left short." env:"LARCH_STOCK_FORCE"`
+}
+
+func (f forceFlag) applyTo(op client.Op) client.Op {
+	if f.Force {
+		return op.Force()
+	}
+	return op
 }
 
 type stockAddCmd struct {
@@ -54,10 +117,11 @@ type stockAddCmd struct {
 	keyArg
 	Delta int64 `arg:"" help:"How many to add; negative to take away."`
 	idArg
+	forceFlag
 }
 
 func (c *stockAddCmd) Run(ctx context.Context) error {
-	op := client.StockAdd(c.Key, c.Delta, c.ID)
+	op := c.applyTo(client.StockAdd(c.Key, c.Delta, c.ID))
 	return c.do(ctx, op, func(r client.Result) (fields, string) {
 		return fields{"on_hand": r.N, "id": op.ID()}, fmt.Sprintf("%d on hand", r.N)
 	})
@@ -68,6 +132,7 @@ type stockSetCmd struct {
 	keyArg
 	Count int64 `arg:"" help:"How many are on hand."`
 	idArg
+	forceFlag
 	IfEq *int64 `help:"Only if the count on hand is this." placeholder:"N"`
 }
 
@@ -76,7 +141,10 @@ func (c *stockSetCmd) Run(ctx context.Context) error {
 	if c.IfEq != nil {
 		op = client.StockSetIf(c.Key, c.Count, c.ID, *c.IfEq)
 	}
-	return c.do(ctx, op, func(client.Result) (fields, string) {
+	return c.do(ctx, c.applyTo(op), func(client.Result) (fields, string) {
+		if c.Force { // more than the count stay on hand if more are held
+			return fields{"count": c.Count, "id": op.ID()}, fmt.Sprintf("counted %d", c.Count)
+		}
 		return fields{"on_hand": c.Count, "id": op.ID()}, fmt.Sprintf("%d on hand", c.Count)
 	})
 }
@@ -127,7 +195,7 @@ type stockCommitCmd struct {
 }
 
 func (c *stockCommitCmd) Run(ctx context.Context) error {
-	return c.do(ctx, client.Commit(c.Key, c.Hold), func(client.Result) (fields, string) { return fields{"committed": true}, "committed" })
+	return c.do(ctx, client.Commit(c.Key, c.Hold), saying("committed"))
 }
 
 type stockReleaseCmd struct {
@@ -137,7 +205,7 @@ type stockReleaseCmd struct {
 }
 
 func (c *stockReleaseCmd) Run(ctx context.Context) error {
-	return c.do(ctx, client.Release(c.Key, c.Hold), func(client.Result) (fields, string) { return fields{"released": true}, "released" })
+	return c.do(ctx, client.Release(c.Key, c.Hold), saying("released"))
 }
 
 type stockHoldsCmd struct {
@@ -155,7 +223,11 @@ func (c *stockHoldsCmd) Run(ctx context.Context) error {
 				return err
 			}
 			holds = append(holds, withBytes(fields{"qty": h.Quantity, "ms_left": h.Left.Milliseconds()}, "hold", []byte(h.Hold)))
-			t.row(legible(h.Hold), h.Quantity, h.Left)
+			left := h.Left.String()
+			if h.Left < 0 {
+				left = "as its cart"
+			}
+			t.row(legible(h.Hold), h.Quantity, left)
 		}
 		return c.print(holds, t.flush)
 	})

@@ -23,7 +23,7 @@ type tokenCmd struct {
 type tokenCreateCmd struct {
 	clusterFlags
 	Name   string `arg:"" help:"A name for it, such as that of the application."`
-	Role   string `help:"What it allows: read, write or admin." required:"" placeholder:"ROLE"`
+	Role   string `help:"What it allows: read, checkout, write or admin." required:"" placeholder:"ROLE"`
 	Prefix string `help:"Allow only the keys that start with this."`
 }
 

@@ -141,7 +141,7 @@ func (c *scanCmd) Run(ctx context.Context) error {
 			}
 			f, text := withBytes(fields{}, "key", []byte(row.Key)), legible(string(row.Value))
 			if row.Stock != nil {
-				f["on_hand"], f["held"], text = row.Stock.OnHand, row.Stock.Held, describeStock(*row.Stock)
+				f, text = withStock(f, *row.Stock), describeStock(*row.Stock)
 			} else {
 				withBytes(f, "value", row.Value)
 			}

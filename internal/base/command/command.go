@@ -84,6 +84,9 @@ func (o Op) Brief() bool { return o == Exists || o == StockGet }
 // Bulky reports whether the op is a read whose answer may be large.
 func (o Op) Bulky() bool { return o == Get || o == Scan || o == Holds || o == CartGet || o == CartList }
 
+// GetsValue reports whether the op is a Bulky read whose answer is one Value, which comes whole or not at all.
+func (o Op) GetsValue() bool { return o == Get || o == CartGet }
+
 // Plain reports whether the op writes a plain value, and so has no id from its caller.
 func (o Op) Plain() bool { return o >= Set && o < StockAdd }
 
@@ -246,7 +249,7 @@ var codeTexts = [...]struct{ word, advice string }{
 	Released:     {"RELEASED", "the hold was released; reserve again under a new hold"},
 	Committed:    {"COMMITTED", "the hold was already sold"},
 	NoHold:       {"NOHOLD", "no such hold on this key"},
-	WrongType:    {"WRONGTYPE", "the key holds the other kind of value; use stock commands on stock and plain commands on plain values"},
+	WrongType:    {"WRONGTYPE", "the key holds the other kind of value; stock needs the stock commands, such as STOCK.GET and STOCK.MGET"},
 	NotInteger:   {"ERR", "value is not an integer or out of range"},
 	Overflow:     {"ERR", "increment or decrement would overflow"},
 	NoSpace:      {"TRYAGAIN", "the range's disks are full"},

@@ -168,7 +168,7 @@ func TestHoldsExpireNoSoonerThanTheirTTL(t *testing.T) {
 		STOCK.COMMIT k h       -> EXPIRED
 		STOCK.RELEASE k h      -> OK
 		STOCK.COMMIT k h       -> EXPIRED
-		STOCK.RESERVE k h 3 %d -> 7
+		STOCK.RESERVE k h 3 %d -> EXPIRED
 		STOCK.GET k            -> [10 0]
 	`, ttl.Milliseconds()))
 	c.verify()

@@ -10,6 +10,7 @@ package auth
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,30 +18,55 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
-// Role is how much a caller may do; each includes those before it. The numbers are part of the disk format.
+// Role is how much a caller may do. The numbers are part of the disk format.
 type Role uint8
 
-// The roles.
+// The roles. Each includes those before it.
 const (
-	Read  Role = iota + 1 // read keys
-	Write                 // and change them
-	Admin                 // and inspect and operate the cluster, tokens included
-	Node                  // and bootstrap or join it; only a node's certificate confers this
+	Read     Role = 1 // read keys and carts
+	Checkout Role = 5 // and make, extend and end holds and carts
+	Write    Role = 2 // and change keys in any way
+	Admin    Role = 3 // and inspect and operate the cluster, tokens included
+	Node     Role = 4 // and bootstrap or join it; only a node's certificate confers this
 )
 
-var roleNames = [...]string{"none", Read: "read", Write: "write", Admin: "admin", Node: "node"}
+var (
+	rolesAscending = []Role{Read, Checkout, Write, Admin, Node}
+	roleNames      = [...]string{"none", Read: "read", Checkout: "checkout", Write: "write", Admin: "admin", Node: "node"}
+	errNoSuchRole  = errors.New("the role must be read, checkout, write or admin")
+)
 
 // String names r.
 func (r Role) String() string { return roleNames[r] }
 
+func (r Role) includes(other Role) bool {
+	return slices.Index(rolesAscending, r) >= slices.Index(rolesAscending, other)
+}
+
+// ofToken reports whether a token can have the role.
+func (r Role) ofToken() bool { return r.includes(Read) && Admin.includes(r) }
+
 // ParseRole returns the role of that name, if a token can have it.
 func ParseRole(name string) (Role, error) {
-	for r := Read; r <= Admin; r++ {
-		if name == r.String() {
+	for _, r := range rolesAscending {
+		if name == r.String() && r.ofToken() {
 			return r, nil
 		}
 	}
-	return 0, fmt.Errorf("the role must be read, write or admin, not %q", name)
+	return 0, fmt.Errorf("%w, not %q", errNoSuchRole, name)
+}
+
+// roleFor returns the least role that may send op.
+func roleFor(op command.Op) Role {
+	switch {
+	case op.System():
+		return Node
+	case !op.Writes():
+		return Read
+	case op == command.Reserve, op.OnHold(), op.Cart() && op != command.StockAdjust:
+		return Checkout
+	}
+	return Write
 }
 
 // Errors that say why a caller is not known.
@@ -75,7 +101,7 @@ type Grant struct {
 // Require says why g falls short of a role, if it does.
 func (g Grant) Require(role Role) error {
 	switch {
-	case g.Role >= role:
+	case g.Role.includes(role):
 		return nil
 	case role == Node:
 		return errors.New("only a node's certificate allows this: give a node's folder as --certs")
@@ -85,18 +111,16 @@ func (g Grant) Require(role Role) error {
 
 // Permit says why g does not allow a command on key, if it does not. A scan
 // must lie wholly within the prefix: a refusal is plainer than a shortened answer.
+// A command on a cart is also marked with the prefix; see confineCart.
 func (g Grant) Permit(key string, c *command.Command) error {
 	if c.Op.Internal() { // nodes send these over their own connections, which do not come here
 		return errors.New("only the cluster's nodes may send this command")
 	}
-	needs := Read
-	if c.Op.System() {
-		needs = Node
-	} else if c.Op.Writes() {
-		needs = Write
-	}
-	if err := g.Require(needs); err != nil || g.Prefix == "" {
+	if err := g.Require(roleFor(c.Op)); err != nil || g.Prefix == "" {
 		return err
+	}
+	if c.Op.Cart() {
+		return g.confineCart(key, c)
 	}
 	if g.ownsImportRecord(key) && (c.Op == command.Get || c.Op == command.Set || c.Op == command.Del) {
 		return nil
@@ -110,6 +134,22 @@ func (g Grant) Permit(key string, c *command.Command) error {
 			return fmt.Errorf("the token allows only keys that start with %q: end the range at %q or before", g.Prefix, limit)
 		}
 	}
+	return nil
+}
+
+// confineCart checks that g's prefix covers a cart's name and the lines that c names. The cart may have other lines,
+// from a caller with a wider grant. Only its range knows those, so c takes the prefix there to be checked.
+func (g Grant) confineCart(name string, c *command.Command) error {
+	if !strings.HasPrefix(name, g.Prefix) {
+		return fmt.Errorf("the token allows only carts and adjustments whose names start with %q", g.Prefix)
+	}
+	line := 0
+	for key := range c.Lines() {
+		if line++; !strings.HasPrefix(key, g.Prefix) {
+			return fmt.Errorf("the token allows only keys that start with %q, unlike that of line %d", g.Prefix, line)
+		}
+	}
+	c.Expect = g.Prefix
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -80,6 +81,25 @@ func TestPermit(t *testing.T) {
 	} {
 		if err := c.Permit(c.key, &command.Command{Op: c.op, End: c.end}); (err == nil) != c.want {
 			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+func TestACheckoutCanChangeNoCountButBySelling(t *testing.T) {
+	allowed := []command.Op{
+		command.Reserve, command.Extend, command.Commit, command.Release,
+		command.CartReserve, command.CartExtend, command.CartCommit, command.CartSell, command.CartRelease,
+	}
+	checkout := Grant{Role: Checkout}
+	for op := range command.Op(255) {
+		want := !op.Writes() && !op.System() && !op.Internal() || slices.Contains(allowed, op)
+		if err := checkout.Permit("k", &command.Command{Op: op}); (err == nil) != want {
+			t.Errorf("operation %d: %v", op, err)
+		}
+	}
+	for _, role := range []Role{Write, Admin, Node} {
+		if checkout.Require(role) == nil {
+			t.Errorf("a checkout has the %v role", role)
 		}
 	}
 }

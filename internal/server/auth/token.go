@@ -29,8 +29,8 @@ func Validate(name string, g Grant) error {
 	switch {
 	case !validName.MatchString(name):
 		return errors.New("a token's name must be 1 to 64 letters, digits, dashes or underscores, and start with a letter or digit")
-	case g.Role < Read || g.Role > Admin:
-		return errors.New("the role must be read, write or admin")
+	case !g.Role.ofToken():
+		return errNoSuchRole
 	case g.Role == Admin && g.Prefix != "":
 		return errors.New("an admin token cannot have a prefix, since it could make itself a token without one")
 	case len(g.Prefix) > command.MaxKeyBytes:
@@ -67,7 +67,7 @@ func Describe(record string) (Grant, bool) {
 func readRecord(record string) (g Grant, hash []byte) {
 	r := wire.ReadString(record)
 	g, hash = Grant{Role: Role(r.Byte()), Prefix: r.Text()}, r.Bytes()
-	if r.Err() != nil || g.Role < Read || g.Role > Admin || len(hash) != sha256.Size {
+	if r.Err() != nil || !g.Role.ofToken() || len(hash) != sha256.Size {
 		return Grant{}, nil
 	}
 	return g, hash

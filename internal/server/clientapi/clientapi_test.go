@@ -160,7 +160,7 @@ func TestPlainCalls(t *testing.T) {
 	expect(api.StockGet(ctx, key))(cmd{Op: command.StockGet}, &larchpb.Stock{OnHand: 5, Held: 3})
 	expect(api.StockAdd(ctx, &larchpb.StockAddRequest{Key: k, Delta: -2, Id: id}))(
 		cmd{Op: command.StockAdd, N: -2, ID: "id"}, &larchpb.StockAddResponse{OnHand: 5})
-	expect(api.StockSet(ctx, &larchpb.StockSetRequest{Key: k, Count: 4, Id: id, IfOnHand: new(int64)}))(
+	expect(api.StockSet(ctx, &larchpb.StockSetRequest{Key: k, Count: new(int64(4)), Id: id, IfOnHand: new(int64)}))(
 		cmd{Op: command.StockSet, N: 4, ID: "id", If: command.IfEqual}, &larchpb.Done{})
 	expect(api.Reserve(ctx, &larchpb.ReserveRequest{Key: k, Hold: id, Quantity: 2, TtlMs: 9}))(
 		cmd{Op: command.Reserve, ID: "id", N: 2, M: 9}, &larchpb.ReserveResponse{Available: 5})

@@ -2,6 +2,7 @@ package clientapi
 
 import (
 	"cmp"
+	"strings"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
@@ -30,7 +31,27 @@ func failure(s command.Status, reason string) error {
 	}
 }
 
-func refusal(c command.Code) error { return Report(codes.FailedPrecondition, c.String(), c.Advice()) }
+// errorOf returns why a finished call of one command failed or was refused, or nil.
+func errorOf(c *command.Call) error {
+	if c.Status != command.Done {
+		return failure(c.Status, c.Reason)
+	}
+	res := &c.Results[0]
+	if res.Code == command.OK {
+		return nil
+	}
+	return Report(codes.FailedPrecondition, res.Code.String(), abridge(res.Explain(&c.Commands[0])))
+}
+
+// abridge cuts a long list of short lines. An error travels in trailers, of which many clients accept only 8 KiB, and
+// its text is there twice.
+func abridge(advice string) string {
+	const maxBytes = 2 << 10
+	if len(advice) <= maxBytes {
+		return advice
+	}
+	return advice[:strings.LastIndex(advice[:maxBytes], ",")+1] + " and more"
+}
 
 // Report makes an error of the gRPC API. word is the one that the Redis port would use.
 func Report(code codes.Code, word, advice string) error {

@@ -100,7 +100,9 @@ func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 		k, window := &grpcCall{conn: c, bytes: callBytes, window: smallBytes, size: unknownSize, begun: make(chan struct{})}, smallBytes
 		k.sent = c.input.Sent()
 		switch info.FullMethodName { // any valid request must fit
-		case larchpb.Larch_Set_FullMethodName:
+		case larchpb.Larch_Set_FullMethodName, larchpb.Larch_StockGetMany_FullMethodName,
+			larchpb.Larch_StockAdjust_FullMethodName, larchpb.Larch_CartReserve_FullMethodName,
+			larchpb.Larch_CartCommit_FullMethodName, larchpb.Larch_CartSell_FullMethodName:
 			window = windowBytes
 		case larchpb.Larch_Scan_FullMethodName:
 			window = 2 * smallBytes

@@ -22,13 +22,9 @@ func (s *service) run(ctx context.Context, key []byte, cmd command.Command) (com
 	if err != nil {
 		return command.Result{}, err
 	}
-	c := new(command.Call)
-	c.Key, c.Commands = wire.View(key), []command.Command{cmd}
-	if verdict, reason := a.check(&c.Request); verdict != command.Done {
-		return command.Result{}, failure(verdict, reason)
-	}
-	if deadline, ok := ctx.Deadline(); ok {
-		c.Deadline = a.Timestamps.Clock.Now() + min(time.Until(deadline), time.Hour)
+	c, err := a.newCall(ctx, key, cmd)
+	if err != nil {
+		return command.Result{}, err
 	}
 	if cmd.Op.Bulky() {
 		return a.read(ctx, c)
@@ -40,11 +36,24 @@ func (s *service) run(ctx context.Context, key []byte, cmd command.Command) (com
 	return res, err
 }
 
+// newCall returns the call for a command, if that is valid and allowed.
+func (a access) newCall(ctx context.Context, key []byte, cmd command.Command) (*command.Call, error) {
+	c := new(command.Call)
+	c.Key, c.Commands = wire.View(key), []command.Command{cmd}
+	if verdict, reason := a.check(&c.Request); verdict != command.Done {
+		return nil, failure(verdict, reason)
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		c.Deadline = a.Timestamps.Clock.Now() + min(time.Until(deadline), time.Hour)
+	}
+	return c, nil
+}
+
 // read runs a call whose reply may be large, and repeats it with a higher reply size limit until the reply fits.
 // It waits for no leader while it holds a claim, which the reads of other ranges may need.
 func (a access) read(ctx context.Context, c *command.Call) (command.Result, error) {
 	k, cmd, replyBytes := callOf(ctx), &c.Commands[0], smallBytes
-	if cmd.Op == command.Get {
+	if cmd.Op.GetsValue() {
 		replyBytes = k.conn.nextValueBytes()
 	} else {
 		replyBytes = router.FirstReplyBytes(a.Router, c.Key, cmd, smallBytes, gatherBytes)
@@ -74,7 +83,7 @@ func (a access) read(ctx context.Context, c *command.Call) (command.Result, erro
 			}
 			continue
 		}
-		if cmd.Op == command.Get && err == nil {
+		if cmd.Op.GetsValue() && err == nil {
 			k.conn.sawValue(max(len(res.Value), res.Needs()))
 		}
 		if res.Needs() == 0 || replyBytes == gatherBytes {
@@ -86,7 +95,7 @@ func (a access) read(ctx context.Context, c *command.Call) (command.Result, erro
 		}
 		held.release()
 		replyBytes = gatherBytes
-		if cmd.Op == command.Get {
+		if cmd.Op.GetsValue() {
 			replyBytes = res.Needs()
 		}
 	}
@@ -111,38 +120,42 @@ func (a access) route(ctx context.Context, c *command.Call) (_ command.Result, k
 		if ctx.Err() != nil {
 			return command.Result{}, key, status.FromContextError(ctx.Err()).Err()
 		}
-	} else {
-		done := make(chan struct{})
-		c.Caller = command.CallerFunc(func(*command.Call) { close(done) })
-		ticket := a.Router.Start(c, cmp.Or(c.Timeout, router.DefaultTimeout))
-		select {
-		case <-done:
-		case <-ctx.Done():
-			a.Router.Cancel(ticket)
-			return command.Result{}, key, status.FromContextError(ctx.Err()).Err()
-		}
+	} else if err := a.await(ctx, c); err != nil {
+		return command.Result{}, key, err
 	}
-	if c.Status != command.Done {
-		return command.Result{}, key, failure(c.Status, c.Reason)
-	}
-	if code := c.Results[0].Code; code != command.OK {
-		return command.Result{}, key, refusal(code)
+	if err := errorOf(c); err != nil {
+		return command.Result{}, key, err
 	}
 	return c.Results[0], key, nil
 }
 
 func (s *service) StockGet(ctx context.Context, in *larchpb.KeyRequest) (*larchpb.Stock, error) {
 	res, err := s.run(ctx, in.GetKey(), command.Command{Op: command.StockGet})
-	return &larchpb.Stock{OnHand: res.N, Held: res.Held}, err
+	return stockOf(&res), err
+}
+
+func stockOf(res *command.Result) *larchpb.Stock {
+	return &larchpb.Stock{OnHand: res.N, Held: res.Held, Shortfall: res.Shortfall}
+}
+
+func (s *service) StockStatus(ctx context.Context, in *larchpb.StockStatusRequest) (*larchpb.StockStatusResponse, error) {
+	res, err := s.run(ctx, in.GetKey(), command.Command{Op: command.StockStatus, ID: wire.View(in.GetName())})
+	return &larchpb.StockStatusResponse{Status: larchpb.StockStatusResponse_Status(res.N)}, err
 }
 
 func (s *service) StockAdd(ctx context.Context, in *larchpb.StockAddRequest) (*larchpb.StockAddResponse, error) {
-	res, err := s.run(ctx, in.GetKey(), command.Command{Op: command.StockAdd, ID: wire.View(in.GetId()), N: in.GetDelta()})
+	cmd := command.Command{Op: command.StockAdd, ID: wire.View(in.GetId()), N: in.GetDelta(), Force: in.GetForce()}
+	res, err := s.run(ctx, in.GetKey(), cmd)
 	return &larchpb.StockAddResponse{OnHand: res.N}, err
 }
 
+const noCount = "a stock-take needs a count; to send zero, generate the client from the current larch.proto"
+
 func (s *service) StockSet(ctx context.Context, in *larchpb.StockSetRequest) (*larchpb.Done, error) {
-	cmd := command.Command{Op: command.StockSet, ID: wire.View(in.GetId()), N: in.GetCount()}
+	if in.Count == nil {
+		return nil, failure(command.Invalid, noCount)
+	}
+	cmd := command.Command{Op: command.StockSet, ID: wire.View(in.GetId()), N: in.GetCount(), Force: in.GetForce()}
 	if in.IfOnHand != nil {
 		cmd.If, cmd.M = command.IfEqual, in.GetIfOnHand()
 	}
@@ -231,7 +244,7 @@ func (s *service) Scan(ctx context.Context, in *larchpb.ScanRequest) (*larchpb.S
 	for _, it := range res.Items {
 		row := &larchpb.Row{Key: []byte(it.Key), Content: &larchpb.Row_Value{Value: wire.ViewBytes(it.Value)}}
 		if it.Stock {
-			row.Content = &larchpb.Row_Stock{Stock: &larchpb.Stock{OnHand: it.N, Held: it.M}}
+			row.Content = &larchpb.Row_Stock{Stock: &larchpb.Stock{OnHand: it.N, Held: it.M, Shortfall: it.Shortfall}}
 		}
 		out.Rows = append(out.Rows, row)
 	}

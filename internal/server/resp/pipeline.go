@@ -37,7 +37,6 @@ type task struct {
 	resp3    bool
 	binding  bool                       // no refusal can stand for its reply, as when it has changed the session
 	echo     bool                       // it is an ECHO
-	lenient  bool                       // a key of the wrong type counts as missing, as it does for MGET in Redis
 	render   func([]byte, *task) []byte // if nil, the reply is text
 	text     []byte
 	problem  string // if not empty, the error to answer with
@@ -253,6 +252,9 @@ func (q *keyQueue) pack() {
 	writable, reads, bytes := true, 0, 0 // reads is where those since the last write start
 	for part := q.head; part != nil && part.needs == 0 && part.task.login == q.login && len(q.Commands) < command.MaxCommands; part = part.next {
 		op := part.command.Op
+		if part != q.head && (op.Alone() || q.head.command.Op.Alone()) {
+			return
+		}
 		if op.Writes() {
 			bytes += part.size()
 			if !writable || part != q.head && bytes > command.MaxRequestBytes/2 {
@@ -332,14 +334,14 @@ func (p *pipeline) take(first *part, res *command.Result) bool {
 	if isListing(first.command.Op) {
 		return p.takeListing(first, res)
 	}
-	if first.command.Op == command.Get {
+	if first.command.Op.GetsValue() {
 		size := max(len(res.Value), res.Needs())
 		p.guess.Saw(size)
 		p.sized = true
 		if res.More || !first.command.Fits(size) {
 			p.getWindow /= 2
 			for part := first; part != nil && !part.command.Op.Writes(); part = part.next {
-				if part.command.Op == command.Get && !part.command.Fits(size) {
+				if part.command.Op.GetsValue() && !part.command.Fits(size) {
 					p.markShort(part, size)
 				}
 			}
@@ -382,7 +384,7 @@ func (p *pipeline) finish(part *part, status command.Status, reason string) {
 	if part.needs > 0 {
 		p.clearShort(part)
 	}
-	if part.command.Op != command.Get {
+	if !part.command.Op.GetsValue() {
 		return
 	}
 	p.gets, p.widenAt = p.gets-1, time.Time{}

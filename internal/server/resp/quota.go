@@ -186,8 +186,8 @@ func (p *pipeline) widensForGets() bool {
 // measure returns t's size with the least reply size limit, and how many parts are Gets: all or none.
 func (t *task) measure() (bytes, gets int) {
 	for i := range t.parts {
-		bytes += t.parts[i].size()
-		if t.parts[i].command.Op == command.Get {
+		bytes += t.parts[i].size() + refusalBytes(&t.parts[i].command)
+		if t.parts[i].command.Op.GetsValue() {
 			gets++
 		}
 	}
@@ -204,7 +204,7 @@ func (p *pipeline) markShort(part *part, bytes int) {
 		part.task.short++
 		p.short++
 	}
-	part.needs, p.readsLarge = bytes, p.readsLarge || part.command.Op == command.Get
+	part.needs, p.readsLarge = bytes, p.readsLarge || part.command.Op.GetsValue()
 }
 
 func (p *pipeline) clearShort(part *part) {
@@ -297,7 +297,7 @@ func (p *pipeline) resume(t *task) {
 		}
 		part.command.M = int64(part.needs)
 		if t.problem != "" {
-			if part.command.Op == command.Get {
+			if part.command.Op.GetsValue() {
 				p.gets--
 			}
 			part.command = command.Command{Op: command.Exists} // the cheapest way out of its keyQueue

@@ -43,13 +43,16 @@ func (t *task) appendReply(b []byte) []byte {
 // Every error but UNKNOWN and STALE promises that nothing changed, on any key.
 func (t *task) failure() string {
 	var worst *part
-	deleted := false
+	found := false
 	for i := range t.parts {
-		deleted = deleted || t.parts[i].command.Op == command.Del && t.parts[i].result.Found
+		found = found || t.parts[i].result.Found
 	}
+	deleted := found && t.parts[0].command.Op == command.Del
 	for i := range t.parts {
 		p := &t.parts[i]
-		if (t.lenient || deleted) && p.result.Code == command.WrongType { // a DEL that has changed something gives its count
+		// A DEL or an MGET that finds some plain value passes over stock records. One that finds none was most likely
+		// meant for stock, and its nulls would read as "sold out".
+		if found && p.result.Code == command.WrongType {
 			continue
 		}
 		if p.severity() > worst.severity() {
@@ -102,11 +105,13 @@ func (p *part) severity() severity {
 func (p *part) failure() string {
 	switch {
 	case p.status == command.Done:
-		return p.result.Code.String() + " " + p.result.Code.Advice()
+		return p.result.Code.String() + " " + p.result.Explain(&p.command)
 	case p.severity() == retryable:
 		return tryAgain + cmp.Or(p.reason, retryReason(p.status))
 	case p.status == command.Unauthenticated:
 		return revoked + p.reason + "; send another with AUTH"
+	case p.status == command.Forbidden:
+		return "NOPERM " + p.reason
 	case p.status == command.Unknown:
 		return "UNKNOWN no answer came in time, so this may have been applied; retry with the same id"
 	case p.status == command.Stale:
@@ -153,6 +158,27 @@ func renderNumber(b []byte, t *task) []byte { return redcon.AppendInt(b, t.parts
 
 func renderCounts(b []byte, t *task) []byte {
 	return appendPair(b, t.parts[0].result.N, t.parts[0].result.Held)
+}
+
+func renderShortfall(b []byte, t *task) []byte {
+	res := &t.parts[0].result
+	b = redcon.AppendInt(redcon.AppendArray(b, 3), res.N)
+	return redcon.AppendInt(redcon.AppendInt(b, res.Held), res.Shortfall)
+}
+
+func renderStocks(b []byte, t *task) []byte {
+	b = redcon.AppendArray(b, len(t.parts))
+	for i := range t.parts {
+		b = appendPair(b, t.parts[i].result.N, t.parts[i].result.Held)
+	}
+	return b
+}
+
+func renderStatus(b []byte, t *task) []byte {
+	if status := command.IDStatus(t.parts[0].result.N); status != command.IDUnknown {
+		return redcon.AppendString(b, status.String())
+	}
+	return appendNull(b, t.resp3)
 }
 
 func renderStored(b []byte, t *task) []byte {

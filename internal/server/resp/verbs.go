@@ -31,9 +31,12 @@ var verbs map[string]*verb
 // The table is filled here because COMMAND refers to it.
 func init() {
 	verbs = map[string]*verb{
-		"STOCK.GET":     {usage: "key", min: 1, max: 1, parse: eachKey(command.StockGet), render: renderCounts},
-		"STOCK.ADD":     {usage: "key delta id", min: 3, max: 3, parse: parseStockAdd, render: renderNumber},
-		"STOCK.SET":     {usage: "key count id [IFEQ on_hand]", min: 3, max: 5, parse: parseStockSet, render: renderOK},
+		"STOCK.GET":     {usage: "key [SHORT]", min: 1, max: 2, parse: parseStockGet, render: renderCounts},
+		"STOCK.MGET":    {usage: "key [key ...]", min: 1, max: many, parse: eachKey(command.StockGet), render: renderStocks},
+		"STOCK.STATUS":  {usage: "key name", min: 2, max: 2, parse: keyAndID(command.StockStatus), render: renderStatus},
+		"STOCK.ADJUST":  {usage: "name key delta [key delta ...]", min: 3, max: many, parse: parseAdjust, render: renderOK},
+		"STOCK.ADD":     {usage: "key delta id [FORCE]", min: 3, max: 4, parse: parseStockAdd, render: renderNumber},
+		"STOCK.SET":     {usage: "key count id [IFEQ on_hand] [FORCE]", min: 3, max: 6, parse: parseStockSet, render: renderOK},
 		"STOCK.DEL":     {usage: "key id", min: 2, max: 2, parse: keyAndID(command.StockDel), render: renderOK},
 		"STOCK.RESERVE": {usage: "key hold qty ttl_ms", min: 4, max: 4, parse: parseReserve, render: renderNumber},
 		"STOCK.EXTEND":  {usage: "key hold ttl_ms", min: 3, max: 3, parse: parseExtend, render: renderOK},
@@ -41,8 +44,15 @@ func init() {
 		"STOCK.RELEASE": {usage: "key hold", min: 2, max: 2, parse: keyAndID(command.Release), render: renderOK},
 		"STOCK.HOLDS":   {usage: "key [AFTER hold] [LIMIT n]", min: 1, max: 5, parse: parseHolds, render: renderHolds},
 
+		"CART.RESERVE": {usage: "cart version ttl_ms [key qty ...]", min: 3, max: many, parse: parseCart, render: renderOK},
+		"CART.EXTEND":  {usage: "cart ttl_ms", min: 2, max: 2, parse: parseCartExtend, render: renderOK},
+		"CART.COMMIT":  {usage: "cart version [key qty ...]", min: 2, max: many, parse: parseCommit, render: renderOK},
+		"CART.SELL":    {usage: "cart version key qty [key qty ...]", min: 4, max: many, parse: parseSell, render: renderOK},
+		"CART.RELEASE": {usage: "cart", min: 1, max: 1, parse: eachKey(command.CartRelease), render: renderOK},
+		"CART.GET":     {usage: "cart", min: 1, max: 1, parse: eachKey(command.CartGet), render: renderCart},
+
 		"GET":    {usage: "key", min: 1, max: 1, parse: eachKey(command.Get), render: renderValue},
-		"MGET":   {usage: "key [key ...]", min: 1, max: many, parse: parseMGet, render: renderValues},
+		"MGET":   {usage: "key [key ...]", min: 1, max: many, parse: eachKey(command.Get), render: renderValues},
 		"EXISTS": {usage: "key [key ...]", min: 1, max: many, parse: eachKey(command.Exists), render: renderFound},
 		"DEL":    {usage: "key [key ...]", min: 1, max: many, parse: eachKey(command.Del), render: renderFound},
 		"SET":    {usage: "key value [NX | XX | IFEQ value]", min: 2, max: many, parse: parseSet, render: renderStored},
@@ -110,11 +120,6 @@ func eachKey(op command.Op) func(*task, []string) error {
 	}
 }
 
-func parseMGet(t *task, keys []string) error {
-	t.lenient = true
-	return eachKey(command.Get)(t, keys)
-}
-
 func parseSet(t *task, args []string) error {
 	c := command.Command{Op: command.Set, Value: args[1]}
 	options := args[2:]
@@ -155,14 +160,38 @@ func increment(sign int64) func(*task, []string) error {
 	}
 }
 
+func parseStockGet(t *task, args []string) error {
+	if len(args) > 1 {
+		if !strings.EqualFold(args[1], "SHORT") {
+			return errSyntax
+		}
+		t.render = renderShortfall
+	}
+	t.add(args[0], command.Command{Op: command.StockGet})
+	return nil
+}
+
+// cutForce takes a last FORCE from the arguments of an add or a stock-take. The third is an id, whatever it reads.
+func cutForce(args []string) (rest []string, force bool) {
+	if last := len(args) - 1; last > 2 && strings.EqualFold(args[last], "FORCE") {
+		return args[:last], true
+	}
+	return args, false
+}
+
 func parseStockAdd(t *task, args []string) error {
+	args, force := cutForce(args)
+	if len(args) > 3 {
+		return errSyntax
+	}
 	delta, err := integer(args[1], "the delta")
-	t.add(args[0], command.Command{Op: command.StockAdd, N: delta, ID: args[2]})
+	t.add(args[0], command.Command{Op: command.StockAdd, N: delta, ID: args[2], Force: force})
 	return err
 }
 
 func parseStockSet(t *task, args []string) (err error) {
-	c := command.Command{Op: command.StockSet, ID: args[2]}
+	args, force := cutForce(args)
+	c := command.Command{Op: command.StockSet, ID: args[2], Force: force}
 	c.N, err = integer(args[1], "the count")
 	if err == nil && len(args) > 3 {
 		if len(args) != 5 || !strings.EqualFold(args[3], "IFEQ") {

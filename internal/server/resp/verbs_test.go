@@ -14,6 +14,7 @@ func TestPlainValues(t *testing.T) {
 		"GET a => nil", "set a 1 => OK", "SET a 2 NX => nil", "SET a 3 xx => OK", "SET a 4 IFEQ 9 => nil", "SET a 4 IFEQ 3 => OK",
 		"INCR a => 5", "DECRBY a 7 => -2", "INCRBY a 3 => 1", "DECR a => 0", "SETNX b x => 1", "SETNX b y => 0", `SET c "" => OK`,
 		"MGET a z stock b => [0 nil nil x]", "EXISTS a z a => 2", "GET stock => -WRONGTYPE",
+		"MGET z stock => -WRONGTYPE",
 		`RANGE "" "" => [[a 0] [b x] [c ]]`, "RANGE b c => [[b x]]", `RANGE a "" LIMIT 1 => [[a 0]]`, "RANGE c a => []",
 		"DEL a a z => 1", "GET a => nil",
 	)
@@ -31,6 +32,10 @@ func TestBadInputChangesNothing(t *testing.T) {
 		"SET a 1 EX 5", "SET a 1 NX XX", "INCRBY a 1.5", `INCRBY a ""`, "INCRBY a 9223372036854775808", "DECRBY a -9223372036854775808",
 		"STOCK.ADD a x id", `STOCK.ADD a 1 ""`, "STOCK.SET a -1 id", "STOCK.SET a 1 id IFEQ", "STOCK.RESERVE a h 0 1000",
 		"STOCK.RESERVE a h 1 0", "STOCK.HOLDS a LIMIT 0", "STOCK.HOLDS a AFTER", "RANGE a b AFTER c", "SELECT 1", "CONFIG SET a b",
+		"STOCK.GET a LONG", "STOCK.ADD a 1 id NOW", "STOCK.SET a 1 id FORCE IFEQ 1", `STOCK.STATUS a ""`, "STOCK.MGET",
+		"STOCK.RESERVE a h 1 300000000000", "CART.RESERVE c 0 1000 a 1", "CART.RESERVE c 1 0 a 1", "CART.RESERVE c 1 9 a",
+		"CART.RESERVE c 1 9 a 1 b 0", "CART.RESERVE c 1 9 a 1.5", "CART.RESERVE c 1 9" + strings.Repeat(" a 1", 257),
+		"CART.SELL c 2", "CART.COMMIT c x", "STOCK.ADJUST t a 0", "CART.GET " + strings.Repeat("c", 129),
 		"CLIENT TRACKING ON", "CLUSTER SLOTS",
 	} {
 		c.script(bad + " => -ERR")
@@ -77,6 +82,11 @@ func TestStockCommands(t *testing.T) {
 		"STOCK.SET k 5 i => OK":                        {Op: command.StockSet, N: 5, ID: "i"},
 		"STOCK.SET k 5 i ifeq 4 => OK":                 {Op: command.StockSet, N: 5, ID: "i", If: command.IfEqual, M: 4},
 		"stock.reserve k h 2 900 => 7":                 {Op: command.Reserve, N: 2, M: 900, ID: "h"},
+		"STOCK.GET k short => [7 2 0]":                 {Op: command.StockGet},
+		"STOCK.MGET k j k => [[7 2] [7 2] [7 2]]":      {Op: command.StockGet},
+		"STOCK.ADD k -3 FORCE => 7":                    {Op: command.StockAdd, N: -3, ID: "FORCE"},
+		"STOCK.ADD k -3 i force => 7":                  {Op: command.StockAdd, N: -3, ID: "i", Force: true},
+		"STOCK.SET k 0 i IFEQ 0 FORCE => OK":           {Op: command.StockSet, ID: "i", If: command.IfEqual, Force: true},
 		"STOCK.DEL k i => OK":                          {Op: command.StockDel, ID: "i"},
 		"STOCK.EXTEND k h 900 => OK":                   {Op: command.Extend, M: 900, ID: "h"},
 		"STOCK.COMMIT k h => OK":                       {Op: command.Commit, ID: "h"},

@@ -90,7 +90,7 @@ func invoke(ctx context.Context, to larchpb.LarchClient, call *command.Call) (re
 		out, err := to.Reserve(ctx, &larchpb.ReserveRequest{Key: key, Hold: id, Quantity: c.N, TtlMs: c.M})
 		return command.Result{N: out.GetAvailable()}, err
 	case command.StockSet:
-		_, err = to.StockSet(ctx, &larchpb.StockSetRequest{Key: key, Count: c.N, Id: id})
+		_, err = to.StockSet(ctx, &larchpb.StockSetRequest{Key: key, Count: &c.N, Id: id})
 	case command.Extend:
 		_, err = to.Extend(ctx, &larchpb.ExtendRequest{Key: key, Hold: id, TtlMs: c.M})
 	case command.Commit:

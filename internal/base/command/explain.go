@@ -1,0 +1,50 @@
+package command
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+)
+
+// A code means something else of a cart, or of an adjustment, than of one key.
+var (
+	cartAdvice = map[Code]string{
+		Mismatch:  "the cart is at another version, or holds fewer than these lines; read it again",
+		Conflict:  "this version or name was used with other arguments; read the cart",
+		Expired:   "the cart ran out; reserve again under a new name",
+		Released:  "the cart was released; reserve again under a new name",
+		Committed: "the cart was already sold",
+		NoHold:    "no such cart: it was never granted, or it ended longer ago than the id window",
+		WrongType: "the key of a line holds a plain value",
+	}
+	adjustmentAdvice = map[Code]string{
+		Conflict:  "this name was used with other arguments, or for a cart; choose a new name",
+		Expired:   "a key could not be reached in time, and nothing was changed; try again under a new name",
+		WrongType: cartAdvice[WrongType],
+	}
+)
+
+// Explain tells a person why c was refused with res. Every API puts this after the code's word.
+func (res *Result) Explain(c *Command) string {
+	switch {
+	case res.Code == Insufficient && c.Op.Cart():
+		return describeShortages(res.Shortages(c))
+	case res.Code == Insufficient && c.Op == StockDel:
+		return fmt.Sprintf("%d available, and some more are held; end the holds first", res.N)
+	case res.Code == Insufficient:
+		return fmt.Sprintf("%d available", res.N)
+	case c.Op == StockAdjust:
+		return cmp.Or(adjustmentAdvice[res.Code], res.Code.Advice())
+	case c.Op.Cart():
+		return cmp.Or(cartAdvice[res.Code], res.Code.Advice())
+	}
+	return res.Code.Advice()
+}
+
+func describeShortages(shortages []Shortage) string {
+	texts := make([]string, len(shortages))
+	for i, s := range shortages {
+		texts[i] = fmt.Sprintf("line %d has %d", s.Line, s.Available)
+	}
+	return strings.Join(texts, ", ")
+}
