@@ -22,21 +22,23 @@ var (
 	// grouped matches digits in threes, or in India's twos and a three.
 	grouped = regexp.MustCompile(`^[1-9](\d{0,2}(_\d{3})+|\d?(_\d\d)+_\d{3})$`)
 	// exponent matches a number as a spreadsheet shortens it.
-	exponent = regexp.MustCompile(`^\d([.,]\d+)?[eE]\+\d+$`)
+	exponent = regexp.MustCompile(`^(\d)(?:[.,](\d+))?[eE]\+(\d+)$`)
 )
 
 // parseCount reads a trimmed cell. Every notation that the user allows, and in which the cell is a number, must give
 // the same whole number. So 12,00 and 1,250.00 are clear, and 1.000 is not.
 func parseCount(cell, decimalMark string) (int64, error) {
-	if count, err := strconv.Atoi(cell); err == nil && count >= 0 {
-		return int64(count), nil
+	if allDigits(cell) {
+		if count, err := strconv.Atoi(cell); err == nil {
+			return int64(count), nil
+		}
 	}
 	whole, fraction, valid := "", "", false
 	for _, n := range notations {
 		if decimalMark != "" && decimalMark != n.decimalMark {
 			continue
 		}
-		w, f, ok := n.split(cell)
+		w, f, ok := n.split(strings.TrimPrefix(cell, "+"))
 		if ok && valid && w != whole {
 			return 0, fmt.Errorf("the count %.40q may have decimals or thousands: "+
 				"say which mark comes before decimals, with --decimal-mark . or --decimal-mark ,", cell)
@@ -44,12 +46,16 @@ func parseCount(cell, decimalMark string) (int64, error) {
 			whole, fraction, valid = w, f, true
 		}
 	}
-	count, err := strconv.ParseInt(whole, 10, 64)
-	switch {
-	case valid && fraction == "" && err == nil:
+	if !valid && exponent.MatchString(cell) {
+		parts := exponent.FindStringSubmatch(cell)
+		shift, err := strconv.Atoi(parts[3])
+		if err != nil || shift > len(parts[2]) {
+			return 0, fmt.Errorf("the count %.40q may have been rounded: format its column as whole numbers", cell)
+		}
+		whole, fraction = parts[1]+parts[2][:shift], strings.TrimRight(parts[2][shift:], "0")
+	}
+	if count, err := strconv.ParseInt(whole, 10, 64); err == nil && fraction == "" {
 		return count, nil
-	case exponent.MatchString(cell):
-		return 0, fmt.Errorf("the count %.40q may have been rounded: format its column as whole numbers", cell)
 	}
 	return 0, fmt.Errorf("the count must be a whole number, zero or more, not %.40q", cell)
 }

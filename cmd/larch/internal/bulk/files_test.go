@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -24,11 +25,12 @@ func read(t *testing.T, text string, format Format, pieceBytes int) (string, err
 	}
 	defer s.Close()
 	var rows []row
+	slices.SortFunc(s.blocks, func(a, b block) int { return strings.Compare(a.first, b.first) })
 	for _, b := range s.blocks {
 		rows = append(rows, rowsOf(t, s, b)...)
 	}
 	var pairs []string
-	for _, r := range slices.SortedFunc(slices.Values(rows), compareRows) {
+	for _, r := range rows {
 		pairs = append(pairs, fmt.Sprintf("%s=%d", r.Key, r.OnHand))
 	}
 	return strings.Join(pairs, " "), nil
@@ -49,36 +51,37 @@ func inUTF16(order unicode.Endianness, text string) string {
 
 func TestAFileGivesTheSameRowsHoweverItWasSaved(t *testing.T) {
 	for name, text := range map[string]string{
-		"clean":                    cleanFile,
-		"Excel's CSV UTF-8":        byteOrderMark + saved("\n", "\r\n"),
-		"Excel's Macintosh CSV":    saved("\n", "\r"),
-		"Excel's Unicode text":     inUTF16(unicode.LittleEndian, saved(",", "\t", "\n", "\r\n")),
-		"Excel's separator line":   "sep=;\n" + saved(",", ";"),
-		"that, without a header":   "sep=;\n" + saved(exportHeader, "", ",", ";"),
-		"Excel's empty cells":      saved("\n", ",,\r\n") + ",,,\r\n,,,\r\n",
-		"German Excel":             "Artikelnummer;Bestand\nCUP-1;1.250,00\nKET-2;12,00\nPÖT-3;0,00\n",
-		"French spaces":            saved(",", ";", "1250", "1\u202f250"),
-		"Swiss apostrophes":        saved(",", ";", "1250", "1’250.00"),
-		"English thousands":        saved("1250", `"1,250.00"`),
-		"three clear decimals":     saved("1250", "1250.000", ",0\n", ",0.000\n"),
-		"Google Sheets":            strings.TrimSpace(saved("\n", "\r\n")),
-		"Python on Windows":        saved("\n", "\r\r\n"),
-		"big-endian UTF-16":        inUTF16(unicode.BigEndian, cleanFile),
-		"every cell quoted":        `"` + strings.TrimSuffix(saved(",", `", "`, "\n", "\"\n\""), `"`),
-		"bars":                     saved(",", " | "),
-		"no header":                saved(exportHeader, ""),
-		"no header, and tabs":      saved(exportHeader, "", ",", "\t"),
-		"other names":              saved("key", "Item No.", "on_hand", " Qty On Hand "),
-		"a heading of two lines":   saved("on_hand", "\"On\nhand\""),
-		"swapped columns":          "Quantity,SKU\n1250,CUP-1\n12,KET-2\n0,PÖT-3\n",
-		"one more column":          saved("on_hand\n", "on_hand,note\n", "\n", ",caf\xe9\n"),
-		"titles":                   "Stock of \"North\"\nExported,2027-01-08\n\n" + cleanFile,
-		"spaces around keys":       saved("CUP-1", " CUP-1", "KET-2", "KET-2\u00a0 "),
-		"a shop's quoted space":    saved("key", "sku", "KET-2", `"KET-2 "`),
-		"a key kept as text":       saved("KET-2", `"=""KET-2"""`, "\n", "\r\n"),
-		"empty rows between":       saved("1250\n", "1250\n\n  \n,\n"),
-		"joined files":             byteOrderMark + saved("1250\n", "1250\n"+byteOrderMark+exportHeader),
-		"joined, with quoted keys": saved(exportHeader, byteOrderMark, "KET-2", byteOrderMark+`"KET-2"`),
+		"clean":                        cleanFile,
+		"Excel's CSV UTF-8":            byteOrderMark + saved("\n", "\r\n"),
+		"Excel's Macintosh CSV":        saved("\n", "\r"),
+		"Excel's Unicode text":         inUTF16(unicode.LittleEndian, saved(",", "\t", "\n", "\r\n")),
+		"Excel's separator line":       "sep=;\n" + saved(",", ";"),
+		"that, without a header":       "sep=;\n" + saved(exportHeader, "", ",", ";"),
+		"Excel's empty cells":          saved("\n", ",,\r\n") + ",,,\r\n,,,\r\n",
+		"German Excel":                 "Artikelnummer;Bestand\nCUP-1;1.250,00\nKET-2;12,00\nPÖT-3;0,00\n",
+		"French spaces":                saved(",", ";", "1250", "1\u202f250"),
+		"Swiss apostrophes":            saved(",", ";", "1250", "1’250.00"),
+		"English thousands":            saved("1250", `"1,250.00"`),
+		"three clear decimals":         saved("1250", "1250.000", ",0\n", ",0.000\n"),
+		"an exponent with every digit": saved("1250", "1.250E+03"),
+		"Google Sheets":                strings.TrimSpace(saved("\n", "\r\n")),
+		"Python on Windows":            saved("\n", "\r\r\n"),
+		"big-endian UTF-16":            inUTF16(unicode.BigEndian, cleanFile),
+		"every cell quoted":            `"` + strings.TrimSuffix(saved(",", `", "`, "\n", "\"\n\""), `"`),
+		"bars":                         saved(",", " | "),
+		"no header":                    saved(exportHeader, ""),
+		"no header, and tabs":          saved(exportHeader, "", ",", "\t"),
+		"other names":                  saved("key", "Item No.", "on_hand", " Qty On Hand "),
+		"a heading of two lines":       saved("on_hand", "\"On\nhand\""),
+		"swapped columns":              "Quantity,SKU\n1250,CUP-1\n12,KET-2\n0,PÖT-3\n",
+		"one more column":              saved("on_hand\n", "on_hand,note\n", "\n", ",caf\xe9\n"),
+		"titles":                       "Stock of \"North\"\nExported,2027-01-08\n\n" + cleanFile,
+		"spaces around keys":           saved("CUP-1", " CUP-1", "KET-2", "KET-2\u00a0 "),
+		"a shop's quoted space":        saved("key", "sku", "KET-2", `"KET-2 "`),
+		"a key kept as text":           saved("KET-2", `"=""KET-2"""`, "\n", "\r\n"),
+		"empty rows between":           saved("1250\n", "1250\n\n  \n,\n"),
+		"joined files":                 byteOrderMark + saved("1250\n", "1250\n"+byteOrderMark+exportHeader),
+		"joined, with quoted keys":     saved(exportHeader, byteOrderMark, "KET-2", byteOrderMark+`"KET-2"`),
 	} {
 		if got, err := read(t, text, Format{}, testPieceBytes); got != cleanRows {
 			t.Errorf("%s: got %q, %v", name, got, err)
@@ -149,7 +152,7 @@ func TestADoubtfulFileIsRefusedWithItsLineAndCause(t *testing.T) {
 		{saved("KET-2", " "), Format{}, 3, "nothing under"},
 		{saved("KET-2", "CUP-1 "), Format{}, 3, "another count on line 2"},
 		{saved("KET-2,12", "KET-2;12,00"), Format{}, 3, "decimal comma"},
-		{cleanFile + "TOTAL:,1262\n", Format{}, 5, "totals"},
+		{cleanFile + "** TOTAL: **,1262\n", Format{}, 5, "totals"},
 		{cleanFile + "Grand Total,1262\n", Format{}, 5, "totals"},
 		{cleanFile + "Gesamtergebnis,1262\n", Format{}, 5, "totals"},
 		{"CUP-1;1250,00\n", Format{}, 1, "key;on_hand"},
@@ -277,6 +280,26 @@ func TestFilesOfMuchTheSameKeysSplitOnce(t *testing.T) {
 	keys := checked(t, strings.Join(lines, "")+catalogue("new", 40*blockRows)).SplitKeys(16, starts)
 	if len(keys) != 8 || keys[0] < starts[7] {
 		t.Errorf("as many new keys again split at %q", keys)
+	}
+}
+
+func TestKeysOfEveryShapeAreSorted(t *testing.T) {
+	random, counts := rand.New(rand.NewPCG(1, 2)), map[string]int{}
+	text := []byte(exportHeader)
+	for range 40_000 {
+		key := make([]byte, 1+random.IntN(10))
+		for i := range key {
+			key[i] = "\x00aaab\xff"[random.IntN(6)]
+		}
+		counts[string(key)] = len(key)
+		text = fmt.Appendf(appendKey(text, string(key)), ",%d\n", len(key))
+	}
+	var want []string
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		want = append(want, fmt.Sprintf("%s=%d", key, counts[key]))
+	}
+	if got, err := read(t, string(text), Format{}, pieceBytes); got != strings.Join(want, " ") {
+		t.Errorf("got %.200q, %v", got, err)
 	}
 }
 

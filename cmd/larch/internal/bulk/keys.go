@@ -24,24 +24,22 @@ const (
 	needQuotes    = ",\"\r\n"
 )
 
-var (
-	spreadsheetError = regexp.MustCompile(`^#(N/A|NV|NAME\?|[A-Z/0]+!)$`)
-	spreadsheetDate  = regexp.MustCompile(`^(\d\d?-(` + months + `)|(` + months + `)-\d\d)$`)
-)
+var spreadsheetError = regexp.MustCompile(`^#(N/A|NV|NAME\?|[A-Z/0]+!)$`)
 
-const months = "Jan|Feb|Mar|Apr|May|Jun|Jul|Aug|Sep|Oct|Nov|Dec"
-
-// Most keys have none of these kinds of byte, which spares them nearly all of doubt's tests.
+// Knowing which kinds of byte a key has spares most keys nearly all of doubt's tests.
 const (
 	unusualByte = 1 << iota // anything but printable ASCII
 	spaceByte
 	plusByte
+	digitByte
 )
 
 var byteKinds = func() (kinds [256]uint8) {
 	for b := range kinds {
 		if b < ' ' || b > '~' {
 			kinds[b] = unusualByte
+		} else if '0' <= b && b <= '9' {
+			kinds[b] = digitByte
 		}
 	}
 	kinds[' '], kinds['+'] = spaceByte, plusByte
@@ -59,13 +57,12 @@ func doubt(key string) string {
 			return why
 		}
 	}
-	sizedLikeDate := len(key) == len("2-Mar") || len(key) == len("Mar-02")
 	switch {
-	case isTotal(key), kinds&spaceByte != 0 && beginsOrEndsWithTotal(key):
+	case kinds&digitByte == 0 && isTotal(key), kinds&spaceByte != 0 && beginsOrEndsWithTotal(key):
 		return "looks like a row of totals: delete the row"
 	case kinds&plusByte != 0 && exponent.MatchString(key):
 		return "looks like a long number that a spreadsheet has rounded: format its column as text, and fill it again"
-	case sizedLikeDate && spreadsheetDate.MatchString(key):
+	case isDate(key):
 		return "looks like a code that a spreadsheet took for a date: format its column as text, and fill it again"
 	case key[0] == '#' && spreadsheetError.MatchString(key):
 		return "looks like a spreadsheet's error: mend the formula"
@@ -103,18 +100,47 @@ func joinsLetters(key string, i int, r rune) bool {
 	return unicode.Is(unicode.Join_Control, r) && inside && min(key[i-1], key[next]) >= utf8.RuneSelf
 }
 
-func isTotal(word string) bool {
-	endsWithDigit := word != "" && allDigits(word[len(word)-1:])
-	if endsWithDigit || len(word) > len("gesamtergebnis:") {
+// isDate matches 2-Mar and Mar-02, which are what Excel makes of codes such as MAR2 and 3-2.
+func isDate(key string) bool {
+	if len(key) > len("Mar-02") {
 		return false
 	}
-	switch strings.ToLower(strings.TrimSuffix(word, ":")) {
-	case "total", "totals", "subtotal", "sub-total", "sum", "summe", "gesamt", "gesamtsumme", "gesamtergebnis",
-		"zwischensumme", "ergebnis", "totaal", "totale", "totalt", "totaux", "sous-total", "suma", "summa", "razem",
-		"итого", "всего", "合計", "合计", "总计", "総計", "합계":
-		return true
+	day, month, _ := strings.Cut(key, "-")
+	if allDigits(month) {
+		day, month = month, day
+	}
+	switch month {
+	case "Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec":
+		return allDigits(day)
 	}
 	return false
+}
+
+// totalWords are what spreadsheets and reports call a sum, in lower case and with nothing but letters.
+var totalWords = setOf(`total totals subtotal grandtotal sum summe gesamt gesamtsumme zwischensumme insgesamt ergebnis
+	gesamtergebnis totaal eindtotaal totale totalt totaux soustotal somme somma soma suma summa totalsumma hovedtotal ialt
+	yhteensä razem celkem spolu összesen végösszeg ukupno toplam jumlah σύνολο итого итог всего разом المجموع
+	合計 合计 总计 總計 総計 합계 총합계`)
+
+func setOf(words string) map[string]bool {
+	set := map[string]bool{}
+	for word := range strings.FieldsSeq(words) {
+		set[word] = true
+	}
+	return set
+}
+
+// isTotal reports whether text is one of totalWords, in any case and with any punctuation.
+func isTotal(text string) bool {
+	letters := make([]byte, 0, 32)
+	for _, r := range text {
+		if unicode.IsDigit(r) || len(letters) > len("gesamtergebnis") {
+			return false
+		} else if unicode.IsLetter(r) {
+			letters = utf8.AppendRune(letters, unicode.ToLower(r))
+		}
+	}
+	return totalWords[string(letters)]
 }
 
 func beginsOrEndsWithTotal(key string) bool {
@@ -157,7 +183,7 @@ func appendKey(cell []byte, key string) []byte {
 	switch {
 	case needsEscape(key):
 		return append(appendEncoded(append(cell, `"'`...), key), '"')
-	case strings.ContainsAny(key, needQuotes+separators):
+	case strings.ContainsAny(key, needQuotes+";"): // a spreadsheet may split at a semicolon, and run what follows
 		return append(append(append(cell, '"'), strings.ReplaceAll(key, `"`, `""`)...), '"')
 	}
 	return append(cell, key...)

@@ -16,7 +16,7 @@ const (
 	// readBytes are asked of the file at a time. The decoder by itself would ask for 4 KiB.
 	readBytes = 64 << 10
 	// partBytes of a piece are parsed by one goroutine.
-	partBytes = 128 << 10
+	partBytes = 64 << 10
 )
 
 var newline, quote = []byte{'\n'}, []byte{'"'}
