@@ -138,6 +138,8 @@ func (c *conn) setAlarm() {
 
 // admit puts commands in the pipeline, for as long as it takes them.
 func (c *conn) admit() (err error) {
+	var commands int64
+	defer func() { c.server.commands.Add(commands) }()
 	for parts := 0; parts < turnParts; {
 		switch {
 		case c.vouching != nil:
@@ -153,7 +155,7 @@ func (c *conn) admit() (err error) {
 			if c.pipeline.owed > owed {
 				c.name = c.oldName
 			}
-			c.next = nil
+			c.next, commands = nil, commands+1
 		case c.quitting:
 			return c.linger()
 		default:

@@ -39,7 +39,7 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 	case c.denied == auth.ErrUnsure && (v == nil || !v.open):
 		t.refuse(denial(c.denied))
 	case v == nil:
-		t.refuse(fmt.Sprintf("ERR unknown command '%.32s'; COMMAND lists those that Larch has", name))
+		t.refuse(unknownCommand(name))
 	case c.denied != nil && !v.open:
 		t.refuse(denial(c.denied))
 	case len(args) < v.min || len(args) > v.max:

@@ -65,6 +65,7 @@ type Server struct {
 	started time.Time
 
 	accepted, connections atomic.Int64
+	commands              atomic.Int64 // that have been read
 	turnedAway            atomic.Uint64
 	loaders               atomic.Int32 // connections; see loader
 

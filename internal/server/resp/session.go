@@ -3,10 +3,8 @@ package resp
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tidwall/redcon"
 
@@ -155,25 +153,6 @@ func (c *conn) ping(args []string) ([]byte, error) {
 	return appendTexts(nil, args[0]), nil
 }
 
-func (c *conn) info(wanted []string) ([]byte, error) {
-	s := c.server
-	sections := [...]struct{ name, fields string }{
-		{"Server", fmt.Sprintf("redis_version:%s\r\nredis_mode:standalone\r\nlarch_version:%s\r\nuptime_in_seconds:%.0f\r\n",
-			redisVersion, s.cfg.Version, time.Since(s.started).Seconds())},
-		{"Clients", fmt.Sprintf("connected_clients:%d\r\nmaxclients:%d\r\n", s.Connections(), s.cfg.MaxConnections)},
-		{"Persistence", "loading:0\r\n"},
-		{"Replication", "role:master\r\n"},
-		{"Cluster", "cluster_enabled:0\r\n"},
-	}
-	var shown []string
-	for _, section := range sections {
-		if len(wanted) == 0 || containsFold(wanted, section.name, "all", "default", "everything") {
-			shown = append(shown, "# "+section.name+"\r\n"+section.fields)
-		}
-	}
-	return appendTexts(nil, strings.Join(shown, "\r\n")), nil
-}
-
 func containsFold(words []string, choices ...string) bool {
 	return slices.ContainsFunc(words, func(word string) bool {
 		return slices.ContainsFunc(choices, func(choice string) bool { return strings.EqualFold(word, choice) })
@@ -220,40 +199,4 @@ func (c *conn) config(args []string) ([]byte, error) {
 		}
 	}
 	return appendTexts(appendMap(nil, len(found)/2, c.resp3), found...), nil
-}
-
-// commands gives each verb's name and arity. Only clients of Redis Cluster need to be told where its keys are.
-func (c *conn) commands(args []string) ([]byte, error) {
-	switch {
-	case len(args) == 0:
-	case strings.EqualFold(args[0], "COUNT"):
-		return redcon.AppendInt(nil, int64(len(verbs))), nil
-	case strings.EqualFold(args[0], "DOCS"):
-		return appendMap(nil, 0, c.resp3), nil
-	default:
-		return nil, errSyntax
-	}
-	return verbList, nil
-}
-
-// verbList is the reply to COMMAND. It is shared like ok, since to make it costs far more than to ask.
-var verbList []byte
-
-func listVerbs() []byte {
-	b := redcon.AppendArray(nil, len(verbs))
-	for _, name := range slices.Sorted(maps.Keys(verbs)) {
-		v := verbs[name]
-		arity := int64(v.min + 1)
-		if v.max > v.min {
-			arity = -arity
-		}
-		b = redcon.AppendInt(appendTexts(redcon.AppendArray(b, 6), strings.ToLower(name)), arity)
-		b = append(b, "*0\r\n:0\r\n:0\r\n:0\r\n"...)
-	}
-	return b
-}
-
-// cluster answers in the words by which clients recognise a server that needs no redirections.
-func (c *conn) cluster([]string) ([]byte, error) {
-	return nil, errors.New("ERR This instance has cluster support disabled")
 }

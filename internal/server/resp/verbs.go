@@ -72,7 +72,7 @@ func init() {
 		"SELECT":  {usage: "0", min: 1, max: 1, local: (*conn).selectDatabase},
 		"CLIENT":  {usage: "ID | GETNAME | SETNAME name | SETINFO name value", min: 1, max: many, local: (*conn).client},
 		"CONFIG":  {usage: "GET name [name ...]", min: 2, max: many, local: (*conn).config},
-		"COMMAND": {usage: "[COUNT | DOCS]", max: many, local: (*conn).commands},
+		"COMMAND": {usage: "[COUNT | LIST | INFO [name ...] | DOCS]", max: many, local: (*conn).commands},
 		"CLUSTER": {max: many, local: (*conn).cluster},
 	}
 	verbList = listVerbs()

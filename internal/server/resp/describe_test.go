@@ -1,0 +1,63 @@
+package resp
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/redis/go-redis/v9"
+)
+
+func TestInfoHasEveryFigureThatRedisCliStatPrints(t *testing.T) {
+	s := serve(t, new(fake), Config{})
+	s.dial(t).script("INCR n => 1", "GET n => 1")
+	c := s.dial(t)
+	c.send("INFO")
+	figures := map[string]int{}
+	for line := range strings.Lines(c.reply()) {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
+		if n, err := strconv.Atoi(value); err == nil {
+			figures[name] = n
+		}
+	}
+	for name, least := range map[string]int{
+		"used_memory": residentBytes() / 100, "connected_clients": 2, "blocked_clients": 0,
+		"total_commands_processed": 2, "total_connections_received": 2,
+	} {
+		if n, given := figures[name]; !given || n < least {
+			t.Errorf("%s is missing, or less than %d, in %v", name, least, figures)
+		}
+	}
+}
+
+// Under RESP3, redis-py takes the seventh field without looking.
+func TestCommandDescribesEveryVerbAsRedis7Does(t *testing.T) {
+	s := serve(t, new(fake), Config{})
+	c := redis.NewClient(&redis.Options{Addr: s.address, Protocol: 3})
+	defer c.Close()
+	described, err := c.Do(t.Context(), "COMMAND").Slice()
+	if err != nil || len(described) != len(verbs) {
+		t.Fatalf("%d of %d verbs are described: %v", len(described), len(verbs), err)
+	}
+	for _, fields := range described {
+		if len(fields.([]any)) != 10 {
+			t.Errorf("%v lacks some of the ten fields", fields)
+		}
+	}
+	s.dial(t).script("COMMAND INFO get MGET nonsense => [[get 2 [] 1 1 1 [] [] [] []] [mget -2 [] 1 -1 1 [] [] [] []] nil]")
+}
+
+func TestWhatLarchLacksIsRefusedWithWhatToDoInstead(t *testing.T) {
+	address, ctx := serve(t, new(fake), Config{}).address, t.Context()
+	plain := redis.NewClient(&redis.Options{Addr: address})
+	defer plain.Close()
+	if err := plain.Scan(ctx, 0, "*", 10).Err(); !strings.Contains(fmt.Sprint(err), "RANGE start end") {
+		t.Errorf("SCAN: %v", err)
+	}
+	cluster := redis.NewUniversalClient(&redis.UniversalOptions{Addrs: []string{address, address}})
+	defer cluster.Close()
+	if err := cluster.Get(ctx, "k").Err(); !strings.Contains(fmt.Sprint(err), "one address") {
+		t.Errorf("a client that was given two addresses: %v", err)
+	}
+}
