@@ -82,7 +82,7 @@ func ServerOptions(guard tap.ServerInHandle) []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(grpcproto.Name)}),
-		grpc.InTapHandle(admit(guard)),
+		grpc.InTapHandle(cancelRefused(admit(guard))),
 		grpc.ReadBufferSize(0), // see followedConn
 		Creds(nil),
 		grpc.StatsHandler(events{}),

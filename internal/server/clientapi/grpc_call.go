@@ -78,7 +78,6 @@ func callOf(ctx context.Context) *grpcCall { return ctx.Value(callKey{}).(*grpcC
 // without holding up the replies of other calls too, so a call for which there is no memory is refused.
 func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 	return func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
-		ctx = timerless{Context: ctx}
 		c := connOf(ctx)
 		if strings.HasPrefix(info.FullMethodName, dataService) {
 			c.input.NoteCommand()
@@ -245,20 +244,8 @@ func (events) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
 func (events) HandleConn(context.Context, stats.ConnStats)                     {}
 
 func (events) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
-	return timerless{Context: ctx, overdue: true}
+	return newCallParent(ctx)
 }
-
-// timerless keeps a call's context from having a timer. gRPC never cancels that of a call
-// which is refused at its headers, so anyone could leave millions behind, each for years.
-//
-// Package context starts no timer under a parent whose own deadline is sooner. So a connection claims
-// to be overdue, and a call hides that again. gRPC ends admitted calls with a timer of its own.
-type timerless struct {
-	context.Context
-	overdue bool
-}
-
-func (t timerless) Deadline() (time.Time, bool) { return time.Time{}, t.overdue }
 
 // codec is gRPC's own, except that a large reply takes only the memory that was
 // claimed for it. gRPC's pool has nothing between 32 KiB and 1 MiB.
