@@ -22,7 +22,7 @@ import (
 const (
 	pollPeriod = 25 * time.Millisecond
 	// stopTimeout is how long Stop waits before it kills.
-	stopTimeout  = 15 * time.Second
+	stopTimeout  = 20 * time.Second
 	logTailBytes = 8 << 10
 )
 

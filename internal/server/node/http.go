@@ -79,7 +79,7 @@ func (n *node) newHTTPServer() *http.Server {
 	all := http.NewServeMux()
 	all.Handle("GET /healthz", probe(func() error { return nil }))
 	all.Handle("GET /readyz", probe(n.unready))
-	all.Handle("GET /servingz", probe(n.notServing))
+	all.HandleFunc("GET /servingz", n.answerServingz)
 	all.Handle("/", n.cfg.guardHost(fewAtOnce(mux)))
 	return &http.Server{
 		Handler: n.guardHTTP(all), ConnState: (&httpConns{limit: n.limits.http}).track, ConnContext: noteRequests, MaxHeaderBytes: maxHeaderBytes,

@@ -42,8 +42,9 @@ import (
 const (
 	// drainPeriod is how long answers in flight have to go out once the leaderships are gone.
 	drainPeriod = 300 * time.Millisecond
-	// stopTimeout bounds a stop, which a stalled disk could otherwise hold up for ever.
-	stopTimeout = 10 * time.Second
+	// stopTimeout bounds a stop, which a stalled disk could otherwise hold up for ever. It begins once the
+	// load balancers know, and allows for the longest drain of the clients.
+	stopTimeout = 15 * time.Second
 )
 
 type node struct {
@@ -77,6 +78,9 @@ type node struct {
 	leaving atomic.Bool
 	sought  atomic.Bool // --join has led to a cluster
 	sample  sample
+
+	balancers    balancers
+	redisDrained chan struct{} // closed when the Redis port owes no more replies
 }
 
 // run runs a node on one opening of its folder. For startAnew, see datadir.Config.
@@ -128,6 +132,9 @@ func run(parent context.Context, cfg Config, tenure *tenure, startAnew, supersed
 		end(err)
 	}
 	searching.Wait()
+	if planned := parent.Err() != nil; planned {
+		n.warnBalancers()
+	}
 	if stopErr := n.stop(); stopErr != nil || parent.Err() != nil {
 		return errors.Join(err, stopErr)
 	}
@@ -237,6 +244,7 @@ func (n *node) serve() {
 	options, authorize := n.grpcGuard()
 	n.grpc = grpc.NewServer(options...)
 	clientapi.Register(n.grpc, clientapi.Config{Node: n.api.Load, Authorize: authorize})
+	n.registerHealth()
 	admin.Register(n.grpc, admin.Node{
 		Core: n.core, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http), Problems: &n.problems,
 		Began: n.tenure.began, MovedFrom: n.tenure.movedFrom, MayFound: n.mayFound,
@@ -249,7 +257,8 @@ func (n *node) serve() {
 	n.http = n.newHTTPServer()
 	streams := &clientapi.Streams{Node: n.api.Load, TLS: n.apiTLS, Authorize: n.streamGuard(), Budget: n.budget}
 	n.serving.Go(func() { n.reactor.Serve(n.port.Streams(), streams.Accept) })
-	n.serving.Go(func() { n.reactor.Serve(n.listeners.resp, n.redis.Accept) })
+	n.redisDrained = make(chan struct{})
+	n.serving.Go(func() { n.reactor.Serve(drainingListener{n.listeners.resp, n.redisDrained}, n.redis.Accept) })
 	go n.grpc.Serve(clientapi.Meter(n.port.GRPC(), n.budget, n.stalls))
 	go n.serveHTTP()
 	n.cfg.Logger.Info("started", "version", n.cfg.Version, "dir", n.cfg.Dir, "listen", n.cfg.Listen,
@@ -313,8 +322,7 @@ func (n *node) transferLeaderships() {
 }
 
 func (n *node) closeAPIs() {
-	n.redis.Drain()
-	n.grpc.Stop()
+	n.drainClients()
 	n.http.Close()
 	n.console.Close()
 	n.closeListeners()

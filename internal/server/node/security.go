@@ -94,7 +94,8 @@ func (s *security) adminClient(seeds ...string) *adminclient.Client {
 // roleFor returns the role that a gRPC method needs. Data calls are then judged command by command.
 func roleFor(method string) auth.Role {
 	switch {
-	case strings.HasPrefix(method, "/larch.v1.Larch/"), strings.HasPrefix(method, "/grpc.reflection."):
+	case strings.HasPrefix(method, "/larch.v1.Larch/"), strings.HasPrefix(method, "/grpc.reflection."),
+		strings.HasPrefix(method, "/grpc.health.v1."):
 		return auth.Read
 	case strings.HasPrefix(method, "/"+adminpb.Admin_ServiceDesc.ServiceName+"/") &&
 		method != adminpb.Admin_Prepare_FullMethodName && method != adminpb.Admin_Bootstrap_FullMethodName:
