@@ -28,7 +28,7 @@ type chaosCmd struct {
 	Faults   []string      `help:"Inject only these faults, which the help lists." placeholder:"NAME"`
 
 	// A stray LARCH_ADDR must not turn a local run on somebody's cluster.
-	Addr      []string      `help:"Attach to this cluster and inject no faults. Its own must have ended by --duration." placeholder:"HOST:PORT" env:"LARCH_CHAOS_ADDR"`
+	Addr      addresses     `help:"Attach to this cluster and inject no faults. Its own must have ended by --duration." placeholder:"HOST:PORT" env:"LARCH_CHAOS_ADDR"`
 	ClusterID clusterID     `help:"With --addr: refuse any cluster but this one." name:"cluster-id" placeholder:"ID"`
 	Certs     certsFolder   `help:"With --addr: use TLS, with this folder's ca.crt and any admin's certificate in it." placeholder:"DIR"`
 	Token     string        `help:"With --addr and --certs: an admin's token, in place of a certificate."`

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/signal"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
@@ -37,6 +39,15 @@ func (c *devCmd) Run(ctx context.Context) error {
 	if err := c.validate(); err != nil {
 		return err
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	underNohup := signal.Ignored(syscall.SIGHUP)
+	outliveTerminal(func() { // a cluster for trials should not stay behind when its terminal is closed
+		if !underNohup {
+			stop()
+			fmt.Println("Stopping on SIGHUP.")
+		}
+	})
 	cluster, err := startLocal(ctx, devcluster.Config{
 		Dir: c.Dir, Nodes: c.Nodes, Replicas: c.Replicas, BasePort: c.BasePort,
 		MemoryBytes: int64(c.Memory), Cores: c.Cores, Flags: append(c.args(), c.StartFlags...),

@@ -16,7 +16,7 @@ import (
 
 // clusterFlags are embedded by every verb that talks to a cluster.
 type clusterFlags struct {
-	Addr []string `help:"Addresses of some of the cluster's nodes." default:"127.0.0.1:7400" placeholder:"HOST:PORT"`
+	Addr addresses `help:"Addresses of some of the cluster's nodes." default:"127.0.0.1:7400" placeholder:"HOST:PORT"`
 	// ClusterID keeps a verb from acting on the wrong cluster. It is off since the id must be looked up first: set
 	// it in scripts. There is no gain to measure. See journal/identity.md.
 	ClusterID clusterID `help:"Refuse any cluster but this one. larch status shows the id." name:"cluster-id" placeholder:"ID"`

@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 )
@@ -102,6 +103,25 @@ func decimal(ctx *kong.DecodeContext, target reflect.Value) error {
 	return nil
 }
 
+// verbOf returns the struct of the verb's flags.
+func verbOf(chosen *kong.Context) any { return chosen.Selected().Target.Addr().Interface() }
+
+// run runs a verb, unless its environment has a misspelt setting.
+func run(chosen *kong.Context) error {
+	found, err := checkEnvironment(chosen, os.Environ())
+	if err != nil {
+		return err
+	}
+	if verb, logs := verbOf(chosen).(ownLog); logs {
+		verb.logLater(found)
+	} else {
+		for _, warning := range found {
+			fmt.Fprintln(os.Stderr, "larch:", warning)
+		}
+	}
+	return chosen.Run()
+}
+
 func main() {
 	args := os.Args[1:]
 	if len(args) == 0 {
@@ -114,7 +134,11 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	chosen.BindTo(ctx, (*context.Context)(nil))
-	if err := cmp.Or(chosen.Run(), stdout.err); err != nil {
+	if err := cmp.Or(run(chosen), stdout.err); err != nil {
+		// A node that has failed must end, so that it can be started again, though nobody may be reading its log.
+		if _, logs := verbOf(chosen).(ownLog); logs {
+			time.AfterFunc(logFlushLimit, func() { os.Exit(1) })
+		}
 		// The client's errors name the program already.
 		fmt.Fprintln(os.Stderr, "larch:", strings.TrimPrefix(err.Error(), "larch: "))
 		os.Exit(exitStatus(err))

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc/grpclog"
+
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/server/node"
 )
@@ -25,12 +27,12 @@ const minIDWindow = time.Second
 const maxIDWindow = 30 * 24 * time.Hour
 
 type startCmd struct {
-	Data      string   `help:"Folder for the node's data; created if need be." required:"" placeholder:"DIR"`
-	Listen    string   `help:"Address for other nodes, Go and gRPC clients, and the larch command." default:"127.0.0.1:7400"`
-	Resp      string   `help:"Address for Redis clients." default:"127.0.0.1:7401"`
-	HTTP      string   `help:"Address for the console, health probes, metrics and profiles." default:"127.0.0.1:7402" name:"http"`
-	Advertise string   `help:"Address at which others reach --listen, if it differs." placeholder:"HOST:PORT"`
-	Join      []string `help:"Nodes to ask for admission to their cluster." placeholder:"HOST:PORT"`
+	Data      string    `help:"Folder for the node's data; created if need be." required:"" placeholder:"DIR"`
+	Listen    string    `help:"Address for other nodes, Go and gRPC clients, and the larch command." default:"127.0.0.1:7400"`
+	Resp      string    `help:"Address for Redis clients." default:"127.0.0.1:7401"`
+	HTTP      string    `help:"Address for the console, health probes, metrics and profiles." default:"127.0.0.1:7402" name:"http"`
+	Advertise string    `help:"Address at which others reach --listen, if it differs." placeholder:"HOST:PORT"`
+	Join      addresses `help:"Nodes to ask for admission to their cluster." placeholder:"HOST:PORT"`
 	// ClusterID keeps a new node out of another cluster that a wrong --join names. It is off since the id exists only
 	// after larch init: set it from then on. There is no gain to measure. See journal/bug-stranger-answers-first.md.
 	ClusterID clusterID `help:"Refuse to belong to any cluster but this one. larch status shows the id." name:"cluster-id" placeholder:"ID"`
@@ -59,7 +61,11 @@ type startCmd struct {
 	// Tune makes rare events common. It is off since no value but the default is meant for a server: use it in tests, and to
 	// reproduce a fault. Its gain was not measured. journal/separate-machines.md has runs with it.
 	Tune map[string]string `help:"Set an internal size or period, for tests." hidden:"" placeholder:"NAME=VALUE"`
+
+	warnings warnings
 }
+
+func (c *startCmd) logLater(found warnings) { c.warnings = found }
 
 // policyFlags should be the same on every node of a cluster.
 type policyFlags struct {
@@ -100,6 +106,14 @@ func (c *startCmd) Run(ctx context.Context) error {
 	}
 	logger, flushLog := c.logger(os.Stderr)
 	defer flushLog()
+	slog.SetDefault(logger) // or a library's line would go straight to standard error, and could wait there
+	grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(logger.Handler(), slog.LevelError).Writer()))
+	outliveTerminal(func() {
+		logger.Warn("ignoring SIGHUP: certificates are reloaded by themselves, and other settings need a restart; SIGTERM stops the node")
+	})
+	for _, warning := range c.warnings {
+		logger.Warn(warning)
+	}
 	cfg := node.Config{
 		Dir: c.Data, Listen: c.Listen, Resp: c.Resp, HTTP: c.HTTP, Advertise: c.Advertise, Join: c.Join, Cluster: c.ClusterID.id,
 		Zone: c.Zone, Certs: c.Certs, Insecure: c.Insecure, MarksDir: c.Marks, Version: version(), Logger: logger, FlushLog: flushLog,
