@@ -60,7 +60,11 @@ func (s *Store) checkAnchor() error {
 	if s.cfg.Anchor == nil {
 		return nil
 	}
-	missing := !s.exists(anchorDir) // some tools leave out empty directories, and a new one may get the old inode number
+	anchored, err := s.exists(anchorDir)
+	if err != nil {
+		return err
+	}
+	missing := !anchored // some tools leave out empty directories, and a new one may get the old inode number
 	if missing {
 		if err := s.FS.MkdirAll(s.path(anchorDir), 0o750); err != nil {
 			return err

@@ -91,7 +91,7 @@ func (d Folder) KeepAside(name string, fill func(io.Writer) error) (string, erro
 func (d Folder) setAside(random uint64, names ...string) error {
 	suffix := fmt.Sprintf("-%08x", uint32(random))
 	for _, name := range names {
-		if !d.exists(name) {
+		if !d.mayExist(name) {
 			continue
 		}
 		if err := d.FS.MkdirAll(d.path(asideDir), 0o750); err != nil {
@@ -108,9 +108,20 @@ func (d Folder) path(names ...string) string {
 	return d.FS.PathJoin(append([]string{d.Dir}, names...)...)
 }
 
-func (d Folder) exists(name string) bool {
+// exists reports whether the folder has a file of that name. A disk that cannot say is an error, and never an
+// absence, from which the caller might conclude that the folder is empty or has lost its log.
+func (d Folder) exists(name string) (bool, error) {
 	_, err := d.FS.Stat(d.path(name))
-	return err == nil
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// mayExist is exists for a caller that does no harm by taking a file to be there.
+func (d Folder) mayExist(name string) bool {
+	found, err := d.exists(name)
+	return found || err != nil
 }
 
 func (d Folder) syncDir(path string) error {

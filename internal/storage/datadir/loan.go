@@ -94,7 +94,7 @@ func (d Folder) withMark(marks Marks, loan Loan, use func(Mark) error) error {
 }
 
 // markWasLent reports whether the log's clock readings may be from before a reboot, though the folder is at its mark.
-func (s *Store) markWasLent() bool { return s.exists(loanFile) }
+func (s *Store) markWasLent() bool { return s.mayExist(loanFile) }
 
 // endLoan is called once those readings are durably void. The removal need not be durable: either the ticket has
 // been used, or the folder has left the incarnation of which the loan speaks.

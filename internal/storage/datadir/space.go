@@ -73,7 +73,7 @@ func (s *Store) adjustBallast() (Space, error) {
 	size := min(space.Reserve/2, ballastSegments*s.cfg.SegmentBytes)
 	space.Floor = min(size/4, maxFloorBytes)
 	switch {
-	case space.Free < size && s.exists(ballastFile):
+	case space.Free < size && s.mayExist(ballastFile):
 		s.ballasted = false
 		if s.FS.Remove(s.path(ballastFile)) == nil {
 			return s.adjustBallast()
