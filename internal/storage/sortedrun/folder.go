@@ -33,10 +33,11 @@ type Folder struct {
 	fs  vfs.FS
 	dir string
 
-	number atomic.Uint64 // the highest in use
-	bytes  atomic.Int64
-	waits  pread.Waits
-	misses atomic.Uint64 // reads that were not to wait, and that the page cache could not serve
+	number     atomic.Uint64 // the highest in use
+	bytes      atomic.Int64
+	waits      pread.Waits
+	misses     atomic.Uint64 // reads that were not to wait, and that the page cache could not serve
+	prefetches atomic.Int32  // that are under way
 	// reading counts the reads under way that began in even rounds, and in odd ones; see ReadRound.
 	reading [2]atomic.Int64
 	round   atomic.Uint64

@@ -218,6 +218,7 @@ func (r *Run) read(p []byte, offset int64, wait bool) error {
 		return ErrWouldWait
 	case !pread.Cached(d.fd, p, offset):
 		r.folder.misses.Add(1)
+		r.folder.prefetch(d, offset, int64(len(p)))
 		return ErrWouldWait
 	}
 	if errors.Is(err, io.EOF) {

@@ -37,8 +37,8 @@ func At(fd uintptr, f io.ReaderAt, p []byte, offset int64, waits *Waits) (int, e
 	return n + rest, err
 }
 
-// Cached fills p if the page cache has all of it, and reports whether it did. It never waits,
-// but the kernel begins to read what was missing.
+// Cached fills p if the page cache has all of it, and reports whether it did. It never waits.
+// Only some kernels then begin to read what was missing, so a caller that wants that must ask for it.
 func Cached(fd uintptr, p []byte, offset int64) bool {
 	n, _ := cached(fd, p, offset)
 	return n == len(p)
