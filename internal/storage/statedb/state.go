@@ -7,7 +7,8 @@
 // One Pebble database makes all of that durable, and is read only at a restart. It has the Metas, the
 // names of the files, and a journal of the runs that are in memory. Pebble's own log is off, since the Raft
 // log can replay whatever a crash loses. What survives a crash is therefore some prefix of the committed
-// batches, reaching at least to the last Flush. Three rules make any such prefix a whole state:
+// batches, reaching at least to the last Flush. Pebble does not promise that, so pebble_test.go holds each
+// of its versions to it. Three rules make any such prefix a whole state:
 //
 //   - A batch that changes what a range holds also writes its Meta, with the applied index.
 //   - A file and its name in the folder are synced before a batch names it.
@@ -25,7 +26,6 @@ import (
 	"log/slog"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -40,6 +40,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/room"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
 
@@ -91,8 +92,7 @@ func Corrupt(err error) bool { return pebble.IsCorruptionError(err) }
 // A shortage is no failure.
 func Failed(err error) bool {
 	var errno syscall.Errno
-	passing := []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}
-	return Corrupt(err) || errors.As(err, &errno) && !slices.Contains(passing, errno)
+	return Corrupt(err) || errors.As(err, &errno) && !room.Shortage(errno)
 }
 
 // Open opens a store, or creates one.
@@ -135,8 +135,8 @@ func Peek(cfg Config) ([]Meta, map[keyspace.RangeID]keyspace.ReplicaID, error) {
 	db, err := pebble.Open(cfg.Dir, options)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = errors.Join(err, checkManifest(cfg))
-	} else if err != nil && strings.Contains(err.Error(), "object size mismatch") { // a table is synced before the manifest lists it
-		err = errors.Join(err, pebble.ErrCorruption)
+	} else if err != nil {
+		err = errors.Join(err, checkTableSizes(cfg))
 	}
 	if err != nil {
 		return nil, nil, err
@@ -145,6 +145,27 @@ func Peek(cfg Config) ([]Meta, map[keyspace.RangeID]keyspace.ReplicaID, error) {
 	metas, metasErr := s.Metas()
 	tombstones, err := s.Tombstones()
 	return metas, tombstones, errors.Join(metasErr, err, db.Close())
+}
+
+// checkTableSizes explains a refusal to open, if a table's size is not what the manifest says. Pebble does not call that
+// corruption, but a table is synced before the manifest lists it. Any other finding is left to Pebble's own error.
+func checkTableSizes(cfg Config) error {
+	options := newOptions(cfg, cfg.FS)
+	options.ReadOnly, options.DisableConsistencyCheck = true, true
+	db, err := pebble.Open(cfg.Dir, options)
+	if err != nil {
+		return nil
+	}
+	defer db.Close()
+	levels, _ := db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		name := table.BackingSSTNum.String() + ".sst"
+		file, err := cfg.FS.Stat(cfg.FS.PathJoin(cfg.Dir, name))
+		if err == nil && !table.Virtual && uint64(file.Size()) != table.Size {
+			return fmt.Errorf("%w: %s has %d bytes, and should have %d", pebble.ErrCorruption, name, file.Size(), table.Size)
+		}
+	}
+	return nil
 }
 
 // checkManifest explains a missing table, if a record of the manifest fails its checksum. Pebble takes
@@ -218,7 +239,7 @@ func newOptions(cfg Config, fs vfs.FS) *pebble.Options {
 		},
 	}
 	o.TargetFileSizes[0] = 2 * memtable
-	o.FlushSplitBytes = math.MaxInt64
+	o.FlushSplitBytes = 1 << 40 // never reached, and yet Pebble can multiply it by its number of layers
 	for i := range o.Levels {
 		o.Levels[i].BlockSize = 32 << 10
 		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression } // runs are packed already
