@@ -37,8 +37,10 @@ import (
 	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/watchdog"
+	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/routing/seeds"
 )
@@ -80,10 +82,9 @@ type Client struct {
 	options
 	seeds    []string
 	cluster  uint64 // set by Dial
-	idWindow atomic.Int64
 	runtime  *sched.System
 	rounds   *pace.Client
-	follower *clustertime.Follower
+	time     call.Time
 	router   *router.Router
 	watchdog *watchdog.Watchdog
 	links    links
@@ -117,14 +118,14 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.refresh = make(chan struct{}, 1)
 	c.runtime = sched.NewSystem()
-	c.follower = &clustertime.Follower{Runtime: c.runtime, Clock: clustertime.NewClock(c.runtime)}
-	c.rounds = pace.NewClient(c.runtime, c.follower.Clock)
+	c.time = call.Time{Clock: clustertime.NewClock(c.runtime), Ticks: new(ticks.Heard)}
+	c.rounds = pace.NewClient(c.runtime, c.time.Clock)
 	c.links.client, c.watchdog = c, watchdog.New(watchPeriod)
 	c.router = router.New(router.Config{
-		Runtime: c.runtime, Clock: c.follower.Clock, Links: &c.links, Timeout: c.timeout, MaxCalls: c.maxPending,
+		Runtime: c.runtime, Ticks: c.time.Ticks, Links: &c.links, Timeout: c.timeout, MaxCalls: c.maxPending,
 	})
 
-	// No command exists before this succeeds, so none is timestamped before the cluster time is known.
+	// No command exists before this succeeds, so none is stamped before a tick has been heard.
 	t := &topology{client: c}
 	if err := t.first(ctx); err != nil {
 		c.Close()
@@ -134,8 +135,8 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	return c, nil
 }
 
-// IDWindow returns how long the cluster remembers an id after it settles.
-func (c *Client) IDWindow() time.Duration { return time.Duration(c.idWindow.Load()) }
+// IDWindow returns the least time for which the cluster remembers an id after it settles.
+func (c *Client) IDWindow() time.Duration { return c.time.Ticks.Reading().Window }
 
 // Close ends the commands that are under way, with ErrUnknown or ErrClosed, and
 // closes all connections. It must not be called from a callback.
@@ -242,7 +243,7 @@ func (c *Client) timeFor(ctx context.Context) (timeout, deadline time.Duration) 
 	}
 	left := min(time.Until(end), maxTimeout)
 	// Let the context end first, so that the error matches it.
-	return left + time.Second, c.follower.Clock.Now() + left
+	return left + time.Second, c.runtime.Now() + left
 }
 
 // maxTimeout keeps the sums of distant deadlines from overflowing.

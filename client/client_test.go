@@ -17,6 +17,7 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/ticks"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -36,7 +37,7 @@ func wantKinds(t *testing.T, err error, want ...error) {
 
 func TestKindsOfError(t *testing.T) {
 	var resent sync.Map // the keys for which the client has given up waiting for a copy
-	c := dialSteady(t, func(_ keyspace.NodeID, c *command.Call) {
+	c := dialWithoutWindow(t, func(_ keyspace.NodeID, c *command.Call) {
 		if c.Resent {
 			resent.Store(c.Key, true)
 		}
@@ -111,63 +112,19 @@ func TestEndingACommandTellsWhetherItCanHaveApplied(t *testing.T) {
 	wantKinds(t, c.Set(t.Context(), "k", nil), client.ErrClosed)
 }
 
-func TestAWriteIsTimestampedByTheClockOfTheNodeThatGetsIt(t *testing.T) {
-	var f *fake
-	f = newFake(t, func(node keyspace.NodeID, c *command.Call) {
-		if node != 2 {
-			c.Leader = 2
-			c.Finish(command.Redirect)
-			return
-		}
-		answer(c, command.Result{N: int64(f.clocks[node].Now() - c.IssuedAt)})
-	})
-	if age, err := f.dial(t).Increment(t.Context(), "k", 1); err != nil || age < 0 || time.Duration(age) > time.Minute {
-		t.Fatalf("to a node an hour behind the client, a new write looked %v old: %v", time.Duration(age), err)
-	}
-}
-
-// Nodes that were silent may have lost the time by which a suspension of the client would show.
-func TestAnIdleClientHearsOfSilentNodesAndAgesItsWriteOnMeetingOne(t *testing.T) {
-	var f *fake
-	f = newFake(t, func(node keyspace.NodeID, c *command.Call) {
-		answer(c, command.Result{N: int64(f.clocks[node].Now() - c.IssuedAt)})
-	})
-	for _, clock := range f.clocks {
-		clock.Observe(time.Hour)
-	}
-	var surveys atomic.Int64
-	f.apart = func() map[keyspace.NodeID]time.Duration {
-		surveys.Add(1)
-		return map[keyspace.NodeID]time.Duration{1: time.Hour, 2: time.Hour, 3: time.Hour}
-	}
-	c := f.dial(t)
-	for before, began := surveys.Load(), time.Now(); surveys.Load() < before+2; time.Sleep(10 * time.Millisecond) {
-		if time.Since(began) > 20*time.Second {
-			t.Fatal("an idle client has asked for no news in five id windows")
+func TestANewClientAndAnIdleOneStampWithTheLatestTick(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) { answer(c, command.Result{N: int64(c.Stamp)}) })
+	idle, latest := f.dial(t), f.ticks.Reading().WithWindow(time.Hour)
+	f.ticks.Hear(latest)
+	for began := time.Now(); idle.IDWindow() != latest.Window; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > fakeWindow {
+			t.Fatal("an idle client has not asked for the ticks in an id window")
 		}
 	}
-	if age, err := c.Increment(t.Context(), "k", 1); err != nil || time.Duration(age) < c.IDWindow() {
-		t.Fatalf("the write looked %v old: %v", time.Duration(age), err)
-	}
-}
-
-// A busy machine makes some surveys late, so one that is prompt will do.
-func TestAClientHearsOfItsNodesEightTimesInTheShortestWindow(t *testing.T) {
-	const window = time.Second
-	f := newFakeWithWindow(t, window, nil)
-	var last atomic.Int64
-	var prompt atomic.Bool
-	f.apart = func() map[keyspace.NodeID]time.Duration {
-		now := f.time.Now()
-		prompt.Store(now-time.Duration(last.Swap(int64(now))) <= window/8)
-		return nil
-	}
-	f.dial(t)
-	last.Store(0) // the dial asks twice
-	prompt.Store(false)
-	for began := time.Now(); !prompt.Load(); time.Sleep(10 * time.Millisecond) {
-		if time.Since(began) > 20*time.Second {
-			t.Fatal("every survey was late")
+	for _, c := range []*client.Client{idle, f.dial(t)} {
+		if stamp, err := c.Increment(t.Context(), "k", 1); err != nil || ticks.Tick(stamp) != latest.Now {
+			t.Errorf("a write was stamped %v, not %v: %v", ticks.Tick(stamp), latest.Now, err)
 		}
 	}
 }
@@ -363,19 +320,16 @@ func TestACartIsNotReservedIfALineLapsedWhileAnotherWasAwaited(t *testing.T) {
 	}
 }
 
-func TestAScanOutlastsALeapOfClusterTime(t *testing.T) {
+func TestADeadlineReachesANodeByThatNodesClock(t *testing.T) {
 	var f *fake
 	f = newFake(t, func(node keyspace.NodeID, c *command.Call) {
-		if c.PastDeadline(f.clocks[node]) {
+		if left := c.Deadline - f.time.Now(); left < 10*time.Second || left > 20*time.Second {
 			c.Finish(command.Unavailable)
 			return
 		}
 		page := command.Result{Items: []command.Item{{Key: c.Key}}}
 		if c.Key == "a" {
 			page.More, page.Value = true, "b"
-			for _, clock := range f.clocks {
-				clock.Observe(3 * time.Hour)
-			}
 		}
 		answer(c, page)
 	})
@@ -394,7 +348,7 @@ func TestAScanOutlastsALeapOfClusterTime(t *testing.T) {
 func TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	c := dialSteady(t, func(_ keyspace.NodeID, c *command.Call) {
+	c := dialWithoutWindow(t, func(_ keyspace.NodeID, c *command.Call) {
 		switch {
 		case c.Key == "stale":
 			c.Finish(command.Stale)

@@ -1,8 +1,6 @@
 package client
 
 import (
-	"time"
-
 	"github.com/larchkv/larch/internal/base/keyspace"
 	larchpb "github.com/larchkv/larch/proto"
 )
@@ -21,9 +19,6 @@ func NodesAfter(c *Client, pages ...*larchpb.TopologyResponse) map[keyspace.Node
 	}
 	return t.nodes
 }
-
-// SetStaleAfter has a client give writes up as if the id window were that long, until it next fetches the topology.
-func SetStaleAfter(c *Client, window time.Duration) { c.router.SetWindow(window) }
 
 // Readdress has a client dial the nodes elsewhere, until their records change.
 func Readdress(c *Client, addresses map[keyspace.NodeID]string) { c.links.setAddresses(addresses) }

@@ -21,10 +21,12 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/transport"
+	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/server/clientapi"
 	"github.com/larchkv/larch/internal/server/reactor"
@@ -35,27 +37,21 @@ const fakeToken = "sesame"
 
 // fake is the real client APIs of three nodes, in front of a script.
 type fake struct {
-	apart   func() map[keyspace.NodeID]time.Duration // may be replaced before the first dial
-	unsure  atomic.Uint32                            // a node that refuses every token just now
+	ticks   *ticks.Heard  // which all the nodes have heard
+	unsure  atomic.Uint32 // a node that refuses every token just now
 	addrs   []string
-	publish func(name string, value []byte)        // to the directory
-	servers []*grpc.Server                         // to stop one is to close its port, and so its streams
-	clocks  map[keyspace.NodeID]*clustertime.Clock // the first node's is an hour ahead
-	time    fakeTime                               // which they all run on
+	publish func(name string, value []byte) // to the directory
+	servers []*grpc.Server                  // to stop one is to close its port, and so its streams
+	time    sched.Runtime                   // which they all run on
 
 	mu     sync.Mutex // held while script runs
 	script func(keyspace.NodeID, *command.Call)
 }
 
-// fakeTime begins at a minute, so that it can be set back.
-type fakeTime struct {
-	sched.Runtime
-	setBack atomic.Int64
-}
+// fakeTime is an hour ahead of a client's local time.
+type fakeTime struct{ sched.Runtime }
 
-func (f *fakeTime) Now() time.Duration {
-	return f.Runtime.Now() + time.Minute - time.Duration(f.setBack.Load())
-}
+func (f fakeTime) Now() time.Duration { return f.Runtime.Now() + time.Hour }
 
 type fakeHost struct {
 	*fake
@@ -76,23 +72,14 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 	return newFakeWithWindow(t, fakeWindow, script)
 }
 
-// dialSteady returns a client whose clock does not move under a write, even if the process is stopped. It would then rightly not call that stale.
-func dialSteady(t testing.TB, script func(keyspace.NodeID, *command.Call)) *client.Client {
-	f := newFakeWithWindow(t, time.Hour, script) // so that no silence is long
-	c := f.dial(t)
-	f.time.setBack.Store(int64(time.Minute)) // and no reading is ahead
-	client.SetStaleAfter(c, fakeWindow)
-	return c
+// dialWithoutWindow returns a client that passes on any refusal of a stamp as ErrStale.
+func dialWithoutWindow(t testing.TB, script func(keyspace.NodeID, *command.Call)) *client.Client {
+	return newFakeWithWindow(t, 0, script).dial(t)
 }
 
 func newFakeWithWindow(t testing.TB, window time.Duration, script func(keyspace.NodeID, *command.Call)) *fake {
 	rt := sched.NewSystem()
-	f := &fake{script: script, time: fakeTime{Runtime: rt}, clocks: map[keyspace.NodeID]*clustertime.Clock{}}
-	f.apart = func() map[keyspace.NodeID]time.Duration { return nil }
-	for id := range keyspace.NodeID(3) {
-		f.clocks[id+1] = clustertime.NewClock(&f.time)
-	}
-	f.clocks[1].Observe(time.Hour)
+	f := &fake{script: script, time: fakeTime{rt}, ticks: ticks.NewHeard(ticks.Founding(window))}
 	cache := directory.NewCache()
 	f.publish = func(name string, value []byte) {
 		version := cache.Version() + 1
@@ -107,11 +94,11 @@ func newFakeWithWindow(t testing.TB, window time.Duration, script func(keyspace.
 		entry := m.Store.Append(wire.Bytes(wire.Bytes(wire.Uint(nil, m.Node), addr), "zone"))
 		f.publish(fmt.Sprint("node/", m.Node), wire.Bool(wire.Uint(entry, directory.Active), false))
 
-		timestamps := clustertime.Receiver{Clock: f.clocks[m.Node], Window: window}
+		clock := clustertime.NewClock(rt)
 		node := &clientapi.Node{
-			ID: m.Node, Runtime: rt, Rounds: pace.NewNode(rt, timestamps.Clock, pace.DefaultBusyRate),
-			Host: fakeHost{f, m.Node}, Directory: cache, Timestamps: timestamps, Router: router.New(router.Config{Runtime: rt}),
-			Apart: func() map[keyspace.NodeID]time.Duration { return f.apart() },
+			ID: m.Node, Runtime: f.time, Rounds: pace.NewNode(rt, clock, pace.DefaultBusyRate),
+			Host: fakeHost{f, m.Node}, Directory: cache, Router: router.New(router.Config{Runtime: rt, Ticks: f.ticks}),
+			Time: call.Time{Boot: 1, Clock: clock, Ticks: f.ticks}, HasNews: func() bool { return true },
 		}
 		member := func() *clientapi.Node { return node }
 		clientapi.Register(server, clientapi.Config{Node: member, Authorize: authorize})

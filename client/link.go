@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/budget"
-	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/network/pace"
@@ -60,7 +59,7 @@ type link struct {
 
 func newLink(c *Client, node keyspace.NodeID) *link {
 	s := &link{client: c, node: node, alarm: pace.NewAlarm()}
-	s.calls = call.NewClient(call.ClientConfig{Runtime: c.runtime, Clock: c.follower.Clock, Rounds: &c.rounds.Ticker, Wake: s.alarm, Crawled: &s.crawled})
+	s.calls = call.NewClient(call.ClientConfig{Runtime: c.runtime, Rounds: &c.rounds.Ticker, Wake: s.alarm, Crawled: &s.crawled})
 	return s
 }
 
@@ -154,14 +153,10 @@ func (s *link) receive(in *stream.Reader, calls []*command.Call) ([]*command.Cal
 	if err != nil {
 		return nil, err
 	}
-	_, era := clustertime.SplitRun(m.Boot)
-	s.client.follower.Hear(era, m.Clock, s.client.IDWindow(), s.node)
+	s.client.time.Hear(m)
 	s.client.rounds.Hear(m.Period, s.client.runtime.Now())
 	s.heard.Add(1)
 	calls, err = s.calls.Settle(m, calls)
-	if slices.ContainsFunc(calls, func(c *command.Call) bool { return c.Status == command.Done }) {
-		s.client.follower.Served()
-	}
 	router.FinishAll(slices.DeleteFunc(calls, s.askAgain))
 	return calls, err
 }
@@ -205,7 +200,6 @@ func (s *link) end(err error) {
 		}
 	}
 	interrupted := s.calls.Close(refuse)
-	// If the cluster is restarting, it is better to hear of the new era before the next write is in hand.
 	if interrupted || !s.greeted || errors.Is(err, io.EOF) {
 		s.client.refreshSoon()
 	}

@@ -45,15 +45,21 @@ func StockLoadIf(counts []Count, id string, onHand int64) Op {
 }
 
 // StockLoadUntil is a StockLoad that applies once however late it is repeated, given the same id and the same
-// deadline, which is a ClusterTime. Its id is remembered until then. Later it gets its first answer or ErrExpired.
-func StockLoadUntil(counts []Count, id string, deadline time.Duration) Op {
+// deadline. Its id is remembered until then. Later it gets its first answer or ErrExpired.
+func StockLoadUntil(counts []Count, id string, deadline Deadline) Op {
 	op := StockLoad(counts, id)
-	op.command.If, op.command.M = command.IfInTime, deadline.Milliseconds()
+	op.command.If, op.command.M = command.IfInTime, int64(deadline)
 	return op
 }
 
-// ClusterTime returns about how long the cluster has run. It is no wall clock, and may lose time in an outage.
-func (c *Client) ClusterTime() time.Duration { return c.follower.Clock.Now() }
+// Deadline is a moment in one cluster's future, for StockLoadUntil. It may be saved, and used by any
+// client of that cluster. An outage postpones it. It passes at once if `larch recover` founds the directory anew.
+type Deadline int64
+
+// DeadlineIn returns a Deadline about d from now, or at most ten years. It may pass a few minutes sooner.
+func (c *Client) DeadlineIn(d time.Duration) Deadline {
+	return Deadline(c.time.Ticks.Reading().Now.Add(min(max(d, 0), 10*maxTimeout)))
+}
 
 // Refusal returns why one of the N counts that a StockLoad took was refused, or nil if it was set.
 func (r Result) Refusal(i int) error {

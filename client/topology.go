@@ -15,16 +15,19 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/seeds"
+	"github.com/larchkv/larch/internal/routing/stream"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
 const (
 	// Redirects correct a route as soon as it matters, so the topology is fetched
-	// rarely, and otherwise only when a node is unknown or out of reach. It also says which nodes keep time.
+	// rarely, and otherwise only when a node is unknown or out of reach. It also brings an idle client the ticks.
 	refreshPeriod = 30 * time.Second
 	refreshGap    = 200 * time.Millisecond
 	// A node is given up after pageTimeout of silence. On a narrow link a page may keep coming for longestPage.
@@ -58,7 +61,7 @@ func (t *topology) first(ctx context.Context) error {
 		switch {
 		case err == nil && len(t.nodes) > 0:
 			return nil
-		case errors.Is(err, ErrOtherCluster), errors.Is(err, ErrUnauthenticated):
+		case errors.Is(err, ErrOtherCluster), errors.Is(err, ErrUnauthenticated), errors.Is(err, errOldNode):
 			return fmt.Errorf("larch: %w", err)
 		case err != nil && (ctx.Err() == nil || last == errNoAnswer):
 			last = err
@@ -89,7 +92,7 @@ func (c *Client) clusterAt(ctx context.Context, addr string) (seeds.Seed, error)
 func (c *Client) page(ctx context.Context, conn *grpc.ClientConn, since uint64) (*larchpb.TopologyResponse, error) {
 	ctx, cancel := context.WithTimeout(c.withToken(ctx), longestPage)
 	defer cancel()
-	page, err := larchpb.NewLarchClient(conn).Topology(ctx, &larchpb.TopologyRequest{Since: since})
+	page, err := larchpb.NewLarchClient(conn).Topology(ctx, &larchpb.TopologyRequest{Since: since, StreamFormat: stream.Magic})
 	switch words := status.Convert(err).Message(); {
 	case err == nil:
 		return page, nil
@@ -117,8 +120,8 @@ func (e *dialError) Unwrap() []error { return []error{ErrTryAgain, e.cause} }
 func (t *topology) follow() {
 	c := t.client
 	for gap := time.Duration(0); c.ctx.Err() == nil; gap = refreshGap {
-		// The gap is part of the period. Were a survey any later, its nodes would seem to have been silent, and the clock would leap.
-		period := min(refreshPeriod, clustertime.SurveyPeriod(c.IDWindow())/2)
+		// The gap is part of the period, so that an idle client's tick stays well above the ranges' horizons.
+		period := min(refreshPeriod, c.time.Ticks.Reading().Period())
 		due := time.After(sched.Jitter(c.runtime, period))
 		sleep(c.ctx, sched.Jitter(c.runtime, min(gap, period)))
 		select {
@@ -157,7 +160,6 @@ func (t *topology) fetch(ctx context.Context, addr string) error {
 	}
 	defer conn.Close()
 	for more := true; more; {
-		asked := time.Now()
 		page, err := t.client.page(ctx, conn, t.version)
 		if err != nil {
 			return err
@@ -165,32 +167,25 @@ func (t *topology) fetch(ctx context.Context, addr string) error {
 		if page.GetCluster() != t.client.cluster {
 			return errWrongNode
 		}
-		// What a slow page says of the time is out of date. The next has nothing else to bring, and so is quick.
-		slow := time.Since(asked) > pageTimeout
-		if !slow {
-			t.takeTime(page)
-		} else if page.GetVersion() == t.version {
-			return errNoAnswer
+		if err := t.takeTime(page); err != nil {
+			return err
 		}
 		t.take(page)
-		more = page.GetMore() || slow
+		more = page.GetMore()
 	}
 	return nil
 }
 
-func (t *topology) takeTime(page *larchpb.TopologyResponse) {
-	c := t.client
-	c.idWindow.Store(page.GetIdWindowNs())
-	var inStep []keyspace.NodeID
-	for _, n := range page.GetNodes() {
-		if id := keyspace.NodeID(n.GetId()); n.GetApartNs() != 0 {
-			c.follower.Miss(id, time.Duration(n.GetApartNs()))
-		} else {
-			inStep = append(inStep, id)
-		}
+var errOldNode = errors.New("the node runs an older version of Larch than this client: upgrade the cluster first")
+
+func (t *topology) takeTime(page *larchpb.TopologyResponse) error {
+	encoded := wire.Read(page.GetTicks())
+	reading := ticks.ReadReading(&encoded)
+	if encoded.Err() != nil {
+		return errOldNode
 	}
-	c.follower.Hear(page.GetEra(), time.Duration(page.GetClusterTimeNs()), c.IDWindow(), inStep...)
-	c.router.SetWindow(c.IDWindow())
+	t.client.time.Hear(call.Replies{Clock: time.Duration(page.GetClusterTimeNs()), Ticks: reading})
+	return nil
 }
 
 func (t *topology) take(page *larchpb.TopologyResponse) {

@@ -2065,7 +2065,9 @@ func (*Row_Stock) isRow_Content() {}
 type TopologyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of an earlier response from any node, or zero for everything.
-	Since         uint64 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Since uint64 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	// The format of the streams that the caller will open. Only the Go client gives one.
+	StreamFormat  string `protobuf:"bytes,2,opt,name=stream_format,json=streamFormat,proto3" json:"stream_format,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2107,6 +2109,13 @@ func (x *TopologyRequest) GetSince() uint64 {
 	return 0
 }
 
+func (x *TopologyRequest) GetStreamFormat() string {
+	if x != nil {
+		return x.StreamFormat
+	}
+	return ""
+}
+
 type TopologyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every node, in the last response of a series.
@@ -2121,8 +2130,8 @@ type TopologyResponse struct {
 	IdWindowNs int64 `protobuf:"varint,6,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"`
 	// Tells this cluster from any other that comes to use its addresses.
 	Cluster uint64 `protobuf:"fixed64,7,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// Changes when cluster time may have been set back, as it is when all nodes restart.
-	Era           uint64 `protobuf:"varint,8,opt,name=era,proto3" json:"era,omitempty"`
+	// The latest tick that the node has heard, with which the Go client stamps its writes.
+	Ticks         []byte `protobuf:"bytes,9,opt,name=ticks,proto3" json:"ticks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2206,11 +2215,11 @@ func (x *TopologyResponse) GetCluster() uint64 {
 	return 0
 }
 
-func (x *TopologyResponse) GetEra() uint64 {
+func (x *TopologyResponse) GetTicks() []byte {
 	if x != nil {
-		return x.Era
+		return x.Ticks
 	}
-	return 0
+	return nil
 }
 
 type Node struct {
@@ -2220,9 +2229,7 @@ type Node struct {
 	// It has left the cluster for good.
 	Removed bool `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
 	// Of two addresses for one node, the one with the higher epoch is the newer.
-	AddressEpoch int64 `protobuf:"varint,4,opt,name=address_epoch,json=addressEpoch,proto3" json:"address_epoch,omitempty"`
-	// For how long it has not been heard, if it is one of enough such nodes to serve a range. Their cluster time may differ.
-	ApartNs       int64 `protobuf:"varint,5,opt,name=apart_ns,json=apartNs,proto3" json:"apart_ns,omitempty"`
+	AddressEpoch  int64 `protobuf:"varint,4,opt,name=address_epoch,json=addressEpoch,proto3" json:"address_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2281,13 +2288,6 @@ func (x *Node) GetRemoved() bool {
 func (x *Node) GetAddressEpoch() int64 {
 	if x != nil {
 		return x.AddressEpoch
-	}
-	return 0
-}
-
-func (x *Node) GetApartNs() int64 {
-	if x != nil {
-		return x.ApartNs
 	}
 	return 0
 }
@@ -2508,9 +2508,10 @@ const file_larch_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x12'\n" +
 	"\x05stock\x18\x03 \x01(\v2\x0f.larch.v1.StockH\x00R\x05stockB\t\n" +
-	"\acontent\"'\n" +
+	"\acontent\"L\n" +
 	"\x0fTopologyRequest\x12\x14\n" +
-	"\x05since\x18\x01 \x01(\x04R\x05since\"\x85\x02\n" +
+	"\x05since\x18\x01 \x01(\x04R\x05since\x12#\n" +
+	"\rstream_format\x18\x02 \x01(\tR\fstreamFormat\"\x8f\x02\n" +
 	"\x10TopologyResponse\x12$\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x0e.larch.v1.NodeR\x05nodes\x12'\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x0f.larch.v1.RangeR\x06ranges\x12\x18\n" +
@@ -2519,14 +2520,13 @@ const file_larch_proto_rawDesc = "" +
 	"\x0fcluster_time_ns\x18\x05 \x01(\x03R\rclusterTimeNs\x12 \n" +
 	"\fid_window_ns\x18\x06 \x01(\x03R\n" +
 	"idWindowNs\x12\x18\n" +
-	"\acluster\x18\a \x01(\x06R\acluster\x12\x10\n" +
-	"\x03era\x18\b \x01(\x04R\x03era\"\x8a\x01\n" +
+	"\acluster\x18\a \x01(\x06R\acluster\x12\x14\n" +
+	"\x05ticks\x18\t \x01(\fR\x05ticksJ\x04\b\b\x10\t\"u\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x12#\n" +
-	"\raddress_epoch\x18\x04 \x01(\x03R\faddressEpoch\x12\x19\n" +
-	"\bapart_ns\x18\x05 \x01(\x03R\aapartNs\"m\n" +
+	"\raddress_epoch\x18\x04 \x01(\x03R\faddressEpochJ\x04\b\x05\x10\x06\"m\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

@@ -144,7 +144,7 @@ func (l *Load) loader(r *rand.Rand) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), min(l.Window, 20*time.Second)-300*time.Millisecond)
 	defer cancel()
-	op := pick(r, client.StockLoad(counts, "load"), client.StockLoadUntil(counts, "load", l.client.ClusterTime()+time.Hour))
+	op := pick(r, client.StockLoad(counts, "load"), client.StockLoadUntil(counts, "load", l.client.DeadlineIn(time.Hour)))
 	first, err := l.client.Do(ctx, op)
 	if err != nil {
 		return

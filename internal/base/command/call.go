@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
@@ -67,9 +68,9 @@ type Request struct {
 	// The rest matters only for writes.
 
 	Token Token
-	// IssuedAt is the cluster time just before the first copy was sent. No later
-	// copy has a later one, which is how a range knows one that was held up.
-	IssuedAt time.Duration
+	// Stamp is a tick that had been heard when the write reached Larch. Every copy has the same one.
+	// A range refuses a stamp below its horizon, and so need not remember the write for ever; see package ticks.
+	Stamp ticks.Tick
 	// Resent says that an earlier copy may still be on its way. The range then
 	// remembers this one's answer whatever it is, so that the other does nothing.
 	Resent bool
@@ -168,8 +169,8 @@ const (
 	Done Status = iota
 	// Unknown means that this copy may have been applied, or may yet be.
 	Unknown
-	// Stale means that this copy was older than the id window and was not applied.
-	// An earlier one may have been.
+	// Stale means that the request's stamp is below the range's horizon, so neither this
+	// copy nor any later one is applied. An earlier one may have been.
 	Stale
 
 	// After any of the following, this copy was not applied and never will be.
@@ -182,8 +183,6 @@ const (
 	Overloaded
 	// DiskFull means that too few of the range's nodes have free disk space for the write.
 	DiskFull
-	// Early means that the request's timestamp lay in the node's future, or could not be compared with its clock.
-	Early
 	// Invalid means that the request failed Validate; Reason says how.
 	Invalid
 	// Unauthenticated means that the caller has no valid token.
@@ -194,14 +193,14 @@ const (
 
 var statusNames = [...]string{
 	"done", "unknown", "stale", "redirect", "unavailable", "overloaded",
-	"disk full", "early", "invalid", "unauthenticated", "forbidden",
+	"disk full", "invalid", "unauthenticated", "forbidden",
 }
 
 // String names s.
 func (s Status) String() string { return statusNames[s] }
 
 // Retryable reports whether s is a refusal that may pass by itself.
-func (s Status) Retryable() bool { return s >= Redirect && s <= Early }
+func (s Status) Retryable() bool { return s >= Redirect && s <= DiskFull }
 
 // Cause says what a refusal was for, where that decides what its caller should do next.
 // The numbers are part of the wire format.
@@ -219,8 +218,6 @@ const (
 	Unsettled
 	// Unreachable means that the reply is a link's own, or that of a node which takes no calls at all from this caller just now.
 	Unreachable
-	// Undated means that a copy was Stale because the node could not vouch for its timestamp. Nor could it for a later copy.
-	Undated
 )
 
 var causeTexts = [...]string{
@@ -229,7 +226,6 @@ var causeTexts = [...]string{
 	Storage:     "the node's store is behind with compacting",
 	Unsettled:   "the range of one of the cart's lines is not answering",
 	Unreachable: "the node cannot be reached",
-	Undated:     "the node could not tell how old the command was",
 }
 
 // String explains c to a person.
@@ -263,7 +259,7 @@ type Call struct {
 	Caller Caller
 	Tag    uint64 // for the Caller's own use
 
-	// Deadline is the cluster time after which nobody waits for the answer, or zero.
+	// Deadline is the local time after which nobody waits for the answer, or zero.
 	// A copy that has yet to be proposed may then be refused, and that is all it is for.
 	Deadline time.Duration
 	// Timeout, unless it is zero, is how long a router tries a call that is submitted to it.

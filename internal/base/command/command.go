@@ -62,7 +62,7 @@ const (
 	// StockLoad is a StockSet of each row in Value, whose keys ascend from the request's key to End.
 	// It takes the rows up to the end of that key's range.
 	// ID, If, M, Force → N (rows taken), Value (see RowCode and RowShort).
-	// With IfInTime, M is a deadline in milliseconds of cluster time. The id is remembered until then, and afterwards the load is Expired.
+	// With IfInTime, M is a deadline, which is a tick. The id is remembered until then, and later the load is Expired.
 	StockLoad Op = 37
 
 	Extend   Op = 38 // ID (hold), M (ttl in ms)

@@ -2,9 +2,9 @@ package command
 
 import (
 	"slices"
-	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
@@ -31,6 +31,12 @@ const (
 	hasShortfall
 )
 
+// A write ends with a byte of flags. A field that is added gets one, and follows only if that is set.
+const (
+	isResent = 1 << iota
+	unknownRequestFlags
+)
+
 func bit(present bool, b byte) byte {
 	if present {
 		return b
@@ -46,7 +52,7 @@ func (q *Request) Append(b []byte) []byte {
 	}
 	if len(q.Commands) > 0 && q.Writes() {
 		b = wire.Uint(wire.Fixed(b, q.Token.Sender), q.Token.Serial)
-		b = wire.Bool(wire.Int(b, q.IssuedAt), q.Resent)
+		b = append(wire.Uint(b, q.Stamp), bit(q.Resent, isResent))
 	}
 	return b
 }
@@ -65,7 +71,11 @@ func (q *Request) Read(r *wire.Reader) {
 	}
 	if q.Writes() {
 		q.Token = Token{Sender: r.Fixed(), Serial: r.Uint()}
-		q.IssuedAt, q.Resent = time.Duration(r.Int()), r.Bool()
+		q.Stamp = ticks.Tick(r.Uint())
+		flags := r.Byte()
+		if q.Resent = flags&isResent != 0; flags >= unknownRequestFlags {
+			r.Fail()
+		}
 	}
 }
 

@@ -11,9 +11,6 @@ import (
 // MaxLoadRows bounds the rows of a StockLoad, so that applying one delays its range by about a millisecond.
 const MaxLoadRows = 1024
 
-// maxLoadDeadline is a century, so that sums of times do not overflow.
-const maxLoadDeadline = 100 * 365 * dayMillis
-
 // AppendLoadRow adds a row to the Value of a StockLoad.
 func AppendLoadRow(b []byte, key string, count int64) []byte {
 	return wire.Int(wire.Bytes(b, key), count)
@@ -33,8 +30,8 @@ func (c *Command) LoadRows() iter.Seq2[string, int64] {
 // validateLoad checks that the rows ascend from key to End. Whoever routes or
 // authorises the request can then go by those two alone.
 func (c *Command) validateLoad(key string) error {
-	if c.If == IfInTime && (c.M < 0 || c.M > maxLoadDeadline) {
-		return errors.New("the deadline of a load must lie in the cluster's first century")
+	if c.If == IfInTime && c.M <= 0 {
+		return errors.New("the deadline of a load must be one that the client has given")
 	}
 	var previous string
 	for r, n := wire.ReadString(c.Value), 0; r.More(); n++ {

@@ -14,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/peer"
 )
@@ -145,7 +146,7 @@ func (c *testCluster) start(self Node, f files) *testNode {
 	n := &testNode{c: c, id: self.ID, mux: &peer.Mux{}, files: f}
 	c.nodes[self.ID] = n
 	incarnations := fence.New(fence.Config{Runtime: n})
-	tracker := liveness.New(liveness.Config{Runtime: n, Clock: clustertime.NewClock(n), Network: n, Mux: n.mux, Fence: incarnations})
+	tracker := liveness.New(liveness.Config{Runtime: n, Clock: clustertime.NewClock(n), Ticks: new(ticks.Heard), Network: n, Mux: n.mux, Fence: incarnations})
 	var err error
 	n.Directory, err = Open(Config{
 		Cluster: testClusterID, Self: self, Runtime: n, Network: n, Mux: n.mux, Liveness: tracker, Fence: incarnations, Files: f,

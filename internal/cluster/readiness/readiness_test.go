@@ -9,6 +9,7 @@ import (
 	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/cluster/readiness"
 	"github.com/larchkv/larch/internal/harness/sim/network"
 	"github.com/larchkv/larch/internal/harness/sim/world"
@@ -47,7 +48,7 @@ func newPair(t *testing.T) *pair {
 func (p *pair) start(id keyspace.NodeID, replicas func() []host.Status) *readiness.Probe {
 	rt, mux := p.Spawn(0), &peer.Mux{}
 	port := p.net.Port(id, rt, mux)
-	tracker := liveness.New(liveness.Config{Runtime: rt, Clock: clustertime.NewClock(rt), Network: port, Mux: mux, Fence: fence.New(fence.Config{Runtime: rt})})
+	tracker := liveness.New(liveness.Config{Runtime: rt, Clock: clustertime.NewClock(rt), Ticks: new(ticks.Heard), Network: port, Mux: mux, Fence: fence.New(fence.Config{Runtime: rt})})
 	tracker.Start(liveness.Self{
 		Report: func() liveness.Report { return liveness.Report{} },
 		Vitals: func() liveness.Vitals { return liveness.Vitals{} },

@@ -9,10 +9,10 @@ var _ = register([]bug{
 		{"statemachine/apply/load.go", "!m.meta.Range.Contains(key)", "false"},
 	}},
 	{name: "load-forgotten-before-deadline", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/apply/load.go", "m.dedup.Keep(m.name, payload, left)", "m.dedup.Put(m.name, payload)"},
+		{"statemachine/apply/load.go", "m.dedup.PutUntil(m.name, payload, deadline)", "m.dedup.Put(m.name, payload)"},
 	}},
 	{name: "load-applies-after-deadline", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/apply/load.go", "c.If == command.IfInTime && left < 0", "false"},
+		{"statemachine/apply/load.go", "c.If == command.IfInTime && deadline < m.meta.Ticks.Now", "false"},
 	}},
 	{name: "load-leaves-cache-stale", edits: []edit{
 		{"statemachine/apply/load.go", "m.env.Cache.ForgetAll(m.shared.owner, changed)", ""},

@@ -33,6 +33,6 @@ var _ = register([]bug{
 		{"statemachine/apply/write.go", "return c.Op.OnHold()", "return c.Op == command.Extend"},
 	}},
 	{name: "forgotten-id-shows", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/dedup/dedup.go", "max(oldest, t.meta.Forgotten)", "oldest"},
+		{"statemachine/dedup/dedup.go", " && t.meta.Remembers(value)", ""},
 	}},
 })

@@ -28,9 +28,6 @@ var _ = register([]bug{
 	{name: "erasure-leaves-runs", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/range.go", "r.drop(b, t, r.trees[t].current())", "if t == IDs { r.drop(b, t, r.trees[t].current()) }"},
 	}},
-	{name: "forgotten-name-returns", edits: []edit{
-		{"statemachine/apply/write.go", "err = m.dedup.Revoke(m.name)", ""},
-	}},
 	{name: "full-disk-records-any-id", edits: []edit{
 		{"statemachine/apply/write.go", "if m.diskFull && c.Op.Writes() {", "if false {"},
 	}},

@@ -12,10 +12,10 @@ import (
 	"github.com/larchkv/larch/internal/server/core"
 )
 
-var lateSeeds = flag.Uint64("late.seeds", 6, "how many seeds TestHoldsAndIDsCountFromTheLastReadThatMissedThem runs")
+var lateSeeds = flag.Uint64("late.seeds", 6, "how many seeds TestHoldsCountFromSendingAndIDsFromTheLastReadThatMissedThem runs")
 
-// The checker counts a ttl or a window from when its command was sent. But a command takes effect later than any read that has missed it.
-func TestHoldsAndIDsCountFromTheLastReadThatMissedThem(t *testing.T) {
+// The checker counts a window from when its command was sent. But a command takes effect later than any read that has missed it.
+func TestHoldsCountFromSendingAndIDsFromTheLastReadThatMissedThem(t *testing.T) {
 	t.Parallel()
 	seeds := *lateSeeds
 	if testing.Short() {
@@ -103,7 +103,7 @@ func (w *timeWarp) watchHold(key string) {
 		w.clients[0].Submit([]*command.Call{{Request: command.Request{Key: key, Commands: commands}, Caller: command.CallerFunc(done)}})
 	}
 	began := w.Now()
-	missed := [2]time.Duration{began, began}
+	sent, missed := [2]time.Duration{began, began}, began
 	var ttls [2]time.Duration // the extension's is zero until it is known to have been granted
 	for i := range ttls {
 		ttls[i] = w.Between(time.Millisecond, 3*time.Second).Truncate(time.Millisecond)
@@ -112,6 +112,7 @@ func (w *timeWarp) watchHold(key string) {
 	send(func(*command.Call) {}, first, command.Command{Op: command.Reserve, ID: "h", N: 1, M: ttls[0].Milliseconds()})
 	ttls[1] = 0
 	w.After(w.Between(0, world.Pick(w.World, 50*time.Millisecond, time.Second)), func() {
+		sent[1] = w.Now()
 		send(func(c *command.Call) {
 			if c.Status == command.Done && c.Results[1].Code == command.OK {
 				ttls[1] = extension
@@ -127,22 +128,20 @@ func (w *timeWarp) watchHold(key string) {
 				return
 			}
 			stock := c.Results[0]
-			for i, shown := range []bool{stock.N%10 > 0, stock.N >= 10} {
-				if !shown {
-					missed[i] = max(missed[i], asked)
-				}
+			if stock.N%10 == 0 {
+				missed = max(missed, asked)
 			}
 			if stock.N%10 > 0 && stock.Held == 0 && ended == 0 {
 				ended = w.Now()
 			}
 			if stock.N%10 > 1 {
-				w.Failf("%s: an id that took effect after %v was forgotten by %v", key, missed[0], repeatAt)
+				w.Failf("%s: an id that took effect after %v was forgotten by %v", key, missed, repeatAt)
 			}
-			if ended != 0 && (ended < missed[0]+ttls[0] || ttls[1] != 0 && ended < missed[1]+ttls[1]) {
-				w.Failf("%s: a hold with ttls of %v, from after %v, had ended at %v", key, ttls, missed, ended)
+			if ended != 0 && (ended < sent[0]+ttls[0] || ttls[1] != 0 && ended < sent[1]+ttls[1]) {
+				w.Failf("%s: a hold with ttls of %v, from after %v, had ended at %v", key, ttls, sent, ended)
 			}
 		}, command.Command{Op: command.StockGet})
-		if left := missed[0] + warpWindow - asked; repeatAt == 0 && left > 0 && left < 200*time.Millisecond {
+		if left := missed + warpWindow - asked; repeatAt == 0 && left > 0 && left < 200*time.Millisecond {
 			repeatAt = asked
 			if ended != 0 { // so the first has been applied
 				send(func(*command.Call) {}, first)

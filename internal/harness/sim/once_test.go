@@ -2,7 +2,6 @@ package sim
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/network"
 	"github.com/larchkv/larch/internal/harness/sim/world"
@@ -51,24 +49,6 @@ func TestNoWriteAppliesTwiceThroughSuspensions(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, err)
 		}
 		w.Close()
-	}
-}
-
-// A node that starts meets its neighbours one by one, and has too few witnesses at first.
-func TestARestartDoesNotMakeClusterTimeLeap(t *testing.T) {
-	t.Parallel()
-	w := newTimeWarp(1)
-	defer w.Close()
-	m, other := w.Machines[0], w.Machines[1].Member().Clock
-	began := other.Now()
-	m.Kill()
-	for _, late := range w.Machines[2:] {
-		w.After(time.Second, w.Net.Hold(late.ID, m.ID))
-	}
-	m.Start()
-	w.Run(3 * time.Second)
-	if other.LeaptSince(began) {
-		t.Errorf("in 3 s, cluster time has moved by %v", other.Now()-began)
 	}
 }
 
@@ -120,7 +100,7 @@ func TestNoWriteAppliesTwiceThoughItsNodeSleepsUnheard(t *testing.T) {
 		w.Run(300 * time.Millisecond)
 		wake = suspend(sleeper.Process())
 		w.ask(w.Machine(w.RangeOf("k").Members[1].Node).Router(), b.Request)
-		w.Run(warpWindow * 5 / 2)
+		w.Run(forgetting)
 		wake()
 		for _, heal := range heals {
 			heal()
@@ -205,7 +185,7 @@ func sleepWithAMember(seed uint64, byClient bool) error {
 		wakeOutsider = suspend(outsider.Process())
 	}
 	w.ask(others[0].Router(), b.Request)
-	w.Run(warpWindow * 5 / 4)
+	w.Run(world.Pick(w.World, warpWindow*5/4, forgetting))
 	wakeMember()
 	wakeOutsider()
 	for _, heal := range heals {
@@ -218,13 +198,12 @@ func sleepWithAMember(seed uint64, byClient bool) error {
 	return cmp.Or(w.countedOnce(b), w.Failure())
 }
 
-// Nodes that have just started cannot vouch for a write that began before, however often it is sent.
 func TestAClientsWriteDoesNotHangOnceEveryNodeHasRestarted(t *testing.T) {
 	t.Parallel()
 	w := newTimeWarp(0)
 	defer w.Close()
 	w.Run(2 * warpWindow)
-	w.ask(w.clients[0], command.Request{Key: "k", Commands: []command.Command{{Op: command.Get}}}) // or the client would leap by the quiet spell
+	w.ask(w.clients[0], command.Request{Key: "k", Commands: []command.Command{{Op: command.Get}}})
 	for _, m := range w.Machines {
 		m.Kill()
 	}
@@ -235,7 +214,7 @@ func TestAClientsWriteDoesNotHangOnceEveryNodeHasRestarted(t *testing.T) {
 	})
 	began := w.Now()
 	c := w.ask(w.clients[0], command.Request{Key: "k", Commands: []command.Command{{Op: command.StockAdd, N: 1, ID: "id"}}})
-	if took := w.Now() - began; took > 2500*time.Millisecond {
+	if took := w.Now() - began; took > 2500*time.Millisecond || c.Status != command.Done {
 		t.Errorf("it ended %v after %v", c.Status, took)
 	}
 }
@@ -287,14 +266,16 @@ func repeatLateAndSleep(hasReplica bool, lag time.Duration) error {
 	return w.countedOnce(b)
 }
 
-// A majority whose clocks have just leapt is in step with itself, though the range's log has yet to hear of the leap.
+// A repeat comes at the end of the window. Cluster time has just jumped, and then its majority is suspended.
 func TestALateRepeatIsKnownThoughAMajorityLeapsAndSleeps(t *testing.T) {
 	t.Parallel()
 	var err error
-	for seed := uint64(0); seed < 32 && err == nil; seed++ { // it is a race, which about one in four loses
+	for seed := uint64(0); seed < 32 && err == nil; seed++ { // it is a race
 		err = leapAndSleep(seed)
 	}
-	knownissue.Expect(t, "majority-sleeps-after-leap", err)
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 func leapAndSleep(seed uint64) error {
@@ -314,7 +295,7 @@ func leapAndSleep(seed uint64) error {
 		}
 	}
 	heal := w.Isolate(side...)
-	sleeper.Member().Clock.Leap(warpWindow)
+	sleeper.Member().Clock.Observe(sleeper.Member().Clock.Now() + warpWindow)
 	w.Run(420 * time.Millisecond)
 	sleeper.Router().Submit([]*command.Call{{Request: b.Request, Caller: command.CallerFunc(func(*command.Call) {})}})
 	w.Run(10 * time.Millisecond)
@@ -326,22 +307,17 @@ func leapAndSleep(seed uint64) error {
 	return w.countedOnce(b)
 }
 
-// After a pause, a node dates the first command of each open connection from before that.
-func TestANameIsFreeAfterItsWindowThoughItsCommandIsDatedEarly(t *testing.T) {
+func TestANameIsRememberedForTheWindowAndForgottenInTheEnd(t *testing.T) {
 	t.Parallel()
 	w := newTimeWarp(0)
 	defer w.Close()
-	m := w.Machines[0]
 	b := &bump{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.StockAdd, N: 1, ID: "id"}}}}
-	w.ask(m.Router(), b.Request)
-	w.Run(warpWindow)
-	b.IssuedAt = m.Member().Clock.Now()
-	w.Run(warpWindow / 2)
-	var shown error
-	if w.ask(m.Router(), b.Request).Status == command.Done && w.count(b) != 2 {
-		shown = errors.New("a new delivery was acknowledged, and not counted")
+	for i, wait := range []time.Duration{0, warpWindow, forgetting - warpWindow} {
+		w.Run(wait)
+		if w.ask(w.Machines[0].Router(), b.Request); w.count(b) != int64(max(i, 1)) {
+			t.Errorf("after %v more, the count is %d", wait, w.count(b))
+		}
 	}
-	knownissue.Expect(t, "early-date-keeps-name", shown)
 }
 
 // A node that has just started cannot tell how far behind the members are that it has yet to hear.
@@ -380,7 +356,7 @@ func restartAndSleep(seed uint64) error {
 	w.Run(100 * time.Millisecond)
 	wake = suspend(sleeper.Process(), side[len(side)-1].Process())
 	w.ask(w.Machine(d.Members[1].Node).Router(), b.Request)
-	w.Run(warpWindow * 5 / 2)
+	w.Run(forgetting)
 	heal()
 	wake()
 	w.Run(warpWindow)
@@ -419,44 +395,26 @@ func TestAnIdleNodeIsNotRefusedByDistantOnes(t *testing.T) {
 	}
 }
 
-// When ranges split or move, a node meets several others at once, and has too few witnesses for them.
-func TestNewNeighboursDoNotMakeClusterTimeLeap(t *testing.T) {
+// A node that has just started meets its neighbours one by one, and more when ranges split or move.
+func TestNeitherARestartNorNewNeighboursHaveAWriteRefused(t *testing.T) {
 	t.Parallel()
 	w := newWideTimeWarp(0)
 	defer w.Close()
-	if err := w.meetAll(w.Machines[len(w.Machines)-1]); err != nil {
-		t.Error(err)
-	}
-}
-
-// A node that has run for less than a window has heard too little of them.
-func TestTheNewNeighboursOfAYoungNodeDoNotMakeClusterTimeLeap(t *testing.T) {
-	t.Parallel()
-	w := newWideTimeWarp(0)
-	defer w.Close()
-	m := w.Machines[len(w.Machines)-1]
-	m.Kill()
-	m.Start()
-	w.Run(warpWindow * 3 / 4)
-	knownissue.Expect(t, "new-neighbours-make-time-leap", w.meetAll(m))
-}
-
-// meetAll makes every node a neighbour of one, and says whether cluster time leapt.
-func (w *timeWarp) meetAll(m *cluster.Machine) error {
-	clock := w.Machines[0].Member().Clock
-	began := clock.Now()
-	m.Do(func(member *core.Member) {
-		for _, other := range w.Machines {
-			if other != m {
-				member.Liveness.Watch(other.ID)
-			}
+	young, other := w.Machines[len(w.Machines)-1], w.Machines[0]
+	inHand := command.Request{Key: "k", Commands: []command.Command{{Op: command.Incr, N: 1}}}
+	inHand.Stamp = other.Member().Ticks.Reading().Now
+	young.Kill()
+	young.Start()
+	w.Run(warpWindow / 2)
+	young.Do(func(member *core.Member) {
+		for _, m := range w.Machines[:len(w.Machines)-1] {
+			member.Liveness.Watch(m.ID)
 		}
 	})
 	w.Run(2 * time.Second)
-	if clock.LeaptSince(began) {
-		return fmt.Errorf("in 2 s, cluster time has moved by %v", clock.Now()-began)
+	if c := w.ask(other.Router(), inHand); c.Status != command.Done {
+		t.Errorf("a write that was in hand meanwhile ended %v: %s", c.Status, c.Reason)
 	}
-	return nil
 }
 
 // newWideTimeWarp has too many nodes for all to be neighbours.
@@ -488,9 +446,6 @@ func countAfterDistantSleep(t *testing.T, seed uint64, byClient bool) int64 {
 			}
 		}
 	}
-	for _, m := range distant {
-		sleeper.Member().Liveness.Meet(m.ID, m.Member().Liveness.Boot()) // as by forwarding to it once
-	}
 	var via command.Submitter = sleeper.Router()
 	asleep, reach := sleeper.Process(), func(...*cluster.Machine) {}
 	if byClient {
@@ -516,7 +471,7 @@ func countAfterDistantSleep(t *testing.T, seed uint64, byClient bool) int64 {
 	w.Isolate(append(distant, sleeper)...)
 	w.Run(3 * time.Second)
 	w.ask(distant[0].Router(), b.Request)
-	w.Run(2 * warpWindow)
+	w.Run(forgetting)
 	if !byClient { // or the nodes would hear of the time that they had lost
 		heal()
 	}
@@ -531,6 +486,9 @@ func countAfterDistantSleep(t *testing.T, seed uint64, byClient bool) int64 {
 
 // warpWindow is the id window. Half of it lets a caller time out once, and repeat its id.
 const warpWindow = 8 * time.Second
+
+// forgetting is long enough for an idle range to forget an id, though it must first elect a leader.
+const forgetting = 4 * warpWindow
 
 type timeWarp struct {
 	*cluster.Cluster

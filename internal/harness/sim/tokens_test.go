@@ -72,7 +72,7 @@ func TestALeaderThatSleptThroughARevocationRunsNothingForTheToken(t *testing.T) 
 					sent++
 				}
 				streamed := call(command.StockAdd, stolen) // which no redirect keeps away during the election
-				streamed[0].IssuedAt = m.Clock.Now()
+				streamed[0].Stamp = m.Ticks.Reading().Now
 				m.Host.Submit(streamed)
 			}
 			for _, to := range []*cluster.Machine{w.Machines[sleeper.ID%3], sleeper} {

@@ -44,6 +44,8 @@ type applier struct {
 	unsaved      atomic.Int64 // bytes
 	shared       atomic.Pointer[apply.Shared]
 	estimated    atomic.Bool
+	hasIDs       atomic.Bool
+	lastMark     atomic.Uint64 // its tick
 }
 
 // job is committed entries, a read that the cache could not answer, or a task.
@@ -164,7 +166,7 @@ func (a *applier) awaitExpiry(j job) {
 	const limit, period = 3 * time.Second, 250 * time.Millisecond
 	h := a.group.host
 	now := h.cfg.Runtime.Now()
-	if now > j.began+limit || j.read.Call.PastDeadline(h.cfg.Clock) {
+	if now > j.began+limit || j.read.Call.PastDeadline(h.cfg.Runtime) {
 		a.group.Refuse([]*command.Call{j.read.Call}, command.Unavailable)
 		return
 	}
@@ -227,8 +229,8 @@ func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
 			h.cfg.Observer.Took(observe.Apply, h.cfg.Runtime.Now()-w.Committed)
 		}
 	}
-	a.machine.Backdate(w.StampedAt)
-	w.Due, w.AppliedAt, w.Proposals = a.machine.Due(), h.cfg.Runtime.Now(), nil
+	a.machine.Backdate(w.RunsFrom)
+	w.Due, w.Proposals = a.machine.Due(), nil
 	a.showProgress()
 	g.applied(w)
 	return a.reread()
@@ -244,7 +246,7 @@ func (a *applier) carryOut(w *replica.Work, e *pb.Entry, effect apply.Effect) {
 	case effect.Child != nil:
 		child := g.host.register(effect.Child, g.self, w.Recovery, &split{g, effect.Range})
 		g.host.cfg.Observer.Event(observe.SplitPublished, g.id)
-		if !child.adopted { // or its log may have later stamps
+		if !child.adopted { // or its log may have later entries
 			child.handover = w.Clock
 		}
 		child.start(false, w.Leading)
@@ -264,7 +266,10 @@ func (a *applier) showProgress() {
 	a.bytes.Store(meta.Bytes)
 	a.estimated.Store(meta.Estimated)
 	a.holds.Store(int64(a.machine.Holds()))
-	a.group.host.cfg.Clock.Observe(meta.Now)
+	a.hasIDs.Store(a.machine.HasIDs())
+	a.lastMark.Store(uint64(meta.Marks.Last()))
+	a.group.host.cfg.Ticks.Hear(meta.Ticks)
+	a.group.host.cfg.Clock.Observe(time.Duration(meta.Logical) * time.Microsecond) // so that it goes on after a restart
 }
 
 // size is what the range counts as for moving: its rows, holds, carts and ids.

@@ -43,7 +43,7 @@ func (g *group) readCold(call *command.Call, r *readState) readindex.Read {
 // Run makes the look-up.
 func (c *coldRead) Run() {
 	h := c.group.host
-	c.dropped = c.call.PastDeadline(h.cfg.Clock)
+	c.dropped = c.call.PastDeadline(h.cfg.Runtime)
 	if !c.dropped {
 		outcome, err := c.state.rows.Read(c.call, true)
 		c.found = !h.failed(err) && outcome == apply.Found && c.group.stillReads(c.state.ReadState)

@@ -12,6 +12,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/multiraft/admission"
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/multiraft/replica"
@@ -31,6 +32,7 @@ type Config struct {
 	Runtime  sched.Runtime
 	Workers  sched.Pool // the node's main pool, on which groups are stepped
 	Clock    *clustertime.Clock
+	Ticks    *ticks.Heard
 	Network  peer.Network
 	Mux      *peer.Mux
 	Liveness *liveness.Tracker
@@ -40,6 +42,8 @@ type Config struct {
 	Carts    CartDriver
 	Tuning
 
+	// ReadTicks reads the directory's count linearizably. It must not block.
+	ReadTicks func(done func(ticks.Reading, error))
 	// CPUTime returns the processor time that the process has used. It must not block.
 	CPUTime func() time.Duration
 	// HasDeadLink reports whether some neighbour answers only through another. It must not block.
@@ -79,7 +83,7 @@ type Tuning struct {
 	Cores         int
 	MemoryBytes   int64
 	RowCacheBytes int64
-	IDWindow      time.Duration
+	IDWindow      time.Duration // with which the node would found a cluster
 
 	TrimEntries         uint64        // a range is due for trimming after this many
 	LogBytes            int64         // beyond this, the log is trimmed whoever needs it
@@ -109,7 +113,7 @@ type Tuning struct {
 // DefaultTuning suits a node with that many cores and that much memory.
 func DefaultTuning(cores int, memoryBytes int64) Tuning {
 	return Tuning{
-		Cores: cores, MemoryBytes: memoryBytes, RowCacheBytes: memoryBytes / rowCacheShare, IDWindow: 10 * time.Minute,
+		Cores: cores, MemoryBytes: memoryBytes, RowCacheBytes: memoryBytes / rowCacheShare, IDWindow: ticks.DefaultWindow,
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		BusyRate: pace.DefaultBusyRate, SaveBytes: 96 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, DeferFlushCommands: 500, TreeBytes: statedb.DefaultTreeBytes,
@@ -152,6 +156,7 @@ type Host struct {
 	flusher    flusher
 	compactor  compactor
 	janitor    janitor
+	marker     marker
 	disk       diskSpace
 	memory     memory
 	health     localHealth
@@ -221,6 +226,8 @@ func Open(cfg Config) (*Host, error) {
 	}
 	h.warmUp()
 	h.janitor.start(h)
+	h.marker.host = h
+	h.marker.awaitRound()
 	return h, nil
 }
 
@@ -230,12 +237,12 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		cfg: cfg, self: cfg.Store.Identity(), ranges: newRegistry(cfg.Store.Logs, tombstones),
 		settings: replica.Settings{
 			Runtime: rt, Clock: cfg.Clock, Observer: cfg.Observer, Boot: cfg.Liveness.Boot(), Origin: cfg.Store.Origin,
-			Window: cfg.IDWindow, TrimEntries: cfg.TrimEntries, FollowerPatience: cfg.FollowerPatience, ApplyBytes: cfg.ApplyBytes,
+			Ticks: cfg.Ticks, TrimEntries: cfg.TrimEntries, FollowerPatience: cfg.FollowerPatience, ApplyBytes: cfg.ApplyBytes,
 			RejoinSpread: time.Duration(len(cfg.Store.Logs)) * electionGap, NoFastPath: cfg.NoFastPath, CrossCheck: cfg.CrossCheck,
 		},
 		env: apply.Env{
 			Store: cfg.Store.State, Cache: rowcache.New(cfg.RowCacheBytes, rt.Random()),
-			Runtime: rt, Observer: cfg.Observer, Window: cfg.IDWindow, OnRecords: cfg.OnRecords,
+			Runtime: rt, Observer: cfg.Observer, OnRecords: cfg.OnRecords,
 		},
 		pools: newPools(&cfg),
 		wheel: sched.NewWheel(rt, 50*time.Millisecond),

@@ -42,7 +42,6 @@ func (j *janitor) start(h *Host) {
 		// These must not wait behind a pass that is itself waiting for the disk.
 		j.watchNeighbours()
 		h.early.age()
-		h.cfg.Store.RecordClusterTime(h.cfg.Clock.Now(), h.cfg.IDWindow/4)
 		pass.Wake()
 	})
 }

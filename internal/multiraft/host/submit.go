@@ -61,7 +61,7 @@ func (h *Host) accept(g *group, c *command.Call, quota *admission.Quota, abreast
 		g.redirect(c)
 	case h.cfg.Store.State.CompactionBehind() && !h.takesDespiteCompactions(c):
 		h.admission.Refuse(c, command.Overloaded, command.Storage)
-	case !abreast && h.awaitsNews(g, c) || c.PastDeadline(h.cfg.Clock):
+	case !abreast && h.awaitsNews(g, c) || c.PastDeadline(h.cfg.Runtime):
 		h.admission.Refuse(c, command.Unavailable, command.NoCause)
 	case h.refusesCart(c):
 	case quota.Take(c):

@@ -8,22 +8,6 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 )
 
-func TestFollowersHearOfALateApplyBeforeTheLeaderQuiesces(t *testing.T) {
-	bothWays(t, func(g *group) {
-		leader := g.nodes[0]
-		leader.appliesHeld = true
-		leader.submitWrite()
-		g.run(time.Second + tick/2)
-		leader.appliesHeld = false
-		g.run(time.Second)
-		for _, n := range g.nodes {
-			if len(n.clock.waiting) > 0 {
-				g.Errorf("n%d's clock still stands for %+v", n.id, n.clock.waiting)
-			}
-		}
-	})
-}
-
 // keepBusy has the leader write each 10 ms.
 func (g *group) keepBusy(d time.Duration) {
 	for range d / (10 * time.Millisecond) {
@@ -48,14 +32,10 @@ func TestHiccupsCostARangesClockNothing(t *testing.T) {
 		if lost := g.world.Now() - g.nodes[0].told; lost < 0 || lost > 30*time.Millisecond {
 			t.Errorf("with hiccups of its %s, the clock is %v behind", name, lost)
 		}
-		if ahead := g.nodes[0].toldNow - g.settings.Clock.Now(); ahead > 0 {
-			t.Errorf("with hiccups of its %s, cluster time would leap by %v", name, ahead)
-		}
 	}
 }
 
-// Time cannot be regained while too many holds wait.
-func TestASlowRangeKeepsTimeWithoutRegainingIt(t *testing.T) {
+func TestASlowRangeKeepsTime(t *testing.T) {
 	g := newGroup(t, Settings{}, 3, 0)
 	for _, n := range g.nodes {
 		n.syncTime = 400 * time.Millisecond
@@ -65,12 +45,12 @@ func TestASlowRangeKeepsTimeWithoutRegainingIt(t *testing.T) {
 		g.nodes[0].Submit([]*command.Call{{Request: large, Caller: new(write)}})
 		g.run(500 * time.Millisecond)
 	}
-	if lost := g.world.Now() - g.nodes[0].told + g.nodes[0].regained; lost > time.Second {
+	if lost := g.world.Now() - g.nodes[0].told; lost > time.Second {
 		t.Errorf("the clock has stood for %v", lost)
 	}
 }
 
-func TestAStallIsRegainedThoughLargeEntriesWaited(t *testing.T) {
+func TestTheClockRunsOnWhileAnEntryWaits(t *testing.T) {
 	g := newGroup(t, Settings{}, 3, 0)
 	leader := g.nodes[0]
 	leader.appliesHeld = true
@@ -84,7 +64,7 @@ func TestAStallIsRegainedThoughLargeEntriesWaited(t *testing.T) {
 	}
 }
 
-func TestTheStateIsToldWhenItsLastEntryWasStamped(t *testing.T) {
+func TestTheStateIsToldWhenItsLastEntryWasMade(t *testing.T) {
 	g := newGroup(t, Settings{}, 3, 0)
 	leader, began := g.nodes[0], g.world.Now()
 	leader.appliesHeld, g.nodes[1].syncsHeld, g.nodes[2].syncsHeld = true, true, true
@@ -92,7 +72,7 @@ func TestTheStateIsToldWhenItsLastEntryWasStamped(t *testing.T) {
 	g.run(400 * time.Millisecond)
 	g.nodes[1].syncsHeld = false
 	g.run(10 * time.Millisecond)
-	if at := leader.work[0].StampedAt; at < began || at > began+time.Millisecond {
+	if at := leader.work[0].RunsFrom; at < began || at > began+time.Millisecond {
 		t.Errorf("an entry of %v is said to be of %v", began, at)
 	}
 }
@@ -107,17 +87,5 @@ func TestWritesThatAreRefusedDoNotKeepTheTimeFromBeingTold(t *testing.T) {
 	}
 	if leader.told == 0 {
 		t.Error("no entry has told the time")
-	}
-}
-
-func TestOnlyASplitCallsAnEntryEffectiveBeforeAMajorityHasHeard(t *testing.T) {
-	var c rangeClock
-	c.propose(1, 0)
-	c.tookEffect(1, 5*time.Millisecond)
-	if s := c.stamp(8*time.Millisecond, false); s.Effective != 0 {
-		t.Errorf("a write is stamped %+v", s)
-	}
-	if s := c.stamp(8*time.Millisecond, true); s.Effective != 1 || s.Ago != 3*time.Millisecond {
-		t.Errorf("a split is stamped %+v", s)
 	}
 }

@@ -23,14 +23,13 @@ type Work struct {
 	Recovery  raftlog.Recovery // a split's child inherits it
 	Committed time.Duration
 	Clock     Handover      // for the child of a split among the entries
-	StampedAt time.Duration // see apply.Machine.Backdate
+	RunsFrom  time.Duration // see apply.Machine.Backdate
 
 	// The apply worker fills in the rest.
 
-	Ranges    []*keyspace.Descriptor // each new descriptor, in order
-	Refused   []uint64               // the indexes of refused admin commands
-	Due       time.Duration          // see apply.Machine.Due
-	AppliedAt time.Duration
+	Ranges  []*keyspace.Descriptor // each new descriptor, in order
+	Refused []uint64               // the indexes of refused admin commands
+	Due     time.Duration          // see apply.Machine.Due
 }
 
 // dispatcher gives the apply worker each committed entry once, in order. The entries need
@@ -79,7 +78,7 @@ func (d *dispatcher) next(index uint64) *Work {
 	w.Weight = raftlog.Weight(entries)
 	d.bytes += w.Weight
 	d.last = entries[len(entries)-1].GetIndex()
-	w.StampedAt = r.clock.runsFrom(d.last)
+	w.RunsFrom = r.clock.dispatch(d.last)
 	return w
 }
 

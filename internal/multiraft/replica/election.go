@@ -148,7 +148,6 @@ func (e *election) observe(m *Message) bool {
 	case pb.MsgApp, pb.MsgHeartbeat:
 		if m.Raft.GetTerm() >= r.log.Term {
 			e.trustUntil, e.leaderBoot = r.now+electionTimeout, m.Boot
-			r.leaderApplied = max(r.leaderApplied, m.Applied)
 			r.trimmer.hearFloor(m.Number)
 		}
 	case pb.MsgTimeoutNow:

@@ -13,6 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/statemachine/entry"
@@ -50,16 +51,14 @@ type node struct {
 	timePerPacedByte time.Duration
 	offers           int // of snapshots
 
-	inbox    []*Message
-	synced   []*LogWrite
-	work     []*Work
-	sent     []pb.MessageType
-	applied  []raftlog.EntryID
-	told     time.Duration // the range's clock, by the entries that were applied from memory
-	toldNow  time.Duration // and its cluster time
-	regained time.Duration // of told
-	term     uint64
-	reads    *ReadState
+	inbox   []*Message
+	synced  []*LogWrite
+	work    []*Work
+	sent    []pb.MessageType
+	applied []raftlog.EntryID
+	told    time.Duration // the range's clock, by the entries that were applied from memory
+	term    uint64
+	reads   *ReadState
 }
 
 // bothWays runs a test with the fast paths, and without.
@@ -77,6 +76,7 @@ func newGroup(t *testing.T, s Settings, voters, learners int) *group {
 		g.world.Close()
 	})
 	g.settings.Runtime, g.settings.Clock, g.settings.Observer = process, clustertime.NewClock(process), observe.Nobody{}
+	g.settings.Ticks = new(ticks.Heard)
 	g.settings.Boot, g.settings.TrimEntries, g.settings.ApplyBytes, g.settings.FollowerPatience = 1, 1, 1<<20, time.Hour
 
 	members := make([]keyspace.Member, voters+learners)
@@ -145,14 +145,12 @@ func (n *node) apply(w *Work) {
 	for _, e := range w.Entries {
 		n.applied = append(n.applied, raftlog.EntryID{Index: e.GetIndex(), Term: e.GetTerm()})
 		if decoded, err := entry.Decode(e); err == nil {
-			n.told, n.toldNow = n.told+decoded.Elapsed, max(n.toldNow+decoded.Elapsed, decoded.Now)
-			n.regained += decoded.Regained
+			n.told += decoded.Elapsed
 		}
 	}
 	for _, p := range w.Proposals {
 		n.Refuse(p.Calls, command.Done)
 	}
-	w.AppliedAt = n.Runtime.Now()
 	n.Applied(w)
 }
 

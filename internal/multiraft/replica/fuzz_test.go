@@ -16,7 +16,7 @@ func FuzzMessage(f *testing.F) {
 	split := entry.AdminCommand{Kind: entry.Split, Epoch: 1, Key: "m", Child: 3}
 	for _, seed := range []Message{
 		{Kind: Raft, Range: 2, From: 1, To: 2, Raft: &pb.Message{Type: new(pb.MsgApp), Term: new(uint64(6)), Entries: []*pb.Entry{
-			raftlog.NewEntry(raftlog.EntryID{Index: 1, Term: 6}, false, split.Append(nil, entry.Stamp{})),
+			raftlog.NewEntry(raftlog.EntryID{Index: 1, Term: 6}, false, split.Append(nil, entry.Header{})),
 			raftlog.NewEntry(raftlog.EntryID{Index: 2, Term: 6}, true, []byte{8, 1}),
 		}}},
 		{Kind: RecoveryResponse, Descriptor: keyspace.Initial(2, []keyspace.Member{{Node: 1}})},

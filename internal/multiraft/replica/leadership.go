@@ -7,6 +7,8 @@ import (
 
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
@@ -21,7 +23,7 @@ const (
 
 // leadership is what only a leader knows, and lasts for one term. It follows each follower's progress
 // beside raft, since the fast path needs that too. It ticks raft only while there is something to wait for,
-// and otherwise quiesces: that needs every follower in reach to know that all has been committed, and applied here.
+// and otherwise quiesces: that needs every follower in reach to know that all has been committed.
 type leadership struct {
 	r         *Replica
 	began     time.Duration
@@ -41,8 +43,10 @@ type leadership struct {
 	idleTicks     int           // heartbeats since anything moved
 	busy          bool          // something was proposed since the last tick
 	probing       bool          // a follower's answer needs an append, even an empty one
-	restamp       bool          // a follower's idea of the range's time is out of date
-	stamped       bool          // we have proposed something
+	retell        bool          // a follower's idea of the range's time is out of date
+
+	toldTick ticks.Tick // the latest that an entry of this term has had
+	mark     ticks.Mark // for the next entry; zero if there is none
 
 	transfer  transfer
 	movedTo   raftlog.EntryID // the applied entry, when holdsUpOthers last looked
@@ -146,11 +150,9 @@ func (l *leadership) readState() *ReadState {
 
 func (l *leadership) noteSynced(index uint64) { l.synced, l.fleeingAt = index, 0 }
 
-func (l *leadership) noteProposal(index uint64) {
-	if l.owesTime() {
-		l.raiseReadBarrier(index) // or reads would show holds that ran out before the election
-	}
-	l.busy, l.restamp, l.stamped = true, false, true
+func (l *leadership) noteProposal(h entry.Header) {
+	l.busy, l.retell = true, false
+	l.toldTick, l.mark = max(l.toldTick, h.Ticks.Now), ticks.Mark{}
 	l.unquiesce()
 }
 
@@ -235,19 +237,30 @@ func (l *leadership) tellTime() {
 		return
 	}
 	r := l.r
-	if due := l.restamp || r.now >= r.due; due && l.mayTellTime() || l.owesTime() || l.quorate && !l.transferring() && r.clock.stalledAgain(r.now) {
+	if due := l.timeDue(); due != 0 && due <= r.now && l.mayTellTime() {
 		r.proposer.proposeWrites()
 	}
 }
 
-// owesTime reports whether we have just been elected, and have more time to regain than can wait for a write.
-func (l *leadership) owesTime() bool {
-	return !l.stamped && !l.pastReadBarrier() && l.r.clock.owed(l.r.now) >= notableLoss
+// timeDue returns the local time by which the range needs an entry, even an empty one. It is zero if it needs none.
+func (l *leadership) timeDue() time.Duration {
+	const atOnce = 1
+	if l.mark.Tick != 0 || l.retell && l.r.due != 0 {
+		return atOnce
+	}
+	return l.r.due
 }
 
-// mayTellTime reports whether the state is waiting for time to pass, and no entry is on its way to tell it.
+// mayTellTime reports whether an entry can be made, and none is on its way already.
 func (l *leadership) mayTellTime() bool {
-	return l.r.due != 0 && l.quorate && !l.transferring() && l.r.applied == l.r.log.Last()
+	return l.quorate && !l.transferring() && l.r.applied == l.r.log.Last()
+}
+
+// ProposeMark has a leader log a mark, with the next writes or by itself. A mark may be lost, and a later one will do.
+func (r *Replica) ProposeMark(mark ticks.Mark) {
+	if r.leadership != nil {
+		r.leadership.mark = mark
+	}
 }
 
 // shortOfSpace reports whether nothing can commit without a member whose disk is full. l may be nil.
@@ -318,7 +331,7 @@ func (l *leadership) reviewFollowers() {
 			r.rawNode().ReportUnreachable(uint64(f.Replica))
 			f.commit, f.silentSince = 0, 0
 			f.catchUp.doubt(n.Boot != f.boot)
-			l.heartbeatSoon, l.restamp, l.idleTicks = l.heartbeatSoon || n.Live, l.restamp || n.Live, 0
+			l.heartbeatSoon, l.retell, l.idleTicks = l.heartbeatSoon || n.Live, l.retell || n.Live, 0
 		}
 		f.live, f.full, f.exhausted, f.stalled, f.boot = n.Live, n.Full, n.ReserveExhausted, n.Stalled, n.Boot
 		if f.live && !f.Learner {
@@ -405,8 +418,8 @@ func (l *leadership) alarm() time.Duration {
 	if l.heartbeatSoon {
 		at = min(at, l.heartbeatAt+tick/2)
 	}
-	if l.mayTellTime() {
-		at = min(at, l.r.due)
+	if due := l.timeDue(); due != 0 && l.mayTellTime() {
+		at = min(at, due)
 	}
 	return at
 }

@@ -19,11 +19,11 @@ type Kind uint8
 
 // Each kind lists the fields of Message that it uses.
 const (
-	Raft             Kind = iota + 1 // Raft; from a leader also its Boot, Applied, Needed, and Number, up to which followers may trim; with a vote, End, Age and Applied
+	Raft             Kind = iota + 1 // Raft; from a leader also its Boot, Needed, and Number, up to which followers may trim; with a vote, End and Age
 	Missing                          // the replica addressed has no state on its node
 	Removed                          // Descriptor, which proves that the recipient has been removed from the range
 	RecoveryRequest                  // Number, to be echoed, or zero for no response; End, which I have applied; Term, to move to first
-	RecoveryResponse                 // Number, Term, End, Descriptor, Normal, Age, Applied
+	RecoveryResponse                 // Number, Term, End, Descriptor, Normal, Age
 	Checksum                         // Number is the sum of the state at End
 	Diverged                         // the recipient's state differs from the majority's
 	TailRequest                      // End, my last entry; Number, my commit index
@@ -43,8 +43,7 @@ type Message struct {
 	Raft       *pb.Message
 	Number     uint64
 	Boot       uint64
-	Applied    uint64        // up to which reads see the entries
-	Age        time.Duration // the least, of the newest stamp up to End; the entries up to Applied were settled then
+	Age        time.Duration // the least that the entries up to End can have; see rangeClock
 	Term       uint64
 	End        raftlog.EntryID
 	Descriptor *keyspace.Descriptor
@@ -94,13 +93,13 @@ func (m *Message) Append(b []byte) []byte {
 	b = wire.Uint(m.Incarnations.Append(m.Stamp.Append(b)), m.Number)
 	switch m.Kind {
 	case Raft, Tail:
-		b = appendRaft(wire.Int(wire.Uint(wire.Uint(b, m.Boot), m.Applied), m.Needed), m.Raft)
+		b = appendRaft(wire.Int(wire.Uint(b, m.Boot), m.Needed), m.Raft)
 		if m.Raft.GetType() == pb.MsgVoteResp {
 			b = wire.Int(wire.Uint(wire.Uint(b, m.End.Index), m.End.Term), m.Age)
 		}
 	case RecoveryResponse:
 		b = wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
-		return wire.Uint(wire.Int(wire.Bool(m.Descriptor.Append(b), m.Normal), m.Age), m.Applied)
+		return wire.Int(wire.Bool(m.Descriptor.Append(b), m.Normal), m.Age)
 	case RecoveryRequest, TailRequest:
 		return wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 	case Checksum:
@@ -153,13 +152,13 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 	m.Stamp, m.Incarnations, m.Number = fence.ReadStamp(&r), fence.ReadIncarnations(&r), r.Uint()
 	switch m.Kind {
 	case Raft, Tail:
-		m.Boot, m.Applied, m.Needed = r.Uint(), r.Uint(), health.Shortage(r.Int())
+		m.Boot, m.Needed = r.Uint(), health.Shortage(r.Int())
 		if d.readRaft(&r, len(data)); d.kind == pb.MsgVoteResp {
 			m.End.Index, m.End.Term, m.Age = r.Uint(), r.Uint(), time.Duration(r.Int())
 		}
 	case RecoveryResponse:
 		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)
-		m.Normal, m.Age, m.Applied = r.Bool(), time.Duration(r.Int()), r.Uint()
+		m.Normal, m.Age = r.Bool(), time.Duration(r.Int())
 	case RecoveryRequest, TailRequest:
 		m.Term, m.End.Index, m.End.Term = r.Uint(), r.Uint(), r.Uint()
 	case Checksum:

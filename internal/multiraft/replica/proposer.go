@@ -9,7 +9,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/observe"
-	"github.com/larchkv/larch/internal/statemachine/dedup"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
@@ -153,7 +152,7 @@ func (p *proposer) refuseForSpace(l *leadership) {
 // refusePastDeadline refuses the oldest writes, if their callers have given up. Once proposed, they could not be.
 func (p *proposer) refusePastDeadline() {
 	n := 0
-	for n < len(p.writes) && p.writes[n].PastDeadline(p.r.Clock) {
+	for n < len(p.writes) && p.writes[n].PastDeadline(p.r.Runtime) {
 		n++
 	}
 	if n > 0 {
@@ -164,18 +163,17 @@ func (p *proposer) refusePastDeadline() {
 
 // proposeWrites makes one entry of as many queued writes as fit, or of none, which only advances the range's clock.
 func (p *proposer) proposeWrites() bool {
-	const stampBytes = 48
-	r, n, size := p.r, 0, stampBytes
+	r, n, size := p.r, 0, entry.MaxHeaderBytes
 	for ; n < len(p.writes) && size < entryBytes; n++ {
 		size += p.writes[n].Size()
 	}
-	calls := p.writes[:n:n]
-	data := entry.AppendWrites(make([]byte, 0, size), p.stamp(false), calls)
+	calls, header := p.writes[:n:n], p.header()
+	data := entry.AppendWrites(make([]byte, 0, size), header, calls)
 	fast := r.leaderFast.admitsNext()
 	if !fast && r.raft.Propose(data) != nil {
 		return false
 	}
-	id := p.claimNext()
+	id := p.claimNext(header)
 	r.mayBeReady = !fast
 	if fast {
 		r.leaderFast.propose(data)
@@ -195,21 +193,21 @@ func (p *proposer) proposeWrites() bool {
 	return true
 }
 
-func (p *proposer) stamp(splits bool) entry.Stamp {
+// header returns that of an entry which is proposed now.
+func (p *proposer) header() entry.Header {
 	r := p.r
-	s := r.clock.stamp(r.now, splits)
-	s.Window, s.Full = r.Window, p.diskFull
-	s.Now = r.Clock.Now() - r.clock.carried(r.now) // the range's cluster time will regain that too, and would then be ahead
-	// Reads show a hold until an entry that expires it is applied. This one may be overdue, as after a pause, or may wait long.
-	s.Unseen = r.due != 0 && r.now >= r.due+notableLoss || s.Margin > dedup.Tolerance(r.Window)
-	return s
+	h := entry.Header{Elapsed: r.clock.age(r.now), Now: r.Clock.Now(), Full: p.diskFull, Mark: r.leadership.mark}
+	if heard := r.Ticks.Reading(); heard.Now > r.leadership.toldTick {
+		h.Ticks = heard
+	}
+	return h
 }
 
 // claimNext returns the place of the entry that is about to be appended.
-func (p *proposer) claimNext() raftlog.EntryID {
+func (p *proposer) claimNext(header entry.Header) raftlog.EntryID {
 	id := raftlog.EntryID{Index: p.r.log.Last().Index + 1, Term: p.r.log.Term}
 	p.abandon(id.Index) // anything of ours that was there has been overwritten, but may live on elsewhere
-	p.r.leadership.noteProposal(id.Index)
+	p.r.leadership.noteProposal(header)
 	return id
 }
 
@@ -237,7 +235,8 @@ func (p *proposer) proposeAdmin(c *entry.AdminCommand, done func(error)) (index 
 	case c.Kind != entry.Checksum && c.Epoch != r.desc.Epoch:
 		return 0, ErrChanged
 	}
-	data := c.Append(nil, p.stamp(c.Kind == entry.Split))
+	header := p.header()
+	data := c.Append(nil, header)
 	if c.Kind == entry.Change {
 		err = r.rawNode().ProposeConfChange(&pb.ConfChange{Context: data})
 	} else {
@@ -246,7 +245,7 @@ func (p *proposer) proposeAdmin(c *entry.AdminCommand, done func(error)) (index 
 	if err != nil {
 		return 0, ErrBusy
 	}
-	id := p.claimNext()
+	id := p.claimNext(header)
 	p.admin, r.mayBeReady = append(p.admin, adminProposal{id, done}), true
 	if c.ChangesDescriptor() {
 		// A child may be led elsewhere as soon as this commits. Reads must wait until we know our bounds and our voters.

@@ -93,16 +93,8 @@ func (r *Replica) processReady() {
 	}
 	r.mayBeReady = false
 	r.publish()
-	r.updateClock()
+	r.recordClock()
 	r.dispatcher.dispatchCommitted()
-}
-
-// updateClock tells a follower's clock what the leader has applied, and has the log's next record say how the clock stands.
-func (r *Replica) updateClock() {
-	if r.leadership == nil {
-		r.clock.tookEffect(min(r.log.Commit, r.leaderApplied), r.now)
-	}
-	r.clock.record(&r.log.State, r.Origin)
 }
 
 func (r *Replica) handleReady(rd raft.Ready) {
@@ -179,11 +171,11 @@ func (r *Replica) wrap(m *pb.Message) Message {
 	out.Raft = m
 	switch m.GetType() {
 	case pb.MsgHeartbeatResp:
-		m.Commit = new(min(r.log.Commit, r.leaderApplied)) // so that the leader knows when it may quiesce
+		m.Commit = new(r.log.Commit) // so that the leader knows when it may quiesce
 	case pb.MsgVoteResp:
-		out.End, out.Age, out.Applied = r.log.Last(), r.now-r.clock.since, r.clock.settled
+		out.End, out.Age = r.log.Last(), r.clock.age(r.now)
 	case pb.MsgApp, pb.MsgHeartbeat:
-		out.Number, out.Boot, out.Applied = r.trimmer.floor, r.Boot, r.applied.Index
+		out.Number, out.Boot = r.trimmer.floor, r.Boot
 		out.Needed = r.leadership.needs(keyspace.ReplicaID(m.GetTo()))
 	}
 	return out
@@ -221,7 +213,7 @@ func (r *Replica) persist(entries []*pb.Entry, voted bool, responses []*pb.Messa
 	}
 	r.write(entries, voted, waiter)
 	if slices.ContainsFunc(entries, entry.MayChangeDescriptor) {
-		r.lastDescriptorChange, r.handover = max(r.lastDescriptorChange, entries[len(entries)-1].GetIndex()), r.clock.handover()
+		r.lastDescriptorChange, r.handover = max(r.lastDescriptorChange, entries[len(entries)-1].GetIndex()), Handover{r.clock.since}
 	}
 }
 
@@ -235,12 +227,10 @@ func (r *Replica) write(entries []*pb.Entry, voted bool, waiter raftlog.Waiter) 
 	case !slices.ContainsFunc(entries, func(e *pb.Entry) bool { return len(e.Data) > 0 }):
 	case r.leadership != nil:
 		r.clock.propose(entries[len(entries)-1].GetIndex(), r.now)
-	case entries[0].GetIndex() > r.log.Last().Index:
-		r.clock.follow(entries, r.now)
 	default:
-		r.clock.inherit(entries[len(entries)-1].GetIndex(), r.now)
+		r.clock.inherit(r.now)
 	}
-	r.updateClock()
+	r.recordClock()
 	if len(entries) > 0 || voted {
 		r.log.Append(entries, waiter)
 	} else if waiter != nil {

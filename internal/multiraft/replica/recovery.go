@@ -238,14 +238,14 @@ func (c *recovery) sendResponses() {
 	if r.log.HasChange(r.applied.Index, r.log.Commit) {
 		return // our descriptor may lack a member who alone has what was forgotten; they will ask again
 	}
-	end, age := r.log.Last(), r.now-r.clock.since
+	end, age := r.log.Last(), r.clock.age(r.now)
 	if !c.mayVoteFor(end) {
 		end, age = c.bound.end, 0
 	}
 	for i := range responses {
 		m := &responses[i]
 		m.Term, m.End, m.Descriptor, m.Normal = r.log.Term, end, r.desc, r.log.Recovery == raftlog.Normal
-		m.Age, m.Applied = age, r.clock.settled
+		m.Age = age
 	}
 	// A record advances the machine's mark, so no copy of the folder that predates the asker's incarnation looks current.
 	r.log.Append(nil, &LogWrite{Replica: r, Messages: responses})

@@ -14,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/raftlog"
@@ -55,10 +56,10 @@ type Host interface {
 type Settings struct {
 	Runtime          sched.Runtime
 	Clock            *clustertime.Clock
+	Ticks            *ticks.Heard
 	Observer         observe.Observer
 	Boot             uint64        // of this process; see liveness.Neighbour
 	Origin           time.Duration // what the machine's clock read when Runtime's read zero
-	Window           time.Duration // the id window
 	TrimEntries      uint64        // the log is trimmed when this many can go
 	ApplyBytes       int64         // dispatched to the apply worker and not yet applied
 	FollowerPatience time.Duration // how long entries are kept for an absent follower
@@ -88,8 +89,6 @@ type Replica struct {
 
 	log   *raftlog.Range
 	clock rangeClock
-	// leaderApplied is the last entry that a leader is known to have applied. Reads may miss any later one, though it is committed.
-	leaderApplied uint64
 	// lastDescriptorChange is the last entry that is, or may be, a split or a change of members.
 	lastDescriptorChange uint64
 	handover             Handover // as of that
@@ -166,17 +165,7 @@ func New(settings *Settings, host Host, s Start) *Replica {
 	}
 	r.log.Commit = max(r.log.Commit, s.Applied.Index) // commit is saved lazily
 	r.lastDescriptorChange = r.log.Last().Index
-	r.clock.inherit(r.log.Last().Index, now)
-	r.clock.tookEffect(max(r.log.Base().Index, r.log.Settled), now) // we may have applied more than the leader has
-	r.clock.stampedAt = max(s.Clock.stampedAt, now-s.Clock.margin)
-	r.clock.since = r.clock.stampedAt
-	if s.Clock != (Handover{}) { // all that was pending at the split has waited with it
-		r.clock.recall(s.Clock.stampedAt, 0)
-	}
-	r.handover = Handover{stampedAt: now}
-	if r.log.StampedAt != 0 {
-		r.recall(r.log.StampedAt-r.Origin, r.log.Settled)
-	}
+	r.startClock(s.Clock)
 	r.election, r.proposer, r.recovery = election{r: r}, proposer{r: r}, recovery{r: r}
 	r.dispatcher, r.trimmer = dispatcher{r: r, last: s.Applied.Index}, trimmer{r: r, durable: r.log.Base().Index}
 	r.leaderFast, r.followerFast = leaderFastPath{r: r}, followerFastPath{r: r}
@@ -189,7 +178,7 @@ func New(settings *Settings, host Host, s Start) *Replica {
 }
 
 // SetTime begins a step. Its events must all have arrived before now:
-// then no entry is stamped earlier than its commands, or than its predecessor.
+// then no entry is dated earlier than its commands, or than its predecessor.
 func (r *Replica) SetTime(now time.Duration) { r.now = max(r.now, now) }
 
 // Step takes a message from another replica. The caller must not use it again.
@@ -339,9 +328,6 @@ func (r *Replica) Applied(w *Work) {
 	last := w.Entries[len(w.Entries)-1]
 	r.applied, r.due = raftlog.EntryID{Index: last.GetIndex(), Term: last.GetTerm()}, w.Due
 	r.checkMarks()
-	if r.leadership != nil {
-		r.clock.tookEffect(r.applied.Index, w.AppliedAt)
-	}
 	for _, d := range w.Ranges {
 		r.adopt(d)
 	}

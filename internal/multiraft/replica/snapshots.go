@@ -46,7 +46,7 @@ func (r *Replica) SnapshotEnded(to keyspace.ReplicaID, installed, lost bool) {
 func (l *leadership) snapshotEnded(f *follower, installed, lost bool) {
 	status := raft.SnapshotFailure
 	if installed {
-		status, l.heartbeatSoon, l.restamp, l.idleTicks, f.silentSince = raft.SnapshotFinish, true, true, 0, 0
+		status, l.heartbeatSoon, l.retell, l.idleTicks, f.silentSince = raft.SnapshotFinish, true, true, 0, 0
 	}
 	f.lost = lost
 	l.r.rawNode().ReportSnapshot(uint64(f.Replica), status)

@@ -5,7 +5,8 @@
 // recent ones, so a link that works one way only counts as dead at both ends. Under traffic the heartbeats come faster
 // and are answered at once, as probes, by which a node that is slow is found out.
 //
-// Heartbeats also carry cluster time, and pass on what is known of each node's clock. The rest is a hint: it decides when to hold an election, never who may win one.
+// Heartbeats also carry cluster time and the latest tick.
+// The rest is a hint: it decides when to hold an election, never who may win one.
 package liveness
 
 import (
@@ -21,6 +22,7 @@ import (
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/network/peer"
 )
@@ -36,6 +38,8 @@ const (
 	interestLasts = 15 * time.Second
 	// steadyAfter is how long a disk must go without a stall to count as steady.
 	steadyAfter = 10 * time.Second
+	// bootBits keeps a Boot to five bytes, since every append carries one.
+	bootBits = 35
 )
 
 // Report is what a node says of itself in every heartbeat.
@@ -67,6 +71,7 @@ func (n Neighbour) Fit() bool { return n.Live && !n.Stalled }
 type Config struct {
 	Runtime sched.Runtime
 	Clock   *clustertime.Clock // heartbeats keep it in step with the neighbours'
+	Ticks   *ticks.Heard       // likewise
 	Network peer.Network
 	Mux     *peer.Mux
 	Fence   *fence.Fence // heartbeats tell an old copy of a node that it is one
@@ -75,20 +80,14 @@ type Config struct {
 
 // Self is the node that a Tracker speaks for. None of its functions may block.
 type Self struct {
-	Report   func() Report
-	Vitals   func() Vitals
-	Syncing  func() time.Duration // for how long the log's present sync has been going
-	Syncs    func() uint64        // how many the log has had
-	IDWindow time.Duration
-	// CanServe, if set, reports whether some nodes are the majority of any range.
-	CanServe func(among func(keyspace.NodeID) bool) bool
+	Report  func() Report
+	Vitals  func() Vitals
+	Syncing func() time.Duration // for how long the log's present sync has been going
+	Syncs   func() uint64        // how many the log has had
 }
 
 // Tracker exchanges heartbeats with the nodes that are watched, or that watch us.
 type Tracker struct {
-	// Readings has what heartbeats have told of every node's clock, neighbour or not.
-	Readings clustertime.Readings
-
 	cfg       Config
 	boot      uint64
 	self      Self
@@ -102,9 +101,7 @@ type Tracker struct {
 	links    map[keyspace.NodeID]*link
 	detector detector
 	lastTick time.Duration
-	runs     map[keyspace.NodeID]run
 	seen     map[keyspace.NodeID]fence.Position
-	doubt    doubt
 }
 
 type link struct {
@@ -118,7 +115,6 @@ type link struct {
 	heardAt     time.Duration // or later, if it is being given time
 	resetAt     time.Duration // echoes of heartbeats sent before this prove nothing
 	echo        Echo
-	told        uint64 // the version of the Readings that it has been sent
 
 	history      *history // nil unless it is probed
 	opinion      probe    // its latest
@@ -132,8 +128,7 @@ type heartbeat struct {
 	boot, echoBoot uint64
 	stamp, echo    time.Duration
 	cluster        time.Duration
-	era            uint64
-	readings       []clustertime.Reading
+	ticks          ticks.Reading
 	watching       bool
 	hurry          bool // the sender does not yet count us live: answer at once
 
@@ -144,7 +139,7 @@ type heartbeat struct {
 
 // New returns a Tracker that is silent until Start.
 func New(cfg Config) *Tracker {
-	t := &Tracker{cfg: cfg, boot: cfg.Runtime.Random()>>(64-clustertime.BootBits) | 1, links: map[keyspace.NodeID]*link{}, runs: map[keyspace.NodeID]run{}}
+	t := &Tracker{cfg: cfg, boot: cfg.Runtime.Random()>>(64-bootBits) | 1, links: map[keyspace.NodeID]*link{}}
 	t.seen = map[keyspace.NodeID]fence.Position{}
 	t.detector = detector{Tuning: cfg.Tuning, self: vitals{next: 1}}
 	t.health.Store(new(health.State))
@@ -164,7 +159,6 @@ func (t *Tracker) OnChange(f func(keyspace.NodeID)) { t.listeners = append(t.lis
 // Start begins to send heartbeats, before the network starts.
 func (t *Tracker) Start(self Self) {
 	t.self, t.lastTick = self, t.cfg.Runtime.Now()
-	t.Readings.Clock, t.Readings.Window = t.cfg.Clock, self.IDWindow
 	t.cfg.Runtime.After(heartbeatPeriod, t.tick)
 }
 
@@ -242,7 +236,6 @@ func (t *Tracker) tick() {
 	paused := now-t.lastTick > heartbeatPeriod*3/2
 	died, due := review(links, now, paused)
 	t.lastTick = now
-	t.reviewDoubt(now)
 	t.detector.tick(now, vitals, links)
 	t.health.Store(&health.State{Slow: t.detector.slow, Starved: t.detector.starved()})
 	if t.detector.probing {
@@ -290,11 +283,7 @@ func review(links []*link, now time.Duration, paused bool) (died []keyspace.Node
 
 // send completes a heartbeat that has its report, its stamp and its reason.
 func (t *Tracker) send(l *link, b heartbeat) {
-	if !l.Live { // it may have missed any
-		l.told = 0
-	}
-	b.readings, l.told = t.Readings.News(l.told) // first, so that none is later than our own
-	b.incarnations, b.boot, b.cluster, b.era = t.cfg.Fence.Stamp(l.node), t.boot, t.cfg.Clock.Now(), t.cfg.Clock.Era()
+	b.incarnations, b.boot, b.cluster, b.ticks = t.cfg.Fence.Stamp(l.node), t.boot, t.cfg.Clock.Now(), t.cfg.Ticks.Reading()
 	b.echoBoot, b.echo, b.watching, b.syncs = l.Boot, l.theirStamp, b.stamp <= l.wantedUntil, t.self.Syncs()
 	t.cfg.Network.Send(l.node, peer.Heartbeat, b.append(make([]byte, 0, 128)))
 }
@@ -305,7 +294,6 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 		return err
 	}
 	t.cfg.Clock.Observe(b.cluster)
-	t.cfg.Clock.JoinEra(b.era)
 	report := t.self.Report()
 	if !t.cfg.Fence.Admit(from, b.incarnations) {
 		if b.watching || b.hurry { // the reply is neither, so it draws none
@@ -313,17 +301,12 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 		}
 		return nil
 	}
-	t.Readings.Hear(clustertime.Reading{Node: from, Time: b.cluster})
-	for _, r := range b.readings {
-		t.Readings.Hear(r)
-	}
+	t.cfg.Ticks.Hear(b.ticks)
 
 	t.mu.Lock()
 	now := t.cfg.Runtime.Now()
 	l := t.link(from, now)
 	before := l.Neighbour
-	t.meet(from, b.boot, report, now)
-	t.hearWitness(from, &b)
 	if seen := t.seen[from]; cmp.Or(cmp.Compare(b.incarnations.From, seen.Incarnation), cmp.Compare(b.syncs, seen.Syncs)) > 0 {
 		t.seen[from] = fence.Position{Incarnation: b.incarnations.From, Syncs: b.syncs}
 	}
@@ -350,9 +333,6 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 func (t *Tracker) hear(l *link, b *heartbeat, now time.Duration) {
 	if l.Stalled && !b.Stalled {
 		l.SteadyAt = now + steadyAfter
-	}
-	if l.Boot != b.boot {
-		l.told = 0
 	}
 	l.Report, l.Boot, l.theirStamp = b.Report, b.boot, b.stamp
 	l.heardAt, l.Overdue = max(l.heardAt, now), false
@@ -392,25 +372,19 @@ func (t *Tracker) announce(nodes ...keyspace.NodeID) {
 
 func (b *heartbeat) append(out []byte) []byte {
 	out = wire.Fixed(wire.Fixed(wire.Uint(b.incarnations.Append(out), b.syncs), b.boot), b.echoBoot)
-	out = wire.Uint(wire.Int(wire.Int(wire.Int(out, b.stamp), b.echo), b.cluster), b.era)
+	out = b.ticks.Append(wire.Int(wire.Int(wire.Int(out, b.stamp), b.echo), b.cluster))
 	out = b.Store.Append(wire.Bool(wire.Bool(out, b.watching), b.hurry))
 	out = wire.Int(wire.Uint(b.probe.append(b.State.Append(out)), b.answered), b.syncing)
-	out = wire.Len(wire.Bytes(wire.Uint(out, b.Directory), b.Load), len(b.readings))
-	for _, r := range b.readings {
-		out = wire.Int(wire.Uint(out, r.Node), b.cluster-r.Time)
-	}
-	return out
+	return wire.Bytes(wire.Uint(out, b.Directory), b.Load)
 }
 
 func readHeartbeat(message []byte) (heartbeat, error) {
 	r := wire.Read(message)
 	b := heartbeat{incarnations: fence.ReadStamp(&r), syncs: r.Uint(), boot: r.Fixed(), echoBoot: r.Fixed()}
-	b.stamp, b.echo, b.cluster, b.era = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int()), r.Uint()
+	b.stamp, b.echo, b.cluster = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
+	b.ticks = ticks.ReadReading(&r)
 	b.watching, b.hurry, b.Store = r.Bool(), r.Bool(), keyspace.ReadStoreID(&r)
 	b.State, b.probe, b.answered, b.syncing = health.Read(&r), readProbe(&r), r.Uint(), time.Duration(r.Int())
 	b.Directory, b.Load = r.Uint(), string(r.Bytes())
-	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
-		b.readings = append(b.readings, clustertime.Reading{Node: keyspace.NodeID(r.Uint()), Time: b.cluster - time.Duration(r.Int())})
-	}
 	return b, r.Err()
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/harness/sim/network"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/network/peer"
@@ -43,7 +44,7 @@ func newPair(t *testing.T) *pair {
 func (p *pair) start(id keyspace.NodeID) *node {
 	n, mux := &node{process: p.Spawn(0)}, &peer.Mux{}
 	port := p.net.Port(id, n.process, mux)
-	n.Tracker = New(Config{Runtime: n.process, Clock: clustertime.NewClock(n.process), Network: port, Mux: mux, Fence: fence.New(fence.Config{Runtime: n.process})})
+	n.Tracker = New(Config{Runtime: n.process, Clock: clustertime.NewClock(n.process), Ticks: new(ticks.Heard), Network: port, Mux: mux, Fence: fence.New(fence.Config{Runtime: n.process})})
 	n.OnChange(func(keyspace.NodeID) { n.changes++ })
 	n.Start(Self{Report: func() Report { return n.says }, Vitals: func() (none Vitals) { return }, Syncs: func() uint64 { return 0 }, Syncing: func() time.Duration { return 0 }})
 	port.Listen()

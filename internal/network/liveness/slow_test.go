@@ -9,6 +9,7 @@ import (
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/harness/sim/network"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/network/peer"
@@ -48,7 +49,7 @@ func newTrio() *trio {
 		n, mux := &loaded{process: c.Spawn(0)}, &peer.Mux{}
 		port := c.net.Port(id, n.process, mux)
 		n.Tracker = New(Config{
-			Runtime: n.process, Clock: clustertime.NewClock(n.process), Network: port, Mux: mux,
+			Runtime: n.process, Clock: clustertime.NewClock(n.process), Ticks: new(ticks.Heard), Network: port, Mux: mux,
 			Fence: fence.New(fence.Config{Runtime: n.process}), Tuning: DefaultTuning(),
 		})
 		n.Start(Self{Report: func() Report { return Report{State: health.State{Slow: n.Slow()}} }, Vitals: n.read, Syncs: func() uint64 { return 0 }, Syncing: func() time.Duration { return n.syncing }})

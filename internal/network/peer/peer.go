@@ -12,7 +12,7 @@ package peer
 import "github.com/larchkv/larch/internal/base/keyspace"
 
 // Format is the version of everything that nodes say to each other.
-const Format = 9
+const Format = 10
 
 // MaxMessageBytes bounds one message.
 const MaxMessageBytes = 16 << 20

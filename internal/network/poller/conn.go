@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/sched"
-	"github.com/larchkv/larch/internal/network/pauseguard"
+	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
@@ -28,8 +28,8 @@ var ErrTurnOver error = syscall.EINTR
 // One goroutine at a time may read, write or flush it.
 type Conn struct {
 	net.Conn
-	Input   *pauseguard.Input // nil unless the socket is guarded
-	raw     syscall.RawConn   // nil until it is watched
+	Gate    *gate.Gate      // nil unless the socket has one
+	raw     syscall.RawConn // nil until it is watched
 	waker   sched.Waker
 	unwatch func()
 
@@ -52,7 +52,7 @@ type Conn struct {
 
 // NewConn wraps a socket, which it then owns.
 func NewConn(socket net.Conn) *Conn {
-	c := &Conn{Conn: socket, Input: pauseguard.InputOf(socket), unwatch: func() {}, allowance: math.MaxInt64, opened: time.Now()}
+	c := &Conn{Conn: socket, Gate: gate.Of(socket), unwatch: func() {}, allowance: math.MaxInt64, opened: time.Now()}
 	c.age = age{arrived: c.opened, mark: c.opened}
 	c.read = func(fd uintptr) { c.moved, c.err = rawconn.Read(fd, c.buf) }
 	c.write = func(fd uintptr) { c.moved, c.err = rawconn.Write(fd, c.buf) }
@@ -109,7 +109,7 @@ func (c *Conn) receive(b []byte) (int, error) {
 	now := time.Now()
 	c.age.before(now, c.opened.Add(time.Duration(c.noticed.Load())), func() int { return rawconn.Unread(c) })
 	n, err := c.move(c.read, b)
-	c.Input.NoteRead(n)
+	c.Gate.NoteRead(n)
 	c.age.after(now, n, n < len(b))
 	if n == len(b) || err == nil && c.ending.Load() {
 		c.readable.Store(true)

@@ -96,7 +96,7 @@ func (p *Poller) Watch(c *Conn, w sched.Waker) error {
 	p.lastID++
 	id := p.lastID
 	c.raw, _ = file.SyscallConn()
-	c.Input.Follow(c.raw)
+	c.Gate.Watch(c.raw)
 	c.waker, c.unwatch = w, func() {
 		p.mu.Lock()
 		delete(p.conns, id)

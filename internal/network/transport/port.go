@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/larchkv/larch/internal/network/pauseguard"
 )
 
 // Limits bound a Port's connections. Peers that have introduced themselves count
@@ -121,9 +119,8 @@ func (p *Port) run(ring []*stranger) {
 func (p *Port) sort(conn net.Conn, known func()) {
 	defer known()
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
-	first, input := make([]byte, 1), pauseguard.InputOf(conn)
-	input.Spare() // for good, if it is gRPC's
-	if _, err := io.ReadFull(conn, first); err != nil || (first[0] == magic[0] || first[0] == StreamPrefix) && input.EndSparing() {
+	first := make([]byte, 1)
+	if _, err := io.ReadFull(conn, first); err != nil {
 		conn.Close()
 		return
 	}

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/network/pauseguard"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/network/watchdog"
 	"github.com/larchkv/larch/internal/routing/stream"
@@ -416,37 +415,6 @@ func TestPortPassesClientsOn(t *testing.T) {
 		defer conn.Close()
 		if got, _ := io.ReadAll(conn); string(got) != preface {
 			t.Errorf("got %q", got)
-		}
-	}
-}
-
-// What a peer has sent may be as old as the pause, and its greeting with it.
-func TestAPeersConnectionThatWaitedThroughAPauseIsClosed(t *testing.T) {
-	t.Parallel()
-	for _, paused := range []bool{false, true} {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		guard := pauseguard.Guard(l, pauseguard.NoLimit)
-		defer guard.Close()
-		dialled, err := net.Dial("tcp", l.Addr().String())
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer dialled.Close()
-		accepted, err := guard.Accept()
-		if err != nil {
-			t.Fatal(err)
-		}
-		if paused {
-			guard.SetLimit(0) // any gap between two pulses is then a pause
-			eventually(t, "a pause is noticed", pauseguard.InputOf(accepted).EndSparing)
-			guard.SetLimit(pauseguard.NoLimit)
-		}
-		go new(Port).sort(accepted, func() {})
-		if err := offer(dialled, magic, hello{format: format}); errors.Is(err, notJoined) == paused {
-			t.Errorf("after a pause (%v), the greeting ended with %v", paused, err)
 		}
 	}
 }

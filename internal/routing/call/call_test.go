@@ -6,13 +6,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/routing/call"
@@ -35,9 +35,9 @@ func newPair(t testing.TB) *pair {
 	rt, nobody := p.Spawn(0), sched.Func(func() {})
 	clock := clustertime.NewClock(rt)
 	rounds := pace.NewNode(rt, clock, pace.DefaultBusyRate)
-	p.client = call.NewClient(call.ClientConfig{Runtime: rt, Clock: clock, Rounds: &rounds.Ticker, Wake: nobody})
+	p.client = call.NewClient(call.ClientConfig{Runtime: rt, Rounds: &rounds.Ticker, Wake: nobody})
 	p.server = call.NewServer(call.ServerConfig{
-		Runtime: rt, Timestamps: clustertime.Receiver{Clock: clock, Window: time.Hour}, Rounds: rounds, Host: p, Wake: nobody,
+		Runtime: rt, Time: call.Time{Clock: clock, Ticks: new(ticks.Heard)}, Rounds: rounds, Host: p, Wake: nobody,
 		Locate: func(*command.Request) *keyspace.Descriptor { return nil }, Pool: p.pool, PoolBytes: 4 * command.MaxValueBytes,
 		Permit: func(*command.Request) (command.Status, string) { return p.verdict, "" },
 	})

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/wire"
@@ -20,7 +18,6 @@ const maxUnsentBytes = 64 << 20
 // ClientConfig is what a Client needs.
 type ClientConfig struct {
 	Runtime sched.Runtime
-	Clock   *clustertime.Clock // which timestamped the calls
 	Rounds  *pace.Ticker
 	Wake    sched.Waker // must lead to a Flush
 	// Crawled, if set, counts the times that the link was found crawling: see router.Narrow. Routers wait longer while it does.
@@ -33,7 +30,7 @@ type Client struct {
 	cfg ClientConfig
 
 	mu     sync.Mutex
-	offset clustertime.Offset
+	remote remoteClock
 	// open has the calls in the order of their tags, and nil for those that have been taken out. Whoever takes one must finish it.
 	open        []*command.Call
 	first       uint64 // the tag of open[0]
@@ -117,9 +114,7 @@ func (c *Client) encode(b []byte) []byte {
 	for ; n < len(calls) && bytes < fullBytes; n++ {
 		bytes += calls[n].Size()
 	}
-	header := c.offset.Header(c.cfg.Clock, c.cfg.Runtime)
-	header.Deadline = lastDeadline(calls[:n])
-	b = appendHeader(b, header)
+	b = Requests{Boot: c.remote.boot, Deadline: c.remote.deadline(calls[:n])}.appendHeader(b)
 	for _, call := range calls[:n] {
 		tag := c.unsent
 		if call.Forward {
@@ -136,23 +131,12 @@ func (c *Client) encode(b []byte) []byte {
 	return b
 }
 
-func lastDeadline(calls []*command.Call) (last time.Duration) {
-	for _, call := range calls {
-		if call.Deadline == 0 {
-			return 0
-		}
-		last = max(last, call.Deadline)
-	}
-	return last
-}
-
 // Settle takes out the calls that a message answers, and appends them to settled with their
 // replies filled in, for the caller to finish. Replies to calls that are gone are dropped.
 func (c *Client) Settle(m Replies, settled []*command.Call) ([]*command.Call, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.offset.Meet(m.Boot)
-	c.offset.Hear(m.Clock, c.cfg.Runtime.Now())
+	c.remote.hear(m.Boot, m.Local, c.cfg.Runtime.Now())
 	r := wire.Read(m.Entries)
 	for r.More() {
 		tag := r.Uint() &^ (forwardBit | credentialBit)

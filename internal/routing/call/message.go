@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
@@ -32,44 +33,58 @@ const (
 
 // Requests is a Client's message. One without entries is a ping.
 type Requests struct {
-	Header  clustertime.Header
-	Entries []byte
-	pinned  *pinned // nil until it is first served
+	Boot     uint64        // the run of the node that the Client last heard from
+	Deadline time.Duration // the last of the calls', by that run's local clock; zero if any has none
+	Entries  []byte
+	pinned   *pinned // nil until it is first served
 }
 
-func appendHeader(b []byte, header clustertime.Header) []byte {
-	b = wire.Int(wire.Int(wire.Fixed(b, header.Boot), header.Sent), header.Least)
-	return wire.Int(wire.Int(b, header.Heard), header.Deadline)
-}
+func (m Requests) appendHeader(b []byte) []byte { return wire.Int(wire.Uint(b, m.Boot), m.Deadline) }
 
 // ReadRequests decodes a message's header.
 func ReadRequests(message []byte) (m Requests, _ error) {
 	r := wire.Read(message)
-	m.Header.Boot, m.Header.Sent, m.Header.Least = r.Fixed(), time.Duration(r.Int()), time.Duration(r.Int())
-	m.Header.Heard, m.Header.Deadline = time.Duration(r.Int()), time.Duration(r.Int())
+	m.Boot, m.Deadline = r.Uint(), time.Duration(r.Int())
 	m.Entries = r.Rest()
 	return m, r.Err()
 }
 
+// Time is what a process knows of the time. A Server tells it in each message.
+type Time struct {
+	Boot  uint64 // a node's; see Replies
+	Clock *clustertime.Clock
+	Ticks *ticks.Heard
+}
+
+// Hear takes in what a Server's message says of the time.
+func (t Time) Hear(m Replies) {
+	t.Clock.Observe(m.Clock)
+	t.Ticks.Hear(m.Ticks)
+}
+
 // Replies is a Server's message.
 type Replies struct {
-	Boot    uint64        // the node's run, and its era; see clustertime.Receiver.Run
+	Boot    uint64        // differs for each run of the node's process, and is not zero
+	Local   time.Duration // that run's local time
 	Clock   time.Duration // its reading of cluster time
+	Ticks   ticks.Reading // the latest that it has heard
 	Period  time.Duration // of its rounds; see package pace
 	Entries []byte
 }
 
 // repliesHeaderBytes is fixed, so that the header can be filled in after the entries.
-const repliesHeaderBytes = 24
+const repliesHeaderBytes = 4*8 + ticks.ReadingBytes
 
 func (m Replies) putHeader(message []byte) {
-	wire.Fixed(wire.Fixed(wire.Fixed(message[:0], m.Boot), uint64(m.Clock)), uint64(m.Period))
+	b := wire.Fixed(wire.Fixed(message[:0], m.Boot), uint64(m.Local))
+	m.Ticks.Append(wire.Fixed(wire.Fixed(b, uint64(m.Clock)), uint64(m.Period)))
 }
 
 // ReadReplies decodes a message's header.
 func ReadReplies(message []byte) (m Replies, _ error) {
 	r := wire.Read(message)
-	m.Boot, m.Clock, m.Period = r.Fixed(), time.Duration(r.Fixed()), time.Duration(r.Fixed())
+	m.Boot, m.Local = r.Fixed(), time.Duration(r.Fixed())
+	m.Clock, m.Period, m.Ticks = time.Duration(r.Fixed()), time.Duration(r.Fixed()), ticks.ReadReading(&r)
 	m.Entries = r.Rest()
 	return m, r.Err()
 }

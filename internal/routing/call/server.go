@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/larchkv/larch/internal/base/budget"
-	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -24,10 +23,10 @@ const (
 
 // ServerConfig is what a Server needs.
 type ServerConfig struct {
-	Runtime    sched.Runtime
-	Timestamps clustertime.Receiver
-	Rounds     *pace.Node
-	Host       command.Submitter
+	Runtime sched.Runtime
+	Time    Time
+	Rounds  *pace.Node
+	Host    command.Submitter
 	// Locate completes redirects for ranges of which Host knows nothing. It is router.Router's.
 	Locate func(*command.Request) *keyspace.Descriptor
 	// Permit, if set, lets a request in with command.Done, and keeps it out with any other status.
@@ -150,6 +149,9 @@ func (s *Server) Serve(m *Requests, maxBytes int) error {
 		c := spareCalls.Get().(*command.Call)
 		c.Caller, c.Tag = m.pinned, r.Uint()
 		c.Forward = c.Tag&forwardBit != 0
+		if m.Boot == s.cfg.Time.Boot { // a message can outlive the run for whose clock it was made
+			c.Deadline = m.Deadline
+		}
 		c.Request.Read(&r)
 		if c.Tag&credentialBit != 0 {
 			c.Credential = command.ReadCredential(&r)
@@ -172,7 +174,7 @@ func (s *Server) Serve(m *Requests, maxBytes int) error {
 		return nil
 	}
 	s.cfg.Rounds.Count(len(calls))
-	s.submit(s.cfg.Timestamps.Receive(m.Header, calls), m.pinned)
+	s.submit(calls, m.pinned)
 	return nil
 }
 
@@ -284,7 +286,7 @@ func (s *Server) Flush(send func(message []byte)) Reservation {
 
 	sent := s.sending
 	for _, message := range sent.messages {
-		Replies{Boot: s.cfg.Timestamps.Run(), Clock: s.cfg.Timestamps.Clock.Now(), Period: s.cfg.Rounds.Period()}.putHeader(message)
+		s.header().putHeader(message)
 		send(message)
 	}
 	s.sending = batch{}
@@ -292,6 +294,14 @@ func (s *Server) Flush(send func(message []byte)) Reservation {
 		s.sending.messages = sent.messages[:0]
 	}
 	return sent.Reservation
+}
+
+func (s *Server) header() Replies {
+	t := s.cfg.Time
+	return Replies{
+		Boot: t.Boot, Local: s.cfg.Runtime.Now(), Clock: t.Clock.Now(), Ticks: t.Ticks.Reading(),
+		Period: s.cfg.Rounds.Period(),
+	}
 }
 
 // Sent gives back the memory of replies that have left the process, or never will.

@@ -9,11 +9,8 @@ import (
 	"cmp"
 	"strings"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/larchkv/larch/internal/base/budget"
-	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -28,23 +25,17 @@ const maxWaitingBytes = 1 << 20
 
 // Config is what Links need.
 type Config struct {
-	Self       keyspace.NodeID
-	Runtime    sched.Runtime
-	Workers    sched.Pool // the node's main pool
-	Rounds     *pace.Node
-	Timestamps clustertime.Receiver
-	Network    peer.Network
-	Mux        *peer.Mux
-	Host       command.Submitter // serves the ranges led here
-	Budget     *budget.Budget    // nil means that of an ample node
-	// Meet is told of each run of a node that replies, and again after any long silence, before any write can be sent to it. It may be nil.
-	Meet func(node keyspace.NodeID, boot uint64)
-	// Readings, if set, is told of the clock in each reply.
-	Readings *clustertime.Readings
+	Self    keyspace.NodeID
+	Runtime sched.Runtime
+	Workers sched.Pool // the node's main pool
+	Rounds  *pace.Node
+	Time    call.Time
+	Network peer.Network
+	Mux     *peer.Mux
+	Host    command.Submitter // serves the ranges led here
+	Budget  *budget.Budget    // nil means that of an ample node
 	// Locate is router.Router's; see call.ServerConfig.
 	Locate func(*command.Request) *keyspace.Descriptor
-	// Timestamp, if set, is router.Config's. A client knows little of the nodes' clocks, so this node judges its writes too.
-	Timestamp func(keyspace.NodeID, *keyspace.Descriptor, time.Duration) time.Duration
 	// Router is the node's, for a client's call that must be passed on to a range of which Host knows nothing.
 	Router func([]*command.Call)
 	// Removed reports a node that has left the cluster. Nobody waits for such a node to hear of a revocation, so its clients' calls are refused.
@@ -65,8 +56,6 @@ type link struct {
 	node   keyspace.NodeID
 	client *call.Client
 	server *call.Server
-	boot   atomic.Uint64 // of the last reply
-	metAt  atomic.Int64  // when Meet was last told
 }
 
 // New registers with Mux, so it must be called before the network starts.
@@ -93,29 +82,11 @@ func (l *Links) Send(node keyspace.NodeID, calls []*command.Call) {
 // or through the router if the range has no replica here. Either way, what becomes of it is still the fate of one copy.
 func (l *Links) Submit(calls []*command.Call) {
 	for _, c := range calls {
-		if l.cfg.Timestamp != nil && c.Writes() && !c.System() {
-			given := c.IssuedAt
-			if c.IssuedAt = l.cfg.Timestamp(l.cfg.Self, l.cfg.Locate(&c.Request), given); c.IssuedAt == 0 && given != 0 {
-				c.Caller = undated{c.Caller}
-			}
-		}
 		if c.Forward {
 			c.Caller = onward{l, c.Caller}
 		}
 	}
 	l.cfg.Host.Submit(calls)
-}
-
-// undated stands in for the caller of a write that goes as one of any age.
-type undated struct{ caller command.Caller }
-
-// Answer says why it was refused, or the client would try again until its time was up.
-func (u undated) Answer(c *command.Call) {
-	if c.Status == command.Stale {
-		c.Cause = command.Undated
-	}
-	c.Caller = u.caller
-	c.Caller.Answer(c)
 }
 
 // onward stands in for the caller of a call that has Forward.
@@ -153,9 +124,9 @@ func (l *Links) link(node keyspace.NodeID) *link {
 
 func newLink(cfg *Config, node keyspace.NodeID) *link {
 	k, pool := &link{cfg: cfg, node: node}, &cfg.Budget.Peers
-	k.client = call.NewClient(call.ClientConfig{Runtime: cfg.Runtime, Clock: cfg.Timestamps.Clock, Rounds: new(pace.Ticker), Wake: sched.NewSerial(cfg.Workers, k.ask)})
+	k.client = call.NewClient(call.ClientConfig{Runtime: cfg.Runtime, Rounds: new(pace.Ticker), Wake: sched.NewSerial(cfg.Workers, k.ask)})
 	k.server = call.NewServer(call.ServerConfig{
-		Runtime: cfg.Runtime, Timestamps: cfg.Timestamps, Rounds: cfg.Rounds, Host: cfg.Host, Locate: cfg.Locate, Permit: k.permit,
+		Runtime: cfg.Runtime, Time: cfg.Time, Rounds: cfg.Rounds, Host: cfg.Host, Locate: cfg.Locate, Permit: k.permit,
 		// A node at the end of a slow link leaves half of the pool for the rest.
 		Pool: pool, PoolBytes: pool.Limit() / 2, MaxWaitingBytes: maxWaitingBytes, Wake: sched.NewSerial(cfg.Workers, k.reply),
 	})
@@ -185,7 +156,6 @@ func (k *link) serve(message []byte) error {
 	if err != nil {
 		return err
 	}
-	k.cfg.Timestamps.Clock.Observe(m.Header.Sent)
 	return k.server.Serve(&m, len(m.Entries))
 }
 
@@ -204,16 +174,7 @@ func (k *link) settle(message []byte) error {
 	if err != nil {
 		return err
 	}
-	k.cfg.Timestamps.Clock.Observe(m.Clock)
-	if k.cfg.Readings != nil {
-		k.cfg.Readings.Hear(clustertime.Reading{Node: k.node, Time: m.Clock})
-	}
-	boot, _ := clustertime.SplitRun(m.Boot)
-	if now := k.cfg.Runtime.Now(); k.cfg.Meet != nil && (k.boot.Load() != boot || now > time.Duration(k.metAt.Load())+k.cfg.Timestamps.Window/4) {
-		k.cfg.Meet(k.node, boot)
-		k.boot.Store(boot)
-		k.metAt.Store(int64(now))
-	}
+	k.cfg.Time.Hear(m)
 	calls, err := k.client.Settle(m, make([]*command.Call, 0, 128))
 	for _, c := range calls {
 		unpin(c.Results, len(message))

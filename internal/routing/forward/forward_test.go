@@ -12,8 +12,10 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/forward"
 	"github.com/larchkv/larch/internal/routing/router"
 )
@@ -25,6 +27,7 @@ type node struct {
 	id            keyspace.NodeID
 	mux           peer.Mux
 	clock         *clustertime.Clock
+	ticks         ticks.Heard
 
 	timer   func()
 	tasks   []sched.Task
@@ -47,7 +50,8 @@ func newNode(id keyspace.NodeID) *node {
 	n.clock = clustertime.NewClock(n)
 	n.Links = forward.New(forward.Config{
 		Self: id, Runtime: n, Workers: n, Rounds: pace.NewNode(n, n.clock, pace.DefaultBusyRate),
-		Timestamps: clustertime.Receiver{Boot: n.Random() | 1, Clock: n.clock, Window: time.Minute}, Network: network{n}, Mux: &n.mux, Host: host{n},
+		Time:    call.Time{Boot: n.Random() | 1, Clock: n.clock, Ticks: &n.ticks},
+		Network: network{n}, Mux: &n.mux, Host: host{n},
 		Locate:  func(*command.Request) *keyspace.Descriptor { return known },
 		Removed: func(id keyspace.NodeID) bool { return id == n.removed },
 		Vouch: func(c command.Credential) command.Status {
@@ -124,23 +128,19 @@ func want(t *testing.T, got *[]command.Status, count int, status command.Status)
 	}
 }
 
-// meet has a learn b's time, which costs a write its first copy.
-func meet(t *testing.T, a, b *node) (_, _ *node) {
-	t.Helper()
-	got := a.ask(b.id, 1, "v")
+func TestAReplyBringsTheLeadersTick(t *testing.T) {
+	a, b := newNode(1), newNode(2)
+	b.ticks.Hear(ticks.Founding(time.Hour).Next())
+	a.ask(b.id, 1, "v")
 	a.deliver(t, b)
-	b.deliver(t, a)
-	want(t, got, 1, command.Early)
-	return a, b
-}
-
-func TestAWriteForAnEarlierRunIsTurnedBack(t *testing.T) {
-	a, _ := meet(t, newNode(1), newNode(2))
-	meet(t, a, newNode(2))
+	b.answer()
+	if b.deliver(t, a); a.ticks.Reading() != b.ticks.Reading() {
+		t.Errorf("the asker has heard %+v", a.ticks.Reading())
+	}
 }
 
 func TestCallsThroughARemovedNodeAreRefused(t *testing.T) {
-	a, b := meet(t, newNode(1), newNode(2))
+	a, b := newNode(1), newNode(2)
 	b.removed = a.id
 	got := a.ask(b.id, 1, "v")
 	a.deliver(t, b)
@@ -153,7 +153,7 @@ func TestAForwardedCallIsVouchedForByItsLeader(t *testing.T) {
 	for token, runs := range map[string]bool{"stolen": false, "good": true} {
 		a, b := newNode(1), newNode(2)
 		b.revoked = "stolen"
-		r := router.New(router.Config{Runtime: a, Clock: a.clock, Links: a, Window: time.Hour})
+		r := router.New(router.Config{Runtime: a, Ticks: &a.ticks, Links: a})
 		r.SetNodes([]keyspace.NodeID{b.id})
 		c := &command.Call{Caller: command.CallerFunc(func(*command.Call) {})}
 		c.Key, c.Commands, c.Credential = "k", []command.Command{{Op: command.Exists}}, command.Credential{Record: token, Epoch: 1}
@@ -168,27 +168,20 @@ func TestAForwardedCallIsVouchedForByItsLeader(t *testing.T) {
 	}
 }
 
-func TestAWriteFromALaterTimeIsTurnedBack(t *testing.T) {
-	a, b := meet(t, newNode(1), newNode(2))
-	a.clock.Observe(time.Hour)
-	meet(t, a, b)
-}
-
 func TestABatchTakesOneMessageEachWay(t *testing.T) {
 	a, b := newNode(1), newNode(2)
-	a.clock.Observe(time.Hour)
-	meet(t, a, b)
+	b.clock.Observe(time.Hour)
 	got := a.ask(2, 100, "v")
 	there := a.deliver(t, b)
 	b.answer()
-	if back := b.deliver(t, a); there != 1 || back != 1 || b.clock.Now() != time.Hour {
-		t.Fatalf("%d messages there and %d back, and the server's clock reads %v", there, back, b.clock.Now())
+	if back := b.deliver(t, a); there != 1 || back != 1 || a.clock.Now() != time.Hour {
+		t.Fatalf("%d messages there and %d back, and the asker's clock reads %v", there, back, a.clock.Now())
 	}
 	want(t, got, 100, command.Done)
 }
 
 func TestALargeBatchIsDivided(t *testing.T) {
-	a, b := meet(t, newNode(1), newNode(2))
+	a, b := newNode(1), newNode(2)
 	got := a.ask(2, 20, strings.Repeat("v", command.MaxValueBytes))
 	a.deliver(t, b)
 	b.answer()
@@ -204,7 +197,7 @@ func TestLocalCallsSkipTheNetwork(t *testing.T) {
 }
 
 func TestOnlyAnUnsentCallIsRefused(t *testing.T) {
-	a, b := meet(t, newNode(1), newNode(2))
+	a, b := newNode(1), newNode(2)
 	sent := a.ask(2, 2, "v")
 	a.refuse = true
 	want(t, a.ask(2, 3, "v"), 3, command.Unavailable)
@@ -228,7 +221,6 @@ func TestSilenceEndsInUnknown(t *testing.T) {
 
 func TestRepliesToAnEarlierRunMatchNothing(t *testing.T) {
 	before, after, b := newNode(1), newNode(1), newNode(2)
-	meet(t, before, b)
 	before.ask(2, 1, "v")
 	before.deliver(t, b)
 	got := after.ask(2, 1, "v")
@@ -252,7 +244,7 @@ func TestABareRedirectIsCompleted(t *testing.T) {
 
 func TestLargeRepliesToAPeerWaitForMemory(t *testing.T) {
 	const gets = 500
-	a, b := meet(t, newNode(1), newNode(2))
+	a, b := newNode(1), newNode(2)
 	answered := 0
 	count := command.CallerFunc(func(c *command.Call) {
 		if c.Status == command.Done {
@@ -285,7 +277,7 @@ func TestLargeRepliesToAPeerWaitForMemory(t *testing.T) {
 }
 
 func TestACallIsPassedOnOnlyOnceAndOnlyIfItAsks(t *testing.T) {
-	a, b := meet(t, newNode(1), newNode(2))
+	a, b := newNode(1), newNode(2)
 	redirect := func(n *node, to keyspace.NodeID) {
 		for _, c := range n.hosted {
 			c.Leader = to

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/routing/router"
 )
 
@@ -34,7 +34,7 @@ func (t *tally) Answer(c *command.Call) {
 func TestAnswersThatComeTogetherAreAllTaken(t *testing.T) {
 	rt, links, caller := sched.NewSystem(), &crowd{}, &tally{}
 	rt.Stop()
-	r := router.New(router.Config{Runtime: rt, Clock: clustertime.NewClock(rt), Window: time.Minute, Links: links})
+	r := router.New(router.Config{Runtime: rt, Ticks: new(ticks.Heard), Links: links})
 	r.SetNodes([]keyspace.NodeID{1})
 	const rounds, batch = 200, 50
 	for round := range int64(rounds) {
@@ -72,7 +72,7 @@ func TestCallersDoNotQueueBehindARouterThatIsHeldUp(t *testing.T) {
 	system.Stop()
 	rt := &stuck{Runtime: system, entered: make(chan struct{}), open: make(chan struct{})}
 	rt.now.Store(1)
-	r := router.New(router.Config{Runtime: rt, Clock: clustertime.NewClock(rt), Window: time.Minute, Links: links})
+	r := router.New(router.Config{Runtime: rt, Ticks: new(ticks.Heard), Links: links})
 	r.SetNodes([]keyspace.NodeID{1})
 	start := func() (*command.Call, router.Ticket) {
 		c := &command.Call{Caller: caller}

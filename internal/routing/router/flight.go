@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/multiraft/admission"
 )
 
@@ -42,8 +42,7 @@ var (
 	tooManyCalls = outcome{command.Overloaded, command.Memory, "too many commands are waiting for an answer"}
 	tooLarge     = outcome{command.Overloaded, command.Memory, "large values are being written faster than the node can take them"}
 	closed       = outcome{status: command.Unavailable, reason: "shutting down"}
-	clockUnset   = outcome{status: command.Unavailable, reason: "this node has only just started, and had yet to hear from the others"}
-	ageUnknown   = outcome{status: command.Unavailable, reason: "the node could not tell how old the command was"}
+	heldUp       = outcome{status: command.Unavailable, reason: "the command may have been held up for too long on its way"}
 	unanswered   = outcome{status: command.Unavailable, reason: "no answer came in time"}
 )
 
@@ -54,13 +53,13 @@ type flight struct {
 	timeout time.Duration
 	bytes   int
 	invalid error
+	heard   ticks.Tick // when the call was submitted, however long it then lies in the inbox
 	event   event
 
 	serial   uint64 // counts its uses
 	place    int    // in Router.flights
 	started  time.Duration
 	deadline time.Duration
-	dueAfter time.Duration // how long after it started its call's Deadline was
 
 	attempt *attempt      // kept between copies, to be used again
 	out     bool          // attempt is with the links
@@ -72,7 +71,6 @@ type flight struct {
 	tries   int
 	retries int // after refusals
 	inDoubt bool
-	age     age  // when a copy was last refused as stale
 	resumed bool // its caller was told Unknown before, and waits to hear that no copy can apply
 	// patience is the least that a copy is waited for. It grows with each that is overdue, so that slow work is not repeated ever faster.
 	patience time.Duration
@@ -113,7 +111,7 @@ func (r *Router) newFlight(c *command.Call, timeout time.Duration) *flight {
 		f = new(flight)
 	}
 	f.call, f.timeout, f.event = c, timeout, event{started: f}
-	f.bytes, f.invalid = c.Size(), c.Validate()
+	f.bytes, f.invalid, f.heard = c.Size(), c.Validate(), r.cfg.Ticks.Reading().Now
 	return f
 }
 
@@ -124,7 +122,7 @@ func resumes(c *command.Call) bool {
 
 func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
 	c := f.call
-	bytes, resumed := f.bytes, resumes(c)
+	bytes, heard, resumed := f.bytes, f.heard, resumes(c)
 	if refusal := r.checkStart(f, resumed, quota); refusal.status != command.Done {
 		if resumed && refusal.status != command.Invalid {
 			refusal.status = command.Unknown
@@ -140,15 +138,10 @@ func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
 	}
 	f.patience = time.Duration(f.largeBytes()) * patiencePerByte
 	r.flights, r.bytes = append(r.flights, f), r.bytes+bytes
-	if c.Deadline != 0 {
-		f.dueAfter = c.Deadline - r.cfg.Clock.Now()
-	}
 	if c.Writes() && c.Token == (command.Token{}) {
 		r.token.Serial++
 		c.Token = r.token
-		if c.IssuedAt == 0 {
-			c.IssuedAt = r.cfg.Clock.Now()
-		}
+		c.Stamp = cmp.Or(c.Stamp, heard)
 	}
 	r.dispatch(w, f)
 	r.tickBy(w, now+watchPeriod)
@@ -164,10 +157,6 @@ func (r *Router) checkStart(f *flight, resumed bool, quota *admission.Quota) out
 	case len(r.flights) >= r.cfg.MaxCalls || r.bytes+f.bytes > r.cfg.MaxBytes:
 		return tooManyCalls
 	case resumed || c.System():
-	case c.Writes() && (r.cfg.AwaitTime || c.IssuedAt != 0 && c.IssuedAt < r.earliest):
-		return clockUnset
-	case c.Writes() && c.IssuedAt != 0 && r.cfg.Clock.Now()-c.IssuedAt > r.cfg.Window:
-		return ageUnknown // no range would take it, and once sent it might end Unknown
 	case !c.WaitOnOverload && !quota.Take(c):
 		return overloaded
 	}
@@ -184,7 +173,7 @@ func (r *Router) retire(f *flight) {
 // dispatch sends f's next copy, or has it wait if there is nobody to ask just now.
 func (r *Router) dispatch(w *work, f *flight) {
 	to := r.table.find(&f.call.Request)
-	if r.cfg.Clock.InDoubt(f.call.IssuedAt) && f.call.Writes() && !f.call.System() || to != nil && !to.admits(r.now(w)) {
+	if to != nil && !to.admits(r.now(w)) {
 		r.awaitLeader(w, f)
 		return
 	}
@@ -205,8 +194,7 @@ func (r *Router) dispatch(w *work, f *flight) {
 	a := f.attempt
 	commands := append(a.Commands[:0], f.call.Commands...)
 	a.Request, a.Reply = f.call.Request, command.Reply{Results: a.Results[:0]}
-	a.Commands, a.Resent, a.Deadline = commands, f.inDoubt, r.deadlineOf(w, f)
-	a.IssuedAt = r.timestamp(n, to, f.call) // a copy of any age still goes, since its answer brings the node's clock
+	a.Commands, a.Resent, a.Deadline = commands, f.inDoubt, f.call.Deadline
 	a.Forward = f.forward && n.id == f.hint || r.goesRound(n, to)
 	a.flight, a.node, a.target, a.sent, a.waitsFrom = f, n, to, r.now(w), r.now(w)
 	a.ahead, a.large = n.window.open, f.largeBytes()
@@ -215,24 +203,6 @@ func (r *Router) dispatch(w *work, f *flight) {
 	f.tries++
 	n.ask(a.sent)
 	w.send(n.id, &a.Call)
-}
-
-func (r *Router) timestamp(n *node, to *target, c *command.Call) time.Duration {
-	if r.cfg.Timestamp == nil || !c.Writes() || c.System() {
-		return c.IssuedAt
-	}
-	if to == nil {
-		return r.cfg.Timestamp(n.id, nil, c.IssuedAt)
-	}
-	return r.cfg.Timestamp(n.id, to.Descriptor, c.IssuedAt)
-}
-
-// deadlineOf returns the Deadline for f's next copy. Its caller waits no less because cluster time has leapt.
-func (r *Router) deadlineOf(w *work, f *flight) time.Duration {
-	if f.call.Deadline == 0 || !r.cfg.Clock.LeaptSince(f.call.Deadline-f.dueAfter) {
-		return f.call.Deadline
-	}
-	return r.cfg.Clock.Now() + f.started + f.dueAfter - r.now(w)
 }
 
 func (r *Router) choose(w *work, f *flight, to *target) *node {
@@ -250,7 +220,7 @@ func (r *Router) choose(w *work, f *flight, to *target) *node {
 			to.passOver(to.leader)
 		}
 	}
-	return r.anyNode(w)
+	return r.anyNode(w, to)
 }
 
 // Answer takes the reply to a copy.
@@ -279,7 +249,7 @@ func (r *Router) take(w *work, a *attempt) {
 		a.node.avoided = true
 	} else {
 		a.node.avoided, a.node.heard, a.node.owes = false, r.now(w), false
-		if a.PastDeadline(r.cfg.Clock) {
+		if a.PastDeadline(r.cfg.Runtime) {
 			a.node.window.noteWasted(r.now(w))
 		}
 		a.node.window.noteAnswer(r.now(w), a.sent, a.ahead)
@@ -318,7 +288,7 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 		f.call.Results = append(f.call.Results[:0], a.Results...)
 		r.complete(w, f, outcome{status: command.Done})
 	case command.Stale:
-		r.judgeStale(w, f, a)
+		r.judgeStale(w, f)
 	case command.Invalid:
 		r.complete(w, f, outcomeOf(a))
 	case command.Unauthenticated:
@@ -336,9 +306,6 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 		} else {
 			r.giveUp(w, f)
 		}
-	case command.Early:
-		f.refusal = ageUnknown
-		r.retry(w, f, nil)
 	default:
 		f.inDoubt = f.inDoubt || a.Status == command.Unknown && a.Writes()
 		f.refusal = outcome{command.Unavailable, a.Cause, a.Reason}
@@ -390,47 +357,18 @@ func (r *Router) secondOpinion(w *work, f *flight, to *target) (next keyspace.No
 	return next
 }
 
-// age is how a write stands to the id window, as far as its router can tell.
-type age uint8
-
-const (
-	young age = iota
-	// perhapsOld is a write whose timestamp is older than the window, but may have been too early: given by a clock that
-	// was behind, or by an API that allowed for a wait.
-	perhapsOld
-	old // the router has itself held it for that long
-)
-
-func (r *Router) ageOf(w *work, f *flight) age {
-	lasts := r.cfg.Window
-	if f.inDoubt { // a refusal speaks for one copy, and the range may take another for this much longer
-		lasts += clustertime.RangeLag
-	}
-	switch issuedAt := f.call.IssuedAt; {
-	case r.cfg.Clock.Now()-issuedAt < lasts:
-		return young
-	case r.cfg.Clock.LeaptSince(issuedAt) || r.now(w)-f.started < r.cfg.Window:
-		return perhapsOld
-	}
-	return old
-}
-
-// judgeStale deals with a copy that was refused for its age. A link may have made it look older than the call is.
-func (r *Router) judgeStale(w *work, f *flight, a *attempt) {
-	whenSent := f.age
-	f.age = r.ageOf(w, f)
-	f.refusal = ageUnknown
-	switch {
-	case f.age == young && (a.IssuedAt == 0 || a.Cause == command.Undated) && !f.resumed: // no later copy would do better
-		r.giveUp(w, f)
-	case f.age == young, f.resumed && whenSent == young:
-		// Only a copy that was sent after the window takes the range's time past the timestamps of all the others.
-		r.retry(w, f, nil)
-	case f.age == old && !f.call.Forward, f.resumed:
+// judgeStale deals with a copy whose stamp was below the horizon, after which no copy can apply.
+//
+// The call itself may be new, since a process that has been away stamps with an old tick. Its caller is then free to
+// retry, unless we have ourselves held the call for the id window. A caller that has resumed it only waits for this news.
+func (r *Router) judgeStale(w *work, f *flight) {
+	heldForWindow := !f.call.Forward && r.now(w)-f.started >= r.cfg.Ticks.Reading().Window
+	if heldForWindow || f.resumed {
 		r.complete(w, f, outcome{status: command.Stale})
-	default:
-		r.giveUp(w, f) // we may neither give it a new timestamp nor forbid the caller to retry
+		return
 	}
+	f.refusal = heldUp
+	r.giveUp(w, f)
 }
 
 // redirect learns what it can from a node that did not serve a copy, and
@@ -526,7 +464,7 @@ func (r *Router) complete(w *work, f *flight, end outcome) {
 	c := f.call
 	c.Resent = end.status == command.Unknown
 	if !c.Resent {
-		c.Token, c.IssuedAt = command.Token{}, 0
+		c.Token, c.Stamp = command.Token{}, 0
 	}
 	w.finish(c, end)
 

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -111,14 +112,17 @@ func (r *Router) usable(w *work, id keyspace.NodeID) *node {
 	return nil
 }
 
-func (r *Router) anyNode(w *work) *node {
+// anyNode draws a usable node. It prefers one that is no known member of the range, since those are asked anyway.
+func (r *Router) anyNode(w *work, to *target) (member *node) {
 	all, first := r.nodes.all, r.cfg.Runtime.Random()>>1
 	for i := range uint64(len(all)) {
-		if n := r.usable(w, all[(first+i)%uint64(len(all))]); n != nil {
+		n := r.usable(w, all[(first+i)%uint64(len(all))])
+		if n != nil && (to == nil || !to.has(n.id)) {
 			return n
 		}
+		member = cmp.Or(member, n)
 	}
-	return nil
+	return member
 }
 
 // wayRound returns a node that could pass f on and is not jammed, or nil. Each try begins with another.

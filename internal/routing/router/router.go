@@ -3,7 +3,7 @@
 // One Router serves the Go client, a node's own APIs and the simulator, so the
 // rules that make our retries safe exist once:
 //
-//   - Every copy of a write has the same Token, and no later IssuedAt than the write, which Links must carry by package clustertime.
+//   - Every copy of a write has the same Token and the same Stamp. A write that is refused is never stamped again.
 //   - A copy that was not definitely refused is in doubt. Later copies say so,
 //     and the call can then end only Done, Stale or Unknown.
 //
@@ -17,10 +17,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/multiraft/admission"
 )
 
@@ -31,11 +31,7 @@ const (
 	DefaultMaxBytes = 256 << 20
 )
 
-const (
-	never = time.Duration(math.MaxInt64)
-	// harmlessLag is how far behind a clock may be, and still be well within any id window.
-	harmlessLag = 500 * time.Millisecond
-)
+const never = time.Duration(math.MaxInt64)
 
 // Links carries calls to nodes.
 type Links interface {
@@ -59,15 +55,8 @@ func Lost(c *command.Call) { c.Fail(command.Unknown, command.Unreachable) }
 // Config is what a Router needs. Zero limits stand for the defaults.
 type Config struct {
 	Runtime sched.Runtime
-	Clock   *clustertime.Clock // timestamps writes; it must have heard cluster time by the first
-	Window  time.Duration      // the id window; see also SetWindow
+	Ticks   *ticks.Heard // stamps the writes that have no stamp
 	Links   Links
-	// AwaitTime has users' writes refused until TimeHeard. A node that has just started may be any amount behind
-	// the cluster's time, and what it timestamped then would be taken for a command that had been held up.
-	AwaitTime bool
-	// Timestamp, if set, returns that of a write's copy for a node and a range, which is nil if it is unknown. It is
-	// earlier than the write's if their clocks were behind, and zero if they cannot be trusted to tell its age.
-	Timestamp func(node keyspace.NodeID, d *keyspace.Descriptor, issuedAt time.Duration) time.Duration
 
 	Timeout time.Duration // how long Submit keeps trying
 	// Beyond this many unfinished calls, or bytes in them, new ones end Overloaded.
@@ -88,8 +77,6 @@ type Router struct {
 	bytes     int                   // in them
 	admission *admission.Controller // nil in a client
 	closed    bool
-	// earliest is the first timestamp that the clock is known to have given rightly.
-	earliest time.Duration
 
 	ticking bool
 	tickAt  time.Duration // if ticking: when the next tick is due
@@ -100,7 +87,7 @@ func New(cfg Config) *Router {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.MaxCalls = cmp.Or(cfg.MaxCalls, DefaultMaxCalls)
 	cfg.MaxBytes = cmp.Or(cfg.MaxBytes, DefaultMaxBytes)
-	return &Router{cfg: cfg, token: command.Token{Sender: cfg.Runtime.Random() | 1}, earliest: -never}
+	return &Router{cfg: cfg, token: command.Token{Sender: cfg.Runtime.Random() | 1}}
 }
 
 // SetNodes says whom to ask about a key whose range is unknown or out of reach.
@@ -110,34 +97,11 @@ func (r *Router) SetNodes(ids []keyspace.NodeID) {
 	r.nodes.all = append(r.nodes.all[:0], ids...)
 }
 
-// SetWindow says what the id window is, for a Router that was made before that was known.
-func (r *Router) SetWindow(window time.Duration) {
-	r.mu.Lock()
-	defer r.unlock()
-	r.cfg.Window = window
-}
-
 // SetAdmission has a node's Router refuse new calls while the node is overloaded, be it only by routing them.
 func (r *Router) SetAdmission(c *admission.Controller) {
 	r.mu.Lock()
 	defer r.unlock()
 	r.admission = c
-}
-
-// TimeHeard ends AwaitTime, except for writes that were timestamped long before now.
-func (r *Router) TimeHeard() {
-	r.mu.Lock()
-	defer r.unlock()
-	if r.cfg.AwaitTime {
-		r.cfg.AwaitTime, r.earliest = false, r.cfg.Clock.Now()-harmlessLag
-	}
-}
-
-// KnowsTime reports whether the Router's clock is fit to timestamp writes.
-func (r *Router) KnowsTime() bool {
-	r.mu.Lock()
-	defer r.unlock()
-	return !r.cfg.AwaitTime
 }
 
 // Learn takes in a range, the directory's included, for those keys of which nothing newer is known.
@@ -157,11 +121,11 @@ func (r *Router) Locate(q *command.Request) *keyspace.Descriptor {
 	return nil
 }
 
-// Submit finishes each call within about its Timeout, or the Config's, and never as Redirect
-// or Early. A Scan or Holds yields one page; see Listing.
+// Submit finishes each call within about its Timeout, or the Config's, and never as Redirect.
+// A Scan or Holds yields one page; see Listing.
 //
-// A write is timestamped now, unless its caller has set IssuedAt to an earlier moment.
-// If it ends Unknown it is handed back with its Token, IssuedAt and Resent set, and
+// A write is stamped with the latest tick that has been heard, unless its caller has stamped it.
+// If it ends Unknown it is handed back with its Token, Stamp and Resent set, and
 // otherwise with them cleared. Submitting it again as it is therefore
 // carries on where it stopped, and cannot apply it twice.
 //

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/routing/router"
 )
 
@@ -20,7 +20,7 @@ import (
 type world struct {
 	*router.Router
 	sched.Runtime // for what a router does not use
-	clock         *clustertime.Clock
+	ticks         ticks.Heard
 	now           time.Duration
 	timers        []timer
 	random        *rand.Rand
@@ -42,9 +42,8 @@ type sent struct {
 
 func newWorld(cfg router.Config, serve func(keyspace.NodeID, *command.Call)) *world {
 	w := &world{random: rand.New(rand.NewPCG(1, 2)), serve: serve}
-	w.clock = clustertime.NewClock(w)
-	w.clock.Observe(time.Hour)
-	cfg.Runtime, cfg.Clock, cfg.Links = w, w.clock, w
+	w.ticks.Hear(ticks.Founding(time.Hour))
+	cfg.Runtime, cfg.Ticks, cfg.Links = w, &w.ticks, w
 	w.Router = router.New(cfg)
 	w.SetNodes([]keyspace.NodeID{1, 2, 3})
 	w.Learn(span(2, 1, "", "", 1, 2, 3))
@@ -296,27 +295,6 @@ func TestTheLongestTimeoutDoesNotOverflow(t *testing.T) {
 	o.want(t, command.Done)
 }
 
-func TestALeapOfClusterTimeTakesNothingFromADeadline(t *testing.T) {
-	var w *world
-	var left time.Duration
-	w = newWorld(router.Config{}, func(_ keyspace.NodeID, c *command.Call) {
-		if len(w.copies) == 1 {
-			w.clock.Leap(time.Minute)
-			c.Finish(command.Early)
-			return
-		}
-		left = c.Deadline - w.clock.Now()
-		done(c)
-	})
-	o := w.call("a", command.Incr)
-	o.Deadline = w.clock.Now() + time.Second
-	w.Submit([]*command.Call{&o.Call})
-	o.want(t, command.Done)
-	if left != time.Second {
-		t.Errorf("of a second, %v was left", left)
-	}
-}
-
 func TestACallKeepsToItsOwnTimeout(t *testing.T) {
 	w := newWorld(router.Config{}, script(command.Unavailable))
 	o := w.call("a", command.Incr)
@@ -334,16 +312,14 @@ func TestOutcomes(t *testing.T) {
 		want    command.Status
 	}{
 		{command.Incr, statuses{command.Redirect}, command.Unavailable},
-		{command.Incr, statuses{command.Early}, command.Unavailable},
 		{command.Incr, statuses{command.Overloaded}, command.Overloaded},
 		{command.Incr, statuses{command.DiskFull}, command.DiskFull},
 		{command.Incr, statuses{command.Forbidden, command.Done}, command.Forbidden},
-		{command.Incr, statuses{command.Stale, command.Done}, command.Stale},
+		{command.Incr, statuses{command.Stale, command.Done}, command.Unavailable},
 		{command.Incr, statuses{command.Unknown, command.Unavailable, command.Done}, command.Done},
-		{command.Incr, statuses{command.Unknown, command.Stale}, command.Stale},
+		{command.Incr, statuses{command.Unknown, command.Stale}, command.Unknown},
 		{command.Incr, statuses{command.Unknown, command.Unavailable}, command.Unknown},
 		{command.Incr, statuses{command.Unknown, command.Overloaded}, command.Unknown},
-		{command.Incr, statuses{command.Unknown, command.Early}, command.Unknown},
 		{command.Incr, statuses{command.Unknown, command.Unauthenticated}, command.Unknown},
 		{command.Get, statuses{command.Unknown}, command.Unavailable},
 	} {
@@ -360,9 +336,10 @@ func TestOutcomes(t *testing.T) {
 	}
 }
 
-func TestCopiesShareTokenAndTimestampAndSayWhenResent(t *testing.T) {
-	w := newWorld(router.Config{}, script(command.Redirect, command.Unknown, command.Early, command.Unavailable))
+func TestCopiesShareTokenAndStampAndSayWhenResent(t *testing.T) {
+	w := newWorld(router.Config{}, script(command.Redirect, command.Unknown, command.Unavailable))
 	o := w.submit("a", command.Incr)
+	w.ticks.Hear(w.ticks.Reading().Next())
 	w.pass(2 * router.DefaultTimeout)
 	o.want(t, command.Unknown)
 
@@ -372,78 +349,48 @@ func TestCopiesShareTokenAndTimestampAndSayWhenResent(t *testing.T) {
 	o.want(t, command.Done)
 	first := w.copies[0]
 	for i, c := range w.copies {
-		if c.Token != first.Token || c.IssuedAt != time.Hour || c.Resent != (i > 1) {
+		if c.Token != first.Token || c.Stamp != ticks.First || c.Resent != (i > 1) {
 			t.Fatalf("copy %d is %+v; the first was %+v", i, c, first)
 		}
 	}
 	w.Submit([]*command.Call{&o.Call})
-	if again := w.copies[len(w.copies)-1]; again.Token == first.Token || again.Resent || again.IssuedAt != w.clock.Now() {
+	if again := w.copies[len(w.copies)-1]; again.Token == first.Token || again.Resent || again.Stamp != w.ticks.Reading().Now {
 		t.Fatalf("a call used again after its answer went out as %+v", again)
 	}
 }
 
-// An API whose process has stood still moves timestamps back, by more than a command may have waited.
-func TestACallThatWasTimestampedEarlyIsNotCalledStale(t *testing.T) {
-	const window = 2 * time.Second
-	w := newWorld(router.Config{Window: window}, script(command.Stale))
-	o := w.call("a", command.Incr)
-	o.IssuedAt = w.clock.Now()
-	w.pass(window / 2)
-	w.Submit([]*command.Call{&o.Call})
-	w.pass(window)
-	o.want(t, command.Unavailable)
-}
-
-func TestStaleIsBelievedOnlyOnceTheWindowHasPassed(t *testing.T) {
-	const window = 2 * time.Second
-	for _, resumed := range []bool{false, true} {
-		w := newWorld(router.Config{Window: window}, script(command.Stale))
-		o := w.call("a", command.Incr)
-		if resumed {
-			o.Token, o.IssuedAt, o.Resent = command.Token{Sender: 1, Serial: 1}, w.clock.Now(), true
-		}
-		w.Submit([]*command.Call{&o.Call})
-		w.pass(window - time.Millisecond)
-		if o.answers != 0 {
-			t.Fatalf("within its window the call ended %v", o.Status)
-		}
-		w.pass(time.Second)
-		o.want(t, command.Stale)
-	}
-}
-
-// A range refuses a copy without a timestamp whatever its own time is. That may be behind, and still take an earlier copy.
-func TestAWriteInDoubtIsNotSettledWhileItsRangeWouldTakeAnEarlierCopy(t *testing.T) {
-	const window = 2 * time.Second
+// The refusal brings a later tick, but the call may have been held up before it was stamped, or since.
+func TestARefusedWriteIsNeitherStampedAgainNorCalledStale(t *testing.T) {
 	var w *world
-	var horizon time.Duration
-	outOfStep := func(keyspace.NodeID, *keyspace.Descriptor, time.Duration) time.Duration { return 0 }
-	w = newWorld(router.Config{Window: window, Timestamp: outOfStep}, func(_ keyspace.NodeID, c *command.Call) {
-		horizon = w.clock.Now() - (clustertime.RangeLag - 1) - window
+	w = newWorld(router.Config{}, func(_ keyspace.NodeID, c *command.Call) {
+		w.ticks.Hear(w.ticks.Reading().Next())
 		c.Finish(command.Stale)
 	})
-	o, first := w.call("a", command.Set), w.clock.Now()
-	o.Token, o.IssuedAt, o.Resent = command.Token{Sender: 1, Serial: 1}, first, true
-	w.Submit([]*command.Call{&o.Call})
-	w.pass(2 * window)
-	o.want(t, command.Stale)
-	if first >= horizon {
-		t.Errorf("the write was settled %v before its range would refuse the first copy", first-horizon)
+	o := w.submit("a", command.Incr)
+	w.pass(router.DefaultTimeout)
+	o.want(t, command.Unavailable)
+	if len(w.copies) != 1 {
+		t.Errorf("it was sent as %+v", w.copies)
 	}
 }
 
-func TestNoWriteIsTimestampedByAClockThatHasNotBeenSet(t *testing.T) {
-	w := newWorld(router.Config{AwaitTime: true}, func(_ keyspace.NodeID, c *command.Call) { done(c) })
-	w.submit("a", command.Incr).want(t, command.Unavailable)
-	w.submit("a", command.Get).want(t, command.Done)
+func TestStaleIsForAWriteThatWasHeldForTheWindowOrHasBeenResumed(t *testing.T) {
+	const window = 2 * time.Second
+	for held, want := range map[time.Duration]command.Status{window * 9 / 10: command.Unavailable, window: command.Stale} {
+		w := newWorld(router.Config{}, script(command.Unavailable))
+		w.ticks.Hear(w.ticks.Reading().WithWindow(window))
+		o := w.submit("a", command.Incr)
+		w.pass(held)
+		w.serve = script(command.Stale)
+		w.pass(time.Second)
+		o.want(t, want)
 
-	queued := w.call("a", command.Incr)
-	queued.IssuedAt = w.clock.Now()
-	w.clock.Observe(2 * time.Hour)
-	w.TimeHeard()
-	w.Submit([]*command.Call{&queued.Call})
-	queued.want(t, command.Unavailable)
-	w.submit("a", command.Incr).want(t, command.Done)
+		resumed := w.call("a", command.Incr)
+		resumed.Token, resumed.Stamp, resumed.Resent = command.Token{Sender: 1, Serial: 1}, ticks.First, true
+		w.Submit([]*command.Call{&resumed.Call})
+		w.pass(time.Second)
+		resumed.want(t, command.Stale)
+	}
 }
 
 func TestAFrozenNodeIsPaidForOnce(t *testing.T) {
@@ -610,27 +557,12 @@ func TestGather(t *testing.T) {
 	}
 }
 
-func TestAWriteTimestampedByAClockThatWasBehindMayBeRetried(t *testing.T) {
-	var w *world
-	w = newWorld(router.Config{}, func(_ keyspace.NodeID, c *command.Call) {
-		w.clock.Observe(2 * time.Hour)
-		c.Finish(command.Stale)
-	})
-	call := &command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.Del}}}}
-	call.Caller = command.CallerFunc(func(*command.Call) {})
-	w.Submit([]*command.Call{call})
-	if call.Status != command.Unavailable || len(w.copies) != 1 {
-		t.Errorf("ended %v after %d copies, want a retryable refusal after one", call.Status, len(w.copies))
-	}
-}
-
-func TestAResumedWriteLearnsThatItIsStaleAfterALeap(t *testing.T) {
+func TestAResumedWriteLearnsThatItIsStale(t *testing.T) {
 	w := newWorld(router.Config{}, func(keyspace.NodeID, *command.Call) {})
 	o := w.call("a", command.Incr)
 	w.Cancel(w.Start(&o.Call, time.Minute))
 	o.want(t, command.Unknown)
 
-	w.clock.Observe(2 * time.Hour)
 	o.answers, w.serve = 0, script(command.Stale)
 	w.Submit([]*command.Call{&o.Call})
 	o.want(t, command.Stale) // or the Redis port would resubmit it for ever

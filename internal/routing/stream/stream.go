@@ -1,7 +1,7 @@
 // Package stream is what the Go client and a node say to each other on a connection of their own.
 //
 // The client sends Magic, starts TLS if the cluster uses it, and sends a Hello. The node answers with a
-// Welcome. From then on they exchange the messages of package call. The node's comes first, and brings its clock.
+// Welcome. From then on they exchange the messages of package call. The node's comes first, and brings the time.
 //
 // Each message is four bytes of length, and a body. What is decoded lies in the
 // body, which is never used again. There is no flow control but TCP's.
@@ -22,7 +22,7 @@ import (
 
 const (
 	// Magic begins with transport.StreamPrefix. Its number is the version of this format.
-	Magic = "stream4\n"
+	Magic = "stream5\n"
 
 	maxGreetingBytes = 4 << 10
 	lengthBytes      = 4

@@ -151,7 +151,7 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 		return nil, err
 	}
 	fleet := m.Directory.Fleet()
-	reply := &adminpb.DirectoryReply{Cluster: m.Cluster, Replicas: uint32(fleet.Replicas), IdWindowNs: int64(m.Timestamps.Window)}
+	reply := &adminpb.DirectoryReply{Cluster: m.Cluster, Replicas: uint32(fleet.Replicas), IdWindowNs: int64(m.Ticks.Reading().Window)}
 	reply.Node, reply.Version = uint32(m.Node), m.Directory.Version()
 	reply.Shunned = map[uint32]uint64{}
 	for node, incarnation := range m.Directory.Shunned() {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
 	grpcproto "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/keepalive"
@@ -19,7 +20,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
-	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -52,15 +52,15 @@ const (
 
 // Node is the parts of a member of a cluster that the APIs use.
 type Node struct {
-	Cluster    uint64
-	ID         keyspace.NodeID
-	Host       command.Submitter
-	Runtime    sched.Runtime
-	Rounds     *pace.Node
-	Router     *router.Router
-	Directory  *directory.Cache
-	Timestamps clustertime.Receiver
-	Apart      func() map[keyspace.NodeID]time.Duration // see core.Member.Apart
+	Cluster   uint64
+	ID        keyspace.NodeID
+	Host      command.Submitter
+	Runtime   sched.Runtime
+	Rounds    *pace.Node
+	Router    *router.Router
+	Directory *directory.Cache
+	Time      call.Time
+	HasNews   func() bool // see core.Member.HasNews
 }
 
 // Permit judges one request: command.Done lets it in, and any other
@@ -148,7 +148,10 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 	if err != nil {
 		return nil, err
 	}
-	if !a.Router.KnowsTime() { // a new client would take this node's time, and timestamp its writes wrongly
+	if isOldClient(in) {
+		return nil, status.Error(codes.Unauthenticated, oldClientAdvice)
+	}
+	if !a.HasNews() { // a new client would stamp its writes with an old tick, and have them refused
 		return nil, failure(command.Unavailable, "this node has not heard from the others since it started")
 	}
 	records, through := a.Directory.Changes(in.GetSince(), smallBytes)
@@ -160,22 +163,23 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 		defer callOf(ctx).keep(page)
 		records, through = a.Directory.Changes(in.GetSince(), topologyPageBytes)
 	}
+	heard := a.Time.Ticks.Reading()
 	out := &larchpb.TopologyResponse{
 		Version:       max(through, in.GetSince()),
 		More:          through > in.GetSince() && through < a.Directory.Version(),
 		Cluster:       a.Cluster,
-		ClusterTimeNs: int64(a.Timestamps.Clock.Now()), Era: a.Timestamps.Clock.Era(),
-		IdWindowNs: int64(a.Timestamps.Window),
+		ClusterTimeNs: int64(a.Time.Clock.Now()),
+		IdWindowNs:    int64(heard.Window),
+		Ticks:         heard.Append(nil),
 	}
 	// A caller that knows of a later generation must not hear what was given up. One that only asks who we are gives the highest version.
 	givenUp := in.GetSince() < math.MaxInt64 && keyspace.GenerationOf(in.GetSince()) > keyspace.GenerationOf(a.Directory.Version())
 	if !out.More && !givenUp {
-		apart := a.Apart()
 		// A node that has just been bootstrapped, or has just moved, is known before its record has a version.
 		for _, n := range a.Directory.Fleet().Nodes {
 			addr, epoch := a.Directory.Address(n.ID)
 			out.Nodes = append(out.Nodes, &larchpb.Node{
-				Id: uint32(n.ID), Address: addr, AddressEpoch: epoch, Removed: n.State == directory.Removed, ApartNs: int64(apart[n.ID]),
+				Id: uint32(n.ID), Address: addr, AddressEpoch: epoch, Removed: n.State == directory.Removed,
 			})
 		}
 	}

@@ -23,9 +23,11 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/transport"
+	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/server/clientapi"
 	"github.com/larchkv/larch/internal/server/reactor"
@@ -55,12 +57,11 @@ func answer(c *command.Call, res command.Result) {
 func newNode(t *testing.T, h host) *clientapi.Node {
 	rt := sched.NewSystem()
 	t.Cleanup(rt.Stop)
-	n := &clientapi.Node{Host: h, Directory: directory.NewCache(), Timestamps: clustertime.Receiver{Clock: clustertime.NewClock(rt), Window: time.Hour}}
-	n.Runtime, n.Apart = rt, func() map[keyspace.NodeID]time.Duration { return nil }
-	n.Rounds = pace.NewNode(rt, n.Timestamps.Clock, pace.DefaultBusyRate)
-	n.Timestamps.Clock.Observe(time.Hour)
-
-	n.Router = router.New(router.Config{Runtime: rt, Clock: n.Timestamps.Clock, Links: h})
+	n := &clientapi.Node{Host: h, Directory: directory.NewCache(), Runtime: rt, HasNews: func() bool { return true }}
+	// With no id window, the router passes on any refusal of a stamp as Stale.
+	n.Time = call.Time{Boot: 1, Clock: clustertime.NewClock(rt), Ticks: ticks.NewHeard(ticks.Founding(0))}
+	n.Rounds = pace.NewNode(rt, n.Time.Clock, pace.DefaultBusyRate)
+	n.Router = router.New(router.Config{Runtime: rt, Ticks: n.Time.Ticks, Links: h})
 	n.Router.SetNodes([]keyspace.NodeID{1})
 	return n
 }

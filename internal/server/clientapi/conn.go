@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/larchkv/larch/internal/base/budget"
-	"github.com/larchkv/larch/internal/network/pauseguard"
+	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/slowclient"
 )
@@ -49,7 +49,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: raw, input: pauseguard.InputOf(raw), strangers: &l.strangers, turnstile: l.turnstile, account: l.budget.Calls.Open(allowanceBytes), calls: map[uint32]*grpcCall{}}
+	c := &conn{Conn: raw, gate: gate.Of(raw), strangers: &l.strangers, turnstile: l.turnstile, account: l.budget.Calls.Open(allowanceBytes), calls: map[uint32]*grpcCall{}}
 	c.requests, c.replies = newQuota(&l.budget.Requests), newQuota(&l.budget.Replies)
 	c.unwatch = l.stalls.Watch(raw, c.look, func() { raw.Close() })
 	return c, nil
@@ -58,7 +58,7 @@ func (l *listener) Accept() (net.Conn, error) {
 // conn is a gRPC connection, and the memory that its calls hold.
 type conn struct {
 	net.Conn
-	input             *pauseguard.Input
+	gate              *gate.Gate
 	unwatch           func()
 	requests, replies quota
 	sizes
@@ -167,6 +167,9 @@ func (c *conn) dataOut(stream uint32, p []byte) {
 func (c *conn) look() (stall slowclient.Stall, moved uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.gate.Drained() {
+		c.Conn.Close()
+	}
 	if len(c.calls) == 0 && (c.latest == 0 || c.unknown || c.caller.Revoked()) {
 		return slowclient.Unwelcome, c.moved
 	}

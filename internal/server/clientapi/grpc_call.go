@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"strings"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
@@ -15,7 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/network/pauseguard"
+	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/network/transport"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/auth"
@@ -52,10 +52,10 @@ type grpcCall struct {
 	size     int
 	received int // bytes
 	prefix   [prefixBytes]byte
-	filled   int           // of prefix
-	left     int           // of the latest message
-	finished bool          // the client has ended them, which gRPC waits for even after a whole one
-	sent     time.Duration // the earliest cluster time at which its headers can have been sent
+	filled   int        // of prefix
+	left     int        // of the latest message
+	finished bool       // the client has ended them, which gRPC waits for even after a whole one
+	stamp    ticks.Tick // of its headers
 
 	// Replies.
 	queued, written int // bytes given to gRPC, and bytes that it has sent
@@ -64,11 +64,8 @@ type grpcCall struct {
 	idleLooks int
 }
 
-// These begin the names of the methods whose writes are timestamped, and of those whose changes are not.
-var (
-	dataService   = "/" + larchpb.Larch_ServiceDesc.ServiceName + "/"
-	adminServices = "/" + strings.TrimSuffix(adminpb.Admin_ServiceDesc.ServiceName, "Admin") // and Membership
-)
+// adminServices begins the names of the methods by which operators, and other nodes, change the cluster.
+var adminServices = "/" + strings.TrimSuffix(adminpb.Admin_ServiceDesc.ServiceName, "Admin")
 
 type callKey struct{}
 
@@ -79,11 +76,9 @@ func callOf(ctx context.Context) *grpcCall { return ctx.Value(callKey{}).(*grpcC
 func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 	return func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
 		c := connOf(ctx)
-		if strings.HasPrefix(info.FullMethodName, dataService) {
-			c.input.NoteCommand()
-		} else if strings.HasPrefix(info.FullMethodName, adminServices) && c.input.EndSparing() { // an operator's call has no timestamp
+		if strings.HasPrefix(info.FullMethodName, adminServices) && c.gate.Frozen() { // its operator has long given up
 			c.Conn.Close()
-			return ctx, status.Error(codes.Unavailable, pauseguard.ErrPaused.Error())
+			return ctx, status.Error(codes.Unavailable, gate.FrozenReason)
 		}
 		if guard != nil {
 			ctx, err = guard(ctx, info)
@@ -97,7 +92,7 @@ func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 			}
 		}
 		k, window := &grpcCall{conn: c, bytes: callBytes, window: smallBytes, size: unknownSize, begun: make(chan struct{})}, smallBytes
-		k.sent = c.input.Sent()
+		k.stamp = c.gate.Stamp()
 		switch info.FullMethodName { // any valid request must fit
 		case larchpb.Larch_Set_FullMethodName, larchpb.Larch_StockGetMany_FullMethodName,
 			larchpb.Larch_StockAdjust_FullMethodName, larchpb.Larch_CartReserve_FullMethodName,

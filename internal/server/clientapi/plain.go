@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/routing/router"
 	larchpb "github.com/larchkv/larch/proto"
 )
@@ -30,7 +31,10 @@ func (s *service) run(ctx context.Context, key []byte, cmd command.Command) (com
 		return a.read(ctx, c)
 	}
 	if c.Writes() {
-		c.IssuedAt = callOf(ctx).sent
+		if !callOf(ctx).conn.gate.AdmitWrite() {
+			return command.Result{}, failure(command.Unavailable, gate.FrozenReason)
+		}
+		c.Stamp = callOf(ctx).stamp
 	}
 	res, _, err := a.route(ctx, c)
 	return res, err
@@ -44,7 +48,7 @@ func (a access) newCall(ctx context.Context, key []byte, cmd command.Command) (*
 		return nil, failure(verdict, reason)
 	}
 	if deadline, ok := ctx.Deadline(); ok {
-		c.Deadline = a.Timestamps.Clock.Now() + min(time.Until(deadline), time.Hour)
+		c.Deadline = a.Runtime.Now() + min(time.Until(deadline), time.Hour)
 	}
 	return c, nil
 }

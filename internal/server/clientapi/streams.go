@@ -35,7 +35,7 @@ func (s *Streams) Accept(c *reactor.Conn) reactor.Protocol {
 // Greet implements reactor.Protocol.
 func (st *session) Greet() bool {
 	c, s := st.conn, st.streams
-	state, ok := s.secure(c)
+	magic, state, ok := s.secure(c)
 	if !ok {
 		return false
 	}
@@ -45,6 +45,9 @@ func (st *session) Greet() bool {
 		return false
 	}
 	a, welcome := s.admit(&state, hello)
+	if magic == oldClientMagic {
+		welcome.Status, welcome.Reason = oldUnauthenticated, oldClientAdvice
+	}
 	if welcome.Status == command.Done && st.account.Overdrawn() { // as streams that have been closed can make it
 		welcome.Status, welcome.Reason = command.Unavailable, "the node has no memory for another stream just now"
 	}
@@ -53,7 +56,7 @@ func (st *session) Greet() bool {
 	}
 	rawconn.LimitUnsent(c.Socket, unsentBytes)
 	st.rounds, st.server = a.Rounds, call.NewServer(call.ServerConfig{
-		Runtime: a.Runtime, Timestamps: a.Timestamps, Rounds: a.Rounds, Host: a.Host, Locate: a.Router.Locate, Permit: a.check,
+		Runtime: a.Runtime, Time: a.Time, Rounds: a.Rounds, Host: a.Host, Locate: a.Router.Locate, Permit: a.check,
 		Unsure: command.Unreachable, // so that the client goes through another node, as it would if its stream had been refused
 		Pool:   &s.Budget.Replies, PoolBytes: s.Budget.Replies.Limit() / quotaDivisor, Wake: c,
 	})
@@ -72,15 +75,16 @@ func (st *session) Welcome() bool {
 }
 
 // secure reads the magic, and starts TLS if the node uses it.
-func (s *Streams) secure(c *reactor.Conn) (_ tls.ConnectionState, ok bool) {
-	magic := make([]byte, len(stream.Magic))
-	_, err := io.ReadFull(c.Socket, magic)
-	ok = err == nil && string(magic) == stream.Magic
+func (s *Streams) secure(c *reactor.Conn) (magic string, _ tls.ConnectionState, ok bool) {
+	read := make([]byte, len(stream.Magic))
+	_, err := io.ReadFull(c.Socket, read)
+	magic = string(read)
+	ok = err == nil && (magic == stream.Magic || magic == oldClientMagic)
 	if !ok || s.TLS == nil {
-		return tls.ConnectionState{}, ok
+		return magic, tls.ConnectionState{}, ok
 	}
 	state, err := c.Secure(s.TLS)
-	return state, err == nil
+	return magic, state, err == nil
 }
 
 func (s *Streams) admit(state *tls.ConnectionState, hello stream.Hello) (a access, _ stream.Welcome) {

@@ -18,6 +18,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/stream"
@@ -48,7 +49,7 @@ func openStream(t *testing.T, address, token string) *streamer {
 	t.Cleanup(rt.Stop)
 	clock := clustertime.NewClock(rt)
 	// Its timers never run, so that it waits for every answer.
-	s.calls = call.NewClient(call.ClientConfig{Runtime: noTimers{rt}, Clock: clock, Rounds: &pace.NewClient(rt, clock).Ticker, Wake: pace.NewAlarm()})
+	s.calls = call.NewClient(call.ClientConfig{Runtime: noTimers{rt}, Rounds: &pace.NewClient(rt, clock).Ticker, Wake: pace.NewAlarm()})
 	_, err = conn.Write(stream.Hello{Token: token}.Append([]byte(stream.Magic)))
 	check(t, err)
 	s.welcome, err = s.in.Welcome()
@@ -134,7 +135,7 @@ func TestStream(t *testing.T) {
 	for range 2 { // the greeting, and the answer to a ping
 		in, _, err := s.receive()
 		check(t, err)
-		if len(in.Entries) > 0 || in.Clock < time.Hour {
+		if len(in.Entries) > 0 || in.Ticks.Now != ticks.First {
 			t.Fatalf("got %+v", in)
 		}
 		s.send()

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/clustertime"
@@ -12,15 +13,18 @@ import (
 	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/loan"
 	"github.com/larchkv/larch/internal/cluster/placement"
 	"github.com/larchkv/larch/internal/cluster/readiness"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
+	"github.com/larchkv/larch/internal/cluster/ticker"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/cartdriver"
 	"github.com/larchkv/larch/internal/routing/forward"
 	"github.com/larchkv/larch/internal/routing/relay"
@@ -29,9 +33,8 @@ import (
 )
 
 const (
-	// clockTimeout is how long a starting node waits to hear the cluster's time before it calls itself ready anyway.
+	// clockTimeout is how long a starting node waits to hear the latest tick before it calls itself ready anyway.
 	clockTimeout = 2 * time.Second
-	clockPoll    = 20 * time.Millisecond
 	// notableSilence is longer than a neighbour's restart takes.
 	notableSilence = 3 * time.Second
 )
@@ -39,22 +42,24 @@ const (
 // Member is a node that is part of a cluster. Its methods never block.
 type Member struct {
 	datadir.Identity
-	Clock      *clustertime.Clock
-	Workers    sched.Pool           // read streams and step ranges
-	Rounds     *pace.Node           // paces its rounds
-	Timestamps clustertime.Receiver // for writes that others have timestamped
-	Liveness   *liveness.Tracker
-	Host       *host.Host
-	Directory  *directory.Directory
-	Readiness  *readiness.Probe
-	Carts      *cartdriver.Driver
-	Keeper     *loan.Keeper   // has the marks that other nodes have lent to this one
-	Router     *router.Router // runs calls wherever their ranges are led
-	Links      *forward.Links // carries them there
-	Relay      *relay.Network // takes every message round dead links
+	Clock     *clustertime.Clock
+	Workers   sched.Pool     // read streams and step ranges
+	Rounds    *pace.Node     // paces its rounds
+	Ticks     *ticks.Heard   // the latest tick, and with it the id window
+	Ticker    *ticker.Ticker // reads and changes those in the directory
+	Liveness  *liveness.Tracker
+	Host      *host.Host
+	Directory *directory.Directory
+	Readiness *readiness.Probe
+	Carts     *cartdriver.Driver
+	Keeper    *loan.Keeper   // has the marks that other nodes have lent to this one
+	Router    *router.Router // runs calls wherever their ranges are led
+	Links     *forward.Links // carries them there
+	Relay     *relay.Network // takes every message round dead links
 
 	rt         sched.Runtime
 	started    time.Duration
+	hasNews    atomic.Bool
 	history    fence.History
 	fence      *fence.Fence
 	rebalancer *rebalancer.Rebalancer
@@ -66,28 +71,27 @@ type Member struct {
 func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	rt := cfg.Runtime
 	m := &Member{Identity: s.Identity(), Clock: clustertime.NewClock(rt), rt: rt, history: s.History()}
-	m.Clock.Observe(s.ClusterTime())
+	m.Ticks = ticks.NewHeard(ticks.Founding(cmp.Or(s.IDWindow(), cfg.Host.IDWindow)))
 	m.Workers, m.Rounds = rt.MainPool("step", max(2, cfg.Host.Cores)), pace.NewNode(rt, m.Clock, cfg.Host.BusyRate)
 	m.Relay = relay.New(relay.Config{Self: m.Node, Runtime: rt, Network: cfg.Connect(m.Identity, registry{m}), Mux: cfg.Mux, Addr: cfg.Addr, Registry: registry{m}})
 	network := m.Relay
 	m.fence = fence.New(fence.Config{
 		Runtime: rt, Node: m.Node, Incarnation: m.Store.Incarnation, Known: s.Incarnations(), Save: s.SaveIncarnations, Superseded: cfg.OnSuperseded,
 	})
-	m.Liveness = liveness.New(liveness.Config{Runtime: rt, Clock: m.Clock, Network: network, Mux: &m.Relay.Mux, Fence: m.fence, Tuning: cfg.Host.Outliers})
+	m.Liveness = liveness.New(liveness.Config{Runtime: rt, Clock: m.Clock, Ticks: m.Ticks, Network: network, Mux: &m.Relay.Mux, Fence: m.fence, Tuning: cfg.Host.Outliers})
 	m.Relay.Follow(m.Liveness)
 	m.Liveness.OnChange(m.logSilences(cfg.Logger))
 	if err := m.openDirectory(cfg, s, network); err != nil {
 		return nil, err
 	}
-	// A range forgets ids by its leader's window, so one node's own would do for all that it leads.
-	cfg.Host.IDWindow = idWindow(cfg, s)
-	m.Timestamps = clustertime.Receiver{Boot: m.Liveness.Boot(), Clock: m.Clock, Window: cfg.Host.IDWindow}
 	m.Links = forward.New(forward.Config{
-		Self: m.Node, Runtime: rt, Workers: m.Workers, Rounds: m.Rounds, Timestamps: m.Timestamps, Budget: cfg.Budget,
+		Self: m.Node, Runtime: rt, Workers: m.Workers, Rounds: m.Rounds, Time: m.Time(), Budget: cfg.Budget,
 		Network: m.Relay, Mux: &m.Relay.Mux, Host: local{m}, Locate: local{m}.locate, Router: local{m}.route,
-		Removed: m.Removed, Vouch: m.vouch, Meet: m.Liveness.Meet, Readings: &m.Liveness.Readings, Timestamp: m.timestamp,
+		Removed: m.Removed, Vouch: m.vouch,
 	})
-	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Timestamps.Window, AwaitTime: true, Timestamp: m.timestamp, Links: m.Links})
+	m.Router = router.New(router.Config{Runtime: rt, Ticks: m.Ticks, Links: m.Links})
+	m.Ticker = ticker.New(ticker.Config{Runtime: rt, Ticks: m.Ticks, Router: m.Router, Leads: m.leadsDirectory})
+	m.Ticker.Learn(m.Directory.Record(ticker.RecordName))
 	m.Carts = m.newCartDriver(cfg)
 	if err := m.openHost(cfg, s, network); err != nil {
 		return nil, err
@@ -110,11 +114,11 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	}
 	m.started = rt.Now()
 	m.Liveness.Start(liveness.Self{
-		Report: m.report, Vitals: m.Host.Vitals, Syncing: s.Log.Stuck, Syncs: s.Syncs, IDWindow: cfg.Host.IDWindow, CanServe: m.canServe,
+		Report: m.report, Vitals: m.Host.Vitals, Syncing: s.Log.Stuck, Syncs: s.Syncs,
 	})
 	m.Directory.Start(m.Router)
 	m.rebalancer.Start()
-	m.awaitTime()
+	m.Ticker.Start()
 	return m, nil
 }
 
@@ -127,15 +131,6 @@ func (m *Member) openDirectory(cfg Config, s *datadir.Store, network peer.Networ
 	return err
 }
 
-// idWindow returns the cluster's, which a member learned from its bootstrap plan, or when it joined.
-func idWindow(cfg Config, s *datadir.Store) time.Duration {
-	window := cmp.Or(s.IDWindow(), cfg.Host.IDWindow)
-	if window != cfg.Host.IDWindow {
-		cfg.Logger.Warn("ignoring this node's --id-window, since the cluster's was fixed when it was initialized", "flag", cfg.Host.IDWindow, "id_window", window)
-	}
-	return window
-}
-
 // openHost loads the replicas, and creates those that the bootstrap plan gives the node.
 func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (err error) {
 	m.Host, err = host.Open(host.Config{
@@ -143,8 +138,8 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime, HasDeadLink: m.Relay.HasDeadLink, Uninformed: m.Directory.Uninformed,
 		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch, DirectoryCurrent: m.Directory.Current,
 		AnyRange: m.Directory.AnyRange, Abreast: m.Directory.Abreast, NearlyAbreast: m.Directory.NearlyAbreast,
-		Carts:   m.Carts,
-		OnRange: m.Router.Learn, OnRecords: m.Directory.Apply, Salvage: m.Directory.Salvage,
+		OnRange: m.Router.Learn, OnRecords: m.Directory.Apply, Salvage: m.salvage,
+		Ticks: m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts,
 	})
 	if err != nil {
 		return err
@@ -185,6 +180,7 @@ func (m *Member) past() directory.Past {
 func (m *Member) learn(records []command.Record) {
 	m.learnNodes()
 	for _, rec := range records {
+		m.Ticker.Learn(rec)
 		if d, ok := directory.ParseRange(rec); ok {
 			m.learnRange(d)
 		}
@@ -279,15 +275,15 @@ func (m *Member) report() liveness.Report {
 }
 
 // Ready reports whether the node can route commands: it has a map of a cluster
-// that has worked, and has heard the time with which to timestamp them, or has nobody to hear it from.
+// that has worked, and has heard the tick with which to stamp them, or has nobody to hear it from.
 func (m *Member) Ready() bool {
-	return (m.knowsTime() || m.rt.Now()-m.started > clockTimeout) && m.Directory.Established()
+	return (m.HasNews() || m.rt.Now()-m.started > clockTimeout) && m.Directory.Established()
 }
 
-// knowsTime lets the router take writes once there is a reason to believe the
-// clock: a neighbour's heartbeat, or a range that this node can lead by itself.
-func (m *Member) knowsTime() bool {
-	if m.Router.KnowsTime() {
+// HasNews reports whether there has been a reason, since the start, to believe that the
+// node's tick is recent: a neighbour's heartbeat, or a range that it can lead by itself.
+func (m *Member) HasNews() bool {
+	if m.hasNews.Load() {
 		return true
 	}
 	heard := len(m.Directory.Fleet().Nodes) == 1 || m.Host.Stats().Leaders > 0
@@ -295,16 +291,21 @@ func (m *Member) knowsTime() bool {
 		heard = heard || n.Boot != 0
 	}
 	if heard {
-		m.Clock.BeginEra()
-		m.Router.TimeHeard()
+		m.hasNews.Store(true)
 	}
 	return heard
 }
 
-func (m *Member) awaitTime() {
-	if !m.knowsTime() {
-		m.rt.After(clockPoll, m.awaitTime)
-	}
+// Time returns what the node tells those whose calls it serves.
+func (m *Member) Time() call.Time {
+	return call.Time{Boot: m.Liveness.Boot(), Clock: m.Clock, Ticks: m.Ticks}
+}
+
+func (m *Member) leadsDirectory() bool { return m.Host.Leads(keyspace.DirectoryRange) }
+
+// salvage returns the records with which a reformed directory is to go on.
+func (m *Member) salvage() []command.Record {
+	return append([]command.Record{ticker.NextGeneration(m.Ticks.Reading())}, m.Directory.Salvage()...)
 }
 
 // Silent returns the neighbours that this node cannot hear, in order. They may be down, or it and they may have lost each other's addresses.
@@ -316,84 +317,6 @@ func (m *Member) Silent() (nodes []keyspace.NodeID) {
 	}
 	slices.Sort(nodes)
 	return nodes
-}
-
-// timestamp is router.Config's. The node that gets a copy may have slept with us, and cannot speak for the range.
-// So the voters that were behind the copy's timestamp when the write began must be too few to have served the range by themselves.
-func (m *Member) timestamp(node keyspace.NodeID, d *keyspace.Descriptor, issuedAt time.Duration) time.Duration {
-	readings, vouched := &m.Liveness.Readings, issuedAt
-	if d != nil {
-		vouched = m.vouchedByMajority(d, issuedAt)
-		_, we := d.On(m.Node)
-		if _, they := d.On(node); we && they { // they know of each other's silences, and have witnesses for those: see package liveness
-			return vouched
-		}
-	}
-	switch {
-	case node == m.Node:
-		return vouched
-	case readings.InStep(node, issuedAt):
-		return min(vouched, readings.Timestamp(node, issuedAt))
-	}
-	return 0
-}
-
-// vouchedByMajority returns the latest timestamp that some voter in every majority is known to have reached when our clock gave one.
-func (m *Member) vouchedByMajority(d *keyspace.Descriptor, issuedAt time.Duration) time.Duration {
-	readings, vouched := &m.Liveness.Readings, make([]time.Duration, 0, 8)
-	for _, member := range d.Members {
-		switch {
-		case member.Learner:
-		case member.Node == m.Node:
-			vouched = append(vouched, issuedAt)
-		case readings.Behind(member.Node, issuedAt):
-			vouched = append(vouched, 0)
-		default:
-			vouched = append(vouched, readings.Timestamp(member.Node, issuedAt))
-		}
-	}
-	if len(vouched) == 0 {
-		return 0
-	}
-	slices.Sort(vouched)
-	return vouched[d.Majority()-1]
-}
-
-// Apart returns the neighbours that this node has given up and the other nodes of which it has long heard nothing, and for
-// how long, if they are the majority of a range. They may then be serving it by a clock that has lost time.
-func (m *Member) Apart() map[keyspace.NodeID]time.Duration {
-	apart := map[keyspace.NodeID]time.Duration{}
-	for _, node := range m.Directory.Fleet().Nodes {
-		if lag := m.Liveness.Readings.Lag(node.ID); node.ID != m.Node && node.State != directory.Removed && lag > m.Timestamps.Window/4 {
-			apart[node.ID] = lag
-		}
-	}
-	for id, n := range m.Liveness.All() {
-		if !n.Live {
-			apart[id] = max(apart[id], m.rt.Now()-n.Since, 1)
-		} else if n.Boot != 0 {
-			delete(apart, id)
-		}
-	}
-	if len(apart) == 0 || !m.canServe(func(id keyspace.NodeID) bool { return apart[id] != 0 }) {
-		return nil
-	}
-	return apart
-}
-
-// canServe reports whether some nodes are the majority of any range.
-func (m *Member) canServe(among func(keyspace.NodeID) bool) bool {
-	return m.Directory.AnyRange(func(d *keyspace.Descriptor) bool { return isMajority(d, among) })
-}
-
-func isMajority(d *keyspace.Descriptor, among func(keyspace.NodeID) bool) bool {
-	voters := 0
-	for _, member := range d.Members {
-		if !member.Learner && among(member.Node) {
-			voters++
-		}
-	}
-	return voters >= d.Majority()
 }
 
 // CutOff reports whether this node and the neighbours that it hears are no majority among them all.

@@ -24,7 +24,6 @@ import (
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/network/pauseguard"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/network/transport"
 	"github.com/larchkv/larch/internal/server/admin"
@@ -61,7 +60,7 @@ type node struct {
 	tenure     *tenure
 
 	listeners struct{ main, resp, http net.Listener }
-	pauses    struct{ main, resp *pauseguard.Listener }
+	gates     gates
 	port      *transport.Port
 	grpc      *grpc.Server
 	stalls    *slowclient.Watcher
@@ -155,11 +154,7 @@ func (n *node) listen() error {
 		}
 		return fmt.Errorf("%w: choose an address of this machine with %s", err, d.flag)
 	}
-	// The node's own window stands in until it is a member, and knows the cluster's.
-	n.pauses.main = pauseguard.Guard(n.listeners.main, n.cfg.Host.IDWindow/2)
-	// Redis libraries repeat a command when its connection breaks, even one that was applied.
-	n.pauses.resp = pauseguard.Guard(n.listeners.resp, pauseguard.NoLimit)
-	n.listeners.main, n.listeners.resp = n.pauses.main, n.pauses.resp
+	n.listeners.main, n.listeners.resp = n.gates.wrap(n.listeners.main), n.gates.wrap(n.listeners.resp)
 	n.port = transport.Split(n.listeners.main, n.limits.port)
 	return nil
 }
@@ -208,7 +203,10 @@ func (n *node) fatal(err error) {
 }
 
 func (n *node) becomeMember(m *core.Member) {
-	n.timestampInput(m)
+	if opening := n.core == nil; opening {
+		n.gates.setFloor(m.Ticks.Reading().Now)
+	}
+	n.gates.follow(n.runtime, m)
 	if n.tokens != nil {
 		n.tokens.follow(n.runtime, m)
 	}
@@ -219,24 +217,9 @@ func (n *node) becomeMember(m *core.Member) {
 	n.metrics.registry.MustRegister(gauges{n, m})
 	n.api.Store(&clientapi.Node{
 		Cluster: m.Cluster, ID: m.Node, Host: m.Links, Runtime: n.runtime, Rounds: m.Rounds,
-		Router: m.Router, Directory: m.Directory.Cache, Timestamps: m.Timestamps, Apart: m.Apart,
+		Router: m.Router, Directory: m.Directory.Cache, Time: m.Time(), HasNews: m.HasNews,
 	})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
-}
-
-// timestampInput has the ports timestamp what comes from Redis clients and plain gRPC calls, which bring no timestamp of their own.
-func (n *node) timestampInput(m *core.Member) {
-	n.pauses.main.SetLimit(m.Timestamps.Window / 2)
-	m.Clock.OnLeap(func() {
-		n.pauses.main.Hurry()
-		n.pauses.resp.Hurry()
-	})
-	for _, guard := range []*pauseguard.Listener{n.pauses.main, n.pauses.resp} {
-		guard.SetClock(func() (time.Duration, bool) {
-			heard := m.Clock.Era() != 0 // first, since the clock is set before it joins an era
-			return m.Clock.Now(), heard
-		}, m.Timestamps.Window)
-	}
 }
 
 // serve starts the APIs. Each server runs until stop closes it.
@@ -284,7 +267,7 @@ func (n *node) unready() error {
 		return n.core.Absence()
 	case n.leaving.Load():
 		return errors.New("this node is shutting down")
-	case m == nil || !m.Ready():
+	case m == nil || !m.Ready() || m.HasNews() && !n.gates.following.Load():
 		return errors.New("this node has not yet heard from its cluster's directory")
 	case m.Removed(m.Node):
 		return directory.ErrRemoved

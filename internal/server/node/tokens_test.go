@@ -123,7 +123,7 @@ func TestASuspendedMachineWakesUnsure(t *testing.T) {
 	}
 }
 
-func TestTokensAreAcceptedThroughALeapOfClusterTime(t *testing.T) {
+func TestTokensAreAcceptedThroughAJumpOfClusterTime(t *testing.T) {
 	c := cluster.Bootstrap(world.New(1, nil), cluster.Config{
 		Nodes: 3, Replicas: 3, Zones: 1, Host: host.DefaultTuning(1, 64<<20), Rebalancer: rebalancer.DefaultTuning(), SegmentBytes: 1 << 20,
 	})
@@ -131,7 +131,7 @@ func TestTokensAreAcceptedThroughALeapOfClusterTime(t *testing.T) {
 	m, tokens := c.Machines[0], newTokens()
 	m.Do(func(member *core.Member) { tokens.follow(m.Process(), member) })
 	c.Require("it is sure", time.Minute, tokens.sure)
-	if m.Member().Clock.Leap(time.Minute); !tokens.sure() {
+	if m.Member().Clock.Observe(time.Hour); !tokens.sure() {
 		t.Error("it refuses tokens")
 	}
 }

@@ -258,8 +258,11 @@ func (c *conn) Sent() {
 // Welcome implements reactor.Protocol.
 func (c *conn) Welcome() bool { return c.login.Welcome() }
 
-// Stall implements reactor.Protocol.
+// Stall implements reactor.Protocol. It also wakes an idle connection that its gate wants closed.
 func (c *conn) Stall(reading, writing bool) slowclient.Stall {
+	if c.Socket.Gate.Drained() {
+		c.Wake()
+	}
 	switch p, unfinished := &c.pipeline, reading && c.parser.midCommand(); {
 	case unfinished && c.claimed, writing && (p.request != nil || p.reply != nil):
 		return slowclient.Shared

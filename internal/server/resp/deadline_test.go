@@ -3,6 +3,7 @@ package resp
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/network/gate"
 )
 
 // sluggish is a fake whose keys that begin with "down" never answer, and whose keys that begin with "slow" take that long.
@@ -487,29 +489,21 @@ func TestHowABacklogIsDated(t *testing.T) {
 	}
 }
 
-// After a standstill, input is in doubt for two minutes, unless a command on a key ends that.
-func TestOnlyTheFirstCommandsAfterAStandstillAreAsOldAsThat(t *testing.T) {
+// A library may keep a repeat until its handshake is answered. So the connection stays open for that to come.
+func TestAConnectionThatHasSleptIsReadUntilItsWritesAreRefusedAndThenClosed(t *testing.T) {
 	t.Parallel()
-	f, issuedAt := new(fake), make(chan time.Duration, 1)
-	f.divert = func(c *command.Call) bool {
-		issuedAt <- c.IssuedAt
-		return false
+	s := serve(t, new(fake), Config{})
+	slept := s.dial(t)
+	slept.script("SET k v => OK")
+	s.tick(5)
+	slept.script("SET k v => OK")
+	s.tick(6)
+	time.Sleep(2500 * time.Millisecond)
+	slept.script("PING => PONG", "EXISTS k => 1")
+	slept.send("DEL k")
+	rest, err := io.ReadAll(slept.r)
+	if want := "-" + tryAgain + gate.FrozenReason + "\r\n"; string(rest) != want || err != nil {
+		t.Errorf("the connection ended with %q, %v", rest, err)
 	}
-	s := serve(t, f, Config{})
-	c := s.dial(t)
-	write := func() time.Duration {
-		c.send("SET k v")
-		c.expect("OK")
-		return <-issuedAt
-	}
-	await := func(what string, least time.Duration) {
-		for began := time.Now(); write() < least; time.Sleep(20 * time.Millisecond) {
-			if time.Since(began) > time.Minute {
-				t.Fatalf("a minute after %s, writes are still as old as that", what)
-			}
-		}
-	}
-	await("the start", s.now()) // so the guard has looked at the socket
-	s.guard.SetClock(func() (time.Duration, bool) { return s.now() + time.Hour, true }, time.Minute)
-	await("a standstill", time.Hour)
+	s.dial(t).script("DEL k => 1")
 }

@@ -34,7 +34,7 @@ func (s *Server) DrainLimit() time.Duration {
 func (t timeout) readWhileDraining() time.Duration { return t.whole() + t.hurried() }
 
 // draining reports whether the connection is to be closed when it is idle.
-func (c *conn) draining() bool { return c.server.drainBegun.Err() != nil }
+func (c *conn) draining() bool { return c.server.drainBegun.Err() != nil || c.Socket.Gate.Drained() }
 
 // quitIfIdle follows each turn of a connection that is draining, and ends the connection if this is the moment.
 func (c *conn) quitIfIdle() {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/server/auth"
 )
@@ -15,7 +16,7 @@ const (
 
 func (c *conn) newTask() *task {
 	t := taskPool.Get().(*task)
-	t.arrived, t.issuedAt, t.login, t.resp3 = c.pipeline.backlog.since, c.issuedAt, c.login, c.resp3
+	t.arrived, t.stamp, t.login, t.resp3 = c.pipeline.backlog.since, c.stamp, c.login, c.resp3
 	return t
 }
 
@@ -32,9 +33,6 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 		c.quitting = c.server.cfg.Gate != nil // it knows no tokens, and a library would not send its own again
 		t.refuse(c.refuseHandshake(notJoined))
 	case !c.joined:
-		if strings.EqualFold(name, "INFO") { // which is all of ioredis's handshake before version 6
-			c.Socket.Input.NoteRefusal()
-		}
 		t.refuse(notJoined)
 	case c.denied == auth.ErrUnsure && (v == nil || !v.open):
 		t.refuse(denial(c.denied))
@@ -54,9 +52,10 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 			t.refuse(err.Error())
 		}
 	default:
-		c.Socket.Input.NoteCommand()
 		if problem := c.prepare(t, v, name, args); problem != "" {
 			t.refuse(problem)
+		} else if t.writes() && !c.Socket.Gate.AdmitWrite() {
+			t.refuse(tryAgain + gate.FrozenReason)
 		} else if p := &t.parts[0]; isListing(p.command.Op) {
 			p.command.M = int64(router.FirstReplyBytes(c.server.node.Load().Router, p.key, &p.command, firstListingBytes, c.pipeline.maxAnswer))
 		}

@@ -20,8 +20,9 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/network/pace"
-	"github.com/larchkv/larch/internal/network/pauseguard"
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/server/reactor"
 	"github.com/larchkv/larch/internal/server/slowclient"
@@ -155,8 +156,19 @@ func (r oneRange) Start(c *command.Call, _ time.Duration) router.Ticket {
 type testServer struct {
 	*Server
 	address string
-	guard   *pauseguard.Listener
-	now     func() time.Duration // cluster time
+	gates   *gate.Listener
+	heard   *ticks.Heard
+}
+
+// tick has the node hear of so many more ticks, and returns the last.
+func (s testServer) tick(periods int) ticks.Tick {
+	reading := s.heard.Reading()
+	for range periods {
+		reading = reading.Next()
+	}
+	s.heard.Hear(reading)
+	s.gates.Follow(s.heard)
+	return reading.Now
 }
 
 func serve(t testing.TB, submitter command.Submitter, cfg Config) testServer {
@@ -185,9 +197,9 @@ func listen(t testing.TB, cfg Config, patience time.Duration) testServer {
 		t.Fatal(err)
 	}
 	s, rt := New(cfg), sched.NewSystem()
-	guard := pauseguard.Guard(l, time.Hour)
-	guard.SetClock(func() (time.Duration, bool) { return rt.Now(), true }, time.Minute)
-	l = guard
+	gates, heard := gate.Listen(l), ticks.NewHeard(ticks.Founding(ticks.DefaultWindow))
+	gates.Follow(heard)
+	l = gates
 	clients := reactor.New(slowclient.NewWatcher(s.cfg.Budget, patience))
 	clients.Open(rt.MainPool("main", 2), new(pace.Ticker))
 	var serving sync.WaitGroup
@@ -204,7 +216,7 @@ func listen(t testing.TB, cfg Config, patience time.Duration) testServer {
 			t.Errorf("%d bytes are still claimed by closed connections", used)
 		}
 	})
-	return testServer{s, l.Addr().String(), guard, rt.Now}
+	return testServer{s, l.Addr().String(), gates, heard}
 }
 
 // rawClient shows replies as text: an error as its code, a list in brackets.

@@ -2,8 +2,8 @@ package resp
 
 import (
 	"io"
-	"time"
 
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/network/poller"
 	"github.com/larchkv/larch/internal/server/auth"
 )
@@ -18,9 +18,8 @@ type input struct {
 	bytes   int      // that it has from the account
 	claimed bool     // it has the connQuota's request claim instead
 
-	issuedAt time.Duration // the earliest cluster time at which its last bytes can have been sent
-	dated    bool          // a lockout has been allowed for
-	joined   bool          // the server was open by then
+	stamp  ticks.Tick // of its last bytes
+	joined bool       // the server was open by then
 }
 
 // parse returns the next command's task. If that is nil and so is the error, it waits for memory, or the client has finished.
@@ -59,7 +58,7 @@ func (c *conn) parse() (*task, error) {
 	}
 }
 
-// fill reads more input, and timestamps it.
+// fill reads more input, and stamps it.
 func (c *conn) fill() error {
 	n, err := c.Stream.Read(c.parser.space())
 	p := &c.pipeline
@@ -74,11 +73,7 @@ func (c *conn) fill() error {
 	}
 	p.received(n, c.Socket.Arrived(), c.parser.midCommand(), p.idle())
 	c.parser.filled(n)
-	if c.joined = c.server.node.Load() != nil; c.joined && !c.dated {
-		c.dated = true
-		c.Socket.Input.AllowForLockout()
-	}
-	c.issuedAt = c.Socket.Input.Sent()
+	c.joined, c.stamp = c.server.node.Load() != nil, c.Socket.Gate.Stamp()
 	return nil
 }
 

@@ -11,12 +11,12 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/server/auth"
 )
@@ -213,27 +213,24 @@ func FuzzConnection(f *testing.F) {
 }
 
 // Or the first write after a quiet spell would be refused as too old.
-func TestACommandIsNotTimestampedFromTheSilenceBeforeIt(t *testing.T) {
+func TestACommandIsNotStampedFromTheSilenceBeforeIt(t *testing.T) {
 	f := new(fake)
 	held := f.hold(func(*command.Call) bool { return true })
 	s := serve(t, f, Config{})
 	c := s.dial(t)
 	c.script("PING => PONG")
-	time.Sleep(500 * time.Millisecond)
-	s.guard.Hurry() // or most of the limit below would go on the wait for a pulse
-	time.Sleep(20 * time.Millisecond)
-	sent := s.now()
+	latest := s.tick(1)
 	c.send("INCR a")
 	call := next(t, held)
-	if early := sent - call.IssuedAt; early > 250*time.Millisecond {
-		t.Errorf("it is timestamped %v before it was sent", early)
+	if call.Stamp != latest {
+		t.Errorf("it is stamped %v, though it was sent at %v", call.Stamp, latest)
 	}
 	f.finish(call)
 	c.expect("1")
 }
 
 // A repeat must not look new because it waited in the socket while its connection was not read.
-func TestCommandsAreTimestampedFromBeforeTheyWaitedInTheSocket(t *testing.T) {
+func TestCommandsAreStampedFromBeforeTheyWaitedInTheSocket(t *testing.T) {
 	f := new(fake)
 	held := f.hold(func(c *command.Call) bool { return c.Key == "stuck" || c.Key == "timed" })
 	s := serve(t, f, Config{})
@@ -242,12 +239,12 @@ func TestCommandsAreTimestampedFromBeforeTheyWaitedInTheSocket(t *testing.T) {
 	stuck := next(t, held)
 	time.Sleep(100 * time.Millisecond)
 	c.send(append(slices.Repeat([]string{"PING"}, 2000), "INCR timed")...)
-	sent := s.now()
-	time.Sleep(500 * time.Millisecond)
+	time.Sleep(100 * time.Millisecond)
+	s.tick(1)
 	f.finish(stuck)
 	late := next(t, held)
-	if late.IssuedAt > sent+10*time.Millisecond {
-		t.Errorf("it is timestamped %v after it was sent", late.IssuedAt-sent)
+	if late.Stamp != ticks.First {
+		t.Errorf("it has the stamp %v, from after it was sent", late.Stamp)
 	}
 	f.finish(late)
 	c.expect(append(append([]string{"1", "[]"}, slices.Repeat([]string{"PONG"}, 2000)...), "1")...)
@@ -267,7 +264,7 @@ func (c corked) Read(b []byte) (int, error) {
 }
 
 // What came before a pause may stay in TLS's buffers, or behind them, for long after it.
-func TestWhatWaitsUnderTLSKeepsItsAllowanceForAPause(t *testing.T) {
+func TestWhatWaitsUnderTLSKeepsItsStamp(t *testing.T) {
 	authority, folder := t.TempDir(), t.TempDir()
 	if err := errors.Join(certs.NewAuthority(authority, time.Hour), certs.IssueNode(authority, folder, []string{"127.0.0.1"}, time.Hour)); err != nil {
 		t.Fatal(err)
@@ -278,11 +275,9 @@ func TestWhatWaitsUnderTLSKeepsItsAllowanceForAPause(t *testing.T) {
 	}
 	f, s := new(fake), serveUnopened(t, Config{TLS: ring.API()})
 	held := f.hold(func(c *command.Call) bool { return c.Writes() })
-	var timestamp atomic.Int64
-	s.guard.SetClock(func() (time.Duration, bool) { return time.Duration(timestamp.Load()), false }, time.Minute)
 	s.open(f)
 	for _, pings := range []int{0, 1000} {
-		before := time.Duration(timestamp.Add(int64(time.Hour)))
+		before := s.heard.Reading().Now
 		c := s.dial(t)
 		socket := corked{c.Conn, bufio.NewWriterSize(c.Conn, 64<<10)}
 		c.Conn = tls.Client(socket, &tls.Config{InsecureSkipVerify: true})
@@ -293,13 +288,11 @@ func TestWhatWaitsUnderTLSKeepsItsAllowanceForAPause(t *testing.T) {
 		c.send(append(slices.Repeat([]string{"PING"}, pings), "SET timed v")...)
 		socket.Flush()
 		stuck := next(t, held)
-		timestamp.Add(int64(time.Hour))
-		s.guard.Hurry()
-		time.Sleep(50 * time.Millisecond)
+		s.tick(1)
 		f.finish(stuck)
 		late := next(t, held)
-		if late.IssuedAt == 0 || late.IssuedAt > before {
-			t.Errorf("behind %d others, it has lost the allowance", pings)
+		if late.Stamp == 0 || late.Stamp > before {
+			t.Errorf("behind %d others, it has a later stamp", pings)
 		}
 		f.finish(late)
 		c.expect(append(append([]string{"OK", "[]"}, slices.Repeat([]string{"PONG"}, pings)...), "OK")...)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/server/auth"
 )
 
@@ -28,19 +29,19 @@ const (
 
 // task is one Redis command, from its parsing to its reply.
 type task struct {
-	parts    []part // one for each key
-	one      [1]part
-	waiting  int           // parts without an outcome
-	arrived  time.Time     // its deadline runs from then
-	issuedAt time.Duration // the earliest cluster time at which it can have been sent
-	login    auth.Session  // under which it was sent
-	resp3    bool
-	binding  bool                       // no refusal can stand for its reply, as when it has changed the session
-	echo     bool                       // it is an ECHO
-	render   func([]byte, *task) []byte // if nil, the reply is text
-	text     []byte
-	problem  string // if not empty, the error to answer with
-	next     *task
+	parts   []part // one for each key
+	one     [1]part
+	waiting int          // parts without an outcome
+	arrived time.Time    // its deadline runs from then
+	stamp   ticks.Tick   // from the connection's gate
+	login   auth.Session // under which it was sent
+	resp3   bool
+	binding bool                       // no refusal can stand for its reply, as when it has changed the session
+	echo    bool                       // it is an ECHO
+	render  func([]byte, *task) []byte // if nil, the reply is text
+	text    []byte
+	problem string // if not empty, the error to answer with
+	next    *task
 
 	bytes      int  // that it has from the connection's account
 	claimed    bool // it has the connQuota's claims as well
@@ -248,7 +249,7 @@ func (p *pipeline) redispatch(calls []*command.Call) []*command.Call {
 func (q *keyQueue) pack() {
 	clear(q.Commands)
 	q.login = q.head.task.login
-	q.Request = command.Request{Key: q.Key, Commands: q.Commands[:0], Credential: q.login.Credential(), IssuedAt: q.head.task.issuedAt}
+	q.Request = command.Request{Key: q.Key, Commands: q.Commands[:0], Credential: q.login.Credential(), Stamp: q.head.task.stamp}
 	writable, reads, bytes := true, 0, 0 // reads is where those since the last write start
 	for part := q.head; part != nil && part.needs == 0 && part.task.login == q.login && len(q.Commands) < command.MaxCommands; part = part.next {
 		op := part.command.Op

@@ -94,7 +94,6 @@ func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
 			// A new socket's buffer is empty, so this does not wait.
 			client.Socket.Write([]byte("-ERR max number of clients reached; use fewer connections, or another node\r\n"))
 		}
-		client.Socket.Input.NoteRefusal() // whoever this is: it may be a library that has a token
 		s.turnedAway.Add(1)
 		return nil
 	}

@@ -46,7 +46,6 @@ func (c *conn) refuseHandshake(refusal string) string {
 	if !passing {
 		return refusal
 	}
-	c.Socket.Input.NoteRefusal()
 	return "TRYAGAIN " + reason
 }
 

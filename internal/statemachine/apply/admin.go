@@ -64,8 +64,6 @@ func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 	right.Range = right.Range.CreatedOn(cmd.Stores)
 	left.Child, right.Child, right.Halted = cmd.Child, 0, 0
 	right.Applied = statedb.InitialApplied
-	left.Pending = pendingIn(m.meta.Pending, left.Range.Span, left.Applied.Index)
-	right.Pending = pendingIn(m.meta.Pending, right.Range.Span, right.Applied.Index)
 	right.Bytes /= 2
 	left.Bytes -= right.Bytes
 
@@ -77,7 +75,7 @@ func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 	m.noteSaved(&left)
 	m.event(observe.SplitCommitted)
 
-	m.meta, m.pendingBytes = left, sizeOf(left.Pending)
+	m.meta = left
 	return Effect{Range: left.Range, Child: newMachine(m.env, right, trees, m.shared.owner)}, nil
 }
 
@@ -114,9 +112,7 @@ func (m *Machine) Divide(d, like *keyspace.Descriptor, pieces []keyspace.Piece, 
 		child := *like
 		child.ID, child.Span, children[i] = p.ID, p.Span, m.meta
 		children[i].Range, children[i].Applied, children[i].Halted = &child, statedb.InitialApplied, 0
-		children[i].Pending = pendingIn(m.meta.Pending, p.Span, statedb.InitialApplied.Index)
 	}
-	m.meta.Pending = pendingIn(m.meta.Pending, d.Span, m.meta.Applied.Index)
 	return children, m.trees.Divide(had, &m.meta, children)
 }
 
@@ -134,9 +130,7 @@ func (m *Machine) applyTail(tail []*pb.Entry) error {
 		if err != nil {
 			return m.unreadable(err)
 		}
-		if err := m.advanceTime(e.Stamp); err != nil {
-			return err
-		}
+		m.advanceTime(e.Header)
 		switch cmd := &e.AdminCommand; {
 		case e.Kind == entry.Writes:
 			m.meta.Range = d

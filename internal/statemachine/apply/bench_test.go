@@ -18,6 +18,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/statemachine/rowcache"
@@ -79,15 +80,14 @@ func (t traffic) request(r, n int) command.Request {
 // entry returns the nth of all, which go to the ranges in turn.
 func (t traffic) entry(n int) *pb.Entry {
 	gap := time.Duration(t.perEntry) * time.Second / 300_000
-	stamp := entry.Stamp{Elapsed: gap * time.Duration(t.ranges), Now: gap * time.Duration(n+t.ranges), Window: 10 * time.Minute}
+	header := entry.Header{Elapsed: gap * time.Duration(t.ranges), Now: gap * time.Duration(n+t.ranges)}
 	calls := make([]*command.Call, t.perEntry)
 	for i := range calls {
 		calls[i] = &command.Call{Request: t.request(n%t.ranges, n/t.ranges*t.perEntry+i)}
-		calls[i].IssuedAt = stamp.Now
+		calls[i].Stamp = ticks.First
 	}
 	id := raftlog.EntryID{Index: statedb.InitialApplied.Index + 1 + uint64(n/t.ranges), Term: 6}
-	stamp.Effective = id.Index - 2
-	return raftlog.NewEntry(id, false, entry.AppendWrites(nil, stamp, calls))
+	return raftlog.NewEntry(id, false, entry.AppendWrites(nil, header, calls))
 }
 
 func (t traffic) run(b *testing.B) {

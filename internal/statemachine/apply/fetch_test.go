@@ -73,7 +73,7 @@ func TestARangesSizeCountsItsHoldsAndIDs(t *testing.T) {
 		measured, err := view.Measure(RowSize, func() {})
 		must(t, err)
 		correction := Correction(&view.Meta, measured)
-		n.commit(m, correction.Append(nil, n.stamp(m)), nil)
+		n.commit(m, correction.Append(nil, n.header(m)), nil)
 		return measured.Middle
 	}
 	size := func(key string) int64 {

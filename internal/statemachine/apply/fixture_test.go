@@ -13,6 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/statemachine/entry"
@@ -68,7 +69,7 @@ func (n *node) open() {
 	})
 	must(n.t, err)
 	rt := world.New(uint64(n.now), nil).Spawn(0)
-	n.env = &Env{Store: store, Cache: rowcache.New(n.cacheBytes, rt.Random()), Runtime: rt, Observer: n, Window: window}
+	n.env = &Env{Store: store, Cache: rowcache.New(n.cacheBytes, rt.Random()), Runtime: rt, Observer: n}
 }
 
 // crash forgets all that was not flushed, and replays the logs as a follower would.
@@ -120,8 +121,17 @@ func (n *node) commit(m *Machine, data []byte, calls []*command.Call) Effect {
 	return n.apply(m, e, calls)
 }
 
-func (n *node) stamp(m *Machine) entry.Stamp {
-	return entry.Stamp{Elapsed: n.now - m.Meta().Clock, Now: n.now, Window: window, Full: n.full}
+// tickAt returns the tick at a time of a node. Its directory loses none.
+func tickAt(now time.Duration) ticks.Tick { return ticks.First.Add(now) }
+
+// header has the tick, and a mark that is just old enough to ripen.
+func (n *node) header(m *Machine) entry.Header {
+	marked := max(n.now-window*28/10, 0)
+	return entry.Header{
+		Elapsed: n.now - m.Meta().Clock, Now: n.now, Full: n.full,
+		Ticks: ticks.Reading{Now: tickAt(n.now), Window: window, Since: ticks.First},
+		Mark:  ticks.Mark{Clock: marked, Tick: tickAt(marked)},
+	}
 }
 
 func (n *node) owner(key string) *Machine {
@@ -137,14 +147,14 @@ func (n *node) owner(key string) *Machine {
 func (n *node) pass(d time.Duration) {
 	n.now += d
 	for _, m := range n.machines {
-		n.commit(m, entry.AppendWrites(nil, n.stamp(m), nil), nil)
+		n.commit(m, entry.AppendWrites(nil, n.header(m), nil), nil)
 	}
 }
 
 func (n *node) split(key string) Effect {
 	m := n.owner(key)
 	o := entry.AdminCommand{Kind: entry.Split, Epoch: m.Meta().Range.Epoch, Key: key, Child: keyspace.FirstRange + keyspace.RangeID(len(n.machines))}
-	return n.commit(m, o.Append(nil, n.stamp(m)), nil)
+	return n.commit(m, o.Append(nil, n.header(m)), nil)
 }
 
 func (n *node) send(q command.Request) command.Reply { return n.sendTo(n.owner(q.Key), q) }
@@ -152,7 +162,7 @@ func (n *node) send(q command.Request) command.Reply { return n.sendTo(n.owner(q
 func (n *node) sendTo(m *Machine, q command.Request) command.Reply {
 	calls := []*command.Call{{Request: q}}
 	if q.Writes() {
-		n.commit(m, entry.AppendWrites(nil, n.stamp(m), calls), calls)
+		n.commit(m, entry.AppendWrites(nil, n.header(m), calls), calls)
 	} else {
 		must(n.t, m.Read(calls[0], -time.Hour)) // so long ago that no hold is overdue
 	}
@@ -160,7 +170,7 @@ func (n *node) sendTo(m *Machine, q command.Request) command.Reply {
 }
 
 func (n *node) request(key string, c command.Command) command.Request {
-	return command.Request{Key: key, Commands: []command.Command{c}, IssuedAt: n.now}
+	return command.Request{Key: key, Commands: []command.Command{c}, Stamp: tickAt(n.now)}
 }
 
 // expect sends a request, and checks its status, its refusal, or its numbers.

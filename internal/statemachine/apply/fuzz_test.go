@@ -24,8 +24,6 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-const fuzzWindow = time.Minute
-
 // subject is one replica under a fuzzer.
 type subject struct {
 	*apply.Machine
@@ -41,7 +39,7 @@ func newSubject(t *testing.T) *subject {
 	})
 	s.must(err)
 	t.Cleanup(func() { store.Close() })
-	s.env = &apply.Env{Store: store, Cache: rowcache.New(1<<20, 1), Runtime: sched.NewSystem(), Observer: observe.Nobody{}, Window: fuzzWindow}
+	s.env = &apply.Env{Store: store, Cache: rowcache.New(1<<20, 1), Runtime: sched.NewSystem(), Observer: observe.Nobody{}}
 	meta := statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: statedb.InitialApplied}
 	s.must(store.Stage(meta).Install())
 	s.reopen()
@@ -68,7 +66,7 @@ func (s *subject) run(q command.Request) []byte {
 	call := &command.Call{Request: q}
 	if q.Writes() {
 		calls, id := []*command.Call{call}, raftlog.EntryID{Index: s.Meta().Applied.Index + 1, Term: statedb.InitialApplied.Term}
-		data := entry.AppendWrites(nil, entry.Stamp{Elapsed: time.Second, Window: fuzzWindow}, calls)
+		data := entry.AppendWrites(nil, entry.Header{Elapsed: time.Second}, calls)
 		_, err := s.Apply(raftlog.NewEntry(id, false, data), calls)
 		s.must(err)
 	} else {
@@ -145,12 +143,12 @@ func FuzzRequests(f *testing.F) {
 func FuzzSnapshot(f *testing.F) {
 	meta := statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: statedb.InitialApplied}
 	row := rules.Row{Kind: rules.Stock, Count: 5, Held: 2, Due: time.Second, Indexed: true}
-	hold := holds.Hold{Outcome: rules.Outcome{Op: command.Reserve, N: 2, Fate: rules.Live}, Deadline: time.Second}
+	hold := holds.Hold{Outcome: rules.Outcome{Op: command.Reserve, N: 2, Fate: rules.Live}, Deadline: time.Second, Expiry: time.Second}
 	chunk := wire.Bytes(wire.Int(nil, 1), new(page.Builder).Append(nil, []byte("k"), row.Append(nil)))
-	chunk = wire.Bytes(wire.Int(chunk, 1), new(page.Builder).Append(nil, statedb.Name(nil, "k", "h"), hold.Append(statedb.AppendTimestamp(nil, hold.Expiry()))))
+	chunk = wire.Bytes(wire.Int(chunk, 1), new(page.Builder).Append(nil, statedb.Name(nil, "k", "h"), hold.Append(statedb.AppendTimestamp(nil, hold.Expiry))))
 	f.Add(append(meta.Append(nil), chunk...), []byte{})
 	meta.Clock = 2 * time.Second
-	meta.Expiries.Add(hold.Expiry())
+	meta.Expiries.Add(hold.Expiry)
 	f.Add(append(meta.Append(nil), 0, 0, 0, 0), chunk)
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		r := wire.Read(first)
@@ -172,7 +170,7 @@ func FuzzSnapshot(f *testing.F) {
 		for _, op := range []command.Op{command.Scan, command.Holds, command.Get} {
 			m.Read(&command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: op, N: 100}}}}, 0)
 		}
-		data := entry.AppendWrites(nil, entry.Stamp{Elapsed: time.Hour, Window: fuzzWindow}, nil)
+		data := entry.AppendWrites(nil, entry.Header{Elapsed: time.Hour}, nil)
 		m.Apply(raftlog.NewEntry(raftlog.EntryID{Index: meta.Applied.Index + 1, Term: meta.Applied.Term}, false, data), nil)
 	})
 }

@@ -75,7 +75,7 @@ func TestHoldsAgreeWithAPlainModel(t *testing.T) {
 				c.Op, c.N = command.Reserve, live[old].quantity
 				live[c.ID] = liveHold{c.N, rules.Deadline(&c, n.now)}
 				delete(live, old)
-				n.send(command.Request{Key: key, Commands: []command.Command{{Op: command.Release, ID: old}, c}, IssuedAt: n.now})
+				n.send(command.Request{Key: key, Commands: []command.Command{{Op: command.Release, ID: old}, c}, Stamp: tickAt(n.now)})
 			case luck < 140:
 				n.pass(time.Duration(r.Int64N(int64(time.Second))))
 			case luck < 142:
@@ -132,7 +132,7 @@ func TestReplicasAgreeAfterARequestThatChangesOnlyARowsIndex(t *testing.T) {
 			n.send(n.request("k", hold(fmt.Sprint(i), ttl)))
 		}
 		n.pass(2 * time.Second)
-		q := command.Request{Key: "k", Commands: commands, IssuedAt: n.now}
+		q := command.Request{Key: "k", Commands: commands, Stamp: tickAt(n.now)}
 		must(t, q.Validate())
 		n.send(q)
 		n.expect(n.request("k", add("more", 1)), "10")
@@ -163,9 +163,9 @@ func TestAForgottenIDDoesNotReturnWithALongerWindow(t *testing.T) {
 	n.expect(n.request("k", add("id", 1)), "1")
 	n.pass(3 * window)
 	m, calls := n.owner("k"), []*command.Call{{Request: n.request("k", add("id", 1))}}
-	stamp := n.stamp(m)
-	stamp.Window *= 10
-	n.commit(m, entry.AppendWrites(nil, stamp, calls), calls)
+	header := n.header(m)
+	header.Ticks = header.Ticks.WithWindow(10 * window)
+	n.commit(m, entry.AppendWrites(nil, header, calls), calls)
 	if calls[0].Results[0].N != 2 {
 		t.Errorf("a replica that has yet to merge its runs answers %+v", calls[0].Reply)
 	}
@@ -245,7 +245,7 @@ func TestOnFullDisksOnlyWhatFreesSomethingLeavesADedupRecord(t *testing.T) {
 	n.expect(n.request("k", counts), "3")
 }
 
-// A row that has lain idle for two windows is counted afresh from its index, whose names have only whole milliseconds.
+// A row that has lain idle until its first hold was forgotten is counted afresh from its index, whose names have only whole milliseconds.
 func TestARecountWithinAMillisecondOfAnExpiryKeepsEveryLiveHold(t *testing.T) {
 	hold := func(id string, quantity int64, ttl time.Duration) command.Command {
 		return command.Command{Op: command.Reserve, ID: id, N: quantity, M: ttl.Milliseconds()}
@@ -282,7 +282,7 @@ func TestOnFullDisksEachCommandOfARequestIsJudgedByItself(t *testing.T) {
 	n.full = true
 	send := func(token uint64, resent bool, want string, commands ...command.Command) {
 		t.Helper()
-		reply := n.send(command.Request{Key: "k", Commands: commands, IssuedAt: n.now, Token: command.Token{Sender: 1, Serial: token}, Resent: resent})
+		reply := n.send(command.Request{Key: "k", Commands: commands, Stamp: tickAt(n.now), Token: command.Token{Sender: 1, Serial: token}, Resent: resent})
 		var got []command.Status
 		for i := range commands {
 			got = append(got, reply.StatusOf(i))
@@ -339,7 +339,7 @@ func TestAStoredHoldThatIsLargerThanItsRowIsAnError(t *testing.T) {
 		n.send(n.request("k", command.Command{Op: command.Reserve, ID: "h", N: 2, M: time.Hour.Milliseconds()}))
 		m := n.machines[0]
 		m.name = statedb.Name(nil, "k", "h")
-		m.putHold(holds.Hold{Outcome: rules.Outcome{Op: command.Reserve, N: 3, Fate: rules.Live}, Deadline: m.meta.Clock + time.Hour})
+		m.putHold(holds.Hold{Outcome: rules.Outcome{Op: command.Reserve, N: 3, Fate: rules.Live}, Expiry: m.meta.Clock + time.Hour})
 		if err := m.write(&command.Call{Request: n.request("k", command.Command{Op: op, ID: "h", M: 1})}); err == nil {
 			t.Errorf("%v took it as it stood", op)
 		}
@@ -349,7 +349,7 @@ func TestAStoredHoldThatIsLargerThanItsRowIsAnError(t *testing.T) {
 func TestAnIndexThatHoldsMoreThanItsRowIsAnError(t *testing.T) {
 	m := newNode(t, 1<<20).machines[0]
 	row := rules.Row{Kind: rules.Stock, Count: 5, Held: 2, Due: time.Millisecond, Indexed: true}
-	hold := holds.Hold{Outcome: rules.Outcome{Op: command.Reserve, N: 3, Fate: rules.Live}, Deadline: time.Millisecond}
+	hold := holds.Hold{Outcome: rules.Outcome{Op: command.Reserve, N: 3, Fate: rules.Live}, Expiry: calendar.Grain}
 	if err := m.holds.Add("k", &row, hold); err != nil {
 		t.Fatal(err)
 	}

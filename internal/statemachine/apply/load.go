@@ -2,13 +2,13 @@ package apply
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -20,11 +20,10 @@ import (
 // even if a split later parts them: every copy of the request goes to the first
 // key, and learns there how many rows the first copy took.
 //
-// With a deadline, the record lasts for as much of the range's clock as cluster time has left. Cluster time
-// advances at least as fast, so any copy either finds the record or is past the deadline.
-func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) (command.Result, error) {
+// With a deadline, the record lasts until the horizon has passed that. So any copy finds the record or is too late.
+func (m *Machine) writeLoad(key string, c *command.Command) (command.Result, error) {
 	m.name = statedb.Name(m.name[:0], key, c.ID)
-	before, err := m.dedup.Find(m.name, sent)
+	before, err := m.dedup.Find(m.name)
 	if err != nil {
 		return command.Result{}, err
 	}
@@ -37,9 +36,9 @@ func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) 
 		}
 		return command.Result{Code: command.Conflict}, r.Err()
 	}
-	left := time.Duration(c.M)*time.Millisecond - m.meta.Now
-	if c.If == command.IfInTime && left < 0 {
-		return command.Result{Code: command.Expired}, m.dedup.Revoke(m.name)
+	deadline := ticks.Tick(c.M)
+	if c.If == command.IfInTime && deadline < m.meta.Ticks.Now {
+		return command.Result{Code: command.Expired}, nil
 	}
 	result, err := m.setCounts(c)
 	if err != nil {
@@ -47,7 +46,7 @@ func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) 
 	}
 	payload := append(rules.Outcome{Op: c.Op, N: digest, Answer: result.N}.Append(nil), result.Value...)
 	if c.If == command.IfInTime {
-		m.dedup.Keep(m.name, payload, left)
+		m.dedup.PutUntil(m.name, payload, deadline)
 	} else {
 		m.dedup.Put(m.name, payload)
 	}

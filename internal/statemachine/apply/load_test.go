@@ -106,8 +106,9 @@ func TestALoadWithADeadlineAppliesOnceHoweverLateItComes(t *testing.T) {
 		n := newNode(t, 1<<20)
 		load := func(id string) command.Result {
 			m, calls := n.owner("a"), []*command.Call{{Request: n.load(id, 5, "a", "n")}}
-			calls[0].Commands[0].If, calls[0].Commands[0].M = command.IfInTime, deadline.Milliseconds()
-			s := entry.Stamp{Elapsed: max(n.now-lost-m.Meta().Clock, 0), Now: n.now, Window: window}
+			calls[0].Commands[0].If, calls[0].Commands[0].M = command.IfInTime, int64(tickAt(deadline))
+			s := n.header(m)
+			s.Elapsed = max(n.now-lost-m.Meta().Clock, 0)
 			n.commit(m, entry.AppendWrites(nil, s, calls), calls)
 			return calls[0].Results[0]
 		}
@@ -123,20 +124,6 @@ func TestALoadWithADeadlineAppliesOnceHoweverLateItComes(t *testing.T) {
 		}
 		if res, pairs := load("never sent"), n.stored(); res.Code != command.Expired || pairs != 2 {
 			t.Errorf("a late load got %+v, and %d pairs remain of two rows", res, pairs)
-		}
-	}
-}
-
-func TestARangeThatRemembersOnlyLoadsStaysIdle(t *testing.T) {
-	n := newNode(t, 1<<20)
-	q := n.load("take", 5, "a")
-	q.Commands[0].If, q.Commands[0].M = command.IfInTime, (24 * time.Hour).Milliseconds()
-	n.expect(q, "1")
-	n.expect(n.request("a", add("sale", -1)), "4")
-	for _, want := range []time.Duration{window / 2, window / 2, time.Hour} {
-		n.pass(window)
-		if due := n.owner("a").Due() - n.env.Runtime.Now(); due != want {
-			t.Errorf("at %v the range wants an entry in %v, not %v", n.now, due, want)
 		}
 	}
 }

@@ -14,7 +14,6 @@
 package apply
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -42,9 +41,6 @@ type Env struct {
 	Cache    *rowcache.Cache
 	Runtime  sched.Runtime
 	Observer observe.Observer
-	// Window is the id window that this node would stamp on an entry. It only
-	// says when to ask for one; what an entry does depends on its own stamp.
-	Window time.Duration
 	// Requests counts the writes that machines have applied, and Lookups the rows that the cache did not have.
 	Requests, Lookups atomic.Uint64
 	// OnRecords is fed every change of the directory range.
@@ -65,12 +61,8 @@ type Machine struct {
 	news  news
 
 	diskFull bool          // as the entry being applied says
-	margin   time.Duration // likewise
 	clockAt  time.Duration // the local time at which meta.Clock was last advanced
 	runsFrom time.Duration // and that from which it has run on since; see Backdate
-	tokenAt  time.Duration // by the range's clock, no token has a later timestamp
-
-	pendingBytes int // see sizeOf
 
 	name, payload []byte // scratch
 	replayed      command.Call
@@ -86,10 +78,8 @@ func Open(env *Env, meta statedb.Meta) (*Machine, error) {
 }
 
 func newMachine(env *Env, meta statedb.Meta, trees *statedb.Range, owner rowcache.Owner) *Machine {
-	m := &Machine{env: env, meta: meta, saved: meta.Applied.Index, trees: trees, clockAt: env.Runtime.Now(), tokenAt: meta.Clock + entry.MaxMargin}
+	m := &Machine{env: env, meta: meta, saved: meta.Applied.Index, trees: trees, clockAt: env.Runtime.Now()}
 	m.meta.Expiries, m.runsFrom = slices.Clone(meta.Expiries), m.clockAt
-	m.meta.Pending = pendingIn(meta.Pending, meta.Range.Span, meta.Applied.Index)
-	m.pendingBytes = sizeOf(m.meta.Pending)
 	m.holds, m.dedup = holds.NewIndex(trees, &m.meta), dedup.NewTable(trees, &m.meta)
 	m.shared = &Shared{env: env, trees: trees, owner: owner}
 	m.shared.clock.Store(int64(meta.Clock))
@@ -112,6 +102,9 @@ func (m *Machine) Meta() *statedb.Meta { return &m.meta }
 
 // Holds estimates the live holds. It is zero only if there are none.
 func (m *Machine) Holds() int { return m.meta.Expiries.Holds(m.meta.Clock) }
+
+// HasIDs reports whether the range's holds and dedup records take any space.
+func (m *Machine) HasIDs() bool { return m.trees.HasIDs() }
 
 // Effect is what an entry did beyond the range's rows.
 type Effect struct {
@@ -136,9 +129,7 @@ func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
 	if err != nil {
 		return Effect{}, m.unreadable(err)
 	}
-	if err := m.advanceTime(e.Stamp); err != nil {
-		return Effect{}, err
-	}
+	m.advanceTime(e.Header)
 	if e.Kind != entry.Writes {
 		return m.applyAdmin(&e.AdminCommand)
 	}
@@ -151,63 +142,48 @@ func (m *Machine) unreadable(err error) error {
 }
 
 // advanceTime is all that it takes to expire holds and to forget ids.
-func (m *Machine) advanceTime(s entry.Stamp) error {
-	from := m.meta.Clock
-	stalled, err := m.takeStamp(&s)
-	if err != nil {
-		return err
+func (m *Machine) advanceTime(h entry.Header) {
+	if invariants.Enabled && h.Elapsed < 0 {
+		panic(fmt.Sprintf("r%d: entry %d turns the clock back by %v", m.meta.Range.ID, m.meta.Applied.Index, -h.Elapsed))
 	}
-	if invariants.Enabled && s.Elapsed < 0 {
-		panic(fmt.Sprintf("r%d: entry %d turns the clock back by %v", m.meta.Range.ID, m.meta.Applied.Index, -s.Elapsed))
-	}
-	m.diskFull, m.margin, m.clockAt = s.Full, s.Margin, m.env.Runtime.Now()
-	m.meta.Clock, m.runsFrom = m.meta.Clock+s.Elapsed, m.clockAt
-	m.meta.Window = max(m.meta.Window, s.Window)
-	m.meta.Now = max(s.Now, m.meta.Now+s.Elapsed)
-	m.meta.Horizon = max(m.meta.Horizon, m.meta.Now-m.meta.Window)
+	m.diskFull, m.clockAt, m.meta.Format8 = h.Full, m.env.Runtime.Now(), ""
+	m.meta.Clock, m.runsFrom = m.meta.Clock+h.Elapsed, m.clockAt
 	m.meta.Expiries.Pass(m.meta.Clock)
-	m.followHint(s.Now)
-	if m.dedup.Margin = s.Margin; s.Unseen || s.Regained > 0 {
-		m.dedup.NoteStall(stalled)
-	}
-	m.dedup.Advance()
-	m.notePending(from)
 	m.shared.clock.Store(int64(m.meta.Clock))
-	return nil
+	m.followHint(h.Now)
+	if h.Mark.Tick != 0 {
+		m.dedup.AddMark(h.Mark)
+	}
+	m.dedup.Advance(h.Ticks)
 }
 
-// Backdate says from what local time the next stamp may count. The clock ran on while the last one waited to be applied.
+// Backdate says from what local time the next entry's Elapsed counts.
+// The clock ran on while the last entry waited to be applied.
 func (m *Machine) Backdate(at time.Duration) {
 	m.runsFrom = at
 	m.shared.origin.Store(int64(at - m.meta.Clock))
-	if !m.awaitsRefund() {
-		at = math.MaxInt64
-	}
-	m.shared.refundedTo.Store(int64(at))
 }
 
-// recordPeriod is how often an idle range records its clock while a hold is live; for ids it is ten times as long. If all
-// its machines reboot, they have lost what was not recorded. A node's ranges all do it at once, and so share frames and syncs.
+// runningClock returns what the range's clock would read if an entry were made now. Only a read may go by it.
+func (m *Machine) runningClock() time.Duration {
+	return m.meta.Clock + m.env.Runtime.Now() - m.runsFrom
+}
+
+// recordPeriod is how often an idle range records its clock while a hold is live. If all its machines reboot,
+// they have lost what was not recorded. A node's ranges all do it at once, and so share frames and syncs.
 const recordPeriod = time.Second
 
 // Due returns the local time by which the range needs another entry, even an empty
-// one, to record its clock, refund a margin, expire a hold or forget old ids. It is zero if it needs none.
-func (m *Machine) Due() (at time.Duration) {
+// one, to record its clock or to expire a hold. It is zero if it needs none.
+func (m *Machine) Due() time.Duration {
 	// Waiting a little lets one entry expire many holds, and a busy range needs none at all.
 	const slack = 200 * time.Millisecond
-	switch {
-	case m.awaitsRefund():
-		return max(m.clockAt, 1)
-	case !m.trees.HasIDs():
-	case m.dedup.Forgetting():
-		at = m.clockAt + min(m.env.Window/2, 10*recordPeriod)
-	default: // only loads are remembered, for weeks
-		at = m.clockAt + max(m.env.Window/2, time.Hour)
+	expiry, live := m.meta.Expiries.Next(m.meta.Clock)
+	if !live {
+		return 0
 	}
-	if expiry, ok := m.meta.Expiries.Next(m.meta.Clock); ok {
-		at = min(cmp.Or(at, math.MaxInt64), max(m.runsFrom+expiry-m.meta.Clock+slack, 1), (m.clockAt + recordPeriod).Truncate(recordPeriod))
-	}
-	return at
+	expireAt := max(m.runsFrom+expiry-m.meta.Clock+slack, 1)
+	return min(expireAt, (m.clockAt + recordPeriod).Truncate(recordPeriod))
 }
 
 // Saved is the applied index that the store has.

@@ -160,7 +160,7 @@ func TestWhatWasProposedBeforeASplitIsJudgedAfterIt(t *testing.T) {
 			t.Errorf("the parent answered %+v for its child's key", reply)
 		}
 	}
-	if effect := n.commit(parent, late.Append(nil, n.stamp(parent)), nil); !effect.Refused || !n.split("m").Refused {
+	if effect := n.commit(parent, late.Append(nil, n.header(parent)), nil); !effect.Refused || !n.split("m").Refused {
 		t.Error("an admin command for an old epoch, or a split at a range's start, was carried out")
 	}
 	n.expect(n.request("z", counts), "0")
@@ -256,8 +256,6 @@ func TestACopyThatWasHeldUpIsNeverAppliedTwice(t *testing.T) {
 			n.pass(window / 10)
 			n.expect(q, "stale")
 		}
-		q.IssuedAt = n.now + window
-		n.expect(q, "early")
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/statemachine/dedup"
 	"github.com/larchkv/larch/internal/statemachine/holds"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -160,7 +161,7 @@ func (m *Machine) listSingleHolds(key string, c *command.Command) (command.Resul
 	var malformed error
 	err := m.trees.Scan(statedb.IDs, statedb.IDBounds(key, c.ID), func(name, value []byte) bool {
 		var h holds.Hold
-		if timestamp, payload := statedb.SplitTimestamp(value); timestamp >= m.meta.Clock && len(payload) > 0 {
+		if timestamp, payload := dedup.Split(value); timestamp >= m.meta.Clock && len(payload) > 0 {
 			h, malformed = holds.Decode(timestamp, payload, m.meta.Clock)
 		}
 		_, id := statedb.SplitName(name)
@@ -176,7 +177,7 @@ func (m *Machine) listSingleHolds(key string, c *command.Command) (command.Resul
 	return p.Result, errors.Join(err, malformed)
 }
 
-// millisLeft is how long a hold is sure to last. Its margin may be refunded, and does not count.
+// millisLeft is how long a hold is sure to last.
 func (m *Machine) millisLeft(h holds.Hold) int64 {
-	return rules.MillisLeft(h.Deadline, m.meta.Clock+m.env.Runtime.Now()-m.runsFrom)
+	return rules.MillisLeft(h.Deadline, m.runningClock())
 }

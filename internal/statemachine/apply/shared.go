@@ -34,9 +34,8 @@ type Shared struct {
 	clock   atomic.Int64             // the range's, which advances before an entry's writes are made
 	current atomic.Pointer[interval] // nil once the machine is closed
 
-	// These are local times; see Machine.Backdate.
-	origin     atomic.Int64 // at which the range's clock, run on from its last stamp, would have read zero
-	refundedTo atomic.Int64 // a hold that was timed since may have a long margin that it does not need
+	// origin is the local time at which the range's clock, run back from its last entry, would have read zero.
+	origin atomic.Int64
 }
 
 // interval is the time from one save to the next, in which the saved rows stand still.
@@ -75,6 +74,9 @@ func (iv *interval) mayHaveChanged(tag uint32) bool {
 
 // Shared returns what other goroutines may use of the machine.
 func (m *Machine) Shared() *Shared { return m.shared }
+
+// Clock returns the range's clock, as of an entry that is committed.
+func (s *Shared) Clock() time.Duration { return time.Duration(s.clock.Load()) }
 
 // IDBytes estimates the size of the range's holds and dedup records.
 func (s *Shared) IDBytes() int64 { return s.trees.LogicalBytes(statedb.IDs) }
@@ -125,11 +127,7 @@ const expiryGrace = 400 * time.Millisecond
 
 // overdue returns the time, by the range's clock, before which a read that began at a local time must show no hold to expire.
 func (s *Shared) overdue(began time.Duration) time.Duration {
-	overdue := began - expiryGrace - time.Duration(s.origin.Load())
-	if began-expiryGrace > time.Duration(s.refundedTo.Load()) {
-		overdue += entry.MaxMargin
-	}
-	return overdue
+	return began - expiryGrace - time.Duration(s.origin.Load())
 }
 
 // Fetch returns a key's applied row, as it was last settled, and leaves it in the cache.

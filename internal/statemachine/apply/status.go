@@ -13,6 +13,6 @@ func (m *Machine) status(key, id string, began time.Duration) (command.Result, e
 		return command.Result{}, err
 	}
 	m.name = statedb.Name(m.name[:0], key, id)
-	h, err := m.findOutcome(m.meta.Clock)
+	h, err := m.findOutcome()
 	return command.Result{N: int64(h.Outcome.Status())}, err
 }

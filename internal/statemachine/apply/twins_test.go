@@ -52,7 +52,6 @@ func twins(t *testing.T, seed uint64) {
 		}
 		return name(r.IntN(keys))
 	}
-	stale := 0
 	for step := range 4000 {
 		var q command.Request
 		i := r.IntN(len(troubled.machines))
@@ -95,7 +94,7 @@ func twins(t *testing.T, seed uint64) {
 			continue
 		}
 		if r.IntN(3) == 0 {
-			q.IssuedAt -= time.Duration(r.Int64N(int64(window)))
+			q.Stamp = tickAt(max(calm.now-time.Duration(r.Int64N(int64(window))), 0))
 		}
 		var replies []command.Reply
 		for _, n := range both {
@@ -104,12 +103,8 @@ func twins(t *testing.T, seed uint64) {
 		if !reflect.DeepEqual(replies[0], replies[1]) {
 			t.Fatalf("step %d, %+v:\n%+v\n%+v", step, q, replies[0], replies[1])
 		}
-		if replies[0].Status == command.Stale && q.IssuedAt >= calm.owner(q.Key).Meta().Horizon {
-			stale++
-		}
 	}
 	if a, b := calm.checksums(), troubled.checksums(); !maps.Equal(a, b) {
 		t.Fatalf("the checksums of %v differ", slices.Sorted(maps.Keys(a)))
 	}
-	t.Logf("%d requests met a revoked name", stale)
 }

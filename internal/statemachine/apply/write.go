@@ -3,12 +3,10 @@ package apply
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/wire"
-	"github.com/larchkv/larch/internal/statemachine/dedup"
 	"github.com/larchkv/larch/internal/statemachine/holds"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -44,7 +42,7 @@ func (m *Machine) forgetReplayed() {
 	clear(c.Results[:cap(c.Results)])
 }
 
-// write applies one request, unless it has come to the wrong range or at the wrong time.
+// write applies one request, unless it has come to the wrong range, or too late.
 func (m *Machine) write(call *command.Call) (err error) {
 	call.Status, call.Results = command.Done, call.Results[:0]
 	m.meta.Logical++
@@ -56,11 +54,9 @@ func (m *Machine) write(call *command.Call) (err error) {
 		err = m.publish(call)
 	case call.Commands[0].Op.Internal(): // logical time orders these, so they may be of any age
 		err = m.writeInternal(call)
-	case call.IssuedAt < m.meta.Horizon:
+	case call.Stamp < m.meta.Horizon:
 		call.Status = command.Stale
 		m.event(observe.StaleRefused)
-	case call.IssuedAt > m.meta.Now+dedup.Tolerance(m.meta.Window):
-		call.Status = command.Early
 	case call.Commands[0].Op.Cart():
 		err = m.writeCart(call)
 	default:
@@ -81,19 +77,10 @@ func (m *Machine) writeOnce(call *command.Call) error {
 		return err
 	}
 	row := old
-	sent := m.meta.Clock - (m.meta.Now - call.IssuedAt) // by the range's clock
 
-	var first dedup.Record
-	if m.dedup.Counts(m.tokenAt, sent) { // few requests store a token, and most ranges have none
-		first, err = m.dedup.Find(m.nameToken(call), sent)
-	}
-	switch {
-	case err != nil:
-	case first.Payload != nil:
-		m.event(observe.RepeatAnswered)
-		repeatAnswers(call, first.Payload)
-	default:
-		err = m.writeFirst(call, &row, sent)
+	repeated, err := m.repeatIfAnswered(call)
+	if !repeated && err == nil {
+		err = m.writeFirst(call, &row)
 	}
 	if err != nil || call.Status != command.Done {
 		return err
@@ -108,13 +95,8 @@ func (m *Machine) writeOnce(call *command.Call) error {
 }
 
 // writeFirst runs the writes of a request whose token is new, unless it must be refused.
-func (m *Machine) writeFirst(call *command.Call, row *rules.Row, sent time.Duration) error {
-	if revoked, err := m.anyRevoked(call, sent); revoked || err != nil {
-		call.Status = command.Stale
-		m.event(observe.StaleRefused)
-		return err
-	}
-	did, err := m.runWrites(call, row, sent)
+func (m *Machine) writeFirst(call *command.Call, row *rules.Row) error {
+	did, err := m.runWrites(call, row)
 	switch {
 	case err != nil:
 	case did == wastes:
@@ -136,7 +118,7 @@ const (
 	wastes                     // it would take some of the reserve and give nothing back, so it is refused
 )
 
-func (m *Machine) effectOnFullDisk(key string, c *command.Command, row *rules.Row, sent time.Duration) (effect, error) {
+func (m *Machine) effectOnFullDisk(key string, c *command.Command, row *rules.Row) (effect, error) {
 	if c.Op.Plain() {
 		if c.Op == command.Del && row.Kind == rules.Plain {
 			return frees, nil
@@ -144,7 +126,7 @@ func (m *Machine) effectOnFullDisk(key string, c *command.Command, row *rules.Ro
 		return wastes, nil
 	}
 	m.name = statedb.Name(m.name[:0], key, c.ID)
-	h, err := m.findOutcome(sent)
+	h, err := m.findOutcome()
 	switch live := h.Outcome.Fate == rules.Live; {
 	case live && c.Op == command.Extend:
 		return extends, err
@@ -159,17 +141,6 @@ func (m *Machine) effectOnFullDisk(key string, c *command.Command, row *rules.Ro
 }
 
 func isOnHold(c command.Command) bool { return c.Op.OnHold() }
-
-// anyRevoked reports whether a request may have been sent while an id of its own still counted, which is now lost.
-func (m *Machine) anyRevoked(call *command.Call, sent time.Duration) (revoked bool, err error) {
-	for i := 0; i < len(call.Commands) && !revoked && err == nil; i++ {
-		if c := &call.Commands[i]; c.Op.Writes() && !c.Op.Plain() {
-			m.name = statedb.Name(m.name[:0], call.Key, c.ID)
-			revoked, err = m.dedup.Revoked(m.name, sent)
-		}
-	}
-	return revoked, err
-}
 
 func (m *Machine) nameToken(call *command.Call) []byte {
 	m.name = statedb.TokenName(m.name[:0], call.Key, call.Token.Sender, call.Token.Serial)
@@ -186,7 +157,7 @@ func repeatAnswers(call *command.Call, answers []byte) {
 }
 
 // runWrites runs a request's commands up to its last write. On a full disk it judges each, and returns their effects.
-func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Duration) (did effect, err error) {
+func (m *Machine) runWrites(call *command.Call, row *rules.Row) (did effect, err error) {
 	last := len(call.Commands) - 1
 	for last > 0 && !call.Commands[last].Op.Writes() {
 		last--
@@ -195,7 +166,7 @@ func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Durati
 		c := &call.Commands[i]
 		var does effect
 		if m.diskFull && c.Op.Writes() {
-			does, err = m.effectOnFullDisk(call.Key, c, row, sent)
+			does, err = m.effectOnFullDisk(call.Key, c, row)
 		}
 		var result command.Result
 		switch {
@@ -207,9 +178,9 @@ func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Durati
 		case c.Op.Plain():
 			result = rules.WritePlain(c, row)
 		case c.Op == command.StockLoad:
-			result, err = m.writeLoad(call.Key, c, sent)
+			result, err = m.writeLoad(call.Key, c)
 		default:
-			result, err = m.writeStock(call.Key, c, row, sent)
+			result, err = m.writeStock(call.Key, c, row)
 		}
 		if err != nil {
 			return did, err
@@ -230,15 +201,15 @@ func (m *Machine) putToken(call *command.Call) {
 		for i := range call.Results {
 			m.payload = call.Results[i].Append(m.payload)
 		}
-		m.dedup.Put(m.nameToken(call), m.payload)
-		m.tokenAt = max(m.tokenAt, m.meta.Clock+m.margin)
+		m.dedup.PutUntil(m.nameToken(call), m.payload, call.Stamp)
+		m.meta.LastToken = max(m.meta.LastToken, call.Stamp)
 	}
 }
 
 // writeStock runs a stock command, and brings the dedup table and the index of holds into line with what it did.
-func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sent time.Duration) (command.Result, error) {
+func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row) (command.Result, error) {
 	m.name = statedb.Name(m.name[:0], key, c.ID)
-	before, err := m.findOutcome(sent)
+	before, err := m.findOutcome()
 	if err := cmp.Or(err, m.checkHold(key, *row, before)); err != nil {
 		return command.Result{}, err
 	}
@@ -246,15 +217,14 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 	result := rules.WriteStock(c, row, &after.Outcome)
 	switch {
 	case c.Op == command.Extend && result.Code == command.OK:
-		m.timeHold(statedb.Timing{Key: key, ID: c.ID, Deadline: rules.Deadline(c, m.meta.Clock), Floor: before.Expiry()}, &after)
+		after.LastUntil(rules.Deadline(c, m.meta.Clock))
 		m.putHold(after)
 		err = m.holds.Move(key, row, before, after)
-	case after.Outcome.Op == 0: // the answer shows that the id is unused, and it stays so
-		err = m.dedup.Revoke(m.name)
+	case after.Outcome.Op == 0: // the id is unused, and stays so
 	case after == before:
 		m.event(observe.RepeatAnswered)
 	case after.Outcome.Fate == rules.Live:
-		m.timeHold(statedb.Timing{Key: key, ID: c.ID, Deadline: rules.Deadline(c, m.meta.Clock)}, &after)
+		after.LastUntil(rules.Deadline(c, m.meta.Clock))
 		m.putHold(after)
 		err = m.holds.Add(key, row, after)
 	default:
@@ -268,8 +238,8 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 }
 
 // findOutcome returns what the dedup table has under m.name, which is the zero Hold for an unused id.
-func (m *Machine) findOutcome(sent time.Duration) (holds.Hold, error) {
-	r, err := m.dedup.Find(m.name, sent)
+func (m *Machine) findOutcome() (holds.Hold, error) {
+	r, err := m.dedup.Find(m.name)
 	if r.Payload == nil || err != nil {
 		return holds.Hold{}, err
 	}
@@ -278,5 +248,5 @@ func (m *Machine) findOutcome(sent time.Duration) (holds.Hold, error) {
 
 func (m *Machine) putHold(h holds.Hold) {
 	m.payload = h.Append(m.payload[:0])
-	m.dedup.PutAt(m.name, m.payload, h.Expiry())
+	m.dedup.PutAt(m.name, m.payload, h.Expiry)
 }

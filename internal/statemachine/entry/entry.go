@@ -1,10 +1,11 @@
 // Package entry is the format of what a range writes in its log.
 //
-// An entry is a Stamp and either a run of write requests or one AdminCommand.
+// An entry is a Header and either a run of write requests or one AdminCommand.
 // Raft's own empty entries have neither.
 package entry
 
 import (
+	"encoding/binary"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -12,40 +13,42 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
-// Stamp is how time gets into the log, where every replica reads it alike.
-type Stamp struct {
-	// Elapsed is the time since the previous stamp in the log, as the leader saw
+// Header is how time gets into the log, where every replica reads it alike.
+type Header struct {
+	// Elapsed is the time since the previous header in the log, as the leader saw
 	// it: from when it made or received that entry. It can only be too short.
 	Elapsed time.Duration
-	// Margin is how far the range's clock may run past this entry before it takes effect, in whole milliseconds.
-	Margin time.Duration
-	Now    time.Duration // cluster time
-	Window time.Duration // the id window
-	// Full says that no majority of the range has free disk space. Writes that would only leave a dedup record are then refused.
+	Now     time.Duration // cluster time, as a hint for the range's logical time
+	// Full says that no majority of the range has free disk space.
+	// Writes that would only leave a dedup record are then refused.
 	Full bool
-	// Regained is the part of Elapsed for which the clock had stood still, in whole milliseconds.
-	// It stood for the sake of the entries after Settled, whose holds and ids last that much longer.
-	Regained time.Duration
-	Settled  uint64
-	// The entries up to Effective had taken effect, at least Ago before this stamp. No later one regains time for which they waited.
-	Effective uint64
-	Ago       time.Duration // in whole milliseconds
-	// Unseen says that the range has not kept up with its clock, so that reads may have missed expiries since the previous stamp.
-	Unseen bool
+	// Ticks is the latest reading that the leader has heard, or zero if an earlier entry has had it.
+	Ticks ticks.Reading
+	// Mark is one for the range to keep, or zero.
+	Mark ticks.Mark
 }
 
-// MaxMargin bounds a Stamp's Margin.
-const MaxMargin = 10 * time.Second
+// MaxHeaderBytes bounds the encoding of a Header, with the entry's Kind.
+const MaxHeaderBytes = 2 + 4*binary.MaxVarintLen64 + ticks.ReadingBytes
 
-// Kind says what an entry does. The numbers are part of the disk format.
+// A header has a byte of flags. Each optional field has one, and follows only if that is set.
+const (
+	isFull = 1 << iota
+	hasTicks
+	hasMark
+	unknownFlags
+)
+
+// Kind says what an entry does. The numbers are part of the disk format. Disk format 8 used those up to 5.
 type Kind uint8
 
 // Each kind lists the fields of AdminCommand that it uses.
 const (
-	Writes   Kind = iota + 1 // none; with no requests, it only tells the time
+	Writes   Kind = iota + 6 // none; with no requests, it only tells the time
 	Split                    // Epoch, Key, Child, Stores
 	Change                   // Epoch, Change
 	Checksum                 // Asker, Awaited
@@ -70,24 +73,46 @@ func (c *AdminCommand) ChangesDescriptor() bool { return c.Kind == Split || c.Ki
 
 // Entry is a decoded entry.
 type Entry struct {
-	Stamp
+	Header
 	AdminCommand
 	Requests wire.Reader // for Writes: encoded requests, to the end
 }
 
-func header(b []byte, kind Kind, s Stamp) []byte {
-	b = wire.Int(wire.Int(append(b, byte(kind)), s.Elapsed), s.Margin.Milliseconds())
-	b = wire.Bool(wire.Bool(wire.Int(wire.Int(b, s.Now), s.Window.Milliseconds()), s.Full), s.Unseen)
-	b = wire.Int(wire.Int(wire.Uint(b, s.Effective), s.Ago.Milliseconds()), s.Regained.Milliseconds())
-	if s.Regained.Milliseconds() != 0 {
-		b = wire.Uint(b, s.Settled)
+func header(b []byte, kind Kind, h Header) []byte {
+	flags := len(b) + 1
+	b = wire.Int(wire.Int(append(b, byte(kind), 0), h.Elapsed), h.Now)
+	if h.Full {
+		b[flags] |= isFull
+	}
+	if h.Ticks.Now != 0 {
+		b[flags] |= hasTicks
+		b = h.Ticks.Append(b)
+	}
+	if h.Mark.Tick != 0 {
+		b[flags] |= hasMark
+		b = h.Mark.Append(b)
 	}
 	return b
 }
 
+func readHeader(r *wire.Reader) Header {
+	flags := r.Byte()
+	h := Header{Elapsed: time.Duration(r.Int()), Now: time.Duration(r.Int()), Full: flags&isFull != 0}
+	if flags&hasTicks != 0 {
+		h.Ticks = ticks.ReadReading(r)
+	}
+	if flags&hasMark != 0 {
+		h.Mark = ticks.ReadMark(r)
+	}
+	if flags >= unknownFlags {
+		r.Fail()
+	}
+	return h
+}
+
 // AppendWrites encodes an entry of write requests.
-func AppendWrites(b []byte, s Stamp, calls []*command.Call) []byte {
-	b = header(b, Writes, s)
+func AppendWrites(b []byte, h Header, calls []*command.Call) []byte {
+	b = header(b, Writes, h)
 	for _, c := range calls {
 		b = c.Request.Append(b)
 	}
@@ -95,8 +120,8 @@ func AppendWrites(b []byte, s Stamp, calls []*command.Call) []byte {
 }
 
 // Append encodes an entry that holds c. A Change is then to be wrapped in raft's ConfChange, as its context.
-func (c *AdminCommand) Append(b []byte, s Stamp) []byte {
-	b = wire.Uint(wire.Bytes(wire.Uint(header(b, c.Kind, s), c.Epoch), c.Key), c.Child)
+func (c *AdminCommand) Append(b []byte, h Header) []byte {
+	b = wire.Uint(wire.Bytes(wire.Uint(header(b, c.Kind, h), c.Epoch), c.Key), c.Child)
 	b = c.Change.Store.Append(wire.Uint(wire.Uint(b, c.Change.Step), c.Change.Node))
 	b = wire.Bool(wire.Int(wire.Uint(b, c.Asker), c.Bytes), c.Awaited)
 	for _, store := range c.Stores {
@@ -110,7 +135,7 @@ func MayChangeDescriptor(e *pb.Entry) bool {
 	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && Kind(e.Data[0]) == Split
 }
 
-// TellsOnlyTime reports whether e has no request or admin command in it. It may still move some holds, which earlier entries made.
+// TellsOnlyTime reports whether e has no request or admin command in it. It may have a tick or a mark.
 func TellsOnlyTime(e *pb.Entry) bool {
 	if len(e.Data) == 0 {
 		return true
@@ -145,14 +170,7 @@ func Decode(e *pb.Entry) (Entry, error) {
 		data = wrapper.Context
 	}
 	r := wire.Read(data)
-	var out Entry
-	out.Kind = Kind(r.Byte())
-	out.Elapsed, out.Margin = time.Duration(r.Int()), time.Duration(r.Int())*time.Millisecond
-	out.Now, out.Window, out.Full = time.Duration(r.Int()), time.Duration(r.Int())*time.Millisecond, r.Bool()
-	out.Unseen, out.Effective, out.Ago = r.Bool(), r.Uint(), time.Duration(r.Int())*time.Millisecond
-	if out.Regained = time.Duration(r.Int()) * time.Millisecond; out.Regained != 0 {
-		out.Settled = r.Uint()
-	}
+	out := Entry{AdminCommand: AdminCommand{Kind: Kind(r.Byte())}, Header: readHeader(&r)}
 	switch out.Kind {
 	case Writes:
 		out.Requests = r

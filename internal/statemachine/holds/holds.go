@@ -26,15 +26,17 @@ import (
 type Hold struct {
 	Outcome  rules.Outcome
 	Deadline time.Duration // by the range's clock, in whole milliseconds
-	Margin   time.Duration // by which it outlasts that, since its entry may have taken effect late
+	Expiry   time.Duration // the last moment at which it is live: the end of a calendar.Grain, no earlier than Deadline
 }
 
-// Expiry is the last moment at which h is live.
-func (h Hold) Expiry() time.Duration { return calendar.Round(h.Deadline + h.Margin) }
+// LastUntil gives a live hold a deadline, unless it has a later one.
+func (h *Hold) LastUntil(deadline time.Duration) {
+	h.Deadline, h.Expiry = max(h.Deadline, deadline), max(h.Expiry, calendar.Round(deadline))
+}
 
 // Append encodes a live hold as a payload, whose timestamp is to be its Expiry.
 func (h Hold) Append(b []byte) []byte {
-	return wire.Uint(h.Outcome.Append(b), uint64((h.Expiry() - h.Deadline).Milliseconds()))
+	return wire.Uint(h.Outcome.Append(b), uint64((h.Expiry - h.Deadline).Milliseconds()))
 }
 
 // Decode reads a dedup record's payload, as it stands at a time of the range's clock.
@@ -42,8 +44,7 @@ func Decode(timestamp time.Duration, payload []byte, clock time.Duration) (Hold,
 	r := wire.Read(payload)
 	h := Hold{Outcome: rules.ReadOutcome(&r)}
 	if h.Outcome.Fate == rules.Live {
-		h.Margin = time.Duration(r.Uint()) * time.Millisecond
-		h.Deadline = timestamp - h.Margin
+		h.Deadline, h.Expiry = timestamp-time.Duration(r.Uint())*time.Millisecond, timestamp
 		if timestamp < clock {
 			h.Outcome.Fate = rules.Expired
 		}
@@ -122,7 +123,7 @@ func readQuantity(value []byte) (expiry time.Duration, quantity int64) {
 
 // Add enters a hold that a settled row already counts as held.
 func (x *Index) Add(key string, row *rules.Row, h Hold) error {
-	quantity, expiry := h.Outcome.N, h.Expiry()
+	quantity, expiry := h.Outcome.N, h.Expiry
 	x.meta.Expiries.Add(expiry)
 	switch {
 	case row.Expiring() == quantity:
@@ -139,9 +140,9 @@ func (x *Index) Add(key string, row *rules.Row, h Hold) error {
 
 // Remove takes out a live hold that a settled row no longer counts as held. The row's Due may then be too early, which does no harm.
 func (x *Index) Remove(key string, row *rules.Row, h Hold) (err error) {
-	x.meta.Expiries.Remove(h.Expiry())
+	x.meta.Expiries.Remove(h.Expiry)
 	if row.Indexed {
-		err = x.change(key, h.Expiry(), -h.Outcome.N)
+		err = x.change(key, h.Expiry, -h.Outcome.N)
 	}
 	if row.Expiring() == 0 {
 		row.Due, row.Indexed = 0, false

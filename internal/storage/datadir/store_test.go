@@ -157,17 +157,6 @@ func (m *machine) supersede() {
 	m.stop()
 }
 
-func TestClusterTimeRunsOnOnlyFromARecordOfIt(t *testing.T) {
-	m := newMachine(t)
-	if m.Run(time.Hour); m.ClusterTime() != 0 {
-		t.Errorf("before any was recorded, it is %v", m.ClusterTime())
-	}
-	m.RecordClusterTime(time.Minute, time.Second)
-	if m.Run(time.Second); m.ClusterTime() != time.Minute+time.Second {
-		t.Errorf("a second after a minute, it is %v", m.ClusterTime())
-	}
-}
-
 func TestEvidenceDecidesHowFarAReplicaIsTrusted(t *testing.T) {
 	cases := []struct {
 		name  string

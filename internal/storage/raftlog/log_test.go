@@ -262,22 +262,6 @@ func TestTheLogGoesOnWithoutSparesAndTakesNoRoomAhead(t *testing.T) {
 	}
 }
 
-func TestAReadingOutlastsItsSegment(t *testing.T) {
-	f, r := started(t)
-	want := Reading{Cluster: time.Hour, Machine: time.Minute}
-	f.log.Record(want, nil)
-	for range 20 {
-		f.fill(r, 1)
-		r.Trim(r.Commit)
-		f.releaseUnpinned()
-	}
-	f.run(time.Second)
-	f.kill()
-	if f.mustOpen(); f.log.Reading() != want {
-		t.Errorf("got %+v", f.log.Reading())
-	}
-}
-
 func TestCarryingAnIdleRangeFreesItsSegments(t *testing.T) {
 	f, busy := started(t)
 	idle := f.create(2)

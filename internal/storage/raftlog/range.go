@@ -38,10 +38,8 @@ type State struct {
 	Term, Vote, Commit uint64
 	Recovery           Recovery
 
-	// StampedAt is a time, by the machine's clock, after which no stamped entry was appended. It is
-	// in whole milliseconds, and zero if none is known. The entries up to Settled had taken effect in time.
+	// StampedAt is a time, by the machine's clock, by which all the entries had been made. It is zero if unknown.
 	StampedAt time.Duration
-	Settled   uint64
 }
 
 // Range is one replica's part of the log: the entries after its base.
@@ -138,7 +136,7 @@ func (r *Range) Trim(index uint64) {
 // which must be committed. It forgets a vote only by moving to a later term.
 func (r *Range) Reset(base EntryID) {
 	r.cut(r.base.Index + 1)
-	r.base, r.Commit, r.StampedAt, r.Settled = base, base.Index, 0, 0
+	r.base, r.Commit, r.StampedAt = base, base.Index, 0
 	if r.Term < base.Term {
 		r.Term, r.Vote = base.Term, 0
 	}

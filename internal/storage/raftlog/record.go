@@ -14,19 +14,20 @@ import (
 
 // A record is one range's whole State and base, then any entries:
 //
-//	kind range replica term vote commit recovery stampedAt settled base.index base.term
+//	kind range replica term vote commit recovery stampedAt base.index base.term
 //	count [first.index {term isChange data}...]
 //
 // Repeating the state costs a dozen bytes. In return a range needs nothing from
 // an old segment but its live entries, and a commit index is always saved with
 // the entries that it arrived with.
+//
+// Disk format 8 used the kinds up to 4.
 type recordKind uint8
 
 const (
-	extend  recordKind = iota + 1 // its entries replace any suffix that they overlap
+	extend  recordKind = iota + 5 // its entries replace any suffix that they overlap
 	replace                       // earlier records of the range no longer count
 	drop                          // the range is gone
-	reading                       // of no range: a Reading, and nothing else
 )
 
 // write appends a record, and notes where its entries lie.
@@ -34,7 +35,7 @@ func (r *Range) write(kind recordKind, entries []*pb.Entry, w Waiter) {
 	b := r.log.lock()
 	out := wire.Uint(wire.Uint(append(b.data, byte(kind)), r.id), r.Replica)
 	out = wire.Uint(wire.Uint(wire.Uint(out, r.Term), r.Vote), r.Commit)
-	out = wire.Uint(wire.Int(append(out, byte(r.Recovery)), r.StampedAt.Milliseconds()), r.Settled)
+	out = wire.Int(append(out, byte(r.Recovery)), r.StampedAt.Milliseconds())
 	out = wire.Uint(wire.Uint(out, r.base.Index), r.base.Term)
 	out = wire.Len(out, len(entries))
 	if len(entries) > 0 {
@@ -53,30 +54,6 @@ func (r *Range) write(kind recordKind, entries []*pb.Entry, w Waiter) {
 	if invariants.Enabled {
 		r.assertConsistent()
 	}
-}
-
-// Reading is cluster time, and the machine's clock at that moment.
-type Reading struct{ Cluster, Machine time.Duration }
-
-// Reading returns the latest that has been recorded.
-func (l *Log) Reading() Reading {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.reading
-}
-
-// Record appends a reading. w, if not nil, is told when it is durable.
-func (l *Log) Record(r Reading, w Waiter) {
-	b := l.lock()
-	l.reading = r
-	l.appendReading(b)
-	l.unlock(w)
-}
-
-func (l *Log) appendReading(b *batch) {
-	had := len(b.data)
-	b.data = wire.Int(wire.Int(append(b.data, byte(reading)), l.reading.Cluster), l.reading.Machine)
-	l.backlog.Add(int64(len(b.data) - had))
 }
 
 // push indexes the entry after the last, whose data ends at end.
@@ -98,7 +75,7 @@ func (r *Range) push(term uint64, change bool, data []byte, end position) {
 // catches up with them.
 func (r *Range) replay(in *wire.Reader, end position) {
 	r.Replica, r.Term, r.Vote, r.Commit = keyspace.ReplicaID(in.Uint()), in.Uint(), in.Uint(), in.Uint()
-	r.Recovery, r.StampedAt, r.Settled = Recovery(in.Byte()), time.Duration(in.Int())*time.Millisecond, in.Uint()
+	r.Recovery, r.StampedAt = Recovery(in.Byte()), time.Duration(in.Int())*time.Millisecond
 	base := EntryID{Index: in.Uint(), Term: in.Uint()}
 	r.newest = end.segment()
 	if base.Index > r.base.Index {

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -183,10 +182,6 @@ func (rec *recovery) replayBatch(start position, b []byte) error {
 	in := wire.Read(b[headerBytes:])
 	for in.More() {
 		kind := recordKind(in.Byte())
-		if kind == reading {
-			rec.log.reading = Reading{time.Duration(in.Int()), time.Duration(in.Int())}
-			continue
-		}
 		id := keyspace.RangeID(in.Uint())
 		if kind < extend || kind > drop {
 			return wire.ErrMalformed

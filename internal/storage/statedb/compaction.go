@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/storage/room"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
@@ -74,6 +75,7 @@ type merge struct {
 	splits    int64
 	bounds    Bounds
 	forgotten time.Duration
+	horizon   ticks.Tick
 	reader    *sortedrun.Merge
 	// newer and older are the tree's other runs, if the merge is part of a pass.
 	newer, older []*sortedrun.Run
@@ -83,7 +85,7 @@ type merge struct {
 // newMerge begins a merge of a tree's newest layers. The range must be locked.
 func (r *Range) newMerge(t Tree, n int) *merge {
 	layers := r.trees[t].current()
-	m := &merge{inputs: layers[:n], whole: n == len(layers), bounds: t.Bounds(r.span), forgotten: r.forgotten[t]}
+	m := &merge{inputs: layers[:n], whole: n == len(layers), bounds: t.Bounds(r.span), forgotten: r.forgotten[t], horizon: r.horizon}
 	if m.whole {
 		m.garbage, m.splits = r.trees[t].garbage, r.trees[t].splits
 	}
@@ -105,7 +107,7 @@ func (m *merge) advance(pairs, bytes int) (more bool, err error) {
 		if !in.Next() {
 			return false, in.Err()
 		}
-		keep := !m.whole || m.tree.counts(in.Value, m.forgotten)
+		keep := !m.whole || m.tree.counts(in.Value, m.forgotten, m.horizon)
 		if m.inPass {
 			if keep, err = m.matters(in.Key, in.Value); err != nil {
 				return false, err

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
@@ -55,7 +56,8 @@ const (
 	// Rows has each plain value and stock record under its key. Most of them seldom change.
 	Rows Tree = iota
 	// IDs has what belongs to a key for a while, under a name. Each value begins with a time of the
-	// range's clock, and counts as deleted once that is before Meta.Forgotten.
+	// range's clock, and counts as deleted once that is before Meta.Forgotten. If that time is Forever,
+	// a tick follows, and the value counts as deleted once that is below Meta.Horizon.
 	IDs
 	// Carts has what a range's leader must attend to, under a name: the records of unfinished carts, the lines
 	// that carts have on the range's keys, and the keys that are short. Each value begins with a logical time,
@@ -131,6 +133,17 @@ func AppendTimestamp(b []byte, at time.Duration) []byte {
 func SplitTimestamp(value []byte) (at time.Duration, rest []byte) {
 	millis, n := binary.Uvarint(value)
 	return time.Duration(millis) * time.Millisecond, value[max(n, 0):]
+}
+
+// AppendTick appends the beginning of a value of the IDs that is dated by a tick.
+func AppendTick(b []byte, tick ticks.Tick) []byte {
+	return wire.Uint(AppendTimestamp(b, Forever), tick)
+}
+
+// SplitTick takes the tick off what SplitTimestamp has left of such a value.
+func SplitTick(rest []byte) (tick ticks.Tick, payload []byte) {
+	number, n := binary.Uvarint(rest)
+	return ticks.Tick(number), rest[max(n, 0):]
 }
 
 // Bounds is a tree's keys from Lower up to Upper. An empty Upper is no bound.

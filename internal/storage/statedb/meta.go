@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/calendar"
 	"github.com/larchkv/larch/internal/storage/raftlog"
@@ -24,26 +25,23 @@ type Meta struct {
 	// Halted is the replica whose state this was before a reform, and whose log leads on from it. It is zero once members are added.
 	Halted keyspace.ReplicaID
 
-	// Clock is the range's own time, by which holds expire and dedup records age. Each
+	// Clock is the range's own time, by which holds expire and dedup records are dated. Each
 	// entry advances it by no more than the real time since the entry before.
 	Clock time.Duration
 	// Forgotten is the time of that clock before which no request can see anything in the IDs. It never goes back.
 	Forgotten time.Duration
-	// Revoked is later than the timestamp of any dedup record that has been revoked.
-	Revoked time.Duration
-	// Stalls are the latest in which holds may have been seen live after they were due. The slice is replaced, never changed.
-	Stalls []Stall
-	// Pending are the last entries, in order, of which no stamp has said that they took effect.
-	Pending []Pending
 	// Expiries has the times of that clock at which live holds expire.
 	Expiries calendar.Calendar
 
-	// Now is cluster time as the log has told it. It advances at least as fast as Clock.
-	Now time.Duration
-	// Horizon is the cluster time before which requests count as stale. It never goes back.
-	Horizon time.Duration
-	// Window is the longest id window that an entry has had. A leader that has lost the cluster's setting cannot shorten it.
-	Window time.Duration
+	// Ticks is the latest reading of the directory's count that the log has had.
+	Ticks ticks.Reading
+	// Horizon is the tick below which a write's stamp is refused, and a record
+	// that is dated by a tick is forgotten. It never goes back.
+	Horizon ticks.Tick
+	// Marks are what will advance Forgotten, as the horizon passes them.
+	Marks ticks.Marks
+	// LastToken is the highest stamp of any request whose token has been stored.
+	LastToken ticks.Tick
 
 	// Logical is the logical time of the range's last write. It never goes back. Both halves of a split begin with it.
 	Logical command.LogicalTime
@@ -54,75 +52,105 @@ type Meta struct {
 	Bytes     int64  // of the rows
 	Estimated bool   // a split has halved that blindly
 	Version   uint64 // in the directory: of the newest record
+
+	// Format8 is what the entries of disk format 8 need to be replayed. The first entry of a later format clears it.
+	Format8 string
 }
 
-// Stall is a stretch of a range's clock. A dedup record that has its timestamp there counts as settled at the end.
-type Stall struct{ From, To time.Duration }
+// A Meta is encoded as a zero, the fields that every range has, the optional fields, and another zero. (In disk format 8
+// it began with a range's id, which is never zero.) An optional field is its tag and its value, and is left out while
+// it is zero. So a new field changes no range's checksum until it is used. The numbers are part of the disk format.
+const (
+	endTag byte = iota
+	childTag
+	haltedTag
+	forgottenTag
+	ticksTag
+	horizonTag
+	markTag // once for each
+	lastTokenTag
+	logicalTag
+	floorTag
+	estimatedTag
+	versionTag
+	format8Tag
+)
 
-// Pending is an entry that may yet turn out to have waited. Its times are by the range's clock.
-type Pending struct {
-	Index       uint64
-	From, Clock time.Duration // before its stamp, and after
-	Margin      time.Duration
-	Late        time.Duration // the time that has been regained while it waited
-	Partial     bool          // it stands for earlier entries too, whose holds are left out
-	Holds       []Timing
-}
-
-// Timing is a reserve or an extension of a hold.
-type Timing struct {
-	Key, ID  string
-	Deadline time.Duration // that it asked for
-	Floor    time.Duration // the hold's expiry before it; zero for a reserve
-}
-
-func (p *Pending) append(b []byte) []byte {
-	b = wire.Int(wire.Int(wire.Int(wire.Int(wire.Uint(b, p.Index), p.From), p.Clock), p.Margin), p.Late)
-	b = wire.Len(wire.Bool(b, p.Partial), len(p.Holds))
-	for _, t := range p.Holds {
-		b = wire.Int(wire.Int(wire.Bytes(wire.Bytes(b, t.Key), t.ID), t.Deadline), t.Floor)
+func appendOptional[T ~int64 | ~uint64](b []byte, tag byte, value T) []byte {
+	if value == 0 {
+		return b
 	}
-	return b
-}
-
-func readPending(r *wire.Reader) Pending {
-	p := Pending{Index: r.Uint(), From: time.Duration(r.Int()), Clock: time.Duration(r.Int())}
-	p.Margin, p.Late, p.Partial = time.Duration(r.Int()), time.Duration(r.Int()), r.Bool()
-	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
-		p.Holds = append(p.Holds, Timing{string(r.Bytes()), string(r.Bytes()), time.Duration(r.Int()), time.Duration(r.Int())})
-	}
-	return p
+	return wire.Uint(append(b, tag), uint64(value))
 }
 
 // Append encodes m.
 func (m *Meta) Append(b []byte) []byte {
-	b = wire.Uint(wire.Uint(wire.Uint(m.Range.Append(b), m.Applied.Index), m.Applied.Term), m.Child)
-	b = m.Expiries.Append(wire.Int(wire.Int(wire.Int(b, m.Clock), m.Forgotten), m.Revoked))
-	b = wire.Int(wire.Int(wire.Int(b, m.Now), m.Horizon), m.Window)
-	b = wire.Len(b, len(m.Stalls))
-	for _, s := range m.Stalls {
-		b = wire.Int(wire.Int(b, s.From), s.To)
+	b = wire.Uint(wire.Uint(m.Range.Append(append(b, 0)), m.Applied.Index), m.Applied.Term)
+	b = m.Expiries.Append(wire.Int(wire.Int(b, m.Bytes), m.Clock))
+
+	b = appendOptional(b, childTag, m.Child)
+	b = appendOptional(b, haltedTag, m.Halted)
+	b = appendOptional(b, forgottenTag, m.Forgotten)
+	if m.Ticks.Now != 0 {
+		b = m.Ticks.Append(append(b, ticksTag))
 	}
-	b = wire.Len(b, len(m.Pending))
-	for i := range m.Pending {
-		b = m.Pending[i].append(b)
+	b = appendOptional(b, horizonTag, m.Horizon)
+	for _, mark := range m.Marks {
+		b = mark.Append(append(b, markTag))
 	}
-	b = wire.Int(wire.Int(b, m.Logical), m.Floor)
-	return wire.Uint(wire.Uint(wire.Bool(wire.Int(b, m.Bytes), m.Estimated), m.Version), m.Halted)
+	b = appendOptional(b, lastTokenTag, m.LastToken)
+	b = appendOptional(b, logicalTag, m.Logical)
+	b = appendOptional(b, floorTag, m.Floor)
+	if m.Estimated {
+		b = append(b, estimatedTag)
+	}
+	b = appendOptional(b, versionTag, m.Version)
+	if m.Format8 != "" {
+		b = wire.Bytes(append(b, format8Tag), m.Format8)
+	}
+	return append(b, endTag)
 }
 
 // ReadMeta decodes a Meta, which shares no memory with the input.
 func ReadMeta(r *wire.Reader) Meta {
-	m := Meta{Range: keyspace.ReadDescriptor(r), Applied: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}, Child: keyspace.RangeID(r.Uint())}
-	m.Clock, m.Forgotten, m.Revoked, m.Expiries = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int()), calendar.Read(r)
-	m.Now, m.Horizon, m.Window = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
-	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
-		m.Stalls = append(m.Stalls, Stall{time.Duration(r.Int()), time.Duration(r.Int())})
+	if r.Byte() != 0 {
+		r.Fail()
 	}
-	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
-		m.Pending = append(m.Pending, readPending(r))
+	m := Meta{Range: keyspace.ReadDescriptor(r), Applied: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}}
+	m.Bytes, m.Clock, m.Expiries = r.Int(), time.Duration(r.Int()), calendar.Read(r)
+	for tag := r.Byte(); tag != endTag; tag = r.Byte() {
+		m.readOptional(r, tag)
 	}
-	m.Logical, m.Floor = command.LogicalTime(r.Int()), command.LogicalTime(r.Int())
-	m.Bytes, m.Estimated, m.Version, m.Halted = r.Int(), r.Bool(), r.Uint(), keyspace.ReplicaID(r.Uint())
 	return m
+}
+
+func (m *Meta) readOptional(r *wire.Reader, tag byte) {
+	switch tag {
+	case childTag:
+		m.Child = keyspace.RangeID(r.Uint())
+	case haltedTag:
+		m.Halted = keyspace.ReplicaID(r.Uint())
+	case forgottenTag:
+		m.Forgotten = time.Duration(r.Uint())
+	case ticksTag:
+		m.Ticks = ticks.ReadReading(r)
+	case horizonTag:
+		m.Horizon = ticks.Tick(r.Uint())
+	case markTag:
+		m.Marks = append(m.Marks, ticks.ReadMark(r))
+	case lastTokenTag:
+		m.LastToken = ticks.Tick(r.Uint())
+	case logicalTag:
+		m.Logical = command.LogicalTime(r.Uint())
+	case floorTag:
+		m.Floor = command.LogicalTime(r.Uint())
+	case estimatedTag:
+		m.Estimated = true
+	case versionTag:
+		m.Version = r.Uint()
+	case format8Tag:
+		m.Format8 = string(r.Bytes())
+	default:
+		r.Fail() // a later build wrote it, and to pass over it would lose replicated state
+	}
 }

@@ -121,7 +121,7 @@ func (r *Range) rewrite(tree Tree, number uint64, needed int64) *Compaction {
 	if claim == nil {
 		return nil
 	}
-	m := &merge{inputs: layers[from:to], bounds: tree.Bounds(r.span), forgotten: r.forgotten[tree], inPass: true}
+	m := &merge{inputs: layers[from:to], bounds: tree.Bounds(r.span), forgotten: r.forgotten[tree], horizon: r.horizon, inPass: true}
 	m.newer, m.older = runsOf(layers[:from]), runsOf(layers[to:])
 	m.output = newOutput(tree, runLength(layers[from:]) == len(layers[from:]), sum(m.inputs).pairs)
 	return r.begin(m, claim)
@@ -129,7 +129,7 @@ func (r *Range) rewrite(tree Tree, number uint64, needed int64) *Compaction {
 
 // matters reports whether a pass must keep a pair.
 func (m *merge) matters(key, value []byte) (bool, error) {
-	if hidden, err := anyHas(m.newer, key); hidden || err != nil || m.tree.counts(value, m.forgotten) {
+	if hidden, err := anyHas(m.newer, key); hidden || err != nil || m.tree.counts(value, m.forgotten, m.horizon) {
 		return !hidden, err
 	}
 	return anyHas(m.older, key)

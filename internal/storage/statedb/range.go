@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
@@ -34,6 +35,7 @@ type Range struct {
 	span      keyspace.Span        // as saved
 	applied   uint64               // likewise
 	forgotten [trees]time.Duration // likewise
+	horizon   ticks.Tick           // likewise
 	closed    bool                 // it has been erased or replaced
 }
 
@@ -179,7 +181,7 @@ func (r *Range) stage(b *batch, meta *Meta) {
 
 // noteMeta keeps what the range needs to know of the Meta that the store has.
 func (r *Range) noteMeta(meta *Meta) {
-	r.span, r.applied, r.forgotten = meta.Range.Span, meta.Applied.Index, meta.forgotten()
+	r.span, r.applied, r.forgotten, r.horizon = meta.Range.Span, meta.Applied.Index, meta.forgotten(), meta.Horizon
 }
 
 // push puts layers, newest first, on top of a tree. The caller's references become the tree's.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/invariants"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/room"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
@@ -347,10 +348,17 @@ func (m *Meta) forgotten() [trees]time.Duration {
 }
 
 // counts reports whether a pair is part of its tree's contents, and not a deletion or a forgotten id.
-func (t Tree) counts(value []byte, forgotten time.Duration) bool {
+func (t Tree) counts(value []byte, forgotten time.Duration, horizon ticks.Tick) bool {
 	if !t.timestamped() || len(value) == 0 {
 		return len(value) > 0
 	}
-	at, _ := SplitTimestamp(value)
+	at, rest := SplitTimestamp(value)
+	if t == IDs && at == Forever {
+		tick, _ := SplitTick(rest)
+		return tick >= horizon
+	}
 	return at >= forgotten
 }
+
+// Remembers reports whether a value of the IDs is neither a deletion nor forgotten.
+func (m *Meta) Remembers(value []byte) bool { return IDs.counts(value, m.Forgotten, m.Horizon) }

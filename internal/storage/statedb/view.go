@@ -51,7 +51,7 @@ func (v *View) read(visit func(t Tree, key, value []byte) bool) (ended bool, err
 		}
 		forgotten := v.Meta.forgotten()[v.tree]
 		for in := v.reader; in.Next(); {
-			if v.tree.counts(in.Value, forgotten) && !visit(v.tree, in.Key, in.Value) {
+			if v.tree.counts(in.Value, forgotten, v.Meta.Horizon) && !visit(v.tree, in.Key, in.Value) {
 				return false, nil
 			}
 		}

@@ -13,7 +13,7 @@ func moved(int) uint64 { return 0 }
 
 func unsent(int) int { return 0 }
 
-func received(int) (bytes uint64, segments uint32) { return 0, 0 }
+func received(int) uint64 { return 0 }
 
 // LimitUnsent does nothing.
 func LimitUnsent(net.Conn, int) {}

@@ -30,18 +30,22 @@ func Unsent(c net.Conn) (bytes int) {
 
 // Unread returns how many bytes could be read from c at once. It is zero unless c is an open socket.
 func Unread(c net.Conn) (bytes int) {
-	control(c, func(fd int) { bytes, _ = unix.IoctlGetInt(fd, askUnread) })
+	control(c, func(fd int) { bytes = UnreadAt(uintptr(fd)) })
 	return bytes
 }
 
-// Received returns how many bytes have come to a socket, of which so many have been read, and in how many segments.
-// Where the kernel does not count them, it misses those of a read that is just returning, and gives no segments.
-func Received(fd uintptr, read uint64) (bytes uint64, segments uint32) {
-	if bytes, segments = received(int(fd)); bytes > 0 {
-		return bytes, segments
+// Received counts the bytes that have reached a socket, of which so many have been read.
+func Received(fd uintptr, read uint64) uint64 {
+	if bytes := received(int(fd)); bytes > 0 {
+		return bytes
 	}
+	return read + uint64(UnreadAt(fd))
+}
+
+// UnreadAt counts the bytes that wait in a socket.
+func UnreadAt(fd uintptr) int {
 	unread, _ := unix.IoctlGetInt(int(fd), askUnread)
-	return read + uint64(unread), 0
+	return unread
 }
 
 // Pending reports whether a connection may be awaiting accept.

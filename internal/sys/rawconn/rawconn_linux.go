@@ -23,12 +23,12 @@ func unsent(fd int) int {
 	return bytes
 }
 
-func received(fd int) (bytes uint64, segments uint32) {
+func received(fd int) uint64 {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return 0, 0
+		return 0
 	}
-	return info.Bytes_received, info.Data_segs_in
+	return info.Bytes_received
 }
 
 // LimitUnsent has a write to c wait while the kernel holds that many bytes which it has yet to send.

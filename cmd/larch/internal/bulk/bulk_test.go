@@ -196,7 +196,7 @@ func (s shop) sell(key string, units int64) {
 func (s shop) killedRun(source *Source, left time.Duration) *importer {
 	rec, err := openRecord(s.Context(), s.Client, source, false)
 	s.must(err)
-	rec.Claimed, rec.Until = 2, s.ClusterTime()+left
+	rec.Claimed, rec.Until = 2, s.DeadlineIn(left)
 	s.must(rec.save())
 	m := &importer{cluster: s.Client, source: source, record: rec, answered: map[int][]stretch{}}
 	s.must(m.send(0, false))

@@ -130,7 +130,7 @@ func (m *importer) run(ctx context.Context) error {
 			return err
 		}
 	}
-	rec.Until = m.cluster.ClusterTime() + resumeLimit
+	rec.Until = m.cluster.DeadlineIn(resumeLimit)
 	return m.sendUpTo(ctx, rec.Blocks, false)
 }
 

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/server/core"
@@ -21,16 +21,16 @@ const clientTimeout = 3 * time.Second
 // each other, and its messages are lost and held up like theirs.
 func (c *Cluster) NewClient() *Client {
 	process := c.Spawn(c.Config.Drift * (2*c.Float64() - 1))
-	s := &streams{cluster: c, open: map[*instance][]*exchange{}, offsets: map[*instance]*clustertime.Offset{}}
-	s.Runtime, s.Clock = process, clustertime.NewClock(process)
-	router := router.New(router.Config{Runtime: process, Clock: s.Clock, Window: c.Config.Host.IDWindow, Links: s, Timeout: clientTimeout})
+	s := &streams{cluster: c, process: process, open: map[*instance][]*exchange{}}
+	s.ticks.Hear(ticks.Founding(c.Config.Host.IDWindow))
+	router := router.New(router.Config{Runtime: process, Ticks: &s.ticks, Links: s, Timeout: clientTimeout})
 	var nodes []keyspace.NodeID
 	for _, m := range c.Machines {
 		nodes = append(nodes, m.ID)
 		s.survey(m)
 	}
 	turn := 0
-	sched.Every(process, clustertime.SurveyPeriod(c.Config.Host.IDWindow), func() {
+	sched.Every(process, s.ticks.Reading().Period(), func() {
 		for range c.Machines {
 			if turn++; s.survey(c.Machines[turn%len(c.Machines)]) {
 				return
@@ -50,7 +50,7 @@ type Client struct {
 
 // SubmitWithin submits a call for a caller who gives up after d, as one with a context does.
 func (c *Client) SubmitWithin(call *command.Call, d time.Duration) {
-	call.Deadline = c.streams.Clock.Now() + d
+	call.Deadline = c.Process.Now() + d
 	ticket := c.Start(call, d+time.Second)
 	c.streams.cluster.After(d, func() { c.Cancel(ticket) })
 }
@@ -60,10 +60,10 @@ func (c *Client) CutOffFrom(machines ...*Machine) { c.streams.cutOff = machines 
 
 // streams is a client's router.Links.
 type streams struct {
-	clustertime.Follower
+	process *world.Process
+	ticks   ticks.Heard
 	cluster *Cluster
 	cutOff  []*Machine
-	offsets map[*instance]*clustertime.Offset
 	open    map[*instance][]*exchange // unanswered
 }
 
@@ -73,16 +73,7 @@ func (s *streams) survey(from *Machine) bool {
 	if m == nil || !from.Process().Running() || slices.Contains(s.cutOff, from) {
 		return false
 	}
-	var inStep []keyspace.NodeID
-	apart := m.Apart()
-	for _, n := range m.Directory.Fleet().Nodes {
-		if apart[n.ID] != 0 {
-			s.Miss(n.ID, apart[n.ID])
-		} else {
-			inStep = append(inStep, n.ID)
-		}
-	}
-	s.Hear(m.Clock.Era(), m.Clock.Now(), s.cluster.Config.Host.IDWindow, inStep...)
+	s.ticks.Hear(m.Ticks.Reading())
 	return true
 }
 
@@ -99,28 +90,21 @@ func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 		}
 		if _, known := s.open[l]; !known {
 			l.onExit = append(l.onExit, func() { s.lose(l, s.open[l]...) })
-			s.offsets[l] = new(clustertime.Offset)
-			s.hear(l, l.member.Timestamps.Run(), l.member.Clock.Now()) // the greeting
+			s.ticks.Hear(l.member.Ticks.Reading()) // the greeting
 		}
 		x := &exchange{call}
 		s.open[l] = append(s.open[l], x)
 		sent := copyOf(call, func(answer *command.Call) { s.reply(l, x, answer) })
 		delay := c.Net.Transit() + c.Net.Lag() + c.HoldUp
 		c.Net.LastRequest = max(c.Net.LastRequest, c.Now()+delay)
-		header := s.offsets[l].Header(s.Clock, s.Runtime)
-		header.Deadline = call.Deadline
-		l.process.Post(delay, func() { l.member.Links.Submit(l.member.Timestamps.Receive(header, []*command.Call{sent})) })
+		if call.Deadline != 0 {
+			sent.Deadline = l.process.Now() + call.Deadline - s.process.Now()
+		}
+		l.process.Post(delay, func() { l.member.Links.Submit([]*command.Call{sent}) })
 		if c.Chance(c.Net.Loss) {
 			s.lose(l, x) // the connection breaks, though the request is on its way
 		}
 	}
-}
-
-func (s *streams) hear(l *instance, run uint64, reading time.Duration) {
-	_, era := clustertime.SplitRun(run)
-	s.Hear(era, reading, s.cluster.Config.Host.IDWindow, l.machine.ID)
-	s.offsets[l].Meet(run)
-	s.offsets[l].Hear(reading, s.Runtime.Now())
 }
 
 func copyOf(call *command.Call, answer command.CallerFunc) *command.Call {
@@ -136,13 +120,10 @@ func (s *streams) reply(l *instance, x *exchange, answer *command.Call) {
 	if answer.Status == command.Redirect && answer.Range == nil {
 		answer.Range = l.member.Router.Locate(&answer.Request)
 	}
-	c, now, run := s.cluster, l.member.Clock.Now(), l.member.Timestamps.Run()
+	c, heard := s.cluster, l.member.Ticks.Reading()
 	c.After(c.Net.Transit()+c.Net.Lag(), func() {
-		s.hear(l, run, now)
+		s.ticks.Hear(heard)
 		if s.take(l, x) {
-			if answer.Status == command.Done {
-				s.Served()
-			}
 			x.Reply = answer.Reply
 			x.Finish(answer.Status)
 		}
@@ -169,7 +150,7 @@ func (m *Machine) Router() command.Submitter {
 	return nodeAPI{m, func(m *core.Member, calls []*command.Call) { m.Router.Submit(calls) }}
 }
 
-// Host is like Router, but goes straight to the node's own replicas. It is for reads, which need no token or timestamp.
+// Host is like Router, but goes straight to the node's own replicas. It is for reads, which need no token or stamp.
 func (m *Machine) Host() command.Submitter {
 	return nodeAPI{m, func(m *core.Member, calls []*command.Call) { m.Host.Submit(calls) }}
 }

@@ -122,7 +122,7 @@ func (s *story) flood(l line) string {
 	s.machine(l, 0).Do(func(m *core.Member) {
 		for i := range writes {
 			add := command.Command{Op: command.StockAdd, N: 1, ID: fmt.Sprint("flood", i)}
-			m.Host.Submit([]*command.Call{{Request: command.Request{Key: l.key(), Commands: []command.Command{add}, IssuedAt: m.Clock.Now()}, Caller: count}})
+			m.Host.Submit([]*command.Call{{Request: command.Request{Key: l.key(), Commands: []command.Command{add}, Stamp: m.Ticks.Reading().Now}, Caller: count}})
 		}
 	})
 	s.Run(0)
@@ -163,7 +163,7 @@ func (s *story) send(l line, c command.Command) string {
 	call.Caller = command.CallerFunc(func(*command.Call) { *answer = describe(call) })
 	if via := s.named(arg(l, "via", "")); via != nil {
 		via.Do(func(m *core.Member) {
-			call.Token, call.IssuedAt = command.Token{Sender: 1, Serial: s.Uint64()}, m.Clock.Now()
+			call.Token, call.Stamp = command.Token{Sender: 1, Serial: s.Uint64()}, m.Ticks.Reading().Now
 			m.Host.Submit([]*command.Call{call})
 		})
 	} else if door := s.named(arg(l, "door", "")); door != nil {

@@ -174,7 +174,7 @@ func (r *request) attempt() {
 	if r.viaNode != nil {
 		r.via = r.viaNode()
 	}
-	r.Token, r.IssuedAt, r.Resent, r.resumed, r.since = command.Token{}, 0, false, false, c.Now()
+	r.Token, r.Stamp, r.Resent, r.resumed, r.since = command.Token{}, 0, false, false, c.Now()
 	r.submit()
 }
 

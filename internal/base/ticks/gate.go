@@ -1,0 +1,103 @@
+package ticks
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// PulsePeriod is how often a Gate must be given a Pulse.
+	PulsePeriod = 200 * time.Millisecond
+	// catchUpRate is how much faster than real time a Gate may follow the ticks, and so make up for a short delay.
+	catchUpRate = 2
+	// maxRises bounds those that a Gate keeps for unread bytes. To leave one out only makes bytes look older.
+	maxRises = 2 * horizonPeriods
+)
+
+// A Gate stamps the commands of one connection whose protocol has no stamps: Redis or gRPC. It has no lock of its own.
+//
+// Bytes get a tick that the node had heard before they reached the socket. To rise, a gate takes the tick, and then
+// counts the bytes that have come. Only later ones get that tick, whatever happens to the process in between.
+//
+// A node that does not attend to a connection also holds up bytes that have not reached the socket: behind a full
+// buffer, behind a handshake, or lost while its machine is suspended. So a gate follows the ticks only as far as the
+// time for which its connection was attended explains. If they get further ahead than the tolerance, it freezes for
+// good, and its connection is to be drained and closed. A node that is merely cut off attends all the while.
+type Gate struct {
+	heard  Reading // the latest to which it has risen
+	frozen bool
+
+	read  uint64 // bytes
+	stamp Tick   // of those that were read last
+	rises []rise // over unread bytes, ascending by both fields; replaced and never changed, so a Gate can be copied
+
+	pulsedAt time.Duration // local time, which stands still in a suspension
+	ran      time.Duration // since the last rise
+	// unexplained is by how much the ticks have outrun the time for which the connection was attended.
+	unexplained time.Duration
+	// These are the counts of bytes at the last rise.
+	receivedThen, readThen uint64
+}
+
+// rise says that all but the first so many bytes came after a tick had been heard.
+type rise struct {
+	bytes uint64
+	to    Tick
+}
+
+// NewGate returns a gate for a connection that has yet to be made.
+// heard is zero if the node has heard nothing since it started. Its first news then counts as no delay.
+func NewGate(heard Reading, now time.Duration) Gate {
+	return Gate{heard: heard, stamp: heard.Now, pulsedAt: now}
+}
+
+// NoteRead follows each read of the socket.
+func (g *Gate) NoteRead(bytes int) {
+	for len(g.rises) > 0 && g.rises[0].bytes <= g.read {
+		g.stamp, g.rises = g.rises[0].to, g.rises[1:]
+	}
+	g.read += uint64(bytes)
+}
+
+// Stamp returns a tick that was heard before any of what was last read had come.
+func (g *Gate) Stamp() Tick { return max(g.stamp, First) }
+
+// Frozen reports whether the gate will never rise again. A reader may wake from a pause before the pulse does.
+func (g *Gate) Frozen(now time.Duration) bool {
+	stoodStill := g.heard.Now != 0 && now-g.pulsedAt > tolerancePeriods*g.heard.Period()
+	return g.frozen || stoodStill
+}
+
+// Pulse lets the gate rise to what the node has heard by a local time.
+// received is given the count of bytes read, and returns the count of those that have reached the socket.
+func (g *Gate) Pulse(heard Reading, now time.Duration, received func(read uint64) uint64) {
+	g.frozen = g.Frozen(now)
+	g.ran, g.pulsedAt = g.ran+min(now-g.pulsedAt, PulsePeriod), now
+	if g.frozen || heard.Now <= g.heard.Now {
+		return
+	}
+	if g.frozen = g.outrunBy(heard); g.frozen {
+		return
+	}
+	g.heard, g.ran, g.receivedThen, g.readThen = heard, 0, received(g.read), g.read
+	kept := g.rises[:min(len(g.rises), maxRises-1)]
+	for len(kept) > 0 && kept[len(kept)-1].bytes >= g.receivedThen {
+		kept = kept[:len(kept)-1]
+	}
+	g.rises = append(slices.Clip(kept), rise{g.receivedThen, heard.Now})
+}
+
+// outrunBy sets the ticks since the last rise against the time for which the connection was attended.
+func (g *Gate) outrunBy(heard Reading) bool {
+	if g.heard.Now == 0 || g.heard.Now.Generation() != heard.Now.Generation() {
+		return false // the ticks measure nothing
+	}
+	attended := g.ran
+	if leftUnread := g.read == g.readThen && g.read < g.receivedThen; leftUnread {
+		attended = 0
+	}
+	g.unexplained = max(g.unexplained+heard.Now.Sub(g.heard.Now)-catchUpRate*attended, 0)
+	outrun := g.unexplained > tolerancePeriods*max(g.heard.Period(), heard.Period())
+	g.unexplained = min(g.unexplained, tolerancePeriods*heard.Period()) // the window may have been shortened
+	return outrun
+}

@@ -1,0 +1,155 @@
+// Package gate gives each connection of a listener a ticks.Gate, from which Redis and gRPC commands take their stamps.
+//
+// A connection may have awaited accept for any length of time. So it begins with the gate that the listener had when
+// it last found the accept queue empty. If that gate freezes, the listener makes a new one for later connections.
+package gate
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/sys/rawconn"
+)
+
+// acceptRetry is the wait after a failed accept, which usually means that file descriptors ran out.
+const acceptRetry = 50 * time.Millisecond
+
+// Listener is a net.Listener whose connections have gates; see Of. Only one goroutine may call Accept.
+type Listener struct {
+	inner  *net.TCPListener
+	now    func() time.Duration
+	closed atomic.Bool
+
+	floor   atomic.Uint64 // a tick from before the listener was opened
+	sockets sync.Map      // syscall.RawConn to *Gate
+
+	pulsing sync.Mutex   // is held throughout a pulse
+	heard   *ticks.Heard // under that; nil until Follow
+
+	mu     sync.Mutex
+	future ticks.Gate // for a connection that has yet to be made
+
+	queued ticks.Gate // for those that await accept; it belongs to Accept
+}
+
+// Listen wraps a listener that comes straight from net.Listen.
+func Listen(inner net.Listener) *Listener {
+	start := time.Now()
+	l := newListener(inner.(*net.TCPListener), func() time.Duration { return time.Since(start) })
+	go l.run()
+	return l
+}
+
+func newListener(inner *net.TCPListener, now func() time.Duration) *Listener {
+	return &Listener{inner: inner, now: now}
+}
+
+// SetFloor gives a tick that existed before the listener did. It stamps what comes before the node has any news.
+func (l *Listener) SetFloor(tick ticks.Tick) { l.floor.Store(uint64(tick)) }
+
+// Follow has the gates rise with what the node hears, now that it has had news. They have risen when it returns.
+func (l *Listener) Follow(heard *ticks.Heard) {
+	l.pulsing.Lock()
+	l.heard = heard
+	l.pulsing.Unlock()
+	l.pulse()
+}
+
+// run gives pulses until the listener and all its connections are closed.
+func (l *Listener) run() {
+	pulses := time.NewTicker(ticks.PulsePeriod)
+	defer pulses.Stop()
+	for open := 0; open > 0 || !l.closed.Load(); open = l.pulse() {
+		<-pulses.C
+	}
+}
+
+// pulse returns the number of open sockets.
+func (l *Listener) pulse() (open int) {
+	l.pulsing.Lock()
+	defer l.pulsing.Unlock()
+	var heard ticks.Reading
+	if l.heard != nil {
+		heard = l.heard.Reading()
+	}
+	now := l.now()
+
+	l.mu.Lock()
+	l.future.Pulse(heard, now, func(uint64) uint64 { return 0 })
+	if l.future.Frozen(now) {
+		l.future = ticks.NewGate(heard, now)
+	}
+	l.mu.Unlock()
+	l.inner.SetDeadline(time.Unix(1, 0)) // so that Accept looks at the queue again
+
+	for socket, g := range l.sockets.Range {
+		if g.(*Gate).pulse(socket.(syscall.RawConn), heard, now) {
+			open++
+		} else {
+			l.sockets.Delete(socket)
+		}
+	}
+	return open
+}
+
+// Accept implements net.Listener. It fails only once l is closed.
+func (l *Listener) Accept() (net.Conn, error) {
+	for {
+		l.inner.SetDeadline(time.Time{})
+		l.mu.Lock()
+		future := l.future // first, so that it is older than any connection that the queue does not show
+		l.mu.Unlock()
+		if !rawconn.Pending(l.inner) {
+			l.queued = future
+		}
+		socket, err := l.inner.AcceptTCP()
+		switch {
+		case errors.Is(err, os.ErrDeadlineExceeded):
+		case errors.Is(err, net.ErrClosed):
+			return nil, err
+		case err != nil:
+			time.Sleep(acceptRetry)
+		default:
+			return l.adopt(socket), nil
+		}
+	}
+}
+
+func (l *Listener) adopt(socket *net.TCPConn) *conn {
+	c := &conn{Conn: rawconn.Wrap(socket), socket: socket, gate: &Gate{from: l, gate: l.queued}}
+	if raw, err := socket.SyscallConn(); err == nil {
+		c.gate.Watch(raw)
+	}
+	return c
+}
+
+// Addr implements net.Listener.
+func (l *Listener) Addr() net.Addr { return l.inner.Addr() }
+
+// Close implements net.Listener.
+func (l *Listener) Close() error {
+	l.closed.Store(true)
+	return l.inner.Close()
+}
+
+type conn struct {
+	net.Conn
+	socket syscall.Conn
+	gate   *Gate
+}
+
+// SyscallConn implements syscall.Conn.
+func (c *conn) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallConn() }
+
+// Read implements net.Conn.
+func (c *conn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.gate.NoteRead(n)
+	return n, err
+}
