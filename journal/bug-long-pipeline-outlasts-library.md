@@ -1,4 +1,4 @@
-# Open: a very long pipeline can outlast its library's timeout
+# A very long pipeline can outlast its library's timeout
 
 **How it shows.** go-redis or redis-py at their defaults time out, and send all of a pipeline again, so its plain writes apply twice or more. Stock commands have ids, and are not harmed.
 [The common case is mended](bug-long-pipeline-counts-four-times.md), and [two more](bug-pipeline-deadline-begins-again.md). These are left:
@@ -21,3 +21,5 @@ an `INCR` before 3,000,000 commands then counted once, and not four times. But b
 **Test.** `TestAVeryLongPipelineIsAnsweredBeforeItsLibraryGivesUp`, which is expected to fail.
 
 An independent attack later had an `INCR` count twice in a pipeline of 400,000 commands, from a redis-rb that had begun with `info`.
+
+**Closed** by [one rule for deadlines](one-deadline-rule.md), under which no spelling escapes the deadline. A pipeline that is too long to send or to refuse in time is a stated limit, as it is of Redis.

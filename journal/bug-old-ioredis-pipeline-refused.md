@@ -1,4 +1,4 @@
-# Open: a long pipeline with a plain write is refused, if its ioredis gives no name
+# A long pipeline with a plain write is refused, if its ioredis gives no name
 
 **How it shows.** With no fault, ioredis 4 sent a `SET` and 1,000 `GET`s of 500 KB. About a third got `TRYAGAIN` after 0.8 s. No answer is wrong.
 
@@ -9,3 +9,5 @@
 **Tried and failed.** To count each reply that the socket had taken. redis-rb then counted twice.
 
 **Test.** `TestAPipelineThatMayBeIoredissHasItsTimeWhileRepliesAreTaken` is expected to fail.
+
+**Closed** by [one rule for deadlines](one-deadline-rule.md): a `SET` that is sent twice doubles nothing, so its pipeline is slowed. The test is `TestAPipelineThatIsSafeToRepeatIsSlowedAndNotRefused`.

@@ -1,4 +1,4 @@
-# Open: one old write has a busy connection's reads refused
+# One old write has a busy connection's reads refused
 
 **How it shows.** With no fault, an ioredis that gives no name sends one `SET`, and then a `GET` every 0.3 s. Later, up to 739 of 1,000 large reads in a pipeline get `TRYAGAIN`. No answer is wrong.
 
@@ -13,3 +13,5 @@
 **Why no such rule can do.** Whatever the pace of the busy ioredis, a redis-rb can send one pipeline at that pace. Its machine takes the small replies, so the node gets the same bytes at the same times.
 
 **Test.** `TestAnOldWriteDoesNotHurryTheReadsOfABusyConnection`, which is expected to fail. `TestAWriteCountsForAsLongAsItsPipelineKeepsComing` is redis-rb's side of it, and fails with either of those changes.
+
+**Closed** by [one rule for deadlines](one-deadline-rule.md). A `SET` hurries nothing. An `INCR` does until the client pauses for 250 ms, or for 5 s. The test is now an ordinary one.

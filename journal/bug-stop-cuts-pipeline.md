@@ -17,3 +17,5 @@ And it waits for a second after any connection has brought 512 bytes at once, si
 Remembering that one had been half come since the last look still failed in 4 of 12. And a bound of 1 KiB missed links with small packets.
 
 **Thought through, and dropped.** Waiting for as long as any write is refused. A client that retries on the same connection would make every stop take the full time.
+
+**Later,** [the stop ceased to refuse writes](planned-stop.md), and each connection came to wait only for its own pipeline.
