@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	register(operating, "verify", "Compare all replicas' checksums, and check that ranges tile the key space.", &verifyCmd{})
+	register(operating, "verify", "Compare replicas' checksums and carts' lines, and check that ranges tile the keys.", &verifyCmd{})
 }
 
 const verifyProgressPeriod = 2 * time.Second
@@ -17,6 +17,10 @@ type verifyCmd struct {
 	clusterFlags
 	troublesFlags
 	Timeout time.Duration `help:"How long to go on without progress, through elections and catching up." default:"15s"`
+
+	// MendCarts is off so that verify only reads, and no forgotten variable may turn it on. larch recover mends
+	// by itself, so turn it on if that was interrupted. It has no gain to measure. See journal/carts-in-the-server.md.
+	MendCarts bool `help:"First release the stray lines of carts, and reserve again what carts lack." env:"-"`
 }
 
 func (c *verifyCmd) Run(ctx context.Context) error {
@@ -30,6 +34,11 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 			fmt.Fprintf(os.Stderr, "compared %d of %s\n", compared, plural(ranges, "range"))
 		}
 	}
+	if c.MendCarts {
+		if err := mendCarts(ctx, cluster, os.Stderr); err != nil {
+			return err
+		}
+	}
 	v, err := cluster.Verify(ctx)
 	if err != nil {
 		return err
@@ -38,6 +47,9 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 		if v.OK {
 			fmt.Fprintf(stdout, "Verified %s and %s: all checksums are equal, and the ranges tile the key space.\n",
 				plural(v.Ranges, "range"), plural(v.Replicas, "replica"))
+		}
+		if v.OK && v.CartLines > 0 {
+			fmt.Fprintf(stdout, "Carts hold what their records say, in %s.\n", plural(int(v.CartLines), "line"))
 		}
 		printTroubles(v.Problems, c.limit())
 	})

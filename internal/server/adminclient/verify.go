@@ -29,6 +29,8 @@ type Verification struct {
 	Ranges   int       `json:"ranges"`
 	Replicas int       `json:"replicas"` // whose checksums were compared
 	Problems []Trouble `json:"problems"`
+
+	CartLines int64 `json:"cart_lines"` // that were compared with their carts' records
 }
 
 // Err is nil if nothing was wrong.
@@ -42,6 +44,7 @@ func (v *Verification) Err() error {
 // Verify compares the checksums of every range's replicas at one log index, and
 // checks that the ranges tile the key space. What an election, a split or a
 // slow replica may explain is tried again; checksums that differ never are.
+// If all that is well, it compares the records of carts with their lines.
 func (c *Client) Verify(ctx context.Context) (*Verification, error) {
 	all := findings{}
 	for best, progress := 0, time.Now(); ; {
@@ -55,6 +58,7 @@ func (c *Client) Verify(ctx context.Context) (*Verification, error) {
 			best, progress = settled, time.Now()
 		}
 		if final || time.Since(progress) > c.ProgressTimeout {
+			c.verifyCarts(ctx, outcome)
 			return outcome, nil
 		}
 		if err := pause(ctx); err != nil {

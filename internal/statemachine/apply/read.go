@@ -35,6 +35,10 @@ func (m *Machine) Read(call *command.Call, began time.Duration) (err error) {
 		result, err = m.status(call.Key, c.ID, began)
 	case command.CartGet:
 		result, err = m.readCart(call, began)
+	case command.CartList:
+		result, err = m.listCarts(call.Key, c)
+	case command.CartPeek:
+		result, err = m.peekCart(call.Key, c)
 	case command.Lookup:
 		result, err = m.lookUp(call.Key)
 	default:
@@ -94,17 +98,21 @@ func (p *page) add(item command.Item) bool {
 	return !p.More
 }
 
+// clip returns the range's part of a span that begins in it, and whether the span goes on beyond that.
+func (m *Machine) clip(span keyspace.Span) (_ keyspace.Span, beyond bool) {
+	end := m.meta.Range.End
+	if beyond = end != "" && (span.End == "" || span.End > end); beyond {
+		span.End = end
+	}
+	return span, beyond
+}
+
 // maxSettled is how many rows one page of a scan settles from their indexes.
 // Each takes a search of the ids, for which the range's writes must wait.
 const maxSettled = 256
 
 func (m *Machine) scan(start string, c *command.Command, began time.Duration) (command.Result, error) {
-	d := m.meta.Range
-	span := keyspace.Span{Start: start, End: c.End}
-	beyond := d.End != "" && (c.End == "" || c.End > d.End)
-	if beyond {
-		span.End = d.End
-	}
+	span, beyond := m.clip(keyspace.Span{Start: start, End: c.End})
 	p, searches := newPage(c), 0
 	var failure error
 	err := m.trees.Scan(statedb.Rows, statedb.Rows.Bounds(span), func(key, value []byte) bool {
@@ -132,7 +140,7 @@ func (m *Machine) scan(start string, c *command.Command, began time.Duration) (c
 	if !p.More {
 		p.More, p.Value = beyond, ""
 		if beyond {
-			p.Value = d.End
+			p.Value = span.End
 		}
 	}
 	return p.Result, errors.Join(err, failure)

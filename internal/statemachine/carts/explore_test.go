@@ -19,6 +19,7 @@ func TestEveryStateIsSafeAndCanBeFinished(t *testing.T) {
 		{name: "sales and floors", versions: 3, menu: some[2:], until: 1, sells: true, floors: true},
 		{name: "sold out and added again", versions: 3, menu: []quantities{{1, 0}}, until: 4, sells: true, floors: true},
 		{name: "name reused", versions: 1, menu: some[1:2], until: 5, reuse: true, floors: true, sees: "is forgotten"},
+		{name: "mended", versions: 2, menu: some[1:2], until: 1, sells: true, floors: true, mends: true, sees: "mended"},
 		{name: "backed up", versions: 2, menu: some[2:], until: 1, backups: true, sells: true, adjusts: true},
 	}
 	if *large {

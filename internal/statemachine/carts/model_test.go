@@ -19,7 +19,7 @@ import (
 const (
 	keys    = 2
 	maxTime = 16
-	// mostRepeats bounds how often a step is repeated because it was too old.
+	// mostRepeats bounds how often a step is repeated because it was too old, or to mend a line.
 	mostRepeats = 1
 )
 
@@ -37,6 +37,7 @@ type instance struct {
 
 	sells, adjusts    bool
 	floors, fullDisks bool // a floor can rise, or a disk be full, at any moment
+	mends             bool
 	reuse             bool // the name is used again once it is forgotten
 	backups           bool // the ranges are cut at one logical time, and go on from there
 }
@@ -319,6 +320,11 @@ func (m *model) next(from world, visit func(step string, to world)) {
 			m.run(&w, i)
 			done(c.name)
 		}
+	}
+	if m.mends && w.record != 0 && w.repeats < mostRepeats {
+		w.repeats++
+		m.change(&w, func(r *carts.Record, at carts.Moment) { r.Mend(keyNames[0], at) })
+		done("key 0 is mended, though nothing was lost")
 	}
 	m.notes(&w, done)
 	m.lineSteps(&w, done)

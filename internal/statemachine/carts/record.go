@@ -119,10 +119,11 @@ func (r *Record) end(state command.CartState, at Moment) {
 	r.Change, r.Deadline, r.ChangeDeadline = Version{}, 0, 0
 }
 
-// Mend has a settled record write to one key's line again, whether or not it knows of that line. That changes nothing
-// unless `larch recover` has lost writes. An unknown cart is recorded as released.
+// Mend has the record write to one key's line again, whether or not it knows of that line. That changes nothing unless
+// `larch recover` has lost writes. An unknown cart is recorded as released. A change that is under way is left alone,
+// since its caller may have been told OK on the replies that it has had.
 func (r *Record) Mend(key string, at Moment) {
-	if !r.Settled() {
+	if r.changing() {
 		return
 	}
 	if r.State == command.NoCart {

@@ -73,7 +73,7 @@ func (x RecoverRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RecoverRequest_Step.Descriptor instead.
 func (RecoverRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26, 0}
+	return file_admin_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // LoanRequest is package loan's Request.
@@ -1758,6 +1758,203 @@ func (x *SplitReply) GetErrors() []string {
 	return nil
 }
 
+type CartAuditRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // where to go on within that key, from an earlier reply
+	End           []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Mend          bool                   `protobuf:"varint,4,opt,name=mend,proto3" json:"mend,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CartAuditRequest) Reset() {
+	*x = CartAuditRequest{}
+	mi := &file_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CartAuditRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CartAuditRequest) ProtoMessage() {}
+
+func (x *CartAuditRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CartAuditRequest.ProtoReflect.Descriptor instead.
+func (*CartAuditRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CartAuditRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *CartAuditRequest) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *CartAuditRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *CartAuditRequest) GetMend() bool {
+	if x != nil {
+		return x.Mend
+	}
+	return false
+}
+
+type CartAuditReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lines         int64                  `protobuf:"varint,1,opt,name=lines,proto3" json:"lines,omitempty"`
+	Differences   []*CartDifference      `protobuf:"bytes,2,rep,name=differences,proto3" json:"differences,omitempty"`
+	Next          *CartAuditRequest      `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"` // absent after the last page
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CartAuditReply) Reset() {
+	*x = CartAuditReply{}
+	mi := &file_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CartAuditReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CartAuditReply) ProtoMessage() {}
+
+func (x *CartAuditReply) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CartAuditReply.ProtoReflect.Descriptor instead.
+func (*CartAuditReply) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *CartAuditReply) GetLines() int64 {
+	if x != nil {
+		return x.Lines
+	}
+	return 0
+}
+
+func (x *CartAuditReply) GetDifferences() []*CartDifference {
+	if x != nil {
+		return x.Differences
+	}
+	return nil
+}
+
+func (x *CartAuditReply) GetNext() *CartAuditRequest {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+// CartDifference is a line that does not hold what its record says.
+type CartDifference struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cart          []byte                 `protobuf:"bytes,1,opt,name=cart,proto3" json:"cart,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	InRecord      int64                  `protobuf:"varint,3,opt,name=in_record,json=inRecord,proto3" json:"in_record,omitempty"`
+	InLine        int64                  `protobuf:"varint,4,opt,name=in_line,json=inLine,proto3" json:"in_line,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CartDifference) Reset() {
+	*x = CartDifference{}
+	mi := &file_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CartDifference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CartDifference) ProtoMessage() {}
+
+func (x *CartDifference) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CartDifference.ProtoReflect.Descriptor instead.
+func (*CartDifference) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *CartDifference) GetCart() []byte {
+	if x != nil {
+		return x.Cart
+	}
+	return nil
+}
+
+func (x *CartDifference) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *CartDifference) GetInRecord() int64 {
+	if x != nil {
+		return x.InRecord
+	}
+	return 0
+}
+
+func (x *CartDifference) GetInLine() int64 {
+	if x != nil {
+		return x.InLine
+	}
+	return 0
+}
+
 type VerifyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ranges        []uint64               `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
@@ -1767,7 +1964,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +1976,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +1989,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VerifyRequest) GetRanges() []uint64 {
@@ -1811,7 +2008,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +2020,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +2033,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VerifyReply) GetVerdicts() []*Verdict {
@@ -1858,7 +2055,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2067,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2080,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Verdict) GetError() string {
@@ -1928,7 +2125,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2137,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2150,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecoverRequest) GetStep() RecoverRequest_Step {
@@ -2000,7 +2197,7 @@ type RecoverReply struct {
 
 func (x *RecoverReply) Reset() {
 	*x = RecoverReply{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2209,7 @@ func (x *RecoverReply) String() string {
 func (*RecoverReply) ProtoMessage() {}
 
 func (x *RecoverReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2222,7 @@ func (x *RecoverReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReply.ProtoReflect.Descriptor instead.
 func (*RecoverReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecoverReply) GetReplica() *Replica {
@@ -2046,7 +2243,7 @@ type NodeStateRequest struct {
 
 func (x *NodeStateRequest) Reset() {
 	*x = NodeStateRequest{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2255,7 @@ func (x *NodeStateRequest) String() string {
 func (*NodeStateRequest) ProtoMessage() {}
 
 func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2268,7 @@ func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateRequest.ProtoReflect.Descriptor instead.
 func (*NodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *NodeStateRequest) GetNode() uint32 {
@@ -2104,7 +2301,7 @@ type NodeStateReply struct {
 
 func (x *NodeStateReply) Reset() {
 	*x = NodeStateReply{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2313,7 @@ func (x *NodeStateReply) String() string {
 func (*NodeStateReply) ProtoMessage() {}
 
 func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2326,7 @@ func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateReply.ProtoReflect.Descriptor instead.
 func (*NodeStateReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeStateReply) GetNextTurn() int64 {
@@ -2150,7 +2347,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2359,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2372,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -2210,7 +2407,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2419,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2432,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Token) GetName() string {
@@ -2269,7 +2466,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2478,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2491,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -2324,7 +2521,7 @@ type PutTokenReply struct {
 
 func (x *PutTokenReply) Reset() {
 	*x = PutTokenReply{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2533,7 @@ func (x *PutTokenReply) String() string {
 func (*PutTokenReply) ProtoMessage() {}
 
 func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2546,7 @@ func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenReply.ProtoReflect.Descriptor instead.
 func (*PutTokenReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PutTokenReply) GetVersion() uint64 {
@@ -2529,7 +2726,21 @@ const file_admin_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"$\n" +
 	"\n" +
 	"SplitReply\x12\x16\n" +
-	"\x06errors\x18\x01 \x03(\tR\x06errors\"'\n" +
+	"\x06errors\x18\x01 \x03(\tR\x06errors\"b\n" +
+	"\x10CartAuditRequest\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x12\n" +
+	"\x04mend\x18\x04 \x01(\bR\x04mend\"\x9e\x01\n" +
+	"\x0eCartAuditReply\x12\x14\n" +
+	"\x05lines\x18\x01 \x01(\x03R\x05lines\x12@\n" +
+	"\vdifferences\x18\x02 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\x124\n" +
+	"\x04next\x18\x03 \x01(\v2 .larch.admin.v1.CartAuditRequestR\x04next\"l\n" +
+	"\x0eCartDifference\x12\x12\n" +
+	"\x04cart\x18\x01 \x01(\fR\x04cart\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
+	"\tin_record\x18\x03 \x01(\x03R\binRecord\x12\x17\n" +
+	"\ain_line\x18\x04 \x01(\x03R\x06inLine\"'\n" +
 	"\rVerifyRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\x04R\x06ranges\"B\n" +
 	"\vVerifyReply\x123\n" +
@@ -2588,7 +2799,7 @@ const file_admin_proto_rawDesc = "" +
 	"removed_at\x18\x04 \x03(\v2,.larch.admin.v1.PutTokenReply.RemovedAtEntryR\tremovedAt\x1a<\n" +
 	"\x0eRemovedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x9b\a\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xeb\a\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
 	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
@@ -2598,7 +2809,9 @@ const file_admin_proto_rawDesc = "" +
 	"\fListReplicas\x12\x1d.larch.admin.v1.ReplicaFilter\x1a\x1b.larch.admin.v1.ReplicaList\x12E\n" +
 	"\rReportTraffic\x12\x15.larch.admin.v1.Empty\x1a\x1d.larch.admin.v1.TrafficReport\x12A\n" +
 	"\x05Split\x12\x1c.larch.admin.v1.SplitRequest\x1a\x1a.larch.admin.v1.SplitReply\x12D\n" +
-	"\x06Verify\x12\x1d.larch.admin.v1.VerifyRequest\x1a\x1b.larch.admin.v1.VerifyReply\x12G\n" +
+	"\x06Verify\x12\x1d.larch.admin.v1.VerifyRequest\x1a\x1b.larch.admin.v1.VerifyReply\x12N\n" +
+	"\n" +
+	"AuditCarts\x12 .larch.admin.v1.CartAuditRequest\x1a\x1e.larch.admin.v1.CartAuditReply\x12G\n" +
 	"\aRecover\x12\x1e.larch.admin.v1.RecoverRequest\x1a\x1c.larch.admin.v1.RecoverReply\x12P\n" +
 	"\fSetNodeState\x12 .larch.admin.v1.NodeStateRequest\x1a\x1e.larch.admin.v1.NodeStateReply\x12>\n" +
 	"\n" +
@@ -2622,7 +2835,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_admin_proto_goTypes = []any{
 	(RecoverRequest_Step)(0), // 0: larch.admin.v1.RecoverRequest.Step
 	(*LoanRequest)(nil),      // 1: larch.admin.v1.LoanRequest
@@ -2648,27 +2861,30 @@ var file_admin_proto_goTypes = []any{
 	(*Bucket)(nil),           // 21: larch.admin.v1.Bucket
 	(*SplitRequest)(nil),     // 22: larch.admin.v1.SplitRequest
 	(*SplitReply)(nil),       // 23: larch.admin.v1.SplitReply
-	(*VerifyRequest)(nil),    // 24: larch.admin.v1.VerifyRequest
-	(*VerifyReply)(nil),      // 25: larch.admin.v1.VerifyReply
-	(*Verdict)(nil),          // 26: larch.admin.v1.Verdict
-	(*RecoverRequest)(nil),   // 27: larch.admin.v1.RecoverRequest
-	(*RecoverReply)(nil),     // 28: larch.admin.v1.RecoverReply
-	(*NodeStateRequest)(nil), // 29: larch.admin.v1.NodeStateRequest
-	(*NodeStateReply)(nil),   // 30: larch.admin.v1.NodeStateReply
-	(*TokenList)(nil),        // 31: larch.admin.v1.TokenList
-	(*Token)(nil),            // 32: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),  // 33: larch.admin.v1.PutTokenRequest
-	(*PutTokenReply)(nil),    // 34: larch.admin.v1.PutTokenReply
-	nil,                      // 35: larch.admin.v1.DirectoryReply.ShunnedEntry
-	nil,                      // 36: larch.admin.v1.Verdict.SumsEntry
-	nil,                      // 37: larch.admin.v1.TokenList.HeardEntry
-	nil,                      // 38: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	(*CartAuditRequest)(nil), // 24: larch.admin.v1.CartAuditRequest
+	(*CartAuditReply)(nil),   // 25: larch.admin.v1.CartAuditReply
+	(*CartDifference)(nil),   // 26: larch.admin.v1.CartDifference
+	(*VerifyRequest)(nil),    // 27: larch.admin.v1.VerifyRequest
+	(*VerifyReply)(nil),      // 28: larch.admin.v1.VerifyReply
+	(*Verdict)(nil),          // 29: larch.admin.v1.Verdict
+	(*RecoverRequest)(nil),   // 30: larch.admin.v1.RecoverRequest
+	(*RecoverReply)(nil),     // 31: larch.admin.v1.RecoverReply
+	(*NodeStateRequest)(nil), // 32: larch.admin.v1.NodeStateRequest
+	(*NodeStateReply)(nil),   // 33: larch.admin.v1.NodeStateReply
+	(*TokenList)(nil),        // 34: larch.admin.v1.TokenList
+	(*Token)(nil),            // 35: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),  // 36: larch.admin.v1.PutTokenRequest
+	(*PutTokenReply)(nil),    // 37: larch.admin.v1.PutTokenReply
+	nil,                      // 38: larch.admin.v1.DirectoryReply.ShunnedEntry
+	nil,                      // 39: larch.admin.v1.Verdict.SumsEntry
+	nil,                      // 40: larch.admin.v1.TokenList.HeardEntry
+	nil,                      // 41: larch.admin.v1.PutTokenReply.RemovedAtEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	4,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
 	11, // 1: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
 	12, // 2: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
-	35, // 3: larch.admin.v1.DirectoryReply.shunned:type_name -> larch.admin.v1.DirectoryReply.ShunnedEntry
+	38, // 3: larch.admin.v1.DirectoryReply.shunned:type_name -> larch.admin.v1.DirectoryReply.ShunnedEntry
 	13, // 4: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
 	12, // 5: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
 	15, // 6: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
@@ -2676,52 +2892,56 @@ var file_admin_proto_depIdxs = []int32{
 	12, // 8: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
 	20, // 9: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
 	21, // 10: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
-	26, // 11: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	12, // 12: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	36, // 13: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	0,  // 14: larch.admin.v1.RecoverRequest.step:type_name -> larch.admin.v1.RecoverRequest.Step
-	12, // 15: larch.admin.v1.RecoverRequest.range:type_name -> larch.admin.v1.Range
-	12, // 16: larch.admin.v1.RecoverRequest.pieces:type_name -> larch.admin.v1.Range
-	18, // 17: larch.admin.v1.RecoverReply.replica:type_name -> larch.admin.v1.Replica
-	32, // 18: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	37, // 19: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	11, // 20: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	38, // 21: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	3,  // 22: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	6,  // 23: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	7,  // 24: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	9,  // 25: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	3,  // 26: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	16, // 27: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	3,  // 28: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	22, // 29: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	24, // 30: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	27, // 31: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
-	29, // 32: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	3,  // 33: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	33, // 34: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	4,  // 35: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	1,  // 36: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	5,  // 37: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	3,  // 38: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	3,  // 39: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	10, // 40: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	14, // 41: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	17, // 42: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	19, // 43: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	23, // 44: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	25, // 45: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	28, // 46: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.RecoverReply
-	30, // 47: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	31, // 48: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	34, // 49: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	8,  // 50: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	2,  // 51: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	37, // [37:52] is the sub-list for method output_type
-	22, // [22:37] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	26, // 11: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
+	24, // 12: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
+	29, // 13: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	12, // 14: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	39, // 15: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	0,  // 16: larch.admin.v1.RecoverRequest.step:type_name -> larch.admin.v1.RecoverRequest.Step
+	12, // 17: larch.admin.v1.RecoverRequest.range:type_name -> larch.admin.v1.Range
+	12, // 18: larch.admin.v1.RecoverRequest.pieces:type_name -> larch.admin.v1.Range
+	18, // 19: larch.admin.v1.RecoverReply.replica:type_name -> larch.admin.v1.Replica
+	35, // 20: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	40, // 21: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	11, // 22: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	41, // 23: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	3,  // 24: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	6,  // 25: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	7,  // 26: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	9,  // 27: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	3,  // 28: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
+	16, // 29: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	3,  // 30: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	22, // 31: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	27, // 32: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	24, // 33: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
+	30, // 34: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
+	32, // 35: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	3,  // 36: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	36, // 37: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	4,  // 38: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	1,  // 39: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	5,  // 40: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	3,  // 41: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	3,  // 42: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	10, // 43: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	14, // 44: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	17, // 45: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	19, // 46: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	23, // 47: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	28, // 48: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	25, // 49: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	31, // 50: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.RecoverReply
+	33, // 51: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	34, // 52: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	37, // 53: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	8,  // 54: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	2,  // 55: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	40, // [40:56] is the sub-list for method output_type
+	24, // [24:40] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2735,7 +2955,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

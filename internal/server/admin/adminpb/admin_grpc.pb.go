@@ -28,6 +28,7 @@ const (
 	Admin_ReportTraffic_FullMethodName = "/larch.admin.v1.Admin/ReportTraffic"
 	Admin_Split_FullMethodName         = "/larch.admin.v1.Admin/Split"
 	Admin_Verify_FullMethodName        = "/larch.admin.v1.Admin/Verify"
+	Admin_AuditCarts_FullMethodName    = "/larch.admin.v1.Admin/AuditCarts"
 	Admin_Recover_FullMethodName       = "/larch.admin.v1.Admin/Recover"
 	Admin_SetNodeState_FullMethodName  = "/larch.admin.v1.Admin/SetNodeState"
 	Admin_ListTokens_FullMethodName    = "/larch.admin.v1.Admin/ListTokens"
@@ -58,6 +59,8 @@ type AdminClient interface {
 	// Split and Verify act on ranges that the node leads, all at once.
 	Split(ctx context.Context, in *SplitRequest, opts ...grpc.CallOption) (*SplitReply, error)
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyReply, error)
+	// AuditCarts compares one page of records and lines with their other sides, in whichever ranges those lie.
+	AuditCarts(ctx context.Context, in *CartAuditRequest, opts ...grpc.CallOption) (*CartAuditReply, error)
 	// Recover takes one step of larch recover, for one range. It can lose acknowledged writes.
 	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverReply, error)
 	// SetNodeState is safe to repeat, and does nothing once a later turn has been taken.
@@ -166,6 +169,16 @@ func (c *adminClient) Verify(ctx context.Context, in *VerifyRequest, opts ...grp
 	return out, nil
 }
 
+func (c *adminClient) AuditCarts(ctx context.Context, in *CartAuditRequest, opts ...grpc.CallOption) (*CartAuditReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CartAuditReply)
+	err := c.cc.Invoke(ctx, Admin_AuditCarts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RecoverReply)
@@ -230,6 +243,8 @@ type AdminServer interface {
 	// Split and Verify act on ranges that the node leads, all at once.
 	Split(context.Context, *SplitRequest) (*SplitReply, error)
 	Verify(context.Context, *VerifyRequest) (*VerifyReply, error)
+	// AuditCarts compares one page of records and lines with their other sides, in whichever ranges those lie.
+	AuditCarts(context.Context, *CartAuditRequest) (*CartAuditReply, error)
 	// Recover takes one step of larch recover, for one range. It can lose acknowledged writes.
 	Recover(context.Context, *RecoverRequest) (*RecoverReply, error)
 	// SetNodeState is safe to repeat, and does nothing once a later turn has been taken.
@@ -274,6 +289,9 @@ func (UnimplementedAdminServer) Split(context.Context, *SplitRequest) (*SplitRep
 }
 func (UnimplementedAdminServer) Verify(context.Context, *VerifyRequest) (*VerifyReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
+}
+func (UnimplementedAdminServer) AuditCarts(context.Context, *CartAuditRequest) (*CartAuditReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method AuditCarts not implemented")
 }
 func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*RecoverReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
@@ -470,6 +488,24 @@ func _Admin_Verify_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_AuditCarts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CartAuditRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).AuditCarts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_AuditCarts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).AuditCarts(ctx, req.(*CartAuditRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Recover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RecoverRequest)
 	if err := dec(in); err != nil {
@@ -584,6 +620,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Verify",
 			Handler:    _Admin_Verify_Handler,
+		},
+		{
+			MethodName: "AuditCarts",
+			Handler:    _Admin_AuditCarts_Handler,
 		},
 		{
 			MethodName: "Recover",

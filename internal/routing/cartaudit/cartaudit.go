@@ -1,0 +1,182 @@
+// Package cartaudit compares the records of carts with their lines, for `larch verify` and `larch recover`.
+//
+// The two lie in different ranges, and cannot be read at one moment. But while a record is settled and stays at one
+// step, none of its lines may change. So a difference counts only if the line was read between two reads of the record
+// that both found it so. Traffic can thus hide a difference for a moment, and can never make one.
+//
+// Records and lines differ only after `larch recover` has lost writes, or if Larch has a bug.
+package cartaudit
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/statemachine/carts"
+)
+
+// Difference is a line that does not hold what its record says.
+type Difference struct {
+	Cart, Key        string
+	InRecord, InLine int64
+}
+
+// Request is one page of an audit.
+type Request struct {
+	From carts.Cursor
+	End  string // the key before which the audit ends, or empty
+	// Mend has the record of each line that differs write to it again. That frees what the record does not know of,
+	// makes a sale that the line has lost, and reserves what it lacks if there is stock.
+	Mend bool
+}
+
+// Findings is what one page has shown.
+type Findings struct {
+	Lines       int // that the page's keys have
+	Differences []Difference
+	Next        *carts.Cursor // nil at the end
+}
+
+// Run audits one page through a node's router. It never blocks, and calls done once, on any goroutine.
+func Run(via command.Submitter, request Request, done func(Findings, error)) {
+	p := &page{Request: request, via: via, done: done}
+	list := command.Command{Op: command.CartList, Value: p.From.Name, End: p.End, M: carts.MaxListBytes}
+	p.send([]command.Request{one(cmp.Or(p.From.Key, "\x00"), list)}, func(results []command.Result) {
+		p.compare(&results[0])
+	})
+}
+
+type page struct {
+	Request
+	via      command.Submitter
+	done     func(Findings, error)
+	found    Findings
+	suspects []suspect
+}
+
+// suspect is a cart and a key that have yet to be seen to agree.
+type suspect struct {
+	cart, key    string
+	listedAsLine bool
+	record, line carts.Glimpse
+}
+
+func (s *suspect) agrees() bool { return s.record.Unsettled || s.record.Held == s.line.Held }
+
+func (s *suspect) peekRecord() command.Request {
+	return one(s.cart, command.Command{Op: command.CartPeek, Value: s.key})
+}
+
+func (s *suspect) peekLine() command.Request {
+	return one(s.key, command.Command{Op: command.CartPeek, ID: s.cart})
+}
+
+// peekUnlisted asks the side that the page did not list.
+func (s *suspect) peekUnlisted() command.Request {
+	if s.listedAsLine {
+		return s.peekRecord()
+	}
+	return s.peekLine()
+}
+
+func (s *suspect) mend() command.Request {
+	return one(s.cart, command.Command{Op: command.CartMend, Value: s.key})
+}
+
+func one(key string, c command.Command) command.Request {
+	return command.Request{Key: key, Commands: []command.Command{c}}
+}
+
+// compare looks up the other side of all that a page has listed. Nearly all agree at once.
+func (p *page) compare(list *command.Result) {
+	if next, err := carts.DecodeCursor(list.Value); list.More && err == nil {
+		p.found.Next = &next
+	}
+	for _, it := range list.Items {
+		listed := carts.Glimpse{Held: it.N}
+		p.suspects = append(p.suspects, suspect{it.Value, it.Key, it.Stock, listed, listed})
+		if it.Stock {
+			p.found.Lines++
+		}
+	}
+	p.sift((*suspect).peekUnlisted, func(s *suspect, other carts.Glimpse) (cleared bool) {
+		return other.Unsettled || other.Held == s.line.Held
+	}, p.confirm)
+}
+
+// confirm reads the record, the line and the record again.
+func (p *page) confirm() {
+	noteRecord := func(s *suspect, record carts.Glimpse) (cleared bool) {
+		s.record = record
+		return record.Unsettled
+	}
+	noteLine := func(s *suspect, line carts.Glimpse) (cleared bool) {
+		s.line = line
+		return s.agrees()
+	}
+	hasMoved := func(s *suspect, record carts.Glimpse) bool { return record != s.record }
+	p.sift((*suspect).peekRecord, noteRecord, func() {
+		p.sift((*suspect).peekLine, noteLine, func() {
+			p.sift((*suspect).peekRecord, hasMoved, p.conclude)
+		})
+	})
+}
+
+func (p *page) conclude() {
+	for _, s := range p.suspects {
+		// A line that holds anything is listed too, and is reported only there.
+		if s.listedAsLine || s.line.Held == 0 {
+			p.found.Differences = append(p.found.Differences, Difference{s.cart, s.key, s.record.Held, s.line.Held})
+		}
+	}
+	if !p.Mend {
+		p.suspects = nil
+	}
+	p.sift((*suspect).mend, func(*suspect, carts.Glimpse) bool { return true }, func() { p.done(p.found, nil) })
+}
+
+// sift sends a request for each suspect, drops those that the answers clear, and then goes on.
+func (p *page) sift(ask func(*suspect) command.Request, clears func(*suspect, carts.Glimpse) bool, then func()) {
+	requests := make([]command.Request, len(p.suspects))
+	for i := range requests {
+		requests[i] = ask(&p.suspects[i])
+	}
+	p.send(requests, func(results []command.Result) {
+		var left []suspect
+		for i, s := range p.suspects {
+			if !clears(&s, carts.GlimpseOf(&results[i])) {
+				left = append(left, s)
+			}
+		}
+		p.suspects = left
+		then()
+	})
+}
+
+// send passes the answers of some requests to then, or fails the page.
+func (p *page) send(requests []command.Request, then func([]command.Result)) {
+	calls := make([]*command.Call, len(requests))
+	var open atomic.Int64
+	open.Store(int64(len(calls)) + 1)
+	answered := func(*command.Call) {
+		if open.Add(-1) > 0 {
+			return
+		}
+		if i := slices.IndexFunc(calls, func(c *command.Call) bool { return c.Status != command.Done }); i >= 0 {
+			p.done(Findings{}, fmt.Errorf("the range of %q did not answer: %v", calls[i].Key, calls[i].Status))
+			return
+		}
+		results := make([]command.Result, len(calls))
+		for i, c := range calls {
+			results[i] = c.Results[0]
+		}
+		then(results)
+	}
+	for i, q := range requests {
+		calls[i] = &command.Call{Request: q, Caller: command.CallerFunc(answered), WaitOnOverload: true}
+	}
+	p.via.Submit(calls)
+	answered(nil)
+}

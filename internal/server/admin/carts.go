@@ -1,0 +1,41 @@
+package admin
+
+import (
+	"context"
+
+	"github.com/larchkv/larch/internal/routing/cartaudit"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/statemachine/carts"
+)
+
+// AuditCarts is the one call for which a node asks others, since only a node may read a line or mend one.
+func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditRequest) (*adminpb.CartAuditReply, error) {
+	m, err := member(ctx, s.Core)
+	if err != nil {
+		return nil, err
+	}
+	from := carts.Cursor{Key: string(request.Start), Name: string(request.Name)}
+	page := cartaudit.Request{From: from, End: string(request.End), Mend: request.Mend}
+	var found cartaudit.Findings
+	err = await(ctx, func(done func(error)) {
+		cartaudit.Run(m.Router, page, func(f cartaudit.Findings, err error) {
+			found = f
+			done(err)
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply := &adminpb.CartAuditReply{Lines: int64(found.Lines)}
+	if next := found.Next; next != nil {
+		reply.Next = &adminpb.CartAuditRequest{
+			Start: []byte(next.Key), Name: []byte(next.Name), End: request.End, Mend: request.Mend,
+		}
+	}
+	for _, d := range found.Differences {
+		reply.Differences = append(reply.Differences, &adminpb.CartDifference{
+			Cart: []byte(d.Cart), Key: []byte(d.Key), InRecord: d.InRecord, InLine: d.InLine,
+		})
+	}
+	return reply, nil
+}

@@ -1,0 +1,153 @@
+package adminclient
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+)
+
+// cartPageTimeout allows for each of the few rounds of reads in one page to wait out an election.
+const cartPageTimeout = 30 * time.Second
+
+// CartAudit is the outcome of AuditCarts.
+type CartAudit struct {
+	Lines       int64            `json:"lines"` // that were compared with their carts' records
+	Differences []CartDifference `json:"differences"`
+}
+
+// CartDifference is a line that does not hold what its cart's record says. Only a recovery that lost writes makes one.
+type CartDifference struct {
+	Cart     string `json:"cart"`
+	Key      string `json:"key"`
+	InRecord int64  `json:"in_record"`
+	InLine   int64  `json:"in_line"`
+
+	foundIn Label
+}
+
+// Stray reports whether the line holds something for a cart that does not know of it. Otherwise the cart is broken.
+func (d CartDifference) Stray() bool { return d.InRecord == 0 }
+
+// String describes d to a person.
+func (d CartDifference) String() string {
+	if d.Stray() {
+		return fmt.Sprintf("%q has a stray line of %d for cart %q", d.Key, d.InLine, d.Cart)
+	}
+	return fmt.Sprintf("cart %q is broken: it should hold %d of %q, and holds %d", d.Cart, d.InRecord, d.Key, d.InLine)
+}
+
+// AuditCarts compares the record of every open cart with its lines, and every line with its record. Traffic causes no
+// false alarm. With mend, each line that differs is brought back to what its record says, as far as there is stock.
+func (c *Client) AuditCarts(ctx context.Context, mend bool) (*CartAudit, error) {
+	a := &cartAuditor{found: CartAudit{Differences: []CartDifference{}}, progress: time.Now()}
+	a.left = []*adminpb.CartAuditRequest{{Mend: mend}}
+	for {
+		r, err := c.fetchRoster(ctx, rosterTimeout)
+		if a.failure = err; err == nil {
+			a.round(ctx, r)
+		}
+		if len(a.left) == 0 {
+			break
+		}
+		if time.Since(a.progress) > c.ProgressTimeout || pause(ctx) != nil {
+			return nil, fmt.Errorf("the carts could not be compared with their lines: %w", cmp.Or(ctx.Err(), a.failure))
+		}
+	}
+	slices.SortFunc(a.found.Differences, func(x, y CartDifference) int {
+		return cmp.Or(cmp.Compare(x.Cart, y.Cart), cmp.Compare(x.Key, y.Key))
+	})
+	return &a.found, nil
+}
+
+// cartAuditor is an AuditCarts under way.
+type cartAuditor struct {
+	mu       sync.Mutex
+	left     []*adminpb.CartAuditRequest // the keys that have yet to be audited
+	found    CartAudit
+	failure  error // why some are left
+	progress time.Time
+}
+
+// cartWork is some keys of one range.
+type cartWork struct {
+	*adminpb.CartAuditRequest
+	in Label
+}
+
+// round has the leader of each range audit what is left of that range's keys.
+func (a *cartAuditor) round(ctx context.Context, r *roster) {
+	views := slices.DeleteFunc(r.led(ctx), func(v *view) bool { return isDirectory(v.Range) })
+	slices.SortFunc(views, func(x, y *view) int { return inKeyOrder(x.Range, y.Range) })
+	work, left := map[uint32][]cartWork{}, a.left
+	a.left = nil
+	for _, rest := range left {
+		for _, v := range views {
+			if rest != nil && spanOf(v.Range).Contains(string(rest.Start)) {
+				var part *adminpb.CartAuditRequest
+				part, rest = cutAt(rest, v.End)
+				work[v.leader.Node] = append(work[v.leader.Node], cartWork{part, labelOf(v.Range)})
+			}
+		}
+		if rest != nil {
+			a.left, a.failure = append(a.left, rest), fmt.Errorf("the range of %q has no leader", rest.Start)
+		}
+	}
+	inParallel(work, func(node uint32, all []cartWork) {
+		var err error
+		for _, w := range all {
+			for w.CartAuditRequest != nil {
+				var reply *adminpb.CartAuditReply
+				if err == nil { // a node that has failed once is not asked again in this round
+					reply, err = ask(ctx, r, node, cartPageTimeout, adminpb.AdminClient.AuditCarts, w.CartAuditRequest)
+				}
+				a.take(w, reply, err)
+				w.CartAuditRequest = reply.GetNext()
+			}
+		}
+	})
+}
+
+// cutAt divides a request at the end of a range. The rest is nil if the request ends there or sooner.
+func cutAt(whole *adminpb.CartAuditRequest, end []byte) (part, rest *adminpb.CartAuditRequest) {
+	if len(end) == 0 || len(whole.End) > 0 && string(whole.End) <= string(end) {
+		return whole, nil
+	}
+	part = &adminpb.CartAuditRequest{Start: whole.Start, Name: whole.Name, End: end, Mend: whole.Mend}
+	return part, &adminpb.CartAuditRequest{Start: end, End: whole.End, Mend: whole.Mend}
+}
+
+func (a *cartAuditor) take(w cartWork, reply *adminpb.CartAuditReply, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err != nil {
+		a.left, a.failure = append(a.left, w.CartAuditRequest), err
+		return
+	}
+	a.found.Lines, a.progress = a.found.Lines+reply.Lines, time.Now()
+	for _, d := range reply.Differences {
+		found := CartDifference{string(d.Cart), string(d.Key), d.InRecord, d.InLine, w.in}
+		a.found.Differences = append(a.found.Differences, found)
+	}
+}
+
+// verifyCarts adds an audit of the carts to a verification that has found nothing wrong so far.
+func (c *Client) verifyCarts(ctx context.Context, v *Verification) {
+	if !v.OK {
+		return
+	}
+	audit, err := c.AuditCarts(ctx, false)
+	if err != nil {
+		v.OK, v.Problems = false, append(v.Problems, Trouble{Why: err.Error()})
+		return
+	}
+	const advice = "run larch verify --mend-carts, which releases stray lines and reserves again what carts lack"
+	for _, d := range audit.Differences {
+		v.Problems = append(v.Problems, Trouble{Label: d.foundIn, Why: d.String(), Advice: advice})
+	}
+	v.OK, v.CartLines = len(v.Problems) == 0, audit.Lines
+}

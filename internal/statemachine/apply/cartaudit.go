@@ -1,0 +1,73 @@
+package apply
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/statemachine/carts"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// listCarts answers a CartList.
+func (m *Machine) listCarts(start string, c *command.Command) (result command.Result, _ error) {
+	// A page ends after the pair that reaches either of these. The largest record then still fits in MaxListBytes.
+	const maxPairs, fullBytes = 1024, carts.MaxListBytes / 4
+	span, beyond := m.clip(keyspace.Span{Start: start, End: c.End})
+	bounds, next := statedb.Carts.Bounds(span), carts.Cursor{Key: span.End}
+	bounds.Lower = []byte(max(string(bounds.Lower), c.Value))
+	var malformed error
+	pairs, bytes := 0, 0
+	err := m.trees.Scan(statedb.Carts, bounds, func(name, value []byte) bool {
+		if pairs++; pairs > maxPairs || bytes >= fullBytes {
+			key, _ := statedb.SplitName(name)
+			next, beyond = carts.Cursor{Key: strings.Clone(key), Name: string(name)}, true
+			return false
+		}
+		before := len(result.Items)
+		result.Items, malformed = appendListed(result.Items, name, value)
+		for i := before; i < len(result.Items); i++ {
+			bytes += result.Items[i].Size()
+		}
+		return malformed == nil
+	})
+	if beyond {
+		result.More, result.Value = true, string(next.Append(nil))
+	}
+	return result, errors.Join(err, malformed)
+}
+
+// appendListed appends the items of a CartList for one pair of the tree of carts.
+func appendListed(items []command.Item, name, value []byte) ([]command.Item, error) {
+	key, cart := statedb.SplitName([]byte(string(name)))
+	timestamp, encoded := statedb.SplitTimestamp(value)
+	if statedb.IsLineName(name) && timestamp == statedb.Forever {
+		line, err := carts.DecodeLine(encoded)
+		return append(items, command.Item{Key: key, Value: cart, N: line.Held, Stock: true}), err
+	}
+	if !statedb.IsCartName(name) {
+		return items, nil
+	}
+	var r carts.Record
+	if err := r.Decode(string(encoded)); err != nil || !r.Settled() {
+		return items, err
+	}
+	for _, it := range r.Items {
+		items = append(items, command.Item{Key: it.Key, Value: key, N: it.Held})
+	}
+	return items, nil
+}
+
+// peekCart answers a CartPeek.
+func (m *Machine) peekCart(key string, c *command.Command) (command.Result, error) {
+	if c.ID != "" {
+		line, err := m.line(key, c.ID)
+		return carts.Glimpse{Held: line.Held}.Result(), err
+	}
+	r, err := m.loadCart(key)
+	if err != nil {
+		return command.Result{}, err
+	}
+	return carts.Glimpse{Held: r.Held(c.Value), Step: r.Step, Unsettled: !r.Settled()}.Result(), nil
+}

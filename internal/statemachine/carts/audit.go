@@ -1,0 +1,52 @@
+package carts
+
+import (
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// This file is the two reads by which package cartaudit compares records with lines.
+//
+// A CartList goes on from the request's key up to End, and its Value is a Cursor's Name. Each of its Items has a stock
+// key, a cart's name as its Value, and a quantity. It is a line if Stock is set, and otherwise what a settled record
+// says of one. If there is More, the result's Value is the next Cursor.
+//
+// A CartPeek with an ID reads that cart's line on the request's key. Otherwise it reads what the request's cart says
+// of the key in Value. The answer is a Glimpse.
+
+// MaxListBytes bounds the answer to a CartList.
+const MaxListBytes = 512 << 10
+
+// Cursor is a place among the records and lines of all ranges.
+type Cursor struct {
+	Key  string
+	Name string // the first that may be listed, as the key's range stores it; empty for all that the key has
+}
+
+// Append encodes c.
+func (c Cursor) Append(b []byte) []byte { return append(wire.Bytes(b, c.Key), c.Name...) }
+
+// DecodeCursor decodes a Cursor.
+func DecodeCursor(data string) (Cursor, error) {
+	in := wire.ReadString(data)
+	c := Cursor{Key: in.Text(), Name: wire.View(in.Rest())}
+	return c, in.Err()
+}
+
+// Glimpse is one side's word on what a cart holds of a key.
+type Glimpse struct {
+	Held int64
+	// These are of a record. While it is settled and stays at one step, none of its lines may change.
+	Step      command.LogicalTime
+	Unsettled bool
+}
+
+// Result returns g as the answer to a CartPeek.
+func (g Glimpse) Result() command.Result {
+	return command.Result{N: g.Held, Held: int64(g.Step), Found: g.Unsettled}
+}
+
+// GlimpseOf undoes Glimpse.Result.
+func GlimpseOf(res *command.Result) Glimpse {
+	return Glimpse{Held: res.N, Step: command.LogicalTime(res.Held), Unsettled: res.Found}
+}
