@@ -40,7 +40,18 @@ func newInventory(rows []command.Item) *inventory {
 	for _, row := range rows {
 		v.rows[row.Key] = row
 	}
+	keepLasting(v.rows)
 	return v
+}
+
+// keepLasting reduces rows to what no expiry changes: for stock, the count on hand less the shortfall, unless that is zero.
+func keepLasting(rows map[string]command.Item) {
+	for key, row := range rows {
+		row.N, row.M, row.Shortfall = row.N-row.Shortfall, 0, 0
+		if rows[key] = row; row.Stock && row.N == 0 {
+			delete(rows, key)
+		}
+	}
 }
 
 func (v *inventory) add(other *inventory) {
@@ -48,8 +59,7 @@ func (v *inventory) add(other *inventory) {
 	maps.Copy(v.unsettled, other.unsettled)
 }
 
-// compare judges a scan that ran between two times. It leaves aside what is held,
-// which falls as holds expire, and stock records with nothing in them.
+// compare judges a scan that ran between two times.
 func (v *inventory) compare(got []command.Item, began, ended time.Duration) error {
 	var found []string
 	seen := map[string]command.Item{}
@@ -64,11 +74,10 @@ func (v *inventory) compare(got []command.Item, began, ended time.Duration) erro
 			found = append(found, err.Error())
 		}
 	}
-	maps.DeleteFunc(seen, func(_ string, row command.Item) bool { return row.Stock && row.N == 0 })
+	keepLasting(seen)
 	v.settle(seen, began)
 	for key, row := range seen {
 		was, ok := v.rows[key]
-		was.M = row.M
 		if !ok {
 			found = append(found, fmt.Sprintf("%q should not be there", key))
 		} else if was != row {

@@ -16,6 +16,13 @@ import (
 
 // Op returns the Go client's form of a command on one key. Scans, listings of holds and loads have none.
 func Op(key string, c *command.Command) client.Op {
+	if c.Force {
+		return unforcedOp(key, c).Force()
+	}
+	return unforcedOp(key, c)
+}
+
+func unforcedOp(key string, c *command.Command) client.Op {
 	switch c.Op {
 	case command.Get:
 		return client.Get(key)
@@ -23,6 +30,8 @@ func Op(key string, c *command.Command) client.Op {
 		return client.Exists(key)
 	case command.StockGet:
 		return client.StockGet(key)
+	case command.StockStatus:
+		return client.StockStatus(key, c.ID)
 	case command.Set:
 		conditions := [...]client.Condition{
 			command.IfAbsent: client.IfAbsent(), command.IfPresent: client.IfPresent(), command.IfEqual: client.IfEqual([]byte(c.Expect)),
@@ -49,6 +58,9 @@ func Op(key string, c *command.Command) client.Op {
 		return client.Commit(key, c.ID)
 	case command.Release:
 		return client.Release(key, c.ID)
+	}
+	if c.Op.Cart() {
+		return cartOp(key, c)
 	}
 	panic(fmt.Sprintf("operation %d is not the Go client's", c.Op))
 }

@@ -50,7 +50,7 @@ func Scan(ctx context.Context, c *client.Client, start, end string, limit int) (
 		}
 		item := command.Item{Key: row.Key, Value: string(row.Value)}
 		if row.Stock != nil {
-			item.Stock, item.N, item.M = true, row.Stock.OnHand, row.Stock.Held
+			item.Stock, item.N, item.M, item.Shortfall = true, row.Stock.OnHand, row.Stock.Held, row.Stock.Shortfall
 		}
 		rows = append(rows, item)
 	}
@@ -102,7 +102,9 @@ func (d goAPI) do(ctx context.Context, o *check.Op) {
 		res, err = d.Do(ctx, translate.Op(o.Key, c))
 		o.Result = command.Result{Found: res.Found, Value: string(res.Value), N: res.N}
 		if c.Op == command.StockGet {
-			o.Result.N, o.Result.Held = res.Stock.OnHand, res.Stock.Held
+			o.Result.N, o.Result.Held, o.Result.Shortfall = res.Stock.OnHand, res.Stock.Held, res.Stock.Shortfall
+		} else if c.Op == command.StockStatus {
+			o.Result.N = int64(res.Status)
 		}
 	}
 	o.Status = command.Done

@@ -196,13 +196,15 @@ func (k *key) nextOnStock(r *rand.Rand) command.Command {
 	case n < 74:
 		return command.Command{Op: command.Holds, N: 1 + r.Int64N(12)}
 	case n < 78 && k.takesStock():
-		c := command.Command{Op: command.StockSet, ID: id, N: r.Int64N(300)}
+		c := command.Command{Op: command.StockSet, ID: id, N: r.Int64N(300), Force: r.IntN(2) == 0}
 		if r.IntN(2) == 0 {
 			c.If, c.M = command.IfEqual, k.onHand
 		}
 		return c
 	case n < 80 && k.takesStock():
 		return command.Command{Op: command.StockDel, ID: id}
+	case n < 83:
+		return command.Command{Op: command.StockAdd, ID: id, N: -r.Int64N(40), Force: true}
 	}
 	return command.Command{Op: command.StockAdd, ID: id, N: r.Int64N(100) - 25}
 }
@@ -235,6 +237,8 @@ func again(c command.Command, r *rand.Rand) command.Command {
 		return ending(c.ID, r)
 	case n < 7 && c.Op == command.Reserve:
 		return command.Command{Op: command.Extend, ID: c.ID, M: ttl(r)}
+	case n == 9:
+		return command.Command{Op: command.StockStatus, ID: c.ID}
 	}
 	return c
 }

@@ -109,6 +109,13 @@ func appendWords(b []byte, words []string) []byte {
 }
 
 func words(o *check.Op) []string {
+	if o.Command.Force {
+		return append(unforcedWords(o), "FORCE")
+	}
+	return unforcedWords(o)
+}
+
+func unforcedWords(o *check.Op) []string {
 	c := &o.Command
 	n, m := strconv.FormatInt(c.N, 10), strconv.FormatInt(c.M, 10)
 	switch c.Op {
@@ -119,7 +126,9 @@ func words(o *check.Op) []string {
 	case command.Scan:
 		return []string{"RANGE", o.Key, c.End, "LIMIT", n}
 	case command.StockGet:
-		return []string{"STOCK.GET", o.Key}
+		return []string{"STOCK.GET", o.Key, "SHORT"}
+	case command.StockStatus:
+		return []string{"STOCK.STATUS", o.Key, c.ID}
 	case command.Holds:
 		return []string{"STOCK.HOLDS", o.Key, "LIMIT", n}
 	case command.Set:
@@ -178,7 +187,17 @@ func interpret(o *check.Op, reply redcon.RESP) {
 	case command.Incr, command.StockAdd, command.Reserve:
 		res.N, shaped = reply.Int(), reply.Type == redcon.Integer
 	case command.StockGet:
-		res.N, res.Held, shaped = pair(elements(reply))
+		if counts := elements(reply); len(counts) == 3 && counts[2].Type == redcon.Integer {
+			res.N, res.Held, shaped = pair(counts[:2])
+			res.Shortfall = counts[2].Int()
+		}
+	case command.StockStatus:
+		shaped = null
+		for status := command.IDApplied; status <= command.IDExpired; status++ {
+			if reply.String() == status.String() {
+				res.N, shaped = int64(status), true
+			}
+		}
 	case command.Scan, command.Holds:
 		res.Items, shaped = items(reply)
 	default:

@@ -1,0 +1,84 @@
+package translate
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+func linesOf(c *command.Command) (lines []client.Line) {
+	for key, quantity := range c.Lines() {
+		lines = append(lines, client.Line{Key: key, Quantity: quantity})
+	}
+	return lines
+}
+
+func cartOp(name string, c *command.Command) client.Op {
+	ttl := time.Duration(c.M) * time.Millisecond
+	switch c.Op {
+	case command.CartReserve:
+		return client.CartReserve(name, c.N, ttl, linesOf(c)...)
+	case command.CartExtend:
+		return client.CartExtend(name, ttl)
+	case command.CartCommit:
+		return client.CartCommit(name, c.N, linesOf(c)...)
+	case command.CartSell:
+		return client.CartSell(name, c.N, linesOf(c)...)
+	case command.CartRelease:
+		return client.CartRelease(name)
+	case command.StockAdjust:
+		return client.StockAdjust(name, linesOf(c)...)
+	}
+	return client.CartGet(name)
+}
+
+// CartWords returns the Redis form of a command on a cart or an adjustment.
+func CartWords(name string, c *command.Command) []string {
+	version, ttl := strconv.FormatInt(c.N, 10), strconv.FormatInt(c.M, 10)
+	var words []string
+	switch c.Op {
+	case command.CartReserve:
+		words = []string{"CART.RESERVE", name, version, ttl}
+	case command.CartExtend:
+		words = []string{"CART.EXTEND", name, ttl}
+	case command.CartCommit:
+		words = []string{"CART.COMMIT", name, version}
+	case command.CartSell:
+		words = []string{"CART.SELL", name, version}
+	case command.CartRelease:
+		words = []string{"CART.RELEASE", name}
+	case command.StockAdjust:
+		words = []string{"STOCK.ADJUST", name}
+	default:
+		words = []string{"CART.GET", name}
+	}
+	for key, quantity := range c.Lines() {
+		words = append(words, key, strconv.FormatInt(quantity, 10))
+	}
+	return words
+}
+
+var shortLine = regexp.MustCompile(`line (\d+) has (\d+)`)
+
+// Refusal returns the result for which c was refused with a code and a text, by any API.
+func Refusal(c *command.Command, code command.Code, text string) command.Result {
+	if code != command.Insufficient || !c.Op.HasLines() {
+		return command.Result{Code: code}
+	}
+	lines := linesOf(c)
+	summed, _ := c.SummedLines(nil)
+	var shortages []byte
+	for _, match := range shortLine.FindAllStringSubmatch(text, -1) {
+		line, _ := strconv.Atoi(match[1])
+		available, _ := strconv.ParseInt(match[2], 10, 64)
+		if line >= 1 && line <= len(lines) {
+			place := slices.IndexFunc(summed, func(l command.Line) bool { return l.Key == lines[line-1].Key })
+			shortages = command.AppendShortage(shortages, place, available)
+		}
+	}
+	return command.Result{Code: code, Value: string(shortages)}
+}
