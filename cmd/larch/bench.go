@@ -45,6 +45,10 @@ type benchCmd struct {
 	ExtraHolds int64         `group:"The larchmont profile" help:"Keep so many more holds alive." placeholder:"N"`
 	ExtraIDs   int64         `group:"The larchmont profile" help:"Make so many more ids before the first trial, such as a day's." name:"extra-ids" placeholder:"N"`
 	HoldsTTL   time.Duration `group:"The larchmont profile" help:"The ttl of those, and of the holds that make up for the time scale. By default they outlast the run." name:"holds-ttl"`
+	// Carts and HotProduct measure the cart commands. They are off so that the plain shop's figures compare with those
+	// of earlier builds. Turn them on to size a checkout. See journal/timing-carts.md.
+	Carts      bool `group:"The larchmont profile" help:"Run this profile through the cart commands."`
+	HotProduct bool `group:"The larchmont profile" help:"With --carts, put the same product in every cart."`
 	// AwaitExpiry checks that many holds expire on time: with 20 million it found 907 late, of 110,078 probed. It is off since
 	// the run must outlast their ttl. Turn it on, with a short --holds-ttl, to test expiry. See journal/shop-on-vms.md.
 	AwaitExpiry bool `group:"The larchmont profile" help:"At the end, watch them expire in place of releasing them."`
@@ -82,6 +86,9 @@ const (
 
 // Validate is called by kong.
 func (c *benchCmd) Validate() error {
+	if c.Carts && bench.Profile(c.Profile) == bench.Ordinary {
+		c.Profile = string(bench.Larchmont)
+	}
 	switch {
 	case c.Merge != (len(c.Reports) > 0):
 		return errors.New("--merge takes the shards' report files, and nothing else takes files")
@@ -146,6 +153,7 @@ func (c *benchCmd) config(cluster *benchCluster) bench.Config {
 		Profile:   bench.Profile(c.Profile), SalePeriod: c.SalePeriod,
 		TimeScale: c.TimeScale, Fill: bench.Fill(c.Fill), ExtraHolds: c.ExtraHolds, ExtraIDs: c.ExtraIDs,
 		StandingTTL: c.standingTTL(), NoExtend: c.NoExtend,
+		Carts: c.Carts, HotProduct: c.HotProduct,
 		Shard: c.Shard, Shards: c.Shards, Lanes: c.Lanes, Tick: c.Tick, LoadOnly: c.LoadOnly, IDWindow: c.IDWindow,
 		Meter: cluster.meter, Watcher: bench.Printer{To: os.Stderr, Brief: c.Quiet, Wide: c.larchmont()},
 		Interval: int(c.Interval / time.Second),

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/harness/bench"
 	"github.com/larchkv/larch/internal/harness/bench/target"
 	"github.com/larchkv/larch/internal/harness/devcluster"
@@ -26,6 +27,11 @@ const (
 	demoRanges = 8
 	demoCuts   = 8
 
+	// Shoppers are hurried, so that a cart is sold within two seconds, or expires within four.
+	demoTimeScale = 240
+	demoClients   = 2
+	demoPatience  = 5 * time.Second // outlasts an election
+
 	demoRatePerCore = 2500
 	demoMaxRate     = 20_000
 	demoMemoryBytes = 512 << 20
@@ -34,7 +40,7 @@ const (
 )
 
 type demoCmd struct {
-	Keys     int64         `help:"Stock records in the catalogue." default:"100000"`
+	Keys     int64         `help:"Stock records in the catalogue." default:"96000"`
 	Rate     float64       `help:"Commands a second. The default depends on the number of cores." placeholder:"N"`
 	Duration time.Duration `help:"How long the traffic lasts." default:"15s"`
 }
@@ -73,12 +79,19 @@ func (c *demoCmd) runIn(ctx context.Context, dir string) (err error) {
 	d.admin = d.cluster.Admin()
 	defer d.admin.Close()
 
-	shop, err := target.Dial(ctx, d.cluster.Addrs())
+	dial := func(ctx context.Context, options ...client.Option) (*client.Client, error) {
+		return client.Dial(ctx, d.cluster.Addrs(), options...)
+	}
+	shop, err := target.DialCallers(ctx, dial, demoClients, demoPatience)
 	if err != nil {
 		return err
 	}
 	defer shop.Close()
-	d.bench, err = bench.New(shop, bench.Config{Catalogue: bench.NewCatalogue(c.Keys), Watcher: demoPrinter{bench.Printer{To: os.Stdout}}})
+	d.bench, err = bench.New(shop, bench.Config{
+		Catalogue: bench.LarchmontCatalogue("", c.Keys), Profile: bench.Larchmont, Carts: true,
+		TimeScale: demoTimeScale, Fill: bench.FillNone, IDWindow: bench.LarchmontIDWindow,
+		Watcher: demoPrinter{bench.Printer{To: os.Stdout}},
+	})
 	if err != nil {
 		return err
 	}
@@ -102,7 +115,7 @@ func (demoPrinter) Trial(bench.Trial) {}
 func announce(format string, args ...any) { fmt.Printf("\n==> "+format+"\n", args...) }
 
 func (d *demo) load(ctx context.Context) error {
-	announce("Loading a catalogue of %s into %d ranges", plural(int(d.Keys), "stock record"), demoRanges)
+	announce("Loading a catalogue of %s into %d ranges", plural(int(d.bench.Catalogue().Keys), "stock record"), demoRanges)
 	if err := d.admin.Split(ctx, d.bench.Catalogue().SplitKeys(demoRanges)); err != nil {
 		return err
 	}
@@ -110,7 +123,8 @@ func (d *demo) load(ctx context.Context) error {
 }
 
 func (d *demo) trade(ctx context.Context) error {
-	announce("Checkout traffic for %v: read, reserve, sell, release, restock; every answer is checked", d.Duration)
+	announce("Checkout traffic for %v: reads, restocks, and carts sold, released or left to expire; every answer is checked",
+		d.Duration)
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error {
 		_, err := d.bench.Run(ctx, bench.Plan{Rate: d.Rate, Duration: d.Duration})
@@ -164,7 +178,7 @@ func (d *demo) killBusiest(ctx context.Context) (*devcluster.Node, error) {
 }
 
 func (d *demo) judge(ctx context.Context) error {
-	announce("Reading every count back, and comparing the replicas")
+	announce("Reading the counts back, and comparing the replicas")
 	if err := d.bench.Audit(ctx, bench.AllKeys); err != nil {
 		return err
 	}
@@ -172,8 +186,8 @@ func (d *demo) judge(ctx context.Context) error {
 	if err := ledger.Err(); err != nil {
 		return err
 	}
-	if ledger.KeysAudited != d.Keys || ledger.Unsettled > 0 {
-		return fmt.Errorf("only %d of %d counts could be checked, and the fate of %d writes is unknown", ledger.KeysAudited, d.Keys, ledger.Unsettled)
+	if ledger.Unsettled > 0 {
+		return fmt.Errorf("the fate of %d writes is unknown", ledger.Unsettled)
 	}
 	catchingUp, cancel := context.WithTimeout(ctx, catchUpLimit)
 	defer cancel()
@@ -186,8 +200,10 @@ func (d *demo) judge(ctx context.Context) error {
 	} else if err := v.Err(); err != nil {
 		return err
 	}
-	fmt.Printf("\n%s checked, none wrong; %s sold.\n", plural(int(ledger.Checked), "answer"), plural(int(ledger.Sold), "unit"))
-	fmt.Printf("All %s equal what was added less what was sold.\n", plural(int(ledger.KeysAudited), "count"))
+	fmt.Printf("\n%s checked, none wrong; %s sold in %s.\n",
+		plural(int(ledger.Checked), "answer"), plural(int(ledger.Sold), "unit"), plural(int(ledger.Commits), "cart"))
+	fmt.Printf("All %s that were written equal what was added less what was sold.\n",
+		plural(int(ledger.KeysAudited), "count"))
 	fmt.Printf("All checksums are equal, across %s of %s.\n\nPASS\n", plural(v.Replicas, "replica"), plural(v.Ranges, "range"))
 	return nil
 }

@@ -18,6 +18,9 @@ const (
 	WrittenKeys Scope = "written"
 )
 
+// auditRounds is how often an audit looks at a key that still has something held.
+const auditRounds = 30
+
 // Audit releases the holds that are left, then reads the keys and checks that
 // each has on hand what was added less what was sold, and nothing held. What it
 // finds wrong is in the Report; an error means that it could not finish.
@@ -31,6 +34,9 @@ func (b *Bench) Audit(ctx context.Context, scope Scope) error {
 		}
 		return l.auditDense(ctx, scope)
 	})
+	if err == nil {
+		err = b.auditHotProduct(ctx)
+	}
 	if err != nil {
 		return fmt.Errorf("auditing the ledger: %w", err)
 	}
@@ -44,6 +50,9 @@ func (l *lane) releaseAll(ctx context.Context) error {
 	}
 	l.shoppers.leave()
 	l.toWalk.Store(int64(l.holds.len()))
+	if err := l.releaseCarts(ctx); err != nil {
+		return err
+	}
 	var next uint32
 	return l.pump(ctx, func() bool {
 		for ; next < l.holds.made; next++ {
@@ -71,10 +80,9 @@ func (l *lane) auditDense(ctx context.Context, scope Scope) error {
 
 // auditSparse reads again the keys whose abandoned holds have not expired. That is late at first, and in the end wrong.
 func (l *lane) auditSparse(ctx context.Context) error {
-	const rounds = 30
 	slots := l.ledger.written()
 	l.totals.KeysAudited += int64(len(slots))
-	for round := 0; round < rounds && len(slots) > 0; round++ {
+	for round := 0; round < auditRounds && len(slots) > 0; round++ {
 		time.Sleep(time.Duration(min(round, 1)) * l.cfg.expiryRecheck)
 		if err := l.walk(ctx, int64(len(slots)), func(i int64) bool { l.read(l.now, slots[i]); return true }); err != nil {
 			return err

@@ -72,6 +72,10 @@ type Config struct {
 	StandingTTL time.Duration
 	// NoExtend repeats a hold's reserve in place of extending it, for a store that cannot.
 	NoExtend bool
+	// Carts reserves, extends and ends each cart with one command, in place of one for each line.
+	Carts bool
+	// HotProduct makes one line of every such cart the same product.
+	HotProduct bool
 
 	// This generator is number Shard, from 0, of Shards that share the catalogue.
 	Shard, Shards int
@@ -94,6 +98,7 @@ type Config struct {
 	// Interval is how many seconds of a trial the Watcher is told of at a time. The default is 1.
 	Interval int
 
+	hotKey        string        // of the HotProduct, once it has been stocked
 	expiryRecheck time.Duration // between an audit's looks at holds that are overdue
 }
 
@@ -158,6 +163,7 @@ func New(target Target, cfg Config) (*Bench, error) {
 	if cfg.Profile == Larchmont {
 		b.report.Shop = &Shop{
 			TimeScale: cfg.TimeScale, IDWindowSeconds: cfg.IDWindow.Seconds(), Fill: cfg.Fill, ExtraHolds: cfg.ExtraHolds, NoExtend: cfg.NoExtend,
+			Carts: cfg.Carts, HotProduct: cfg.HotProduct,
 		}
 	}
 	return b, nil
@@ -180,6 +186,10 @@ func (cfg *Config) validate() error {
 		return errors.New("the larchmont profile and its catalogue go together")
 	case cfg.Profile != Larchmont && (cfg.TimeScale != 1 || cfg.Fill != FillNone || cfg.ExtraHolds+cfg.ExtraIDs != 0):
 		return errors.New("only the larchmont profile has a time scale, a fill and extra holds")
+	case cfg.Carts && (cfg.Profile != Larchmont || cfg.NoExtend):
+		return errors.New("carts need the larchmont profile, with its extends")
+	case cfg.HotProduct && (!cfg.Carts || cfg.Shards > 1):
+		return errors.New("a hot product needs carts, and one shard that knows of all its sales")
 	case cfg.TimeScale < 1:
 		return errors.New("the time scale must be at least 1")
 	case cfg.Shard < 0 || cfg.Shard >= cfg.Shards:

@@ -10,11 +10,17 @@ import (
 var opNames = map[command.Op]string{
 	command.StockGet: "get", command.StockAdd: "add", command.StockSet: "set",
 	command.Reserve: "reserve", command.Commit: "commit", command.Release: "release", command.Extend: "extend",
+	command.CartReserve: "cart reserve", command.CartExtend: "cart extend",
+	command.CartCommit: "cart commit", command.CartRelease: "cart release",
 }
 
 // check holds a definite answer against the ledger, and records it.
 func (l *lane) check(o *op, res *command.Result) {
 	l.totals.Checked++
+	if o.cart != nil {
+		l.shop().checkCart(o, res)
+		return
+	}
 	if o.account == nil {
 		differs := res.Code != o.want.code || o.want.carriesCount() && res.N != o.want.n
 		if differs && !o.want.mayEndAs(res.Code, o.answered) {
@@ -164,16 +170,20 @@ func (l *lane) checkCommit(o *op, res *command.Result) {
 
 // checkExpiry is for a refusal that only the hold's expiry can explain.
 func (l *lane) checkExpiry(o *op, res *command.Result) {
-	h := o.hold
-	forgotten := res.Code == command.NoHold && o.answered > h.earliest+l.retryWindow()
+	l.checkExpiredAfter(o, res, o.hold.earliest)
+	l.close(o.hold, flows{freed: o.hold.quantity})
+}
+
+// checkExpiredAfter checks that a refusal tells of an expiry, and comes no sooner than that may.
+func (l *lane) checkExpiredAfter(o *op, res *command.Result, earliest time.Duration) {
+	forgotten := res.Code == command.NoHold && o.answered > earliest+l.retryWindow()
 	switch {
 	case res.Code != command.Expired && !forgotten:
 		l.complain(o, "answered %v for a hold that was granted and never released", res.Code)
-	case o.answered < h.earliest:
-		l.complain(o, "found its hold expired %v early", h.earliest-o.answered)
+	case o.answered < earliest:
+		l.complain(o, "found its hold expired %v early", earliest-o.answered)
 	}
 	l.totals.Expired++
-	l.close(h, flows{freed: h.quantity})
 }
 
 // remember keeps a write to be repeated. Half of the time, the repeat of an

@@ -18,6 +18,7 @@ type fake struct {
 
 	mu      sync.Mutex
 	stock   map[string]*fakeStock
+	carts   map[string]*fakeCart
 	pending []*command.Call
 }
 
@@ -99,6 +100,9 @@ func (s *fakeStock) end(id string, ending command.Code) {
 }
 
 func (f *fake) apply(key string, c command.Command) command.Result {
+	if c.Op.Cart() {
+		return f.applyToCart(key, c)
+	}
 	s := f.at(key)
 	if len(s.live) < 1000 { // a hot key's holds outlast any test
 		now := clock()

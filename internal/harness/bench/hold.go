@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -37,6 +38,7 @@ type holdKind uint8
 const (
 	shopped   holdKind = iota // its shopper will end it
 	abandoned                 // it is left to expire, and any commit comes too late
+	inCart                    // it is a line of a wholeCart, and ends with that
 	standing                  // likewise, and it is there only to make up the number of live holds
 )
 
@@ -56,6 +58,7 @@ func (l *lane) accountOf(h *hold) *account { return l.ledger.accounts.at(h.accou
 // answer is a write and what it must be told if it is sent again.
 type answer struct {
 	slot    int64
+	cart    string // its name, if the write was to a cart
 	sent    time.Duration
 	command command.Command
 	code    command.Code
@@ -74,14 +77,24 @@ func (l *lane) add(due time.Duration, a *account, delta int64) {
 }
 
 func (l *lane) reserve(due time.Duration, a *account, id, quantity int64, ttl time.Duration) *hold {
+	h := l.openHold(a, id, quantity, ttl)
+	l.send(due, a.slot, a, l.reserveOf(h)).hold = h
+	return h
+}
+
+func wholeMillis(ttl time.Duration) time.Duration {
+	return max(time.Millisecond, ttl.Truncate(time.Millisecond))
+}
+
+// openHold tells the ledger of a hold that is about to be asked for.
+func (l *lane) openHold(a *account, id, quantity int64, ttl time.Duration) *hold {
 	l.ledger.write(a)
 	index, h := l.holds.take()
-	ttl = max(time.Millisecond, ttl.Truncate(time.Millisecond))
+	ttl = wholeMillis(ttl)
 	*h = hold{holdRef: holdRef{index, h.generation}, account: a.index, id: id, quantity: quantity, ttl: ttl, earliest: l.now + ttl}
 	a.users++
 	a.possible.reserved += quantity
 	l.aging.add(h.earliest, h.holdRef)
-	l.send(due, a.slot, a, l.reserveOf(h)).hold = h
 	return h
 }
 
@@ -106,8 +119,7 @@ func (l *lane) restock(due time.Duration, a *account, quantity int64, anyway flo
 // end commits or releases an idle hold.
 func (l *lane) end(due time.Duration, h *hold, ending command.Op) {
 	if ending == command.Commit {
-		l.accountOf(h).possible.sold += h.quantity
-		l.allowEnded(h)
+		l.allowSold(h)
 	} else {
 		l.allowFreed(h)
 	}
@@ -142,6 +154,7 @@ func (l *lane) repeat(due time.Duration) bool {
 		return false
 	}
 	o := l.send(due, first.slot, nil, first.command)
+	o.call.Key = cmp.Or(first.cart, o.call.Key)
 	o.want, o.sent = first, first.sent // the id's age decides how long it may be retried
 	l.totals.Repeats++
 	return true
@@ -163,6 +176,11 @@ func (l *lane) allowEnded(h *hold) {
 		h.mayBeEnded = true
 		l.accountOf(h).possible.ended += h.quantity
 	}
+}
+
+func (l *lane) allowSold(h *hold) {
+	l.allowEnded(h)
+	l.accountOf(h).possible.sold += h.quantity
 }
 
 func (l *lane) allowFreed(h *hold) {

@@ -76,9 +76,10 @@ type op struct {
 	attempts            int
 	doubtful            bool // some attempt may have been applied
 
-	account *account // nil for a repeat or a load
+	account *account // nil for a cart, a repeat or a load
 	before  flows    // the account's sure flows when first sent
 	hold    *hold
+	cart    *wholeCart
 	want    answer // for a repeat
 }
 
@@ -106,11 +107,12 @@ type lane struct {
 	rng    *rand.Rand
 	wrong  *wrongAnswers
 
-	shoppers shoppers
-	ledger   ledger
-	holds    slab[hold]
-	aging    calendar[holdRef] // by earliest expiry
-	recent   [64]answer        // a sample of answered writes, to be repeated
+	shoppers   shoppers
+	ledger     ledger
+	holds      slab[hold]
+	wholeCarts slab[wholeCart]
+	aging      calendar[holdRef] // by earliest expiry
+	recent     [64]answer        // a sample of answered writes, to be repeated
 
 	now      time.Duration // as of the last collect
 	inbox    inbox
@@ -157,6 +159,9 @@ func newLane(target Target, cfg *Config, i int, wrong *wrongAnswers) *lane {
 	return l
 }
 
+// shop returns the shoppers of a lane of the Larchmont profile.
+func (l *lane) shop() *larchmontShoppers { return l.shoppers.(*larchmontShoppers) }
+
 func (l *lane) newID() int64 {
 	l.lastID++
 	return l.lastID
@@ -187,7 +192,7 @@ func (l *lane) send(due time.Duration, slot int64, a *account, c command.Command
 		o = &op{inbox: &l.inbox}
 	}
 	o.command[0], o.due, o.sent, o.account, o.hold = c, due, l.now, a, nil
-	o.want, o.attempts, o.doubtful = answer{slot: slot}, 0, false
+	o.want, o.attempts, o.doubtful, o.cart = answer{slot: slot}, 0, false, nil
 	if a != nil {
 		o.before = a.sure
 	}
@@ -264,6 +269,8 @@ func (l *lane) failed(o *op) (again bool) {
 // dispensable reports whether the ledger loses nothing if the command is given up.
 func (o *op) dispensable() bool {
 	switch op := o.command[0].Op; {
+	case o.cart != nil:
+		return op == command.CartReserve && !o.doubtful
 	case o.account == nil:
 		return o.hold == nil
 	case op == command.StockAdd || op == command.Reserve:
@@ -297,6 +304,8 @@ func (l *lane) giveUp(o *op) {
 		if o.hold != nil {
 			l.shoppers.gone(o.hold)
 		}
+	case o.cart != nil:
+		l.shop().dropCart(o.cart)
 	case o.account != nil:
 		if o.command[0].Op.Writes() {
 			l.undo(o)

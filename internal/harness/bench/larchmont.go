@@ -71,14 +71,16 @@ type cart struct {
 type errand struct {
 	op   command.Op
 	slot int64   // of a Reserve or a StockAdd
-	cart uint32  // of a Reserve
+	cart uint32  // of a Reserve, or of a command on a wholeCart
 	hold holdRef // of the others
 }
 
-// expiry is when a hold must be gone.
+// expiry is when a hold or a wholeCart must be gone.
 type expiry struct {
-	hold  holdRef
-	probe bool
+	hold   holdRef
+	cart   uint32
+	ofCart bool
+	probe  bool
 }
 
 func newLarchmontShoppers(l *lane, aisle aisle) *larchmontShoppers {
@@ -138,6 +140,10 @@ func (s *larchmontShoppers) pickEnding(outOf float64) command.Op {
 
 // beginCart queues a new cart's reserves, and returns their number.
 func (s *larchmontShoppers) beginCart(ending command.Op, ttl, think time.Duration) int {
+	if s.cfg.Carts {
+		s.beginWholeCart(ending, ttl, think)
+		return 1
+	}
 	index, c := s.carts.take()
 	*c = cart{id: s.newID(), waiting: 1 + s.rng.IntN(maxLines), ending: ending, ttl: ttl, think: think}
 	store := s.aisle.store(s.rng)
@@ -162,8 +168,10 @@ func (s *larchmontShoppers) runErrand(due time.Duration) bool {
 		s.add(due, s.ledger.open(e.slot), 6+s.rng.Int64N(43))
 	case command.Extend:
 		s.extend(due, s.find(e.hold))
-	default:
+	case command.Commit, command.Release:
 		s.end(due, s.find(e.hold), e.op)
+	default:
+		s.runCartErrand(due, e)
 	}
 	return true
 }
@@ -247,6 +255,10 @@ func (s *larchmontShoppers) lineAnswered(index uint32) {
 
 // checkOut extends every line of a cart that is to be sold. The commits follow the last answer.
 func (s *larchmontShoppers) checkOut(index uint32) {
+	if s.cfg.Carts {
+		s.checkOutWholeCart(index)
+		return
+	}
 	c := s.carts.at(index)
 	if c.ending != command.Commit {
 		s.endCart(index)
@@ -278,13 +290,15 @@ func (s *larchmontShoppers) abandon(h *hold) {
 	if probe {
 		s.lastLooks.add(max(s.now, h.earliest-probeLead), h.holdRef)
 	}
-	s.expiries.add(s.now+h.ttl+s.grace+holdGrain, expiry{h.holdRef, probe})
+	s.expiries.add(s.now+h.ttl+s.grace+holdGrain, expiry{hold: h.holdRef, probe: probe})
 }
 
 func (s *larchmontShoppers) watchExpiries() {
 	s.lastLooks.drain(s.now, s.lookQueue.push)
 	s.expiries.drain(s.now, func(e expiry) {
-		if h := s.find(e.hold); e.probe {
+		if e.ofCart {
+			s.expireCart(e)
+		} else if h := s.find(e.hold); e.probe {
 			s.probeQueue.push(e.hold)
 		} else if h != nil && h.idle {
 			s.lapse(h)

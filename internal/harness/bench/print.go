@@ -156,6 +156,10 @@ func (t *Trial) printDetails(w io.Writer) {
 		Grouped(t.Refusals.Count), t.Refusals, Grouped(t.Timeouts), Grouped(t.Unanswered-t.Unsent), Grouped(t.Unsent))
 	fmt.Fprintf(w, "  %s live holds, %s seen late. Peak memory: %s a server, %s the generator.\n",
 		Grouped(t.LiveHolds), Grouped(t.LateHolds), size(t.Cost.PeakMemoryBytes), size(t.Cost.GeneratorBytes))
+	if t.Carts.Count > 0 {
+		fmt.Fprintf(w, "  %s carts a second were reserved, in %v (p50/p99/p99.9).\n",
+			Grouped(float64(t.Carts.Count)/t.ElapsedSeconds), t.Carts)
+	}
 	n := t.Cost.Nodes
 	if n == nil {
 		return

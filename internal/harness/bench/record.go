@@ -12,6 +12,7 @@ import (
 // counts is what happened in some stretch of a trial.
 type counts struct {
 	reads, writes       Histogram
+	carts               Histogram // those of the writes that were granted a whole cart
 	refusals            Histogram // attempts that were turned away, from their sending
 	answers             Histogram // attempts that were answered, likewise
 	unanswered, retries int64
@@ -23,12 +24,16 @@ type counts struct {
 }
 
 func newCounts() *counts {
-	return &counts{reads: NewHistogram(), writes: NewHistogram(), refusals: NewHistogram(), answers: NewHistogram()}
+	return &counts{
+		reads: NewHistogram(), writes: NewHistogram(), carts: NewHistogram(),
+		refusals: NewHistogram(), answers: NewHistogram(),
+	}
 }
 
 func (c *counts) add(o *counts) {
 	c.reads.Merge(o.reads.Histogram)
 	c.writes.Merge(o.writes.Histogram)
+	c.carts.Merge(o.carts.Histogram)
 	c.refusals.Merge(o.refusals.Histogram)
 	c.answers.Merge(o.answers.Histogram)
 	c.unknown += o.unknown
@@ -43,6 +48,7 @@ func (c *counts) add(o *counts) {
 func (c *counts) reset() {
 	c.reads.Reset()
 	c.writes.Reset()
+	c.carts.Reset()
 	c.refusals.Reset()
 	c.answers.Reset()
 	c.unanswered, c.unsent, c.retries, c.timeouts, c.prompt, c.unknown = 0, 0, 0, 0, 0, 0
@@ -105,6 +111,9 @@ func (t *tally) finished(o *op) {
 		t.answers.Record(o.answered - o.attempted)
 		if took <= Deadline {
 			t.prompt++
+		}
+		if o.command[0].Op == command.CartReserve && o.call.Results[0].Code == command.OK {
+			t.carts.Record(took)
 		}
 		if o.command[0].Op.Writes() {
 			t.writes.Record(took)
@@ -215,7 +224,7 @@ func (r *recorder) trial() Trial {
 	}
 	return Trial{
 		Rate: s.Rate, Share: r.share, Began: epoch.Add(s.begin).UTC(), Seconds: s.Duration.Seconds(),
-		ElapsedSeconds: max(0, elapsed.Seconds()), Overrun: s.overrun.Load(),
+		ElapsedSeconds: max(0, elapsed.Seconds()), Overrun: s.overrun.Load(), Carts: r.total.carts.latency(),
 		Unanswered: r.total.unanswered, Unsent: r.total.unsent, Retries: r.total.retries, Timeouts: r.total.timeouts, Timeline: r.timeline,
 		ReadHistogram: r.total.reads, WriteHistogram: r.total.writes, RefusalHistogram: r.total.refusals,
 	}

@@ -36,6 +36,8 @@ type Shop struct {
 	Fill            Fill    `json:"fill"`
 	ExtraHolds      int64   `json:"extra_holds"`
 	NoExtend        bool    `json:"no_extend"`
+	Carts           bool    `json:"carts,omitempty"`
+	HotProduct      bool    `json:"hot_product,omitempty"`
 
 	Setting
 }
@@ -132,6 +134,7 @@ type Trial struct {
 	Achieved float64 `json:"achieved"` // answers a second
 	Reads    Latency `json:"reads"`
 	Writes   Latency `json:"writes"`
+	Carts    Latency `json:"carts,omitzero"` // the reserves of whole carts that were granted
 	// Unanswered counts commands that never got a definite answer, or were never sent.
 	Unanswered int64 `json:"unanswered"`
 	Unsent     int64 `json:"unsent"` // of those, the ones for which the shop had no caller free in time
@@ -296,6 +299,7 @@ func (t *Trial) merge(o *Trial) error {
 	t.Share += o.Share
 	t.ElapsedSeconds = max(t.ElapsedSeconds, o.ElapsedSeconds)
 	t.Overrun, t.Unfilled = t.Overrun || o.Overrun, cmp.Or(t.Unfilled, o.Unfilled)
+	t.Carts = t.Carts.worst(o.Carts)
 	t.Unanswered += o.Unanswered
 	t.Unsent += o.Unsent
 	t.Retries += o.Retries

@@ -54,6 +54,9 @@ func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
 	if plan.Rate <= 0 || plan.Duration <= 0 {
 		return Trial{}, errors.New("a trial needs a rate and a duration above zero")
 	}
+	if err := b.stockHotProduct(ctx); err != nil {
+		return Trial{}, err
+	}
 	fill := func(l *lane, ctx context.Context) error { return l.shoppers.prepare(ctx, plan.Rate) }
 	if err := b.step(ctx, "filling", fill); err != nil {
 		_ = b.inLanes(ctx, (*lane).drain) // fails only as ctx does

@@ -77,6 +77,10 @@ func finish(call *command.Call, res *client.Result, err error) {
 		return
 	}
 	status, code := translate.ClientError(err)
+	if cmd := &call.Commands[0]; status == command.Done && cmd.Op.Cart() {
+		Answer(call, translate.Refusal(cmd, code, err.Error()))
+		return
+	}
 	if status == command.Done {
 		Answer(call, command.Result{Code: code})
 		return

@@ -72,6 +72,7 @@ func (t *GRPC) call(ctx context.Context, call *command.Call) {
 		}
 	default:
 		fate, res.Code = translate.ErrorText([]byte(failure.Message()))
+		res = translate.Refusal(&call.Commands[0], res.Code, failure.Message())
 	}
 	if fate == command.Done {
 		Answer(call, res)
@@ -97,6 +98,18 @@ func invoke(ctx context.Context, to larchpb.LarchClient, call *command.Call) (re
 		_, err = to.Commit(ctx, &larchpb.HoldRequest{Key: key, Hold: id})
 	case command.Release:
 		_, err = to.Release(ctx, &larchpb.HoldRequest{Key: key, Hold: id})
+	case command.CartReserve:
+		request := &larchpb.CartReserveRequest{Cart: key, Version: c.N, TtlMs: c.M}
+		for key, quantity := range c.Lines() {
+			request.Lines = append(request.Lines, &larchpb.Line{Key: []byte(key), Quantity: quantity})
+		}
+		_, err = to.CartReserve(ctx, request)
+	case command.CartExtend:
+		_, err = to.CartExtend(ctx, &larchpb.CartExtendRequest{Cart: key, TtlMs: c.M})
+	case command.CartCommit:
+		_, err = to.CartCommit(ctx, &larchpb.CartSaleRequest{Cart: key, Version: c.N})
+	case command.CartRelease:
+		_, err = to.CartRelease(ctx, &larchpb.CartRequest{Cart: key})
 	default:
 		out, err := to.StockGet(ctx, &larchpb.KeyRequest{Key: key})
 		return command.Result{N: out.GetOnHand(), Held: out.GetHeld()}, err

@@ -150,6 +150,8 @@ func (c *connection) readReply(call *command.Call) error {
 		call.Status, res.Code = translate.ErrorText(line[1:])
 		if call.Status != command.Done {
 			call.Reason = string(line[1:])
+		} else if c := &call.Commands[0]; c.Op.Cart() {
+			res = translate.Refusal(c, res.Code, string(line[1:]))
 		}
 	case string(line) == "*2":
 		res.N, err = c.readNumber()
@@ -182,6 +184,10 @@ func (c *connection) readNumber() (int64, error) {
 
 func appendStock(b []byte, call *command.Call) []byte {
 	c := &call.Commands[0]
+	if c.Op.Cart() {
+		words := translate.CartWords(call.Key, c)
+		return Begin(b, len(words), words...)
+	}
 	switch c.Op {
 	case command.StockAdd:
 		return redcon.AppendBulkString(AppendNumber(Begin(b, 4, "STOCK.ADD", call.Key), c.N), c.ID)
