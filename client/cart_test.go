@@ -4,294 +4,213 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/harness/knownissue"
-	"github.com/larchkv/larch/internal/statemachine/rules"
 )
 
-// shop is a fake that goes by the real rules. The keys a, b and c have nine units each.
+// shop is three new products on a real node, with nine of each on hand, and a line of one unit for each.
 type shop struct {
-	*fake
-	rows     map[string]*rules.Row
-	outcomes map[[2]string]*rules.Outcome
+	*client.Client
+	t     *testing.T
+	lines []client.Line
 }
 
-// newShop applies every call that intercept does not take. That runs with the fake's mutex held.
-func newShop(t *testing.T, intercept func(*command.Call) (taken bool)) *shop {
-	s := &shop{rows: map[string]*rules.Row{}, outcomes: map[[2]string]*rules.Outcome{}}
-	for _, key := range []string{"a", "b", "c"} {
-		s.rows[key] = &rules.Row{Kind: rules.Stock, Count: 9}
+func newShop(t *testing.T, prefix string) shop {
+	s := shop{Client: connect(), t: t}
+	t.Cleanup(func() { s.Close() })
+	return s.restocked(prefix)
+}
+
+// restocked returns a shop of other products, on the same client.
+func (s shop) restocked(prefix string) shop {
+	s.lines = nil
+	for range 3 {
+		key := prefix + client.NewID()
+		check(s.t, s.StockSet(s.t.Context(), key, 9, ""))
+		s.lines = append(s.lines, client.Line{Key: key, Quantity: 1})
 	}
-	s.fake = newFakeWithWindow(t, time.Hour, func(_ keyspace.NodeID, c *command.Call) {
-		if !intercept(c) {
-			s.apply(c)
-		}
-	})
 	return s
 }
 
-func (s *shop) apply(c *command.Call) {
-	name := [2]string{strings.Clone(c.Key), strings.Clone(c.Commands[0].ID)}
-	if s.outcomes[name] == nil {
-		s.outcomes[name] = &rules.Outcome{}
-	}
-	answer(c, rules.WriteStock(&c.Commands[0], s.rows[c.Key], s.outcomes[name]))
+func (s shop) reserve(hold string, lines ...client.Line) (client.Cart, error) {
+	return s.ReserveCart(s.t.Context(), hold, time.Hour, lines...)
 }
 
-// refusedForSpace refuses what a full disk does: every add and reserve, and whatever would need a new record.
-func (s *shop) refusedForSpace(c *command.Call) bool {
-	o := s.outcomes[[2]string{c.Key, c.Commands[0].ID}]
-	refused := !c.MayFree() || o == nil || o.Op == 0
-	if refused {
-		c.Finish(command.DiskFull)
+func (s shop) want(counts string) {
+	s.t.Helper()
+	stocks, err := s.StockGetMany(s.t.Context(), s.lines[0].Key, s.lines[1].Key, s.lines[2].Key)
+	check(s.t, err)
+	var got []string
+	for _, stock := range stocks {
+		got = append(got, fmt.Sprint(stock.OnHand, "/", stock.Held))
 	}
-	return refused
-}
-
-// want checks what is on hand and held of each key.
-func (s *shop) want(t *testing.T, counts string) {
-	t.Helper()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	a, b, c := s.rows["a"], s.rows["b"], s.rows["c"]
-	if got := fmt.Sprintf("%d/%d %d/%d %d/%d", a.Count, a.Held, b.Count, b.Held, c.Count, c.Held); got != counts {
-		t.Errorf("the counts are %s, want %s", got, counts)
+	if strings.Join(got, " ") != counts {
+		s.t.Fatalf("the counts are %v, want %s", got, counts)
 	}
 }
 
-var twoLines = []client.Line{{Key: "a", Quantity: 1}, {Key: "b", Quantity: 1}}
-
-func TestARefusedRepeatOfASoldCartReleasesTheLineThatItAdded(t *testing.T) {
-	s := newShop(t, func(*command.Call) bool { return false })
-	c := s.dial(t)
-	_, err := c.ReserveCart(t.Context(), "cart", time.Minute, twoLines...)
-	check(t, errors.Join(err, c.Commit(t.Context(), "a", "cart")))
-	_, err = c.ReserveCart(t.Context(), "cart", time.Minute, client.Line{Key: "a", Quantity: 2}, twoLines[1], client.Line{Key: "c", Quantity: 1})
-	wantKinds(t, err, client.ErrRefused, client.ErrConflict)
-	s.want(t, "8/0 9/1 9/0")
+func (s shop) refused(err, want error) {
+	s.t.Helper()
+	if !errors.Is(err, want) {
+		s.t.Fatalf("got %v, want %v", err, want)
+	}
 }
 
-// The first call cannot have a. Its release of b is delayed until a repeat has succeeded, and lands just before any commit.
-func TestACartIsSoldWholeThoughAnEarlierReserveIsStillFailing(t *testing.T) {
-	var s *shop
-	var release *command.Call
-	land := func() {
-		if release != nil {
-			s.apply(release)
-			release = nil
+func TestAShortCartHoldsNothingAndNamesItsShortLines(t *testing.T) {
+	s := newShop(t, "")
+	s.lines[1].Quantity = 9
+	_, err := s.reserve("", append(s.lines, s.lines[1])...)
+	s.refused(err, client.ErrInsufficient)
+	e, _ := errors.AsType[*client.Error](err)
+	if want := (client.Shortage{Key: s.lines[1].Key, Available: 9}); e.Key != want.Key || e.Shortages[0] != want {
+		t.Errorf("%+v", e)
+	}
+	s.want("9/0 9/0 9/0")
+}
+
+func TestACartIsFoundByItsHoldAndKeys(t *testing.T) {
+	ctx, first := t.Context(), newShop(t, "")
+	long := strings.Repeat("x", command.MaxIDBytes)
+	for _, c := range []struct{ prefix, hold string }{{"", "cart-7"}, {"", "cart-7"}, {long, long}, {long, long}} {
+		s := first.restocked(c.prefix)
+		s.lines[0].Quantity = 2
+		recalled := client.Cart{Hold: c.hold}
+		for _, l := range slices.Backward(s.lines) {
+			recalled.Lines = append(recalled.Lines, client.Line{Key: l.Key})
+		}
+		for _, counts := range []string{"9/2 9/1 9/1", "7/0 8/0 8/0"} { // the second time, all are repeats
+			_, err := s.reserve(c.hold, s.lines...)
+			check(t, err)
+			s.want(counts)
+			check(t, s.CommitCart(ctx, recalled))
+		}
+		s.refused(s.ReleaseCart(ctx, recalled), client.ErrCommitted)
+		s.refused(s.ExtendCart(ctx, recalled, time.Hour), client.ErrCommitted)
+		s.lines[0].Quantity = 3
+		_, err := s.reserve(c.hold, s.lines...)
+		s.refused(err, client.ErrCommitted)
+		s.want("7/0 8/0 8/0")
+	}
+}
+
+func TestACartCanBeSoldAsASmallerOne(t *testing.T) {
+	first := newShop(t, "")
+	for range 8 { // so that it is not always named after the line that is kept
+		s := first.restocked("")
+		cart, err := s.reserve("", s.lines...)
+		check(t, err)
+		check(t, s.CommitCart(t.Context(), client.Cart{Hold: cart.Hold, Lines: s.lines[:1]}))
+		s.want("8/0 9/0 9/0")
+	}
+}
+
+func TestARepeatThatDiffersChangesNothing(t *testing.T) {
+	first := newShop(t, "")
+	for range 8 { // so that an added line is sometimes the first choice for the name
+		s := first.restocked("")
+		cart, err := s.reserve("order", s.lines[0])
+		check(t, err)
+		_, err = s.reserve("order", s.lines...)
+		s.refused(err, client.ErrConflict)
+		s.want("9/1 9/0 9/0")
+		check(t, s.ReleaseCart(t.Context(), cart))
+		_, err = s.reserve("order", s.lines[0])
+		s.refused(err, client.ErrReleased)
+		s.want("9/0 9/0 9/0")
+	}
+}
+
+func TestASaleThatMeetsAReleaseAndAChangeIsWholeOrNothing(t *testing.T) {
+	first := newShop(t, "")
+	for range 20 {
+		s := first.restocked("")
+		cart, err := s.reserve("order", s.lines[:2]...)
+		check(t, err)
+		var released, changed error
+		var others sync.WaitGroup
+		others.Go(func() { released = s.ReleaseCart(t.Context(), cart) })
+		others.Go(func() { _, changed = s.reserve("order", s.lines...) })
+		others.Go(func() { err = s.CommitCart(t.Context(), cart) })
+		others.Wait()
+		s.refused(changed, client.ErrRefused)
+		if err == nil {
+			s.refused(released, client.ErrCommitted)
+			s.want("8/0 8/0 9/0")
+		} else {
+			s.refused(err, client.ErrReleased)
+			s.want("9/0 9/0 9/0")
 		}
 	}
-	away, delayed := true, make(chan struct{})
-	s = newShop(t, func(c *command.Call) bool {
-		switch cmd := c.Commands[0]; {
-		case c.Key == "a" && (cmd.Op == command.Reserve && away || cmd.Op == command.Release && cmd.ID == "cart"):
-			c.Finish(command.Overloaded)
-			return true
-		case cmd.Op == command.Release && cmd.ID == "cart" && away:
-			release, away = c, false
-			close(delayed)
-			return true
-		case cmd.Op == command.Commit:
-			land()
-		}
-		return false
-	})
-	first, second, ended := s.dial(t), s.dial(t), make(chan struct{})
-	go func() {
-		defer close(ended)
-		first.ReserveCart(t.Context(), "cart", time.Minute, twoLines...)
-	}()
-	<-delayed
-	cart, err := second.ReserveCart(t.Context(), "cart", time.Minute, twoLines...)
-	check(t, err)
-	if err = second.CommitCart(t.Context(), cart); !errors.Is(err, client.ErrReleased) || errors.Is(err, client.ErrPartlySold) {
-		t.Errorf("the sale ended with %v", err)
-	}
-	s.mu.Lock()
-	land()
-	s.mu.Unlock()
-	first.Close()
-	<-ended
-	s.want(t, "9/1 9/0 9/0")
 }
 
-func TestAFailedRepeatLeavesASaleThatItCannotSee(t *testing.T) {
-	var away atomic.Bool
-	s := newShop(t, func(c *command.Call) bool {
-		taken := away.Load() && c.Key == "b" && c.Commands[0].Op == command.Commit
-		if taken {
-			c.Finish(command.Forbidden)
+func TestALapsedCartSellsNothing(t *testing.T) {
+	s := newShop(t, "")
+	cart := client.Cart{Hold: "brief", Lines: s.lines}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		if _, err := s.ReserveCart(t.Context(), cart.Hold, time.Millisecond, s.lines...); err != nil {
+			s.refused(err, client.ErrExpired)
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatal("a repeat still succeeds")
 		}
-		return taken
-	})
-	c := s.dial(t)
-	cart, err := c.ReserveCart(t.Context(), "cart", time.Minute, twoLines...)
-	check(t, err)
-	away.Store(true)
-	if err := c.CommitCart(t.Context(), cart); !errors.Is(err, client.ErrPartlySold) {
-		t.Fatalf("the sale ended with %v", err)
 	}
-	away.Store(false)
-	_, err = c.ReserveCart(t.Context(), "cart", time.Minute, twoLines[1], client.Line{Key: "c", Quantity: 10})
-	wantKinds(t, err, client.ErrRefused, client.ErrInsufficient)
+	s.refused(s.CommitCart(t.Context(), cart), client.ErrExpired)
+	s.want("9/0 9/0 9/0")
+}
+
+// A cart of the caller's naming may be another call's too, so its outcome is sought before it is given up.
+func TestACancelledCartIsReleasedUnlessItMayBeShared(t *testing.T) {
+	for hold, want := range map[string]error{"": context.Canceled, "order": nil} {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		releases := make(chan string, 16)
+		c := newFake(t, func(_ keyspace.NodeID, call *command.Call) {
+			switch op := call.Commands[0].Op; {
+			case op == command.CartReserve && ctx.Err() == nil:
+				cancel()
+				t.Cleanup(func() { call.Finish(command.Unknown) })
+				return
+			case op == command.CartRelease:
+				releases <- call.Key
+			}
+			answer(call, command.Result{})
+		}).dial(t)
+		_, err := c.ReserveCart(ctx, hold, time.Minute, client.Line{Key: "a", Quantity: 1})
+		if cancel(); !errors.Is(err, want) || (len(releases) > 0) != (want != nil) {
+			t.Errorf("under the hold %q: %v, after %d releases", hold, err, len(releases))
+		}
+	}
+}
+
+func TestACartsEndingsWaitOutAnOverload(t *testing.T) {
+	refusals := map[command.Op]int{}
+	c := newFake(t, func(_ keyspace.NodeID, call *command.Call) {
+		if refusals[call.Commands[0].Op]++; refusals[call.Commands[0].Op] <= 3 {
+			call.Fail(command.Overloaded, command.NodeLoad)
+		} else {
+			answer(call, command.Result{})
+		}
+	}).dial(t)
+	cart := client.Cart{Name: "c", Lines: []client.Line{{Key: "a", Quantity: 1}}}
 	check(t, c.CommitCart(t.Context(), cart))
-	s.want(t, "8/0 8/0 9/0")
+	check(t, c.ReleaseCart(t.Context(), cart))
 }
 
-func TestARepeatOfASoldCartFailsIfALineIsNotHeld(t *testing.T) {
-	for name, refusal := range map[string]command.Status{"busy": command.Overloaded, "forbidden": command.Forbidden} {
-		t.Run(name, func(t *testing.T) {
-			s := newShop(t, func(c *command.Call) bool {
-				taken := c.Key == "c" && c.Commands[0].Op == command.Reserve
-				if taken {
-					c.Finish(refusal)
-				}
-				return taken
-			})
-			c := s.dial(t)
-			_, err := c.ReserveCart(t.Context(), "cart", time.Minute, twoLines...)
-			check(t, errors.Join(err, c.Commit(t.Context(), "a", "cart")))
-			cart, err := c.ReserveCart(t.Context(), "cart", time.Minute, twoLines[0], twoLines[1], client.Line{Key: "c", Quantity: 1})
-			if !errors.Is(err, client.ErrPartlySold) {
-				t.Errorf("it ended with %v", err)
-			}
-			s.want(t, "8/0 9/1 9/0")
-			if err := c.CommitCart(t.Context(), cart); !errors.Is(err, client.ErrPartlySold) {
-				t.Errorf("its sale ended with %v", err)
-			}
-			s.want(t, "8/0 8/0 9/0")
-		})
+func TestManyCountsComeInTheOrderAsked(t *testing.T) {
+	s := newShop(t, "")
+	keys := slices.Repeat([]string{s.lines[0].Key, "missing", "missing"}, 2000)
+	stocks, err := s.StockGetMany(t.Context(), keys...)
+	check(t, err)
+	if !slices.Equal(stocks, slices.Repeat([]client.Stock{{OnHand: 9}, {}, {}}, 2000)) {
+		t.Errorf("the counts begin %v", stocks[:6])
 	}
-}
-
-func TestACancelledRepeatReleasesNothing(t *testing.T) {
-	for name, op := range map[string]command.Op{"as it asks": command.Extend, "as it reserves": command.Reserve} {
-		t.Run(name, func(t *testing.T) {
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			var repeating atomic.Bool
-			s := newShop(t, func(c *command.Call) bool {
-				taken := c.Commands[0].Op == op && repeating.Swap(false)
-				if taken {
-					cancel()
-					c.Finish(command.Unavailable)
-				}
-				return taken
-			})
-			c := s.dial(t)
-			_, err := c.ReserveCart(t.Context(), "cart", time.Minute, twoLines...)
-			check(t, err)
-			repeating.Store(true)
-			if _, err = c.ReserveCart(ctx, "cart", time.Minute, twoLines...); err != nil {
-				t.Errorf("it ended with %v", err)
-			}
-			s.want(t, "9/1 9/1 9/0")
-		})
-	}
-}
-
-func TestACartThatFailsAsTheDisksFillIsReleased(t *testing.T) {
-	var s *shop
-	s = newShop(t, func(c *command.Call) bool { return s.rows["a"].Held > 0 && s.refusedForSpace(c) })
-	if _, err := s.dial(t).ReserveCart(t.Context(), "cart", time.Minute, twoLines[0], client.Line{Key: "b", Quantity: 10}); err == nil {
-		t.Error("it succeeded")
-	}
-	s.want(t, "9/0 9/0 9/0")
-}
-
-// The seller stops after a. A repeat without that line then fails, so only the claim can keep it from releasing b.
-func TestAFailedRepeatLeavesAStoppedSale(t *testing.T) {
-	for _, c := range []struct {
-		name                                       string
-		byHand, fullBefore, fullAfter, late, known bool
-	}{
-		{name: "the disks have filled since", fullAfter: true},
-		{name: "it was made by hand", byHand: true, known: true},
-		{name: "it began on full disks", fullBefore: true, known: true},
-		{name: "the id window has passed", late: true, known: true},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			var s *shop
-			var full, stopped atomic.Bool
-			s = newShop(t, func(call *command.Call) bool {
-				if stopped.Load() && call.Key == "b" && call.Commands[0].Op == command.Commit {
-					call.Finish(command.Forbidden)
-					return true
-				}
-				return full.Load() && s.refusedForSpace(call)
-			})
-			ctx, seller := t.Context(), s.dial(t)
-			cart, err := seller.ReserveCart(ctx, "cart", time.Hour, twoLines...)
-			check(t, err)
-			full.Store(c.fullBefore)
-			stopped.Store(true)
-			if c.byHand {
-				check(t, errors.Join(seller.Extend(ctx, "a", "cart", time.Hour), seller.Extend(ctx, "b", "cart", time.Hour), seller.Commit(ctx, "a", "cart")))
-			} else if err := seller.CommitCart(ctx, cart); !errors.Is(err, client.ErrPartlySold) {
-				t.Fatalf("the sale ended with %v", err)
-			}
-			full.Store(c.fullAfter)
-			stopped.Store(false)
-			s.mu.Lock()
-			maps.DeleteFunc(s.outcomes, func(name [2]string, _ *rules.Outcome) bool { return c.late && name[1] != "cart" })
-			s.mu.Unlock()
-			if _, err = seller.ReserveCart(ctx, "cart", time.Hour, twoLines[1], client.Line{Key: "c", Quantity: 10}); err == nil {
-				t.Fatal("the repeat succeeded")
-			}
-			if err = seller.CommitCart(ctx, cart); c.known {
-				knownissue.Expect(t, "unclaimed-sale-meets-release", err)
-			} else {
-				check(t, err)
-			}
-		})
-	}
-}
-
-// The repeat finds no holds. The first call then makes them, and its sale begins. The repeat cannot tell b from c.
-func TestARepeatThatIsOvertakenByASaleReleasesOnlyTheLineThatItAdded(t *testing.T) {
-	var s *shop
-	s = newShop(t, func(c *command.Call) bool {
-		if c.Commands[0].Op == command.Reserve && s.rows["a"].Count == 9 {
-			for _, l := range twoLines {
-				first := &rules.Outcome{}
-				rules.WriteStock(&command.Command{Op: command.Reserve, N: l.Quantity, M: time.Minute.Milliseconds()}, s.rows[l.Key], first)
-				s.outcomes[[2]string{l.Key, "cart"}] = first
-			}
-			rules.WriteStock(&command.Command{Op: command.Commit}, s.rows["a"], s.outcomes[[2]string{"a", "cart"}])
-		}
-		return false
-	})
-	c := s.dial(t)
-	_, err := c.ReserveCart(t.Context(), "cart", time.Minute, client.Line{Key: "a", Quantity: 2}, twoLines[1], client.Line{Key: "c", Quantity: 1})
-	if !errors.Is(err, client.ErrConflict) {
-		t.Fatalf("it ended with %v", err)
-	}
-	check(t, c.Commit(t.Context(), "b", "cart"))
-	var shown error
-	if c.Extend(t.Context(), "c", "cart", time.Minute) == nil {
-		shown = errors.New("the added line is still held")
-	}
-	knownissue.Expect(t, "refused-repeat-keeps-added-line", shown)
-}
-
-func TestACartIsSoldThoughTheDiskHasNoRoomForItsClaim(t *testing.T) {
-	s := newShop(t, func(c *command.Call) bool {
-		taken := c.Commands[0].ID != "cart"
-		if taken {
-			c.Finish(command.DiskFull)
-		}
-		return taken
-	})
-	c := s.dial(t)
-	cart, err := c.ReserveCart(t.Context(), "cart", time.Minute, twoLines...)
-	check(t, errors.Join(err, c.CommitCart(t.Context(), cart)))
-	s.want(t, "8/0 8/0 9/0")
+	keys[4000] = ""
+	_, err = s.StockGetMany(t.Context(), keys...)
+	s.refused(err, client.ErrInvalid)
 }

@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -172,154 +171,6 @@ func TestEveryWriteAppliesOnceThroughALeadersDeath(t *testing.T) {
 	}
 }
 
-func TestAFailedCartReleasesWhatItMayHold(t *testing.T) {
-	var released []string
-	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
-		switch {
-		case c.Commands[0].Op == command.Release:
-			released = append(released, c.Key)
-			answer(c, command.Result{})
-		case c.Key == "taken":
-			answer(c, command.Result{Code: command.Conflict})
-		case c.Key == "lost" && !c.Resent:
-			c.Finish(command.Unknown)
-		case c.Key == "lost":
-			c.Finish(command.Overloaded)
-		default:
-			answer(c, command.Result{})
-		}
-	})
-	c := f.dial(t)
-	line := func(key string) client.Line { return client.Line{Key: key, Quantity: 1} }
-	_, err := c.ReserveCart(t.Context(), "", time.Minute, line("good"), line("good"))
-	wantKinds(t, err, client.ErrInvalid)
-	_, err = c.ReserveCart(t.Context(), "", time.Minute, line("good"), line("lost"), line("taken"))
-	wantKinds(t, err, client.ErrUnknown, client.ErrRefused, client.ErrConflict)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	slices.Sort(released)
-	if !slices.Equal(slices.Compact(released), []string{"good", "lost"}) {
-		t.Fatalf("released %q", released)
-	}
-}
-
-func TestACartThatIsReservedAgainIsWholeOrReleased(t *testing.T) {
-	for _, c := range []struct {
-		name, keys, released string
-		want                 error
-		cancelled            bool
-	}{
-		{name: "all is still held", keys: "held"},
-		{name: "the first call gave a line up", keys: "held released", released: "held released", want: client.ErrReleased},
-		{name: "the first call may hold a line that was away", keys: "away held", released: "away held", want: client.ErrTryAgain},
-		{name: "its sale has begun", keys: "held sold"},
-		{name: "and a quantity cannot be checked", keys: "away held sold", want: client.ErrPartlySold},
-		{name: "and the caller has given up", keys: "held sold", cancelled: true, want: context.Canceled},
-		{name: "another call may be about to sell it", keys: "held", cancelled: true, want: context.Canceled},
-		{name: "a quantity has changed", keys: "changed held", released: "changed held", want: client.ErrConflict},
-		{name: "though its sale has begun", keys: "changed held sold", want: client.ErrConflict},
-		{name: "a line that is short was added to its sale", keys: "held short sold", want: client.ErrInsufficient},
-		{name: "all of it may be another's", keys: "changed", want: client.ErrConflict},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			var released []string
-			f := newFake(t, func(_ keyspace.NodeID, call *command.Call) {
-				switch op := call.Commands[0].Op; {
-				case op == command.Release:
-					released = append(released, call.Key)
-					answer(call, command.Result{})
-				case call.Key == "away" && op == command.Reserve:
-					call.Finish(command.Overloaded)
-				case call.Key == "short" && op == command.Reserve:
-					answer(call, command.Result{Code: command.Insufficient})
-				case call.Key == "changed" && op == command.Reserve:
-					answer(call, command.Result{Code: command.Conflict})
-				case op == command.Extend:
-					answer(call, command.Result{Code: map[string]command.Code{"released": command.Released, "sold": command.Committed}[call.Key]})
-				default:
-					answer(call, command.Result{})
-				}
-			})
-			var lines []client.Line
-			for key := range strings.FieldsSeq(c.keys) {
-				lines = append(lines, client.Line{Key: key, Quantity: 1})
-			}
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			if c.cancelled {
-				cancel()
-			}
-			_, err := f.dial(t).ReserveCart(ctx, "cart", time.Minute, lines...)
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			slices.Sort(released)
-			if !errors.Is(err, c.want) || strings.Join(slices.Compact(released), " ") != c.released {
-				t.Errorf("got %v, and released %q", err, released)
-			}
-		})
-	}
-}
-
-func TestANamedCartHasAllOfALongDeadline(t *testing.T) {
-	t.Parallel()
-	const timeout = time.Second
-	f := newFakeWithWindow(t, time.Hour, func(_ keyspace.NodeID, c *command.Call) {
-		if c.Commands[0].Op == command.Reserve {
-			time.AfterFunc(timeout*3/2, func() { answer(c, command.Result{}) })
-		} else {
-			answer(c, command.Result{})
-		}
-	})
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	c, err := client.Dial(ctx, f.addrs[:1], client.WithToken(fakeToken), client.WithTimeout(timeout))
-	check(t, err)
-	defer c.Close()
-	_, err = c.ReserveCart(ctx, "cart", time.Minute, client.Line{Key: "a", Quantity: 1})
-	check(t, err)
-}
-
-func TestACancelledCartDoesNotWaitOutALongDeadline(t *testing.T) {
-	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	f := newFakeWithWindow(t, time.Hour, func(_ keyspace.NodeID, c *command.Call) {
-		if c.Commands[0].Op == command.Reserve {
-			cancel()
-		} else {
-			answer(c, command.Result{})
-		}
-	})
-	c, err := client.Dial(t.Context(), f.addrs[:1], client.WithToken(fakeToken), client.WithTimeout(time.Second))
-	check(t, err)
-	defer c.Close()
-	if _, err = c.ReserveCart(ctx, "cart", time.Minute, client.Line{Key: "a", Quantity: 1}); !errors.Is(err, context.Canceled) {
-		t.Errorf("it ended with %v", err)
-	}
-}
-
-func TestACartIsNotReservedIfALineLapsedWhileAnotherWasAwaited(t *testing.T) {
-	const ttl = 50 * time.Millisecond
-	var released atomic.Int32
-	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
-		switch op := c.Commands[0].Op; {
-		case op == command.Reserve && c.Key == "slow":
-			time.AfterFunc(ttl, func() { answer(c, command.Result{}) })
-		case op == command.Extend && c.Key == "a":
-			answer(c, command.Result{Code: command.Expired})
-		case op == command.Release:
-			released.Add(1)
-			fallthrough
-		default:
-			answer(c, command.Result{})
-		}
-	})
-	_, err := f.dial(t).ReserveCart(t.Context(), "", ttl, client.Line{Key: "a", Quantity: 1}, client.Line{Key: "slow", Quantity: 1})
-	if !errors.Is(err, client.ErrExpired) || released.Load() < 2 {
-		t.Errorf("got %v, after %d releases", err, released.Load())
-	}
-}
-
 func TestADeadlineReachesANodeByThatNodesClock(t *testing.T) {
 	var f *fake
 	f = newFake(t, func(node keyspace.NodeID, c *command.Call) {
@@ -342,51 +193,6 @@ func TestADeadlineReachesANodeByThatNodesClock(t *testing.T) {
 	}
 	if keys != "ab" {
 		t.Errorf("listed %q", keys)
-	}
-}
-
-func TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn(t *testing.T) {
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	c := dialWithoutWindow(t, func(_ keyspace.NodeID, c *command.Call) {
-		switch {
-		case c.Key == "stale":
-			c.Finish(command.Stale)
-		case c.Commands[0].Op == command.Commit && ctx.Err() == nil:
-			cancel()
-			c.Finish(command.Overloaded)
-		default:
-			answer(c, command.Result{})
-		}
-	})
-	wantKinds(t, c.CommitCart(ctx, client.Cart{Hold: "h", Lines: []client.Line{{Key: "a"}, {Key: "stale"}}}), client.ErrStale)
-	if ctx.Err() != nil {
-		t.Fatal("a line was sold while another may have lapsed")
-	}
-	check(t, c.CommitCart(ctx, client.Cart{Hold: "h", Lines: []client.Line{{Key: "a"}, {Key: "b"}}}))
-}
-
-func TestACartsLinesAreExtendedAgainIfOneKeptTheOthersWaiting(t *testing.T) {
-	const grace = time.Second
-	var lapsed, sold atomic.Bool
-	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
-		sold.CompareAndSwap(false, c.Commands[0].Op == command.Commit)
-		switch {
-		case c.Key == "slow":
-			time.AfterFunc(grace/5, func() { lapsed.Store(true); answer(c, command.Result{}) })
-		case lapsed.Load():
-			answer(c, command.Result{Code: command.Expired})
-		default:
-			answer(c, command.Result{})
-		}
-	})
-	c, cart := f.dial(t), client.Cart{Hold: "h", Lines: []client.Line{{Key: "slow"}, {Key: "a"}}}
-	if err := client.CommitCartWithin(c, t.Context(), cart, grace); !errors.Is(err, client.ErrExpired) || sold.Load() {
-		t.Errorf("a sale began after a line had lapsed: %v", err)
-	}
-	cart.Lines = cart.Lines[:1]
-	if err := client.CommitCartWithin(c, t.Context(), cart, grace); !errors.Is(err, client.ErrTryAgain) || sold.Load() {
-		t.Errorf("a sale began though its line was never extended promptly: %v", err)
 	}
 }
 
@@ -523,26 +329,6 @@ func BenchmarkGoAll(b *testing.B) {
 	for range window {
 		underWay <- struct{}{}
 	}
-}
-
-func TestACartsReleasesAndSalesWaitOutAnOverload(t *testing.T) {
-	const refusals = 8 // more than any other command is tried
-	var tries atomic.Int64
-	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
-		cmd := c.Commands[0]
-		ends := cmd.Op == command.Release && cmd.ID != client.ClaimID("h") || cmd.Op == command.Commit
-		if c.Key == "refused" || ends && tries.Add(1) <= refusals {
-			c.Finish(command.Overloaded)
-		} else {
-			answer(c, command.Result{})
-		}
-	})
-	c, lines := f.dial(t), []client.Line{{Key: "a", Quantity: 1}, {Key: "refused", Quantity: 1}}
-	_, err := c.ReserveCart(t.Context(), "", time.Minute, lines...)
-	if wantKinds(t, err, client.ErrTryAgain); tries.Swap(0) <= refusals {
-		t.Errorf("a line was left held: %v", err)
-	}
-	check(t, c.CommitCart(t.Context(), client.Cart{Hold: "h", Lines: lines[:1]}))
 }
 
 func TestWhatLarchRecoverGaveUpDoesNotKeepANodeFromAClient(t *testing.T) {

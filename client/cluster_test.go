@@ -97,63 +97,6 @@ func TestEveryCommandOnARealCluster(t *testing.T) {
 	}
 }
 
-func TestACartIsSoldWholeOrNotAtAll(t *testing.T) {
-	_, c := startCluster(t, "b", "c")
-	ctx := t.Context()
-	lines := []client.Line{{Key: "a", Quantity: 1}, {Key: "b", Quantity: 1}, {Key: "c", Quantity: 1}}
-	for _, l := range lines {
-		check(t, c.StockSet(ctx, l.Key, 9, ""))
-	}
-	want := func(counts string) {
-		t.Helper()
-		var got []client.Stock
-		for row, err := range c.Scan(ctx, "", "", 0) {
-			check(t, err)
-			got = append(got, *row.Stock)
-		}
-		if fmt.Sprint(got) != counts {
-			t.Fatalf("the counts are %v, want %s", got, counts)
-		}
-	}
-	// lapsed returns a cart whose hold on b has run out.
-	lapsed := func() client.Cart {
-		cart, err := c.ReserveCart(ctx, "", client.CartGrace/2, lines[0], lines[2])
-		check(t, err)
-		_, err = c.Reserve(ctx, "b", cart.Hold, 1, time.Millisecond)
-		for stock := (client.Stock{Held: 1}); stock.Held > 0 && err == nil; time.Sleep(10 * time.Millisecond) {
-			stock, err = c.StockGet(ctx, "b")
-		}
-		check(t, err)
-		return client.Cart{Hold: cart.Hold, Lines: lines}
-	}
-
-	cart := lapsed()
-	if err := c.CommitCart(ctx, cart); !errors.Is(err, client.ErrExpired) || errors.Is(err, client.ErrPartlySold) {
-		t.Fatalf("a cart with a lapsed line: %v", err)
-	}
-	want("[{9 1 0} {9 0 0} {9 1 0}]")
-	for hold, err := range c.Holds(ctx, "a", "", 0) {
-		if err != nil || hold.Left <= client.CartGrace/2 {
-			t.Errorf("a live line was not extended: %+v, %v", hold, err)
-		}
-	}
-	check(t, c.ReleaseCart(ctx, cart))
-
-	cart, err := c.ReserveCart(ctx, "", time.Hour, lines...)
-	check(t, err)
-	check(t, c.Commit(ctx, "b", cart.Hold)) // as if by a CommitCart that crashed
-	check(t, c.CommitCart(ctx, cart))
-	check(t, c.CommitCart(ctx, cart))
-	want("[{8 0} {8 0} {8 0}]")
-
-	cart = lapsed()
-	check(t, c.Commit(ctx, "a", cart.Hold)) // likewise, but longer ago than the grace
-	if err := c.CommitCart(ctx, cart); !errors.Is(err, client.ErrExpired) || !errors.Is(err, client.ErrPartlySold) {
-		t.Fatalf("a cart that was finished too late: %v", err)
-	}
-	want("[{7 0} {8 0} {7 0}]")
-}
-
 // Increments have no id of the caller's, so only the client's own tokens keep them from applying twice.
 func TestIncrementsApplyOnceWhileNodesFail(t *testing.T) {
 	const keys, writersPerKey, betweenFaults = 16, 8, 20

@@ -82,7 +82,7 @@ func ExampleClient_ReserveCart() {
 		fmt.Println("short of", e.Key)
 	}
 
-	// The cups were released, so they can be had by themselves.
+	// No cups are held, so they can be had by themselves.
 	cart, err := c.ReserveCart(ctx, "", time.Minute, cups)
 	if err != nil {
 		log.Fatal(err)

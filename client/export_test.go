@@ -5,12 +5,6 @@ import (
 	larchpb "github.com/larchkv/larch/proto"
 )
 
-// CommitCartWithin is CommitCart with a grace that a test can outwait.
-var CommitCartWithin = (*Client).commitCart
-
-// ClaimID returns the id under which a cart's lines are claimed.
-var ClaimID = claimID
-
 // NodesAfter returns the addresses that a client has once it has taken some pages of the topology.
 func NodesAfter(c *Client, pages ...*larchpb.TopologyResponse) map[keyspace.NodeID]string {
 	t := topology{client: c, nodes: map[keyspace.NodeID]string{}, epochs: map[keyspace.NodeID]int64{}}

@@ -150,7 +150,7 @@ func (l *Load) library(r *rand.Rand, n *Node, library *redis.Client, each int) {
 type Checkout struct {
 	key             string
 	reserve, commit error
-	lapsed          bool // a line was released before the sale
+	lapsed          bool // the cart was released before the sale
 	repeated        bool // and the cart was then reserved again
 	lines           int
 	sold, held      int
@@ -160,7 +160,7 @@ func unsure(err error) bool {
 	return errors.Is(err, client.ErrTryAgain) || errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrStale)
 }
 
-// checkout reserves a cart across ranges and sells it. A line may be out of stock, lapse first, or have been sold by an earlier attempt.
+// checkout reserves a cart across ranges and sells it. A line may be out of stock, or the cart released or sold first.
 // The reservation may be given up by its context, or repeated under its name.
 func (l *Load) checkout(r *rand.Rand) {
 	ctx, twist := context.Background(), pick(r, "", "", "short", "lapse", "begun", "hurry", "repeat")
@@ -183,7 +183,7 @@ func (l *Load) checkout(r *rand.Rand) {
 	}
 	cart, err := l.client.ReserveCart(patience, pick(r, "", "named"), ttl, lines...)
 	if twist == "repeat" && err == nil {
-		if l.client.Release(ctx, k.key, cart.Hold) != nil {
+		if l.client.ReleaseCart(ctx, cart) != nil {
 			return
 		}
 		if _, err = l.client.ReserveCart(ctx, cart.Hold, ttl, lines...); now() > start+l.Window {
@@ -193,7 +193,7 @@ func (l *Load) checkout(r *rand.Rand) {
 	}
 	if k.reserve = err; err == nil {
 		time.Sleep(between(r, 0, time.Second))
-		if twist == "lapse" && l.client.Release(ctx, k.key, cart.Hold) != nil || twist == "begun" && l.client.Commit(ctx, k.key, cart.Hold) != nil {
+		if twist == "lapse" && l.client.ReleaseCart(ctx, cart) != nil || twist == "begun" && l.client.CommitCart(ctx, cart) != nil {
 			return
 		}
 		for k.commit = l.client.CommitCart(ctx, cart); unsure(k.commit); k.commit = l.client.CommitCart(ctx, cart) {
@@ -202,8 +202,8 @@ func (l *Load) checkout(r *rand.Rand) {
 			}
 			time.Sleep(100 * time.Millisecond)
 		}
-		if k.commit != nil && now() > start+min(l.Window, client.CartGrace) {
-			return // a line that was sold may have been forgotten
+		if k.commit != nil && now() > start+l.Window {
+			return // a cart that was sold may have been forgotten
 		}
 	}
 	for _, line := range lines {
@@ -223,7 +223,7 @@ func (k Checkout) sound() bool {
 	case k.repeated:
 		return false
 	case k.commit != nil:
-		return k.sold == 0 && !errors.Is(k.commit, client.ErrPartlySold)
+		return k.sold == 0
 	}
 	return k.sold == k.lines && k.held == 0 && !k.lapsed
 }
