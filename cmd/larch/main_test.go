@@ -29,9 +29,10 @@ func TestEveryFlagHasHelpAndAVariable(t *testing.T) {
 func TestNegativeNumbersAreArguments(t *testing.T) {
 	for given, want := range map[string]string{
 		"stock add k 3 id --json":              "stock add k 3 id --json",
-		"stock add k -3 id":                    "stock add k -- -3 id",
-		"stock add k -3 --addr a:1 id --json":  "stock add k --addr a:1 --json -- -3 id",
-		"stock add --json k -3 --timeout=1s":   "stock add --json k --timeout=1s -- -3",
+		"stock add k -3 id":                    "stock add -- k -3 id",
+		"stock adjust t a 3 b -3 --json":       "stock adjust --json -- t a 3 b -3",
+		"stock add k -3 --addr a:1 id --json":  "stock add --addr a:1 --json -- k -3 id",
+		"stock add --json k -3 --timeout=1s":   "stock add --json --timeout=1s -- k -3",
 		"stock set k 3 --if-eq -1":             "stock set k 3 --if-eq -1",
 		"put --addr a:1 -- --strange-key -100": "put --addr a:1 -- --strange-key -100",
 	} {

@@ -11,7 +11,8 @@ import (
 var negativeNumber = regexp.MustCompile(`^-[0-9]+$`)
 
 // allowNegatives lets `larch stock add KEY -3 --json` mean what it says, where kong
-// would see a flag named 3. From the first such number on, it moves arguments behind a "--".
+// would see a flag named 3. If there is such a number, it moves all the verb's arguments behind a "--",
+// since kong would end a list of them at one in its middle.
 func allowNegatives(app *kong.Application, args []string) []string {
 	if slices.Contains(args, "--") {
 		return args
@@ -24,15 +25,20 @@ func allowNegatives(app *kong.Application, args []string) []string {
 		return next(nil)
 	})
 	var front, back []string
+	verb := app.Node
 	for i, arg := range args {
 		isValue := i > 0 && takesValue[args[i-1]]
-		if !isValue && (negativeNumber.MatchString(arg) || back != nil && !strings.HasPrefix(arg, "--")) {
-			back = append(back, arg)
-		} else {
+		child := slices.IndexFunc(verb.Children, func(n *kong.Node) bool { return n.Name == arg })
+		switch {
+		case isValue || strings.HasPrefix(arg, "--") || arg == "-h":
 			front = append(front, arg)
+		case child >= 0:
+			front, verb = append(front, arg), verb.Children[child]
+		default:
+			back = append(back, arg)
 		}
 	}
-	if back == nil {
+	if !slices.ContainsFunc(back, negativeNumber.MatchString) {
 		return args
 	}
 	return slices.Concat(front, []string{"--"}, back)

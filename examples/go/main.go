@@ -39,16 +39,22 @@ func main() {
 		fmt.Println("on hand and held:", stock.OnHand, stock.Held)
 	}
 
-	lines := []client.Line{{Key: kettles, Quantity: 2}, {Key: cups, Quantity: 4}}
-	cart := must(larch.ReserveCart(ctx, "cart-7", 10*time.Minute, lines...))
+	cart, lines := shop+"/cart-7", []client.Line{{Key: kettles, Quantity: 2}, {Key: cups, Quantity: 4}}
+	if err := larch.CartReserve(ctx, cart, 1, 10*time.Minute, lines...); err != nil {
+		log.Fatal(err)
+	}
 	show()
-	if _, err := larch.Reserve(ctx, kettles, "cart-8", 9, 10*time.Minute); errors.Is(err, client.ErrInsufficient) {
+	err := larch.CartReserve(ctx, shop+"/cart-8", 1, 10*time.Minute, client.Line{Key: kettles, Quantity: 9})
+	if errors.Is(err, client.ErrInsufficient) {
 		fmt.Println("too few for cart-8")
 	} else if err != nil {
 		log.Fatal(err)
 	}
-	// This sells nothing if a line has lapsed. After a crash, the same call finishes the sale.
-	if err := larch.CommitCart(ctx, cart); err != nil {
+	// This sells every line or none. After a crash, the same call says which.
+	switch err := larch.CartCommit(ctx, cart, 1); {
+	case errors.Is(err, client.ErrNoHold):
+		log.Fatalf("%s is unknown, and may have been sold long ago: look in the order's own records", cart)
+	case err != nil:
 		log.Fatal(err)
 	}
 	show()

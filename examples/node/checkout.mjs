@@ -12,12 +12,12 @@ const larch = await createClient({
   socket: ca ? {tls: true, ca: readFileSync(ca)} : {},
 }).on("error", error => console.error(error.message)).connect();
 
-// Every stock command is safe to repeat: none sells, delivers or reserves twice.
-async function stock(verb, ...args) {
+// Every stock or cart command is safe to repeat: none sells, delivers or reserves twice.
+async function send(...command) {
   const deadline = performance.now() + 30_000; // well within the id window
   for (;;) {
     try {
-      return await larch.sendCommand([`STOCK.${verb}`, ...args.map(String)]);
+      return await larch.sendCommand(command.map(String));
     } catch (error) {
       const passing = !(error instanceof ErrorReply) || /^(TRYAGAIN|UNKNOWN)/.test(error.message);
       if (!passing || performance.now() > deadline) throw error;
@@ -26,39 +26,27 @@ async function stock(verb, ...args) {
   }
 }
 
-// Resolves to OK, or to the word with which the command was refused because its hold has ended.
-const attempt = (...command) => stock(...command).catch(error => {
-  const [word] = error.message.split(" ");
-  if (!["COMMITTED", "EXPIRED", "RELEASED", "NOHOLD"].includes(word)) throw error;
-  return word;
-});
-
-// Sells every line, or none if one has lapsed. After a crash, calling it within five minutes finishes the sale.
-async function sell(hold, keys) {
-  const began = Date.now();
-  const answers = await Promise.all(keys.map(key => attempt("EXTEND", key, hold, 300_000)));
-  if (Date.now() - began > 30_000) return sell(hold, keys); // the first lines may have used up their extensions meanwhile
-  if (!answers.includes("COMMITTED") && answers.some(answer => answer !== "OK")) {
-    throw new Error(`${hold} has lapsed, and nothing was sold`);
+// Sells every line or none, and resolves to which. After a crash, the same call gives the same answer.
+const sell = (cart, version) => send("CART.COMMIT", cart, version).then(() => true, error => {
+  if (/^(EXPIRED|RELEASED)/.test(error.message)) return false;
+  if (error.message.startsWith("NOHOLD")) {
+    throw new Error(`${cart} is unknown, and may have been sold long ago: look in the order's own records`);
   }
-  const sales = await Promise.all(keys.map(key => attempt("COMMIT", key, hold)));
-  const unsold = keys.filter((_, i) => sales[i] !== "OK");
-  if (unsold.length > 0) throw new Error(`${hold} was finished too late for ${unsold}`);
-}
+  throw error;
+});
 
 const shop = `examples/${randomUUID()}`;
 const kettles = `${shop}/kettle`, cups = `${shop}/cup`;
-console.log("on hand:", await stock("ADD", kettles, 10, "delivery-1"));
-console.log("the same delivery again:", await stock("ADD", kettles, 10, "delivery-1"));
-await stock("ADD", cups, 6, "delivery-1");
+console.log("on hand:", await send("STOCK.ADD", kettles, 10, "delivery-1"));
+console.log("the same delivery again:", await send("STOCK.ADD", kettles, 10, "delivery-1"));
+await send("STOCK.ADD", cups, 6, "delivery-1");
 
-await stock("RESERVE", kettles, "cart-7", 2, 600_000);
-await stock("RESERVE", cups, "cart-7", 4, 600_000);
-console.log("on hand and held:", ...await stock("GET", kettles));
-await stock("RESERVE", kettles, "cart-8", 9, 600_000).catch(error => {
+await send("CART.RESERVE", `${shop}/cart-7`, 1, 600_000, kettles, 2, cups, 4);
+console.log("on hand and held:", ...await send("STOCK.GET", kettles));
+await send("CART.RESERVE", `${shop}/cart-8`, 1, 600_000, kettles, 9).catch(error => {
   if (!error.message.startsWith("INSUFFICIENT")) throw error;
   console.log("too few for cart-8");
 });
-await sell("cart-7", [kettles, cups]);
-console.log("on hand and held:", ...await stock("GET", kettles));
+if (!await sell(`${shop}/cart-7`, 1)) throw new Error("cart-7 has lapsed, and nothing was sold");
+console.log("on hand and held:", ...await send("STOCK.GET", kettles));
 await larch.close();

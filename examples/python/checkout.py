@@ -12,12 +12,12 @@ ca = os.environ.get("LARCH_CA_FILE")
 larch = redis.Redis(host, int(port), ssl=bool(ca), ssl_ca_certs=ca, password=os.environ.get("LARCH_TOKEN"))
 
 
-def stock(verb, *args):
-    """Every stock command is safe to repeat: none sells, delivers or reserves twice."""
+def send(*command):
+    """Every stock or cart command is safe to repeat: none sells, delivers or reserves twice."""
     deadline = time.monotonic() + 30  # well within the id window
     while True:
         try:
-            return larch.execute_command(f"STOCK.{verb}", *args)
+            return larch.execute_command(*command)
         except redis.RedisError as error:
             passing = isinstance(error, (redis.ConnectionError, redis.TimeoutError, redis.exceptions.TryAgainError))
             if not (passing or str(error).startswith(("TRYAGAIN", "UNKNOWN"))) or time.monotonic() > deadline:
@@ -25,46 +25,34 @@ def stock(verb, *args):
             time.sleep(0.1)
 
 
-def attempt(verb, *args):
-    """Returns OK, or the word with which the command was refused because its hold has ended."""
+def sell(cart, version):
+    """Sells every line or none, and returns which. After a crash, the same call gives the same answer."""
     try:
-        stock(verb, *args)
+        send("CART.COMMIT", cart, version)
     except redis.ResponseError as error:
-        word = str(error).split()[0]
-        if word not in ("COMMITTED", "EXPIRED", "RELEASED", "NOHOLD"):
-            raise
-        return word
-    return "OK"
-
-
-def sell(hold, keys):
-    """Sells every line, or none if one has lapsed. After a crash, calling it within five minutes finishes the sale."""
-    began = time.time()
-    answers = [attempt("EXTEND", key, hold, 300_000) for key in keys]
-    if time.time() - began > 30:  # the first lines may have used up their extensions meanwhile
-        return sell(hold, keys)
-    if "COMMITTED" not in answers and set(answers) != {"OK"}:
-        raise RuntimeError(f"{hold} has lapsed, and nothing was sold")
-    unsold = [key for key in keys if attempt("COMMIT", key, hold) != "OK"]
-    if unsold:
-        raise RuntimeError(f"{hold} was finished too late for {unsold}")
+        if str(error).startswith(("EXPIRED", "RELEASED")):
+            return False
+        if str(error).startswith("NOHOLD"):
+            raise RuntimeError(f"{cart} is unknown, and may have been sold long ago: look in the order's own records")
+        raise
+    return True
 
 
 larch.ping()  # so that a wrong address or token is not retried
 shop = f"examples/{uuid.uuid4()}"
 kettles, cups = f"{shop}/kettle", f"{shop}/cup"
-print("on hand:", stock("ADD", kettles, 10, "delivery-1"))
-print("the same delivery again:", stock("ADD", kettles, 10, "delivery-1"))
-stock("ADD", cups, 6, "delivery-1")
+print("on hand:", send("STOCK.ADD", kettles, 10, "delivery-1"))
+print("the same delivery again:", send("STOCK.ADD", kettles, 10, "delivery-1"))
+send("STOCK.ADD", cups, 6, "delivery-1")
 
-stock("RESERVE", kettles, "cart-7", 2, 600_000)
-stock("RESERVE", cups, "cart-7", 4, 600_000)
-print("on hand and held:", *stock("GET", kettles))
+send("CART.RESERVE", f"{shop}/cart-7", 1, 600_000, kettles, 2, cups, 4)
+print("on hand and held:", *send("STOCK.GET", kettles))
 try:
-    stock("RESERVE", kettles, "cart-8", 9, 600_000)
+    send("CART.RESERVE", f"{shop}/cart-8", 1, 600_000, kettles, 9)
 except redis.ResponseError as error:
     if not str(error).startswith("INSUFFICIENT"):
         raise
     print("too few for cart-8")
-sell("cart-7", [kettles, cups])
-print("on hand and held:", *stock("GET", kettles))
+if not sell(f"{shop}/cart-7", 1):
+    sys.exit("cart-7 has lapsed, and nothing was sold")
+print("on hand and held:", *send("STOCK.GET", kettles))

@@ -116,7 +116,7 @@ func eventually(t *testing.T, check func() error) {
 // allows, it repeats a command that was not applied, or that is safe to repeat.
 func (c *cluster) send(args ...any) string {
 	name := strings.ToUpper(args[0].(string))
-	repeatable := strings.HasPrefix(name, "STOCK.") || name == "GET" || name == "RANGE"
+	repeatable := strings.Contains(name, ".") || name == "GET" || name == "RANGE" // STOCK.* and CART.*
 	for deadline := time.Now().Add(waitLimit); ; {
 		i := int(c.turn.Add(1)) % len(c.ports)
 		if !c.Node(i).Running() && time.Now().Before(deadline) {
