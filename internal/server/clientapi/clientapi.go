@@ -116,7 +116,9 @@ type access struct {
 func (s *service) accessFor(ctx context.Context) (a access, err error) {
 	if s.cfg.Authorize != nil {
 		a.permit, err = s.cfg.Authorize(ctx)
-		if err != nil {
+		if ctx.Err() != nil { // a call that has run out of time says nothing of its token
+			return a, status.FromContextError(ctx.Err()).Err()
+		} else if err != nil {
 			return a, failure(command.Unauthenticated, err.Error())
 		}
 	}
