@@ -19,7 +19,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/network/transport"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/adminclient"
@@ -121,7 +120,7 @@ func TestANodeThatRefusedHandshakesAsItStartedTakesANewConnectionsWrite(t *testi
 		}
 		return nil
 	})
-	knownissue.Expect(t, "start-refuses-new-connections", shown)
+	must(t, shown)
 }
 
 func TestALateCopyOfACreationDoesNotUndoARevocation(t *testing.T) {

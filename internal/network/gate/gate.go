@@ -25,7 +25,7 @@ const (
 // Gate is the ticks.Gate of one socket. Any goroutine may use it. A nil Gate stamps nothing and never freezes.
 type Gate struct {
 	from    *Listener
-	frozen  atomic.Bool // as of the last pulse
+	frozen  atomic.Bool // as of the last pulse or Stamp
 	wrote   atomic.Bool // since it froze
 	drained atomic.Bool
 
@@ -71,6 +71,7 @@ func (g *Gate) Stamp() ticks.Tick {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.frozen.Store(g.gate.Frozen(g.from.now()))
 	return max(g.gate.Stamp(), ticks.Tick(g.from.floor.Load()))
 }
 
