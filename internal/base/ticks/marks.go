@@ -27,12 +27,18 @@ const (
 
 func (r Reading) markSpacing() time.Duration { return max(r.Window/marksPerWindow, r.Period()) }
 
-// WantsMark reports whether a range whose last mark has that tick should be given another.
-func (r Reading) WantsMark(last Tick) bool {
-	next := r.Next().Now
-	periodShortened := next < last
-	return periodShortened || next >= last.Add(r.markSpacing())
-}
+// MarkDue reports whether it is time for a mark to follow one that has that tick.
+func (r Reading) MarkDue(last Tick) bool { return r.Next().Now >= last.Add(r.markSpacing()) }
+
+// Hastens reports whether a mark that is made now would ripen before one that has that tick.
+// So it is when the window, and with it the period, has just been shortened.
+func (r Reading) Hastens(mark Tick) bool { return r.Next().Now < mark }
+
+// Ends reports whether r ripens a mark that has that tick, or voids it.
+func (r Reading) Ends(mark Tick) bool { return r.voids(mark) || mark.Add(r.reach()) < r.Horizon() }
+
+// voids reports whether a mark is of an earlier generation. Its age is then unknown, and a new mark must cover its records.
+func (r Reading) voids(mark Tick) bool { return mark.Generation() < r.Now.Generation() }
 
 // Marks are those of a range that have yet to ripen, in order of their ticks. The slice is replaced, never changed.
 type Marks []Mark
@@ -57,16 +63,12 @@ func (marks Marks) With(mark Mark) Marks {
 // Ripen is for a range that refuses stamps below r's Horizon. It returns the time of the range's
 // clock before which no timely repeat can need a record, or zero, and the marks that remain.
 func (marks Marks) Ripen(r Reading) (forgotten time.Duration, unripe Marks) {
-	for ; len(marks) > 0; marks = marks[1:] {
-		switch mark := marks[0]; {
-		case mark.Tick.Generation() < r.Now.Generation(): // its age is unknown, and a later mark will cover its records
-		case mark.Tick.Add(r.reach()) < r.Horizon():
-			forgotten = max(forgotten, mark.Clock)
-		default:
-			return forgotten, marks
+	for ; len(marks) > 0 && r.Ends(marks[0].Tick); marks = marks[1:] {
+		if !r.voids(marks[0].Tick) {
+			forgotten = max(forgotten, marks[0].Clock)
 		}
 	}
-	return forgotten, nil
+	return forgotten, marks
 }
 
 // Append encodes m.

@@ -131,7 +131,7 @@ func (r Reading) reach() time.Duration {
 	return r.Window + r.Window/driftParts + slackPeriods*r.Period()
 }
 
-// Retention is about the longest that a healthy range keeps an id. An idle one may take two more marks.
+// Retention is about the longest that a healthy range keeps an id. Its last before an idle spell takes one more mark.
 func (r Reading) Retention() time.Duration {
 	return r.markSpacing() + r.reach() + (horizonPeriods+2)*r.Period()
 }

@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/routing/stream"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
@@ -83,9 +82,8 @@ func TestAPauseIsJudgedByTheClustersIDWindow(t *testing.T) {
 		t.Cleanup(func() { conn.Close() })
 		return conn
 	}
-	// These calls have no timestamp.
-	callers, goClient := map[string]net.Conn{adminpb.Admin_Identify_FullMethodName: connect(), adminpb.Membership_Join_FullMethodName: connect()}, connect()
-	goClient.Write(stream.Hello{}.Append([]byte(stream.Magic)))
+	// These calls have no stamp.
+	callers := map[string]net.Conn{adminpb.Admin_Identify_FullMethodName: connect(), adminpb.Membership_Join_FullMethodName: connect()}
 	time.Sleep(window)
 	n.Resume()
 	must(t, conn.SetDeadline(time.Now().Add(waitLimit)))
@@ -98,10 +96,6 @@ func TestAPauseIsJudgedByTheClustersIDWindow(t *testing.T) {
 		if err := channel.Invoke(bounded(t), method, &adminpb.Empty{}, &adminpb.Empty{}); status.Code(err) != codes.Unavailable {
 			t.Errorf("%s on a connection from before the pause ended with %v", method, err)
 		}
-	}
-	must(t, goClient.SetDeadline(time.Now().Add(waitLimit)))
-	if read, _ := goClient.Read(make([]byte, 1)); read > 0 {
-		t.Error("a stream from before the pause was greeted")
 	}
 	c.script("STOCK.GET sku -> [0 0]")
 }

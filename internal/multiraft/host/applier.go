@@ -14,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/statemachine/apply"
+	"github.com/larchkv/larch/internal/statemachine/dedup"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -44,8 +45,7 @@ type applier struct {
 	unsaved      atomic.Int64 // bytes
 	shared       atomic.Pointer[apply.Shared]
 	estimated    atomic.Bool
-	hasIDs       atomic.Bool
-	lastMark     atomic.Uint64 // its tick
+	agenda       atomic.Pointer[dedup.Agenda]
 }
 
 // job is committed entries, a read that the cache could not answer, or a task.
@@ -266,8 +266,9 @@ func (a *applier) showProgress() {
 	a.bytes.Store(meta.Bytes)
 	a.estimated.Store(meta.Estimated)
 	a.holds.Store(int64(a.machine.Holds()))
-	a.hasIDs.Store(a.machine.HasIDs())
-	a.lastMark.Store(uint64(meta.Marks.Last()))
+	if agenda, shown := a.machine.Agenda(), a.agenda.Load(); shown == nil || *shown != agenda {
+		a.agenda.Store(new(agenda))
+	}
 	a.group.host.cfg.Ticks.Hear(meta.Ticks)
 	a.group.host.cfg.Clock.Observe(time.Duration(meta.Logical) * time.Microsecond) // so that it goes on after a restart
 }

@@ -52,7 +52,7 @@ func (m *marker) noteClocks(heard ticks.Reading) (noted []notedClock) {
 	}
 	for _, g := range m.host.ranges.all() {
 		a := &g.applier
-		if g.leaderNode() == m.host.self.Node && a.hasIDs.Load() && heard.WantsMark(ticks.Tick(a.lastMark.Load())) {
+		if g.leaderNode() == m.host.self.Node && a.agenda.Load().Due(heard) {
 			noted = append(noted, notedClock{g, a.shared.Load().Clock()})
 		}
 	}

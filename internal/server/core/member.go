@@ -96,6 +96,7 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	if err := m.openHost(cfg, s, network); err != nil {
 		return nil, err
 	}
+	m.warnOfWindow(cfg)
 	m.Router.SetAdmission(m.Host.Admission())
 	m.rebalancer = rebalancer.New(rebalancer.Config{
 		Node: m.Node, Store: m.Store, Runtime: rt, Network: network, Mux: cfg.Mux,
@@ -129,6 +130,15 @@ func (m *Member) openDirectory(cfg Config, s *datadir.Store, network peer.Networ
 		Past: m.past, StandBy: cfg.OnStandBy,
 	})
 	return err
+}
+
+// warnOfWindow tells an operator who has given the node an id window that the cluster has another.
+func (m *Member) warnOfWindow(cfg Config) {
+	given, window := cfg.Host.IDWindow, m.Ticks.Reading().Window
+	if given != window && given != ticks.DefaultWindow {
+		cfg.Logger.Warn("ignoring this node's --id-window: change the cluster's with larch config set id-window",
+			"flag", given, "id_window", window)
+	}
 }
 
 // openHost loads the replicas, and creates those that the bootstrap plan gives the node.

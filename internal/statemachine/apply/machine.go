@@ -103,8 +103,8 @@ func (m *Machine) Meta() *statedb.Meta { return &m.meta }
 // Holds estimates the live holds. It is zero only if there are none.
 func (m *Machine) Holds() int { return m.meta.Expiries.Holds(m.meta.Clock) }
 
-// HasIDs reports whether the range's holds and dedup records take any space.
-func (m *Machine) HasIDs() bool { return m.trees.HasIDs() }
+// Agenda returns what the range waits for in order to forget its ids.
+func (m *Machine) Agenda() dedup.Agenda { return m.dedup.Agenda() }
 
 // Effect is what an entry did beyond the range's rows.
 type Effect struct {

@@ -23,11 +23,14 @@ import (
 type Table struct {
 	trees        *statedb.Range
 	meta         *statedb.Meta
-	found, value []byte // scratch
+	latest       time.Duration // no record that is dated by the clock has a later timestamp
+	found, value []byte        // scratch
 }
 
 // NewTable returns the table of the range whose Meta is at meta.
-func NewTable(trees *statedb.Range, meta *statedb.Meta) Table { return Table{trees: trees, meta: meta} }
+func NewTable(trees *statedb.Range, meta *statedb.Meta) Table {
+	return Table{trees: trees, meta: meta, latest: max(meta.Clock+time.Millisecond, meta.Expiries.Last())}
+}
 
 // AddMark keeps an entry's mark until it ripens.
 func (t *Table) AddMark(mark ticks.Mark) {
@@ -82,6 +85,7 @@ func (t *Table) Put(name, payload []byte) {
 
 // PutAt records a payload under name, as settled at a whole millisecond of the range's clock that has not passed.
 func (t *Table) PutAt(name, payload []byte, timestamp time.Duration) {
+	t.latest = max(t.latest, timestamp)
 	t.value = append(statedb.AppendTimestamp(t.value[:0], timestamp), payload...)
 	t.trees.Put(statedb.IDs, name, t.value)
 }
