@@ -3,6 +3,8 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"regexp"
 	"strings"
@@ -128,6 +130,19 @@ func TestRetailVerbs(t *testing.T) {
 	c.verb("cart get d").fails("no cart")
 	c.verb("stock mget a,1 b --json").prints(
 		`[{"held":0,"key":"a,1","on_hand":3},{"held":0,"key":"b","on_hand":0,"shortfall":2}]`)
+
+	c.verb("stock reserve b h 1").fails("INSUFFICIENT 0 available")
+	page, err := http.Get("http://" + c.Node(0).HTTP + "/metrics")
+	must(t, err)
+	defer page.Body.Close()
+	metrics, err := io.ReadAll(page.Body)
+	must(t, err)
+	for code, count := range map[string]int{"INSUFFICIENT": 2, "MISMATCH": 1, "COMMITTED": 1, "EXPIRED": 0} {
+		series := fmt.Sprintf("larch_writes_refused_total{code=%q} %d\n", code, count)
+		if !strings.Contains(string(metrics), series) {
+			t.Errorf("the metrics lack %s", series)
+		}
+	}
 }
 
 func TestRetailByGRPCAndUnderACheckoutsToken(t *testing.T) {

@@ -194,6 +194,7 @@ func newPools(cfg *Config) pools {
 type counts struct {
 	reads, writes atomic.Uint64 // commands served
 	leaders       atomic.Int64
+	refusals      command.Refusals
 }
 
 func (c *counts) commands() uint64 { return c.reads.Load() + c.writes.Load() }

@@ -107,5 +107,8 @@ func (h *Host) Stats() Stats {
 // Refused counts the requests that were turned away as Unavailable, Overloaded or DiskFull.
 func (h *Host) Refused(why command.Status) uint64 { return h.admission.Refused(why) }
 
+// Refusals counts the writes that the ranges led here have answered with a refusal, but for those of carts that waited.
+func (h *Host) Refusals() *command.Refusals { return &h.counts.refusals }
+
 // Admission returns the node's controller, for its router.
 func (h *Host) Admission() *admission.Controller { return h.admission }

@@ -147,6 +147,7 @@ func (g *group) finish(calls []*command.Call) {
 		case command.DiskFull:
 			g.host.admission.Refuse(c, c.Status, command.NoCause)
 		default:
+			g.host.counts.refusals.Count(c)
 			c.Finish(c.Status)
 		}
 	}

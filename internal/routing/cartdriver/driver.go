@@ -44,6 +44,9 @@ type Config struct {
 
 // Driver is a node's driver. Any goroutine may call its methods, and they never block.
 type Driver struct {
+	// Refusals counts those that the driver has given to callers who waited for their carts.
+	Refusals command.Refusals
+
 	cfg    Config
 	serial *sched.Serial
 
@@ -176,6 +179,7 @@ func (d *Driver) run() {
 	// Notes go before answers, so that a caller's next command follows the note in the record's log.
 	d.sender.flush()
 	for _, c := range d.answers {
+		d.Refusals.Count(c)
 		c.Finish(c.Status)
 	}
 	d.answers, d.spare = emptied(d.answers), inbox{emptied(in.events), emptied(in.answered)}

@@ -33,6 +33,7 @@ func (g gauges) Collect(series chan<- prometheus.Metric) {
 	g.host(out)
 	g.replicas(out)
 	g.carts(out)
+	g.refusedWrites(out)
 	g.neighbours(out)
 }
 
@@ -101,6 +102,15 @@ func (g gauges) replicas(out scrape) {
 	out.gauge("ranges_under_replicated", "Ranges led here with fewer current voters than they should have.", short)
 	out.gauge("apply_lag_entries", "The most that a replica here has committed and not yet applied.", lag)
 	out.gauge("holds", "Live holds and open carts in the ranges led here.", holds)
+}
+
+func (g gauges) refusedWrites(out scrape) {
+	byCode := map[string]uint64{}
+	g.member.Host.Refusals().AddTo(byCode)
+	g.member.Carts.Refusals.AddTo(byCode)
+	for code, count := range byCode {
+		out.counter("writes_refused_total", "Writes that the ranges led here gave a definite no.", "code", code, count)
+	}
 }
 
 func (g gauges) carts(out scrape) {
