@@ -419,6 +419,18 @@ func TestAnImportDoesNotGoOnInAnotherManner(t *testing.T) {
 	}
 }
 
+func TestAnImportThatAnEarlierBuildBeganSetsNoRowTwice(t *testing.T) {
+	t.Parallel()
+	s, source := openShop(t), checked(t, catalogue("k", 3*blockRows))
+	const killed = `{"id":"a","run":"b","blocks":3,"done":1,"claimed":2,"until":2592001000000000}`
+	s.must(s.Set(t.Context(), source.recordKey(), []byte(killed)))
+	o := s.importAll(source, false)
+	set := strings.Count(s.export(), "\n") - 1
+	if o.Earlier != blockRows || o.Doubtful != blockRows || set != blockRows {
+		t.Errorf("%d rows were set: %+v", set, o)
+	}
+}
+
 // awkwardKeys has every byte in every position, and every short run of those that mean something in CSV.
 func awkwardKeys() []string {
 	keys := []string{"key", `\.`, byteOrderMark + "k", strings.Repeat("\r\n", command.MaxKeyBytes/2), strings.Repeat("\xff", command.MaxKeyBytes)}

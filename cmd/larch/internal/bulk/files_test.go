@@ -76,7 +76,8 @@ func TestAFileGivesTheSameRowsHoweverItWasSaved(t *testing.T) {
 		"swapped columns":              "Quantity,SKU\n1250,CUP-1\n12,KET-2\n0,PÖT-3\n",
 		"one more column":              saved("on_hand\n", "on_hand,note\n", "\n", ",caf\xe9\n"),
 		"titles":                       "Stock of \"North\"\nExported,2027-01-08\n\n" + cleanFile,
-		"spaces around keys":           saved("CUP-1", " CUP-1", "KET-2", "KET-2\u00a0 "),
+		"spaces around keys":           saved("CUP-1", " CUP-1", "KET-2", "KET-2  "),
+		"a no-break space":             saved("KET-2", "KET-2\u00a0", "\n", "\r\n"),
 		"a shop's quoted space":        saved("key", "sku", "KET-2", `"KET-2 "`),
 		"a key kept as text":           saved("KET-2", `"=""KET-2"""`, "\n", "\r\n"),
 		"empty rows between":           saved("1250\n", "1250\n\n  \n,\n"),
@@ -229,15 +230,17 @@ func FuzzExportedKey(f *testing.F) {
 		})
 		csv.NewWriter(&earlier).WriteAll([][]string{header, {key, "7"}})
 		want := key + "=7"
-		if got, err := read(t, now.String(), Format{}, pieceBytes); got != want {
-			t.Errorf("%q gave %q, %v", &now, got, err)
+		for _, format := range []Format{{}, {ExactKeys: true}} {
+			if got, err := read(t, now.String(), format, pieceBytes); got != want {
+				t.Errorf("with %+v, %q gave %q, %v", format, &now, got, err)
+			}
 		}
 		if got, err := read(t, earlier.String(), Format{ExactKeys: true}, pieceBytes); got != want {
 			t.Errorf("with exact keys, %q gave %q, %v", &earlier, got, err)
 		}
 		if got, err := read(t, earlier.String(), Format{}, pieceBytes); err == nil && got != want {
 			// Such a file is byte for byte what a person saves with a stray space, so the user is told instead.
-			lostSpaceAtEnd := got == strings.TrimSpace(key)+"=7" && strings.HasPrefix(key, strings.TrimSpace(key))
+			lostSpaceAtEnd := got == strings.TrimRight(key, " ")+"=7"
 			if !lostSpaceAtEnd || checked(t, earlier.String()).Tidied.Rows != 1 {
 				t.Errorf("%q silently gave %q", &earlier, got)
 			}

@@ -192,6 +192,10 @@ func (m *importer) send(i int, inDoubt bool) error {
 	if err != nil {
 		return err
 	}
+	if inDoubt && m.record.Until == 0 {
+		m.tally(i, rows, []stretch{{i, 0, len(rows), tooLate}})
+		return nil
+	}
 	var problems []stretch
 	for from := 0; from < len(rows); {
 		res, err := m.load(rows[from:])

@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"sync/atomic"
 	"unicode"
 	"unicode/utf8"
 
@@ -52,7 +53,7 @@ func doubt(key string) string {
 	for i := range len(key) {
 		kinds |= byteKinds[key[i]]
 	}
-	if kinds&unusualByte != 0 {
+	if kinds&unusualByte != 0 && !allPlain(key) {
 		if why := doubtCharacters(key); why != "" {
 			return why
 		}
@@ -68,6 +69,26 @@ func doubt(key string) string {
 		return "looks like a spreadsheet's error: mend the formula"
 	}
 	return ""
+}
+
+// knownPlain has a bit for each character that allPlain has passed. Asking Unicode's tables about every character of
+// every key doubled the work of reading a file that is not in ASCII.
+var knownPlain [(unicode.MaxRune + 1) / 32]atomic.Uint32
+
+// allPlain reports whether each character of key is beyond doubt wherever it stands.
+func allPlain(key string) bool {
+	for _, r := range key {
+		word, bit := &knownPlain[r>>5], uint32(1)<<(r&31)
+		if word.Load()&bit != 0 {
+			continue
+		}
+		alone := string(r)
+		if doubtCharacters(alone) != "" || !norm.NFC.PropertiesString(alone).BoundaryBefore() {
+			return false
+		}
+		word.Or(bit)
+	}
+	return true
 }
 
 func doubtCharacters(key string) string {

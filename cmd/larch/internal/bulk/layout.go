@@ -31,7 +31,7 @@ type Format struct {
 	Key, Count string
 	// DecimalMark is "." or ",". If it is empty, a count whose value depends on it is refused.
 	DecimalMark string
-	// ExactKeys takes each key byte for byte: none is trimmed, unescaped, or refused for how it looks.
+	// ExactKeys takes each key byte for byte, unless an export has escaped it. None is tidied, or refused for its looks.
 	ExactKeys bool
 	// Piped says that the file's writer may have died part-way, so that its last line must have an end.
 	Piped bool

@@ -26,14 +26,15 @@ const (
 // been answered, and none from Claimed on has been sent. Any between are in doubt.
 //
 // Whoever sends a block, and whenever, sends it with the same ID and the same Until. That
-// is what makes it apply once, so Until may change only while no block is in doubt.
+// is what makes it apply once, so Until may change only while no block is in doubt. Earlier builds kept
+// the deadline in other units, under another name. Their records have no Until, so their blocks in doubt stay so.
 type progress struct {
 	ID      string          `json:"id"`     // of every load
 	Run     string          `json:"run"`    // the one that wrote this, so that an earlier one can write no more
 	Blocks  int             `json:"blocks"` // in all
 	Done    int             `json:"done"`
 	Claimed int             `json:"claimed"`
-	Until   client.Deadline `json:"until"` // the deadline of the blocks in doubt
+	Until   client.Deadline `json:"deadline"` // the deadline of the blocks in doubt
 
 	// Manner is how the file's cells were read. Another manner may give other blocks, so it cannot go on from here.
 	// It is not part of the record's name, or a retry with one flag more would start afresh, and undo sales.

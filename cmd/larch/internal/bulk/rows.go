@@ -166,18 +166,19 @@ func (p *parser) saysNoCount(cell string) bool {
 // keyCell returns what a cell adds to its row's key, and whether that took any tidying.
 func (p *parser) keyCell(cells []string, column int) (key string, tidied bool, err error) {
 	cell := cells[column]
-	if p.ExactKeys {
-		key, err = p.exactCell(cell, column)
-		return key, false, err
-	}
 	trimmed := strings.TrimSpace(cell)
 	key, escaped := unguard(trimmed)
 	var why string
 	switch padded, guarded := len(trimmed) < len(cell), len(key) < len(trimmed); {
+	case escaped && !padded && p.beginsWithQuote():
+		return key, false, nil
+	case p.ExactKeys:
+		key, err = p.exactCell(cell, column)
+		return key, false, err
 	case padded && p.quotesAreExact() && p.beginsWithQuote():
 		why = "has space around it, inside its quotes: delete the space"
-	case escaped && p.beginsWithQuote():
-		return key, false, nil
+	case padded && p.likeExport && strings.Trim(cell, " ") != trimmed:
+		why = "has a tab or an unusual space around it: delete that"
 	case guarded && p.likeExport:
 		why = fmt.Sprintf("may stand for %.100q: if so, write it as %s", key, spelling(key))
 	case escaped, key == "":
@@ -206,7 +207,7 @@ func (p *parser) quotesAreExact() bool { return p.separator == ',' && slices.Equ
 
 func (p *parser) beginsWithQuote() bool { return bytes.HasPrefix(bytes.TrimSpace(p.text), quote) }
 
-// endsWithCell reports whether a key ends with another separator than the comma and a number, as KET-2;12 does.
+// endsWithCell reports whether a key ends with a semicolon and a number, as KET-2;12 does.
 func endsWithCell(key string) bool {
 	_, rest, found := strings.Cut(key, ";")
 	return found && numberLike.MatchString(strings.TrimSpace(rest))
