@@ -47,7 +47,9 @@ func (c *exportCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.print(map[string]int64{"rows": rows}, func() { fmt.Fprintf(stdout, "Exported %s rows.\n", humanize.Comma(rows)) })
+	return c.print(map[string]int64{"rows": rows}, func() {
+		fmt.Fprintf(stdout, "Exported %s rows.\n", humanize.Comma(rows))
+	})
 }
 
 // writeWhole gives a file its name last, so that half an export is never taken for a whole one. Until then it has a name that no other run has.

@@ -25,8 +25,8 @@ type importCmd struct {
 	Key         string `help:"The columns that make a key, as in {Location}/{SKU}." placeholder:"TEMPLATE"`
 	Count       string `help:"The column that has the count on hand." placeholder:"COLUMN"`
 	DecimalMark string `help:"The file's mark before decimals, . or , for counts such as 1.000." placeholder:"MARK"`
-	// ExactKeys lets in keys that look like accidents. It is off since a stray space then makes a second product: turn it
-	// on for a file that a program wrote, such as an earlier build's export. See journal/import-files.md.
+	// ExactKeys lets in keys that look like accidents. It is off since a stray space then makes a second product:
+	// turn it on for a file that a program wrote, such as an earlier build's export. See journal/import-files.md.
 	ExactKeys bool `help:"Take each key byte for byte: trim nothing, and refuse none for how it looks."`
 	// DryRun shows a wrong template or column before it does harm: turn it on for a new kind of file. It is off since
 	// it imports nothing. See journal/import-files.md.
@@ -34,8 +34,9 @@ type importCmd struct {
 	ID     string `help:"Names this stock-take, as with a feed's date. A file applies once under each id." xor:"again"`
 	// Again makes a file count a second time. It is off since that undoes every sale since the first: turn it on for
 	// a new stock-take with the same contents. There is no gain to measure. See journal/import.md.
-	Again    bool          `help:"Set every count afresh, though the file was imported before. An unfinished import goes on." xor:"again"`
-	Ranges   int           `help:"Spread the keys over about this many ranges first. By default, as suits the rows and nodes."`
+	Again bool `help:"Set every count afresh, though an import of this file has finished." xor:"again"`
+
+	Ranges   int           `help:"Spread the keys over about this many ranges. By default, as suits the cluster."`
 	IDWindow time.Duration `help:"Ignored, since the cluster says what its window is." hidden:"" name:"id-window"`
 }
 
@@ -87,9 +88,9 @@ func (c *importCmd) Run(ctx context.Context) error {
 	if errors.Is(err, context.Canceled) {
 		err = errors.New("interrupted")
 	}
+	forbidden := errors.Is(err, client.ErrForbidden) || errors.Is(err, adminclient.ErrForbidden)
 	switch {
-	case errors.Is(err, client.ErrForbidden), errors.Is(err, adminclient.ErrForbidden), errors.Is(err, bulk.ErrOtherRecord):
-		// The same command would fare no better.
+	case forbidden, errors.Is(err, bulk.ErrOtherRecord): // the same command would fare no better
 	case err != nil && c.Again && outcome.Begun:
 		// This run or another may have finished it, and the same command would then start afresh.
 		err = fmt.Errorf("%w; run it without --again to go on", err)
@@ -156,7 +157,8 @@ func (c *importCmd) preview(ctx context.Context, cluster *client.Client, source 
 	return errors.Join(c.print(p, func() { printPreview(p) }), err)
 }
 
-// checkMaySplit precedes the import's record. A stock-take that was refused after that would be finished by whoever next imports the file.
+// checkMaySplit precedes the import's record. A stock-take that was refused after that
+// would be finished by whoever next imports the file.
 func (c *importCmd) checkMaySplit(ctx context.Context, source *bulk.Source) error {
 	if len(source.SplitKeys(c.Ranges, nil)) == 0 {
 		return nil

@@ -23,11 +23,12 @@ func printImport(o bulk.Outcome, rate int64) {
 	}
 	fmt.Fprintln(stdout, ".")
 	if o.Short > 0 {
-		fmt.Fprintf(stdout, "%s came up short. Holds stand, and such a key has nothing to reserve until that is made good.\n",
+		fmt.Fprintf(stdout, "%s came up short. Holds stand; nothing more can be reserved until that is made good.\n",
 			plural(int(o.Short), "row"))
 	}
 	if o.Earlier > 0 && !o.FinishedEarlier {
-		fmt.Fprintf(stdout, "An earlier, unfinished run had done %s, which were not set again.\n", humanize.Comma(o.Earlier))
+		fmt.Fprintf(stdout, "An earlier, unfinished run had done %s, which were not set again.\n",
+			humanize.Comma(o.Earlier))
 	}
 }
 
@@ -51,7 +52,8 @@ func printPreview(p bulk.Preview) {
 	}
 	printNotes(p.Notes)
 	if p.Earlier > 0 {
-		fmt.Fprintf(stdout, "An earlier run has done %s, which would not be set again.\n", plural(int(p.Earlier), "row"))
+		fmt.Fprintf(stdout, "An earlier run has done %s, which would not be set again.\n",
+			plural(int(p.Earlier), "row"))
 	}
 	fmt.Fprintf(stdout, "A dry run of %s: %s, %s changed, %s unchanged, %s refused, %s short. Nothing was imported.\n",
 		plural(int(p.Rows), "row"), plural(int(p.New), "new key"), humanize.Comma(p.Changed),
@@ -60,10 +62,12 @@ func printPreview(p bulk.Preview) {
 
 func printNotes(n bulk.Notes) {
 	if t := n.Uncounted; t.Rows > 0 {
-		fmt.Fprintf(stdout, "Left out %s without a count, the first on line %d.\n", plural(int(t.Rows), "row"), t.FirstLine)
+		fmt.Fprintf(stdout, "Left out %s without a count, the first on line %d.\n",
+			plural(int(t.Rows), "row"), t.FirstLine)
 	}
 	if t := n.Tidied; t.Rows > 0 {
-		fmt.Fprintf(stdout, "Took spaces or a spreadsheet's guard off %s, the first on line %d; --exact-keys keeps them.\n",
+		fmt.Fprintf(stdout,
+			"Took spaces or a spreadsheet's guard off %s, the first on line %d; --exact-keys keeps them.\n",
 			plural(int(t.Rows), "key"), t.FirstLine)
 	}
 }

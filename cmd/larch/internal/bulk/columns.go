@@ -14,8 +14,9 @@ import (
 var (
 	countNames = regexp.MustCompile(`^((qty|quantity|stock)?onhand(current)?|(stock|inventory|variantinventory)?` +
 		`(qty|quantity|count)|stock(level)?|units|(lager)?bestand|menge|anzahl|quantit[éà]|cantidad|voorraad|aantal)$`)
-	productNames = regexp.MustCompile(`^(key|sku|id|gtin|ean|upc|isbn|barcode|code|item|product|variant|part|material|` +
-		`article|artikel|produkt|produit|art[íi]culo|r[ée]f([ée]rence)?)(sku|id|code|name|no|nr|number|nummer|s)?$`)
+	productNames = regexp.MustCompile(`^(key|sku|id|gtin|ean|upc|isbn|barcode|code|item|product|variant|part|` +
+		`material|article|artikel|produkt|produit|art[íi]culo|r[ée]f([ée]rence)?)` +
+		`(sku|id|code|name|no|nr|number|nummer|s)?$`)
 	skuNames   = regexp.MustCompile(`sku$`)
 	placeNames = regexp.MustCompile(`^(location|store|source|warehouse|branch)(code|id|name)?$`)
 )

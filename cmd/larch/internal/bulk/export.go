@@ -11,7 +11,7 @@ import (
 
 const (
 	exportHeader = "key,on_hand\n"
-	// writeBytes and a count fit in the 4 KiB that a pipe takes whole or not at all. The longest escaped key is shorter.
+	// writeBytes and a count fit in the 4 KiB that a pipe takes whole or not at all. Any one row is shorter.
 	writeBytes = 4000
 )
 

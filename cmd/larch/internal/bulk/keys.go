@@ -139,8 +139,8 @@ func isDate(key string) bool {
 
 // totalWords are what spreadsheets and reports call a sum, in lower case and with nothing but letters.
 var totalWords = setOf(`total totals subtotal grandtotal sum summe gesamt gesamtsumme zwischensumme insgesamt ergebnis
-	gesamtergebnis totaal eindtotaal totale totalt totaux soustotal somme somma soma suma summa totalsumma hovedtotal ialt
-	yhteensä razem celkem spolu összesen végösszeg ukupno toplam jumlah σύνολο итого итог всего разом المجموع
+	gesamtergebnis totaal eindtotaal totale totalt totaux soustotal somme somma soma suma summa totalsumma hovedtotal
+	ialt yhteensä razem celkem spolu összesen végösszeg ukupno toplam jumlah σύνολο итого итог всего разом المجموع
 	合計 合计 总计 總計 総計 합계 총합계`)
 
 func setOf(words string) map[string]bool {

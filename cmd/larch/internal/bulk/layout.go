@@ -31,7 +31,7 @@ type Format struct {
 	Key, Count string
 	// DecimalMark is "." or ",". If it is empty, a count whose value depends on it is refused.
 	DecimalMark string
-	// ExactKeys takes each key byte for byte, unless an export has escaped it. None is tidied, or refused for its looks.
+	// ExactKeys takes each key byte for byte, unless an export has escaped it. None is tidied or doubted.
 	ExactKeys bool
 	// Piped says that the file's writer may have died part-way, so that its last line must have an end.
 	Piped bool
@@ -160,7 +160,8 @@ func layoutWithoutHeader(head []reading, preamble int, format Format) (*layout, 
 		const why = "%q and %q may be a header or a row: add --count %s if they are a header, or else add a header"
 		return nil, LineError{first.line, fmt.Sprintf(why, first.cells[0], first.cells[1], shellQuote(first.cells[1]))}
 	}
-	l, err := layoutUnder(reading{line: preamble, separator: first.separator, cells: header, width: len(header)}, format)
+	implied := reading{line: preamble, separator: first.separator, cells: header, width: len(header)}
+	l, err := layoutUnder(implied, format)
 	if err != nil {
 		return nil, LineError{first.line, fmt.Sprintf("%v: without a header, the columns are key and on_hand", err)}
 	}
@@ -175,7 +176,7 @@ func explainHead(head []reading, format Format) error {
 		return LineError{head[0].line, `this is not CSV text: unpack the file, or save it as "CSV UTF-8"`}
 	}
 	if len(likeliest.cells) < len(header) {
-		const why = "expected a key and a count, with a comma, a semicolon, a tab or a bar between them, but found %.100q"
+		const why = "expected a key and a count, separated by a comma, semicolon, tab or bar, but found %.100q"
 		return LineError{likeliest.line, fmt.Sprintf(why, likeliest.cells[0])}
 	}
 	_, err := layoutUnder(likeliest, format)

@@ -183,7 +183,7 @@ func (p *parser) keyCell(cells []string, column int) (key string, tidied bool, e
 		why = fmt.Sprintf("may stand for %.100q: if so, write it as %s", key, spelling(key))
 	case escaped, key == "":
 	case p.separator == ',' && !p.wide() && endsWithCell(key) && !p.beginsWithQuote():
-		why = "may be a key and a count with a decimal comma: separate the cells as on the other lines, or quote the key"
+		why = "may be a key and a count with a decimal comma: use one separator throughout, or quote the key"
 	default:
 		why = doubt(key)
 	}
