@@ -24,7 +24,7 @@ Each figure is from one run, and [the journal](density.md) says what broke on th
 | | Stock rows | Random values |
 |---|---|---|
 | On disk, a row | 10.5 bytes | about 1,030, for 1,011 of key and value |
-| Loaded, a second | 1.0 to 1.6 million, by [import](../docs/import.md#speed) | 18,000, by `SET` in scattered order, with a small page cache |
+| Loaded, a second | 1.0 to 1.6 million, by [import](#imports) | 18,000, by `SET` in scattered order, with a small page cache |
 | Written to disk, log included | 80 to 85 bytes a row: 2.4 times the size as counted, 8 times the size on disk | 6 to 8 times their size |
 
 | With both | |
@@ -69,7 +69,29 @@ larch bench $common --rate 50000,70000,90000,110000 --profile uniform
 
 ## Imports
 
-[The figures for imports](../docs/import.md#speed) are from `7c40c94`. An earlier build, run in between, took 16.5 s for 20 million rows in order and 27.3 s shuffled. On separate VMs with disks that build was slower than
+These figures are from `7c40c94`, before rows were kept in files. It imported into three nodes of four cores and 4 GiB each,
+from four more cores of the same machine, whose other cores were busy.
+**The nodes' folders were in memory**, so no disk or network limited them. Each figure is from one run.
+
+| New keys | The whole command | Rows a second | While sending |
+|---|---|---|---|
+| 20 million, in order | 13.7 s; 15.1 s | 1,460,000; 1,330,000 | 1,970,000; 1,720,000 |
+| 20 million, shuffled | 16.6 s; 16.8 s | 1,200,000; 1,190,000 | 1,840,000; 1,830,000 |
+| 400 million, in order, from a pipe | 278 s | 1,440,000 | 1,860,000 |
+
+The slowest node sets the pace, and one whose compactions fall far behind holds the import back. They go on after it has ended:
+on separate VMs with disks, for about a minute. [The entry on imports](import.md) has the other runs.
+
+```sh
+awk 'BEGIN { per = 22223; for (i = 0; i < 20000000; i++)
+  printf "big/s%03d/p%08d,%d\n", i / per, i % per, rand() < 0.05 ? 0 : 20 + rand() * 200 }' > sorted.csv
+shuf sorted.csv > shuffled.csv
+taskset -c 0-11 larch dev --dir /dev/shm/fresh --base-port 7400 --memory 4GiB --cores 4 &   # a new folder for each run
+larch status --addr 127.0.0.1:7400 --wait 30s
+time TMPDIR=/dev/shm taskset -c 12-15 larch import --addr 127.0.0.1:7400 shuffled.csv
+```
+
+An earlier build, run in between, took 16.5 s for 20 million rows in order and 27.3 s shuffled. On separate VMs with disks that build was slower than
 on the one machine, by 6 to 14%: 1,050,000 and 690,000 rows a second, and 870,000 for 400 million. `7c40c94` was not timed there.
 
 ## Splits and a new node

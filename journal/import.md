@@ -103,7 +103,7 @@ visiting them costs 87 ns a key, not 214 to 268. Touching them in between made i
 | End flushed tables at every range, so that none is ever rewritten | Flushed tables take 15 to 18 bytes a row, and keep their filters. One rewriting is worth having. |
 | Ingest tables | As above, and each would have to wait for a flush, to keep what survives a crash a prefix. |
 
-[The figures afterwards](../docs/import.md#speed) meet the aim, with the data in memory. For 20 million rows, nearly all of the gain is from
+[The figures afterwards](earlier-figures.md#imports) meet the aim, with the data in memory. For 20 million rows, nearly all of the gain is from
 before the first row. The nodes spent 5.5 to 6.8 µs on a row where they had spent 6.2 and 8.1, which is within this machine's noise;
 on the shared cores it had been 4.7 to 6.1 against 7.2 to 7.9. For 400 million they spent 5.5 µs, and took 278 s (299 on the shared cores). The earlier
 build was not run at that size here, and a shuffled file not beyond 20 million rows.

@@ -50,10 +50,14 @@ var byteKinds = func() (kinds [256]uint8) {
 // doubt says why a key, which is trimmed and not empty, is probably not what its author meant. Usually it returns "".
 func doubt(key string) string {
 	var kinds uint8
-	for i := range len(key) {
-		kinds |= byteKinds[key[i]]
+	for _, r := range key {
+		if r < utf8.RuneSelf {
+			kinds |= byteKinds[byte(r)]
+		} else if !isPlain(r) {
+			kinds |= unusualByte
+		}
 	}
-	if kinds&unusualByte != 0 && !allPlain(key) {
+	if kinds&unusualByte != 0 {
 		if why := doubtCharacters(key); why != "" {
 			return why
 		}
@@ -71,24 +75,22 @@ func doubt(key string) string {
 	return ""
 }
 
-// knownPlain has a bit for each character that allPlain has passed. Asking Unicode's tables about every character of
+// knownPlain has a bit for each character that isPlain has passed. Asking Unicode's tables about every character of
 // every key doubled the work of reading a file that is not in ASCII.
 var knownPlain [(unicode.MaxRune + 1) / 32]atomic.Uint32
 
-// allPlain reports whether each character of key is beyond doubt wherever it stands.
-func allPlain(key string) bool {
-	for _, r := range key {
-		word, bit := &knownPlain[r>>5], uint32(1)<<(r&31)
-		if word.Load()&bit != 0 {
-			continue
-		}
-		alone := string(r)
-		if doubtCharacters(alone) != "" || !norm.NFC.PropertiesString(alone).BoundaryBefore() {
-			return false
-		}
+// isPlain reports whether a character is beyond doubt wherever it stands.
+func isPlain(r rune) bool {
+	word, bit := &knownPlain[r>>5], uint32(1)<<(r&31)
+	if word.Load()&bit != 0 {
+		return true
+	}
+	alone := string(r)
+	plain := doubtCharacters(alone) == "" && norm.NFC.PropertiesString(alone).BoundaryBefore()
+	if plain {
 		word.Or(bit)
 	}
-	return true
+	return plain
 }
 
 func doubtCharacters(key string) string {
@@ -153,6 +155,9 @@ func setOf(words string) map[string]bool {
 
 // isTotal reports whether text is one of totalWords, in any case and with any punctuation.
 func isTotal(text string) bool {
+	if text == "" || byteKinds[text[len(text)-1]] == digitByte { // as most codes end
+		return false
+	}
 	letters := make([]byte, 0, 32)
 	for _, r := range text {
 		if unicode.IsDigit(r) || len(letters) > len("gesamtergebnis") {
