@@ -16,7 +16,8 @@ type State struct {
 	Leaving          bool // it is shutting down
 	Stalled          bool // its disk has stopped answering
 	Full             bool // its disk is down to its reserve
-	ReserveExhausted bool // and has used that up too
+	ReserveLow       bool // what is left of that is kept for the ends of holds
+	ReserveExhausted bool // and even that is used up
 	// Slow is why its neighbours find it slower than the others, if they do.
 	Slow Slowness
 	// Starved means that it is kept from running for much of the time, whether or not the others are too.
@@ -74,7 +75,7 @@ func (s State) Shortage() Shortage {
 // Append encodes s.
 func (s State) Append(b []byte) []byte {
 	b = wire.Bool(wire.Bool(wire.Bool(b, s.Leaving), s.Stalled), s.Full)
-	b = wire.Bool(wire.Bytes(wire.Bool(b, s.ReserveExhausted), s.Slow), s.Starved)
+	b = wire.Bool(wire.Bytes(wire.Bool(wire.Bool(b, s.ReserveLow), s.ReserveExhausted), s.Slow), s.Starved)
 	b = wire.Bool(wire.Bool(b, s.DeadLink), s.Uninformed)
 	return wire.Int(wire.Uint(b, s.Awaits), s.SlowSync)
 }
@@ -82,7 +83,7 @@ func (s State) Append(b []byte) []byte {
 // Read decodes a State, which shares no memory with the input.
 func Read(r *wire.Reader) State {
 	return State{
-		Leaving: r.Bool(), Stalled: r.Bool(), Full: r.Bool(), ReserveExhausted: r.Bool(),
+		Leaving: r.Bool(), Stalled: r.Bool(), Full: r.Bool(), ReserveLow: r.Bool(), ReserveExhausted: r.Bool(),
 		Slow: Slowness(r.Bytes()), Starved: r.Bool(), DeadLink: r.Bool(), Uninformed: r.Bool(),
 		Awaits: keyspace.RangeID(r.Uint()), SlowSync: time.Duration(r.Int()),
 	}

@@ -391,3 +391,37 @@ func TestTheRoomKeptForALearnerDoesNotCountAgainstIt(t *testing.T) {
 	w.run(30 * time.Second)
 	w.requireWhole()
 }
+
+// The id of a delete keeps its room for a day. If deletes could take all of the reserve, sales would wait that long.
+func TestTheLastOfTheReserveIsKeptForTheEndsOfHolds(t *testing.T) {
+	t.Parallel()
+	w := newTimeWarp(0)
+	defer w.Close()
+	expect := func(want command.Status, key string, op command.Op) {
+		t.Helper()
+		c := command.Command{Op: op, ID: "hold", N: 1, M: time.Hour.Milliseconds()}
+		if op == command.StockAdd || op == command.StockDel {
+			c.ID = fmt.Sprint(op)
+		}
+		if got := w.ask(w.clients[0], command.Request{Key: key, Commands: []command.Command{c}}); got.Status != want {
+			t.Errorf("%+v on %q ended %v, not %v", c, key, got.Status, want)
+		}
+	}
+	leave := func(freeBytes uint64) {
+		for _, m := range w.Machines {
+			m.Disk.Free = freeBytes
+		}
+		w.Run(2 * time.Second)
+	}
+	for _, key := range []string{"sold", "released", "delisted", "kept"} {
+		expect(command.Done, key, command.StockAdd)
+	}
+	expect(command.Done, "sold", command.Reserve)
+	expect(command.Done, "released", command.Reserve)
+	leave(1 << 20)
+	expect(command.Done, "delisted", command.StockDel)
+	leave(300 << 10)
+	expect(command.DiskFull, "kept", command.StockDel)
+	expect(command.Done, "sold", command.Commit)
+	expect(command.Done, "released", command.Release)
+}

@@ -59,6 +59,12 @@ func (s *diskSpace) exhausted() bool {
 	return latest != nil && s.spare() < latest.Exhaustion()
 }
 
+// low is like exhausted, for Space.Low.
+func (s *diskSpace) low() bool {
+	latest := s.latest.Load()
+	return latest != nil && s.spare() < latest.Low()
+}
+
 // tight reports whether the disk could soon be full.
 func (s *diskSpace) tight() bool {
 	now := s.get()

@@ -32,7 +32,8 @@ const (
 // Health returns the node's. It is cheap.
 func (h *Host) Health() health.State {
 	s := h.cfg.Liveness.Health()
-	s.Leaving, s.Stalled, s.Full, s.ReserveExhausted = h.health.leaving.Load(), h.health.stalled.Load(), h.disk.isFull(), h.disk.exhausted()
+	s.Leaving, s.Stalled, s.Full = h.health.leaving.Load(), h.health.stalled.Load(), h.disk.isFull()
+	s.ReserveLow, s.ReserveExhausted = h.disk.low(), h.disk.exhausted()
 	s.DeadLink, s.Uninformed = h.health.deadLink.Load(), h.cfg.Uninformed()
 	s.Awaits = keyspace.RangeID(h.disk.rebuilds.awaited.Load())
 	s.SlowSync = time.Duration(h.health.slowSync.Load())

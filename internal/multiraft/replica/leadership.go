@@ -56,16 +56,16 @@ type leadership struct {
 
 type follower struct {
 	keyspace.Member
-	match, commit uint64
-	live, full    bool
-	exhausted     bool // its reserve is
-	stalled       bool
-	boot          uint64
-	liveAt        time.Duration // when its node was last seen live, and not held back by a full disk
-	silentSince   time.Duration // of the oldest heartbeat unanswered; zero if none
-	acked         bool          // since the last tick
-	lost          bool          // it can never work again; see Follower.Lost
-	noRoom        refusals      // of snapshots, since it last took anything; see NoteRoom
+	match, commit  uint64
+	live, full     bool
+	low, exhausted bool // its reserve is
+	stalled        bool
+	boot           uint64
+	liveAt         time.Duration // when its node was last seen live, and not held back by a full disk
+	silentSince    time.Duration // of the oldest heartbeat unanswered; zero if none
+	acked          bool          // since the last tick
+	lost           bool          // it can never work again; see Follower.Lost
+	noRoom         refusals      // of snapshots, since it last took anything; see NoteRoom
 
 	catchUp catchUp
 	backoff fullBackoff
@@ -333,7 +333,8 @@ func (l *leadership) reviewFollowers() {
 			f.catchUp.doubt(n.Boot != f.boot)
 			l.heartbeatSoon, l.retell, l.idleTicks = l.heartbeatSoon || n.Live, l.retell || n.Live, 0
 		}
-		f.live, f.full, f.exhausted, f.stalled, f.boot = n.Live, n.Full, n.ReserveExhausted, n.Stalled, n.Boot
+		f.live, f.stalled, f.boot = n.Live, n.Stalled, n.Boot
+		f.full, f.low, f.exhausted = n.Full, n.ReserveLow, n.ReserveExhausted
 		if f.live && !f.Learner {
 			liveVoters++
 		}

@@ -138,8 +138,9 @@ func (p *proposer) refuseForSpace(l *leadership) {
 	}
 	var kept, refused []*command.Call
 	exhausted := own.ReserveExhausted || l.outOfSpace()
+	low := own.ReserveLow || l.dependsOn(false, func(f *follower) bool { return f.low })
 	for _, c := range p.writes {
-		if exhausted || !c.MayFree() {
+		if exhausted || !c.MayFree() || low && slices.ContainsFunc(c.Commands, deletesStock) {
 			refused = append(refused, c)
 		} else {
 			kept = append(kept, c)
@@ -148,6 +149,8 @@ func (p *proposer) refuseForSpace(l *leadership) {
 	p.writes = kept
 	p.r.host.Refuse(refused, command.DiskFull)
 }
+
+func deletesStock(c command.Command) bool { return c.Op == command.StockDel }
 
 // refusePastDeadline refuses the oldest writes, if their callers have given up. Once proposed, they could not be.
 func (p *proposer) refusePastDeadline() {

@@ -25,6 +25,7 @@ const (
 //	2 × Reserve   the log keeps only what the node itself needs
 //	Reserve       the disk counts as full, and the log makes no new spare
 //	Reserve / 2   followers take no entries that their ranges can commit without them
+//	Low           leaders count on the node for no delete of a stock record
 //	Exhaustion    the reserve is exhausted: leaders count on the node for no write, and compactions must give their room back
 //	2 × Floor     there are no compactions but Pebble's
 //	Floor         followers take no entries at all
@@ -50,6 +51,10 @@ func (s Space) Exhaustion() int64 {
 	}
 	return 2*s.Floor + max(s.Floor, s.Journal)
 }
+
+// Low is the free space that is kept for the ends of holds and the deletes of values, which soon give their room back.
+// The delete of a stock record leaves an id that is larger than the record, and keeps that for the id window.
+func (s Space) Low() int64 { return s.Exhaustion() + 2*s.Floor }
 
 // journalFits reports whether the disk has room for a copy of the journal.
 func (s Space) journalFits() bool { return s.Journal <= s.Free-s.Floor/4 }
