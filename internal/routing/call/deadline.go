@@ -19,16 +19,13 @@ type remoteClock struct {
 // hear notes a reading that arrived at a local time. One that was slow to arrive adds nothing.
 func (c *remoteClock) hear(boot uint64, reading, now time.Duration) {
 	if boot == c.boot {
-		reading = max(reading, c.convert(now))
+		reading = max(reading, c.convert(now)-(now-c.at)/drift)
 	}
 	*c = remoteClock{boot: boot, least: reading, at: now}
 }
 
-// convert returns the least that the node's clock reads at a time of ours. That is early by the time that a reply takes.
-func (c *remoteClock) convert(local time.Duration) time.Duration {
-	passed := local - c.at
-	return c.least + passed - passed/drift
-}
+// convert returns what the node's clock reads at a time of ours, less the time that a reply takes.
+func (c *remoteClock) convert(local time.Duration) time.Duration { return c.least + local - c.at }
 
 // deadline returns the last of the calls' deadlines by the node's clock, or zero if any call has none.
 func (c *remoteClock) deadline(calls []*command.Call) time.Duration {
@@ -39,5 +36,5 @@ func (c *remoteClock) deadline(calls []*command.Call) time.Duration {
 		}
 		last = max(last, call.Deadline)
 	}
-	return c.convert(last)
+	return c.convert(last) + max(last-c.at, 0)/drift // a link that has been idle must not make it early
 }

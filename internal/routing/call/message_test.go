@@ -27,7 +27,7 @@ func TestADeadlineIsConvertedToTheClockOfTheNodesLatestRun(t *testing.T) {
 	calls := []*command.Call{{Deadline: time.Minute}, {Deadline: time.Minute + time.Second}}
 	expect := func(want time.Duration, why string) {
 		t.Helper()
-		if got := remote.deadline(calls); got > want || got < want-10*time.Millisecond {
+		if got := remote.deadline(calls); got < want || got > want+want/400 {
 			t.Errorf("%s, the deadline is %v, not %v", why, got, want)
 		}
 	}
@@ -37,6 +37,8 @@ func TestADeadlineIsConvertedToTheClockOfTheNodesLatestRun(t *testing.T) {
 	expect(time.Hour+time.Second, "after a slow reply")
 	remote.hear(2, time.Second, time.Minute)
 	expect(2*time.Second, "after a restart")
+	calls[1].Deadline += time.Hour
+	expect(time.Hour+2*time.Second, "after an idle hour")
 	calls = append(calls, new(command.Call))
 	expect(0, "with a call that has none")
 }
