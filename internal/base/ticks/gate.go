@@ -45,12 +45,6 @@ type rise struct {
 	to    Tick
 }
 
-// NewGate returns a gate for a connection that has yet to be made.
-// heard is zero if the node has heard nothing since it started. Its first news then counts as no delay.
-func NewGate(heard Reading, now time.Duration) Gate {
-	return Gate{heard: heard, stamp: heard.Now, pulsedAt: now}
-}
-
 // NoteRead follows each read of the socket.
 func (g *Gate) NoteRead(bytes int) {
 	for len(g.rises) > 0 && g.rises[0].bytes <= g.read {
@@ -64,7 +58,11 @@ func (g *Gate) Stamp() Tick { return max(g.stamp, First) }
 
 // Frozen reports whether the gate will never rise again. A reader may wake from a pause before the pulse does.
 func (g *Gate) Frozen(now time.Duration) bool {
-	stoodStill := g.heard.Now != 0 && now-g.pulsedAt > tolerancePeriods*g.heard.Period()
+	period := longestPeriod
+	if g.heard.Now != 0 {
+		period = g.heard.Period()
+	}
+	stoodStill := now-g.pulsedAt > tolerancePeriods*period
 	return g.frozen || stoodStill
 }
 
@@ -90,7 +88,9 @@ func (g *Gate) Pulse(heard Reading, now time.Duration, received func(read uint64
 // outrunBy sets the ticks since the last rise against the time for which the connection was attended.
 func (g *Gate) outrunBy(heard Reading) bool {
 	if g.heard.Now == 0 || g.heard.Now.Generation() != heard.Now.Generation() {
-		return false // the ticks measure nothing
+		// The ticks measure nothing here. What is in the socket keeps its stamp all the same. A node that has yet to hear
+		// any news is like one that is down, and one that was away while the directory was founded anew does not return.
+		return false
 	}
 	attended := g.ran
 	if leftUnread := g.read == g.readThen && g.read < g.receivedThen; leftUnread {
@@ -101,3 +101,26 @@ func (g *Gate) outrunBy(heard Reading) bool {
 	g.unexplained = min(g.unexplained, tolerancePeriods*heard.Period()) // the window may have been shortened
 	return outrun
 }
+
+// Gates makes those of one listener's connections. It has no lock of its own. The zero Gates has heard nothing.
+//
+// A connection may have awaited accept for any length of time. So it gets a copy of the gate that
+// the listener had when its accept queue was last found empty. If that freezes, later connections get a new one.
+type Gates struct {
+	future Gate // for a connection that has yet to be made
+	queued Gate // for those that await accept
+}
+
+// Pulse is like a Gate's. heard is zero until the node has had news since it started. That then counts as no delay.
+func (gates *Gates) Pulse(heard Reading, now time.Duration) {
+	gates.future.Pulse(heard, now, func(uint64) uint64 { return 0 })
+	if gates.future.frozen {
+		gates.future = Gate{heard: heard, stamp: heard.Now, pulsedAt: now}
+	}
+}
+
+// NoteQueueEmpty says that, at some time since the last Pulse, no connection awaited accept.
+func (gates *Gates) NoteQueueEmpty() { gates.queued = gates.future }
+
+// Accept returns the gate of a connection that has just been accepted.
+func (gates *Gates) Accept() Gate { return gates.queued }

@@ -2,6 +2,61 @@ package main
 
 // These bugs end a hold at the wrong time, or apply a late repeat again.
 var _ = register([]bug{
+	{name: "stamp-runs-on", edits: []edit{
+		{"routing/router/flight.go", "r.cfg.Ticks.Reading().Now",
+			"max(r.cfg.Ticks.Reading().Now, ticks.First.Add(r.cfg.Runtime.Now()))"},
+	}},
+	{name: "refused-write-stamped-again", edits: []edit{
+		{"routing/router/flight.go", "f.refusal = heldUp",
+			"if now := r.cfg.Ticks.Reading().Now; now > f.call.Stamp { f.call.Stamp = now; r.retry(w, f, nil); return }"},
+	}},
+	{name: "mark-has-a-heard-tick", edits: []edit{
+		{"cluster/ticker/ticker.go", "done(t.cfg.Ticks.Reading(), err)", "done(t.cfg.Ticks.Reading(), nil)"},
+	}},
+	{name: "tick-read-before-clock", edits: []edit{
+		{"multiraft/host/marks.go", "read.Mark(n.clock)", "read.Mark(n.group.applier.shared.Load().Clock())"},
+	}},
+	{name: "mark-covers-unapplied-entry", edits: []edit{
+		{"multiraft/host/marks.go", "a.shared.Load().Clock()", "a.shared.Load().Clock() + time.Second"},
+	}},
+	{name: "input-gets-latest-tick", edits: []edit{
+		{"base/ticks/gate.go", " && g.rises[0].bytes <= g.read", ""},
+	}},
+	{name: "gate-follows-any-ticks", edits: []edit{
+		{"base/ticks/gate.go", "return outrun", "return outrun && false"},
+	}},
+	{name: "unread-socket-counts-as-attended", edits: []edit{
+		{"base/ticks/gate.go", "attended = 0", ""},
+	}},
+	{name: "accept-queue-gets-new-gate", edits: []edit{
+		{"base/ticks/gate.go", "return gates.queued", "return gates.future"},
+	}},
+	{name: "marks-have-no-slack", edits: []edit{
+		{"base/ticks/ticks.go", " + slackPeriods*r.Period()", ""},
+	}},
+	{name: "child-has-no-horizon", edits: []edit{
+		{"statemachine/apply/admin.go", "right.Bytes /= 2", "right.Bytes /= 2; right.Horizon = 0"},
+	}},
+	{name: "token-dated-by-leader", edits: []edit{
+		{"statemachine/apply/write.go", "m.payload, call.Stamp)", "m.payload, m.meta.Ticks.Now)"},
+	}},
+	{name: "ticks-come-too-fast", edits: []edit{
+		{"cluster/ticker/ticker.go", "t.knownAt + heard.Period()", "t.knownAt + heard.Period()/8"},
+	}},
+	{name: "shorter-window-applies-at-once", edits: []edit{
+		{"base/ticks/ticks.go", "Since: r.Now + 1", "Since: r.Since"},
+	}},
+	{name: "follower-keeps-its-age", edits: []edit{
+		{"multiraft/replica/ready.go", "r.clock.inherit(r.now)", "r.clock.inherit(r.clock.since)"},
+	}},
+	{name: "follower-keeps-highest-clock", edits: []edit{
+		{"multiraft/replica/ready.go", "r.clock.inherit(r.now)",
+			"at := r.clock.since; for _, raw := range entries { e, _ := entry.Decode(raw); at += e.Elapsed }\n" +
+				"r.clock.inherit(min(at, r.now))"},
+	}},
+	{name: "any-voter-tells-the-age", edits: []edit{
+		{"multiraft/replica/clock.go", "m.End == r.log.Last()", "true"},
+	}},
 	{name: "extension-shortens", edits: []edit{
 		{"statemachine/holds/holds.go", "max(h.Deadline, deadline), max(h.Expiry,", "deadline, max(0,"},
 	}},

@@ -1,7 +1,4 @@
 // Package gate gives each connection of a listener a ticks.Gate, from which Redis and gRPC commands take their stamps.
-//
-// A connection may have awaited accept for any length of time. So it begins with the gate that the listener had when
-// it last found the accept queue empty. If that gate freezes, the listener makes a new one for later connections.
 package gate
 
 import (
@@ -23,7 +20,7 @@ const acceptRetry = 50 * time.Millisecond
 // Listener is a net.Listener whose connections have gates; see Of. Only one goroutine may call Accept.
 type Listener struct {
 	inner  *net.TCPListener
-	now    func() time.Duration
+	opened time.Time
 	closed atomic.Bool
 
 	floor   atomic.Uint64 // a tick from before the listener was opened
@@ -32,23 +29,18 @@ type Listener struct {
 	pulsing sync.Mutex   // is held throughout a pulse
 	heard   *ticks.Heard // under that; nil until Follow
 
-	mu     sync.Mutex
-	future ticks.Gate // for a connection that has yet to be made
-
-	queued ticks.Gate // for those that await accept; it belongs to Accept
+	mu    sync.Mutex
+	gates ticks.Gates
 }
 
 // Listen wraps a listener that comes straight from net.Listen.
 func Listen(inner net.Listener) *Listener {
-	start := time.Now()
-	l := newListener(inner.(*net.TCPListener), func() time.Duration { return time.Since(start) })
+	l := &Listener{inner: inner.(*net.TCPListener), opened: time.Now()}
 	go l.run()
 	return l
 }
 
-func newListener(inner *net.TCPListener, now func() time.Duration) *Listener {
-	return &Listener{inner: inner, now: now}
-}
+func (l *Listener) now() time.Duration { return time.Since(l.opened) }
 
 // SetFloor gives a tick that existed before the listener did. It stamps what comes before the node has any news.
 func (l *Listener) SetFloor(tick ticks.Tick) { l.floor.Store(uint64(tick)) }
@@ -81,10 +73,7 @@ func (l *Listener) pulse() (open int) {
 	now := l.now()
 
 	l.mu.Lock()
-	l.future.Pulse(heard, now, func(uint64) uint64 { return 0 })
-	if l.future.Frozen(now) {
-		l.future = ticks.NewGate(heard, now)
-	}
+	l.gates.Pulse(heard, now)
 	l.mu.Unlock()
 	l.inner.SetDeadline(time.Unix(1, 0)) // so that Accept looks at the queue again
 
@@ -102,12 +91,7 @@ func (l *Listener) pulse() (open int) {
 func (l *Listener) Accept() (net.Conn, error) {
 	for {
 		l.inner.SetDeadline(time.Time{})
-		l.mu.Lock()
-		future := l.future // first, so that it is older than any connection that the queue does not show
-		l.mu.Unlock()
-		if !rawconn.Pending(l.inner) {
-			l.queued = future
-		}
+		next := l.nextGate()
 		socket, err := l.inner.AcceptTCP()
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded):
@@ -116,13 +100,23 @@ func (l *Listener) Accept() (net.Conn, error) {
 		case err != nil:
 			time.Sleep(acceptRetry)
 		default:
-			return l.adopt(socket), nil
+			return l.adopt(socket, next), nil
 		}
 	}
 }
 
-func (l *Listener) adopt(socket *net.TCPConn) *conn {
-	c := &conn{Conn: rawconn.Wrap(socket), socket: socket, gate: &Gate{from: l, gate: l.queued}}
+// nextGate looks at the accept queue, and returns the gate for the next connection to leave it.
+func (l *Listener) nextGate() ticks.Gate {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !rawconn.Pending(l.inner) {
+		l.gates.NoteQueueEmpty()
+	}
+	return l.gates.Accept()
+}
+
+func (l *Listener) adopt(socket *net.TCPConn, gate ticks.Gate) *conn {
+	c := &conn{Conn: rawconn.Wrap(socket), socket: socket, gate: &Gate{from: l, gate: gate}}
 	if raw, err := socket.SyscallConn(); err == nil {
 		c.gate.Watch(raw)
 	}

@@ -58,6 +58,16 @@
 //	ask-copy n1                             have a member ask the first of those copies, as if its --join named that
 //	fall-back n1 [to=a]                     kill it, and return to the folder and marks that it left there
 //
+//	incr                                    INCR
+//	  ... stamped-by=n1                     with any write: give it that node's tick, and hand it to the leader
+//	late-copy                               hand the leader another copy of that write
+//	set-window D                            larch config set id-window
+//	open-port n1 | connect                  give a node a Redis port; make the story's connection to that
+//	  ... on-conn                           with any command: send it on that connection
+//	clog | withhold                         the node stops reading it; what is sent stops short of the socket
+//	stop-accepting | unclog                 the port accepts nobody; all three end
+//	pad D | frozen                          send what takes D to read; whether its gate has frozen
+//
 //	run D                                   let time pass
 //	run-until D                             or until the cluster is that old
 //	await n1 EVENT | count n1 EVENT         in any range but the directory, since forget-events

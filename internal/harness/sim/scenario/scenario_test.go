@@ -73,6 +73,7 @@ func (l line) excuse(out string) string {
 // story is a cluster, and what has been done to it that must be undone.
 type story struct {
 	*cluster.Cluster
+	stamping
 	client     *cluster.Client
 	began      time.Duration
 	ids        int

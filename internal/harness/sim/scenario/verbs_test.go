@@ -161,7 +161,13 @@ func (s *story) send(l line, c command.Command) string {
 	answer := new(string)
 	call := &command.Call{Request: command.Request{Key: l.key(), Commands: []command.Command{c}}}
 	call.Caller = command.CallerFunc(func(*command.Call) { *answer = describe(call) })
-	if via := s.named(arg(l, "via", "")); via != nil {
+	if stamper := s.named(arg(l, "stamped-by", "")); stamper != nil {
+		s.keepCopy(call, stamper)
+		return s.lateCopy(l)
+	}
+	if l.HasArg("on-conn") {
+		s.conn.Submit([]*command.Call{call})
+	} else if via := s.named(arg(l, "via", "")); via != nil {
 		via.Do(func(m *core.Member) {
 			call.Token, call.Stamp = command.Token{Sender: 1, Serial: s.Uint64()}, m.Ticks.Reading().Now
 			m.Host.Submit([]*command.Call{call})
