@@ -71,6 +71,7 @@ func (m *Machine) storeCart(name string, waiter *command.Call) {
 	case r.Finished() || r.Void():
 		if r.Finished() {
 			m.dedup.Put(m.name, s.encoded)
+			m.dedup.NoteNew(m.name)
 		}
 		if s.listed {
 			m.trees.Put(statedb.Carts, m.name, nil)
@@ -130,6 +131,7 @@ func (m *Machine) writeCart(call *command.Call) error {
 	if verdict == carts.Accepted && q.Op == command.CartSell {
 		m.name, m.payload = statedb.SaleName(m.name[:0], call.Key, q.N), wire.Fixed(m.payload[:0], q.Digest)
 		m.dedup.Put(m.name, m.payload)
+		m.dedup.NoteNew(m.name)
 	}
 	var waiter *command.Call
 	switch {

@@ -167,7 +167,7 @@ func (m *Machine) listHolds(key string, c *command.Command, began time.Duration)
 func (m *Machine) listSingleHolds(key string, c *command.Command) (command.Result, error) {
 	p, listed := newPage(c), 0
 	var malformed error
-	err := m.trees.Scan(statedb.IDs, statedb.IDBounds(key, c.ID), func(name, value []byte) bool {
+	err := m.trees.ScanSince(statedb.IDBounds(key, c.ID), m.meta.Clock, func(name, value []byte) bool {
 		var h holds.Hold
 		if timestamp, payload := dedup.Split(value); timestamp >= m.meta.Clock && len(payload) > 0 {
 			h, malformed = holds.Decode(timestamp, payload, m.meta.Clock)

@@ -171,6 +171,10 @@ func (s *Shared) Prefetch(call *command.Call) {
 			s.trees.PrefetchID(*name)
 		}
 	}
+	if call.AnswerBinds() { // otherwise its token is seldom looked up, and lies beside its key's ids
+		*name = statedb.TokenName((*name)[:0], call.Key, call.Token.Sender, call.Token.Serial)
+		s.trees.PrefetchID(*name)
+	}
 }
 
 var spareNames = sync.Pool{New: func() any { return new([]byte) }}

@@ -234,6 +234,9 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row) (co
 			err = m.holds.Remove(key, row, before)
 		}
 	}
+	if before.Outcome.Op == 0 && after.Outcome.Op != 0 {
+		m.dedup.NoteNew(m.name)
+	}
 	return result, err
 }
 

@@ -95,3 +95,6 @@ func (t *Table) PutUntil(name, payload []byte, tick ticks.Tick) {
 	t.value = append(statedb.AppendTick(t.value[:0], tick), payload...)
 	t.trees.Put(statedb.IDs, name, t.value)
 }
+
+// NoteNew says that the record which was just put replaced none. That is only for the forecast of the disk's use.
+func (t *Table) NoteNew(name []byte) { t.trees.NoteNewID(len(name) + len(t.value)) }

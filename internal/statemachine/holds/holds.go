@@ -86,7 +86,7 @@ func (x *Index) Settle(key string, row rules.Row) (rules.Row, error) {
 		from, row.Held = calendar.Round(clock), row.Pinned // the first expiry that has not passed
 	}
 	row.Due = 0
-	err := x.trees.Scan(statedb.IDs, statedb.ExpiryBounds(key, from), func(_, value []byte) bool {
+	err := x.trees.ScanSince(statedb.ExpiryBounds(key, from), from, func(_, value []byte) bool {
 		expiry, quantity := readQuantity(value)
 		if expiry < clock {
 			row.Held -= quantity
@@ -107,7 +107,7 @@ func (x *Index) ExpiresBefore(key string, row rules.Row, t time.Duration) (expir
 	if expires = row.Expiring() > 0 && row.Due < t; !expires || !row.Indexed {
 		return expires, nil
 	}
-	err = x.trees.Scan(statedb.IDs, statedb.ExpiryBounds(key, row.Due), func(_, value []byte) bool { // Due may be too early
+	err = x.trees.ScanSince(statedb.ExpiryBounds(key, row.Due), row.Due, func(_, value []byte) bool { // Due may be too early
 		expiry, _ := readQuantity(value)
 		expires = expiry < t
 		return false
@@ -160,7 +160,7 @@ func (x *Index) Move(key string, row *rules.Row, old, moved Hold) error {
 
 func (x *Index) change(key string, expiry time.Duration, by int64) error {
 	x.name = statedb.ExpiryName(x.name[:0], key, expiry)
-	err := x.trees.Get(statedb.IDs, x.name, func(value []byte) error {
+	err := x.trees.GetSince(x.name, expiry, func(value []byte) error {
 		_, quantity := readQuantity(value)
 		by += quantity
 		return nil

@@ -55,12 +55,15 @@ func (r *Range) wasteful(t Tree) bool {
 		bearable /= 4
 	}
 	for _, l := range layers {
+		if l.hasPassedTicks(r.horizon) {
+			garbage += l.tickBytes/2 + 1
+		}
 		switch {
-		case !t.timestamped():
+		case !t.timestamped() || l.clockBytes() == 0:
 		case l.halfLife < r.forgotten[t]:
-			garbage += l.Logical/2 + 1
+			garbage += l.clockBytes()/2 + 1
 		case l.shortLife < r.forgotten[t] && p.Scarce: // the rest may be long holds
-			garbage += l.Logical/8 + 1
+			garbage += l.clockBytes()/8 + 1
 		}
 	}
 	return (garbage > bearable || r.trees[t].splits > 0) && len(layers) > 0 && leading(layers, true) == len(layers)
@@ -235,8 +238,18 @@ func (m *merge) runs() []*sortedrun.Run { return slices.Concat(m.newer, runsOf(m
 // ids need no space, and a full disk depends on that. The range must be locked.
 func (r *Range) liveBytes(t Tree) int64 {
 	layers := r.trees[t].current()
-	live := sum(slices.DeleteFunc(slices.Clone(layers), func(l layer) bool { return t.timestamped() && l.life < r.forgotten[t] }))
-	return int64(float64(live.bytes) * (1 - min(float64(r.trees[t].garbage)/float64(sum(layers).logical), 1)))
+	var live float64
+	for _, l := range layers {
+		var logical int64
+		if !t.timestamped() || l.life >= r.forgotten[t] {
+			logical += l.clockBytes()
+		}
+		if l.lateTick >= r.horizon {
+			logical += l.tickBytes
+		}
+		live += float64(l.Bytes) * float64(logical) / float64(l.Logical)
+	}
+	return int64(live * (1 - min(float64(r.trees[t].garbage)/float64(sum(layers).logical), 1)))
 }
 
 // needsFullCompaction reports whether a tree is wasteful, and is not one that a save is likely to merge. The range must be locked.

@@ -13,11 +13,12 @@ import (
 // waiting for the disk: a live hold is found without reading old pages, and a new id's page is asked for early.
 
 // GetSince is Get of the IDs, for a caller to whom a value with a timestamp before since is as good as none.
+// So is one that is dated by a tick.
 func (r *Range) GetSince(name []byte, since time.Duration, use func(value []byte) error) error {
 	return r.get(IDs, name, since, use)
 }
 
-// ScanSince is Scan of the IDs, but leaves out some of the pairs that have timestamps before since.
+// ScanSince is Scan of the IDs, but leaves out some of the pairs that have timestamps before since, or ticks.
 // Its cost follows the recent pairs, however many old ones lie within b.
 func (r *Range) ScanSince(b Bounds, since time.Duration, visit func(name, value []byte) bool) error {
 	runs := append(runsOf(r.unsaved(IDs, b)), r.hold(IDs)...)
@@ -62,4 +63,33 @@ func (t *tree) markArchive() {
 			layers[i].MarkArchive()
 		}
 	}
+}
+
+// NoteNewID counts a pair of that logical size which will stay for an id window. Replacing one does not count.
+func (r *Range) NoteNewID(bytes int) { r.newIDBytes += int64(bytes) }
+
+// IDUsage is the space that the ids of all a store's ranges take.
+type IDUsage struct {
+	Bytes   int64 // on disk
+	logical int64
+	added   int64 // the logical bytes of all new ids since the store was opened
+}
+
+// IDUsage does not wait.
+func (s *Store) IDUsage() IDUsage {
+	s.mu.Lock()
+	ranges := slices.Clone(s.ranges)
+	s.mu.Unlock()
+	u := IDUsage{added: s.newIDBytes.Load()}
+	for _, r := range ranges {
+		all := sum(r.trees[IDs].current())
+		u.Bytes, u.logical = u.Bytes+all.bytes, u.logical+all.logical
+	}
+	return u
+}
+
+// AddedSince estimates the disk space of the ids that are new since an earlier IDUsage.
+func (u IDUsage) AddedSince(earlier IDUsage) int64 {
+	packing := min(1, float64(u.Bytes+1)/float64(u.logical+1))
+	return int64(float64(u.added-earlier.added) * packing)
 }

@@ -155,3 +155,23 @@ func TestHoldsThatEndOnAFullDiskGiveBackTheRoomOfTheirRecordsThoughNothingIsForg
 		}
 	}
 }
+
+func TestTokensGiveTheirSpaceBackUntouchedOnceTheHorizonHasPassedThem(t *testing.T) {
+	for _, quota := range []int64{1 << 30, 0} {
+		d := newDayOfIDs(t, 0, 0)
+		for i := range 50_000 {
+			d.Range(2).Put(IDs, scatteredName(i), append(AppendTick(nil, 1000), "an answer"...))
+		}
+		d.meta.Horizon, d.meta.Forgotten = 1000, today
+		d.put(0, 0, 0)
+		d.mount(d.disk.Copy(), 0)
+		if d.SetPolicy(eager); d.NextCompaction() != nil || d.IDUsage().Bytes < 1<<20 {
+			t.Fatalf("tokens that still count are taken for garbage: %+v", d.IDUsage())
+		}
+		d.meta.Horizon++
+		must(t, d.Range(2).Save(d.meta))
+		if compactAll(t, d.Store, Policy{QuotaBytes: quota, TreeBytes: 1}); d.Range(2).HasIDs() {
+			t.Errorf("with room for %d bytes, they still take %+v", quota, d.IDUsage())
+		}
+	}
+}

@@ -52,8 +52,11 @@ func (r *Range) beginPass(tree Tree) {
 func (r *Range) gainsByPass(tree Tree) bool {
 	t := &r.trees[tree]
 	return tree == Rows || t.splits > 0 || slices.ContainsFunc(t.current(), func(l layer) bool {
+		if l.InFile() && l.hasPassedTicks(r.horizon) {
+			return true
+		}
 		gains := func(at time.Duration) bool { return at < r.forgotten[tree] && (l.InFile() || at >= t.passedAt) }
-		return gains(l.shortLife) || gains(l.halfLife)
+		return l.clockBytes() > 0 && (gains(l.shortLife) || gains(l.halfLife))
 	})
 }
 

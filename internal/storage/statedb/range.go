@@ -23,10 +23,11 @@ var ErrWouldWait = sortedrun.ErrWouldWait
 // After a split both halves have the parent's runs, with keys beyond their own spans in them.
 // Nobody may ask for those, and merges leave them out.
 type Range struct {
-	store *Store
-	id    keyspace.RangeID
-	trees [trees]tree
-	freed int64 // the owner's addition to the garbage of the rows, since the last save
+	store      *Store
+	id         keyspace.RangeID
+	trees      [trees]tree
+	freed      int64 // the owner's addition to the garbage of the rows, since the last save
+	newIDBytes int64 // likewise, see NoteNewID
 
 	logicalBytes [trees]atomic.Int64 // what LogicalBytes last found
 
@@ -171,6 +172,8 @@ func (r *Range) stage(b *batch, meta *Meta) {
 		r.push(b, t, r.unsaved(t, Bounds{}))
 		r.trees[t].memtable.reset()
 	}
+	r.store.newIDBytes.Add(r.newIDBytes)
+	r.newIDBytes = 0
 	if r.freed > 0 {
 		r.trees[Rows].garbage, r.freed = r.trees[Rows].garbage+r.freed, 0
 		r.stageFiles(b)

@@ -57,6 +57,8 @@ type Config struct {
 	Logger      *slog.Logger
 	Fatal       func(error) // told of failures in the background
 	Tune        func(*pebble.Options)
+	// ReadOlderMeta, if it is set, decodes a Meta whose first byte is of an older format.
+	ReadOlderMeta func(*wire.Reader) Meta
 }
 
 // The store's shares of the node's memory: one part in so many.
@@ -78,6 +80,8 @@ type Store struct {
 	erasures erasures
 	flushes  flushes
 	planner
+
+	newIDBytes atomic.Int64 // see Range.NoteNewID
 
 	mu      sync.Mutex
 	ranges  []*Range         // in order of id
@@ -141,7 +145,7 @@ func Peek(cfg Config) ([]Meta, map[keyspace.RangeID]keyspace.ReplicaID, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	s := &Store{db: db}
+	s := &Store{cfg: cfg, db: db}
 	metas, metasErr := s.Metas()
 	tombstones, err := s.Tombstones()
 	return metas, tombstones, errors.Join(metasErr, err, db.Close())
@@ -330,8 +334,11 @@ func (s *Store) each(prefix byte, visit func(key, value []byte) error) error {
 // Metas returns the Meta of every range, in order of id.
 func (s *Store) Metas() (metas []Meta, err error) {
 	err = s.each(metaPrefix, func(_, value []byte) error {
-		r := wire.Read(value)
-		metas = append(metas, ReadMeta(&r))
+		r, read := wire.Read(value), ReadMeta
+		if isOlder := len(value) > 0 && value[0] != 0; isOlder && s.cfg.ReadOlderMeta != nil {
+			read = s.cfg.ReadOlderMeta
+		}
+		metas = append(metas, read(&r))
 		return r.Err()
 	})
 	return metas, err

@@ -48,6 +48,10 @@ type layer struct {
 	// shortLife is the earliest of a sample of the times in a run of the IDs, halfLife its median, and life its upper quartile.
 	// The latest would not do: it may be that of a load's record, of which a run has few, and which last for weeks.
 	shortLife, halfLife, life time.Duration
+	// Those leave out the pairs that are dated by ticks. tickBytes is the logical size of these,
+	// halfTick the median of a sample of their ticks, and lateTick its upper quartile.
+	tickBytes          int64
+	halfTick, lateTick ticks.Tick
 	// Only a run in memory has a firstSave and journalBytes.
 	firstSave, lastSave uint64
 	journalBytes        int64
@@ -59,13 +63,35 @@ type layer struct {
 	first string
 }
 
+// hasTicks begins the encoding of a layer that has pairs dated by ticks. No Summary begins so, since no run is empty.
+const hasTicks = 0
+
 func (l *layer) append(b []byte) []byte {
+	if l.tickBytes > 0 {
+		b = wire.Uint(wire.Uint(wire.Int(append(b, hasTicks), l.tickBytes), l.halfTick), l.lateTick)
+	}
 	return wire.Uint(wire.Int(wire.Int(wire.Int(l.Summary.Append(b), l.shortLife), l.halfLife), l.life), l.lastSave)
 }
 
 // readLayer returns a layer that still lacks its run.
 func readLayer(r *wire.Reader) (sortedrun.Summary, layer) {
-	return sortedrun.ReadSummary(r), layer{shortLife: time.Duration(r.Int()), halfLife: time.Duration(r.Int()), life: time.Duration(r.Int()), lastSave: r.Uint()}
+	var l layer
+	if r.More() && r.Rest()[0] == hasTicks {
+		r.Byte()
+		l.tickBytes, l.halfTick, l.lateTick = r.Int(), ticks.Tick(r.Uint()), ticks.Tick(r.Uint())
+	}
+	summary := sortedrun.ReadSummary(r)
+	l.shortLife, l.halfLife, l.life = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
+	l.lastSave = r.Uint()
+	return summary, l
+}
+
+// clockBytes is the logical size of the pairs that are not dated by ticks.
+func (l *layer) clockBytes() int64 { return l.Logical - l.tickBytes }
+
+// hasPassedTicks reports whether at least half of the layer's pairs that are dated by ticks are below a horizon.
+func (l *layer) hasPassedTicks(horizon ticks.Tick) bool {
+	return l.tickBytes > 0 && l.halfTick < horizon
 }
 
 func (t *tree) current() []layer {
@@ -234,9 +260,13 @@ type output struct {
 	fileBytes int64   // at which a file ends and the next begins, or zero
 	files     []layer // those that have ended
 
-	// times is those of every so many pairs.
-	times       []time.Duration
-	added, skip int // added counts from the end of the last file
+	// These begin again with each file.
+	added     int
+	times     sample[time.Duration]
+	ticks     sample[ticks.Tick]
+	tickBytes int64
+
+	stride int // of the samples
 }
 
 const (
@@ -252,7 +282,7 @@ const (
 // newOutput begins a run of about so many pairs. The oldest run of the rows gets no filter:
 // that would be a third as large as the rows, and a look-up that comes so far is mostly for a key that is there.
 func newOutput(t Tree, oldest bool, pairs int64) *output {
-	o := &output{tree: t, keys: pairs, skip: int(pairs/timeSamples + 1)}
+	o := &output{tree: t, keys: pairs, stride: int(pairs/timeSamples + 1)}
 	if oldest && t == Rows {
 		o.keys = 0
 	}
@@ -262,22 +292,51 @@ func newOutput(t Tree, oldest bool, pairs int64) *output {
 }
 
 func (o *output) beginFile() {
-	o.writer, o.added, o.times = sortedrun.NewWriter(o.keys), 0, nil
+	o.writer, o.added, o.tickBytes = sortedrun.NewWriter(o.keys), 0, 0
+	o.times, o.ticks = sample[time.Duration]{}, sample[ticks.Tick]{}
 	o.writer.Archive = o.archive
 }
 
 func (o *output) add(key, value []byte) {
 	o.writer.Add(key, value)
-	if o.tree.timestamped() {
-		at, _ := SplitTimestamp(value)
-		if o.tree == IDs {
-			o.writer.NoteTimestamp(at)
-		}
-		if o.added%o.skip == 0 {
-			o.times = append(o.times, at)
-		}
-	}
 	o.added++
+	if !o.tree.timestamped() {
+		return
+	}
+	at, rest := SplitTimestamp(value)
+	if o.tree == IDs && at == Forever {
+		tick, _ := SplitTick(rest)
+		o.ticks.add(tick, o.stride)
+		o.tickBytes += int64(len(key) + len(value))
+		at = 0 // it is no hold, so nobody looks for it among the recent pairs
+	} else {
+		o.times.add(at, o.stride)
+	}
+	if o.tree == IDs {
+		o.writer.NoteTimestamp(at)
+	}
+}
+
+// sample is the first of some dates, and every so many after it.
+type sample[T cmp.Ordered] struct {
+	dates []T
+	seen  int
+}
+
+func (s *sample[T]) add(date T, stride int) {
+	if s.seen%stride == 0 {
+		s.dates = append(s.dates, date)
+	}
+	s.seen++
+}
+
+// quartiles returns zeros if there were no dates.
+func (s *sample[T]) quartiles() (earliest, median, upper T) {
+	if len(s.dates) == 0 {
+		return earliest, median, upper
+	}
+	slices.Sort(s.dates)
+	return s.dates[0], s.dates[len(s.dates)/2], s.dates[len(s.dates)*3/4]
 }
 
 // spillBytes is how much should gather before a spill.
@@ -326,10 +385,9 @@ func (o *output) finish() (made []layer, err error) {
 			return nil, err
 		}
 	}
-	slices.Sort(o.times)
-	if len(o.times) > 0 {
-		l.shortLife, l.halfLife, l.life = o.times[0], o.times[len(o.times)/2], o.times[len(o.times)*3/4]
-	}
+	l.shortLife, l.halfLife, l.life = o.times.quartiles()
+	_, l.halfTick, l.lateTick = o.ticks.quartiles()
+	l.tickBytes = o.tickBytes
 	made, o.files = append([]layer{l}, o.files...), nil
 	return made, nil
 }
