@@ -12,6 +12,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/statemachine/format8"
 )
 
 // The names of this package's records. Other packages may keep records under
@@ -28,7 +29,7 @@ const (
 // Settings are what a cluster is bootstrapped with.
 type Settings struct {
 	Replicas int // of each range: 1, 3 or 5
-	// IDWindow is the longest that any of the first nodes asked for.
+	// IDWindow is the cluster's first. The ticks carry the present one.
 	IDWindow time.Duration
 }
 
@@ -41,12 +42,20 @@ func (s Settings) Validate() error {
 }
 
 func (s Settings) record() command.Record {
-	return command.Record{Name: settingsName, Epoch: 1, Value: string(wire.Int(wire.Int(nil, s.Replicas), s.IDWindow))}
+	value := wire.Int(wire.Int(nil, s.Replicas), s.IDWindow)
+	if format8.IDWindow(s.IDWindow) != s.IDWindow {
+		value = append(value, 0) // lest it be taken for that format's default
+	}
+	return command.Record{Name: settingsName, Epoch: 1, Value: string(value)}
 }
 
 func parseSettings(rec command.Record) Settings {
 	r := wire.ReadString(rec.Value)
-	return Settings{Replicas: int(r.Int()), IDWindow: time.Duration(r.Int())}
+	s := Settings{Replicas: int(r.Int()), IDWindow: time.Duration(r.Int())}
+	if !r.More() {
+		s.IDWindow = format8.IDWindow(s.IDWindow)
+	}
+	return s
 }
 
 // State is what an operator wants of a node. The numbers are part of the disk and wire formats.

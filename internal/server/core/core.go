@@ -23,6 +23,7 @@ import (
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/statemachine/format8"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
@@ -78,6 +79,7 @@ func Open(cfg Config) (*Core, error) {
 	if cfg.CPUTime == nil {
 		cfg.CPUTime = func() time.Duration { return 0 }
 	}
+	cfg.Predecessor = format8.Folder
 	s, err := datadir.Open(cfg.Config)
 	if err != nil {
 		return nil, err

@@ -130,13 +130,11 @@ func (m *Machine) applyTail(tail []*pb.Entry) error {
 		if err != nil {
 			return m.unreadable(err)
 		}
-		m.advanceTime(e.Header)
+		m.meta.Range = d
+		err = m.applyTimeAndWrites(&e, nil)
+		m.meta.Range = whole
 		switch cmd := &e.AdminCommand; {
-		case e.Kind == entry.Writes:
-			m.meta.Range = d
-			err = m.writeAll(&e.Requests, nil)
-			m.meta.Range = whole
-		case outdated(cmd, d):
+		case e.Kind == entry.Writes, outdated(cmd, d):
 		case splits(cmd, d):
 			d, _ = d.Split(cmd.Key, cmd.Child)
 		case cmd.Kind == entry.Change:

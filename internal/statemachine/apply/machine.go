@@ -129,11 +129,19 @@ func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
 	if err != nil {
 		return Effect{}, m.unreadable(err)
 	}
-	m.advanceTime(e.Header)
-	if e.Kind != entry.Writes {
-		return m.applyAdmin(&e.AdminCommand)
+	if err := m.applyTimeAndWrites(&e, calls); err != nil || e.Kind == entry.Writes {
+		return Effect{}, err
 	}
-	return Effect{}, m.writeAll(&e.Requests, calls)
+	return m.applyAdmin(&e.AdminCommand)
+}
+
+// applyTimeAndWrites applies all of an entry but its admin command, if it has one.
+func (m *Machine) applyTimeAndWrites(e *entry.Entry, calls []*command.Call) error {
+	if e.Format8 != nil {
+		return m.replayFormat8(e)
+	}
+	m.advanceTime(e.Header)
+	return m.writeAll(&e.Requests, calls)
 }
 
 func (m *Machine) unreadable(err error) error {
@@ -146,15 +154,21 @@ func (m *Machine) advanceTime(h entry.Header) {
 	if invariants.Enabled && h.Elapsed < 0 {
 		panic(fmt.Sprintf("r%d: entry %d turns the clock back by %v", m.meta.Range.ID, m.meta.Applied.Index, -h.Elapsed))
 	}
-	m.diskFull, m.clockAt, m.meta.Format8 = h.Full, m.env.Runtime.Now(), ""
-	m.meta.Clock, m.runsFrom = m.meta.Clock+h.Elapsed, m.clockAt
+	m.diskFull, m.meta.Clock, m.meta.Format8 = h.Full, m.meta.Clock+h.Elapsed, ""
 	m.meta.Expiries.Pass(m.meta.Clock)
-	m.shared.clock.Store(int64(m.meta.Clock))
+	m.showClock()
 	m.followHint(h.Now)
 	if h.Mark.Tick != 0 {
 		m.dedup.AddMark(h.Mark)
 	}
 	m.dedup.Advance(h.Ticks)
+}
+
+// showClock tells readers that the range's clock has just been advanced.
+func (m *Machine) showClock() {
+	m.clockAt = m.env.Runtime.Now()
+	m.runsFrom = m.clockAt
+	m.shared.clock.Store(int64(m.meta.Clock))
 }
 
 // Backdate says from what local time the next entry's Elapsed counts.

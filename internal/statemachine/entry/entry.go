@@ -15,6 +15,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/statemachine/format8"
 )
 
 // Header is how time gets into the log, where every replica reads it alike.
@@ -76,6 +77,16 @@ type Entry struct {
 	Header
 	AdminCommand
 	Requests wire.Reader // for Writes: encoded requests, to the end
+	// Format8 takes the place of the Header in an entry of that disk format. Otherwise it is nil.
+	Format8 *format8.Stamp
+}
+
+// kindOf returns the Kind of an entry that begins with a byte.
+func kindOf(first byte) Kind {
+	if first > 0 && first <= format8.Kinds {
+		return Kind(first) + format8.Kinds
+	}
+	return Kind(first)
 }
 
 func header(b []byte, kind Kind, h Header) []byte {
@@ -132,7 +143,7 @@ func (c *AdminCommand) Append(b []byte, h Header) []byte {
 
 // MayChangeDescriptor reports, without decoding, whether e is a split or a change of members.
 func MayChangeDescriptor(e *pb.Entry) bool {
-	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && Kind(e.Data[0]) == Split
+	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && kindOf(e.Data[0]) == Split
 }
 
 // TellsOnlyTime reports whether e has no request or admin command in it. It may have a tick or a mark.
@@ -170,7 +181,13 @@ func Decode(e *pb.Entry) (Entry, error) {
 		data = wrapper.Context
 	}
 	r := wire.Read(data)
-	out := Entry{AdminCommand: AdminCommand{Kind: Kind(r.Byte())}, Header: readHeader(&r)}
+	first := r.Byte()
+	out := Entry{AdminCommand: AdminCommand{Kind: kindOf(first)}}
+	if first > format8.Kinds {
+		out.Header = readHeader(&r)
+	} else {
+		out.Format8 = new(format8.ReadStamp(&r))
+	}
 	switch out.Kind {
 	case Writes:
 		out.Requests = r

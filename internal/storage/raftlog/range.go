@@ -116,7 +116,7 @@ func (r *Range) Append(entries []*pb.Entry, w Waiter) {
 		r.cut(entries[0].GetIndex())
 		r.cache(entries)
 	}
-	r.write(extend, entries, w)
+	r.write(Extend, entries, w)
 }
 
 // Barrier calls w once everything appended so far is durable.
@@ -129,7 +129,7 @@ func (r *Range) Trim(index uint64) {
 		panic(fmt.Sprintf("r%d: trim to %d of log (%d, %d], commit %d", r.id, index, r.base.Index, r.Last().Index, r.Commit))
 	}
 	r.forget(EntryID{Index: index, Term: term})
-	r.write(extend, nil, nil)
+	r.write(Extend, nil, nil)
 }
 
 // Reset discards every entry, term and bound together, and goes on from base,
@@ -140,14 +140,14 @@ func (r *Range) Reset(base EntryID) {
 	if r.Term < base.Term {
 		r.Term, r.Vote = base.Term, 0
 	}
-	r.write(replace, nil, nil)
+	r.write(Replace, nil, nil)
 }
 
 // Drop ends the range's log.
 func (r *Range) Drop() {
 	r.cut(r.base.Index + 1)
 	r.Commit = r.base.Index
-	r.write(drop, nil, nil)
+	r.write(Drop, nil, nil)
 }
 
 // Pin is the oldest segment that the range needs. Any goroutine may ask.
@@ -165,7 +165,7 @@ func (r *Range) Carry(whole []*pb.Entry) {
 	}
 	r.cut(r.base.Index + 1)
 	r.cache(whole)
-	r.write(replace, whole, nil)
+	r.write(Replace, whole, nil)
 	r.Evict(r.Commit)
 }
 

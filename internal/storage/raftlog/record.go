@@ -12,7 +12,7 @@ import (
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
-// A record is one range's whole State and base, then any entries:
+// RecordKind is the first byte of a record. A record is one range's whole State and base, then any entries:
 //
 //	kind range replica term vote commit recovery stampedAt base.index base.term
 //	count [first.index {term isChange data}...]
@@ -22,16 +22,40 @@ import (
 // the entries that it arrived with.
 //
 // Disk format 8 used the kinds up to 4.
-type recordKind uint8
+type RecordKind uint8
 
+// The kinds of record.
 const (
-	extend  recordKind = iota + 5 // its entries replace any suffix that they overlap
-	replace                       // earlier records of the range no longer count
-	drop                          // the range is gone
+	Extend  RecordKind = iota + 5 // its entries replace any suffix that they overlap
+	Replace                       // earlier records of the range no longer count
+	Drop                          // the range is gone
 )
 
+// Header is all of a record but its entries. Without a Kind, it stands for an older format's record that is passed over.
+type Header struct {
+	Kind  RecordKind
+	Range keyspace.RangeID
+	State
+	Base EntryID
+}
+
+func (l *Log) readHeader(in *wire.Reader) Header {
+	h := Header{Kind: RecordKind(in.Byte())}
+	if h.Kind < Extend && l.cfg.ReadOlderHeader != nil {
+		return l.cfg.ReadOlderHeader(byte(h.Kind), in)
+	}
+	if h.Kind < Extend || h.Kind > Drop {
+		in.Fail()
+	}
+	h.Range, h.Replica = keyspace.RangeID(in.Uint()), keyspace.ReplicaID(in.Uint())
+	h.Term, h.Vote, h.Commit = in.Uint(), in.Uint(), in.Uint()
+	h.Recovery, h.StampedAt = Recovery(in.Byte()), time.Duration(in.Int())*time.Millisecond
+	h.Base = EntryID{Index: in.Uint(), Term: in.Uint()}
+	return h
+}
+
 // write appends a record, and notes where its entries lie.
-func (r *Range) write(kind recordKind, entries []*pb.Entry, w Waiter) {
+func (r *Range) write(kind RecordKind, entries []*pb.Entry, w Waiter) {
 	b := r.log.lock()
 	out := wire.Uint(wire.Uint(append(b.data, byte(kind)), r.id), r.Replica)
 	out = wire.Uint(wire.Uint(wire.Uint(out, r.Term), r.Vote), r.Commit)
@@ -73,10 +97,9 @@ func (r *Range) push(term uint64, change bool, data []byte, end position) {
 // The segments that held the range's earlier entries may be gone. Then the
 // entries found start beyond the base for a while, until a later record's base
 // catches up with them.
-func (r *Range) replay(in *wire.Reader, end position) {
-	r.Replica, r.Term, r.Vote, r.Commit = keyspace.ReplicaID(in.Uint()), in.Uint(), in.Uint(), in.Uint()
-	r.Recovery, r.StampedAt = Recovery(in.Byte()), time.Duration(in.Int())*time.Millisecond
-	base := EntryID{Index: in.Uint(), Term: in.Uint()}
+func (r *Range) replay(h Header, in *wire.Reader, end position) {
+	r.State = h.State
+	base := h.Base
 	r.newest = end.segment()
 	if base.Index > r.base.Index {
 		r.forget(base)

@@ -181,19 +181,18 @@ func batchAt(data, salt []byte) []byte {
 func (rec *recovery) replayBatch(start position, b []byte) error {
 	in := wire.Read(b[headerBytes:])
 	for in.More() {
-		kind := recordKind(in.Byte())
-		id := keyspace.RangeID(in.Uint())
-		if kind < extend || kind > drop {
-			return wire.ErrMalformed
+		h := rec.log.readHeader(&in)
+		if in.Err() != nil || h.Kind == 0 {
+			continue
 		}
-		r := rec.ranges[id]
-		if r == nil || kind == replace {
-			r = &Range{log: rec.log, id: id}
-			rec.ranges[id] = r
+		r := rec.ranges[h.Range]
+		if r == nil || h.Kind == Replace {
+			r = &Range{log: rec.log, id: h.Range}
+			rec.ranges[h.Range] = r
 		}
-		r.replay(&in, start+position(len(b)))
-		if kind == drop {
-			delete(rec.ranges, id)
+		r.replay(h, &in, start+position(len(b)))
+		if h.Kind == Drop {
+			delete(rec.ranges, h.Range)
 		}
 	}
 	return in.Err()
