@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/adminclient"
@@ -53,7 +54,7 @@ var clusterAddrs = sync.OnceValue(func() []string {
 	operator := adminclient.New(addrs)
 	defer operator.Close()
 	must(0, operator.AwaitListening(starting))
-	must(operator.Init(starting, 1))
+	must(operator.Init(starting, directory.Settings{Replicas: 1}))
 	must(0, operator.AwaitAvailable(starting, 1))
 	return addrs
 })

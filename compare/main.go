@@ -38,7 +38,7 @@ type settings struct {
 
 	TimeScale float64       `json:"time_scale" help:"For larchmont, shorten ttl and thinking so many times." default:"20"`
 	Fill      bench.Fill    `json:"fill" help:"For larchmont, what to make before each trial: ${enum}." enum:"none,holds,all" default:"holds"`
-	IDWindow  time.Duration `json:"id_window_ns" help:"How long every system remembers an id. By default 10m divided by the time scale, or 30s." name:"id-window"`
+	IDWindow  time.Duration `json:"id_window_ns" help:"How long every system remembers an id. By default 30s; for the shop 24h, or 10m divided by any time scale." name:"id-window"`
 	Warmup    time.Duration `json:"warmup_ns" help:"Untimed traffic before each trial." default:"1s"`
 	Probe     time.Duration `json:"probe_ns" help:"Length of the trials that search for a rate, and that fill in the curve." default:"3s"`
 	Duration  time.Duration `json:"duration_ns" help:"Length of the trial that confirms a rate." default:"15s"`

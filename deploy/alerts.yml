@@ -69,6 +69,14 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} has less than a fifth of its disk left."}
 
+      - alert: LarchIDsOutgrowDisk
+        expr: larch_ids_outgrow_disk == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "At the present rate, the ids on {{ $labels.instance }} will outgrow its disk."
+          description: "Grow the disk, add nodes, or shorten the id window. larch status says how soon, and to what."
+
       - alert: LarchDiskSlow
         expr: |
           histogram_quantile(0.99, sum by (job, instance, le) (rate(larch_stage_seconds_bucket{stage="sync"}[5m]))) > 0.1

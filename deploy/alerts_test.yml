@@ -187,3 +187,17 @@ tests:
         exp_alerts:
           - exp_labels: {job: larch, severity: page, instance: a, kind: apply-behind}
             exp_annotations: {summary: "a refuses or slows commands (apply-behind); larch status says what to do."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'larch_ids_outgrow_disk{job="larch",instance="a"}', values: 0+0x4 1+0x60}
+      - {series: 'larch_ids_outgrow_disk{job="larch",instance="b"}', values: 0+0x65}
+    alert_rule_test:
+      - {alertname: LarchIDsOutgrowDisk, eval_time: 4m}
+      - alertname: LarchIDsOutgrowDisk
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {job: larch, severity: ticket, instance: a}
+            exp_annotations:
+              summary: "At the present rate, the ids on a will outgrow its disk."
+              description: "Grow the disk, add nodes, or shorten the id window. larch status says how soon, and to what."

@@ -28,7 +28,7 @@ type benchClusterFlags struct {
 	Memory   byteSize      `group:"Cluster" help:"Memory for each of them. By default they share out the machine, up to 4GiB each." placeholder:"SIZE"`
 	Dir      string        `group:"Cluster" help:"Keep or resume the --local cluster in this folder, not a temporary one." type:"path"`
 	NodeFlag []string      `group:"Cluster" help:"A further flag of 'larch start' for its nodes. May be repeated." sep:"none" placeholder:"FLAG"`
-	IDWindow time.Duration `group:"Cluster" help:"The cluster's id window. It is set for a --local one. By default 10m, divided by the time scale." name:"id-window"`
+	IDWindow time.Duration `group:"Cluster" help:"The cluster's id window. It is set for a --local one. By default 24h, or 10m divided by any time scale." name:"id-window"`
 }
 
 // benchCluster is a cluster that is being measured.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
@@ -16,12 +18,20 @@ func init() {
 type initCmd struct {
 	clusterFlags
 	Replicas int           `help:"Replicas of each range: 1, 3 or 5." default:"3"`
+	IDWindow string        `help:"How long an id is remembered, at least, after it settles. By default 24h, or the longest that a node was started with." name:"id-window" placeholder:"DURATION"`
 	Timeout  time.Duration `help:"How long to wait for the nodes to listen, and for the cluster to serve." default:"30s"`
 }
 
 func (c *initCmd) Run(ctx context.Context) error {
 	if c.ClusterID.id != 0 {
 		return errors.New("a new cluster gets an id of its own: leave out --cluster-id, and unset LARCH_CLUSTER_ID")
+	}
+	settings := directory.Settings{Replicas: c.Replicas}
+	if c.IDWindow != "" {
+		var err error
+		if settings.IDWindow, err = ticks.ParseWindow(c.IDWindow); err != nil {
+			return err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
@@ -31,7 +41,7 @@ func (c *initCmd) Run(ctx context.Context) error {
 	if err := cluster.AwaitListening(ctx); err != nil {
 		return err
 	}
-	plan, err := cluster.Init(ctx, c.Replicas)
+	plan, err := cluster.Init(ctx, settings)
 	if errors.Is(err, adminclient.ErrInitialized) {
 		return fmt.Errorf("%w, so nothing changed; to add a node, start it with --join", err)
 	} else if err != nil {

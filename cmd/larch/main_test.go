@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/larchkv/larch/internal/base/ticks"
 )
 
 func TestEveryFlagHasHelpAndAVariable(t *testing.T) {
@@ -96,7 +98,7 @@ func TestAnIDWindowThatWouldOverflowIsRefused(t *testing.T) {
 	if err := flags.validate(); err == nil || !strings.Contains(err.Error(), "--id-window") {
 		t.Errorf("the longest duration: %v", err)
 	}
-	flags.IDWindow = maxIDWindow
+	flags.IDWindow = ticks.MaxWindow
 	if err := flags.validate(); err != nil {
 		t.Error(err)
 	}

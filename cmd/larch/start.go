@@ -14,17 +14,12 @@ import (
 
 	"google.golang.org/grpc/grpclog"
 
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/server/node"
 )
 
 func init() { register(running, "start", "Run one node.", &startCmd{}) }
-
-// minIDWindow leaves a command time to be retried through an election.
-const minIDWindow = time.Second
-
-// maxIDWindow keeps sums of windows within 64 bits, though cluster time leaps by one whenever it is in doubt.
-const maxIDWindow = 30 * 24 * time.Hour
 
 type startCmd struct {
 	Data      string    `help:"Folder for the node's data; created if need be." required:"" placeholder:"DIR"`
@@ -69,7 +64,7 @@ func (c *startCmd) logLater(found warnings) { c.warnings = found }
 
 // policyFlags should be the same on every node of a cluster.
 type policyFlags struct {
-	IDWindow     time.Duration `help:"How long an id is remembered after it settles. It is fixed when the cluster is initialized." default:"10m" name:"id-window"`
+	IDWindow     time.Duration `help:"The id window of a cluster that is initialized without one. larch config changes it later." default:"24h" name:"id-window"`
 	SplitSize    byteSize      `help:"A range larger than this is split." default:"128MiB"`
 	ReplaceAfter time.Duration `help:"A node absent for this long has its replicas rebuilt elsewhere." default:"10m"`
 }
@@ -84,10 +79,10 @@ func (p policyFlags) args() []string {
 
 func (p policyFlags) validate() error {
 	switch {
-	case p.IDWindow < minIDWindow:
-		return fmt.Errorf("--id-window must be at least %v", minIDWindow)
-	case p.IDWindow > maxIDWindow:
-		return fmt.Errorf("--id-window must be at most %v", maxIDWindow)
+	case p.IDWindow < ticks.MinWindow:
+		return fmt.Errorf("--id-window must be at least %v", ticks.MinWindow)
+	case p.IDWindow > ticks.MaxWindow:
+		return fmt.Errorf("--id-window must be at most %v", ticks.MaxWindow)
 	case p.SplitSize <= 0 || p.ReplaceAfter <= 0:
 		return fmt.Errorf("--split-size and --replace-after must be more than zero")
 	}

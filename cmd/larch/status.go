@@ -59,6 +59,9 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		for _, problem := range s.Problems {
 			fmt.Fprintf(stdout, "PROBLEM: %s\n", problem)
 		}
+		for _, warning := range s.Warnings {
+			fmt.Fprintf(stdout, "WARNING: %s\n", warning)
+		}
 		worstFirst := slices.Concat(
 			slices.DeleteFunc(slices.Clone(s.Troubled), func(t adminclient.Trouble) bool { return !t.Unavailable }),
 			slices.DeleteFunc(s.Troubled, func(t adminclient.Trouble) bool { return t.Unavailable }))

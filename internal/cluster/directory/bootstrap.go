@@ -120,7 +120,7 @@ func Draft(profiles []Profile, settings Settings, random uint64) (plan Bootstrap
 		plan = BootstrapPlan{Cluster: random | 1, Settings: settings}
 		for i, p := range profiles {
 			plan.Nodes = append(plan.Nodes, Node{ID: keyspace.NodeID(i + 1), Addr: p.Addr, Zone: p.Zone, Store: p.Store})
-			plan.Settings.IDWindow = max(plan.Settings.IDWindow, p.IDWindow)
+			plan.Settings.IDWindow = cmp.Or(settings.IDWindow, max(plan.Settings.IDWindow, p.IDWindow))
 		}
 		return plan, false, settings.Validate()
 	}

@@ -6,6 +6,7 @@
 package ticker
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -28,7 +29,9 @@ const (
 var (
 	// ErrUnavailable means that the directory did not answer. A change may yet happen, until the next tick.
 	ErrUnavailable = errors.New("the directory does not answer just now")
-	errConflict    = errors.New("the count of ticks has changed meanwhile")
+	// ErrWindowChanged refuses a change of the id window that another has overtaken.
+	ErrWindowChanged = errors.New("the id window has just been changed by somebody else; see larch config get")
+	errConflict      = errors.New("the count of ticks has changed meanwhile")
 )
 
 // Config is what a Ticker needs.
@@ -86,26 +89,35 @@ func (t *Ticker) advance(from ticks.Reading) {
 }
 
 // SetWindow changes the cluster's id window; see ticks.Reading.WithWindow. It is safe to repeat.
-func (t *Ticker) SetWindow(window time.Duration, done func(error)) {
+func (t *Ticker) SetWindow(window time.Duration, done func(error)) { t.SetWindowIf(0, window, done) }
+
+// SetWindowIf is SetWindow for a caller who has seen a reading with that Since, unless it is zero.
+// If the cluster has had another window since then, it changes nothing, and ends with ErrWindowChanged.
+func (t *Ticker) SetWindowIf(since ticks.Tick, window time.Duration, done func(error)) {
 	if err := ticks.ValidateWindow(window); err != nil {
 		done(err)
 		return
 	}
-	t.setWindow(window, maxConflicts, done)
+	t.setWindow(since, window, maxConflicts, done)
 }
 
-func (t *Ticker) setWindow(window time.Duration, tries int, done func(error)) {
+func (t *Ticker) setWindow(since ticks.Tick, window time.Duration, tries int, done func(error)) {
+	var refusal error
 	t.update(func(latest ticks.Reading) ticks.Reading {
-		if latest.Window == window {
-			return latest
+		switch {
+		case latest.Window == window:
+		case since != 0 && latest.Since != since:
+			refusal = ErrWindowChanged
+		default:
+			return latest.WithWindow(window)
 		}
-		return latest.WithWindow(window)
+		return latest
 	}, func(err error) {
 		if errors.Is(err, errConflict) && tries > 1 {
-			t.setWindow(window, tries-1, done)
+			t.setWindow(since, window, tries-1, done)
 			return
 		}
-		done(err)
+		done(cmp.Or(err, refusal))
 	})
 }
 

@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/ticks"
 )
 
 // Target is the store under test. Each call holds one stock command.
@@ -169,8 +170,11 @@ func New(target Target, cfg Config) (*Bench, error) {
 	return b, nil
 }
 
-// ScaledIDWindow is the id window that goes with a time scale.
+// ScaledIDWindow is the id window that goes with a time scale. An unscaled run has the default.
 func ScaledIDWindow(scale float64) time.Duration {
+	if scale == 1 {
+		return ticks.DefaultWindow
+	}
 	return time.Duration(float64(LarchmontIDWindow) / scale).Round(time.Millisecond)
 }
 

@@ -23,7 +23,7 @@ const (
 // LarchmontClients is the fewest Go clients that the shop has.
 const LarchmontClients = 48
 
-// LarchmontIDWindow is the id window of an unscaled run.
+// LarchmontIDWindow is what a time scale divides to give the id window, and how many of the shop's ids FillAll makes.
 const LarchmontIDWindow = 10 * time.Minute
 
 // steadyState is what an unscaled run at some rate comes to.
@@ -92,7 +92,7 @@ func (s *larchmontShoppers) releaseStanding(ctx context.Context, n int) error {
 			}
 		}
 	})
-	if err != nil || n <= 0 {
+	if neverForgotten := s.cfg.IDWindow > LarchmontIDWindow; err != nil || n <= 0 || neverForgotten {
 		return err
 	}
 	forgotten := clock() + s.scaled(LarchmontIDWindow)

@@ -26,6 +26,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/node"
@@ -206,7 +207,8 @@ func (c *Cluster) Init(ctx context.Context) error {
 	live := 1 // a node that was removed may be ready before it hears of that, and is never live
 	if !resumed {
 		live = len(c.Nodes())
-		if _, err := client.Init(ctx, c.cfg.Replicas); err != nil && !errors.Is(err, adminclient.ErrInitialized) {
+		_, err := client.Init(ctx, directory.Settings{Replicas: c.cfg.Replicas})
+		if err != nil && !errors.Is(err, adminclient.ErrInitialized) {
 			return err
 		}
 	}

@@ -1,6 +1,6 @@
 package main
 
-// These are the mutants of storing a day of ids.
+// These are the mutants of storing a day of ids, and of opening disk format 8.
 var _ = register([]bug{
 	{name: "settled-ids-split-ranges", edits: []edit{
 		{"cluster/rebalancer/ledrange.go", "max(status.SplitBytes, 0)", "max(status.Bytes, 0)"},
@@ -14,5 +14,14 @@ var _ = register([]bug{
 	}},
 	{name: "filters-crowd-out-indexes", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/load.go", "r.trees[IDs].markArchive()", "_ = r"},
+	}},
+	{name: "old-entry-gets-new-answers", unit: "statemachine/format8", edits: []edit{
+		{"statemachine/format8/stock.go", "result := oldRules(c, row,", "result := rules.WriteStock(c, row,"},
+	}},
+	{name: "old-split-keeps-parents-indexes", unit: "statemachine/format8", edits: []edit{
+		{"statemachine/format8/state.go", "if inherited {", "if inherited && false {"},
+	}},
+	{name: "converted-label-keeps-old-format", unit: "statemachine/format8", edits: []edit{
+		before("storage/datadir/label.go", "\tdata, err := json.Marshal(l)", "l.Format = 8"),
 	}},
 })

@@ -22,11 +22,13 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/ticker"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/core"
+	"github.com/larchkv/larch/internal/server/forecast"
 	"github.com/larchkv/larch/internal/server/problem"
 )
 
@@ -39,6 +41,7 @@ type Node struct {
 	Ready      func() bool
 	MayFound   func(ctx context.Context, cluster uint64) error // says why the node must not help to found that cluster
 	Problems   *problem.Watch
+	IDs        *forecast.Forecaster
 	Traffic    func(*host.Host) *adminpb.TrafficReport
 
 	Tokens func(*directory.Cache) (version uint64, heard map[uint32]uint64, err error) // see adminpb.TokenList
@@ -87,7 +90,8 @@ func toStatus(err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, directory.ErrOtherCluster), errors.Is(err, directory.ErrRemoved), errors.Is(err, directory.ErrNoNode), errors.Is(err, directory.ErrOutrun),
-		errors.Is(err, errTooFewNodes), errors.Is(err, errTokenExists), errors.Is(err, errNoSuchToken), errors.Is(err, auth.ErrBadToken):
+		errors.Is(err, errTooFewNodes), errors.Is(err, errTokenExists), errors.Is(err, errNoSuchToken), errors.Is(err, auth.ErrBadToken),
+		errors.Is(err, ticker.ErrWindowChanged):
 		return refusal(err)
 	default:
 		return status.Error(codes.Unavailable, err.Error())
@@ -191,6 +195,10 @@ func (s service) Summarize(ctx context.Context, _ *adminpb.Empty) (*adminpb.Summ
 		Version: m.Directory.Version(),
 	}
 	reply.CpuSeconds, reply.MemoryBytes = usage()
+	ids := s.IDs.Latest()
+	if reply.IdBytes = ids.StoredBytes; ids.Outgrows {
+		reply.IdsOutgrowDisk = &adminpb.IDForecast{FullInNs: int64(ids.FullIn), AdvisedWindowNs: int64(ids.AdvisedWindow)}
+	}
 	for node, n := range m.Liveness.All() {
 		if n.Live && n.Boot != 0 {
 			reply.InTouch = append(reply.InTouch, uint32(node))

@@ -67,12 +67,13 @@ func (c *Client) AwaitListening(ctx context.Context) error {
 }
 
 // Init bootstraps a cluster on the client's nodes, or finishes a bootstrap that was interrupted.
-func (c *Client) Init(ctx context.Context, replicas int) (directory.BootstrapPlan, error) {
+// Without an id window in the settings, the cluster gets the longest that any of the nodes was started with.
+func (c *Client) Init(ctx context.Context, settings directory.Settings) (directory.BootstrapPlan, error) {
 	var nodes []directory.Bootstrapper
 	for _, addr := range c.seeds {
 		nodes = append(nodes, remoteNode{ctx, c, addr})
 	}
-	return directory.Init(nodes, directory.Settings{Replicas: replicas}, rand.Uint64())
+	return directory.Init(nodes, settings, rand.Uint64())
 }
 
 // remoteNode is a directory.Bootstrapper at the other end of a connection.

@@ -27,6 +27,8 @@ type Status struct {
 	Troubled        []Trouble     `json:"troubled"`         // the directory range too
 	// Problems has a sentence for each reason why commands are now being refused or slowed.
 	Problems []string `json:"problems"`
+	// Warnings has a sentence for each thing that does no harm yet, and will if nobody acts.
+	Warnings []string `json:"warnings"`
 }
 
 // NodeStatus is a node in a Status. Of one that is not live, only the directory's entry is known.
@@ -44,6 +46,7 @@ type NodeStatus struct {
 	Leaders       int     `json:"leaders"`
 	LogBytes      int64   `json:"log_bytes"`
 	StateBytes    int64   `json:"state_bytes"`
+	IDBytes       int64   `json:"id_bytes"` // of StateBytes
 	DiskFreeBytes int64   `json:"disk_free_bytes"`
 	CPUSeconds    float64 `json:"cpu_seconds"`  // since the process started
 	MemoryBytes   int64   `json:"memory_bytes"` // resident
@@ -135,6 +138,7 @@ func (r *roster) lookAgain(ctx context.Context, views []*view, times int) []*vie
 
 func (r *roster) status(leaders map[uint64]uint32, views []*view) *Status {
 	s := &Status{Cluster: fmt.Sprintf("%x", r.cluster), IDWindow: r.window, Troubled: []Trouble{}, Problems: r.problems(views)}
+	s.Warnings = r.warnings()
 	for _, id := range slices.Sorted(maps.Keys(r.nodes)) {
 		s.Nodes = append(s.Nodes, r.nodeStatus(id))
 	}
@@ -171,7 +175,7 @@ func (r *roster) nodeStatus(id uint32) NodeStatus {
 	n.Live, n.Resp, n.HTTP, n.Replicas = true, summary.Resp, summary.Http, int(summary.Replicas)
 	n.Leaders = len(summary.Led) - count(slices.Contains(summary.Led, uint64(keyspace.DirectoryRange)))
 	n.LogBytes, n.StateBytes, n.DiskFreeBytes = summary.LogBytes, summary.StateBytes, summary.DiskFreeBytes
-	n.CPUSeconds, n.MemoryBytes = summary.CpuSeconds, summary.MemoryBytes
+	n.CPUSeconds, n.MemoryBytes, n.IDBytes = summary.CpuSeconds, summary.MemoryBytes, summary.IdBytes
 	switch {
 	case summary.Stalled:
 		n.Note = "its disk has stalled"

@@ -31,6 +31,7 @@ func (g gauges) Collect(series chan<- prometheus.Metric) {
 	out.gauge("budget_waiting", "Large requests and replies that wait for memory.", int64(b.Waiting()))
 	g.problems(out)
 	g.host(out)
+	g.ids(out)
 	g.replicas(out)
 	g.carts(out)
 	g.refusedWrites(out)

@@ -31,6 +31,7 @@ import (
 	"github.com/larchkv/larch/internal/server/clientapi"
 	"github.com/larchkv/larch/internal/server/console"
 	"github.com/larchkv/larch/internal/server/core"
+	"github.com/larchkv/larch/internal/server/forecast"
 	"github.com/larchkv/larch/internal/server/problem"
 	"github.com/larchkv/larch/internal/server/reactor"
 	"github.com/larchkv/larch/internal/server/resp"
@@ -54,6 +55,7 @@ type node struct {
 	limits   limits
 	budget   *budget.Budget
 	problems problem.Watch
+	ids      forecast.Forecaster
 	security
 	failpoints failpoints
 	standBy    error // see core.Config
@@ -214,6 +216,7 @@ func (n *node) becomeMember(m *core.Member) {
 	n.reactor.Open(m.Workers, &m.Rounds.Ticker)
 	n.redis.Open(resp.Node{Router: m.Router})
 	n.watchProblems(m)
+	n.forecastIDs(m)
 	n.metrics.registry.MustRegister(gauges{n, m})
 	n.api.Store(&clientapi.Node{
 		Cluster: m.Cluster, ID: m.Node, Host: m.Links, Runtime: n.runtime, Rounds: m.Rounds,
@@ -229,7 +232,8 @@ func (n *node) serve() {
 	clientapi.Register(n.grpc, clientapi.Config{Node: n.api.Load, Authorize: authorize})
 	n.registerHealth()
 	admin.Register(n.grpc, admin.Node{
-		Core: n.core, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http), Problems: &n.problems,
+		Core: n.core, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http),
+		Problems: &n.problems, IDs: &n.ids,
 		Began: n.tenure.began, MovedFrom: n.tenure.movedFrom, MayFound: n.mayFound,
 		Ready: func() bool { return n.unready() == nil }, Traffic: console.NewMeter(n.runtime, n.metrics.latencies).Report,
 		Tokens: n.tokens.report,

@@ -73,7 +73,7 @@ func (x RecoverRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RecoverRequest_Step.Descriptor instead.
 func (RecoverRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29, 0}
+	return file_admin_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // LoanRequest is package loan's Request.
@@ -954,26 +954,28 @@ func (x *Member) GetLearner() bool {
 }
 
 type Summary struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Resp          string                 `protobuf:"bytes,1,opt,name=resp,proto3" json:"resp,omitempty"`
-	Http          string                 `protobuf:"bytes,2,opt,name=http,proto3" json:"http,omitempty"`
-	Replicas      uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"` // of user ranges
-	Led           []uint64               `protobuf:"varint,4,rep,packed,name=led,proto3" json:"led,omitempty"`
-	Troubled      []*Range               `protobuf:"bytes,5,rep,name=troubled,proto3" json:"troubled,omitempty"` // as far as this node can tell
-	Stalled       bool                   `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
-	Leaving       bool                   `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
-	Full          bool                   `protobuf:"varint,8,opt,name=full,proto3" json:"full,omitempty"`
-	LogBytes      int64                  `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	StateBytes    int64                  `protobuf:"varint,10,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
-	DiskFreeBytes int64                  `protobuf:"varint,11,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
-	CpuSeconds    float64                `protobuf:"fixed64,12,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`   // since the process started
-	MemoryBytes   int64                  `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"` // resident
-	Problems      []*Problem             `protobuf:"bytes,14,rep,name=problems,proto3" json:"problems,omitempty"`
-	InTouch       []uint32               `protobuf:"varint,15,rep,packed,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"` // the nodes whose heartbeats it hears
-	Version       uint64                 `protobuf:"varint,16,opt,name=version,proto3" json:"version,omitempty"`                       // as in DirectoryReply
-	DeadLink      bool                   `protobuf:"varint,20,opt,name=dead_link,json=deadLink,proto3" json:"dead_link,omitempty"`     // some neighbour answers it only through another
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Resp           string                 `protobuf:"bytes,1,opt,name=resp,proto3" json:"resp,omitempty"`
+	Http           string                 `protobuf:"bytes,2,opt,name=http,proto3" json:"http,omitempty"`
+	Replicas       uint32                 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"` // of user ranges
+	Led            []uint64               `protobuf:"varint,4,rep,packed,name=led,proto3" json:"led,omitempty"`
+	Troubled       []*Range               `protobuf:"bytes,5,rep,name=troubled,proto3" json:"troubled,omitempty"` // as far as this node can tell
+	Stalled        bool                   `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Leaving        bool                   `protobuf:"varint,7,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	Full           bool                   `protobuf:"varint,8,opt,name=full,proto3" json:"full,omitempty"`
+	LogBytes       int64                  `protobuf:"varint,9,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	StateBytes     int64                  `protobuf:"varint,10,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	DiskFreeBytes  int64                  `protobuf:"varint,11,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	CpuSeconds     float64                `protobuf:"fixed64,12,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`   // since the process started
+	MemoryBytes    int64                  `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"` // resident
+	Problems       []*Problem             `protobuf:"bytes,14,rep,name=problems,proto3" json:"problems,omitempty"`
+	InTouch        []uint32               `protobuf:"varint,15,rep,packed,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`                // the nodes whose heartbeats it hears
+	Version        uint64                 `protobuf:"varint,16,opt,name=version,proto3" json:"version,omitempty"`                                      // as in DirectoryReply
+	DeadLink       bool                   `protobuf:"varint,20,opt,name=dead_link,json=deadLink,proto3" json:"dead_link,omitempty"`                    // some neighbour answers it only through another
+	IdBytes        int64                  `protobuf:"varint,30,opt,name=id_bytes,json=idBytes,proto3" json:"id_bytes,omitempty"`                       // of state_bytes
+	IdsOutgrowDisk *IDForecast            `protobuf:"bytes,31,opt,name=ids_outgrow_disk,json=idsOutgrowDisk,proto3" json:"ids_outgrow_disk,omitempty"` // absent unless they will
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -1125,6 +1127,73 @@ func (x *Summary) GetDeadLink() bool {
 	return false
 }
 
+func (x *Summary) GetIdBytes() int64 {
+	if x != nil {
+		return x.IdBytes
+	}
+	return 0
+}
+
+func (x *Summary) GetIdsOutgrowDisk() *IDForecast {
+	if x != nil {
+		return x.IdsOutgrowDisk
+	}
+	return nil
+}
+
+// IDForecast is a warning of package forecast.
+type IDForecast struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	FullInNs        int64                  `protobuf:"varint,1,opt,name=full_in_ns,json=fullInNs,proto3" json:"full_in_ns,omitempty"`
+	AdvisedWindowNs int64                  `protobuf:"varint,2,opt,name=advised_window_ns,json=advisedWindowNs,proto3" json:"advised_window_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *IDForecast) Reset() {
+	*x = IDForecast{}
+	mi := &file_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IDForecast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IDForecast) ProtoMessage() {}
+
+func (x *IDForecast) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IDForecast.ProtoReflect.Descriptor instead.
+func (*IDForecast) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *IDForecast) GetFullInNs() int64 {
+	if x != nil {
+		return x.FullInNs
+	}
+	return 0
+}
+
+func (x *IDForecast) GetAdvisedWindowNs() int64 {
+	if x != nil {
+		return x.AdvisedWindowNs
+	}
+	return 0
+}
+
 // Problem is a reason why a node refuses or slows commands: see package problem.
 type Problem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1136,7 +1205,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1217,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1230,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Problem) GetWhy() string {
@@ -1191,7 +1260,7 @@ type ReplicaFilter struct {
 
 func (x *ReplicaFilter) Reset() {
 	*x = ReplicaFilter{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1272,7 @@ func (x *ReplicaFilter) String() string {
 func (*ReplicaFilter) ProtoMessage() {}
 
 func (x *ReplicaFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1285,7 @@ func (x *ReplicaFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFilter.ProtoReflect.Descriptor instead.
 func (*ReplicaFilter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReplicaFilter) GetAll() bool {
@@ -1256,7 +1325,7 @@ type ReplicaList struct {
 
 func (x *ReplicaList) Reset() {
 	*x = ReplicaList{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1268,7 +1337,7 @@ func (x *ReplicaList) String() string {
 func (*ReplicaList) ProtoMessage() {}
 
 func (x *ReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1281,7 +1350,7 @@ func (x *ReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaList.ProtoReflect.Descriptor instead.
 func (*ReplicaList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReplicaList) GetReplicas() []*Replica {
@@ -1316,7 +1385,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1397,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1410,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Replica) GetRange() *Range {
@@ -1479,7 +1548,7 @@ type TrafficReport struct {
 
 func (x *TrafficReport) Reset() {
 	*x = TrafficReport{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1560,7 @@ func (x *TrafficReport) String() string {
 func (*TrafficReport) ProtoMessage() {}
 
 func (x *TrafficReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1573,7 @@ func (x *TrafficReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
 func (*TrafficReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TrafficReport) GetRefused() float32 {
@@ -1560,7 +1629,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1641,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1654,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HotKey) GetKey() []byte {
@@ -1621,7 +1690,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1702,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1715,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Bucket) GetStage() string {
@@ -1679,7 +1748,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1691,7 +1760,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1704,7 +1773,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SplitRequest) GetKeys() [][]byte {
@@ -1723,7 +1792,7 @@ type SplitReply struct {
 
 func (x *SplitReply) Reset() {
 	*x = SplitReply{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1804,7 @@ func (x *SplitReply) String() string {
 func (*SplitReply) ProtoMessage() {}
 
 func (x *SplitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1817,7 @@ func (x *SplitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReply.ProtoReflect.Descriptor instead.
 func (*SplitReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SplitReply) GetErrors() []string {
@@ -1770,7 +1839,7 @@ type CartAuditRequest struct {
 
 func (x *CartAuditRequest) Reset() {
 	*x = CartAuditRequest{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1851,7 @@ func (x *CartAuditRequest) String() string {
 func (*CartAuditRequest) ProtoMessage() {}
 
 func (x *CartAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1864,7 @@ func (x *CartAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartAuditRequest.ProtoReflect.Descriptor instead.
 func (*CartAuditRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CartAuditRequest) GetStart() []byte {
@@ -1837,7 +1906,7 @@ type CartAuditReply struct {
 
 func (x *CartAuditReply) Reset() {
 	*x = CartAuditReply{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1918,7 @@ func (x *CartAuditReply) String() string {
 func (*CartAuditReply) ProtoMessage() {}
 
 func (x *CartAuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1931,7 @@ func (x *CartAuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartAuditReply.ProtoReflect.Descriptor instead.
 func (*CartAuditReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CartAuditReply) GetLines() int64 {
@@ -1899,7 +1968,7 @@ type CartDifference struct {
 
 func (x *CartDifference) Reset() {
 	*x = CartDifference{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1980,7 @@ func (x *CartDifference) String() string {
 func (*CartDifference) ProtoMessage() {}
 
 func (x *CartDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +1993,7 @@ func (x *CartDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartDifference.ProtoReflect.Descriptor instead.
 func (*CartDifference) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CartDifference) GetCart() []byte {
@@ -1964,7 +2033,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2045,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2058,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VerifyRequest) GetRanges() []uint64 {
@@ -2008,7 +2077,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2089,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2102,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VerifyReply) GetVerdicts() []*Verdict {
@@ -2055,7 +2124,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2136,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2149,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Verdict) GetError() string {
@@ -2125,7 +2194,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2206,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2219,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecoverRequest) GetStep() RecoverRequest_Step {
@@ -2197,7 +2266,7 @@ type RecoverReply struct {
 
 func (x *RecoverReply) Reset() {
 	*x = RecoverReply{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2278,7 @@ func (x *RecoverReply) String() string {
 func (*RecoverReply) ProtoMessage() {}
 
 func (x *RecoverReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2291,7 @@ func (x *RecoverReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReply.ProtoReflect.Descriptor instead.
 func (*RecoverReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecoverReply) GetReplica() *Replica {
@@ -2243,7 +2312,7 @@ type NodeStateRequest struct {
 
 func (x *NodeStateRequest) Reset() {
 	*x = NodeStateRequest{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2324,7 @@ func (x *NodeStateRequest) String() string {
 func (*NodeStateRequest) ProtoMessage() {}
 
 func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2337,7 @@ func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateRequest.ProtoReflect.Descriptor instead.
 func (*NodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeStateRequest) GetNode() uint32 {
@@ -2301,7 +2370,7 @@ type NodeStateReply struct {
 
 func (x *NodeStateReply) Reset() {
 	*x = NodeStateReply{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2382,7 @@ func (x *NodeStateReply) String() string {
 func (*NodeStateReply) ProtoMessage() {}
 
 func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,12 +2395,237 @@ func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateReply.ProtoReflect.Descriptor instead.
 func (*NodeStateReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeStateReply) GetNextTurn() int64 {
 	if x != nil {
 		return x.NextTurn
+	}
+	return 0
+}
+
+type SettingFilter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // empty for all
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingFilter) Reset() {
+	*x = SettingFilter{}
+	mi := &file_admin_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingFilter) ProtoMessage() {}
+
+func (x *SettingFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingFilter.ProtoReflect.Descriptor instead.
+func (*SettingFilter) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *SettingFilter) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type SettingList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Settings      []*Setting             `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingList) Reset() {
+	*x = SettingList{}
+	mi := &file_admin_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingList) ProtoMessage() {}
+
+func (x *SettingList) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingList.ProtoReflect.Descriptor instead.
+func (*SettingList) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *SettingList) GetSettings() []*Setting {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+// Setting is one of the cluster's, in words for an operator.
+type Setting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"` // changes whenever the value does
+	Meaning       string                 `protobuf:"bytes,4,opt,name=meaning,proto3" json:"meaning,omitempty"`
+	Effect        string                 `protobuf:"bytes,5,opt,name=effect,proto3" json:"effect,omitempty"` // of a change
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Setting) Reset() {
+	*x = Setting{}
+	mi := &file_admin_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Setting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Setting) ProtoMessage() {}
+
+func (x *Setting) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Setting.ProtoReflect.Descriptor instead.
+func (*Setting) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Setting) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Setting) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *Setting) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Setting) GetMeaning() string {
+	if x != nil {
+		return x.Meaning
+	}
+	return ""
+}
+
+func (x *Setting) GetEffect() string {
+	if x != nil {
+		return x.Effect
+	}
+	return ""
+}
+
+type SettingChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"` // of the value that it replaces
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingChange) Reset() {
+	*x = SettingChange{}
+	mi := &file_admin_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingChange) ProtoMessage() {}
+
+func (x *SettingChange) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
+func (*SettingChange) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *SettingChange) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SettingChange) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *SettingChange) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -2347,7 +2641,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2653,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2666,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -2407,7 +2701,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2419,7 +2713,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2432,7 +2726,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Token) GetName() string {
@@ -2466,7 +2760,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2478,7 +2772,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2491,7 +2785,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -2521,7 +2815,7 @@ type PutTokenReply struct {
 
 func (x *PutTokenReply) Reset() {
 	*x = PutTokenReply{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2827,7 @@ func (x *PutTokenReply) String() string {
 func (*PutTokenReply) ProtoMessage() {}
 
 func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2840,7 @@ func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenReply.ProtoReflect.Descriptor instead.
 func (*PutTokenReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PutTokenReply) GetVersion() uint64 {
@@ -2653,7 +2947,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\"\x8b\x04\n" +
+	"\alearner\x18\x03 \x01(\bR\alearner\"\xec\x04\n" +
 	"\aSummary\x12\x12\n" +
 	"\x04resp\x18\x01 \x01(\tR\x04resp\x12\x12\n" +
 	"\x04http\x18\x02 \x01(\tR\x04http\x12\x1a\n" +
@@ -2674,7 +2968,14 @@ const file_admin_proto_rawDesc = "" +
 	"\bproblems\x18\x0e \x03(\v2\x17.larch.admin.v1.ProblemR\bproblems\x12\x19\n" +
 	"\bin_touch\x18\x0f \x03(\rR\ainTouch\x12\x18\n" +
 	"\aversion\x18\x10 \x01(\x04R\aversion\x12\x1b\n" +
-	"\tdead_link\x18\x14 \x01(\bR\bdeadLink\"3\n" +
+	"\tdead_link\x18\x14 \x01(\bR\bdeadLink\x12\x19\n" +
+	"\bid_bytes\x18\x1e \x01(\x03R\aidBytes\x12D\n" +
+	"\x10ids_outgrow_disk\x18\x1f \x01(\v2\x1a.larch.admin.v1.IDForecastR\x0eidsOutgrowDisk\"V\n" +
+	"\n" +
+	"IDForecast\x12\x1c\n" +
+	"\n" +
+	"full_in_ns\x18\x01 \x01(\x03R\bfullInNs\x12*\n" +
+	"\x11advised_window_ns\x18\x02 \x01(\x03R\x0fadvisedWindowNs\"3\n" +
 	"\aProblem\x12\x10\n" +
 	"\x03why\x18\x01 \x01(\tR\x03why\x12\x16\n" +
 	"\x06advice\x18\x02 \x01(\tR\x06advice\"t\n" +
@@ -2775,7 +3076,21 @@ const file_admin_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\rR\x05state\x12\x12\n" +
 	"\x04turn\x18\x03 \x01(\x03R\x04turn\"-\n" +
 	"\x0eNodeStateReply\x12\x1b\n" +
-	"\tnext_turn\x18\x01 \x01(\x03R\bnextTurn\"\xca\x01\n" +
+	"\tnext_turn\x18\x01 \x01(\x03R\bnextTurn\"#\n" +
+	"\rSettingFilter\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"B\n" +
+	"\vSettingList\x123\n" +
+	"\bsettings\x18\x01 \x03(\v2\x17.larch.admin.v1.SettingR\bsettings\"\x7f\n" +
+	"\aSetting\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
+	"\ameaning\x18\x04 \x01(\tR\ameaning\x12\x16\n" +
+	"\x06effect\x18\x05 \x01(\tR\x06effect\"S\n" +
+	"\rSettingChange\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xca\x01\n" +
 	"\tTokenList\x12-\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x15.larch.admin.v1.TokenR\x06tokens\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12:\n" +
@@ -2799,7 +3114,7 @@ const file_admin_proto_rawDesc = "" +
 	"removed_at\x18\x04 \x03(\v2,.larch.admin.v1.PutTokenReply.RemovedAtEntryR\tremovedAt\x1a<\n" +
 	"\x0eRemovedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xeb\a\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x80\t\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
 	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
@@ -2813,7 +3128,9 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"AuditCarts\x12 .larch.admin.v1.CartAuditRequest\x1a\x1e.larch.admin.v1.CartAuditReply\x12G\n" +
 	"\aRecover\x12\x1e.larch.admin.v1.RecoverRequest\x1a\x1c.larch.admin.v1.RecoverReply\x12P\n" +
-	"\fSetNodeState\x12 .larch.admin.v1.NodeStateRequest\x1a\x1e.larch.admin.v1.NodeStateReply\x12>\n" +
+	"\fSetNodeState\x12 .larch.admin.v1.NodeStateRequest\x1a\x1e.larch.admin.v1.NodeStateReply\x12J\n" +
+	"\fListSettings\x12\x1d.larch.admin.v1.SettingFilter\x1a\x1b.larch.admin.v1.SettingList\x12G\n" +
+	"\rChangeSetting\x12\x1d.larch.admin.v1.SettingChange\x1a\x17.larch.admin.v1.Setting\x12>\n" +
 	"\n" +
 	"ListTokens\x12\x15.larch.admin.v1.Empty\x1a\x19.larch.admin.v1.TokenList\x12J\n" +
 	"\bPutToken\x12\x1f.larch.admin.v1.PutTokenRequest\x1a\x1d.larch.admin.v1.PutTokenReply2\x86\x01\n" +
@@ -2835,7 +3152,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_admin_proto_goTypes = []any{
 	(RecoverRequest_Step)(0), // 0: larch.admin.v1.RecoverRequest.Step
 	(*LoanRequest)(nil),      // 1: larch.admin.v1.LoanRequest
@@ -2852,96 +3169,107 @@ var file_admin_proto_goTypes = []any{
 	(*Range)(nil),            // 12: larch.admin.v1.Range
 	(*Member)(nil),           // 13: larch.admin.v1.Member
 	(*Summary)(nil),          // 14: larch.admin.v1.Summary
-	(*Problem)(nil),          // 15: larch.admin.v1.Problem
-	(*ReplicaFilter)(nil),    // 16: larch.admin.v1.ReplicaFilter
-	(*ReplicaList)(nil),      // 17: larch.admin.v1.ReplicaList
-	(*Replica)(nil),          // 18: larch.admin.v1.Replica
-	(*TrafficReport)(nil),    // 19: larch.admin.v1.TrafficReport
-	(*HotKey)(nil),           // 20: larch.admin.v1.HotKey
-	(*Bucket)(nil),           // 21: larch.admin.v1.Bucket
-	(*SplitRequest)(nil),     // 22: larch.admin.v1.SplitRequest
-	(*SplitReply)(nil),       // 23: larch.admin.v1.SplitReply
-	(*CartAuditRequest)(nil), // 24: larch.admin.v1.CartAuditRequest
-	(*CartAuditReply)(nil),   // 25: larch.admin.v1.CartAuditReply
-	(*CartDifference)(nil),   // 26: larch.admin.v1.CartDifference
-	(*VerifyRequest)(nil),    // 27: larch.admin.v1.VerifyRequest
-	(*VerifyReply)(nil),      // 28: larch.admin.v1.VerifyReply
-	(*Verdict)(nil),          // 29: larch.admin.v1.Verdict
-	(*RecoverRequest)(nil),   // 30: larch.admin.v1.RecoverRequest
-	(*RecoverReply)(nil),     // 31: larch.admin.v1.RecoverReply
-	(*NodeStateRequest)(nil), // 32: larch.admin.v1.NodeStateRequest
-	(*NodeStateReply)(nil),   // 33: larch.admin.v1.NodeStateReply
-	(*TokenList)(nil),        // 34: larch.admin.v1.TokenList
-	(*Token)(nil),            // 35: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),  // 36: larch.admin.v1.PutTokenRequest
-	(*PutTokenReply)(nil),    // 37: larch.admin.v1.PutTokenReply
-	nil,                      // 38: larch.admin.v1.DirectoryReply.ShunnedEntry
-	nil,                      // 39: larch.admin.v1.Verdict.SumsEntry
-	nil,                      // 40: larch.admin.v1.TokenList.HeardEntry
-	nil,                      // 41: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	(*IDForecast)(nil),       // 15: larch.admin.v1.IDForecast
+	(*Problem)(nil),          // 16: larch.admin.v1.Problem
+	(*ReplicaFilter)(nil),    // 17: larch.admin.v1.ReplicaFilter
+	(*ReplicaList)(nil),      // 18: larch.admin.v1.ReplicaList
+	(*Replica)(nil),          // 19: larch.admin.v1.Replica
+	(*TrafficReport)(nil),    // 20: larch.admin.v1.TrafficReport
+	(*HotKey)(nil),           // 21: larch.admin.v1.HotKey
+	(*Bucket)(nil),           // 22: larch.admin.v1.Bucket
+	(*SplitRequest)(nil),     // 23: larch.admin.v1.SplitRequest
+	(*SplitReply)(nil),       // 24: larch.admin.v1.SplitReply
+	(*CartAuditRequest)(nil), // 25: larch.admin.v1.CartAuditRequest
+	(*CartAuditReply)(nil),   // 26: larch.admin.v1.CartAuditReply
+	(*CartDifference)(nil),   // 27: larch.admin.v1.CartDifference
+	(*VerifyRequest)(nil),    // 28: larch.admin.v1.VerifyRequest
+	(*VerifyReply)(nil),      // 29: larch.admin.v1.VerifyReply
+	(*Verdict)(nil),          // 30: larch.admin.v1.Verdict
+	(*RecoverRequest)(nil),   // 31: larch.admin.v1.RecoverRequest
+	(*RecoverReply)(nil),     // 32: larch.admin.v1.RecoverReply
+	(*NodeStateRequest)(nil), // 33: larch.admin.v1.NodeStateRequest
+	(*NodeStateReply)(nil),   // 34: larch.admin.v1.NodeStateReply
+	(*SettingFilter)(nil),    // 35: larch.admin.v1.SettingFilter
+	(*SettingList)(nil),      // 36: larch.admin.v1.SettingList
+	(*Setting)(nil),          // 37: larch.admin.v1.Setting
+	(*SettingChange)(nil),    // 38: larch.admin.v1.SettingChange
+	(*TokenList)(nil),        // 39: larch.admin.v1.TokenList
+	(*Token)(nil),            // 40: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),  // 41: larch.admin.v1.PutTokenRequest
+	(*PutTokenReply)(nil),    // 42: larch.admin.v1.PutTokenReply
+	nil,                      // 43: larch.admin.v1.DirectoryReply.ShunnedEntry
+	nil,                      // 44: larch.admin.v1.Verdict.SumsEntry
+	nil,                      // 45: larch.admin.v1.TokenList.HeardEntry
+	nil,                      // 46: larch.admin.v1.PutTokenReply.RemovedAtEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	4,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
 	11, // 1: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
 	12, // 2: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
-	38, // 3: larch.admin.v1.DirectoryReply.shunned:type_name -> larch.admin.v1.DirectoryReply.ShunnedEntry
+	43, // 3: larch.admin.v1.DirectoryReply.shunned:type_name -> larch.admin.v1.DirectoryReply.ShunnedEntry
 	13, // 4: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
 	12, // 5: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
-	15, // 6: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
-	18, // 7: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
-	12, // 8: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
-	20, // 9: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
-	21, // 10: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
-	26, // 11: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
-	24, // 12: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
-	29, // 13: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	12, // 14: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	39, // 15: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	0,  // 16: larch.admin.v1.RecoverRequest.step:type_name -> larch.admin.v1.RecoverRequest.Step
-	12, // 17: larch.admin.v1.RecoverRequest.range:type_name -> larch.admin.v1.Range
-	12, // 18: larch.admin.v1.RecoverRequest.pieces:type_name -> larch.admin.v1.Range
-	18, // 19: larch.admin.v1.RecoverReply.replica:type_name -> larch.admin.v1.Replica
-	35, // 20: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	40, // 21: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	11, // 22: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	41, // 23: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	3,  // 24: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	6,  // 25: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	7,  // 26: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	9,  // 27: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	3,  // 28: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	16, // 29: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	3,  // 30: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	22, // 31: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	27, // 32: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	24, // 33: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
-	30, // 34: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
-	32, // 35: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	3,  // 36: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	36, // 37: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	4,  // 38: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	1,  // 39: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	5,  // 40: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	3,  // 41: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	3,  // 42: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	10, // 43: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	14, // 44: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	17, // 45: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	19, // 46: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	23, // 47: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	28, // 48: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	25, // 49: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
-	31, // 50: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.RecoverReply
-	33, // 51: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	34, // 52: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	37, // 53: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	8,  // 54: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	2,  // 55: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	40, // [40:56] is the sub-list for method output_type
-	24, // [24:40] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	16, // 6: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
+	15, // 7: larch.admin.v1.Summary.ids_outgrow_disk:type_name -> larch.admin.v1.IDForecast
+	19, // 8: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
+	12, // 9: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
+	21, // 10: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
+	22, // 11: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
+	27, // 12: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
+	25, // 13: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
+	30, // 14: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	12, // 15: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	44, // 16: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	0,  // 17: larch.admin.v1.RecoverRequest.step:type_name -> larch.admin.v1.RecoverRequest.Step
+	12, // 18: larch.admin.v1.RecoverRequest.range:type_name -> larch.admin.v1.Range
+	12, // 19: larch.admin.v1.RecoverRequest.pieces:type_name -> larch.admin.v1.Range
+	19, // 20: larch.admin.v1.RecoverReply.replica:type_name -> larch.admin.v1.Replica
+	37, // 21: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
+	40, // 22: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	45, // 23: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	11, // 24: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	46, // 25: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	3,  // 26: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	6,  // 27: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	7,  // 28: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	9,  // 29: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	3,  // 30: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
+	17, // 31: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	3,  // 32: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	23, // 33: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	28, // 34: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	25, // 35: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
+	31, // 36: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
+	33, // 37: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	35, // 38: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
+	38, // 39: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
+	3,  // 40: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	41, // 41: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	4,  // 42: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	1,  // 43: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	5,  // 44: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	3,  // 45: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	3,  // 46: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	10, // 47: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	14, // 48: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	18, // 49: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	20, // 50: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	24, // 51: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	29, // 52: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	26, // 53: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	32, // 54: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.RecoverReply
+	34, // 55: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	36, // 56: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
+	37, // 57: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
+	39, // 58: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	42, // 59: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	8,  // 60: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	2,  // 61: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	44, // [44:62] is the sub-list for method output_type
+	26, // [26:44] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2955,7 +3283,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

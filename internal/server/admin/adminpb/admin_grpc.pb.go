@@ -31,6 +31,8 @@ const (
 	Admin_AuditCarts_FullMethodName    = "/larch.admin.v1.Admin/AuditCarts"
 	Admin_Recover_FullMethodName       = "/larch.admin.v1.Admin/Recover"
 	Admin_SetNodeState_FullMethodName  = "/larch.admin.v1.Admin/SetNodeState"
+	Admin_ListSettings_FullMethodName  = "/larch.admin.v1.Admin/ListSettings"
+	Admin_ChangeSetting_FullMethodName = "/larch.admin.v1.Admin/ChangeSetting"
 	Admin_ListTokens_FullMethodName    = "/larch.admin.v1.Admin/ListTokens"
 	Admin_PutToken_FullMethodName      = "/larch.admin.v1.Admin/PutToken"
 )
@@ -65,6 +67,9 @@ type AdminClient interface {
 	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverReply, error)
 	// SetNodeState is safe to repeat, and does nothing once a later turn has been taken.
 	SetNodeState(ctx context.Context, in *NodeStateRequest, opts ...grpc.CallOption) (*NodeStateReply, error)
+	// ListSettings asks the directory. ChangeSetting is safe to repeat, and does nothing once another change has been made.
+	ListSettings(ctx context.Context, in *SettingFilter, opts ...grpc.CallOption) (*SettingList, error)
+	ChangeSetting(ctx context.Context, in *SettingChange, opts ...grpc.CallOption) (*Setting, error)
 	// ListTokens reads the node's copy, and so says which tokens this node accepts.
 	ListTokens(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TokenList, error)
 	// PutToken is safe to repeat. It never replaces one token by another.
@@ -199,6 +204,26 @@ func (c *adminClient) SetNodeState(ctx context.Context, in *NodeStateRequest, op
 	return out, nil
 }
 
+func (c *adminClient) ListSettings(ctx context.Context, in *SettingFilter, opts ...grpc.CallOption) (*SettingList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SettingList)
+	err := c.cc.Invoke(ctx, Admin_ListSettings_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ChangeSetting(ctx context.Context, in *SettingChange, opts ...grpc.CallOption) (*Setting, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Setting)
+	err := c.cc.Invoke(ctx, Admin_ChangeSetting_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ListTokens(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TokenList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TokenList)
@@ -249,6 +274,9 @@ type AdminServer interface {
 	Recover(context.Context, *RecoverRequest) (*RecoverReply, error)
 	// SetNodeState is safe to repeat, and does nothing once a later turn has been taken.
 	SetNodeState(context.Context, *NodeStateRequest) (*NodeStateReply, error)
+	// ListSettings asks the directory. ChangeSetting is safe to repeat, and does nothing once another change has been made.
+	ListSettings(context.Context, *SettingFilter) (*SettingList, error)
+	ChangeSetting(context.Context, *SettingChange) (*Setting, error)
 	// ListTokens reads the node's copy, and so says which tokens this node accepts.
 	ListTokens(context.Context, *Empty) (*TokenList, error)
 	// PutToken is safe to repeat. It never replaces one token by another.
@@ -298,6 +326,12 @@ func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*Reco
 }
 func (UnimplementedAdminServer) SetNodeState(context.Context, *NodeStateRequest) (*NodeStateReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetNodeState not implemented")
+}
+func (UnimplementedAdminServer) ListSettings(context.Context, *SettingFilter) (*SettingList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSettings not implemented")
+}
+func (UnimplementedAdminServer) ChangeSetting(context.Context, *SettingChange) (*Setting, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeSetting not implemented")
 }
 func (UnimplementedAdminServer) ListTokens(context.Context, *Empty) (*TokenList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
@@ -542,6 +576,42 @@ func _Admin_SetNodeState_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ListSettings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SettingFilter)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListSettings(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListSettings_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListSettings(ctx, req.(*SettingFilter))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ChangeSetting_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SettingChange)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ChangeSetting(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ChangeSetting_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ChangeSetting(ctx, req.(*SettingChange))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ListTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -632,6 +702,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetNodeState",
 			Handler:    _Admin_SetNodeState_Handler,
+		},
+		{
+			MethodName: "ListSettings",
+			Handler:    _Admin_ListSettings_Handler,
+		},
+		{
+			MethodName: "ChangeSetting",
+			Handler:    _Admin_ChangeSetting_Handler,
 		},
 		{
 			MethodName: "ListTokens",

@@ -43,23 +43,23 @@ function judge(tone, words) {
 }
 
 function showHealth({health, self, version}) {
-  const {nodes, troubled, troubles, unavailable, failure} = health, problems = health.problems ?? [];
+  const {nodes, troubled, troubles, unavailable, failure} = health, problems = health.problems ?? [], warnings = health.warnings ?? [];
   if (!nodes && !failure) return;
   const down = (nodes ?? []).filter(n => !n.live).length, ailing = (nodes ?? []).some(n => n.note);
   if (failure) judge("bad", `No status: ${failure}`);
   else if (troubled.some(t => t.unavailable)) judge("bad", unavailable ? `${plural(unavailable, "range")} unavailable` : "The directory is unavailable");
   else if (down) judge("warn", `${plural(down, "node")} down; every range is available`);
   else if (problems.length) judge("warn", "Commands are being refused or slowed");
-  else if (ailing) judge("warn", "A node needs attention");
+  else if (ailing || warnings.length) judge("warn", "A node needs attention");
   else if (troubles) judge("warn", `${plural(troubles, "range")} moving or catching up`);
   else judge("good", "Healthy");
   $("about").textContent = `cluster ${health.cluster} · seen from n${self} · ${version}`;
 
   // Moves and brief lags come and go under load, and must not make the page jump.
   const grave = (troubled ?? []).filter(t => t.unavailable || down), shown = grave.slice(0, 3);
-  $("troubles").hidden = !shown.length && !problems.length;
+  $("troubles").hidden = !shown.length && !problems.length && !warnings.length;
   $("troubles").replaceChildren(
-    ...problems.map(problem => h("p.warn", {}, problem)),
+    ...[...problems, ...warnings].map(sentence => h("p.warn", {}, sentence)),
     ...shown.map(t => h("p", {}, rangeLink(t.range), ` ${t.why}`)),
     shown.length && troubles > shown.length ? h("p.dim", {}, `and ${whole(troubles - shown.length)} more, which larch status --all lists`) : "");
 }

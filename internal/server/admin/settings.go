@@ -1,0 +1,105 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/server/core"
+)
+
+// setting is one of the cluster's. Each is kept by whoever goes by it; this table only gives operators one way to them.
+type setting struct {
+	name, meaning string
+	effect        string // what an operator should know after a change
+
+	// read returns the value as of some moment during the call, and a version that changes whenever the value does.
+	read func(context.Context, *core.Member) (value string, version uint64, err error)
+	// change succeeds if the setting has the value already, and otherwise only if it is still at the version.
+	change func(ctx context.Context, m *core.Member, value string, version uint64) error
+}
+
+var settings = []setting{{
+	name:    "id-window",
+	meaning: "how long an id is remembered, at least, after it settles",
+	effect: "It applies to the ids that are already remembered too. After a shortening, older ones are " +
+		"forgotten in about ten minutes, and a repeat of one would then apply again.",
+	read: func(ctx context.Context, m *core.Member) (string, uint64, error) {
+		err := await(ctx, func(done func(error)) { m.Ticker.Read(func(_ ticks.Reading, err error) { done(err) }) })
+		heard := m.Ticks.Reading()
+		return heard.Window.String(), uint64(heard.Since), err
+	},
+	change: func(ctx context.Context, m *core.Member, value string, version uint64) error {
+		window, err := ticks.ParseWindow(value)
+		if err != nil {
+			return refusal(err)
+		}
+		return await(ctx, func(done func(error)) { m.Ticker.SetWindowIf(ticks.Tick(version), window, done) })
+	},
+}, {
+	name:    "replicas",
+	meaning: "how many copies each range has",
+	read: func(_ context.Context, m *core.Member) (string, uint64, error) {
+		return strconv.Itoa(m.Directory.Fleet().Replicas), 0, nil
+	},
+	change: func(context.Context, *core.Member, string, uint64) error {
+		return refusal(errors.New("the number of replicas is fixed by larch init"))
+	},
+}}
+
+func settingNamed(name string) (setting, error) {
+	var names []string
+	for _, s := range settings {
+		if s.name == name {
+			return s, nil
+		}
+		names = append(names, s.name)
+	}
+	return setting{}, refusal(fmt.Errorf("there is no setting %.40q; there are %s", name, strings.Join(names, ", ")))
+}
+
+func (s setting) describe(ctx context.Context, m *core.Member) (*adminpb.Setting, error) {
+	value, version, err := s.read(ctx, m)
+	return &adminpb.Setting{Name: s.name, Value: value, Version: version, Meaning: s.meaning, Effect: s.effect}, err
+}
+
+func (s service) ListSettings(ctx context.Context, filter *adminpb.SettingFilter) (*adminpb.SettingList, error) {
+	m, err := member(ctx, s.Core)
+	if err != nil {
+		return nil, err
+	}
+	wanted := settings
+	if filter.Name != "" {
+		one, err := settingNamed(filter.Name)
+		if err != nil {
+			return nil, err
+		}
+		wanted = []setting{one}
+	}
+	list := &adminpb.SettingList{Settings: make([]*adminpb.Setting, len(wanted))}
+	for i := range wanted {
+		if list.Settings[i], err = wanted[i].describe(ctx, m); err != nil {
+			return nil, err
+		}
+	}
+	return list, nil
+}
+
+func (s service) ChangeSetting(ctx context.Context, request *adminpb.SettingChange) (*adminpb.Setting, error) {
+	m, err := member(ctx, s.Core)
+	if err != nil {
+		return nil, err
+	}
+	named, err := settingNamed(request.Name)
+	if err != nil {
+		return nil, err
+	}
+	if err := named.change(ctx, m, request.Value, request.Version); err != nil {
+		return nil, err
+	}
+	return named.describe(ctx, m)
+}

@@ -1,0 +1,35 @@
+package adminclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+)
+
+// Settings returns the cluster's setting of a name, or all of them if the name is empty.
+func (c *Client) Settings(ctx context.Context, name string) ([]*adminpb.Setting, error) {
+	list, err := callAny(ctx, c, callTimeout, adminpb.AdminClient.ListSettings, &adminpb.SettingFilter{Name: name})
+	return list.GetSettings(), err
+}
+
+// ChangeSetting gives a setting a value.
+//
+// The change names the version that it replaces. Several seeds may be asked to make
+// it, and one that was slow could otherwise undo a change that has been made since.
+func (c *Client) ChangeSetting(ctx context.Context, name, value string) (before, after *adminpb.Setting, err error) {
+	settings, err := c.Settings(ctx, name)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(settings) != 1 {
+		return nil, nil, errors.New("name one setting; larch config get lists them")
+	}
+	change := &adminpb.SettingChange{Name: name, Value: value, Version: settings[0].Version}
+	after, err = callAny(ctx, c, callTimeout, adminpb.AdminClient.ChangeSetting, change)
+	if err != nil && !errors.Is(err, ErrRefused) {
+		err = fmt.Errorf("%s may or may not have changed, so run this again: %w", name, err)
+	}
+	return settings[0], after, err
+}
