@@ -11,3 +11,7 @@
 **Test.** The scenario `known-issue-mounts-lost-in-turn` is expected to fail.
 
 **Found by.** An independent review.
+
+**Closed in part.** The story above ends by itself after planned reboots, since [the second node gets its mark back](lent-marks.md): see the scenario `mounts-lost-in-turn`.
+But the trace of the older scenario shows that its second node is rebuilt too, within five seconds. The mounts then hide the folders of two of the range's three replicas,
+which alone may have a write. No mark can make it safe to go on from there, so that scenario is still expected to fail.

@@ -1,4 +1,4 @@
-# Open: `/readyz` passes on a node that has heard from nobody
+# `/readyz` passed on a node that has heard from nobody
 
 **How it showed.** In a roll, a rebooted machine could not reach its peers for 25 s. Its `/readyz` passed after five, the next machine was rebooted, and every range was unavailable until that one was back.
 
@@ -14,3 +14,5 @@ a firewall are equally silent. A longer wait only moves the moment at which the 
 **Test.** The scenario `known-issue-ready-while-cut-off` is expected to fail. The twin is `ready-without-the-others`.
 
 **Found by.** An independent review.
+
+**Closed.** [The probe now fails](can-stop.md), and a whole cluster is started in parallel. The twin was a choice of ours, and no law. The scenario is now `ready-while-cut-off`, and passes.

@@ -1,4 +1,4 @@
-# Open: a reboot just after another node has lost its disk leaves their ranges waiting
+# A reboot just after another node has lost its disk leaves their ranges waiting
 
 **How it showed.** One of three nodes returns with an empty disk, and a second reboots before the ranges have dropped the first. All three are up, two disks have every write, and the ranges wait for `larch recover`.
 
@@ -14,3 +14,5 @@ A right answer counts for more than availability, so the wait stays.
 **Test.** The scenario `known-issue-reboot-after-new-disk` is expected to fail.
 
 **Found by.** An independent review.
+
+**Closed** for planned reboots, over which [a node lends its mark](lent-marks.md). The scenario is now `reboot-after-new-disk`, and passes. After a crash the range still waits, until an operator ends that.

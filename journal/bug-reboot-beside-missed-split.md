@@ -1,4 +1,4 @@
-# Open: a reboot beside a full node that has missed a split leaves the children waiting
+# A reboot beside a full node that has missed a split leaves the children waiting
 
 **How it shows.** One node of three is nearly full, and stays up. Ranges split, and then another machine reboots. About half of the children have no leader until the full node is given space.
 
@@ -12,3 +12,5 @@
 **What to do.** Free some space on the full node. Reboot nothing until `larch status --wait` succeeds.
 
 **Test.** The scenario `known-issue-reboot-beside-missed-split` is expected to fail.
+
+**Closed** for planned reboots, over which [a node lends its mark](lent-marks.md). The scenario is now `reboot-beside-missed-split`, and passes. After a crash the range still waits, until an operator ends that.

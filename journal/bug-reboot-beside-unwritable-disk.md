@@ -1,4 +1,4 @@
-# Open: a reboot beside a disk that can write nothing leaves their ranges waiting
+# A reboot beside a disk that can write nothing leaves their ranges waiting
 
 **How it showed.** In the simulator, with one node's log held up. Then a second machine reboots. Their ranges refuse commands until the first can write again, though all three nodes are up.
 A disk is in that state if it has no free byte and its file system copies on write, or its log has used up its last segment. Neither was staged on a real disk.
@@ -14,3 +14,5 @@ That would need a new argument for the safety of recovery, to end a wait in whic
 **What to do.** Free some space on that disk. `larch status` names it.
 
 **Test.** The scenario `known-issue-reboot-beside-unwritable-disk` is expected to fail.
+
+**Closed** for planned reboots, over which [a node lends its mark](lent-marks.md). The scenario is now `reboot-beside-unwritable-disk`, and passes. After a crash the range still waits, until an operator ends that.

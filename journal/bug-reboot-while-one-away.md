@@ -1,4 +1,4 @@
-# Open: a reboot while another machine is away leaves their ranges waiting
+# A reboot while another machine is away leaves their ranges waiting
 
 **How it showed.** One of three nodes is away, and a second reboots with its disk intact. Two of three are up with every write, and their ranges refuse commands until the first returns.
 
@@ -14,3 +14,5 @@ A right answer counts for more than availability, so the wait stays.
 **Test.** The scenario `known-issue-reboot-while-one-away` is expected to fail. The twin is in `old-disk`.
 
 **Found by.** An independent review.
+
+**Closed** for planned reboots, over which [a node lends its mark](lent-marks.md). The scenario is now `reboot-while-one-away`, and passes. After a crash the range still waits, until an operator ends that.

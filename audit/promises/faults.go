@@ -233,6 +233,17 @@ var faults = []Fault{
 			s.ready(n)
 		}
 	}},
+	{"planned-reboots-while-away", "P12 P48", func(s Stage) {
+		s.kill(s.few...)
+		for _, n := range s.rest {
+			s.stop(syscall.SIGUSR1, n)
+			s.reboot(n)
+			s.start(n)
+			s.ready(n)
+			s.serves("P48", "planned-reboots")
+		}
+		s.start(s.few...)
+	}},
 	{"reboot-while-away", "P12 P40", func(s Stage) { s.witnessAway(s.reboot) }},
 	{"empty-disk", "P12 P49", func(s Stage) { s.kill(s.few...); s.emptyDisk(s.few...); s.wait(0, 3); s.start(s.few...) }},
 	{"empty-disk-witness-away", "P12 P49", func(s Stage) { s.witnessAway(s.emptyDisk) }},
