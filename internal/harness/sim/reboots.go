@@ -82,7 +82,11 @@ func (r *run) rebootInTurn() {
 // has a ticket. The machine then starts, helps to take a write, perhaps lends its mark again, and is rolled back.
 func (r *run) rollBackOverLoan(m *cluster.Machine) {
 	r.powerDown(m, func() {
-		snapshot := m.Disk.Copy()
+		snapshot, id := m.Disk.Copy(), r.RangeOf(r.load.AnyKey()).ID
+		if leader, _ := r.Leader(id); leader != nil && len(r.Machines) > 3 && r.Chance(0.5) {
+			// The leader will be in the minority. If it is a keeper, this leaves it with a ticket that it has not returned.
+			r.when(time.Second, func() bool { return !m.HasLoan() }, r.undoLater(r.Net.Cut(m.ID, leader.ID)))
+		}
 		m.Start()
 		rollBack := func(s *partition) {
 			m.LosePower()
@@ -92,7 +96,7 @@ func (r *run) rollBackOverLoan(m *cluster.Machine) {
 			r.joinMinority(m, s)
 		}
 		r.when(r.plan.length, m.Ready, func() {
-			r.divide(r.RangeOf(r.load.AnyKey()).ID, m, func(s *partition) {
+			r.divide(id, m, func(s *partition) {
 				if r.Chance(0.5) {
 					r.powerDown(m, func() { rollBack(s) })
 				} else {
