@@ -14,7 +14,7 @@ import (
 )
 
 func TestEveryFlagHasHelpAndAVariable(t *testing.T) {
-	withoutVariable := []string{"help", "yes"}
+	withoutVariable := []string{"help", "yes", "moved", "excuse", "cancel", "restored", "new-cluster", "empty-lost-keys", "silence", "mend-carts"}
 	_ = kong.Visit(newParser().Model, func(node kong.Visitable, next kong.Next) error {
 		if flag, ok := node.(*kong.Flag); ok {
 			if flag.Help == "" {
@@ -55,7 +55,6 @@ func TestNumbersAreDecimal(t *testing.T) {
 		"stock set k 0100":                "100",
 		"stock add k -012":                "-12",
 		"stock set k 1 --if-eq 019":       "19",
-		"recover --range 010,7":           "[10 7]",
 		"stock set k 0x10":                "",
 		"stock set k 1_0":                 "",
 		"stock set k 9223372036854775808": "",

@@ -2,121 +2,274 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/recovery"
 )
 
 func init() {
-	register(operating, "recover", "Show the ranges that cannot come back by themselves, and on confirmation bring them back.", &recoverCmd{})
+	register(operating, "recover", "Bring back the ranges that cannot come back by themselves, on confirmation.", &recoverCmd{})
 }
 
-const confirmation = "recover"
+// The words that confirm each remedy. For a new lineage, they are the one thing that Larch cannot check.
+const (
+	confirmExcuse  = "excuse"
+	confirmLineage = "recover"
+	confirmGivenUp = "they are off"
+)
 
+// Each switch is off since it stands for something that only the operator can know. None has a gain to measure, and no
+// forgotten variable may turn one on. See journal/two-histories.md.
 type recoverCmd struct {
 	clusterFlags
-	Range []uint64 `help:"Consider only these ranges." placeholder:"ID"`
-	// DryRun shows what could be lost, at no risk. It is off since recover asks before it acts anyway: turn it on where
-	// nobody is there to answer. There is no gain to measure. See journal/admin-verbs.md.
-	DryRun bool `help:"Show the plan, and neither ask nor act." xor:"consent"`
-	// Yes lets a script recover. It is off since writes may be lost, and a forgotten variable must not be able to give consent.
-	// Turn it on once the plan has been read. There is no gain to measure. See journal/admin-verbs.md.
-	Yes bool `help:"Act without asking. Acknowledged writes may be lost." xor:"consent" env:"-"`
+	DryRun bool `help:"Show the plan, and neither ask nor act." xor:"consent,cancel"`
+	Yes    bool `help:"Act without asking. Every node that does not answer must be switched off." xor:"consent" env:"-"`
+
+	Excuse     bool `help:"Only end the waits of ranges that have a majority. This loses nothing, and does not ask." xor:"mode" env:"-"`
+	Cancel     bool `help:"Let frozen nodes run again, as they were." xor:"mode,cancel" env:"-"`
+	Restored   bool `help:"The folders are this cluster's own, moved or restored from backups. It keeps its id." xor:"mode" env:"-"`
+	NewCluster bool `help:"Make a separate cluster of the copied folders that --addr names." xor:"mode" env:"-"`
+
+	EmptyLostKeys bool `help:"Let keys that no answering node has begin again empty." env:"-"`
+
+	// Silence is shortened only by tests. A node that is paused for less than the default does not ask for news before it serves.
+	Silence time.Duration `help:"For how long a node must be silent before it is given up." hidden:"" env:"-"`
 }
 
 func (c *recoverCmd) Run(ctx context.Context) error {
 	cluster := c.admin()
 	defer cluster.Close()
-	plan, err := cluster.PlanRecovery(ctx)
+	var rounds []proposalView
+	run := recovery.Run{
+		Cluster: cluster.Everyone(ctx, c.NewCluster),
+		Options: recovery.Options{
+			OnlyExcuse: c.Excuse, Restored: c.Restored, NewCluster: c.NewCluster, EmptyLostKeys: c.EmptyLostKeys,
+			Silence: cmp.Or(c.Silence, directory.GiveUpAfter),
+		},
+		Say: func(progress string) { fmt.Fprintln(os.Stderr, progress) },
+		Confirm: func(p *recovery.Proposal) bool {
+			view := viewOf(p)
+			view.print(c.commentary())
+			if !c.Yes && !c.Excuse && !confirm(ctx, view) {
+				return false
+			}
+			rounds = append(rounds, view)
+			return true
+		},
+	}
+	switch {
+	case c.Cancel:
+		return c.cancel(&run)
+	case c.DryRun:
+		return c.dryRun(&run)
+	}
+
+	err := run.Recover()
+	if errors.Is(err, recovery.ErrNotConfirmed) && len(rounds) == 0 {
+		return errors.New("not confirmed, so nothing changed; --yes confirms without asking")
+	} else if err != nil {
+		return err
+	}
+	if err := c.mendAfter(ctx, rounds); err != nil {
+		return err
+	}
+	return c.print(append([]proposalView{}, rounds...), func() { printOutcome(rounds) })
+}
+
+// mendAfter compares the records of carts with their lines, if any round may have lost writes.
+func (c *recoverCmd) mendAfter(ctx context.Context, rounds []proposalView) error {
+	if !slices.ContainsFunc(rounds, func(v proposalView) bool { return v.Action != "excuse" }) {
+		return nil
+	}
+	cluster := c.admin()
+	defer cluster.Close()
+	cluster.Pin(rounds[len(rounds)-1].cluster)
+	return mendCarts(ctx, cluster, c.commentary())
+}
+
+// commentary is where a proposal is shown. With --json, the standard output is one document.
+func (c *recoverCmd) commentary() io.Writer {
+	if c.JSON {
+		return os.Stderr
+	}
+	return stdout
+}
+
+func (c *recoverCmd) dryRun(run *recovery.Run) error {
+	p, err := run.Propose()
 	if err != nil {
 		return err
 	}
-	stuck := len(plan)
-	plan = c.chosen(plan)
-	if err := c.print(plan, func() { printPlan(stdout, plan, stuck) }); err != nil || c.DryRun {
+	if p.Idle() && p.Obstacle == nil {
+		return c.print([]proposalView{}, func() { printOutcome(nil) })
+	}
+	view := viewOf(p)
+	return c.print([]proposalView{view}, func() { view.print(stdout) })
+}
+
+func (c *recoverCmd) cancel(run *recovery.Run) error {
+	thawed, err := run.Cancel()
+	if err != nil {
 		return err
 	}
-	// A range that comes back may bring others to light, which need the same decision.
-	for possible := feasible(plan); len(possible) > 0; possible = feasible(plan) {
-		if err := c.carryOut(ctx, cluster, possible); err != nil {
-			return err
+	return c.print(map[string]any{"thawed": append([]keyspace.NodeID{}, thawed...)}, func() {
+		fmt.Fprintf(stdout, "Thawed %s.\n", cmp.Or(recovery.Names(thawed), "nothing, since no node that answers is frozen"))
+	})
+}
+
+// proposalView is a recovery.Proposal, for people and for --json.
+type proposalView struct {
+	Action   string            `json:"action"` // excuse, lineage, finish or none
+	Nodes    []keyspace.NodeID `json:"nodes"`  // that are excused, that go on, or that have yet to finish
+	Ranges   int               `json:"ranges"` // whose waits end, or that are kept as they are
+	Cluster  string            `json:"new_cluster,omitempty"`
+	GivenUp  []givenUpView     `json:"given_up,omitempty"`
+	Founded  []foundedView     `json:"founded,omitempty"`
+	Obstacle string            `json:"obstacle,omitempty"`
+
+	cluster uint64 // its id afterwards
+}
+
+type givenUpView struct {
+	ID   keyspace.NodeID `json:"id"`
+	Addr string          `json:"addr"`
+}
+
+type foundedView struct {
+	Directory bool              `json:"directory,omitempty"`
+	Start     string            `json:"start"`
+	End       string            `json:"end"`
+	On        []keyspace.NodeID `json:"on"`
+	KeptIndex uint64            `json:"kept_index"` // the end of the log that it goes on from
+	Loss      string            `json:"loss"`
+}
+
+const noLoss, laterWrites, everything = "none", "later writes", "everything"
+
+func viewOf(p *recovery.Proposal) proposalView {
+	v := proposalView{Action: "none", Nodes: []keyspace.NodeID{}, cluster: p.Cluster}
+	if p.Obstacle != nil {
+		v.Obstacle = p.Obstacle.Error()
+	}
+	switch {
+	case len(p.Unfinished) > 0:
+		v.Action, v.Nodes = "finish", p.Unfinished
+	case len(p.Excuses) > 0:
+		nodes, ranges := map[keyspace.NodeID]bool{}, map[keyspace.RangeID]bool{}
+		for _, e := range p.Excuses {
+			nodes[e.Node], ranges[e.Range] = true, true
 		}
-		plan, err = cluster.PlanRecovery(ctx, possible...)
-		if err != nil {
-			return err
+		v.Action, v.Nodes, v.Ranges = "excuse", slices.Sorted(maps.Keys(nodes)), len(ranges)
+	case p.Plan != nil:
+		v.Action, v.Ranges = "lineage", len(p.Plan.Kept)
+		v.takePlan(p)
+	}
+	return v
+}
+
+func (v *proposalView) takePlan(p *recovery.Proposal) {
+	if p.Separate {
+		v.Cluster = fmt.Sprintf("%x", p.Plan.Cluster)
+	}
+	for _, s := range p.Plan.Survivors {
+		v.Nodes = append(v.Nodes, s.Node)
+	}
+	for _, n := range p.GivenUp {
+		v.GivenUp = append(v.GivenUp, givenUpView{n.ID, n.Addr})
+	}
+	losses := map[recovery.Loss]string{recovery.NoLoss: noLoss, recovery.LaterWrites: laterWrites, recovery.Everything: everything}
+	for _, f := range p.Plan.Founded {
+		view := foundedView{Directory: f.Range.IsDirectory(), Start: f.Range.Start, End: f.Range.End, KeptIndex: f.Index, Loss: losses[f.Loss]}
+		for _, m := range f.Range.Members {
+			view.On = append(view.On, m.Node)
 		}
-		stuck = len(plan)
-		plan = c.chosen(plan)
-		if len(feasible(plan)) > 0 {
-			out := map[bool]io.Writer{false: stdout, true: os.Stderr}[c.JSON] // the output is one document
-			fmt.Fprintln(out, "\nThat has brought more ranges to light:")
-			printPlan(out, plan, stuck)
+		v.Founded = append(v.Founded, view)
+	}
+}
+
+func (v proposalView) print(out io.Writer) {
+	nodes := recovery.Names(v.Nodes)
+	switch v.Action {
+	case "finish":
+		fmt.Fprintf(out, "An earlier larch recover was interrupted. Its plan will be carried out on %s too.\n", nodes)
+	case "excuse":
+		fmt.Fprintf(out, "A majority is waiting for %s in %s, and will go on without those replicas.\n"+
+			"Every acknowledged write is on that majority's disks, so none is lost.\n"+
+			"(If a disk has just been restored from a snapshot, run larch recover --restored instead.)\n", nodes, plural(v.Ranges, "range"))
+	case "lineage":
+		v.printPlan(out)
+	}
+	if v.Obstacle != "" {
+		fmt.Fprintf(out, "This cannot be mended now: %s.\n", v.Obstacle)
+	}
+}
+
+func (v proposalView) printPlan(out io.Writer) {
+	fmt.Fprintf(out, "The cluster will restart and go on with %s.\n", recovery.Names(v.Nodes))
+	if v.Cluster != "" {
+		fmt.Fprintf(out, "Their folders are all copies, or at new addresses, so it will be a separate cluster, %s.\n"+
+			"If they are the cluster itself, moved or restored, add --restored to keep its id.\n", v.Cluster)
+	}
+	for _, n := range v.GivenUp {
+		fmt.Fprintf(out, "Given up: n%d at %s\n", n.ID, n.Addr)
+	}
+	whole := v.Ranges
+	for _, f := range v.Founded {
+		switch keys := (keyspace.Span{Start: f.Start, End: f.End}); {
+		case f.Directory && f.Loss != noLoss:
+			fmt.Fprintln(out, "At risk: the directory's latest changes, such as to tokens")
+		case f.Directory:
+		case f.Loss == laterWrites:
+			fmt.Fprintf(out, "At risk: keys %v go on from index %d on %s; any later writes are lost\n", keys, f.KeptIndex, recovery.Names(f.On))
+		case f.Loss == everything:
+			fmt.Fprintf(out, "Lost: keys %v have no replica left, and begin again empty; if a disk is only unmounted, mount it instead\n", keys)
+		default:
+			whole++
 		}
 	}
-	if len(plan) > 0 {
-		return fmt.Errorf("%s cannot be recovered as things are; %s: %s", plural(len(plan), "range"), plan[0].Name(), plan[0].Risk)
-	}
-	return nil
+	fmt.Fprintf(out, "Nothing is lost in %s.\n", plural(whole, "range"))
 }
 
-func feasible(plan []adminclient.Remedy) []adminclient.Remedy {
-	return slices.DeleteFunc(slices.Clone(plan), func(r adminclient.Remedy) bool { return r.Action == adminclient.Nothing })
-}
-
-func (c *recoverCmd) chosen(plan []adminclient.Remedy) []adminclient.Remedy {
-	return slices.DeleteFunc(plan, func(r adminclient.Remedy) bool { return len(c.Range) > 0 && !slices.Contains(c.Range, uint64(r.Range)) })
-}
-
-func (c *recoverCmd) carryOut(ctx context.Context, cluster *adminclient.Client, plan []adminclient.Remedy) error {
-	if !c.Yes && !confirm(ctx, len(plan)) {
-		return errors.New("not confirmed, so nothing changed; --yes confirms without asking")
+func printOutcome(rounds []proposalView) {
+	if len(rounds) == 0 {
+		fmt.Fprintln(stdout, "Every range has a leader. There is nothing to recover.")
+		return
 	}
-	if err := cluster.Recover(ctx, plan); err != nil {
-		return err
-	}
-	fmt.Fprintf(os.Stderr, "Recovered %s. Follow the repair with larch status, and take stock of the keys at risk.\n", plural(len(plan), "range"))
-	return nil
-}
-
-// printPlan shows the remedies that were chosen, of so many.
-func printPlan(out io.Writer, plan []adminclient.Remedy, stuck int) {
-	if stuck == 0 {
-		fmt.Fprintln(out, "Every range has a leader. There is nothing to recover.")
-	} else if stuck > len(plan) {
-		fmt.Fprintf(out, "--range leaves out %s that cannot come back unaided.\n", plural(stuck-len(plan), "range"))
-	}
-	for _, r := range plan {
-		remedy := map[adminclient.Action]string{
-			adminclient.Reform:   "make " + nodeNames(r.On) + " its only member, then rebuild the others",
-			adminclient.Carve:    "make ranges of those keys on " + nodeNames(r.On),
-			adminclient.Recreate: "create it anew on " + nodeNames(r.On),
-			adminclient.Nothing:  "none",
-		}[r.Action]
-		if len(r.Waiting) > 0 {
-			remedy = "stop waiting on " + nodeNames(r.Waiting) + "; " + remedy
+	fmt.Fprintln(stdout, "Recovered. Every range has a leader; follow the repair with larch status.")
+	for _, v := range rounds {
+		if slices.ContainsFunc(v.Founded, func(f foundedView) bool { return f.Loss != noLoss }) {
+			fmt.Fprintln(stdout, "Take stock of the keys at risk, and read larch token list.")
 		}
-		fmt.Fprintf(out, "%s\n  state:  %s\n  remedy: %s\n  risk:   %s\n", r.Name(), r.Why, remedy, r.Risk)
+		if v.givesUpNodes() {
+			fmt.Fprintln(stdout, "Empty the data folders of the nodes that were given up before they start again.")
+		}
 	}
 }
 
-func nodeNames(ids []keyspace.NodeID) string {
-	var names []string
-	for _, id := range ids {
-		names = append(names, nodeName(id))
-	}
-	return strings.Join(names, ", ")
-}
+// givesUpNodes reports whether some nodes could go on serving under the cluster's id.
+func (v proposalView) givesUpNodes() bool { return len(v.GivenUp) > 0 && v.Cluster == "" }
 
-func confirm(ctx context.Context, ranges int) bool {
-	fmt.Fprintf(os.Stderr, "\nThis may lose acknowledged writes in %s. Whatever only the missing nodes have\n"+
-		"is given up, even if they return. Type %q to go on: ", plural(ranges, "range"), confirmation)
+func confirm(ctx context.Context, v proposalView) bool {
+	word := confirmLineage
+	if v.Action == "excuse" {
+		word = confirmExcuse
+	} else if v.givesUpNodes() {
+		word = confirmGivenUp
+		fmt.Fprint(os.Stderr, "\nLarch cannot tell a dead machine from one behind a network partition. If the nodes that are given up\n"+
+			"are still running, they may go on taking writes, which will be lost. Switch their machines off first.")
+	}
+	fmt.Fprintf(os.Stderr, "\nType %q to go on: ", word)
 	answer := make(chan string, 1)
 	go func() {
 		line, err := bufio.NewReader(os.Stdin).ReadString('\n')
@@ -127,7 +280,7 @@ func confirm(ctx context.Context, ranges int) bool {
 	}()
 	select {
 	case line := <-answer:
-		return line == confirmation
+		return line == word
 	case <-ctx.Done():
 		return false
 	}

@@ -12,7 +12,7 @@
 // every membership change. So a member that was away, or came later, learns it before it could count on an old copy.
 //
 // A message's Stamp says in which incarnation it was sent, and the latest that its sender knows of the recipient. That
-// is how an old copy finds out. It then starts again in a new incarnation, and recovers as any amnesiac node does.
+// is how an old copy finds out. It then admits no message at all, and package directory has its folder replaced.
 package fence
 
 import (
@@ -41,8 +41,6 @@ type Config struct {
 	Known       Incarnations // as last saved
 	// Save makes the incarnations durable, or stops the node and reports false.
 	Save func(Incarnations) bool
-	// Superseded is called once it is saved that this node has had a later incarnation than its present one.
-	Superseded func()
 }
 
 // Fence is one node's knowledge of incarnations. Its methods never block.
@@ -104,6 +102,13 @@ func (f *Fence) Admit(from keyspace.NodeID, s Stamp) bool {
 
 // Latest returns a node's latest known incarnation, or zero.
 func (f *Fence) Latest(node keyspace.NodeID) keyspace.Incarnation { return f.All()[node] }
+
+// Saved returns the latest incarnation of a node that a restart would remember, or zero.
+func (f *Fence) Saved(node keyspace.NodeID) keyspace.Incarnation {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return (*f.saved)[node]
+}
 
 // Learn notes that a node has been in an incarnation. Earlier ones are shut out at once, and for good soon after.
 func (f *Fence) Learn(node keyspace.NodeID, incarnation keyspace.Incarnation) {
@@ -205,8 +210,5 @@ func (f *Fence) save() {
 	f.mu.Unlock()
 	for _, done := range waiting {
 		done()
-	}
-	if (*latest)[f.cfg.Node] > f.cfg.Incarnation && (*saved)[f.cfg.Node] == f.cfg.Incarnation {
-		f.cfg.Superseded()
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // maxHistory bounds a History. Of anything earlier it says nothing.
-const maxHistory = 16
+const maxHistory = 64
 
 // A Position is how far a folder has come: an incarnation, and the number of times that its log had been synced.
 type Position struct {
@@ -32,6 +32,17 @@ func (h History) Lacks(seen Position) bool {
 		}
 	}
 	return len(h) > 0 && seen.Incarnation > h[0].Incarnation
+}
+
+// Omits reports whether the node has had an incarnation that this folder has not.
+func (h History) Omits(known keyspace.Incarnation) bool { return h.Lacks(Position{Incarnation: known}) }
+
+// Present returns the last incarnation, or zero if there is none.
+func (h History) Present() keyspace.Incarnation {
+	if len(h) == 0 {
+		return 0
+	}
+	return h[len(h)-1].Incarnation
 }
 
 // Append encodes h.

@@ -78,6 +78,27 @@ func (d *Descriptor) Removed(id ReplicaID) bool {
 	return !member && id < d.NextReplica
 }
 
+// Reclaims reports whether d proves that another range is no more. A range keeps its first key for life, so a later
+// descriptor of a different range can have that key only if larch recover went on without the split.
+func (d *Descriptor) Reclaims(other *Descriptor) bool {
+	bothHaveKeys := !d.IsDirectory() && !other.IsDirectory()
+	return bothHaveKeys && d.ID != other.ID && d.Epoch >= other.Epoch && d.Contains(other.Start)
+}
+
+// WithoutReclaimed drops the ranges that others have reclaimed.
+// They must be in order of their first keys, and then the latest first.
+func WithoutReclaimed[R any](ranges []R, descriptor func(R) *Descriptor) (kept []R) {
+	var before []*Descriptor // that may still reach the next
+	for _, r := range ranges {
+		d := descriptor(r)
+		before = slices.DeleteFunc(before, func(b *Descriptor) bool { return b.IsDirectory() || !b.Contains(d.Start) })
+		if !slices.ContainsFunc(before, func(b *Descriptor) bool { return b.Reclaims(d) }) {
+			kept, before = append(kept, r), append(before, d)
+		}
+	}
+	return kept
+}
+
 // Split divides d at key, which must lie in d after its start. The left half keeps d's id.
 func (d *Descriptor) Split(key string, child RangeID) (left, right *Descriptor) {
 	l := *d

@@ -5,11 +5,10 @@ import (
 	"time"
 )
 
-func TestANodeThatWasAwayIsAbreastOnlyOnceItHasItsNeighboursNews(t *testing.T) {
+func TestANodeThatWasAwayIsAbreastOnlyOnceItsNeighboursHaveHadTheirSay(t *testing.T) {
 	for silent, within := range map[bool]time.Duration{false: time.Second, true: newsWait + time.Second} {
 		c := newTestCluster(t, 3)
 		c.nodes[1].dead, c.nodes[2].dead = true, silent
-		c.nodes[3].PublishRanges(manyRanges(2000), func() {})
 		c.run(5 * time.Second)
 		n, began := c.restart(c.nodes[1]), c.now
 		n.cfg.Liveness.Watch(2)
@@ -17,8 +16,8 @@ func TestANodeThatWasAwayIsAbreastOnlyOnceItHasItsNeighboursNews(t *testing.T) {
 		for !n.Abreast(false) && c.now < began+time.Minute {
 			c.run(time.Millisecond)
 		}
-		if took := c.now - began; n.Version() != c.version || took > within || silent && took < newsWait {
-			t.Errorf("with a silent neighbour (%v), it is abreast after %v, at version %d of %d", silent, took, n.Version(), c.version)
+		if took := c.now - began; took == 0 || took > within || silent && took < newsWait {
+			t.Errorf("with a silent neighbour (%v), it is abreast after %v", silent, took)
 		}
 	}
 }

@@ -116,17 +116,27 @@ func (a *addresses) tick() {
 }
 
 // hearFrom takes the word of a member that has asked us as its seed, unless that node stays live at another address.
-func (a *addresses) hearFrom(p Profile, wait time.Duration, done func()) {
-	known, _ := a.d.Fleet().Node(p.Node)
-	switch {
-	case len(p.Addresses) == 0:
-	case known.Addr == p.Addr || a.d.silent(p.Node, 0):
-		a.hear(p.Addresses)
-	case wait > 0:
-		a.d.cfg.Runtime.After(movePoll, func() { a.hearFrom(p, wait-movePoll, done) })
+func (a *addresses) hearFrom(p Profile, done func()) {
+	take := func(believed bool) {
+		if believed {
+			a.hear(p.Addresses)
+		}
+		done()
+	}
+	if known, _ := a.d.Fleet().Node(p.Node); known.Addr == p.Addr || len(p.Addresses) == 0 {
+		take(true)
 		return
 	}
-	done()
+	a.d.awaitSilence(p.Node, moveWait, take)
+}
+
+// awaitSilence tells done whether a node is silent, as soon as it is or else once wait has passed.
+func (d *Directory) awaitSilence(node keyspace.NodeID, wait time.Duration, done func(silent bool)) {
+	if silent := d.silent(node, 0); silent || wait <= 0 {
+		done(silent)
+		return
+	}
+	d.cfg.Runtime.After(movePoll, func() { d.awaitSilence(node, wait-movePoll, done) })
 }
 
 // movesLive returns a node of which records bring a new address, though it is this one or we hear it where it is. One node is excepted.

@@ -33,7 +33,6 @@ type Profile struct {
 
 	// The rest is a member's, and shows what history it has had.
 	Addresses []command.Record // of the nodes that have moved, itself included
-	Version   uint64           // of its cache
 	Past
 }
 
@@ -65,7 +64,9 @@ func Init(nodes []Bootstrapper, settings Settings, random uint64) (BootstrapPlan
 	plan, err := initOnce(nodes, settings, random)
 	if errors.Is(err, errPrepareRefused) {
 		// Another init got there first. If it names the same nodes, help it finish.
-		return initOnce(nodes, settings, random)
+		if again, failure := initOnce(nodes, settings, random); again.Cluster != 0 {
+			return again, failure
+		}
 	}
 	return plan, err
 }
@@ -242,7 +243,7 @@ func Prepare(files Files, self Profile, c BootstrapPlan) error {
 // PreparedPlan returns the plan for which a node is prepared, or nil.
 func PreparedPlan(files Files) (*BootstrapPlan, error) {
 	data, err := files.ReadFile(planFile)
-	if data == nil || err != nil {
+	if len(data) == 0 || err != nil {
 		return nil, err
 	}
 	r := wire.Read(data)

@@ -42,7 +42,7 @@ func (c *Cache) Version() uint64 { return c.version.Load() }
 // Fleet returns the settings, nodes and copysets. The pointer changes when they do.
 func (c *Cache) Fleet() *Fleet { return c.fleet.Load() }
 
-// OnChange registers f to be told of records that are new, replaced or gone. f must
+// OnChange registers f to be told of records that are new or replaced. f must
 // not block. Calls may overlap, so f goes by epochs or asks the cache again.
 func (c *Cache) OnChange(f func([]command.Record)) {
 	c.mu.Lock()
@@ -167,12 +167,7 @@ func (c *Cache) Apply(records []command.Record, through uint64) {
 			changed = append(changed, rec)
 		}
 	}
-	if keyspace.GenerationOf(through) > keyspace.GenerationOf(c.Version()) {
-		changed = append(changed, c.dropLapsed(keyspace.GenerationOf(through))...)
-		c.fleet.Store(new(Fleet).with(c.essentials.Values()))
-	} else {
-		c.fleet.Store(c.Fleet().with(changed))
-	}
+	c.fleet.Store(c.Fleet().with(changed))
 	c.version.Store(max(c.Version(), through))
 	listeners := c.listeners
 	c.mu.Unlock()
@@ -181,23 +176,6 @@ func (c *Cache) Apply(records []command.Record, through uint64) {
 			f(changed)
 		}
 	}
-}
-
-// dropLapsed removes the records that end as a generation begins, and returns them empty.
-func (c *Cache) dropLapsed(begun keyspace.Generation) (dropped []command.Record) {
-	for _, rec := range c.essentials.Values() {
-		if lapses(rec) && keyspace.GenerationOf(rec.Version) < begun {
-			c.essentials.Delete(rec.Name)
-			c.byVersion.Delete(rec.Version)
-			dropped = append(dropped, command.Record{Name: rec.Name})
-		}
-	}
-	return dropped
-}
-
-// givenUp reports whether a version of the directory is from before larch recover last reformed it.
-func (c *Cache) givenUp(version uint64) bool {
-	return keyspace.GenerationOf(version) < keyspace.GenerationOf(c.Version())
 }
 
 // applyUnversioned takes records that did not come in the order of the directory's changes, and so drops their versions.
@@ -213,10 +191,7 @@ func (c *Cache) applyUnversioned(records ...command.Record) {
 func (c *Cache) put(rec command.Record) bool {
 	old := c.get(rec.Name)
 	order := cmp.Or(cmp.Compare(rec.Epoch, old.Epoch), cmp.Compare(rec.Version, old.Version))
-	if rec.Version != 0 && (ofOneGeneration(rec.Name) || lapses(old)) {
-		order = cmp.Or(cmp.Compare(keyspace.GenerationOf(rec.Version), keyspace.GenerationOf(old.Version)), order)
-	}
-	if order <= 0 || rec.Version != 0 && c.givenUp(rec.Version) && lapses(rec) {
+	if order <= 0 {
 		return false
 	}
 	c.byVersion.Delete(old.Version)

@@ -15,11 +15,10 @@ const (
 )
 
 // CatchUp succeeds once the cache has every change that was made before the call. It needs the directory range's majority.
-func (d *Directory) CatchUp(done func(error)) { d.catchUp(settingsName, func(string) {}, done) }
+func (d *Directory) CatchUp(done func(error)) { d.catchUp(settingsName, done) }
 
 // catchUp also takes one record from the directory itself. Gossip leaves out those that its source has unversioned, or that have changed again.
-// read is given its value, which the cache may refuse: it keeps what a directory had before it was put back to a backup.
-func (d *Directory) catchUp(name string, read func(value string), done func(error)) {
+func (d *Directory) catchUp(name string, done func(error)) {
 	call := &command.Call{Request: command.Request{Key: name, Commands: []command.Command{{Op: command.Lookup}}}}
 	call.Caller = command.CallerFunc(func(c *command.Call) {
 		if c.Status != command.Done {
@@ -27,7 +26,6 @@ func (d *Directory) catchUp(name string, read func(value string), done func(erro
 			return
 		}
 		found := c.Results[0]
-		read(found.Value)
 		d.applyUnversioned(command.Record{Name: name, Epoch: found.N, Value: strings.Clone(found.Value)})
 		d.awaitVersion(uint64(found.Held), d.cfg.Runtime.Now()+catchUpTimeout, done)
 	})

@@ -12,8 +12,6 @@ package directory
 
 import (
 	"log/slog"
-	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,7 +35,9 @@ type Files interface {
 // Config is what a Directory needs.
 type Config struct {
 	Cluster  uint64
-	Self     Node // ID, Addr, Zone and Store as they are now
+	Lineage  keyspace.Lineage
+	History  fence.History // of the node's folder
+	Self     Node          // ID, Addr, Zone and Store as they are now
 	Runtime  sched.Runtime
 	Network  peer.Network
 	Mux      *peer.Mux
@@ -45,10 +45,11 @@ type Config struct {
 	Fence    *fence.Fence
 	Files    Files
 	Logger   *slog.Logger
-	// Past returns the node's. Nil means that it has no replicas.
-	Past func() Past
-	// StandBy is told why the node may have been given up, and cannot be rebuilt. It must then be stopped, and its folder kept as it is.
-	StandBy func(error)
+	// GivenUp is told, once, of a later lineage that has gone on without the node. The node must then freeze.
+	GivenUp func(by keyspace.Lineage)
+	// Replaced is told, once, that the cluster will never hear this folder again, and serves every range without it. The
+	// node must then set the folder aside, and begin again with what the welcome says.
+	Replaced func(Welcome)
 }
 
 // Directory is a node's cache of the directory, and its way of writing to it.
@@ -57,20 +58,22 @@ type Directory struct {
 	*Cache
 	cfg Config
 
-	writer      writer
-	gossip      gossip
-	saver       saver
-	blocks      blocks
-	joins       joinHandler
-	addresses   addresses
-	stays       stays
-	inquiry     inquiry
-	absence     absence
-	hearings    sync.Map // by the name of a stay, its *hearing; a node adds at most one each time that it starts
-	shunned     sync.Map // by node: see Shunned
-	informed    atomic.Bool
-	informing   atomic.Bool // Inform has been called
-	replaceable sync.Map    // by an empty folder's disk id, until when it may succeed its node without further reads
+	writer         writer
+	gossip         gossip
+	saver          saver
+	blocks         blocks
+	joins          joinHandler
+	addresses      addresses
+	absence        absence
+	disputes       disputes
+	doubts         doubts
+	incarnations   incarnations
+	givenUp        atomic.Bool          // Config.GivenUp or Config.Replaced has been called
+	recordedAtOpen keyspace.Incarnation // the node's own, in the cache that was loaded
+	openedAt       time.Duration
+	informed       atomic.Bool
+	informing      atomic.Bool // Inform has been called
+	replaceable    sync.Map    // by an empty folder's disk id, until when it may succeed its node without further reads
 
 	plan *BootstrapPlan // if the node was named to init
 	// unpublished is the plan's records, until the directory is known to have them.
@@ -80,12 +83,16 @@ type Directory struct {
 
 // Open loads what the node saved, and registers with Mux.
 func Open(cfg Config) (*Directory, error) {
-	if cfg.Past == nil {
-		cfg.Past = func() Past { return Past{} }
+	cache, err := Load(cfg.Files, cfg.Cluster)
+	if err != nil {
+		return nil, err
 	}
-	d := &Directory{Cache: NewCache(), cfg: cfg}
-	d.writer.cache, d.inquiry.strangerAt = d.Cache, cfg.Runtime.Now()
-	d.gossip.d, d.saver.d, d.blocks.d, d.joins.d, d.addresses.d, d.stays.d, d.absence.d = d, d, d, d, d, d, d
+	d := &Directory{Cache: cache, cfg: cfg, openedAt: cfg.Runtime.Now()}
+	own, _ := cache.Fleet().Node(cfg.Self.ID)
+	d.writer.cache, d.recordedAtOpen = cache, own.Store.Incarnation
+	d.gossip.d, d.saver.d, d.blocks.d, d.joins.d, d.addresses.d, d.absence.d, d.incarnations.d = d, d, d, d, d, d, d
+	d.disputes.d, d.disputes.until = d, map[keyspace.NodeID]time.Duration{}
+	d.doubts.d, d.doubts.open = d, map[claim]*doubt{}
 	if err := d.saver.load(); err != nil {
 		return nil, err
 	}
@@ -133,29 +140,13 @@ func (d *Directory) InitialRanges() (mine []*keyspace.Descriptor) {
 // Established reports whether the directory range has been seen to take writes.
 func (d *Directory) Established() bool { return d.Record(settingsName).Version > 0 }
 
-// Salvage returns the records with which a reformed directory is to go on: all that this node has, in order of name, but
-// with the user ranges last. Other caches drop their tokens at the first page of the new generation, and that should bring them back.
-func (d *Directory) Salvage() []command.Record {
-	records, _ := d.everything()
-	records = slices.DeleteFunc(records, func(rec command.Record) bool { return rec.Name == blocksName })
-	records = append(records, d.blocks.skipLost())
-	slices.SortFunc(records, func(a, b command.Record) int {
-		if essential(a.Name) == essential(b.Name) {
-			return strings.Compare(a.Name, b.Name)
-		} else if essential(a.Name) {
-			return -1
-		}
-		return 1
-	})
-	return records
-}
-
 func (d *Directory) upkeep() {
 	d.absence.tick()
 	d.gossip.tick()
 	d.addresses.tick()
 	d.announcing.run(d.announce)
-	d.stays.tick()
+	d.disputes.review()
+	d.incarnations.tick()
 }
 
 // announce publishes one thing that the directory should have from this node but lacks.
@@ -168,11 +159,9 @@ func (d *Directory) announce(done func()) {
 		return
 	}
 	self := d.cfg.Self
-	if own, ok := d.Fleet().Node(self.ID); ok && d.givenUp(d.NodeVersion(self.ID)) { // the directory was reformed on a node that had not heard of us
-		d.writer.publish(own.record(1), func(error) { done() })
-		return
-	}
 	d.UpdateNode(self.ID, func(n *Node) {
-		n.Zone, n.Store, n.Gone = self.Zone, self.Store, false
+		if n.Store.Incarnation <= self.Store.Incarnation { // a node's recorded incarnation never goes back: see doubts
+			n.Zone, n.Store, n.Gone = self.Zone, self.Store, false
+		}
 	}, func(error) { done() })
 }

@@ -29,11 +29,12 @@ type testCluster struct {
 	nodes         map[keyspace.NodeID]*testNode
 	records       map[string]command.Record
 	version       uint64
-	directoryNode keyspace.NodeID // holds the only replica
-	down          bool            // the range takes no writes
-	othersDown    bool            // no other range answers
-	lostRate      float64         // of its answers
-	distance      time.Duration   // to every range
+	lineage       keyspace.Lineage // of the nodes that start
+	directoryNode keyspace.NodeID  // holds the only replica
+	down          bool             // the range takes no writes
+	othersDown    bool             // no other range answers
+	lostRate      float64          // of its answers
+	distance      time.Duration    // to every range
 }
 
 type timer struct {
@@ -49,7 +50,8 @@ type testNode struct {
 	mux      *peer.Mux
 	files    files
 	dead     bool
-	standsBy error
+	frozenBy keyspace.Lineage
+	replaced bool
 }
 
 type files map[string][]byte
@@ -145,12 +147,13 @@ func (c *testCluster) start(self Node, f files) *testNode {
 	}
 	n := &testNode{c: c, id: self.ID, mux: &peer.Mux{}, files: f}
 	c.nodes[self.ID] = n
-	incarnations := fence.New(fence.Config{Runtime: n})
+	incarnations := fence.New(fence.Config{Runtime: n, Save: func(fence.Incarnations) bool { return true }})
 	tracker := liveness.New(liveness.Config{Runtime: n, Clock: clustertime.NewClock(n), Ticks: new(ticks.Heard), Network: n, Mux: n.mux, Fence: incarnations})
 	var err error
 	n.Directory, err = Open(Config{
 		Cluster: testClusterID, Self: self, Runtime: n, Network: n, Mux: n.mux, Liveness: tracker, Fence: incarnations, Files: f,
-		Logger: slog.New(slog.DiscardHandler), StandBy: func(why error) { n.standsBy = why },
+		Logger: slog.New(slog.DiscardHandler), Lineage: c.lineage, History: f.historyWith(self.Store.Incarnation),
+		GivenUp: func(by keyspace.Lineage) { n.frozenBy = by }, Replaced: func(Welcome) { n.replaced = true },
 	})
 	if err != nil {
 		c.t.Fatal(err)
@@ -391,284 +394,20 @@ func TestAnOldCopyDrawsNoTraffic(t *testing.T) {
 	}
 }
 
-func TestNodesThatWereGivenUpBelieveOneThatHasJoinedSince(t *testing.T) {
-	const reformed = 1 << 32
-	moved := []command.Record{address{node: 3, addr: "elsewhere", incarnation: 1}.record(1)}
-	for name, want := range map[string]struct {
-		survivorHeard bool
-		version       uint64
-		ours, theirs  []command.Record
-		err           error
-	}{
-		"the directory was reformed on a member that is away": {version: reformed},
-		"that member had moved before":                        {version: reformed, ours: moved, theirs: moved},
-		"it was never reformed":                               {version: 1, err: ErrForked},
-		"every member has been heard":                         {version: reformed, survivorHeard: true, err: ErrForked},
-		"it was reformed on a copy":                           {version: reformed, theirs: moved, err: ErrForked},
-		"it was reformed on a copy, since removed":            {version: reformed, theirs: append(moved, Node{ID: 3, State: Removed}.record(2)), err: ErrForked},
-		"it was reformed on a folder that was left behind":    {version: reformed, ours: moved, err: ErrForked},
-	} {
-		c := newTestCluster(t, 3)
-		c.nodes[3].dead = !want.survivorHeard
-		returned := c.start(c.nodes[1].cfg.Self, c.nodes[1].files)
-		returned.applyUnversioned(want.ours...)
-		returned.cfg.Liveness.Watch(2)
-		returned.cfg.Liveness.Watch(3)
-		c.run(time.Second)
-		theirs := NewCache()
-		theirs.applyUnversioned(want.theirs...)
-		got := errors.New("no answer")
-		newcomer := Profile{Addr: "new", Cluster: testClusterID, Node: 4, Version: want.version, Addresses: theirs.Addresses()}
-		returned.Admit(newcomer, func(_ Welcome, err error) { got = err })
-		c.run(5 * time.Second)
-		if !errors.Is(got, want.err) {
-			t.Errorf("%s: the answer is %v, and not %v", name, got, want.err)
-		}
-	}
-}
-
-// reform stands for larch recover on one node: the range goes on with what that node knew, in a new generation.
-func (c *testCluster) reform(survivor *testNode) {
-	c.directoryNode, c.version, c.records = survivor.id, 1<<32, map[string]command.Record{}
-	for _, rec := range survivor.Salvage() {
-		c.publish(rec)
-	}
-}
-
 // ask has a member ask a seed, as it does when it starts.
 func (c *testCluster) ask(n, seed *testNode) error {
 	got, self := errors.New("no answer"), n.cfg.Self
-	p := Profile{Addr: self.Addr, Store: self.Store, Cluster: testClusterID, Node: self.ID, Version: n.Version(), Addresses: n.Addresses(), Past: Past{Stay: n.Stay()}}
+	p := Profile{Addr: self.Addr, Store: self.Store, Cluster: testClusterID, Node: self.ID, Addresses: n.Addresses(), Past: n.Past()}
 	seed.Admit(p, func(w Welcome, err error) {
 		if got = err; err == nil {
 			n.Greet(w)
 		}
+		if w.Refusal != "" {
+			got = errors.New(w.Refusal)
+		}
 	})
 	c.run(5 * time.Second)
 	return got
-}
-
-// divide has n1 go on without n3, which is then recovered.
-func (c *testCluster) divide(meanwhile func(n1 *testNode)) (n1, n3 *testNode) {
-	n1, n3 = c.nodes[1], c.nodes[3]
-	n3.dead, c.nodes[2].dead, c.directoryNode = true, true, 1
-	meanwhile(n1)
-	c.run(10 * time.Second)
-	for _, n := range c.nodes {
-		n.dead = true
-	}
-	n3 = c.start(n3.cfg.Self, n3.files)
-	c.reform(n3)
-	return n1, n3
-}
-
-func TestARemovalThatWasGivenUpDoesNotStopTheSurvivor(t *testing.T) {
-	c := newTestCluster(t, 3)
-	n1, n3 := c.divide(func(n1 *testNode) { n1.UpdateNode(3, func(n *Node) { n.State = Removed }, func(error) {}) })
-	n1 = c.start(n1.cfg.Self, n1.files)
-	if err := c.ask(n3, n1); err != nil {
-		t.Fatal(err)
-	}
-	for _, n := range []*testNode{n1, n3} {
-		if entry, _ := n.Fleet().Node(3); entry.State != Active {
-			t.Errorf("n%d has the survivor for %v", n.id, entry.State)
-		}
-	}
-}
-
-func TestARemovedNodeHearsOfTheReformThatGaveItUp(t *testing.T) {
-	c := newTestCluster(t, 3)
-	n1, n3 := c.divide(func(*testNode) {})
-	n3.UpdateNode(1, func(n *Node) { n.State = Removed }, func(error) {})
-	c.run(time.Second)
-	n1 = c.start(n1.cfg.Self, n1.files)
-	if err := c.ask(n1, n3); err != nil || n1.Version() != n3.Version() {
-		t.Errorf("the answer is %v, and its directory is at %d of %d", err, n1.Version(), n3.Version())
-	}
-	if err := c.ask(n1, n3); !errors.Is(err, ErrRemoved) {
-		t.Errorf("once it knows, the answer is %v", err)
-	}
-}
-
-func TestTokensThatWereGivenUpDoNotComeBack(t *testing.T) {
-	c := newTestCluster(t, 3)
-	c.publish(command.Record{Name: "token/changed", Epoch: 1, Value: "kept"})
-	c.run(time.Second)
-	n1, n3 := c.divide(func(*testNode) {
-		c.publish(command.Record{Name: "token/changed", Epoch: 2, Value: "given up"})
-		c.publish(command.Record{Name: "token/new", Epoch: 1, Value: "given up"})
-	})
-	n1 = c.start(n1.cfg.Self, n1.files)
-	told := map[string]bool{}
-	n1.OnChange(func(records []command.Record) {
-		for _, rec := range records {
-			told[rec.Name] = true
-		}
-	})
-	old := n1.Records("token/")
-	if err := c.ask(n3, n1); err != nil {
-		t.Fatal(err)
-	}
-	n1.Apply(old, 0) // as its replica of the old directory might
-	for _, n := range []*testNode{n1, n3} {
-		if got := n.Records("token/"); len(got) != 1 || got[0].Value != "kept" || !told["token/new"] {
-			t.Errorf("n%d has %v, and n1's listeners were told of %v", n.id, got, told)
-		}
-	}
-}
-
-func TestAnOlderCopyIsStillKnownAfterTheClustersOwnReform(t *testing.T) {
-	for whole, want := range map[bool]error{false: ErrForked, true: nil} {
-		c := newTestCluster(t, 3)
-		_, n3 := c.divide(func(*testNode) {})
-		c.version = 2 << 32
-		ranges := n3.Ranges()
-		for _, r := range ranges {
-			if r.IsDirectory() || whole { // then the copy can overrule nothing
-				c.publish(rangeRecord(r.Reformed(3, keyspace.StoreID{}, 2)))
-			}
-		}
-		got := errors.New("no answer")
-		copied := Profile{Addr: "staging", Store: c.nodes[1].cfg.Self.Store, Cluster: testClusterID, Node: 1, Version: 1 << 32}
-		copied.Reformed = ranges[0].Reformed(1, keyspace.StoreID{}, 1)
-		n3.Admit(copied, func(_ Welcome, err error) { got = err })
-		c.run(5 * time.Second)
-		if !errors.Is(got, want) {
-			t.Errorf("with every range reformed (%v), the answer is %v", whole, got)
-		}
-	}
-}
-
-// It shows what a node would that was given up, and had seen a move which the survivor missed. So it must not serve on, either.
-func TestACopyThatWasNeverReformedIsStillKnownAfterTheClustersReform(t *testing.T) {
-	for name, want := range map[string]struct {
-		node           keyspace.NodeID
-		addr           string
-		whole, shunned bool
-	}{
-		"a copy":                       {node: 1, addr: "staging-1", shunned: true},
-		"a node that joined the copy":  {node: 4, addr: "staging-4", shunned: true},
-		"a node at its own address":    {node: 1, addr: "a00"},
-		"with every range reformed":    {node: 1, addr: "elsewhere", whole: true},
-		"a late joiner, with the same": {node: 4, addr: "late", whole: true},
-	} {
-		c := newTestCluster(t, 3)
-		n1, n3 := c.divide(func(*testNode) {
-			c.publish(address{node: 2, addr: "staging-2"}.record(1))
-			c.publish(Node{ID: 4, Addr: want.addr}.record(1))
-		})
-		for _, r := range n3.Ranges() {
-			if r.IsDirectory() || want.whole {
-				c.publish(rangeRecord(r.Reformed(3, keyspace.StoreID{}, 1)))
-			}
-		}
-		self, _ := n1.Fleet().Node(want.node)
-		self.Addr = want.addr
-		n := c.start(self, n1.files)
-		n.dead = true // as no peer is heard until it is on record
-		err := c.ask(n, n3)
-		moved, _ := n3.Fleet().Node(2)
-		asker, _ := n3.Fleet().Node(want.node)
-		if believed := moved.Addr == "staging-2"; err != nil || believed == want.shunned || (asker.Addr == want.addr) == want.shunned || (n.standsBy != nil) != want.shunned {
-			t.Errorf("%s: the answer is %v, the survivor has n2 at %s, and the reason to stand by is %v", name, err, moved.Addr, n.standsBy)
-		}
-	}
-}
-
-func TestOnlyALaterDirectoryThatHasItElsewhereAndLacksItsMovesShunsANode(t *testing.T) {
-	const reformed = 1 << 32
-	moved := address{node: 2, addr: "moved"}.record(1)
-	for name, want := range map[string]struct {
-		version        uint64
-		addr           string
-		moves, shunned bool
-	}{
-		"all three":                      {version: reformed, addr: "elsewhere", shunned: true},
-		"a seed that is only behind":     {version: 1, addr: "elsewhere"},
-		"a seed that has it where it is": {version: reformed, addr: "a00"},
-		"a seed that has the move":       {version: reformed, addr: "elsewhere", moves: true},
-	} {
-		c := newTestCluster(t, 3)
-		c.nodes[2].dead, c.directoryNode = true, 1
-		c.publish(moved)
-		entry := Node{ID: 1, Addr: want.addr}.record(1)
-		entry.Version = want.version
-		w := Welcome{Seed: 3, Records: []command.Record{entry}}
-		if want.moves {
-			w.Records = append(w.Records, moved)
-		}
-		n := c.nodes[1]
-		if n.believe(w); (n.standsBy != nil) != want.shunned {
-			t.Errorf("%s: the reason to stand by is %v", name, n.standsBy)
-		}
-	}
-}
-
-func TestAnIDThatIsGivenOutAgainInheritsNothingFromTheNodeThatWasGivenUp(t *testing.T) {
-	c := newTestCluster(t, 3)
-	old := Node{ID: 4, Addr: "old", Store: keyspace.StoreID{Disk: 4, Incarnation: 1<<32 - 1}}
-	c.nodes[2].dead = true
-	c.publish(address{node: 2, addr: "second"}.record(1))
-	c.run(time.Second)
-	n1, n3 := c.divide(func(*testNode) {
-		c.publish(address{node: 2, addr: "third"}.record(2))
-		c.publish(old.record(1))
-		c.publish(address{node: 4, addr: "moved"}.record(1))
-	})
-	c.publish(Node{ID: 4, Addr: "new", Store: keyspace.StoreID{Disk: 5}}.record(1))
-	if first := n3.welcome(4).Predecessor().Incarnation; first < old.Store.Incarnation {
-		t.Errorf("the new node's incarnations begin after %d", first)
-	}
-	n1 = c.start(n1.cfg.Self, n1.files)
-	c.run(10 * time.Second)
-	if n, _ := n1.Fleet().Node(4); n.Addr != "new" || !slices.Equal(n1.Addresses(), n3.Addresses()) {
-		t.Errorf("the node that has returned has n4 at %s, and the moves %v", n.Addr, n1.Addresses())
-	}
-}
-
-func TestANodeThatTheSurvivorNeverHeardOfReturns(t *testing.T) {
-	late := Node{ID: 4, Addr: "late", Store: keyspace.StoreID{Disk: 4}}
-	for _, reused := range []bool{false, true} {
-		c := newTestCluster(t, 3)
-		_, n3 := c.divide(func(n1 *testNode) {
-			c.publish(late.record(1))
-			f := files{}
-			_ = n1.welcome(late.ID).Save(f)
-			c.start(late, f)
-		})
-		if reused {
-			c.publish(Node{ID: 4, Addr: "later", Store: keyspace.StoreID{Disk: 5}}.record(1))
-		}
-		n4 := c.start(late, c.nodes[4].files)
-		if n4.Overlooks(n3.welcome(4)) == reused {
-			t.Errorf("that the survivor overlooks it should be %v", !reused)
-		}
-		err := c.ask(n4, n3)
-		if listed, _ := ParseNode(c.records[nodeName(4)]); reused && !errors.Is(err, ErrRemoved) || !reused && (err != nil || listed != late) {
-			t.Errorf("with its id used again (%v), the answer is %v, and the directory has %+v", reused, err, listed)
-		}
-	}
-}
-
-func TestACacheIsCurrentOnlyWhenNobodyMayKnowBetter(t *testing.T) {
-	c := newTestCluster(t, 1)
-	n := c.nodes[1]
-	expect := func(want bool, when string) {
-		t.Helper()
-		if n.Current() != want {
-			t.Errorf("%s, that it is current should be %v", when, want)
-		}
-	}
-	expect(false, "before the seeds have answered")
-	c.run(strangersWithin)
-	expect(false, "while a seed is silent")
-	n.HearSeeds(n.Version() + 1)
-	expect(false, "while a seed is ahead")
-	c.publish(command.Record{Name: "news", Epoch: 1})
-	_ = n.Dialled(2, Past{})
-	expect(false, "when a stranger has just dialled")
-	c.run(strangersWithin)
-	expect(true, "once that has stopped")
 }
 
 func TestWhoIsRefused(t *testing.T) {

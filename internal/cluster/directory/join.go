@@ -20,7 +20,15 @@ type Welcome struct {
 	Records []command.Record // enough to reach the other nodes
 
 	Seed keyspace.NodeID // the member that answers
-	Past                 // of that member
+	Addr string          // of that member
+	Past                 // likewise
+
+	// Refusal, unless empty, says why the seed does not hear a member. There are then no Records, unless Replace is set.
+	Refusal string
+	// Replace says that the member's ranges are all served without it, so that it may begin again on an empty store.
+	Replace bool
+	// Outrun says that the member is of a later lineage, but on a folder that the seed does not take for a survivor.
+	Outrun bool
 }
 
 // Save keeps a welcome's records where Open will find them.
@@ -29,28 +37,13 @@ func (w Welcome) Save(files Files) error {
 }
 
 // Fleet returns the cluster as the node that handled the join knew it. The node in it has the store that it had before, if any.
-func (w Welcome) Fleet() *Fleet { return w.cache().Fleet() }
+func (w Welcome) Fleet() *Fleet { return Merge(w.Records).Fleet() }
 
-func (w Welcome) cache() *Cache {
-	c := NewCache()
-	c.applyUnversioned(w.Records...)
-	return c
-}
-
-// Predecessor returns the store that an admitted node's incarnation must come after. A directory that has been
-// reformed may not know who had the id before, or how far that node came, so it counts from its generation.
+// Predecessor returns the store that an admitted node's incarnation must come after.
 func (w Welcome) Predecessor() keyspace.StoreID {
 	n, _ := w.Fleet().Node(w.Node)
-	n.Store.Incarnation = max(n.Store.Incarnation, keyspace.GenerationOf(w.version()).FirstIncarnation())
+	n.Store.Incarnation = max(n.Store.Incarnation, w.Met[w.Node])
 	return n.Store
-}
-
-// version is that of the latest record, which shows the generation of the seed's directory.
-func (w Welcome) version() (version uint64) {
-	for _, rec := range w.Records {
-		version = max(version, rec.Version)
-	}
-	return version
 }
 
 // joinHandler gives ids to the nodes that ask this one, in turn.
@@ -88,37 +81,34 @@ func (d *Directory) Admit(p Profile, done func(Welcome, error)) {
 }
 
 func (d *Directory) readmit(p Profile, done func(Welcome, error)) {
-	n, known := d.Fleet().Node(p.Node)
-	// It is we who have been given up, if larch recover has gone on from a node that never heard of its removal.
-	survivor := n.Addr == p.Addr && (d.laterThanOurs(p.Version) || d.isNews(p.Reformed))
-	switch {
-	case n.State == Removed && !survivor && !d.givenUp(p.Version): // one that has been given up must first hear that, or it would go on with others that were
-		done(Welcome{}, fmt.Errorf("%w; empty its data folder to add it as a new node", ErrRemoved))
-		return
-	case p.Addr == "":
+	switch n, _ := d.Fleet().Node(p.Node); {
+	case p.Addr == "": // it only listens, and judges our past for itself
 		done(d.welcome(p.Node), nil)
-		return
-	case known && d.givenUp(p.Version) && n.Addr != p.Addr && n.Store.Disk != p.Store.Disk:
-		done(Welcome{}, fmt.Errorf("%w by larch recover, and another now has its id; empty its data folder to add it as a new node", ErrRemoved))
-		return
+	case p.Lineage > d.cfg.Lineage:
+		d.answerLaterLineage(p, done)
+	case p.Lineage < d.cfg.Lineage:
+		done(d.refusal(p, d.otherLineage(p.Node, p.Lineage)), nil)
+	case n.State == Removed:
+		done(Welcome{}, fmt.Errorf("%w; empty its data folder to add it as a new node", ErrRemoved))
+	default:
+		d.vet(p, p.Node, func(err error) { d.answerMember(p, err, done) })
 	}
-	if known && n.Addr == p.Addr { // a copy may never dial us, if it has us at another address
-		_ = d.vetStay(n, p.Past) // for the proof, which a later answer will show it
-	}
-	d.vet(p, p.Node, func(err error) {
-		if errors.Is(err, ErrForked) && (d.overruled(p) || d.disowns(p.Node, p.Addr, p.Stay)) { // it teaches us nothing, but must hear that: see believe
-			done(d.welcome(p.Node), nil)
-			return
-		} else if err != nil {
-			done(Welcome{}, err)
-			return
-		}
+}
+
+// answerMember answers a member of our lineage, given what vet has against it.
+func (d *Directory) answerMember(p Profile, objection error, done func(Welcome, error)) {
+	switch {
+	case errors.Is(objection, ErrOtherHistory):
+		d.offerReplacement(p, objection, done)
+	case objection != nil:
+		done(Welcome{}, objection)
+	default:
 		if _, known := d.Fleet().Node(p.Node); !known {
 			// It joined while we were away, and may be the only node left from which we can hear of that.
 			d.applyUnversioned(Node{ID: p.Node, Addr: p.Addr, Zone: p.Zone, Store: p.Store}.record(1))
 		}
-		d.addresses.hearFrom(p, moveWait, func() { done(d.welcome(p.Node), nil) })
-	})
+		d.addresses.hearFrom(p, func() { done(d.welcome(p.Node), nil) })
+	}
 }
 
 // predecessor finds the node that has an applicant's disk, or else the last to have come to its address.
@@ -144,76 +134,69 @@ func (d *Directory) predecessor(p Profile) (last Node, found bool) {
 }
 
 func (d *Directory) welcome(id keyspace.NodeID) Welcome {
-	return Welcome{Cluster: d.cfg.Cluster, Node: id, Records: d.Records(""), Seed: d.cfg.Self.ID, Past: d.cfg.Past()}
+	self := d.cfg.Self
+	return Welcome{Cluster: d.cfg.Cluster, Node: id, Records: d.Records(""), Seed: self.ID, Addr: self.Addr, Past: d.Past()}
 }
 
-// Greet takes what is news in a welcome to a node that was a member already, unless it comes from a cluster of copies.
+// refusal is the answer to a member that we do not hear. It shows our past, from which the member draws its own conclusions.
+func (d *Directory) refusal(p Profile, why error) Welcome {
+	w := d.welcome(p.Node)
+	w.Records, w.Refusal = nil, why.Error()
+	return w
+}
+
+// Greet takes what is news in a welcome to a node that was a member already, if the seed shares our history.
 func (d *Directory) Greet(w Welcome) {
-	seed, _ := w.Fleet().Node(w.Seed)
-	told := Profile{Node: w.Seed, Addr: seed.Addr, Store: seed.Store, Version: w.version(), Past: w.Past}
-	for _, rec := range w.Records {
-		if _, ok := parseAddress(rec); ok {
-			told.Addresses = append(told.Addresses, rec)
+	seed := Profile{Node: w.Seed, Addr: w.Addr, Addresses: Merge(w.Records).Addresses(), Past: w.Past}
+	switch {
+	case w.Lineage > d.cfg.Lineage:
+		d.hearOfLaterLineage(seed, func() {})
+	case w.Lineage < d.cfg.Lineage:
+		// A node that was given up cannot stop a cluster that serves. It can keep a clone from beginning to, in its original's place.
+		if w.Outrun && !d.Abreast(true) {
+			d.disputes.note(w.Seed)
 		}
-	}
-	if _, listed := d.Fleet().Node(d.cfg.Self.ID); !listed { // it has lost its list of nodes, and has nothing to compare with
-		d.believe(w)
-		return
-	}
-	d.vet(told, d.cfg.Self.ID, func(err error) {
-		if err == nil {
-			d.believe(w)
+	case w.Refusal != "":
+		d.disputes.note(w.Seed)
+		if w.Replace {
+			d.acceptReplacement(w, seed)
 		}
-	})
+	default:
+		d.vet(seed, d.cfg.Self.ID, func(err error) {
+			if err == nil {
+				d.believe(w)
+			} else if errors.Is(err, ErrOtherHistory) {
+				d.disputes.note(w.Seed)
+			}
+		})
+	}
 }
 
-// Overlooks reports whether a welcome is from a member that has yet to hear of this node, and may be told
-// of it though it is no seed: it has each node where we have it, so we are not in a cluster of copies.
-func (d *Directory) Overlooks(w Welcome) bool {
+// MayConfideIn reports whether a welcome is from a member that should be shown our whole profile, though it is no seed.
+// One that has us on record where we are learns no address from that, and may replace our folder if it refuses that.
+// One that has yet to hear of us may do so if it has each node where we have it, for then we are in no cluster of clones.
+func (d *Directory) MayConfideIn(w Welcome) bool {
 	ours, theirs := d.Fleet(), w.Fleet()
-	_, listed := theirs.Node(d.cfg.Self.ID)
-	return !listed && !slices.ContainsFunc(theirs.Nodes, func(n Node) bool {
+	if w.Lineage != d.cfg.Lineage || w.Refusal != "" {
+		return false
+	}
+	if self, listed := theirs.Node(d.cfg.Self.ID); listed {
+		return self.Addr == d.cfg.Self.Addr && d.checkContinuity(w.Seed, w.Past) != nil
+	}
+	return !slices.ContainsFunc(theirs.Nodes, func(n Node) bool {
 		known, ok := ours.Node(n.ID)
 		return ok && known.Addr != n.Addr
 	})
 }
 
-// shunnedBy reports whether a welcome is from a later directory, which does not have this node where it is, and lacks a move that ours has decided.
-func (d *Directory) shunnedBy(w Welcome) bool {
-	theirs := w.cache()
-	addr, _ := theirs.Address(d.cfg.Self.ID)
-	return d.laterThanOurs(w.version()) && addr != d.cfg.Self.Addr && theirs.lackedMove(d.Addresses()) != ""
-}
-
 func (d *Directory) believe(w Welcome) {
-	if d.shunnedBy(w) {
-		d.cfg.StandBy(errors.New("larch recover has gone on without this folder, which has seen nodes move since and cannot be told from a stray copy, " +
-			"so this node waits and takes no part; empty its folder, or if it has a range's last replica, start it at the address that larch status gives it"))
-		return
-	}
-	if w.cache().disowns(d.cfg.Self.ID, d.cfg.Self.Addr, d.Stay()) { // clients look for the true node here, and other such copies could give us a majority
-		d.cfg.StandBy(errors.New("this data folder has run in a cluster of copies, and is now at its original's address, " +
-			"so this node waits and takes no part; start it on its own folder, or on an empty one"))
-		return
-	}
-	var news []command.Record
-	givenUp := d.givenUp(w.version())
 	for _, rec := range w.Records {
-		switch {
-		case lapses(rec) && d.givenUp(rec.Version):
-		case ofOneGeneration(rec.Name) && givenUp && d.Record(rec.Name).Epoch != 0:
-		default:
-			news = append(news, rec)
-		}
 		// The cache may prefer our own address, by its epoch, where the others go by its incarnation.
 		if a, ok := parseAddress(rec); ok && a.node == d.cfg.Self.ID {
 			d.cfg.Fence.Learn(a.node, a.incarnation)
 		}
 	}
-	d.applyUnversioned(news...)
-	if d.laterThanOurs(w.version()) && w.Seed != d.cfg.Self.ID { // a copy may ask its original
-		d.cfg.Liveness.Watch(w.Seed) // from which gossip then pulls the rest
-	}
+	d.applyUnversioned(w.Records...)
 	d.addresses.claim()
 }
 

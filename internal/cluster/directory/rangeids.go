@@ -85,15 +85,13 @@ func (b *blocks) claim(conflicts int) {
 		b.claiming = false
 		if err == nil {
 			for i := range keyspace.RangeID(blockSize) {
-				b.free = append(b.free, keyspace.FirstRange+1+keyspace.RangeID(block-1)*blockSize+i)
+				b.free = append(b.free, firstOfBlock(block)+i)
 			}
 		}
 		b.serve(err)
 	})
 }
 
-// skipLost returns a count of the blocks that is beyond any which a lost majority of the directory can have given out.
-func (b *blocks) skipLost() command.Record {
-	const many = 1 << 12
-	return command.Record{Name: blocksName, Epoch: b.d.Record(blocksName).Epoch + many + int64(b.d.cfg.Runtime.Random()%many)}
+func firstOfBlock(block int64) keyspace.RangeID {
+	return keyspace.FirstRange + 1 + keyspace.RangeID(block-1)*blockSize
 }

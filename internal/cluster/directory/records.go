@@ -129,23 +129,6 @@ func essential(name string) bool {
 	return !strings.HasPrefix(name, rangePrefix) || name == directoryRangeName
 }
 
-// ofOneGeneration reports whether a record is the directory's own decision about the nodes. What an earlier
-// generation of the directory decided has been given up, whatever its epoch: it may even have removed the survivor.
-func ofOneGeneration(name string) bool {
-	return hasPrefix(name, nodePrefix, copysetsName)
-}
-
-// lapses reports whether a record goes with its generation, even if the next has none in its place. A token does. So does a published address,
-// since its id may have been given out again, and its node claims it anew otherwise. A node's entry is still needed to reach it.
-func lapses(rec command.Record) bool {
-	return !hasPrefix(rec.Name, rangePrefix, nodePrefix, addressPrefix, settingsName, copysetsName, blocksName) ||
-		hasPrefix(rec.Name, addressPrefix) && rec.Version != 0
-}
-
-func hasPrefix(name string, prefixes ...string) bool {
-	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
-}
-
 var directoryRangeName = rangeName(keyspace.DirectoryRange)
 
 // Copyset is nodes that may hold a range together, in ascending order.
@@ -238,17 +221,7 @@ func (f *Fleet) take(rec command.Record) {
 }
 
 func appendRecords(b []byte, records []command.Record) []byte {
-	b = wire.Len(b, len(records))
-	for _, rec := range records {
-		b = rec.Append(b)
-	}
-	return b
+	return wire.List(b, records, command.Record.Append)
 }
 
-func readRecords(r *wire.Reader) []command.Record {
-	var records []command.Record
-	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
-		records = append(records, command.ReadRecord(r))
-	}
-	return records
-}
+func readRecords(r *wire.Reader) []command.Record { return wire.ReadList(r, command.ReadRecord) }

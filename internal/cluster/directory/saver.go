@@ -19,9 +19,7 @@ const (
 	wholeFile = "directory"
 	// informedFile has no records, and in place of a version the incarnation in which the node was last Informed.
 	informedFile = "directory-informed"
-	// stayFile has the folder's latest Stay, as one record whose epoch is its id.
-	stayFile   = "directory-stay"
-	fileFormat = 1
+	fileFormat   = 1
 
 	essentialsDelay = 50 * time.Millisecond
 	// The whole cache is saved after a delay that grows with its size, which bounds the bytes written a second.
@@ -34,8 +32,6 @@ type saver struct {
 	d                       *Directory
 	pool                    sched.Pool
 	essentialsDue, wholeDue atomic.Bool
-	stayDue                 atomic.Bool
-	stay                    atomic.Pointer[Stay] // that is to be saved
 	wholeRecords            atomic.Int64
 	essentials              atomic.Pointer[[]command.Record] // as they are on disk
 }
@@ -46,12 +42,28 @@ func (d *Directory) Saved(prefix string) bool {
 	return slices.EqualFunc(saved, d.Records(prefix), func(a, b command.Record) bool { return a.Name == b.Name && a.Epoch == b.Epoch })
 }
 
+// FileNames names the files in which a folder keeps what it knows of its cluster.
+func FileNames() []string { return []string{essentialsFile, wholeFile, informedFile, planFile} }
+
 // SavedNodes returns a folder's cluster and the nodes that it last knew of, without opening its store.
 func SavedNodes(files Files) (cluster uint64, _ []Node, _ error) {
 	saved, err := readFile(files, essentialsFile)
+	return saved.cluster, Merge(saved.records).Fleet().Nodes, err
+}
+
+// Load returns the cache that a folder has saved of a cluster's directory.
+func Load(files Files, cluster uint64) (*Cache, error) {
 	c := NewCache()
-	c.applyUnversioned(saved.records...)
-	return saved.cluster, c.Fleet().Nodes, err
+	for _, name := range []string{wholeFile, essentialsFile} {
+		saved, err := readFile(files, name)
+		if err != nil {
+			return nil, err
+		}
+		if saved.cluster == cluster {
+			c.Apply(saved.records, saved.version)
+		}
+	}
+	return c, nil
 }
 
 // savedFile is the contents of one of the files. It is empty if there is none.
@@ -73,26 +85,11 @@ func readFile(files Files, name string) (savedFile, error) {
 	return saved, nil
 }
 
+// load notes what is on disk, once the cache has been loaded from there.
 func (s *saver) load() error {
-	for _, name := range []string{wholeFile, essentialsFile} {
-		saved, err := readFile(s.d.cfg.Files, name)
-		if err != nil {
-			return err
-		}
-		if saved.cluster == s.d.cfg.Cluster {
-			s.d.Apply(saved.records, saved.version)
-		}
-	}
 	records := s.d.Records("")
 	s.essentials.Store(&records)
-	saved, err := readFile(s.d.cfg.Files, stayFile)
-	if err != nil {
-		return err
-	}
-	if saved.cluster == s.d.cfg.Cluster && len(saved.records) == 1 && saved.records[0].Name == staysName(s.d.cfg.Self.ID) {
-		s.d.stays.opened = Stay{uint64(saved.records[0].Epoch), saved.version}
-	}
-	saved, err = readFile(s.d.cfg.Files, informedFile)
+	saved, err := readFile(s.d.cfg.Files, informedFile)
 	s.d.informed.Store(saved.cluster == s.d.cfg.Cluster && saved.version == uint64(s.d.cfg.Self.Store.Incarnation))
 	return err
 }
@@ -136,17 +133,6 @@ func (s *saver) saveInformed() error {
 		return err
 	}
 	return s.d.cfg.Files.WriteFile(informedFile, encodeFile(s.d.cfg.Cluster, uint64(s.d.cfg.Self.Store.Incarnation), nil))
-}
-
-func (s *saver) keepStay(stay Stay) {
-	s.stay.Store(&stay)
-	s.schedule(&s.stayDue, 0, s.saveStay)
-}
-
-func (s *saver) saveStay() error {
-	stay := s.stay.Load()
-	rec := command.Record{Name: staysName(s.d.cfg.Self.ID), Epoch: int64(stay.ID)}
-	return s.d.cfg.Files.WriteFile(stayFile, encodeFile(s.d.cfg.Cluster, stay.Version, []command.Record{rec}))
 }
 
 func (s *saver) saveWhole() error {

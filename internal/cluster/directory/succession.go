@@ -1,7 +1,9 @@
 package directory
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +32,52 @@ func (d *Directory) succeed(n Node, p Profile, done func(Welcome, error)) {
 		done(d.welcome(n.ID), nil) // it was admitted before, and the answer was lost
 		return
 	}
+	d.doWithout(n, p, done)
+}
+
+// offerReplacement answers a member whose folder we will never hear. If an empty folder could take its place, it is told
+// that it may become one. A clone that has run apart may do so only at the address on record. Anywhere else it is most
+// likely a staging node with the wrong --join, and its original may merely be rebooting.
+func (d *Directory) offerReplacement(p Profile, why error, done func(Welcome, error)) {
+	n, known := d.Fleet().Node(p.Node)
+	refusal := d.refusal(p, why)
+	if !known || n.Addr != p.Addr && d.ranApart(p) {
+		done(refusal, nil)
+		return
+	}
+	d.doWithout(n, p, func(w Welcome, err error) {
+		refusal.Records, refusal.Replace = w.Records, err == nil
+		done(refusal, nil)
+	})
+}
+
+// ranApart reports whether a member knows of something that never happened in this cluster. An old backup does not.
+func (d *Directory) ranApart(p Profile) bool {
+	for node, met := range p.Met {
+		if node != p.Node && met > d.known(node) {
+			return true
+		}
+	}
+	unknownMove := func(rec command.Record) bool { return rec.Version != 0 && rec.Epoch > d.Record(rec.Name).Epoch }
+	metRival := d.cfg.History.Omits(p.Met[d.cfg.Self.ID])
+	return metRival || d.Disowns(p.Node, p.History) || slices.ContainsFunc(p.Addresses, unknownMove)
+}
+
+// acceptReplacement takes a seed's offer, unless it is the seed that seems to be in the wrong. A node that works with its
+// neighbours never gives way, and one that has just started first gives them time to be heard.
+func (d *Directory) acceptReplacement(w Welcome, seed Profile) {
+	hasListened := d.cfg.Runtime.Now() >= d.openedAt+successionSilence
+	contradicted := d.hears(seed.Node) || d.addresses.movesLive(seed.Addresses, d.cfg.Self.ID) != 0
+	if !hasListened || contradicted || !d.disputes.outnumbered.Load() {
+		return
+	}
+	if !d.givenUp.Swap(true) {
+		d.cfg.Replaced(w)
+	}
+}
+
+// doWithout welcomes an applicant in a node's place, if that node is silent and its ranges are served without it.
+func (d *Directory) doWithout(n Node, p Profile, done func(Welcome, error)) {
 	if !d.silent(n.ID, successionSilence) {
 		done(Welcome{}, fmt.Errorf("%s has the address or the disk of n%d, which may be running elsewhere; "+
 			"it takes that node's place only once that has been silent for %v", p.Addr, n.ID, successionSilence))
@@ -69,7 +117,7 @@ func (d *Directory) readsOf(id keyspace.NodeID) []command.Request {
 	reads := []command.Request{{Key: nodeName(id), Commands: []command.Command{{Op: command.Lookup}}}}
 	for _, r := range d.Ranges() {
 		if _, member := r.On(id); member && !r.IsDirectory() {
-			reads = append(reads, readOf(r))
+			reads = append(reads, command.Request{Key: cmp.Or(r.Start, "\x00"), Commands: []command.Command{{Op: command.Exists}}})
 		}
 	}
 	return reads

@@ -6,10 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/server/adminclient"
 )
@@ -109,15 +110,16 @@ func (s *injection) recover() error {
 		s.start(rebooted)
 	}
 	s.linger()
-	s.runRecover(false)
+	s.runRecover()
 	s.linger()
 	s.startAndAwait(absent...)
-	s.runRecover(false) // other faults may have cut the first short
+	s.runRecover() // other faults may have cut the first short
 	return nil
 }
 
 // loseMajority destroys one more disk, once every node that is left has all that the absent ones helped to commit.
-// So larch recover is needed, and still may lose nothing. The absent ones then return on their old folders.
+// So larch recover is needed, and still may lose nothing. The absent ones then return on their old folders,
+// freeze, and are emptied.
 func (s *injection) loseMajority(absent []*member, last *member) error {
 	if !s.awaitLevel(absent) {
 		return nil
@@ -128,10 +130,22 @@ func (s *injection) loseMajority(absent []*member, last *member) error {
 		return err
 	}
 	s.linger()
-	s.runRecover(true)
-	s.linger()
-	s.startAndAwait(append(slices.Clone(absent), last)...)
-	s.runRecover(false)
+	lost := append(slices.Clone(absent), last)
+	if s.runRecover(lost...) {
+		for _, m := range absent {
+			s.start(m)
+		}
+		s.linger()
+		for _, m := range absent {
+			m.Kill()
+			m.harmed.Store(true)
+			if err := wipe(m); err != nil {
+				return err
+			}
+		}
+	}
+	s.startAndAwait(lost...)
+	s.runRecover()
 	return nil
 }
 
@@ -157,20 +171,25 @@ func (s *injection) awaitLevel(absent []*member) bool {
 	})
 }
 
-// runRecover confirms every reform. Unless a majority is lost, it leaves out those for one that is no more than away.
-func (s *injection) runRecover(lost bool) {
-	ctx, cancel := context.WithTimeout(s.ctx, catchUpLimit)
+// runRecover confirms every proposal that gives up no other nodes than those that are lost, and reports whether it gave up any.
+// If none is lost, it only excuses.
+func (s *injection) runRecover(lost ...*member) (gaveUp bool) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), catchUpLimit) // a run that is cut short leaves nodes frozen
 	defer cancel()
-	_ = insist(ctx, func() error { // what is left undone, the round's judges will find
-		plan, err := s.admin.PlanRecovery(ctx)
-		plan = slices.DeleteFunc(plan, func(r adminclient.Remedy) bool {
-			return r.Action != adminclient.Reform || !lost && strings.HasPrefix(r.Why, "no majority")
-		})
-		if err != nil || len(plan) == 0 {
-			return err
-		}
-		return s.admin.Recover(ctx, plan)
-	})
+	isAway := func(n directory.Node) bool {
+		return !slices.ContainsFunc(lost, func(m *member) bool { return m.ID() == n.ID })
+	}
+	run := recovery.Run{
+		Cluster: s.admin.Everyone(ctx, false), Options: recovery.Options{OnlyExcuse: len(lost) == 0, Silence: time.Second},
+		Say: func(string) {},
+		Confirm: func(p *recovery.Proposal) bool {
+			confirmed := !slices.ContainsFunc(p.GivenUp, isAway)
+			gaveUp = gaveUp || confirmed && p.Plan != nil
+			return confirmed
+		},
+	}
+	_ = insist(ctx, run.Recover) // what is left undone, the round's judges will find
+	return gaveUp
 }
 
 func (m *member) unmounted() string { return m.Data + ".unmounted" }

@@ -27,9 +27,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/node"
+	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
 const (
@@ -211,6 +213,8 @@ func (c *Cluster) Init(ctx context.Context) error {
 		if err != nil && !errors.Is(err, adminclient.ErrInitialized) {
 			return err
 		}
+	} else if err := c.separateCopies(ctx); err != nil {
+		return err
 	}
 	if err := c.each(ctx, (*Node).AwaitReady); err != nil {
 		return err
@@ -219,6 +223,22 @@ func (c *Cluster) Init(ctx context.Context) error {
 		return err
 	}
 	return c.writeManifest()
+}
+
+// separateCopies makes a cluster of its own of a folder that is a copy of another cluster's, and leaves any other alone.
+func (c *Cluster) separateCopies(ctx context.Context) error {
+	client := c.Admin() // which stays bound to the old id
+	defer client.Close()
+	run := recovery.Run{
+		Cluster: client.Everyone(ctx, true), Options: recovery.Options{NewCluster: true},
+		Confirm: func(*recovery.Proposal) bool { return true }, Say: func(string) {},
+	}
+	found, err := run.Cluster.Survey()
+	isOriginal := func(r *recovery.Report) bool { return r.Provenance != datadir.Copied }
+	if err != nil || slices.ContainsFunc(found.Reports, isOriginal) {
+		return nil // whatever is wrong, the wait for the nodes will say
+	}
+	return run.Recover()
 }
 
 // initializedBefore waits until the nodes listen, and reports whether an earlier init ran to its end. If so, an empty folder joins by itself.

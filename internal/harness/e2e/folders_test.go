@@ -12,15 +12,21 @@ import (
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
-// elsewhere returns a node's spec on another machine, with a copy of its folder. Marks are all that tell machines apart.
-func elsewhere(t *testing.T, n *devcluster.Node) devcluster.Spec {
+// copiedElsewhere returns a node's spec on another machine, with a copy of its files. Marks are all that tell machines apart.
+func copiedElsewhere(t *testing.T, n *devcluster.Node) devcluster.Spec {
 	spec := n.Spec
 	spec.Data, spec.Flags = t.TempDir(), append(slices.Clone(n.Flags), "--marks", t.TempDir())
 	must(t, os.CopyFS(spec.Data, os.DirFS(n.Data)))
+	return spec
+}
+
+// elsewhere is copiedElsewhere with a clone of the node's volume, which cannot tell that it is not the original.
+func elsewhere(t *testing.T, n *devcluster.Node) devcluster.Spec {
+	spec := copiedElsewhere(t, n)
+	must(t, devcluster.PassAsClone(spec.Data))
 	return spec
 }
 
@@ -59,13 +65,15 @@ func TestASaleSurvivesAFallBackToTheOldMachine(t *testing.T) {
 	n2.Kill()
 	n1.Spec = home
 	must(t, errors.Join(n1.Spawn(), n3.Spawn()))
-	awaitLog(t, n1, "its replicas will catch up before they vote")
+	awaitLog(t, n1, "have different histories")
 	for _, port := range c.ports {
 		if reply, err := port.Do(bounded(t), "STOCK.GET", "k").Result(); err == nil {
 			t.Errorf("got %v, while the sale's only copy is away", reply)
 		}
 	}
 	must(t, n2.Start(bounded(t)))
+	awaitLog(t, n1, "setting the data aside")
+	must(t, n1.AwaitReady(bounded(t)))
 	c.script("STOCK.ADD k -1 resale -> INSUFFICIENT")
 	c.verify()
 }
@@ -82,45 +90,7 @@ func TestANodeWithoutSeedsFallsBackToItsOldAddress(t *testing.T) {
 	clone.Kill()
 	n1.Join = nil
 	must(t, n1.Spawn())
-	c.verify()
-}
-
-func TestOneOfTwoClonesStops(t *testing.T) {
-	t.Parallel()
-	c := start(t, devcluster.Config{})
-	n1 := c.Node(0)
-	n1.Pause() // and is taken for dead
-	clone := cloneOf(t, n1)
-	must(t, clone.Start(bounded(t)))
-	c.verify()
-	must(t, c.ports[1].Do(bounded(t), "STOCK.ADD", "k", 1, "id1").Err())
-	n1.Resume()
-	if reply, err := c.ports[0].Do(bounded(t), "STOCK.GET", "k").Result(); err == nil && fmt.Sprint(reply) != "[1 0]" {
-		t.Errorf("the original answered %v", reply)
-	}
-
-	count := 1
-	eventually(t, func() error {
-		count++
-		c.script(fmt.Sprintf("STOCK.ADD k 1 id%d -> %d", count, count))
-		if n1.Running() && clone.Running() {
-			return errors.New("both clones are running")
-		}
-		return nil
-	})
-	for _, n := range []*devcluster.Node{n1, clone} {
-		if !n.Running() && !strings.Contains(n.LogTail(), "stop one of the two") {
-			t.Error(n.Crashed())
-		}
-	}
-	// Whichever stopped, the operator keeps the first. The harness wants the other to end at its bidding.
-	n1.Kill()
-	if !clone.Running() {
-		must(t, clone.Spawn())
-	}
-	clone.Kill()
-	must(t, n1.Start(bounded(t)))
-	c.script(fmt.Sprintf("STOCK.GET k -> [%d 0]", count))
+	awaitLog(t, n1, "setting the data aside")
 	c.verify()
 }
 
@@ -134,17 +104,24 @@ func TestAnOriginalThatWasOutOfReachTakesItsPlaceBack(t *testing.T) {
 	c.verify()
 	must(t, c.ports[1].Do(bounded(t), "STOCK.ADD", "k", 1, "id1").Err())
 	n1.Resume()
-	awaitLog(t, clone, "stop one of the two")
+	if reply, err := c.ports[0].Do(bounded(t), "STOCK.GET", "k").Result(); err == nil && fmt.Sprint(reply) != "[1 0]" {
+		t.Errorf("the original answered %v", reply)
+	}
+	count := 1
 	eventually(t, func() error {
-		if clone.Running() {
-			return errors.New("the copy is still running")
+		count++
+		if got, err := c.ports[1].Do(bounded(t), "STOCK.ADD", "k", 1, fmt.Sprint("id", count)).Int(); got != count {
+			t.Fatalf("while both run, the count is %d (%v) and not %d", got, err, count)
+		}
+		if !strings.Contains(clone.LogTail(), "waits and takes no part") {
+			return errors.New("the clone has not given way")
 		}
 		return nil
 	})
-	spawn(t, clone) // as a service manager would
-	awaitLog(t, clone, "waits and takes no part")
+	awaitLog(t, n1, "setting the data aside")
+	must(t, n1.AwaitReady(bounded(t)))
 	c.awaitAddresses()
-	c.script("STOCK.GET k -> [1 0]")
+	c.script(fmt.Sprintf("STOCK.GET k -> [%d 0]", count))
 	c.verify()
 }
 
@@ -172,7 +149,7 @@ func (c *cluster) requireNoneDisplaced() {
 	c.t.Helper()
 	c.awaitAddresses()
 	for _, n := range c.Nodes() {
-		if !n.Running() || strings.Contains(n.LogTail(), "starting again") {
+		if !n.Running() || strings.Contains(n.LogTail(), "setting the data aside") {
 			c.t.Errorf("n%d was displaced:\n%s", n.ID(), n.LogTail())
 		}
 	}
@@ -190,7 +167,7 @@ func TestCopiesOfRunningNodesWaitAndSayWhy(t *testing.T) {
 	spawn(t, copies...)
 	for i, n := range copies {
 		awaitLog(t, n, "which is running at "+c.Node(i).Addr)
-		larch(t, "", "status", "--addr", n.Addr).fails("is a copy", "stop that one", "larch export")
+		larch(t, "", "status", "--addr", n.Addr).fails("is a copy", "stop that one", "--new-cluster")
 	}
 	c.Node(0).Kill()
 	c.script("STOCK.ADD k 1 b -> 2")
@@ -201,6 +178,57 @@ func TestCopiesOfRunningNodesWaitAndSayWhy(t *testing.T) {
 	c.Node(0).Kill()
 	must(t, copies[0].Restart(bounded(t)))
 	c.script("STOCK.ADD k 1 c -> 3")
+}
+
+func TestACopyOfTheFilesRunsAtANewAddressOnlyIfItIsSaidToHaveMoved(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{})
+	c.script("STOCK.ADD k 1 a -> 1")
+	n1 := c.Node(0)
+	n1.Kill()
+	copied := cloneOf(t, n1)
+	copied.Data = copiedElsewhere(t, n1).Data
+	spawn(t, copied)
+	awaitLog(t, copied, "which last ran at "+n1.Addr)
+	copied.Flags = append(copied.Flags, "--moved")
+	must(t, copied.Restart(bounded(t)))
+	c.verify()
+	larch(t, "", "stock", "get", "k", "--addr", copied.Addr).prints("1 on hand")
+}
+
+func TestCopiesBecomeAClusterOfTheirOwnBesideTheirOriginals(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{})
+	c.script("STOCK.ADD k 1 a -> 1")
+	c.verify()
+	copies := c.stage()[:2]
+	for i, n := range copies {
+		n.Data, n.Join = copiedElsewhere(t, c.Node(i)).Data, c.Addrs()
+	}
+	spawn(t, c.Nodes()...)
+	c.await("STOCK.GET k", "[1 0]")
+	spawn(t, copies...)
+	for _, n := range copies {
+		awaitLog(t, n, "waits and takes no part")
+	}
+	c.verb("recover --yes --new-cluster").fails("not copies")
+	staging := copies[0].Addr + "," + copies[1].Addr
+	larch(t, "", "recover", "--yes", "--addr", staging).fails("answers both at")
+	for _, n := range copies {
+		n.Kill()
+		n.Join = nil
+		spawn(t, n)
+	}
+	eventually(t, func() error {
+		if plan := larch(t, "", "recover", "--dry-run", "--new-cluster", "--addr", staging); strings.Count(plan.stdout, "Given up") != 1 {
+			return fmt.Errorf("the plan is %s", plan.stdout)
+		}
+		return nil
+	})
+	larch(t, "", "recover", "--yes", "--new-cluster", "--addr", staging).prints("a separate cluster")
+	larch(t, "", "stock", "add", "k", "100", "b", "--addr", staging).prints("101 on hand")
+	c.script("STOCK.ADD k 1 b -> 2")
+	c.requireNoneDisplaced()
 }
 
 func TestACopyFromBeforeAMoveFindsItsOriginalThroughTheSeeds(t *testing.T) {
@@ -215,7 +243,7 @@ func TestACopyFromBeforeAMoveFindsItsOriginalThroughTheSeeds(t *testing.T) {
 	awaitLog(t, old, "which is running at "+moved.Addr)
 	must(t, moved.Restart(bounded(t)))
 	c.verify()
-	if strings.Contains(moved.LogTail(), "starting again") {
+	if strings.Contains(moved.LogTail(), "setting the data aside") {
 		t.Errorf("n1 was displaced:\n%s", moved.LogTail())
 	}
 }
@@ -252,7 +280,7 @@ func TestANodeThatJoinedAClusterOfCopiesIsTurnedAway(t *testing.T) {
 	c.script("STOCK.ADD k 1 b -> 2")
 	newcomer.Join = c.Addrs()[:1]
 	spawn(t, newcomer)
-	awaitLog(t, c.Node(0), "has run in a cluster of copies")
+	awaitLog(t, newcomer, "have different histories")
 	c.script("STOCK.ADD k 1 c -> 3")
 	c.requireNoneDisplaced()
 }
@@ -280,22 +308,13 @@ func TestAFolderFromAClusterOfCopiesIsNotHeardInItsOriginalsPlace(t *testing.T) 
 	n3 := c.Node(2)
 	originals := swap(elsewhere(t, c.Node(0)), elsewhere(t, c.Node(1)), elsewhere(t, n3))
 	c.script("STOCK.ADD k 100 staging -> 101")
-	eventually(t, func() error {
-		before, _ := os.ReadFile(filepath.Join(originals[2].Data, "directory-stay"))
-		if now, _ := os.ReadFile(filepath.Join(n3.Data, "directory-stay")); slices.Equal(now, before) {
-			return errors.New("the copy has yet to save its stay")
-		}
-		return nil
-	})
 	copies := swap(originals...)
 	c.script("STOCK.ADD k 1 b -> 2")
 	n3.Kill()
 	n3.Spec = copies[2]
 	spawn(t, n3)
-	awaitLog(t, n3, "is now at its original's address")
-	n3.Kill()
-	n3.Spec = originals[2]
-	must(t, n3.Start(bounded(t)))
+	awaitLog(t, n3, "setting the data aside")
+	must(t, n3.AwaitReady(bounded(t)))
 	c.script("STOCK.ADD k 1 c -> 3")
 	c.verify()
 }
@@ -313,7 +332,7 @@ func outrunCopy(t *testing.T) (c *cluster, copied devcluster.Spec) {
 	n3.Spec = copied
 	spawn(t, n3)
 	awaitLog(t, n3, "started")
-	larch(t, "", "recover", "--yes", "--addr", n3.Addr).prints()
+	larch(t, "", "recover", "--yes", briefSilence, "--addr", n3.Addr).prints()
 	n3.Kill()
 	n3.Spec = original
 	spawn(t, c.Nodes()...)
@@ -332,8 +351,11 @@ func TestARecoveredCopyThatIsTurnedAwayServesNothing(t *testing.T) {
 	n3.Join = []string{n1.Addr}
 	spawn(t, n3)
 	awaitLog(t, n3, "started")
-	time.Sleep(5 * time.Second) // it waits for three in any case
-	larch(t, "", "status", "--addr", n3.Addr).prints("waits to be welcomed")
+	time.Sleep(5 * time.Second) // it waits for two in any case
+	larch(t, "", "status", "--addr", n3.Addr).prints("does not talk to")
+	if reply, err := c.ports[2].Do(bounded(t), "STOCK.GET", "k").Result(); err == nil {
+		t.Errorf("it shows %v", reply)
+	}
 }
 
 func TestARecoveredCopyInItsOriginalsPlaceIsTurnedAway(t *testing.T) {
@@ -391,13 +413,12 @@ func TestAFounderOnItsFirstBackupWaitsForNodesThatAreDown(t *testing.T) {
 	c.Node(1).Kill()
 	c.Node(2).Kill()
 	must(t, c.Node(0).Spawn())
-	var shown error
-	for ctx := bounded(t); shown == nil && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		if reply, err := c.ports[0].Do(ctx, "STOCK.GET", "k").Result(); err == nil {
-			shown = fmt.Errorf("it shows %v of what was sold out", reply)
+	for end := time.Now().Add(6 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		if reply, err := c.ports[0].Do(bounded(t), "STOCK.GET", "k").Result(); err == nil {
+			t.Fatalf("it shows %v of what was sold out", reply)
 		}
 	}
-	knownissue.Expect(t, "lone-backup-without-seeds", shown)
+	larch(t, "", "status", "--addr", c.Node(0).Addr).prints("is the only voter and has rebooted")
 }
 
 func TestNodesThatStartedWithoutTheirDisksServeOnceTheyHaveThem(t *testing.T) {
@@ -449,11 +470,15 @@ func TestANewDiskWithoutSeedsFoundsNoSecondCluster(t *testing.T) {
 	n1.Kill()
 	n1.Data, n1.Join = t.TempDir(), nil
 	spawn(t, n1)
-	var shown error
-	if larch(t, "", "init", "--addr", n1.Addr).err == nil {
-		shown = errors.New("larch init succeeds")
+	larch(t, "", "init", "--addr", n1.Addr).fails("needs 3 nodes", "--replicas")
+
+	// Nor does it with seeds that have been silent since it started, whatever the operator says.
+	for _, n := range c.Nodes() {
+		n.Kill()
 	}
-	knownissue.Expect(t, "init-without-seeds", shown)
+	n1.Join = c.Addrs()
+	spawn(t, n1)
+	larch(t, "", "init", "--replicas", "1", "--timeout", "3s", "--addr", n1.Addr).fails("a node in --join does not answer")
 }
 
 // corrupt damages the tables of a stopped node.

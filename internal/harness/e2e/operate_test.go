@@ -178,15 +178,24 @@ func TestRecoverALostMajority(t *testing.T) {
 	c.awaitStatus("no majority", unavailable)
 	c.verb("status").prints("no majority", "larch recover")
 
-	c.verb("recover --dry-run").prints("the directory", `["m", end)`, fmt.Sprintf("make n%d its only member", c.Node(2).ID()), "are lost")
-	c.feed("no\n", "recover").fails("nothing changed")
+	c.verb("recover --dry-run "+briefSilence).prints("the directory", `["m", end)`, fmt.Sprintf("go on with n%d", c.Node(2).ID()), "are lost")
+	c.feed("recover\n", "recover "+briefSilence).fails("nothing changed")
 	c.awaitStatus("no change", unavailable)
-	c.feed("recover\n", "recover").prints("Recovered 3 ranges")
+	c.feed("they are off\n", "recover "+briefSilence).prints("Recovered", "Empty the data folders")
 	c.script(`
 		STOCK.GET a       -> [1 0]
 		STOCK.ADD z 2 id  -> 2
 		STOCK.ADD z 2 new -> 4
 	`)
+
+	// A node that was given up freezes when it returns, and is rebuilt once its folder has been emptied.
+	returned := c.Node(0)
+	spawn(t, returned)
+	awaitLog(t, returned, "this node is frozen")
+	c.verb("status").prints("empty its data folder")
+	returned.Data = t.TempDir()
+	must(t, returned.Restart(bounded(t)))
+	c.script("STOCK.GET z -> [4 0]")
 }
 
 func available(t adminclient.Trouble) bool { return !t.Unavailable }
@@ -208,8 +217,8 @@ func TestRecoverAReplicaThatWaitsForAnAbsentMember(t *testing.T) {
 			return available(t) || !strings.Contains(t.Why, awaited)
 		})
 	})
-	c.verb("status").prints(awaited, "larch recover")
-	c.verb("recover --yes").prints(fmt.Sprintf("stop waiting on n%d", rebooted.ID()))
+	c.verb("status").prints(awaited, "larch recover --excuse")
+	c.verb("recover --excuse").prints(fmt.Sprintf("waiting for n%d in 2 ranges", gone.ID()), "none is lost")
 	c.script("STOCK.ADD k 1 id -> 1\nSTOCK.ADD k 1 new -> 2")
 }
 

@@ -11,6 +11,9 @@ import (
 	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
+// briefSilence spares a test the wait before nodes are given up.
+const briefSilence = "--silence=1s"
+
 func TestRecoverARangeThatHasNoReplicaLeft(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{Nodes: 2, Replicas: 1, Flags: []string{"--tune", "still=true"}})
@@ -29,12 +32,12 @@ func TestRecoverARangeThatHasNoReplicaLeft(t *testing.T) {
 	})
 	lost.Kill()
 	// A node that does not answer may only be out of reach.
-	c.verb("recover --yes").fails("no replica is left", "on empty folders")
+	c.verb("recover --yes "+briefSilence).fails("no node that answers has", "on empty folders")
 
 	lost.Data = t.TempDir()
 	spawn(t, lost)
 	awaitLog(t, lost, "started")
-	c.verb("recover --yes").prints("create it anew", "all of its keys are lost")
+	c.verb("recover --yes").prints("begin again empty")
 	must(t, lost.AwaitReady(bounded(t)))
 	c.script("STOCK.ADD k 5 b -> 5")
 	c.verify()
@@ -57,13 +60,13 @@ func TestRecoverAsksANodeThatItsSeedHasNotHeardOf(t *testing.T) {
 	c.Node(1).Kill()
 	spawn(t, stale)
 	eventually(t, func() error { // the new node looks for its silent neighbours, and so makes itself known
-		plan := larch(t, "", "recover", "--dry-run", "--addr", stale.Addr)
-		if !strings.Contains(plan.stdout, fmt.Sprintf("keeps n%d's log", added.ID())) {
+		plan := larch(t, "", "recover", "--dry-run", briefSilence, "--addr", stale.Addr)
+		if !strings.Contains(plan.stdout, fmt.Sprintf("on n%d; any later", added.ID())) {
 			return fmt.Errorf("the plan is %s", plan.stdout)
 		}
 		return nil
 	})
-	larch(t, "", "recover", "--yes", "--addr", stale.Addr).prints()
+	larch(t, "", "recover", "--yes", briefSilence, "--addr", stale.Addr).prints()
 	c.script("STOCK.GET k -> [3 0]")
 }
 
@@ -88,6 +91,6 @@ func TestRecoverWaitsForANodeThatHasYetToFindItsSeed(t *testing.T) {
 	spawn(t, stale)
 	awaitLog(t, stale, "started")
 	defer time.AfterFunc(3*time.Second, added.Resume).Stop()
-	larch(t, "", "recover", "--yes", "--addr", stale.Addr).prints(fmt.Sprintf("keeps n%d's log", added.ID()))
+	larch(t, "", "recover", "--yes", "--addr", stale.Addr).prints(fmt.Sprintf("on n%d; any later", added.ID()))
 	c.script("STOCK.GET k -> [3 0]")
 }

@@ -20,7 +20,8 @@ var faultKinds = []func(*run){
 	(*run).isolate, (*run).cutOneWay, (*run).cutAtRandom, (*run).resetLink, (*run).degradeNetwork, (*run).leaveBehind,
 	(*run).holdUp, (*run).flushLate, (*run).moveFolder, (*run).depose, (*run).readdress, (*run).rebootInTurn,
 	(*run).stutter, (*run).slowLinks, (*run).sale, (*run).surge, (*run).shortenTimeouts, (*run).stage, (*run).forgetMounts,
-	(*run).recoverHastily, (*run).hangDisk, (*run).crawlingDisk, (*run).cutLink, (*run).cutOffClients, (*run).cutPowerDuringChange,
+	(*run).recoverHastily, (*run).excuseHastily,
+	(*run).hangDisk, (*run).crawlingDisk, (*run).cutLink, (*run).cutOffClients, (*run).cutPowerDuringChange,
 	(*run).plannedReboot, (*run).plannedRebootOfMany, (*run).plannedRebootAfterWrite,
 }
 
@@ -317,7 +318,7 @@ func (r *run) readdress() {
 	var movers []*cluster.Machine
 	for _, m := range r.Machines {
 		// A folder that has yet to join would be taken for the successor of the node whose address it got.
-		if m != r.harmed && !slices.Contains(r.unmounted, m) && r.Chance(share) && m.Joined {
+		if m != r.harmed && !slices.Contains(r.unmounted, m) && r.Chance(share) && m.Joined && !r.recovered {
 			movers = append(movers, m)
 		}
 	}

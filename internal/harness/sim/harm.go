@@ -1,12 +1,10 @@
 package sim
 
 import (
-	"maps"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
@@ -185,37 +183,4 @@ func (r *run) harmRun(m *cluster.Machine, file string) {
 		m.Disk.FlipBit(file, r.Uint64())
 		r.Logf("FAULT: %v has a bit flipped in %s", m, file)
 	}
-}
-
-// recoverIfNeeded acts as the operator, for a range that has no leader and in which some replica needs one.
-func (r *run) recoverIfNeeded() {
-	const operatorDelay = 20 * time.Second
-	if r.Now() < max(r.healedAt+operatorDelay, r.recoveringUntil) {
-		return
-	}
-	waiting := map[keyspace.RangeID]*cluster.Machine{}
-	for _, m := range r.Machines {
-		for _, s := range m.Replicas() {
-			if slices.ContainsFunc(s.Waiting, func(id keyspace.NodeID) bool { return r.mayNeverAnswer(r.Machine(id), m, s.Range) }) {
-				waiting[s.Range.ID] = m
-			}
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(waiting)) {
-		if leader, _ := r.Leader(id); leader == nil {
-			r.Logf("the operator recovers r%d, in which %v waits", id, waiting[id])
-			waiting[id].Events[OperatorNeeded]++
-			r.recoveringUntil = r.Now() + cluster.HaltPatience
-			r.Reform(id, r.Machines, r.traceOutcome("recover r%d", id))
-		}
-	}
-}
-
-// mayNeverAnswer reports whether a machine can rightly keep another's replica waiting for good: its disk was harmed, or a larch
-// recover that halted it was left half done. A halted replica passes that on to the children of the splits that it applies.
-func (r *run) mayNeverAnswer(awaited, waiter *cluster.Machine, d *keyspace.Descriptor) bool {
-	return awaited == r.harmed && waiter != r.harmed || slices.ContainsFunc(awaited.Halted, func(halted *keyspace.Descriptor) bool {
-		sameKeys := halted.IsDirectory() == d.IsDirectory() && halted.Overlaps(d.Span)
-		return sameKeys && keyspace.GenerationOf(halted.Epoch) == keyspace.GenerationOf(d.Epoch)
-	})
 }

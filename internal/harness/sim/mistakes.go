@@ -2,9 +2,7 @@ package sim
 
 import (
 	"slices"
-	"time"
 
-	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/harness/sim/world"
@@ -54,49 +52,6 @@ func (r *run) forgetMounts() {
 			m.Start()
 		}
 	}, "%v start without their disks", victims)
-}
-
-// recoverHastily runs larch recover on a range that has no need of it, in the midst of other faults, and often with one machine
-// out of the operator's reach. It may be refused, or left half done. It goes through only with a majority halted, so it may lose nothing.
-func (r *run) recoverHastily() {
-	// A reformed range has one disk for a while.
-	if r.harmed != nil || r.unmounted != nil || r.Now() < r.recoveringUntil {
-		return
-	}
-	absent := world.Pick(r.World, nil, r.victim())
-	var d *keyspace.Descriptor
-	troubled := func() bool {
-		d = world.Pick(r.World, r.Ranges()...)
-		leader, _ := r.Leader(d.ID)
-		return (leader == nil || r.Chance(0.02)) && r.unmounted == nil && r.Now() >= r.recoveringUntil
-	}
-	r.when(3*time.Second, troubled, func() {
-		id := d.ID
-		r.faults++
-		r.Logf("FAULT: the operator recovers r%d, without %v", id, absent)
-		r.recovered, r.recoveringUntil = true, r.Now()+cluster.HaltPatience
-		sure := func(halted []*cluster.Machine) bool {
-			if r.injecting && r.Chance(0.3) {
-				r.trap(cluster.DiskOp, r.IntN(30), r.crash) // in the middle of the reform
-			}
-			return r.allButOneHalted(id, halted, absent)
-		}
-		r.ReformIf(sure, id, without(r.Machines, []*cluster.Machine{absent}), r.traceOutcome("recover r%d", id))
-	})
-}
-
-// allButOneHalted reports whether the replicas that were halted are sure to have all that a range has committed.
-func (r *run) allButOneHalted(id keyspace.RangeID, halted []*cluster.Machine, absent *cluster.Machine) bool {
-	_ = r.Lagging() // which looks at every replica
-	i := slices.IndexFunc(r.Ranges(), func(d *keyspace.Descriptor) bool { return d.ID == id })
-	d := r.Ranges()[i]
-	for _, m := range halted {
-		if s, _ := m.Replica(id); len(s.Waiting) == 0 || s.Range.Span != d.Span {
-			return false
-		}
-	}
-	missing := without(r.machinesOf(d), halted)
-	return len(missing) == 0 || d.Voters() >= 3 && slices.Equal(missing, []*cluster.Machine{absent})
 }
 
 // requireNoneDisplaced checks that no sound folder was ever taken for an old copy.

@@ -10,66 +10,77 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/server/core"
 )
 
-func TestAReplicaThatIsCarvedLeavesOnlyItsPieces(t *testing.T) {
+// The survivor is killed at each use of its disk in turn, from the order to commit until it has applied the plan.
+func TestAPlanIsAppliedWholeWhereverItIsCutShort(t *testing.T) {
 	t.Parallel()
-	for _, crashes := range []bool{false, true} {
-		carve(t, crashes)
+	for skip, cutShort := 0, true; cutShort; skip += 3 {
+		c := newTestCluster(t, 1)
+		survivor, q := c.Machine(3), c.next(command.StockAdd)
+		expectOne(t, c, q)
+		c.Run(100 * time.Millisecond) // the survivor has the write, and may not know it to be committed
+		c.Machine(1).Kill()
+		c.Machine(2).Kill()
+		o, armed := operatorOf(survivor), false
+		cutShort = false
+		o.Interrupted = func(step recovery.Step, m *cluster.Machine) bool {
+			if step == recovery.Commit && !armed {
+				armed = true
+				m.Set(&cluster.Trap{Event: cluster.DiskOp, Skip: skip, Spring: func() error {
+					cutShort = m.Member() == nil
+					m.Kill()
+					c.After(time.Millisecond, m.Start)
+					return nil
+				}})
+			}
+			return false
+		}
+		recoverUntilServed(c, o)
+		q.Commands = []command.Command{{Op: command.StockGet}}
+		expectOne(t, c, q)
+		if !cutShort && skip < 30 {
+			t.Fatalf("the plan was applied within %d uses of the disk, so this test misses it", skip)
+		}
 	}
 }
 
-func carve(t *testing.T, crashes bool) {
-	c := newTestCluster(t, 1)
-	survivor, parent, q := c.Machine(3), c.RangeOf("5"), command.Request{Key: "5/kept", Commands: []command.Command{{Op: command.StockAdd, N: 1, ID: "id"}}}
-	await := func(start func(m *core.Member, done func(error))) {
-		var outcome *error
-		survivor.Do(func(m *core.Member) { start(m, func(err error) { outcome = &err }) })
-		if c.Require("an answer", recoveryLimit, func() bool { return outcome != nil }); outcome == nil || *outcome != nil {
-			t.Fatal(outcome, c.Describe())
+func operatorOf(survivor *cluster.Machine) *cluster.Operator {
+	return &cluster.Operator{
+		Options: recovery.Options{Silence: time.Second}, Reaches: func() []*cluster.Machine { return []*cluster.Machine{survivor} },
+	}
+}
+
+func recoverUntilServed(c *testCluster, o *cluster.Operator) {
+	running, outcome := false, errors.New("larch recover has not ended")
+	c.Settle(c.Now()+recoveryLimit, func() error {
+		if !running && (outcome != nil || c.Lagging() != nil) {
+			running = true
+			c.Recover(o, func(err error) { running, outcome = false, err })
 		}
-	}
-	add := func(want int64) {
-		await(func(m *core.Member, done func(error)) {
-			m.Router.Submit([]*command.Call{{Request: q, Caller: command.CallerFunc(func(call *command.Call) {
-				if call.Status != command.Done || call.Results[0].N != want {
-					t.Errorf("%+v, and not %d", call.Reply, want)
-				}
-				done(nil)
-			})}})
-		})
-	}
-	add(1)
-	c.Run(time.Second)
-	c.Machine(1).Kill()
-	c.Machine(2).Kill()
-	c.Run(5 * time.Second)
-	await(func(m *core.Member, done func(error)) { m.Host.Halt(parent, nil, done) })
-	await(func(m *core.Member, done func(error)) {
-		m.Carve(parent.ID, []keyspace.Piece{{ID: 1000, Span: keyspace.Span{Start: "5/"}}}, 1, nil, done)
-	})
-	if crashes { // before the erasure is durable
-		survivor.Kill()
-		survivor.Start()
-	}
-	c.Machine(1).Start()
-	c.Machine(2).Start()
-	c.Settle(c.Now()+repairLimit, func() error {
-		if s, has := survivor.Replica(parent.ID); has && s.Range.Epoch == parent.Epoch {
-			t.Fatalf("it still has %v", s.Range)
-		}
-		if leader, _ := c.Leader(1000); leader == nil {
-			return errors.New("the piece has no leader")
+		if running {
+			return fmt.Errorf("larch recover is running, after: %w", outcome)
 		}
 		return nil
 	})
-	q.Commands[0].ID = "another"
-	add(2)
+}
+
+func expectOne(t *testing.T, c *testCluster, q command.Request) {
+	t.Helper()
+	var answer *command.Call
+	c.client.Submit([]*command.Call{{Request: q, Caller: command.CallerFunc(func(call *command.Call) { answer = call })}})
+	c.Require("an answer", recoveryLimit, func() bool { return answer != nil })
+	if c.Failure() != nil {
+		t.FailNow()
+	}
+	if answer.Status != command.Done || answer.Results[0].N != 1 {
+		t.Fatalf("%s was given 1, and reads %+v", q.Key, answer.Reply)
+	}
 }
 
 // A survivor misses writes and splits, and then the majority is lost. The others return later, on their old folders or on empty ones.
@@ -106,17 +117,9 @@ func TestRecoveringALostMajorityLosesOnlyWhatTheSurvivorMissed(t *testing.T) {
 			survivor.Start()
 			c.Run(3 * time.Second)
 			if c.Chance(0.3) {
-				c.After(c.Spread(time.Millisecond, 50*time.Millisecond), func() { crash(survivor); survivor.Start() })
+				c.After(c.Spread(time.Millisecond, 600*time.Millisecond), func() { crash(survivor); survivor.Start() })
 			}
-			c.Settle(c.Now()+recoveryLimit, func() error {
-				for _, s := range survivor.Replicas() {
-					if !s.Leading {
-						c.Reform(s.Range.ID, []*cluster.Machine{survivor}, func(error) {})
-					}
-				}
-				c.Run(time.Second)
-				return c.Lagging()
-			})
+			recoverUntilServed(c, operatorOf(survivor))
 
 			atRisk = false
 			for _, m := range lost {
@@ -133,55 +136,50 @@ func TestRecoveringALostMajorityLosesOnlyWhatTheSurvivorMissed(t *testing.T) {
 			}
 			traffic(3 * time.Second)
 			atRisk = true
+			for _, m := range lost {
+				if m.Waiting() != nil {
+					m.Kill()
+					m.Disk = disk.New()
+					m.Start()
+				}
+			}
 			c.Settle(c.Now()+repairLimit, c.NeedsRepair)
 			c.VerifyAll(c.Now() + recoveryLimit)
 			for _, key := range slices.Sorted(maps.Keys(kept)) {
-				var read *command.Call
-				q := command.Request{Key: key, Commands: []command.Command{{Op: command.StockGet}}}
-				c.client.Submit([]*command.Call{{Request: q, Caller: command.CallerFunc(func(call *command.Call) { read = call })}})
-				c.Require("a read", recoveryLimit, func() bool { return read != nil })
-				if c.Failure() == nil && (read.Status != command.Done || read.Results[0].N != 1) {
-					t.Fatalf("%s was given 1, and reads %+v", key, read.Reply)
-				}
+				expectOne(t, c, command.Request{Key: key, Commands: []command.Command{{Op: command.StockGet}}})
 			}
 		})
 	}
 }
 
-// The operator has heard only a node that has no replica. Those that have one are back by the last step.
-func TestARangeIsNotRecreatedIfItsMembersHaveReturned(t *testing.T) {
+// The operator reaches only a node that has no replica. Those that have one are back by the time that it is to freeze.
+func TestKeysAreNotEmptiedIfTheirMembersHaveReturned(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1)
-	lost, heard := c.RangeOf("5"), []keyspace.NodeID{4}
-	m := c.Add()
-	m.Start()
-	c.Require("the machine joins", recoveryLimit, func() bool { return m.Member() != nil })
+	members, q, spare := slices.Clone(c.Machines), c.next(command.StockAdd), c.Add()
+	expectOne(t, c, q)
+	c.StallRebalancers()
+	spare.Start()
+	c.Require("the machine joins", recoveryLimit, func() bool { return spare.Member() != nil })
 	c.Run(2 * time.Second)
+	for _, m := range members {
+		m.Kill()
+	}
+	o := operatorOf(spare)
+	o.EmptyLostKeys = true
+	o.Interrupted = func(recovery.Step, *cluster.Machine) bool {
+		for _, m := range members {
+			c.After(0, m.Start)
+		}
+		c.Sleep(5 * time.Second)
+		return false
+	}
 	var outcome *error
-	m.Do(func(m *core.Member) {
-		m.Recreate(&keyspace.Descriptor{ID: lost.ID, Epoch: lost.Epoch, Span: lost.Span}, 1, heard, func(err error) { outcome = &err })
-	})
-	c.Require("an answer", recoveryLimit, func() bool { return outcome != nil })
-	if outcome == nil || *outcome == nil || !strings.Contains((*outcome).Error(), "in touch with") {
+	c.Recover(o, func(err error) { outcome = &err })
+	c.Require("larch recover ends", recoveryLimit, func() bool { return outcome != nil })
+	if outcome == nil || *outcome == nil || !strings.Contains((*outcome).Error(), "heard one of n1, n2, n3") {
 		t.Fatal("it was not refused for that", c.Describe())
 	}
-}
-
-// Only the directory knows that the keys are another range's, whose members are back.
-func TestKeysAreNotTakenFromARangeWhoseMembersHaveReturned(t *testing.T) {
-	t.Parallel()
-	c := newTestCluster(t, 1)
-	living := c.RangeOf("5")
-	m := c.Add()
-	m.Start()
-	c.Require("the machine joins", recoveryLimit, func() bool { return m.Member() != nil })
-	c.Run(2 * time.Second)
-	var outcome *error
-	m.Do(func(m *core.Member) {
-		m.Recreate(&keyspace.Descriptor{ID: 1000, Span: living.Span}, 1, []keyspace.NodeID{4}, func(err error) { outcome = &err })
-	})
-	c.Require("an answer", recoveryLimit, func() bool { return outcome != nil })
-	if outcome == nil || *outcome == nil || !strings.Contains((*outcome).Error(), "in touch with") {
-		t.Fatal("it was not refused for that", c.Describe())
-	}
+	q.Commands = []command.Command{{Op: command.StockGet}}
+	expectOne(t, c, q)
 }

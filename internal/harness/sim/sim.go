@@ -67,9 +67,8 @@ type run struct {
 	// relocating is until when the operators are busy with a move.
 	relocating time.Duration
 	saleEnds   time.Duration
-	// recoveringUntil is until when they are busy with larch recover.
-	recoveringUntil time.Duration
-	recovered       bool // they have run it without need
+	recovering bool // they are busy with larch recover
+	recovered  bool // they have run it without need
 }
 
 // Run runs one seed. If trace is not nil, the story of the run is written to it.

@@ -97,6 +97,8 @@ func (h *Host) Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done
 	h.awaitChild(h.ranges.group(id), done, func(r *replica.Replica) {
 		if _, err := r.Range().With(c); r.Range().Epoch == epoch && (err != nil || c.Node == h.self.Node) {
 			done(keyspace.ErrBadChange)
+		} else if h.excuses.comeBefore(r.Range(), c) {
+			done(replica.ErrBusy)
 		} else {
 			r.ProposeAdmin(entry.AdminCommand{Kind: entry.Change, Epoch: epoch, Change: c}, done)
 		}

@@ -164,7 +164,7 @@ func (g *group) complete(in *inbox, now time.Duration) {
 	}
 	r.Flushed(g.durable.Load())
 	if len(in.applied) > 0 && r.Range().Removed(g.self) {
-		g.remove(r.Range().NextReplica)
+		g.remove()
 	}
 }
 
@@ -246,11 +246,16 @@ func (g *group) LatestIncarnation(node keyspace.NodeID) keyspace.Incarnation {
 	return g.host.cfg.Fence.Latest(node)
 }
 
-// Published implements replica.Host.
-func (g *group) Published() (d *keyspace.Descriptor, current bool) {
-	current = g.host.cfg.DirectoryCurrent()
-	return g.host.cfg.RangeOf(g.id), current
+// SavedIncarnation implements replica.Host.
+func (g *group) SavedIncarnation(node keyspace.NodeID) keyspace.Incarnation {
+	return g.host.cfg.Fence.Saved(node)
 }
+
+// Published implements replica.Host.
+func (g *group) Published() *keyspace.Descriptor { return g.host.cfg.RangeOf(g.id) }
+
+// Replicated implements replica.Host.
+func (g *group) Replicated() bool { return g.host.cfg.Replicated() }
 
 // EntryCacheFull implements replica.Host.
 func (g *group) EntryCacheFull() bool {

@@ -56,26 +56,20 @@ type Config struct {
 	Spared func() bool
 	// RangeOf returns a range as the directory has it, or nil. It must not block.
 	RangeOf func(keyspace.RangeID) *keyspace.Descriptor
-	// AnyRange reports whether the directory has a user range that is wanted.
-	AnyRange func(wanted func(*keyspace.Descriptor) bool) bool
 	// Removed reports whether the directory has it that a node has left. It must not block.
 	Removed func(keyspace.NodeID) bool
 	// Vouch judges a token for another node: Done, Unauthenticated if it is revoked, or Unavailable if this one cannot say. It must not block.
 	Vouch func(command.Credential) command.Status
-	// DirectoryCurrent reports whether RangeOf is known to be up to date. It must not block.
-	DirectoryCurrent func() bool
+	// Replicated reports whether ranges are meant to have more than one replica. It must not block.
+	Replicated func() bool
 	// Abreast reports whether the node would have heard by now, had larch recover given it up while it was away. It must be cheap.
 	// byItself asks for a range that has no other voter.
 	Abreast func(byItself bool) bool
-	// NearlyAbreast reports whether it waits only for the directory's answer, which it may then give.
-	NearlyAbreast func() bool
 	// OnRange is told the descriptor of a local replica whenever one opens or changes.
 	OnRange func(*keyspace.Descriptor)
 	// OnRecords is fed by the local replica of the directory, if there is one,
 	// leader or not. With earlier calls, records holds every change up to version.
 	OnRecords func(records []command.Record, version uint64)
-	// Salvage returns the records with which a reformed directory is to go on. It must not block.
-	Salvage func() []command.Record
 }
 
 // Tuning holds the sizes and periods that shape a Host's work.
@@ -135,7 +129,7 @@ type Host struct {
 	self     datadir.Identity
 	settings replica.Settings
 	env      apply.Env
-	unsaved  unsavedReforms
+	excuses  excuses
 
 	pools  pools
 	wheel  *sched.Wheel
@@ -251,6 +245,8 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	h.admission = admission.New(admission.Config{Runtime: rt, Cores: cfg.Cores, Main: h.pools.step, Disk: []sched.Pool{h.pools.apply, h.pools.fetch}})
 	h.reads.host, h.reads.serial = h, sched.NewSerial(h.pools.step, h.reads.confirm)
 	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
+	h.excuses.host = h
+	h.excuses.load()
 	h.flusher.start(h)
 	h.compactor.start(h)
 	h.disk.host, h.health.host = h, h
@@ -258,7 +254,8 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	h.catchUp = catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
 	h.readIndex = readindex.New(readindex.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,
-		Check: func(b []byte, checks []readindex.TermCheck) []byte {
+		Check: func(b []byte, from keyspace.NodeID, checks []readindex.TermCheck) []byte {
+			h.excuses.voidChecks(from, checks)
 			return h.ranges.checkTerms(b, checks, cfg.Vouch)
 		},
 		Denied: h.denied, Live: h.isLive, Vouchers: h.vouchers,

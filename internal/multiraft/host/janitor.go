@@ -65,6 +65,7 @@ func (j *janitor) pass() {
 	for _, d := range j.host.ranges.takePostponed() {
 		j.host.Learn(d)
 	}
+	j.host.excuses.removeMembers()
 	j.host.compactor.pass()
 	j.watchCache()
 	h, log := j.host, j.host.cfg.Store.Log

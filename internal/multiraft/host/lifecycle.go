@@ -15,12 +15,12 @@ import (
 
 // phase is where a group is in its life. It changes only in the group's step.
 //
-//	restart, split,   opening ──▶ running ◀──▶ replacing    by a snapshot, or an operator's Reform
-//	snapshot, Reform     │           │          │    │
-//	                     └──────▶ erasing ◀─────┘    │ a new group has the reformed state
-//	                                 │               │
-//	                                 ▼               │
-//	                               gone ◀────────────┘      if erased, it leaves a tombstone, or an orphan log
+//	restart, split,   opening ──▶ running ◀──▶ replacing    by a snapshot
+//	snapshot             │           │            │
+//	                     └──────▶ erasing ◀───────┘
+//	                                 │
+//	                                 ▼
+//	                               gone                     it leaves a tombstone, or an orphan log
 //
 // A group has a replica only while it is running. In the other phases it redirects calls and drops
 // messages, but it keeps its keys, so nothing else can take them until its erasure is durable.
@@ -37,7 +37,7 @@ const (
 var nextPhases = map[phase][]phase{
 	opening:   {running, erasing},
 	running:   {replacing, erasing},
-	replacing: {running, erasing, gone},
+	replacing: {running, erasing},
 	erasing:   {gone},
 }
 
@@ -73,14 +73,10 @@ func (h *Host) register(m *apply.Machine, self keyspace.ReplicaID, recovery raft
 	g.applier.group, g.applier.machine = g, m
 	g.applier.serial = sched.NewSerial(&g.applier, g.applier.run)
 	h.ranges.add(g, meta.Range, from, func(orphan *raftlog.Range) *raftlog.Range {
-		if orphan != nil && meta.Halted != 0 && orphan.Replica == meta.Halted {
-			orphan.Replica, orphan.Vote, orphan.Recovery = self, 0, recovery // see Reform
-			orphan.Append(nil, nil)
-		}
 		if orphan == nil || orphan.Replica < self {
 			return h.cfg.Store.Log.NewRange(g.id, self, meta.Applied, recovery)
 		}
-		// A recovering parent replays a split. If it is amnesiac only because it has been halted since, that says nothing of the child's log.
+		// A recovering parent replays a split. The child's log is in doubt only as far as the whole store is.
 		if doubt := min(recovery, h.cfg.Store.RecoveryOfNew(keyspace.Member{})); orphan.Recovery < doubt && from != nil {
 			orphan.Recovery = doubt
 			orphan.Append(nil, nil)
@@ -104,7 +100,7 @@ func (h *Host) announce(d *keyspace.Descriptor) {
 // flushed says that its state is durable; fresh, that it has just been made, and should stand for election.
 func (g *group) start(flushed, fresh bool) {
 	h, m := g.host, g.applier.machine
-	start := replica.Start{Range: m.Meta().Range, Applied: m.Meta().Applied, Due: m.Due(), Log: g.log, Fresh: fresh}
+	start := replica.Start{Range: m.Meta().Range, Applied: m.Meta().Applied, Due: m.Due(), Log: g.log}
 	start.Clock, g.handover = g.handover, replica.Handover{}
 	rows := m.Shared()
 	g.applier.shared.Store(rows)
@@ -131,9 +127,7 @@ func (g *group) start(flushed, fresh bool) {
 			}
 			// Word of its removal may have come while there was no replica to take it, and does not come twice.
 			if published := h.cfg.RangeOf(g.id); published != nil && published.Removed(g.self) {
-				g.remove(published.NextReplica)
-			} else if heir := h.ranges.reclaimerOf(start.Range); heir != nil {
-				g.remove(heir.NextReplica)
+				g.leave(published)
 			}
 		}
 	})
@@ -148,18 +142,34 @@ func (g *group) stop(end func(*replica.Replica)) {
 	end(g.stopped)
 }
 
-// remove destroys a replica that has left its range, as a later replica id shows. If that is of a later
-// generation, and the operator did not hear this replica, it may be all that is left of some writes, and a copy is kept.
-func (g *group) remove(later keyspace.ReplicaID) {
+// remove destroys a replica that has left its range.
+func (g *group) remove() { g.retire("") }
+
+// retire is remove. If there is a reason to, it first keeps a copy of the state.
+func (g *group) retire(reasonToKeep string) {
 	if g.phase != running {
 		return
 	}
-	unheard := keyspace.GenerationOf(later) > keyspace.GenerationOf(g.self) && !g.replica.Halted()
 	g.stop(func(r *replica.Replica) { r.Retire(0) })
-	if unheard {
-		g.applier.view(func(view *statedb.View) { g.keepAside(view, "larch recover has gone on without this replica") })
+	if reasonToKeep != "" {
+		g.applier.view(func(view *statedb.View) { g.keepAside(view, reasonToKeep) })
 	}
 	g.erase(true)
+}
+
+// leave destroys a replica that a descriptor proves removed.
+//
+// That descriptor is the later, so it has no key that ours lacks, unless we were excused beside a disk that had been put
+// back and the range has forgotten a split. The children of that split must then never serve, and what they and we hold
+// may be the last of some writes.
+func (g *group) leave(proof *keyspace.Descriptor) {
+	if proof.IsDirectory() || g.desc.Load().Covers(proof.Span) || g.desc.Load().Removed(g.self) {
+		g.remove()
+		return
+	}
+	for _, other := range g.host.ranges.overlapping(proof.Span) {
+		other.post(func() { other.retire("the range has gone on without a split that this replica had applied") })
+	}
 }
 
 // keepAside writes out a state that is about to be discarded, for people to study, if there is room. It closes the view of it.
@@ -205,15 +215,11 @@ func (g *group) unregister(tombstone keyspace.ReplicaID) {
 	g.host.cfg.Observer.Event(observe.ReplicaRemoved, g.id)
 }
 
-// Learn tells the host of a descriptor from elsewhere. The local replicas that it proves removed, or reclaims, are destroyed.
+// Learn tells the host of a descriptor from elsewhere. If that proves the local replica removed, the replica is destroyed.
 func (h *Host) Learn(d *keyspace.Descriptor) {
 	g, orphan, _ := h.ranges.lookUp(d.ID)
-	removed := h.ranges.reclaimedBy(d)
 	if g != nil && d.Removed(g.self) {
-		removed = append(removed, g)
-	}
-	for _, g := range removed {
-		g.post(func() { g.remove(d.NextReplica) })
+		g.post(func() { g.leave(d) })
 	}
 	if orphan != nil {
 		h.ranges.removeOrphan(d, orphan)

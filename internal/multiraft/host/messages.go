@@ -22,7 +22,7 @@ const (
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (h *Host) send(m *replica.Message) {
-	if m.Node == 0 {
+	if m.Node == 0 || m.Kind != replica.Removed && h.excuses.refuses(m.Range, m.To) {
 		return
 	}
 	b := buffers.Get().(*[]byte)
@@ -33,7 +33,9 @@ func (h *Host) send(m *replica.Message) {
 
 func (h *Host) encode(b []byte, m *replica.Message) []byte {
 	m.Stamp = h.cfg.Fence.Stamp(m.Node)
-	m.Incarnations = nil
+	if m.Kind != replica.RecoveryResponse {
+		m.Incarnations = nil
+	}
 	switch {
 	case m.ChangesMembers():
 		m.Incarnations = h.cfg.Fence.All() // the change may be an old one, and its members not ours
@@ -60,7 +62,6 @@ func (h *Host) receive(from keyspace.NodeID, data []byte) error {
 }
 
 func (h *Host) deliver(m *replica.Message) {
-	h.warnOfReforms(m)
 	g := h.ranges.group(m.Range)
 	if g == nil || g.self != m.To {
 		h.deliverToMissing(m, g)
@@ -135,9 +136,7 @@ func (h *Host) deliverToMissing(m *replica.Message, g *group) {
 			return
 		}
 	} else if g.self < m.To {
-		g.post(func() { g.remove(missing.From) })
-	} else if keyspace.GenerationOf(m.From) < keyspace.GenerationOf(g.self) { // it knows this node by a replica from before a reform
-		missing = m.ReplyRemoved(g.desc.Load())
+		g.post(g.remove)
 	}
 	h.send(&missing)
 }
@@ -149,14 +148,12 @@ func (g *group) take(m *replica.Message) {
 	case r == nil:
 	case !g.host.cfg.Fence.Admit(m.Node, m.Stamp): // here, so that nothing of an earlier incarnation comes after we answer a later one's recovery request
 	case m.Kind == replica.Removed:
-		g.remove(m.Descriptor.NextReplica)
-		g.host.Learn(m.Descriptor)
-	case m.Kind == replica.Reforming:
-		g.host.awaitReform(m.Descriptor)
+		g.leave(m.Descriptor)
 	case r.Range().Removed(m.From):
 		if m.ExpectsReply() {
 			g.Send(m.ReplyRemoved(r.Range()))
 		}
+	case g.host.excuses.refuses(g.id, m.From):
 	case m.Kind == replica.Checksum:
 		g.collect(m.End.Index, m.Node, m.Number)
 	case m.Kind == replica.Diverged:

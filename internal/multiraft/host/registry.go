@@ -26,7 +26,6 @@ type registry struct {
 	orphans    map[keyspace.RangeID]*raftlog.Range // logs whose state has yet to come, by a split or a snapshot
 	tombstones map[keyspace.RangeID]keyspace.ReplicaID
 	postponed  map[keyspace.RangeID]*keyspace.Descriptor // that remove an orphan; see removeOrphan
-	reformed   keyspace.Map[*keyspace.Descriptor]        // the latest that have been heard of, among those of later generations
 }
 
 // newRegistry begins with every log an orphan.
@@ -65,43 +64,14 @@ func (r *registry) groupAt(key string) *group {
 	return g
 }
 
-// reclaimedBy returns the groups that d reclaims, and remembers it for those that are yet to come.
-func (r *registry) reclaimedBy(d *keyspace.Descriptor) (groups []*group) {
-	if keyspace.GenerationOf(d.Epoch) == 0 || d.IsDirectory() {
-		return nil
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if known, _ := r.reformed.Find(d.Start); known == nil || known.Epoch < d.Epoch {
-		r.reformed.Put(d.Span, d)
-	}
-	return r.within(d)
-}
-
-// wouldReclaim is reclaimedBy for a descriptor that may never be.
-func (r *registry) wouldReclaim(d *keyspace.Descriptor) []*group {
+// overlapping returns the groups that have any key of a span.
+func (r *registry) overlapping(span keyspace.Span) (groups []*group) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return r.within(d)
-}
-
-func (r *registry) within(d *keyspace.Descriptor) (groups []*group) {
-	for _, g := range r.byKey.Overlapping(d.Span) {
-		if d.Reclaims(g.desc.Load()) {
-			groups = append(groups, g)
-		}
+	for _, g := range r.byKey.Overlapping(span) {
+		groups = append(groups, g)
 	}
 	return groups
-}
-
-// reclaimerOf returns a descriptor that has been heard of and reclaims d, or nil.
-func (r *registry) reclaimerOf(d *keyspace.Descriptor) *keyspace.Descriptor {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	if known, _ := r.reformed.Find(d.Start); known != nil && known.Reclaims(d) {
-		return known
-	}
-	return nil
 }
 
 // locate finds each call's group, or nil.
@@ -176,16 +146,12 @@ type split struct {
 
 // add registers a group with a descriptor's keys. logFor, which is called with the registry locked, is given the range's
 // orphan log, if any, and returns the group's. If the group is the child of a split, its parent shrinks at the
-// same moment, so that the child's keys never look free. If it is reformed, it likewise takes the place, and the log, of the group that it comes of.
+// same moment, so that the child's keys never look free.
 func (r *registry) add(g *group, d *keyspace.Descriptor, from *split, logFor func(orphan *raftlog.Range) *raftlog.Range) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if old := r.groups[g.id]; old != nil {
-		if keyspace.GenerationOf(old.self) >= keyspace.GenerationOf(g.self) {
-			panic(fmt.Sprintf("%v: the range is here already", d))
-		}
-		r.freeKeys(old)
-		r.orphans[g.id] = old.log
+	if r.groups[g.id] != nil {
+		panic(fmt.Sprintf("%v: the range is here already", d))
 	}
 	g.log = logFor(r.orphans[g.id])
 	g.adopted, g.tombstone = g.log == r.orphans[g.id], r.tombstones[g.id]

@@ -77,10 +77,9 @@ func (r *snapshotReceiver) Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID
 	case tooOld:
 		return nil, snapshot.Lost
 	case supersedes:
-		in.group.post(func() { in.group.remove(id) }) // a node has one replica of a range, so ours was removed before this one was added
+		in.group.post(in.group.remove) // a node has one replica of a range, so ours was removed before this one was added
 	case overlapping:
 		h.cfg.Observer.Event(observe.SnapshotOverlapped, d.ID)
-		h.Learn(d) // it may have reclaimed what is in its way
 	}
 	return nil, refusal
 }

@@ -61,7 +61,7 @@ func (h *Host) accept(g *group, c *command.Call, quota *admission.Quota, abreast
 		g.redirect(c)
 	case h.cfg.Store.State.CompactionBehind() && !h.takesDespiteCompactions(c):
 		h.admission.Refuse(c, command.Overloaded, command.Storage)
-	case !abreast && h.awaitsNews(g, c) || c.PastDeadline(h.cfg.Runtime):
+	case !abreast && h.awaitsNews(g) || c.PastDeadline(h.cfg.Runtime):
 		h.admission.Refuse(c, command.Unavailable, command.NoCause)
 	case h.refusesCart(c):
 	case quota.Take(c):
@@ -74,9 +74,9 @@ func (h *Host) accept(g *group, c *command.Call, quota *admission.Quota, abreast
 	return false
 }
 
-// awaitsNews reports whether a call must wait, at a node that has been away.
-func (h *Host) awaitsNews(g *group, c *command.Call) bool {
-	return !h.cfg.Abreast(g.desc.Load().Voters() == 1) && !(c.System() && h.cfg.NearlyAbreast())
+// awaitsNews reports whether calls to a group must wait, at a node that has been away.
+func (h *Host) awaitsNews(g *group) bool {
+	return !h.cfg.Abreast(g.desc.Load().Voters() == 1)
 }
 
 // takesDespiteCompactions reports whether a call can go ahead while compactions are behind.

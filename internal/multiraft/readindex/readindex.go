@@ -87,8 +87,8 @@ type Config struct {
 	Mux      *peer.Mux
 	Fence    *fence.Fence
 	Observer observe.Observer
-	// Check appends to b the local replica's Result for each check.
-	Check func(b []byte, checks []TermCheck) []byte
+	// Check appends to b the local replica's Result for each of a node's checks.
+	Check func(b []byte, from keyspace.NodeID, checks []TermCheck) []byte
 	// Denied is told of a range that may have another leader.
 	Denied func(keyspace.RangeID)
 	// Live reports whether a node can be expected to answer.
@@ -187,7 +187,7 @@ func (s *Service) receive(from keyspace.NodeID, message []byte) error {
 		x.checks = append(x.checks, TermCheck{keyspace.RangeID(in.Uint()), keyspace.ReplicaID(in.Uint()), in.Uint(), command.ReadCredential(&in)})
 	}
 	if in.Err() == nil {
-		x.reply = s.cfg.Check(s.header(x.reply[:0], answer, number), x.checks)
+		x.reply = s.cfg.Check(s.header(x.reply[:0], answer, number), from, x.checks)
 		s.cfg.Network.Send(from, peer.ReadIndex, x.reply)
 	}
 	return in.Err()

@@ -246,7 +246,10 @@ func (n *node) Publish(term uint64, _ keyspace.NodeID, reads *ReadState) {
 	n.term, n.reads = term, reads
 }
 func (n *node) Apply(w *Work)                                          { n.work = append(n.work, w) }
-func (n *node) Published() (*keyspace.Descriptor, bool)                { return nil, true }
+func (n *node) SavedIncarnation(keyspace.NodeID) keyspace.Incarnation  { return 0 }
+func (n *node) Waived(keyspace.ReplicaID) bool                         { return false }
+func (n *node) Published() *keyspace.Descriptor                        { return nil }
+func (n *node) Replicated() bool                                       { return false }
 func (n *node) LatestIncarnation(keyspace.NodeID) keyspace.Incarnation { return 0 }
 func (n *node) Health() health.State                                   { return health.State{Stalled: n.stalled, Full: n.full} }
 func (n *node) EntryCacheFull() bool                                   { return false }

@@ -23,12 +23,11 @@ const (
 	Missing                          // the replica addressed has no state on its node
 	Removed                          // Descriptor, which proves that the recipient has been removed from the range
 	RecoveryRequest                  // Number, to be echoed, or zero for no response; End, which I have applied; Term, to move to first
-	RecoveryResponse                 // Number, Term, End, Descriptor, Normal, Age
+	RecoveryResponse                 // Number, Term, End, Descriptor, Normal, Waived, Incarnations, Age
 	Checksum                         // Number is the sum of the state at End
 	Diverged                         // the recipient's state differs from the majority's
 	TailRequest                      // End, my last entry; Number, my commit index
 	Tail                             // Raft, an append of entries that no leader sends: see offerTail
-	Reforming                        // Descriptor, which the sender will have once its disk has saved a reform
 )
 
 // Message goes from one replica of a range to another.
@@ -47,8 +46,9 @@ type Message struct {
 	Term       uint64
 	End        raftlog.EntryID
 	Descriptor *keyspace.Descriptor
-	Needed     health.Shortage // the worst at which the recipient should still take the entries
-	Normal     bool            // the sender is not recovering itself
+	Needed     health.Shortage      // the worst at which the recipient should still take the entries
+	Normal     bool                 // the sender is not recovering itself
+	Waived     []keyspace.ReplicaID // the members whose answers the sender does without
 
 	decoded *decoded // that it is part of, if any
 }
@@ -71,10 +71,9 @@ func (m *Message) ExpectsReply() bool {
 	return m.Kind == RecoveryRequest || t == pb.MsgApp || t == pb.MsgHeartbeat || t == pb.MsgPreVote || t == pb.MsgVote
 }
 
-// TellsIncarnations reports whether m must say what its sender knows of the members' incarnations: see package fence.
-func (m *Message) TellsIncarnations() bool {
-	return m.Kind == RecoveryResponse || m.Raft.GetType() == pb.MsgVoteResp
-}
+// TellsIncarnations reports whether the host must add what it knows of the members' incarnations: see package fence.
+// A recovery response has them too, but as they were when the replica made it.
+func (m *Message) TellsIncarnations() bool { return m.Raft.GetType() == pb.MsgVoteResp }
 
 // ChangesMembers reports whether m carries a change of members, with which incarnations go too.
 func (m *Message) ChangesMembers() bool {
@@ -98,13 +97,14 @@ func (m *Message) Append(b []byte) []byte {
 			b = wire.Int(wire.Uint(wire.Uint(b, m.End.Index), m.End.Term), m.Age)
 		}
 	case RecoveryResponse:
+		b = wire.List(b, m.Waived, func(id keyspace.ReplicaID, b []byte) []byte { return wire.Uint(b, id) })
 		b = wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 		return wire.Int(wire.Bool(m.Descriptor.Append(b), m.Normal), m.Age)
 	case RecoveryRequest, TailRequest:
 		return wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 	case Checksum:
 		return wire.Uint(b, m.End.Index)
-	case Removed, Reforming:
+	case Removed:
 		return m.Descriptor.Append(b)
 	}
 	return b
@@ -157,19 +157,27 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 			m.End.Index, m.End.Term, m.Age = r.Uint(), r.Uint(), time.Duration(r.Int())
 		}
 	case RecoveryResponse:
+		m.Waived = readReplicas(&r)
 		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)
 		m.Normal, m.Age = r.Bool(), time.Duration(r.Int())
 	case RecoveryRequest, TailRequest:
 		m.Term, m.End.Index, m.End.Term = r.Uint(), r.Uint(), r.Uint()
 	case Checksum:
 		m.End.Index = r.Uint()
-	case Removed, Reforming:
+	case Removed:
 		m.Descriptor = keyspace.ReadDescriptor(&r)
 	case Missing, Diverged:
 	default:
 		r.Fail()
 	}
 	return m, r.Err()
+}
+
+func readReplicas(r *wire.Reader) (ids []keyspace.ReplicaID) {
+	for n := r.Len(); n > 0 && r.Err() == nil; n-- { // wire.ReadList would move every message's reader to the heap
+		ids = append(ids, keyspace.ReplicaID(r.Uint()))
+	}
+	return ids
 }
 
 func (d *decoded) readRaft(r *wire.Reader, messageBytes int) {

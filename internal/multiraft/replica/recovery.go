@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -28,6 +29,11 @@ const recoveryRequestPeriod = 500 * time.Millisecond
 // Recovering replicas answer each other, so a range recovers from a total power
 // cut by itself. One that is known to have lost something does not answer: two
 // such could otherwise agree that a write never happened.
+//
+// The answers count only if their senders had met each other's present incarnations. Otherwise one
+// of them could go on committing with an earlier copy of another, after both had answered.
+//
+// An operator can excuse a member that cannot answer: see excuse.go.
 //
 // Among five voters or more, it can do without some answers. Those who give them must then be
 // normal, and a majority by themselves, so that every majority has one of them. The
@@ -55,10 +61,11 @@ type bound struct {
 // survey is a recovering replica's requests, and the responses so far.
 type survey struct {
 	bound
-	nonce    uint64                                 // ties responses to this survey, and so to after our start
-	members  *keyspace.Descriptor                   // the newest that anyone has shown us
-	answered map[keyspace.ReplicaID]raftlog.EntryID // where their logs end
-	lost     map[keyspace.ReplicaID]bool            // their nodes say that they are gone for good
+	nonce    uint64                                    // ties responses to this survey, and so to after our start
+	members  *keyspace.Descriptor                      // the newest that anyone has shown us
+	answered map[keyspace.ReplicaID]raftlog.EntryID    // where their logs end
+	lost     map[keyspace.ReplicaID]bool               // their nodes say that they are gone for good
+	met      map[keyspace.ReplicaID]fence.Incarnations // what each knew of the members, itself included, at its latest answer
 	askAt    time.Duration
 
 	normal map[keyspace.ReplicaID]response // the latest from members that are not recovering themselves
@@ -69,10 +76,8 @@ type survey struct {
 	// rejoinAt is when it may end once all have answered, if the range can do without us until then. That deposes the leader, and
 	// thousands of elections at once would each take as long as all of them together.
 	rejoinAt time.Duration
-	// unsure means that it knows of no other voter, and cannot yet rule out that its disk is from before the range had any.
-	unsure bool
-	// haltedUntil is for how long it takes no response: see Halt.
-	haltedUntil time.Duration
+	// alone means that we are the only voter, and cannot rule out that our disk is from before the range had others.
+	alone bool
 }
 
 type response struct {
@@ -80,7 +85,7 @@ type response struct {
 	term, epoch uint64
 }
 
-// start begins a survey if the log needs one. So does a range's only voter, since it would need nobody who could tell it that a later copy of it has run.
+// start begins a survey if the log needs one.
 func (c *recovery) start(s Start) {
 	switch r := c.r; {
 	case s.After != nil && s.After.recovery.bound != nil:
@@ -88,10 +93,6 @@ func (c *recovery) start(s Start) {
 		c.finishIfCaughtUp()
 	case r.log.Recovery != raftlog.Normal:
 		c.beginSurvey()
-	case c.onlyVoterOf(r.desc) && !s.Fresh:
-		if _, current := r.host.Published(); !current {
-			c.beginSurvey()
-		}
 	}
 }
 
@@ -106,6 +107,7 @@ func (c *recovery) beginSurvey() {
 		bound: bound{term: r.log.Term, end: r.log.Last()},
 		nonce: r.Runtime.Random() | 1, members: r.desc, askAt: r.now,
 		answered: map[keyspace.ReplicaID]raftlog.EntryID{}, lost: map[keyspace.ReplicaID]bool{},
+		met:    map[keyspace.ReplicaID]fence.Incarnations{},
 		normal: map[keyspace.ReplicaID]response{}, awaitAllUntil: r.now + recoveryRequestPeriod,
 	}
 }
@@ -125,11 +127,24 @@ func (c *recovery) noteLost(id keyspace.ReplicaID) {
 func (c *recovery) unheard() (members []keyspace.Member) {
 	for _, m := range c.survey.members.Members {
 		_, answered := c.survey.answered[m.Replica]
-		if m.Replica != c.r.self && !answered && !(m.Learner && c.survey.lost[m.Replica]) {
+		dispensable := m.Learner && c.survey.lost[m.Replica] || c.r.host.Waived(m.Replica)
+		if m.Replica != c.r.self && !dispensable && (!answered || !c.survey.agreesWithOthers(m)) {
 			members = append(members, m)
 		}
 	}
 	return members
+}
+
+// agreesWithOthers reports whether a member had met, when it answered, the incarnations in which the others answered.
+// It says nothing of members that it has yet to hear of.
+func (s *survey) agreesWithOthers(answerer keyspace.Member) bool {
+	for _, other := range s.members.Members {
+		met, knows := s.met[answerer.Replica][other.Node]
+		if own, answered := s.met[other.Replica][other.Node]; knows && answered && met != own {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *recovery) advance() {
@@ -137,17 +152,17 @@ func (c *recovery) advance() {
 	if r.desc.Epoch > s.members.Epoch {
 		s.members = r.desc
 	}
-	if s.unsure = false; c.onlyVoterOf(s.members) {
-		published, current := r.host.Published()
+	if s.alone = false; c.onlyVoterOf(s.members) {
+		published := r.host.Published()
 		if published != nil && published.Epoch > s.members.Epoch && len(published.Members) > 1 {
 			s.members = published
 		}
-		s.unsure = !current && c.onlyVoterOf(s.members)
+		s.alone = r.host.Replicated() && c.onlyVoterOf(s.members)
 	}
 	if s.beyond == 0 && r.now >= s.awaitAllUntil && c.majorityAnswered() {
 		s.beyond, s.askAt = s.term+1, r.now
 	}
-	heardAll := len(c.unheard()) == 0 && !c.hopeless() && !s.unsure
+	heardAll := len(c.unheard()) == 0 && !c.hopeless()
 	if heardAll && s.rejoinAt == 0 {
 		// Multiples of the golden ratio spread any run of ids evenly, where random times would bunch.
 		delay, _ := bits.Mul64(uint64(r.desc.ID)*0x9e3779b97f4a7c15, uint64(r.RejoinSpread))
@@ -165,10 +180,11 @@ func (c *recovery) advance() {
 	}
 }
 
-// hopeless reports whether nothing can restore what is known to be lost: there is no answer, or there
+// hopeless reports whether nothing can restore what may be lost: there is no answer, or there
 // are only learners and we were a majority by ourselves. That is for an operator to accept.
 func (c *recovery) hopeless() bool {
-	return c.r.log.Recovery == raftlog.Amnesiac && (len(c.survey.answered) == 0 || c.onlyVoterOf(c.survey.members))
+	unrestorable := len(c.survey.answered) == 0 || c.onlyVoterOf(c.survey.members)
+	return c.survey.alone || c.r.log.Recovery == raftlog.Amnesiac && unrestorable || c.excusedTooMany()
 }
 
 // othersSuffice reports whether a majority of the voters seem able to serve without us.
@@ -242,8 +258,13 @@ func (c *recovery) sendResponses() {
 	if !c.mayVoteFor(end) {
 		end, age = c.bound.end, 0
 	}
+	met := fence.Incarnations{}
+	for _, m := range r.desc.Members {
+		met[m.Node] = r.host.SavedIncarnation(m.Node)
+	}
 	for i := range responses {
 		m := &responses[i]
+		m.Incarnations, m.Waived = met, c.waived(r.desc)
 		m.Term, m.End, m.Descriptor, m.Normal = r.log.Term, end, r.desc, r.log.Recovery == raftlog.Normal
 		m.Age = age
 	}
@@ -253,9 +274,16 @@ func (c *recovery) sendResponses() {
 
 func (c *recovery) takeResponse(m *Message) {
 	s := c.survey
-	if s == nil || m.Number != s.nonce || c.r.Halted() {
+	if s == nil || m.Number != s.nonce {
 		return
 	}
+	if m.Descriptor.Epoch > s.members.Epoch {
+		s.members, s.askAt = m.Descriptor, c.r.now
+	}
+	if !c.sharesWaivers(m) {
+		return
+	}
+	s.met[m.From] = m.Incarnations
 	c.r.hearAge(m) // a machine that has not rebooted knows for how long we were away
 	s.term = max(s.term, m.Term)
 	if s.answered[m.From].Before(m.End) {
@@ -263,9 +291,6 @@ func (c *recovery) takeResponse(m *Message) {
 	}
 	if m.Normal {
 		s.normal[m.From] = response{originOf(m), m.Term, m.Descriptor.Epoch}
-	}
-	if m.Descriptor.Epoch > s.members.Epoch {
-		s.members, s.askAt = m.Descriptor, c.r.now
 	}
 }
 
@@ -303,7 +328,7 @@ func (c *recovery) waitingFor() (nodes []keyspace.NodeID) {
 		for _, m := range c.unheard() {
 			nodes = append(nodes, m.Node)
 		}
-		if len(nodes) == 0 && (c.hopeless() || c.survey.unsure) {
+		if len(nodes) == 0 && c.hopeless() {
 			nodes = append(nodes, c.r.nodeOf(c.r.self))
 		}
 	} else if c.stranded() {

@@ -25,8 +25,14 @@ type Host interface {
 	Neighbour(keyspace.NodeID) liveness.Neighbour
 	// LatestIncarnation is the latest that a node is known to have had.
 	LatestIncarnation(keyspace.NodeID) keyspace.Incarnation
-	// Published returns the range as the directory has it, or nil, and whether that is known to be up to date.
-	Published() (d *keyspace.Descriptor, current bool)
+	// SavedIncarnation is the latest that a restart would remember.
+	SavedIncarnation(keyspace.NodeID) keyspace.Incarnation
+	// Waived reports whether an operator has excused a member during this node's present incarnation.
+	Waived(keyspace.ReplicaID) bool
+	// Published returns the range as the directory has it, or nil.
+	Published() *keyspace.Descriptor
+	// Replicated reports whether the cluster's ranges are meant to have more than one replica.
+	Replicated() bool
 	// Health is this node's.
 	Health() health.State
 	// EntryCacheFull reports whether the node has too many entries in memory.
@@ -147,7 +153,6 @@ type Start struct {
 	Due     time.Duration
 	Clock   Handover       // for a child that has just been made, its Work's; otherwise zero
 	Log     *raftlog.Range // its base must not be beyond Applied
-	Fresh   bool           // it has just been made, by a leader or an operator, and so is no old copy
 	After   *Replica       // the one that was stopped to replace the state, if any
 }
 

@@ -73,9 +73,10 @@ type Network interface {
 type Registry interface {
 	// Address returns where a node listens, or "" if that is not known.
 	Address(keyspace.NodeID) string
-	// Past returns what this node says of its folder whenever it connects.
-	Past() []byte
-	// VetPast says why a node that connects with that past must not be heard, if it must not. It is asked even of one that is not known.
+	// Past returns what this node says of its folder whenever it connects to another.
+	Past(to keyspace.NodeID) []byte
+	// VetPast says why a node that connects with that past must not be heard, if it must not.
+	// It is not asked of a node that has another address on record, but it is of one that is not known.
 	VetPast(from keyspace.NodeID, past []byte) error
 }
 

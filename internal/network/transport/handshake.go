@@ -25,7 +25,7 @@ const (
 	magic  = "larch\n"
 	format = peer.Format
 
-	maxHelloBytes = 3 << 10 // a past may have two keys in it
+	maxHelloBytes = 3 << 10 // a past lists dozens of incarnations
 	// paddingBytes follow the last hello. They fill a packet, even a jumbo one.
 	paddingBytes     = 10 << 10
 	handshakeTimeout = 3 * time.Second
@@ -102,7 +102,7 @@ func (n *Network) greet(conn net.Conn, to keyspace.NodeID, address string) (net.
 	defer conn.SetDeadline(time.Time{})
 	h := hello{format: format, cluster: n.cfg.Cluster, from: n.cfg.Node, to: to, address: n.cfg.Advertise}
 	if n.cfg.Past != nil {
-		h.past = string(n.cfg.Past())
+		h.past = string(n.cfg.Past(to))
 	}
 	if n.cfg.TLS == nil {
 		return conn, offer(conn, magic, h)
@@ -186,17 +186,18 @@ func (n *Network) checkIdentity(h hello) refusal {
 	case h.from == 0:
 		return "the dialler gave no node id: it must join first"
 	}
+	onRecord := n.cfg.Address(h.from)
+	if onRecord != "" && h.address != onRecord {
+		return refusal(fmt.Sprintf("the dialler is node %d at %s, but the listener knows that node at %s: if it has moved, this passes "+
+			"once its --join names a node that stayed, and if it runs on a copy of that node's folder, stop it", h.from, h.address, onRecord))
+	}
 	if n.cfg.VetPast != nil {
 		if err := n.cfg.VetPast(h.from, []byte(h.past)); err != nil {
 			return refusal(err.Error())
 		}
 	}
-	switch onRecord := n.cfg.Address(h.from); {
-	case onRecord == "":
+	if onRecord == "" {
 		return refusal(fmt.Sprintf("the listener has yet to hear of node %d: this passes if that has just joined", h.from))
-	case h.address != onRecord:
-		return refusal(fmt.Sprintf("the dialler is node %d at %s, but the listener knows that node at %s: if it has moved, this passes "+
-			"once its --join names a node that stayed, and if it runs on a copy of that node's folder, stop it", h.from, h.address, onRecord))
 	}
 	return ""
 }

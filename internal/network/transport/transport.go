@@ -49,7 +49,7 @@ type Config struct {
 	// Address says where a node listens, or "" if it does not know. A dialler that gives any other address is refused.
 	Address func(keyspace.NodeID) string
 	// Past and VetPast, if set, are those of a peer.Registry.
-	Past    func() []byte
+	Past    func(keyspace.NodeID) []byte
 	VetPast func(keyspace.NodeID, []byte) error
 
 	Mux    *peer.Mux

@@ -241,7 +241,7 @@ func (n *Network) take(from, way keyspace.NodeID, k kind, body []byte) error {
 		return n.Mux.Deliver(from, peer.Reply, body)
 	case ping:
 		run, addr, past := in.Fixed(), in.Text(), in.Bytes()
-		if in.Err() != nil || way != 0 && (n.cfg.Registry.VetPast(from, past) != nil || addr != n.cfg.Registry.Address(from)) {
+		if in.Err() != nil || way != 0 && (addr != n.cfg.Registry.Address(from) || n.cfg.Registry.VetPast(from, past) != nil) {
 			r.vetted.CompareAndSwap(run, 0)
 			break
 		}
@@ -297,7 +297,7 @@ func (n *Network) ping(r *route) {
 	if !due {
 		return
 	}
-	greeting := wire.Bytes(wire.Bytes(wire.Fixed(nil, n.neighbours.Boot()), n.cfg.Addr), n.cfg.Registry.Past())
+	greeting := wire.Bytes(wire.Bytes(wire.Fixed(nil, n.neighbours.Boot()), n.cfg.Addr), n.cfg.Registry.Past(r.node))
 	n.send(r.node, 0, ping, greeting)
 	if detour == 0 {
 		detour = n.anyNeighbour(r.node)

@@ -24,7 +24,7 @@ type trio struct {
 func (w *trio) Now() time.Duration                    { return w.now }
 func (*trio) Random() uint64                          { return rand.Uint64() }
 func (w *trio) Address(keyspace.NodeID) string        { return w.address }
-func (*trio) Past() []byte                            { return nil }
+func (*trio) Past(keyspace.NodeID) []byte             { return nil }
 func (w *trio) VetPast(keyspace.NodeID, []byte) error { return w.refusal }
 func (*trio) Boot() uint64                            { return 1 }
 func (*trio) OnChange(func(keyspace.NodeID))          {}

@@ -16,8 +16,7 @@ type membership struct {
 }
 
 func (s membership) Join(ctx context.Context, request *adminpb.Profile) (*adminpb.Welcome, error) {
-	m, err := member(ctx, s.core)
-	if err != nil {
+	if _, err := member(ctx, s.core); err != nil && s.core.Waiting() == nil { // a frozen node may have news too
 		return nil, err
 	}
 	if request.Format != peer.Format {
@@ -32,9 +31,10 @@ func (s membership) Join(ctx context.Context, request *adminpb.Profile) (*adminp
 	}
 	reply := &adminpb.Welcome{}
 	err = await(ctx, func(done func(error)) {
-		m.Directory.Admit(profile, func(w directory.Welcome, err error) {
+		s.core.Admit(profile, func(w directory.Welcome, err error) {
 			reply.Cluster, reply.Node, reply.Records = w.Cluster, uint32(w.Node), adminpb.EncodeRecords(w.Records)
-			reply.Seed, reply.Past = uint32(w.Seed), w.Past.Encode()
+			reply.Seed, reply.Addr, reply.Past = uint32(w.Seed), w.Addr, w.Past.Append(nil)
+			reply.Refusal, reply.Replace, reply.Outrun = w.Refusal, w.Replace, w.Outrun
 			done(err)
 		})
 	})

@@ -39,10 +39,11 @@ type Node struct {
 	Began      time.Time // the process
 	MovedFrom  string    // where its folder had last run, if that was at another address
 	Ready      func() bool
-	MayFound   func(ctx context.Context, cluster uint64) error // says why the node must not help to found that cluster
-	Problems   *problem.Watch
-	IDs        *forecast.Forecaster
-	Traffic    func(*host.Host) *adminpb.TrafficReport
+	// MayFound says why the node must not help to found a cluster by that plan: see adminpb.PrepareRequest.
+	MayFound func(ctx context.Context, plan directory.BootstrapPlan, leastNodes int) error
+	Problems *problem.Watch
+	IDs      *forecast.Forecaster
+	Traffic  func(*host.Host) *adminpb.TrafficReport
 
 	Tokens func(*directory.Cache) (version uint64, heard map[uint32]uint64, err error) // see adminpb.TokenList
 }
@@ -77,6 +78,9 @@ func member(ctx context.Context, c *core.Core) (*core.Member, error) {
 	}
 	return m, nil
 }
+
+// ErrSeedSilent is the one objection of Node.MayFound that may pass by itself.
+var ErrSeedSilent = errors.New("a node in --join does not answer")
 
 var (
 	errUnknownRequest = errors.New("this node does not know that request: use the larch command of its own release")
@@ -130,14 +134,17 @@ func (s service) Identify(context.Context, *adminpb.Empty) (*adminpb.Identity, e
 	profile, err := s.Core.Profile()
 	return &adminpb.Identity{
 		Profile: adminpb.EncodeProfile(profile), Pid: int64(os.Getpid()), Ready: ready,
-		UptimeNs: int64(time.Since(s.Began)), MovedFrom: s.MovedFrom,
+		UptimeNs: int64(time.Since(s.Began)), MovedFrom: s.MovedFrom, WaitsAsCopy: s.Core.WaitsAsCopy(),
 	}, toStatus(err)
 }
 
 func (s service) Prepare(ctx context.Context, request *adminpb.PrepareRequest) (*adminpb.Empty, error) {
 	plan, err := adminpb.DecodePlan(request.Plan)
 	if err == nil {
-		err = s.MayFound(ctx, plan.Cluster)
+		err = s.MayFound(ctx, plan, int(request.LeastNodes))
+	}
+	if errors.Is(err, ErrSeedSilent) {
+		return nil, toStatus(err)
 	}
 	if err != nil {
 		return nil, refusal(err)
@@ -157,10 +164,6 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 	fleet := m.Directory.Fleet()
 	reply := &adminpb.DirectoryReply{Cluster: m.Cluster, Replicas: uint32(fleet.Replicas), IdWindowNs: int64(m.Ticks.Reading().Window)}
 	reply.Node, reply.Version = uint32(m.Node), m.Directory.Version()
-	reply.Shunned = map[uint32]uint64{}
-	for node, incarnation := range m.Directory.Shunned() {
-		reply.Shunned[uint32(node)] = uint64(incarnation)
-	}
 	for _, n := range fleet.Nodes {
 		if n.State != directory.Removed {
 			reply.Nodes = append(reply.Nodes, encodeNode(n))
@@ -203,6 +206,9 @@ func (s service) Summarize(ctx context.Context, _ *adminpb.Empty) (*adminpb.Summ
 		if n.Live && n.Boot != 0 {
 			reply.InTouch = append(reply.InTouch, uint32(node))
 		}
+	}
+	for _, node := range m.Directory.Disputes() {
+		reply.Disputed = append(reply.Disputed, uint32(node))
 	}
 	wanted := m.Directory.Fleet().Replicas
 	for _, r := range m.Host.Replicas() {
@@ -317,40 +323,6 @@ func (s service) Verify(ctx context.Context, request *adminpb.VerifyRequest) (*a
 		return nil, err
 	}
 	return reply, nil
-}
-
-func (s service) Recover(ctx context.Context, request *adminpb.RecoverRequest) (*adminpb.RecoverReply, error) {
-	m, err := member(ctx, s.Core)
-	if err != nil {
-		return nil, err
-	}
-	d, generation := adminpb.DecodeBounds(request.Range), keyspace.Generation(request.Generation)
-	heard := make([]keyspace.NodeID, len(request.Heard))
-	for i, node := range request.Heard {
-		heard[i] = keyspace.NodeID(node)
-	}
-	var pieces []keyspace.Piece
-	for _, piece := range request.Pieces {
-		p := adminpb.DecodeBounds(piece)
-		pieces = append(pieces, keyspace.Piece{ID: p.ID, Span: p.Span})
-	}
-	step := map[adminpb.RecoverRequest_Step]func(done func(error)){
-		adminpb.RecoverRequest_HALT:     func(done func(error)) { m.Host.Halt(d, heard, done) },
-		adminpb.RecoverRequest_REFORM:   func(done func(error)) { m.Reform(d.ID, d.End, pieces, generation, heard, done) },
-		adminpb.RecoverRequest_CARVE:    func(done func(error)) { m.Carve(d.ID, pieces, generation, heard, done) },
-		adminpb.RecoverRequest_RECREATE: func(done func(error)) { m.Recreate(d, generation, heard, done) },
-	}[request.Step]
-	if step == nil || d == nil {
-		return nil, refusal(errUnknownRequest)
-	}
-	if err := await(ctx, step); err != nil || request.Step == adminpb.RecoverRequest_CARVE { // which leaves no replica
-		return &adminpb.RecoverReply{}, err
-	}
-	r, here := m.Host.Replica(d.ID)
-	if !here {
-		return nil, toStatus(host.ErrNoReplica)
-	}
-	return &adminpb.RecoverReply{Replica: encodeReplica(m.Node, r)}, nil
 }
 
 func (s service) SetNodeState(ctx context.Context, request *adminpb.NodeStateRequest) (*adminpb.NodeStateReply, error) {

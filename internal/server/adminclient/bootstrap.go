@@ -30,6 +30,8 @@ type Identity struct {
 	Format    uint64        // see peer.Format
 	Uptime    time.Duration // of the process
 	MovedFrom string        // where its folder had last run, if the process began at another address
+	// WaitsAsCopy says that its folder is a copy, so that it is not the node which the Profile names.
+	WaitsAsCopy bool
 }
 
 // Identify asks one node who it is.
@@ -42,6 +44,7 @@ func (c *Client) Identify(ctx context.Context, addr string) (Identity, error) {
 	return Identity{
 		Profile: profile, PID: int(reply.Pid), Ready: reply.Ready,
 		Format: reply.Profile.GetFormat(), Uptime: time.Duration(reply.UptimeNs), MovedFrom: reply.MovedFrom,
+		WaitsAsCopy: reply.WaitsAsCopy,
 	}, err
 }
 
@@ -68,10 +71,18 @@ func (c *Client) AwaitListening(ctx context.Context) error {
 
 // Init bootstraps a cluster on the client's nodes, or finishes a bootstrap that was interrupted.
 // Without an id window in the settings, the cluster gets the longest that any of the nodes was started with.
+// It waits until every node has heard all of its seeds.
+//
+// With zero replicas it takes the default, and then refuses a cluster that has too few nodes for it, seeds included.
+// That is most likely one machine of a larger cluster, which is being provisioned again on a new disk.
 func (c *Client) Init(ctx context.Context, settings directory.Settings) (directory.BootstrapPlan, error) {
 	var nodes []directory.Bootstrapper
+	leastNodes := 0
+	if settings.Replicas == 0 {
+		settings.Replicas, leastNodes = 3, 3
+	}
 	for _, addr := range c.seeds {
-		nodes = append(nodes, remoteNode{ctx, c, addr})
+		nodes = append(nodes, remoteNode{ctx, c, addr, &leastNodes})
 	}
 	return directory.Init(nodes, settings, rand.Uint64())
 }
@@ -81,6 +92,8 @@ type remoteNode struct {
 	ctx    context.Context
 	client *Client
 	addr   string
+	// leastNodes is asked only of the first node to be prepared, so that a refusal leaves none bound to the plan.
+	leastNodes *int
 }
 
 func (n remoteNode) Profile() (directory.Profile, error) {
@@ -89,8 +102,21 @@ func (n remoteNode) Profile() (directory.Profile, error) {
 }
 
 func (n remoteNode) Prepare(plan directory.BootstrapPlan) error {
-	_, err := call(n.ctx, n.client, n.addr, callTimeout, adminpb.AdminClient.Prepare, &adminpb.PrepareRequest{Plan: plan.Append(nil)})
-	return err
+	request := &adminpb.PrepareRequest{Plan: plan.Append(nil), LeastNodes: uint32(*n.leastNodes)}
+	var objection error
+	for {
+		_, err := call(n.ctx, n.client, n.addr, callTimeout, adminpb.AdminClient.Prepare, request)
+		if err == nil {
+			*n.leastNodes = 0
+			return nil
+		}
+		if deadline, limited := n.ctx.Deadline(); objection == nil || !limited || time.Now().Before(deadline) {
+			objection = err
+		}
+		if errors.Is(err, ErrRefused) || pause(n.ctx) != nil {
+			return objection
+		}
+	}
 }
 
 func (n remoteNode) Bootstrap(cluster uint64) error {

@@ -88,10 +88,10 @@ func (c *Client) FindCluster(ctx context.Context) error { return c.find(ctx, c.c
 // FindClusterToJoin is FindCluster for the node at an address, whose seeds may be mostly other nodes that are waiting to join.
 func (c *Client) FindClusterToJoin(ctx context.Context, own string) error {
 	return c.find(ctx, func(ctx context.Context, addr string) (seeds.Seed, error) {
-		if c.cluster.Load() == 0 {
-			if who, err := c.Identify(ctx, addr); err != nil || who.Cluster == 0 {
-				return seeds.Seed{New: true}, err
-			}
+		if who, err := c.Identify(ctx, addr); err != nil || who.Cluster == 0 {
+			return seeds.Seed{New: true}, err
+		} else if c.cluster.Load() != 0 {
+			return seeds.Seed{Cluster: who.Cluster}, nil // even if it is frozen
 		}
 		seed, err := c.clusterAt(ctx, addr)
 		seed.Expects = slices.Contains(seed.Nodes, own)

@@ -3,161 +3,183 @@ package adminclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/larchkv/larch/internal/base/keyspace"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/routing/seeds"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
-// SearchPeriod is the longest that a node with a silent neighbour goes without asking its seeds.
-const SearchPeriod = 10 * time.Second
+const (
+	// SearchPeriod is the longest that a node with a silent neighbour goes without asking its seeds.
+	SearchPeriod = directory.GiveUpAfter / 3
+	// reportTimeout allows a frozen node to apply its logs before it answers.
+	reportTimeout = 5 * time.Minute
+)
 
-// An inquiry is what came of asking an address for its copy of the directory.
-type inquiry struct {
-	dir     *adminpb.DirectoryReply
-	err     error
-	emptied bool // a node answers there that belongs to no cluster
+// Everyone returns the way to the cluster for a recovery.Run, which lasts until ctx ends.
+//
+// It asks the seeds, and then every node that any node knows of, unless it is to ask onlySeeds. The one that a seed has yet
+// to hear of may have the only current replicas, so a recovery cannot go by less.
+func (c *Client) Everyone(ctx context.Context, onlySeeds bool) recovery.Cluster {
+	return &everyone{ctx: ctx, client: c, onlySeeds: onlySeeds, known: map[string]time.Duration{}}
 }
 
-// fetchEveryone returns a roster of every node that any node knows of. The one that a seed
-// has yet to hear of may have the only current replicas, so recover cannot go by less.
-func (c *Client) fetchEveryone(ctx context.Context) (*roster, error) {
-	if err := c.FindCluster(ctx); err != nil {
-		return nil, err
-	}
-	hosts := seeds.Expand(ctx, c.seeds)
-	byAddr := c.inquireEverywhere(ctx, hosts)
-	var dirs []*adminpb.DirectoryReply
-	for _, addr := range slices.Sorted(maps.Keys(byAddr)) {
-		if answer := byAddr[addr]; answer.err == nil {
-			dirs = append(dirs, answer.dir)
-		}
-	}
-	if len(dirs) == 0 {
-		return nil, byAddr[hosts[0]].err
-	}
-	slices.SortStableFunc(dirs, func(a, b *adminpb.DirectoryReply) int { return cmp.Compare(b.Version, a.Version) })
-	r := c.newRoster(dirs[0])
-	r.emptied = map[uint32]bool{}
-	answering, err := ownEntries(dirs)
-	if err == nil {
-		err = c.checkOneHistory(ctx, dirs, answering)
-	}
-	if err != nil {
-		return nil, err
-	}
-	maps.Copy(r.nodes, answering)
-	if i := slices.IndexFunc(dirs, func(dir *adminpb.DirectoryReply) bool { return answering[dir.Node] != nil }); i >= 0 {
-		r.latest = dirs[i].Node // not one that knows of its own removal, which is on no roster
-	}
-	for id, n := range r.nodes {
-		if answer := byAddr[n.Addr]; answering[id] == nil && answer.err != nil {
-			r.absent[id], r.emptied[id] = answer.err, answer.emptied
-		}
-	}
-	r.callRoll(ctx, seedTimeout) // taking a slow node for a dead one is dearer here than anywhere else
-	return r, ctx.Err()
+type everyone struct {
+	ctx       context.Context
+	client    *Client
+	onlySeeds bool
+
+	mu       sync.Mutex
+	clusters []uint64                 // the cluster's id, and any other that a plan gives it
+	known    map[string]time.Duration // the addresses that have been asked, and how long each has to answer next time
 }
 
-// awaitNewcomers waits until no node has only just started, if the directory has lost its majority, and reports whether it has waited.
-// Such a node may have been away while others joined and took its place. It hears of those only when they next ask it.
-func (r *roster) awaitNewcomers(ctx context.Context) bool {
-	const madeKnown = SearchPeriod + 5*time.Second // it takes a seed two seconds to believe a node that it has not heard of
-	known, _ := r.published(ctx, nil)              // a failure will show again
-	directory := &adminpb.ReplicaFilter{Ranges: []uint64{uint64(keyspace.DirectoryRange)}}
-	views := r.gather(ctx, known, func(uint32) *adminpb.ReplicaFilter { return directory })
-	if len(views) == 0 || !isDirectory(views[0].Range) || views[0].leader != nil || conditionOf(views[0]) != majorityLost {
-		return false
+func (e *everyone) Now() time.Time { return time.Now() }
+func (e *everyone) Random() uint64 { return rand.Uint64() }
+
+func (e *everyone) Sleep(d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-e.ctx.Done():
+		return e.ctx.Err()
 	}
-	var waited atomic.Bool
-	inParallel(r.present, func(node uint32, _ *adminpb.Summary) {
-		if who, err := r.client.Identify(ctx, r.nodes[node].Addr); err == nil && who.Uptime < madeKnown {
-			waited.Store(true)
-			select {
-			case <-time.After(madeKnown - who.Uptime):
-			case <-ctx.Done():
-			}
-		}
-	})
-	return waited.Load()
 }
 
-// inquireEverywhere asks the seeds, and then each address that any answer names.
-func (c *Client) inquireEverywhere(ctx context.Context, hosts []string) map[string]inquiry {
-	var mu sync.Mutex
+func (e *everyone) Survey() (s recovery.Survey, _ error) {
+	if err := e.findCluster(); err != nil {
+		return s, err
+	}
 	var all sync.WaitGroup
-	byAddr := map[string]inquiry{}
-	var visit func(addr string) // with mu locked
+	asked := map[string]bool{}
+	var visit func(addr string) // with e.mu locked
 	visit = func(addr string) {
-		if _, asked := byAddr[addr]; asked {
+		if asked[addr] {
 			return
 		}
-		byAddr[addr] = inquiry{}
+		asked[addr] = true
+		timeout := cmp.Or(e.known[addr], seedTimeout)
 		all.Go(func() {
-			answer := c.inquire(ctx, addr)
-			mu.Lock()
-			defer mu.Unlock()
-			byAddr[addr] = answer
-			for _, n := range answer.dir.GetNodes() {
-				visit(n.Addr)
+			report, emptied, _ := e.client.report(e.ctx, addr, timeout) // whatever the reason, the node is absent
+			e.mu.Lock()
+			defer e.mu.Unlock()
+			for _, next := range e.take(&s, addr, report, emptied) {
+				visit(next.Addr)
 			}
 		})
 	}
-	mu.Lock()
-	for _, seed := range hosts {
-		visit(seed)
+	hosts := seeds.Expand(e.ctx, e.client.seeds)
+	e.mu.Lock()
+	for _, addr := range slices.AppendSeq(hosts, maps.Keys(e.known)) {
+		visit(addr)
 	}
-	mu.Unlock()
+	e.mu.Unlock()
 	all.Wait()
-	return byAddr
+	return s, e.ctx.Err()
 }
 
-func (c *Client) inquire(ctx context.Context, addr string) inquiry {
-	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
-	defer cancel()
-	dir, err := call(c.addressed(ctx), c, addr, seedTimeout, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{})
+// take adds an address's answer to a survey, and returns the nodes to ask next. e.mu must be locked.
+func (e *everyone) take(s *recovery.Survey, addr string, report *recovery.Report, emptied bool) []directory.Node {
+	// Taking a slow node for a dead one is dear, but so is waiting for the dead in full at every survey.
+	if e.known[addr] = seedTimeout; report == nil {
+		e.known[addr] = rosterTimeout
+	}
+	if emptied {
+		s.Emptied = append(s.Emptied, addr)
+	}
+	if report == nil || !slices.Contains(e.clusters, report.Cluster) && !slices.Contains(e.clusters, report.Prepared.Cluster) {
+		return nil
+	}
+	if slices.ContainsFunc(s.Reports, func(r *recovery.Report) bool { return r.Addr == report.Addr && r.Store == report.Store }) {
+		return nil // it has answered under another name
+	}
+	s.Reports = append(s.Reports, report)
+	e.accept(report.Prepared.Cluster)
+	if e.onlySeeds {
+		return nil
+	}
+	return directory.Merge(report.Records).Fleet().Nodes
+}
+
+func (e *everyone) accept(cluster uint64) {
+	if cluster != 0 && !slices.Contains(e.clusters, cluster) {
+		e.clusters = append(e.clusters, cluster)
+	}
+}
+
+// findCluster is Client.FindCluster for seeds that may be frozen, or half way to a cluster with a new id.
+func (e *everyone) findCluster() error {
+	if len(e.clusters) > 0 {
+		return nil
+	}
+	find := func(clusterOf func(*recovery.Report) uint64) error {
+		return e.client.find(e.ctx, func(ctx context.Context, addr string) (seeds.Seed, error) {
+			report, _, err := e.client.report(ctx, addr, seedTimeout)
+			if err != nil {
+				return seeds.Seed{}, err
+			}
+			seed := seeds.Seed{Cluster: clusterOf(report)}
+			for _, n := range directory.Merge(report.Records).Fleet().Nodes {
+				seed.Nodes = append(seed.Nodes, n.Addr)
+			}
+			return seed, nil
+		})
+	}
+	err := find(func(r *recovery.Report) uint64 { return r.Cluster })
+	if errors.Is(err, ErrOtherCluster) {
+		err = find(func(r *recovery.Report) uint64 { return cmp.Or(r.Prepared.Cluster, r.Cluster) })
+	}
 	if err == nil {
-		return inquiry{dir: dir}
+		e.accept(e.client.cluster.Load())
 	}
-	who, silence := c.Identify(ctx, addr)
-	return inquiry{err: err, emptied: silence == nil && who.Cluster == 0}
+	return err
 }
 
-// ownEntries returns where the nodes that answered say that they are.
-func ownEntries(dirs []*adminpb.DirectoryReply) (map[uint32]*adminpb.Node, error) {
-	entries := map[uint32]*adminpb.Node{}
-	for _, dir := range dirs {
-		i := slices.IndexFunc(dir.Nodes, func(n *adminpb.Node) bool { return n.Id == dir.Node })
-		if i < 0 {
-			continue // it has been removed
-		}
-		if other := entries[dir.Node]; other != nil && other.Addr != dir.Nodes[i].Addr {
-			return nil, fmt.Errorf("n%d answers both at %s and at %s: stop the one that runs on a copy of its folder", dir.Node, other.Addr, dir.Nodes[i].Addr)
-		}
-		entries[dir.Node] = dir.Nodes[i]
+// report asks a node for its report. That can take long, so the node must first show, within timeout, that it is there.
+// emptied says that it belongs to no cluster.
+func (c *Client) report(ctx context.Context, addr string, timeout time.Duration) (_ *recovery.Report, emptied bool, _ error) {
+	brief, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	who, err := c.Identify(brief, addr)
+	if err != nil {
+		return nil, false, err
 	}
-	return entries, nil
+	reply, err := call(ctx, c, addr, reportTimeout, adminpb.AdminClient.Report, &adminpb.Empty{})
+	if err != nil {
+		return nil, who.Cluster == 0, err
+	}
+	report, err := recovery.DecodeReport(reply.Report)
+	if err != nil {
+		return nil, false, fmt.Errorf("%s: %w", addr, adminpb.ErrOtherFormat)
+	}
+	return report, false, nil
 }
 
-// checkOneHistory fails if one node that answers has refused another for its history. Their logs cannot be compared, and a copy's often looks the better.
-func (c *Client) checkOneHistory(ctx context.Context, dirs []*adminpb.DirectoryReply, answering map[uint32]*adminpb.Node) error {
-	for _, dir := range dirs {
-		for node, incarnation := range dir.Shunned {
-			if answering[node] == nil {
-				continue
-			}
-			if who, err := c.Identify(ctx, answering[node].Addr); err != nil {
-				return err
-			} else if uint64(who.Store.Incarnation) == incarnation {
-				return fmt.Errorf("n%d does not hear n%d, since one of their folders has run in a cluster of copies: see their logs, and stop that one", dir.Node, node)
-			}
+func (e *everyone) Send(to []*recovery.Report, order func(*recovery.Report) recovery.Order) error {
+	failures := make([]error, len(to))
+	var all sync.WaitGroup
+	for i, node := range to {
+		o, m := order(node), adminpb.AdminClient.Recover
+		if o.Step == recovery.Excuse {
+			m = adminpb.AdminClient.Excuse
+		} else if o.Step == recovery.Prepare {
+			e.accept(o.Plan.Cluster)
 		}
+		all.Go(func() {
+			ctx := metadata.AppendToOutgoingContext(e.ctx, adminpb.AddresseeKey, adminpb.Addressee(node.Cluster, node.ID))
+			_, failures[i] = call(ctx, e.client, node.Addr, callTimeout, m, &adminpb.RecoveryOrder{Order: o.Append(nil)})
+		})
 	}
-	return nil
+	all.Wait()
+	return cmp.Or(failures...)
 }

@@ -18,7 +18,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/harness/knownissue"
+	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
@@ -29,12 +29,18 @@ type laggard struct {
 	fleet []*adminpb.Node
 }
 
-func (n laggard) Directory(context.Context, *adminpb.DirectoryRequest) (*adminpb.DirectoryReply, error) {
-	return &adminpb.DirectoryReply{Cluster: 1, Node: n.id, Version: uint64(n.id), Nodes: n.fleet[:min(int(n.id)+1, len(n.fleet))]}, nil
+func (n laggard) Report(context.Context, *adminpb.Empty) (*adminpb.RecoveryReport, error) {
+	var known []directory.Node
+	for _, other := range n.fleet[:min(int(n.id)+1, len(n.fleet))] {
+		known = append(known, directory.Node{ID: keyspace.NodeID(other.Id), Addr: other.Addr})
+	}
+	r := recovery.Report{Cluster: 1, Node: known[n.id-1]}
+	r.Records, _ = directory.NewCache().Refound(known, 0, 0)
+	return &adminpb.RecoveryReport{Report: r.Append(nil)}, nil
 }
 
-func (laggard) Summarize(context.Context, *adminpb.Empty) (*adminpb.Summary, error) {
-	return &adminpb.Summary{}, nil
+func (laggard) Identify(context.Context, *adminpb.Empty) (*adminpb.Identity, error) {
+	return &adminpb.Identity{}, nil
 }
 
 func TestRecoverAsksEveryNodeThatAnyNodeKnowsOf(t *testing.T) {
@@ -54,12 +60,12 @@ func TestRecoverAsksEveryNodeThatAnyNodeKnowsOf(t *testing.T) {
 	}
 	c := New([]string{fleet[0].Addr})
 	defer c.Close()
-	r, err := c.fetchEveryone(t.Context())
+	s, err := c.Everyone(t.Context(), false).Survey()
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(r.present) != len(fleet) {
-		t.Errorf("%d of %d nodes were asked", len(r.present), len(fleet))
+	if len(s.Reports) != len(fleet) {
+		t.Errorf("%d of %d nodes were asked", len(s.Reports), len(fleet))
 	}
 }
 
@@ -108,14 +114,13 @@ func TestVerbsGoByTheMemberThatKnowsMost(t *testing.T) {
 func TestTheVerbsAskNoCopiesThatHearEachOther(t *testing.T) {
 	r := &roster{absent: map[uint32]error{}, present: map[uint32]*adminpb.Summary{
 		1: {Version: 1, InTouch: []uint32{2, 3}}, 2: {Version: 1, InTouch: []uint32{1, 3}}, 3: {Version: 1, InTouch: []uint32{1, 2}},
-		4: {Version: 2, InTouch: []uint32{5}}, 5: {Version: 2, InTouch: []uint32{4}},
-	}, nodes: map[uint32]*adminpb.Node{4: {Addr: "n4"}, 5: {Addr: "n5"}}}
+		4: {Version: 2, InTouch: []uint32{5}}, 5: {Version: 2, InTouch: []uint32{4}}, 6: {Version: 1},
+	}, nodes: map[uint32]*adminpb.Node{4: {Addr: "n4"}, 5: {Addr: "n5"}, 6: {Addr: "n6"}}}
+	r.present[3].Disputed = []uint32{6} // whose directory is no further
 	r.dropStrays(&adminpb.DirectoryReply{Node: 1, Version: 1})
-	var shown error
-	if r.present[4] != nil {
-		shown = errors.New("their replicas would count")
+	if present := slices.Sorted(maps.Keys(r.present)); !slices.Equal(present, []uint32{1, 2, 3}) {
+		t.Errorf("the replicas of %v would count", present)
 	}
-	knownissue.Expect(t, "copies-come-home", shown)
 }
 
 func TestOneSeedsWordOnATokenIsNotFinal(t *testing.T) {
@@ -131,49 +136,6 @@ func TestOneSeedsWordOnATokenIsNotFinal(t *testing.T) {
 		c.cluster.Store(1)
 		if _, err := c.fetchRoster(t.Context(), time.Minute); !errors.Is(err, want) {
 			t.Errorf("with a token that is known to %s: %v", knownTo, err)
-		}
-	}
-}
-
-func TestRecoverPlansThoughARemovedNodeHasTheLatestDirectory(t *testing.T) {
-	answer := func(_ context.Context, _ string, _, reply any, conn *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
-		if dir, asked := reply.(*adminpb.DirectoryReply); asked {
-			proto.Merge(dir, &adminpb.DirectoryReply{Cluster: 1, Nodes: []*adminpb.Node{{Id: 2, Addr: "n2"}}, RemovedAddrs: []string{"n1"}})
-			fmt.Sscanf(conn.Target(), "passthrough:///n%d", &dir.Node)
-			dir.Version = uint64(10 - dir.Node)
-		}
-		return nil
-	}
-	c := New([]string{"n1", "n2"}, grpc.WithUnaryInterceptor(answer))
-	defer c.Close()
-	r, err := c.fetchEveryone(t.Context())
-	if err == nil {
-		_, err = r.everything(t.Context())
-	}
-	if err != nil || r.latest != 2 {
-		t.Errorf("the roster is %+v, and the error %v", r, err)
-	}
-}
-
-func TestRecoverComparesNoLogsOfTwoHistories(t *testing.T) {
-	const copied, original = 7, 8
-	for _, running := range []keyspace.Incarnation{copied, original} {
-		answer := func(_ context.Context, _ string, _, reply any, conn *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
-			switch reply := reply.(type) {
-			case *adminpb.DirectoryReply:
-				reply.Cluster, reply.Nodes = 1, []*adminpb.Node{{Id: 1, Addr: "n1"}, {Id: 2, Addr: "n2"}}
-				if fmt.Sscanf(conn.Target(), "passthrough:///n%d", &reply.Node); reply.Node == 1 {
-					reply.Shunned = map[uint32]uint64{2: copied}
-				}
-			case *adminpb.Identity:
-				reply.Profile = adminpb.EncodeProfile(directory.Profile{Store: keyspace.StoreID{Incarnation: running}})
-			}
-			return nil
-		}
-		c := New([]string{"n1"}, grpc.WithUnaryInterceptor(answer))
-		defer c.Close()
-		if _, err := c.fetchEveryone(t.Context()); (err != nil) != (running == copied) {
-			t.Errorf("with n2 in incarnation %d, the error is %v", running, err)
 		}
 	}
 }

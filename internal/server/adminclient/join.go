@@ -36,7 +36,8 @@ func (c *Client) Join(ctx context.Context, addr string, self directory.Profile) 
 	past, malformed := directory.DecodePast(reply.Past)
 	return directory.Welcome{
 		Cluster: reply.Cluster, Node: keyspace.NodeID(reply.Node), Records: records,
-		Seed: keyspace.NodeID(reply.Seed), Past: past,
+		Seed: keyspace.NodeID(reply.Seed), Addr: reply.Addr, Past: past, Refusal: reply.Refusal, Replace: reply.Replace,
+		Outrun: reply.Outrun,
 	}, explain(addr, cmp.Or(err, malformed))
 }
 

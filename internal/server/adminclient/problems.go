@@ -13,7 +13,7 @@ import (
 const (
 	adviceOnMajority = "bring the missing nodes back; if they are gone for good, `larch recover` shows what would be lost"
 	adviceOnSpace    = "free some space there, or bring the missing nodes back"
-	adviceOnRecovery = "bring the awaited nodes back with their disks; to decide not to wait, at the risk of losing writes, run `larch recover`"
+	adviceOnRecovery = "bring the awaited nodes back with their disks, or end the wait with `larch recover --excuse`"
 )
 
 // maxNamed bounds the nodes that one sentence names. The rest are counted.

@@ -31,10 +31,6 @@ type roster struct {
 	present map[uint32]*adminpb.Summary
 	absent  map[uint32]error
 	ahead   uint32 // the node whose copy of the directory this is, if not a seed's
-
-	// Only fetchEveryone fills these in.
-	latest  uint32          // the node that has followed the directory furthest
-	emptied map[uint32]bool // absent nodes, at whose addresses an empty folder answers
 }
 
 // fetchRoster begins with the first seed to answer. That may be cut off or behind, so it goes by whichever of its nodes knows most.
@@ -69,20 +65,30 @@ func (r *roster) aheadOf(seed *adminpb.DirectoryReply) (ahead uint32) {
 	version, heard, hearers := seed.Version, r.present[seed.Node].GetInTouch(), r.hearers()
 	for node, summary := range r.present {
 		cutOff := hearers[seed.Node] < hearers[node] || len(heard) == 0 && len(summary.InTouch) > 0
-		if summary.Version > version && (slices.Contains(heard, node) || cutOff) {
+		outvoted := cutOff && slices.Contains(summary.Disputed, seed.Node) // it is the seed that is the stray
+		if summary.Version > version && (slices.Contains(heard, node) || cutOff) || outvoted && ahead == 0 {
 			ahead, version = node, summary.Version
 		}
 	}
 	return ahead
 }
 
-// dropStrays takes a node for absent if no other hears it, and it is further than the one that we go by. A copy's later epochs would hide our own ranges' members.
+// dropStrays takes a node for absent if it seems to be of another history than the one that we go by: no chain of heartbeats
+// joins the two, and it is disputed or has followed a directory further. Its later epochs would hide our own ranges' members.
 func (r *roster) dropStrays(seed *adminpb.DirectoryReply) {
-	version, hearers := max(seed.Version, r.present[r.ahead].GetVersion()), r.hearers()
+	version := cmp.Or(r.present[r.ahead].GetVersion(), seed.Version)
+	joined, disputed := map[uint32]bool{}, map[uint32]bool{}
+	for next := []uint32{cmp.Or(r.ahead, seed.Node)}; len(next) > 0; next = next[1:] {
+		if node := next[0]; !joined[node] {
+			joined[node], next = true, append(next, r.present[node].GetInTouch()...)
+			maps.Copy(disputed, setOf(r.present[node].GetDisputed()))
+		}
+	}
 	for node, summary := range r.present {
-		if node != seed.Node && hearers[node] == 0 && summary.Version > version {
+		if !joined[node] && (disputed[node] || node != seed.Node && summary.Version > version) {
 			delete(r.present, node)
-			r.absent[node] = fmt.Errorf("no other node hears what answers at %s, which may be a copy: see its log", r.nodes[node].Addr)
+			r.absent[node] = fmt.Errorf("the other nodes do not hear what answers at %s, which may be on an old folder "+
+				"or a clone: see its log", r.nodes[node].Addr)
 		}
 	}
 }
@@ -156,10 +162,6 @@ func inParallel[V any](byNode map[uint32]V, f func(node uint32, v V)) {
 // published returns the ranges in the directory, but for some.
 func (r *roster) published(ctx context.Context, except []uint64) ([]*adminpb.Range, error) {
 	request := &adminpb.DirectoryRequest{WithRanges: true, Except: except}
-	if r.latest != 0 {
-		dir, err := ask(ctx, r, r.latest, callTimeout, adminpb.AdminClient.Directory, request)
-		return dir.GetRanges(), err
-	}
 	if r.present[r.ahead] != nil {
 		if dir, err := ask(ctx, r, r.ahead, callTimeout, adminpb.AdminClient.Directory, request); err == nil {
 			return dir.Ranges, nil
@@ -312,7 +314,7 @@ func labelOf(r *adminpb.Range) Label {
 
 // Name names the range for a person.
 func (l Label) Name() string {
-	switch span := l.span(); l.Range {
+	switch span := (keyspace.Span{Start: l.Start, End: l.End}); l.Range {
 	case 0:
 		return "keys " + span.String()
 	case keyspace.DirectoryRange:

@@ -187,6 +187,33 @@ func (r *roster) nodeStatus(id uint32) NodeStatus {
 	return n
 }
 
+// A condition is why a range has no leader.
+type condition int
+
+const (
+	electing     condition = iota // it should get one by itself
+	waiting                       // a majority is there, but too few of them may vote yet
+	majorityLost                  // too few voters are left
+)
+
+func conditionOf(v *view) condition {
+	voters, heard, free := v.voters(), 0, 0
+	for _, node := range voters {
+		if r := v.on(node); r != nil {
+			heard++
+			free += count(len(r.Waiting) == 0)
+		}
+	}
+	switch majority := len(voters)/2 + 1; {
+	case heard < majority:
+		return majorityLost
+	case free < majority:
+		return waiting
+	default:
+		return electing
+	}
+}
+
 // diagnose says what is wrong with a range. Why is empty if nothing is.
 func (r *roster) diagnose(v *view) Trouble {
 	var whys []string
@@ -251,7 +278,7 @@ func (r *roster) memberTrouble(v *view, m *adminpb.Member) string {
 	case replica == nil:
 		return "has no replica"
 	case slices.Contains(replica.Waiting, m.Node):
-		return "has lost writes that no other member can have, or has restarted as the only voter and waits to be welcomed by every node in its --join"
+		return "has lost writes that no other member can have, or is the only voter and has rebooted, so nobody can vouch for its disk"
 	case len(replica.Waiting) > 0:
 		return "cannot prove that its disk is current, and waits for " + names(replica.Waiting) + " to answer its recovery request"
 	case replica.Recovering:

@@ -19,8 +19,10 @@ import (
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
+	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/statemachine/format8"
@@ -46,11 +48,10 @@ type Config struct {
 	Connect func(self datadir.Identity, nodes peer.Registry) peer.Network
 	// OnMember is called once, from Open, Bootstrap or Join, when every handler is registered with Mux.
 	OnMember func(*Member)
-	// OnSuperseded is told that another copy of this folder has run since this one did. The
-	// member then takes part in nothing, and must be stopped. Opened again, it catches up.
-	OnSuperseded func()
-	// OnStandBy is told why the member must take no further part. It is to be stopped, and opened again with that for StandBy.
-	OnStandBy func(error)
+	// Reopen is told that the node must be stopped and its folder opened again, with that for Replace. It must not block.
+	Reopen func(replace *directory.Welcome)
+	// Replace, if set, is a seed's leave to set the folder aside and begin again. See directory.Config.Replaced.
+	Replace *directory.Welcome
 	// StandBy, if set, is why the folder must take no part in its cluster. The Core then never becomes a Member.
 	StandBy error
 }
@@ -64,7 +65,13 @@ type Core struct {
 	store  *datadir.Store
 	member atomic.Pointer[Member]
 
-	mu sync.Mutex // orders the two phases of a bootstrap, and joining
+	// waiting is why the folder of a member is not running as one, if it is not.
+	waiting   error
+	dormant   recovery.Folder // the store, for as long as that is so
+	labeller  sched.Pool      // writes the label on behalf of a running member
+	reopening atomic.Bool
+
+	mu sync.Mutex // orders the two phases of a bootstrap, joining, and the steps of a recovery
 }
 
 // Open recovers a data folder, and starts the node if it is a member of a cluster.
@@ -80,6 +87,7 @@ func Open(cfg Config) (*Core, error) {
 		cfg.CPUTime = func() time.Duration { return 0 }
 	}
 	cfg.Predecessor = format8.Folder
+	cfg.Config.Replace = replacement(cfg.Replace)
 	s, err := datadir.Open(cfg.Config)
 	if err != nil {
 		return nil, err
@@ -87,11 +95,45 @@ func Open(cfg Config) (*Core, error) {
 	if err := cfg.allow(s.Identity().Cluster); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	c := &Core{cfg: cfg, store: s}
-	if s.Identity().Cluster != 0 && cfg.StandBy == nil {
-		err = c.start()
+	c := &Core{cfg: cfg, store: s, dormant: recovery.Folder{Store: s, Runtime: cfg.Runtime}, labeller: cfg.Runtime.Pool("label", 1)}
+	if s.Identity().Cluster == 0 {
+		return c, nil
 	}
-	return c, err
+	return c, c.resume()
+}
+
+// resume finishes what the last opening of a member's folder began, and starts the member unless it must wait.
+func (c *Core) resume() error {
+	if w := c.cfg.Replace; w != nil {
+		if err := w.Save(c.store); err != nil {
+			return err
+		}
+	}
+	if err := c.dormant.Resume(); err != nil {
+		return err
+	}
+	if c.waiting = cmp.Or(frozen(c.store), adviseCopy(cmp.Or(c.cfg.StandBy, c.store.Misplaced()))); c.waiting != nil {
+		return nil
+	}
+	return c.start()
+}
+
+// adviseCopy returns why a copy waits and what to do, or nil if it is none.
+// It does not go on when the original stops, or the next restart of that one would hand its place to the copy.
+func adviseCopy(copied error) error {
+	if copied == nil {
+		return nil
+	}
+	return fmt.Errorf("%w, so this node waits and takes no part; to move the node here, stop that one and start this one "+
+		"again with --moved, and to make a second cluster of copies, run larch recover --new-cluster on them", copied)
+}
+
+// Waiting says why a member's folder takes no part in its cluster, or returns nil. It does not wait.
+func (c *Core) Waiting() error { return c.waiting }
+
+// WaitsAsCopy reports whether the reason for Waiting is that the folder is a copy. It does not wait.
+func (c *Core) WaitsAsCopy() bool {
+	return c.waiting != nil && cmp.Or(c.cfg.StandBy, c.store.Misplaced()) != nil
 }
 
 // allow says why the node may not belong to a cluster, if it may not.
@@ -108,8 +150,11 @@ func (c *Core) Close() error { return c.store.Close() }
 // Member returns the running node, or nil if it has not joined a cluster. It does not wait.
 func (c *Core) Member() *Member { return c.member.Load() }
 
+// Identity returns who the folder belongs to. It does not wait.
+func (c *Core) Identity() datadir.Identity { return c.store.Identity() }
+
 // Absence says why there is no Member.
-func (c *Core) Absence() error { return cmp.Or(c.cfg.StandBy, ErrNotMember) }
+func (c *Core) Absence() error { return cmp.Or(c.waiting, ErrNotMember) }
 
 // Profile implements directory.Bootstrapper. It is also what a node sends when it asks to join.
 func (c *Core) Profile() (directory.Profile, error) {
@@ -119,15 +164,13 @@ func (c *Core) Profile() (directory.Profile, error) {
 }
 
 func (c *Core) profile() (directory.Profile, error) {
-	if c.cfg.StandBy != nil {
-		return directory.Profile{}, c.cfg.StandBy
-	}
 	id := c.store.Identity()
 	prepared, err := directory.PreparedPlan(c.store)
 	p := directory.Profile{Addr: c.cfg.Addr, Zone: c.cfg.Zone, Store: id.Store, Cluster: id.Cluster, Node: id.Node, Prepared: prepared}
 	p.IDWindow = c.cfg.Host.IDWindow
+	p.Lineage = id.Lineage
 	if m := c.Member(); m != nil {
-		p.Addresses, p.Version, p.Past = m.Directory.Addresses(), m.Directory.Version(), m.past()
+		p.Addresses, p.Past = m.Directory.Addresses(), m.Directory.Past()
 	}
 	return p, err
 }
@@ -160,7 +203,7 @@ func (c *Core) Bootstrap(cluster uint64) error {
 	if err != nil {
 		return err
 	}
-	return c.adopt(cluster, id, keyspace.StoreID{}, self.Prepared.Settings)
+	return c.adopt(cluster, 0, id, keyspace.StoreID{}, self.Prepared.Settings)
 }
 
 // Join takes the answer that some member's Directory.Admit gave to this node's Profile.
@@ -177,22 +220,23 @@ func (c *Core) Join(w directory.Welcome) error {
 	if err := w.Save(c.store); err != nil {
 		return err
 	}
-	return c.adopt(w.Cluster, w.Node, w.Predecessor(), w.Fleet().Settings)
+	return c.adopt(w.Cluster, w.Lineage, w.Node, w.Predecessor(), w.Fleet().Settings)
 }
 
-func (c *Core) adopt(cluster uint64, id keyspace.NodeID, previous keyspace.StoreID, settings directory.Settings) error {
-	if err := c.store.Adopt(cluster, id, previous, settings.IDWindow); err != nil {
+func (c *Core) adopt(cluster uint64, lineage keyspace.Lineage, id keyspace.NodeID, previous keyspace.StoreID, settings directory.Settings) error {
+	if err := c.store.Adopt(cluster, lineage, id, previous, settings.IDWindow); err != nil {
 		return err
 	}
 	return c.start()
 }
 
 func (c *Core) start() error {
-	m, err := assemble(c.cfg, c.store)
+	m, err := assemble(c)
 	if err != nil {
 		return err
 	}
 	c.member.Store(m)
+	c.settle(m)
 	if c.cfg.OnMember != nil {
 		c.cfg.OnMember(m)
 	}

@@ -60,7 +60,6 @@ type Member struct {
 	rt         sched.Runtime
 	started    time.Duration
 	hasNews    atomic.Bool
-	history    fence.History
 	fence      *fence.Fence
 	rebalancer *rebalancer.Rebalancer
 
@@ -68,20 +67,20 @@ type Member struct {
 	routed *directory.Fleet // whose nodes the router has
 }
 
-func assemble(cfg Config, s *datadir.Store) (*Member, error) {
-	rt := cfg.Runtime
-	m := &Member{Identity: s.Identity(), Clock: clustertime.NewClock(rt), rt: rt, history: s.History()}
+func assemble(c *Core) (*Member, error) {
+	cfg, s, rt := c.cfg, c.store, c.cfg.Runtime
+	m := &Member{Identity: s.Identity(), Clock: clustertime.NewClock(rt), rt: rt}
 	m.Ticks = ticks.NewHeard(ticks.Founding(cmp.Or(s.IDWindow(), cfg.Host.IDWindow)))
 	m.Workers, m.Rounds = rt.MainPool("step", max(2, cfg.Host.Cores)), pace.NewNode(rt, m.Clock, cfg.Host.BusyRate)
 	m.Relay = relay.New(relay.Config{Self: m.Node, Runtime: rt, Network: cfg.Connect(m.Identity, registry{m}), Mux: cfg.Mux, Addr: cfg.Addr, Registry: registry{m}})
 	network := m.Relay
 	m.fence = fence.New(fence.Config{
-		Runtime: rt, Node: m.Node, Incarnation: m.Store.Incarnation, Known: s.Incarnations(), Save: s.SaveIncarnations, Superseded: cfg.OnSuperseded,
+		Runtime: rt, Node: m.Node, Incarnation: m.Store.Incarnation, Known: s.Incarnations(), Save: s.SaveIncarnations,
 	})
 	m.Liveness = liveness.New(liveness.Config{Runtime: rt, Clock: m.Clock, Ticks: m.Ticks, Network: network, Mux: &m.Relay.Mux, Fence: m.fence, Tuning: cfg.Host.Outliers})
 	m.Relay.Follow(m.Liveness)
 	m.Liveness.OnChange(m.logSilences(cfg.Logger))
-	if err := m.openDirectory(cfg, s, network); err != nil {
+	if err := m.openDirectory(c, network); err != nil {
 		return nil, err
 	}
 	m.Links = forward.New(forward.Config{
@@ -123,11 +122,12 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	return m, nil
 }
 
-func (m *Member) openDirectory(cfg Config, s *datadir.Store, network peer.Network) (err error) {
+func (m *Member) openDirectory(c *Core, network peer.Network) (err error) {
+	cfg, s := c.cfg, c.store
 	m.Directory, err = directory.Open(directory.Config{
 		Cluster: m.Cluster, Self: directory.Node{ID: m.Node, Addr: cfg.Addr, Zone: cfg.Zone, Store: m.Store},
 		Runtime: m.rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence, Files: s, Logger: cfg.Logger,
-		Past: m.past, StandBy: cfg.OnStandBy,
+		Lineage: m.Lineage, History: s.History(), GivenUp: c.giveUp, Replaced: func(w directory.Welcome) { c.reopen(&w) },
 	})
 	return err
 }
@@ -146,9 +146,9 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 	m.Host, err = host.Open(host.Config{
 		Store: s, Runtime: m.rt, Workers: m.Workers, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime, HasDeadLink: m.Relay.HasDeadLink, Uninformed: m.Directory.Uninformed,
-		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch, DirectoryCurrent: m.Directory.Current,
-		AnyRange: m.Directory.AnyRange, Abreast: m.Directory.Abreast, NearlyAbreast: m.Directory.NearlyAbreast,
-		OnRange: m.Router.Learn, OnRecords: m.Directory.Apply, Salvage: m.salvage,
+		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch,
+		Abreast: m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
+		OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
 		Ticks: m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts,
 	})
 	if err != nil {
@@ -176,15 +176,14 @@ type registry struct{ *Member }
 
 func (r registry) Address(id keyspace.NodeID) string { return r.address(id) }
 
-func (r registry) Past() []byte { return r.past().Encode() }
+func (r registry) Past(to keyspace.NodeID) []byte { return r.Directory.PastFor(to).Append(nil) }
 
 func (r registry) VetPast(from keyspace.NodeID, past []byte) error {
 	p, err := directory.DecodePast(past)
-	return cmp.Or(err, r.Directory.Dialled(from, p))
-}
-
-func (m *Member) past() directory.Past {
-	return directory.Past{Reformed: m.Host.Reformed(), History: m.history, Stay: m.Directory.Stay()}
+	if err != nil {
+		return err
+	}
+	return r.Directory.Dialled(from, p)
 }
 
 func (m *Member) learn(records []command.Record) {
@@ -296,7 +295,8 @@ func (m *Member) HasNews() bool {
 	if m.hasNews.Load() {
 		return true
 	}
-	heard := len(m.Directory.Fleet().Nodes) == 1 || m.Host.Stats().Leaders > 0
+	alone := len(m.Directory.Fleet().Nodes) == 1 || m.Host.Stats().Leaders > 0
+	heard := alone && m.Directory.Abreast(true) // a clone that is about to be turned away must not draw the clients
 	for _, n := range m.Liveness.All() {
 		heard = heard || n.Boot != 0
 	}
@@ -312,11 +312,6 @@ func (m *Member) Time() call.Time {
 }
 
 func (m *Member) leadsDirectory() bool { return m.Host.Leads(keyspace.DirectoryRange) }
-
-// salvage returns the records with which a reformed directory is to go on.
-func (m *Member) salvage() []command.Record {
-	return append([]command.Record{ticker.NextGeneration(m.Ticks.Reading())}, m.Directory.Salvage()...)
-}
 
 // Silent returns the neighbours that this node cannot hear, in order. They may be down, or it and they may have lost each other's addresses.
 func (m *Member) Silent() (nodes []keyspace.NodeID) {
@@ -348,47 +343,6 @@ func (m *Member) Split(key string, done func(error)) {
 			return
 		}
 		m.Host.Split(key, child, done)
-	})
-}
-
-// Recreate is host.Host.Recreate. If it is not known which range had the keys, it first gives lost a new id.
-func (m *Member) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, heard []keyspace.NodeID, done func(error)) {
-	recreate := func() { m.Host.Recreate(lost, least, heard, done) }
-	if lost.ID != 0 {
-		m.Host.OnceAbreast(recreate)
-		return
-	}
-	m.Directory.NewRangeID(func(id keyspace.RangeID, err error) {
-		if lost.ID = id; err != nil {
-			done(err)
-			return
-		}
-		m.Host.OnceAbreast(recreate)
-	})
-}
-
-// Reform is host.Host.Reform. It likewise gives new ids to the pieces that have none.
-func (m *Member) Reform(id keyspace.RangeID, end string, pieces []keyspace.Piece, least keyspace.Generation, heard []keyspace.NodeID, done func(error)) {
-	m.number(pieces, done, func() { m.Host.Reform(id, end, pieces, least, heard, done) })
-}
-
-// Carve is host.Host.Carve, with the same.
-func (m *Member) Carve(id keyspace.RangeID, pieces []keyspace.Piece, least keyspace.Generation, heard []keyspace.NodeID, done func(error)) {
-	m.number(pieces, done, func() { m.Host.Carve(id, pieces, least, heard, done) })
-}
-
-func (m *Member) number(pieces []keyspace.Piece, failed func(error), then func()) {
-	i := slices.IndexFunc(pieces, func(p keyspace.Piece) bool { return p.ID == 0 })
-	if i < 0 {
-		m.Host.OnceAbreast(then)
-		return
-	}
-	m.Directory.NewRangeID(func(id keyspace.RangeID, err error) {
-		if pieces[i].ID = id; err != nil {
-			failed(err)
-			return
-		}
-		m.number(pieces, failed, then)
 	})
 }
 

@@ -20,6 +20,7 @@ type Config struct {
 	Join               []string
 	Cluster            uint64 // if not zero, the only one that the node may belong to
 	Zone               string
+	Moved              bool   // see datadir.Config
 	Certs              string // a folder made by `larch cert node`; it turns on TLS and tokens
 	Insecure           bool   // serve off loopback without them
 

@@ -20,19 +20,24 @@ const (
 	originalPeriod = time.Second
 )
 
-// tenure is what decides between two processes that run as one node. It outlasts a start in a later incarnation.
+// tenure is what decides between two processes that run as one node. It outlasts a reopening of the folder.
 type tenure struct {
 	began     time.Time
 	movedFrom string // where the folder had last run, if the process began at another address
-	standBy   error  // why it is to take no further part
+	reopening        // that ended the last run, if one did
 }
 
-// standingBy ends a run, after which the node only says why it waits.
-type standingBy struct{ error }
+// reopening ends a run, after which the folder is opened again at once.
+type reopening struct {
+	standBy error              // why the node is then only to say that it waits, if it is
+	replace *directory.Welcome // see core.Config
+}
+
+func (reopening) Error() string { return "the data folder is to be opened again" }
 
 // findOriginal returns an error if the node that the folder belongs to is running, at the address that the folder remembers or
 // where the seeds say. We have yet to listen, so that is another process. Whatever is wrong with the folder is left for the store to find.
-func (n *node) findOriginal(ctx context.Context, superseded bool) error {
+func (n *node) findOriginal(ctx context.Context) error {
 	folder := datadir.Folder{FS: vfs.Default, Dir: n.cfg.Dir, Logger: n.cfg.Logger}
 	self, _ := folder.SavedIdentity()
 	_, known, _ := directory.SavedNodes(folder)
@@ -44,15 +49,13 @@ func (n *node) findOriginal(ctx context.Context, superseded bool) error {
 	defer client.Close()
 	client.Pin(self.Cluster)
 	remembered := known[i].Addr
-	if remembered != n.cfg.Advertise && !superseded {
+	if remembered != n.cfg.Advertise && n.tenure.replace == nil {
 		n.tenure.movedFrom = remembered
 	}
 	if err := n.findAt(ctx, client, self, remembered); err != nil {
 		return err
 	}
-	// An ordinary restart does not wait for the seeds. A superseded one must ask them, since it
-	// may have heard that a later copy has run without hearing at which address.
-	if remembered == n.cfg.Advertise && !superseded {
+	if remembered == n.cfg.Advertise { // an ordinary restart does not wait for the seeds
 		return nil
 	}
 	// The node may have moved since the folder was copied.
@@ -71,6 +74,10 @@ func (n *node) findAt(ctx context.Context, client *adminclient.Client, self data
 	if !found || twin.MovedFrom == n.cfg.Advertise && twin.Uptime < time.Since(n.tenure.began) {
 		return nil
 	}
+	return runningAt(self, addr)
+}
+
+func runningAt(self datadir.Identity, addr string) error {
 	return fmt.Errorf("this data folder is a copy of n%d of cluster %x, which is running at %s", self.Node, self.Cluster, addr)
 }
 
@@ -78,12 +85,13 @@ func twinAt(ctx context.Context, client *adminclient.Client, self datadir.Identi
 	ctx, cancel := context.WithTimeout(ctx, originalTimeout)
 	defer cancel()
 	twin, err := client.Identify(ctx, addr)
-	return twin, err == nil && twin.Cluster == self.Cluster && twin.Node == self.Node
+	sameNode := twin.Cluster == self.Cluster && twin.Node == self.Node && twin.Lineage >= self.Lineage
+	return twin, err == nil && sameNode && !twin.WaitsAsCopy
 }
 
 // giveWay runs until ctx ends. A node that seemed to have moved here may have been only cut off, and running all along.
-// When that one has heard of us, it begins a later incarnation. We then take its word for where the node is, and so are superseded.
-func (n *node) giveWay(ctx context.Context) {
+// A copy never displaces such a member, so we then stand by. The cluster falls silent here, and has that one rebuilt.
+func (n *node) giveWay(ctx context.Context, end func(cause error)) {
 	for n.tenure.movedFrom != "" && sleep(ctx, originalPeriod) {
 		m := n.core.Member()
 		if m == nil {
@@ -92,18 +100,8 @@ func (n *node) giveWay(ctx context.Context) {
 		client := n.adminClient(n.tenure.movedFrom)
 		twin, found := twinAt(ctx, client, m.Identity, n.tenure.movedFrom)
 		client.Close()
-		if found && twin.Uptime > time.Since(n.tenure.began) && twin.Store.Incarnation > m.Store.Incarnation {
-			_, _ = n.askSeeds(ctx, []string{n.tenure.movedFrom}) // or else at the next look
+		if found && twin.Uptime > time.Since(n.tenure.began) {
+			end(reopening{standBy: runningAt(m.Identity, n.tenure.movedFrom)})
 		}
 	}
-}
-
-// adviseCopy returns why a copy waits and what to do, or nil if it is none.
-// It does not go on when the original stops, or the next restart of that one would hand its place to the copy.
-func adviseCopy(copied error) error {
-	if copied == nil {
-		return nil
-	}
-	return fmt.Errorf("%w, so this node waits and takes no part; to move the node here, stop that one and then start this one again, "+
-		"and to make a second cluster, initialize it on empty folders and fill it with larch export and larch import", copied)
 }

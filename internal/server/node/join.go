@@ -10,10 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/routing/seeds"
+	"github.com/larchkv/larch/internal/server/admin"
 	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/core"
 )
@@ -28,7 +27,7 @@ const (
 	joinQuiet = 10 * time.Second
 	// hedgeDelay is how long one seed may take before the next is asked too. An old address may never answer.
 	hedgeDelay = 250 * time.Millisecond
-	// pollTimeout is how long the seeds have to say how far they have come.
+	// pollTimeout is how long the seeds have to say who they are.
 	pollTimeout = 2 * time.Second
 	// searchWidth is how many nodes a search may ask, besides the seeds.
 	searchWidth = 3
@@ -38,8 +37,8 @@ const (
 // ends. A member asks too, while it serves: that tells the cluster of a new
 // address, and tells the member if it was removed or pointed at the wrong cluster.
 func (n *node) join(ctx context.Context) error {
-	if n.standBy != nil {
-		n.cfg.Logger.Error("waiting", "reason", n.standBy)
+	if why := n.core.Waiting(); why != nil {
+		n.cfg.Logger.Error("waiting", "reason", why)
 		return nil
 	}
 	seeds := n.cfg.withoutSelf(n.cfg.Join)
@@ -72,28 +71,64 @@ func (n *node) join(ctx context.Context) error {
 	}
 }
 
-// mayFound keeps a node from founding a second cluster while it waits to join the first, as one with a new or unmounted disk does.
-// Clients would find no stock there, and lose their writes. A seed that has never answered is taken for one that has yet to be started.
-func (n *node) mayFound(ctx context.Context, cluster uint64) error {
+// mayFound keeps a node from founding a second cluster while it waits to join the first, as one with a new or unmounted
+// disk does. Clients would find no stock there, and lose their writes. So every seed must answer, and belong to no other
+// cluster. The seeds and the plan must also have leastNodes between them, since a node may have been given no seeds.
+func (n *node) mayFound(ctx context.Context, plan directory.BootstrapPlan, leastNodes int) error {
+	const advice = "it joins that one without larch init; to found another, start it again with a --join that names no member"
+	if n.cfg.Cluster != 0 {
+		return nil // the core refuses, and with the better reason
+	}
+	disks := map[uint64]bool{}
+	for _, named := range plan.Nodes {
+		disks[named.Store.Disk] = true
+	}
+	answers, silence := n.identifySeeds(ctx)
+	for seed, who := range answers {
+		if disks[who.Store.Disk] = true; who.Cluster != 0 && who.Cluster != plan.Cluster {
+			return fmt.Errorf("the --join of %s names %s, which is of cluster %x: %s", n.cfg.Advertise, seed, who.Cluster, advice)
+		}
+	}
+	switch {
+	case silence != nil && n.sought.Load() && n.core.Member() == nil:
+		return fmt.Errorf("the --join of %s has led it to a cluster: %s", n.cfg.Advertise, advice)
+	case silence != nil:
+		return fmt.Errorf("%w, and may belong to a cluster already; start it, or take it out of the --join of %s: %w",
+			admin.ErrSeedSilent, n.cfg.Advertise, silence)
+	case len(disks) < leastNodes:
+		return fmt.Errorf("a cluster needs %d nodes, and only %d are named by --addr or in the --join of %s; if this machine "+
+			"belongs to a cluster already, start it with --join, and to begin with fewer, give --replicas",
+			leastNodes, len(disks), n.cfg.Advertise)
+	}
+	return nil
+}
+
+// identifySeeds returns the seeds that answer, by host. It also returns an error if no host of some name does.
+func (n *node) identifySeeds(ctx context.Context) (map[string]adminclient.Identity, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	seeds := n.cfg.otherHosts(ctx, n.cfg.Join)
-	client := n.adminClient(seeds...)
+	hosts := seeds.Expand(ctx, n.cfg.withoutSelf(n.cfg.Join))
+	client := n.adminClient(hosts...)
 	defer client.Close()
-	var all errgroup.Group
-	for _, seed := range seeds {
-		all.Go(func() error {
-			const advice = "it joins that one without larch init; to found another, start it again with a --join that names no member"
-			switch who, err := client.Identify(ctx, seed); {
-			case err == nil && who.Cluster != 0 && who.Cluster != cluster:
-				return fmt.Errorf("the --join of %s names %s, which is of cluster %x: %s", n.cfg.Advertise, seed, who.Cluster, advice)
-			case err != nil && n.sought.Load() && n.core.Member() == nil:
-				return fmt.Errorf("the --join of %s has led it to a cluster: %s", n.cfg.Advertise, advice)
-			}
-			return nil
-		})
+	identities, failures := make([]adminclient.Identity, len(hosts)), make([]error, len(hosts))
+	var all sync.WaitGroup
+	for i, host := range hosts {
+		all.Go(func() { identities[i], failures[i] = client.Identify(ctx, host) })
 	}
-	return all.Wait()
+	all.Wait()
+
+	answers, answered := map[string]adminclient.Identity{}, map[string]bool{}
+	for i, host := range hosts {
+		if name, _ := seeds.Split(host); failures[i] == nil {
+			answers[host], answered[name] = identities[i], true
+		}
+	}
+	for i, host := range hosts {
+		if name, _ := seeds.Split(host); !answered[name] {
+			return answers, failures[i]
+		}
+	}
+	return answers, nil
 }
 
 // search runs until ctx ends. While a neighbour is silent, it exchanges addresses with a seed, and asks
@@ -103,9 +138,6 @@ func (n *node) search(ctx context.Context) {
 	const lookPeriod = 500 * time.Millisecond
 	for delay, due := lookPeriod, time.Now(); sleep(ctx, lookPeriod); {
 		m := n.core.Member()
-		if m != nil && m.Directory.AwaitsSeeds() {
-			n.pollSeeds(ctx, m)
-		}
 		if m == nil || len(m.Silent()) == 0 {
 			delay, due = lookPeriod, time.Now()
 			continue
@@ -121,36 +153,6 @@ func (n *node) search(ctx context.Context) {
 			asking.Go(func() { _, _ = n.askSeeds(ctx, []string{other}) })
 		}
 		asking.Wait()
-	}
-}
-
-// pollSeeds tells the directory how far the seeds have come. One that is of no cluster, or of another, is not ahead.
-// One that turns us away has not answered: its history is not ours, so its version says nothing.
-func (n *node) pollSeeds(ctx context.Context, m *core.Member) {
-	self, err := n.core.Profile()
-	if err != nil {
-		return // we are asked again
-	}
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	seeds := n.cfg.otherHosts(ctx, n.cfg.Join)
-	client := n.adminClient(seeds...)
-	defer client.Close()
-	client.Pin(m.Cluster)
-	versions := make([]uint64, len(seeds)+1)
-	var all errgroup.Group
-	for i, seed := range seeds {
-		all.Go(func() error {
-			who, err := client.Identify(ctx, seed)
-			if err == nil && who.Cluster == m.Cluster {
-				versions[i] = who.Version
-				_, err = client.Join(ctx, seed, self)
-			}
-			return err
-		})
-	}
-	if all.Wait() == nil {
-		m.Directory.HearSeeds(slices.Max(versions))
 	}
 }
 
@@ -196,7 +198,7 @@ func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err er
 		if len(unasked) > 0 {
 			go func(seed string) {
 				welcome, err := client.Join(ctx, seed, n.profileFor(seed, self))
-				if m := n.core.Member(); err == nil && m != nil && m.Directory.Overlooks(welcome) {
+				if m := n.core.Member(); err == nil && m != nil && m.Directory.MayConfideIn(welcome) {
 					welcome, err = client.Join(ctx, seed, self)
 				}
 				answers <- answer{welcome, err}
@@ -207,8 +209,10 @@ func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err er
 		case <-hedge:
 		case a := <-answers:
 			open, err = open-1, a.err
-			if err == nil {
+			if err == nil && a.Refusal == "" {
 				return true, n.core.Join(a.Welcome)
+			} else if err == nil { // the member draws its conclusions, and goes on asking
+				err = errors.Join(errors.New(a.Refusal), n.core.Join(a.Welcome))
 			} else if errors.Is(err, adminclient.ErrRefused) {
 				refusal = err
 			}

@@ -85,8 +85,7 @@ type node struct {
 }
 
 // run runs a node on one opening of its folder. For startAnew, see datadir.Config.
-// A copy of a running node stands by, unless it has been superseded: it had clients, so it ends with an error.
-func run(parent context.Context, cfg Config, tenure *tenure, startAnew, superseded bool) error {
+func run(parent context.Context, cfg Config, tenure *tenure, startAnew bool) error {
 	limits, err := shareOut(openFileLimit(), cfg.Host.MemoryBytes)
 	if err != nil {
 		return err
@@ -100,11 +99,7 @@ func run(parent context.Context, cfg Config, tenure *tenure, startAnew, supersed
 	if err := n.secure(); err != nil {
 		return err
 	}
-	copied := n.findOriginal(ctx, superseded)
-	if copied != nil && superseded {
-		return fmt.Errorf("%w: stop one of the two", copied)
-	}
-	n.standBy = cmp.Or(tenure.standBy, adviseCopy(copied))
+	n.standBy = cmp.Or(tenure.standBy, n.findOriginal(ctx))
 	if err := n.listen(); err != nil {
 		return err
 	}
@@ -124,10 +119,11 @@ func run(parent context.Context, cfg Config, tenure *tenure, startAnew, supersed
 		n.closeListeners()
 		return err
 	}
+	tenure.replace = nil
 	n.serve()
 	var searching sync.WaitGroup
 	searching.Go(func() { n.search(ctx) })
-	searching.Go(func() { n.giveWay(ctx) })
+	searching.Go(func() { n.giveWay(ctx, end) })
 	err = n.join(ctx)
 	if err != nil {
 		end(err)
@@ -136,7 +132,7 @@ func run(parent context.Context, cfg Config, tenure *tenure, startAnew, supersed
 	if planned := parent.Err() != nil; planned {
 		n.warnBalancers()
 	}
-	if stopErr := n.stop(); stopErr != nil || parent.Err() != nil {
+	if stopErr := n.stop(parent.Err() != nil); stopErr != nil || parent.Err() != nil {
 		return errors.Join(err, stopErr)
 	}
 	return cmp.Or(err, context.Cause(ctx))
@@ -179,7 +175,7 @@ func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 			FS: n.failpoints.disk(cfg.disk()), Dir: cfg.Dir, Addr: cfg.Advertise, Marks: datadir.MachineMarks(cfg.MarksDir),
 			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal, StartAnew: startAnew,
 			MemoryBytes: cfg.Host.MemoryBytes, SegmentBytes: cfg.SegmentBytes,
-			OpenFiles: n.limits.tables,
+			OpenFiles: n.limits.tables, Anchor: datadir.MachineAnchor, Moved: cfg.Moved,
 		},
 		Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Rebalancer: cfg.Rebalancer, Mux: mux, Budget: n.budget, CPUTime: cpuTime,
 		Connect: func(self datadir.Identity, nodes peer.Registry) peer.Network {
@@ -189,7 +185,7 @@ func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 			})
 			return n.network
 		},
-		OnSuperseded: func() { end(errSuperseded) }, OnStandBy: func(why error) { end(standingBy{why}) },
+		Reopen: func(replace *directory.Welcome) { end(reopening{replace: replace}) }, Replace: n.tenure.replace,
 		OnMember: n.becomeMember, StandBy: n.standBy,
 	})
 	return err
@@ -279,12 +275,16 @@ func (n *node) unready() error {
 	return m.Readiness.Obstacle()
 }
 
-func (n *node) stop() error {
+// stop ends a run. Unless the process is exiting, the machine stays up and so keeps the mark.
+func (n *node) stop(exiting bool) error {
 	n.leaving.Store(true)
 	stopped := make(chan error, 1)
 	go func() {
 		n.transferLeaderships()
-		loan := n.findKeepers()
+		var loan *datadir.Loan
+		if exiting {
+			loan = n.findKeepers()
+		}
 		n.closeAPIs()
 		n.runtime.Stop()
 		stopped <- n.closeStore(loan)

@@ -7,6 +7,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/server/core"
 	"github.com/larchkv/larch/internal/server/problem"
 )
@@ -18,7 +19,7 @@ func (n *node) watchProblems(m *core.Member) {
 	n.problems.Add(diskChecks(m)...)
 	n.problems.Add(n.loadChecks(m)...)
 	n.problems.Add(slowChecks(m)...)
-	n.problems.Add(linkCheck(m), cutOffCheck(m), n.tokensCheck())
+	n.problems.Add(linkCheck(m), cutOffCheck(m), historyCheck(m), n.tokensCheck())
 	sched.Every(n.runtime, problem.Period, func() { n.problems.Look(n.runtime.Now()) })
 }
 
@@ -130,4 +131,14 @@ func (n *node) loadChecks(m *core.Member) []problem.Check {
 		Advice:  "use fewer connections, or raise --memory and the limit on open files",
 		Present: problem.Rising(func() uint64 { return n.redis.TurnedAway() + n.port.TurnedAway() }),
 	}}
+}
+
+func historyCheck(m *core.Member) problem.Check {
+	return problem.Check{
+		Kind:    "other-history",
+		Why:     "a data folder is an old one or has run in a cluster of clones, so this node does not talk to ",
+		Detail:  func() string { return recovery.Names(m.Directory.Disputes()) },
+		Advice:  "the node that is outnumbered is rebuilt once every range is served without it; if this lasts, stop the wrong one",
+		Present: func() bool { return len(m.Directory.Disputes()) > 0 },
+	}
 }

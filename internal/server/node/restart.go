@@ -24,16 +24,12 @@ import (
 	"github.com/larchkv/larch/internal/storage/room"
 )
 
-// maxSupersessions is more than a chain of moves explains. Two copies that run at once would go on for ever.
-const maxSupersessions = 3
-
 // complaintPeriod is how often a node that cannot start yet says why.
 const complaintPeriod = 30 * time.Second
 
-var errSuperseded = errors.New("another copy of this node's folder has run since this one did")
-
 // Run runs a node until ctx ends, or until it turns out to be unwelcome in its cluster.
-// If its folder proves to be an old copy, or corrupt, it starts again without trusting that. If its disk is full, it waits.
+// It opens its folder again for each step of larch recover, and to set aside one that is corrupt or that its cluster no
+// longer hears. If its disk is full, it waits.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Listen)
 	if err := cfg.validate(); err != nil {
@@ -41,15 +37,10 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	tenure := &tenure{began: time.Now()}
 	var complainAt time.Time
-	for superseded, startAnew := 0, false; ctx.Err() == nil; {
-		switch err := run(ctx, cfg, tenure, startAnew, superseded > 0); {
-		case errors.Is(err, errSuperseded) && superseded < maxSupersessions:
-			cfg.Logger.Warn("starting again, to catch up before voting", "reason", err)
-			superseded, startAnew = superseded+1, false
-		case errors.Is(err, errSuperseded):
-			return fmt.Errorf("%w, and seems to be running still: stop one of the two", err)
-		case errors.As(err, new(standingBy)):
-			tenure.standBy, startAnew = err, false
+	for startAnew := false; ctx.Err() == nil; {
+		switch err := run(ctx, cfg, tenure, startAnew); {
+		case errors.As(err, &tenure.reopening):
+			startAnew = false
 		case errors.Is(err, datadir.ErrCorrupt) && !startAnew:
 			if err := awaitServedByOthers(ctx, cfg, err); err != nil {
 				return err

@@ -24,7 +24,6 @@ import (
 	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/clientapi"
-	"github.com/larchkv/larch/internal/server/core"
 	"github.com/larchkv/larch/internal/server/slowclient"
 	larchpb "github.com/larchkv/larch/proto"
 )
@@ -97,8 +96,10 @@ func roleFor(method string) auth.Role {
 	case strings.HasPrefix(method, "/larch.v1.Larch/"), strings.HasPrefix(method, "/grpc.reflection."),
 		strings.HasPrefix(method, "/grpc.health.v1."):
 		return auth.Read
-	case strings.HasPrefix(method, "/"+adminpb.Admin_ServiceDesc.ServiceName+"/") &&
-		method != adminpb.Admin_Prepare_FullMethodName && method != adminpb.Admin_Bootstrap_FullMethodName:
+	case method == adminpb.Admin_Prepare_FullMethodName, method == adminpb.Admin_Bootstrap_FullMethodName,
+		method == adminpb.Admin_Recover_FullMethodName:
+		return auth.Node
+	case strings.HasPrefix(method, "/"+adminpb.Admin_ServiceDesc.ServiceName+"/"):
 		return auth.Admin
 	}
 	return auth.Node
@@ -150,7 +151,7 @@ func (n *node) admitCall(ctx context.Context, call *tap.Info) (context.Context, 
 	}
 	session, grant, err := n.login(&state, tokenIn(call.Header))
 	if errors.Is(err, auth.ErrUnsure) && n.api.Load() == nil {
-		return ctx, clientapi.Report(codes.Aborted, "TRYAGAIN", core.ErrNotMember.Error())
+		return ctx, clientapi.Report(codes.Aborted, "TRYAGAIN", n.core.Absence().Error())
 	}
 	if err != nil {
 		return ctx, n.refuseCaller(call.FullMethodName, err)

@@ -1,9 +1,10 @@
 package apply
 
 import (
+	"fmt"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/statemachine/entry"
@@ -23,7 +24,7 @@ func (m *Machine) applyAdmin(cmd *entry.AdminCommand) (Effect, error) {
 		return m.split(cmd)
 	case cmd.Kind == entry.Change:
 		if next, err := d.With(cmd.Change); err == nil {
-			m.meta.Range, m.meta.Child, m.meta.Halted = next, 0, 0
+			m.meta.Range, m.meta.Child = next, 0
 			return Effect{Range: next}, m.Save()
 		}
 	case cmd.Kind == entry.Resize && m.meta.Estimated:
@@ -34,11 +35,7 @@ func (m *Machine) applyAdmin(cmd *entry.AdminCommand) (Effect, error) {
 }
 
 // outdated reports whether the descriptor has changed since a command was proposed.
-func outdated(cmd *entry.AdminCommand, d *keyspace.Descriptor) bool {
-	// A split in the log that a reformed range has taken over may have been committed, and writes refused for it.
-	inherited := cmd.Kind == entry.Split && keyspace.GenerationOf(cmd.Epoch) < keyspace.GenerationOf(d.Epoch)
-	return cmd.Epoch != d.Epoch && !inherited
-}
+func outdated(cmd *entry.AdminCommand, d *keyspace.Descriptor) bool { return cmd.Epoch != d.Epoch }
 
 func splits(cmd *entry.AdminCommand, d *keyspace.Descriptor) bool {
 	return cmd.Kind == entry.Split && !d.IsDirectory() && d.Contains(cmd.Key) && cmd.Key != d.Start
@@ -62,7 +59,7 @@ func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 	right := left
 	left.Range, right.Range = m.meta.Range.Split(cmd.Key, cmd.Child)
 	right.Range = right.Range.CreatedOn(cmd.Stores)
-	left.Child, right.Child, right.Halted = cmd.Child, 0, 0
+	left.Child, right.Child = cmd.Child, 0
 	right.Applied = statedb.InitialApplied
 	right.Bytes /= 2
 	left.Bytes -= right.Bytes
@@ -79,46 +76,68 @@ func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 	return Effect{Range: left.Range, Child: newMachine(m.env, right, trees, m.shared.owner)}, nil
 }
 
-// Reform replaces the range's descriptor outside the log, saves it, and closes the machine. The new one may give up keys at its end.
-// Pieces of those become ranges of their own: see Divide.
-// It is the operator's last resort, for a range that will not come back by itself. halted is the replica that had the machine, if any.
+// Dissolve ends the range outside its log, and makes new ranges of some parts of its keys. It is the operator's last
+// resort, for a range that will not come back by itself. The replica's id is left on a tombstone.
 //
-// The directory also takes records, unless it has later ones. Their versions, and all from now on, are
-// of the new generation, so that every cache fetches them, whatever it has seen of the abandoned history.
-func (m *Machine) Reform(d *keyspace.Descriptor, pieces []keyspace.Piece, tail []*pb.Entry, halted keyspace.ReplicaID, records []command.Record) ([]statedb.Meta, error) {
-	if d.IsDirectory() {
-		m.meta.Version = max(m.meta.Version, d.Epoch)
-		if err := m.restore(records); err != nil {
-			return nil, err
-		}
+// The new ranges begin with no log, so tail, the rest of this range's, is applied first. If a crash comes between the two
+// batches, the new ranges exist beside a remnant of this one, and Dissolve without any pieces finishes the work.
+func (m *Machine) Dissolve(tail []*pb.Entry, pieces []*keyspace.Descriptor, tombstone keyspace.ReplicaID) error {
+	if len(pieces) == 0 {
+		return m.Erase(tombstone)
 	}
-	m.meta.Halted = halted
-	return m.Divide(d, d, pieces, tail)
-}
-
-// Divide saves the range as d, makes ranges of pieces of the keys that it gives up, and closes the machine. They have the epoch and the members of like.
-//
-// Pieces begin with no log, so tail, the rest of the range's, is applied first. It may never have been
-// committed, so it must be saved only in the batch that ends the old replica.
-func (m *Machine) Divide(d, like *keyspace.Descriptor, pieces []keyspace.Piece, tail []*pb.Entry) ([]statedb.Meta, error) {
-	if err := m.applyTail(tail); err != nil {
-		return nil, err
+	if err := m.ApplyTail(tail); err != nil {
+		return err
 	}
 	had := m.meta.Range.Span
-	m.meta.Range, m.meta.Child, m.meta.Estimated = d, 0, m.meta.Estimated || d.Span != had
-	m.Close()
 	children := make([]statedb.Meta, len(pieces))
-	for i, p := range pieces {
-		child := *like
-		child.ID, child.Span, children[i] = p.ID, p.Span, m.meta
-		children[i].Range, children[i].Applied, children[i].Halted = &child, statedb.InitialApplied, 0
+	for i, d := range pieces {
+		if !had.Covers(d.Span) {
+			panic(fmt.Sprintf("%v cannot give its keys to %v", m.meta.Range, d))
+		}
+		children[i] = m.meta
+		children[i].Range, children[i].Applied, children[i].Child = d, statedb.InitialApplied, 0
+		children[i].Estimated = m.meta.Estimated || d.Span != had
 	}
-	return children, m.trees.Divide(had, &m.meta, children)
+	remnant := *m.meta.Range
+	remnant.End = remnant.Start + "\x00" // so that the pieces are credited with the rows
+	m.meta.Range = &remnant
+	m.Close()
+	if err := m.trees.Divide(had, &m.meta, children); err != nil {
+		return err
+	}
+	return m.Erase(tombstone)
 }
 
-// applyTail applies the stamps and writes of some entries, and saves nothing. The descriptor stays as it is.
+// Foresee returns the descriptor that a range would have after some more entries.
+func Foresee(d *keyspace.Descriptor, tail []*pb.Entry) *keyspace.Descriptor {
+	for _, raw := range tail {
+		if !entry.MayChangeDescriptor(raw) {
+			continue
+		}
+		if e, err := entry.Decode(raw); err == nil {
+			d = following(d, &e.AdminCommand)
+		}
+	}
+	return d
+}
+
+// following returns the descriptor that an admin command leaves a range with.
+func following(d *keyspace.Descriptor, cmd *entry.AdminCommand) *keyspace.Descriptor {
+	switch {
+	case outdated(cmd, d):
+	case splits(cmd, d):
+		d, _ = d.Split(cmd.Key, cmd.Child)
+	case cmd.Kind == entry.Change:
+		if next, err := d.With(cmd.Change); err == nil {
+			d = next
+		}
+	}
+	return d
+}
+
+// ApplyTail applies the stamps and writes of some entries, and saves nothing. The descriptor stays as it is.
 // Each write is judged by the one that the entries before it would have made, and so is refused if it ever was.
-func (m *Machine) applyTail(tail []*pb.Entry) error {
+func (m *Machine) ApplyTail(tail []*pb.Entry) error {
 	whole, d := m.meta.Range, m.meta.Range
 	for _, raw := range tail {
 		id := raftlog.EntryID{Index: raw.GetIndex(), Term: raw.GetTerm()}
@@ -134,13 +153,11 @@ func (m *Machine) applyTail(tail []*pb.Entry) error {
 		err = m.applyTimeAndWrites(&e, nil)
 		m.meta.Range = whole
 		switch cmd := &e.AdminCommand; {
-		case e.Kind == entry.Writes, outdated(cmd, d):
-		case splits(cmd, d):
-			d, _ = d.Split(cmd.Key, cmd.Child)
-		case cmd.Kind == entry.Change:
-			if next, err := d.With(cmd.Change); err == nil {
-				d = next
-			}
+		case err != nil, e.Kind == entry.Writes:
+		case cmd.Kind == entry.Resize && d == whole: // as a replica would that knew it to be committed
+			_, err = m.applyAdmin(cmd)
+		default:
+			d = following(d, cmd)
 		}
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package apply
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -62,19 +63,17 @@ func (m *Machine) putRecord(old rules.Row, rec command.Record) rules.Row {
 	return row
 }
 
-// restore writes records outside the log, but for those of which the range has later ones.
-func (m *Machine) restore(records []command.Record) error {
+// Fill gives a directory that has just been founded its first records, outside the log, and saves it.
+// Their versions must ascend.
+func (m *Machine) Fill(records []command.Record) error {
 	for _, rec := range records {
-		old, err := m.row(rec.Name)
-		have, malformed := recordIn(old)
-		if err := errors.Join(err, malformed); err != nil {
-			return err
+		if rec.Version <= m.meta.Version {
+			panic(fmt.Sprintf("the record %q has version %d, in a directory at %d", rec.Name, rec.Version, m.meta.Version))
 		}
-		if rec.Epoch >= have.Epoch {
-			m.putRecord(old, rec)
-		}
+		m.meta.Version = rec.Version - 1
+		m.putRecord(rules.Row{}, rec)
 	}
-	return nil
+	return m.save()
 }
 
 func (m *Machine) announceRecords() error {

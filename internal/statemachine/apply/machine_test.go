@@ -106,18 +106,16 @@ func TestPiecesHaveTheWritesThatTheRestOfTheLogTook(t *testing.T) {
 	leader.expect(leader.request("u", add("last", 7)), "7")
 
 	m := survivor.machines[0]
-	d := m.Meta().Range.Reformed(1, keyspace.StoreID{}, 1)
-	d.End = "m"
-	pieces := []keyspace.Piece{{ID: 9, Span: keyspace.Span{Start: "t"}}}
+	d := m.Meta().Range
+	pieces := []*keyspace.Descriptor{{ID: 8, Span: keyspace.Span{End: "m"}}, {ID: 9, Span: keyspace.Span{Start: "t"}}}
 	survivor.onEvent = func(e observe.Event) {
 		if e == observe.StateSaved {
 			t.Error("what may never be committed was saved under the old descriptor")
 		}
 	}
-	_, err := m.Divide(d, d, pieces, leader.logs[d.ID])
-	must(t, err)
+	must(t, m.Dissolve(leader.logs[d.ID], pieces, 1))
 	must(t, survivor.env.Store.Flush())
-	survivor.onEvent, survivor.logs[d.ID] = nil, leader.logs[d.ID]
+	survivor.onEvent = nil
 	survivor.crash()
 	survivor.expect(survivor.request("z", counts), "5/2")
 	survivor.expect(survivor.request("u", counts), "7")

@@ -47,7 +47,7 @@ func must(t *testing.T, err error) {
 func newMachine(t *testing.T) *machine {
 	m := &machine{World: world.New(1, nil), t: t, disk: disk.New(), marks: MachineMarks(t.TempDir())}
 	must(t, m.start())
-	must(t, m.Adopt(7, 1, keyspace.StoreID{}, 0))
+	must(t, m.Adopt(7, 0, 1, keyspace.StoreID{}, 0))
 	d := keyspace.Initial(keyspace.FirstRange, []keyspace.Member{{Node: 1, Store: m.Identity().Store}})
 	must(t, m.State.Stage(statedb.Meta{Range: d, Applied: statedb.InitialApplied}).Install())
 	must(t, m.State.Flush())

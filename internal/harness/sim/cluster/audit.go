@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -20,6 +21,7 @@ type audit struct {
 	leaders     map[numbered]winner               // by term
 	newest      map[keyspace.RangeID]*keyspace.Descriptor
 	due         map[*Machine]bool
+	forgiven    []*Machine // were down at Forgive, and may have replicas of the past that was lost
 }
 
 // numbered is an epoch, an index or a term of one range. A reform begins a history of its own.
@@ -55,6 +57,17 @@ func (a *audit) start(c *Cluster) {
 	round()
 }
 
+// Forgive has the audit forget all that it has seen. It is for a story in which an operator's word is false, so that a range
+// goes on without some of its past.
+func (c *Cluster) Forgive() {
+	a := &c.audit
+	clear(a.descriptors)
+	clear(a.entryTerms)
+	clear(a.leaders)
+	clear(a.newest)
+	a.forgiven = slices.DeleteFunc(slices.Clone(c.Machines), func(m *Machine) bool { return m.Process() != nil })
+}
+
 func (a *audit) event(m *Machine, e observe.Event, id keyspace.RangeID) {
 	switch e {
 	case observe.ChecksumMismatch:
@@ -70,7 +83,9 @@ func (a *audit) event(m *Machine, e observe.Event, id keyspace.RangeID) {
 }
 
 func (a *audit) machine(m *Machine) {
-	a.due[m] = false
+	if a.due[m] = false; slices.Contains(a.forgiven, m) || m.box == stagingBox && m.Superseded == 0 {
+		return
+	}
 	for _, s := range m.Replicas() {
 		if s.Truncated > s.Durable || s.Durable > s.Applied || s.Applied > s.Committed || s.Committed > s.Last {
 			a.c.Failf("log marks out of order: %s", describe(m, s))

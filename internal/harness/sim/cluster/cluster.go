@@ -66,7 +66,9 @@ func Bootstrap(w *world.World, cfg Config) *Cluster {
 	c.Require("the machines start", time.Second, func() bool {
 		return c.all(func(m *Machine) bool { return m.instance != nil && m.instance.node != nil })
 	})
-	c.After(0, c.init)
+	release := func() {} // no range moves until the caller has had its say
+	c.After(0, func() { c.init(); release = c.StallRebalancers() })
+	defer func() { release() }()
 	c.Require("a new cluster serves", 30*time.Second, func() bool {
 		return c.all(func(m *Machine) bool { return m.Member() != nil && m.Member().Ready() })
 	})

@@ -18,7 +18,10 @@ import (
 // the directory's, and then the rest in order of key.
 func (c *Cluster) Ranges() []*keyspace.Descriptor {
 	ranges := slices.SortedFunc(maps.Values(c.audit.newest), func(a, b *keyspace.Descriptor) int {
-		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.ID, b.ID))
+		if a.IsDirectory() || b.IsDirectory() {
+			return cmp.Compare(a.ID, b.ID)
+		}
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(a.ID, b.ID))
 	})
 	return keyspace.WithoutReclaimed(ranges, func(d *keyspace.Descriptor) *keyspace.Descriptor { return d })
 }
@@ -38,6 +41,11 @@ func (c *Cluster) RangeOf(key string) *keyspace.Descriptor {
 func (c *Cluster) Lagging() error {
 	for _, m := range c.Machines {
 		c.audit.machine(m)
+	}
+	for _, m := range c.Machines {
+		if err := m.Waiting(); err != nil {
+			return fmt.Errorf("%v: %w", m, err)
+		}
 	}
 	ranges, next := c.Ranges(), ""
 	for i, d := range ranges {

@@ -48,11 +48,14 @@ type instance struct {
 	cluster    *Cluster
 	process    *world.Process
 	main       sched.Pool // opens and joins
+	api        sched.Pool // answers seeds' callers while there is no member
 	fs         *disk.FS
 	node       *core.Core
 	member     *core.Member
-	cpu, cpuAt time.Duration // used, and when that was last asked
-	onExit     []func()      // called when the process dies
+	replace    *directory.Welcome // see core.Config
+	welcomed   bool               // a seed has heard it
+	cpu, cpuAt time.Duration      // used, and when that was last asked
+	onExit     []func()           // called when the process dies
 	// fetched holds the ranges that have asked for entries from the disk since they last applied any.
 	fetched map[keyspace.RangeID]bool
 }
@@ -62,7 +65,7 @@ func spawn(m *Machine, main func(*instance)) *instance {
 	c := m.cluster
 	l := &instance{machine: m, cluster: c, process: c.Spawn(c.Config.Drift * world.Pick(c.World, -1, 1, 2*c.Float64()-1))}
 	l.process.Latency, l.process.Lag, l.fetched = c.Config.Latency, l.lag, map[keyspace.RangeID]bool{}
-	l.main = l.process.Pool(mainPool, 1)
+	l.main, l.api = l.process.Pool(mainPool, 1), l.process.Pool("api", 1)
 	l.main.Submit(sched.Func(func() {
 		l.fs = m.Disk.Mount(l.useDisk)
 		main(l)
@@ -80,7 +83,7 @@ func (l *instance) open() {
 		Config: datadir.Config{
 			FS: l.fs, Dir: dataDir, Addr: m.Addr, Marks: l, Runtime: l.process, Observer: l, Logger: l.logger(),
 			StartAnew: m.Damaged, Fatal: l.fatal, MemoryBytes: storeMemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
-			OpenFiles: c.Config.OpenFiles, FileBytes: c.Config.FileBytes,
+			OpenFiles: c.Config.OpenFiles, FileBytes: c.Config.FileBytes, Anchor: l.fs.Anchor, Moved: !m.cloned,
 		},
 		Zone: m.zone, Host: c.Config.Host, Rebalancer: c.Config.Rebalancer, Mux: mux, CPUTime: l.cpuTime,
 		Connect: func(self datadir.Identity, nodes peer.Registry) peer.Network {
@@ -88,13 +91,13 @@ func (l *instance) open() {
 				c.Failf("%v came up as n%d", m, self.Node)
 			}
 			port = c.Net.Port(m.ID, l.process, mux)
-			port.AddrOf, port.Addr, port.Nodes = nodes.Address, m.Addr, nodes
+			port.AddrOf, port.Addr, port.Nodes, port.Cluster = nodes.Address, m.Addr, nodes, self.Cluster
 			return port
 		},
-		OnSuperseded: l.renew, OnStandBy: l.standBy,
+		Reopen: l.reopen, Replace: l.replace,
 		OnMember: func(member *core.Member) {
 			if l.process.Alive() {
-				l.member, m.Joined = member, true
+				l.member, m.Joined, m.lineage = member, true, member.Lineage
 				m.listen(port)
 			}
 		},
@@ -110,10 +113,12 @@ func (l *instance) open() {
 		return
 	}
 	if profile, err := e.Profile(); err == nil && l.process.Alive() {
-		m.store = profile.Store.Disk
+		m.store, m.lineage = profile.Store.Disk, profile.Lineage
 		m.Damaged = m.Damaged && (before == 0 || before == m.store)
 	}
-	l.process.After(joinRetry, l.askToJoin)
+	if e.Waiting() == nil {
+		l.process.After(joinRetry, l.askToJoin)
+	}
 }
 
 // tame leaves Pebble nothing to do in the background but delete files, so that
@@ -129,10 +134,7 @@ func tame(o *pebble.Options) {
 // All machines are each other's seeds, but a staged copy has its own, and tells its address only to those.
 func (l *instance) askToJoin() {
 	l.process.After(joinRetry, l.askToJoin)
-	if l.member != nil && l.member.Directory.AwaitsSeeds() {
-		l.main.Submit(sched.Func(l.pollSeeds))
-	}
-	if l.member != nil && len(l.member.Silent()) == 0 && l.member.Directory.Fleet().Replicas > 0 {
+	if l.welcomed && l.member != nil && len(l.member.Silent()) == 0 && l.member.Directory.Fleet().Replicas > 0 {
 		return
 	}
 	l.main.Submit(sched.Func(func() {
@@ -152,48 +154,19 @@ func (l *instance) askToJoin() {
 			profile = profile.Listening()
 		}
 		if !l.cluster.Net.Parted(l.machine.ID, asked.ID) {
-			asked.Do(func(handler *core.Member) { handler.Directory.Admit(profile, l.onAdmitted) })
+			l.ask(asked, profile)
 		}
 	}))
 }
 
-// pollSeeds stands for a call to each of the seeds. If one is silent or turns the node away, nothing is heard.
-func (l *instance) pollSeeds() {
-	var members []*Machine
-	for _, seed := range l.cluster.Machines {
-		switch {
-		case seed.ID == l.machine.ID || l.machine.staged():
-		case seed.Process() == nil || l.cluster.Net.Parted(l.machine.ID, seed.ID):
-			return
-		case seed.Member() != nil:
-			members = append(members, seed)
-		}
-	}
-	profile, err := l.node.Profile()
-	if err != nil {
-		l.fatal(err)
-		return
-	}
-	latest, open := uint64(0), len(members)+1
-	welcomed := func(_ directory.Welcome, err error) {
-		if err != nil {
-			return
-		}
-		if open--; open == 0 {
-			l.member.Directory.HearSeeds(latest)
-		}
-	}
-	for _, seed := range members {
-		latest = max(latest, seed.Member().Directory.Version())
-		seed.Do(func(handler *core.Member) { handler.Directory.Admit(profile, welcomed) })
-	}
-	welcomed(directory.Welcome{}, nil)
-}
-
 func (l *instance) onAdmitted(w directory.Welcome, err error) {
+	if errors.Is(err, directory.ErrOutrun) && !l.welcomed {
+		l.process.After(0, l.machine.Kill) // a real process exits
+	}
 	if err != nil {
 		return
 	}
+	l.welcomed = l.welcomed || w.Refusal == ""
 	l.main.Submit(sched.Func(func() {
 		if err := l.node.Join(w); err != nil {
 			l.fatal(err)
@@ -201,20 +174,32 @@ func (l *instance) onAdmitted(w directory.Welcome, err error) {
 	}))
 }
 
-// renew starts the process again, as a real one does of itself. That takes a while, or two clones would take turns all the time.
-func (l *instance) renew() {
-	if m := l.machine; l.process.Alive() {
-		l.cluster.Logf("%v hears of a later copy of itself", m)
-		m.Superseded++
+// reopen starts the process again, as a real one does of itself once the answers in flight have gone out.
+func (l *instance) reopen(replace *directory.Welcome) {
+	c, m := l.cluster, l.machine
+	l.process.After(c.Spread(time.Millisecond, 300*time.Millisecond), func() {
+		c.Logf("%v opens its folder again", m)
+		if replace != nil {
+			m.Superseded++
+		}
 		m.Kill()
-		l.cluster.After(l.cluster.Between(time.Millisecond, 500*time.Millisecond), m.Start)
-	}
+		m.Start()
+		if m.instance != nil {
+			m.instance.replace = replace
+		}
+	})
 }
 
-// standBy leaves the machine down. A real process first lets the answers in flight go out.
-func (l *instance) standBy(why error) {
-	l.cluster.Logf("%v stands by: %v", l.machine, why)
-	l.process.After(300*time.Millisecond, l.machine.Kill)
+// ask has a seed answer this node's profile.
+func (l *instance) ask(seed *Machine, profile directory.Profile) {
+	if handler := seed.instance; handler != nil && handler.node != nil {
+		admit := func() { handler.node.Admit(profile, l.onAdmitted) }
+		if handler.member != nil {
+			handler.process.Post(0, admit)
+		} else {
+			handler.api.Submit(sched.Func(admit)) // it reads the disk
+		}
+	}
 }
 
 // fatal stops the process, which something restarts after a while, as a service manager would.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/harness/sim/network"
 	"github.com/larchkv/larch/internal/harness/sim/world"
@@ -28,8 +29,6 @@ type Machine struct {
 	store   uint64 // the disk id of the store that was last opened, or zero if that failed
 	// Joined means that one of its processes has been a member.
 	Joined bool
-	// Halted has the replicas that an operator has asked it to halt, unless it refused.
-	Halted []*keyspace.Descriptor
 	// Scrapped means that the machine will never start again.
 	Scrapped bool
 	// SlowSync, unless zero, is how long a sync of the log takes.
@@ -58,6 +57,8 @@ type Machine struct {
 	seeds    []*Machine // of a copy that has an address of its own; see Stage
 	instance *instance  // nil while there is no process
 	traps    []*Trap
+	lineage  keyspace.Lineage // of the folder, when it was last opened or joined
+	orders   []recovery.Order // that larch recover has sent it
 
 	poweredOff bool // so a call to it is not even refused
 }

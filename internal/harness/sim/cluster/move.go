@@ -9,7 +9,6 @@ import (
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
-	"github.com/larchkv/larch/internal/server/core"
 )
 
 // FirstBox names the hardware on which every node begins.
@@ -124,12 +123,25 @@ func (c *Cluster) Misjoin(id keyspace.NodeID, seeds ...*Machine) {
 	}
 }
 
+// stagingBox names the hardware of a copy that has come home. The audit leaves it alone until its folder has been replaced.
+const stagingBox = "staging"
+
+// ComeHome stops a node and its staged copy, and gives the node's address to the copy's box, which keeps its marks.
+func (m *Machine) ComeHome() {
+	for _, staged := range m.cluster.Staged {
+		if staged.ID == m.ID {
+			m.EndClone(staged, stagingBox)
+			m.FallBackTo(stagingBox)
+		}
+	}
+}
+
 // Ask has a member ask one seed, once.
 func (m *Machine) Ask(seed *Machine) {
 	l := m.instance
 	l.main.Submit(sched.Func(func() {
 		if profile, err := l.node.Profile(); err == nil {
-			seed.Do(func(handler *core.Member) { handler.Directory.Admit(profile, l.onAdmitted) })
+			l.ask(seed, profile)
 		}
 	}))
 }

@@ -68,6 +68,8 @@ type Port struct {
 	AddrOf func(keyspace.NodeID) string
 	// Addr is where the process says that it listens.
 	Addr string
+	// Cluster is the one that the process belongs to. It hears no other's.
+	Cluster uint64
 	// Nodes, if set, has the past of each process vetted before that is first heard.
 	Nodes peer.Registry
 
@@ -215,7 +217,14 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 
 // hears stands for the handshake.
 func (p *Port) hears(from *Port) bool {
-	if p.vetted[from.node] != from && p.Nodes != nil && p.Nodes.VetPast(from.node, from.Nodes.Past()) != nil || p.AddrOf(from.node) != from.Addr {
+	onRecord := p.AddrOf(from.node)
+	if p.Cluster != from.Cluster || onRecord != "" && onRecord != from.Addr {
+		return false
+	}
+	if p.vetted[from.node] != from && p.Nodes != nil && p.Nodes.VetPast(from.node, from.Nodes.Past(p.node)) != nil {
+		return false
+	}
+	if onRecord != from.Addr {
 		return false
 	}
 	p.vetted[from.node] = from

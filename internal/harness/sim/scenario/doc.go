@@ -29,7 +29,12 @@
 //	grow                                    start one more machine, and wait until it has joined
 //	verify | remove-node n1                 as an operator would
 //	drain | activate n4 [via=n1]            likewise, but only ask, and only once
-//	reform n1... [background]               larch recover, by an operator who reaches only these; without key=, of all their ranges
+//	recover n1...|staged [background]       larch recover, by an operator who reaches only these; it lists what was confirmed
+//	  ... excuse | cancel | restored        with those flags; also new-cluster and empty-lost-keys
+//	  ... stop-before=(STEP, n1)            interrupted before it tells that node to freeze, prepare, commit or excuse
+//	  ... stall-before=(STEP, n1)           that node's disk stalls instead, with the order in hand, until unstall
+//	forgive                                 let the ranges contradict what the audit has seen so far
+//	rebuild n1...                           kill them, and start them on empty folders
 //
 //	kill n1... | shut-down n1 | power-off n1... | start n1... | pause n1 | resume n1
 //	lend n1... | power-down n1...           shut down and lend the mark; the same, and power off, as in a planned reboot
@@ -54,7 +59,8 @@
 //	stage n1... [join=n2]                   until heal, run copies at other addresses, with each other for seeds
 //	twin n1 [for=(n2, n3)]                  until heal, run a second n1 at its address, to which those nodes send
 //	  ... as=copy|clone                     with move, stage or twin: of the files, or by default of the volume
-//	misjoin n1 join=n2                      stop those copies, and start n1's again with that seed; see also "reform staged"
+//	misjoin n1 join=n2                      stop those copies, and start n1's again with that seed; see also "recover staged"
+//	come-home n1...                         kill them, and put their copies at their addresses; "add staged" writes there
 //	ask-copy n1                             have a member ask the first of those copies, as if its --join named that
 //	fall-back n1 [to=a]                     kill it, and return to the folder and marks that it left there
 //

@@ -194,6 +194,8 @@ func (s *story) show(l line) string {
 	var out strings.Builder
 	for _, m := range s.Machines {
 		switch status, ok := m.Replica(id); {
+		case m.Waiting() != nil:
+			fmt.Fprintf(&out, "%v: frozen\n", m)
 		case m.Member() == nil:
 			fmt.Fprintf(&out, "%v: down\n", m)
 		case !ok:

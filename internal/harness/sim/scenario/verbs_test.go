@@ -3,7 +3,6 @@ package scenario
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,9 +25,11 @@ var verbs = map[string]func(*story, line) string{
 	"add-everywhere": (*story).addEverywhere, "flood": (*story).flood, "holds": (*story).listHolds,
 	"split": (*story).split, "split-many": (*story).splitMany, "lead": (*story).lead, "change": (*story).change,
 
-	"verify": func(s *story, l line) string { s.Verify(s.rangeID(l), func(bool) {}); return "" },
-	"reform": (*story).reform,
-	"drain":  setState(directory.Draining), "activate": setState(directory.Active),
+	"verify":  func(s *story, l line) string { s.Verify(s.rangeID(l), func(bool) {}); return "" },
+	"recover": (*story).recover, "rebuild": each(rebuild),
+	"come-home": each(func(_ *story, m *cluster.Machine) { m.ComeHome() }),
+	"forgive":   func(s *story, _ line) string { s.Forgive(); return "" },
+	"drain":     setState(directory.Draining), "activate": setState(directory.Active),
 	"remove-node": each((*story).removeNode),
 
 	"grow": (*story).grow,
@@ -167,11 +168,15 @@ func (s *story) send(l line, c command.Command) string {
 	}
 	if l.HasArg("on-conn") {
 		s.conn.Submit([]*command.Call{call})
-	} else if via := s.named(arg(l, "via", "")); via != nil {
+	} else if via := s.named(arg(l, "via", "")); via != nil && via.Waiting() != nil {
+		call.Finish(command.Unavailable) // as the APIs of a frozen node do
+	} else if via != nil {
 		via.Do(func(m *core.Member) {
 			call.Token, call.Stamp = command.Token{Sender: 1, Serial: s.Uint64()}, m.Ticks.Reading().Now
 			m.Host.Submit([]*command.Call{call})
 		})
+	} else if l.HasArg("staged") {
+		s.Staged[0].Router().Submit([]*command.Call{call})
 	} else if door := s.named(arg(l, "door", "")); door != nil {
 		door.Router().Submit([]*command.Call{call})
 	} else {
@@ -301,41 +306,6 @@ func (s *story) change(l line) string {
 			m.Host.Change(d.ID, d.Epoch, change, done)
 		})
 	return ""
-}
-
-// reform plays an operator who can reach only the nodes named, and recovers the line's range or else all of theirs. It lists the refusals.
-func (s *story) reform(l line) string {
-	var reached []*cluster.Machine
-	ranges := map[keyspace.RangeID]bool{}
-	for _, a := range l.CmdArgs {
-		if m := s.named(a.Key); m != nil {
-			reached = append(reached, m)
-		} else if a.Key == "staged" {
-			reached = s.Staged
-		}
-	}
-	for _, m := range reached {
-		for _, status := range m.Replicas() {
-			ranges[status.Range.ID] = !l.HasArg("key") || status.Range.ID == s.rangeID(l)
-		}
-	}
-	open, refusals := 0, map[string]bool{}
-	for _, id := range slices.Sorted(maps.Keys(ranges)) {
-		if !ranges[id] {
-			continue
-		}
-		open++
-		s.Reform(id, reached, func(err error) {
-			open--
-			if err != nil {
-				refusals[err.Error()] = true
-			}
-		})
-	}
-	if !l.HasArg("background") {
-		s.Require("larch recover ends", limit, func() bool { return open == 0 })
-	}
-	return strings.Join(slices.Sorted(maps.Keys(refusals)), "\n")
 }
 
 func (s *story) grow(line) string {

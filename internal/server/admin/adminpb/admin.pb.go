@@ -21,61 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type RecoverRequest_Step int32
-
-const (
-	RecoverRequest_UNKNOWN  RecoverRequest_Step = 0
-	RecoverRequest_HALT     RecoverRequest_Step = 1
-	RecoverRequest_REFORM   RecoverRequest_Step = 2
-	RecoverRequest_RECREATE RecoverRequest_Step = 3
-	RecoverRequest_CARVE    RecoverRequest_Step = 4
-)
-
-// Enum value maps for RecoverRequest_Step.
-var (
-	RecoverRequest_Step_name = map[int32]string{
-		0: "UNKNOWN",
-		1: "HALT",
-		2: "REFORM",
-		3: "RECREATE",
-		4: "CARVE",
-	}
-	RecoverRequest_Step_value = map[string]int32{
-		"UNKNOWN":  0,
-		"HALT":     1,
-		"REFORM":   2,
-		"RECREATE": 3,
-		"CARVE":    4,
-	}
-)
-
-func (x RecoverRequest_Step) Enum() *RecoverRequest_Step {
-	p := new(RecoverRequest_Step)
-	*p = x
-	return p
-}
-
-func (x RecoverRequest_Step) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (RecoverRequest_Step) Descriptor() protoreflect.EnumDescriptor {
-	return file_admin_proto_enumTypes[0].Descriptor()
-}
-
-func (RecoverRequest_Step) Type() protoreflect.EnumType {
-	return &file_admin_proto_enumTypes[0]
-}
-
-func (x RecoverRequest_Step) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use RecoverRequest_Step.Descriptor instead.
-func (RecoverRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30, 0}
-}
-
 // LoanRequest is package loan's Request.
 type LoanRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -228,7 +173,6 @@ type Profile struct {
 	Prepared      []byte                 `protobuf:"bytes,7,opt,name=prepared,proto3" json:"prepared,omitempty"`                          // the bootstrap plan that the node is prepared for, in package directory's encoding
 	Addresses     [][]byte               `protobuf:"bytes,8,rep,name=addresses,proto3" json:"addresses,omitempty"`                        // records, in package command's encoding; only to Join
 	IdWindowNs    int64                  `protobuf:"varint,9,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"` // that the node would bootstrap a cluster with
-	Version       uint64                 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`                          // of its copy of the directory
 	Past          []byte                 `protobuf:"bytes,11,opt,name=past,proto3" json:"past,omitempty"`                                 // in package directory's encoding
 	Format        uint64                 `protobuf:"varint,12,opt,name=format,proto3" json:"format,omitempty"`                            // of what it says to other nodes; zero if that is 6 or older
 	unknownFields protoimpl.UnknownFields
@@ -328,13 +272,6 @@ func (x *Profile) GetIdWindowNs() int64 {
 	return 0
 }
 
-func (x *Profile) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
 func (x *Profile) GetPast() []byte {
 	if x != nil {
 		return x.Past
@@ -354,8 +291,9 @@ type Identity struct {
 	Profile       *Profile               `protobuf:"bytes,1,opt,name=profile,proto3" json:"profile,omitempty"`
 	Pid           int64                  `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
 	Ready         bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
-	UptimeNs      int64                  `protobuf:"varint,4,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`   // of the process
-	MovedFrom     string                 `protobuf:"bytes,5,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"` // where its folder had last run, if the process began at another address
+	UptimeNs      int64                  `protobuf:"varint,4,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`             // of the process
+	MovedFrom     string                 `protobuf:"bytes,5,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`           // where its folder had last run, if the process began at another address
+	WaitsAsCopy   bool                   `protobuf:"varint,20,opt,name=waits_as_copy,json=waitsAsCopy,proto3" json:"waits_as_copy,omitempty"` // its folder is a copy, so it is not the node that its profile names
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,9 +363,17 @@ func (x *Identity) GetMovedFrom() string {
 	return ""
 }
 
+func (x *Identity) GetWaitsAsCopy() bool {
+	if x != nil {
+		return x.WaitsAsCopy
+	}
+	return false
+}
+
 type PrepareRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Plan          []byte                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"` // in package directory's encoding
+	Plan          []byte                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"`                                // in package directory's encoding
+	LeastNodes    uint32                 `protobuf:"varint,2,opt,name=least_nodes,json=leastNodes,proto3" json:"least_nodes,omitempty"` // the node refuses if the plan and its own seeds have fewer between them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +413,13 @@ func (x *PrepareRequest) GetPlan() []byte {
 		return x.Plan
 	}
 	return nil
+}
+
+func (x *PrepareRequest) GetLeastNodes() uint32 {
+	if x != nil {
+		return x.LeastNodes
+	}
+	return 0
 }
 
 type BootstrapRequest struct {
@@ -517,9 +470,13 @@ type Welcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Node          uint32                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
-	Records       [][]byte               `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"` // in package command's encoding
-	Seed          uint32                 `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`      // the node that answers
-	Past          []byte                 `protobuf:"bytes,5,opt,name=past,proto3" json:"past,omitempty"`       // as in its Profile
+	Records       [][]byte               `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`  // in package command's encoding
+	Seed          uint32                 `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`       // the node that answers
+	Past          []byte                 `protobuf:"bytes,5,opt,name=past,proto3" json:"past,omitempty"`        // as in its Profile
+	Addr          string                 `protobuf:"bytes,6,opt,name=addr,proto3" json:"addr,omitempty"`        // likewise
+	Refusal       string                 `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`  // why it does not hear a member, if it does not
+	Replace       bool                   `protobuf:"varint,8,opt,name=replace,proto3" json:"replace,omitempty"` // that member may begin again on an empty store
+	Outrun        bool                   `protobuf:"varint,9,opt,name=outrun,proto3" json:"outrun,omitempty"`   // that member is of a later lineage, but on a folder that its node was seen to leave behind
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +546,34 @@ func (x *Welcome) GetPast() []byte {
 	return nil
 }
 
+func (x *Welcome) GetAddr() string {
+	if x != nil {
+		return x.Addr
+	}
+	return ""
+}
+
+func (x *Welcome) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *Welcome) GetReplace() bool {
+	if x != nil {
+		return x.Replace
+	}
+	return false
+}
+
+func (x *Welcome) GetOutrun() bool {
+	if x != nil {
+		return x.Outrun
+	}
+	return false
+}
+
 type DirectoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WithRanges    bool                   `protobuf:"varint,1,opt,name=with_ranges,json=withRanges,proto3" json:"with_ranges,omitempty"`
@@ -648,10 +633,9 @@ type DirectoryReply struct {
 	Nodes         []*Node                `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`        // removed ones are left out
 	Ranges        []*Range               `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	IdWindowNs    int64                  `protobuf:"varint,5,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"`
-	RemovedAddrs  []string               `protobuf:"bytes,6,rep,name=removed_addrs,json=removedAddrs,proto3" json:"removed_addrs,omitempty"`                                               // of the nodes that are left out
-	Node          uint32                 `protobuf:"varint,7,opt,name=node,proto3" json:"node,omitempty"`                                                                                  // that answers
-	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                                                                            // up to which its copy has followed the directory
-	Shunned       map[uint32]uint64      `protobuf:"bytes,9,rep,name=shunned,proto3" json:"shunned,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by node, an incarnation that this one has refused for its history
+	RemovedAddrs  []string               `protobuf:"bytes,6,rep,name=removed_addrs,json=removedAddrs,proto3" json:"removed_addrs,omitempty"` // of the nodes that are left out
+	Node          uint32                 `protobuf:"varint,7,opt,name=node,proto3" json:"node,omitempty"`                                    // that answers
+	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                              // up to which its copy has followed the directory
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -740,13 +724,6 @@ func (x *DirectoryReply) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
-}
-
-func (x *DirectoryReply) GetShunned() map[uint32]uint64 {
-	if x != nil {
-		return x.Shunned
-	}
-	return nil
 }
 
 type Node struct {
@@ -972,6 +949,7 @@ type Summary struct {
 	InTouch        []uint32               `protobuf:"varint,15,rep,packed,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`                // the nodes whose heartbeats it hears
 	Version        uint64                 `protobuf:"varint,16,opt,name=version,proto3" json:"version,omitempty"`                                      // as in DirectoryReply
 	DeadLink       bool                   `protobuf:"varint,20,opt,name=dead_link,json=deadLink,proto3" json:"dead_link,omitempty"`                    // some neighbour answers it only through another
+	Disputed       []uint32               `protobuf:"varint,21,rep,packed,name=disputed,proto3" json:"disputed,omitempty"`                             // the nodes that it cannot talk to, since their histories differ
 	IdBytes        int64                  `protobuf:"varint,30,opt,name=id_bytes,json=idBytes,proto3" json:"id_bytes,omitempty"`                       // of state_bytes
 	IdsOutgrowDisk *IDForecast            `protobuf:"bytes,31,opt,name=ids_outgrow_disk,json=idsOutgrowDisk,proto3" json:"ids_outgrow_disk,omitempty"` // absent unless they will
 	unknownFields  protoimpl.UnknownFields
@@ -1125,6 +1103,13 @@ func (x *Summary) GetDeadLink() bool {
 		return x.DeadLink
 	}
 	return false
+}
+
+func (x *Summary) GetDisputed() []uint32 {
+	if x != nil {
+		return x.Disputed
+	}
+	return nil
 }
 
 func (x *Summary) GetIdBytes() int64 {
@@ -2180,32 +2165,27 @@ func (x *Verdict) GetSums() map[uint32]uint64 {
 	return nil
 }
 
-// RecoverRequest has the arguments of package host's Halt, Reform, Carve and Recreate.
-type RecoverRequest struct {
+type RecoveryReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Step          RecoverRequest_Step    `protobuf:"varint,3,opt,name=step,proto3,enum=larch.admin.v1.RecoverRequest_Step" json:"step,omitempty"`
-	Range         *Range                 `protobuf:"bytes,4,opt,name=range,proto3" json:"range,omitempty"` // with the bounds that it is to have
-	Heard         []uint32               `protobuf:"varint,5,rep,packed,name=heard,proto3" json:"heard,omitempty"`
-	Generation    uint32                 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
-	Pieces        []*Range               `protobuf:"bytes,7,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	Report        []byte                 `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"` // in package recovery's encoding
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecoverRequest) Reset() {
-	*x = RecoverRequest{}
+func (x *RecoveryReport) Reset() {
+	*x = RecoveryReport{}
 	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecoverRequest) String() string {
+func (x *RecoveryReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RecoverRequest) ProtoMessage() {}
+func (*RecoveryReport) ProtoMessage() {}
 
-func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
+func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2217,67 +2197,39 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
-func (*RecoverRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
+func (*RecoveryReport) Descriptor() ([]byte, []int) {
 	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
-func (x *RecoverRequest) GetStep() RecoverRequest_Step {
+func (x *RecoveryReport) GetReport() []byte {
 	if x != nil {
-		return x.Step
-	}
-	return RecoverRequest_UNKNOWN
-}
-
-func (x *RecoverRequest) GetRange() *Range {
-	if x != nil {
-		return x.Range
+		return x.Report
 	}
 	return nil
 }
 
-func (x *RecoverRequest) GetHeard() []uint32 {
-	if x != nil {
-		return x.Heard
-	}
-	return nil
-}
-
-func (x *RecoverRequest) GetGeneration() uint32 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *RecoverRequest) GetPieces() []*Range {
-	if x != nil {
-		return x.Pieces
-	}
-	return nil
-}
-
-type RecoverReply struct {
+type RecoveryOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replica       *Replica               `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"` // afterwards
+	Order         []byte                 `protobuf:"bytes,8,opt,name=order,proto3" json:"order,omitempty"` // in package recovery's encoding
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RecoverReply) Reset() {
-	*x = RecoverReply{}
+func (x *RecoveryOrder) Reset() {
+	*x = RecoveryOrder{}
 	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RecoverReply) String() string {
+func (x *RecoveryOrder) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RecoverReply) ProtoMessage() {}
+func (*RecoveryOrder) ProtoMessage() {}
 
-func (x *RecoverReply) ProtoReflect() protoreflect.Message {
+func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
 	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2289,14 +2241,14 @@ func (x *RecoverReply) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RecoverReply.ProtoReflect.Descriptor instead.
-func (*RecoverReply) Descriptor() ([]byte, []int) {
+// Deprecated: Use RecoveryOrder.ProtoReflect.Descriptor instead.
+func (*RecoveryOrder) Descriptor() ([]byte, []int) {
 	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
-func (x *RecoverReply) GetReplica() *Replica {
+func (x *RecoveryOrder) GetOrder() []byte {
 	if x != nil {
-		return x.Replica
+		return x.Order
 	}
 	return nil
 }
@@ -2882,7 +2834,7 @@ const file_admin_proto_rawDesc = "" +
 	"\bclaimant\x18\x03 \x01(\x06R\bclaimant\"%\n" +
 	"\tLoanReply\x12\x18\n" +
 	"\agranted\x18\x01 \x01(\bR\agranted\"\a\n" +
-	"\x05Empty\"\xb7\x02\n" +
+	"\x05Empty\"\xa3\x02\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
@@ -2893,32 +2845,38 @@ const file_admin_proto_rawDesc = "" +
 	"\bprepared\x18\a \x01(\fR\bprepared\x12\x1c\n" +
 	"\taddresses\x18\b \x03(\fR\taddresses\x12 \n" +
 	"\fid_window_ns\x18\t \x01(\x03R\n" +
-	"idWindowNs\x12\x18\n" +
-	"\aversion\x18\n" +
-	" \x01(\x04R\aversion\x12\x12\n" +
+	"idWindowNs\x12\x12\n" +
 	"\x04past\x18\v \x01(\fR\x04past\x12\x16\n" +
-	"\x06format\x18\f \x01(\x04R\x06format\"\xa1\x01\n" +
+	"\x06format\x18\f \x01(\x04R\x06formatJ\x04\b\n" +
+	"\x10\v\"\xc5\x01\n" +
 	"\bIdentity\x121\n" +
 	"\aprofile\x18\x01 \x01(\v2\x17.larch.admin.v1.ProfileR\aprofile\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12\x14\n" +
 	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x1b\n" +
 	"\tuptime_ns\x18\x04 \x01(\x03R\buptimeNs\x12\x1d\n" +
 	"\n" +
-	"moved_from\x18\x05 \x01(\tR\tmovedFrom\"$\n" +
+	"moved_from\x18\x05 \x01(\tR\tmovedFrom\x12\"\n" +
+	"\rwaits_as_copy\x18\x14 \x01(\bR\vwaitsAsCopy\"E\n" +
 	"\x0ePrepareRequest\x12\x12\n" +
-	"\x04plan\x18\x01 \x01(\fR\x04plan\",\n" +
+	"\x04plan\x18\x01 \x01(\fR\x04plan\x12\x1f\n" +
+	"\vleast_nodes\x18\x02 \x01(\rR\n" +
+	"leastNodes\",\n" +
 	"\x10BootstrapRequest\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\x06R\acluster\"y\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\"\xd9\x01\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
 	"\arecords\x18\x03 \x03(\fR\arecords\x12\x12\n" +
 	"\x04seed\x18\x04 \x01(\rR\x04seed\x12\x12\n" +
-	"\x04past\x18\x05 \x01(\fR\x04past\"K\n" +
+	"\x04past\x18\x05 \x01(\fR\x04past\x12\x12\n" +
+	"\x04addr\x18\x06 \x01(\tR\x04addr\x12\x18\n" +
+	"\arefusal\x18\a \x01(\tR\arefusal\x12\x18\n" +
+	"\areplace\x18\b \x01(\bR\areplace\x12\x16\n" +
+	"\x06outrun\x18\t \x01(\bR\x06outrun\"K\n" +
 	"\x10DirectoryRequest\x12\x1f\n" +
 	"\vwith_ranges\x18\x01 \x01(\bR\n" +
 	"withRanges\x12\x16\n" +
-	"\x06except\x18\x02 \x03(\x04R\x06except\"\x99\x03\n" +
+	"\x06except\x18\x02 \x03(\x04R\x06except\"\x9c\x02\n" +
 	"\x0eDirectoryReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12*\n" +
@@ -2928,11 +2886,8 @@ const file_admin_proto_rawDesc = "" +
 	"idWindowNs\x12#\n" +
 	"\rremoved_addrs\x18\x06 \x03(\tR\fremovedAddrs\x12\x12\n" +
 	"\x04node\x18\a \x01(\rR\x04node\x12\x18\n" +
-	"\aversion\x18\b \x01(\x04R\aversion\x12E\n" +
-	"\ashunned\x18\t \x03(\v2+.larch.admin.v1.DirectoryReply.ShunnedEntryR\ashunned\x1a:\n" +
-	"\fShunnedEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"T\n" +
+	"\aversion\x18\b \x01(\x04R\aversionJ\x04\b\t\x10\n" +
+	"\"T\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
@@ -2947,7 +2902,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\"\xec\x04\n" +
+	"\alearner\x18\x03 \x01(\bR\alearner\"\x88\x05\n" +
 	"\aSummary\x12\x12\n" +
 	"\x04resp\x18\x01 \x01(\tR\x04resp\x12\x12\n" +
 	"\x04http\x18\x02 \x01(\tR\x04http\x12\x1a\n" +
@@ -2968,7 +2923,8 @@ const file_admin_proto_rawDesc = "" +
 	"\bproblems\x18\x0e \x03(\v2\x17.larch.admin.v1.ProblemR\bproblems\x12\x19\n" +
 	"\bin_touch\x18\x0f \x03(\rR\ainTouch\x12\x18\n" +
 	"\aversion\x18\x10 \x01(\x04R\aversion\x12\x1b\n" +
-	"\tdead_link\x18\x14 \x01(\bR\bdeadLink\x12\x19\n" +
+	"\tdead_link\x18\x14 \x01(\bR\bdeadLink\x12\x1a\n" +
+	"\bdisputed\x18\x15 \x03(\rR\bdisputed\x12\x19\n" +
 	"\bid_bytes\x18\x1e \x01(\x03R\aidBytes\x12D\n" +
 	"\x10ids_outgrow_disk\x18\x1f \x01(\v2\x1a.larch.admin.v1.IDForecastR\x0eidsOutgrowDisk\"V\n" +
 	"\n" +
@@ -3053,24 +3009,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x04sums\x18\x04 \x03(\v2!.larch.admin.v1.Verdict.SumsEntryR\x04sums\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xab\x02\n" +
-	"\x0eRecoverRequest\x127\n" +
-	"\x04step\x18\x03 \x01(\x0e2#.larch.admin.v1.RecoverRequest.StepR\x04step\x12+\n" +
-	"\x05range\x18\x04 \x01(\v2\x15.larch.admin.v1.RangeR\x05range\x12\x14\n" +
-	"\x05heard\x18\x05 \x03(\rR\x05heard\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x06 \x01(\rR\n" +
-	"generation\x12-\n" +
-	"\x06pieces\x18\a \x03(\v2\x15.larch.admin.v1.RangeR\x06pieces\"B\n" +
-	"\x04Step\x12\v\n" +
-	"\aUNKNOWN\x10\x00\x12\b\n" +
-	"\x04HALT\x10\x01\x12\n" +
-	"\n" +
-	"\x06REFORM\x10\x02\x12\f\n" +
-	"\bRECREATE\x10\x03\x12\t\n" +
-	"\x05CARVE\x10\x04J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"A\n" +
-	"\fRecoverReply\x121\n" +
-	"\areplica\x18\x01 \x01(\v2\x17.larch.admin.v1.ReplicaR\areplica\"P\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"(\n" +
+	"\x0eRecoveryReport\x12\x16\n" +
+	"\x06report\x18\x01 \x01(\fR\x06report\"+\n" +
+	"\rRecoveryOrder\x12\x14\n" +
+	"\x05order\x18\b \x01(\fR\x05orderJ\x04\b\x01\x10\b\"P\n" +
 	"\x10NodeStateRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\rR\x05state\x12\x12\n" +
@@ -3114,7 +3057,7 @@ const file_admin_proto_rawDesc = "" +
 	"removed_at\x18\x04 \x03(\v2,.larch.admin.v1.PutTokenReply.RemovedAtEntryR\tremovedAt\x1a<\n" +
 	"\x0eRemovedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x80\t\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xf9\t\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
 	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
@@ -3126,8 +3069,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x05Split\x12\x1c.larch.admin.v1.SplitRequest\x1a\x1a.larch.admin.v1.SplitReply\x12D\n" +
 	"\x06Verify\x12\x1d.larch.admin.v1.VerifyRequest\x1a\x1b.larch.admin.v1.VerifyReply\x12N\n" +
 	"\n" +
-	"AuditCarts\x12 .larch.admin.v1.CartAuditRequest\x1a\x1e.larch.admin.v1.CartAuditReply\x12G\n" +
-	"\aRecover\x12\x1e.larch.admin.v1.RecoverRequest\x1a\x1c.larch.admin.v1.RecoverReply\x12P\n" +
+	"AuditCarts\x12 .larch.admin.v1.CartAuditRequest\x1a\x1e.larch.admin.v1.CartAuditReply\x12?\n" +
+	"\x06Report\x12\x15.larch.admin.v1.Empty\x1a\x1e.larch.admin.v1.RecoveryReport\x12>\n" +
+	"\x06Excuse\x12\x1d.larch.admin.v1.RecoveryOrder\x1a\x15.larch.admin.v1.Empty\x12?\n" +
+	"\aRecover\x12\x1d.larch.admin.v1.RecoveryOrder\x1a\x15.larch.admin.v1.Empty\x12P\n" +
 	"\fSetNodeState\x12 .larch.admin.v1.NodeStateRequest\x1a\x1e.larch.admin.v1.NodeStateReply\x12J\n" +
 	"\fListSettings\x12\x1d.larch.admin.v1.SettingFilter\x1a\x1b.larch.admin.v1.SettingList\x12G\n" +
 	"\rChangeSetting\x12\x1d.larch.admin.v1.SettingChange\x1a\x17.larch.admin.v1.Setting\x12>\n" +
@@ -3151,125 +3096,121 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_admin_proto_goTypes = []any{
-	(RecoverRequest_Step)(0), // 0: larch.admin.v1.RecoverRequest.Step
-	(*LoanRequest)(nil),      // 1: larch.admin.v1.LoanRequest
-	(*LoanReply)(nil),        // 2: larch.admin.v1.LoanReply
-	(*Empty)(nil),            // 3: larch.admin.v1.Empty
-	(*Profile)(nil),          // 4: larch.admin.v1.Profile
-	(*Identity)(nil),         // 5: larch.admin.v1.Identity
-	(*PrepareRequest)(nil),   // 6: larch.admin.v1.PrepareRequest
-	(*BootstrapRequest)(nil), // 7: larch.admin.v1.BootstrapRequest
-	(*Welcome)(nil),          // 8: larch.admin.v1.Welcome
-	(*DirectoryRequest)(nil), // 9: larch.admin.v1.DirectoryRequest
-	(*DirectoryReply)(nil),   // 10: larch.admin.v1.DirectoryReply
-	(*Node)(nil),             // 11: larch.admin.v1.Node
-	(*Range)(nil),            // 12: larch.admin.v1.Range
-	(*Member)(nil),           // 13: larch.admin.v1.Member
-	(*Summary)(nil),          // 14: larch.admin.v1.Summary
-	(*IDForecast)(nil),       // 15: larch.admin.v1.IDForecast
-	(*Problem)(nil),          // 16: larch.admin.v1.Problem
-	(*ReplicaFilter)(nil),    // 17: larch.admin.v1.ReplicaFilter
-	(*ReplicaList)(nil),      // 18: larch.admin.v1.ReplicaList
-	(*Replica)(nil),          // 19: larch.admin.v1.Replica
-	(*TrafficReport)(nil),    // 20: larch.admin.v1.TrafficReport
-	(*HotKey)(nil),           // 21: larch.admin.v1.HotKey
-	(*Bucket)(nil),           // 22: larch.admin.v1.Bucket
-	(*SplitRequest)(nil),     // 23: larch.admin.v1.SplitRequest
-	(*SplitReply)(nil),       // 24: larch.admin.v1.SplitReply
-	(*CartAuditRequest)(nil), // 25: larch.admin.v1.CartAuditRequest
-	(*CartAuditReply)(nil),   // 26: larch.admin.v1.CartAuditReply
-	(*CartDifference)(nil),   // 27: larch.admin.v1.CartDifference
-	(*VerifyRequest)(nil),    // 28: larch.admin.v1.VerifyRequest
-	(*VerifyReply)(nil),      // 29: larch.admin.v1.VerifyReply
-	(*Verdict)(nil),          // 30: larch.admin.v1.Verdict
-	(*RecoverRequest)(nil),   // 31: larch.admin.v1.RecoverRequest
-	(*RecoverReply)(nil),     // 32: larch.admin.v1.RecoverReply
-	(*NodeStateRequest)(nil), // 33: larch.admin.v1.NodeStateRequest
-	(*NodeStateReply)(nil),   // 34: larch.admin.v1.NodeStateReply
-	(*SettingFilter)(nil),    // 35: larch.admin.v1.SettingFilter
-	(*SettingList)(nil),      // 36: larch.admin.v1.SettingList
-	(*Setting)(nil),          // 37: larch.admin.v1.Setting
-	(*SettingChange)(nil),    // 38: larch.admin.v1.SettingChange
-	(*TokenList)(nil),        // 39: larch.admin.v1.TokenList
-	(*Token)(nil),            // 40: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),  // 41: larch.admin.v1.PutTokenRequest
-	(*PutTokenReply)(nil),    // 42: larch.admin.v1.PutTokenReply
-	nil,                      // 43: larch.admin.v1.DirectoryReply.ShunnedEntry
-	nil,                      // 44: larch.admin.v1.Verdict.SumsEntry
-	nil,                      // 45: larch.admin.v1.TokenList.HeardEntry
-	nil,                      // 46: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	(*LoanRequest)(nil),      // 0: larch.admin.v1.LoanRequest
+	(*LoanReply)(nil),        // 1: larch.admin.v1.LoanReply
+	(*Empty)(nil),            // 2: larch.admin.v1.Empty
+	(*Profile)(nil),          // 3: larch.admin.v1.Profile
+	(*Identity)(nil),         // 4: larch.admin.v1.Identity
+	(*PrepareRequest)(nil),   // 5: larch.admin.v1.PrepareRequest
+	(*BootstrapRequest)(nil), // 6: larch.admin.v1.BootstrapRequest
+	(*Welcome)(nil),          // 7: larch.admin.v1.Welcome
+	(*DirectoryRequest)(nil), // 8: larch.admin.v1.DirectoryRequest
+	(*DirectoryReply)(nil),   // 9: larch.admin.v1.DirectoryReply
+	(*Node)(nil),             // 10: larch.admin.v1.Node
+	(*Range)(nil),            // 11: larch.admin.v1.Range
+	(*Member)(nil),           // 12: larch.admin.v1.Member
+	(*Summary)(nil),          // 13: larch.admin.v1.Summary
+	(*IDForecast)(nil),       // 14: larch.admin.v1.IDForecast
+	(*Problem)(nil),          // 15: larch.admin.v1.Problem
+	(*ReplicaFilter)(nil),    // 16: larch.admin.v1.ReplicaFilter
+	(*ReplicaList)(nil),      // 17: larch.admin.v1.ReplicaList
+	(*Replica)(nil),          // 18: larch.admin.v1.Replica
+	(*TrafficReport)(nil),    // 19: larch.admin.v1.TrafficReport
+	(*HotKey)(nil),           // 20: larch.admin.v1.HotKey
+	(*Bucket)(nil),           // 21: larch.admin.v1.Bucket
+	(*SplitRequest)(nil),     // 22: larch.admin.v1.SplitRequest
+	(*SplitReply)(nil),       // 23: larch.admin.v1.SplitReply
+	(*CartAuditRequest)(nil), // 24: larch.admin.v1.CartAuditRequest
+	(*CartAuditReply)(nil),   // 25: larch.admin.v1.CartAuditReply
+	(*CartDifference)(nil),   // 26: larch.admin.v1.CartDifference
+	(*VerifyRequest)(nil),    // 27: larch.admin.v1.VerifyRequest
+	(*VerifyReply)(nil),      // 28: larch.admin.v1.VerifyReply
+	(*Verdict)(nil),          // 29: larch.admin.v1.Verdict
+	(*RecoveryReport)(nil),   // 30: larch.admin.v1.RecoveryReport
+	(*RecoveryOrder)(nil),    // 31: larch.admin.v1.RecoveryOrder
+	(*NodeStateRequest)(nil), // 32: larch.admin.v1.NodeStateRequest
+	(*NodeStateReply)(nil),   // 33: larch.admin.v1.NodeStateReply
+	(*SettingFilter)(nil),    // 34: larch.admin.v1.SettingFilter
+	(*SettingList)(nil),      // 35: larch.admin.v1.SettingList
+	(*Setting)(nil),          // 36: larch.admin.v1.Setting
+	(*SettingChange)(nil),    // 37: larch.admin.v1.SettingChange
+	(*TokenList)(nil),        // 38: larch.admin.v1.TokenList
+	(*Token)(nil),            // 39: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),  // 40: larch.admin.v1.PutTokenRequest
+	(*PutTokenReply)(nil),    // 41: larch.admin.v1.PutTokenReply
+	nil,                      // 42: larch.admin.v1.Verdict.SumsEntry
+	nil,                      // 43: larch.admin.v1.TokenList.HeardEntry
+	nil,                      // 44: larch.admin.v1.PutTokenReply.RemovedAtEntry
 }
 var file_admin_proto_depIdxs = []int32{
-	4,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
-	11, // 1: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
-	12, // 2: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
-	43, // 3: larch.admin.v1.DirectoryReply.shunned:type_name -> larch.admin.v1.DirectoryReply.ShunnedEntry
-	13, // 4: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
-	12, // 5: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
-	16, // 6: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
-	15, // 7: larch.admin.v1.Summary.ids_outgrow_disk:type_name -> larch.admin.v1.IDForecast
-	19, // 8: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
-	12, // 9: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
-	21, // 10: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
-	22, // 11: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
-	27, // 12: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
-	25, // 13: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
-	30, // 14: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	12, // 15: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	44, // 16: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	0,  // 17: larch.admin.v1.RecoverRequest.step:type_name -> larch.admin.v1.RecoverRequest.Step
-	12, // 18: larch.admin.v1.RecoverRequest.range:type_name -> larch.admin.v1.Range
-	12, // 19: larch.admin.v1.RecoverRequest.pieces:type_name -> larch.admin.v1.Range
-	19, // 20: larch.admin.v1.RecoverReply.replica:type_name -> larch.admin.v1.Replica
-	37, // 21: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
-	40, // 22: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	45, // 23: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	11, // 24: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	46, // 25: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	3,  // 26: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	6,  // 27: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	7,  // 28: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	9,  // 29: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	3,  // 30: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	17, // 31: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	3,  // 32: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	23, // 33: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	28, // 34: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	25, // 35: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
-	31, // 36: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
-	33, // 37: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	35, // 38: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
-	38, // 39: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
-	3,  // 40: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	41, // 41: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	4,  // 42: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	1,  // 43: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	5,  // 44: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	3,  // 45: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	3,  // 46: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	10, // 47: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	14, // 48: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	18, // 49: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	20, // 50: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	24, // 51: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	29, // 52: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	26, // 53: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
-	32, // 54: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.RecoverReply
-	34, // 55: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	36, // 56: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
-	37, // 57: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
-	39, // 58: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	42, // 59: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	8,  // 60: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	2,  // 61: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	44, // [44:62] is the sub-list for method output_type
-	26, // [26:44] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	3,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
+	10, // 1: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
+	11, // 2: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
+	12, // 3: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
+	11, // 4: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
+	15, // 5: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
+	14, // 6: larch.admin.v1.Summary.ids_outgrow_disk:type_name -> larch.admin.v1.IDForecast
+	18, // 7: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
+	11, // 8: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
+	20, // 9: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
+	21, // 10: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
+	26, // 11: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
+	24, // 12: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
+	29, // 13: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	11, // 14: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	42, // 15: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	36, // 16: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
+	39, // 17: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	43, // 18: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	10, // 19: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	44, // 20: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	2,  // 21: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	5,  // 22: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	6,  // 23: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	8,  // 24: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	2,  // 25: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
+	16, // 26: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	2,  // 27: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	22, // 28: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	27, // 29: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	24, // 30: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
+	2,  // 31: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.Empty
+	31, // 32: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
+	31, // 33: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
+	32, // 34: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	34, // 35: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
+	37, // 36: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
+	2,  // 37: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	40, // 38: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	3,  // 39: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	0,  // 40: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	4,  // 41: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	2,  // 42: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	2,  // 43: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	9,  // 44: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	13, // 45: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	17, // 46: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	19, // 47: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	23, // 48: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	28, // 49: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	25, // 50: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	30, // 51: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
+	2,  // 52: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
+	2,  // 53: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	33, // 54: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	35, // 55: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
+	36, // 56: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
+	38, // 57: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	41, // 58: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	7,  // 59: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	1,  // 60: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	41, // [41:61] is the sub-list for method output_type
+	21, // [21:41] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -3282,14 +3223,13 @@ func file_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   46,
+			NumEnums:      0,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
 		GoTypes:           file_admin_proto_goTypes,
 		DependencyIndexes: file_admin_proto_depIdxs,
-		EnumInfos:         file_admin_proto_enumTypes,
 		MessageInfos:      file_admin_proto_msgTypes,
 	}.Build()
 	File_admin_proto = out.File

@@ -29,6 +29,8 @@ const (
 	Admin_Split_FullMethodName         = "/larch.admin.v1.Admin/Split"
 	Admin_Verify_FullMethodName        = "/larch.admin.v1.Admin/Verify"
 	Admin_AuditCarts_FullMethodName    = "/larch.admin.v1.Admin/AuditCarts"
+	Admin_Report_FullMethodName        = "/larch.admin.v1.Admin/Report"
+	Admin_Excuse_FullMethodName        = "/larch.admin.v1.Admin/Excuse"
 	Admin_Recover_FullMethodName       = "/larch.admin.v1.Admin/Recover"
 	Admin_SetNodeState_FullMethodName  = "/larch.admin.v1.Admin/SetNodeState"
 	Admin_ListSettings_FullMethodName  = "/larch.admin.v1.Admin/ListSettings"
@@ -63,8 +65,11 @@ type AdminClient interface {
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyReply, error)
 	// AuditCarts compares one page of records and lines with their other sides, in whichever ranges those lie.
 	AuditCarts(ctx context.Context, in *CartAuditRequest, opts ...grpc.CallOption) (*CartAuditReply, error)
-	// Recover takes one step of larch recover, for one range. It can lose acknowledged writes.
-	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverReply, error)
+	// Report, Excuse and Recover are for larch recover. Excuse takes only that step. Recover takes any, can
+	// lose acknowledged writes, and needs a node's certificate. Report and Recover work on a frozen node too.
+	Report(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RecoveryReport, error)
+	Excuse(ctx context.Context, in *RecoveryOrder, opts ...grpc.CallOption) (*Empty, error)
+	Recover(ctx context.Context, in *RecoveryOrder, opts ...grpc.CallOption) (*Empty, error)
 	// SetNodeState is safe to repeat, and does nothing once a later turn has been taken.
 	SetNodeState(ctx context.Context, in *NodeStateRequest, opts ...grpc.CallOption) (*NodeStateReply, error)
 	// ListSettings asks the directory. ChangeSetting is safe to repeat, and does nothing once another change has been made.
@@ -184,9 +189,29 @@ func (c *adminClient) AuditCarts(ctx context.Context, in *CartAuditRequest, opts
 	return out, nil
 }
 
-func (c *adminClient) Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverReply, error) {
+func (c *adminClient) Report(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RecoveryReport, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(RecoverReply)
+	out := new(RecoveryReport)
+	err := c.cc.Invoke(ctx, Admin_Report_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Excuse(ctx context.Context, in *RecoveryOrder, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Admin_Excuse_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Recover(ctx context.Context, in *RecoveryOrder, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
 	err := c.cc.Invoke(ctx, Admin_Recover_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -270,8 +295,11 @@ type AdminServer interface {
 	Verify(context.Context, *VerifyRequest) (*VerifyReply, error)
 	// AuditCarts compares one page of records and lines with their other sides, in whichever ranges those lie.
 	AuditCarts(context.Context, *CartAuditRequest) (*CartAuditReply, error)
-	// Recover takes one step of larch recover, for one range. It can lose acknowledged writes.
-	Recover(context.Context, *RecoverRequest) (*RecoverReply, error)
+	// Report, Excuse and Recover are for larch recover. Excuse takes only that step. Recover takes any, can
+	// lose acknowledged writes, and needs a node's certificate. Report and Recover work on a frozen node too.
+	Report(context.Context, *Empty) (*RecoveryReport, error)
+	Excuse(context.Context, *RecoveryOrder) (*Empty, error)
+	Recover(context.Context, *RecoveryOrder) (*Empty, error)
 	// SetNodeState is safe to repeat, and does nothing once a later turn has been taken.
 	SetNodeState(context.Context, *NodeStateRequest) (*NodeStateReply, error)
 	// ListSettings asks the directory. ChangeSetting is safe to repeat, and does nothing once another change has been made.
@@ -321,7 +349,13 @@ func (UnimplementedAdminServer) Verify(context.Context, *VerifyRequest) (*Verify
 func (UnimplementedAdminServer) AuditCarts(context.Context, *CartAuditRequest) (*CartAuditReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method AuditCarts not implemented")
 }
-func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*RecoverReply, error) {
+func (UnimplementedAdminServer) Report(context.Context, *Empty) (*RecoveryReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
+}
+func (UnimplementedAdminServer) Excuse(context.Context, *RecoveryOrder) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Excuse not implemented")
+}
+func (UnimplementedAdminServer) Recover(context.Context, *RecoveryOrder) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
 }
 func (UnimplementedAdminServer) SetNodeState(context.Context, *NodeStateRequest) (*NodeStateReply, error) {
@@ -540,8 +574,44 @@ func _Admin_AuditCarts_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Report_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Report(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Report_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Report(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Excuse_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoveryOrder)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Excuse(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Excuse_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Excuse(ctx, req.(*RecoveryOrder))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Recover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RecoverRequest)
+	in := new(RecoveryOrder)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -553,7 +623,7 @@ func _Admin_Recover_Handler(srv interface{}, ctx context.Context, dec func(inter
 		FullMethod: Admin_Recover_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).Recover(ctx, req.(*RecoverRequest))
+		return srv.(AdminServer).Recover(ctx, req.(*RecoveryOrder))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -694,6 +764,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AuditCarts",
 			Handler:    _Admin_AuditCarts_Handler,
+		},
+		{
+			MethodName: "Report",
+			Handler:    _Admin_Report_Handler,
+		},
+		{
+			MethodName: "Excuse",
+			Handler:    _Admin_Excuse_Handler,
 		},
 		{
 			MethodName: "Recover",

@@ -18,8 +18,8 @@ var ErrOtherFormat = errors.New("the nodes speak different wire formats: run the
 func EncodeProfile(p directory.Profile) *Profile {
 	m := &Profile{
 		Addr: p.Addr, Zone: p.Zone, Disk: p.Store.Disk, Incarnation: uint64(p.Store.Incarnation),
-		Cluster: p.Cluster, Node: uint32(p.Node), IdWindowNs: int64(p.IDWindow), Version: p.Version,
-		Past: p.Past.Encode(), Format: peer.Format,
+		Cluster: p.Cluster, Node: uint32(p.Node), IdWindowNs: int64(p.IDWindow),
+		Past: p.Past.Append(nil), Format: peer.Format,
 	}
 	// A bootstrap plan names all of the first nodes, and matters only until the node is a member.
 	if p.Prepared != nil && p.Cluster == 0 {
@@ -33,7 +33,7 @@ func DecodeProfile(m *Profile) (directory.Profile, error) {
 	past, err := directory.DecodePast(m.GetPast())
 	p := directory.Profile{
 		Addr: m.GetAddr(), Zone: m.GetZone(), Store: keyspace.StoreID{Disk: m.GetDisk(), Incarnation: keyspace.Incarnation(m.GetIncarnation())},
-		Cluster: m.GetCluster(), Node: keyspace.NodeID(m.GetNode()), IDWindow: time.Duration(m.GetIdWindowNs()), Version: m.GetVersion(),
+		Cluster: m.GetCluster(), Node: keyspace.NodeID(m.GetNode()), IDWindow: time.Duration(m.GetIdWindowNs()),
 		Past: past,
 	}
 	if err != nil || len(m.GetPrepared()) == 0 {

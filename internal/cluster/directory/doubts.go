@@ -1,0 +1,117 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+const (
+	// disownedPrefix begins the name of a record which says that an incarnation of a node ran outside this cluster.
+	disownedPrefix = "disowned/"
+	// doubtLasts is how long the directory has to settle a doubt. Its leader may have just started, and waits newsWait.
+	doubtLasts = 2 * newsWait
+)
+
+var errDoubted = errors.New("its folder has run in an incarnation that this node has not heard of; " +
+	"that passes if this node has been away, but not if the folder has run in a cluster of clones")
+
+// doubts keeps out a clone that has run apart with others, at a node that was not cloned with them.
+//
+// The clones' directory has recorded their incarnations, and ours has not. So a node is doubted while its own copy of the
+// directory has it in a later incarnation than we know of. We then read the directory. If that lacks the incarnation too,
+// there are two directories, and we record the proof for a day when ours cannot be read.
+//
+// If the directory does not answer, it is most likely we who have been away, and we must believe the node in order to find
+// the cluster again. The exception is a folder that we have seen its node leave behind.
+type doubts struct {
+	d *Directory
+
+	mu   sync.Mutex
+	open map[claim]*doubt
+}
+
+// A claim is a node's word that the directory has recorded it in an incarnation.
+type claim struct {
+	node     keyspace.NodeID
+	recorded keyspace.Incarnation
+}
+
+type doubt struct {
+	claim
+	since, madeAt time.Duration // when the claim was first made, and when last
+	asking        singleFlight
+	answered      atomic.Bool // the cache has had the directory's own record of the node since the doubt began
+}
+
+// check says why a node must not be heard just now, or returns nil.
+func (s *doubts) check(node keyspace.NodeID, p Past) error {
+	d := s.d
+	if p.Recorded <= d.known(node) {
+		return nil
+	}
+	if _, listed := d.Fleet().Node(d.cfg.Self.ID); !listed {
+		return nil // we have lost our list of nodes, and have nothing to compare with
+	}
+	open := s.about(claim{node, p.Recorded})
+	if open.answered.Load() {
+		return fmt.Errorf("%w: the folder of n%d has run in a cluster of clones", ErrOtherHistory, node)
+	}
+	open.asking.run(func(done func()) { d.cfg.Runtime.After(0, func() { s.ask(open, done) }) })
+	if d.cfg.Runtime.Now() < open.since+doubtLasts || d.outran(node, p) {
+		return fmt.Errorf("n%d is not heard yet: %w", node, errDoubted)
+	}
+	return nil
+}
+
+// about returns the doubt about a claim. One that has not been made lately begins afresh, so the directory has its time again.
+func (s *doubts) about(c claim) *doubt {
+	now := s.d.cfg.Runtime.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.open, func(_ claim, old *doubt) bool { return now > old.madeAt+disputeLasts })
+	if s.open[c] == nil {
+		s.open[c] = &doubt{claim: c, since: now}
+	}
+	s.open[c].madeAt = now
+	return s.open[c]
+}
+
+func (s *doubts) ask(open *doubt, done func()) {
+	d, node := s.d, open.node
+	d.catchUp(nodeName(node), func(err error) {
+		defer done()
+		if err != nil {
+			return
+		}
+		open.answered.Store(true)
+		if open.recorded > d.known(node) {
+			d.disown(node, open.recorded, func() {})
+		}
+	})
+}
+
+func disownedName(node keyspace.NodeID, incarnation keyspace.Incarnation) string {
+	return fmt.Sprintf("%s%d/%x", disownedPrefix, node, uint64(incarnation))
+}
+
+// disown records that a node had an incarnation outside this cluster. Should that fail, the next doubt tries again.
+func (d *Directory) disown(node keyspace.NodeID, incarnation keyspace.Incarnation, done func()) {
+	d.cfg.Logger.Error("ignoring a node whose folder has run apart from this cluster; check every node's --join", "peer", node)
+	d.writer.publish(command.Record{Name: disownedName(node, incarnation), Epoch: 1}, func(error) { done() })
+}
+
+// Disowns reports whether c has proof that a folder with that history has run outside the cluster.
+func (c *Cache) Disowns(node keyspace.NodeID, history fence.History) bool {
+	return slices.ContainsFunc(history, func(p fence.Position) bool {
+		return c.Record(disownedName(node, p.Incarnation)).Epoch != 0
+	})
+}

@@ -1,0 +1,180 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/multiraft/dormant"
+	"github.com/larchkv/larch/internal/storage/datadir"
+)
+
+// This file is a node's own part in beginning a lineage.
+
+// planFile holds the plan for which a frozen node is prepared. Its name is part of the disk format.
+const planFile = "recovery-plan"
+
+// Folder is a member's open store, on which no replica is running. Its methods wait for the disk, and calls must not overlap.
+type Folder struct {
+	Store   *datadir.Store
+	Runtime sched.Runtime
+
+	surveyed bool // the rest is known, and stays so until the store is opened again
+	holdings []Holding
+	cache    *directory.Cache
+}
+
+// Describe adds to a report what the folder holds, and what it knows of its cluster.
+func (f *Folder) Describe(r *Report) error {
+	if err := f.survey(); err != nil {
+		return err
+	}
+	own, _ := f.cache.Fleet().Node(r.ID)
+	r.Past = directory.Past{
+		Lineage: f.Store.Identity().Lineage, History: f.Store.History(),
+		Recorded: own.Store.Incarnation, Met: f.cache.Met(f.Store.Incarnations()),
+	}
+	r.Records, r.Holdings = f.cache.Records(""), f.holdings
+	p, err := f.Prepared()
+	if p != nil {
+		r.Prepared = p.Head
+	}
+	return err
+}
+
+func (f *Folder) survey() error {
+	if f.surveyed {
+		return nil
+	}
+	saved, err := directory.Load(f.Store, f.Store.Identity().Cluster)
+	if err != nil {
+		return err
+	}
+	replicas, err := dormant.Open(f.Store, f.Runtime)
+	if err != nil {
+		return err
+	}
+	holdings, records, err := replicas.Survey()
+	if err != nil {
+		f.Store.Fail(err) // the state is no longer what the store lists, and any damage must be noted
+		return err
+	}
+	for _, h := range holdings {
+		f.holdings = append(f.holdings, Holding{Holding: h})
+	}
+	f.cache, f.surveyed = directory.Merge(records, saved.Records("")), true
+	return nil
+}
+
+// Prepared returns the plan that the folder has saved in its present freeze, or nil.
+func (f *Folder) Prepared() (*Plan, error) {
+	data, err := f.Store.ReadFile(planFile)
+	if len(data) == 0 {
+		return nil, err
+	}
+	in := wire.Read(data)
+	p := ReadPlan(&in)
+	if in.Err() != nil || !f.fits(p) {
+		return nil, in.Err()
+	}
+	return p, nil
+}
+
+// fits reports whether a plan was made from the report that this folder gave in its present freeze.
+func (f *Folder) fits(p *Plan) bool {
+	freeze, frozen := f.Store.Frozen()
+	return frozen && slices.Contains(p.Survivors, Survivor{f.Store.Identity().Node, freeze.Nonce})
+}
+
+// Prepare takes that step.
+func (f *Folder) Prepare(p *Plan) error {
+	if !f.fits(p) || p.Lineage.Generation() <= f.Store.Identity().Lineage.Generation() {
+		return errors.New("this node has changed since the plan was made")
+	}
+	return f.Store.WriteFile(planFile, p.Append(nil))
+}
+
+// Commit takes that step. The plan is applied when the store is next opened: see Resume.
+func (f *Folder) Commit(lineage keyspace.Lineage) error {
+	p, err := f.Prepared()
+	if p == nil || p.Lineage != lineage {
+		return cmp.Or(err, errors.New("this node is not prepared for that plan"))
+	}
+	return f.Store.EnterLineage(p.Cluster, p.Lineage)
+}
+
+// Thaw takes that step. If the folder is prepared, the caller must name the lineage, knowing that nobody can enter it.
+func (f *Folder) Thaw(abandoned keyspace.Lineage) error {
+	p, err := f.Prepared()
+	if err != nil {
+		return err
+	}
+	if p != nil && (p.Lineage != abandoned || p.Lineage == f.Store.Identity().Lineage) {
+		return errors.New("this node has saved a plan that others may have carried out")
+	}
+	return f.Store.Thaw()
+}
+
+// Resume applies the plan of a folder that has just been opened, if it has entered that plan's lineage, and then thaws it.
+// A crash at any point leaves all this to be done again.
+func (f *Folder) Resume() error {
+	self := f.Store.Identity()
+	if _, frozen := f.Store.Frozen(); !frozen {
+		return nil
+	}
+	p, err := f.Prepared()
+	if p == nil || p.Lineage != self.Lineage {
+		return err
+	}
+	content := directory.FirstContent(p.Lineage.Generation(), p.Records, p.ranges())
+	replicas, err := dormant.Open(f.Store, f.Runtime)
+	if err != nil {
+		return err
+	}
+	if err := replicas.Found(p.foundingsOn(self.Node, content), p.keeper()); err != nil {
+		return err
+	}
+
+	here := map[keyspace.RangeID]bool{}
+	for _, meta := range f.Store.Metas {
+		here[meta.Range.ID] = true
+	}
+	needless := func(e keyspace.Excuse) bool { return !here[e.Range] || e.Node == self.Node }
+	excuses := slices.DeleteFunc(slices.Clone(p.Excuses), needless)
+	if err := errors.Join(directory.Reset(f.Store, p.Cluster, content), f.Store.SaveExcuses(excuses, needless)); err != nil {
+		return err
+	}
+	return f.Store.Thaw()
+}
+
+func (p *Plan) foundingsOn(node keyspace.NodeID, content []command.Record) (mine []dormant.Founding) {
+	for _, f := range p.Founded {
+		if _, member := f.Range.On(node); !member {
+			continue
+		}
+		founding := dormant.Founding{Range: f.Range, From: f.From}
+		if f.Range.IsDirectory() {
+			founding.Records = content
+		}
+		mine = append(mine, founding)
+	}
+	return mine
+}
+
+// keeper returns a function that reports whether a replica with some descriptor goes on.
+func (p *Plan) keeper() func(*keyspace.Descriptor) bool {
+	kept := map[keyspace.RangeID]bool{}
+	for _, d := range p.Kept {
+		kept[d.ID] = true
+	}
+	var founded keyspace.Map[bool]
+	for _, f := range p.Founded[1:] {
+		founded.Put(f.Range.Span, true)
+	}
+	return func(d *keyspace.Descriptor) bool { return kept[d.ID] && !overlaps(&founded, d.Span) }
+}

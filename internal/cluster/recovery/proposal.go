@@ -1,0 +1,340 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/storage/datadir"
+)
+
+// Options are what an operator can say beyond what the nodes know.
+type Options struct {
+	// OnlyExcuse rules out a new lineage, and so any loss.
+	OnlyExcuse bool
+	// Restored says that the folders are this cluster's own, but may have been moved or put back to backups. The cluster
+	// then keeps its id, folders from different times are accepted, and no log that is in doubt counts towards a majority.
+	Restored bool
+	// NewCluster makes a separate cluster of folders that are all copies.
+	NewCluster bool
+	// EmptyLostKeys allows keys that no survivor has to begin again empty, though a node that may have them is absent.
+	EmptyLostKeys bool
+	// Silence is for how long no survivor may have heard a node that is given up: see directory.GiveUpAfter.
+	Silence time.Duration
+}
+
+// A Survey is what came of asking every node that any node knows of.
+type Survey struct {
+	Reports []*Report
+	Emptied []string // addresses at which a node answers that belongs to no cluster
+}
+
+// A Proposal is what one round of larch recover would do. At most one of Excuses, Plan and Unfinished is set.
+type Proposal struct {
+	// Cluster is the id that the cluster has afterwards.
+	Cluster uint64
+	// Excuses end the waits of ranges that have a majority.
+	Excuses []keyspace.Excuse
+	// Plan foresees a new lineage. The one that counts is made when the nodes have frozen, and never risks more.
+	Plan *Plan
+	// GivenUp is the nodes that Plan leaves out, and Separate says that Plan gives the cluster a new id.
+	GivenUp  []directory.Node
+	Separate bool
+	// Unfinished is the nodes that have yet to enter a lineage which others have entered.
+	Unfinished []keyspace.NodeID
+	// Obstacle says why some keys are not served, and will not be after this round either. It is nil if there are none.
+	Obstacle error
+
+	census *census
+	// patience is for how long what is wrong should be given to pass by itself.
+	patience time.Duration
+	// wait is for how much longer the nodes that are given up must stay silent.
+	wait   time.Duration
+	silent []keyspace.NodeID // those nodes, unless they answer
+}
+
+// Idle reports whether there is nothing to do, or nothing that can be done.
+func (p *Proposal) Idle() bool { return len(p.Excuses) == 0 && p.Plan == nil && len(p.Unfinished) == 0 }
+
+// propose decides what a survey calls for. It is a pure function. drawn has the ids for a new cluster and a new lineage.
+func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
+	current, unfinished, err := s.latestLineage()
+	if err != nil {
+		return nil, err
+	}
+	c := takeCensus(current, o)
+	p := &Proposal{Cluster: c.reports[0].Cluster, census: c, Unfinished: unfinished}
+	if len(unfinished) > 0 {
+		return p, nil
+	}
+	if o.NewCluster && !c.onlyCopies() {
+		return nil, errors.New("some of these folders are not copies, so they cannot become a cluster of their own")
+	}
+
+	n := c.assess()
+	dispute := c.dispute()
+	switch {
+	case n.served() && !o.NewCluster:
+		return p, nil
+	case dispute != nil && !o.Restored && !o.NewCluster:
+		return nil, dispute
+	}
+	if p.Obstacle = c.hiddenNode(); p.Obstacle != nil {
+		p.patience = electionPatience
+		return p, nil
+	}
+	p.Obstacle = n.obstacle()
+	onlyBehind := len(n.behind) > 0 && len(n.excuses) == 0
+	allRunning := len(c.absent()) == 0 && !n.stopped
+	switch {
+	case o.NewCluster:
+	case onlyBehind && len(n.lost) == 0 && !n.stopped:
+		p.patience = snapshotPatience
+	case len(n.electing) > 0 || allRunning || n.gaps:
+		p.patience = electionPatience
+	}
+
+	// Clones must not go on under their originals' name by an excuse, nor can one reconcile folders from different times.
+	p.Separate = c.onlyCopies() && !o.Restored
+	mayExcuse := !p.Separate && dispute == nil && !n.stopped
+	beyondExcuse := len(n.lost) > 0 || onlyBehind || n.stopped
+	needed := beyondExcuse || o.NewCluster || len(n.excuses) > 0 && !mayExcuse
+	if needed && !o.OnlyExcuse {
+		p.planLineage(s, o, drawn)
+	} else if needed && p.Obstacle == nil {
+		p.Obstacle = errors.New("every node that answers is on a copy of its folder, or at a new address: see larch recover --dry-run")
+	}
+	if p.Plan == nil && mayExcuse {
+		p.Excuses = n.excuses
+	}
+	return p, nil
+}
+
+// latestLineage returns the reports of the latest lineage, and the nodes that are prepared for it and have yet to enter it.
+func (s Survey) latestLineage() (current []*Report, unfinished []keyspace.NodeID, _ error) {
+	reports := slices.SortedStableFunc(slices.Values(s.Reports), byNode)
+	if len(reports) == 0 {
+		return nil, nil, errors.New("no node of the cluster answers")
+	}
+	latest := slices.MaxFunc(reports, func(a, b *Report) int { return cmp.Compare(a.Lineage, b.Lineage) })
+	for _, r := range reports {
+		switch {
+		case r.Lineage == latest.Lineage && len(current) > 0 && current[len(current)-1].ID == r.ID:
+			return nil, nil, fmt.Errorf("n%d answers both at %s and at %s: stop the one that runs on a copy of its folder",
+				r.ID, current[len(current)-1].Addr, r.Addr)
+		case r.Lineage == latest.Lineage:
+			current = append(current, r)
+		case r.Prepared.Lineage == latest.Lineage:
+			unfinished = append(unfinished, r.ID)
+		case r.Running:
+			return nil, nil, fmt.Errorf("an earlier larch recover went on with n%d at %s and without n%d at %s, and both answer: "+
+				"stop the nodes of the side that is not wanted", latest.ID, latest.Addr, r.ID, r.Addr)
+		}
+	}
+	return current, unfinished, nil
+}
+
+// needs sorts the keys that are not served by what would bring them back.
+type needs struct {
+	electing []string          // a majority may vote, or has had all the excuses that there are
+	excuses  []keyspace.Excuse // a majority remembers
+	behind   []string          // a majority will remember, once some members have caught up with a split
+	lost     []string          // only a new lineage helps
+	gaps     bool              // some keys seem to have no range, as they do if one splits or moves between two nodes' reports
+	stopped  bool              // some node's replicas are not running
+}
+
+func (n *needs) served() bool {
+	return len(n.electing)+len(n.excuses)+len(n.behind)+len(n.lost) == 0 && !n.stopped
+}
+
+func (n *needs) obstacle() error {
+	switch without := slices.Concat(n.lost, n.behind); {
+	case n.stopped:
+		return errors.New("some nodes are frozen, or wait as copies: see larch recover --dry-run, and larch recover --cancel")
+	case len(without) > 0:
+		return fmt.Errorf("no majority is left of %s, so an excuse is not enough: see larch recover --dry-run", some(without))
+	case len(n.electing) > 0:
+		return fmt.Errorf("nobody leads %s, though a majority is there: check that the nodes can reach each other, "+
+			"and that their disks work", some(n.electing))
+	}
+	return nil
+}
+
+func (c *census) assess() *needs {
+	n := &needs{stopped: slices.ContainsFunc(c.reports, func(r *Report) bool { return !r.Running })}
+	var views []*rangeView
+	if v := c.ranges[keyspace.DirectoryRange]; v != nil {
+		views = append(views, v)
+	} else {
+		n.lost = append(n.lost, "the directory")
+	}
+	for _, t := range c.tiles() {
+		switch {
+		case !t.staysWith(c.ranges):
+			n.lost, n.gaps = append(n.lost, "keys "+t.Span.String()), !n.stopped
+		case t.Start == t.Range.Start:
+			views = append(views, c.ranges[t.Range.ID])
+		}
+	}
+	for _, v := range views {
+		c.assessRange(v, n)
+	}
+	return n
+}
+
+func (c *census) assessRange(v *rangeView, n *needs) {
+	name := Name(v.desc)
+	willRemember := func(m keyspace.Member) bool { return v.remembers(m) || c.awaitsSplit(v, m) }
+	switch excuses := v.excuses(); {
+	case hasMajority(v.desc, v.mayVote):
+		// Until a majority has caught up, a split in the log may yet bring to light a child that needs a remedy of its own.
+		if !slices.ContainsFunc(v.holdings, func(h held) bool { return h.Leading }) || !hasMajority(v.desc, v.current) {
+			n.electing = append(n.electing, name)
+		}
+	case v.loneVoterInDoubt() && (c.directory.Fleet().Replicas != 1 || !v.whole()):
+		n.lost = append(n.lost, name)
+	case v.whole() && slices.ContainsFunc(excuses, func(e keyspace.Excuse) bool { return !v.inForce(e) }):
+		n.excuses = append(n.excuses, excuses...)
+	case v.whole():
+		n.electing = append(n.electing, name)
+	case hasMajority(v.desc, willRemember):
+		n.behind = append(n.behind, name)
+	default:
+		n.lost = append(n.lost, name)
+	}
+}
+
+// awaitsSplit reports whether a member's node is there on the right disk, and has yet to hear that the range exists.
+// Its replica will come by the parent's log or by a snapshot, and has acknowledged nothing that it could forget.
+func (c *census) awaitsSplit(v *rangeView, m keyspace.Member) bool {
+	r := c.report(m.Node)
+	if r == nil || r.Store.Disk != m.Store.Disk || r.Provenance == datadir.Copied || slices.Contains(v.refused, m.Replica) {
+		return false
+	}
+	return !slices.ContainsFunc(v.holdings, func(h held) bool { return h.on == r })
+}
+
+// hiddenNode reports a node that does not answer us, though one that does hears it.
+// It may have any range, under descriptors that no survivor has heard of.
+func (c *census) hiddenNode() error {
+	for _, n := range c.absent() {
+		for _, r := range c.reports {
+			if slices.Contains(r.Heard, Hearing{Node: n.ID}) {
+				return fmt.Errorf("n%d is running, since n%d is in touch with it: "+
+					"run larch recover from where it can be reached, or stop it", n.ID, r.ID)
+			}
+		}
+	}
+	return nil
+}
+
+// planLineage sets p.Plan, or else says in p.Obstacle why there can be none.
+func (p *Proposal) planLineage(s Survey, o Options, drawn Head) {
+	c := p.census
+	cluster := p.Cluster
+	if p.Separate {
+		cluster = drawn.Cluster
+	}
+	plan := c.draft(cluster, c.nextLineage(drawn.Lineage), o)
+
+	// An absent node cannot be serving if an empty folder answers in its place, or if it answers as frozen in another lineage.
+	missing := slices.DeleteFunc(c.absent(), func(n directory.Node) bool { return slices.Contains(s.Emptied, n.Addr) })
+	silent := slices.DeleteFunc(slices.Clone(missing), func(n directory.Node) bool {
+		return slices.ContainsFunc(s.Reports, func(r *Report) bool { return r.ID == n.ID })
+	})
+	if len(silent) > 0 && !o.NewCluster {
+		p.silent = idsOf(silent)
+		p.wait = o.Silence - c.silenceOf(p.silent)
+	}
+
+	var gone []string
+	for _, f := range plan.Founded {
+		if f.Loss == Everything {
+			gone = append(gone, "keys "+f.Range.Span.String())
+		}
+	}
+	switch {
+	case c.directory.Fleet().Replicas == 0:
+		p.Obstacle = errors.New("no node that answers has the cluster's settings: start one that has been a member for longer")
+	case len(gone) > 0 && len(missing) > 0 && !o.EmptyLostKeys:
+		// From behind a network partition, a range that is well looks just so.
+		p.Obstacle = fmt.Errorf("no node that answers has %s, and a node that is given up cannot bring any keys back later. "+
+			"Start %s; or if those disks are gone for good, start them on empty folders or add --empty-lost-keys",
+			some(gone), Names(idsOf(missing)))
+	default:
+		p.Cluster, p.Plan, p.GivenUp, p.Obstacle = cluster, plan, c.absent(), nil
+	}
+}
+
+// nextLineage returns drawn, or else one like it whose generation is later than any that the nodes have heard of.
+func (c *census) nextLineage(drawn keyspace.Lineage) keyspace.Lineage {
+	generation := drawn.Generation()
+	for _, r := range c.reports {
+		generation = max(generation, max(r.Lineage, r.Prepared.Lineage, r.Freeze.By).Generation()+1)
+	}
+	for _, v := range c.ranges {
+		generation = max(generation, keyspace.GenerationOf(v.desc.Epoch)+1)
+	}
+	return keyspace.NewLineage(generation, uint64(drawn))
+}
+
+// silenceOf returns for how long no running survivor has heard any of some nodes. One that has just started cannot vouch
+// for longer. Nor has it heard yet from the nodes that joined while it was away, and those may have all the writes.
+func (c *census) silenceOf(nodes []keyspace.NodeID) time.Duration {
+	silence := time.Duration(math.MaxInt64)
+	for _, r := range c.reports {
+		if r.Running {
+			silence = min(silence, r.SilenceOf(nodes))
+		}
+	}
+	return silence
+}
+
+// SilenceOf returns for how long a running node is sure not to have heard any of some others.
+func (r *Report) SilenceOf(nodes []keyspace.NodeID) time.Duration {
+	silence := r.Uptime
+	for _, h := range r.Heard {
+		if slices.Contains(nodes, h.Node) {
+			silence = min(silence, h.Ago)
+		}
+	}
+	return silence
+}
+
+func idsOf(nodes []directory.Node) (ids []keyspace.NodeID) {
+	for _, n := range nodes {
+		ids = append(ids, n.ID)
+	}
+	return ids
+}
+
+// Name names a range for a person.
+func Name(d *keyspace.Descriptor) string {
+	if d.IsDirectory() {
+		return "the directory"
+	}
+	return fmt.Sprintf("r%d %v", d.ID, d.Span)
+}
+
+// Names writes nodes as "n1, n4".
+func Names(ids []keyspace.NodeID) string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = fmt.Sprint("n", id)
+	}
+	return strings.Join(names, ", ")
+}
+
+func some(names []string) string {
+	if len(names) == 1 {
+		return names[0]
+	}
+	return fmt.Sprintf("%s and %d more", names[0], len(names)-1)
+}

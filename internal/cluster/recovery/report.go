@@ -1,0 +1,108 @@
+package recovery
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/multiraft/dormant"
+	"github.com/larchkv/larch/internal/storage/datadir"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+// A Report is what one node says of itself.
+type Report struct {
+	Cluster        uint64
+	directory.Node // its ID, Addr, Zone and Store
+	directory.Past
+	Provenance datadir.Provenance
+
+	// Running says that its replicas are. Otherwise the node is frozen, or is a copy that waits.
+	Running bool
+	Freeze  datadir.Freeze
+	// Prepared is the head of the plan that a frozen node has saved. Its Lineage is zero if there is none.
+	Prepared Head
+
+	// Uptime and Heard are a running node's. Heard has those of its neighbours that this process has heard.
+	Uptime time.Duration
+	Heard  []Hearing
+
+	// Records are the directory's, as far as the node has them, but not those of ranges.
+	// A running node gives only those about nodes.
+	Records  []command.Record
+	Holdings []Holding
+	Excuses  []datadir.Excuse
+}
+
+// A Hearing says when a neighbour was last heard.
+type Hearing struct {
+	Node keyspace.NodeID
+	Ago  time.Duration // zero if it is live
+}
+
+// A Holding is one of a node's replicas.
+type Holding struct {
+	dormant.Holding
+	Leading bool // it leads, with a majority in reach
+	Waiting bool // it may not vote until some member has answered it
+}
+
+// Frozen reports whether the node's replicas will stay stopped until an operator says otherwise.
+func (r *Report) Frozen() bool { return r.Freeze.Nonce != 0 }
+
+// Append encodes r.
+func (r *Report) Append(b []byte) []byte {
+	b = wire.Bytes(wire.Bytes(wire.Uint(wire.Fixed(b, r.Cluster), r.ID), r.Addr), r.Zone)
+	b = wire.Bool(wire.Uint(r.Past.Append(r.Store.Append(b)), r.Provenance), r.Running)
+	b = r.Prepared.append(wire.Uint(wire.Uint(b, r.Freeze.Nonce), r.Freeze.By))
+	b = wire.List(wire.Int(b, r.Uptime), r.Heard, func(h Hearing, b []byte) []byte {
+		return wire.Int(wire.Uint(b, h.Node), h.Ago)
+	})
+	b = wire.List(wire.List(b, r.Records, command.Record.Append), r.Holdings, Holding.append)
+	return wire.List(b, r.Excuses, func(e datadir.Excuse, b []byte) []byte {
+		return wire.Uint(appendExcuse(e.Excuse, b), e.GivenIn)
+	})
+}
+
+// DecodeReport undoes Append.
+func DecodeReport(b []byte) (*Report, error) {
+	in, r := wire.Read(b), &Report{}
+	r.Cluster, r.ID, r.Addr, r.Zone = in.Fixed(), keyspace.NodeID(in.Uint()), in.Text(), in.Text()
+	r.Store, r.Past = keyspace.ReadStoreID(&in), directory.ReadPast(&in)
+	r.Provenance, r.Running = datadir.Provenance(in.Uint()), in.Bool()
+	r.Freeze.Nonce, r.Freeze.By, r.Prepared = in.Uint(), keyspace.Lineage(in.Uint()), readHead(&in)
+	r.Uptime = time.Duration(in.Int())
+	r.Heard = wire.ReadList(&in, func(in *wire.Reader) Hearing {
+		return Hearing{keyspace.NodeID(in.Uint()), time.Duration(in.Int())}
+	})
+	r.Records, r.Holdings = wire.ReadList(&in, command.ReadRecord), wire.ReadList(&in, readHolding)
+	r.Excuses = wire.ReadList(&in, func(in *wire.Reader) datadir.Excuse {
+		return datadir.Excuse{Excuse: readExcuse(in), GivenIn: keyspace.Incarnation(in.Uint())}
+	})
+	return r, in.Err()
+}
+
+func (h Holding) append(b []byte) []byte {
+	b = wire.Uint(h.Latest.Append(h.Range.Append(b)), h.Replica)
+	b = wire.Uint(wire.Uint(wire.Uint(b, h.End.Index), h.End.Term), h.Recovery)
+	return wire.Bool(wire.Bool(b, h.Leading), h.Waiting)
+}
+
+func readHolding(in *wire.Reader) (h Holding) {
+	h.Range, h.Latest, h.Replica = keyspace.ReadDescriptor(in), keyspace.ReadDescriptor(in), keyspace.ReplicaID(in.Uint())
+	h.End.Index, h.End.Term, h.Recovery = in.Uint(), in.Uint(), raftlog.Recovery(in.Uint())
+	h.Leading, h.Waiting = in.Bool(), in.Bool()
+	return h
+}
+
+func appendExcuse(e keyspace.Excuse, b []byte) []byte {
+	return wire.Uint(wire.Uint(wire.Uint(b, e.Range), e.Replica), e.Node)
+}
+
+func readExcuse(in *wire.Reader) keyspace.Excuse {
+	return keyspace.Excuse{
+		Range: keyspace.RangeID(in.Uint()), Replica: keyspace.ReplicaID(in.Uint()), Node: keyspace.NodeID(in.Uint()),
+	}
+}

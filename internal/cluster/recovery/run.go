@@ -1,0 +1,289 @@
+package recovery
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+const (
+	pollPeriod = 250 * time.Millisecond
+	// electionPatience outlasts an election, and the five seconds that it takes a replica to call itself stranded.
+	electionPatience = 7 * time.Second
+	// snapshotPatience allows a member that has missed a split to be sent the child.
+	snapshotPatience = 30 * time.Second
+	// restartLimit is how long the nodes have to stop and open their folders again, or to apply a plan.
+	restartLimit = 5 * time.Minute
+	// maxRounds is far more than a chain of splits needs. Each round brings back at least one link of it.
+	maxRounds = 1000
+)
+
+// ErrNotConfirmed reports that the operator has declined a proposal.
+var ErrNotConfirmed = errors.New("not confirmed")
+
+// Cluster is the way to the nodes. The larch command gives a Run a real one, and the simulator its own. Its methods block.
+type Cluster interface {
+	// Survey asks every node that it can find for its report.
+	Survey() (Survey, error)
+	// Send gives each of some nodes an order, all at once, and waits for their answers.
+	Send(to []*Report, order func(*Report) Order) error
+	// Sleep fails if the run has been interrupted.
+	Sleep(time.Duration) error
+	// Now is the operator's wall clock.
+	Now() time.Time
+	Random() uint64
+}
+
+// A Run is one use of larch recover.
+type Run struct {
+	Cluster Cluster
+	Options
+	// Confirm shows the operator a proposal, and reports whether to carry it out.
+	Confirm func(*Proposal) bool
+	// Say tells the operator of progress.
+	Say func(string)
+
+	drawn Head // the ids for a new cluster and a new lineage, so that the ones that are shown are the ones that count
+}
+
+// Recover proposes and carries out remedies until none is left. A range that comes back may bring others to light.
+// It fails unless every key is then served.
+func (r *Run) Recover() error {
+	var heard []*Report // by the last round that did anything
+	for range maxRounds {
+		p, err := r.Propose()
+		if err != nil {
+			return err
+		}
+		if p.Idle() {
+			return p.Obstacle
+		}
+		for _, earlier := range heard {
+			// The operator has not given that node up, and it may be the only member of what has just been recovered.
+			if p.census.report(earlier.ID) == nil {
+				return fmt.Errorf("n%d fell silent during this run: wait for that to end, and run larch recover again", earlier.ID)
+			}
+		}
+		if !r.Confirm(p) {
+			return ErrNotConfirmed
+		}
+		if err := r.carryOut(p); err != nil {
+			return err
+		}
+		heard = p.census.reports
+	}
+	return errors.New("ranges keep needing remedies; see larch status")
+}
+
+// Propose says what the next round would do, and changes nothing. It first waits for trouble that may pass by itself,
+// and until the nodes that would be given up have been silent for long enough.
+func (r *Run) Propose() (*Proposal, error) {
+	began, said := r.Cluster.Now(), false
+	for {
+		p, err := r.look()
+		switch {
+		case err != nil:
+			return nil, err
+		case p.wait <= 0 && r.Cluster.Now().Sub(began) >= p.patience:
+			return p, nil
+		case p.wait > 0 && !said:
+			said = true
+			r.Say(fmt.Sprintf("Waiting %v more, to see that %s stay silent.", p.wait.Round(time.Second), Names(p.silent)))
+		}
+		if err := r.Cluster.Sleep(max(pollPeriod, min(p.wait, time.Second))); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (r *Run) look() (*Proposal, error) {
+	if r.drawn.Cluster == 0 {
+		r.drawn = Head{Cluster: r.Cluster.Random() | 1, Lineage: keyspace.NewLineage(generationAt(r.Cluster.Now()), r.Cluster.Random())}
+	}
+	s, err := r.Cluster.Survey()
+	if err != nil {
+		return nil, err
+	}
+	return propose(s, r.Options, r.drawn)
+}
+
+// generationAt counts seconds. An earlier run may have gone on with nodes that are now absent, and if those return, it is
+// they who should freeze. Only the operator's clock can know that this run is the later. If it is wrong, the other side
+// freezes instead, and nothing is erased.
+func generationAt(now time.Time) keyspace.Generation {
+	const latest = 1 << 30 // however wrong that clock is, epochs still have room
+	seconds := now.Unix() - time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
+	return keyspace.Generation(min(max(seconds, 1), latest))
+}
+
+// carryOut looks again first, since a node may have returned while the operator was thinking.
+// If anything has changed it does nothing, and the next round makes a new proposal.
+func (r *Run) carryOut(confirmed *Proposal) error {
+	p, err := r.look()
+	switch {
+	case err != nil:
+		return err
+	case len(p.Unfinished) > 0:
+		return r.finish(p.census.reports[0].Lineage)
+	case p.Plan != nil && confirmed.Plan != nil && p.wait <= 0 && p.Plan.risksNoMoreThan(confirmed.Plan):
+		return r.beginLineage(p)
+	}
+	still := slices.DeleteFunc(p.Excuses, func(e keyspace.Excuse) bool { return !slices.Contains(confirmed.Excuses, e) })
+	if len(still) == 0 {
+		return nil
+	}
+	if err := r.Cluster.Send(p.census.reports, all(Order{Step: Excuse, Excuses: still})); err != nil {
+		return fmt.Errorf("%w; run larch recover again", err)
+	}
+	return nil
+}
+
+func all(o Order) func(*Report) Order { return func(*Report) Order { return o } }
+
+func (r *Run) beginLineage(p *Proposal) error {
+	r.Say("Freezing " + Names(nodesOf(p.census.reports)) + ".")
+	plan, frozen, err := r.freezeAndPlan(p)
+	if err == nil {
+		err = r.sendInTurn(frozen, Order{Step: Prepare, Plan: plan})
+	}
+	if err != nil {
+		return r.abandon(p, err)
+	}
+	r.drawn, r.NewCluster, r.Restored = Head{}, false, false // those words were about the folders as they were
+	if err := r.sendInTurn(frozen, Order{Step: Commit, Lineage: plan.Lineage}); err != nil {
+		return fmt.Errorf("%w; the plan may yet take effect, so run larch recover again to finish", err)
+	}
+	return r.awaitRunning(nodesOf(frozen), plan.Lineage)
+}
+
+// sendInTurn gives the first node an order, and only then the rest.
+func (r *Run) sendInTurn(to []*Report, o Order) error {
+	if err := r.Cluster.Send(to[:1], all(o)); err != nil {
+		return err
+	}
+	return r.Cluster.Send(to[1:], all(o))
+}
+
+// freezeAndPlan returns the plan that counts, and the reports that it was made from.
+func (r *Run) freezeAndPlan(p *Proposal) (*Plan, []*Report, error) {
+	before := p.census
+	err := r.Cluster.Send(before.reports, func(to *Report) Order {
+		outlived, _ := before.outlived(to)
+		return Order{Step: Freeze, Absent: p.silent, Silence: r.Silence, Outlived: outlived}
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	s, err := r.await(nodesOf(before.reports), func(now *Report) bool {
+		return now.Frozen() && !now.Running && now.Freeze != before.report(now.ID).Freeze
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	final, err := propose(s, r.Options, r.drawn)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case final.Plan == nil || !slices.Equal(nodesOf(final.census.reports), nodesOf(before.reports)):
+		return nil, nil, cmp.Or(final.Obstacle, errors.New("a node has returned meanwhile"))
+	case !final.Plan.risksNoMoreThan(p.Plan) && !r.Confirm(final):
+		return nil, nil, ErrNotConfirmed
+	}
+	return final.Plan, final.census.reports, nil
+}
+
+// abandon thaws the nodes that a run has frozen, when it has told none to commit.
+func (r *Run) abandon(p *Proposal, cause error) error {
+	s, err := r.Cluster.Survey()
+	ours := slices.DeleteFunc(s.Reports, func(now *Report) bool {
+		before := p.census.report(now.ID)
+		return before == nil || before.Frozen() || !now.Frozen()
+	})
+	if err == nil {
+		err = r.Cluster.Send(ours, all(Order{Step: Thaw, Lineage: p.Plan.Lineage}))
+	}
+	return errors.Join(fmt.Errorf("%w. No data has changed; if any node stays frozen, run larch recover again, "+
+		"or larch recover --cancel", cause), err)
+}
+
+// finish has the nodes that are prepared for a lineage enter it.
+func (r *Run) finish(lineage keyspace.Lineage) error {
+	s, err := r.Cluster.Survey()
+	if err != nil {
+		return err
+	}
+	left := slices.DeleteFunc(s.Reports, func(n *Report) bool { return n.Prepared.Lineage != lineage })
+	if err := r.Cluster.Send(left, all(Order{Step: Commit, Lineage: lineage})); err != nil {
+		return err
+	}
+	return r.awaitRunning(nodesOf(left), lineage)
+}
+
+func (r *Run) awaitRunning(nodes []keyspace.NodeID, lineage keyspace.Lineage) error {
+	_, err := r.await(nodes, func(n *Report) bool { return n.Running && n.Lineage == lineage })
+	if err != nil {
+		return fmt.Errorf("%w; it will apply the plan when it next starts", err)
+	}
+	return nil
+}
+
+// await returns the first survey in which each of some nodes is ready.
+func (r *Run) await(nodes []keyspace.NodeID, ready func(*Report) bool) (Survey, error) {
+	for deadline := r.Cluster.Now().Add(restartLimit); ; {
+		s, _ := r.Cluster.Survey() // all may be restarting at once
+		late := slices.DeleteFunc(slices.Clone(nodes), func(id keyspace.NodeID) bool {
+			return slices.ContainsFunc(s.Reports, func(n *Report) bool { return n.ID == id && ready(n) })
+		})
+		if len(late) == 0 {
+			return s, nil
+		}
+		if r.Cluster.Now().After(deadline) {
+			return s, fmt.Errorf("%s did not come back within %v", Names(late), restartLimit)
+		}
+		if err := r.Cluster.Sleep(pollPeriod); err != nil {
+			return s, err
+		}
+	}
+}
+
+// Cancel thaws the frozen nodes, and returns them. A node that has saved a plan is thawed only if that plan is sure never to
+// have been carried out, and can no longer be.
+func (r *Run) Cancel() (thawed []keyspace.NodeID, _ error) {
+	s, err := r.Cluster.Survey()
+	if err != nil {
+		return nil, err
+	}
+	// Those with a plan go first, since they freeze the nodes that it leaves out. Among them the first decides, as in a run.
+	frozen := slices.DeleteFunc(slices.Clone(s.Reports), func(n *Report) bool { return !n.Frozen() })
+	slices.SortFunc(frozen, func(a, b *Report) int {
+		return cmp.Or(cmp.Compare(b.Prepared.Lineage, a.Prepared.Lineage), byNode(a, b))
+	})
+	for _, n := range frozen {
+		if n.Prepared.Lineage != 0 && !s.neverBegun(n.Prepared) {
+			return nil, fmt.Errorf("n%d has saved a plan that others may have carried out: run larch recover to finish", n.ID)
+		}
+	}
+	for _, n := range frozen {
+		if err := r.Cluster.Send([]*Report{n}, all(Order{Step: Thaw, Lineage: n.Prepared.Lineage})); err != nil {
+			return thawed, err
+		}
+		thawed = append(thawed, n.ID)
+	}
+	return thawed, nil
+}
+
+// neverBegun reports whether the node that must enter a plan's lineage first is there, and has not.
+func (s Survey) neverBegun(plan Head) bool {
+	return slices.ContainsFunc(s.Reports, func(n *Report) bool { return n.ID == plan.Survivors[0].Node && n.Lineage < plan.Lineage })
+}
+
+func nodesOf(reports []*Report) (ids []keyspace.NodeID) {
+	for _, r := range reports {
+		ids = append(ids, r.ID)
+	}
+	return ids
+}
