@@ -56,7 +56,7 @@ About half of all seeds lend a mark, amid splits, moves and changes of members. 
 | `any-ticket-will-do` | 86 |
 | `ticket-is-returned-twice` | 122 |
 | `lender-keeps-its-mark` | 288 |
-| `one-keeper-is-enough` | @@ |
+| `one-keeper-is-enough` | 743, once a fault was made to cut off one keeper |
 
 ## What is left
 
