@@ -100,10 +100,10 @@ func (g *group) serve(c *command.Call) readindex.Read {
 	outcome := apply.NeedsMachine
 	// An error is met again by whoever looks next, and may wait for the disk to report it.
 	switch {
-	case !mayRead || !apply.OfOneRow(c):
-	case !writes:
+	case !mayRead:
+	case !writes && apply.OfOneRow(c):
 		outcome, _ = r.rows.Read(c, false)
-	case g.host.janitor.cold.Load():
+	case writes && g.host.janitor.cold.Load():
 		r.rows.Prefetch(c) // the disk reads while the write is being replicated
 	}
 	switch {

@@ -95,8 +95,12 @@ func (m *Machine) withLines(key string, c *command.Command, singles command.Resu
 	}
 	p, rest := newPage(c), singles.Items
 	err := m.eachLine(key, c.ID, func(line command.Item) bool {
-		for len(rest) > 0 && rest[0].Key <= line.Key && p.add(rest[0]) {
+		for len(rest) > 0 && rest[0].Key < line.Key && p.add(rest[0]) {
 			rest = rest[1:]
+		}
+		// The next page begins after a name, so a hold that has a cart's name is listed together with its line.
+		if len(rest) > 0 && rest[0].Key == line.Key {
+			line.N, rest = line.N+rest[0].N, rest[1:]
 		}
 		beyond := singles.More && line.Key > reach
 		return !p.More && !beyond && p.add(line)

@@ -160,14 +160,20 @@ func (s *Shared) Fetch(key string, wait bool) (row rules.Row, outcome Outcome, e
 	return row, Found, nil
 }
 
-// Prefetch has the disk begin to read the row and the ids that a write OfOneRow will look up. It does not wait.
+// Prefetch has the disk begin to read the row and the ids that a write will look up. It does not wait.
 func (s *Shared) Prefetch(call *command.Call) {
-	_, _, _ = s.Fetch(call.Key, false) // whoever applies the write meets any error again
+	if OfOneRow(call) || call.Commands[0].Op == command.CartLine {
+		_, _, _ = s.Fetch(call.Key, false) // whoever applies the write meets any error again
+	}
 	name := spareNames.Get().(*[]byte)
 	defer spareNames.Put(name)
 	for i := range call.Commands {
-		if c := &call.Commands[i]; c.Op.Stock() {
+		switch c := &call.Commands[i]; {
+		case c.Op.Stock():
 			*name = statedb.Name((*name)[:0], call.Key, c.ID)
+			s.trees.PrefetchID(*name)
+		case c.Op.Cart() && c.Op.Grows(): // a new name is looked for among the finished carts
+			*name = statedb.CartName((*name)[:0], call.Key)
 			s.trees.PrefetchID(*name)
 		}
 	}
@@ -187,7 +193,7 @@ func (m *Machine) Prefetch(entries []*pb.Entry) {
 		e, _ := entry.Decode(raw) // Apply will say what is wrong
 		for q := &m.replayed; e.Requests.More(); {
 			q.Request.Read(&e.Requests)
-			if e.Requests.Err() == nil && OfOneRow(q) {
+			if e.Requests.Err() == nil {
 				m.shared.Prefetch(q)
 			}
 		}

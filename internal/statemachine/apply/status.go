@@ -9,8 +9,14 @@ import (
 
 // status answers a StockStatus. Like any read of the key, it waits for the entry that expires an overdue hold.
 func (m *Machine) status(key, id string, began time.Duration) (command.Result, error) {
-	if _, err := m.shownRow(key, began); err != nil {
+	row, err := m.shownRow(key, began)
+	if err != nil {
 		return command.Result{}, err
+	}
+	if row.Pinned > 0 { // a cart's line is listed among the key's holds, under the cart's name
+		if line, err := m.line(key, id); line.Held > 0 || err != nil {
+			return command.Result{N: int64(command.IDHeld)}, err
+		}
 	}
 	m.name = statedb.Name(m.name[:0], key, id)
 	h, err := m.findOutcome()

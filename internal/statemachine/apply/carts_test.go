@@ -1,0 +1,188 @@
+package apply
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/statemachine/carts"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// withLines returns a command whose lines are pairs of a key and a quantity.
+func withLines(op command.Op, version int64, pairs ...any) command.Command {
+	c := command.Command{Op: op, N: version}
+	for i := 0; i < len(pairs); i += 2 {
+		line := command.Line{Key: pairs[i].(string), Quantity: int64(pairs[i+1].(int))}
+		c.Value += string(command.AppendLines(nil, line))
+	}
+	if op == command.CartReserve {
+		c.M = time.Hour.Milliseconds()
+	}
+	return c
+}
+
+// drive does what a driver would until a cart is settled, and returns how many steps that took.
+func (n *node) drive(cart string) (steps int) {
+	for ; steps < 10; steps++ {
+		loaded, err := n.owner(cart).loadCart(cart)
+		must(n.t, err)
+		var r carts.Record
+		if must(n.t, r.Decode(string(loaded.Append(nil)))); r.Settled() {
+			break
+		}
+		note := carts.Note{Step: r.Step}
+		for i, it := range r.Items {
+			if it.Owed {
+				write := command.Command{Op: command.CartLine, ID: cart, Value: string(r.WriteTo(i).Append(nil))}
+				note.Add(i, carts.ReplyOf(&n.send(n.request(it.Key, write)).Results[0]))
+			}
+		}
+		n.send(n.request(cart, command.Command{Op: command.CartNote, Value: string(note.Append(nil))}))
+	}
+	return steps
+}
+
+// expectOfCart sends a command, drives its cart, and checks the answer to a repeat.
+func (n *node) expectOfCart(cart string, c command.Command, want string) {
+	n.t.Helper()
+	n.send(n.request(cart, c))
+	n.drive(cart)
+	n.expect(n.request(cart, c), want)
+}
+
+func stocked(t *testing.T, keys ...string) *node {
+	n := newNode(t, 1<<20)
+	for _, key := range keys {
+		n.split(key)
+		n.expect(n.request(key, command.Command{Op: command.StockAdd, ID: "first", N: 100}), "100")
+	}
+	return n
+}
+
+func TestARecordFarBehindALinesFloorCatchesUpInOneStep(t *testing.T) {
+	n := stocked(t, "k")
+	ahead := carts.Write{Step: command.LogicalTimeOf(24 * time.Hour)}
+	n.send(n.request("k", command.Command{Op: command.CartLine, ID: "other", Value: string(ahead.Append(nil))}))
+	n.send(n.request("cart", withLines(command.CartReserve, 1, "k", 2)))
+	if steps := n.drive("cart"); steps != 2 {
+		t.Errorf("it took %d steps, and not one that was too old and one that was granted", steps)
+	}
+	n.expect(n.request("k", command.Command{Op: command.StockGet}), "100/2")
+}
+
+func TestLinesAreListedAmongTheHoldsOnPagesOfAnySize(t *testing.T) {
+	n := stocked(t, "k")
+	for _, cart := range []string{"a", "c", "d", "e", "g"} {
+		n.expectOfCart(cart, withLines(command.CartReserve, 1, "k", 2), "0")
+	}
+	n.expectOfCart("e", command.Command{Op: command.CartRelease}, "0")
+	for _, hold := range []string{"b", "d", "f"} {
+		n.send(n.request("k", command.Command{Op: command.Reserve, ID: hold, N: 1, M: 1000}))
+	}
+	list := func(limit int64) (text string) {
+		for c := (command.Command{Op: command.Holds, N: limit}); ; {
+			page := n.send(n.request("k", c)).Results[0]
+			for _, it := range page.Items {
+				text, c.ID = text+fmt.Sprint(it.Key, it.N, map[bool]string{true: "*"}[it.M == command.EndsWithCart]), it.Key
+			}
+			if !page.More {
+				return text
+			}
+		}
+	}
+	for limit := range int64(7) {
+		if got := list(limit + 1); got != "a2*b1c2*d3*f1g2*" {
+			t.Errorf("pages of %d list %s", limit+1, got)
+		}
+	}
+	n.pass(2 * time.Second)
+	if got := list(3); got != "a2*c2*d2*g2*" {
+		t.Errorf("once the single holds have expired, it lists %s", got)
+	}
+	n.expect(n.request("k", command.Command{Op: command.StockGet}), "100/8")
+	n.expect(n.request("k", command.Command{Op: command.StockStatus, ID: "a"}), fmt.Sprint(int(command.IDHeld)))
+	n.expect(n.request("k", command.Command{Op: command.Commit, ID: "a"}), "NOHOLD")
+	n.expect(n.request("k", command.Command{Op: command.StockDel, ID: "x"}), "INSUFFICIENT")
+}
+
+func TestARefusedAdjustmentLeavesItsKeysAsTheyWere(t *testing.T) {
+	n := stocked(t, "k")
+	n.send(n.request("plain", command.Command{Op: command.Set, Value: "v"}))
+	n.expectOfCart("t1", withLines(command.StockAdjust, 0, "k", -101, "new", 101), "INSUFFICIENT")
+	n.expectOfCart("t2", withLines(command.StockAdjust, 0, "k", -101, "new", 1, "plain", 1), "WRONGTYPE")
+	n.expectOfCart("t3", withLines(command.StockAdjust, 0, "k", math.MaxInt64-99, "new", 1), "ERR")
+	n.expect(n.request("k", command.Command{Op: command.StockGet}), "100")
+	if n.send(n.request("new", command.Command{Op: command.Exists})).Results[0].Found {
+		t.Error("a credit that was never made has left a record")
+	}
+}
+
+func TestATokenReachesNoCartWithLinesOutsideItsPrefix(t *testing.T) {
+	n := stocked(t, "s1/k", "s2/k")
+	n.expectOfCart("s1/cart", withLines(command.CartReserve, 1, "s1/k", 1, "s2/k", 1), "0")
+	for _, op := range []command.Op{command.CartGet, command.CartRelease, command.CartCommit} {
+		n.expect(n.request("s1/cart", command.Command{Op: op, N: 1, Expect: "s1/"}), "forbidden")
+	}
+	n.expectOfCart("s1/cart", command.Command{Op: command.CartCommit, N: 1, Expect: "s"}, "0")
+}
+
+// A commit that is refused leaves no trace in its cart, so only its token can bar a copy that was held up.
+func TestALateCopyOfARefusedCommitSellsNothing(t *testing.T) {
+	n := stocked(t, "k")
+	first := n.request("cart", command.Command{Op: command.CartCommit, N: 1})
+	first.Token = command.Token{Sender: 1, Serial: 1}
+	second := first
+	second.Resent = true
+	n.expect(second, "NOHOLD")
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 1), "0")
+	n.expect(first, "NOHOLD")
+}
+
+func TestAChangeThatMeetsAFullDiskIsUndoneAndSpendsNoVersion(t *testing.T) {
+	n := stocked(t, "k", "l")
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 1), "0")
+	change := withLines(command.CartReserve, 2, "k", 5, "l", 5)
+	for _, cart := range []string{"cart", "fresh"} {
+		n.send(n.request(cart, change))
+		n.full = true
+		n.drive(cart)
+		n.full = false
+	}
+	n.expect(n.request("k", command.Command{Op: command.StockGet}), "100/1")
+	if n.send(n.request("fresh", command.Command{Op: command.CartGet})).Results[0].Found {
+		t.Error("a cart is left of an attempt that was never applied")
+	}
+	n.expectOfCart("cart", change, "0")
+	n.expect(n.request("l", command.Command{Op: command.StockGet}), "100/5")
+}
+
+func TestFinishedCartsGiveAllTheirSpaceBackAlikeOnEveryReplica(t *testing.T) {
+	n := stocked(t, "k")
+	for i := range 200 {
+		cart := fmt.Sprint("cart", i)
+		n.expectOfCart(cart, withLines(command.CartReserve, 1, "k", 1), "0")
+		if i%50 == 0 {
+			n.stored()
+		}
+		n.expectOfCart(cart, command.Command{Op: command.CartRelease}, "0")
+	}
+	n.pass(window)
+	n.expect(n.request("cart0", withLines(command.CartReserve, 1, "k", 1)), "RELEASED")
+	n.pass(4 * window)
+	if pairs := n.stored(); pairs != 1 {
+		t.Errorf("%d rows and ids are left", pairs)
+	}
+	for _, m := range n.machines {
+		if m.trees.Has(statedb.Carts) {
+			t.Errorf("the tree of carts of %v still takes space", m.Meta().Range)
+		}
+	}
+	follower := newNode(t, 0)
+	if follower.catchUp(n); !maps.Equal(follower.checksums(), n.checksums()) {
+		t.Error("a replica that has compacted nothing differs")
+	}
+}
