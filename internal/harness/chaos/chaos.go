@@ -71,7 +71,8 @@ type run struct {
 	clients []*client.Client
 	watcher *watcher
 
-	earlier *inventory // what earlier rounds left behind
+	earlier *inventory      // what earlier rounds left behind
+	shops   []*traffic.Shop // that have yet to be judged
 
 	mu    sync.Mutex
 	split []string // the keys of acknowledged splits
@@ -154,11 +155,16 @@ func (r *run) close() {
 // round reports whether it was the last, and fails only if it was cut short.
 func (r *run) round(ctx context.Context, number int) (last bool, err error) {
 	prefix := fmt.Sprintf("%s%05d/", r.prefix, number)
-	load := traffic.Start(ctx, traffic.Config{
+	cfg := traffic.Config{
 		Prefix: prefix, Seed: r.random.Uint64(), Rate: r.Rate, IDWindow: r.IDWindow, Began: r.ledger.began,
 		Clients: r.clients, Redis: r.watcher.redisAddrs, TLS: r.TLS, Token: r.Token,
-	})
-	r.runFaults(ctx, load)
+	}
+	load := traffic.Start(ctx, cfg)
+	cfg.Prefix = "chaos/carts/" + prefix // where no scan of the other keys reaches
+	shop := traffic.OpenShop(ctx, cfg)
+	r.runFaults(ctx, load, shop)
+	shop.Close()
+	r.shops = append(r.shops, shop)
 
 	// Faults from elsewhere are known to be over only at the end.
 	last = r.ledger.now() >= r.Duration
@@ -166,6 +172,7 @@ func (r *run) round(ctx context.Context, number int) (last bool, err error) {
 	if healed {
 		r.judgeRecovery(ctx)
 	}
+	healthyAt := time.Now()
 	load.Stop()
 	read, err := r.readBack(ctx, load)
 	if err == nil && healed && r.ledger.passing() {
@@ -178,6 +185,9 @@ func (r *run) round(ctx context.Context, number int) (last bool, err error) {
 
 	history := load.History()
 	r.ledger.addRound(history, check.History(history, check.Options{IDWindow: r.IDWindow}))
+	if err == nil && healed && r.ledger.passing() {
+		err = r.judgeShops(ctx, healthyAt)
+	}
 	fmt.Fprintf(r.Progress, "round %d: %s\n", number, r.ledger.summary())
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
@@ -186,7 +196,7 @@ func (r *run) round(ctx context.Context, number int) (last bool, err error) {
 }
 
 // runFaults splits ranges and injects faults for the length of a round, and returns when the last fault has ended.
-func (r *run) runFaults(ctx context.Context, load *traffic.Round) {
+func (r *run) runFaults(ctx context.Context, load *traffic.Round, shop *traffic.Shop) {
 	splitting, endSplits := context.WithCancel(ctx)
 	var splits sync.WaitGroup
 	random := r.fork()
@@ -194,6 +204,7 @@ func (r *run) runFaults(ctx context.Context, load *traffic.Round) {
 		for r.Splits > 0 && splitting.Err() == nil {
 			key := load.SplitKey(random.IntN(traffic.Slots))
 			splits.Go(func() { r.splitAt(splitting, key) })
+			splits.Go(func() { _ = r.admin.Split(splitting, []string{shop.SplitKey()}) }) // these are not counted
 			sleep(splitting, time.Duration(float64(time.Second)/r.Splits))
 		}
 	})

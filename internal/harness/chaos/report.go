@@ -107,7 +107,7 @@ type ledger struct {
 
 func newLedger(cfg Config) *ledger {
 	l := &ledger{began: time.Now(), report: Report{Config: cfg, Events: map[observe.Event]int{}}}
-	for _, p := range slices.Concat(check.Promises, []check.Promise{
+	for _, p := range slices.Concat(check.Promises, check.CartPromises, []check.Promise{
 		Durable, SplitsExact, ChecksumsEqual, CaughtUp, Rebuilt, HoldsExpire, FloodsAnswered, WithinMemory, NodesStayUp, DisksTrusted, Completed,
 	}) {
 		l.report.Of(p)
@@ -235,6 +235,7 @@ func (r *Report) requireEnough() {
 	const fewestCases = 10
 	for _, p := range []check.Promise{
 		check.Linearizable, check.ScansInOrder, check.ExactlyOnce, check.Conserved, check.HoldsLast, check.PipelineOrder, SplitsExact,
+		check.CartsEndOnce, check.CartsWhole, check.NothingHeld,
 	} {
 		r.Of(p).Require(fewestCases)
 	}

@@ -105,6 +105,8 @@ func (d goAPI) do(ctx context.Context, o *check.Op) {
 			o.Result.N, o.Result.Held, o.Result.Shortfall = res.Stock.OnHand, res.Stock.Held, res.Stock.Shortfall
 		} else if c.Op == command.StockStatus {
 			o.Result.N = int64(res.Status)
+		} else if res.Cart != nil {
+			o.Result = cartResult(res.Cart)
 		}
 	}
 	o.Status = command.Done
@@ -116,7 +118,7 @@ func (d goAPI) do(ctx context.Context, o *check.Op) {
 
 // setError records an error in place of an answer. The text is kept if it is going to fail the run.
 func setError(o *check.Op, status command.Status, code command.Code, text string) {
-	o.Status, o.Result = status, command.Result{Code: code}
+	o.Status, o.Result = status, translate.Refusal(&o.Command, code, text)
 	if status != command.Done && status != command.Unknown && status != command.Stale && !status.Retryable() {
 		o.Result.Value = text
 	}

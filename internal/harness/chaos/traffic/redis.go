@@ -109,6 +109,9 @@ func appendWords(b []byte, words []string) []byte {
 }
 
 func words(o *check.Op) []string {
+	if o.Command.Op.Cart() {
+		return translate.CartWords(o.Key, &o.Command)
+	}
 	if o.Command.Force {
 		return append(unforcedWords(o), "FORCE")
 	}
@@ -197,6 +200,10 @@ func interpret(o *check.Op, reply redcon.RESP) {
 			if reply.String() == status.String() {
 				res.N, shaped = int64(status), true
 			}
+		}
+	case command.CartGet:
+		if shaped = null; !null {
+			*res, shaped = cartReply(reply)
 		}
 	case command.Scan, command.Holds:
 		res.Items, shaped = items(reply)

@@ -126,8 +126,9 @@ func (r *Round) ReadBack(ctx context.Context) ([]command.Item, error) {
 				if err != nil {
 					return err
 				}
-				if res.Found || res.N > 0 {
+				if res.Found || res.N > 0 || res.Shortfall > 0 {
 					rows[j] = command.Item{Key: keys[j].name, Stock: !res.Found, Value: res.Value, N: res.N, M: res.Held}
+					rows[j].Shortfall = res.Shortfall
 				}
 			}
 			return nil
@@ -165,15 +166,19 @@ type caller struct {
 
 func (r *Round) newCaller(number int) *caller {
 	c := &caller{Round: r, number: number, random: rand.New(rand.NewPCG(r.cfg.Seed, uint64(number)))}
-	if number%2 == 0 {
-		c.api = goAPI{r.cfg.Clients[number/2%len(r.cfg.Clients)]}
-		return c
-	}
-	c.api = &redisAPI{cfg: &r.cfg, choose: func() string {
-		addrs := r.cfg.Redis()
-		return addrs[c.random.IntN(len(addrs))]
-	}}
+	c.api = newAPI(&r.cfg, number, c.random)
 	return c
+}
+
+// newAPI returns the Go client for an even number, and for an odd one the Redis port of any node.
+func newAPI(cfg *Config, number int, random *rand.Rand) api {
+	if number%2 == 0 {
+		return goAPI{cfg.Clients[number/2%len(cfg.Clients)]}
+	}
+	return &redisAPI{cfg: cfg, choose: func() string {
+		addrs := cfg.Redis()
+		return addrs[random.IntN(len(addrs))]
+	}}
 }
 
 func (c *caller) run(ctx context.Context) {
