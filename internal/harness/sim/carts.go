@@ -5,6 +5,9 @@ import (
 
 	"github.com/larchkv/larch/internal/harness/shoppers"
 	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/routing/cartaudit"
+	"github.com/larchkv/larch/internal/server/core"
+	"github.com/larchkv/larch/internal/statemachine/carts"
 )
 
 // usesCarts reports whether a seed has a shop beside its other traffic.
@@ -13,14 +16,27 @@ func usesCarts(seed uint64) bool { return seed%3 == 0 }
 // openShop adds customers with carts to the fault phase, and splits among their keys.
 // A cart meets a full disk only if a majority has one, which faults on single machines seldom bring about.
 func (r *run) openShop() {
-	const visits, splits = 150, 8
+	const visits, splits, audits = 150, 8, 20
 	p := &r.plan
 	r.repeat(p.length/visits, r.shop.Begin)
 	r.repeat(p.length/splits, func() { r.splitAt(r.shop.SplitKey()) })
 	r.splitAt(r.shop.SplitKey())
+	r.repeat(p.length/audits, r.auditCarts)
 	if r.Chance(0.4) {
 		r.later(r.Between(0, p.length), r.fillDisksOfRange)
 	}
+}
+
+// auditCarts compares one page of records and lines in the midst of traffic and faults. It must find no difference.
+func (r *run) auditCarts() {
+	page := cartaudit.Request{From: carts.Cursor{Key: r.RangeOf(r.shop.SplitKey()).Start}}
+	r.Any().Do(func(m *core.Member) {
+		cartaudit.Run(m.Router, page, func(found cartaudit.Findings, _ error) {
+			if len(found.Differences) > 0 {
+				r.Failf("lines differ from their records: %+v", found.Differences)
+			}
+		})
+	})
 }
 
 func (r *run) fillDisksOfRange() {

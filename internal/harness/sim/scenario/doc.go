@@ -36,6 +36,15 @@
 //	forgive                                 let the ranges contradict what the audit has seen so far
 //	rebuild n1...                           kill them, and start them on empty folders
 //
+//	cart reserve|commit|sell|adjust a=2 z=1 a cart's command, on one-letter keys; it takes name=, version= and ttl=
+//	cart extend|release|get                 the cart is "m" if no name is given
+//	many-carts count=N a=1                  reserve that many new carts
+//	stock a z | gauges                      STOCK.GET of each; the drivers' metrics, summed
+//	mark-step                               remember the step at which the cart is
+//	late-write key=a hold=N [sell=N]        deliver a copy of that step's write; with forged, one that no record sent
+//	late-note                               deliver a note that all its lines took it
+//	audit-carts [mend]                      compare records with lines, as larch verify does
+//
 //	kill n1... | shut-down n1 | power-off n1... | start n1... | pause n1 | resume n1
 //	lend n1... | power-down n1...           shut down and lend the mark; the same, and power off, as in a planned reboot
 //	suspend n1|client | wake n1|client      a pause in which the clock stands still too

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/harness/knownissue"
@@ -77,6 +78,7 @@ type story struct {
 	client     *cluster.Client
 	began      time.Duration
 	ids        int
+	markedStep command.LogicalTime
 	background []*string // answers, empty until they come
 
 	mends    []func()

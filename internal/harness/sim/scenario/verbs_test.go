@@ -90,7 +90,9 @@ var verbs = map[string]func(*story, line) string{
 func (s *story) add(l line) (answer string) {
 	for range arg(l, "repeat", 1) {
 		s.ids++
-		answer = s.send(l, command.Command{Op: command.StockAdd, N: arg[int64](l, "delta", 1), ID: arg(l, "id", strconv.Itoa(s.ids))})
+		add := command.Command{Op: command.StockAdd, N: arg[int64](l, "delta", 1), Force: l.HasArg("force")}
+		add.ID = arg(l, "id", strconv.Itoa(s.ids))
+		answer = s.send(l, add)
 	}
 	return answer
 }

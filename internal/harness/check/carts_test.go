@@ -1,0 +1,70 @@
+package check
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// Each case doctors one answer of a sound history, and names the promise that must then be found broken.
+func TestCartsFindsEachKindOfWrongAnswer(t *testing.T) {
+	lines := func(a, b int64) string {
+		return string(command.AppendLines(nil, command.Line{Key: "a", Quantity: a}, command.Line{Key: "b", Quantity: b}))
+	}
+	counts := func(onHand, held, shortfall int64) command.Result {
+		return command.Result{N: onHand, Held: held, Shortfall: shortfall}
+	}
+	short := func(has int64) command.Result {
+		return command.Result{Code: command.Insufficient, Value: string(command.AppendShortage(nil, 0, has))}
+	}
+	code := func(c command.Code) command.Result { return command.Result{Code: c} }
+	get, sale := command.Command{Op: command.StockGet}, command.Command{Op: command.CartSell, N: 2, Value: lines(1, 1)}
+	sound := []Op{
+		{Key: "a", Command: command.Command{Op: command.StockAdd, ID: "1", N: 5}},
+		{Key: "b", Command: command.Command{Op: command.StockAdd, ID: "1", N: 5}},
+		{Key: "c", Command: command.Command{Op: command.CartReserve, N: 1, M: 8000, Value: lines(3, 2)}},
+		3:  {Key: "b", Command: get, Result: counts(5, 2, 0)},
+		4:  {Key: "c", Command: sale, Status: command.Unknown},
+		5:  {Key: "c", Command: command.Command{Op: command.CartExtend, M: 1}},
+		6:  {Key: "a", Command: command.Command{Op: command.StockAdd, ID: "2", N: -3, Force: true}},
+		7:  {Key: "a", Command: get, Result: counts(2, 2, 1)},
+		8:  {Key: "d", Command: command.Command{Op: command.CartReserve, N: 1, M: 1, Value: lines(1, 1)}, Result: short(0)},
+		9:  {Key: "c", Command: command.Command{Op: command.CartRelease}},
+		10: {Key: "c", Command: sale},
+		11: {Key: "a", Command: get, Result: counts(1, 0, 0)},
+		12: {Key: "b", Command: get, Result: counts(4, 0, 0)},
+	}
+	for i := range sound {
+		sound[i].Call = time.Duration(i) * time.Second
+		sound[i].Return = sound[i].Call + time.Millisecond
+	}
+	opts := CartOptions{IDWindow: time.Hour, Quiet: 11 * time.Second}
+	if err := Carts(sound, opts).Err(); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		name   string
+		op     int
+		answer command.Result
+		broken Promise
+	}{
+		{"a line is not held", 3, counts(5, 0, 0), CartsWhole},
+		{"the cart expires early", 5, code(command.Expired), CartsEndOnce},
+		{"a till is refused", 6, code(command.Insufficient), ForceApplies},
+		{"a short key has stock to spare", 7, counts(3, 2, 2), CartsWhole},
+		{"a short key grants a line", 8, code(command.OK), NoOverselling},
+		{"a line is refused that had enough", 8, short(1), NoOverselling},
+		{"a cart that nobody sold is sold", 9, code(command.Committed), CartsEndOnce},
+		{"a sale that was made is denied", 10, code(command.Released), CartsWhole},
+		{"a line stays held", 11, counts(1, 1, 0), NothingHeld},
+		{"a cart is sold in part", 12, counts(5, 0, 0), CartsWhole},
+		{"a line is sold twice", 12, counts(3, 0, 0), CartsWhole},
+	} {
+		doctored := slices.Clone(sound)
+		if doctored[c.op].Result = c.answer; Carts(doctored, opts).Of(c.broken).Kept() {
+			t.Errorf("%s, and it is found that %s", c.name, c.broken)
+		}
+	}
+}

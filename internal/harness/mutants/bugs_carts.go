@@ -1,0 +1,122 @@
+package main
+
+const (
+	cartRecord   = "statemachine/carts/record.go"
+	cartCommands = "statemachine/carts/commands.go"
+	cartNote     = "statemachine/carts/note.go"
+	cartLine     = "statemachine/carts/line.go"
+)
+
+// These bugs each break one rule of the protocol of carts.
+var _ = register([]bug{
+	{name: "cart-line-expires-by-itself", edits: []edit{
+		before(cartLine, "	l := &s.Line\n	switch", `if s.Line.Held != 0 && s.Line.Time < s.Floor {
+			s.Row.Pin(s.Line.Held, 0)
+			s.Line.Held, w.Sell = 0, 0
+		}`),
+	}},
+	{name: "cart-release-overrides-sale", edits: []edit{
+		{cartCommands, "CartRelease && !r.State.Ended():", "CartRelease && !r.Finished():"},
+	}},
+	{name: "cart-ending-skips-new-lines", edits: []edit{
+		{cartRecord, "it.Owed || it.Held != 0", "it.Held != 0 || it.Sell != 0"},
+	}},
+	{name: "cart-refusal-undoes-too-little", edits: []edit{
+		{cartNote, "it.Owed && refusal.Code == command.OK", "it.Owed && i < n.Refusals[0].Place"},
+	}},
+	{name: "cart-shrinks-before-deciding", edits: []edit{
+		{cartRecord, "if grows(it.Held, it.Want) {", "if grows(0, it.Want) {"},
+	}},
+	{name: "cart-commit-skips-the-replies", edits: []edit{
+		before(cartCommands, "	switch {\n	case r.State != command.NoCart &&",
+			"if q.Op == command.CartCommit && q.N == r.Change.Number { r.grant(at); r.conclude() }"),
+	}},
+	{name: "cart-answers-at-commit-point", edits: []edit{
+		{cartCommands, "Committed, at)\n	return command.Result{}, Accepted", "Committed, at)\nreturn answer(command.OK)"},
+	}},
+	{name: "cart-takes-older-version", edits: []edit{
+		{cartCommands, "q.N <= r.Tried.Number:\n		return r.repeat(q)\n	}", `q.N == r.Tried.Number:
+			return r.repeat(q)
+		}
+		r.Tried.Number, r.InForce.Number = min(r.Tried.Number, q.N-1), min(r.InForce.Number, q.N-1)`},
+	}},
+	{name: "cart-line-takes-any-order", edits: []edit{
+		{cartLine, "case w.Step < l.Time:", "case false:"},
+		{cartLine, "case w.Step > l.Time:", "case w.Step != l.Time:"},
+	}},
+	{name: "cart-line-forgets-refusal", edits: []edit{
+		{cartLine, "case w.Step > l.Time:", "case w.Step > l.Time || l.Code != command.OK:"},
+	}},
+	{name: "cart-split-loses-floor", edits: []edit{
+		before("statemachine/apply/admin.go", "	right.Bytes /= 2", "right.Floor = 0"),
+	}},
+	{name: "cart-floor-is-ignored", edits: []edit{
+		{cartLine, "(s.DiskFull || w.Step < s.Floor)", "s.DiskFull"},
+	}},
+	{name: "cart-write-is-dated-late", edits: []edit{
+		before("statemachine/apply/lines.go", "	m.follow(write.Step)", "write.Step = max(write.Step, m.meta.Logical)"),
+	}},
+	{name: "cart-driver-gives-up", edits: []edit{
+		before("routing/cartdriver/sender.go", "	case !answered:", `case !answered && f.cart != nil && f.place != theNote:
+			s.driver.hear(f.cart, f.place, carts.Reply{Time: f.step + 1, Code: command.Insufficient})`),
+	}},
+	{name: "cart-old-note-counts", edits: []edit{
+		{cartNote, "case n.Step != r.Step || r.Settled():", "case r.Settled():"},
+	}},
+	{name: "cart-is-put-away-while-owing", edits: []edit{
+		{cartRecord, "return r.State.Ended() && r.Settled()", "return r.State.Ended()"},
+	}},
+	{name: "cart-counts-steps-from-zero", edits: []edit{
+		{cartCommands, "r.Step, r.Withdrawn = at.Time, false", "r.Step, r.Withdrawn = r.Step+1, false"},
+	}},
+	{name: "cart-write-leaves-logical-time", edits: []edit{
+		{"statemachine/apply/lines.go", "m.follow(write.Step)", ""},
+	}},
+	{name: "cart-note-leaves-logical-time", edits: []edit{
+		{"statemachine/apply/carts.go", "m.follow(note.Latest); ", ""},
+	}},
+})
+
+// These break part sales.
+var _ = register([]bug{
+	{name: "cart-release-undoes-part-sale", edits: []edit{
+		{cartRecord, "it.Held, it.Want = 0, 0", "if it.Held, it.Want = 0, 0; state != command.CartCommitted { it.Sell = 0 }"},
+	}},
+	{name: "cart-release-repeats-part-sale", edits: []edit{
+		{cartLine, "w.SoldAt = r.SoldAt", "w.SoldAt = r.Step"},
+	}},
+	{name: "cart-forgotten-line-sells-again", edits: []edit{
+		{cartLine, " || l.Time == 0 && w.SoldAt < s.Floor", ""},
+	}},
+	{name: "cart-forgets-part-sale", edits: []edit{
+		{"statemachine/apply/carts.go", "verdict == carts.Accepted && q.Op == command.CartSell", "false"},
+	}},
+})
+
+// These break the driver, and what lines do to rows and to full disks.
+var _ = register([]bug{
+	{name: "cart-new-leader-finds-no-work", edits: []edit{
+		{"routing/cartdriver/agenda.go", "if led.carts[name] == nil {", "if false {"},
+	}},
+	{name: "cart-distant-expiry-is-lost", edits: []edit{
+		{"routing/cartdriver/agenda.go", "if s.Later != 0 {", "if false {"},
+	}},
+	{name: "cart-get-does-not-wait", edits: []edit{
+		{"statemachine/apply/carts.go", "case !r.Settled():", "case false:"},
+	}},
+	{name: "cart-line-expires-with-holds", edits: []edit{
+		{"statemachine/holds/holds.go", "row.Held, row.Due = row.Pinned, 0", "row.Held, row.Pinned, row.Due = 0, 0, 0"},
+	}},
+	{name: "cart-line-needs-disk-space", edits: []edit{
+		{"base/command/call.go", "return c.Op == Set }", "return c.Op == Set || c.Op == CartLine }"},
+	}},
+	{name: "cart-full-disk-keeps-floor", edits: []edit{
+		{cartLine, "s.Floor = max(s.Floor, w.Step+1)", ""},
+	}},
+	{name: "cart-audit-trusts-one-look", edits: []edit{
+		{"routing/cartaudit/cartaudit.go", "}, p.confirm)", "}, p.conclude)"},
+	}},
+	{name: "credit-reserves-no-room", unit: "statemachine/rules", edits: []edit{
+		{"statemachine/rules/lines.go", "count <= math.MaxInt64-row.Incoming", "true"},
+	}},
+})
