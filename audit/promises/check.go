@@ -131,7 +131,10 @@ func (r *Record) checkNames(ops []*Op) bool {
 		if !o.answered() {
 			continue
 		}
-		if first := firsts[o.args()]; o.named() && first == nil {
+		first := firsts[o.args()]
+		if mayBeGranted := first == nil || first.Reply[0] == ':'; o.named() && isUnsoldEnding(o.Reply) && mayBeGranted {
+			r.judge("P16", "", true, "") // had the hold not so ended, no order would explain the key
+		} else if o.named() && first == nil {
 			firsts[o.args()] = o
 		} else if o.named() {
 			kind := "other-answer"

@@ -60,7 +60,7 @@ func (s Stage) detour() {
 	time.Sleep(first + s.window()*8/10 - now())
 	s.pause(true, others...)
 	go door.redis(first+s.window()-300*time.Millisecond, booked...)
-	time.Sleep(first + s.window()*pick[time.Duration](s.r, 11, 13, 23)/10 - now())
+	time.Sleep(first + s.window()*pick[time.Duration](s.r, 11, 23, 34)/10 - now())
 	s.pause(false, others...)
 	for range 4 { // and then the way round comes and goes
 		s.wait(1, 2)

@@ -44,7 +44,7 @@ func main() {
 	runtime.LockOSThread() // nodes are killed when the thread that started them ends
 	dir, err := os.MkdirTemp("", "promises-")
 	must(err == nil, err)
-	record := newRecord(10 * time.Minute)
+	record := newRecord(24 * time.Hour)
 	say("seed %d, in %s; the clock began at %s", *seed, dir, began.UTC().Format("15:04:05.000"))
 	var suspects []string
 	if *duration > 0 {

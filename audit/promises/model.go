@@ -104,7 +104,9 @@ func (s state) stock(o *Op) (state, string) {
 	i, known := s.find(o.name())
 	switch {
 	case known && o.named():
-		if e := s.entries[i]; e.args == o.args() {
+		if e := s.entries[i]; e.args == o.args() && isUnsoldEnding(e.status) {
+			return s, e.status
+		} else if e.args == o.args() {
 			return s, e.reply
 		} else if e.args == "" && w[0] == "STOCK.RESERVE" {
 			return s, "RELEASED"
@@ -156,6 +158,9 @@ func (s state) stock(o *Op) (state, string) {
 	}
 	return s.with(e), e.reply
 }
+
+// isUnsoldEnding reports whether a hold's ending is one that a repeat of its RESERVE gets in place of the first answer.
+func isUnsoldEnding(word string) bool { return word == "RELEASED" || word == "EXPIRED" }
 
 // end runs COMMIT, RELEASE or EXTEND on a name that is remembered.
 func (s state) end(o *Op, e entry) (state, string) {

@@ -59,7 +59,7 @@ func (l *Load) owner(r *rand.Rand) {
 		}
 		words := pick(r, []string{"STOCK.GET", key}, []string{"STOCK.HOLDS", key}, []string{"EXISTS", key},
 			[]string{"STOCK.ADD", key, pick(r, "", "", "-") + amount(1+r.IntN(9)), name}, []string{"STOCK.SET", key, amount(r.IntN(30)), name},
-			[]string{"STOCK.RESERVE", key, name, amount(1), "3600000"}, []string{"STOCK.RESERVE", key, name, "2", "315360000000"},
+			[]string{"STOCK.RESERVE", key, name, amount(1), "3600000"}, []string{"STOCK.RESERVE", key, name, "2", "7776000000"},
 			pick(r, []string{"STOCK.DEL", key, name}, []string{"DEL", key}, []string{"DEL", key}, []string{"STOCK.RELEASE", key, name}, []string{"SET", key, fmt.Sprint(turn)}))
 		if earlier := named[key]; earlier != nil && r.IntN(2) == 0 {
 			if words = pick(r, earlier...); words[0] == "STOCK.RESERVE" && r.IntN(3) == 0 {
@@ -158,7 +158,7 @@ func (l *Load) crowd(r *rand.Rand) {
 		o := l.insist(r, now()+time.Minute, []string{verb, key})
 		return o != nil && l.judge("P10 P15 P20", "crowd-"+kind, o.Reply == want, "%.300v, and not %.100s", o, want)
 	}
-	if l.insist(r, now()+l.Window/2, []string{"STOCK.SET", key, fmt.Sprint(size), "count"}) == nil {
+	if l.insist(r, now()+min(l.Window/2, 5*time.Minute), []string{"STOCK.SET", key, fmt.Sprint(size), "count"}) == nil {
 		return
 	}
 	reserve := func(name string, _ int) []string { return []string{"STOCK.RESERVE", key, name, "1", "3600000"} }

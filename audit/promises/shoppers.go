@@ -11,8 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larchkv/larch/client"
 	"github.com/redis/go-redis/v9"
+
+	"github.com/larchkv/larch/client"
 )
 
 // This file has the callers whose habits once showed a bug, and the checks that are theirs alone.
@@ -27,11 +28,11 @@ const (
 	quietOnHand = 1 << 50
 )
 
-// quietProduct gives a key holds of mixed ttls, leaves it alone for two id windows if they are short, and trades on while they lapse.
+// quietProduct gives a key holds of mixed ttls, leaves it alone for three id windows if they are short, and trades on while they lapse.
 // Each hold's quantity is another power of two, so every count shows which are live.
 func (l *Load) quietProduct(r *rand.Rand) {
 	const carts = 20
-	key, n, idle := l.fresh(r, quietMark), pick(r, l.all()...), 2*min(l.Window, 10*time.Second)+3*time.Second
+	key, n, idle := l.fresh(r, quietMark), pick(r, l.all()...), 3*min(l.Window, 10*time.Second)+3*time.Second
 	ttls := []time.Duration{time.Hour, 300 * time.Millisecond}
 	for i := range time.Duration(carts) {
 		ttls = append(ttls, idle+i*100*time.Millisecond)

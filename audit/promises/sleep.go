@@ -155,7 +155,7 @@ func (s Stage) leave(door *Node, deliveries [][]string) (send func()) {
 func (s Stage) sleepOn(deliveries [][]string, wake func()) {
 	s.serves("P39", "suspension")
 	s.book(s.rest[0], deliveries)
-	time.Sleep(s.window() * pick[time.Duration](s.r, 12, 15, 22) / 10)
+	time.Sleep(s.window() * pick[time.Duration](s.r, 12, 22, 34) / 10)
 	wake()
 	s.wait(4, 6)
 }

@@ -1,7 +1,8 @@
 // Package base has the names, formats and limits that all the other groups share.
 //
 //   - command is what callers ask and are told, keyspace names nodes and ranges, and wire encodes them.
-//   - sched is where time, chance and concurrency enter, so that the simulator can supply them. clustertime timestamps requests.
+//   - sched is where time, chance and concurrency enter, so that the simulator can supply them.
+//   - ticks is the time by which ids are remembered, and clustertime the one by which rounds are aligned.
 //   - budget is the memory for requests and replies, and health a node's opinion of itself.
 //   - fence shuts out old copies of a node, and observe lets metrics and tests watch.
 package base

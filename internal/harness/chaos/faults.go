@@ -14,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/harness/chaos/links"
 	"github.com/larchkv/larch/internal/harness/chaos/traffic"
 	"github.com/larchkv/larch/internal/server/adminclient"
@@ -162,7 +163,7 @@ func (s *injection) longPause() error {
 	if m := s.claimOne(s.aimed()); m != nil {
 		s.begin(m)
 		m.Pause()
-		sleep(s.ctx, s.IDWindow*3)
+		sleep(s.ctx, ticks.Founding(s.IDWindow).Retention()+s.IDWindow/4)
 	}
 	return nil
 }

@@ -191,7 +191,7 @@ func (r *run) readBack(ctx context.Context, load *traffic.Round) (*inventory, er
 	rows, err := load.ReadBack(ctx)
 	read := newInventory(rows)
 	for key, at := range load.Unsettled() {
-		// A write is taken for one window after it was sent. The second is for its way through the log.
+		// While ticks come, a write is taken for at most one window. The second is for its way through the log.
 		if until := at + 2*r.IDWindow; until > began {
 			read.unsettled[key] = &unsettledKey{until: until, window: r.IDWindow}
 		}

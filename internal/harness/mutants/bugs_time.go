@@ -14,7 +14,8 @@ var _ = register([]bug{
 		{"cluster/ticker/ticker.go", "done(t.cfg.Ticks.Reading(), err)", "done(t.cfg.Ticks.Reading(), nil)"},
 	}},
 	{name: "tick-read-before-clock", edits: []edit{
-		{"multiraft/host/marks.go", "read.Mark(n.clock)", "read.Mark(n.group.applier.shared.Load().Clock())"},
+		before("multiraft/host/marks.go", "markedAt ticks.Tick", "earlier ticks.Reading"),
+		before("multiraft/host/marks.go", "for _, n := range noted", "read, m.earlier = m.earlier, read"),
 	}},
 	{name: "mark-covers-unapplied-entry", edits: []edit{
 		{"multiraft/host/marks.go", "a.shared.Load().Clock()", "a.shared.Load().Clock() + time.Second"},

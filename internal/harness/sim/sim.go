@@ -239,7 +239,7 @@ func (r *run) inspect() {
 	}
 }
 
-// quietSpell lets some products lie idle for more than two id windows. Sometimes a node restarts meanwhile,
+// quietSpell lets some products lie idle until their first ids are forgotten. Sometimes a node restarts meanwhile,
 // so that the replicas differ in what they have saved, compacted and cached when the next visit comes.
 func (r *run) quietSpell() {
 	length := r.load.Quiet()

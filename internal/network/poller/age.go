@@ -6,7 +6,8 @@ import "time"
 const overlooked = 10 * time.Millisecond
 
 // age knows for how long what is read from a socket may have lain there. A connection that has used up its quota is not
-// read, and the wait counts against its commands' deadlines. It may miss a standstill, so timestamps come from package pauseguard.
+// read, and the wait counts against its commands' deadlines.
+// It may miss a pause, so stamps come from package gate.
 type age struct {
 	arrived time.Time // what was last read came no earlier
 	ahead   int       // bytes that came between arrived and mark, and are still unread

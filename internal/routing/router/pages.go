@@ -40,7 +40,7 @@ type Listing struct {
 	Timeout    time.Duration      // for each page
 	Credential command.Credential // as in a Call
 	Impatient  bool               // likewise
-	// Deadline, if set, gives each page its own as it starts, since cluster time may have leapt after the last.
+	// Deadline, if set, gives each page its own as it starts.
 	Deadline func() time.Duration
 	// MaxReplyBytes is the bytes shared by all pages that have yet to be yielded. The caller may lower it by what it keeps.
 	MaxReplyBytes int

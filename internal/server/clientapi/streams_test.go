@@ -6,12 +6,16 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/clustertime"
@@ -23,6 +27,7 @@ import (
 	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/stream"
 	"github.com/larchkv/larch/internal/server/clientapi"
+	larchpb "github.com/larchkv/larch/proto"
 )
 
 // streamer is the client's end of a stream.
@@ -40,6 +45,10 @@ type noTimers struct{ sched.Runtime }
 func (noTimers) After(time.Duration, func()) {}
 
 func openStream(t *testing.T, address, token string) *streamer {
+	return openStreamAs(t, stream.Magic, address, token)
+}
+
+func openStreamAs(t *testing.T, magic, address, token string) *streamer {
 	conn, err := net.Dial("tcp", address)
 	check(t, err)
 	t.Cleanup(func() { conn.Close() })
@@ -50,7 +59,7 @@ func openStream(t *testing.T, address, token string) *streamer {
 	clock := clustertime.NewClock(rt)
 	// Its timers never run, so that it waits for every answer.
 	s.calls = call.NewClient(call.ClientConfig{Runtime: noTimers{rt}, Rounds: &pace.NewClient(rt, clock).Ticker, Wake: pace.NewAlarm()})
-	_, err = conn.Write(stream.Hello{Token: token}.Append([]byte(stream.Magic)))
+	_, err = conn.Write(stream.Hello{Token: token}.Append([]byte(magic)))
 	check(t, err)
 	s.welcome, err = s.in.Welcome()
 	check(t, err)
@@ -300,4 +309,16 @@ func TestAStreamWhoseTokenIsRevokedIsClosed(t *testing.T) {
 		_, err := s.conn.Write(ping)
 		return err != nil
 	})
+}
+
+func TestAnOldClientIsToldToBeRebuiltWhetherItDialsOrWasRunning(t *testing.T) {
+	node := newNode(t, nil)
+	running := openStreamAs(t, "stream4\n", setup{node: node, login: login}.listen(t), "token")
+	if w := running.welcome; w.Status != 9 || !strings.Contains(w.Reason, "rebuild the program") {
+		t.Errorf("its stream got %+v", w)
+	}
+	_, err := serve(t, node, nil).Topology(t.Context(), &larchpb.TopologyRequest{Since: math.MaxInt64})
+	if status.Code(err) != codes.Unauthenticated || !strings.Contains(err.Error(), "rebuild the program") {
+		t.Errorf("its dial got %v", err)
+	}
 }
