@@ -16,7 +16,7 @@ const canStopPeriod = 250 * time.Millisecond
 type canStopCmd struct {
 	clusterFlags
 	troublesFlags
-	Nodes []string `arg:"" name:"node" help:"A node's id or address, or a host for every node on it. Several are judged as stopping together."`
+	Nodes []string `arg:"" name:"node" help:"Ids, addresses or hosts of the nodes that would stop together."`
 	// Wait makes this the gate before each machine of a roll: set it in scripts. It is off so that a person
 	// gets an answer at once. There is no gain to measure. See journal/can-stop.md.
 	Wait time.Duration `help:"Wait up to this long for the answer to be yes." placeholder:"DURATION"`
@@ -33,7 +33,9 @@ func (c *canStopCmd) Run(ctx context.Context) error {
 	}
 	nodes := strings.Join(names, ", ")
 	if verdict.CanStop {
-		return c.print(verdict, func() { fmt.Fprintf(stdout, "Yes: every range keeps a majority without %s.\n", nodes) })
+		return c.print(verdict, func() {
+			fmt.Fprintf(stdout, "Yes: every range keeps a majority without %s.\n", nodes)
+		})
 	}
 	var troubles []adminclient.Trouble
 	for _, r := range verdict.Ranges {

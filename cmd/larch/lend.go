@@ -7,7 +7,8 @@ import (
 	"syscall"
 )
 
-// rebootSignal stops a node as SIGTERM does, and tells it that its machine is going down. deploy/larch.service sends it.
+// rebootSignal stops a node as SIGTERM does, and tells it that its machine is going down.
+// deploy/larch.service sends it.
 const rebootSignal = syscall.SIGUSR1
 
 // lendFlags say when a stopping node lends its mark to other nodes; see package loan.

@@ -41,7 +41,8 @@ type Keeper struct {
 	accepts func(lender keyspace.NodeID) bool
 
 	mu sync.Mutex
-	// kept has the latest ticket of each lender. Its Claimant is zero until it has been returned, and then never changes.
+	// kept has the latest ticket of each lender.
+	// Its Claimant is zero until it has been returned, and then never changes.
 	kept map[keyspace.NodeID]Request
 }
 

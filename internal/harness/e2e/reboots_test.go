@@ -103,7 +103,8 @@ func TestARollingRebootBesideADeadMachineLeavesNoRangeWaiting(t *testing.T) {
 				t.Errorf("only %d nodes shared a range with the dead one", needed)
 			}
 			load.judge()
-			t.Logf("%d nodes shared a range with the dead one; all ranges took writes at most %v after a start", needed, slowest)
+			t.Logf("%d nodes shared a range with the dead one; all ranges took writes at most %v after a start",
+				needed, slowest)
 		})
 	}
 }
@@ -183,7 +184,10 @@ func (c *cluster) roll(patience time.Duration) run {
 	server := httptest.NewServer(machines)
 	defer server.Close()
 	bin, get := c.t.TempDir(), curl+" --fail --silent --location --noproxy '*' "+server.URL
-	for name, script := range map[string]string{"ssh": get + `/"$3/$4"`, "curl": "for url; do :; done; " + get + `/"${url#http://}"`} {
+	for name, script := range map[string]string{
+		"ssh":  get + `/"$3/$4"`,
+		"curl": "for url; do :; done; " + get + `/"${url#http://}"`,
+	} {
 		must(c.t, os.WriteFile(filepath.Join(bin, name), []byte("#!/bin/sh\n"+script+"\n"), 0o755))
 	}
 	script := exec.CommandContext(c.t.Context(), "sh", append([]string{"../../../deploy/roll.sh"}, names...)...)

@@ -1,6 +1,6 @@
 package main
 
-// These bugs let a lent mark vouch for a disk, or for a clock, that it says nothing about.
+// These bugs let a mark vouch for a disk, or for a clock, that it says nothing about.
 var _ = register([]bug{
 	{name: "lender-keeps-its-mark", edits: []edit{
 		{"storage/datadir/loan.go", "mark.Set(blank)", ""},
@@ -13,6 +13,24 @@ var _ = register([]bug{
 	}},
 	{name: "any-ticket-will-do", edits: []edit{
 		{"cluster/loan/keeper.go", "|| kept.Ticket != q.Ticket ", ""},
+	}},
+	{name: "tickets-outlive-recover", edits: []edit{
+		{"server/core/member.go", "m.Keeper = loan.NewKeeper(m.acceptsTicket)", "m.Keeper = lastingKeeper(m)"},
+		{"server/core/keepers.go", `"slices"`, `"slices"; "sync"`},
+		before("server/core/keepers.go", "// acceptsTicket is", `var lastingKeepers sync.Map
+func lastingKeeper(m *Member) *loan.Keeper {
+	keeper := loan.NewKeeper(m.acceptsTicket)
+	if old, ok := lastingKeepers.Swap([2]uint64{m.Cluster, uint64(m.Node)}, keeper); ok && m.Lineage != 0 {
+		return old.(*loan.Keeper)
+	}
+	return keeper
+}`),
+	}},
+	{name: "copy-counts-as-original", edits: []edit{
+		{"storage/datadir/anchor.go", "l.Provenance, s.justCopied = Copied, true", ""},
+	}},
+	{name: "copy-uses-up-ticket", edits: []edit{
+		{"storage/datadir/loan.go", " || d.IsCopy(anchor)", ""},
 	}},
 	{name: "lent-mark-vouches-for-clock", unit: "storage/datadir", edits: []edit{
 		{"storage/datadir/lifecycle.go", " && !s.markWasLent()", ""},

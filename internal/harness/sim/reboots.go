@@ -45,7 +45,7 @@ func (r *run) plannedRebootOfMany() {
 	}
 }
 
-// plannedRebootAfterWrite has a machine make a majority for a write, reboot, and meet the minority that lacks the write.
+// plannedRebootAfterWrite has a machine make a majority for a write, reboot, and meet the minority that lacks it.
 func (r *run) plannedRebootAfterWrite() {
 	m := r.victim()
 	r.divide(r.RangeOf(r.load.AnyKey()).ID, m, func(s *partition) {
@@ -84,7 +84,7 @@ func (r *run) rollBackOverLoan(m *cluster.Machine) {
 	r.powerDown(m, func() {
 		snapshot, id := m.Disk.Copy(), r.RangeOf(r.load.AnyKey()).ID
 		if leader, _ := r.Leader(id); leader != nil && len(r.Machines) > 3 && r.Chance(0.5) {
-			// The leader will be in the minority. If it is a keeper, this leaves it with a ticket that it has not returned.
+			// The leader will be in the minority. If it is a keeper, this leaves it with an unused ticket.
 			r.when(time.Second, func() bool { return !m.HasLoan() }, r.undoLater(r.Net.Cut(m.ID, leader.ID)))
 		}
 		m.Start()

@@ -195,7 +195,7 @@ func (s service) Summarize(ctx context.Context, _ *adminpb.Empty) (*adminpb.Summ
 	reply := &adminpb.Summary{
 		Resp: s.Resp, Http: s.HTTP, Stalled: h.Stalled, Leaving: h.Leaving, Full: h.Full,
 		LogBytes: h.LogBytes, StateBytes: h.StateBytes, DiskFreeBytes: h.DiskFreeBytes, Problems: encodeProblems(s.Problems),
-		Version: m.Directory.Version(),
+		Version: m.Directory.Version(), DeadLink: m.Relay.HasDeadLink(),
 	}
 	reply.CpuSeconds, reply.MemoryBytes = usage()
 	ids := s.IDs.Latest()

@@ -68,7 +68,7 @@ func (r *roster) resolve(names []string) ([]uint32, error) {
 			}
 		}
 		if !found {
-			return nil, fmt.Errorf("%q %w: give an id, an address or a host as larch status shows it", name, ErrNoSuchNode)
+			return nil, fmt.Errorf("%q %w: give an id, address or host as larch status shows it", name, ErrNoSuchNode)
 		}
 	}
 	return slices.Sorted(maps.Keys(named)), nil

@@ -23,7 +23,7 @@ func (n *node) findKeepers() *datadir.Loan {
 	m.PlaceTicket(n.lender(), func(l *datadir.Loan) { placed <- l })
 	l := <-placed
 	if l == nil {
-		n.cfg.Logger.Warn("no running node can keep this node's mark; after a reboot, its replicas will wait for all other members")
+		n.cfg.Logger.Warn("no running node can keep this node's mark, so a reboot will count as a crash")
 	}
 	return l
 }
@@ -34,7 +34,7 @@ func (n *node) closeStore(l *datadir.Loan) error {
 		return err
 	}
 	if err := n.folder().LendMark(datadir.MachineMarks(n.cfg.MarksDir), *l); err != nil {
-		n.cfg.Logger.Warn("could not lend this node's mark, so its replicas will wait for all other members", "error", err)
+		n.cfg.Logger.Warn("could not lend this node's mark, so this stop counts as a crash", "error", err)
 	} else {
 		n.cfg.Logger.Info("lent this node's mark", "keepers", l.Keepers)
 	}
@@ -60,7 +60,7 @@ func (n *node) reclaimMark(ctx context.Context) (interrupted bool) {
 		}
 	}
 	if err != nil {
-		n.cfg.Logger.Warn("could not get this node's mark back, so its replicas will wait for all other members", "error", err)
+		n.cfg.Logger.Warn("could not get this node's mark back, so it starts as after a crash", "error", err)
 	}
 	return false
 }

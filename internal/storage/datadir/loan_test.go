@@ -34,10 +34,10 @@ func TestALentMarkProvesWhatItDidBefore(t *testing.T) {
 		event func(*machine)
 		want  raftlog.Recovery
 	}{
-		"it comes back":             {func(m *machine) { m.reboot(); m.reclaim() }, raftlog.Normal},
-		"it does not":               {(*machine).reboot, raftlog.Unverified},
-		"nor is there a reboot":     {func(*machine) {}, raftlog.Unverified},
-		"the log has lost its tail": {func(m *machine) { m.overwrite("/data/log", "second"); m.reclaim() }, raftlog.Amnesiac},
+		"it comes back":         {func(m *machine) { m.reboot(); m.reclaim() }, raftlog.Normal},
+		"it does not":           {(*machine).reboot, raftlog.Unverified},
+		"nor is there a reboot": {func(*machine) {}, raftlog.Unverified},
+		"the log is cut short":  {func(m *machine) { m.overwrite("/data/log", "second"); m.reclaim() }, raftlog.Amnesiac},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t)
