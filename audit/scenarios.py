@@ -437,7 +437,7 @@ def intact_disk_without_witness(trial, how):
     c.start()
     if how == "reboot":
         expect_waiting(trial, (b, c), reads, 10)
-        recover = trial.cluster.run("recover", "--yes")
+        recover = trial.cluster.run("recover", "--excuse")
         trial.verdicts.expect("command-line", recover.returncode == 0, "recover:", recover.stderr)
     began = now()
     trial.insist(reads, (b, c))

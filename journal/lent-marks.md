@@ -58,6 +58,8 @@ About half of all seeds lend a mark, amid splits, moves and changes of members. 
 | `lender-keeps-its-mark` | 288 |
 | `one-keeper-is-enough` | 743, once a fault was made to cut off one keeper |
 
+Scenarios catch three more: `tickets-outlive-recover`, `copy-counts-as-original` and `copy-uses-up-ticket`. No seed runs a majority on copies.
+
 ## What is left
 
 - A reboot whose keepers restart or die meanwhile counts as a crash. On three nodes that takes just one other node, where a restart of the process would have cost nothing.

@@ -20,16 +20,25 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/harness/devcluster"
 )
 
 // This file has the trials of copied, foreign and damaged folders, of other clusters, and of the directory.
 
-// copyOf makes a node of another cluster, which may refuse to run, on a copy of a stopped node's folder.
+// copyOf makes a node of another cluster, which may refuse to run, on a clone of a stopped node's folder.
 func (c *Cluster) copyOf(original *Node) *Node {
 	n := c.newNode()
 	n.supervised.Store(true)
 	shell(fmt.Sprintf("cp -a %s %s", original.data, n.data))
+	passAsClone(n)
 	return n
+}
+
+// passAsClone makes a node's copied folder look like a clone of the whole volume, which does not know that it is one.
+func passAsClone(n *Node) {
+	if err := devcluster.PassAsClone(n.data); err != nil {
+		panic(err)
+	}
 }
 
 // staging runs a cluster from copies of the folders, with stock-takes of its own. One of its nodes is then given production's seeds, while its original is down.
@@ -46,7 +55,7 @@ func (t *Trial) staging() {
 	for round := range 1 + t.r.IntN(5) { // each restart costs an election
 		staging.start(staging.all()...)
 		if t.wait(3, 4); alone {
-			staging.larch("recover", "--yes")
+			staging.larch("recover", "--yes", briefSilence)
 		}
 		for lane := range lanes {
 			soon(2*time.Second, func() bool { return stray.ask("STOCK.SET", t.key(lane, 0), "7777", fmt.Sprint("test", round)) == "OK" })

@@ -21,6 +21,7 @@ func (s Stage) powerCuts() {
 		shell(fmt.Sprintf("truncate -s 4g %s.img; mkfs.ext4 -q -E nodiscard,lazy_journal_init=1 %[1]s.img; rm -rf %[1]s.old; mv %[1]s %[1]s.old; mkdir %[1]s", n.data))
 		n.mountDisk()
 		shell(fmt.Sprintf("rmdir %s/lost+found; cp -a %[1]s.old/. %[1]s; rm -rf %[1]s.old; sync -f %[1]s", n.data))
+		passAsClone(n)
 	}
 	s.reboot(all...)
 	s.start(all...)
@@ -45,6 +46,7 @@ func (s Stage) powerCuts() {
 	s.cutPower(all...)
 	for _, n := range all {
 		shell(fmt.Sprintf("cp -a %s %[1]s.old; umount %[1]s; rmdir %[1]s; mv %[1]s.old %[1]s; rm %[1]s.img", n.data))
+		passAsClone(n)
 	}
 	s.start(all...)
 	if len(all) > s.replicas {

@@ -12,6 +12,16 @@ import (
 
 // This file has the trials of `larch recover`, used rightly and wrongly.
 
+// briefSilence spares a trial the 30 s for which a node must otherwise have been silent before it is given up.
+const briefSilence = "--silence=1s"
+
+// rebuild is what an operator must do with nodes that were given up.
+func (t *Trial) rebuild(nodes ...*Node) {
+	t.kill(nodes...)
+	t.emptyDisk(nodes...)
+	t.start(nodes...)
+}
+
 func (t *Trial) servedBy(n *Node, within time.Duration) bool {
 	return t.unserved(n, t.before, now()+within) == nil
 }
@@ -44,13 +54,16 @@ func (t *Trial) lostMajority(oldFolders bool) {
 	t.expect("names-no-risk", strings.Contains(plan, "lost"), plan)
 	t.larch("recover") // which nobody confirms
 	t.expect("acts-untold", len(t.unserved(survivor, t.before, now()+time.Second)) == len(t.before))
-	t.do("recover", "--yes")
+	t.do("recover", "--yes", briefSilence)
 	t.need("not-served", t.servedBy(survivor, time.Minute))
 	t.wait(1, 3)
-	if !oldFolders {
-		t.emptyDisk(t.rest...)
+	if oldFolders {
+		t.start(t.rest...)
+		t.door.Store(nil) // whatever those two acknowledge must not be lost either
+		t.wait(6, 8)
+		t.need("not-served", t.servedBy(survivor, 20*time.Second))
 	}
-	t.start(t.rest...)
+	t.rebuild(t.rest...)
 	t.audit()
 }
 
@@ -74,20 +87,27 @@ func (t *Trial) stopWaiting(oldDisk bool) {
 	}
 	t.start(rebooted, unaware)
 	t.wait(4, 5)
-	t.do("recover", "--yes")
+	if oldDisk { // a copy does not count towards a majority, so the absent node may have to be given up
+		t.do("recover", "--yes", briefSilence)
+	} else {
+		t.do("recover", "--excuse")
+	}
 	t.need("not-served", t.servedBy(unaware, time.Minute))
 	t.wait(1, 3)
 	t.start(absent)
 	t.wait(5, 6)
+	if oldDisk {
+		t.rebuild(absent)
+	}
 	t.audit()
 }
 
 // behindFirewall has an operator who reaches one node of a healthy cluster. No node is missing, so nothing may be lost.
 func (t *Trial) behindFirewall() {
 	t.open(3)
-	t.larch("recover", "--yes")
+	t.larch("recover", "--yes", briefSilence)
 	t.reachOnly(t.few[0])
-	t.larch("recover", "--yes")
+	t.larch("recover", "--yes", briefSilence)
 	t.wait(3, 5)
 	t.mend()
 	t.audit()
@@ -102,13 +122,16 @@ func (t *Trial) inPartition() {
 	t.wait(1, 15)
 	t.reachOnly(far)
 	t.excused = []Span{{settled, never}}
-	t.larch("recover", "--yes")
+	_, gaveUp := t.larch("recover", "--yes", briefSilence)
 	t.wait(0.5, 2)
 	t.mend()
 	t.cut(t.few, t.rest[:1]) // the links do not all come back at one instant
 	t.wait(1, 2)
 	t.mend()
 	t.wait(8, 9)
+	if gaveUp {
+		t.rebuild(t.rest...)
+	}
 	t.settle()
 	t.excused[0].To = now()
 	t.audit()
@@ -138,8 +161,8 @@ func (t *Trial) besideNewcomer() {
 	t.excused = []Span{{settled, now()}}
 	t.start(stale)
 	t.wait(12, 13)
-	if _, agreed := t.larch("recover", "--yes", "--addr", usual); !agreed { // it may refuse, for want of the newcomer's address
-		t.do("recover", "--yes", "--addr", newcomer.addr(0)+","+stale.addr(0))
+	if _, agreed := t.larch("recover", "--yes", briefSilence, "--addr", usual); !agreed { // it may refuse, for want of the newcomer's address
+		t.do("recover", "--yes", briefSilence, "--addr", newcomer.addr(0)+","+stale.addr(0))
 	}
 	t.need("not-served", t.servedBy(newcomer, time.Minute))
 	for _, n := range t.rest {

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/larchkv/larch/internal/harness/devcluster"
 )
 
 // reboot is a power cut as far as a node can tell: the machine forgets how far
@@ -42,14 +44,14 @@ func (s *injection) oldDisk() error {
 		s.start(m)
 		sleep(s.ctx, between(s.random, 2*time.Second, 8*time.Second))
 	}
-	rebooted := s.random.IntN(2) == 0
+	rebooted, duplicate := s.random.IntN(2) == 0, s.copyOrClone()
 	return s.deal(func(m *member) error {
 		m.Kill()
 		m.harmed.Store(true)
 		if rebooted {
-			return errors.Join(reboot(m), copyFolder(m.Data, m.backup()))
+			return errors.Join(reboot(m), duplicate(m.Data, m.backup()))
 		}
-		return copyFolder(m.Data, m.backup())
+		return duplicate(m.Data, m.backup())
 	}, m)
 }
 
@@ -58,6 +60,18 @@ func copyFolder(to, from string) error {
 		return err
 	}
 	return os.CopyFS(to, os.DirFS(from))
+}
+
+// cloneFolder stands for a clone or a rollback of the whole volume, which a node cannot tell from the original.
+func cloneFolder(to, from string) error {
+	return errors.Join(copyFolder(to, from), devcluster.PassAsClone(to))
+}
+
+func (s *injection) copyOrClone() func(to, from string) error {
+	if s.random.IntN(2) == 0 {
+		return copyFolder
+	}
+	return cloneFolder
 }
 
 // flipIn flips a bit in each of a few files in a part of the data folder.

@@ -27,9 +27,10 @@ func (s *injection) stagingCopy() error {
 	s.begin(members...)
 	defer os.RemoveAll(dir)
 	copyOf := func(m *member) string { return filepath.Join(dir, m.String()) }
+	duplicate := s.copyOrClone()
 	for _, m := range members {
 		m.Kill()
-		if err := copyFolder(copyOf(m), m.Data); err != nil {
+		if err := duplicate(copyOf(m), m.Data); err != nil {
 			return err
 		}
 	}

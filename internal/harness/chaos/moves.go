@@ -13,10 +13,10 @@ import (
 func (m *member) leftData() string  { return m.Data + ".left" }
 func (m *member) leftMarks() string { return m.marks() + ".left" }
 
-// leaveMachine kills a node, and gives it a copy of its folder on a machine with no marks.
+// leaveMachine kills a node, and gives it a clone of its folder on a machine with no marks.
 func leaveMachine(m *member) error {
 	m.Kill()
-	return errors.Join(copyFolder(m.leftData(), m.Data), replace(m.leftMarks(), m.marks()))
+	return errors.Join(cloneFolder(m.leftData(), m.Data), replace(m.leftMarks(), m.marks()))
 }
 
 // returnToMachine kills a node, and gives it back the marks that it left, with that folder or its present one.
