@@ -18,8 +18,8 @@ func (r *Range) GetSince(name []byte, since time.Duration, use func(value []byte
 	return r.get(IDs, name, since, use)
 }
 
-// ScanSince is Scan of the IDs, but leaves out some of the pairs that have timestamps before since, or ticks.
-// Its cost follows the recent pairs, however many old ones lie within b.
+// ScanSince is Scan of the IDs, for a caller who ignores the pairs that have timestamps before since, or ticks.
+// Those may be left out, or be out of date. Its cost follows the recent pairs, however many old ones lie within b.
 func (r *Range) ScanSince(b Bounds, since time.Duration, visit func(name, value []byte) bool) error {
 	runs := append(runsOf(r.unsaved(IDs, b)), r.hold(IDs)...)
 	defer unref(runs)
@@ -30,7 +30,8 @@ func (r *Range) ScanSince(b Bounds, since time.Duration, visit func(name, value 
 			continue
 		}
 		// The merge reads all of a run in memory, but may have passed over the page of a file that hides this pair.
-		if source := m.Source(); firstFile >= 0 && source > firstFile {
+		at, _ := SplitTimestamp(m.Value)
+		if source := m.Source(); at >= since && firstFile >= 0 && source > firstFile {
 			if hidden, err := anyHas(runs[firstFile:source], m.Key); err != nil {
 				return err
 			} else if hidden {
