@@ -57,7 +57,7 @@ EXTEND_AND_DEL = [
 AFTER_THE_TTL = [
     ("STOCK.DEL lapsing d", OK), ("STOCK.EXTEND lapsing h 1000", EXPIRED), ("EXISTS lapsing", 0),
     ("STOCK.COMMIT s brief", EXPIRED), ("STOCK.RELEASE s brief", OK), ("STOCK.COMMIT s brief", EXPIRED),
-    ("STOCK.RESERVE s brief 2 100", 2), ("STOCK.HOLDS s", holds(("later", 1))), ("STOCK.GET s", [5, 1]),
+    ("STOCK.RESERVE s brief 2 100", EXPIRED), ("STOCK.HOLDS s", holds(("later", 1))), ("STOCK.GET s", [5, 1]),
 ]
 PLAIN = [
     ("GET p", None), ("EXISTS p", 0), ("SET p 1 XX", None), ("SET p 1 IFEQ 0", None), ("SET p 1 NX", OK),

@@ -102,13 +102,51 @@ func TestACartIsFoundByItsHoldAndKeys(t *testing.T) {
 
 func TestACartCanBeSoldAsASmallerOne(t *testing.T) {
 	first := newShop(t, "")
-	for range 8 { // so that it is not always named after the line that is kept
+	for i := range 16 { // so that it is not always named after the line that is kept
 		s := first.restocked("")
-		cart, err := s.reserve("", s.lines...)
+		cart, err := s.reserve([]string{"", "order"}[i%2], s.lines...)
 		check(t, err)
-		check(t, s.CommitCart(t.Context(), client.Cart{Hold: cart.Hold, Lines: s.lines[:1]}))
+		ctx, smaller := t.Context(), client.Cart{Hold: cart.Hold, Lines: s.lines[:1]}
+		s.refused(s.ReleaseCart(ctx, smaller), client.ErrInvalid)
+		if s.Release(ctx, s.lines[0].Key, cart.Hold) == nil {
+			t.Fatal("one line is said to be released")
+		}
+		_, err = s.reserve(cart.Hold, smaller.Lines...)
+		s.refused(err, client.ErrConflict)
+		s.want("9/1 9/1 9/1")
+
+		check(t, s.CommitCart(ctx, smaller))
+		check(t, s.CommitCart(ctx, smaller))
+		s.refused(s.ReleaseCart(ctx, smaller), client.ErrCommitted)
 		s.want("8/0 9/0 9/0")
 	}
+}
+
+func TestAHoldSellsAKeyOnceWhateverLinesARepeatLeavesOut(t *testing.T) {
+	first := newShop(t, "")
+	for range 8 {
+		s := first.restocked("")
+		cart, err := s.reserve("order", s.lines...)
+		check(t, err)
+		check(t, s.CommitCart(t.Context(), cart))
+		_, err = s.reserve("order", s.lines[0])
+		s.refused(err, client.ErrRefused)
+		s.want("8/0 8/0 8/0")
+		if status, err := s.StockStatus(t.Context(), s.lines[0].Key, "order"); status != client.StatusCommitted {
+			t.Fatalf("the hold is %v: %v", status, err)
+		}
+	}
+}
+
+func TestACartCannotTakeTheNameOfASingleHold(t *testing.T) {
+	s := newShop(t, "")
+	_, err := s.Reserve(t.Context(), s.lines[1].Key, "order", 1, time.Hour)
+	check(t, err)
+	_, err = s.reserve("order", s.lines...)
+	s.refused(err, client.ErrConflict)
+	s.refused(s.ReleaseCart(t.Context(), client.Cart{Hold: "order", Lines: s.lines}), client.ErrInvalid)
+	check(t, s.Commit(t.Context(), s.lines[1].Key, "order"))
+	s.want("9/0 8/0 9/0")
 }
 
 func TestARepeatThatDiffersChangesNothing(t *testing.T) {

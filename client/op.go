@@ -28,6 +28,7 @@ type Result struct {
 	Cart   *CartRecord
 
 	rowCodes string
+	cart     string // that uses the hold of a StockStatus
 }
 
 // Stock is a key's counts. Always, 0 <= Held <= OnHand.
@@ -177,7 +178,7 @@ func resultOf(op command.Op, res *command.Result) Result {
 	case op == command.StockGet:
 		return Result{Stock: Stock{OnHand: res.N, Held: res.Held, Shortfall: res.Shortfall}}
 	case op == command.StockStatus:
-		return Result{Status: Status(res.N)}
+		return Result{Status: Status(res.N), cart: strings.Clone(res.Value)}
 	case op == command.CartGet && res.Found:
 		return Result{Found: true, Cart: cartRecordOf(res)}
 	case op == command.StockLoad:

@@ -46,7 +46,7 @@ const (
 	Holds    Op = 5 // after ID, at most N → Items, More, and Value if the next page begins later than after the last item
 	Lookup   Op = 6 // the directory record named by the key → Found, N (epoch), Value, Held (the directory's version)
 
-	StockStatus Op = 7 // ID → N (an IDStatus)
+	StockStatus Op = 7 // ID → N (an IDStatus), Value (the cart that uses the id, if any; see HoldMark)
 
 	Set  Op = 16 // Value, If, Expect → Found (the value was stored)
 	Del  Op = 17 // → Found

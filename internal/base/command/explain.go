@@ -10,7 +10,7 @@ import (
 var (
 	cartAdvice = map[Code]string{
 		Mismatch:  "the cart is at another version, or holds fewer than these lines; read it again",
-		Conflict:  "this version or name was used with other arguments; read the cart",
+		Conflict:  "this version, name or hold was used with other arguments; read the cart",
 		Expired:   "the cart ran out; reserve again under a new name",
 		Released:  "the cart was released; reserve again under a new name",
 		Committed: "the cart was already sold",

@@ -186,11 +186,12 @@ func (s *state) refusals(c *command.Command) (codes []command.Code) {
 	switch {
 	case s.kind == plain:
 		return []command.Code{command.WrongType}
+	case c.Op == command.StockAdd && !c.Force && c.N < s.held-s.onHand():
+		return []command.Code{command.Insufficient}
 	case c.Op == command.StockAdd && (overflows(s.count, c.N) || s.count+c.N < s.held-math.MaxInt64):
 		return []command.Code{command.Overflow}
 	case c.Force:
-	case c.Op == command.StockAdd && c.N < 0 && s.count+c.N < s.held,
-		c.Op == command.StockSet && c.N < s.held,
+	case c.Op == command.StockSet && c.N < s.held,
 		c.Op == command.StockDel && s.held > 0,
 		c.Op == command.Reserve && c.N > s.count-s.held:
 		codes = append(codes, command.Insufficient)

@@ -11,6 +11,9 @@ var _ = register([]bug{
 	{name: "repeat-hides-ending", edits: []edit{
 		{"statemachine/rules/rules.go", "case outcome.Fate == Released, outcome.Fate == Expired:", "case false:"},
 	}},
+	{name: "cart-ignores-taken-hold", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/carts/line.go", "s.HoldTaken && grows", "false && grows"},
+	}},
 	{name: "refusal-shown-as-applied", edits: []edit{
 		{"statemachine/rules/rules.go", "return command.IDRefused", "return command.IDApplied"},
 	}},

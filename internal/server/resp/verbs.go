@@ -171,9 +171,10 @@ func parseStockGet(t *task, args []string) error {
 	return nil
 }
 
-// cutForce takes a last FORCE from the arguments of an add or a stock-take. The third is an id, whatever it reads.
+// cutForce takes a last FORCE from the arguments of an add or a stock-take.
+// It is never an id: a till that forgot its own would have all its sales but the first taken for repeats.
 func cutForce(args []string) (rest []string, force bool) {
-	if last := len(args) - 1; last > 2 && strings.EqualFold(args[last], "FORCE") {
+	if last := len(args) - 1; strings.EqualFold(args[last], "FORCE") {
 		return args[:last], true
 	}
 	return args, false
@@ -181,7 +182,7 @@ func cutForce(args []string) (rest []string, force bool) {
 
 func parseStockAdd(t *task, args []string) error {
 	args, force := cutForce(args)
-	if len(args) > 3 {
+	if len(args) != 3 {
 		return errSyntax
 	}
 	delta, err := integer(args[1], "the delta")
@@ -191,6 +192,9 @@ func parseStockAdd(t *task, args []string) error {
 
 func parseStockSet(t *task, args []string) (err error) {
 	args, force := cutForce(args)
+	if len(args) < 3 {
+		return errSyntax
+	}
 	c := command.Command{Op: command.StockSet, ID: args[2], Force: force}
 	c.N, err = integer(args[1], "the count")
 	if err == nil && len(args) > 3 {

@@ -32,11 +32,18 @@ func (m *Machine) writeLine(call *command.Call) error {
 		return fmt.Errorf("r%d: cart %q has a line of %d on %q = %+v", m.meta.Range.ID, c.ID, held, key, before.Row)
 	}
 
+	user, err := m.userOfHold(key, command.HoldOf(c.ID))
+	if err != nil {
+		return err
+	}
+	before.HoldTaken = user.bars(c.ID)
+
 	m.follow(write.Step)
 	after := before
 	reply := after.Take(write)
 	if m.meta.Floor = after.Floor; after.Line != before.Line {
 		m.putLine(key, c.ID, after.Line)
+		m.recordHold(key, c.ID, user, &before, &after)
 	}
 	if after.Row != before.Row {
 		m.putRow(key, before.Row, after.Row)

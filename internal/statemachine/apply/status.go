@@ -20,5 +20,11 @@ func (m *Machine) status(key, id string, began time.Duration) (command.Result, e
 	}
 	m.name = statedb.Name(m.name[:0], key, id)
 	h, err := m.findOutcome()
-	return command.Result{N: int64(h.Outcome.Status())}, err
+	result := command.Result{N: int64(h.Outcome.Status())}
+	if h.Outcome.Op == command.CartReserve && err == nil {
+		var user holdUser
+		user, err = m.userOfHold(key, id)
+		result.Value = user.cart
+	}
+	return result, err
 }

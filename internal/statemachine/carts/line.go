@@ -55,6 +55,8 @@ type Shelf struct {
 	Floor command.LogicalTime
 	// DiskFull says that no new line may be stored.
 	DiskFull bool
+	// HoldTaken says that the hold in the cart's name is another's on this key, so the line may not grow.
+	HoldTaken bool
 }
 
 // Take applies a write to the line and its row. The caller fills in the reply's Time.
@@ -68,13 +70,21 @@ func (s *Shelf) Take(w Write) Reply {
 	case w.Step > l.Time:
 		s.sell(w)
 		l.Time, l.Available = w.Step, 0
-		if l.Code = s.Row.Pin(l.Held, w.Hold); l.Code == command.OK {
+		if l.Code = s.pin(w.Hold); l.Code == command.OK {
 			l.Held = w.Hold
 		} else {
 			l.Available = s.Row.Available() + max(l.Held, 0)
 		}
 	}
 	return Reply{Code: l.Code, Available: l.Available}
+}
+
+// pin has the row hold that much for the line, or says why it cannot.
+func (s *Shelf) pin(hold int64) command.Code {
+	if s.HoldTaken && grows(s.Line.Held, hold) {
+		return command.Conflict
+	}
+	return s.Row.Pin(s.Line.Held, hold)
 }
 
 // takeWithoutLine is for a write that may make no line. The floor then does the work of an empty line: it bars

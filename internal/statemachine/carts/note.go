@@ -46,7 +46,8 @@ func (n *Note) refusal(place int) Refusal {
 
 // code returns the answer to a change that was refused. What the caller must mend comes before what may pass.
 func (n *Note) code() command.Code {
-	for _, code := range [...]command.Code{command.WrongType, command.Overflow, command.Insufficient} {
+	codes := [...]command.Code{command.Conflict, command.WrongType, command.Overflow, command.Insufficient}
+	for _, code := range codes {
 		if slices.ContainsFunc(n.Refusals, func(r Refusal) bool { return r.Code == code }) {
 			return code
 		}

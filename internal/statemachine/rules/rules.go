@@ -97,6 +97,8 @@ func (r Outcome) Status() command.IDStatus {
 		return command.IDUnknown
 	case r.Code != command.OK:
 		return command.IDRefused
+	case r.Op == command.CartReserve && r.Fate == NoHold: // the line of a cart is never Live, since it cannot expire
+		return command.IDHeld
 	}
 	return statusOfFate[r.Fate]
 }
@@ -222,12 +224,12 @@ func refusal(c *command.Command, row *Row) command.Code {
 	switch {
 	case row.Kind == Plain:
 		return command.WrongType
-	case c.Op == command.StockAdd && !row.canAdd(c.N), c.Op == command.StockSet && !row.hasRoomFor(c.N):
-		return command.Overflow
 	case c.If == command.IfEqual && c.M != row.OnHand():
 		return command.Mismatch
 	case !c.Force && takesTooMuch(c, row):
 		return command.Insufficient
+	case c.Op == command.StockAdd && !row.canAdd(c.N), c.Op == command.StockSet && !row.hasRoomFor(c.N):
+		return command.Overflow
 	}
 	return command.OK
 }

@@ -82,6 +82,7 @@ var stories = map[string][]struct {
 		{add("b", -1), "INSUFFICIENT"}, {forced(add("b", -1)), "CONFLICT"}, {exists, "true"},
 	},
 	"a shortfall does not overflow": {
+		{add("z", math.MinInt64), "INSUFFICIENT"},
 		{forced(add("a", math.MinInt64)), "ERR"}, {add("b", 5), "5"}, {reserve("h", 5), "0"},
 		{forced(add("c", -math.MaxInt64)), "5"}, {forced(add("d", -1)), "ERR"}, {commit("h"), "0"},
 		{counts, fmt.Sprint("0/0 short ", math.MaxInt64)}, {add("e", math.MaxInt64), "0"}, {counts, "0/0"},

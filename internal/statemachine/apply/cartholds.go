@@ -1,0 +1,69 @@
+package apply
+
+import (
+	"math"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/statemachine/carts"
+	"github.com/larchkv/larch/internal/statemachine/rules"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// This file keeps the ids of the carts whose names end in a hold; see command.HoldMark.
+//
+// Such a cart uses the hold as an id on a key from when its line there is first granted. Like that of a single hold,
+// the id is remembered while the line holds anything, and for the id window after that.
+
+// holdUser is what a key remembers under the hold of a cart.
+type holdUser struct {
+	// outcome has the op CartReserve if a cart uses the id, and then has in Answer what that has sold of the key.
+	outcome rules.Outcome
+	cart    string
+}
+
+// bars reports whether the id is another's than the cart's.
+func (u holdUser) bars(cart string) bool { return u.outcome.Op != 0 && u.cart != cart }
+
+// userOfHold returns the zero holdUser if the hold is unused or empty.
+func (m *Machine) userOfHold(key, hold string) (u holdUser, err error) {
+	if hold == "" {
+		return u, nil
+	}
+	m.name = statedb.Name(m.name[:0], key, hold)
+	record, err := m.dedup.Find(m.name)
+	if record.Payload == nil || err != nil {
+		return u, err
+	}
+	r := wire.Read(record.Payload)
+	if u.outcome = rules.ReadOutcome(&r); u.outcome.Op == command.CartReserve {
+		u.cart = string(r.Rest())
+	}
+	return u, r.Err()
+}
+
+// recordHold brings a key's id into line with what a write has done to a cart's line there.
+func (m *Machine) recordHold(key, cart string, u holdUser, before, after *carts.Shelf) {
+	hold := command.HoldOf(cart)
+	if hold == "" || u.bars(cart) || after.Line.Held == before.Line.Held {
+		return
+	}
+	outcome := rules.Outcome{Op: command.CartReserve, Answer: u.outcome.Answer + before.Row.Count - after.Row.Count}
+	switch {
+	case after.Line.Held != 0:
+	case outcome.Answer != 0:
+		outcome.Fate = rules.Committed
+	default:
+		outcome.Fate = rules.Released // a line is not told whether its cart was released or has expired
+	}
+	m.name = statedb.Name(m.name[:0], key, hold)
+	m.payload = append(outcome.Append(m.payload[:0]), cart...)
+	if after.Line.Held != 0 {
+		m.dedup.PutUntil(m.name, m.payload, math.MaxInt64) // the line's last write will replace it
+	} else {
+		m.dedup.Put(m.name, m.payload)
+	}
+	if u.outcome.Op == 0 {
+		m.dedup.NoteNew(m.name)
+	}
+}
