@@ -27,7 +27,7 @@ var settings = []setting{{
 	name:    "id-window",
 	meaning: "how long an id is remembered, at least, after it settles",
 	effect: "It applies to the ids that are already remembered too. After a shortening, older ones are " +
-		"forgotten in about ten minutes, and a repeat of one would then apply again.",
+		"forgotten within minutes, and a repeat of one would then apply again.",
 	read: func(ctx context.Context, m *core.Member) (string, uint64, error) {
 		err := await(ctx, func(done func(error)) { m.Ticker.Read(func(_ ticks.Reading, err error) { done(err) }) })
 		heard := m.Ticks.Reading()

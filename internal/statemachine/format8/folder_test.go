@@ -149,3 +149,16 @@ func TestTheKilledClusterHasEveryKindOfEntryStillToApply(t *testing.T) {
 		t.Error("that is too few; run testdata/make.sh again")
 	}
 }
+
+func TestAFolderIsRefusedIfARecoveryHadYetToTakeOverItsLog(t *testing.T) {
+	withFolder(t, killedCluster(t).Mount(nil), 1, func(s *datadir.Store) {
+		for i := range s.Metas {
+			reformed := *s.Metas[i].Range
+			reformed.Members = []keyspace.Member{{Node: 1, Replica: keyspace.ReplicaID(keyspace.Generation(1).First())}}
+			s.Metas[i].Range = &reformed
+		}
+		if format8.Folder.Check(s.Metas, s.Logs) == nil {
+			t.Error("the rest of the log would be lost")
+		}
+	})
+}

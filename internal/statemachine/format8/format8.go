@@ -23,6 +23,9 @@
 package format8
 
 import (
+	"cmp"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -35,7 +38,27 @@ import (
 )
 
 // Folder is what package datadir needs to open a folder that is, or once was, of format 8.
-var Folder = datadir.Predecessor{Format: 8, IDWindow: IDWindow, ReadMeta: ReadMeta, ReadLogHeader: readLogHeader}
+var Folder = datadir.Predecessor{
+	Format: 8, Check: check, IDWindow: IDWindow, ReadMeta: ReadMeta, ReadLogHeader: readLogHeader,
+}
+
+// check refuses the one folder that cannot be converted: that of a node which crashed during larch recover, after
+// it had made a replica its range's only member, and before that member had taken over the rest of the log.
+func check(metas []statedb.Meta, logs []*raftlog.Range) error {
+	for _, meta := range metas {
+		i, logged := slices.BinarySearchFunc(logs, meta.Range.ID, func(log *raftlog.Range, id keyspace.RangeID) int {
+			return cmp.Compare(log.ID(), id)
+		})
+		if members := meta.Range.Members; logged && len(members) == 1 {
+			replaced := keyspace.GenerationOf(logs[i].Replica) < keyspace.GenerationOf(members[0].Replica)
+			if replaced && logs[i].Last().Index > meta.Applied.Index {
+				return fmt.Errorf("the node stopped while larch recover was at work on r%d; "+
+					"start it once more with the older build, and then upgrade", meta.Range.ID)
+			}
+		}
+	}
+	return nil
+}
 
 // IDWindow returns the window of a cluster that was founded with one. The old default becomes the new default.
 func IDWindow(founded time.Duration) time.Duration {
@@ -53,7 +76,8 @@ func ReadMeta(r *wire.Reader) statedb.Meta {
 	s := state{revoked: readDuration(r)}
 	m.Expiries = calendar.Read(r)
 	s.readTimes(r)
-	m.Bytes, m.Estimated, m.Version, m.Halted = r.Int(), r.Bool(), r.Uint(), keyspace.ReplicaID(r.Uint())
+	m.Bytes, m.Estimated, m.Version = r.Int(), r.Bool(), r.Uint()
+	r.Uint() // the replica whose log a recovery took over; see check
 	s.storeIn(&m)
 	return m
 }

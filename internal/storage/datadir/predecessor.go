@@ -12,7 +12,8 @@ import (
 // has read all of it and before it writes anything else. What the older build wrote stays until it is replaced.
 type Predecessor struct {
 	Format        int
-	IDWindow      func(founded time.Duration) time.Duration // converts the label's
+	Check         func([]statedb.Meta, []*raftlog.Range) error // says why a folder must be left as it is
+	IDWindow      func(founded time.Duration) time.Duration    // converts the label's
 	ReadMeta      func(*wire.Reader) statedb.Meta
 	ReadLogHeader func(kind byte, r *wire.Reader) raftlog.Header
 }

@@ -22,8 +22,6 @@ type Meta struct {
 	Applied raftlog.EntryID
 	// Child is the right half of the range's last split, until the descriptor changes again. Otherwise it is zero.
 	Child keyspace.RangeID
-	// Halted is the replica whose state this was before a reform, and whose log leads on from it. It is zero once members are added.
-	Halted keyspace.ReplicaID
 
 	// Clock is the range's own time, by which holds expire and dedup records are dated. Each
 	// entry advances it by no more than the real time since the entry before.
@@ -63,7 +61,7 @@ type Meta struct {
 const (
 	endTag byte = iota
 	childTag
-	haltedTag
+	_
 	forgottenTag
 	ticksTag
 	horizonTag
@@ -89,7 +87,6 @@ func (m *Meta) Append(b []byte) []byte {
 	b = m.Expiries.Append(wire.Int(wire.Int(b, m.Bytes), m.Clock))
 
 	b = appendOptional(b, childTag, m.Child)
-	b = appendOptional(b, haltedTag, m.Halted)
 	b = appendOptional(b, forgottenTag, m.Forgotten)
 	if m.Ticks.Now != 0 {
 		b = m.Ticks.Append(append(b, ticksTag))
@@ -128,8 +125,6 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 	switch tag {
 	case childTag:
 		m.Child = keyspace.RangeID(r.Uint())
-	case haltedTag:
-		m.Halted = keyspace.ReplicaID(r.Uint())
 	case forgottenTag:
 		m.Forgotten = time.Duration(r.Uint())
 	case ticksTag:
