@@ -6,7 +6,7 @@ import math
 from dataclasses import dataclass, field
 
 from cluster import ID_WINDOW
-from model import READS, GaveUp, Op, Search, Stock, Value, name_in
+from model import READS, UNSOLD, GaveUp, Op, Search, Stock, Value, name_in
 from resp import Status
 from workload import is_stock, kind_of
 
@@ -74,7 +74,7 @@ PROBE = "\0probe"  # Ends the keys that are written only to see that a range wor
 REFUSALS = {
     "STOCK.ADD": ("INSUFFICIENT", "CONFLICT"),
     "STOCK.SET": ("INSUFFICIENT", "MISMATCH", "CONFLICT"),
-    "STOCK.RESERVE": ("INSUFFICIENT", "RELEASED", "CONFLICT"),
+    "STOCK.RESERVE": ("INSUFFICIENT", "RELEASED", "EXPIRED", "CONFLICT"),
     "STOCK.DEL": ("INSUFFICIENT", "CONFLICT"),
     "STOCK.EXTEND": ("EXPIRED", "RELEASED", "COMMITTED", "NOHOLD"),
     "STOCK.COMMIT": ("EXPIRED", "RELEASED", "NOHOLD"),
@@ -337,6 +337,8 @@ def check_names(key, ops, verdicts):
         elif op.verb == "STOCK.EXTEND":
             if op.answer not in ("OK", "NOHOLD"):
                 endings[name_in(op)].add(op.answer)
+        elif op.verb == "STOCK.RESERVE" and op.answer in UNSOLD:
+            endings[name_in(op)].add(op.answer)
         elif op.verb != "STOCK.COMMIT" and op.answer != "CONFLICT":
             first = firsts.setdefault(name_in(op), op)
             if first is not op:

@@ -121,6 +121,7 @@ DOCTORED = [
     ("range", {"unlisted": [[STOCK, [0, 0]]]}, {}),
     ("linearizable", {"too soon": OK}, {}),
     ("linearizable", {"cart again": Error("CONFLICT .")}, {}),
+    ("linearizable", {"cart again": Error("RELEASED .")}, {}),
     ("linearizable", {"unlisted": [[STOCK, [5, 0]]], "delisted": [5, 0], "relist": 6}, {}),
     ("linearizable", {"relisted": 0}, {}),
     ("pipeline-order", {"get": "1", "scan": [[COUNTER, "1"], [VALUE, "1"]]}, {}),

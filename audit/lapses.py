@@ -109,7 +109,10 @@ def stories(trial):
         held = yield 0, began + ID_WINDOW / 2, [refused, sold, lapsed, longer, (("STOCK.EXTEND", key, "longer", ttl), "OK")]
         if dice.random() < 0.5:
             yield began + late, began + ID_WINDOW, [add, refused]
-        yield held + life + late, held + life + ID_WINDOW, [lapsed, longer, sold]
+        repeats = [(lapsed[0], "EXPIRED"), sold]
+        if life + late > 6 + 2:  # or the longer hold may still be live
+            repeats.append((longer[0], "EXPIRED"))
+        yield held + life + late, held + life + ID_WINDOW, repeats
         ended = yield 0, now() + ID_WINDOW / 2, [sale, (("STOCK.RELEASE", key, "early"), "OK")]
         yield ended + late, ended + ID_WINDOW, [sold, sale, (("STOCK.RESERVE", key, "early", 1, 1), "RELEASED")]
 

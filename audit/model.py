@@ -1,7 +1,7 @@
 """What one key does according to the documents, and a search for an order that explains its history."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from resp import Call
 
@@ -70,6 +70,8 @@ class Stock:
             return self.extend(state, op)
         name, command = name_in(op), (op.verb, op.arguments)
         for known, first, answer in firsts:
+            if known == name and first == command and dict(endings).get(name) in UNSOLD:
+                return state, dict(endings)[name]
             if known == name:
                 return state, answer if first == command else "CONFLICT"
         if (name, "RELEASED") in endings:
@@ -135,6 +137,7 @@ def name_in(op):
 
 
 READS = ("GET", "EXISTS", "STOCK.GET", "STOCK.HOLDS")
+UNSOLD = ("RELEASED", "EXPIRED")  # The endings that a repeated RESERVE gets in place of its first answer.
 
 
 class Search:
@@ -150,6 +153,11 @@ class Search:
         # A hold may last longer in any case, so an extension in doubt explains nothing.
         self.doubtful = [op for op in ops if not op.call.definite and op.verb not in (*READS, "STOCK.EXTEND")
                          and (op.call.in_doubt or not refusals)]
+        # A RESERVE that reports an ending may have been granted first, by a copy whose answer was lost.
+        granted = {op.arguments for op in self.sure if op.verb == "STOCK.RESERVE" and not op.call.code}
+        self.doubtful += [replace(op, call=replace(op.call, answered=None, position=op.call.position - 0.5))
+                          for op in self.sure
+                          if op.verb == "STOCK.RESERVE" and op.answer in UNSOLD and op.arguments not in granted]
         self.before = self.pipeline_order() if pipelines else {}
 
     def pipeline_order(self):

@@ -283,6 +283,11 @@ func linearizable(ops []*Op, window time.Duration, lenient leniency) porcupine.C
 				pending[o.args()] = o.Pipe == 0
 			}
 		}
+		if o.is("STOCK.RESERVE") && isUnsoldEnding(o.Reply) && !pending[o.args()] && settled[o.args()] >= o.Call {
+			// It may have been granted first, by a copy whose answer was lost.
+			lost := step{Op: o, maybe: true, by: settled[o.args()], pipe: -1}
+			history = append(history, porcupine.Operation{Input: lost, Call: int64(o.Call), Return: int64(lost.by)})
+		}
 		ret := st.by
 		if o.Pipe != 0 && !lenient.anyOrder {
 			if _, ok := pipes[o.Pipe]; !ok {

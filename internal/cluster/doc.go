@@ -2,6 +2,7 @@
 //
 //   - directory is the cluster's map: a replicated range, of which every node keeps a copy. It also bootstraps a
 //     cluster and lets nodes join.
+//   - ticker counts the ticks by which ids are remembered, in the directory.
 //   - placement makes the decisions, as pure functions, and rebalancer carries them out for the ranges that a node leads.
 //   - readiness tells when a restarted node can stand in for another.
 //   - loan has other nodes keep a node's mark over a planned reboot.

@@ -47,6 +47,12 @@ var _ = register([]bug{
 	{name: "shorter-window-applies-at-once", edits: []edit{
 		{"base/ticks/ticks.go", "Since: r.Now + 1", "Since: r.Since"},
 	}},
+	{name: "recovered-directory-counts-on", edits: []edit{
+		{"base/ticks/ticks.go", "Tick((r.Now.Generation() + 1) << generationShift)", "r.Now + 1"},
+	}},
+	{name: "marks-outlive-their-generation", edits: []edit{
+		{"base/ticks/marks.go", "mark.Generation() < r.Now.Generation()", "false"},
+	}},
 	{name: "follower-keeps-its-age", edits: []edit{
 		{"multiraft/replica/ready.go", "r.clock.inherit(r.now)", "r.clock.inherit(r.clock.since)"},
 	}},
