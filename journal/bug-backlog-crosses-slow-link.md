@@ -1,4 +1,4 @@
-# Open: what a standstill held up looks new if it takes over two minutes to cross its link
+# What a standstill held up looks new if it takes over two minutes to cross its link
 
 **How it shows.** As in [the quicker case](bug-backlog-on-narrower-link.md): a repeat waits on its caller's machine while a node stands still for an id window, and then counts twice. What is ahead of it must take over two minutes
 to come, as 4 MiB do at 280 kbit/s, or ten times as long as the standstill. Or its link must all but stop for a second on the way.
@@ -13,3 +13,5 @@ Closing the connection is no better, since libraries then send what was waiting 
 **Tried.** A lower threshold, with the size of the segments to spare most new commands. It [mended links down to 100 kbit/s](bug-backlog-on-narrower-link.md), which was the narrowest that was run.
 
 **Test.** `TestABacklogKeepsItsAgeHoweverLongItTakesToCross`, which is expected to fail.
+
+**Closed.** By [ticks](ticks.md), as a rule: a node closes the connection that it held up, so it now takes a delay of 24 hours and a library that sends the command again.

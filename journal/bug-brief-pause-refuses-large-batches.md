@@ -1,4 +1,4 @@
-# Open: with a short id window, a brief pause can have large batches refused for minutes
+# With a short id window, a brief pause can have large batches refused for minutes
 
 **How it shows.** With a window of 30 s, a node was paused for 2. A client that sent 60 KB every 0.7 s had every write refused from 28 s to 102 s after that. No answer is wrong.
 
@@ -10,3 +10,5 @@
 [Withholding replies](bug-long-pause-refuses-batches.md), to see whether the client waits for them, was tried after a long pause, and had repeats count twice.
 
 **Test.** `TestABriefStandstillMakesNoLargeBatchTooOld`, which is expected to fail.
+
+**Closed.** By [ticks](ticks.md): no age is guessed. `TestLargeBatchesAreCurrentAtOnceAfterABriefPauseOrAnyPartition`.

@@ -16,3 +16,5 @@ A stranger can bring that about by filling the node for a moment each time. Conn
 **Thought through, and dropped.** Spare places, in which a client shows its token before it is turned away. They are bounded too, so a stranger or a crowd of libraries can take them all.
 Whoever is closed then must count as well, or the repeat applies twice. So a stranger would have the same power, for a few more connections.
 A lockout for each address does not help behind a balancer.
+
+**Later.** The lockout went with [ticks](ticks.md). A library that is kept out must now hold its repeat for over 24 hours to have it applied again.

@@ -13,3 +13,5 @@
 **Cost.** A few bytes in each append, which changes the nodes' wire format. One more heartbeat, if an entry is applied late.
 
 **Tried and failed.** Nothing.
+
+**Later.** With [ticks](ticks.md) a ttl counts from sending. A stall can use it up and a fault can lengthen it, as a stated rule.

@@ -20,3 +20,5 @@ beyond the margin lengthened its holds and ids by the excess, [until that was re
 now allows nothing for any entry but the last.
 
 **Found by.** An independent review.
+
+**Later.** With [ticks](ticks.md) a ttl counts from sending. A stall can use it up and a fault can lengthen it, as a stated rule.

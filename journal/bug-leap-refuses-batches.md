@@ -1,4 +1,4 @@
-# Open: when a long cut heals, busy connections to healthy nodes have their writes refused
+# When a long cut heals, busy connections to healthy nodes have their writes refused
 
 **How it shows.** One of five nodes was cut off for 35 s, with a window of 60. Another had no fault, and served every write meanwhile. When the cut healed, it refused every write on a gRPC connection with 64 callers for 107 s,
 and on a Redis connection with pipelines of 100 for 75 s. A new connection was served, and `larch status` named no problem. No answer is wrong.
@@ -14,3 +14,5 @@ So each node's `pauseguard` takes the leap for a standstill of its own, and [dou
 and could count twice. `TestWhatAStandstillHeldUpKeepsItsAgeWhileItCrossesANarrowLink` failed.
 
 **Thought through, and dropped.** That its other neighbours kept in step does not prove that a node was awake, since they [may have slept with it](bug-suspended-together.md).
+
+**Closed.** By [ticks](ticks.md): nothing leaps, and a partition freezes no gate. Scenario `gates`.

@@ -16,3 +16,5 @@ About half of 120 counts were then too high. So were all 120 if ioredis logged i
 **Tried and failed.** Counting a standstill only if a refusal followed it. A node can be sure of its tokens again before ioredis is back, and 3 runs of 6 still counted twice.
 
 **What is left.** [A pause with no refusal near it](bug-library-resends-after-window.md), if the library has given up the connection that waited.
+
+**Later.** The lockout went with [ticks](ticks.md). A library that is kept out must now hold its repeat for over 24 hours to have it applied again.

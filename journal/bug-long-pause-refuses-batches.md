@@ -1,4 +1,4 @@
-# Open: after a pause of an id window, a connection that brings batches is refused for two minutes
+# After a pause of an id window, a connection that brings batches is refused for two minutes
 
 **How it shows.** A node with a window of 10 s was paused for 12. A pooled connection then sent batches of 500 `SET`s without a pause, and had them refused for over 30 s. No answer is wrong.
 The trial `many-behind` of `make promises` fails for it.
@@ -15,3 +15,5 @@ With 1.5 MB in that batch, a link of 1.5 Mbit/s and a pause of 25 s, 20 of 20 ti
 And a library whose timeout is shorter than the silence sends the batch again on a new connection, where it looks new.
 
 **Test.** `TestASteadyClientsBatchesAreNewAMinuteAfterALongStandstill`, which is expected to fail.
+
+**Closed.** By [ticks](ticks.md): the connection is drained and closed within seconds, and a new one is served at once. `TestAConnectionThatHasSleptIsReadUntilItsWritesAreRefusedAndThenClosed`.

@@ -1,6 +1,6 @@
-# Open: new neighbours can make cluster time leap, and writes are refused
+# New neighbours can make cluster time leap, and writes are refused
 
-**This is open** for an id window after a node has started, or cluster time has leapt. `TestTheNewNeighboursOfAYoungNodeDoNotMakeClusterTimeLeap` shows that, and is expected to fail.
+This was open for an id window after a node has started, or cluster time has leapt. `TestTheNewNeighboursOfAYoungNodeDoNotMakeClusterTimeLeap` shows that, and is expected to fail.
 
 **How it showed.** Among 36 nodes with a window of 10 s, and with no fault, 4 to 19% of writes got `TRYAGAIN` in the five seconds after some ranges had split. No answer was wrong.
 
@@ -17,3 +17,5 @@ That is the proof by which a node without a replica would send it any of those w
 
 **Why the rest is open.** A node that has started, or has leapt, has heard too little to vouch for the whole of the last window. To leave out the leap there could let a write apply twice.
 The new neighbour could be refused just the timestamps that nothing vouches for. But it must then be no witness for those either, and that has not been built.
+
+**Closed.** By [ticks](ticks.md): nothing leaps. `TestNeitherARestartNorNewNeighboursHaveAWriteRefused`.

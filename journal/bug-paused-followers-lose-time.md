@@ -18,3 +18,5 @@ and counts if the candidate's log leads on from the voter's. The gap may lie any
 **Not tried.** Dating an entry by the cluster time in its stamp. That leaps, and would end holds early.
 
 **What is left.** The time is lost if the range has just been slow, or was splitting, since those stamps do not wait for a majority to hear. Scenario `known-issue-outage-stops-time` has a story for each, and is expected to fail. See [what was tried](bug-outage-stops-time.md).
+
+**Later.** With [ticks](ticks.md) a ttl counts from sending. A stall can use it up and a fault can lengthen it, as a stated rule.

@@ -13,3 +13,5 @@
 **Cost.** If a node has refused some handshake in every 10 s for an id window, each new connection has its first writes refused with `TRYAGAIN`, if it is made within 10 s of the last. One that brings batches without a pause has them refused for up to two minutes, as after a standstill. [So it is for a moment after a start](bug-start-refuses-new-connections.md), however brief the refusals.
 
 **What is left.** [Pauses and certificates](bug-lockout-forgets-pause.md), which were mended later, and [outages that the node which takes the copy did not see](bug-library-resends-after-window.md).
+
+**Later.** The lockout went with [ticks](ticks.md). A library that is kept out must now hold its repeat for over 24 hours to have it applied again.

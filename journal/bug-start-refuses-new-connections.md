@@ -1,4 +1,4 @@
-# Open: a node that refused handshakes as it started refuses new connections' first writes
+# A node that refused handshakes as it started refuses new connections' first writes
 
 **How it shows.** A node with tokens restarts, and clients offer theirs while it is unsure of them, for 2.5 s. It is ready, and `larch status --wait` has passed. A second later a new connection's first write gets `TRYAGAIN`,
 because the node "has only just started". That lasts for as long as the refusals did, up to 10 s. No answer is wrong.
@@ -13,3 +13,5 @@ That fix stays, since without it repeats count twice.
 A request could instead carry two times, its date and the moment at which its node's clock gave it. But a leader that has just started [judges it too](bug-member-slept-too.md), so that changes the wire format. It has not been built.
 
 **Test.** `TestANodeThatRefusedHandshakesAsItStartedTakesANewConnectionsWrite`, which is expected to fail.
+
+**Closed.** By [ticks](ticks.md): there is no lockout. Its test is an ordinary one.

@@ -13,3 +13,5 @@
 **Cost.** Availability. If such a node has turned someone away in every 10 s for an id window, new connections have their first writes refused until 10 s after that ends. For a client that connects for each request, that is all of them.
 
 **What is left.** [A node with tokens](bug-full-node-holds-repeat.md), which was mended later.
+
+**Later.** The lockout went with [ticks](ticks.md). A library that is kept out must now hold its repeat for over 24 hours to have it applied again.

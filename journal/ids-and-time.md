@@ -1,5 +1,7 @@
 # Holds expire by a clock in the log, and only a request's age crosses a link
 
+Superseded by [ticks](ticks.md).
+
 **Problem.** Every write leaves an id to be remembered for ten minutes, nearly every look-up misses, and ids must
 follow their keys through splits. Earlier micro-benchmarks put a reserve at 40 to 50 µs a replica with a plain layout.
 
