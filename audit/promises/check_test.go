@@ -31,7 +31,8 @@ var doctored = []struct{ breaks, history string }{
 	{"P2 no-order", "0 1 STOCK.ADD k 5 i = :5; 2 3 STOCK.ADD k 9223372036854775807 j = ERR|INSUFFICIENT"},
 	{"P2 no-order", "0 1 STOCK.ADD k 5 i = :5; 2 3 STOCK.RESERVE k h 1 9000 = :4; 4 5 STOCK.RELEASE k h = OK; " +
 		"6 7 STOCK.RESERVE k h 1 9000 = RELEASED|:4"},
-	{"P20 no-order", "0 1 STOCK.ADD k 5 i = :5; 2 3 STOCK.RESERVE k h 1 100|9000 = EXPIRED"},
+	{"P20 no-order", "0 1 STOCK.ADD k 5 i = :5; 2 3 STOCK.RESERVE k h 1 100 = EXPIRED; " +
+		"4 5 STOCK.RESERVE k g 1 9000 = :4|EXPIRED"},
 	{"P15 bounds", "0 1 STOCK.GET k = [0_0]|[0_1]"},
 	{"P16 other-answer", "0 1 STOCK.ADD k -1 i = INSUFFICIENT; 2 3 STOCK.ADD k 5 j = :5; 4 5 STOCK.ADD k -1 i = INSUFFICIENT|:4"},
 	{"P16 wrongtype-forgotten", "0 1 SET k a = OK; 2 3 STOCK.ADD k 5 i = WRONGTYPE; 4 5 DEL k = :1; 6 7 STOCK.ADD k 5 i = WRONGTYPE|:5"},
