@@ -138,6 +138,20 @@ func TestAHoldSellsAKeyOnceWhateverLinesARepeatLeavesOut(t *testing.T) {
 	}
 }
 
+func TestCartsWithOneHoldOnOtherKeysStayApart(t *testing.T) {
+	s := newShop(t, "")
+	ours, theirs := client.Cart{Hold: "order", Lines: s.lines[:1]}, client.Cart{Hold: "order", Lines: s.lines[1:]}
+	for _, cart := range []client.Cart{ours, theirs} {
+		_, err := s.reserve(cart.Hold, cart.Lines...)
+		check(t, err)
+	}
+	s.refused(s.ReleaseCart(t.Context(), client.Cart{Hold: "order", Lines: s.lines}), client.ErrInvalid)
+	check(t, s.CommitCart(t.Context(), ours))
+	s.want("8/0 9/1 9/1")
+	check(t, s.ReleaseCart(t.Context(), theirs))
+	s.want("8/0 9/0 9/0")
+}
+
 func TestACartCannotTakeTheNameOfASingleHold(t *testing.T) {
 	s := newShop(t, "")
 	_, err := s.Reserve(t.Context(), s.lines[1].Key, "order", 1, time.Hour)
