@@ -16,3 +16,5 @@ The new lines that the call did reserve stay held until they expire, or `Release
 **Tried and failed.** Releasing every line that had no hold when the call began. The first call may have made it since, so that split a sale that was made by hand. The second test shows it.
 
 **Thought through, and dropped.** Releasing every line that [no sale has claimed](bug-failed-reserve-meets-sale.md). A sale that was begun by hand has claimed none, so that is the older bug.
+
+**Closed.** A repeat with other lines is refused by the cluster, which gives back whatever it had added before it answers; see [naming carts](naming-carts.md). `TestARepeatThatDiffersChangesNothing` holds it.

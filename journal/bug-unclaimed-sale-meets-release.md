@@ -12,3 +12,5 @@ It needs a sale that was made by hand or through the Redis port, or that began o
 **Thought through, and dropped.** Refusing a sale that cannot claim: carts must be sold on full disks. A fix needs a mark in the hold itself that a sale's extension sets, and a release that respects it. Those are new commands, and have not been tried.
 
 **Test.** Three cases of `TestAFailedRepeatLeavesAStoppedSale`, which are expected to fail.
+
+**Closed.** The cluster now keeps a cart as one record, which a sale or a release ends in one write, so [the claims are gone](naming-carts.md). `TestASaleThatMeetsAReleaseAndAChangeIsWholeOrNothing` races the two.

@@ -115,7 +115,8 @@ func (demoPrinter) Trial(bench.Trial) {}
 func announce(format string, args ...any) { fmt.Printf("\n==> "+format+"\n", args...) }
 
 func (d *demo) load(ctx context.Context) error {
-	announce("Loading a catalogue of %s into %d ranges", plural(int(d.bench.Catalogue().Keys), "stock record"), demoRanges)
+	announce("Loading a catalogue of %s into %d ranges",
+		plural(int(d.bench.Catalogue().Keys), "stock record"), demoRanges)
 	if err := d.admin.Split(ctx, d.bench.Catalogue().SplitKeys(demoRanges)); err != nil {
 		return err
 	}
@@ -123,7 +124,7 @@ func (d *demo) load(ctx context.Context) error {
 }
 
 func (d *demo) trade(ctx context.Context) error {
-	announce("Checkout traffic for %v: reads, restocks, and carts sold, released or left to expire; every answer is checked",
+	announce("Checkout traffic for %v: reads, restocks, and carts sold, released or abandoned; every answer is checked",
 		d.Duration)
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error {

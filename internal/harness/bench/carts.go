@@ -180,7 +180,8 @@ func (s *larchmontShoppers) checkCartReserve(o *op, res *command.Result) {
 // countReserved is also for the lines of a cart that is refused, since they may have been held for a moment.
 func (l *lane) countReserved(h *hold) { l.accountOf(h).sure.reserved += h.quantity }
 
-// checkShortages checks that each line which is named as short had as few as is said. The cart tries again without them.
+// checkShortages checks that each line which is named as short had as few as is said.
+// The cart then tries again without those lines.
 func (s *larchmontShoppers) checkShortages(o *op, res *command.Result) {
 	c, shortages := o.cart, res.Shortages(&o.command[0])
 	s.totals.Refused++

@@ -205,9 +205,10 @@ func retailByGRPC(t *testing.T, api larchpb.LarchClient) {
 	succeeds(api.StockAdd(ctx, &larchpb.StockAddRequest{Key: b, Delta: -1, Id: id, Force: true}))
 
 	short := &larchpb.CartReserveRequest{Cart: []byte("short"), Version: 1, TtlMs: 1e5, Lines: lines(4, 1)}
+	uncounted := &larchpb.StockSetRequest{Key: a, Id: []byte("no count")}
 	for got, want := range map[string]string{
-		second(api.CartReserve(ctx, short)):                                                 "INSUFFICIENT line 1 has 3, line 2 has 0",
-		second(api.StockSet(ctx, &larchpb.StockSetRequest{Key: a, Id: []byte("no count")})): "needs a count",
+		second(api.CartReserve(ctx, short)):  "INSUFFICIENT line 1 has 3, line 2 has 0",
+		second(api.StockSet(ctx, uncounted)): "needs a count",
 	} {
 		if !strings.Contains(got, want) {
 			t.Errorf("got %s, want %s", got, want)

@@ -59,7 +59,8 @@ func (s *service) CartGet(ctx context.Context, in *larchpb.CartRequest) (*larchp
 	}
 	cart := res.Cart()
 	out := &larchpb.Cart{
-		State: larchpb.Cart_State(cart.State), Version: cart.Version, LastTried: cart.LastTried, MsLeft: cart.MillisLeft,
+		State: larchpb.Cart_State(cart.State), Version: cart.Version,
+		LastTried: cart.LastTried, MsLeft: cart.MillisLeft,
 	}
 	for _, l := range cart.Lines {
 		out.Lines = append(out.Lines, &larchpb.Line{Key: wire.ViewBytes(l.Key), Quantity: l.Quantity})

@@ -54,7 +54,8 @@ func main() {
 	}
 	ctx, s := context.Background(), &shop{sold: map[string]int64{}}
 	for range clients {
-		s.clients = append(s.clients, must(client.Dial(ctx, strings.Split(*addrs, ","), client.WithTimeout(time.Minute))))
+		c := must(client.Dial(ctx, strings.Split(*addrs, ","), client.WithTimeout(time.Minute)))
+		s.clients = append(s.clients, c)
 	}
 	s.load(ctx)
 	for rate := range strings.SplitSeq(*rates, ",") {

@@ -1,0 +1,60 @@
+# What carts cost a caller
+
+All figures here are from a busy machine: three nodes and the generator shared four cores and one disk, while the load average of the whole machine was 65 to 105.
+They show which way things go. They do not show a rate that holds at a p99 of 20 ms, which neither build reached reliably even at 500 carts a second.
+
+## Beside the client's own carts
+
+[checkouts](../internal/harness/bench/cmd/checkouts/main.go) calls the unnamed `ReserveCart` and then `CommitCart`, and builds against 950f4fe too. It has a million
+products in 48 ranges, Zipf 0.9, one to six lines and open load. The builds alternated three times, on new clusters, with trials of 5 s. Every count was right in all twelve runs.
+The cells are the three p99s in ms.
+
+| Carts/s | 950f4fe: reserve | commit | The cluster's carts: reserve | commit |
+|--:|---|---|---|---|
+| 500 | 12, 17, 48 | 23, 39, 27 | 16, 18, 19 | 11, 18, 19 |
+| 2,000 | 51, 31, 50 | 102, 71, 106 | 29, 38, 51 | 25, 38, 49 |
+| 4,000 | 61, 86, 100 | 109, 183, 181 | 63, 106, 162 | 59, 102, 140 |
+| 8,000 | fell behind each time | | 65, 214, 130 | 58, 211, 128 |
+| **One product in every cart** | | | | |
+| 500 | 9, 14, 27 | 18, 29, 70 | 23, 31, 14 | 20, 30, 13 |
+| 2,000 | 44, 41, 116 | 98, 76, 477 | 38, 38, 29 | 35, 38, 24 |
+| 4,000 | 345, 69, 294; turned away up to 1.5% | 658, 144, 669 | 81, 138, 112 | 77, 127, 68 |
+| 8,000 | fell behind both times | | 90, 190, 133; turned away 1% once | 87, 182, 131 |
+
+The medians follow the rounds of consensus. A reserve went from one round to two, and is slower: at 500 a second, 4.1 to 7.6 ms where it was 2.9 to 3.7.
+A commit went from three to two: 3.3 to 6.9 ms where it was 7.4 to 9.7. The gain is under load, where the old build gave out between 4,000 and 8,000 a second.
+
+## Each interface
+
+One caller on an otherwise idle cluster of 48 ranges; medians of 21, in ms.
+
+| | Go client | Redis | gRPC | Command line |
+|---|--:|--:|--:|--:|
+| `STOCK.ADD … FORCE` | 1.3 | 1.5 | 1.9 | 39 |
+| `STOCK.STATUS` | 0.6 | 0.7 | 1.1 | 42 |
+| `STOCK.MGET` of 4 | 0.7 | 0.7 | 1.1 | 36 |
+| of 1,024 | 7.3 | 8.0 | 6.5 | 78 |
+| of 16,000 (by gRPC, in 16 calls) | 85 | 131 | 130 | 442 |
+| `CART.RESERVE` of 3 | 2.9 | 2.4 | 3.2 | 41 |
+| of 256 | 8.9 | 8.8 | 7.5 | 51 |
+| of 256, refused | 9.4 | 8.2 | 10.0 | 55 |
+| `CART.COMMIT` of 3 | 3.3 | 2.8 | 3.4 | 49 |
+| of 256 | 6.9 | 7.7 | 6.8 | 49 |
+| `CART.GET` of 3 | 1.2 | 1.4 | 1.6 | 44 |
+| of 256 | 1.7 | 1.9 | 2.1 | 48 |
+| `STOCK.ADJUST` of 3 | 5.9 | 4.6 | 5.6 | 48 |
+| of 256 | 19.2 | 14.8 | 15.7 | 66 |
+
+The worst gap for a program was a named `ReserveCart` of 256 lines, at nearly twice an unnamed one. [That is mended](naming-carts.md).
+The command line's 36 ms are the start of the process, which `larch version` takes too. With 16,000 keys, starting and parsing take 110 ms. We left both.
+
+## Checking carts in the shop
+
+`larch bench --carts` gives each line a hold in the existing ledger, so every read of a key checks the carts as well. Two things did not fit.
+
+- A cart that is refused holds its other lines for a moment. The ledger counts them as reserved and then freed, or a read in that moment would look wrong.
+- A lane checks only keys that it alone writes, and the hot product is in every lane's carts. It is therefore stocked so that it is never short,
+  and the audit compares its count with the carts that were sold.
+
+At 10,000 commands a second, or 750 carts, the Go client, Redis, gRPC and the hot product each had about 675,000 answers checked, most of them from filling and
+auditing, and none wrong. Five doctored stores are caught.
