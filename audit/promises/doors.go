@@ -200,7 +200,7 @@ func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, rep
 		if n.undisturbed(harms) {
 			o.Due = call + answerWithin
 		}
-		if _, list := reply.([]any); !list || !o.is("RANGE", "MGET") {
+		if _, list := reply.([]any); !list || !o.is("RANGE", "MGET", "CART.GET") {
 			o.Reply = flat(reply)
 		}
 		ops, replies = append(ops, o), append(replies, reply)

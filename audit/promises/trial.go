@@ -65,6 +65,8 @@ var trials = []struct {
 	{"new-fleet", "P60", (*Trial).newFleet},
 	{"no-inodes", "P45", (*Trial).noInodes},
 	{"one-replica", "P1 P13", (*Trial).oneReplica},
+	{"carts-on-three", "P53", func(t *Trial) { t.carts(3) }},
+	{"carts-on-five", "P53", func(t *Trial) { t.carts(5) }},
 }
 
 // runTrials runs those that are asked for, two at a time.
