@@ -33,6 +33,8 @@ func (res *Result) Explain(c *Command) string {
 		return fmt.Sprintf("%d available, and some more are held; end the holds first", res.N)
 	case res.Code == Insufficient:
 		return fmt.Sprintf("%d available", res.N)
+	case res.Code == Conflict && res.Found && c.Op.OnHold():
+		return "this is a line of a cart, which only the commands on that cart can end or extend"
 	case c.Op == StockAdjust:
 		return cmp.Or(adjustmentAdvice[res.Code], res.Code.Advice())
 	case c.Op.Cart():

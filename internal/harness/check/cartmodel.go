@@ -145,7 +145,9 @@ func (c cart) reserve(o *cartOp) []cartOutcome {
 	}
 	c = c.opened(o)
 	granted := c.spent(o, command.OK)
-	granted.held, granted.deadline = o.lines, max(c.deadline, o.deadline())
+	if granted.held, granted.deadline = o.lines, o.deadline(); c.version != 0 {
+		granted.deadline = max(granted.deadline, c.deadline)
+	}
 	if c.held.covers(o.lines) {
 		return granted.answers(command.OK)
 	}

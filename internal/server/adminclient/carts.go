@@ -145,7 +145,7 @@ func (c *Client) verifyCarts(ctx context.Context, v *Verification) {
 		v.OK, v.Problems = false, append(v.Problems, Trouble{Why: err.Error()})
 		return
 	}
-	const advice = "run larch verify --mend-carts, which releases stray lines and reserves again what carts lack"
+	const advice = "run larch verify --mend-carts; a cart stays broken until its keys have stock, or it ends"
 	for _, d := range audit.Differences {
 		v.Problems = append(v.Problems, Trouble{Label: d.foundIn, Why: d.String(), Advice: advice})
 	}

@@ -26,6 +26,8 @@ type cartScratch struct {
 	listed  bool          // it was in the tree of carts
 	encoded []byte        // what it has been stored as since
 	lines   []command.Line
+
+	lineName []byte // apart from Machine.name, which a command on a single hold is using
 }
 
 func (m *Machine) moment() carts.Moment {

@@ -105,8 +105,20 @@ func TestLinesAreListedAmongTheHoldsOnPagesOfAnySize(t *testing.T) {
 	}
 	n.expect(n.request("k", command.Command{Op: command.StockGet}), "100/8")
 	n.expect(n.request("k", command.Command{Op: command.StockStatus, ID: "a"}), fmt.Sprint(int(command.IDHeld)))
-	n.expect(n.request("k", command.Command{Op: command.Commit, ID: "a"}), "NOHOLD")
+	n.expect(n.request("k", command.Command{Op: command.Release, ID: "a"}), "CONFLICT")
+	n.expect(n.request("k", command.Command{Op: command.Release, ID: "h"}), "0")
+	n.expect(n.request("k", command.Command{Op: command.Reserve, ID: "h", N: 1, M: 1}), "RELEASED")
 	n.expect(n.request("k", command.Command{Op: command.StockDel, ID: "x"}), "INSUFFICIENT")
+}
+
+func TestTheTTLOfARefusedFirstVersionDoesNotCount(t *testing.T) {
+	n := stocked(t, "k")
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 101), "INSUFFICIENT")
+	brief := withLines(command.CartReserve, 2, "k", 1)
+	brief.M = 1000
+	n.expectOfCart("cart", brief, "0")
+	n.pass(2 * time.Second)
+	n.expectOfCart("cart", brief, "EXPIRED")
 }
 
 func TestARefusedAdjustmentLeavesItsKeysAsTheyWere(t *testing.T) {

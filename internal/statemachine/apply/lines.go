@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/statemachine/carts"
+	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -55,14 +56,23 @@ func (m *Machine) writeLine(call *command.Call) error {
 
 // line returns a cart's line on a key. One that has been forgotten must not show, since only some replicas have it.
 func (m *Machine) line(key, cart string) (line carts.Line, err error) {
-	m.name = statedb.LineName(m.name[:0], key, cart)
-	err = m.trees.Get(statedb.Carts, m.name, func(value []byte) (err error) {
+	m.carts.lineName = statedb.LineName(m.carts.lineName[:0], key, cart)
+	err = m.trees.Get(statedb.Carts, m.carts.lineName, func(value []byte) (err error) {
 		if timestamp, encoded := statedb.SplitTimestamp(value); len(value) > 0 && timestamp >= m.meta.Floor.Duration() {
 			line, err = carts.DecodeLine(encoded)
 		}
 		return err
 	})
 	return line, err
+}
+
+// pins reports whether a name is that of a cart which holds units of a key, and so is listed among the key's holds.
+func (m *Machine) pins(key, name string, row rules.Row) (bool, error) {
+	if row.Pinned == 0 {
+		return false, nil
+	}
+	line, err := m.line(key, name)
+	return line.Held > 0, err
 }
 
 // putLine stores a line. An empty one needs no deleting: it is forgotten when the floor has passed its time.

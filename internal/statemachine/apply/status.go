@@ -13,10 +13,8 @@ func (m *Machine) status(key, id string, began time.Duration) (command.Result, e
 	if err != nil {
 		return command.Result{}, err
 	}
-	if row.Pinned > 0 { // a cart's line is listed among the key's holds, under the cart's name
-		if line, err := m.line(key, id); line.Held > 0 || err != nil {
-			return command.Result{N: int64(command.IDHeld)}, err
-		}
+	if isLine, err := m.pins(key, id, row); isLine || err != nil {
+		return command.Result{N: int64(command.IDHeld)}, err
 	}
 	m.name = statedb.Name(m.name[:0], key, id)
 	h, err := m.findOutcome()

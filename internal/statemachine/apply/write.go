@@ -213,6 +213,11 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row) (co
 	if err := cmp.Or(err, m.checkHold(key, *row, before)); err != nil {
 		return command.Result{}, err
 	}
+	if c.Op.OnHold() && before.Outcome.Op == 0 {
+		if isLine, err := m.pins(key, c.ID, *row); isLine || err != nil { // a release must not say OK, and free nothing
+			return command.Result{Code: command.Conflict, Found: true}, err
+		}
+	}
 	after := before
 	result := rules.WriteStock(c, row, &after.Outcome)
 	switch {

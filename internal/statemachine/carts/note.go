@@ -81,6 +81,9 @@ func (r *Record) grant(at Moment) {
 		it := &r.Items[i]
 		it.Held, it.Want, it.Owed = it.Want, 0, it.target() != it.Want
 	}
+	if r.InForce.Number == 0 { // the ttl of a version that was refused does not count
+		r.Deadline = 0
+	}
 	r.spend(r.Change, command.OK, "")
 	r.Step, r.Deadline = at.Time, max(r.Deadline, r.ChangeDeadline)
 	r.Change, r.ChangeDeadline = Version{}, 0
