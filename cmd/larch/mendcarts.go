@@ -11,7 +11,10 @@ import (
 // mendCarts brings the lines of carts back to what their records say, after a recovery that may have lost either.
 // It names every one that differed, since whoever owns those orders should look at them.
 func mendCarts(ctx context.Context, cluster *adminclient.Client, out io.Writer) error {
-	audit, err := cluster.AuditCarts(ctx, true)
+	audit, err := cluster.AuditCarts(ctx)
+	if err == nil {
+		err = cluster.MendCarts(ctx, audit.Differences)
+	}
 	if err != nil {
 		return fmt.Errorf("%w; run larch verify --mend-carts once every range has a leader", err)
 	}

@@ -205,6 +205,9 @@ func (c *Command) validateArguments(key string) error {
 		if c.Op.Cart() {
 			return c.validateCart(key)
 		}
+		if c.Op == CartMend {
+			return validateMend(key, c.Value)
+		}
 		if !c.Op.Internal() {
 			return fmt.Errorf("unknown operation %d: the client may be newer than this node", c.Op)
 		}

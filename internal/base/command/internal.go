@@ -32,3 +32,10 @@ const (
 func (o Op) Internal() bool {
 	return o == CartList || o == CartPeek || o >= CartLine && o <= StockSettle
 }
+
+// validateMend checks the one internal command whose arguments come from an operator. A record that was given a key
+// which no line can have would owe it a write for ever.
+func validateMend(cart, key string) error {
+	reserve := Command{Op: CartReserve, N: 1, M: 1, Value: string(AppendLines(nil, Line{key, 1}))}
+	return reserve.validateCart(cart)
+}

@@ -101,6 +101,18 @@ var _ = register([]bug{
 	{name: "cart-distant-expiry-is-lost", edits: []edit{
 		{"routing/cartdriver/agenda.go", "if s.Later != 0 {", "if false {"},
 	}},
+	{name: "cart-stall-holds-up-expiries", edits: []edit{
+		{"routing/cartdriver/cart.go", "if c.parked > 0 {", "if false {"},
+	}},
+	{name: "cart-stall-forgets-its-orphans", edits: []edit{
+		{"routing/cartdriver/stalls.go", "st.adopt(c.led)", ""},
+	}},
+	{name: "cart-stall-ends-surveys", edits: []edit{
+		{"routing/cartdriver/stalls.go", "st.adopt(e.appointment.led)", ""},
+	}},
+	{name: "cart-expires-once-withdrawn", unit: "statemachine/apply", edits: []edit{
+		{cartRecord, "r.Tried.Number == 0 && !r.changing();", "r.Void();"},
+	}},
 	{name: "cart-get-does-not-wait", edits: []edit{
 		{"statemachine/apply/carts.go", "case !r.Settled():", "case false:"},
 	}},

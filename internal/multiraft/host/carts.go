@@ -1,8 +1,6 @@
 package host
 
 import (
-	"time"
-
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -88,13 +86,13 @@ func (h *Host) refusesCart(c *command.Call) bool {
 }
 
 // surveyCarts is a carts.SurveyFunc.
-func (a *applier) surveyCarts(before time.Duration, done func(carts.Survey)) {
+func (a *applier) surveyCarts(scope carts.Scope, done func(carts.Survey)) {
 	h := a.group.host
 	a.do(func() error {
 		if a.machine == nil {
 			return nil
 		}
-		surveyor, err := a.machine.Surveyor(before)
+		surveyor, err := a.machine.Surveyor(scope)
 		if err != nil {
 			return err
 		}

@@ -27,9 +27,6 @@ type Difference struct {
 type Request struct {
 	From carts.Cursor
 	End  string // the key before which the audit ends, or empty
-	// Mend has the record of each line that differs write to it again. That frees what the record does not know of,
-	// makes a sale that the line has lost, and reserves what it lacks if there is stock.
-	Mend bool
 }
 
 // Findings is what one page has shown.
@@ -46,6 +43,19 @@ func Run(via command.Submitter, request Request, done func(Findings, error)) {
 	p.send([]command.Request{one(cmp.Or(p.From.Key, "\x00"), list)}, func(results []command.Result) {
 		p.compare(&results[0])
 	})
+}
+
+// Mend has the record of each line that differs write to it again. That frees what the record does not know of, makes
+// a sale that the line has lost, and reserves what it lacks if there is stock. It does not wait for those writes.
+//
+// Mend only once the whole audit has ended. While a record is at work, it hides the differences of its other lines.
+func Mend(via command.Submitter, differences []Difference, done func(error)) {
+	p := &page{via: via, done: func(_ Findings, err error) { done(err) }}
+	var requests []command.Request
+	for _, d := range differences {
+		requests = append(requests, one(d.Cart, command.Command{Op: command.CartMend, Value: d.Key}))
+	}
+	p.send(requests, func([]command.Result) { done(nil) })
 }
 
 type page struct {
@@ -79,10 +89,6 @@ func (s *suspect) peekUnlisted() command.Request {
 		return s.peekRecord()
 	}
 	return s.peekLine()
-}
-
-func (s *suspect) mend() command.Request {
-	return one(s.cart, command.Command{Op: command.CartMend, Value: s.key})
 }
 
 func one(key string, c command.Command) command.Request {
@@ -131,10 +137,7 @@ func (p *page) conclude() {
 			p.found.Differences = append(p.found.Differences, Difference{s.cart, s.key, s.record.Held, s.line.Held})
 		}
 	}
-	if !p.Mend {
-		p.suspects = nil
-	}
-	p.sift((*suspect).mend, func(*suspect, carts.Glimpse) bool { return true }, func() { p.done(p.found, nil) })
+	p.done(p.found, nil)
 }
 
 // sift sends a request for each suspect, drops those that the answers clear, and then goes on.

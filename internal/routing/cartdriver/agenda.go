@@ -1,6 +1,7 @@
 package cartdriver
 
 import (
+	"cmp"
 	"container/heap"
 	"slices"
 	"strings"
@@ -147,13 +148,27 @@ func (d *Driver) keepAppointments() {
 	}
 }
 
-func (d *Driver) beginSurvey(led *ledRange) {
-	if led.surveying { // that one may have looked too early
+// firstName is before any other.
+const firstName = "\x00"
+
+// sweep has surveys look for all of a range's unsettled records, and for the appointments that were given up.
+func (d *Driver) sweep(led *ledRange) {
+	if !led.resigned {
+		led.sweepFrom, led.stalled = firstName, false
 		d.surveyBefore(led, d.now)
-		return
 	}
-	led.surveying = true
-	led.scan(d.now+lookahead, func(s carts.Survey) { d.do(func() { d.endSurvey(led, s) }) })
+}
+
+func (d *Driver) beginSurvey(led *ledRange) {
+	switch {
+	case led.stalled:
+	case led.surveying: // that one may have looked too early
+		d.surveyBefore(led, d.now)
+	default:
+		scope := carts.Scope{Before: d.now + lookahead, UnsettledFrom: led.sweepFrom}
+		led.surveying, led.sweepFrom = true, ""
+		led.scan(scope, func(s carts.Survey) { d.do(func() { d.endSurvey(led, s) }) })
+	}
 }
 
 // endSurvey takes a survey's findings. Updates may have overtaken them, which costs a needless command at worst.
@@ -163,10 +178,9 @@ func (d *Driver) endSurvey(led *ledRange, s carts.Survey) {
 	}
 	d.count(s.Base.Minus(led.base))
 	led.base, led.surveying = s.Base, false
-	for _, name := range s.Unsettled {
-		if led.carts[name] == nil { // the command has the range send an Update, with the record
-			d.reschedule(led, carts.Appointment{Subject: carts.Subject{Key: name}, Due: atOnce})
-		}
+	if rest := d.takeUnsettled(led, &s); rest != "" {
+		led.sweepFrom = cmp.Or(led.sweepFrom, rest) // unless another sweep has been asked for meanwhile
+		d.surveyBefore(led, d.now)
 	}
 	for _, found := range s.Soon {
 		if led.appointments[found.Subject] == nil {
@@ -176,4 +190,18 @@ func (d *Driver) endSurvey(led *ledRange, s carts.Survey) {
 	if s.Later != 0 {
 		d.surveyBefore(led, s.Later)
 	}
+}
+
+// takeUnsettled makes an appointment for each unsettled record that is new to the driver. Its command will have the
+// range send an Update, with the record. It returns the name from which the sweep must go on, if any.
+func (d *Driver) takeUnsettled(led *ledRange, s *carts.Survey) (rest string) {
+	for _, name := range s.Unsettled {
+		if d.agenda.bytes >= d.cfg.MaxBytes {
+			return name
+		}
+		if led.carts[name] == nil {
+			d.reschedule(led, carts.Appointment{Subject: carts.Subject{Key: name}, Due: atOnce})
+		}
+	}
+	return s.NextUnsettled
 }

@@ -24,6 +24,7 @@ type cart struct {
 	record  carts.Record // its Step is zero once the cart has been dropped
 	note    carts.Note   // the replies to that step so far
 	silent  int          // how many of the owed lines have yet to reply
+	parked  int          // how many of its errands are in stalls
 	bytes   int64
 	waiters []waiter // oldest first
 	place   int      // in Driver.awaited, if there are waiters
@@ -69,16 +70,33 @@ func (d *Driver) follow(led *ledRange, u *carts.Update) {
 }
 
 func (d *Driver) beginStep(c *cart, record *carts.Record, bytes int64) {
-	d.bytes.Add(bytes - c.bytes)
+	d.account(c, bytes, 0)
 	d.owedLines.Add(int64(record.Owed() - c.record.Owed()))
 	copyRecord(&c.record, record)
-	c.note, c.silent, c.bytes = carts.Note{Step: record.Step}, record.Owed(), bytes
+	c.note, c.silent = carts.Note{Step: record.Step}, record.Owed()
 	for i := range record.Items {
 		if record.Items[i].Owed {
 			d.sender.add(errand{cart: c, step: record.Step, place: i})
 		}
 	}
 }
+
+// account sets a cart's size and the count of its parked errands, which says towards which share of memory it counts.
+func (d *Driver) account(c *cart, bytes int64, parked int) {
+	add := func(bytes int64) {
+		if c.parked > 0 {
+			d.stalls.bytes += bytes
+		} else if bytes != 0 {
+			d.bytes.Add(bytes)
+		}
+	}
+	add(-c.bytes)
+	c.bytes, c.parked = bytes, parked
+	add(c.bytes)
+}
+
+// idle reports whether there is a cart, for which no caller waits, and all of whose silent lines are in stalls.
+func (c *cart) idle() bool { return c != nil && len(c.waiters) == 0 && c.parked >= c.silent }
 
 func copyRecord(to, from *carts.Record) {
 	items := append(to.Items[:0], from.Items...)
@@ -154,7 +172,7 @@ func (d *Driver) dismissOverdueWaiters() {
 // drop forgets a cart. The errands that it still has are no longer wanted.
 func (d *Driver) drop(c *cart) {
 	d.dismiss(c, len(c.waiters))
-	d.bytes.Add(-c.bytes)
+	d.account(c, 0, 0)
 	d.owedLines.Add(-int64(c.record.Owed()))
 	delete(c.led.carts, c.name)
 	c.record.Step = 0

@@ -38,7 +38,7 @@ type Config struct {
 	Workers sched.Pool
 	Router  Router
 	// MaxBytes is the memory of unsettled carts at which new ones are refused. Expiries wait at half of it.
-	// Endings that callers ask for are always taken. Appointments may take as much again.
+	// Endings that callers ask for are always taken. Stalled carts and appointments may each take as much again.
 	MaxBytes int64
 }
 
@@ -64,6 +64,7 @@ type Driver struct {
 	answers []*command.Call
 	agenda  agenda
 	sender  sender
+	stalls  stalls
 	tickAt  time.Duration // when the timer is next due, or zero
 	ahead   carts.Record  // scratch: a record as its note will leave it
 }
@@ -90,14 +91,17 @@ type ledRange struct {
 	scan         carts.SurveyFunc
 	survey       appointment // the next, if it is on the agenda
 	surveying    bool
-	base, tally  carts.Tally // their sum is the range's part of the gauges
-	resigned     bool
+	// sweepFrom, unless it is empty, is the name from which there may be unsettled records that the driver lacks.
+	sweepFrom   string
+	stalled     bool        // the range itself does not answer, so its surveys wait
+	base, tally carts.Tally // their sum is the range's part of the gauges
+	resigned    bool
 }
 
 // New returns a Driver that leads nothing.
 func New(cfg Config) *Driver {
 	d := &Driver{cfg: cfg, ranges: map[keyspace.RangeID]*ledRange{}}
-	d.serial, d.sender.driver = sched.NewSerial(cfg.Workers, d.run), d
+	d.serial, d.sender.driver, d.stalls.driver = sched.NewSerial(cfg.Workers, d.run), d, d
 	return d
 }
 
@@ -107,7 +111,7 @@ func (d *Driver) Lead(id keyspace.RangeID, scan carts.SurveyFunc) {
 	d.do(func() {
 		d.resign(id)
 		led := &ledRange{id: id, carts: map[string]*cart{}, appointments: map[carts.Subject]*appointment{}}
-		led.scan, led.survey = scan, appointment{led: led, place: unscheduled}
+		led.scan, led.survey, led.sweepFrom = scan, appointment{led: led, place: unscheduled}, firstName
 		d.ranges[id] = led
 		d.beginSurvey(led)
 	})
@@ -132,7 +136,7 @@ func (d *Driver) Admit(c *command.Command) (command.Status, command.Cause) {
 	switch {
 	case d.bytes.Load() > d.cfg.MaxBytes:
 		return command.Overloaded, command.Memory
-	case d.sender.congested(c):
+	case d.stalls.block(c):
 		return command.Overloaded, command.Unsettled
 	}
 	return command.Done, command.NoCause
@@ -141,7 +145,7 @@ func (d *Driver) Admit(c *command.Command) (command.Status, command.Cause) {
 // Stats describes the carts of the ranges that a node leads.
 type Stats struct {
 	carts.Tally
-	OwedLines int64
+	OwedLines int64 // by the carts that the driver has in memory
 }
 
 // Stats describes the driver. It is cheap.
@@ -232,7 +236,7 @@ func (d *Driver) resign(id keyspace.RangeID) {
 // setTimer makes sure of a tick when something next falls due. An idle driver has no timer.
 func (d *Driver) setTimer() {
 	due, needed := d.agenda.next()
-	if len(d.awaited) > 0 || len(d.sender.stalls) > 0 {
+	if len(d.awaited) > 0 || len(d.stalls.all) > 0 {
 		due, needed = d.now, true
 	}
 	// A timer cannot be cancelled, so one that is far off would linger each time that a nearer one took its place.
@@ -251,5 +255,5 @@ func (d *Driver) tick(at time.Duration) {
 	d.tickAt = 0
 	d.dismissOverdueWaiters()
 	d.keepAppointments()
-	d.sender.probe()
+	d.stalls.probe()
 }

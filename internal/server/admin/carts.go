@@ -2,20 +2,22 @@ package admin
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/larchkv/larch/internal/routing/cartaudit"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 )
 
-// AuditCarts is the one call for which a node asks others, since only a node may read a line or mend one.
+// For the two calls in this file a node asks others, since only a node may read a line or mend one.
+
 func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditRequest) (*adminpb.CartAuditReply, error) {
 	m, err := member(ctx, s.Core)
 	if err != nil {
 		return nil, err
 	}
 	from := carts.Cursor{Key: string(request.Start), Name: string(request.Name)}
-	page := cartaudit.Request{From: from, End: string(request.End), Mend: request.Mend}
+	page := cartaudit.Request{From: from, End: string(request.End)}
 	var found cartaudit.Findings
 	err = await(ctx, func(done func(error)) {
 		cartaudit.Run(m.Router, page, func(f cartaudit.Findings, err error) {
@@ -28,9 +30,7 @@ func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditReque
 	}
 	reply := &adminpb.CartAuditReply{Lines: int64(found.Lines)}
 	if next := found.Next; next != nil {
-		reply.Next = &adminpb.CartAuditRequest{
-			Start: []byte(next.Key), Name: []byte(next.Name), End: request.End, Mend: request.Mend,
-		}
+		reply.Next = &adminpb.CartAuditRequest{Start: []byte(next.Key), Name: []byte(next.Name), End: request.End}
 	}
 	for _, d := range found.Differences {
 		reply.Differences = append(reply.Differences, &adminpb.CartDifference{
@@ -38,4 +38,19 @@ func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditReque
 		})
 	}
 	return reply, nil
+}
+
+func (s service) MendCarts(ctx context.Context, request *adminpb.CartMendRequest) (*adminpb.Empty, error) {
+	m, err := member(ctx, s.Core)
+	if err != nil {
+		return nil, err
+	}
+	if len(request.Differences) > adminpb.MaxBatch {
+		return nil, refusal(fmt.Errorf("mend at most %d lines at a time", adminpb.MaxBatch))
+	}
+	var differences []cartaudit.Difference
+	for _, d := range request.Differences {
+		differences = append(differences, cartaudit.Difference{Cart: string(d.Cart), Key: string(d.Key)})
+	}
+	return &adminpb.Empty{}, await(ctx, func(done func(error)) { cartaudit.Mend(m.Router, differences, done) })
 }

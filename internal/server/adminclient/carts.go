@@ -3,6 +3,7 @@ package adminclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -41,11 +42,11 @@ func (d CartDifference) String() string {
 	return fmt.Sprintf("cart %q is broken: it should hold %d of %q, and holds %d", d.Cart, d.InRecord, d.Key, d.InLine)
 }
 
-// AuditCarts compares the record of every open cart with its lines, and every line with its record. Traffic causes no
-// false alarm. With mend, each line that differs is brought back to what its record says, as far as there is stock.
-func (c *Client) AuditCarts(ctx context.Context, mend bool) (*CartAudit, error) {
+// AuditCarts compares the record of every open cart with its lines, and every line with its record.
+// Traffic causes no false alarm.
+func (c *Client) AuditCarts(ctx context.Context) (*CartAudit, error) {
 	a := &cartAuditor{found: CartAudit{Differences: []CartDifference{}}, progress: time.Now()}
-	a.left = []*adminpb.CartAuditRequest{{Mend: mend}}
+	a.left = []*adminpb.CartAuditRequest{{}}
 	for {
 		r, err := c.fetchRoster(ctx, rosterTimeout)
 		if a.failure = err; err == nil {
@@ -62,6 +63,31 @@ func (c *Client) AuditCarts(ctx context.Context, mend bool) (*CartAudit, error) 
 		return cmp.Or(cmp.Compare(x.Cart, y.Cart), cmp.Compare(x.Key, y.Key))
 	})
 	return &a.found, nil
+}
+
+// MendCarts brings lines back to what their records say, as far as there is stock. It is safe to repeat.
+func (c *Client) MendCarts(ctx context.Context, differences []CartDifference) error {
+	for some := range slices.Chunk(differences, adminpb.MaxBatch) {
+		request := &adminpb.CartMendRequest{}
+		for _, d := range some {
+			line := &adminpb.CartDifference{Cart: []byte(d.Cart), Key: []byte(d.Key)}
+			request.Differences = append(request.Differences, line)
+		}
+		r, err := c.fetchRoster(ctx, rosterTimeout)
+		if err != nil {
+			return err
+		}
+		err = errors.New("no node answers")
+		for node := range r.present {
+			if _, err = ask(ctx, r, node, cartPageTimeout, adminpb.AdminClient.MendCarts, request); err == nil {
+				break
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("the lines of carts could not be mended: %w", err)
+		}
+	}
+	return nil
 }
 
 // cartAuditor is an AuditCarts under way.
@@ -117,8 +143,8 @@ func cutAt(whole *adminpb.CartAuditRequest, end []byte) (part, rest *adminpb.Car
 	if len(end) == 0 || len(whole.End) > 0 && string(whole.End) <= string(end) {
 		return whole, nil
 	}
-	part = &adminpb.CartAuditRequest{Start: whole.Start, Name: whole.Name, End: end, Mend: whole.Mend}
-	return part, &adminpb.CartAuditRequest{Start: end, End: whole.End, Mend: whole.Mend}
+	part = &adminpb.CartAuditRequest{Start: whole.Start, Name: whole.Name, End: end}
+	return part, &adminpb.CartAuditRequest{Start: end, End: whole.End}
 }
 
 func (a *cartAuditor) take(w cartWork, reply *adminpb.CartAuditReply, err error) {
@@ -140,7 +166,7 @@ func (c *Client) verifyCarts(ctx context.Context, v *Verification) {
 	if !v.OK {
 		return
 	}
-	audit, err := c.AuditCarts(ctx, false)
+	audit, err := c.AuditCarts(ctx)
 	if err != nil {
 		v.OK, v.Problems = false, append(v.Problems, Trouble{Why: err.Error()})
 		return

@@ -158,8 +158,11 @@ func TestAChangeThatMeetsAFullDiskIsUndoneAndSpendsNoVersion(t *testing.T) {
 	n := stocked(t, "k", "l")
 	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 1), "0")
 	change := withLines(command.CartReserve, 2, "k", 5, "l", 5)
+	brief := change
+	brief.M = 1
 	for _, cart := range []string{"cart", "fresh"} {
-		n.send(n.request(cart, change))
+		n.send(n.request(cart, brief))
+		n.pass(time.Second)
 		n.full = true
 		n.drive(cart)
 		n.full = false

@@ -65,20 +65,21 @@ func (m *Machine) reportShortKey(key string, expiry time.Duration) {
 	}
 }
 
-// maxSurveyed bounds the appointments that one survey returns.
+// maxSurveyed bounds the appointments, and the unsettled records, that one survey returns.
 const maxSurveyed = 16 << 10
 
 // Surveyor finds a leader's work in a view of the range, so that the range's commands need not wait for it.
 type Surveyor struct {
-	view           *statedb.View // nil if the tree of carts is empty
-	origin, before time.Duration
-	found          carts.Survey
-	record         carts.Record // scratch
+	view   *statedb.View // nil if the tree of carts is empty
+	origin time.Duration
+	scope  carts.Scope
+	found  carts.Survey
+	record carts.Record // scratch
 }
 
-// Surveyor captures the range for a survey of what falls due before a local time. It must be Run.
-func (m *Machine) Surveyor(before time.Duration) (s *Surveyor, err error) {
-	s = &Surveyor{origin: m.clockOrigin(), before: before}
+// Surveyor captures the range for a survey. It must be Run.
+func (m *Machine) Surveyor(scope carts.Scope) (s *Surveyor, err error) {
+	s = &Surveyor{origin: m.clockOrigin(), scope: scope}
 	s.found.Base = carts.Tally{}.Minus(m.news.tally)
 	if m.trees.Has(statedb.Carts) {
 		s.view, err = m.View()
@@ -120,8 +121,12 @@ func (s *Surveyor) take(name, value []byte) error {
 	if s.record.Expiry() != 0 && !s.record.Adjustment {
 		s.found.Base.OpenCarts++
 	}
-	if !s.record.Settled() {
+	switch from := s.scope.UnsettledFrom; {
+	case s.record.Settled() || from == "" || key < from:
+	case len(s.found.Unsettled) < maxSurveyed:
 		s.found.Unsettled = append(s.found.Unsettled, strings.Clone(key))
+	case s.found.NextUnsettled == "":
+		s.found.NextUnsettled = strings.Clone(key)
 	}
 	s.consider(carts.Subject{Key: key}, s.record.Expiry())
 	return err
@@ -130,7 +135,7 @@ func (s *Surveyor) take(name, value []byte) error {
 func (s *Surveyor) consider(subject carts.Subject, expiry time.Duration) {
 	switch due := dueAt(s.origin, expiry); {
 	case due == 0:
-	case due >= s.before:
+	case due >= s.scope.Before:
 		s.leaveOut(due)
 	default:
 		subject.Key = strings.Clone(subject.Key)
@@ -145,8 +150,8 @@ func (s *Surveyor) keepSoonest() {
 	soon := s.found.Soon
 	slices.SortStableFunc(soon, func(a, b carts.Appointment) int { return cmp.Compare(a.Due, b.Due) })
 	if len(soon) > maxSurveyed {
-		s.found.Soon, s.before = soon[:maxSurveyed], soon[maxSurveyed].Due
-		s.leaveOut(s.before)
+		s.found.Soon, s.scope.Before = soon[:maxSurveyed], soon[maxSurveyed].Due
+		s.leaveOut(s.scope.Before)
 	}
 }
 

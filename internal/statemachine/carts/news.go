@@ -42,14 +42,20 @@ func (t Tally) Plus(u Tally) Tally {
 // Minus returns the difference of two tallies.
 func (t Tally) Minus(u Tally) Tally { return t.Plus(Tally{-u.OpenCarts, -u.ShortKeys}) }
 
-// SurveyFunc surveys a range for the carts that are unsettled, and for what falls due before a time.
-// It never blocks, and need not call done if the replica has gone.
-type SurveyFunc func(before time.Duration, done func(Survey))
+// SurveyFunc surveys a range. It never blocks, and need not call done if the replica has gone.
+type SurveyFunc func(scope Scope, done func(Survey))
+
+// Scope is what a survey looks for.
+type Scope struct {
+	Before        time.Duration // the appointments that fall due before this
+	UnsettledFrom string        // the records that owe something, from this name on; none if it is empty
+}
 
 // Survey is what a scan of a range's tree of carts has found.
 type Survey struct {
-	// Unsettled names the records that owe something. There are no more than an earlier driver had in memory.
-	Unsettled []string
+	// Unsettled names records that owe something, in order. NextUnsettled is the first that was left out, if any.
+	Unsettled     []string
+	NextUnsettled string
 	// Soon has the earliest appointments, in order.
 	Soon []Appointment
 	// Later is the earliest time of the appointments that were left out, or zero.

@@ -94,8 +94,9 @@ func (r *Record) changing() bool { return r.Change.Number != 0 }
 
 // Expiry returns the last moment at which the cart is open, or zero if it is not open. The caller of a change
 // can be answered before the note is applied, so the deadline that a change asks for counts from its beginning.
+// A cart whose only change has been withdrawn does not expire, since that would leave a trace of the attempt.
 func (r *Record) Expiry() time.Duration {
-	if r.State != command.CartOpen || r.Void() {
+	if vanishing := r.Tried.Number == 0 && !r.changing(); r.State != command.CartOpen || vanishing {
 		return 0
 	}
 	return max(r.Deadline, r.ChangeDeadline)

@@ -112,7 +112,7 @@ func (s *story) manyCarts(l line) string {
 	return fmt.Sprint(answers)
 }
 
-func (s *story) gauges(line) string {
+func (s *story) gauges(l line) string {
 	var tally carts.Tally
 	var owed int64
 	s.Run(100 * time.Millisecond)
@@ -121,6 +121,9 @@ func (s *story) gauges(line) string {
 			stats := m.Member().Carts.Stats()
 			tally, owed = tally.Plus(stats.Tally), owed+stats.OwedLines
 		}
+	}
+	if l.HasArg("owed-below") {
+		return fmt.Sprint(owed < arg[int64](l, "owed-below", 0))
 	}
 	return fmt.Sprintf("open=%d owed=%d short=%d", tally.OpenCarts, owed, tally.ShortKeys)
 }
@@ -160,12 +163,13 @@ func (s *story) lateNote(l line) string {
 
 func (s *story) auditCarts(l line) string {
 	var text string
+	var differences []cartaudit.Difference
 	lines, ended := 0, false
 	var page func(from carts.Cursor)
 	page = func(from carts.Cursor) {
-		cartaudit.Run(s.client, cartaudit.Request{From: from, Mend: l.HasArg("mend")}, func(f cartaudit.Findings, err error) {
+		cartaudit.Run(s.client, cartaudit.Request{From: from}, func(f cartaudit.Findings, err error) {
 			for _, d := range f.Differences {
-				text += fmt.Sprintf("\n%+v", d)
+				text, differences = text+fmt.Sprintf("\n%+v", d), append(differences, d)
 			}
 			if err != nil {
 				text += "\n" + err.Error()
@@ -177,6 +181,9 @@ func (s *story) auditCarts(l line) string {
 	}
 	page(carts.Cursor{})
 	s.Require("the audit ends", limit, func() bool { return ended })
+	if l.HasArg("mend") {
+		cartaudit.Mend(s.client, differences, func(error) {})
+	}
 	s.Run(100 * time.Millisecond)
 	return fmt.Sprint(lines, " lines", text)
 }

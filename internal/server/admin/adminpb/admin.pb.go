@@ -1817,7 +1817,6 @@ type CartAuditRequest struct {
 	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // where to go on within that key, from an earlier reply
 	End           []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
-	Mend          bool                   `protobuf:"varint,4,opt,name=mend,proto3" json:"mend,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1871,13 +1870,6 @@ func (x *CartAuditRequest) GetEnd() []byte {
 		return x.End
 	}
 	return nil
-}
-
-func (x *CartAuditRequest) GetMend() bool {
-	if x != nil {
-		return x.Mend
-	}
-	return false
 }
 
 type CartAuditReply struct {
@@ -1940,6 +1932,50 @@ func (x *CartAuditReply) GetNext() *CartAuditRequest {
 	return nil
 }
 
+type CartMendRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Differences   []*CartDifference      `protobuf:"bytes,1,rep,name=differences,proto3" json:"differences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CartMendRequest) Reset() {
+	*x = CartMendRequest{}
+	mi := &file_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CartMendRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CartMendRequest) ProtoMessage() {}
+
+func (x *CartMendRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CartMendRequest.ProtoReflect.Descriptor instead.
+func (*CartMendRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *CartMendRequest) GetDifferences() []*CartDifference {
+	if x != nil {
+		return x.Differences
+	}
+	return nil
+}
+
 // CartDifference is a line that does not hold what its record says.
 type CartDifference struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1953,7 +1989,7 @@ type CartDifference struct {
 
 func (x *CartDifference) Reset() {
 	*x = CartDifference{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2001,7 @@ func (x *CartDifference) String() string {
 func (*CartDifference) ProtoMessage() {}
 
 func (x *CartDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2014,7 @@ func (x *CartDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartDifference.ProtoReflect.Descriptor instead.
 func (*CartDifference) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CartDifference) GetCart() []byte {
@@ -2018,7 +2054,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2066,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2079,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VerifyRequest) GetRanges() []uint64 {
@@ -2062,7 +2098,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2110,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2123,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VerifyReply) GetVerdicts() []*Verdict {
@@ -2109,7 +2145,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2157,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2170,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Verdict) GetError() string {
@@ -2174,7 +2210,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2222,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2235,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecoveryReport) GetReport() []byte {
@@ -2218,7 +2254,7 @@ type RecoveryOrder struct {
 
 func (x *RecoveryOrder) Reset() {
 	*x = RecoveryOrder{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2266,7 @@ func (x *RecoveryOrder) String() string {
 func (*RecoveryOrder) ProtoMessage() {}
 
 func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2279,7 @@ func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryOrder.ProtoReflect.Descriptor instead.
 func (*RecoveryOrder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecoveryOrder) GetOrder() []byte {
@@ -2264,7 +2300,7 @@ type NodeStateRequest struct {
 
 func (x *NodeStateRequest) Reset() {
 	*x = NodeStateRequest{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2312,7 @@ func (x *NodeStateRequest) String() string {
 func (*NodeStateRequest) ProtoMessage() {}
 
 func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2325,7 @@ func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateRequest.ProtoReflect.Descriptor instead.
 func (*NodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *NodeStateRequest) GetNode() uint32 {
@@ -2322,7 +2358,7 @@ type NodeStateReply struct {
 
 func (x *NodeStateReply) Reset() {
 	*x = NodeStateReply{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2370,7 @@ func (x *NodeStateReply) String() string {
 func (*NodeStateReply) ProtoMessage() {}
 
 func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2383,7 @@ func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateReply.ProtoReflect.Descriptor instead.
 func (*NodeStateReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NodeStateReply) GetNextTurn() int64 {
@@ -2366,7 +2402,7 @@ type SettingFilter struct {
 
 func (x *SettingFilter) Reset() {
 	*x = SettingFilter{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2378,7 +2414,7 @@ func (x *SettingFilter) String() string {
 func (*SettingFilter) ProtoMessage() {}
 
 func (x *SettingFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2391,7 +2427,7 @@ func (x *SettingFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingFilter.ProtoReflect.Descriptor instead.
 func (*SettingFilter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SettingFilter) GetName() string {
@@ -2410,7 +2446,7 @@ type SettingList struct {
 
 func (x *SettingList) Reset() {
 	*x = SettingList{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2458,7 @@ func (x *SettingList) String() string {
 func (*SettingList) ProtoMessage() {}
 
 func (x *SettingList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2471,7 @@ func (x *SettingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingList.ProtoReflect.Descriptor instead.
 func (*SettingList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SettingList) GetSettings() []*Setting {
@@ -2459,7 +2495,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2507,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2520,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Setting) GetName() string {
@@ -2533,7 +2569,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2581,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2594,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SettingChange) GetName() string {
@@ -2593,7 +2629,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2641,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2654,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -2653,7 +2689,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2701,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2714,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Token) GetName() string {
@@ -2712,7 +2748,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2760,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2773,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -2767,7 +2803,7 @@ type PutTokenReply struct {
 
 func (x *PutTokenReply) Reset() {
 	*x = PutTokenReply{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2815,7 @@ func (x *PutTokenReply) String() string {
 func (*PutTokenReply) ProtoMessage() {}
 
 func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +2828,7 @@ func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenReply.ProtoReflect.Descriptor instead.
 func (*PutTokenReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PutTokenReply) GetVersion() uint64 {
@@ -2983,16 +3019,17 @@ const file_admin_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"$\n" +
 	"\n" +
 	"SplitReply\x12\x16\n" +
-	"\x06errors\x18\x01 \x03(\tR\x06errors\"b\n" +
+	"\x06errors\x18\x01 \x03(\tR\x06errors\"N\n" +
 	"\x10CartAuditRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\x12\x12\n" +
-	"\x04mend\x18\x04 \x01(\bR\x04mend\"\x9e\x01\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"\x9e\x01\n" +
 	"\x0eCartAuditReply\x12\x14\n" +
 	"\x05lines\x18\x01 \x01(\x03R\x05lines\x12@\n" +
 	"\vdifferences\x18\x02 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\x124\n" +
-	"\x04next\x18\x03 \x01(\v2 .larch.admin.v1.CartAuditRequestR\x04next\"l\n" +
+	"\x04next\x18\x03 \x01(\v2 .larch.admin.v1.CartAuditRequestR\x04next\"S\n" +
+	"\x0fCartMendRequest\x12@\n" +
+	"\vdifferences\x18\x01 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\"l\n" +
 	"\x0eCartDifference\x12\x12\n" +
 	"\x04cart\x18\x01 \x01(\fR\x04cart\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
@@ -3057,7 +3094,8 @@ const file_admin_proto_rawDesc = "" +
 	"removed_at\x18\x04 \x03(\v2,.larch.admin.v1.PutTokenReply.RemovedAtEntryR\tremovedAt\x1a<\n" +
 	"\x0eRemovedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xf9\t\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xbe\n" +
+	"\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
 	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
@@ -3069,7 +3107,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x05Split\x12\x1c.larch.admin.v1.SplitRequest\x1a\x1a.larch.admin.v1.SplitReply\x12D\n" +
 	"\x06Verify\x12\x1d.larch.admin.v1.VerifyRequest\x1a\x1b.larch.admin.v1.VerifyReply\x12N\n" +
 	"\n" +
-	"AuditCarts\x12 .larch.admin.v1.CartAuditRequest\x1a\x1e.larch.admin.v1.CartAuditReply\x12?\n" +
+	"AuditCarts\x12 .larch.admin.v1.CartAuditRequest\x1a\x1e.larch.admin.v1.CartAuditReply\x12C\n" +
+	"\tMendCarts\x12\x1f.larch.admin.v1.CartMendRequest\x1a\x15.larch.admin.v1.Empty\x12?\n" +
 	"\x06Report\x12\x15.larch.admin.v1.Empty\x1a\x1e.larch.admin.v1.RecoveryReport\x12>\n" +
 	"\x06Excuse\x12\x1d.larch.admin.v1.RecoveryOrder\x1a\x15.larch.admin.v1.Empty\x12?\n" +
 	"\aRecover\x12\x1d.larch.admin.v1.RecoveryOrder\x1a\x15.larch.admin.v1.Empty\x12P\n" +
@@ -3096,7 +3135,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_admin_proto_goTypes = []any{
 	(*LoanRequest)(nil),      // 0: larch.admin.v1.LoanRequest
 	(*LoanReply)(nil),        // 1: larch.admin.v1.LoanReply
@@ -3124,25 +3163,26 @@ var file_admin_proto_goTypes = []any{
 	(*SplitReply)(nil),       // 23: larch.admin.v1.SplitReply
 	(*CartAuditRequest)(nil), // 24: larch.admin.v1.CartAuditRequest
 	(*CartAuditReply)(nil),   // 25: larch.admin.v1.CartAuditReply
-	(*CartDifference)(nil),   // 26: larch.admin.v1.CartDifference
-	(*VerifyRequest)(nil),    // 27: larch.admin.v1.VerifyRequest
-	(*VerifyReply)(nil),      // 28: larch.admin.v1.VerifyReply
-	(*Verdict)(nil),          // 29: larch.admin.v1.Verdict
-	(*RecoveryReport)(nil),   // 30: larch.admin.v1.RecoveryReport
-	(*RecoveryOrder)(nil),    // 31: larch.admin.v1.RecoveryOrder
-	(*NodeStateRequest)(nil), // 32: larch.admin.v1.NodeStateRequest
-	(*NodeStateReply)(nil),   // 33: larch.admin.v1.NodeStateReply
-	(*SettingFilter)(nil),    // 34: larch.admin.v1.SettingFilter
-	(*SettingList)(nil),      // 35: larch.admin.v1.SettingList
-	(*Setting)(nil),          // 36: larch.admin.v1.Setting
-	(*SettingChange)(nil),    // 37: larch.admin.v1.SettingChange
-	(*TokenList)(nil),        // 38: larch.admin.v1.TokenList
-	(*Token)(nil),            // 39: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),  // 40: larch.admin.v1.PutTokenRequest
-	(*PutTokenReply)(nil),    // 41: larch.admin.v1.PutTokenReply
-	nil,                      // 42: larch.admin.v1.Verdict.SumsEntry
-	nil,                      // 43: larch.admin.v1.TokenList.HeardEntry
-	nil,                      // 44: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	(*CartMendRequest)(nil),  // 26: larch.admin.v1.CartMendRequest
+	(*CartDifference)(nil),   // 27: larch.admin.v1.CartDifference
+	(*VerifyRequest)(nil),    // 28: larch.admin.v1.VerifyRequest
+	(*VerifyReply)(nil),      // 29: larch.admin.v1.VerifyReply
+	(*Verdict)(nil),          // 30: larch.admin.v1.Verdict
+	(*RecoveryReport)(nil),   // 31: larch.admin.v1.RecoveryReport
+	(*RecoveryOrder)(nil),    // 32: larch.admin.v1.RecoveryOrder
+	(*NodeStateRequest)(nil), // 33: larch.admin.v1.NodeStateRequest
+	(*NodeStateReply)(nil),   // 34: larch.admin.v1.NodeStateReply
+	(*SettingFilter)(nil),    // 35: larch.admin.v1.SettingFilter
+	(*SettingList)(nil),      // 36: larch.admin.v1.SettingList
+	(*Setting)(nil),          // 37: larch.admin.v1.Setting
+	(*SettingChange)(nil),    // 38: larch.admin.v1.SettingChange
+	(*TokenList)(nil),        // 39: larch.admin.v1.TokenList
+	(*Token)(nil),            // 40: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),  // 41: larch.admin.v1.PutTokenRequest
+	(*PutTokenReply)(nil),    // 42: larch.admin.v1.PutTokenReply
+	nil,                      // 43: larch.admin.v1.Verdict.SumsEntry
+	nil,                      // 44: larch.admin.v1.TokenList.HeardEntry
+	nil,                      // 45: larch.admin.v1.PutTokenReply.RemovedAtEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	3,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
@@ -3156,61 +3196,64 @@ var file_admin_proto_depIdxs = []int32{
 	11, // 8: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
 	20, // 9: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
 	21, // 10: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
-	26, // 11: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
+	27, // 11: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
 	24, // 12: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
-	29, // 13: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	11, // 14: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	42, // 15: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	36, // 16: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
-	39, // 17: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	43, // 18: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	10, // 19: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	44, // 20: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	2,  // 21: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	5,  // 22: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	6,  // 23: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	8,  // 24: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	2,  // 25: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	16, // 26: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	2,  // 27: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	22, // 28: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	27, // 29: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	24, // 30: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
-	2,  // 31: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.Empty
-	31, // 32: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
-	31, // 33: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
-	32, // 34: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	34, // 35: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
-	37, // 36: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
-	2,  // 37: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	40, // 38: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	3,  // 39: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	0,  // 40: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	4,  // 41: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	2,  // 42: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	2,  // 43: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	9,  // 44: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	13, // 45: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	17, // 46: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	19, // 47: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	23, // 48: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	28, // 49: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	25, // 50: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
-	30, // 51: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
-	2,  // 52: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
-	2,  // 53: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	33, // 54: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	35, // 55: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
-	36, // 56: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
-	38, // 57: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	41, // 58: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	7,  // 59: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	1,  // 60: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	41, // [41:61] is the sub-list for method output_type
-	21, // [21:41] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	27, // 13: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
+	30, // 14: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	11, // 15: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	43, // 16: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	37, // 17: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
+	40, // 18: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	44, // 19: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	10, // 20: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	45, // 21: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	2,  // 22: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	5,  // 23: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	6,  // 24: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	8,  // 25: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	2,  // 26: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
+	16, // 27: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	2,  // 28: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	22, // 29: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	28, // 30: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	24, // 31: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
+	26, // 32: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
+	2,  // 33: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.Empty
+	32, // 34: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
+	32, // 35: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
+	33, // 36: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	35, // 37: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
+	38, // 38: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
+	2,  // 39: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	41, // 40: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	3,  // 41: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	0,  // 42: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	4,  // 43: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	2,  // 44: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	2,  // 45: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	9,  // 46: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	13, // 47: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	17, // 48: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	19, // 49: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	23, // 50: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	29, // 51: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	25, // 52: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	2,  // 53: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
+	31, // 54: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
+	2,  // 55: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
+	2,  // 56: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	34, // 57: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	36, // 58: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
+	37, // 59: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
+	39, // 60: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	42, // 61: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	7,  // 62: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	1,  // 63: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	43, // [43:64] is the sub-list for method output_type
+	22, // [22:43] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -3224,7 +3267,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -29,6 +29,7 @@ const (
 	Admin_Split_FullMethodName         = "/larch.admin.v1.Admin/Split"
 	Admin_Verify_FullMethodName        = "/larch.admin.v1.Admin/Verify"
 	Admin_AuditCarts_FullMethodName    = "/larch.admin.v1.Admin/AuditCarts"
+	Admin_MendCarts_FullMethodName     = "/larch.admin.v1.Admin/MendCarts"
 	Admin_Report_FullMethodName        = "/larch.admin.v1.Admin/Report"
 	Admin_Excuse_FullMethodName        = "/larch.admin.v1.Admin/Excuse"
 	Admin_Recover_FullMethodName       = "/larch.admin.v1.Admin/Recover"
@@ -65,6 +66,8 @@ type AdminClient interface {
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyReply, error)
 	// AuditCarts compares one page of records and lines with their other sides, in whichever ranges those lie.
 	AuditCarts(ctx context.Context, in *CartAuditRequest, opts ...grpc.CallOption) (*CartAuditReply, error)
+	// MendCarts has records write to some of their lines again. It is harmless if those do not differ.
+	MendCarts(ctx context.Context, in *CartMendRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Report, Excuse and Recover are for larch recover. Excuse takes only that step. Recover takes any, can
 	// lose acknowledged writes, and needs a node's certificate. Report and Recover work on a frozen node too.
 	Report(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RecoveryReport, error)
@@ -189,6 +192,16 @@ func (c *adminClient) AuditCarts(ctx context.Context, in *CartAuditRequest, opts
 	return out, nil
 }
 
+func (c *adminClient) MendCarts(ctx context.Context, in *CartMendRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Admin_MendCarts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Report(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RecoveryReport, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RecoveryReport)
@@ -295,6 +308,8 @@ type AdminServer interface {
 	Verify(context.Context, *VerifyRequest) (*VerifyReply, error)
 	// AuditCarts compares one page of records and lines with their other sides, in whichever ranges those lie.
 	AuditCarts(context.Context, *CartAuditRequest) (*CartAuditReply, error)
+	// MendCarts has records write to some of their lines again. It is harmless if those do not differ.
+	MendCarts(context.Context, *CartMendRequest) (*Empty, error)
 	// Report, Excuse and Recover are for larch recover. Excuse takes only that step. Recover takes any, can
 	// lose acknowledged writes, and needs a node's certificate. Report and Recover work on a frozen node too.
 	Report(context.Context, *Empty) (*RecoveryReport, error)
@@ -348,6 +363,9 @@ func (UnimplementedAdminServer) Verify(context.Context, *VerifyRequest) (*Verify
 }
 func (UnimplementedAdminServer) AuditCarts(context.Context, *CartAuditRequest) (*CartAuditReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method AuditCarts not implemented")
+}
+func (UnimplementedAdminServer) MendCarts(context.Context, *CartMendRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method MendCarts not implemented")
 }
 func (UnimplementedAdminServer) Report(context.Context, *Empty) (*RecoveryReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
@@ -574,6 +592,24 @@ func _Admin_AuditCarts_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_MendCarts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CartMendRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).MendCarts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_MendCarts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).MendCarts(ctx, req.(*CartMendRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Report_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -764,6 +800,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AuditCarts",
 			Handler:    _Admin_AuditCarts_Handler,
+		},
+		{
+			MethodName: "MendCarts",
+			Handler:    _Admin_MendCarts_Handler,
 		},
 		{
 			MethodName: "Report",

@@ -1,0 +1,22 @@
+# One driver a node finishes carts, and keeps in memory only what is due
+
+**Problem.** Somebody must send a record's writes, and expire its cart, when no caller is left. A node may lead millions of open carts, with ttls of up to 90 days.
+The options below were weighed by argument; only the chosen ones were built.
+
+| Finding what has expired | |
+|---|---|
+| A timer or a heap entry for each open cart | Memory grows with the carts, and four in five end before they are due. |
+| Every replica expires carts as it applies entries | It needs a stored index by deadline. Trees split by key, so that index could not follow its carts. |
+| Scan on the apply worker | The range's writes would wait for the scan. |
+| **A background survey of a view, for the next 30 s** | Chosen. Its findings are only hints: the record checks its own deadline. The same scan gives a new leader its work, and the gauges their counts after a split. |
+
+**A call waits in the driver for 200 ms at most.** A router avoids a node that owes it an answer for 400 ms, so a longer wait would make one slow line look like
+a dead leader. The call goes back with the cause `Unsettled`, and its router asks the same node again. A command that is blocked behind another takes the same path.
+
+**Keys that are short are listed in the tree of carts.** Counting them from the rows would read 900 million. A count in `Meta` could not follow a split, nor a hold
+that expires without a write and so ends a shortfall. The list has when each key's first hold is due, and the driver settles the key then.
+
+**What we got wrong.** The driver paused expiries when unsettled carts took half of its memory. We knew that carts which wait for a dead range would count, and took that for
+a rare case. An independent review staged it with 4,000 carts on a node of 512 MiB: one range without a majority stopped the expiry of every cart that the node led.
+Carts that wait for such a range now have a share of their own. Beyond it the driver forgets them, and sweeps their ranges when the dead one answers.
+The scenario `carts-outgrow-their-driver` has 20,000 of them.
