@@ -63,5 +63,8 @@ the ttl of a refused first version counted for the next.
 bounds what the cart has held and sold. Customers read products of their own after each answer, for which those bounds are tight.
 On its first run it caught a refusal whose list of short lines lay in a buffer that the next cart overwrote.
 
+The checker at first excused the versions of a cart that was released, because a release can cut in between an early `OK` and its note. The review's recorder did not,
+and found 394 reads in which a cart denied a version that it had granted. A change that is cut short now counts as granted, and the checker holds it to that.
+
 `larch recover` first mended each page of differences as it found them. A record that is being mended is not settled, so the audit then passed over its other stray lines.
 The end-to-end test showed that on its first runs. It now audits everything, and then mends.

@@ -215,10 +215,13 @@ func (c cart) sell(o *cartOp) []cartOutcome {
 }
 
 // shows reports whether a CartGet's answer describes the cart. One that was released or has expired
-// need not count a change that was under way.
+// may also count a change that was cut short.
 func (c cart) shows(o *cartOp) bool {
 	got := o.Result.Cart()
 	cutShort := c.state == command.CartReleased || c.state == command.CartExpired
-	versions := cutShort || got.Version == c.version && got.LastTried == c.tried
+	versions := got.Version == c.version && got.LastTried == c.tried
+	if cutShort {
+		versions = got.Version >= c.version && got.LastTried >= c.tried
+	}
 	return got.State == c.state && versions && o.shown == c.held.plus(c.committed, 1)
 }

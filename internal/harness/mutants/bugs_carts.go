@@ -113,6 +113,9 @@ var _ = register([]bug{
 	{name: "cart-expires-once-withdrawn", unit: "statemachine/apply", edits: []edit{
 		{cartRecord, "r.Tried.Number == 0 && !r.changing();", "r.Void();"},
 	}},
+	{name: "cart-ending-forgets-change", edits: []edit{
+		{cartRecord, "if r.changing() && !r.Adjustment {", "if false {"},
+	}},
 	{name: "cart-get-does-not-wait", edits: []edit{
 		{"statemachine/apply/carts.go", "case !r.Settled():", "case false:"},
 	}},

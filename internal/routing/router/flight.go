@@ -309,6 +309,9 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 	default:
 		f.inDoubt = f.inDoubt || a.Status == command.Unknown && a.Writes()
 		f.refusal = outcome{command.Unavailable, a.Cause, a.Reason}
+		if a.Cause == command.Unsettled && a.target != nil { // only a leader that is serving says so
+			a.target.noteServed(a.node.id, a.sent)
+		}
 		switch {
 		case a.Cause == command.Unsettled && f.tries < quickTries: // the leader has done the waiting
 			r.retry(w, f, nil)

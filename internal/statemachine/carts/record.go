@@ -111,6 +111,10 @@ func (r *Record) Expire(at Moment) {
 
 // end is the commit point of a cart. A sale that has yet to be noted stays in the items, and rides on the new step.
 func (r *Record) end(state command.CartState, at Moment) {
+	// The caller of a change that is cut short may have been told OK, and cannot have been told that it was refused.
+	if r.changing() && !r.Adjustment {
+		r.spend(r.Change, command.OK, "")
+	}
 	for i := range r.Items {
 		it := &r.Items[i]
 		it.Owed = it.Owed || it.Held != 0 // a line that is being added may have been granted, or may yet be

@@ -1,0 +1,35 @@
+package router_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/routing/router"
+)
+
+// A range that seems to have no leader is sent one call at a time, and carts that wait could take every turn.
+func TestCartsThatWaitForALineShowThatTheirRangeHasALeader(t *testing.T) {
+	const election = 300 * time.Millisecond
+	var w *world
+	w = newWorld(router.Config{}, func(n keyspace.NodeID, c *command.Call) {
+		switch {
+		case w.now < election:
+			c.Finish(command.Unavailable)
+		case c.Key == "cart" && n == 1:
+			w.After(200*time.Millisecond, func() { c.Fail(command.Unavailable, command.Unsettled) })
+		default:
+			led(1, n, c)
+		}
+	})
+	for range 1000 {
+		w.submit("cart", command.CartRelease)
+	}
+	w.pass(election + time.Second)
+	for range 10 {
+		other := w.submit("a", command.Incr)
+		w.pass(time.Millisecond)
+		other.want(t, command.Done)
+	}
+}
