@@ -34,7 +34,8 @@ func TestABadCommandOnACartIsToldWhatToMend(t *testing.T) {
 		{Command{Op: CartExtend}, "ttl"},
 		{Command{Op: CartCommit, N: 1, Value: "\x05a"}, "line 1 is malformed"},
 	} {
-		if err := c.Validate("cart"); (err == nil) != (c.says == "") || err != nil && !strings.Contains(err.Error(), c.says) {
+		err := c.Validate("cart")
+		if (err == nil) != (c.says == "") || err != nil && !strings.Contains(err.Error(), c.says) {
 			t.Errorf("op %d with %.40q: got %v, want %q", c.Op, c.Value, err, c.says)
 		}
 	}

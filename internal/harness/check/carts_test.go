@@ -11,7 +11,8 @@ import (
 // Each case doctors one answer of a sound history, and names the promise that must then be found broken.
 func TestCartsFindsEachKindOfWrongAnswer(t *testing.T) {
 	lines := func(a, b int64) string {
-		return string(command.AppendLines(nil, command.Line{Key: "a", Quantity: a}, command.Line{Key: "b", Quantity: b}))
+		both := []command.Line{{Key: "a", Quantity: a}, {Key: "b", Quantity: b}}
+		return string(command.AppendLines(nil, both...))
 	}
 	counts := func(onHand, held, shortfall int64) command.Result {
 		return command.Result{N: onHand, Held: held, Shortfall: shortfall}
@@ -21,6 +22,7 @@ func TestCartsFindsEachKindOfWrongAnswer(t *testing.T) {
 	}
 	code := func(c command.Code) command.Result { return command.Result{Code: c} }
 	get, sale := command.Command{Op: command.StockGet}, command.Command{Op: command.CartSell, N: 2, Value: lines(1, 1)}
+	rival := command.Command{Op: command.CartReserve, N: 1, M: 1, Value: lines(1, 1)}
 	sound := []Op{
 		{Key: "a", Command: command.Command{Op: command.StockAdd, ID: "1", N: 5}},
 		{Key: "b", Command: command.Command{Op: command.StockAdd, ID: "1", N: 5}},
@@ -30,7 +32,7 @@ func TestCartsFindsEachKindOfWrongAnswer(t *testing.T) {
 		5:  {Key: "c", Command: command.Command{Op: command.CartExtend, M: 1}},
 		6:  {Key: "a", Command: command.Command{Op: command.StockAdd, ID: "2", N: -3, Force: true}},
 		7:  {Key: "a", Command: get, Result: counts(2, 2, 1)},
-		8:  {Key: "d", Command: command.Command{Op: command.CartReserve, N: 1, M: 1, Value: lines(1, 1)}, Result: short(0)},
+		8:  {Key: "d", Command: rival, Result: short(0)},
 		9:  {Key: "c", Command: command.Command{Op: command.CartRelease}},
 		10: {Key: "c", Command: sale},
 		11: {Key: "a", Command: get, Result: counts(1, 0, 0)},

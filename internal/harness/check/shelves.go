@@ -199,7 +199,9 @@ func (all shelves) judgeGrants(ops []Op, v *Verdict) {
 		case command.Insufficient:
 			v.Cases++
 			shortages := o.Result.Shortages(&o.Command)
-			wrong := func(s command.Shortage) bool { return s.Available >= asked[s.Key] || s.Available < spare(s.Key).least }
+			wrong := func(s command.Shortage) bool {
+				return s.Available >= asked[s.Key] || s.Available < spare(s.Key).least
+			}
 			if len(shortages) == 0 || slices.ContainsFunc(shortages, wrong) {
 				v.Failf("%v names the wrong shortages: %v", o, shortages)
 			}

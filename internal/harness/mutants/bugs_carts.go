@@ -32,7 +32,8 @@ var _ = register([]bug{
 			"if q.Op == command.CartCommit && q.N == r.Change.Number { r.grant(at); r.conclude() }"),
 	}},
 	{name: "cart-answers-at-commit-point", edits: []edit{
-		{cartCommands, "Committed, at)\n	return command.Result{}, Accepted", "Committed, at)\nreturn answer(command.OK)"},
+		{cartCommands, "Committed, at)\n	return command.Result{}, Accepted",
+			"Committed, at)\nreturn answer(command.OK)"},
 	}},
 	{name: "cart-takes-older-version", edits: []edit{
 		{cartCommands, "q.N <= r.Tried.Number:\n		return r.repeat(q)\n	}", `q.N == r.Tried.Number:
@@ -57,7 +58,8 @@ var _ = register([]bug{
 		before("statemachine/apply/lines.go", "	m.follow(write.Step)", "write.Step = max(write.Step, m.meta.Logical)"),
 	}},
 	{name: "cart-driver-gives-up", edits: []edit{
-		before("routing/cartdriver/sender.go", "	case !answered:", `case !answered && f.cart != nil && f.place != theNote:
+		before("routing/cartdriver/sender.go", "	case !answered:",
+			`case !answered && f.cart != nil && f.place != theNote:
 			s.driver.hear(f.cart, f.place, carts.Reply{Time: f.step + 1, Code: command.Insufficient})`),
 	}},
 	{name: "cart-old-note-counts", edits: []edit{
@@ -80,7 +82,8 @@ var _ = register([]bug{
 // These break part sales.
 var _ = register([]bug{
 	{name: "cart-release-undoes-part-sale", edits: []edit{
-		{cartRecord, "it.Held, it.Want = 0, 0", "if it.Held, it.Want = 0, 0; state != command.CartCommitted { it.Sell = 0 }"},
+		{cartRecord, "it.Held, it.Want = 0, 0",
+			"if it.Held, it.Want = 0, 0; state != command.CartCommitted { it.Sell = 0 }"},
 	}},
 	{name: "cart-release-repeats-part-sale", edits: []edit{
 		{cartLine, "w.SoldAt = r.SoldAt", "w.SoldAt = r.Step"},

@@ -87,7 +87,9 @@ func TestLinesAreListedAmongTheHoldsOnPagesOfAnySize(t *testing.T) {
 		for c := (command.Command{Op: command.Holds, N: limit}); ; {
 			page := n.send(n.request("k", c)).Results[0]
 			for _, it := range page.Items {
-				text, c.ID = text+fmt.Sprint(it.Key, it.N, map[bool]string{true: "*"}[it.M == command.EndsWithCart]), it.Key
+				if text, c.ID = text+fmt.Sprint(it.Key, it.N), it.Key; it.M == command.EndsWithCart {
+					text += "*"
+				}
 			}
 			if !page.More {
 				return text

@@ -17,9 +17,9 @@ func TestEveryStateIsSafeAndCanBeFinished(t *testing.T) {
 		{name: "full disks", versions: 2, menu: some[:2], until: 3, fullDisks: true, adjusts: true, sees: "no space"},
 		{name: "sales and changes", versions: 3, menu: some, until: 5, sells: true, sees: "SELL version 3 [1 1]"},
 		{name: "sales and floors", versions: 3, menu: some[2:], until: 1, sells: true, floors: true},
-		{name: "sold out and added again", versions: 3, menu: []quantities{{1, 0}}, until: 4, sells: true, floors: true},
+		{name: "sold out, added again", versions: 3, menu: []quantities{{1, 0}}, until: 4, sells: true, floors: true},
 		{name: "name reused", versions: 1, menu: some[1:2], until: 5, reuse: true, floors: true, sees: "is forgotten"},
-		{name: "mended", versions: 2, menu: some[1:2], until: 1, sells: true, floors: true, mends: true, sees: "mended"},
+		{name: "mended", versions: 2, menu: some[1:2], until: 1, sells: true, floors: true, mends: true, sees: "mend"},
 		{name: "backed up", versions: 2, menu: some[2:], until: 1, backups: true, sells: true, adjusts: true},
 	}
 	if *large {
@@ -29,7 +29,7 @@ func TestEveryStateIsSafeAndCanBeFinished(t *testing.T) {
 			{name: "full disks", versions: 3, menu: some[:2], until: 5, fullDisks: true, sells: true, adjusts: true},
 			{name: "name reused", versions: 1, menu: some[:2], until: 4, reuse: true, floors: true},
 			{name: "changes backed up", versions: 3, menu: some[1:], until: 4, backups: true, sells: true},
-			{name: "floors backed up", versions: 2, menu: some[1:2], until: 1, backups: true, sells: true, floors: true},
+			{name: "floor backed up", versions: 2, menu: some[1:2], until: 1, backups: true, sells: true, floors: true},
 		}
 	}
 	for _, in := range instances {

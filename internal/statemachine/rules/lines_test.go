@@ -22,7 +22,9 @@ func TestLinesHoldsAndForcedChangesAddUp(t *testing.T) {
 		for range 20 {
 			n, line := edges[random.IntN(len(edges))], &lines[random.IntN(len(lines))]
 			signed, force, before := n*int64(1-2*random.IntN(2)), random.IntN(2) == 0, row
-			run := func(c command.Command, under *Outcome) bool { return WriteStock(&c, &row, under).Code == command.OK }
+			run := func(c command.Command, under *Outcome) bool {
+				return WriteStock(&c, &row, under).Code == command.OK
+			}
 			switch random.IntN(8) {
 			case 0, 1:
 				if to := signed * int64(random.IntN(3)&1); row.Pin(*line, to) == command.OK {

@@ -13,7 +13,8 @@ import (
 
 func init() {
 	verbs["cart"], verbs["stock"], verbs["gauges"] = (*story).cart, (*story).stock, (*story).gauges
-	verbs["mark-step"], verbs["late-write"], verbs["late-note"] = (*story).markStep, (*story).lateWrite, (*story).lateNote
+	verbs["mark-step"] = (*story).markStep
+	verbs["late-write"], verbs["late-note"] = (*story).lateWrite, (*story).lateNote
 	verbs["audit-carts"], verbs["many-carts"] = (*story).auditCarts, (*story).manyCarts
 }
 
@@ -80,7 +81,8 @@ func describeCart(call *command.Call) string {
 	}
 	if cart := result.Cart(); c.Op == command.CartGet && result.Found {
 		left := (time.Duration(cart.MillisLeft) * time.Millisecond).Round(time.Minute)
-		return fmt.Sprintf("%v version=%d tried=%d left=%v %v", cart.State, cart.Version, cart.LastTried, left, cart.Lines)
+		return fmt.Sprintf("%v version=%d tried=%d left=%v %v",
+			cart.State, cart.Version, cart.LastTried, left, cart.Lines)
 	} else if c.Op == command.CartGet {
 		return "none"
 	}
