@@ -21,6 +21,8 @@ var notations = [...]notation{
 var (
 	// grouped matches digits in threes, or in India's twos and a three.
 	grouped = regexp.MustCompile(`^[1-9](\d{0,2}(_\d{3})+|\d?(_\d\d)+_\d{3})$`)
+	// oddZero matches zero as SQL Server writes it, or as a small negative number is rounded.
+	oddZero = regexp.MustCompile(`^(-0|-?0?[.,]0+)$`)
 	// exponent matches a number as a spreadsheet shortens it.
 	exponent = regexp.MustCompile(`^(\d)(?:[.,](\d+))?[eE]\+(\d+)$`)
 )
@@ -45,6 +47,9 @@ func parseCount(cell, decimalMark string) (int64, error) {
 		} else if ok {
 			whole, fraction, valid = w, f, true
 		}
+	}
+	if !valid && oddZero.MatchString(cell) {
+		return 0, nil
 	}
 	if !valid && exponent.MatchString(cell) {
 		parts := exponent.FindStringSubmatch(cell)

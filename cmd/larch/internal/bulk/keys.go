@@ -33,6 +33,7 @@ const (
 	spaceByte
 	plusByte
 	digitByte
+	markByte // a point or a comma
 )
 
 var byteKinds = func() (kinds [256]uint8) {
@@ -44,6 +45,7 @@ var byteKinds = func() (kinds [256]uint8) {
 		}
 	}
 	kinds[' '], kinds['+'] = spaceByte, plusByte
+	kinds['.'], kinds[','] = markByte, markByte
 	return kinds
 }()
 
@@ -53,7 +55,7 @@ func doubt(key string) string {
 	for _, r := range key {
 		if r < utf8.RuneSelf {
 			kinds |= byteKinds[byte(r)]
-		} else if !isPlain(r) {
+		} else if traitsOf(r)&plainTrait == 0 {
 			kinds |= unusualByte
 		}
 	}
@@ -71,26 +73,74 @@ func doubt(key string) string {
 		return "looks like a code that a spreadsheet took for a date: format its column as text, and fill it again"
 	case key[0] == '#' && spreadsheetError.MatchString(key):
 		return "looks like a spreadsheet's error: mend the formula"
+	case kinds == digitByte|markByte && isFormattedNumber(key):
+		return "looks like a code that was formatted as a number: format its column as text"
+	case kinds&digitByte == 0 && isPlaceholder(key):
+		return "looks like a missing value, or the mark of a total: fill it in, or delete the row"
+	case kinds&digitByte == 0 && key[len(key)-1] == ':':
+		return "looks like a report's label: delete the row"
+	case key[0] == '\'' && key[len(key)-1] == '\'':
+		return "is in single quotes: save the file with double ones"
 	}
 	return ""
 }
 
-// knownPlain has a bit for each character that isPlain has passed. Asking Unicode's tables about every character of
-// every key doubled the work of reading a file that is not in ASCII.
-var knownPlain [(unicode.MaxRune + 1) / 32]atomic.Uint32
-
-// isPlain reports whether a character is beyond doubt wherever it stands.
-func isPlain(r rune) bool {
-	word, bit := &knownPlain[r>>5], uint32(1)<<(r&31)
-	if word.Load()&bit != 0 {
+// isPlaceholder knows what databases, pandas and spreadsheets write where they have no key to give.
+func isPlaceholder(key string) bool {
+	switch key {
+	case "NULL", "null", `\N`, "nan", "NaN", "None", "N/A", "n/a", "(blank)", "undefined":
 		return true
 	}
-	alone := string(r)
-	plain := doubtCharacters(alone) == "" && norm.NFC.PropertiesString(alone).BoundaryBefore()
-	if plain {
-		word.Or(bit)
+	return (key[0] == '*' || key[0] == '#' || key[0] == '-') && strings.Trim(key, key[:1]) == ""
+}
+
+// isFormattedNumber matches a long code that has been given decimals, as in 400638.0, or commas between its thousands.
+func isFormattedNumber(key string) bool {
+	const fewestDigits = 5
+	if byteKinds[key[0]] != digitByte || len(key) <= fewestDigits {
+		return false
 	}
-	return plain
+	if rest := strings.TrimRight(key, "0"); len(rest) < len(key) && len(rest) > fewestDigits {
+		whole, mark := rest[:len(rest)-1], rest[len(rest)-1]
+		if byteKinds[mark] == markByte && allDigits(whole) {
+			return true
+		}
+	}
+	return key[len(key)-len(",000")] == ',' && grouped.MatchString(strings.ReplaceAll(key, ",", "_"))
+}
+
+// traits are what Unicode's tables say about a character. Asking those about every character of every key doubled
+// the work of reading a file that is not in ASCII, so each answer is kept in knownTraits.
+type traits uint32
+
+const (
+	lowerLetter traits = 1<<21 - 1 // these bits have a letter in lower case, and are zero for any other character
+	digitTrait  traits = 1 << 21
+	plainTrait  traits = 1 << 22 // the character is beyond doubt wherever it stands
+	knownTrait  traits = 1 << 23 // so that no answer is zero
+)
+
+var knownTraits [unicode.MaxRune + 1]atomic.Uint32
+
+func traitsOf(r rune) traits {
+	if t := knownTraits[r].Load(); t != 0 {
+		return traits(t)
+	}
+	return learnTraits(r)
+}
+
+func learnTraits(r rune) traits {
+	t, alone := knownTrait, string(r)
+	if unicode.IsLetter(r) {
+		t |= traits(unicode.ToLower(r))
+	} else if unicode.IsDigit(r) {
+		t |= digitTrait
+	}
+	if doubtCharacters(alone) == "" && norm.NFC.PropertiesString(alone).BoundaryBefore() {
+		t |= plainTrait
+	}
+	knownTraits[r].Store(uint32(t))
+	return t
 }
 
 func doubtCharacters(key string) string {
@@ -137,41 +187,6 @@ func isDate(key string) bool {
 		return allDigits(day)
 	}
 	return false
-}
-
-// totalWords are what spreadsheets and reports call a sum, in lower case and with nothing but letters.
-var totalWords = setOf(`total totals subtotal grandtotal sum summe gesamt gesamtsumme zwischensumme insgesamt ergebnis
-	gesamtergebnis totaal eindtotaal totale totalt totaux soustotal somme somma soma suma summa totalsumma hovedtotal
-	ialt yhteensä razem celkem spolu összesen végösszeg ukupno toplam jumlah σύνολο итого итог всего разом المجموع
-	合計 合计 总计 總計 総計 합계 총합계`)
-
-func setOf(words string) map[string]bool {
-	set := map[string]bool{}
-	for word := range strings.FieldsSeq(words) {
-		set[word] = true
-	}
-	return set
-}
-
-// isTotal reports whether text is one of totalWords, in any case and with any punctuation.
-func isTotal(text string) bool {
-	if text == "" || byteKinds[text[len(text)-1]] == digitByte { // as most codes end
-		return false
-	}
-	letters := make([]byte, 0, 32)
-	for _, r := range text {
-		if unicode.IsDigit(r) || len(letters) > len("gesamtergebnis") {
-			return false
-		} else if unicode.IsLetter(r) {
-			letters = utf8.AppendRune(letters, unicode.ToLower(r))
-		}
-	}
-	return totalWords[string(letters)]
-}
-
-func beginsOrEndsWithTotal(key string) bool {
-	first, _, _ := strings.Cut(key, " ")
-	return isTotal(first) || isTotal(key[strings.LastIndexByte(key, ' ')+1:])
 }
 
 func startsFormula(text string) bool {

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 const (
@@ -23,6 +24,8 @@ var (
 	separatorLine = regexp.MustCompile(`^"?sep=.?"?\s*$`)
 	// numberLike matches what is meant as a number, whether or not it is a valid count.
 	numberLike = regexp.MustCompile(`^[-+]?\d[\d.,'’\pZ]*([eE][-+]?\d+)?$`)
+	// barcodeOrDate matches what is seldom a count, unless it is round.
+	barcodeOrDate = regexp.MustCompile(`^(0?[1-9]\d{10,13}|20\d\d(0[1-9]|1[0-2])[0-3]\d)$`)
 )
 
 // Format is what the user has said about how to read a file.
@@ -160,6 +163,10 @@ func layoutWithoutHeader(head []reading, preamble int, format Format) (*layout, 
 		const why = "%q and %q may be a header or a row: add --count %s if they are a header, or else add a header"
 		return nil, LineError{first.line, fmt.Sprintf(why, first.cells[0], first.cells[1], shellQuote(first.cells[1]))}
 	}
+	if count := first.cells[1]; barcodeOrDate.MatchString(count) && !strings.HasSuffix(count, "000000") {
+		const why = "%s may be a barcode or a date, and not a count: delete the line if it is no row, or else add a header"
+		return nil, LineError{first.line, fmt.Sprintf(why, count)}
+	}
 	implied := reading{line: preamble, separator: first.separator, cells: header, width: len(header)}
 	l, err := layoutUnder(implied, format)
 	if err != nil {
@@ -178,6 +185,10 @@ func explainHead(head []reading, format Format) error {
 	if len(likeliest.cells) < len(header) {
 		const why = "expected a key and a count, separated by a comma, semicolon, tab or bar, but found %.100q"
 		return LineError{likeliest.line, fmt.Sprintf(why, likeliest.cells[0])}
+	}
+	if !utf8.ValidString(strings.Join(likeliest.cells, ",")) {
+		const why = `the header is not UTF-8: save the file as "CSV UTF-8" to name a column that has such letters. `
+		return LineError{likeliest.line, why + adviseFlags(likeliest.cells)}
 	}
 	_, err := layoutUnder(likeliest, format)
 	return LineError{likeliest.line, fmt.Sprintf("%v. %s", err, adviseFlags(likeliest.cells))}

@@ -70,7 +70,8 @@ func (l *layout) parse(from piece, rows *sorter) (Notes, error) {
 	}
 	in := newCSVReader(text, l.separator)
 	// Only a quote needs the reader to drop the space before it. Other cells are trimmed below, where that is noted.
-	in.TrimLeadingSpace = in.TrimLeadingSpace && !l.ExactKeys && bytes.Contains(text, []byte(` "`))
+	spacedQuote := bytes.Contains(text, quote) && bytes.Contains(text, []byte(` "`)) // the first search is far faster
+	in.TrimLeadingSpace = in.TrimLeadingSpace && !l.ExactKeys && spacedQuote
 	for {
 		start := in.InputOffset()
 		cells, err := in.Read()
@@ -93,10 +94,11 @@ func (l *layout) parse(from piece, rows *sorter) (Notes, error) {
 	}
 }
 
-// isFiller reports whether a row is empty, or repeats the header as joined files do.
+// isFiller reports whether a row is empty, is a rule of dashes, or repeats the header as joined files do.
 func (p *parser) isFiller(cells []string) bool {
 	cells = trimCells(cells)
-	return len(cells) == 0 || slices.Equal(cells, p.columns)
+	const endOfFile = "\x1a" // as DOS marks it
+	return strings.Trim(strings.Join(cells, ""), "-+="+endOfFile) == "" || slices.Equal(cells, p.columns)
 }
 
 func (p *parser) add(cells []string) error {
@@ -145,7 +147,11 @@ func (p *parser) checkShape(cells []string) error {
 	named := len(p.columns)
 	fits := len(cells) == p.width || !p.wide() && len(cells) >= named
 	if !fits || len(cells) > named && slices.ContainsFunc(cells[named:], isFilled) {
-		return fmt.Errorf("expected %d cells with %q between them, but found %d", named, p.separator, len(cells))
+		expected := named
+		if !fits && p.wide() {
+			expected = p.width
+		}
+		return fmt.Errorf("expected %d cells with %q between them, but found %d", expected, p.separator, len(cells))
 	}
 	if p.separator == '\t' && slices.ContainsFunc(cells, holdsRows) { // quotes are lazy there, so one can run on
 		return errors.New("a quote at the start of a cell has no partner")
@@ -182,7 +188,7 @@ func (p *parser) keyCell(cells []string, column int) (key string, tidied bool, e
 	case guarded && p.likeExport:
 		why = fmt.Sprintf("may stand for %.100q: if so, write it as %s", key, spelling(key))
 	case escaped, key == "":
-	case p.separator == ',' && !p.wide() && endsWithCell(key) && !p.beginsWithQuote():
+	case p.separator == ',' && !p.wide() && splitsCount(key, cells[p.count]) && !p.beginsWithQuote():
 		why = "may be a key and a count with a decimal comma: use one separator throughout, or quote the key"
 	default:
 		why = doubt(key)
@@ -207,10 +213,23 @@ func (p *parser) quotesAreExact() bool { return p.separator == ',' && slices.Equ
 
 func (p *parser) beginsWithQuote() bool { return bytes.HasPrefix(bytes.TrimSpace(p.text), quote) }
 
-// endsWithCell reports whether a key ends with a semicolon and a number, as KET-2;12 does.
-func endsWithCell(key string) bool {
-	_, rest, found := strings.Cut(key, ";")
-	return found && numberLike.MatchString(strings.TrimSpace(rest))
+// splitsCount reports whether the comma between a key and a count may lie within the true count. The key then ends
+// with a number, after a semicolon or a column's padding, as in KET-2;12,50. Zeros such as 00 are seldom a count by
+// themselves, so before those one space or a colon is enough.
+func splitsCount(key, count string) bool {
+	if i := strings.IndexByte(key, ';'); i >= 0 {
+		return numberLike.MatchString(strings.TrimSpace(key[i+1:]))
+	}
+	if count == "00" || count == "000" || count == "0000" {
+		i := strings.LastIndexAny(key, " :|")
+		return i >= 0 && numberLike.MatchString(key[i+1:])
+	}
+	const mostDigits = 4 // a longer number would have had a mark of its own
+	end := len(key)
+	for end > max(0, len(key)-mostDigits) && byteKinds[key[end-1]] == digitByte {
+		end--
+	}
+	return end < len(key) && strings.HasSuffix(key[:end], "  ")
 }
 
 // exactCell restores the line ends within a cell, since package csv turns CR LF into LF even between quotes.
