@@ -37,8 +37,9 @@ func (f *fullness) read(bytes int, arrived, now time.Time) {
 
 func (b *backlog) begin(since time.Time) { *b = backlog{since: since, socket: b.socket} }
 
-// received takes bytes that reached this machine no earlier than arrived.
-func (b *backlog) received(bytes int, arrived, now time.Time, midCommand bool, t timeout) {
+// received takes bytes that reached this machine no earlier than arrived. continues says that they belong with
+// the earlier input, even if the socket has run dry in between.
+func (b *backlog) received(bytes int, arrived, now time.Time, continues bool, t timeout) {
 	// A connection that many callers share may never run dry. But what comes to a socket that has long had room has
 	// waited nowhere else.
 	foundRoom := arrived.After(b.since) && arrived.Sub(b.socket.fullAt) > t.pause()
@@ -47,7 +48,7 @@ func (b *backlog) received(bytes int, arrived, now time.Time, midCommand bool, t
 	case foundRoom && (!b.isDry() || b.isOverdue()):
 		b.begin(arrived)
 	case !b.isDry():
-	case midCommand: // the backlog goes on, but the time that the client took does not count
+	case continues: // the backlog goes on, but the time that the client took does not count
 		b.since = b.since.Add(now.Sub(b.dryAt))
 	case !b.overflowed() || b.longOverdue(now, t):
 		b.begin(later(b.dryAt, arrived))

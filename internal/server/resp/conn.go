@@ -102,6 +102,7 @@ func (c *conn) Read() error {
 	c.grant, c.denied = c.login.Grant()
 	c.allowForSlowReader()
 	c.collect()
+	c.noteHeldUpClient()
 	err := c.admit()
 	c.collect()
 	c.submit()
@@ -245,6 +246,10 @@ func (c *conn) submit() {
 // Replies implements reactor.Protocol.
 func (c *conn) Replies(buffer []byte) (replies []byte) {
 	c.collect()
+	if c.keepsLastReplies() {
+		c.writingMemory = replyMemory{}
+		return buffer
+	}
 	replies, c.out, c.writingMemory, c.outMemory = c.out, buffer, c.outMemory, replyMemory{}
 	return replies
 }

@@ -61,6 +61,9 @@ type deadlines struct {
 	// It is cleared when input comes that cannot belong to the same pipeline of the client's; see received.
 	hurried   bool
 	hurriedAt time.Time
+	// heldUpAt is when the node last left a hurried connection's socket full. What waited behind that socket comes a
+	// round trip after the node has emptied it, so for a while a dry socket does not show that the pipeline has ended.
+	heldUpAt time.Time
 
 	movedAt time.Time // when the connection last made progress
 	untaken int       // replies that were served, and that the socket has yet to take
@@ -75,10 +78,11 @@ type deadlines struct {
 // share may never pause, so the write also ceases to count once no library could still be sending its pipeline.
 func (d *deadlines) received(bytes int, arrived time.Time, midCommand, allAnswered bool) {
 	if d.hurried && d.backlog.isDry() {
-		pipelineEnded := allAnswered && !midCommand && d.now.Sub(d.backlog.dryAt) >= d.timeout.pause()
+		pipelineEnded := allAnswered && !midCommand && arrived.Sub(d.backlog.dryAt) >= d.timeout.pause()
 		d.hurried = !pipelineEnded && d.now.Sub(d.hurriedAt) < d.timeout.longestSending()
 	}
-	d.backlog.received(bytes, arrived, d.now, midCommand, d.timeout)
+	refilling := d.hurried && !allAnswered && arrived.Sub(d.heldUpAt) < d.timeout.pause()
+	d.backlog.received(bytes, arrived, d.now, midCommand || refilling, d.timeout)
 	if !d.hurried && d.backlog.longOverdue(d.now, d.timeout) {
 		d.backlog.begin(d.now) // a bulk load that has met an outage goes on
 	}
@@ -166,6 +170,13 @@ func (c *conn) allowForSlowReader() {
 	// While late commands are being refused, the node empties the socket itself, so room there shows nothing.
 	if tookSome || !p.backlog.isOverdue() && !c.inputBackedUp() {
 		p.movedAt = time.Now()
+	}
+}
+
+// noteHeldUpClient keeps deadlines.heldUpAt. It precedes the reading of each turn.
+func (c *conn) noteHeldUpClient() {
+	if p := &c.pipeline; p.hurried && c.next != nil && c.inputBackedUp() {
+		p.heldUpAt = p.now
 	}
 }
 

@@ -507,3 +507,34 @@ func TestAConnectionThatHasSleptIsReadUntilItsWritesAreRefusedAndThenClosed(t *t
 	}
 	s.dial(t).script("DEL k => 1")
 }
+
+// Across a network, the rest of a pipeline comes a round trip after the node has made room for it. The socket is
+// dry meanwhile, although it is the node that holds the pipeline up.
+func TestAHurriedPipelineKeepsItsDeadlineWhileItsSocketRefills(t *testing.T) {
+	t.Parallel()
+	const timeout, socketfuls = 4 * time.Second, 32 // they would take twice the timeout
+	c := serve(t, sluggish(timeout/32), Config{Timeout: timeout}).dial(t)
+	sets := numbered("SET k%d "+strings.Repeat("v", 2000), 30)
+	socketful := slices.Concat([]string{"INCR n", "STOCK.HOLDS slow"}, sets, []string{"EXISTS slow"})
+	unread := 0
+	for range socketfuls {
+		c.send(socketful...)
+		// Once all but the last command has been answered, the node has emptied its socket.
+		for unread += len(socketful); unread > 1; unread-- {
+			if c.reply() == "-TRYAGAIN" {
+				return
+			}
+		}
+	}
+	t.Error("each socketful had a deadline of its own")
+}
+
+func TestTheNodesOwnDelayIsNotTakenForItsClientsPause(t *testing.T) {
+	began := time.Now()
+	d := deadlines{timeout: timeout(DefaultTimeout), now: began, hurried: true, hurriedAt: began}
+	d.backlog.noteDry(began)
+	d.now = began.Add(2 * d.timeout.pause())
+	if d.received(32, began.Add(time.Millisecond), false, true); !d.hurried {
+		t.Error("a write was forgotten because the command behind it was read late")
+	}
+}

@@ -7,11 +7,12 @@ import "time"
 // connection that is draining is served as usual, and is closed at a moment when its client is owed nothing. A command
 // that crosses the close is never run, so the library's second copy is the only one.
 
-// Input that comes in full segments may be a long pipeline, though it ends between two commands. TCP can pause such a
-// pipeline for bulkPause.
+// Input that ends between two commands need not end a pipeline. A library that writes each command by itself can
+// leave shortPause between two, and TCP can pause a pipeline that comes in full segments for bulkPause.
 const (
-	bulkBytes = 512 // less than the smallest segment that TCP falls back to
-	bulkPause = time.Second
+	shortPause = 250 * time.Millisecond
+	bulkBytes  = 512 // less than the smallest segment that TCP falls back to
+	bulkPause  = time.Second
 )
 
 // Drain closes each connection when it is idle, and returns once none is owed a reply. No command is refused for it.
@@ -30,8 +31,8 @@ func (s *Server) DrainLimit() time.Duration {
 	return t.readWhileDraining() + t.whole() + t.pause()
 }
 
-// readWhileDraining is for how long a draining connection that is never idle has its commands taken: 3.3 s.
-func (t timeout) readWhileDraining() time.Duration { return t.whole() + t.hurried() }
+// readWhileDraining is for how long a draining connection that is never idle has its commands taken: 5 s.
+func (t timeout) readWhileDraining() time.Duration { return 2 * t.whole() }
 
 // draining reports whether the connection is to be closed when it is idle.
 func (c *conn) draining() bool { return c.server.drainBegun.Err() != nil || c.Socket.Gate.Drained() }
@@ -42,13 +43,12 @@ func (c *conn) quitIfIdle() {
 	if c.drainingSince.IsZero() {
 		c.drainingSince = p.now
 	}
-	quitAt := c.drainingSince.Add(p.timeout.readWhileDraining())
-	inputPending := c.next != nil || len(c.args) > 0 || c.parser.midCommand()
-	if p.idle() && p.backlog.isDry() && !inputPending {
-		// A client that sends one pipeline after another always has more to come, and must be left between two of them.
-		quitAt = c.drainingSince.Add(min(c.expectsInputUntil().Sub(c.drainingSince), p.timeout.whole()))
+	openFor := p.timeout.readWhileDraining()
+	if c.caughtUp() && p.idle() || c.keepsLastReplies() {
+		// If no silence comes, a moment with no command under way is still the best for a shared connection.
+		openFor = min(openFor-p.timeout.pause(), c.expectsInputUntil().Sub(c.drainingSince))
 	}
-	if p.now.Before(quitAt) {
+	if quitAt := c.drainingSince.Add(openFor); p.now.Before(quitAt) {
 		p.wakeBy(quitAt)
 		return
 	}
@@ -56,13 +56,37 @@ func (c *conn) quitIfIdle() {
 	c.Wake()
 }
 
-// expectsInputUntil returns until when a connection that looks idle may only be pausing.
+// caughtUp reports whether every command that has come has its reply, sent or not.
+func (c *conn) caughtUp() bool {
+	p := &c.pipeline
+	inputPending := c.next != nil || len(c.args) > 0 || c.parser.midCommand()
+	allAnswered := p.head == nil && p.owed == 0
+	return allAnswered && p.backlog.isDry() && !inputPending
+}
+
+// keepsLastReplies reports whether the replies that are ready must wait for more input, or for the close.
+//
+// Only a silence shows that a pipeline has ended, and a client that sends one after another leaves none. But it does
+// not begin the next until it has the last reply. So when a hurried connection has not fallen silent by itself for a
+// whole timeout of draining, the node makes it do so.
+func (c *conn) keepsLastReplies() bool {
+	p := &c.pipeline
+	if c.drainingSince.IsZero() || c.quitting {
+		return false
+	}
+	neverSilent := p.hurried && p.now.Sub(c.drainingSince) >= p.timeout.whole()
+	return neverSilent && len(c.out) > 0 && c.caughtUp()
+}
+
+// expectsInputUntil returns until when a client whose commands all have their replies may only be pausing.
 func (c *conn) expectsInputUntil() time.Time {
 	switch p := &c.pipeline; {
 	case p.backlog.since.IsZero(): // the client has connected in order to send something
 		return p.backlog.dryAt.Add(p.timeout.pause())
+	case c.keepsLastReplies(): // those replies have a deadline, so they cannot wait for bulkPause
+		return p.backlog.dryAt.Add(shortPause)
 	case p.hurried:
-		return later(p.now, c.bulkAt.Add(bulkPause))
+		return later(p.backlog.dryAt.Add(shortPause), c.bulkAt.Add(bulkPause))
 	default:
 		return p.now
 	}

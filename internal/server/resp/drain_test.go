@@ -113,3 +113,41 @@ func TestAStoppingPortAnswersAllThatItRanForAClientThatIsNeverIdle(t *testing.T)
 		t.Errorf("%s commands ran, and %d were answered", ran, answered)
 	}
 }
+
+// A library sends all of a pipeline again unless it has every reply. This one sends pipeline after pipeline, each in
+// pieces with a short pause between them, as on a slow link.
+func TestAStoppingPortClosesBetweenTwoPipelines(t *testing.T) {
+	t.Parallel()
+	const pieces, pause = 20, 10 * time.Millisecond
+	for name, commands := range map[string]int{"command by command": 1, "in full segments": 64} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := new(fake)
+			s := serve(t, f, Config{Timeout: DefaultTimeout})
+			c := s.dial(t)
+			c.script("INCR n => 1")
+			var draining sync.WaitGroup
+			draining.Go(s.Drain)
+			sendPipeline := func() (answered bool) {
+				for range pieces {
+					c.send(slices.Repeat([]string{"INCR n"}, commands)...)
+					time.Sleep(pause)
+				}
+				for range pieces * commands {
+					if _, err := strconv.Atoi(c.reply()); err != nil {
+						return false
+					}
+				}
+				return true
+			}
+			answered := 1
+			for sendPipeline() {
+				answered += pieces * commands
+			}
+			draining.Wait()
+			if ran := f.values["n"]; ran != strconv.Itoa(answered) || answered == 1 {
+				t.Errorf("%s commands ran, and %d were in pipelines that were answered in full", ran, answered)
+			}
+		})
+	}
+}
