@@ -76,3 +76,17 @@ At the end, with a fresh process for each of 5 to 41 runs on a very busy machine
 | Ten million, shuffled | 6,273 (5,420 to 6,506) | 4,502 (3,918 to 5,060) |
 
 So sorted files whose every key needs the slower tests are still read more slowly. The Cyrillic one took twice the old time until each character's verdict was remembered.
+
+An independent review then measured CPU time for sorted files: medians in ms of 5 to 41 fresh processes, taking turns, with a load of 60 to 270. Single runs varied by a third or more.
+
+| File | `950f4fe`, and then the build above | `950f4fe`, and then with totals in a tree of letters |
+|---|--:|--:|
+| 10,000 rows | 6.3, 10.1 | 7.0, 10.2 |
+| A million | 421, 399 | 363, 403 |
+| A million barcodes | 371, 395 | 259, 308 |
+| A million with Cyrillic | 477, 910 | 402, 563 |
+| A million of three words | 472, 663 | 390, 433 |
+
+The test for totals had taken a third of the last two. The second column also has [more checks](bug-import-takes-leavings-for-keys.md). So sorted files still cost 10 to 45% more CPU than they did.
+To parse in parts only a file of one large piece gained nothing (9.5, 398, 346, 592 and 496 ms), and was dropped.
+What is left to try is to split rows that have no quotes without `encoding/csv`, which takes a fifth of the time.

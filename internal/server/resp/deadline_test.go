@@ -538,3 +538,34 @@ func TestTheNodesOwnDelayIsNotTakenForItsClientsPause(t *testing.T) {
 		t.Error("a write was forgotten because the command behind it was read late")
 	}
 }
+
+// The client is a library that is slow to send one pipeline, and whose machine takes the small replies meanwhile.
+func TestAWriteCountsForAsLongAsItsPipelineKeepsComing(t *testing.T) {
+	t.Parallel()
+	const whole = 10 * time.Second // so that a busy machine leaves no pause
+	f, given := timeouts()
+	c := serve(t, f, Config{Timeout: whole}).dial(t)
+	c.script("INCR n => 1")
+	<-given
+	for began := time.Now(); time.Since(began) < whole/2; time.Sleep(10 * time.Millisecond) {
+		c.script("PING => PONG")
+	}
+	c.send("GET n")
+	if has := <-given; has > timeout(whole).hurried() {
+		t.Errorf("the pipeline's last read was given %v", has)
+	}
+}
+
+// The increment's reply would wait behind the read's for longer than its library does.
+func TestAnIncrementIsNotBegunBehindAReadThatHasLonger(t *testing.T) {
+	t.Parallel()
+	f := new(fake)
+	held := f.hold(func(c *command.Call) bool { return c.Key == "slow" })
+	c := serve(t, f, Config{Timeout: DefaultTimeout}).dial(t)
+	c.send("GET slow")
+	read := next(t, held)
+	c.send("INCR n")
+	time.Sleep(DefaultTimeout)
+	f.finish(read)
+	c.expect("nil", "-TRYAGAIN")
+}
