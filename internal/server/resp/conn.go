@@ -70,13 +70,6 @@ func (in *inbox) put(q *keyQueue) {
 	in.onAnswer()
 }
 
-// busy reports whether a call is out, or its answer has yet to be taken. Either will lead to a turn.
-func (in *inbox) busy() bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	return in.inFlight > 0 || len(in.queues) > 0
-}
-
 // Greet sets up TLS, and lets the client in if the gate is open or its certificate is enough.
 func (c *conn) Greet() bool {
 	cfg := &c.server.cfg
