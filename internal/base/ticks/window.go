@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// ParseWindow reads an id window as an operator writes it: as a time.Duration, or as whole days. Its errors are for them.
+// ParseWindow reads an id window as an operator writes it: as a time.Duration, or as whole days.
 func ParseWindow(text string) (time.Duration, error) {
 	window, err := time.ParseDuration(text)
 	if digits, inDays := strings.CutSuffix(text, "d"); inDays {

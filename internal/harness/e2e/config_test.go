@@ -102,7 +102,8 @@ func TestStatusWarnsBeforeIDsOutgrowTheDiskAndAShorterWindowFreesAFullOne(t *tes
 		return nil
 	})
 	shown := c.verb("status --wait 30s").prints("WARNING: On n", "will outgrow the disk", "larch config set id-window")
-	if strings.Contains(shown.stdout, "nearly full") || !regexp.MustCompile(`id-window \d+[sm]`).MatchString(shown.stdout) {
+	advises := regexp.MustCompile(`id-window \d+[sm]`).MatchString(shown.stdout)
+	if strings.Contains(shown.stdout, "nearly full") || !advises {
 		t.Errorf("the warning came late, or advises no window that fits:\n%s", shown.stdout)
 	}
 

@@ -84,8 +84,8 @@ func ReadMeta(r *wire.Reader) statedb.Meta {
 
 // readLogHeader decodes the beginning of a record of the log, after its kind.
 //
-// It leaves out when the last entry was stamped. That included time which a later stamp was to regain while it postponed
-// some holds, and counting it without postponing them would end them early.
+// It leaves out when the last entry was stamped. That included time which a later stamp was to regain while it
+// postponed some holds, and counting it without postponing them would end them early.
 func readLogHeader(kind byte, r *wire.Reader) (h raftlog.Header) {
 	switch kind {
 	case 1:

@@ -9,9 +9,9 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// In format 8 a dedup record counted for one id window, as of when a request was first sent, and its name was then free.
-// A record that some answer had shown to be gone was revoked: it kept its timestamp and lost its payload, and a request
-// that would have found it was refused.
+// In format 8 a dedup record counted for one id window, as of when a request was first sent, and its name was then
+// free. A record that some answer had shown to be gone was revoked: it kept its timestamp and lost its payload, and a
+// request that would have found it was refused.
 
 // record is what is stored under a name.
 type record struct {

@@ -80,7 +80,8 @@ func newNode(t *testing.T) *node {
 	rt := world.New(1, nil).Spawn(0)
 	n := &node{t: t, machines: map[keyspace.RangeID]*apply.Machine{}}
 	n.env = &apply.Env{Store: store, Cache: rowcache.New(1<<20, 1), Runtime: rt, Observer: observe.Nobody{}}
-	n.install(store.Stage(statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange, nil), Applied: statedb.InitialApplied}))
+	first := statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange, nil), Applied: statedb.InitialApplied}
+	n.install(store.Stage(first))
 	return n
 }
 

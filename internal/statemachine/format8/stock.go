@@ -11,7 +11,8 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// oldRules is rules.WriteStock as it was. The counts change as they do now, but two answers differ, and answers are stored.
+// oldRules is rules.WriteStock as it was.
+// The counts change as they do now, but two answers differ, and answers are stored.
 func oldRules(c *command.Command, row *rules.Row, outcome *rules.Outcome) command.Result {
 	result := rules.WriteStock(c, row, outcome)
 	reportsEnding := result.Code == command.Released || result.Code == command.Expired

@@ -27,6 +27,7 @@ func (s *Store) convertLabel() {
 
 // finishConversion makes the older build refuse the folder from now on.
 func (s *Store) finishConversion() error {
-	s.cfg.Logger.Info("converting the data folder; older builds will refuse it", "from", s.cfg.Predecessor.Format, "to", format)
+	s.cfg.Logger.Info("converting the data folder; older builds will refuse it",
+		"from", s.cfg.Predecessor.Format, "to", format)
 	return s.writeLabel(s.label)
 }

@@ -137,7 +137,8 @@ func TestIDsAreMergedIntoTheOldestRunAtAnEighthOfItsSize(t *testing.T) {
 	d.put(ids, ids+ids/6, settledAt)
 	layers := d.Range(2).trees[IDs].current()
 	if runLength(layers) != len(layers) || layers[0].below != len(layers)-1 || len(layers) < 4 {
-		t.Errorf("of %d files, %d are the newest run, and a look-up passes over %d", len(layers), runLength(layers), layers[0].below)
+		t.Errorf("of %d files, %d are the newest run, and a look-up passes over %d",
+			len(layers), runLength(layers), layers[0].below)
 	}
 }
 
