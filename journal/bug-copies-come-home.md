@@ -1,4 +1,4 @@
-# Open: folders from a cluster of copies are heard at their originals' addresses by a node that can prove nothing
+# Folders from a cluster of copies are heard at their originals' addresses by a node that can prove nothing
 
 **How it shows.** Folders from a staging cluster of copies are started at their originals' addresses. [Most are now kept out](bug-copy-in-originals-place.md), by a stay that only the copies' directory has recorded. Three cases are left.
 
@@ -23,3 +23,7 @@ No wait can help there, since no proof is coming, and the twin must be heard in 
 **What to do.** Make staging clusters with `larch export` and `larch import`, and never put one's folder on a machine of production's.
 
 **Test.** `TestACopyIsNotHeardByANodeThatKnowsNothingAgainstIt` is expected to fail. Its twins are the two tests that follow it. So is `TestACopyIsNotHeardWithoutTheDirectory`, whose twin follows it too.
+
+**Closed** by [keeping two histories apart](two-histories.md). Copies of files cannot run together under the cluster's id. A clone
+of a volume is refused by continuity, or by the directory. Clones of a majority are [a stated
+assumption](../docs/recovery.md#what-larch-assumes-of-you). Scenario: `clones-come-home`.

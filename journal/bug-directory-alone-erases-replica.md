@@ -1,4 +1,4 @@
-# Open: `larch recover --range 1` can have a replica erased that a later run would go on from
+# `larch recover --range 1` can have a replica erased that a later run would go on from
 
 **How it showed.** A replica is removed while its node is down, and the directory loses its majority before any survivor has applied that. The removal is only in the log that is kept.
 The operator recovers the directory alone. That commits the removal, and the node erases what may be the range's last replica. A run without `--range` is safe.
@@ -13,3 +13,6 @@ The operator recovers the directory alone. That commits the removal, and the nod
 
 **Tried and failed.** Refusing the directory whenever any reform or carving is left out. That passes the test. But an operator who needs the directory now, and can wait for another range's nodes,
 must then give up that range's latest writes. And one remedy that keeps failing then holds up the directory, with no way round.
+
+**Closed** by [keeping two histories apart](two-histories.md). There is no `--range`. One plan covers all keys and the directory,
+and is applied before any replica opens.

@@ -1,4 +1,4 @@
-# Open: a copy that was recovered at its original's address overrules nodes that have not seen the original go further
+# A copy that was recovered at its original's address overrules nodes that have not seen the original go further
 
 **How it showed.** A folder is copied, and `recover` is run on the copy where it has the same address and can reach nobody. Later the original is stopped, the other nodes are restarted, and the copy is started in the original's place.
 The cluster's replicas are replaced by its own.
@@ -21,3 +21,7 @@ To stand by on such evidence fails as it did for [a survivor that has moved](bug
 **What to do.** Never start a folder on which `recover` was run in a cluster that did not need it.
 
 **Test.** The scenario `known-issue-fork-at-own-address` is expected to fail. The twin is `recover-from-old-copy`.
+
+**Closed** by [keeping two histories apart](two-histories.md). A recovered copy has another cluster id. A recovered clone at its
+original's address cannot be told from a survivor, so nodes that know nothing against it freeze. They erase nothing, and `larch
+recover --cancel` thaws them. Scenario: `fork-at-own-address`.

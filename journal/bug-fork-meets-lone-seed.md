@@ -1,4 +1,4 @@
-# Open: a recovered copy is believed by a node that has no majority, and has not seen the original go further
+# A recovered copy is believed by a node that has no majority, and has not seen the original go further
 
 **How it showed.** A staging cluster is made from one folder with `recover`. It is given production's `--join` while its original and another of production's three nodes are both down. The third takes it for the survivor, and its replicas are replaced by staging's.
 
@@ -17,3 +17,6 @@ To refuse in both would shut out every node that returns alone to a survivor tha
 **Test.** The scenario `known-issue-fork-meets-lone-seed` is expected to fail. The twin is the last story of `forked-copy-reformed`.
 
 **Found by.** Its developer, while mending other bugs.
+
+**Closed** by [keeping two histories apart](two-histories.md). A copy or a clone that is recovered at a new address gets another
+cluster id. Scenario: `fork-meets-lone-seed`.

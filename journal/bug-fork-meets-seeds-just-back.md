@@ -1,4 +1,4 @@
-# Open: a recovered copy is believed by nodes that are just back, and have not seen the original go further
+# A recovered copy is believed by nodes that are just back, and have not seen the original go further
 
 **How it shows.** A staging cluster is made from one folder with `recover`, at another address, and is given production's `--join`. Its original is down, and the other two nodes have restarted since.
 They are a majority. But the copy asks within two seconds of a restart, a standstill or a cut, and its counts replace theirs: in 13 runs of 13 on real processes. When it asked later, it was turned away.
@@ -17,3 +17,6 @@ But in the twin the two then shunned the survivor, and went on serving their old
 **What to do.** Make staging clusters with `larch export` and `larch import`, and give them a certificate authority of their own.
 
 **Test.** The scenario `known-issue-fork-meets-seeds-just-back` is expected to fail. Its second story is the twin, which fails with that change.
+
+**Closed** by [keeping two histories apart](two-histories.md). A copy or a clone that is recovered at a new address gets another
+cluster id. Scenario: `fork-meets-seeds-just-back`.

@@ -1,4 +1,4 @@
-# Open: `larch init` on a new disk founds a second cluster, if no seed has answered
+# `larch init` on a new disk founds a second cluster, if no seed has answered
 
 **How it shows.** A node's disk is replaced, and provisioning runs `larch init` there. Its `--join` names only itself, or all its seeds have been silent since it started. It founds a cluster of its own.
 Clients that reach it find no stock, and the writes that it acknowledges never reach the first cluster.
@@ -15,3 +15,6 @@ But so they do in the twin in which a dead node's address has passed to a new cl
 **What to do.** Give every node `--cluster-id` once the cluster is initialized. Such a node refuses `init`.
 
 **Test.** `TestANewDiskWithoutSeedsFoundsNoSecondCluster` is expected to fail.
+
+**Closed** by [keeping two histories apart](two-histories.md). `init` must hear every seed, and refuses fewer than three nodes
+unless `--replicas` is given. The test now passes.

@@ -1,4 +1,4 @@
-# Open: a backup from when a node was alone serves its old counts, if it has no `--join` and nobody dials it
+# A backup from when a node was alone serves its old counts, if it has no `--join` and nobody dials it
 
 **How it showed.** The founder of a cluster is restored from a backup of before the others joined. It has no `--join`, and they are down, cut off, or have long since replaced it. After 3 s it leads every range, and later takes them for a cluster of copies.
 
@@ -13,3 +13,6 @@ To refuse in both would be no wait, since there is nobody to wait for. The twin 
 **What to do.** Give the first node a `--join` once others have joined. Then it waits for them.
 
 **Test.** `TestAFounderOnItsFirstBackupWaitsForNodesThatAreDown` is expected to fail. The twin is the third story of `old-disk-of-only-member`.
+
+**Closed** by [keeping two histories apart](two-histories.md). A range's only voter that has no mark waits for `larch recover`,
+except with `--replicas 1`. The test now passes.

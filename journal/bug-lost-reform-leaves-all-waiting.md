@@ -1,4 +1,4 @@
-# Open: a reform that a restart has lost leaves its range waiting, though every node is up
+# A reform that a restart has lost leaves its range waiting, though every node is up
 
 **How it showed.** `larch recover` was interrupted while the survivor's disk was full. The other two came back. The survivor was restarted, and given space. The ranges stayed down until a second `recover`.
 
@@ -13,3 +13,7 @@ But one answer can show it later members that do not include the survivor. They 
 **What to do.** Run `larch recover` again. With every member there, it goes on from the best log. The first command's error says so.
 
 **Test.** The scenario `known-issue-lost-reform-leaves-all-waiting` is expected to fail.
+
+**Closed** by [keeping two histories apart](two-histories.md). A plan is on every survivor's disk before any applies it. An
+interrupted run still leaves nodes frozen, by design, and they say so: run it again, or cancel it. Scenario:
+`recover-waits-for-its-disk`.

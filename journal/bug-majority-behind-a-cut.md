@@ -1,4 +1,4 @@
-# Open: nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking
+# Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking
 
 **How it showed.** One node of three is cut off, and `recover` is run on its side. The other two go on acknowledging writes. When the cut heals, the reformed side wins.
 
@@ -21,3 +21,7 @@ To put the look after its first acknowledged write would leave two histories, as
 **Test.** The scenarios `known-issue-majority-behind-a-cut` and `known-issue-survivor-pauses-after-deciding` are expected to fail.
 
 **Found by.** Its developer, while mending other bugs.
+
+**Closed as [an assumption](../docs/recovery.md#what-larch-assumes-of-you)**, since [no design can mend it](two-histories.md).
+`larch recover` asks for the word that they are off, and a machine that was off can never serve those ranges again. If they did
+run on, they freeze when the partition heals, and nothing is erased. Scenario: `majority-behind-a-partition`.

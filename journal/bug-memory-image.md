@@ -1,6 +1,4 @@
-# Open: a machine that is resumed from an image of its memory trusts its old disk
-
-**This is open.**
+# A machine that is resumed from an image of its memory trusts its old disk
 
 **How it shows.** A virtual machine is put back to a snapshot of its memory and its disk. Its node has forgotten what it acknowledged since, and votes.
 If the only other node that has those writes is away, they are lost.
@@ -19,3 +17,6 @@ B and C then see what they would if A had just died and C had restarted, so B wo
 **Test.** `TestAMachineThatIsResumedFromAnImageOfItsMemoryIsNotTrusted`, which is expected to fail.
 
 **Found by.** An independent review.
+
+**Closed as [an assumption](../docs/recovery.md#what-larch-assumes-of-you)**, since [no design can mend it](two-histories.md). The
+test stays, to show what happens otherwise.

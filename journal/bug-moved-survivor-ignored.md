@@ -1,4 +1,4 @@
-# Open: lost nodes that return ignore a survivor that has a new address, and serve their old counts
+# Lost nodes that return ignore a survivor that has a new address, and serve their old counts
 
 **How it showed.** Two nodes of three are lost. The third is moved to a new address, and `recover` is run there, or it is moved at any time after `recover`. The two return together on their old folders, elect leaders, and take the survivor for a stray copy. Each side logs an error, and serves.
 
@@ -19,3 +19,6 @@ That left the other without a majority, so it believed the next staging node, an
 **Test.** The scenario `known-issue-moved-survivor-ignored` is expected to fail. The twin is in `forked-copy-reformed`.
 
 **Found by.** Its developer, while mending other bugs.
+
+**Closed** by [keeping two histories apart](two-histories.md). Lost nodes that were off cannot serve without the survivor, and any
+others freeze once a seed links them to it. Scenario: `moved-survivor-is-heard`.

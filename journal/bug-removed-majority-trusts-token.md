@@ -1,4 +1,4 @@
-# Open: removed nodes that were a range's majority go on accepting a revoked token
+# Removed nodes that were a range's majority go on accepting a revoked token
 
 **How it shows.** Two nodes that hold a range's majority are cut off. The operator gives them up with `larch recover`, removes them, and revokes a token, which succeeds. They go on accepting it, for their old copy of that range
 and for their own metrics and console. The members refuse whatever comes through them. The same can happen if a range moved away from them so shortly before the cut that their map does not show it.
@@ -12,3 +12,6 @@ To the others they look just like two machines that were thrown away. If `revoke
 It is the same mistake of the operator's that [loses their writes](bug-majority-behind-a-cut.md).
 
 **Test.** `TestTwoRemovedNodesThatWereAMajorityBecomeUnsure`, which is expected to fail.
+
+**Closed as [an assumption](../docs/recovery.md#what-larch-assumes-of-you)**, since [no design can mend it](two-histories.md).
+`larch recover` asks for the word that they are off. The test stays, to show what happens otherwise.

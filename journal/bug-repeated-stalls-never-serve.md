@@ -1,4 +1,4 @@
-# Open: nodes that keep standing still or losing touch serve nothing while a neighbour is dead
+# Nodes that keep standing still or losing touch serve nothing while a neighbour is dead
 
 **How it showed.** One node of three was dead. The other two stood still for 2.1 s in every 4, and acknowledged no write in between.
 It is enough that one of them stands still, for 1.8 s in every 3.8: under 50 writes were acknowledged in each spell. And each time that their link dropped for 2 s, they refused calls for 2 to 3 s more.
@@ -12,3 +12,6 @@ It is enough that one of them stands still, for 1.8 s in every 3.8: under 50 wri
 **What to do.** End the standstills, mend the link, or bring the dead node back.
 
 **Test.** The scenario `known-issue-repeated-stalls-never-serve` is expected to fail.
+
+**Closed** by [keeping two histories apart](two-histories.md). `larch recover` now needs 30 s of silence, so only an absence of 20
+s or more is followed by a wait for news. Scenario: `repeated-stalls-still-serve`.
