@@ -56,7 +56,7 @@ func takeCensus(reports []*Report, o Options) *census {
 	}
 	for _, r := range c.reports {
 		for _, e := range r.Excuses {
-			if v := c.ranges[e.Range]; v != nil {
+			if v := c.ranges[e.Range]; v != nil && !v.desc.Removed(e.GivenTo) {
 				v.refused = append(v.refused, e.Replica)
 			}
 		}
@@ -219,7 +219,11 @@ func (v *rangeView) excuses() (excuses []keyspace.Excuse) {
 func (v *rangeView) inForce(e keyspace.Excuse) bool {
 	return !slices.ContainsFunc(v.desc.Members, func(m keyspace.Member) bool {
 		h, there := v.of(m)
-		return there && !slices.Contains(h.on.Excuses, datadir.Excuse{Excuse: e, GivenIn: h.on.Store.Incarnation})
+		if !there {
+			return false
+		}
+		taken := datadir.Excuse{Excuse: e, GivenIn: h.on.Store.Incarnation, GivenTo: m.Replica}
+		return !slices.Contains(h.on.Excuses, taken)
 	})
 }
 

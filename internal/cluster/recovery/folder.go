@@ -140,13 +140,18 @@ func (f *Folder) Resume() error {
 		return err
 	}
 
-	here := map[keyspace.RangeID]bool{}
+	here := map[keyspace.RangeID]keyspace.ReplicaID{}
 	for _, meta := range f.Store.Metas {
-		here[meta.Range.ID] = true
+		ours, _ := meta.Range.On(self.Node)
+		here[meta.Range.ID] = ours.Replica
 	}
-	needless := func(e keyspace.Excuse) bool { return !here[e.Range] || e.Node == self.Node }
-	excuses := slices.DeleteFunc(slices.Clone(p.Excuses), needless)
-	if err := errors.Join(directory.Reset(f.Store, p.Cluster, content), f.Store.SaveExcuses(excuses, needless)); err != nil {
+	taker := func(e keyspace.Excuse) keyspace.ReplicaID {
+		if e.Node == self.Node {
+			return 0
+		}
+		return here[e.Range]
+	}
+	if err := errors.Join(directory.Reset(f.Store, p.Cluster, content), f.Store.SaveExcuses(p.Excuses, taker)); err != nil {
 		return err
 	}
 	return f.Store.Thaw()

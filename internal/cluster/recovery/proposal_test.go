@@ -62,15 +62,23 @@ func (f fleet) serve(d *keyspace.Descriptor) {
 	}
 }
 
-func (f fleet) propose(o Options, emptied ...string) (*Proposal, error) {
-	s := Survey{Emptied: emptied}
+func (f fleet) Survey() (s Survey, _ error) {
 	for _, r := range f {
 		sent, err := DecodeReport(r.Append(nil))
 		if err != nil {
-			return nil, err
+			return s, err
 		}
 		s.Reports = append(s.Reports, sent)
 	}
+	return s, nil
+}
+
+func (f fleet) propose(o Options, emptied ...string) (*Proposal, error) {
+	s, err := f.Survey()
+	if err != nil {
+		return nil, err
+	}
+	s.Emptied = emptied
 	return propose(s, o, Head{Cluster: 99, Lineage: keyspace.NewLineage(1, 0)})
 }
 

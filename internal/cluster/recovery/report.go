@@ -62,7 +62,7 @@ func (r *Report) Append(b []byte) []byte {
 	})
 	b = wire.List(wire.List(b, r.Records, command.Record.Append), r.Holdings, Holding.append)
 	return wire.List(b, r.Excuses, func(e datadir.Excuse, b []byte) []byte {
-		return wire.Uint(appendExcuse(e.Excuse, b), e.GivenIn)
+		return wire.Uint(wire.Uint(appendExcuse(e.Excuse, b), e.GivenIn), e.GivenTo)
 	})
 }
 
@@ -79,7 +79,9 @@ func DecodeReport(b []byte) (*Report, error) {
 	})
 	r.Records, r.Holdings = wire.ReadList(&in, command.ReadRecord), wire.ReadList(&in, readHolding)
 	r.Excuses = wire.ReadList(&in, func(in *wire.Reader) datadir.Excuse {
-		return datadir.Excuse{Excuse: readExcuse(in), GivenIn: keyspace.Incarnation(in.Uint())}
+		return datadir.Excuse{
+			Excuse: readExcuse(in), GivenIn: keyspace.Incarnation(in.Uint()), GivenTo: keyspace.ReplicaID(in.Uint()),
+		}
 	})
 	return r, in.Err()
 }

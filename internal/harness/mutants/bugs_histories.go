@@ -7,7 +7,7 @@ var _ = register([]bug{
 		{"cluster/directory/continuity.go", "case d.cfg.History.Omits(p.Met[self]):", "case false:"},
 	}},
 	{name: "answers-need-not-agree", edits: []edit{
-		{"multiraft/replica/recovery.go", "knows && answered && met != own {", "knows && answered && met != own && false {"},
+		{"multiraft/replica/recovery.go", "(!answered || c.survey.outdated(m))", "!answered"},
 	}},
 	{name: "lineage-is-taken-from-a-peer", edits: []edit{
 		{"cluster/directory/continuity.go", "if p.Lineage != d.cfg.Lineage {", "if false {"},
@@ -24,7 +24,10 @@ var _ = register([]bug{
 		{"multiraft/host/excuses.go", " && e.GivenIn == g.host.self.Store.Incarnation", ""},
 	}},
 	{name: "excused-member-is-heard", edits: []edit{
-		{"multiraft/host/excuses.go", "bool { return e.Replica == other })", "bool { return false })"},
+		{"multiraft/host/excuses.go", "return e.GivenTo == ours && e.Replica == other", "return false"},
+	}},
+	{name: "excuse-binds-a-later-replica", edits: []edit{
+		{"multiraft/host/excuses.go", "return e.GivenTo == ours && ", "return "},
 	}},
 	{name: "one-member-excuses-for-all", edits: []edit{
 		{"multiraft/replica/recovery.go", "if !c.sharesWaivers(m) {", "if false {"},

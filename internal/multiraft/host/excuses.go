@@ -21,11 +21,11 @@ type excuses struct {
 // Excuse durably takes those of an operator's excuses that concern this node's replicas. It waits for the disk.
 // Calls must not overlap.
 func (h *Host) Excuse(given []keyspace.Excuse) error {
-	given = slices.DeleteFunc(slices.Clone(given), h.excuses.spent)
+	given = slices.DeleteFunc(slices.Clone(given), func(e keyspace.Excuse) bool { return h.excuses.taker(e) == 0 })
 	if len(given) == 0 {
 		return nil
 	}
-	if err := h.cfg.Store.SaveExcuses(given, h.excuses.spent); err != nil {
+	if err := h.cfg.Store.SaveExcuses(given, h.excuses.taker); err != nil {
 		return err
 	}
 	h.cfg.Logger.Warn("going on without members that an operator has excused", "members", len(given))
@@ -48,21 +48,26 @@ func (x *excuses) load() {
 
 func (x *excuses) of(id keyspace.RangeID) []datadir.Excuse { return (*x.byRange.Load())[id] }
 
-// spent reports whether an excuse has nothing to do here: we have no replica that could hear the excused one.
-func (x *excuses) spent(e keyspace.Excuse) bool {
+// taker returns our replica that could hear an excused one, or zero.
+func (x *excuses) taker(e keyspace.Excuse) keyspace.ReplicaID {
 	g := x.host.ranges.group(e.Range)
-	return g == nil || g.self == e.Replica || g.desc.Load().Removed(e.Replica)
+	if g == nil || g.self == e.Replica || g.desc.Load().Removed(e.Replica) {
+		return 0
+	}
+	return g.self
 }
 
-// refuses reports whether a replica has been excused, in whatever incarnation of ours.
-func (x *excuses) refuses(id keyspace.RangeID, other keyspace.ReplicaID) bool {
-	return slices.ContainsFunc(x.of(id), func(e datadir.Excuse) bool { return e.Replica == other })
+func (x *excuses) binds(e datadir.Excuse) bool { return x.taker(e.Excuse) == e.GivenTo }
+
+// refuses reports whether a replica of ours has excused another, in whatever incarnation.
+func (x *excuses) refuses(id keyspace.RangeID, ours, other keyspace.ReplicaID) bool {
+	return slices.ContainsFunc(x.of(id), func(e datadir.Excuse) bool { return e.GivenTo == ours && e.Replica == other })
 }
 
 // Waived implements replica.Host.
 func (g *group) Waived(other keyspace.ReplicaID) bool {
 	return slices.ContainsFunc(g.host.excuses.of(g.id), func(e datadir.Excuse) bool {
-		return e.Replica == other && e.GivenIn == g.host.self.Store.Incarnation
+		return e.Replica == other && e.GivenTo == g.self && e.GivenIn == g.host.self.Store.Incarnation
 	})
 }
 
@@ -73,7 +78,7 @@ func (x *excuses) voidChecks(from keyspace.NodeID, checks []readindex.TermCheck)
 	}
 	for i := range checks {
 		for _, e := range x.of(checks[i].Range) {
-			if e.Node == from && !x.spent(e.Excuse) {
+			if e.Node == from && x.binds(e) {
 				checks[i].Range = 0
 			}
 		}
@@ -83,6 +88,9 @@ func (x *excuses) voidChecks(from keyspace.NodeID, checks []readindex.TermCheck)
 // nextRemoval returns the next step in removing the excused members of a range, if it has any.
 func (x *excuses) nextRemoval(d *keyspace.Descriptor) (keyspace.Change, bool) {
 	for _, e := range x.of(d.ID) {
+		if _, stillOurs := d.Member(e.GivenTo); !stillOurs {
+			continue
+		}
 		if m, member := d.Member(e.Replica); member && m.Learner {
 			return keyspace.Change{Step: keyspace.RemoveLearner, Node: m.Node}, true
 		} else if member {

@@ -22,7 +22,7 @@ const (
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (h *Host) send(m *replica.Message) {
-	if m.Node == 0 || m.Kind != replica.Removed && h.excuses.refuses(m.Range, m.To) {
+	if m.Node == 0 || m.Kind != replica.Removed && h.excuses.refuses(m.Range, m.From, m.To) {
 		return
 	}
 	b := buffers.Get().(*[]byte)
@@ -153,7 +153,7 @@ func (g *group) take(m *replica.Message) {
 		if m.ExpectsReply() {
 			g.Send(m.ReplyRemoved(r.Range()))
 		}
-	case g.host.excuses.refuses(g.id, m.From):
+	case g.host.excuses.refuses(g.id, g.self, m.From):
 	case m.Kind == replica.Checksum:
 		g.collect(m.End.Index, m.Node, m.Number)
 	case m.Kind == replica.Diverged:

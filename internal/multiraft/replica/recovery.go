@@ -128,23 +128,24 @@ func (c *recovery) unheard() (members []keyspace.Member) {
 	for _, m := range c.survey.members.Members {
 		_, answered := c.survey.answered[m.Replica]
 		dispensable := m.Learner && c.survey.lost[m.Replica] || c.r.host.Waived(m.Replica)
-		if m.Replica != c.r.self && !dispensable && (!answered || !c.survey.agreesWithOthers(m)) {
+		if m.Replica != c.r.self && !dispensable && (!answered || c.survey.outdated(m)) {
 			members = append(members, m)
 		}
 	}
 	return members
 }
 
-// agreesWithOthers reports whether a member had met, when it answered, the incarnations in which the others answered.
-// It says nothing of members that it has yet to hear of.
-func (s *survey) agreesWithOthers(answerer keyspace.Member) bool {
+// outdated reports whether another answer shows a member's to be out of date: it knows of a later incarnation of either
+// of the two. An answer says nothing of members that its sender has yet to hear of.
+func (s *survey) outdated(answerer keyspace.Member) bool {
 	for _, other := range s.members.Members {
-		met, knows := s.met[answerer.Replica][other.Node]
-		if own, answered := s.met[other.Replica][other.Node]; knows && answered && met != own {
-			return false
+		for _, node := range []keyspace.NodeID{answerer.Node, other.Node} {
+			if met, knows := s.met[answerer.Replica][node]; knows && met < s.met[other.Replica][node] {
+				return true
+			}
 		}
 	}
-	return true
+	return false
 }
 
 func (c *recovery) advance() {

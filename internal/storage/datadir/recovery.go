@@ -47,24 +47,30 @@ func (s *Store) EnterLineage(cluster uint64, lineage keyspace.Lineage) error {
 	})
 }
 
-// Excuse is a keyspace.Excuse as a folder keeps it. The folder refuses the excused replica for good. But its own replica
-// may stop waiting for that one only in the incarnation that was told to, or else a copy would inherit the permission.
+// Excuse is a keyspace.Excuse as a folder keeps it. Its replica refuses the excused one for good. But it may stop
+// waiting for that one only in the incarnation that was told to, or else a copy would inherit the permission.
 type Excuse struct {
 	keyspace.Excuse
 	GivenIn keyspace.Incarnation
+	// GivenTo is the folder's replica at the time. A later one is not bound: if the other members never got the excuse,
+	// they may have replaced ours, and the excused replica may be their leader.
+	GivenTo keyspace.ReplicaID
 }
 
 // Excuses returns what SaveExcuses last saved. The slice must not be changed.
 func (s *Store) Excuses() []Excuse { return s.currentLabel().Excuses }
 
-// SaveExcuses durably adds excuses, as given in the present incarnation, and forgets the earlier ones that are spent.
-func (s *Store) SaveExcuses(given []keyspace.Excuse, spent func(keyspace.Excuse) bool) error {
+// SaveExcuses durably adds excuses, as given in the present incarnation, and forgets those that are spent. taker returns
+// the replica here that an excuse concerns, or zero.
+func (s *Store) SaveExcuses(given []keyspace.Excuse, taker func(keyspace.Excuse) keyspace.ReplicaID) error {
 	return s.updateLabel(func(l *label) {
 		l.Excuses = slices.DeleteFunc(slices.Clone(l.Excuses), func(e Excuse) bool {
-			return spent(e.Excuse) || slices.Contains(given, e.Excuse)
+			return taker(e.Excuse) != e.GivenTo || slices.Contains(given, e.Excuse)
 		})
 		for _, e := range given {
-			l.Excuses = append(l.Excuses, Excuse{e, l.Store.Incarnation})
+			if to := taker(e); to != 0 {
+				l.Excuses = append(l.Excuses, Excuse{e, l.Store.Incarnation, to})
+			}
 		}
 	})
 }

@@ -181,6 +181,7 @@ func (l *instance) reopen(replace *directory.Welcome) {
 		c.Logf("%v opens its folder again", m)
 		if replace != nil {
 			m.Superseded++
+			m.Damaged = true // so it will look, if the process dies while it sets the data aside
 		}
 		m.Kill()
 		m.Start()
