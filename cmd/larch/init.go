@@ -17,7 +17,7 @@ func init() {
 
 type initCmd struct {
 	clusterFlags
-	Replicas int           `help:"Replicas of each range: 1, 3 or 5. The default is 3, and needs three nodes." placeholder:"N"`
+	Replicas int           `help:"Replicas of each range: 1, 3 or 5. By default 3, on 3 nodes or more." placeholder:"N"`
 	IDWindow string        `help:"How long an id is remembered, at least, after it settles. By default 24h, or the longest that a node was started with." name:"id-window" placeholder:"DURATION"`
 	Timeout  time.Duration `help:"How long to wait for the nodes to listen, and for the cluster to serve." default:"30s"`
 }

@@ -19,7 +19,8 @@ import (
 )
 
 func init() {
-	register(operating, "recover", "Bring back the ranges that cannot come back by themselves, on confirmation.", &recoverCmd{})
+	register(operating, "recover", "Bring back the ranges that cannot come back by themselves, on confirmation.",
+		&recoverCmd{})
 }
 
 // The words that confirm each remedy. For a new lineage, they are the one thing that Larch cannot check.
@@ -36,14 +37,15 @@ type recoverCmd struct {
 	DryRun bool `help:"Show the plan, and neither ask nor act." xor:"consent,cancel"`
 	Yes    bool `help:"Act without asking. Every node that does not answer must be switched off." xor:"consent" env:"-"`
 
-	Excuse     bool `help:"Only end the waits of ranges that have a majority. This loses nothing, and does not ask." xor:"mode" env:"-"`
+	Excuse     bool `help:"Only end a majority's waits. This loses nothing, and does not ask." xor:"mode" env:"-"`
 	Cancel     bool `help:"Let frozen nodes run again, as they were." xor:"mode,cancel" env:"-"`
-	Restored   bool `help:"The folders are this cluster's own, moved or restored from backups. It keeps its id." xor:"mode" env:"-"`
+	Restored   bool `help:"The folders are this cluster's own, moved or restored. It keeps its id." xor:"mode" env:"-"`
 	NewCluster bool `help:"Make a separate cluster of the copied folders that --addr names." xor:"mode" env:"-"`
 
 	EmptyLostKeys bool `help:"Let keys that no answering node has begin again empty." env:"-"`
 
-	// Silence is shortened only by tests. A node that is paused for less than the default does not ask for news before it serves.
+	// Silence is shortened only by tests. A node that is paused for less than the default does not ask for news before
+	// it serves.
 	Silence time.Duration `help:"For how long a node must be silent before it is given up." hidden:"" env:"-"`
 }
 
@@ -188,9 +190,14 @@ func (v *proposalView) takePlan(p *recovery.Proposal) {
 	for _, n := range p.GivenUp {
 		v.GivenUp = append(v.GivenUp, givenUpView{n.ID, n.Addr})
 	}
-	losses := map[recovery.Loss]string{recovery.NoLoss: noLoss, recovery.LaterWrites: laterWrites, recovery.Everything: everything}
+	losses := map[recovery.Loss]string{
+		recovery.NoLoss: noLoss, recovery.LaterWrites: laterWrites, recovery.Everything: everything,
+	}
 	for _, f := range p.Plan.Founded {
-		view := foundedView{Directory: f.Range.IsDirectory(), Start: f.Range.Start, End: f.Range.End, KeptIndex: f.Index, Loss: losses[f.Loss]}
+		view := foundedView{
+			Directory: f.Range.IsDirectory(), Start: f.Range.Start, End: f.Range.End,
+			KeptIndex: f.Index, Loss: losses[f.Loss],
+		}
 		for _, m := range f.Range.Members {
 			view.On = append(view.On, m.Node)
 		}
@@ -206,7 +213,8 @@ func (v proposalView) print(out io.Writer) {
 	case "excuse":
 		fmt.Fprintf(out, "A majority is waiting for %s in %s, and will go on without those replicas.\n"+
 			"Every acknowledged write is on that majority's disks, so none is lost.\n"+
-			"(If a disk has just been restored from a snapshot, run larch recover --restored instead.)\n", nodes, plural(v.Ranges, "range"))
+			"(If a disk has just been restored from a snapshot, run larch recover --restored instead.)\n",
+			nodes, plural(v.Ranges, "range"))
 	case "lineage":
 		v.printPlan(out)
 	}
@@ -231,9 +239,11 @@ func (v proposalView) printPlan(out io.Writer) {
 			fmt.Fprintln(out, "At risk: the directory's latest changes, such as to tokens")
 		case f.Directory:
 		case f.Loss == laterWrites:
-			fmt.Fprintf(out, "At risk: keys %v go on from index %d on %s; any later writes are lost\n", keys, f.KeptIndex, recovery.Names(f.On))
+			fmt.Fprintf(out, "At risk: keys %v go on from index %d on %s; any later writes are lost\n",
+				keys, f.KeptIndex, recovery.Names(f.On))
 		case f.Loss == everything:
-			fmt.Fprintf(out, "Lost: keys %v have no replica left, and begin again empty; if a disk is only unmounted, mount it instead\n", keys)
+			fmt.Fprintf(out, "Lost: keys %v have no replica left, and begin again empty; "+
+				"if a disk is only unmounted, mount it instead\n", keys)
 		default:
 			whole++
 		}
@@ -266,7 +276,8 @@ func confirm(ctx context.Context, v proposalView) bool {
 		word = confirmExcuse
 	} else if v.givesUpNodes() {
 		word = confirmGivenUp
-		fmt.Fprint(os.Stderr, "\nLarch cannot tell a dead machine from one behind a network partition. If the nodes that are given up\n"+
+		fmt.Fprint(os.Stderr, "\nLarch cannot tell a dead machine from one behind a network partition. "+
+			"If the nodes that are given up\n"+
 			"are still running, they may go on taking writes, which will be lost. Switch their machines off first.")
 	}
 	fmt.Fprintf(os.Stderr, "\nType %q to go on: ", word)

@@ -12,7 +12,8 @@ import (
 func TestAnExcuseWarnsOfNoLoss(t *testing.T) {
 	var out strings.Builder
 	viewOf(&recovery.Proposal{Excuses: []keyspace.Excuse{{Range: 2, Node: 3}, {Range: 5, Node: 3}}}).print(&out)
-	if text := out.String(); !strings.Contains(text, "n3 in 2 ranges") || !strings.Contains(text, "none is lost") || strings.Contains(text, "risk") {
+	if text := out.String(); !strings.Contains(text, "n3 in 2 ranges") || !strings.Contains(text, "none is lost") ||
+		strings.Contains(text, "risk") {
 		t.Error(text)
 	}
 }
@@ -22,12 +23,16 @@ func TestAPlanNamesWhatIsGivenUpAndWhatIsAtRisk(t *testing.T) {
 		d := &keyspace.Descriptor{ID: 9, Span: keyspace.Span{Start: start, End: end}, Members: []keyspace.Member{{Node: 1}}}
 		return recovery.Founded{Range: d, Index: 70, Loss: loss}
 	}
-	view := viewOf(&recovery.Proposal{GivenUp: []directory.Node{{ID: 2, Addr: "b:7400"}}, Plan: &recovery.Plan{Founded: []recovery.Founded{
-		founded("", "f", recovery.NoLoss), founded("f", "m", recovery.LaterWrites), founded("m", "", recovery.Everything),
-	}}})
+	view := viewOf(&recovery.Proposal{GivenUp: []directory.Node{{ID: 2, Addr: "b:7400"}},
+		Plan: &recovery.Plan{Founded: []recovery.Founded{
+			founded("", "f", recovery.NoLoss), founded("f", "m", recovery.LaterWrites), founded("m", "", recovery.Everything),
+		}}})
 	var out strings.Builder
 	view.print(&out)
-	for _, want := range []string{"Given up: n2 at b:7400", `At risk: keys ["f", "m") go on from index 70 on n1`, `Lost: keys ["m", end)`, "Nothing is lost in 1 range."} {
+	for _, want := range []string{
+		"Given up: n2 at b:7400", `At risk: keys ["f", "m") go on from index 70 on n1`,
+		`Lost: keys ["m", end)`, "Nothing is lost in 1 range.",
+	} {
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("%q is missing from:\n%s", want, &out)
 		}

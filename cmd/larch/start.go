@@ -42,9 +42,10 @@ type startCmd struct {
 	Insecure bool   `help:"Serve off loopback without TLS or tokens."`
 	Marks    string `help:"Folder for the proof that the disk is current. It should outlive the process, and not a reboot. The default is in /dev/shm." placeholder:"DIR"`
 	lendFlags
-	// Moved lets a node move by a copy of its files. It is off since a stray copy would otherwise take its original's place, and a
-	// forgotten variable must not turn it on. Give it for one start. There is no gain to measure. See journal/two-histories.md.
-	Moved bool `help:"The data folder is a copy, and the node has moved here with it. Its original must never start again." env:"-"`
+	// Moved lets a node move by a copy of its files. It is off since a stray copy would otherwise take its original's
+	// place, and a forgotten variable must not turn it on. Give it for one start. There is no gain to measure. See
+	// journal/two-histories.md.
+	Moved bool `help:"The node has moved here on a copy of its folder. Never start the original again." env:"-"`
 	policyFlags
 
 	// NoFastPath leaves all replication to the Raft library, which others have tested too. It is off since the fast paths save a fifth of the CPU: 22.7 to
@@ -114,7 +115,8 @@ func (c *startCmd) Run(ctx context.Context) error {
 	}
 	cfg := node.Config{
 		Dir: c.Data, Listen: c.Listen, Resp: c.Resp, HTTP: c.HTTP, Advertise: c.Advertise, Join: c.Join, Cluster: c.ClusterID.id,
-		Zone: c.Zone, Moved: c.Moved, Certs: c.Certs, Insecure: c.Insecure, MarksDir: c.Marks, Version: version(), Logger: logger, FlushLog: flushLog,
+		Zone: c.Zone, Moved: c.Moved, Certs: c.Certs, Insecure: c.Insecure, MarksDir: c.Marks,
+		Version: version(), Logger: logger, FlushLog: flushLog,
 		Rebalancer: rebalancer.DefaultTuning(),
 	}
 	cfg.Host = node.FitProcess(c.Cores, memory, cfg.Logger)

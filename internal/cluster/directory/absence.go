@@ -12,17 +12,19 @@ const (
 	GiveUpAfter = 30 * time.Second
 	// notableAbsence is the shortest absence after which a node asks for news. It leaves a wide margin.
 	notableAbsence = GiveUpAfter * 2 / 3
-	// newsWait is how long a node that has been away waits for its neighbours to answer, once one has. The rest may be dead.
+	// newsWait is how long a node that has been away waits for its neighbours to answer, once one has. The rest may be
+	// dead.
 	newsWait = 2 * time.Second
 	newsPoll = 20 * time.Millisecond
 )
 
-// absence has a node listen for news before it serves, after a start, a long pause or a long time out of everybody's reach.
+// absence has a node listen for news before it serves, after a start, a long pause or a long time out of everybody's
+// reach.
 //
-// larch recover may have given the node up meanwhile, with others that return at the same moment. If their machines have
-// kept their marks, they are a majority of their old ranges, and need nobody else to serve them. Any survivor that they
-// meet freezes them, and this wait gives that time to happen. It only limits the harm when the operator was wrong to say
-// that they were switched off. Nothing else rests on it.
+// larch recover may have given the node up meanwhile, with others that return at the same moment. If their machines
+// have kept their marks, they are a majority of their old ranges, and need nobody else to serve them. Any survivor that
+// they meet freezes them, and this wait gives that time to happen. It only limits the harm when the operator was wrong
+// to say that they were switched off. Nothing else rests on it.
 type absence struct {
 	d *Directory
 
@@ -35,8 +37,8 @@ type absence struct {
 	heardAt time.Duration // when the first neighbour answered, from which the others have their time; or zero
 }
 
-// Abreast reports whether the node may serve: it has no reason to think that its cluster has gone on without it, and its
-// neighbours have had the time to give it one. It is cheap.
+// Abreast reports whether the node may serve: it has no reason to think that its cluster has gone on without it, and
+// its neighbours have had the time to give it one. It is cheap.
 // A node that hears nobody is never abreast, except for what it would do byItself, since it may hear nobody for good.
 func (d *Directory) Abreast(byItself bool) bool {
 	a := &d.absence
@@ -47,11 +49,13 @@ func (d *Directory) Abreast(byItself bool) bool {
 	return !a.asking.Load() || byItself && a.alone.Load() && d.mayServeAlone()
 }
 
-// mayServeAlone reports whether a range's only voter may serve while it hears nobody. If another node is in service, the
-// range may have grown on to that one since this folder last ran. larch recover can then give that node up.
+// mayServeAlone reports whether a range's only voter may serve while it hears nobody. If another node is in service,
+// the range may have grown on to that one since this folder last ran. larch recover can then give that node up.
 func (d *Directory) mayServeAlone() bool {
 	fleet := d.Fleet()
-	return fleet.Replicas == 1 || !slices.ContainsFunc(fleet.Nodes, func(n Node) bool { return n.ID != d.cfg.Self.ID && n.InService() })
+	return fleet.Replicas == 1 || !slices.ContainsFunc(fleet.Nodes, func(n Node) bool {
+		return n.ID != d.cfg.Self.ID && n.InService()
+	})
 }
 
 // Isolated reports whether the node has given up waiting to hear anybody, and may not serve alone.

@@ -43,7 +43,9 @@ func (p Past) Append(b []byte) []byte {
 
 // ReadPast decodes a Past.
 func ReadPast(r *wire.Reader) Past {
-	return Past{keyspace.Lineage(r.Uint()), fence.ReadHistory(r), keyspace.Incarnation(r.Uint()), fence.ReadIncarnations(r)}
+	return Past{
+		keyspace.Lineage(r.Uint()), fence.ReadHistory(r), keyspace.Incarnation(r.Uint()), fence.ReadIncarnations(r),
+	}
 }
 
 // DecodePast decodes a Past that stands by itself. No bytes are the Past of a folder that has joined no cluster.
@@ -62,8 +64,8 @@ func (d *Directory) Past() Past {
 	return Past{d.cfg.Lineage, d.cfg.History, own.Store.Incarnation, d.Met(d.cfg.Fence.All())}
 }
 
-// PastFor returns what this node shows when it connects to another. It leaves out what has been recorded since the folder
-// was opened. That would often be news to the listener, and a clone must restart to take its original's address.
+// PastFor returns what this node shows when it connects to another. It leaves out what has been recorded since the
+// folder was opened. That would often be news to the listener, and a clone must restart to take its original's address.
 func (d *Directory) PastFor(listener keyspace.NodeID) Past {
 	return Past{d.cfg.Lineage, d.cfg.History, d.recordedAtOpen, fence.Incarnations{listener: d.known(listener)}}
 }
@@ -132,8 +134,9 @@ func (d *Directory) outran(node keyspace.NodeID, p Past) bool {
 	return p.History.Lacks(d.cfg.Liveness.Seen(node))
 }
 
-// vet is judge for a member that asks us as its seed, or answers us as ours, and so may teach us addresses. It waits for
-// what may pass. asker is whichever of the two has asked, and so may be about to hear, or to say, that it has moved.
+// vet is judge for a member that asks us as its seed, or answers us as ours, and so may teach us addresses. It waits
+// for what may pass. asker is whichever of the two has asked, and so may be about to hear, or to say, that it has
+// moved.
 //
 // A member is also refused while it has a new address for a node that we hear where it was. That gives away clones
 // which have run without a directory.

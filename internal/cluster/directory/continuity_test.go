@@ -46,7 +46,8 @@ func (c *testCluster) dial(p Past) (heard bool, after time.Duration) {
 	return false, after
 }
 
-// withStaging returns a cluster whose n1 has stopped, and another that began alike, in which the given nodes are clones.
+// withStaging returns a cluster whose n1 has stopped, and another that began alike, in which the given nodes are
+// clones.
 func withStaging(t *testing.T, cloned ...keyspace.NodeID) (c, staging *testCluster) {
 	c, staging = newTestCluster(t, 3), newTestCluster(t, 3)
 	c.nodes[3].cfg.Liveness.Watch(1)
@@ -196,7 +197,8 @@ func TestNothingPassesBetweenLineagesButTheNewsOfTheLater(t *testing.T) {
 		if err == nil || errors.Is(err, ErrRemoved) || givenUp.frozenBy != recovered.lineage {
 			t.Errorf("the answer is %v, and the node that was given up is frozen by %v", err, givenUp.frozenBy)
 		}
-		if own, _ := survivor.Fleet().Node(3); own.State == Removed || survivor.frozenBy != 0 || survivor.Record("token/lost").Epoch != 0 {
+		if own, _ := survivor.Fleet().Node(3); own.State == Removed || survivor.frozenBy != 0 ||
+			survivor.Record("token/lost").Epoch != 0 {
 			t.Errorf("the survivor has taken something from the old lineage: %v", survivor.Records(""))
 		}
 	}

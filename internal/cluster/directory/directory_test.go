@@ -397,7 +397,10 @@ func TestAnOldCopyDrawsNoTraffic(t *testing.T) {
 // ask has a member ask a seed, as it does when it starts.
 func (c *testCluster) ask(n, seed *testNode) error {
 	got, self := errors.New("no answer"), n.cfg.Self
-	p := Profile{Addr: self.Addr, Store: self.Store, Cluster: testClusterID, Node: self.ID, Addresses: n.Addresses(), Past: n.Past()}
+	p := Profile{
+		Addr: self.Addr, Store: self.Store, Cluster: testClusterID, Node: self.ID,
+		Addresses: n.Addresses(), Past: n.Past(),
+	}
 	seed.Admit(p, func(w Welcome, err error) {
 		if got = err; err == nil {
 			n.Greet(w)

@@ -26,12 +26,12 @@ var errDoubted = errors.New("its folder has run in an incarnation that this node
 
 // doubts keeps out a clone that has run apart with others, at a node that was not cloned with them.
 //
-// The clones' directory has recorded their incarnations, and ours has not. So a node is doubted while its own copy of the
-// directory has it in a later incarnation than we know of. We then read the directory. If that lacks the incarnation too,
-// there are two directories, and we record the proof for a day when ours cannot be read.
+// The clones' directory has recorded their incarnations, and ours has not. So a node is doubted while its own copy of
+// the directory has it in a later incarnation than we know of. We then read the directory. If that lacks the
+// incarnation too, there are two directories, and we record the proof for a day when ours cannot be read.
 //
-// If the directory does not answer, it is most likely we who have been away, and we must believe the node in order to find
-// the cluster again. The exception is a folder that we have seen its node leave behind.
+// If the directory does not answer, it is most likely we who have been away, and we must believe the node in order to
+// find the cluster again. The exception is a folder that we have seen its node leave behind.
 type doubts struct {
 	d *Directory
 
@@ -72,7 +72,8 @@ func (s *doubts) check(node keyspace.NodeID, p Past) error {
 	return nil
 }
 
-// about returns the doubt about a claim. One that has not been made lately begins afresh, so the directory has its time again.
+// about returns the doubt about a claim. One that has not been made lately begins afresh, so the directory has its time
+// again.
 func (s *doubts) about(c claim) *doubt {
 	now := s.d.cfg.Runtime.Now()
 	s.mu.Lock()
@@ -105,7 +106,8 @@ func disownedName(node keyspace.NodeID, incarnation keyspace.Incarnation) string
 
 // disown records that a node had an incarnation outside this cluster. Should that fail, the next doubt tries again.
 func (d *Directory) disown(node keyspace.NodeID, incarnation keyspace.Incarnation, done func()) {
-	d.cfg.Logger.Error("ignoring a node whose folder has run apart from this cluster; check every node's --join", "peer", node)
+	d.cfg.Logger.Error("ignoring a node whose folder has run apart from this cluster; check every node's --join",
+		"peer", node)
 	d.writer.publish(command.Record{Name: disownedName(node, incarnation), Epoch: 1}, func(error) { done() })
 }
 

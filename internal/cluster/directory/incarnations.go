@@ -22,7 +22,8 @@ const (
 //
 // A node records its own. But a copy of its folder may have met just one neighbour before it stopped. That neighbour
 // would then refuse the original for ever, while the others heard it. So a node publishes any incarnation that it has
-// met and the directory lacks. Either everybody then hears the folder that is running, or nobody does and it is replaced.
+// met and the directory lacks. Either everybody then hears the folder that is running, or nobody does and it is
+// replaced.
 type incarnations struct {
 	d *Directory
 
@@ -56,7 +57,8 @@ func (s *incarnations) tick() {
 	if now < s.lookedAt+reconcilePeriod {
 		return
 	}
-	// The fence is told only of nodes that it knows already. It saves them all, and sends them with each change of members.
+	// The fence is told only of nodes that it knows already. It saves them all, and sends them with each change of
+	// members.
 	for _, node := range slices.Sorted(maps.Keys(d.cfg.Fence.All())) {
 		recorded := d.recorded(node)
 		d.cfg.Fence.Learn(node, recorded)

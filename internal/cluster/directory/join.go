@@ -135,10 +135,13 @@ func (d *Directory) predecessor(p Profile) (last Node, found bool) {
 
 func (d *Directory) welcome(id keyspace.NodeID) Welcome {
 	self := d.cfg.Self
-	return Welcome{Cluster: d.cfg.Cluster, Node: id, Records: d.Records(""), Seed: self.ID, Addr: self.Addr, Past: d.Past()}
+	return Welcome{
+		Cluster: d.cfg.Cluster, Node: id, Records: d.Records(""), Seed: self.ID, Addr: self.Addr, Past: d.Past(),
+	}
 }
 
-// refusal is the answer to a member that we do not hear. It shows our past, from which the member draws its own conclusions.
+// refusal is the answer to a member that we do not hear. It shows our past, from which the member draws its own
+// conclusions.
 func (d *Directory) refusal(p Profile, why error) Welcome {
 	w := d.welcome(p.Node)
 	w.Records, w.Refusal = nil, why.Error()
@@ -152,7 +155,8 @@ func (d *Directory) Greet(w Welcome) {
 	case w.Lineage > d.cfg.Lineage:
 		d.hearOfLaterLineage(seed, func() {})
 	case w.Lineage < d.cfg.Lineage:
-		// A node that was given up cannot stop a cluster that serves. It can keep a clone from beginning to, in its original's place.
+		// A node that was given up cannot stop a cluster that serves. It can keep a clone from beginning to, in its
+		// original's place.
 		if w.Outrun && !d.Abreast(true) {
 			d.disputes.note(w.Seed)
 		}
@@ -174,7 +178,8 @@ func (d *Directory) Greet(w Welcome) {
 
 // MayConfideIn reports whether a welcome is from a member that should be shown our whole profile, though it is no seed.
 // One that has us on record where we are learns no address from that, and may replace our folder if it refuses that.
-// One that has yet to hear of us may do so if it has each node where we have it, for then we are in no cluster of clones.
+// One that has yet to hear of us may do so if it has each node where we have it, for then we are in no cluster of
+// clones.
 func (d *Directory) MayConfideIn(w Welcome) bool {
 	ours, theirs := d.Fleet(), w.Fleet()
 	if w.Lineage != d.cfg.Lineage || w.Refusal != "" {

@@ -11,8 +11,8 @@ import (
 // This file is what a node does on meeting one of another lineage. It takes nothing from that node, and erases nothing.
 // If the other lineage is the later, larch recover has gone on without us, and we freeze so as to serve no old data.
 
-// ErrOutrun turns away a member for good: larch recover was run on a clone of its folder, while the cluster went on with
-// the original.
+// ErrOutrun turns away a member for good: larch recover was run on a clone of its folder, while the cluster went on
+// with the original.
 var ErrOutrun = errors.New("larch recover was run on this data folder, which is an old copy: the cluster has run on " +
 	"with a later one; start the node on its own folder, or on an empty one")
 

@@ -23,12 +23,13 @@ func Merge(copies ...[]command.Record) *Cache {
 
 // Membership returns the records that say who the nodes are, and where. None of them is a secret.
 func (c *Cache) Membership() []command.Record {
-	return slices.Concat(c.Records(settingsName), c.Records(nodePrefix), c.Records(addressPrefix), c.Records(disownedPrefix))
+	return slices.Concat(c.Records(settingsName), c.Records(nodePrefix),
+		c.Records(addressPrefix), c.Records(disownedPrefix))
 }
 
-// Refound returns the records, other than those of ranges, with which a directory goes on from c. It has the given nodes
-// in place of c's. It sets aside ids for so many new ranges, and returns the first. random keeps apart the ids of two
-// directories that go on from the same one.
+// Refound returns the records, other than those of ranges, with which a directory goes on from c. It has the given
+// nodes in place of c's. It sets aside ids for so many new ranges, and returns the first. random keeps apart the ids of
+// two directories that go on from the same one.
 func (c *Cache) Refound(nodes []Node, newRanges int, random uint64) (records []command.Record, first keyspace.RangeID) {
 	// What c says of addresses and incarnations is spent, since the nodes' new records have the present ones.
 	spent := []string{nodePrefix, addressPrefix, incarnationPrefix, disownedPrefix, rangePrefix, blocksName}

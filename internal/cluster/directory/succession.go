@@ -35,9 +35,9 @@ func (d *Directory) succeed(n Node, p Profile, done func(Welcome, error)) {
 	d.doWithout(n, p, done)
 }
 
-// offerReplacement answers a member whose folder we will never hear. If an empty folder could take its place, it is told
-// that it may become one. A clone that has run apart may do so only at the address on record. Anywhere else it is most
-// likely a staging node with the wrong --join, and its original may merely be rebooting.
+// offerReplacement answers a member whose folder we will never hear. If an empty folder could take its place, it is
+// told that it may become one. A clone that has run apart may do so only at the address on record. Anywhere else it is
+// most likely a staging node with the wrong --join, and its original may merely be rebooting.
 func (d *Directory) offerReplacement(p Profile, why error, done func(Welcome, error)) {
 	n, known := d.Fleet().Node(p.Node)
 	refusal := d.refusal(p, why)
@@ -63,8 +63,8 @@ func (d *Directory) ranApart(p Profile) bool {
 	return metRival || d.Disowns(p.Node, p.History) || slices.ContainsFunc(p.Addresses, unknownMove)
 }
 
-// acceptReplacement takes a seed's offer, unless it is the seed that seems to be in the wrong. A node that works with its
-// neighbours never gives way, and one that has just started first gives them time to be heard.
+// acceptReplacement takes a seed's offer, unless it is the seed that seems to be in the wrong. A node that works with
+// its neighbours never gives way, and one that has just started first gives them time to be heard.
 func (d *Directory) acceptReplacement(w Welcome, seed Profile) {
 	hasListened := d.cfg.Runtime.Now() >= d.openedAt+successionSilence
 	contradicted := d.hears(seed.Node) || d.addresses.movesLive(seed.Addresses, d.cfg.Self.ID) != 0
@@ -117,7 +117,9 @@ func (d *Directory) readsOf(id keyspace.NodeID) []command.Request {
 	reads := []command.Request{{Key: nodeName(id), Commands: []command.Command{{Op: command.Lookup}}}}
 	for _, r := range d.Ranges() {
 		if _, member := r.On(id); member && !r.IsDirectory() {
-			reads = append(reads, command.Request{Key: cmp.Or(r.Start, "\x00"), Commands: []command.Command{{Op: command.Exists}}})
+			reads = append(reads, command.Request{
+				Key: cmp.Or(r.Start, "\x00"), Commands: []command.Command{{Op: command.Exists}},
+			})
 		}
 	}
 	return reads

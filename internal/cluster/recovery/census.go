@@ -81,7 +81,9 @@ func (c *census) mergeDirectories() {
 
 // report returns a node's report, or nil.
 func (c *census) report(id keyspace.NodeID) *Report {
-	if i, found := slices.BinarySearchFunc(c.reports, id, func(r *Report, id keyspace.NodeID) int { return cmp.Compare(r.ID, id) }); found {
+	if i, found := slices.BinarySearchFunc(c.reports, id, func(r *Report, id keyspace.NodeID) int {
+		return cmp.Compare(r.ID, id)
+	}); found {
 		return c.reports[i]
 	}
 	return nil
@@ -107,8 +109,8 @@ func (c *census) onlyCopies() bool {
 	return !slices.ContainsFunc(c.reports, func(r *Report) bool { return r.Provenance == datadir.Settled })
 }
 
-// outlived looks for a witness that knows a report's node by an incarnation which its folder never had. If there is one,
-// it also returns the latest incarnation that anybody knows of that node. Otherwise it returns zeros.
+// outlived looks for a witness that knows a report's node by an incarnation which its folder never had. If there is
+// one, it also returns the latest incarnation that anybody knows of that node. Otherwise it returns zeros.
 func (c *census) outlived(r *Report) (latest keyspace.Incarnation, witness keyspace.NodeID) {
 	for _, other := range c.reports {
 		latest = max(latest, other.Met[r.ID])
@@ -121,7 +123,8 @@ func (c *census) outlived(r *Report) (latest keyspace.Incarnation, witness keysp
 	return 0, 0
 }
 
-// dispute says why the folders' logs cannot be compared, if they are of different histories. A clone's often looks the better.
+// dispute says why the folders' logs cannot be compared, if they are of different histories. A clone's often looks the
+// better.
 func (c *census) dispute() *DisputeError {
 	for _, r := range c.reports {
 		if c.directory.Disowns(r.ID, r.History) {
@@ -139,19 +142,22 @@ func (c *census) dispute() *DisputeError {
 // DisputeError reports nodes that answer, but have different histories.
 type DisputeError struct {
 	Node keyspace.NodeID
-	// Witness has met an incarnation of Node that the folder never had. If it is zero, the directory has disowned the folder.
+	// Witness has met an incarnation of Node that the folder never had. If it is zero, the directory has disowned the
+	// folder.
 	Witness keyspace.NodeID
 }
 
 func (e *DisputeError) Error() string {
 	if e.Witness == 0 {
-		return fmt.Sprintf("the folder of n%d has run in a cluster of clones: stop that node, and run larch recover again", e.Node)
+		return fmt.Sprintf("the folder of n%d has run in a cluster of clones: "+
+			"stop that node, and run larch recover again", e.Node)
 	}
 	if e.Witness == e.Node {
 		return fmt.Sprintf("the folder of n%d is an old one, and the node has run on another since: stop it, and run larch "+
 			"recover again. If the cluster must go on from that backup, add --restored", e.Node)
 	}
-	return fmt.Sprintf("n%d has met a later run of n%d than any on that node's present folder. Either the folder of n%[2]d is "+
+	return fmt.Sprintf("n%d has met a later run of n%d than any on that node's present folder. "+
+		"Either the folder of n%[2]d is "+
 		"an old one, or that of n%[1]d has run in a cluster of clones: stop the wrong one, and run larch recover again. "+
 		"If all are this cluster's own backups, from different times, add --restored", e.Witness, e.Node)
 }
@@ -187,8 +193,8 @@ func hasMajority(d *keyspace.Descriptor, counts func(keyspace.Member) bool) bool
 	return voters >= d.Majority()
 }
 
-// whole reports whether the best log is sure to have every write that the range has acknowledged. A change of members at
-// its end may have been committed, so that takes a majority both before and after the change.
+// whole reports whether the best log is sure to have every write that the range has acknowledged. A change of members
+// at its end may have been committed, so that takes a majority both before and after the change.
 func (v *rangeView) whole() bool {
 	return hasMajority(v.desc, v.remembers) && hasMajority(v.best().Latest, v.remembers)
 }
@@ -199,7 +205,8 @@ func (v *rangeView) current(m keyspace.Member) bool {
 	return there && h.Recovery == raftlog.Normal
 }
 
-// loneVoterInDoubt reports whether the range has one voter, which has started without its mark. Nobody can vouch for that.
+// loneVoterInDoubt reports whether the range has one voter, which has started without its mark. Nobody can vouch for
+// that.
 func (v *rangeView) loneVoterInDoubt() bool {
 	return v.desc.Voters() == 1 && !hasMajority(v.desc, v.current)
 }
@@ -231,8 +238,8 @@ func (v *rangeView) best() held { return slices.MaxFunc(v.holdings, byRecency) }
 
 // byRecency orders two holdings that share a key, by how late a state of that key they have.
 //
-// Of two ranges, the one that starts later was split from the other, and so has all that the other ever had of its keys.
-// Within a range the better log wins, as in an election.
+// Of two ranges, the one that starts later was split from the other, and so has all that the other ever had of its
+// keys. Within a range the better log wins, as in an election.
 func byRecency(a, b held) int {
 	return cmp.Or(
 		cmp.Compare(keyspace.GenerationOf(a.Range.Epoch), keyspace.GenerationOf(b.Range.Epoch)),

@@ -19,7 +19,8 @@ import (
 // planFile holds the plan for which a frozen node is prepared. Its name is part of the disk format.
 const planFile = "recovery-plan"
 
-// Folder is a member's open store, on which no replica is running. Its methods wait for the disk, and calls must not overlap.
+// Folder is a member's open store, on which no replica is running. Its methods wait for the disk, and calls must not
+// overlap.
 type Folder struct {
 	Store   *datadir.Store
 	Runtime sched.Runtime
@@ -120,8 +121,8 @@ func (f *Folder) Thaw(abandoned keyspace.Lineage) error {
 	return f.Store.Thaw()
 }
 
-// Resume applies the plan of a folder that has just been opened, if it has entered that plan's lineage, and then thaws it.
-// A crash at any point leaves all this to be done again.
+// Resume applies the plan of a folder that has just been opened, if it has entered that plan's lineage, and then thaws
+// it. A crash at any point leaves all this to be done again.
 func (f *Folder) Resume() error {
 	self := f.Store.Identity()
 	if _, frozen := f.Store.Frozen(); !frozen {
@@ -151,7 +152,10 @@ func (f *Folder) Resume() error {
 		}
 		return here[e.Range]
 	}
-	if err := errors.Join(directory.Reset(f.Store, p.Cluster, content), f.Store.SaveExcuses(p.Excuses, taker)); err != nil {
+	if err := directory.Reset(f.Store, p.Cluster, content); err != nil {
+		return err
+	}
+	if err := f.Store.SaveExcuses(p.Excuses, taker); err != nil {
 		return err
 	}
 	return f.Store.Thaw()

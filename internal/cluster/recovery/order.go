@@ -55,7 +55,8 @@ func DecodeOrder(b []byte) (Order, error) {
 	in := wire.Read(b)
 	o := Order{Step: Step(in.Uint()), Excuses: wire.ReadList(&in, readExcuse)}
 	o.Absent = wire.ReadList(&in, func(in *wire.Reader) keyspace.NodeID { return keyspace.NodeID(in.Uint()) })
-	o.Silence, o.Outlived, o.Lineage = time.Duration(in.Int()), keyspace.Incarnation(in.Uint()), keyspace.Lineage(in.Uint())
+	o.Silence, o.Outlived = time.Duration(in.Int()), keyspace.Incarnation(in.Uint())
+	o.Lineage = keyspace.Lineage(in.Uint())
 	if o.Step == Prepare {
 		o.Plan = ReadPlan(&in)
 	}

@@ -15,8 +15,8 @@ import (
 
 // A Plan says how some frozen nodes begin a new lineage. Every survivor gets the same one, and does its own part.
 //
-// The kept ranges and the founded ones have every key between them. No replica that is kept has a key of a founded range.
-// So a kept replica that applies an old split can only ever create a range that was kept too.
+// The kept ranges and the founded ones have every key between them. No replica that is kept has a key of a founded
+// range. So a kept replica that applies an old split can only ever create a range that was kept too.
 type Plan struct {
 	Head
 	// Kept is the ranges that go on as they are, with their logs, in order of id.
@@ -89,7 +89,8 @@ func (c *census) draft(cluster uint64, lineage keyspace.Lineage, o Options) *Pla
 	return p
 }
 
-// withNextTicks has a directory's ticks begin a later generation, since it may have lost some that the ranges have heard of.
+// withNextTicks has a directory's ticks begin a later generation, since it may have lost some that the ranges have
+// heard of.
 func (c *census) withNextTicks(records []command.Record) []command.Record {
 	latest, recorded := ticker.Parse(c.directory.Record(ticker.RecordName))
 	if !recorded {
@@ -99,7 +100,8 @@ func (c *census) withNextTicks(records []command.Record) []command.Record {
 	return append(records, ticker.NextGeneration(latest))
 }
 
-// staysWith reports whether a tile's keys belong to one of some ranges. Its holding may have them only from before a split.
+// staysWith reports whether a tile's keys belong to one of some ranges. Its holding may have them only from before a
+// split.
 func (t tile) staysWith(kept map[keyspace.RangeID]*rangeView) bool {
 	return t.Holding != nil && kept[t.Range.ID] != nil && kept[t.Range.ID].desc.Covers(t.Span)
 }
@@ -134,7 +136,8 @@ func (c *census) keepable(tiles []tile) map[keyspace.RangeID]*rangeView {
 	return kept
 }
 
-// forgotSplit reports whether a child of the range exists, though its best log lacks the split. Some disk has been put back.
+// forgotSplit reports whether a child of the range exists, though its best log lacks the split. Some disk has been put
+// back.
 func (v *rangeView) forgotSplit(tiles []tile) bool {
 	latest := v.best().Latest
 	next := sort.Search(len(tiles), func(i int) bool { return tiles[i].Start > latest.Start })
@@ -160,7 +163,9 @@ func (c *census) found(t tile, lineage keyspace.Lineage, n int) Founded {
 			members = append(members, h.on)
 		}
 	}
-	f := Founded{Range: newRange(0, t.Span, lineage, members), From: t.Range.ID, Index: t.Holding.End.Index, Loss: LaterWrites}
+	f := Founded{
+		Range: newRange(0, t.Span, lineage, members), From: t.Range.ID, Index: t.Holding.End.Index, Loss: LaterWrites,
+	}
 	if v.whole() && v.desc.Covers(t.Span) {
 		f.Loss = NoLoss
 	}
@@ -192,7 +197,9 @@ func (c *census) hosts(n int) (chosen []*Report) {
 	return chosen
 }
 
-func newRange(id keyspace.RangeID, span keyspace.Span, lineage keyspace.Lineage, members []*Report) *keyspace.Descriptor {
+func newRange(
+	id keyspace.RangeID, span keyspace.Span, lineage keyspace.Lineage, members []*Report,
+) *keyspace.Descriptor {
 	first := lineage.Generation().First()
 	d := &keyspace.Descriptor{ID: id, Epoch: first, Span: span, NextReplica: keyspace.ReplicaID(first)}
 	for _, r := range members {

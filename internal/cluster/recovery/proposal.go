@@ -62,7 +62,8 @@ type Proposal struct {
 // Idle reports whether there is nothing to do, or nothing that can be done.
 func (p *Proposal) Idle() bool { return len(p.Excuses) == 0 && p.Plan == nil && len(p.Unfinished) == 0 }
 
-// propose decides what a survey calls for. It is a pure function. drawn has the ids for a new cluster and a new lineage.
+// propose decides what a survey calls for. It is a pure function. drawn has the ids for a new cluster and a new
+// lineage.
 func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 	current, unfinished, err := s.latestLineage()
 	if err != nil {
@@ -108,7 +109,8 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 	if needed && !o.OnlyExcuse {
 		p.planLineage(s, o, drawn)
 	} else if needed && p.Obstacle == nil {
-		p.Obstacle = errors.New("every node that answers is on a copy of its folder, or at a new address: see larch recover --dry-run")
+		p.Obstacle = errors.New("every node that answers is on a copy of its folder, or at a new address: " +
+			"see larch recover --dry-run")
 	}
 	if p.Plan == nil && mayExcuse {
 		p.Excuses = n.excuses
@@ -116,7 +118,8 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 	return p, nil
 }
 
-// latestLineage returns the reports of the latest lineage, and the nodes that are prepared for it and have yet to enter it.
+// latestLineage returns the reports of the latest lineage, and the nodes that are prepared for it and have yet to enter
+// it.
 func (s Survey) latestLineage() (current []*Report, unfinished []keyspace.NodeID, _ error) {
 	reports := slices.SortedStableFunc(slices.Values(s.Reports), byNode)
 	if len(reports) == 0 {
@@ -133,7 +136,8 @@ func (s Survey) latestLineage() (current []*Report, unfinished []keyspace.NodeID
 		case r.Prepared.Lineage == latest.Lineage:
 			unfinished = append(unfinished, r.ID)
 		case r.Running:
-			return nil, nil, fmt.Errorf("an earlier larch recover went on with n%d at %s and without n%d at %s, and both answer: "+
+			return nil, nil, fmt.Errorf("an earlier larch recover went on with n%d at %s and without n%d at %s, "+
+				"and both answer: "+
 				"stop the nodes of the side that is not wanted", latest.ID, latest.Addr, r.ID, r.Addr)
 		}
 	}
@@ -146,7 +150,7 @@ type needs struct {
 	excuses  []keyspace.Excuse // a majority remembers
 	behind   []string          // a majority will remember, once some members have caught up with a split
 	lost     []string          // only a new lineage helps
-	gaps     bool              // some keys seem to have no range, as they do if one splits or moves between two nodes' reports
+	gaps     bool              // some keys seem to have no range, as when one splits or moves between two reports
 	stopped  bool              // some node's replicas are not running
 }
 
@@ -215,7 +219,10 @@ func (c *census) assessRange(v *rangeView, n *needs) {
 // Its replica will come by the parent's log or by a snapshot, and has acknowledged nothing that it could forget.
 func (c *census) awaitsSplit(v *rangeView, m keyspace.Member) bool {
 	r := c.report(m.Node)
-	if r == nil || r.Store.Disk != m.Store.Disk || r.Provenance == datadir.Copied || slices.Contains(v.refused, m.Replica) {
+	if r == nil || r.Store.Disk != m.Store.Disk || r.Provenance == datadir.Copied {
+		return false
+	}
+	if slices.Contains(v.refused, m.Replica) {
 		return false
 	}
 	return !slices.ContainsFunc(v.holdings, func(h held) bool { return h.on == r })
@@ -244,7 +251,8 @@ func (p *Proposal) planLineage(s Survey, o Options, drawn Head) {
 	}
 	plan := c.draft(cluster, c.nextLineage(drawn.Lineage), o)
 
-	// An absent node cannot be serving if an empty folder answers in its place, or if it answers as frozen in another lineage.
+	// An absent node cannot be serving if an empty folder answers in its place, or if it answers as frozen in another
+	// lineage.
 	missing := slices.DeleteFunc(c.absent(), func(n directory.Node) bool { return slices.Contains(s.Emptied, n.Addr) })
 	silent := slices.DeleteFunc(slices.Clone(missing), func(n directory.Node) bool {
 		return slices.ContainsFunc(s.Reports, func(r *Report) bool { return r.ID == n.ID })
@@ -262,7 +270,8 @@ func (p *Proposal) planLineage(s Survey, o Options, drawn Head) {
 	}
 	switch {
 	case c.directory.Fleet().Replicas == 0:
-		p.Obstacle = errors.New("no node that answers has the cluster's settings: start one that has been a member for longer")
+		p.Obstacle = errors.New("no node that answers has the cluster's settings: " +
+			"start one that has been a member for longer")
 	case len(gone) > 0 && len(missing) > 0 && !o.EmptyLostKeys:
 		// From behind a network partition, a range that is well looks just so.
 		p.Obstacle = fmt.Errorf("no node that answers has %s, and a node that is given up cannot bring any keys back later. "+
@@ -285,8 +294,9 @@ func (c *census) nextLineage(drawn keyspace.Lineage) keyspace.Lineage {
 	return keyspace.NewLineage(generation, uint64(drawn))
 }
 
-// silenceOf returns for how long no running survivor has heard any of some nodes. One that has just started cannot vouch
-// for longer. Nor has it heard yet from the nodes that joined while it was away, and those may have all the writes.
+// silenceOf returns for how long no running survivor has heard any of some nodes. One that has just started cannot
+// vouch for longer. Nor has it heard yet from the nodes that joined while it was away, and those may have all the
+// writes.
 func (c *census) silenceOf(nodes []keyspace.NodeID) time.Duration {
 	silence := time.Duration(math.MaxInt64)
 	for _, r := range c.reports {

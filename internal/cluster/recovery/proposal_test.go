@@ -98,7 +98,8 @@ func summarize(p *Proposal, err error) string {
 		for _, m := range f.Range.Members {
 			on = append(on, m.Node)
 		}
-		parts = append(parts, fmt.Sprintf("%s %v from r%d on %v", [...]string{"copies", "risks", "empties"}[f.Loss], f.Range.Span, f.From, on))
+		parts = append(parts, fmt.Sprintf("%s %v from r%d on %v",
+			[...]string{"copies", "risks", "empties"}[f.Loss], f.Range.Span, f.From, on))
 	}
 	return strings.Join(parts, "; ") + "."
 }
@@ -113,41 +114,50 @@ func TestProposals(t *testing.T) {
 		emptied []string
 		want    string // the beginning of the summary
 	}{
-		"a majority serves": {present: []keyspace.NodeID{1, 2}, build: func(f fleet) { f.serve(whole) }, want: "excuses []; <nil>"},
+		"a majority serves": {
+			present: []keyspace.NodeID{1, 2}, build: func(f fleet) { f.serve(whole) }, want: "excuses []; <nil>",
+		},
 		"a majority waits": {present: []keyspace.NodeID{1, 2}, want: "excuses [{2 3 3}]; <nil>", build: func(f fleet) {
 			f.hold(1, whole, 1, 5)
 			f.hold(2, whole, 1, 5).waits(raftlog.Unverified)
 		}},
-		"a copy is no part of a majority": {present: []keyspace.NodeID{1, 2}, want: `risks ["", end) from r2 on [1 2].`, build: func(f fleet) {
-			f.hold(1, whole, 1, 5)
-			f.hold(2, whole, 1, 5).waits(raftlog.Amnesiac)
-		}},
-		"nor is a disk that was restored": {present: []keyspace.NodeID{1, 2}, options: Options{Restored: true}, want: `risks ["", end) from r2 on [1].`, build: func(f fleet) {
-			f.hold(1, whole, 1, 6)
-			f.hold(2, whole, 1, 5).waits(raftlog.Unverified)
-		}},
-		"a later term beats a longer log": {present: []keyspace.NodeID{1, 2}, want: `risks ["", end) from r2 on [2].`, build: func(f fleet) {
-			f.hold(1, whole, 1, 9).waits(raftlog.Amnesiac)
-			f.hold(2, whole, 2, 5).waits(raftlog.Amnesiac)
-		}},
-		"only an excuse is wanted": {present: []keyspace.NodeID{1}, options: Options{OnlyExcuse: true}, want: "excuses []; no majority is left of r2", build: func(f fleet) {
-			f.hold(1, whole, 1, 5)
-		}},
-		"a change at the end of the log takes the majority away": {present: []keyspace.NodeID{1, 2}, want: `risks ["", end) from r2 on [1].`, build: func(f fleet) {
-			f.hold(1, whole, 1, 6).Latest = describe(2, 2, "", "", 1, 2, 3, 4)
-			f.hold(2, whole, 1, 5).waits(raftlog.Unverified)
-		}},
+		"a copy is no part of a majority": {present: []keyspace.NodeID{1, 2},
+			want: `risks ["", end) from r2 on [1 2].`, build: func(f fleet) {
+				f.hold(1, whole, 1, 5)
+				f.hold(2, whole, 1, 5).waits(raftlog.Amnesiac)
+			}},
+		"nor is a disk that was restored": {present: []keyspace.NodeID{1, 2}, options: Options{Restored: true},
+			want: `risks ["", end) from r2 on [1].`, build: func(f fleet) {
+				f.hold(1, whole, 1, 6)
+				f.hold(2, whole, 1, 5).waits(raftlog.Unverified)
+			}},
+		"a later term beats a longer log": {present: []keyspace.NodeID{1, 2},
+			want: `risks ["", end) from r2 on [2].`, build: func(f fleet) {
+				f.hold(1, whole, 1, 9).waits(raftlog.Amnesiac)
+				f.hold(2, whole, 2, 5).waits(raftlog.Amnesiac)
+			}},
+		"only an excuse is wanted": {present: []keyspace.NodeID{1}, options: Options{OnlyExcuse: true},
+			want: "excuses []; no majority is left of r2", build: func(f fleet) {
+				f.hold(1, whole, 1, 5)
+			}},
+		"a change at the end of the log takes the majority away": {present: []keyspace.NodeID{1, 2},
+			want: `risks ["", end) from r2 on [1].`, build: func(f fleet) {
+				f.hold(1, whole, 1, 6).Latest = describe(2, 2, "", "", 1, 2, 3, 4)
+				f.hold(2, whole, 1, 5).waits(raftlog.Unverified)
+			}},
 		"a child that lives keeps its keys, and those beyond it go back": {
-			present: []keyspace.NodeID{1, 4, 5}, want: `keeps r3; risks ["", "m") from r2 on [1]; risks ["t", end) from r2 on [1].`,
+			present: []keyspace.NodeID{1, 4, 5},
+			want:    `keeps r3; risks ["", "m") from r2 on [1]; risks ["t", end) from r2 on [1].`,
 			build: func(f fleet) {
 				f.hold(1, whole, 1, 5)
 				f.serve(describe(3, 9, "m", "t", 2, 4, 5))
 			},
 		},
-		"a replica that was removed is better than none": {present: []keyspace.NodeID{1, 4, 5}, want: `keeps r2; risks ["m", end) from r2 on [1].`, build: func(f fleet) {
-			f.hold(1, whole, 1, 5)
-			f.serve(describe(2, 9, "", "m", 2, 4, 5))
-		}},
+		"a replica that was removed is better than none": {present: []keyspace.NodeID{1, 4, 5},
+			want: `keeps r2; risks ["m", end) from r2 on [1].`, build: func(f fleet) {
+				f.hold(1, whole, 1, 5)
+				f.serve(describe(2, 9, "", "m", 2, 4, 5))
+			}},
 		"a replica that gives keys away is lost to its own range": {
 			present: []keyspace.NodeID{1, 2}, want: `copies ["", "m") from r2 on [2]; risks ["m", end) from r2 on [1].`,
 			build: func(f fleet) {
@@ -162,28 +172,36 @@ func TestProposals(t *testing.T) {
 				f.hold(4, describe(3, 5, "m", "", 2, 3, 4), 1, 11)
 			},
 		},
-		"a child waits for its parent's excuse": {present: []keyspace.NodeID{1, 2}, want: "excuses [{2 3 3}]; no majority is left of r3", build: func(f fleet) {
-			f.hold(1, left, 1, 9)
-			f.hold(1, right, 1, 9)
-			f.hold(2, whole, 1, 5).waits(raftlog.Unverified)
-		}},
-		"keys that nobody has may be behind a partition": {present: []keyspace.NodeID{1, 2}, build: func(f fleet) { f.serve(left) },
-			want: `excuses []; no node that answers has keys ["m", end)`},
-		"unless empty folders answer": {present: []keyspace.NodeID{1, 2}, build: func(f fleet) { f.serve(left) }, emptied: []string{"n3", "n4", "n5"},
-			want: `keeps r2; empties ["m", end) from r0 on [2 1].`},
-		"or the operator says so": {present: []keyspace.NodeID{1, 2}, build: func(f fleet) { f.serve(left) }, options: Options{EmptyLostKeys: true},
-			want: `keeps r2; empties ["m", end)`},
-		"a node runs out of the operator's reach": {present: []keyspace.NodeID{1}, want: "excuses []; n5 is running, since n1 is in touch", build: func(f fleet) {
-			f.hold(1, whole, 1, 5)
-			f[1].Heard = []Hearing{{Node: 5}}
-		}},
-		"two histories answer": {present: []keyspace.NodeID{1, 2}, want: "n2 has met a later run of n1", build: func(f fleet) {
-			f.hold(1, whole, 1, 5)
-			f.hold(2, whole, 7, 5).waits(raftlog.Unverified)
-			f[1].History, f[2].Met = fence.History{{Incarnation: 3}, {Incarnation: 9}}, fence.Incarnations{1: 4}
-		}},
-		"two lineages answer": {present: []keyspace.NodeID{1, 2}, want: "an earlier larch recover went on with n2", build: func(f fleet) { f[2].Lineage = 5 }},
-		"an original is no new cluster": {present: []keyspace.NodeID{1, 2}, options: Options{NewCluster: true}, want: "some of these folders are not copies",
+		"a child waits for its parent's excuse": {present: []keyspace.NodeID{1, 2},
+			want: "excuses [{2 3 3}]; no majority is left of r3", build: func(f fleet) {
+				f.hold(1, left, 1, 9)
+				f.hold(1, right, 1, 9)
+				f.hold(2, whole, 1, 5).waits(raftlog.Unverified)
+			}},
+		"keys that nobody has may be behind a partition": {present: []keyspace.NodeID{1, 2},
+			build: func(f fleet) { f.serve(left) },
+			want:  `excuses []; no node that answers has keys ["m", end)`},
+		"unless empty folders answer": {present: []keyspace.NodeID{1, 2}, build: func(f fleet) { f.serve(left) },
+			emptied: []string{"n3", "n4", "n5"},
+			want:    `keeps r2; empties ["m", end) from r0 on [2 1].`},
+		"or the operator says so": {present: []keyspace.NodeID{1, 2}, build: func(f fleet) { f.serve(left) },
+			options: Options{EmptyLostKeys: true},
+			want:    `keeps r2; empties ["m", end)`},
+		"a node runs out of the operator's reach": {present: []keyspace.NodeID{1},
+			want: "excuses []; n5 is running, since n1 is in touch", build: func(f fleet) {
+				f.hold(1, whole, 1, 5)
+				f[1].Heard = []Hearing{{Node: 5}}
+			}},
+		"two histories answer": {present: []keyspace.NodeID{1, 2}, want: "n2 has met a later run of n1",
+			build: func(f fleet) {
+				f.hold(1, whole, 1, 5)
+				f.hold(2, whole, 7, 5).waits(raftlog.Unverified)
+				f[1].History, f[2].Met = fence.History{{Incarnation: 3}, {Incarnation: 9}}, fence.Incarnations{1: 4}
+			}},
+		"two lineages answer": {present: []keyspace.NodeID{1, 2}, want: "an earlier larch recover went on with n2",
+			build: func(f fleet) { f[2].Lineage = 5 }},
+		"an original is no new cluster": {present: []keyspace.NodeID{1, 2}, options: Options{NewCluster: true},
+			want:  "some of these folders are not copies",
 			build: func(f fleet) { f[1].Provenance = datadir.Copied }},
 	} {
 		f := newFleet(c.present...)
@@ -213,7 +231,9 @@ func TestOnlyAnOriginalOrTheOperatorsWordKeepsTheClustersID(t *testing.T) {
 		provenance datadir.Provenance
 		restored   bool
 		want       uint64
-	}{{datadir.Settled, false, 7}, {datadir.Relocated, false, 99}, {datadir.Copied, false, 99}, {datadir.Copied, true, 7}} {
+	}{
+		{datadir.Settled, false, 7}, {datadir.Relocated, false, 99}, {datadir.Copied, false, 99}, {datadir.Copied, true, 7},
+	} {
 		f := newFleet(1)
 		f.hold(1, describe(2, 1, "", "", 1, 2, 3), 1, 5)
 		f[1].Provenance = c.provenance

@@ -25,7 +25,8 @@ const (
 // ErrNotConfirmed reports that the operator has declined a proposal.
 var ErrNotConfirmed = errors.New("not confirmed")
 
-// Cluster is the way to the nodes. The larch command gives a Run a real one, and the simulator its own. Its methods block.
+// Cluster is the way to the nodes. The larch command gives a Run a real one, and the simulator its own. Its methods
+// block.
 type Cluster interface {
 	// Survey asks every node that it can find for its report.
 	Survey() (Survey, error)
@@ -102,7 +103,10 @@ func (r *Run) Propose() (*Proposal, error) {
 
 func (r *Run) look() (*Proposal, error) {
 	if r.drawn.Cluster == 0 {
-		r.drawn = Head{Cluster: r.Cluster.Random() | 1, Lineage: keyspace.NewLineage(generationAt(r.Cluster.Now()), r.Cluster.Random())}
+		r.drawn = Head{
+			Cluster: r.Cluster.Random() | 1,
+			Lineage: keyspace.NewLineage(generationAt(r.Cluster.Now()), r.Cluster.Random()),
+		}
 	}
 	s, err := r.Cluster.Survey()
 	if err != nil {
@@ -111,9 +115,9 @@ func (r *Run) look() (*Proposal, error) {
 	return propose(s, r.Options, r.drawn)
 }
 
-// generationAt counts seconds. An earlier run may have gone on with nodes that are now absent, and if those return, it is
-// they who should freeze. Only the operator's clock can know that this run is the later. If it is wrong, the other side
-// freezes instead, and nothing is erased.
+// generationAt counts seconds. An earlier run may have gone on with nodes that are now absent, and if those return, it
+// is they who should freeze. Only the operator's clock can know that this run is the later. If it is wrong, the other
+// side freezes instead, and nothing is erased.
 func generationAt(now time.Time) keyspace.Generation {
 	const latest = 1 << 30 // however wrong that clock is, epochs still have room
 	seconds := now.Unix() - time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
@@ -250,14 +254,15 @@ func (r *Run) await(nodes []keyspace.NodeID, ready func(*Report) bool) (Survey, 
 	}
 }
 
-// Cancel thaws the frozen nodes, and returns them. A node that has saved a plan is thawed only if that plan is sure never to
-// have been carried out, and can no longer be.
+// Cancel thaws the frozen nodes, and returns them. A node that has saved a plan is thawed only if that plan is sure
+// never to have been carried out, and can no longer be.
 func (r *Run) Cancel() (thawed []keyspace.NodeID, _ error) {
 	s, err := r.Cluster.Survey()
 	if err != nil {
 		return nil, err
 	}
-	// Those with a plan go first, since they freeze the nodes that it leaves out. Among them the first decides, as in a run.
+	// Those with a plan go first, since they freeze the nodes that it leaves out. Among them the first decides, as in a
+	// run.
 	frozen := slices.DeleteFunc(slices.Clone(s.Reports), func(n *Report) bool { return !n.Frozen() })
 	slices.SortFunc(frozen, func(a, b *Report) int {
 		return cmp.Or(cmp.Compare(b.Prepared.Lineage, a.Prepared.Lineage), byNode(a, b))
@@ -278,7 +283,9 @@ func (r *Run) Cancel() (thawed []keyspace.NodeID, _ error) {
 
 // neverBegun reports whether the node that must enter a plan's lineage first is there, and has not.
 func (s Survey) neverBegun(plan Head) bool {
-	return slices.ContainsFunc(s.Reports, func(n *Report) bool { return n.ID == plan.Survivors[0].Node && n.Lineage < plan.Lineage })
+	return slices.ContainsFunc(s.Reports, func(n *Report) bool {
+		return n.ID == plan.Survivors[0].Node && n.Lineage < plan.Lineage
+	})
 }
 
 func nodesOf(reports []*Report) (ids []keyspace.NodeID) {

@@ -172,10 +172,11 @@ func (s *injection) awaitLevel(absent []*member) bool {
 	})
 }
 
-// runRecover confirms every proposal that gives up no other nodes than those that are lost, and reports whether it gave up any.
-// If none is lost, it only excuses.
+// runRecover confirms every proposal that gives up no other nodes than those that are lost, and reports whether it gave
+// up any. If none is lost, it only excuses.
 func (s *injection) runRecover(lost ...*member) (gaveUp bool) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), catchUpLimit) // a run that is cut short leaves nodes frozen
+	// A run that is cut short leaves nodes frozen.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(s.ctx), catchUpLimit)
 	defer cancel()
 	isAway := func(n directory.Node) bool {
 		return !slices.ContainsFunc(lost, func(m *member) bool { return m.ID() == n.ID })

@@ -225,7 +225,8 @@ func (c *Cluster) Init(ctx context.Context) error {
 	return c.writeManifest()
 }
 
-// separateCopies makes a cluster of its own of a folder that is a copy of another cluster's, and leaves any other alone.
+// separateCopies makes a cluster of its own of a folder that is a copy of another cluster's, and leaves any other
+// alone.
 func (c *Cluster) separateCopies(ctx context.Context) error {
 	client := c.Admin() // which stays bound to the old id
 	defer client.Close()

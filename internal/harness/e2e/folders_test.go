@@ -15,7 +15,8 @@ import (
 	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
-// copiedElsewhere returns a node's spec on another machine, with a copy of its files. Marks are all that tell machines apart.
+// copiedElsewhere returns a node's spec on another machine, with a copy of its files. Marks are all that tell machines
+// apart.
 func copiedElsewhere(t *testing.T, n *devcluster.Node) devcluster.Spec {
 	spec := n.Spec
 	spec.Data, spec.Flags = t.TempDir(), append(slices.Clone(n.Flags), "--marks", t.TempDir())
@@ -220,7 +221,8 @@ func TestCopiesBecomeAClusterOfTheirOwnBesideTheirOriginals(t *testing.T) {
 		spawn(t, n)
 	}
 	eventually(t, func() error {
-		if plan := larch(t, "", "recover", "--dry-run", "--new-cluster", "--addr", staging); strings.Count(plan.stdout, "Given up") != 1 {
+		plan := larch(t, "", "recover", "--dry-run", "--new-cluster", "--addr", staging)
+		if strings.Count(plan.stdout, "Given up") != 1 {
 			return fmt.Errorf("the plan is %s", plan.stdout)
 		}
 		return nil

@@ -178,7 +178,8 @@ func TestRecoverALostMajority(t *testing.T) {
 	c.awaitStatus("no majority", unavailable)
 	c.verb("status").prints("no majority", "larch recover")
 
-	c.verb("recover --dry-run "+briefSilence).prints("the directory", `["m", end)`, fmt.Sprintf("go on with n%d", c.Node(2).ID()), "are lost")
+	c.verb("recover --dry-run "+briefSilence).
+		prints("the directory", `["m", end)`, fmt.Sprintf("go on with n%d", c.Node(2).ID()), "are lost")
 	c.feed("recover\n", "recover "+briefSilence).fails("nothing changed")
 	c.awaitStatus("no change", unavailable)
 	c.feed("they are off\n", "recover "+briefSilence).prints("Recovered", "Empty the data folders")

@@ -14,7 +14,8 @@ var _ = register([]bug{
 		{"cluster/directory/lineage.go", "} else if !d.givenUp.Swap(true) {", "} else if false {"},
 	}},
 	{name: "silent-member-is-excused", edits: []edit{
-		{"multiraft/replica/recovery.go", "|| c.r.host.Waived(m.Replica)", "|| c.r.host.Waived(m.Replica) || len(c.survey.answered) > 0 && !c.r.host.Neighbour(m.Node).Live"},
+		{"multiraft/replica/recovery.go", "|| c.r.host.Waived(m.Replica)",
+			"|| c.r.host.Waived(m.Replica) || len(c.survey.answered) > 0 && !c.r.host.Neighbour(m.Node).Live"},
 	}},
 	{name: "copy-counts-towards-an-excuse", edits: []edit{
 		{"cluster/recovery/census.go", "distrust := raftlog.Amnesiac", "distrust := raftlog.Amnesiac + 1"},
@@ -76,7 +77,8 @@ var _ = register([]bug{
 		{"cluster/recovery/proposal.go", "if slices.Contains(r.Heard, Hearing{Node: n.ID}) {", "if false {"},
 	}},
 	{name: "plan-takes-living-childs-keys", edits: []edit{
-		{"cluster/recovery/census.go", "cmp.Compare(a.Range.Start, b.Range.Start),", "cmp.Compare(b.Range.Start, a.Range.Start),"},
+		{"cluster/recovery/census.go", "cmp.Compare(a.Range.Start, b.Range.Start),",
+			"cmp.Compare(b.Range.Start, a.Range.Start),"},
 	}},
 	{name: "plan-takes-any-log", edits: []edit{
 		{"cluster/recovery/census.go", "cmp.Compare(a.End.Term, b.End.Term), cmp.Compare(a.End.Index, b.End.Index),", ""},

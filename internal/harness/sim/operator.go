@@ -40,11 +40,12 @@ func (r *run) runRecover(o *cluster.Operator, then func(error)) {
 	})
 }
 
-// mayRecoverHastily reports whether every disk is sound. An excuse takes the operator's word for that, and a range that is
-// founded may have just one disk for a while.
+// mayRecoverHastily reports whether every disk is sound. An excuse takes the operator's word for that, and a range that
+// is founded may have just one disk for a while.
 func (r *run) mayRecoverHastily() bool { return r.harmed == nil && r.unmounted == nil && !r.recovering }
 
-// excuseHastily has a machine crash while another is cut off, and excuses whoever is then waited for. They all come back.
+// excuseHastily has a machine crash while another is cut off, and excuses whoever is then waited for. They all come
+// back.
 func (r *run) excuseHastily() {
 	if !r.mayRecoverHastily() || r.Config.Replicas == 1 {
 		return
@@ -104,7 +105,8 @@ var stepEvents = map[recovery.Step]observe.Event{
 	recovery.Commit: "told-to-commit", recovery.Thaw: "told-to-thaw",
 }
 
-// losesNothing reports whether a proposal is sure to keep every write, and lets each machine come back as the same node.
+// losesNothing reports whether a proposal is sure to keep every write, and lets each machine come back as the same
+// node.
 func (r *run) losesNothing(p *recovery.Proposal) bool {
 	if p.Plan == nil {
 		return true
@@ -130,7 +132,8 @@ func (r *run) recoverIfNeeded() {
 		return
 	}
 	// Any trap of meddle's has sprung, and every machine has opened its folder.
-	if frozen := slices.ContainsFunc(r.Machines, func(m *cluster.Machine) bool { return m.Waiting() != nil }); frozen && r.Now() > r.healedAt+time.Second {
+	frozen := slices.ContainsFunc(r.Machines, func(m *cluster.Machine) bool { return m.Waiting() != nil })
+	if frozen && r.Now() > r.healedAt+time.Second {
 		r.clearUp()
 		return
 	}
@@ -149,8 +152,8 @@ func (r *run) recoverIfNeeded() {
 	}
 }
 
-// mayWaitForGood reports whether a replica can rightly need an operator: it waits for a disk that was harmed, or a larch
-// recover was left half done or has left the range a single voter.
+// mayWaitForGood reports whether a replica can rightly need an operator: it waits for a disk that was harmed, or a
+// larch recover was left half done or has left the range a single voter.
 func (r *run) mayWaitForGood(m *cluster.Machine, s host.Status) bool {
 	if r.recovered {
 		return s.Range.Voters() == 1 || slices.ContainsFunc(r.Machines, (*cluster.Machine).HasExcused)
@@ -179,7 +182,8 @@ func (r *run) recoverInEarnest() {
 	})
 }
 
-// clearUp empties the folders that have been given up. If others are frozen, it cancels or finishes the run that froze them.
+// clearUp empties the folders that have been given up. If others are frozen, it cancels or finishes the run that froze
+// them.
 func (r *run) clearUp() {
 	for _, m := range r.Machines {
 		if m.Waiting() != nil && m.GivenUpBy(r.latestLineage()) {

@@ -52,7 +52,8 @@ func TestAPlanIsAppliedWholeWhereverItIsCutShort(t *testing.T) {
 
 func operatorOf(survivor *cluster.Machine) *cluster.Operator {
 	return &cluster.Operator{
-		Options: recovery.Options{Silence: time.Second}, Reaches: func() []*cluster.Machine { return []*cluster.Machine{survivor} },
+		Options: recovery.Options{Silence: time.Second},
+		Reaches: func() []*cluster.Machine { return []*cluster.Machine{survivor} },
 	}
 }
 

@@ -1,8 +1,8 @@
 // Package dormant works on the replicas of a store while none of them is running. It says what they hold, and founds
 // new ranges from them or from nothing.
 //
-// There are no workers, messages or elections here, so nothing changes but what the caller asks for. All methods wait for
-// the disk, and calls must not overlap.
+// There are no workers, messages or elections here, so nothing changes but what the caller asks for. All methods wait
+// for the disk, and calls must not overlap.
 package dormant
 
 import (
@@ -52,7 +52,9 @@ type Replicas struct {
 // Open returns a store's replicas.
 func Open(store *datadir.Store, rt sched.Runtime) (*Replicas, error) {
 	tombstones, err := store.State.Tombstones()
-	r := &Replicas{store: store, node: store.Identity().Node, tombstones: tombstones, logs: map[keyspace.RangeID]*raftlog.Range{}}
+	r := &Replicas{
+		store: store, node: store.Identity().Node, tombstones: tombstones, logs: map[keyspace.RangeID]*raftlog.Range{},
+	}
 	r.env = apply.Env{
 		Store: store.State, Cache: rowcache.New(rowCacheBytes, 1), Runtime: rt, Observer: observe.Nobody{},
 		OnRecords: func(records []command.Record, _ uint64) { r.records = append(r.records, records...) },
@@ -163,7 +165,10 @@ func (r *Replicas) entriesAfter(meta *statedb.Meta, maxBytes uint64) ([]*pb.Entr
 func (r *Replicas) holding(meta *statedb.Meta, tail []*pb.Entry) Holding {
 	d := meta.Range
 	self, _ := d.On(r.node) // it has no replica id if it has applied its own removal
-	h := Holding{Range: d, Latest: apply.Foresee(d, tail), Replica: self.Replica, End: meta.Applied, Recovery: r.store.RecoveryOfNew(self)}
+	h := Holding{
+		Range: d, Latest: apply.Foresee(d, tail), Replica: self.Replica, End: meta.Applied,
+		Recovery: r.store.RecoveryOfNew(self),
+	}
 	if log := r.logOf(meta); log != nil {
 		h.End = log.Last()
 	}

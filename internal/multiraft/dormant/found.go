@@ -47,7 +47,8 @@ func (r *Replicas) Found(foundings []Founding, keep func(*keyspace.Descriptor) b
 		}
 	}
 	if len(pieces) > 0 {
-		return fmt.Errorf("the replicas of %v are missing, and new ranges were to be made of them", slices.Sorted(maps.Keys(pieces)))
+		return fmt.Errorf("the replicas of %v are missing, and new ranges were to be made of them",
+			slices.Sorted(maps.Keys(pieces)))
 	}
 	for _, f := range foundings {
 		// The directory takes two batches, so it is made again in case only the first was flushed.

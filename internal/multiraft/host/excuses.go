@@ -11,7 +11,8 @@ import (
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
-// excuses is the members that an operator has told this node's replicas to do without. Package replica says why that is safe.
+// excuses is the members that an operator has told this node's replicas to do without. Package replica says why that is
+// safe.
 type excuses struct {
 	host *Host
 	// byRange is replaced, never changed, so that each message can look without a lock. It is nearly always empty.

@@ -159,9 +159,9 @@ func (g *group) retire(reasonToKeep string) {
 
 // leave destroys a replica that a descriptor proves removed.
 //
-// That descriptor is the later, so it has no key that ours lacks, unless we were excused beside a disk that had been put
-// back and the range has forgotten a split. The children of that split must then never serve, and what they and we hold
-// may be the last of some writes.
+// That descriptor is the later, so it has no key that ours lacks, unless we were excused beside a disk that had been
+// put back and the range has forgotten a split. The children of that split must then never serve, and what they and we
+// hold may be the last of some writes.
 func (g *group) leave(proof *keyspace.Descriptor) {
 	if proof.IsDirectory() || g.desc.Load().Covers(proof.Span) || g.desc.Load().Removed(g.self) {
 		g.remove()
@@ -215,7 +215,8 @@ func (g *group) unregister(tombstone keyspace.ReplicaID) {
 	g.host.cfg.Observer.Event(observe.ReplicaRemoved, g.id)
 }
 
-// Learn tells the host of a descriptor from elsewhere. If that proves the local replica removed, the replica is destroyed.
+// Learn tells the host of a descriptor from elsewhere. If that proves the local replica removed, the replica is
+// destroyed.
 func (h *Host) Learn(d *keyspace.Descriptor) {
 	g, orphan, _ := h.ranges.lookUp(d.ID)
 	if g != nil && d.Removed(g.self) {

@@ -8,8 +8,8 @@ import (
 )
 
 // A replica that has started without its mark waits for every other member. If one of them cannot answer, an operator
-// can excuse it. Each of the other members then drops all messages to and from the excused replica, for good, and the next
-// leader removes it (package host). The excused replicas are a minority, so they can commit nothing more.
+// can excuse it. Each of the other members then drops all messages to and from the excused replica, for good, and the
+// next leader removes it (package host). The excused replicas are a minority, so they can commit nothing more.
 //
 // The others also waive the excused replica's answer. That loses nothing if their disks are the ones that they had
 // before, since they are a majority. Only the operator can know that, and only of the disks that are there at the time.

@@ -65,7 +65,7 @@ type survey struct {
 	members  *keyspace.Descriptor                      // the newest that anyone has shown us
 	answered map[keyspace.ReplicaID]raftlog.EntryID    // where their logs end
 	lost     map[keyspace.ReplicaID]bool               // their nodes say that they are gone for good
-	met      map[keyspace.ReplicaID]fence.Incarnations // what each knew of the members, itself included, at its latest answer
+	met      map[keyspace.ReplicaID]fence.Incarnations // what each last knew of the members, itself included
 	askAt    time.Duration
 
 	normal map[keyspace.ReplicaID]response // the latest from members that are not recovering themselves

@@ -188,8 +188,10 @@ func (n *Network) checkIdentity(h hello) refusal {
 	}
 	onRecord := n.cfg.Address(h.from)
 	if onRecord != "" && h.address != onRecord {
-		return refusal(fmt.Sprintf("the dialler is node %d at %s, but the listener knows that node at %s: if it has moved, this passes "+
-			"once its --join names a node that stayed, and if it runs on a copy of that node's folder, stop it", h.from, h.address, onRecord))
+		return refusal(fmt.Sprintf("the dialler is node %d at %s, but the listener knows that node at %s: "+
+			"if it has moved, this passes "+
+			"once its --join names a node that stayed, and if it runs on a copy of that node's folder, stop it",
+			h.from, h.address, onRecord))
 	}
 	if n.cfg.VetPast != nil {
 		if err := n.cfg.VetPast(h.from, []byte(h.past)); err != nil {

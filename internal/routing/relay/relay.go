@@ -241,7 +241,8 @@ func (n *Network) take(from, way keyspace.NodeID, k kind, body []byte) error {
 		return n.Mux.Deliver(from, peer.Reply, body)
 	case ping:
 		run, addr, past := in.Fixed(), in.Text(), in.Bytes()
-		if in.Err() != nil || way != 0 && (addr != n.cfg.Registry.Address(from) || n.cfg.Registry.VetPast(from, past) != nil) {
+		if in.Err() != nil || way != 0 && (addr != n.cfg.Registry.Address(from) ||
+			n.cfg.Registry.VetPast(from, past) != nil) {
 			r.vetted.CompareAndSwap(run, 0)
 			break
 		}

@@ -33,7 +33,8 @@ func (s service) Recover(ctx context.Context, request *adminpb.RecoveryOrder) (*
 		return nil, refusal(errUnknownRequest)
 	}
 	self := s.Core.Identity()
-	if !slices.Contains(metadata.ValueFromIncomingContext(ctx, adminpb.AddresseeKey), adminpb.Addressee(self.Cluster, self.Node)) {
+	addressees := metadata.ValueFromIncomingContext(ctx, adminpb.AddresseeKey)
+	if !slices.Contains(addressees, adminpb.Addressee(self.Cluster, self.Node)) {
 		return nil, refusal(fmt.Errorf("this order is not addressed to n%d of cluster %x", self.Node, self.Cluster))
 	}
 	return &adminpb.Empty{}, toStatus(s.Core.Obey(order))

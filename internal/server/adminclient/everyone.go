@@ -28,8 +28,8 @@ const (
 
 // Everyone returns the way to the cluster for a recovery.Run, which lasts until ctx ends.
 //
-// It asks the seeds, and then every node that any node knows of, unless it is to ask onlySeeds. The one that a seed has yet
-// to hear of may have the only current replicas, so a recovery cannot go by less.
+// It asks the seeds, and then every node that any node knows of, unless it is to ask onlySeeds. The one that a seed has
+// yet to hear of may have the only current replicas, so a recovery cannot go by less.
 func (c *Client) Everyone(ctx context.Context, onlySeeds bool) recovery.Cluster {
 	return &everyone{ctx: ctx, client: c, onlySeeds: onlySeeds, known: map[string]time.Duration{}}
 }
@@ -97,10 +97,13 @@ func (e *everyone) take(s *recovery.Survey, addr string, report *recovery.Report
 	if emptied {
 		s.Emptied = append(s.Emptied, addr)
 	}
-	if report == nil || !slices.Contains(e.clusters, report.Cluster) && !slices.Contains(e.clusters, report.Prepared.Cluster) {
+	if report == nil ||
+		!slices.Contains(e.clusters, report.Cluster) && !slices.Contains(e.clusters, report.Prepared.Cluster) {
 		return nil
 	}
-	if slices.ContainsFunc(s.Reports, func(r *recovery.Report) bool { return r.Addr == report.Addr && r.Store == report.Store }) {
+	if slices.ContainsFunc(s.Reports, func(r *recovery.Report) bool {
+		return r.Addr == report.Addr && r.Store == report.Store
+	}) {
 		return nil // it has answered under another name
 	}
 	s.Reports = append(s.Reports, report)
@@ -147,7 +150,9 @@ func (e *everyone) findCluster() error {
 
 // report asks a node for its report. That can take long, so the node must first show, within timeout, that it is there.
 // emptied says that it belongs to no cluster.
-func (c *Client) report(ctx context.Context, addr string, timeout time.Duration) (_ *recovery.Report, emptied bool, _ error) {
+func (c *Client) report(
+	ctx context.Context, addr string, timeout time.Duration,
+) (_ *recovery.Report, emptied bool, _ error) {
 	brief, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	who, err := c.Identify(brief, addr)

@@ -73,8 +73,9 @@ func (r *roster) aheadOf(seed *adminpb.DirectoryReply) (ahead uint32) {
 	return ahead
 }
 
-// dropStrays takes a node for absent if it seems to be of another history than the one that we go by: no chain of heartbeats
-// joins the two, and it is disputed or has followed a directory further. Its later epochs would hide our own ranges' members.
+// dropStrays takes a node for absent if it seems to be of another history than the one that we go by: no chain of
+// heartbeats joins the two, and it is disputed or has followed a directory further. Its later epochs would hide our own
+// ranges' members.
 func (r *roster) dropStrays(seed *adminpb.DirectoryReply) {
 	version := cmp.Or(r.present[r.ahead].GetVersion(), seed.Version)
 	joined, disputed := map[uint32]bool{}, map[uint32]bool{}

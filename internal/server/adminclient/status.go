@@ -278,7 +278,8 @@ func (r *roster) memberTrouble(v *view, m *adminpb.Member) string {
 	case replica == nil:
 		return "has no replica"
 	case slices.Contains(replica.Waiting, m.Node):
-		return "has lost writes that no other member can have, or is the only voter and has rebooted, so nobody can vouch for its disk"
+		return "has lost writes that no other member can have, or is the only voter and has rebooted, " +
+			"so nobody can vouch for its disk"
 	case len(replica.Waiting) > 0:
 		return "cannot prove that its disk is current, and waits for " + names(replica.Waiting) + " to answer its recovery request"
 	case replica.Recovering:

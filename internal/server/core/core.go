@@ -95,7 +95,10 @@ func Open(cfg Config) (*Core, error) {
 	if err := cfg.allow(s.Identity().Cluster); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	c := &Core{cfg: cfg, store: s, dormant: recovery.Folder{Store: s, Runtime: cfg.Runtime}, labeller: cfg.Runtime.Pool("label", 1)}
+	c := &Core{
+		cfg: cfg, store: s, dormant: recovery.Folder{Store: s, Runtime: cfg.Runtime},
+		labeller: cfg.Runtime.Pool("label", 1),
+	}
 	if s.Identity().Cluster == 0 {
 		return c, nil
 	}
@@ -223,7 +226,9 @@ func (c *Core) Join(w directory.Welcome) error {
 	return c.adopt(w.Cluster, w.Lineage, w.Node, w.Predecessor(), w.Fleet().Settings)
 }
 
-func (c *Core) adopt(cluster uint64, lineage keyspace.Lineage, id keyspace.NodeID, previous keyspace.StoreID, settings directory.Settings) error {
+func (c *Core) adopt(
+	cluster uint64, lineage keyspace.Lineage, id keyspace.NodeID, previous keyspace.StoreID, settings directory.Settings,
+) error {
 	if err := c.store.Adopt(cluster, lineage, id, previous, settings.IDWindow); err != nil {
 		return err
 	}

@@ -18,8 +18,8 @@ import (
 
 // This file is the node's side of larch recover, and of meeting another history. Package recovery explains the steps.
 //
-// A Core never turns a running Member into anything else. Each step that must stop or start the replicas is made durable
-// in the label, and the caller then opens the folder anew: see Config.Reopen.
+// A Core never turns a running Member into anything else. Each step that must stop or start the replicas is made
+// durable in the label, and the caller then opens the folder anew: see Config.Reopen.
 
 var errReopening = errors.New("this node is restarting")
 
@@ -29,11 +29,13 @@ func frozen(s *datadir.Store) error {
 	case !is:
 		return nil
 	case f.By != 0:
-		return errors.New("this node is frozen, since larch recover has gone on without it; its data is as it was. To have it " +
+		return errors.New("this node is frozen, since larch recover has gone on without it; " +
+			"its data is as it was. To have it " +
 			"rejoin, stop it, empty its data folder and start it with --join. If it is the other side that is not wanted, " +
 			"stop that and run larch recover --cancel here")
 	}
-	return errors.New("this node is frozen by a larch recover that has not finished: run that again, or larch recover --cancel")
+	return errors.New("this node is frozen by a larch recover that has not finished: " +
+		"run that again, or larch recover --cancel")
 }
 
 // reopen has the caller stop the node and open its folder again. Until then the Core takes no further step.
@@ -156,8 +158,9 @@ func (c *Core) giveUp(by keyspace.Lineage) {
 
 // Admit answers a node that asks to join: see directory.Directory.Admit.
 //
-// A node that has saved a plan answers those whom the plan leaves out as if it had been carried out, so that they freeze.
-// The order to carry it out may be on its way, or be waiting for a stalled disk, and whatever they served would be lost.
+// A node that has saved a plan answers those whom the plan leaves out as if it had been carried out, so that they
+// freeze. The order to carry it out may be on its way, or be waiting for a stalled disk, and whatever they served would
+// be lost.
 func (c *Core) Admit(p directory.Profile, done func(directory.Welcome, error)) {
 	if m := c.Member(); m != nil {
 		m.Directory.Admit(p, done)
@@ -181,7 +184,9 @@ func replacement(w *directory.Welcome) *datadir.Replacement {
 	if w == nil {
 		return nil
 	}
-	return &datadir.Replacement{Cause: errors.New(w.Refusal), After: w.Predecessor().Incarnation, Files: directory.FileNames()}
+	return &datadir.Replacement{
+		Cause: errors.New(w.Refusal), After: w.Predecessor().Incarnation, Files: directory.FileNames(),
+	}
 }
 
 // settle records, once it is so, that a folder which was copied or relocated has caught up with its cluster.

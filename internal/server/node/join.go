@@ -72,10 +72,12 @@ func (n *node) join(ctx context.Context) error {
 }
 
 // mayFound keeps a node from founding a second cluster while it waits to join the first, as one with a new or unmounted
-// disk does. Clients would find no stock there, and lose their writes. So every seed must answer, and belong to no other
-// cluster. The seeds and the plan must also have leastNodes between them, since a node may have been given no seeds.
+// disk does. Clients would find no stock there, and lose their writes. So every seed must answer, and belong to no
+// other cluster. The seeds and the plan must also have leastNodes between them, since a node may have been given no
+// seeds.
 func (n *node) mayFound(ctx context.Context, plan directory.BootstrapPlan, leastNodes int) error {
-	const advice = "it joins that one without larch init; to found another, start it again with a --join that names no member"
+	const advice = "it joins that one without larch init; " +
+		"to found another, start it again with a --join that names no member"
 	if n.cfg.Cluster != 0 {
 		return nil // the core refuses, and with the better reason
 	}
@@ -86,7 +88,8 @@ func (n *node) mayFound(ctx context.Context, plan directory.BootstrapPlan, least
 	answers, silence := n.identifySeeds(ctx)
 	for seed, who := range answers {
 		if disks[who.Store.Disk] = true; who.Cluster != 0 && who.Cluster != plan.Cluster {
-			return fmt.Errorf("the --join of %s names %s, which is of cluster %x: %s", n.cfg.Advertise, seed, who.Cluster, advice)
+			return fmt.Errorf("the --join of %s names %s, which is of cluster %x: %s",
+				n.cfg.Advertise, seed, who.Cluster, advice)
 		}
 	}
 	switch {
@@ -96,7 +99,8 @@ func (n *node) mayFound(ctx context.Context, plan directory.BootstrapPlan, least
 		return fmt.Errorf("%w, and may belong to a cluster already; start it, or take it out of the --join of %s: %w",
 			admin.ErrSeedSilent, n.cfg.Advertise, silence)
 	case len(disks) < leastNodes:
-		return fmt.Errorf("a cluster needs %d nodes, and only %d are named by --addr or in the --join of %s; if this machine "+
+		return fmt.Errorf("a cluster needs %d nodes, and only %d are named by --addr "+
+			"or in the --join of %s; if this machine "+
 			"belongs to a cluster already, start it with --join, and to begin with fewer, give --replicas",
 			leastNodes, len(disks), n.cfg.Advertise)
 	}

@@ -135,10 +135,11 @@ func (n *node) loadChecks(m *core.Member) []problem.Check {
 
 func historyCheck(m *core.Member) problem.Check {
 	return problem.Check{
-		Kind:    "other-history",
-		Why:     "a data folder is an old one or has run in a cluster of clones, so this node does not talk to ",
-		Detail:  func() string { return recovery.Names(m.Directory.Disputes()) },
-		Advice:  "the node that is outnumbered is rebuilt once every range is served without it; if this lasts, stop the wrong one",
+		Kind:   "other-history",
+		Why:    "a data folder is an old one or has run in a cluster of clones, so this node does not talk to ",
+		Detail: func() string { return recovery.Names(m.Directory.Disputes()) },
+		Advice: "the node that is outnumbered is rebuilt once every range is served without it; " +
+			"if this lasts, stop the wrong one",
 		Present: func() bool { return len(m.Directory.Disputes()) > 0 },
 	}
 }

@@ -79,8 +79,8 @@ func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 // Dissolve ends the range outside its log, and makes new ranges of some parts of its keys. It is the operator's last
 // resort, for a range that will not come back by itself. The replica's id is left on a tombstone.
 //
-// The new ranges begin with no log, so tail, the rest of this range's, is applied first. If a crash comes between the two
-// batches, the new ranges exist beside a remnant of this one, and Dissolve without any pieces finishes the work.
+// The new ranges begin with no log, so tail, the rest of this range's, is applied first. If a crash comes between the
+// two batches, the new ranges exist beside a remnant of this one, and Dissolve without any pieces finishes the work.
 func (m *Machine) Dissolve(tail []*pb.Entry, pieces []*keyspace.Descriptor, tombstone keyspace.ReplicaID) error {
 	if len(pieces) == 0 {
 		return m.Erase(tombstone)

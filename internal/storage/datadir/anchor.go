@@ -9,8 +9,8 @@ import (
 )
 
 // anchorDir is an empty directory in the data folder. The label records which directory it is, as the file system
-// knows it. Copying the folder's files makes another directory, so a copy can tell that it is one. A renamed folder keeps
-// its anchor, and so does a volume that is attached to another machine, cloned or rolled back.
+// knows it. Copying the folder's files makes another directory, so a copy can tell that it is one. A renamed folder
+// keeps its anchor, and so does a volume that is attached to another machine, cloned or rolled back.
 const anchorDir = "anchor"
 
 // Provenance says whether a folder is known to be the one with which its cluster last worked.

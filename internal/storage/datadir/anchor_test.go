@@ -17,7 +17,8 @@ func (m *machine) expect(provenance Provenance, recovery raftlog.Recovery) {
 	m.t.Helper()
 	must(m.t, m.start())
 	if m.Provenance() != provenance || m.Logs[0].Recovery != recovery {
-		m.t.Errorf("the provenance is %d and the recovery %d, not %d and %d", m.Provenance(), m.Logs[0].Recovery, provenance, recovery)
+		m.t.Errorf("the provenance is %d and the recovery %d, not %d and %d",
+			m.Provenance(), m.Logs[0].Recovery, provenance, recovery)
 	}
 }
 
@@ -94,7 +95,8 @@ func TestAReplacedFolderKeepsItsNodeAndNothingThatItBelieved(t *testing.T) {
 	if len(m.Metas) > 0 || beliefs != nil || m.Incarnations()[2] != 0 {
 		t.Errorf("it still has %v, %q and %v", m.Metas, beliefs, m.Incarnations())
 	}
-	if now := m.Identity(); now.Node != before.Node || now.Store.Disk == before.Store.Disk || now.Store.Incarnation <= 40<<32 {
+	now := m.Identity()
+	if now.Node != before.Node || now.Store.Disk == before.Store.Disk || now.Store.Incarnation <= 40<<32 {
 		t.Errorf("it was %+v, and is %+v", before, now)
 	}
 	if aside, _ := m.FS.List(m.path(asideDir)); len(aside) != 3 {
@@ -114,6 +116,7 @@ func TestARealAnchorFollowsARenameAndNotACopy(t *testing.T) {
 	must(t, os.CopyFS(filepath.Join(root, "copy"), os.DirFS(filepath.Join(root, "data"))))
 	must(t, os.Rename(filepath.Join(root, "data"), filepath.Join(root, "renamed")))
 	if anchorOf("copy") == original || anchorOf("renamed") != original {
-		t.Errorf("the anchor was %x; the copy has %x, and the renamed folder %x", original, anchorOf("copy"), anchorOf("renamed"))
+		t.Errorf("the anchor was %x; the copy has %x, and the renamed folder %x",
+			original, anchorOf("copy"), anchorOf("renamed"))
 	}
 }

@@ -25,8 +25,8 @@ func (s *Store) Frozen() (Freeze, bool) {
 	return f, f.Nonce != 0
 }
 
-// Freeze durably freezes the folder. If outlived is not zero, it is an incarnation that the node has had and this folder
-// has not, and the folder is amnesiac when it is next opened.
+// Freeze durably freezes the folder. If outlived is not zero, it is an incarnation that the node has had and this
+// folder has not, and the folder is amnesiac when it is next opened.
 func (s *Store) Freeze(by keyspace.Lineage, outlived keyspace.Incarnation) error {
 	return s.updateLabel(func(l *label) {
 		l.Freeze = Freeze{Nonce: s.cfg.Runtime.Random() | 1, By: by}
@@ -60,8 +60,8 @@ type Excuse struct {
 // Excuses returns what SaveExcuses last saved. The slice must not be changed.
 func (s *Store) Excuses() []Excuse { return s.currentLabel().Excuses }
 
-// SaveExcuses durably adds excuses, as given in the present incarnation, and forgets those that are spent. taker returns
-// the replica here that an excuse concerns, or zero.
+// SaveExcuses durably adds excuses, as given in the present incarnation, and forgets those that are spent. taker
+// returns the replica here that an excuse concerns, or zero.
 func (s *Store) SaveExcuses(given []keyspace.Excuse, taker func(keyspace.Excuse) keyspace.ReplicaID) error {
 	return s.updateLabel(func(l *label) {
 		l.Excuses = slices.DeleteFunc(slices.Clone(l.Excuses), func(e Excuse) bool {
@@ -85,8 +85,8 @@ func (l *label) learn(incarnations fence.Incarnations) {
 	l.Incarnations = known
 }
 
-// A Replacement has Open set aside a folder that its cluster will never hear again, and begin an empty store for the same
-// node. The caller must have made sure that every range is served without the folder.
+// A Replacement has Open set aside a folder that its cluster will never hear again, and begin an empty store for the
+// same node. The caller must have made sure that every range is served without the folder.
 type Replacement struct {
 	Cause error
 	After keyspace.Incarnation // the latest in which the cluster has known the node

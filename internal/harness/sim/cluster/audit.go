@@ -57,8 +57,8 @@ func (a *audit) start(c *Cluster) {
 	round()
 }
 
-// Forgive has the audit forget all that it has seen. It is for a story in which an operator's word is false, so that a range
-// goes on without some of its past.
+// Forgive has the audit forget all that it has seen. It is for a story in which an operator's word is false, so that a
+// range goes on without some of its past.
 func (c *Cluster) Forgive() {
 	a := &c.audit
 	clear(a.descriptors)

@@ -123,7 +123,8 @@ func (c *Cluster) Misjoin(id keyspace.NodeID, seeds ...*Machine) {
 	}
 }
 
-// stagingBox names the hardware of a copy that has come home. The audit leaves it alone until its folder has been replaced.
+// stagingBox names the hardware of a copy that has come home. The audit leaves it alone until its folder has been
+// replaced.
 const stagingBox = "staging"
 
 // ComeHome stops a node and its staged copy, and gives the node's address to the copy's box, which keeps its marks.

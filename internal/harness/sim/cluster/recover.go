@@ -21,7 +21,8 @@ type Operator struct {
 	Reaches func() []*Machine
 	// Confirm, if set, decides on each proposal. Otherwise all are confirmed.
 	Confirm func(*recovery.Proposal) bool
-	// Interrupted, if set, is asked before an order goes to a machine. From its first yes on, the command does nothing more.
+	// Interrupted, if set, is asked before an order goes to a machine. From its first yes on, the command does nothing
+	// more.
 	Interrupted func(recovery.Step, *Machine) bool
 
 	cluster     *Cluster
@@ -53,7 +54,10 @@ func (c *Cluster) CancelRecovery(o *Operator, done func(error)) {
 
 func (c *Cluster) operate(o *Operator, command func(*recovery.Run)) {
 	o.cluster, o.reporters = c, map[*recovery.Report]*Machine{}
-	run := &recovery.Run{Cluster: o, Options: o.Options, Confirm: o.confirm, Say: func(text string) { c.Logf("larch recover: %s", text) }}
+	run := &recovery.Run{
+		Cluster: o, Options: o.Options, Confirm: o.confirm,
+		Say: func(text string) { c.Logf("larch recover: %s", text) },
+	}
 	c.Spawn(0).Pool("operator", 1).Submit(sched.Func(func() { command(run) }))
 }
 
@@ -147,7 +151,8 @@ func (o *Operator) Now() time.Time {
 // Random implements recovery.Cluster.
 func (o *Operator) Random() uint64 { return o.cluster.Uint64() }
 
-// Waiting says why the machine's process runs no member though its folder is a member's, as when it is frozen, or returns nil.
+// Waiting says why the machine's process runs no member though its folder is a member's, as when it is frozen, or
+// returns nil.
 func (m *Machine) Waiting() error {
 	if m.instance == nil || m.instance.node == nil {
 		return nil
@@ -164,11 +169,15 @@ func (m *Machine) Freeze() {
 
 // HasExcused reports whether the machine has been told to excuse any member.
 func (m *Machine) HasExcused() bool {
-	return slices.ContainsFunc(m.orders, func(o recovery.Order) bool { return len(o.Excuses) > 0 || o.Plan != nil && len(o.Plan.Excuses) > 0 })
+	return slices.ContainsFunc(m.orders, func(o recovery.Order) bool {
+		return len(o.Excuses) > 0 || o.Plan != nil && len(o.Plan.Excuses) > 0
+	})
 }
 
 // GivenUpBy reports whether the machine's node is of an earlier lineage and was no part of that one's plan.
 func (m *Machine) GivenUpBy(lineage keyspace.Lineage) bool {
-	planned := slices.ContainsFunc(m.orders, func(o recovery.Order) bool { return o.Plan != nil && o.Plan.Lineage == lineage })
+	planned := slices.ContainsFunc(m.orders, func(o recovery.Order) bool {
+		return o.Plan != nil && o.Plan.Lineage == lineage
+	})
 	return m.lineage < lineage && !planned
 }

@@ -29,7 +29,7 @@
 //	grow                                    start one more machine, and wait until it has joined
 //	verify | remove-node n1                 as an operator would
 //	drain | activate n4 [via=n1]            likewise, but only ask, and only once
-//	recover n1...|staged [background]       larch recover, by an operator who reaches only these; it lists what was confirmed
+//	recover n1...|staged [background]       larch recover, by an operator who reaches only these
 //	  ... excuse | cancel | restored        with those flags; also new-cluster and empty-lost-keys
 //	  ... stop-before=(STEP, n1)            interrupted before it tells that node to freeze, prepare, commit or excuse
 //	  ... stall-before=(STEP, n1)           that node's disk stalls instead, with the order in hand, until unstall
@@ -68,7 +68,7 @@
 //	stage n1... [join=n2]                   until heal, run copies at other addresses, with each other for seeds
 //	twin n1 [for=(n2, n3)]                  until heal, run a second n1 at its address, to which those nodes send
 //	  ... as=copy|clone                     with move, stage or twin: of the files, or by default of the volume
-//	misjoin n1 join=n2                      stop those copies, and start n1's again with that seed; see also "recover staged"
+//	misjoin n1 join=n2                      stop those copies, and start n1's again with that seed
 //	come-home n1...                         kill them, and put their copies at their addresses; "add staged" writes there
 //	ask-copy n1                             have a member ask the first of those copies, as if its --join named that
 //	fall-back n1 [to=a]                     kill it, and return to the folder and marks that it left there
