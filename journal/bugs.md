@@ -24,53 +24,33 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 
 ## Open
 
-The README's [known issues](../README.md#known-issues) say what to do about these.
+[Known issues](../docs/known-issues.md) says what to do about these.
+
+- [Open: a node that missed a chain of splits gets the children one at a time](bug-chain-of-splits-catches-up-slowly.md)
+- [Open: a full voter that has fallen behind a large range does not catch up](bug-full-voter-stays-behind.md)
+- [Open: a journal that is larger than all the room left gives none of its garbage back](bug-journal-larger-than-room-left.md)
+- [Open: a Go client's lone large value stays on a narrow link](bug-lone-value-stays-on-narrow-link.md)
+- [Open: two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
+- [Open: many gRPC calls with overlong keys close their connection](bug-overlong-key-closes-connection.md)
+- [Open: on full disks, a write in doubt bars its key on its Redis connection](bug-unknown-write-bars-key-on-full-disks.md)
+- [Open: a zone that fails while a replica moves within it stops that range](bug-zone-lost-during-move.md)
+
+## Not mended, but stated
+
+These need an operator to break [an assumption](../docs/recovery.md#what-larch-assumes-of-you).
+
+- [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
+- [A machine that is resumed from an image of its memory trusts its old disk](bug-memory-image.md)
+- [Removed nodes that were a range's majority go on accepting a revoked token](bug-removed-majority-trusts-token.md)
+
+These were narrowed, and what remains of each is now [a limit](../docs/known-issues.md#limits) of the contract.
 
 - [What a standstill held up looks new if it takes over two minutes to cross its link](bug-backlog-crosses-slow-link.md)
-- [With a short id window, a brief pause can have large batches refused for minutes](bug-brief-pause-refuses-large-batches.md)
-- [A node that missed a chain of splits gets the children one at a time](bug-chain-of-splits-catches-up-slowly.md)
-- [Folders from a cluster of copies are heard at their originals' addresses by a node that can prove nothing](bug-copies-come-home.md)
-- [`larch recover --range 1` can have a replica erased that a later run would go on from](bug-directory-alone-erases-replica.md)
 - [A command that is dated early can find a name that is past its window](bug-early-date-keeps-name.md)
-- [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](bug-fork-at-own-address.md)
-- [A recovered copy is believed by a node that has no majority, and has not seen the original go further](bug-fork-meets-lone-seed.md)
-- [A recovered copy is believed by nodes that are just back, and have not seen the original go further](bug-fork-meets-seeds-just-back.md)
-- [A full voter that has fallen behind a large range does not catch up](bug-full-voter-stays-behind.md)
-- [`larch init` on a new disk founds a second cluster, if no seed has answered](bug-init-without-seeds.md)
-- [A journal that is larger than all the room left gives none of its garbage back](bug-journal-larger-than-room-left.md)
-- [When a long cut heals, busy connections to healthy nodes have their writes refused](bug-leap-refuses-batches.md)
 - [A library can keep a command through an outage, and send it again after the id window](bug-library-resends-after-window.md)
-- [A backup from when a node was alone serves its old counts, if it has no `--join` and nobody dials it](bug-lone-backup-without-seeds.md)
-- [A Go client's lone large value stays on a narrow link](bug-lone-value-stays-on-narrow-link.md)
-- [After a pause of an id window, a connection that brings batches is refused for two minutes](bug-long-pause-refuses-batches.md)
 - [A very long pipeline can outlast its library's timeout](bug-long-pipeline-outlasts-library.md)
-- [A reform that a restart has lost leaves its range waiting, though every node is up](bug-lost-reform-leaves-all-waiting.md)
-- [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
-- [A majority that is suspended just after a leap can apply a late repeat twice](bug-majority-sleeps-after-leap.md)
-- [A machine that is resumed from an image of its memory trusts its old disk](bug-memory-image.md)
-- [Two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
-- [Lost nodes that return ignore a survivor that has a new address, and serve their old counts](bug-moved-survivor-ignored.md)
-- [New neighbours can make cluster time leap, and writes are refused](bug-new-neighbours-make-time-leap.md)
-- [A long pipeline with a plain write is refused, if its ioredis gives no name](bug-old-ioredis-pipeline-refused.md)
-- [One old write has a busy connection's reads refused](bug-old-write-hurries-reads.md)
-- [A range's only voter waits for silent seeds, though only its process has restarted](bug-only-voter-restart-waits.md)
 - [Holds and ids last longer by the time for which all of their range's machines were off](bug-outage-stops-time.md)
-- [Many gRPC calls with overlong keys close their connection](bug-overlong-key-closes-connection.md)
-- [`/readyz` passes on a node that has heard from nobody](bug-ready-while-cut-off.md)
-- [A reboot just after a new disk has been admitted leaves its ranges waiting](bug-reboot-after-disk-replaced.md)
-- [A reboot just after another node has lost its disk leaves their ranges waiting](bug-reboot-after-new-disk.md)
-- [A reboot beside a full node that has missed a split leaves the children waiting](bug-reboot-beside-missed-split.md)
-- [A rebooted voter waits for a learner that never got its replica](bug-reboot-beside-new-learner.md)
-- [A reboot beside a disk that can write nothing leaves their ranges waiting](bug-reboot-beside-unwritable-disk.md)
-- [A reboot while another machine is away leaves their ranges waiting](bug-reboot-while-one-away.md)
-- [A refused repeat keeps the lines that it added, if the cart's sale begins meanwhile](bug-refused-repeat-keeps-added-line.md)
-- [Removed nodes that were a range's majority go on accepting a revoked token](bug-removed-majority-trusts-token.md)
-- [Nodes that keep standing still or losing touch serve nothing while a neighbour is dead](bug-repeated-stalls-never-serve.md)
-- [A shared Redis connection is still taken for a pipeline if its callers are slow to serve](bug-slow-shared-connection-refused.md)
-- [A node that refused handshakes as it started refuses new connections' first writes](bug-start-refuses-new-connections.md)
-- [A `ReserveCart` that fails can release lines from under a sale that has no claims](bug-unclaimed-sale-meets-release.md)
-- [On full disks, a write in doubt bars its key on its Redis connection](bug-unknown-write-bars-key-on-full-disks.md)
-- [A zone that fails while a replica moves within it stops that range](bug-zone-lost-during-move.md)
+- [Two nodes that were cut off made the Go client give up on a new token](bug-stale-pair-refuses-new-token.md)
 
 ## Mended
 
@@ -84,6 +64,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Repeats that waited behind a paused node's socket looked new after a narrow link](bug-backlog-outlasts-doubt.md)
 - [A node whose standard error was blocked stopped looking after its disk](bug-blocked-log-stops-node.md)
 - [A brief pause had a steady client refused for a minute](bug-brief-pause-refuses-batches.md)
+- [With a short id window, a brief pause can have large batches refused for minutes](bug-brief-pause-refuses-large-batches.md)
 - [A callback that retried a refusal killed its program with a stack overflow](bug-callback-retry-overflows.md)
 - [A named `ReserveCart` that was cancelled waited out its whole deadline](bug-cancelled-cart-waits.md)
 - [A cancelled scan read its page's request while the router wrote to it](bug-cancelled-scan-races.md)
@@ -100,7 +81,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [The Go client stayed on a narrow link to a leader that it could have gone round](bug-client-stays-on-narrow-link.md)
 - [A node trusted a range's other members though their clocks were far behind](bug-clocks-part-without-silence.md)
 - [Machines that were cloned before `init` shared a disk id](bug-cloned-empty-folder.md)
+- [When their logs' reader went away, stopping one node killed the others](bug-closed-log-kills-cluster.md)
 - [A web page could read the console of a node on loopback](bug-console-checks-no-host.md)
+- [Folders from a cluster of copies are heard at their originals' addresses by a node that can prove nothing](bug-copies-come-home.md)
 - [A copy took the place of a member that was only cut off, for good](bug-copy-displaces-cut-off-node.md)
 - [Folders from a cluster of copies were heard at their originals' addresses](bug-copy-in-originals-place.md)
 - [A node that had just restarted believed a copy before the others could prove it one](bug-copy-outruns-proof.md)
@@ -116,6 +99,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [`larch dev` did not resume a cluster that had lost a node or a folder](bug-dev-cannot-resume.md)
 - [A copy of a `larch dev` folder kept the original, and then itself, from resuming](bug-dev-copy-stops-both.md)
 - [`Dial` never ended on a narrow link to a large cluster](bug-dial-on-narrow-link.md)
+- [`larch recover --range 1` can have a replica erased that a later run would go on from](bug-directory-alone-erases-replica.md)
 - [`larch recover` had the replicas erased that its plan went on from](bug-directory-first-erases-kept-keys.md)
 - [A disk error in a flush, a compaction or a snapshot did not stop the node](bug-disk-error-does-not-stop-node.md)
 - [In a large cluster, a suspension of distant nodes could hide another](bug-distant-nodes-sleep-in-turn.md)
@@ -139,6 +123,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A node panicked if its disk failed just as the store synced its folder](bug-folder-sync-panics.md)
 - [Under large writes a follower took minutes to catch up](bug-follower-never-gains.md)
 - [A client with a good token was turned away if it showed another authority's certificate](bug-foreign-certificate-bars-token.md)
+- [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](bug-fork-at-own-address.md)
+- [A recovered copy is believed by a node that has no majority, and has not seen the original go further](bug-fork-meets-lone-seed.md)
+- [A recovered copy is believed by nodes that are just back, and have not seen the original go further](bug-fork-meets-seeds-just-back.md)
 - [Fixes changed both formats, and left their numbers as they were](bug-formats-changed-unannounced.md)
 - [A replica that was removed to make room for itself did not always get that room](bug-freed-room-is-taken.md)
 - [A full disk beside a dead link refused writes, though two nodes had space](bug-full-disk-beside-dead-link.md)
@@ -177,9 +164,11 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A stock-take that had been taken over advised a command that undid sales](bug-import-advises-another-stock-take.md)
 - [Rows that an import had refused before it was killed were never reported](bug-import-forgets-refused-rows.md)
 - [An import took half a count from a pipe whose writer had died](bug-import-of-a-cut-stream.md)
+- [An import took what reports and databases leave in a file for keys and counts](bug-import-takes-leavings-for-keys.md)
 - [A killed import, run again after half the id window, brought back stock that had sold out](bug-import-undoes-sold-out.md)
 - [A stored row with impossible counts was shown, or made the node panic](bug-impossible-counts-in-snapshot.md)
 - [`larch init` on a machine with a new disk founded a second cluster](bug-init-on-a-new-disk.md)
+- [`larch init` on a new disk founds a second cluster, if no seed has answered](bug-init-without-seeds.md)
 - [An inline command stored other bytes than it does in Redis](bug-inline-quotes-store-other-bytes.md)
 - [The room kept for a rebuilt replica kept it from being sent again](bug-kept-room-bars-its-own-learner.md)
 - [A stranger stalled the cluster by asking TLS for new keys](bug-key-updates-stall-cluster.md)
@@ -196,29 +185,36 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A Go client heard of its nodes too seldom, and its clock leapt for nothing](bug-late-survey-makes-client-leap.md)
 - [At a restore of all nodes, those with the later backups were taken for copies](bug-later-backups-disowned.md)
 - [An idle leader whose followers had both lost their replicas went on looking well, and `larch recover` passed it over](bug-leader-of-lost-replicas.md)
+- [When a long cut heals, busy connections to healthy nodes have their writes refused](bug-leap-refuses-batches.md)
 - [A node's return made the others refuse tokens for a moment](bug-leap-refuses-tokens.md)
 - [On a full disk, one record of an import kept a whole file of forgotten ids](bug-load-record-keeps-forgotten-ids.md)
 - [What ioredis kept counted twice if its node was paused, or if it had a certificate](bug-lockout-forgets-pause.md)
+- [A backup from when a node was alone serves its old counts, if it has no `--join` and nobody dials it](bug-lone-backup-without-seeds.md)
 - [A lone replica with a damaged log served nothing, and there was "nothing to recover"](bug-lone-replica-wedged.md)
 - [Holds that ended freed no space, if their range's ids were larger than the room left](bug-long-holds-wedge-full-disks.md)
 - [A disk that was nine tenths free refused a snapshot of 33 MiB](bug-long-key-blocks-snapshot.md)
+- [After a pause of an id window, a connection that brings batches is refused for two minutes](bug-long-pause-refuses-batches.md)
 - [A long pipeline from go-redis timed out, and counted four times](bug-long-pipeline-counts-four-times.md)
 - [Scans with the longest bounds closed their gRPC connection](bug-long-scan-closes-connection.md)
 - [A Go client with the longest timeout gave up at the first refusal](bug-longest-timeout-overflows.md)
 - [A data folder that already existed kept a loose mode](bug-loose-data-folder.md)
 - [Verbs succeeded though their output was lost](bug-lost-output-succeeds.md)
 - [A range that had lost every replica blocked its keys, and the new disk, for ever](bug-lost-range-blocks-new-disk.md)
+- [A reform that a restart has lost leaves its range waiting, though every node is up](bug-lost-reform-leaves-all-waiting.md)
 - [A hold that was granted on slow disks could keep a margin that it did not need](bug-lost-refund.md)
+- [A majority that is suspended just after a leap can apply a late repeat twice](bug-majority-sleeps-after-leap.md)
 - [`make fuzz` failed within a second of reaching `FuzzRecovery`](bug-make-fuzz-fails.md)
 - [Another user could make a node overwrite any of its files](bug-marks-folder-of-another-user.md)
 - [A mark inside the data folder went back with it](bug-marks-inside-data.md)
 - [A write was trusted to one member of its range, which had slept with its sender](bug-member-slept-too.md)
+- [Lost nodes that return ignore a survivor that has a new address, and serve their old counts](bug-moved-survivor-ignored.md)
 - [`ms_left` could promise more than a hold had](bug-ms-left-overstates.md)
 - [A named `ReserveCart` lost its deadline, and could still release part of a sale](bug-named-cart-loses-deadline.md)
 - [Behind a narrow link, the Go client never finished what gRPC did](bug-narrow-link-starves-client.md)
 - [A follower put off catching up though its range could not commit without it](bug-needed-follower-puts-off-entries.md)
 - [A node was admitted to a cluster of another format, and could talk to nobody](bug-new-build-joins-old-cluster.md)
 - [A node with a new disk took its own cluster for a stranger](bug-new-disk-distrusts-its-cluster.md)
+- [New neighbours can make cluster time leap, and writes are refused](bug-new-neighbours-make-time-leap.md)
 - [A node that was added to a full cluster got no replica](bug-new-node-relieves-no-full-one.md)
 - [Nodes that `larch recover` had given up took a node that had joined since for a stray copy](bug-newcomer-called-a-fork.md)
 - [A full follower never caught up, though the deletes that it had missed would have left it half empty](bug-no-room-for-snapshot.md)
@@ -226,9 +222,12 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A founder that was restored from a backup of when it was alone served its old counts, for good](bug-old-disk-of-only-member.md)
 - [A node on an old disk vouched for a revoked token](bug-old-disk-vouches.md)
 - [A mark that was rolled back with its disk was believed](bug-old-disk-with-its-mark.md)
+- [A long pipeline with a plain write is refused, if its ioredis gives no name](bug-old-ioredis-pipeline-refused.md)
+- [One old write has a busy connection's reads refused](bug-old-write-hurries-reads.md)
 - [One dead link made two nodes refuse a third of the keys for good](bug-one-dead-link.md)
 - [One DNS name for all the nodes counted as one seed](bug-one-name-one-seed.md)
 - [On small disks that were filled through one range, deletes freed no space](bug-one-range-wedges-full-disks.md)
+- [A range's only voter waits for silent seeds, though only its process has restarted](bug-only-voter-restart-waits.md)
 - [An old folder from when its node was a range's only voter served its old counts](bug-only-voter-trusts-its-mark.md)
 - [The loss of most nodes paged nobody](bug-outage-pages-nobody.md)
 - [Two exports to one file left it damaged, and the first succeeded](bug-overlapping-exports.md)
@@ -242,7 +241,14 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [After a power cut, ranges with two voters and a learner never elected a leader](bug-power-cut-strands-two-voters.md)
 - [A test's node could find its own port in use](bug-probe-keeps-its-port.md)
 - [If something else took the room that a range needed, deletes in it freed no space](bug-range-larger-than-room-left.md)
+- [`/readyz` passed on a node that has heard from nobody](bug-ready-while-cut-off.md)
+- [A reboot just after a new disk has been admitted leaves its ranges waiting](bug-reboot-after-disk-replaced.md)
+- [A reboot just after another node has lost its disk leaves their ranges waiting](bug-reboot-after-new-disk.md)
 - [A reboot beside a disk that was full to the last byte stopped every range](bug-reboot-beside-full-disk.md)
+- [A reboot beside a full node that has missed a split leaves the children waiting](bug-reboot-beside-missed-split.md)
+- [A rebooted voter waits for a learner that never got its replica](bug-reboot-beside-new-learner.md)
+- [A reboot beside a disk that can write nothing leaves their ranges waiting](bug-reboot-beside-unwritable-disk.md)
+- [A reboot while another machine is away leaves their ranges waiting](bug-reboot-while-one-away.md)
 - [A rebuilt replica that fell behind before it voted stayed a learner](bug-rebuilt-replica-stays-learner.md)
 - [`larch recover` gave one lost range's keys to two nodes](bug-recover-carves-twice.md)
 - [Once production had been recovered, an older staging copy was no longer known for one](bug-recover-disarms-fork-check.md)
@@ -264,6 +270,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A copy on which `larch recover` had been run overruled nodes that had gone on with its original](bug-recovered-copy-overrules-cluster.md)
 - [A survivor that the lost majority had removed exited with the only copy](bug-recovered-survivor-was-removed.md)
 - [`larch recover` created a lost range anew over its children, which had leaders and were erased](bug-recreate-erases-live-children.md)
+- [A socket that ran dry while it refilled gave a pipeline a new deadline](bug-refill-renews-deadline.md)
 - [`larch recover` erased the writes of members that had returned while it waited for a halt](bug-reform-after-slow-halt.md)
 - [A survivor that had stood still erased the writes of members that had returned meanwhile](bug-reform-after-standstill.md)
 - [A folder from copies whose directory had been reformed was heard at its original's address](bug-reformed-staging-comes-home.md)
@@ -273,6 +280,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [One restart of its node ended Bun's Redis client for good](bug-refused-handshake-ends-client.md)
 - [What ioredis kept while its handshakes were refused counted twice](bug-refused-handshakes-hold-repeat.md)
 - [After a refused `MULTI`, go-redis gave one key's count for another](bug-refused-multi-shifts-replies.md)
+- [Open: a refused repeat keeps the lines that it added, if the cart's sale begins meanwhile](bug-refused-repeat-keeps-added-line.md)
 - [A transaction was refused, and yet applied in part](bug-refused-transaction-applies.md)
 - [Writes that were refused kept a range's holds from expiring](bug-refused-writes-stop-expiry.md)
 - [After a restart on disks with no room, a range could not be read](bug-regain-on-full-disks.md)
@@ -286,6 +294,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A repeat that waited on the caller's machine, behind a socket that the node did not read, was applied again](bug-repeat-behind-full-socket.md)
 - [`ReserveCart` reported a cart as held though one line was not](bug-repeated-cart-half-held.md)
 - [A repeated `ReserveCart` released part of a cart](bug-repeated-cart-releases-part.md)
+- [Nodes that keep standing still or losing touch serve nothing while a neighbour is dead](bug-repeated-stalls-never-serve.md)
 - [No test aimed at the moments at which a hold or an id changes](bug-replicas-agree-with-a-model.md)
 - [A write that committed late was applied again if its leader had restarted meanwhile](bug-restart-then-late-commit.md)
 - [A node that had been restored from its own backup was shunned, and `larch recover` refused to act](bug-restored-node-shunned.md)
@@ -316,6 +325,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [CommitCart sold part of a cart whose line had lapsed while another was awaited](bug-slow-cart-partly-sold.md)
 - [A follower of 256 MiB took 341 while it caught up with large values](bug-slow-follower-overruns-memory.md)
 - [A node that was slow to refuse a pipeline gave the rest of it a second deadline](bug-slow-refusals-renew-deadline.md)
+- [A shared Redis connection is still taken for a pipeline if its callers are slow to serve](bug-slow-shared-connection-refused.md)
 - [A hold that was granted as slow disks recovered ran seconds late](bug-slow-spell-lengthens-holds.md)
 - [With a slow disk in a bare majority, some ranges held election after election](bug-slow-voter-splits-the-vote.md)
 - [No election ended while a voter that it needed had a slow disk](bug-slow-voter-stops-elections.md)
@@ -328,13 +338,14 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A staging cluster made from one folder with `larch recover` replaced production's counts](bug-staging-from-one-folder.md)
 - [A node that was added to a staging copy stopped production](bug-staging-newcomer.md)
 - [One staging node with production's `--join` stopped production for good](bug-staging-node-stops-production.md)
-- [Two nodes that were cut off made the Go client give up on a new token](bug-stale-pair-refuses-new-token.md)
 - [A hold that ran out during a stall had its name forgotten early](bug-stall-uses-up-a-window.md)
 - [Brief stalls added up to a lockout](bug-stalls-add-up-to-lockout.md)
+- [A node that refused handshakes as it started refuses new connections' first writes](bug-start-refuses-new-connections.md)
 - [A starved node applied timely gRPC repeats again](bug-starved-grpc-counts-twice.md)
 - [Changes of nodes' states could land late, or pass the check for too few nodes together](bug-state-changes-race.md)
 - [`larch status` said nothing of a node that refused every token](bug-status-silent-on-refused-tokens.md)
 - [A stock-take that ended before its first row was dropped, or advised undoing sales](bug-stock-take-recorded-late.md)
+- [The new planned stop cut pipelines in half, which libraries send again](bug-stop-cuts-pipeline-again.md)
 - [A node that was told to stop cut off a pipeline that was still coming, and it counted twice](bug-stop-cuts-pipeline.md)
 - [A node that was told to stop left writes unanswered, which libraries send again](bug-stop-leaves-writes-unanswered.md)
 - [Another cluster was believed when the right seeds were slow](bug-stranger-answers-first.md)
@@ -358,6 +369,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Two more tests raced their own set-up or ending](bug-two-more-tests-race.md)
 - [Input that waited through two pauses in a row looked younger than it was](bug-two-pauses-count-twice.md)
 - [Two tests failed now and then on busy cores](bug-two-tests-race-their-set-up.md)
+- [Open: a `ReserveCart` that fails can release lines from under a sale that has no claims](bug-unclaimed-sale-meets-release.md)
 - [A rebooted node led ranges for which it could accept no token](bug-uninformed-leader-blocks-range.md)
 - [Two nodes that had been unplugged took a survivor that had rebooted for a copy, and served before they heard it](bug-unplugged-pair-doubts-survivor.md)
 - [Two nodes that `larch recover` had given up served before they heard of it, if they had been unplugged](bug-unplugged-pair-serves-at-once.md)

@@ -1,4 +1,4 @@
-// Package knownissue marks the tests of bugs that are still open, which the README lists.
+// Package knownissue marks the tests of bugs that are still open, which docs/known-issues.md lists.
 //
 // Such a test runs like any other, and passes for as long as it shows its bug. A failure of its
 // set-up is an ordinary failure, so it cannot go on passing for the wrong reason.
@@ -10,7 +10,7 @@ import "testing"
 func Expect(t testing.TB, name string, shown error) {
 	t.Helper()
 	if shown == nil {
-		t.Errorf("%s no longer shows: make this an ordinary test, and take it off the README's known issues", name)
+		t.Errorf("%s no longer shows: make this an ordinary test, and take it out of docs/known-issues.md", name)
 		return
 	}
 	t.Logf("known issue %s, expected to fail: %v", name, shown)
