@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,7 +27,8 @@ func withLines(op command.Op, version int64, pairs ...any) command.Command {
 }
 
 // drive does what a driver would until a cart is settled, and returns how many steps that took.
-func (n *node) drive(cart string) (steps int) {
+// The writes to some keys may meet a full disk.
+func (n *node) drive(cart string, onFullDisks ...string) (steps int) {
 	for ; steps < 10; steps++ {
 		loaded, err := n.owner(cart).loadCart(cart)
 		must(n.t, err)
@@ -38,7 +40,9 @@ func (n *node) drive(cart string) (steps int) {
 		for i, it := range r.Items {
 			if it.Owed {
 				write := command.Command{Op: command.CartLine, ID: cart, Value: string(r.WriteTo(i).Append(nil))}
+				n.full = slices.Contains(onFullDisks, it.Key)
 				note.Add(i, carts.ReplyOf(&n.send(n.request(it.Key, write)).Results[0]))
+				n.full = false
 			}
 		}
 		n.send(n.request(cart, command.Command{Op: command.CartNote, Value: string(note.Append(nil))}))
@@ -165,9 +169,7 @@ func TestAChangeThatMeetsAFullDiskIsUndoneAndSpendsNoVersion(t *testing.T) {
 	for _, cart := range []string{"cart", "fresh"} {
 		n.send(n.request(cart, brief))
 		n.pass(time.Second)
-		n.full = true
-		n.drive(cart)
-		n.full = false
+		n.drive(cart, "l")
 	}
 	n.expect(n.request("k", command.Command{Op: command.StockGet}), "100/1")
 	if n.send(n.request("fresh", command.Command{Op: command.CartGet})).Results[0].Found {
