@@ -15,6 +15,6 @@ func TestCartsAreSoldAndReleasedOnFullDisks(t *testing.T) {
 	n.expectOfCart("sold", withLines(command.CartCommit, 1), "0")
 	n.expectOfCart("released", withLines(command.CartSell, 2, "k", 1), "0")
 	n.expectOfCart("released", command.Command{Op: command.CartRelease}, "0")
-	n.expect(n.request("k", command.Command{Op: command.StockGet}), "96/0")
-	n.expect(n.request("l", command.Command{Op: command.StockGet}), "97/0")
+	n.expect(n.request("k", command.Command{Op: command.StockGet}), "96")
+	n.expect(n.request("l", command.Command{Op: command.StockGet}), "97")
 }
