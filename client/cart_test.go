@@ -266,3 +266,22 @@ func TestManyCountsComeInTheOrderAsked(t *testing.T) {
 	_, err = s.StockGetMany(t.Context(), keys...)
 	s.refused(err, client.ErrInvalid)
 }
+
+// Earlier builds made a cart of single holds. A cart's name has room only for a digest of a long one.
+func TestSingleHoldsAreNotSoldAgainAsACart(t *testing.T) {
+	ctx, first := t.Context(), newShop(t, "")
+	for _, hold := range []string{"order", strings.Repeat("x", command.MaxIDBytes)} {
+		s := first.restocked("")
+		for _, l := range s.lines {
+			_, err := s.Reserve(ctx, l.Key, hold, 1, time.Hour)
+			check(t, err)
+		}
+		s.refused(s.ReleaseCart(ctx, client.Cart{Hold: hold, Lines: s.lines}), client.ErrInvalid)
+		for _, l := range s.lines {
+			check(t, s.Commit(ctx, l.Key, hold))
+		}
+		_, err := s.reserve(hold, s.lines...)
+		s.refused(err, client.ErrConflict)
+		s.want("8/0 8/0 8/0")
+	}
+}
