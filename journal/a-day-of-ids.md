@@ -85,3 +85,6 @@ The rate times the window is a poor alarm by itself: a minute's benchmark on a l
 fills before it ends. So a rate is believed once it has lasted for a fiftieth of the time that it would take to fill the disk, or for an hour.
 In the tests of package `forecast` that leaves over 95% of the time to act, on disks of 1 GB to 8 TB. It is a warning and not a problem, since no command is yet refused.
 It knows nothing of the time of day, so a long peak can raise it though the day's mean would fit.
+
+On three file systems of 200 MiB in memory, ids of 128 bytes raised the warning after 3 s, with "as little as 18 s" left, and filled them after 29 s.
+All of 40,000 live holds could still be committed. With the window then set to 5 s, writes were taken again 16 s later.
