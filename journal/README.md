@@ -14,12 +14,28 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [A leader reads first, and confirms its term afterwards](reads.md) | We treated a voter in a later term like one that could not answer, so some reads waited a second for a dead node. |
 | [Reads are confirmed by a majority, not served under a lease](leases.md) | None is recorded. |
 | [Steady-state replication is Larch's own code, and raft makes every other decision](without-raft.md) | We thought that raft would repeat any message that we dropped. It asks for a snapshot only once. |
-| [Holds expire by a clock in the log, and only a request's age crosses a link](ids-and-time.md) | We thought that a wrong timestamp could only get a write refused. It could get one applied twice. |
+| [Holds expire by a clock in the log, and only a request's age crosses a link](ids-and-time.md) ([superseded](ticks.md)) | We thought that a wrong timestamp could only get a write refused. It could get one applied twice. |
 | [An extension has no id, a delete has one, and a cart is extended before it is committed](extend-and-delete.md) | We thought that the history checker needed only two more commands. It also allowed two answers that would have hidden a faulty delete. |
 | [A replica whose disk is unverified asks every other member before it votes](old-disks.md) | We let a member answer while a change of members was unapplied, so the newest member was never asked and a write was lost. |
 | [A parent keeps a child's keys until the child can do without it](children-outlive-parents.md) | We thought that the simulator would have found the loss. Its log replay took no time, so a removal never overtook a split. |
 | [Peers remember a node's latest incarnation, and refuse earlier ones](ordered-eras.md) | We thought it harmless that Pebble takes a damaged manifest for a torn one. It lost the tombstone of a removed replica. |
 | [Copied and empty data folders are kept out before they can begin an incarnation](copies-and-empty-folders.md) | We accepted messages from a node that was not yet in the directory. A copy of that node could then get in first. |
+| [An id is remembered for at least a day, by the directory's ticks, and no age is guessed](ticks.md) | We promised that a name is free again after its window. That needed every command's age, which no node can know. |
+| [A day of ids is kept whole, and its filters go first when memory is short](a-day-of-ids.md) | Our estimate of their CPU left out the prefetch, and was a third of what we measured. |
+| [Format 8 is read where it lies, and its entries keep their old rules](opening-format-8.md) | We meant to rewrite the state and the log. Our first old logs also missed three branches of the old rules. |
+| [Two histories do not talk](two-histories.md) | We expected the code to shrink, and two phases to be enough for a recovery. |
+| [A node lends its mark over a planned reboot](lent-marks.md) | We had proved that no fix was possible, by assuming that the node did nothing before it went down. |
+
+## Carts and the shop floor
+
+| Decision | What we got wrong |
+|---|---|
+| [A cart is one record that decides, and its lines take units and no locks](carts-in-the-server.md) | The model left out the ttl, and two bugs hid there. |
+| [A part sale carries the time of its step, and not a total](part-sales.md) | We first had each line keep its total sold, which is lost when an empty line is forgotten. |
+| [One driver a node finishes carts, and keeps in memory only what is due](cart-driver.md) | Carts that waited for one dead range stopped every expiry on their node. |
+| [A Go cart is named after one of its keys, and its hold is an id on each](naming-carts.md) | We called a double sale a limit. An independent review met it in 10 carts of 30. |
+| [A row keeps one signed count, and the shortfall is derived](shortfall.md) | We took `on_hand` to be unchanged by expiry, and let `FORCE` be an id. |
+| [What carts cost a caller](timing-carts.md) | A busy machine shows no rate that holds a p99 of 20 ms. |
 
 ## Speed
 
@@ -70,6 +86,8 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [The admin verbs ask every node, and no node asks another](admin-verbs.md) | We had `verify` send a leader 128 ranges at a time. Most of its time went on waiting for each batch's slowest range. |
 | [An import sends blocks of rows, and records its progress in the cluster](import.md) | We expected rows that are sent to a few places at a time to leave nothing to compact. They left a minute's work. |
 | [The node that serves the console gathers the rates and keeps their history](console.md) | We left a late node out of a second's totals, which looked like a fall in traffic. |
+| [The Redis port hurries a connection for what it has sent, and not for its library](one-deadline-rule.md) | We thought that it mattered which library had sent a command. |
+| [A file's head decides its layout, and whatever could mean two things is refused](import-files.md) | We expected abbreviated keys to speed up the sort. They slowed it. |
 
 ## The cluster
 
@@ -87,6 +105,9 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [A node's new address counts before the directory has it](new-addresses.md) | We blamed the clients for a slow return after all nodes restarted. The nodes were replaying their logs. |
 | [`/readyz` waits until a node has caught up, and load balancers have a probe of their own](readiness.md) | We assumed that a node which is behind stays a voter until it has caught up. Its leaders may remove it, and add it again. |
 | [A cluster fixes its id window, clients keep to one cluster, and a revocation lasts](identity.md) | None is recorded. |
+| [A roll asks whether one node can stop, and not whether the cluster is whole](can-stop.md) | We took starting a cluster one node at a time for a requirement. |
+| [A stopping node waits for the balancers that it has seen, and refuses nothing](planned-stop.md) | We thought that writes had to be refused for connections to become quiet. |
+| [A misspelt setting is an error only where it would change what the verb does](unknown-settings.md) | None is recorded. |
 
 ## Testing and measuring
 
@@ -110,3 +131,4 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | Decision | What we got wrong |
 |---|---|
 | [The packages form ten groups, and things have the field's names](the-house.md) | We planned for `routing` to lie below `multiraft`. The imports run the other way. |
+| [Six places relied on what a library does not promise](library-contracts.md) | We thought that a test of the decoders' fields would notice any change of format. |
