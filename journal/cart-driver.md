@@ -20,3 +20,9 @@ that expires without a write and so ends a shortfall. The list has when each key
 a rare case. An independent review staged it with 4,000 carts on a node of 512 MiB: one range without a majority stopped the expiry of every cart that the node led.
 Carts that wait for such a range now have a share of their own. Beyond it the driver forgets them, and sweeps their ranges when the dead one answers.
 The scenario `carts-outgrow-their-driver` has 20,000 of them.
+
+Expiries were first paced by the clock, at 2,048 in 50 ms. When 400,000 carts fell due together, that filled the node's admission, and the review saw half the reads of an unrelated key
+refused for 12 s. They are now paced by their answers: 128 commands at a time, and more in proportion to the carts for which callers wait.
+
+Appointments are in local time, and we took the range's clock to keep step with that. It leaps while a leader replays its log, so a cart could expire a whole ttl late.
+One simulator seed in a thousand showed it. The driver now begins only with its leader's own term, and again whenever the clock has gained 250 ms.

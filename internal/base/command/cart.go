@@ -151,15 +151,23 @@ type Shortage struct {
 	Available int64 // the most that the cart could have had, counting what it holds already
 }
 
-// AppendShortage adds to the Value of an Insufficient result. place is the line's index among the SummedLines,
+// AppendShortage adds a line that was refused to the Value of a result. place is the line's index among the SummedLines,
 // so that a repeat which has the same lines in another order can be given the same Value.
 func AppendShortage(b []byte, place int, available int64) []byte {
 	return wire.Int(wire.Int(b, place), available)
 }
 
 // Shortages returns the lines for which c was refused as Insufficient, in the caller's order.
-func (res *Result) Shortages(c *Command) (shortages []Shortage) {
-	if res.Code != Insufficient || !c.Op.HasLines() {
+func (res *Result) Shortages(c *Command) []Shortage {
+	if res.Code != Insufficient {
+		return nil
+	}
+	return res.refusedLines(c)
+}
+
+// refusedLines returns the lines that answered c with the result's code, in the caller's order.
+func (res *Result) refusedLines(c *Command) (shortages []Shortage) {
+	if !c.Op.HasLines() {
 		return nil
 	}
 	summed, _ := c.SummedLines(nil)

@@ -36,11 +36,23 @@ func (res *Result) Explain(c *Command) string {
 	case res.Code == Conflict && res.Found && c.Op.OnHold():
 		return "this is a line of a cart, which only the commands on that cart can end or extend"
 	case c.Op == StockAdjust:
-		return cmp.Or(adjustmentAdvice[res.Code], res.Code.Advice())
+		return cmp.Or(adjustmentAdvice[res.Code], res.Code.Advice()) + nameLines(res.refusedLines(c))
 	case c.Op.Cart():
-		return cmp.Or(cartAdvice[res.Code], res.Code.Advice())
+		return cmp.Or(cartAdvice[res.Code], res.Code.Advice()) + nameLines(res.refusedLines(c))
 	}
 	return res.Code.Advice()
+}
+
+// nameLines returns a text such as " (line 2, line 5)", or nothing for no lines.
+func nameLines(refused []Shortage) string {
+	if len(refused) == 0 {
+		return ""
+	}
+	texts := make([]string, len(refused))
+	for i, r := range refused {
+		texts[i] = fmt.Sprint("line ", r.Line)
+	}
+	return " (" + strings.Join(texts, ", ") + ")"
 }
 
 func describeShortages(shortages []Shortage) string {

@@ -119,6 +119,13 @@ var _ = register([]bug{
 	{name: "cart-ending-forgets-change", edits: []edit{
 		{cartRecord, "if r.changing() && !r.Adjustment {", "if false {"},
 	}},
+	{name: "cart-driver-misses-clock-leap", edits: []edit{
+		{"multiraft/host/carts.go", " && entries[len(entries)-1].GetTerm() == w.Term", ""},
+		{"multiraft/host/carts.go", "a.machine.ClockHasLeapt()", "a.machine.ClockHasLeapt() && false"},
+	}},
+	{name: "cart-hold-serves-two-carts", edits: []edit{
+		{cartLine, "if s.HoldTaken && ", "if false && "},
+	}},
 	{name: "cart-get-does-not-wait", edits: []edit{
 		{"statemachine/apply/carts.go", "case !r.Settled():", "case false:"},
 	}},

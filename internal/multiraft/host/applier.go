@@ -210,7 +210,7 @@ func (a *applier) work(w *replica.Work) (err error) {
 
 func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
 	g, h, proposals := a.group, a.group.host, w.Proposals
-	a.beginCartWork(w)
+	a.beginCartWork(w, entries)
 	for _, e := range entries {
 		var calls []*command.Call
 		if len(proposals) > 0 && proposals[0].Index == e.GetIndex() {
@@ -230,6 +230,7 @@ func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
 		}
 	}
 	a.machine.Backdate(w.RunsFrom)
+	a.endCartWork()
 	w.Due, w.Proposals = a.machine.Due(), nil
 	a.showProgress()
 	g.applied(w)

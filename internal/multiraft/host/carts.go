@@ -1,6 +1,8 @@
 package host
 
 import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -23,12 +25,20 @@ type cartDuty struct {
 	span    keyspace.Span
 }
 
-// beginCartWork precedes the applying of a Work. Every leadership has one, for the entry that begins its term.
-func (a *applier) beginCartWork(w *replica.Work) {
+// beginCartWork precedes the applying of a Work. The driver takes a range on with the entry that begins the leader's
+// term, since all that earlier entries leave undone is then in the state.
+func (a *applier) beginCartWork(w *replica.Work, entries []*pb.Entry) {
 	switch {
 	case !w.Leading:
 		a.resignCarts()
-	case !a.carts.leading:
+	case !a.carts.leading && len(entries) > 0 && entries[len(entries)-1].GetTerm() == w.Term:
+		a.leadCarts()
+	}
+}
+
+// endCartWork follows it, and has the driver begin afresh if its appointments are no longer right.
+func (a *applier) endCartWork() {
+	if a.carts.leading && a.machine.ClockHasLeapt() {
 		a.leadCarts()
 	}
 }

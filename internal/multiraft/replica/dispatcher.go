@@ -20,6 +20,7 @@ type Work struct {
 	Proposals []Proposal     // the entries that were proposed here, in order
 	Weight    int64          // of Entries
 	Leading   bool
+	Term      uint64           // the replica's
 	Recovery  raftlog.Recovery // a split's child inherits it
 	Committed time.Duration
 	Clock     Handover      // for the child of a split among the entries
@@ -66,6 +67,7 @@ func (d *dispatcher) next(index uint64) *Work {
 	r := d.r
 	entries := r.log.Entries(d.last+1, index+1, uint64(r.ApplyBytes))
 	w := &Work{Replica: r, Entries: entries, Leading: r.leadership != nil, Recovery: r.log.Recovery, Committed: r.now, Clock: r.handover}
+	w.Term = r.log.Term
 	if raftlog.NeedFetch(entries) {
 		w.Fetch = r.log.Fetch(entries)
 		r.event(observe.LogFetched)

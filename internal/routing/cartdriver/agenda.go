@@ -21,8 +21,6 @@ const (
 	surveyGap = 250 * time.Millisecond
 	// appointmentBytes is about what an appointment takes in memory, besides its key.
 	appointmentBytes = 160
-	// maxKeptPerTick paces a crowd of expiries, so that callers' commands are not starved.
-	maxKeptPerTick = 2048
 )
 
 // appointment is a subject that will be sent a command when it is due, or else its range's next survey.
@@ -134,10 +132,10 @@ func (d *Driver) surveyBefore(led *ledRange, due time.Duration) {
 	}
 }
 
-// keepAppointments begins what has fallen due, unless so many carts are unsettled that more should not join them.
+// keepAppointments begins what had fallen due by the last tick, as far as the pace and the memory allow.
 func (d *Driver) keepAppointments() {
-	for range maxKeptPerTick {
-		if due, ok := d.agenda.next(); !ok || due > d.now || d.bytes.Load() > d.cfg.MaxBytes/2 {
+	for d.sender.pace.allows(len(d.awaited)) {
+		if due, ok := d.agenda.next(); !ok || due > d.tickedAt || d.bytes.Load() > d.cfg.MaxBytes/2 {
 			return
 		}
 		if a := heap.Pop(&d.agenda).(*appointment); a == &a.led.survey {

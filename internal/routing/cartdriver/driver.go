@@ -57,16 +57,17 @@ type Driver struct {
 	bytes, owedLines, openCarts, shortKeys atomic.Int64
 
 	// These belong to the worker.
-	now     time.Duration
-	spare   inbox
-	ranges  map[keyspace.RangeID]*ledRange
-	awaited []*cart // those that have waiters
-	answers []*command.Call
-	agenda  agenda
-	sender  sender
-	stalls  stalls
-	tickAt  time.Duration // when the timer is next due, or zero
-	ahead   carts.Record  // scratch: a record as its note will leave it
+	now      time.Duration
+	spare    inbox
+	ranges   map[keyspace.RangeID]*ledRange
+	awaited  []*cart // those that have waiters
+	answers  []*command.Call
+	agenda   agenda
+	sender   sender
+	stalls   stalls
+	tickAt   time.Duration // when the timer is next due, or zero
+	tickedAt time.Duration
+	ahead    carts.Record // scratch: a record as its note will leave it
 }
 
 // inbox is what the worker has yet to see.
@@ -170,6 +171,7 @@ func (d *Driver) run() {
 	d.mu.Unlock()
 
 	d.now = d.cfg.Runtime.Now()
+	d.sender.pace.advance(d.now)
 	for i := range in.events {
 		if e := &in.events[i]; e.task != nil {
 			e.task()
@@ -180,6 +182,7 @@ func (d *Driver) run() {
 	for _, f := range in.answered {
 		d.sender.take(f)
 	}
+	d.keepAppointments()
 	// Notes go before answers, so that a caller's next command follows the note in the record's log.
 	d.sender.flush()
 	for _, c := range d.answers {
@@ -252,8 +255,7 @@ func (d *Driver) tick(at time.Duration) {
 	if d.tickAt != at {
 		return // an earlier tick took this one's place
 	}
-	d.tickAt = 0
+	d.tickAt, d.tickedAt = 0, d.now
 	d.dismissOverdueWaiters()
-	d.keepAppointments()
 	d.stalls.probe()
 }

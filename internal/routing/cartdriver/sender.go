@@ -25,6 +25,8 @@ type errand struct {
 	place int // among the record's Items, or theNote
 
 	appointment *appointment
+
+	charge charge // until it is answered, parked or no longer wanted
 }
 
 const theNote = -1
@@ -66,6 +68,7 @@ type sender struct {
 	driver  *Driver
 	ready   []errand // oldest first
 	flights int
+	pace    pace
 
 	spare []*flight
 	batch []*command.Call
@@ -95,7 +98,14 @@ func (f *flight) Answer(*command.Call) {
 	}
 }
 
-func (s *sender) add(e errand) { s.ready = append(s.ready, e) }
+func (s *sender) add(e errand) {
+	if e.cart == nil {
+		e.charge = s.pace.take(appointmentWeight)
+	} else if len(e.cart.waiters) == 0 {
+		e.charge = s.pace.take(1)
+	}
+	s.ready = append(s.ready, e)
+}
 
 // flush submits the errands that there is room for.
 func (s *sender) flush() {
@@ -103,9 +113,9 @@ func (s *sender) flush() {
 	for ; taken < len(s.ready) && s.flights < maxFlights; taken++ {
 		e := s.ready[taken]
 		if !e.wanted() {
-			continue
-		}
-		if st := s.driver.stalls.congestedAt(e.key()); st != nil {
+			s.pace.release(&e.charge)
+		} else if st := s.driver.stalls.congestedAt(e.key()); st != nil {
+			s.pace.release(&e.charge)
 			s.driver.stalls.park(st, e)
 		} else {
 			s.launch(e, nil)
@@ -146,6 +156,7 @@ func (s *sender) launch(e errand, probes *stall) {
 // take deals with a flight that the router has finished.
 func (s *sender) take(f *flight) {
 	s.flights--
+	s.pace.release(&f.charge)
 	answered, stalls, router := f.Status == command.Done, &s.driver.stalls, s.driver.cfg.Router
 	switch {
 	case !f.wanted():

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -131,7 +132,11 @@ func TestARefusedAdjustmentLeavesItsKeysAsTheyWere(t *testing.T) {
 	n := stocked(t, "k")
 	n.send(n.request("plain", command.Command{Op: command.Set, Value: "v"}))
 	n.expectOfCart("t1", withLines(command.StockAdjust, 0, "k", -101, "new", 101), "INSUFFICIENT")
-	n.expectOfCart("t2", withLines(command.StockAdjust, 0, "k", -101, "new", 1, "plain", 1), "WRONGTYPE")
+	onPlain := withLines(command.StockAdjust, 0, "k", -101, "plain", 1, "new", 1)
+	n.expectOfCart("t2", onPlain, "WRONGTYPE")
+	if text := n.send(n.request("t2", onPlain)).Results[0].Explain(&onPlain); !strings.HasSuffix(text, "(line 2)") {
+		t.Errorf("the refusal does not name its line: %s", text)
+	}
 	n.expectOfCart("t3", withLines(command.StockAdjust, 0, "k", math.MaxInt64-99, "new", 1), "ERR")
 	n.expect(n.request("k", command.Command{Op: command.StockGet}), "100")
 	if n.send(n.request("new", command.Command{Op: command.Exists})).Results[0].Found {

@@ -17,10 +17,13 @@ type news struct {
 	wanted  bool
 	updates []carts.Update
 	tally   carts.Tally // of the changes since ReportCarts
+	// origin turns the range's clock into the local times that are reported. Until ReportCarts is called again,
+	// it only moves later, so no time that has been reported is later than it would now be.
+	origin time.Duration
 }
 
 // ReportCarts says whether the machine should gather CartUpdates, as a leader's must. It resets the tally.
-func (m *Machine) ReportCarts(wanted bool) { m.news = news{wanted: wanted} }
+func (m *Machine) ReportCarts(wanted bool) { m.news = news{wanted: wanted, origin: m.clockOrigin()} }
 
 // CartUpdates passes take the updates since it was last called, if there are any, and the running tally.
 func (m *Machine) CartUpdates(take func([]carts.Update, carts.Tally)) {
@@ -32,7 +35,15 @@ func (m *Machine) CartUpdates(take func([]carts.Update, carts.Tally)) {
 }
 
 // clockOrigin returns the local time at which the range's clock, running on as it does now, would have read zero.
-func (m *Machine) clockOrigin() time.Duration { return m.env.Runtime.Now() - m.runningClock() }
+func (m *Machine) clockOrigin() time.Duration { return m.runsFrom - m.meta.Clock }
+
+// ClockHasLeapt follows Backdate. It reports whether the range's clock has gained so much on local time, as it does
+// while old entries are applied, that the times which have been reported are too late.
+func (m *Machine) ClockHasLeapt() bool {
+	const bearable = 250 * time.Millisecond
+	m.news.origin = max(m.news.origin, m.clockOrigin())
+	return m.news.origin > m.clockOrigin()+bearable
+}
 
 // dueAt returns the local time at which a clock with that origin will have passed an expiry. Zero is never, for both.
 func dueAt(origin, expiry time.Duration) time.Duration {
@@ -52,7 +63,7 @@ func (m *Machine) reportCart(name string, encoded []byte, waiter *command.Call) 
 	}
 	both := name + string(encoded) // in one allocation
 	u := carts.Update{Record: both[len(name):], Waiter: waiter}
-	u.Key, u.Due = both[:len(name)], dueAt(m.clockOrigin(), m.carts.record.Expiry())
+	u.Key, u.Due = both[:len(name)], dueAt(m.news.origin, m.carts.record.Expiry())
 	m.news.updates = append(m.news.updates, u)
 }
 
@@ -60,7 +71,7 @@ func (m *Machine) reportCart(name string, encoded []byte, waiter *command.Call) 
 func (m *Machine) reportShortKey(key string, expiry time.Duration) {
 	if m.news.wanted {
 		var u carts.Update
-		u.Key, u.Row, u.Due = strings.Clone(key), true, dueAt(m.clockOrigin(), expiry)
+		u.Key, u.Row, u.Due = strings.Clone(key), true, dueAt(m.news.origin, expiry)
 		m.news.updates = append(m.news.updates, u)
 	}
 }
@@ -79,7 +90,7 @@ type Surveyor struct {
 
 // Surveyor captures the range for a survey. It must be Run.
 func (m *Machine) Surveyor(scope carts.Scope) (s *Surveyor, err error) {
-	s = &Surveyor{origin: m.clockOrigin(), scope: scope}
+	s = &Surveyor{origin: m.news.origin, scope: scope}
 	s.found.Base = carts.Tally{}.Minus(m.news.tally)
 	if m.trees.Has(statedb.Carts) {
 		s.view, err = m.View()

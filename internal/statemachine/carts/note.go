@@ -100,7 +100,7 @@ func (r *Record) refuse(n *Note, at Moment) {
 	wanted, code := 0, n.code()
 	for i := range r.Items {
 		it, refusal := &r.Items[i], n.refusal(i)
-		if refusal.Code == command.Insufficient && code == command.Insufficient {
+		if refusal.Code == code {
 			shortages = command.AppendShortage(shortages, wanted, refusal.Available)
 		}
 		if it.Want != 0 {

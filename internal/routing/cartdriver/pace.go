@@ -1,0 +1,47 @@
+package cartdriver
+
+import "time"
+
+const (
+	// leastUnawaited is how many errands for which no caller waits may always be under way. It is fewer than the calls
+	// that a node always admits, so a crowd of expiries cannot have it refuse its callers.
+	leastUnawaited = 128
+	// appointmentWeight is what the errand of an appointment counts as, for the writes to lines that will follow it.
+	appointmentWeight = 4
+	// pacePeriod is how long an errand counts at most. Those that a dead range leaves unanswered then hold up no other.
+	pacePeriod = 250 * time.Millisecond
+)
+
+// pace counts the errands under way for which no caller waits, so that expiries go only as fast as they are answered.
+type pace struct {
+	period int64 // the number of the current one, from 1
+	load   int
+}
+
+// charge is an errand's part of the load. The zero charge is none.
+type charge struct {
+	period int64
+	weight int
+}
+
+func (p *pace) advance(now time.Duration) {
+	if period := int64(now/pacePeriod) + 1; period != p.period {
+		*p = pace{period: period}
+	}
+}
+
+func (p *pace) take(weight int) charge {
+	p.load += weight
+	return charge{p.period, weight}
+}
+
+func (p *pace) release(c *charge) {
+	if c.period == p.period {
+		p.load -= c.weight
+	}
+	*c = charge{}
+}
+
+// allows reports whether another appointment may be kept, while callers wait for so many carts.
+// A busy driver does about as much again for expiries as it does for callers, so that they keep up with new carts.
+func (p *pace) allows(awaited int) bool { return p.load < leastUnawaited+appointmentWeight*awaited }
