@@ -230,14 +230,19 @@ func appendKey(cell []byte, key string) []byte {
 	return append(cell, key...)
 }
 
-// appendEncoded percent-encodes all but the printable ASCII that means nothing in CSV.
+// appendEncoded percent-encodes spaces, doubtful characters, and those that mean something in CSV.
 func appendEncoded(cell []byte, key string) []byte {
-	for _, b := range []byte(key) {
-		if byteKinds[b] == unusualByte || strings.IndexByte("% "+needQuotes+separators, b) >= 0 {
-			cell = fmt.Appendf(cell, "%%%02X", b)
+	for key != "" {
+		r, size := utf8.DecodeRuneInString(key)
+		special := unicode.IsSpace(r) || strings.ContainsRune("%"+needQuotes+separators, r)
+		if special || traitsOf(r)&plainTrait == 0 {
+			for _, b := range []byte(key[:size]) {
+				cell = fmt.Appendf(cell, "%%%02X", b)
+			}
 		} else {
-			cell = append(cell, b)
+			cell = append(cell, key[:size]...)
 		}
+		key = key[size:]
 	}
 	return cell
 }
