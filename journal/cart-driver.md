@@ -22,7 +22,13 @@ Carts that wait for such a range now have a share of their own. Beyond it the dr
 The scenario `carts-outgrow-their-driver` has 20,000 of them.
 
 Expiries were first paced by the clock, at 2,048 in 50 ms. When 400,000 carts fell due together, that filled the node's admission, and the review saw half the reads of an unrelated key
-refused for 12 s. They are now paced by their answers: 128 commands at a time, and more in proportion to the carts for which callers wait.
+refused for 12 s. They are now paced by their answers. The machine's load varied threefold between these runs, so the time that the carts took to reserve is there to compare with.
+
+| Pace | Reserving, s | Expiring, s | Unrelated reads refused |
+|---|--:|--:|--:|
+| By the clock | not noted | 12 | 28 of 57 |
+| 128 commands at a time | 9.5 | 32 | 0 of 288 |
+| **That, and up to 2,048 more while answers come within 15 ms** | 15; 18 | 22; 26 | 0 of 175; 0 of 196 |
 
 Appointments are in local time, and we took the range's clock to keep step with that. It leaps while a leader replays its log, so a cart could expire a whole ttl late.
 One simulator seed in a thousand showed it. The driver now begins only with its leader's own term, and again whenever the clock has gained 250 ms.

@@ -81,6 +81,7 @@ type flight struct {
 	errand
 	driver *Driver
 	probes *stall // or nil
+	sentAt time.Duration
 
 	oneCommand [1]command.Command
 	oneResult  [1]command.Result
@@ -146,7 +147,7 @@ func (s *sender) launch(e errand, probes *stall) {
 	}
 	c, value := e.command(s.chunk)
 	c.Value, s.chunk = wire.View(value), value[len(value):]
-	f.errand, f.driver, f.probes = e, s.driver, probes
+	f.errand, f.driver, f.probes, f.sentAt = e, s.driver, probes, s.driver.now
 	f.oneCommand[0] = c
 	f.Key, f.Commands, f.Results = e.key(), f.oneCommand[:], f.oneResult[:0]
 	f.Caller, f.Timeout, f.WaitOnOverload = f, attemptTimeout, true
@@ -156,7 +157,7 @@ func (s *sender) launch(e errand, probes *stall) {
 // take deals with a flight that the router has finished.
 func (s *sender) take(f *flight) {
 	s.flights--
-	s.pace.release(&f.charge)
+	s.pace.answered(&f.charge, s.driver.now-f.sentAt)
 	answered, stalls, router := f.Status == command.Done, &s.driver.stalls, s.driver.cfg.Router
 	switch {
 	case !f.wanted():
