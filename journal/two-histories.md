@@ -58,6 +58,9 @@ that tells a recovered clone at its original's address from a survivor.
 - **That doubts could be kept by node.** Two clones that dialled in turn began the doubt afresh for ever. They are kept by claim.
 - **That an only voter with its mark may serve.** A founder's left-behind machine has its mark too. It must hear somebody if it
   knows of another node in service, and it stops if more nodes refuse it than hear it.
+- **That a seed which offers to replace a folder is the real cluster.** A staging clone at a dead node's address makes the same
+  offer, and an independent review had a production node take it. A folder now gives way only on evidence that it is the stray one.
+  Two nodes against two have no such evidence, and both sides wait.
 
 ## Not known
 

@@ -15,7 +15,8 @@ import (
 
 func TestEveryFlagHasHelpAndAVariable(t *testing.T) {
 	withoutVariable := []string{
-		"help", "yes", "moved", "excuse", "cancel", "restored", "new-cluster", "empty-lost-keys", "silence", "mend-carts",
+		"help", "yes", "moved", "excuse", "cancel", "restored", "new-cluster", "clones",
+		"empty-lost-keys", "silence", "mend-carts",
 	}
 	_ = kong.Visit(newParser().Model, func(node kong.Visitable, next kong.Next) error {
 		if flag, ok := node.(*kong.Flag); ok {

@@ -42,6 +42,7 @@ type recoverCmd struct {
 	Restored   bool `help:"The folders are this cluster's own, moved or restored. It keeps its id." xor:"mode" env:"-"`
 	NewCluster bool `help:"Make a separate cluster of the copied folders that --addr names." xor:"mode" env:"-"`
 
+	Clones        bool `help:"With --new-cluster: the folders are clones of whole volumes." env:"-"`
 	EmptyLostKeys bool `help:"Let keys that no answering node has begin again empty." env:"-"`
 
 	// Silence is shortened only by tests. A node that is paused for less than the default does not ask for news before
@@ -57,7 +58,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		Cluster: cluster.Everyone(ctx, c.NewCluster),
 		Options: recovery.Options{
 			OnlyExcuse: c.Excuse, Restored: c.Restored, NewCluster: c.NewCluster, EmptyLostKeys: c.EmptyLostKeys,
-			Silence: cmp.Or(c.Silence, directory.GiveUpAfter),
+			Clones: c.Clones, Silence: cmp.Or(c.Silence, directory.GiveUpAfter),
 		},
 		Say: func(progress string) { fmt.Fprintln(os.Stderr, progress) },
 		Confirm: func(p *recovery.Proposal) bool {
@@ -126,7 +127,7 @@ func (c *recoverCmd) cancel(run *recovery.Run) error {
 		return err
 	}
 	return c.print(map[string]any{"thawed": append([]keyspace.NodeID{}, thawed...)}, func() {
-		fmt.Fprintf(stdout, "Thawed %s.\n", cmp.Or(recovery.Names(thawed), "nothing, since no node that answers is frozen"))
+		fmt.Fprintf(stdout, "Thawed %s.\n", cmp.Or(recovery.Names(thawed), "no node"))
 	})
 }
 
@@ -226,8 +227,8 @@ func (v proposalView) print(out io.Writer) {
 func (v proposalView) printPlan(out io.Writer) {
 	fmt.Fprintf(out, "The cluster will restart and go on with %s.\n", recovery.Names(v.Nodes))
 	if v.Cluster != "" {
-		fmt.Fprintf(out, "Their folders are all copies, or at new addresses, so it will be a separate cluster, %s.\n"+
-			"If they are the cluster itself, moved or restored, add --restored to keep its id.\n", v.Cluster)
+		fmt.Fprintf(out, "Their folders are taken for copies, so it will be a separate cluster, %s.\n"+
+			"If they are the cluster itself, moved or restored, use --restored to keep its id.\n", v.Cluster)
 	}
 	for _, n := range v.GivenUp {
 		fmt.Fprintf(out, "Given up: n%d at %s\n", n.ID, n.Addr)
@@ -248,7 +249,9 @@ func (v proposalView) printPlan(out io.Writer) {
 			whole++
 		}
 	}
-	fmt.Fprintf(out, "Nothing is lost in %s.\n", plural(whole, "range"))
+	if whole > 0 {
+		fmt.Fprintf(out, "Nothing is lost in %s.\n", plural(whole, "range"))
+	}
 }
 
 func printOutcome(rounds []proposalView) {
@@ -278,7 +281,8 @@ func confirm(ctx context.Context, v proposalView) bool {
 		word = confirmGivenUp
 		fmt.Fprint(os.Stderr, "\nLarch cannot tell a dead machine from one behind a network partition. "+
 			"If the nodes that are given up\n"+
-			"are still running, they may go on taking writes, which will be lost. Switch their machines off first.")
+			"are still running, they may go on taking writes, which will be lost. Switch their machines off first,\n"+
+			"and keep them off until their data folders have been emptied.")
 	}
 	fmt.Fprintf(os.Stderr, "\nType %q to go on: ", word)
 	answer := make(chan string, 1)

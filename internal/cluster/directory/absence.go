@@ -43,7 +43,7 @@ type absence struct {
 func (d *Directory) Abreast(byItself bool) bool {
 	a := &d.absence
 	justWoken := d.cfg.Runtime.Now()-time.Duration(a.ranAt.Load()) > notableAbsence
-	if justWoken || d.givenUp.Load() || d.disputes.outnumbered.Load() {
+	if justWoken || d.givenUp.Load() || d.Outnumbered() {
 		return false
 	}
 	return !a.asking.Load() || byItself && a.alone.Load() && d.mayServeAlone()

@@ -200,6 +200,9 @@ func (d *Directory) Disputes() []keyspace.NodeID {
 	return slices.Sorted(maps.Keys(s.until))
 }
 
+// Outnumbered reports whether more nodes dispute this one's history than it hears. It then serves nothing.
+func (d *Directory) Outnumbered() bool { return d.disputes.outnumbered.Load() }
+
 // hears reports whether heartbeats come from a node.
 func (d *Directory) hears(id keyspace.NodeID) bool {
 	n := d.cfg.Liveness.Get(id)

@@ -154,6 +154,19 @@ func TestOnlyAFolderThatIsOutnumberedAndCanBeDoneWithoutIsReplaced(t *testing.T)
 	}
 }
 
+func TestAnOriginalIsNotReplacedByAClusterOfClones(t *testing.T) {
+	c, staging := withStaging(t, 1, 2, 3)
+	original, seed, clone := c.nodes[2], staging.nodes[1], staging.nodes[2]
+	seed.applyUnversioned(address{2, "staging", clone.cfg.Self.Store.Incarnation}.record(1 << 50))
+	c.nodes[1].dead, c.nodes[3].dead, clone.dead = true, true, true
+	seed.cfg.Liveness.Watch(2)
+	staging.run(3 * time.Second)
+	c.run(3 * time.Second)
+	if err := staging.ask(original, seed); err == nil || original.replaced {
+		t.Errorf("the answer is %v, and the original is replaced: %v", err, original.replaced)
+	}
+}
+
 func TestANodeFreezesOnlyForATrueSurvivor(t *testing.T) {
 	later := keyspace.NewLineage(5, 0)
 	for name, is := range map[string]struct {

@@ -68,12 +68,31 @@ func (d *Directory) ranApart(p Profile) bool {
 func (d *Directory) acceptReplacement(w Welcome, seed Profile) {
 	hasListened := d.cfg.Runtime.Now() >= d.openedAt+successionSilence
 	contradicted := d.hears(seed.Node) || d.addresses.movesLive(seed.Addresses, d.cfg.Self.ID) != 0
-	if !hasListened || contradicted || !d.disputes.outnumbered.Load() {
+	if !hasListened || contradicted || !d.Outnumbered() || !d.isOddOneOut(w) {
 		return
 	}
 	if !d.givenUp.Swap(true) {
 		d.cfg.Replaced(w)
 	}
+}
+
+// isOddOneOut reports whether it is our folder that has strayed, and not that of the seed which offers to replace it.
+// A clone at a dead node's address makes the same offer, on behalf of its own cluster. If in doubt, we wait.
+func (d *Directory) isOddOneOut(offer Welcome) bool {
+	self := d.cfg.Self
+	if offer.History.Present() == d.known(offer.Seed) {
+		return true // no clone runs in its original's incarnation
+	}
+	theirs := Merge(offer.Records).Fleet()
+	if listed, _ := theirs.Node(self.ID); listed.Addr != self.Addr || d.outran(offer.Seed, offer.Past) {
+		return false
+	}
+	livesElsewhere := slices.ContainsFunc(theirs.Nodes, func(n Node) bool {
+		ours, _ := d.Fleet().Node(n.ID)
+		return ours.Addr != n.Addr
+	})
+	ranHereSince := d.cfg.History.Omits(offer.Met[self.ID])
+	return !livesElsewhere || ranHereSince || d.movedAtOpen
 }
 
 // doWithout welcomes an applicant in a node's place, if that node is silent and its ranges are served without it.

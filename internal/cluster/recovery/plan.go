@@ -166,15 +166,22 @@ func (c *census) found(t tile, lineage keyspace.Lineage, n int) Founded {
 	f := Founded{
 		Range: newRange(0, t.Span, lineage, members), From: t.Range.ID, Index: t.Holding.End.Index, Loss: LaterWrites,
 	}
-	if v.whole() && v.desc.Covers(t.Span) {
+	if c.hasEveryWrite(v) && v.desc.Covers(t.Span) {
 		f.Loss = NoLoss
 	}
 	return f
 }
 
+// hasEveryWrite reports whether a range's best log has all that was acknowledged. A lone voter in doubt is a majority by
+// its own account, but its folder may be from before the range grew on to nodes that are absent, or unknown to it.
+func (c *census) hasEveryWrite(v *rangeView) bool {
+	othersMayKnow := c.directory.Fleet().Replicas != 1 && (len(c.absent()) > 0 || len(c.reports) == 1)
+	return v.whole() && !(v.loneVoterInDoubt() && othersMayKnow)
+}
+
 func (c *census) foundDirectory(lineage keyspace.Lineage) Founded {
 	f := Founded{Range: newRange(keyspace.DirectoryRange, keyspace.Span{}, lineage, c.hosts(0)), Loss: LaterWrites}
-	if v := c.ranges[keyspace.DirectoryRange]; v != nil && v.whole() {
+	if v := c.ranges[keyspace.DirectoryRange]; v != nil && c.hasEveryWrite(v) {
 		f.Loss = NoLoss
 	}
 	return f

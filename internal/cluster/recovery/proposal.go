@@ -23,6 +23,8 @@ type Options struct {
 	Restored bool
 	// NewCluster makes a separate cluster of folders that are all copies.
 	NewCluster bool
+	// Clones lets NewCluster take folders that look like originals, as clones of volumes do once they have run together.
+	Clones bool
 	// EmptyLostKeys allows keys that no survivor has to begin again empty, though a node that may have them is absent.
 	EmptyLostKeys bool
 	// Silence is for how long no survivor may have heard a node that is given up: see directory.GiveUpAfter.
@@ -74,8 +76,9 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 	if len(unfinished) > 0 {
 		return p, nil
 	}
-	if o.NewCluster && !c.onlyCopies() {
-		return nil, errors.New("some of these folders are not copies, so they cannot become a cluster of their own")
+	if o.NewCluster && !o.Clones && !c.onlyCopies() {
+		return nil, errors.New("some of these folders are not copies, as far as they know; " +
+			"if all are clones of whole volumes, add --clones")
 	}
 
 	n := c.assess()
@@ -102,10 +105,10 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 	}
 
 	// Clones must not go on under their originals' name by an excuse, nor can one reconcile folders from different times.
-	p.Separate = c.onlyCopies() && !o.Restored
+	p.Separate = o.NewCluster || c.onlyCopies() && !o.Restored
 	mayExcuse := !p.Separate && dispute == nil && !n.stopped
 	beyondExcuse := len(n.lost) > 0 || onlyBehind || n.stopped
-	needed := beyondExcuse || o.NewCluster || len(n.excuses) > 0 && !mayExcuse
+	needed := beyondExcuse || o.NewCluster || dispute != nil || len(n.excuses) > 0 && !mayExcuse
 	if needed && !o.OnlyExcuse {
 		p.planLineage(s, o, drawn)
 	} else if needed && p.Obstacle == nil {

@@ -264,6 +264,15 @@ func (r *Run) Cancel() (thawed []keyspace.NodeID, _ error) {
 	// Those with a plan go first, since they freeze the nodes that it leaves out. Among them the first decides, as in a
 	// run.
 	frozen := slices.DeleteFunc(slices.Clone(s.Reports), func(n *Report) bool { return !n.Frozen() })
+	frozen = slices.DeleteFunc(frozen, func(n *Report) bool {
+		givenUp := slices.ContainsFunc(s.Reports, func(other *Report) bool {
+			return other.Lineage > n.Lineage && other.Lineage != n.Prepared.Lineage
+		})
+		if givenUp {
+			r.Say(fmt.Sprintf("n%d stays frozen, since nodes that have gone on without it answer.", n.ID))
+		}
+		return givenUp
+	})
 	slices.SortFunc(frozen, func(a, b *Report) int {
 		return cmp.Or(cmp.Compare(b.Prepared.Lineage, a.Prepared.Lineage), byNode(a, b))
 	})

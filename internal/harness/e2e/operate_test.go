@@ -199,6 +199,19 @@ func TestRecoverALostMajority(t *testing.T) {
 	c.script("STOCK.GET z -> [4 0]")
 }
 
+func TestRecoverALostMajorityOverTLS(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t)
+	c.verb("stock add k 41 --certs " + c.admin).prints()
+	c.verb("verify --certs " + c.admin).prints()
+	c.Node(0).Kill()
+	c.Node(1).Kill()
+	const command = "recover --yes " + briefSilence + " --certs "
+	c.verb(command + c.admin).fails("only a node's certificate")
+	c.verb(command + c.node).prints("Recovered")
+	c.verb("stock get k --certs " + c.admin).prints("41")
+}
+
 func available(t adminclient.Trouble) bool { return !t.Unavailable }
 
 func TestRecoverAReplicaThatWaitsForAnAbsentMember(t *testing.T) {

@@ -27,6 +27,9 @@ var _ = register([]bug{
 	{name: "excused-member-is-heard", edits: []edit{
 		{"multiraft/host/excuses.go", "return e.GivenTo == ours && e.Replica == other", "return false"},
 	}},
+	{name: "any-seed-replaces-a-folder", unit: "cluster/directory", edits: []edit{
+		{"cluster/directory/succession.go", " || !d.isOddOneOut(w)", ""},
+	}},
 	{name: "excuse-binds-a-later-replica", edits: []edit{
 		{"multiraft/host/excuses.go", "return e.GivenTo == ours && ", "return "},
 	}},
@@ -71,7 +74,7 @@ var _ = register([]bug{
 		{"cluster/directory/absence.go", "notableAbsence = GiveUpAfter * 2 / 3", "notableAbsence = time.Hour"},
 	}},
 	{name: "recovered-copy-keeps-the-clusters-id", edits: []edit{
-		{"cluster/recovery/proposal.go", "p.Separate = c.onlyCopies() &&", "p.Separate = false &&"},
+		{"cluster/recovery/proposal.go", "|| c.onlyCopies() && !o.Restored", ""},
 	}},
 	{name: "recover-overlooks-hidden-node", edits: []edit{
 		{"cluster/recovery/proposal.go", "if slices.Contains(r.Heard, Hearing{Node: n.ID}) {", "if false {"},

@@ -137,7 +137,8 @@ func (r *run) recoverIfNeeded() {
 		r.clearUp()
 		return
 	}
-	if r.Now() < r.healedAt+operatorDelay {
+	awaitsKeepers := func(m *cluster.Machine) bool { return m.Process() != nil && m.Member() == nil && m.HasLoan() }
+	if r.Now() < r.healedAt+operatorDelay || slices.ContainsFunc(r.Machines, awaitsKeepers) {
 		return
 	}
 	for _, m := range r.Machines {
@@ -149,6 +150,11 @@ func (r *run) recoverIfNeeded() {
 				return
 			}
 		}
+	}
+	// A stray folder does not give way to a seed that could be the clone.
+	if m := r.harmed; m != nil && m.Member() != nil && m.Member().Directory.Outnumbered() {
+		m.Events[OperatorNeeded]++
+		r.rebuild(m)
 	}
 }
 
@@ -212,7 +218,7 @@ func (r *run) latestLineage() (latest keyspace.Lineage) {
 }
 
 func (r *run) rebuild(m *cluster.Machine) {
-	r.Logf("the operator empties the folder of %v, which was given up", m)
+	r.Logf("the operator empties the folder of %v", m)
 	m.Kill()
 	m.Disk, m.Joined = disk.New(), false
 	m.Start()

@@ -325,6 +325,7 @@ func (m *Member) Silent() (nodes []keyspace.NodeID) {
 }
 
 // CutOff reports whether this node and the neighbours that it hears are no majority among them all.
+// Those that the cluster has given up do not count.
 func (m *Member) CutOff() bool {
 	heard := 0
 	for id, n := range m.Liveness.All() {
@@ -332,7 +333,11 @@ func (m *Member) CutOff() bool {
 			heard++
 		}
 	}
-	return len(m.Silent()) > heard
+	awaited := slices.DeleteFunc(m.Silent(), func(id keyspace.NodeID) bool {
+		n, _ := m.Directory.Fleet().Node(id)
+		return n.Gone
+	})
+	return len(awaited) > heard
 }
 
 // Split divides the range that holds key, if it is led here; see host.Host.Split.

@@ -30,9 +30,8 @@ func frozen(s *datadir.Store) error {
 		return nil
 	case f.By != 0:
 		return errors.New("this node is frozen, since larch recover has gone on without it; " +
-			"its data is as it was. To have it " +
-			"rejoin, stop it, empty its data folder and start it with --join. If it is the other side that is not wanted, " +
-			"stop that and run larch recover --cancel here")
+			"its data is as it was. To have it rejoin, stop it, empty its data folder and start it with --join. " +
+			"If it is the other side that is not wanted, stop that and run larch recover --cancel here")
 	}
 	return errors.New("this node is frozen by a larch recover that has not finished: " +
 		"run that again, or larch recover --cancel")

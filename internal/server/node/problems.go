@@ -139,7 +139,7 @@ func historyCheck(m *core.Member) problem.Check {
 		Why:    "a data folder is an old one or has run in a cluster of clones, so this node does not talk to ",
 		Detail: func() string { return recovery.Names(m.Directory.Disputes()) },
 		Advice: "the node that is outnumbered is rebuilt once every range is served without it; " +
-			"if this lasts, stop the wrong one",
+			"if this lasts, stop the wrong one, and start it on its own folder or an empty one",
 		Present: func() bool { return len(m.Directory.Disputes()) > 0 },
 	}
 }

@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 
@@ -84,6 +85,7 @@ func (s *Store) checkAnchor() error {
 // checkAddress notes in the label where the folder now runs, unless the folder is Misplaced there.
 func (s *Store) checkAddress(found condition) {
 	l := &s.label
+	l.Addr = cmp.Or(l.Addr, l.DrawnAt) // a label of format 8 has only that
 	unexplained := l.adopted() && l.Addr != "" && l.Addr != s.cfg.Addr && !s.cfg.Moved
 	switch {
 	case unexplained && l.Provenance == Copied:

@@ -73,6 +73,15 @@ func TestAVolumeAtANewAddressIsInDoubtOnlyWithoutItsMark(t *testing.T) {
 	must(t, m.Misplaced())
 }
 
+func TestALabelWithoutAnAddressGoesByWhereItWasDrawn(t *testing.T) {
+	m := newMachine(t)
+	must(t, m.updateLabel(func(l *label) { l.Addr, l.DrawnAt = "", "production" }))
+	m.stop()
+	m.reboot()
+	m.addr = "staging"
+	m.expect(Relocated, raftlog.Unverified)
+}
+
 func TestALabelWithoutAnAnchorGetsOne(t *testing.T) {
 	m := newMachine(t)
 	must(t, errors.Join(m.updateLabel(func(l *label) { l.Anchor = 0 }), m.FS.Remove(m.path(anchorDir))))
