@@ -59,7 +59,7 @@ var _ = register([]bug{
 		{"cluster/directory/lineage.go", " && !d.outran(node, p)", ""},
 	}},
 	{name: "outnumbered-node-serves", edits: []edit{
-		{"cluster/directory/absence.go", " || d.disputes.outnumbered.Load()", ""},
+		{"cluster/directory/absence.go", " || d.Outnumbered()", ""},
 	}},
 	{name: "only-member-trusts-its-disk", edits: []edit{
 		{"multiraft/replica/recovery.go", "s.alone = r.host.Replicated() &&", "s.alone = false &&"},
