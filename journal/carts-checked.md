@@ -31,6 +31,7 @@ kills, pauses, cuts, resets, full and emptied disks, and a drain. All ran on fou
 | 44044f92 | 1 | 528,831 | 53,991 | 11,991 | 3,256 | 394 reads had forgotten a granted version |
 | f7f3d45c | 1 | 590,331 | 60,276 | 12,908 | 2,555 | Kept |
 | 4cfcaa89 | 2 | 573,173 | 58,605 | 11,570 | 3,154 | Kept; from here a third of the carts use a hold on their keys |
+| 6b1ae577 | 3 | 542,830 | 55,521 | 12,000 | 3,789 | Kept |
 
 The six carts were sold within 0.8 s. A million open carts took at most 300 MiB of a node's 512, and `larch verify` compared them in 20 s.
 Tokens, bad input, extreme counts, the command line and the three examples behaved as documented, but for what follows.
@@ -46,7 +47,7 @@ Tokens, bad input, extreme counts, the command line and the three examples behav
 | `ReleaseCart` of one line freed them all. `STOCK.RELEASE` of a cart's line said `OK`, and freed nothing. | 30 of 30 | Errors, except for a Go cart's hold of over 40 bytes |
 | Carts that waited for one dead range stopped the expiry of every cart that their node led. | After 4,000 releases, a healthy cart of 1 s was held 8 s later | Mended |
 | Such carts kept a healthy range marked as leaderless. | 3,970 of 4,000 releases refused | Mended |
-| A crowd of expiries shut callers out. | 400,000 at once: 28 of 57 reads of another key refused, for 12 s | None of 422 refused, but the crowd takes 49 s |
+| A crowd of expiries shut callers out. | 400,000 at once: 28 of 57 reads of another key refused, for 12 s | None of 422 refused, but the crowd took 49 s; [its pace has been raised since](cart-driver.md) |
 | The ttl of a refused first version bound the second. | A cart of 1 s had 81 days left | Mended |
 | An ending that overtook a grant's note made `CART.GET` show version 0. | The first run | Mended |
 | The endings of large carts overrun `--memory`. | 600 releases of 256 keys of 1 KiB: 851 MiB of 512 | Open |
