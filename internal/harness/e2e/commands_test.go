@@ -231,12 +231,13 @@ func TestADeletedRecordIsGoneAndItsIDsAreNot(t *testing.T) {
 	c.script(story + gone)
 	c.verb("split k").prints()
 	c.killAll()
-	c.script(story + gone + "SET k plain -> OK" + story + `
+	repeated := strings.Replace(story, "-> 6", "-> RELEASED", 1)
+	c.script(repeated + gone + "SET k plain -> OK" + repeated + `
 		STOCK.DEL k new     -> WRONGTYPE
 		GET k               -> plain
 		DEL k               -> 1
 		STOCK.ADD k 4 anew  -> 4
-	` + story + "STOCK.GET k -> [4 0]")
+	` + repeated + "STOCK.GET k -> [4 0]")
 	c.verify()
 }
 
