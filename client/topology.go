@@ -185,6 +185,7 @@ func (t *topology) takeTime(page *larchpb.TopologyResponse) error {
 		return errOldNode
 	}
 	t.client.time.Hear(call.Replies{Clock: time.Duration(page.GetClusterTimeNs()), Ticks: reading})
+	t.client.router.NoteRefresh()
 	return nil
 }
 

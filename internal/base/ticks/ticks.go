@@ -2,7 +2,7 @@
 //
 // The directory keeps a count, and adds a period to it no sooner than a period after the last addition. Nobody else
 // advances it. A write is stamped once, with a tick that its process had heard when the write arrived. A range refuses
-// a stamp below its horizon, and forgets an id only when the horizon is above every stamp that a timely repeat can have:
+// a stamp below its horizon, and forgets an id only when the horizon is above any stamp that a timely repeat can have:
 //
 //  1. Ticks never come too fast. If a command settles before tick e, a repeat that arrives within
 //     the id window arrives before tick e + window.
@@ -81,7 +81,7 @@ const (
 )
 
 // Reading is the directory's record of the count. The id window travels with the tick, so nobody
-// can hear a tick without the window that was then in force. Of two readings, the one with the greater Now is the later.
+// can hear a tick without the window that was then in force. Of two readings, the later has the greater Now.
 type Reading struct {
 	Now    Tick
 	Window time.Duration // the id window
@@ -125,6 +125,14 @@ func (r Reading) Horizon() Tick {
 	}
 	return r.Now - trail
 }
+
+// Tolerance is for how long a process may stand still, or leave a connection unread, with no consequence.
+func (r Reading) Tolerance() time.Duration { return tolerancePeriods * r.Period() }
+
+// LatestStampAfter bounds the stamp of a write that came at least d after r was heard, while r's window and generation
+// last. Let the write be a timely repeat of a command that settled before tick e. If that was after the hearing, then
+// r.Now is at most e. If it was before, then r.Now + d is at most e + window. Either way the bound is within reach.
+func (r Reading) LatestStampAfter(d time.Duration) Tick { return r.Now.Add(min(d, r.Window)) }
 
 // reach is how far the stamp of a timely repeat can be beyond a tick before which its command settled.
 func (r Reading) reach() time.Duration {

@@ -8,7 +8,6 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
-	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/multiraft/admission"
 )
 
@@ -42,7 +41,7 @@ var (
 	tooManyCalls = outcome{command.Overloaded, command.Memory, "too many commands are waiting for an answer"}
 	tooLarge     = outcome{command.Overloaded, command.Memory, "large values are being written faster than the node can take them"}
 	closed       = outcome{status: command.Unavailable, reason: "shutting down"}
-	heldUp       = outcome{status: command.Unavailable, reason: "the command may have been held up for too long on its way"}
+	heldUp       = outcome{status: command.Unavailable, reason: "the command may have been held up for too long"}
 	unanswered   = outcome{status: command.Unavailable, reason: "no answer came in time"}
 )
 
@@ -53,8 +52,8 @@ type flight struct {
 	timeout time.Duration
 	bytes   int
 	invalid error
-	heard   ticks.Tick // when the call was submitted, however long it then lies in the inbox
 	event   event
+	arrival
 
 	serial   uint64 // counts its uses
 	place    int    // in Router.flights
@@ -105,13 +104,13 @@ func (r *Router) newAttempt() *attempt {
 	return a
 }
 
-func (r *Router) newFlight(c *command.Call, timeout time.Duration) *flight {
+func (r *Router) newFlight(c *command.Call, timeout time.Duration, arrived arrival) *flight {
 	f, _ := r.spare.Get().(*flight)
 	if f == nil {
 		f = new(flight)
 	}
 	f.call, f.timeout, f.event = c, timeout, event{started: f}
-	f.bytes, f.invalid, f.heard = c.Size(), c.Validate(), r.cfg.Ticks.Reading().Now
+	f.bytes, f.invalid, f.arrival = c.Size(), c.Validate(), arrived
 	return f
 }
 
@@ -122,7 +121,7 @@ func resumes(c *command.Call) bool {
 
 func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
 	c := f.call
-	bytes, heard, resumed := f.bytes, f.heard, resumes(c)
+	bytes, arrived, resumed := f.bytes, f.arrival, resumes(c)
 	if refusal := r.checkStart(f, resumed, quota); refusal.status != command.Done {
 		if resumed && refusal.status != command.Invalid {
 			refusal.status = command.Unknown
@@ -141,7 +140,9 @@ func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
 	if c.Writes() && c.Token == (command.Token{}) {
 		r.token.Serial++
 		c.Token = r.token
-		c.Stamp = cmp.Or(c.Stamp, heard)
+		if c.Stamp == 0 {
+			c.Stamp, f.arrival = arrived.heard, arrived
+		}
 	}
 	r.dispatch(w, f)
 	r.tickBy(w, now+watchPeriod)
@@ -172,6 +173,10 @@ func (r *Router) retire(f *flight) {
 
 // dispatch sends f's next copy, or has it wait if there is nobody to ask just now.
 func (r *Router) dispatch(w *work, f *flight) {
+	if r.awaitsRefresh(w, f) {
+		r.pause(w, f)
+		return
+	}
 	to := r.table.find(&f.call.Request)
 	if to != nil && !to.admits(r.now(w)) {
 		r.awaitLeader(w, f)
@@ -249,6 +254,7 @@ func (r *Router) take(w *work, a *attempt) {
 		a.node.avoided = true
 	} else {
 		a.node.avoided, a.node.heard, a.node.owes = false, r.now(w), false
+		r.answeredAt = r.now(w)
 		if a.PastDeadline(r.cfg.Runtime) {
 			a.node.window.noteWasted(r.now(w))
 		}
@@ -363,7 +369,7 @@ func (r *Router) secondOpinion(w *work, f *flight, to *target) (next keyspace.No
 // judgeStale deals with a copy whose stamp was below the horizon, after which no copy can apply.
 //
 // The call itself may be new, since a process that has been away stamps with an old tick. Its caller is then free to
-// retry, unless we have ourselves held the call for the id window. A caller that has resumed it only waits for this news.
+// retry, unless we have ourselves held the call for the id window. One that has resumed it only waits for this news.
 func (r *Router) judgeStale(w *work, f *flight) {
 	heldForWindow := !f.call.Forward && r.now(w)-f.started >= r.cfg.Ticks.Reading().Window
 	if heldForWindow || f.resumed {

@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -69,6 +70,8 @@ type Router struct {
 	inbox inbox
 	spare sync.Pool // of flights
 
+	refreshed atomic.Pointer[refresh] // nil in a node
+
 	mu        sync.Mutex
 	table     table
 	nodes     nodes
@@ -77,6 +80,8 @@ type Router struct {
 	bytes     int                   // in them
 	admission *admission.Controller // nil in a client
 	closed    bool
+
+	answeredAt time.Duration // when any node last replied
 
 	ticking bool
 	tickAt  time.Duration // if ticking: when the next tick is due
@@ -131,10 +136,11 @@ func (r *Router) Locate(q *command.Request) *keyspace.Descriptor {
 //
 // A call that has Forward is one copy of a client's, and keeps its Token. Since it too is refused only if all the copies that are made of it were, it ends as one copy would.
 func (r *Router) Submit(calls []*command.Call) {
+	arrived := r.arrive()
 	w := r.begin()
 	quota := r.admission.Open(admission.Routing, int64(len(r.flights)))
 	for _, c := range calls {
-		r.admit(w, r.newFlight(c, cmp.Or(c.Timeout, r.cfg.Timeout)), &quota)
+		r.admit(w, r.newFlight(c, cmp.Or(c.Timeout, r.cfg.Timeout), arrived), &quota)
 	}
 	quota.Close()
 	r.end(w)
@@ -147,7 +153,7 @@ func (r *Router) Start(c *command.Call, timeout time.Duration) Ticket {
 		c.Finish(c.Status)
 		return Ticket{}
 	}
-	f := r.newFlight(c, timeout)
+	f := r.newFlight(c, timeout, r.arrive())
 	ticket := Ticket{f, f.serial}
 	r.post(&f.event)
 	return ticket

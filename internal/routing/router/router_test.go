@@ -393,6 +393,33 @@ func TestStaleIsForAWriteThatWasHeldForTheWindowOrHasBeenResumed(t *testing.T) {
 	}
 }
 
+func TestAWokenClientStampsWithAFreshTickAsFarAsItsSleepAndTheWindowAllow(t *testing.T) {
+	const nap, window = 20 * time.Minute, time.Hour
+	for name, c := range map[string]struct{ slept, counted, want time.Duration }{
+		"a short sleep":                  {time.Minute, time.Minute, 0},
+		"a long sleep":                   {nap, nap, nap},
+		"the directory was down":         {nap, time.Minute, time.Minute},
+		"suspended after the write came": {nap, 2 * window, nap},
+		"a sleep beyond the window":      {2 * window, 2 * window, window},
+	} {
+		w := newWorld(router.Config{}, script(command.Done))
+		before := w.ticks.Reading()
+		w.NoteRefresh()
+		w.pass(c.slept)
+		o := w.submit("a", command.Incr)
+		w.pass(100 * time.Millisecond)
+		fresh := before
+		fresh.Now = before.Now.Add(c.counted)
+		w.ticks.Hear(fresh)
+		w.NoteRefresh()
+		w.pass(100 * time.Millisecond)
+		o.want(t, command.Done)
+		if got := w.copies[0].Stamp.Sub(before.Now); got != c.want {
+			t.Errorf("%s: the stamp rose by %v, not %v", name, got, c.want)
+		}
+	}
+}
+
 func TestAFrozenNodeIsPaidForOnce(t *testing.T) {
 	frozen, leader := true, keyspace.NodeID(2)
 	w := newWorld(router.Config{}, func(n keyspace.NodeID, c *command.Call) {
