@@ -8,7 +8,7 @@ import (
 const (
 	// PulsePeriod is how often a Gate must be given a Pulse.
 	PulsePeriod = 200 * time.Millisecond
-	// catchUpRate is how much faster than real time a Gate may follow the ticks, and so make up for a short delay.
+	// catchUpRate is how much faster than real time a Gate may follow the ticks for a period, to make up a delay.
 	catchUpRate = 2
 	// maxRises bounds those that a Gate keeps for unread bytes. To leave one out only makes bytes look older.
 	maxRises = 2 * horizonPeriods
@@ -31,11 +31,13 @@ type Gate struct {
 	stamp Tick   // of those that were read last
 	rises []rise // over unread bytes, ascending by both fields; replaced and never changed, so a Gate can be copied
 
-	pulsedAt time.Duration // local time, which stands still in a suspension
-	ran      time.Duration // since the last rise
+	pulsedAt  time.Duration // local time, which stands still in a suspension
+	ran       time.Duration // since the last inspection
+	attended  time.Duration // since the last rise
+	neglected time.Duration // for how long bytes have waited with none read
 	// unexplained is by how much the ticks have outrun the time for which the connection was attended.
 	unexplained time.Duration
-	// These are the counts of bytes at the last rise.
+	// These are the counts of bytes at the last inspection.
 	receivedThen, readThen uint64
 }
 
@@ -58,12 +60,15 @@ func (g *Gate) Stamp() Tick { return max(g.stamp, First) }
 
 // Frozen reports whether the gate will never rise again. A reader may wake from a pause before the pulse does.
 func (g *Gate) Frozen(now time.Duration) bool {
-	period := longestPeriod
-	if g.heard.Now != 0 {
-		period = g.heard.Period()
-	}
-	stoodStill := now-g.pulsedAt > tolerancePeriods*period
+	stoodStill := now-g.pulsedAt > tolerancePeriods*g.period()
 	return g.frozen || stoodStill
+}
+
+func (g *Gate) period() time.Duration {
+	if g.heard.Now == 0 {
+		return longestPeriod
+	}
+	return g.heard.Period()
 }
 
 // Pulse lets the gate rise to what the node has heard by a local time.
@@ -71,35 +76,51 @@ func (g *Gate) Frozen(now time.Duration) bool {
 func (g *Gate) Pulse(heard Reading, now time.Duration, received func(read uint64) uint64) {
 	g.frozen = g.Frozen(now)
 	g.ran, g.pulsedAt = g.ran+min(now-g.pulsedAt, PulsePeriod), now
-	if g.frozen || heard.Now <= g.heard.Now {
+	isNews := heard.Now > g.heard.Now
+	if g.frozen || !isNews && g.ran < g.period() {
 		return
 	}
-	if g.frozen = g.outrunBy(heard); g.frozen {
-		return
+	g.inspect(received(g.read))
+	g.frozen = g.neglected > tolerancePeriods*g.period() || isNews && g.outrunBy(heard)
+	if isNews && !g.frozen {
+		g.riseTo(heard)
 	}
-	g.heard, g.ran, g.receivedThen, g.readThen = heard, 0, received(g.read), g.read
-	kept := g.rises[:min(len(g.rises), maxRises-1)]
-	for len(kept) > 0 && kept[len(kept)-1].bytes >= g.receivedThen {
-		kept = kept[:len(kept)-1]
+}
+
+// inspect judges whether the connection was attended since the last inspection, which is at most a period ago.
+func (g *Gate) inspect(received uint64) {
+	if leftUnread := g.read == g.readThen && g.read < g.receivedThen; leftUnread {
+		g.neglected += g.ran
+	} else {
+		g.attended, g.neglected = g.attended+g.ran, 0
 	}
-	g.rises = append(slices.Clip(kept), rise{g.receivedThen, heard.Now})
+	g.ran, g.receivedThen, g.readThen = 0, received, g.read
 }
 
 // outrunBy sets the ticks since the last rise against the time for which the connection was attended.
 func (g *Gate) outrunBy(heard Reading) bool {
 	if g.heard.Now == 0 || g.heard.Now.Generation() != heard.Now.Generation() {
-		// The ticks measure nothing here. What is in the socket keeps its stamp all the same. A node that has yet to hear
-		// any news is like one that is down, and one that was away while the directory was founded anew does not return.
+		// The ticks measure nothing here. What is in the socket keeps its stamp all the same. A node that has
+		// had no news is like one that is down, and one that missed the directory's new founding does not return.
 		return false
 	}
-	attended := g.ran
-	if leftUnread := g.read == g.readThen && g.read < g.receivedThen; leftUnread {
-		attended = 0
-	}
-	g.unexplained = max(g.unexplained+heard.Now.Sub(g.heard.Now)-catchUpRate*attended, 0)
-	outrun := g.unexplained > tolerancePeriods*max(g.heard.Period(), heard.Period())
-	g.unexplained = min(g.unexplained, tolerancePeriods*heard.Period()) // the window may have been shortened
+	// A silence explains no more than its own length. It may explain nothing, since the directory
+	// may have been down. So a jump of more than the window freezes the gate in any case.
+	explained := min(g.attended, g.heard.Window) + (catchUpRate-1)*min(g.attended, g.period())
+	g.unexplained = max(g.unexplained+heard.Now.Sub(g.heard.Now)-explained, 0)
+	outrun := g.unexplained > max(g.heard.Tolerance(), heard.Tolerance())
+	g.unexplained = min(g.unexplained, heard.Tolerance()) // the window may have been shortened
 	return outrun
+}
+
+// riseTo gives a tick to the bytes that come after the inspection which has just been made.
+func (g *Gate) riseTo(heard Reading) {
+	g.heard, g.attended = heard, 0
+	kept := g.rises[:min(len(g.rises), maxRises-1)]
+	for len(kept) > 0 && kept[len(kept)-1].bytes >= g.receivedThen {
+		kept = kept[:len(kept)-1]
+	}
+	g.rises = append(slices.Clip(kept), rise{g.receivedThen, heard.Now})
 }
 
 // Gates makes those of one listener's connections. It has no lock of its own. The zero Gates has heard nothing.

@@ -88,6 +88,21 @@ func TestAGateFreezesHoweverItsConnectionGoesUnattended(t *testing.T) {
 	}
 }
 
+func TestASilenceExcusesNeitherASuspensionNorAnUnreadSocket(t *testing.T) {
+	suspended := newSocket()
+	suspended.run(time.Hour, 1)
+	suspended.miss(time.Hour + slackPeriods*time.Minute)
+	if suspended.pulse(); !suspended.Frozen(suspended.now) {
+		t.Error("a partition has hidden the suspension that followed it")
+	}
+	unread := newSocket()
+	unread.run(time.Hour, 1)
+	unread.received++
+	if unread.run((slackPeriods+1)*time.Minute, 0); !unread.Frozen(unread.now) {
+		t.Error("a socket may lie unread while no tick comes")
+	}
+}
+
 func TestAReaderThatWakesBeforeThePulseKnowsOfThePause(t *testing.T) {
 	if s := newSocket(); s.Frozen(5*time.Minute) || !s.Frozen(6*time.Minute) {
 		t.Error("the tolerance is not five minutes")

@@ -3,7 +3,7 @@ package main
 // These bugs end a hold at the wrong time, or apply a late repeat again.
 var _ = register([]bug{
 	{name: "stamp-runs-on", edits: []edit{
-		{"routing/router/flight.go", "r.cfg.Ticks.Reading().Now",
+		{"routing/router/stamp.go", "r.cfg.Ticks.Reading().Now",
 			"max(r.cfg.Ticks.Reading().Now, ticks.First.Add(r.cfg.Runtime.Now()))"},
 	}},
 	{name: "refused-write-stamped-again", edits: []edit{
@@ -27,7 +27,13 @@ var _ = register([]bug{
 		{"base/ticks/gate.go", "return outrun", "return outrun && false"},
 	}},
 	{name: "unread-socket-counts-as-attended", edits: []edit{
-		{"base/ticks/gate.go", "attended = 0", ""},
+		{"base/ticks/gate.go", "g.neglected += g.ran", "g.attended += g.ran"},
+	}},
+	{name: "gate-saves-up-credit", edits: []edit{
+		{"base/ticks/gate.go", "min(g.attended, g.heard.Window)", "catchUpRate*g.attended"},
+	}},
+	{name: "woken-client-takes-any-tick", unit: "routing/router", edits: []edit{
+		{"base/ticks/ticks.go", "r.Now.Add(min(d, r.Window))", "r.Now.Add(d)"},
 	}},
 	{name: "accept-queue-gets-new-gate", edits: []edit{
 		{"base/ticks/gate.go", "return gates.queued", "return gates.future"},
