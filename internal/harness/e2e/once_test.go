@@ -105,10 +105,10 @@ func TestEverySaleCountsOnceThroughKillsAndSplits(t *testing.T) {
 	c.verify()
 }
 
-// expectTryAgain requires a refusal. A broken connection would have a library send the command again.
-func expectTryAgain(t *testing.T, conn net.Conn) {
+// expectStale requires a refusal. A broken connection would have a library send the command again.
+func expectStale(t *testing.T, conn net.Conn) {
 	t.Helper()
-	if reply, err := bufio.NewReader(conn).ReadString('\n'); !strings.HasPrefix(reply, "-TRYAGAIN") {
+	if reply, err := bufio.NewReader(conn).ReadString('\n'); !strings.HasPrefix(reply, "-STALE") {
 		t.Errorf("a command that had waited for a whole window got %q, %v", reply, err)
 	}
 }
@@ -136,10 +136,10 @@ func TestCommandsThatWaitedThroughAPauseAreDropped(t *testing.T) {
 	for _, conn := range conns {
 		fmt.Fprint(conn, "STOCK.ADD sku 5 delivery\r\n")
 	}
-	time.Sleep(window)
+	time.Sleep(window + window/10)
 	c.Node(0).Resume()
 	for _, conn := range conns {
-		expectTryAgain(t, conn)
+		expectStale(t, conn)
 	}
 	eventually(t, func() error { return c.ports[0].Ping(t.Context()).Err() })
 	c.script("STOCK.GET sku -> [0 0]")

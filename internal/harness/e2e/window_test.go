@@ -41,7 +41,7 @@ func TestAClusterIsInitializedWithTheLongestIDWindow(t *testing.T) {
 
 func TestANodeThatLosesItsCopyOfTheDirectoryKeepsTheIDWindow(t *testing.T) {
 	t.Parallel()
-	c := start(t, devcluster.Config{Nodes: 1})
+	c := start(t, devcluster.Config{Nodes: 1, Flags: []string{"--id-window", "10m"}})
 	n, err := c.Add(bounded(t))
 	must(t, err)
 	n.Kill()
@@ -83,11 +83,14 @@ func TestAPauseIsJudgedByTheClustersIDWindow(t *testing.T) {
 		return conn
 	}
 	// These calls have no stamp.
-	callers := map[string]net.Conn{adminpb.Admin_Identify_FullMethodName: connect(), adminpb.Membership_Join_FullMethodName: connect()}
-	time.Sleep(window)
+	callers := map[string]net.Conn{
+		adminpb.Admin_Identify_FullMethodName:  connect(),
+		adminpb.Membership_Join_FullMethodName: connect(),
+	}
+	time.Sleep(window + window/10)
 	n.Resume()
 	must(t, conn.SetDeadline(time.Now().Add(waitLimit)))
-	expectTryAgain(t, conn)
+	expectStale(t, conn)
 	for method, caller := range callers {
 		dial := func(context.Context, string) (net.Conn, error) { return caller, nil }
 		channel, err := grpc.NewClient(n.Addr, grpc.WithContextDialer(dial), grpc.WithTransportCredentials(insecure.NewCredentials()))

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/sys/rawconn"
 )
@@ -18,7 +19,7 @@ const (
 	drainedPulses = int(time.Second / ticks.PulsePeriod)
 	// fewBytes count as empty. A reader that keeps up with a busy client leaves no more.
 	fewBytes = 16 << 10
-	// silentPulses is how long a write is awaited. TCP takes up to that long to send again what a suspended machine lost.
+	// silentPulses is how long a write is awaited. TCP takes up to that long to resend what a suspended machine lost.
 	silentPulses = int(2 * time.Minute / ticks.PulsePeriod)
 )
 
@@ -31,6 +32,7 @@ type Gate struct {
 
 	mu           sync.Mutex
 	gate         ticks.Gate
+	socket       syscall.RawConn
 	frozenPulses int
 	emptyPulses  int // in a row, since it wrote
 }
@@ -49,9 +51,13 @@ func Of(c net.Conn) *Gate {
 // Watch has the pulses look at a socket until it is closed. Whoever moves the
 // connection to another descriptor must call it again, and report each read.
 func (g *Gate) Watch(socket syscall.RawConn) {
-	if g != nil {
-		g.from.sockets.Store(socket, g)
+	if g == nil {
+		return
 	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.socket = socket
+	g.from.sockets.Store(socket, g)
 }
 
 // NoteRead follows a read of the socket.
@@ -96,6 +102,21 @@ func (g *Gate) AdmitWrite() bool {
 	}
 	g.wrote.Store(true)
 	return false
+}
+
+// Refusal returns the status of a write that AdmitWrite has refused. Stale forbids a retry, so it is only
+// for a write that has certainly lain here for the id window. Of any other, only its sender knows the age.
+func (g *Gate) Refusal() command.Status {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var waited time.Duration
+	if g.socket != nil {
+		g.socket.Control(func(fd uintptr) { waited = rawconn.SinceLastData(fd) })
+	}
+	if window := time.Duration(g.from.window.Load()); window > 0 && waited >= window {
+		return command.Stale
+	}
+	return command.Unavailable
 }
 
 // Drained reports whether the gate is frozen, and the connection should now be closed.

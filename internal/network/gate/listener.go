@@ -24,6 +24,7 @@ type Listener struct {
 	closed atomic.Bool
 
 	floor   atomic.Uint64 // a tick from before the listener was opened
+	window  atomic.Int64  // the id window, as of the last pulse
 	sockets sync.Map      // syscall.RawConn to *Gate
 
 	pulsing sync.Mutex   // is held throughout a pulse
@@ -70,6 +71,7 @@ func (l *Listener) pulse() (open int) {
 	if l.heard != nil {
 		heard = l.heard.Reading()
 	}
+	l.window.Store(int64(heard.Window))
 	now := l.now()
 
 	l.mu.Lock()

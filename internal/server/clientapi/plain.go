@@ -31,8 +31,8 @@ func (s *service) run(ctx context.Context, key []byte, cmd command.Command) (com
 		return a.read(ctx, c)
 	}
 	if c.Writes() {
-		if !callOf(ctx).conn.gate.AdmitWrite() {
-			return command.Result{}, failure(command.Unavailable, gate.FrozenReason)
+		if g := callOf(ctx).conn.gate; !g.AdmitWrite() {
+			return command.Result{}, failure(g.Refusal(), gate.FrozenReason)
 		}
 		c.Stamp = callOf(ctx).stamp
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/server/auth"
@@ -13,6 +14,13 @@ const (
 	notJoined      = tryAgain + "this node is not part of a cluster yet: run larch init, or start it with --join"
 	noTransactions = "Larch has no transactions, and runs nothing from MULTI until EXEC or DISCARD; send these commands in a plain pipeline"
 )
+
+func frozenRefusal(g *gate.Gate) string {
+	if g.Refusal() == command.Stale {
+		return stale
+	}
+	return tryAgain + gate.FrozenReason
+}
 
 func (c *conn) newTask() *task {
 	t := taskPool.Get().(*task)
@@ -55,7 +63,7 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 		if problem := c.prepare(t, v, name, args); problem != "" {
 			t.refuse(problem)
 		} else if t.writes() && !c.Socket.Gate.AdmitWrite() {
-			t.refuse(tryAgain + gate.FrozenReason)
+			t.refuse(frozenRefusal(c.Socket.Gate))
 		} else if p := &t.parts[0]; isListing(p.command.Op) {
 			p.command.M = int64(router.FirstReplyBytes(c.server.node.Load().Router, p.key, &p.command, firstListingBytes, c.pipeline.maxAnswer))
 		}

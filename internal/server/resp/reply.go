@@ -102,6 +102,9 @@ func (p *part) severity() severity {
 	return refused
 }
 
+const stale = "STALE this was held up for longer than the id window; " +
+	"an earlier copy may have been applied, so do not retry"
+
 func (p *part) failure() string {
 	switch {
 	case p.status == command.Done:
@@ -115,7 +118,7 @@ func (p *part) failure() string {
 	case p.status == command.Unknown:
 		return "UNKNOWN no answer came in time, so this may have been applied; retry with the same id"
 	case p.status == command.Stale:
-		return "STALE this was held up for longer than the id window; an earlier copy may have been applied, so do not retry"
+		return stale
 	}
 	return "ERR " + cmp.Or(p.reason, p.status.String())
 }

@@ -5,6 +5,7 @@ package rawconn
 import (
 	"net"
 	"syscall"
+	"time"
 )
 
 const askUnread = 0x4004667f // FIONREAD on macOS and the BSDs
@@ -14,6 +15,9 @@ func moved(int) uint64 { return 0 }
 func unsent(int) int { return 0 }
 
 func received(int) uint64 { return 0 }
+
+// SinceLastData is not known here.
+func SinceLastData(uintptr) time.Duration { return 0 }
 
 // LimitUnsent does nothing.
 func LimitUnsent(net.Conn, int) {}

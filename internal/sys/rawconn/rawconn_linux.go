@@ -3,6 +3,7 @@ package rawconn
 import (
 	"net"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -10,11 +11,17 @@ import (
 
 const askUnread = syscall.TIOCINQ
 
-func moved(fd int) uint64 {
+// tcpInfo is zero if the kernel does not say.
+func tcpInfo(fd int) unix.TCPInfo {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return 0
+		return unix.TCPInfo{}
 	}
+	return *info
+}
+
+func moved(fd int) uint64 {
+	info := tcpInfo(fd)
 	return info.Bytes_acked + info.Bytes_received
 }
 
@@ -23,12 +30,12 @@ func unsent(fd int) int {
 	return bytes
 }
 
-func received(fd int) uint64 {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
-	return info.Bytes_received
+func received(fd int) uint64 { return tcpInfo(fd).Bytes_received }
+
+// SinceLastData returns a time for which every byte that a socket has received has been there, at the least.
+func SinceLastData(fd uintptr) time.Duration {
+	const kernelGrain = 10 * time.Millisecond
+	return time.Duration(tcpInfo(int(fd)).Last_data_recv)*time.Millisecond - kernelGrain
 }
 
 // LimitUnsent has a write to c wait while the kernel holds that many bytes which it has yet to send.
