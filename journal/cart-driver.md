@@ -32,3 +32,6 @@ refused for 12 s. They are now paced by their answers. The machine's load varied
 
 Appointments are in local time, and we took the range's clock to keep step with that. It leaps while a leader replays its log, so a cart could expire a whole ttl late.
 One simulator seed in a thousand showed it. The driver now begins only with its leader's own term, and again whenever the clock has gained 250 ms.
+
+Endings were always taken, and were charged as the few bytes that they are. The review released 600 carts of 256 lines with keys of 1 KiB, and nodes of 512 MiB peaked at 726 to 851.
+An entry now works on about 512 KiB of large records, and the driver turns endings away at twice its share. The same releases peak at 414 to 423 MiB, and take 8 s with their retries.

@@ -84,9 +84,9 @@ func (a *applier) updateDriver() {
 	}
 }
 
-// refusesCart refuses a call that would begin a change to a cart, if the driver cannot take it on.
+// refusesCart refuses a call that could give a cart more to do, if the driver cannot take it on.
 func (h *Host) refusesCart(c *command.Call) bool {
-	if first := &c.Commands[0]; first.Op.Cart() && first.Op.Grows() {
+	if first := &c.Commands[0]; first.Op.Cart() && first.Op.Writes() || first.Op == command.CartTend {
 		if status, cause := h.cfg.Carts.Admit(first); status != command.Done {
 			h.admission.Refuse(c, status, cause)
 			return true

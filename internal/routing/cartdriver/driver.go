@@ -38,7 +38,7 @@ type Config struct {
 	Workers sched.Pool
 	Router  Router
 	// MaxBytes is the memory of unsettled carts at which new ones are refused. Expiries wait at half of it.
-	// Endings that callers ask for are always taken. Stalled carts and appointments may each take as much again.
+	// Endings are refused at twice as much. Stalled carts and appointments may each take as much again.
 	MaxBytes int64
 }
 
@@ -131,13 +131,13 @@ func (d *Driver) Update(id keyspace.RangeID, updates []carts.Update, tally carts
 	d.serial.Wake()
 }
 
-// Admit returns Done if a reserve or an adjustment may begin, and otherwise how to refuse it. A cart that needs a range
+// Admit returns Done if a write to a cart may begin, and otherwise how to refuse it. A change that needs a range
 // which is known not to answer would only hold its other lines for nothing, and leave its caller in doubt.
 func (d *Driver) Admit(c *command.Command) (command.Status, command.Cause) {
 	switch {
-	case d.bytes.Load() > d.cfg.MaxBytes:
+	case d.bytes.Load() > 2*d.cfg.MaxBytes, c.Op.Grows() && d.bytes.Load() > d.cfg.MaxBytes:
 		return command.Overloaded, command.Memory
-	case d.stalls.block(c):
+	case c.Op.Grows() && d.stalls.block(c):
 		return command.Overloaded, command.Unsettled
 	}
 	return command.Done, command.NoCause

@@ -27,6 +27,10 @@ type cartScratch struct {
 	encoded []byte        // what it has been stored as since
 	lines   []command.Line
 
+	// entryBytes is the size of the records that the entry at entryIndex has worked on so far.
+	entryIndex uint64
+	entryBytes int
+
 	lineName []byte // apart from Machine.name, which a command on a single hold is using
 }
 
@@ -121,7 +125,7 @@ func (m *Machine) writeCart(call *command.Call) error {
 	if err != nil {
 		return err
 	}
-	if forbids(call, r) {
+	if forbids(call, r) || m.putsOff(call) {
 		return nil
 	}
 	if m.diskFull && (r.State == command.NoCart || q.Op.Grows()) { // it would take space, and give none back
@@ -149,6 +153,25 @@ func (m *Machine) writeCart(call *command.Call) error {
 	}
 	m.storeCart(call.Key, waiter)
 	return nil
+}
+
+// A command of a few bytes can rewrite a record of 260 KB, and set as much on its way to the lines. So an entry works
+// on about maxRecordBytes of them at most. Beyond that it takes only those of up to smallRecordBytes.
+const maxRecordBytes, smallRecordBytes = 512 << 10, 512
+
+// putsOff counts the record that was loaded last towards the entry's share, or refuses its call if that is used up.
+// Every replica decides alike, since it goes only by the entry and the records.
+func (m *Machine) putsOff(call *command.Call) bool {
+	s := &m.carts
+	if s.entryIndex != m.meta.Applied.Index {
+		s.entryIndex, s.entryBytes = m.meta.Applied.Index, 0
+	}
+	if s.entryBytes >= maxRecordBytes && len(s.stored) > smallRecordBytes {
+		call.Status, call.Cause = command.Overloaded, command.Memory
+		return true
+	}
+	s.entryBytes += len(s.stored)
+	return false
 }
 
 // forbids refuses a call if the cart has lines outside the prefix of the caller's token, which is in Expect.
@@ -188,7 +211,7 @@ func (m *Machine) writeInternal(call *command.Call) error {
 		return m.settleShortKey(call.Key)
 	}
 	r, err := m.loadCart(call.Key)
-	if err != nil {
+	if err != nil || m.putsOff(call) {
 		return err
 	}
 	switch c.Op {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/statemachine/carts"
+	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -126,6 +127,39 @@ func TestTheTTLOfARefusedFirstVersionDoesNotCount(t *testing.T) {
 	n.expectOfCart("cart", brief, "0")
 	n.pass(2 * time.Second)
 	n.expectOfCart("cart", brief, "EXPIRED")
+}
+
+func TestOneEntryEndsOnlyAFewLargeCartsAndAnyNumberOfSmallOnes(t *testing.T) {
+	n := stocked(t, "k")
+	var lines []any
+	for i := range command.MaxCartLines {
+		lines = append(lines, fmt.Sprintf("%01000d", i), 1)
+	}
+	var releases []*command.Call
+	for i := range 20 {
+		reserve := withLines(command.CartReserve, 1, "k", 1)
+		if i%2 == 0 {
+			reserve = withLines(command.CartReserve, 1, lines...)
+		}
+		name := fmt.Sprint("cart", i)
+		n.send(n.request(name, reserve))
+		releases = append(releases, &command.Call{Request: n.request(name, command.Command{Op: command.CartRelease})})
+	}
+	m := n.owner("cart")
+	must(t, m.Save())
+	n.commit(m, entry.AppendWrites(nil, n.header(m), releases), releases)
+	if m.UnsavedBytes() > 2*maxRecordBytes {
+		t.Errorf("the entry has written %d bytes", m.UnsavedBytes())
+	}
+	for i, call := range releases {
+		if putOff, mayBe := call.Status == command.Overloaded, i%2 == 0 && i > 0; putOff && !mayBe {
+			t.Errorf("the release of cart %d was put off", i)
+		}
+	}
+	follower := newNode(t, 0)
+	if follower.catchUp(n); !maps.Equal(follower.checksums(), n.checksums()) {
+		t.Error("a follower has put off other commands")
+	}
 }
 
 func TestARefusedAdjustmentLeavesItsKeysAsTheyWere(t *testing.T) {
