@@ -165,6 +165,12 @@ func TestDoctoredStoreIsCaught(t *testing.T) {
 			}
 			return f.apply(key, c)
 		},
+		"a repeat is told of a release that nobody sent": func(f *fake, key string, c command.Command) command.Result {
+			if known := f.at(key).ids[c.ID]; c.Op == command.Reserve && known != nil && known.ending == command.Committed {
+				return command.Result{Code: command.Released}
+			}
+			return f.apply(key, c)
+		},
 		"stale reads while holds live": func(f *fake, key string, c command.Command) command.Result {
 			res := f.apply(key, c)
 			if old, ok := stale[key]; c.Op == command.StockGet {

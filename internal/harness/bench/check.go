@@ -23,7 +23,7 @@ func (l *lane) check(o *op, res *command.Result) {
 	}
 	if o.account == nil {
 		differs := res.Code != o.want.code || o.want.carriesCount() && res.N != o.want.n
-		if differs && !o.want.mayEndAs(res.Code, o.answered) {
+		if differs && !l.mayEndAs(&o.want, res.Code, o.answered) {
 			l.complain(o, "answered %v %d where it must answer %v %d", res.Code, res.N, o.want.code, o.want.n)
 		}
 		if h := o.hold; h != nil { // it stood in for an extension
@@ -57,10 +57,10 @@ func (l *lane) check(o *op, res *command.Result) {
 
 // mayEndAs reports whether a is the grant of a hold that can have had that ending by a time.
 // A repeat of the reserve is then told the ending.
-func (a *answer) mayEndAs(code command.Code, by time.Duration) bool {
+func (l *lane) mayEndAs(a *answer, code command.Code, by time.Duration) bool {
 	granted := a.command.Op == command.Reserve && a.code == command.OK
 	due := by >= a.sent+time.Duration(a.command.M)*time.Millisecond
-	return granted && (code == command.Released || code == command.Expired && due)
+	return granted && (code == command.Released && l.released.mayHave(a.holdID) || code == command.Expired && due)
 }
 
 func (a *answer) carriesCount() bool {
@@ -190,6 +190,9 @@ func (l *lane) checkExpiredAfter(o *op, res *command.Result, earliest time.Durat
 // ending is the opposite ending, which must be told of the first.
 func (l *lane) remember(o *op, res *command.Result) {
 	first := answer{slot: o.want.slot, sent: o.sent, command: o.command[0], code: res.Code, n: res.N}
+	if first.command.Op == command.Reserve && res.Code == command.OK {
+		first.holdID = o.hold.id
+	}
 	ending := first.command.Op == command.Commit || first.command.Op == command.Release
 	if ending && o.answered > o.hold.earliest {
 		first.sent = min(first.sent, o.hold.earliest) // its id may have settled then

@@ -120,6 +120,8 @@ func (f *fake) apply(key string, c command.Command) command.Result {
 		return s.finish(c, known)
 	case c.Op == command.Extend:
 		return s.extend(c, known)
+	case known != nil && (known.ending == command.Released || known.ending == command.Expired):
+		return command.Result{Code: known.ending}
 	case known != nil:
 		return known.first
 	}

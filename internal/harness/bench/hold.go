@@ -63,7 +63,18 @@ type answer struct {
 	command command.Command
 	code    command.Code
 	n       int64
+	holdID  int64 // if the write was a reserve that was granted
 }
+
+// releasedIDs has the ids of the holds whose release has been sent. Ids ascend, and each place keeps only its highest.
+type releasedIDs [4096]int64
+
+func (r *releasedIDs) place(id int64) *int64 { return &r[id%int64(len(r))] }
+
+func (r *releasedIDs) add(id int64) { *r.place(id) = max(*r.place(id), id) }
+
+// mayHave is true of every id that was added, and of those whose place a later one has taken.
+func (r *releasedIDs) mayHave(id int64) bool { return id != 0 && id <= *r.place(id) }
 
 func (l *lane) read(due time.Duration, slot int64) {
 	l.send(due, slot, l.ledger.open(slot), command.Command{Op: command.StockGet})
@@ -122,6 +133,7 @@ func (l *lane) end(due time.Duration, h *hold, ending command.Op) {
 		l.allowSold(h)
 	} else {
 		l.allowFreed(h)
+		l.released.add(h.id)
 	}
 	l.sendFor(due, h, command.Command{Op: ending, ID: l.idText(h.id)})
 }

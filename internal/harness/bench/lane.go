@@ -113,6 +113,7 @@ type lane struct {
 	wholeCarts slab[wholeCart]
 	aging      calendar[holdRef] // by earliest expiry
 	recent     [64]answer        // a sample of answered writes, to be repeated
+	released   releasedIDs
 
 	now      time.Duration // as of the last collect
 	inbox    inbox
