@@ -478,6 +478,7 @@ def disks(cluster, verdicts, seed):
             trial.inflict(intact_disk_without_witness, how)
         trial.inflict(late_copies, "one", 0.9)
         trial.inflict(late_copies, "one", 1.1)
+        trial.inflict(late_copies, "one", 2.6)  # by when the ids are forgotten
         trial.inflict(late_copies, "all", 2.5)
 
 
@@ -490,6 +491,7 @@ def clocks(cluster, verdicts, seed):
         trial.inflict(set_back)
         trial.inflict(blackout)
         trial.inflict(late_copies, "one", 0.4)
+        trial.inflict(late_copies, "one", 2.6)
         trial.inflict(long_pause)
         trial.inflict(set_back)
 

@@ -104,7 +104,7 @@ func (s Stage) shortPauses() {
 			}()
 		}
 	}
-	for range 2 + s.r.IntN(2) {
+	for range pick(s.r, 2, 3, 10) { // ten outlast the ids
 		time.Sleep(between(s.r, s.window()/4, s.window()*45/100))
 		s.pause(false, door)
 		for end := now() + between(s.r, 0, 4*time.Millisecond); now() < end; {

@@ -224,14 +224,16 @@ func TestALateRepeatIsKnownThoughItsNodeSleepsUnheard(t *testing.T) {
 	t.Parallel()
 	for _, hasReplica := range []bool{true, false} {
 		for _, lag := range []time.Duration{warpWindow * 3 / 16, warpWindow * 3 / 8} {
-			if err := repeatLateAndSleep(hasReplica, lag); err != nil {
-				t.Errorf("with a replica: %v, and a lag of %v: %v", hasReplica, lag, err)
+			for _, sleep := range []time.Duration{warpWindow / 2, forgetting} {
+				if err := repeatLateAndSleep(hasReplica, lag, sleep); err != nil {
+					t.Errorf("with a replica: %v, a lag of %v and a sleep of %v: %v", hasReplica, lag, sleep, err)
+				}
 			}
 		}
 	}
 }
 
-func repeatLateAndSleep(hasReplica bool, lag time.Duration) error {
+func repeatLateAndSleep(hasReplica bool, lag, sleep time.Duration) error {
 	w := newTimeWarp(0)
 	defer w.Close()
 	d := w.RangeOf("k")
@@ -257,7 +259,7 @@ func repeatLateAndSleep(hasReplica bool, lag time.Duration) error {
 	sleeper.Router().Submit([]*command.Call{{Request: b.Request, Caller: command.CallerFunc(func(*command.Call) {})}})
 	w.Run(100 * time.Millisecond)
 	wake = suspend(sleeper.Process())
-	w.Run(warpWindow / 2)
+	w.Run(sleep)
 	wake()
 	for _, heal := range heals {
 		heal()
@@ -271,14 +273,18 @@ func TestALateRepeatIsKnownThoughAMajorityLeapsAndSleeps(t *testing.T) {
 	t.Parallel()
 	var err error
 	for seed := uint64(0); seed < 32 && err == nil; seed++ { // it is a race
-		err = leapAndSleep(seed)
+		err = leapAndSleep(seed, false)
+	}
+	for seed := uint64(0); seed < 2 && err == nil; seed++ {
+		err = leapAndSleep(seed, true)
 	}
 	if err != nil {
 		t.Error(err)
 	}
 }
 
-func leapAndSleep(seed uint64) error {
+// leapAndSleep can also keep the repeat on its way until its id is forgotten, so that only its stamp can stop it.
+func leapAndSleep(seed uint64, untilForgotten bool) error {
 	w := newTimeWarp(seed)
 	defer w.Close()
 	members := w.RangeOf("k").Members
@@ -297,12 +303,22 @@ func leapAndSleep(seed uint64) error {
 	heal := w.Isolate(side...)
 	sleeper.Member().Clock.Observe(sleeper.Member().Clock.Now() + warpWindow)
 	w.Run(420 * time.Millisecond)
+	for _, m := range w.Machines {
+		if untilForgotten && m != sleeper {
+			w.After(forgetting, w.Net.Hold(sleeper.ID, m.ID))
+		}
+	}
 	sleeper.Router().Submit([]*command.Call{{Request: b.Request, Caller: command.CallerFunc(func(*command.Call) {})}})
 	w.Run(10 * time.Millisecond)
 	wake := suspend(processes...)
 	w.Run(warpWindow * 7 / 32)
 	wake()
 	heal()
+	if untilForgotten {
+		wake = suspend(sleeper.Process())
+		w.Run(forgetting)
+		wake()
+	}
 	w.Run(warpWindow)
 	return w.countedOnce(b)
 }
