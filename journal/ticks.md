@@ -33,7 +33,7 @@ We considered keeping each id for the window under which it settled. An operator
 The kernel's count of received bytes is exact, and costs a system call for each connection in each minute. The guard before it made five a second.
 
 **A gate is paced by the time for which its connection was attended.** In the model, any gate that falls five ticks behind is given up, so a long partition closes every connection.
-But a node that is cut off reads its sockets all the while, and holds nothing up. Only a pause, a suspension or an unread socket now freezes a gate. Marks allow seven periods for shorter ones.
+But a node that is cut off reads its sockets all the while, and holds nothing up. Only a pause, a suspension, an unread socket or a cut that outlasts the window now freezes a gate. Marks allow seven periods for shorter ones.
 
 **A frozen connection is not closed at once.** A library that awaits its handshake would send its repeats on a new connection, where they would look new.
 We thought of giving it a new gate after the drain, and closing nothing. A backlog on a narrow link would then have been taken for new.
@@ -50,6 +50,12 @@ could outgrow a snapshot's first message. Three of the six stories in which a ho
 - With a day's window, deletes of stock records could use up a full disk's reserve and keep commits out for a day. They now stop two floors sooner.
 - Three mutants survived our first scenarios. One story held up a mark's read through a suspension, and never got the late answer to the range. It passed with and without the bug.
 - Converting a deadline with the lower bound of a node's clock made it 1.2 s early after ten idle minutes. An independent review saw that.
+- A gate saved up credit while it heard no tick, at twice real time, and looked at its socket only when a tick came. The review applied a repeat twice in three ways (`gates-after-silence`).
+  A gate now looks every period, and a silence explains no more than its own length or the window.
+- A frozen connection said only `TRYAGAIN`, and a caller who obeyed after a pause of six windows counted twice. `STALE` for all that was in the socket would lose a write that came a second before the node woke.
+  So it is said only when the kernel proves the age.
+- A Go client that was stopped for 760 s had three of four first writes refused, as in the release before. Stamping them again after the refusal would not help one that is in doubt, so they wait for a fresh tick.
+  With a window of 20 s and stops of 30 s, they now take 12 ms.
 
 ## Results
 
@@ -62,6 +68,8 @@ Real processes on four shared cores, with id windows of 12 to 20 s. The figure i
 | One of fifteen returns after it was replaced, ten times | 0.3 s |
 
 The simulator runs the three at the default settings.
+
+On full disks of 300 MiB, with a day's window, all of 742,732 holds were committed or released in 27 s. Writes resumed 31 s after the window was set to 10 s.
 
 ## What stays
 

@@ -5,5 +5,5 @@
 //   - relay takes what is forwarded round a dead link.
 //   - seeds finds which cluster some addresses lead to.
 //
-// A write is given a token and a stamp before it is first sent. Every retry repeats both, so it takes effect at most once.
+// A write is given a token and a stamp before it is first sent. Every retry repeats both, so it applies at most once.
 package routing

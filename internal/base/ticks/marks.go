@@ -37,7 +37,7 @@ func (r Reading) Hastens(mark Tick) bool { return r.Next().Now < mark }
 // Ends reports whether r ripens a mark that has that tick, or voids it.
 func (r Reading) Ends(mark Tick) bool { return r.voids(mark) || mark.Add(r.reach()) < r.Horizon() }
 
-// voids reports whether a mark is of an earlier generation. Its age is then unknown, and a new mark must cover its records.
+// voids reports whether a mark is of an earlier generation. Its age is then unknown, so a new mark must replace it.
 func (r Reading) voids(mark Tick) bool { return mark.Generation() < r.Now.Generation() }
 
 // Marks are those of a range that have yet to ripen, in order of their ticks. The slice is replaced, never changed.

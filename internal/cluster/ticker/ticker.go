@@ -20,7 +20,7 @@ import (
 const (
 	// RecordName is that of the count's record in the directory. Until the first tick there is none.
 	RecordName = "tick"
-	// pollPeriod is the longest that a node takes to notice that it leads the directory, or that the window has changed.
+	// pollPeriod is the longest that a node takes to notice that it leads the directory, or a change of window.
 	pollPeriod = 250 * time.Millisecond
 	// maxConflicts is how often a change of the window starts again, because another write came first.
 	maxConflicts = 16

@@ -11,7 +11,7 @@ import (
 	"github.com/larchkv/larch/internal/multiraft/host"
 )
 
-// These repairs happen at the default settings. Meanwhile a node that has no fault must go on serving a busy connection.
+// These repairs happen at the default settings. Meanwhile a healthy node must go on serving a busy connection.
 
 // repairSite is a cluster with a client that sends a pipeline of deliveries on one connection, twice a second.
 type repairSite struct {

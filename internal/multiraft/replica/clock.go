@@ -8,7 +8,7 @@ import (
 // rangeClock measures the intervals of which the range's clock is the sum.
 //
 // A replica knows only for how long it has had the newest entry that has a header, and as leader it adds that age to
-// the clock. The entry was made no later than the replica got it, so an interval is never too long, and no hold is early.
+// the clock. The entry was made no later than the replica got it, so no interval is too long, and no hold is early.
 // The age survives a restart without a reboot, passes to a split's child, and may come from a voter with the same log.
 type rangeClock struct {
 	// since is a local time by which every entry in the log that has a header had been made.

@@ -283,7 +283,8 @@ func review(links []*link, now time.Duration, paused bool) (died []keyspace.Node
 
 // send completes a heartbeat that has its report, its stamp and its reason.
 func (t *Tracker) send(l *link, b heartbeat) {
-	b.incarnations, b.boot, b.cluster, b.ticks = t.cfg.Fence.Stamp(l.node), t.boot, t.cfg.Clock.Now(), t.cfg.Ticks.Reading()
+	b.incarnations, b.boot = t.cfg.Fence.Stamp(l.node), t.boot
+	b.cluster, b.ticks = t.cfg.Clock.Now(), t.cfg.Ticks.Reading()
 	b.echoBoot, b.echo, b.watching, b.syncs = l.Boot, l.theirStamp, b.stamp <= l.wantedUntil, t.self.Syncs()
 	t.cfg.Network.Send(l.node, peer.Heartbeat, b.append(make([]byte, 0, 128)))
 }

@@ -31,7 +31,7 @@ const (
 	Drop                          // the range is gone
 )
 
-// Header is all of a record but its entries. Without a Kind, it stands for an older format's record that is passed over.
+// Header is all of a record but its entries. Without a Kind, it is an older format's record that is passed over.
 type Header struct {
 	Kind  RecordKind
 	Range keyspace.RangeID

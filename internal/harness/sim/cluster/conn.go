@@ -21,7 +21,7 @@ type Port struct {
 
 // Conn is a connection to a Port, and a command.Submitter. Each call counts as one byte.
 //
-// A frozen gate gets a real connection drained and closed. This one is served for ever, so that its stamps alone are tested.
+// A frozen gate gets a real connection drained and closed. This one is served for ever, to test its stamps alone.
 type Conn struct {
 	// Clogged keeps the node from reading the socket, and Withheld keeps what is sent from reaching it.
 	Clogged, Withheld bool
