@@ -41,6 +41,7 @@ These need an operator to break [an assumption](../docs/recovery.md#what-larch-a
 
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
 - [A machine that is resumed from an image of its memory trusts its old disk](bug-memory-image.md)
+- [A volume that is rolled back to before an excuse makes a majority with the excused node](bug-rollback-past-excuse.md)
 - [Removed nodes that were a range's majority go on accepting a revoked token](bug-removed-majority-trusts-token.md)
 
 These were narrowed, and what remains of each is now [a limit](../docs/known-issues.md#limits) of the contract.

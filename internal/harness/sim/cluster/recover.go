@@ -181,3 +181,6 @@ func (m *Machine) GivenUpBy(lineage keyspace.Lineage) bool {
 	})
 	return m.lineage < lineage && !planned
 }
+
+// Lineage returns that of the machine's folder, when it was last opened.
+func (m *Machine) Lineage() keyspace.Lineage { return m.lineage }
