@@ -47,7 +47,7 @@ in 23 ranges, which split further under the load. Carts had one to six lines, dr
 
 **We guessed** that a reserve's second round would nearly double its median. It adds about 0.6 ms for a lone caller, and nothing that these runs can show under load.
 
-**The goal of twice the carts at a p99 of 20 ms is not met here**: it is 1.5 times. In a profile at 256 callers, applying carts and lines took 16% of the nodes' CPU,
+**The goal of twice the carts at a p99 of 20 ms is not met here**, though [it was on a quiet machine](timing-carts.md): the most that is answered is 1.5 times. In a profile at 256 callers, applying carts and lines took 16% of the nodes' CPU,
 and the driver 7%, over half of that in the router beneath it. Most of the rest is what every entry costs in Raft, the log and the network. The mean cart has 11 writes, where it had 14.
 
 Not tried: applying the lines that lie in the record's own range in the record's entry, which helps only small clusters; and holding a cart's last note

@@ -163,3 +163,28 @@ An independent review read every change since then to a test that already existe
 
 The simulator [no longer delivers a message that has had no handshake](bug-simulator-skips-handshake.md).
 `TestAnOutageExcusesNoHoldAtTheAudit`, and the check for leaks that ends each test of the Redis port, [no longer race](bug-two-more-tests-race.md).
+
+## The deadline rule, the planned stop and the importer
+
+An independent review checked each test that the deadline rule, the planned stop and the importer changed. "Caught" means that a bug was put in and the test failed. Other verdicts are by reading.
+
+| Old test | Verdict | What holds it now |
+|---|---|---|
+| `TestALibrarysHabitShows…`, `TestRedisRbIsKnown…`, `TestAWriteThatIsSpeltAsByRedisRb…`, `TestALibraryThatGaveItsName…` | As strict under the new rule. Leaving out conditional `SET`s was caught. | `TestOnlyAWriteThatAResendWouldDouble…` |
+| `TestWhatBeganWithInfo…`, `TestAVeryLongPipeline…` | Stricter. Letting a reply renew the deadline was caught. | `TestNothingRenewsTheDeadline…` |
+| `TestAPauseAfterInfoDoesNotHideAWrite` | As strict for its 50 ms. The product is weaker: 250 ms, where it allowed 0.8 or 2.5 s. It also counted the node's own delay as a pause, which is mended. | `TestAPauseInALibrarysPipeline…`; new: `TestTheNodesOwnDelay…` |
+| `TestAWriteCountsForAsLongAsItsPipelineKeepsComing` | **Was weaker.** Cutting the 5 s to 0.5 s, where a write enters the pipeline, passed its replacement. | Restored on a socket; caught |
+| `TestHowABacklogIsDated`: a backlog goes on through a dry moment | **Dropped, and its bug had returned.** Mended. | New: `TestAHurriedPipelineKeepsItsDeadlineWhileItsSocketRefills` |
+| `TestHowABacklogIsDated`: the rest | As strict. Renewing an overdue hurried backlog was caught. The case of a named library rightly went. | The same |
+| `TestOneDeadlineRunsThroughEveryQueue` | As strict; a renewed deadline was caught. But its unchanged case "after a slowed read" passes with `wouldOutstay` turned off. | New: `TestAnIncrementIsNotBegunBehindAReadThatHasLonger`; caught |
+| `TestAStoppingPortWaitsForThePipelineThatIsStillComing` | Ignoring half a command was caught. **But its `TRYAGAIN` was what made a cut harmless, and nothing replaced that, so a double had returned.** Mended. | New: `TestAStoppingPortClosesBetweenTwoPipelines`; two bugs caught |
+| `TestAStoppingPortWaitsForALongPipeline…` | As strict for `INCR`. Pipelines of `SET`s or stock commands are no longer waited for through a pause. | The same |
+| `TestGoRedisIsAnsweredInTime…` (two; not on the author's list) | The same 16,384 commands, by another constant. | The same |
+| `TestAPipelineIsReadToItsEnd…` | As strict: it still finds a jam, and now needs the last `ECHO` in every case. | The same |
+| `TestAPipelineThatOnlyReads…`, `TestAnOldWriteDoesNotHurry…` | Their waits grew from 0.1 to 0.5 s, and from 1.5 to 5 s. That is a real cost: slow reads soon after an answered `INCR` are refused. The manual says so. | The same |
+| `TestAPipelineThatMayBeIorediss…`, `TestASharedConnectionWhoseCallers…` | Stricter, since they were expected to fail. | `TestAPipelineThatIsSafeToRepeat…`; the same |
+| Three end-to-end tests of a repeated import | As strict: they need a failure with the same words, and their other checks stand. | The same |
+| `TestBadLineIsReportedByNumber`, `TestPiecesOfAnySizeReadAlike`, `TestQuotedKeyKeepsItsLineEnds` | The same assertions, with exact keys. | For the default: `TestADoubtfulFileIsRefused…`, `TestLineEndsAndNotes…` |
+| The script for small calls that pin large messages | Still held. Leaving pinned messages out of the account was caught. | `TestAMessageIsClaimedForAsLongAsACallLiesInIt` |
+
+Not checked here: the tests of stamps and gates (`lockout_test.go`, `limits_test.go`, `window_test.go`, `TestOnlyTheFirstCommandsAfterAStandstill…`), and the changes to the audit's scripts.

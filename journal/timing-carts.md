@@ -1,9 +1,37 @@
 # What carts cost a caller
 
-All figures here are from a busy machine: three nodes and the generator shared four cores and one disk, while the load average of the whole machine was 65 to 105.
-They show which way things go. They do not show a rate that holds at a p99 of 20 ms, which neither build reached reliably even at 500 carts a second.
+## On a quiet machine
 
-## Beside the client's own carts
+950f4fe and 6b1ae57 took turns three times on an idle VM with 32 AMD EPYC cores. Three `larch dev` nodes had twelve cores, and `checkouts` (below)
+had the rest. Trials lasted only 3 s, which flatters both. The cells are the three p99s in ms.
+
+| Carts/s | 950f4fe: reserve | commit | The cluster's carts: reserve | commit |
+|--:|---|---|---|---|
+| 4,000 | 9, 7, 6 | 18, 15, 14 | 9, 10, 9 | 7, 9, 9 |
+| 8,000 | 13, 12, 10 | 27, 24, 21 | 12, 14, 11 | 11, 13, 10 |
+| 12,000 | 13, 13, 11 | 23, 24, 22 | 14, 14, 13 | 13, 14, 12 |
+| 16,000 | 25, 20.1, 13 | 46, 36, 27 | 18, 20.4, 17 | 17, 19.7, 16 |
+| 24,000 | overloaded, 31, 21 | overloaded, 52, 37 | 26, 27, 20.1 | 25, 25, 19 |
+| **One product in every cart** | | | | |
+| 4,000 | 7, 7, 6 | 13, 15, 14 | 8, 8, 9 | 8, 8, 8 |
+| 8,000 | 9, 11, 9 | 19, 24, 19 | 15, 14, 63 | 14, 14, 16 |
+| 12,000 | 14, 17, 12 | 32, 33, 28 | 15, 13, 13 | 15, 12, 12 |
+| 16,000 | 22, 22, 16 | 42, 43, 31 | 19, 17, 17 | 18, 16, 15 |
+| 24,000 | fell behind, 32, 24 | fell behind, 53, 45 | 30, 26, 22 | 28, 21, 21 |
+
+With both calls within 20 ms, 950f4fe held 4,000 carts a second, and with the hot product 8,000 in two runs of three. The cluster's carts held
+16,000 in five runs of six, and 12,000 in the other. So the goal of twice as many is met in short trials.
+
+**All of that gain is the commit's.** A reserve holds about the same rate as before, and its median is 1.4 to 7 ms longer, since it has a second round.
+Nor is overload graceful in either build. One of the six new runs sold nothing in its trial at 48,000 a second, and two old ones ended with an error.
+Every run that reached its audit had every count right.
+
+The plain traffic of `larch bench --local --rate 100000 --duration 8s` cost the same in that sitting: 35.0, 35.3 and 33.3 µs a command for 950f4fe,
+and 35.4, 34.4 and 31.4 with ticks, lineages and carts.
+
+## On a busy machine
+
+In the rest of this page, three nodes and the generator shared four cores and one disk, while the machine's load average was 65 to 105.
 
 [checkouts](../internal/harness/bench/cmd/checkouts/main.go) calls the unnamed `ReserveCart` and then `CommitCart`, and builds against 950f4fe too. It has a million
 products in 48 ranges, Zipf 0.9, one to six lines and open load. The builds alternated three times, on new clusters, with trials of 5 s. Every count was right in all twelve runs.
