@@ -1,4 +1,4 @@
-# Open: a refused repeat keeps the lines that it added, if the cart's sale begins meanwhile
+# A refused repeat keeps the lines that it added, if the cart's sale begins meanwhile
 
 **How it shows.** `ReserveCart` is called under a cart's name with other lines, and fails. The cart's sale begins during the call, or its sold lines are out of reach at first.
 The new lines that the call did reserve stay held until they expire, or `ReleaseCart` is given just those. It used to be so for a sale that had begun earlier too.

@@ -1,4 +1,4 @@
-# Open: a `ReserveCart` that fails can release lines from under a sale that has no claims
+# A `ReserveCart` that fails can release lines from under a sale that has no claims
 
 **How it shows.** A named `ReserveCart` fails, for a fault or a refusal, while a sale under that name is unfinished. It sees no line sold, and releases its lines. The cart ends partly sold, and the seller is told `RELEASED`. The counts stay right.
 It needs a sale that was made by hand or through the Redis port, or that began on full disks, or that has stood unfinished for an id window.

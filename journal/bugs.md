@@ -41,8 +41,8 @@ These need an operator to break [an assumption](../docs/recovery.md#what-larch-a
 
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
 - [A machine that is resumed from an image of its memory trusts its old disk](bug-memory-image.md)
-- [A volume that is rolled back to before an excuse makes a majority with the excused node](bug-rollback-past-excuse.md)
 - [Removed nodes that were a range's majority go on accepting a revoked token](bug-removed-majority-trusts-token.md)
+- [A volume that is rolled back to before an excuse makes a majority with the excused node](bug-rollback-past-excuse.md)
 
 These were narrowed, and what remains of each is now [a limit](../docs/known-issues.md#limits) of the contract.
 
@@ -281,7 +281,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [One restart of its node ended Bun's Redis client for good](bug-refused-handshake-ends-client.md)
 - [What ioredis kept while its handshakes were refused counted twice](bug-refused-handshakes-hold-repeat.md)
 - [After a refused `MULTI`, go-redis gave one key's count for another](bug-refused-multi-shifts-replies.md)
-- [Open: a refused repeat keeps the lines that it added, if the cart's sale begins meanwhile](bug-refused-repeat-keeps-added-line.md)
+- [A refused repeat keeps the lines that it added, if the cart's sale begins meanwhile](bug-refused-repeat-keeps-added-line.md)
 - [A transaction was refused, and yet applied in part](bug-refused-transaction-applies.md)
 - [Writes that were refused kept a range's holds from expiring](bug-refused-writes-stop-expiry.md)
 - [After a restart on disks with no room, a range could not be read](bug-regain-on-full-disks.md)
@@ -370,7 +370,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [Two more tests raced their own set-up or ending](bug-two-more-tests-race.md)
 - [Input that waited through two pauses in a row looked younger than it was](bug-two-pauses-count-twice.md)
 - [Two tests failed now and then on busy cores](bug-two-tests-race-their-set-up.md)
-- [Open: a `ReserveCart` that fails can release lines from under a sale that has no claims](bug-unclaimed-sale-meets-release.md)
+- [A `ReserveCart` that fails can release lines from under a sale that has no claims](bug-unclaimed-sale-meets-release.md)
 - [A rebooted node led ranges for which it could accept no token](bug-uninformed-leader-blocks-range.md)
 - [Two nodes that had been unplugged took a survivor that had rebooted for a copy, and served before they heard it](bug-unplugged-pair-doubts-survivor.md)
 - [Two nodes that `larch recover` had given up served before they heard of it, if they had been unplugged](bug-unplugged-pair-serves-at-once.md)

@@ -50,7 +50,7 @@ Tokens, bad input, extreme counts, the command line and the three examples behav
 | A crowd of expiries shut callers out. | 400,000 at once: 28 of 57 reads of another key refused, for 12 s | None of 422 refused, but the crowd took 49 s; [its pace has been raised since](cart-driver.md) |
 | The ttl of a refused first version bound the second. | A cart of 1 s had 81 days left | Mended |
 | An ending that overtook a grant's note made `CART.GET` show version 0. | The first run | Mended |
-| The endings of large carts overrun `--memory`. | 600 releases of 256 keys of 1 KiB: 851 MiB of 512 | Open |
+| The endings of large carts overrun `--memory`. | 600 releases of 256 keys of 1 KiB: 851 MiB of 512 | [Mended afterwards](cart-driver.md) |
 
 ## What the review got wrong
 
@@ -72,7 +72,7 @@ An independent review read each against 950f4fe. "Doctored" means that it broke 
 |---|---|---|
 | `rules`: "a release", "an expiry" | No. They expect the new contract's endings, and gain a conflict and a check of decoding. | Stricter |
 | `check`: "a repeat after the hold's end", the model and the ledger | No. A repeated grant must now also find its hold live or sold. A scan is excused a shortfall only on a forced key with nothing to spare. | As strict |
-| `bench`: a repeated reserve | **Yes.** `RELEASED` passes for any granted hold, even one that is live or sold; so does `EXPIRED` for a sold one past its ttl. `rules` and `check` are exact. | **Looser, and not mended** |
+| `bench`: a repeated reserve | **Yes.** `RELEASED` passes for any granted hold, even one that is live or sold; so does `EXPIRED` for a sold one past its ttl. `rules` and `check` are exact. | **Looser.** `RELEASED` was later tied to a release that had been sent. |
 | `TestACartIsSoldWholeOrNotAtAll`, `TestACartsSaleBeginsOnlyIf…`, `TestACartsLinesAreExtendedAgain…`, `TestACartIsNotReservedIfALineLapsed…` | No. A line cannot lapse alone, and `TestALapsedCartSellsNothing` holds the rest. | Rightly gone |
 | `TestAFailedCartReleasesWhatItMayHold`, `TestACancelledRepeatReleasesNothing` | No. Doctored to release a shared cart at once, the heir fails. | As strict |
 | `TestACancelledCartDoesNotWaitOutALongDeadline` | In part. The heir's node answers the second try, so none shows that a cancelled cart ends when its node stays silent. By reading, the client's timeout ends it. | A little looser |
