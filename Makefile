@@ -62,7 +62,7 @@ fuzz: ## Run every fuzzer for FUZZTIME; the tests run only their seeds
 		done; \
 	done
 
-soak: build ## An hour of faults on real processes; see docs/chaos.md
+soak: build ## An hour of faults on real processes; see docs/testing.md
 	rm -rf out/soak
 	bin/larch chaos --dir out/soak --duration 1h --splits 1.3 --min-faults 500 --min-splits 2000 --min-snapshots 200
 
@@ -76,7 +76,7 @@ power-loss: build ## Real losses of unsynced data, on loop devices; needs root a
 ROUNDS ?= 1
 
 # -mod=mod lets that module follow this one's dependencies.
-compare: build ## Larch, the floor, Redis, etcd and PostgreSQL in turn, ROUNDS times; see docs/benchmarking.md
+compare: build ## Larch, the floor, Redis, etcd and PostgreSQL in turn, ROUNDS times; see compare/README.md
 	cd compare && CGO_ENABLED=0 $(GO) build -mod=mod -trimpath -o ../bin/compare .
 	cd compare && CGO_ENABLED=0 $(GO) build -mod=mod -trimpath -o ../bin/floor ./floor
 	bin/compare --rounds $(ROUNDS) $(FLAGS)

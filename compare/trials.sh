@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The shop's trials that do something to the nodes: see docs/performance.md. It needs Linux, 24 cores, curl and Python.
+# The shop's trials that do something to the nodes: see journal/earlier-three-nodes.md. It needs Linux, 24 cores, curl and Python.
 #
 #   compare/trials.sh DIR load            once, first
 #   compare/trials.sh DIR TRIAL RATE      cold, quarter (as root, with cgroups v1), rebuild, holds or overload

@@ -15,7 +15,7 @@ The soak passed there, with 935 faults. On `b66c1c0` four of 180 mutants survive
 | The simulator | 20,000 new seeds, with the costly assertions on | All passed |
 | The mutants, before the last change to the router | All 89 | All were caught |
 | An independent attack on the Redis port, before the packages were regrouped | 163 faults, 11.3 million replies and 27,159 repeats | No wrong answer. Large requests waited for minutes behind stalled senders, which is now a stated limit |
-| [Faults on separate machines](../docs/faults.md), under `larch bench`, mostly on that build or just before | Freezes, cuts, slow nodes and disks, kills, new addresses and 13 power losses, mostly at 110,000 commands a second | No wrong answer. Several goals for latency were missed |
+| [Faults on separate machines](earlier-faults.md), under `larch bench`, mostly on that build or just before | Freezes, cuts, slow nodes and disks, kills, new addresses and 13 power losses, mostly at 110,000 commands a second | No wrong answer. Several goals for latency were missed |
 
 The hour's soak, and wrong clocks on real machines, both passed on earlier builds. Neither has been repeated since rows were kept in files.
 
@@ -31,7 +31,7 @@ The six programs with which earlier reviews had shown faults all passed. Its new
 |---|---|---|
 | The audit, seed 5, and its scenarios of full disks | All 17 scenarios: 2,219,540 linearizable answers, 11,321,251 about loaded rows, 5,127 splits, 6,208 snapshots and 15,430 compactions | Passed; the slowest recovery took 10.6 s. The two of full disks had no violation |
 | Impatient callers, six runs: see below | 33.9 million answers, 2.1 million of them about values that change size; 143,565 writes refused with `TRYAGAIN`, and 10.5 million `UNKNOWN` | No wrong answer, and no refused write was applied |
-| [Faults on separate machines](../docs/faults.md), under `larch bench` | Freezes, cuts, slow nodes and disks, kills, new addresses and 13 power losses, mostly at 110,000 commands a second | No wrong answer. Several goals for latency were missed |
+| [Faults on separate machines](earlier-faults.md), under `larch bench` | Freezes, cuts, slow nodes and disks, kills, new addresses and 13 power losses, mostly at 110,000 commands a second | No wrong answer. Several goals for latency were missed |
 
 **Impatient callers** was a program written for that audit, and is not in the repository. Through the Go client, 4,000 callers gave up after 20 µs to 2 s, by deadline or by cancelling, amid
 bursts of 60,000 commands. Each addition was another power of four, so every count showed exactly which attempts had been applied, and how often. Values of up to 1 MiB named their writer.
@@ -49,7 +49,7 @@ The whole audit passed on `2941a7c`, `d293c58` and `b45aa65`. An audit of `e35a7
 | The audit, seed 3, twice | `d293c58` | All 17 scenarios | Passed in a network namespace. Outside it, five scenarios failed: that VM's ephemeral ports overlap the audit's, and the logs that were read said that an address was in use |
 | 20,000 new seeds, twice | `072f418`, `d293c58` | | Six failed, each through [a mistake of the simulator's](../internal/harness/sim/testdata/failed-seeds). Tracing them found that a damaged file could leave a node with its own id window, which is mended |
 | All 89 mutants | `072f418` | | All were caught. The two of late look-ups are now caught by a unit test, and no longer by the simulator |
-| [Power cuts on separate machines](../docs/faults.md#when-the-power-fails) | `072f418`, `e35a764` | 297 power losses | Nothing was lost |
+| [Power cuts on separate machines](earlier-faults.md#when-the-power-fails) | `072f418`, `e35a764` | 297 power losses | Nothing was lost |
 | The audit, seed 2 | `b45aa65` | The 16 scenarios that it then had: 1,947,981 linearizable answers; 10,110,439 about loaded rows; 421,292 about crowded holds; 55,241 while 555 files were harmed; 4,409 splits, 4,892 snapshots, 9,488 compactions and 146 recoveries | Passed in 19 minutes; the slowest recovery took 11.0 s |
 | `upheavals`, `full-disks` and `outgrown-disks`, once each | `b45aa65` | 401,015 linearizable answers, and 122,816 more that were known beforehand; 60,763 refused writes; 2,130 splits, 3,506 snapshots, 20,286 compactions and 26 recoveries | No violation; the slowest recovery took 14.3 s |
 | `files` and `identity` again, each with a new check | `b45aa65` | An older file over an open one; a copy of a folder on the same machine | No violation |
@@ -73,7 +73,7 @@ Wrong clocks on real machines and the hour's soak have not been repeated since r
 | The audit, seed 1 | `d911721` | All 13 scenarios | Passed |
 | The same | `dca16c5` | 2,190,280 linearizable answers; 26 million about loaded rows that were sold, deleted and loaded again; 972,366 refused writes; 523,229 answers about holds; 4,304 splits, 4,613 snapshots and 117 recoveries | **Failed** three checks: see below |
 | Five of its scenarios, built without cgo | `2cfe63c` | `laggards`, `crowds`, `clocks`, `processes` and `shelves` | Four had no violation. **`shelves` did not finish**: after its ninth fault, `larch verify` ran for over three minutes on the overloaded cluster. Its nodes peaked at 501 MiB of 512. A first run of `processes` was spoiled when the shell that had started it hung up on a paused node |
-| [The simulator](../docs/simulator.md) | `7cd6f8b` | Seeds 20,000,000 to 20,100,007 | All passed. 86 had to be run again alone, because a leak in the simulator, since mended, had their processes killed for want of memory |
+| [The simulator](../docs/testing.md#the-simulator) | `7cd6f8b` | Seeds 20,000,000 to 20,100,007 | All passed. 86 had to be run again alone, because a leak in the simulator, since mended, had their processes killed for want of memory |
 | Three independent reviews, with tests | to `76532af` | Removal, orphans, snapshots, splits and disk trust together; then also pages, spilled holds and five replicas | The first two found eleven bugs. The third found none that loses data or answers wrongly, and one that kept a full disk full. All are mended |
 
 The failures on `dca16c5` were these:
@@ -91,10 +91,10 @@ These were all on `7c40c94`. Nothing failed or was run again, but for one seed o
 | Check | What it covered | Result |
 |---|---|---|
 | The audit, with seeds 1 and 6, and `5a6a639` as `--older` | 2,909,220 definite answers, and 2,685,201 more in deep pipelines; 6,792,159 to the crowds; 767,469 about crowded holds; 50,985 about large values; 129,656 repeats; 26 imports interfered with, and 1,102,800 reads that raced them; 135 hot splits; 196 recoveries | Passed; the slowest recovery took 11.7 s |
-| [The soak](../docs/chaos.md): 60 minutes on five processes, seed 2158828579 | 900 faults, 3,646 splits and 71,302 snapshots; 4,826,330 operations judged | All kept; the slowest catch-up took 3.3 s |
+| [The soak](../docs/testing.md#larch-chaos): 60 minutes on five processes, seed 2158828579 | 900 faults, 3,646 splits and 71,302 snapshots; 4,826,330 operations judged | All kept; the slowest catch-up took 3.3 s |
 | [Power cuts](separate-machines.md) on five two-core VMs, under `larch chaos --addr` | 58 cuts: 15 of one node, 21 of two, 22 of all five; 33 were followed by a loss of the mark, as at a reboot. 1,135,928 operations judged, and 4.6 million answers to `larch bench` | All kept; current 1.0 s after |
 | Imports on the same VMs | 24 million shuffled rows in three files. All five nodes lost power 9 times meanwhile, and 8 times afterwards | The export equalled the files, and checksums were equal |
-| [The simulator](../docs/simulator.md) | Seeds 8,000,000 to 8,099,999 | 99,999 passed, and one failed: see below. The slowest recovery took 21.3 s |
+| [The simulator](../docs/testing.md#the-simulator) | Seeds 8,000,000 to 8,099,999 | 99,999 passed, and one failed: see below. The slowest recovery took 21.3 s |
 | `make mutants` | 33 known bugs put back | All caught |
 | `make full-size` | Four tests | Passed |
 
@@ -106,7 +106,7 @@ such a restart (`be3492b`, which changes only the simulator), and the seed passe
 wrong, and found the new one the same for every run without such a restart. The other seeds were not run again.
 
 Not tried on this commit: wrong clocks, packet loss and slow or full disks on real machines (only in the simulator), sales from an
-import through a power cut, and [120 machines](../docs/scale.md). The power cuts drop what was not synced, but tear no block.
+import through a power cut, and [120 machines](earlier-scale.md). The power cuts drop what was not synced, but tear no block.
 
 ## What earlier audits found
 

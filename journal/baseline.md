@@ -20,4 +20,4 @@ the benefit of both. So the factor of two is the server's alone.
 
 **On 20 million keys**, in trials of 60 s, the baseline held 204,000 to 227,000 and `6ae6f15` 810,000 to 900,000.
 In later rounds it held 184,000 to 227,000, and `7c40c94` 810,000 to 1,110,000.
-[Performance](../docs/performance.md) has the rounds and the commands.
+[Performance](earlier-three-nodes.md) has the rounds and the commands.

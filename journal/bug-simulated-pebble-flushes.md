@@ -4,7 +4,7 @@
 
 **Found by.** A developer's run of `TestBatch`.
 
-**Cause.** The simulator's. Since [some seeds cut runs into tiny files](../docs/simulator.md), a pass can write 32 MiB to Pebble between two flushes. Pebble then flushed by itself, on a goroutine of its own,
+**Cause.** The simulator's. Since [some seeds cut runs into tiny files](../docs/testing.md#the-simulator), a pass can write 32 MiB to Pebble between two flushes. Pebble then flushed by itself, on a goroutine of its own,
 and its write was put down to whatever the simulator was running.
 
 **Fix.** The simulator lets Pebble gather 512 MiB. No check, seed or draw has changed.

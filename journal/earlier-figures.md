@@ -4,7 +4,7 @@ The pages on scale, faults, imports and placement say only that a figure is from
 
 ## The builds behind the page on scale
 
-| [Scale](../docs/scale.md) | Commit |
+| [Scale](earlier-scale.md) | Commit |
 |---|---|
 | 120 nodes: the ten minutes, the sale and faults, and the higher rates | `3ac66b5`, nine small commits before `7c40c94` |
 | 3, 12 and 48 nodes, side by side | `3ac66b5` |
@@ -17,7 +17,7 @@ killed. The slowest command took 1.8 s, none of 3.8 million answers was wrong, a
 
 ## More data than memory
 
-[The shop](../docs/performance.md#the-shop) has since been run with 900 million rows a node. What follows is from earlier commits, before rows were packed: three [four-core VMs](../docs/scale.md#the-machines) with `--memory 1GiB`, and 500 ranges of 400 million stock rows: 13.6 GB a node as Larch counts it, 9 GB as
+[The shop](earlier-three-nodes.md#the-shop) has since been run with 900 million rows a node. What follows is from earlier commits, before rows were packed: three [four-core VMs](earlier-scale.md#the-machines) with `--memory 1GiB`, and 500 ranges of 400 million stock rows: 13.6 GB a node as Larch counts it, 9 GB as
 CSV. To one such cluster we then added ten million random values of 1,000 bytes, which made 640 replicas and 23.7 GB a node.
 Each figure is from one run, and [the journal](density.md) says what broke on the way.
 
@@ -54,7 +54,7 @@ Read these with care:
 
 - **None of those rates holds a p99 of 20 ms.** Only one trial did: 50,000 uniform commands a second, in the first row.
 - The skewed rate is low too, since a row cache of three million rows misses often even then. The ratios are to that, and
-  not to [the rate with everything in memory](../docs/performance.md). The steps between rates were up to a factor of two.
+  not to [the rate with everything in memory](earlier-three-nodes.md). The steps between rates were up to a factor of two.
 - The data is 13 times `--memory` as counted, but four times on disk.
 - The trials are too short to show the steady cost of compacting scattered writes.
 
@@ -105,7 +105,7 @@ One run of an earlier version on a shared machine, with data in memory: three no
 
 ## The builds behind the page on faults
 
-| [Faults](../docs/faults.md) | Commit |
+| [Faults](earlier-faults.md) | Commit |
 |---|---|
 | Slow and silent nodes, 13 power losses, nodes stopped with SIGTERM, and all three nodes on new addresses | `5dba77e` |
 | Nodes that were killed in turn, and two nodes on new addresses | `0b57636` |

@@ -19,7 +19,7 @@ In Larchmont's shop, with 900 million rows a node, three nodes of four cores hav
 In the same alternating runs, the median was 75,000 before rows were kept in files (`a21dd54`). A command takes about 43 µs of CPU, where it took 95 to 108.
 
 A rate **holds** if the p99 of reads and of writes, counted from when a command was due, are both at most 20 ms. Every write is synced, every read is linearizable, and every answer is checked.
-No run on this page had a wrong one. [Benchmarking](../docs/benchmarking.md) describes the traffic, and [Faults](../docs/faults.md) has the latency through each kind of trouble on a machine.
+No run on this page had a wrong one. [Benchmarking](../docs/performance.md#measure-it-yourself) describes the traffic, and [Faults](earlier-faults.md) has the latency through each kind of trouble on a machine.
 
 ## The shop
 
@@ -339,8 +339,8 @@ Rows from the Redis port down are single runs, and on 2 million keys unless they
 | Redis port, 2,000 connections unpipelined | report it | on `c8bc6f5`, 200,000/s for 5 s, the most that we offered: p99 11.7 / 15.6 ms, 52 µs | not repeated |
 | One key with 100,000 live holds | 100,000 writes/s | 100,000 at a p99 of 8.5 ms, and 300,000 at 20.0 ms, for 15 s each | met |
 | 70% of the held rate, with splits, snapshots and a rebalance | p99.9 50 ms | 630,000/s † for 20 s, with 90 splits and a fourth node that joined and took 96 replicas: p99.9 10 ms read, 19 ms write, slowest 268 ms. That is 70% of the best round, but 58% of what holds on so few keys | met, on fewer keys |
-| A node killed at that rate | | slowest command 88 ms †; p99.9 16 / 30 ms; all answered. A killed process closes its connections; a machine that loses power costs [about 2 s](../docs/scale.md) | |
-| Uniform keys, data ten times `--memory` | a third of the skewed rate | on earlier commits and [other machines](../docs/scale.md#real-density), with 400 million keys: 35,000 to 90,000/s, 0.4 to 0.7 of the skewed rate on the same data. None of those rates holds the p99 | the ratio met, the latency **missed** |
+| A node killed at that rate | | slowest command 88 ms †; p99.9 16 / 30 ms; all answered. A killed process closes its connections; a machine that loses power costs [about 2 s](earlier-scale.md) | |
+| Uniform keys, data ten times `--memory` | a third of the skewed rate | on earlier commits and [other machines](earlier-scale.md#real-density), with 400 million keys: 35,000 to 90,000/s, 0.4 to 0.7 of the skewed rate on the same data. None of those rates holds the p99 | the ratio met, the latency **missed** |
 | Eight cores a node | 1.7 × four | 0.8 ×, with the generator short of cores | **missed** |
 | 1.2 million a second on three nodes | p99 20 ms | `7c40c94`, on 20 million keys: 1,110,000 held for 60 s in one round of three, and 1,230,000 was then given up after 24 s, at a write p99 of 27 ms | **missed** |
 

@@ -2,7 +2,7 @@
 
 **The problem.** A node that was stopped for 50 ms in every 100 kept its leaderships, and took the cluster's p99 from about 13 ms to 62.
 A slow follower holds up nobody, so the cure is to stop leading. The difficulty is in deciding when: on three nodes, a false alarm puts
-half as much again on two nodes whose caches are cold. [Faults](../docs/faults.md#when-a-node-is-slow) has the design and the results.
+half as much again on two nodes whose caches are cold. [Faults](earlier-faults.md#when-a-node-is-slow) has the design and the results.
 The figures here are from three four-core VMs with 20 million keys, one run each unless it says otherwise.
 
 ## What to measure

@@ -85,7 +85,7 @@ Four cores and 1 GiB each.
 |---|---|---|
 | Made, and loaded with 400,000 keys | 2 min | 23 and 27 s |
 | Live heap for each idle replica | 16 KB | 12.7 KB, counting the whole heap; about 8 KB without the caches |
-| Idle CPU of a node | 0.1 core | 0.17 to 0.18 at first; then 0.11 to 0.12, a narrow miss; [0.043 to 0.046](../docs/scale.md#many-ranges-on-few-machines) on later code and other machines |
+| Idle CPU of a node | 0.1 core | 0.17 to 0.18 at first; then 0.11 to 0.12, a narrow miss; [0.043 to 0.046](earlier-scale.md#many-ranges-on-few-machines) on later code and other machines |
 | Slowest command when a node is killed, at 10,000 a second | 5 s | 0.95 s |
 | That node restarted | 10 s | ready in 0.7 s, and no range short of a replica after 2.3 s |
 

@@ -5,7 +5,7 @@ and seconds for cold ones, and it never refused a cached read. Three nodes of tw
 270,000 a second for ten seconds, and then 60,000 again. They timed out 1.15 million attempts and refused 83,000, and had not recovered when the trial ended ten seconds
 later. Even 60,000 was more than they held, and the generator was at its own limit, so not all of this was the nodes' doing.
 
-Figures are from small VMs with a slow virtual network unless they say otherwise, and are single runs. [Faults](../docs/faults.md#when-more-is-offered-than-can-be-served)
+Figures are from small VMs with a slow virtual network unless they say otherwise, and are single runs. [Faults](earlier-faults.md#when-more-is-offered-than-can-be-served)
 has the final ones.
 
 ## What to measure

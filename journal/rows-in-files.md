@@ -35,7 +35,7 @@ and is read only at a restart. A manifest and a journal of our own would have be
 | Look-ups | 28 µs | 7.2 µs |
 | Saves, flushes and compactions | 9.5 µs | 3.4 µs |
 
-By itself, without rounds, it took a command at 30,000 a second from 202 to 158 µs, in single trials on a busy machine. [Performance](../docs/performance.md) has every run.
+By itself, without rounds, it took a command at 30,000 a second from 202 to 158 µs, in single trials on a busy machine. [Performance](earlier-three-nodes.md) has every run.
 
 The change took out about 460 more lines than it added, tests aside.
 
@@ -60,7 +60,7 @@ all the filters of its range's ids. Descriptors and indexes now have a cache eac
 
 Half of the look-ups of ids were for a request's token, which few requests file. A range now skips that look-up unless it has filed a token lately (`2941a7c`).
 With both changes, look-ups of ids fell from 3.7 to 2.1 µs a command. They were not measured apart.
-The second full run [missed as well](earlier-performance.md#forty-minutes), apparently through its host. So did, or were stopped, [five more](../docs/performance.md#forty-minutes).
+The second full run [missed as well](earlier-performance.md#forty-minutes), apparently through its host. So did, or were stopped, [five more](earlier-three-nodes.md#forty-minutes).
 
 We also tried not looking for compactions while nothing has changed, since an idle node walks all its ranges twice a second for that. With 20,000 ranges it took 0.039 of a core against 0.040, so we did not keep it.
 

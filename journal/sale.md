@@ -27,4 +27,4 @@ overloaded leader would also have lifted it for the neighbours of a node that ha
 
 **What it costs.** The same sale ends with more ranges sooner: 62 to 68 after 16 s on the VMs, where there were 22 to 25. Pieces are copied without the usual
 limit of one move a round, though within the same budgets of bytes. We have not measured that on a large fleet with a sale that keeps moving.
-[Faults](../docs/faults.md#when-a-sale-begins-on-one-range) has the results on the VMs.
+[Faults](earlier-faults.md#when-a-sale-begins-on-one-range) has the results on the VMs.

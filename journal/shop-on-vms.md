@@ -16,7 +16,7 @@ Every trial lasted 15 s, after 7 or 8 of warm-up. **Such short trials flatter**,
 
 ### Against the floor
 
-Larch and [the floor](../docs/benchmarking.md#the-floor) took turns at 150,000 commands a second, from the same generators. Larch had 3.3 million live holds (`--fill holds`). Each figure is a p99 in ms.
+Larch and [the floor](../compare/README.md#the-floor) took turns at 150,000 commands a second, from the same generators. Larch had 3.3 million live holds (`--fill holds`). Each figure is a p99 in ms.
 
 | VMs | | 1 | 2 | 3 | 4 | 5 | Median | Times the floor |
 |---|---|--:|--:|--:|--:|--:|--:|--:|
@@ -88,7 +88,7 @@ At 500,000, about 160,000 attempts to write ended as `UNKNOWN` each second, and 
 ## Before rows were kept in files
 
 These were the first measurements of the shop, with the goals of that time. Three four-core VMs held 25,000 commands a second for 40 minutes in one run of two.
-A program that only passes packets and syncs later missed a p99 of 20 ms on such VMs in 15 trials of 24, at any rate. So the number is now [measured on pinned cores of one quiet machine](../docs/performance.md).
+A program that only passes packets and syncs later missed a p99 of 20 ms on such VMs in 15 trials of 24, at any rate. So the number is now [measured on pinned cores of one quiet machine](earlier-three-nodes.md).
 
 | Three four-core VMs, 900 million rows each | Goal | Measured | |
 |---|---|---|---|

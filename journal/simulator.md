@@ -1,7 +1,7 @@
 # Whole clusters of the production code run in a deterministic simulator
 
 The [failures that bite at scale](../docs/prior-art.md#the-three-that-bite-at-scale) need three or four unlikely things at once. Real processes meet them rarely and
-never twice. [docs/simulator.md](../docs/simulator.md) says how to use what we built; this says why it is so, and
+never twice. [docs/testing.md](../docs/testing.md#the-simulator) says how to use what we built; this says why it is so, and
 what it found.
 
 ## Decisions

@@ -25,7 +25,7 @@ They also named four things that this journal had never explained.
 | [Five calls returned up to 3.3 s after their context ended](audits.md) | Not examined. The program that saw it is not in the repository. |
 | [One reply that nobody asked for](redis-port.md) | Not examined again. One way to it was found and mended at the time, but the audit did not note the reply, so it cannot be shown to be that one. |
 | [A pair of nodes stayed apart after a reboot](separate-machines.md#a-link-that-did-not-come-back) | Not examined again. Such a pair now [goes on serving, and is named in `larch status`](bug-one-dead-link.md). |
-| [Commands given up after nodes had moved](../docs/faults.md) | Not examined. |
+| [Commands given up after nodes had moved](earlier-faults.md) | Not examined. |
 
 These were suspected while the bugs were mended, by reading. None had then been reproduced, or had a test.
 

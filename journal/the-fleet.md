@@ -1,7 +1,7 @@
 # A large cluster spreads its first ranges in two steps
 
 **The problem.** Balancing, moves and the hot path had been redesigned on twelve machines. Whether that held at 120, and at
-1,000 nodes, was a guess. [The page on scale](../docs/scale.md) has the figures in the end; this is what broke on the way.
+1,000 nodes, was a guess. [The page on scale](earlier-scale.md) has the figures in the end; this is what broke on the way.
 
 ## 100,000 ranges buried three nodes
 

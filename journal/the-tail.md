@@ -33,7 +33,7 @@ Single runs of 18 s on a quiet EPYC VM, 20 million keys; p99 of reads / writes i
 | ... or Go's own timers (the host made this VM wait 27 s) | 16.1 / 42.8 | 22.7 / 56.8 |
 
 Those runs show the sum, and are too few and too disturbed to divide it: that the timers and the low priority each pay is
-argued, not shown. The smaller block cache came after them; [performance](../docs/performance.md) has the final figures.
+argued, not shown. The smaller block cache came after them; [performance](earlier-three-nodes.md) has the final figures.
 
 Collections still set the limit then. In the runs of 15 minutes a gigabyte was live by the end, and marking took 120 to 216 ms
 every 12 to 15 s.

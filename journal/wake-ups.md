@@ -1,7 +1,7 @@
 # Workers wake less often, and writes gather into fuller entries
 
 All figures are for three nodes of four cores and 500 ranges, with 3 or 4 million keys, in single short runs on a
-quiet machine unless it says otherwise. `docs/performance.md` has the careful ones.
+quiet machine unless it says otherwise. `journal/earlier-performance.md` has the careful ones.
 
 **Problem.** The baseline could answer 500,000 commands/s at 20 µs each, but at 300,000/s its write p99 was already
 39 to 63 ms. And at 30,000/s it spent 218 to 240 µs a command: more than two cores a node, mostly on waking threads.

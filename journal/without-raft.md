@@ -32,7 +32,7 @@ The total hardly fell (23 to 24 µs a command throughout), because a node with t
 What was gained is room, and fewer collections.
 
 **Measured again, with a switch.** Each side is now a type of its own, and `--no-fast-path` turns both off. We had agreed to delete them if they were worth less than a tenth of the held rate.
-In the shop [they save a fifth of the CPU](../docs/performance.md#what-the-fast-paths-are-worth), and without them the nodes fell behind at a rate that they otherwise kept up with. So they stay.
+In the shop [they save a fifth of the CPU](earlier-three-nodes.md#what-the-fast-paths-are-worth), and without them the nodes fell behind at a rate that they otherwise kept up with. So they stay.
 The first figures above had hidden that, because a node with one client and time to spare spends what it saves.
 
 **What failed.** The first coasting leader dropped *everything* that raft wanted sent when it was told. One of those things

@@ -1,12 +1,15 @@
-# Scale
+# Scale, on earlier builds
+
+This was a page of the manual, and is kept whole. Where it says "today" or "this build", it means a build from before release 0.1.
+[The manual](../docs/performance.md) has what holds now.
 
 Larch has answered 1.2 million commands a second on 120 VMs, through a sale and faults, and has run as 1,008 nodes. No answer was wrong.
 **The goals for latency were missed** from 48 nodes up, and 2 TB was not run. The goals are those of Larchmont, the retailer that Larch is designed for:
 120 nodes, 20,000 ranges, 2 TB, and 300,000 writes and 900,000 reads a second.
 
 **Every figure on this page is from an earlier build.** Since then Larch has come to keep its rows in files, to work in rounds and to take leaderships from slow nodes,
-and its serving path has been rewritten. The large clusters have not been run again. [Performance](performance.md) has later figures for three nodes, and
-[the journal](../journal/earlier-figures.md) names the commit behind each figure here.
+and its serving path has been rewritten. The large clusters have not been run again. [Performance](earlier-three-nodes.md) has later figures for three nodes, and
+[the journal](earlier-figures.md) names the commit behind each figure here.
 
 | | Goal | Measured | |
 |---|---|---|---|
@@ -22,7 +25,7 @@ and its serving path has been rewritten. The large clusters have not been run ag
 | Data | 2 TB | 400 million keys; but see [real density](#real-density) | **not run** |
 
 Each figure is from one run, with TLS off. A rate *holds* if the nodes keep up with it at a p99 of 20 ms.
-[The journal](../journal/the-fleet.md) also has the runs that failed.
+[The journal](the-fleet.md) also has the runs that failed.
 
 ## The machines
 
@@ -55,7 +58,7 @@ larch bench --merge shard*.json
 
 `larch init` took 3 s, making and spreading the ranges 35 s, and loading the keys 42 s.
 
-![Ten minutes at 1.2 million commands a second](scale-load.svg)
+![Ten minutes at 1.2 million commands a second](earlier-scale-load.svg)
 
 | | A second | Median | p99 | p99.9 | Slowest |
 |---|---|---|---|---|---|
@@ -75,7 +78,7 @@ larch bench --merge shard*.json
 The same cluster then took the same rate for three minutes, with `--profile sale --sale-period 15s`: ten times the traffic on a moving 1% of the keys.
 The nodes split 73 ranges by themselves, and `larch split` split 175 more among the keys on sale. That makes 4,960 an hour.
 
-![The sale, with a power cut and a zone cut off](scale-faults.svg)
+![The sale, with a power cut and a zone cut off](earlier-scale-faults.svg)
 
 | | Slowest command | |
 |---|---|---|
@@ -108,7 +111,7 @@ never got beyond 166,000 commands a second. Whether it or that key's node was th
 The three sizes ran side by side on the 112 of those machines that had lost least time, with 4, 9 and 36 generators. Each node had
 500 replicas and ten million rows. Each size was offered seven rates for 12 s, straight after loading. No answer was wrong, and checksums were equal.
 
-![The p99 of writes against the rate of a node, at four sizes](scale-rates.svg)
+![The p99 of writes against the rate of a node, at four sizes](earlier-scale-rates.svg)
 
 | Nodes | Held | A node | Kept up with | CPU a command, at 10,000 a second a node | at 20,000 | at 50,000 |
 |---|---|---|---|---|---|---|
@@ -135,7 +138,7 @@ time, and the result was worse. An echo of one byte went from every generator to
 There were 1,008 nodes, 42 on each of 24 eight-core VMs, with `--cores 2 --memory 640MiB` and default balancing. Three were named to `larch init`, and
 the others started at once with `--join`. The commands were otherwise those above, with 100,000 ranges, ten million keys and three generators.
 
-![Copies, connections and messages of 1,008 nodes](scale-thousand.svg)
+![Copies, connections and messages of 1,008 nodes](earlier-scale-thousand.svg)
 
 | | |
 |---|---|
@@ -175,14 +178,14 @@ and kept their folders in memory. Each range had one key. This is one run, and `
 The most that a node has stored is 23.7 GB, in a cluster of three: 400 million stock rows and ten million values of 1,000 bytes. The goal for the fleet is 50 GB a node.
 That run was before rows were packed or kept in files. It gave no wrong answer, but with far more rows than memory, **none of its highest rates held a p99 of 20 ms**.
 With uniform keys it kept up with 35,000 to 90,000 commands a second, which was 0.4 to 0.7 of its rate with skewed keys.
-[The journal](../journal/earlier-figures.md#more-data-than-memory) has its figures and commands.
+[The journal](earlier-figures.md#more-data-than-memory) has its figures and commands.
 
-For the present storage, see [the shop](performance.md#the-shop), which has 900 million rows a node.
+For the present storage, see [the shop](earlier-three-nodes.md#the-shop), which has 900 million rows a node.
 
 ## Sizing
 
-These are rules of thumb from [the shop on small VMs](../journal/shop-on-vms.md), where most rows are not in memory and callers are many, and from the runs above.
-They are from before rows were kept in files, a change which [about halved](performance.md#the-shop) the CPU that a command takes at a high rate. Three four-core VMs have since answered [255,000 to 290,000 commands a second](performance.md#on-small-vms), though not within 20 ms.
+These are rules of thumb from [the shop on small VMs](shop-on-vms.md), where most rows are not in memory and callers are many, and from the runs above.
+They are from before rows were kept in files, a change which [about halved](earlier-three-nodes.md#the-shop) the CPU that a command takes at a high rate. Three four-core VMs have since answered [255,000 to 290,000 commands a second](earlier-three-nodes.md#on-small-vms), though not within 20 ms.
 
 | | |
 |---|---|
@@ -190,8 +193,8 @@ They are from before rows were kept in files, a change which [about halved](perf
 | Callers | Share one client in a process, and have few processes. With one client and rows in memory, three nodes held 450,000 commands a second at 10 µs each; with 48, a command costs 75 µs or more. |
 | Cores | Four a node, and not shared. |
 | Network | Count packets, not bytes. A client that sends a node a few hundred commands a second sends about a packet for each, and gets one back. Our VMs spent a third of their CPU on carrying packets, so real network cards should do better. |
-| Memory | `--memory 4GiB` was enough for 900 million rows and 20 million holds. Leave the page cache as much as the store's size, about 8 GB for those rows. With a quarter of it, four look-ups in ten reached the disk, and short trials still held 5,300 a second a node. See [operations](operations.md#memory-and-overload) for how `--memory` is shared out. |
-| Disk | A stock row takes about 7 bytes a replica, and one that has changed takes about 15 more until its range is next rewritten. A live hold, with its id, takes about 60. The log may grow to 2 GiB while a follower is away. Leave free space for compactions, and for the [reserve](faults.md#when-a-disk-is-full). |
+| Memory | `--memory 4GiB` was enough for 900 million rows and 20 million holds. Leave the page cache as much as the store's size, about 8 GB for those rows. With a quarter of it, four look-ups in ten reached the disk, and short trials still held 5,300 a second a node. See [operations](../docs/operations.md#memory-and-overload) for how `--memory` is shared out. |
+| Disk | A stock row takes about 7 bytes a replica, and one that has changed takes about 15 more until its range is next rewritten. A live hold, with its id, takes about 60. The log may grow to 2 GiB while a follower is away. Leave free space for compactions, and for the [reserve](earlier-faults.md#when-a-disk-is-full). |
 | Ranges | About 500 replicas a node. Split before loading. |
 
 ## Not measured
@@ -207,7 +210,7 @@ They are from before rows were kept in files, a change which [about halved](perf
 At ten times the size, in the order in which we expect it:
 
 1. **Slow machines**, which already set the p99. Balancing counts commands, not how long they take, so a machine at half speed
-   leads its full share. One that is [much slower](faults.md#when-a-node-is-slow) now transfers its leaderships, which we have not measured at this size.
+   leads its full share. One that is [much slower](earlier-faults.md#when-a-node-is-slow) now transfers its leaderships, which we have not measured at this size.
 2. **Packets from clients.** A client has a stream to every node, so with 1,200 nodes nothing batches. It would need a
    tier of proxies that gather commands.
 3. **One hot key.** It cannot be split. At 120 nodes it had 54,000 commands a second; ten times that is
