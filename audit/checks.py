@@ -442,9 +442,13 @@ def check_lapses(lapses, calm, verdicts):
     for call in lapses.calls:
         if call.command[0] == "STOCK.EXTEND" and (call.in_doubt or not call.code):
             grants[int(call.command[2])].append(call)
-    earliest = [max(c.sent + int(c.command[-1]) / 1000 for c in calls if not c.code) for calls in grants]
-    latest = [max(math.inf if c.code else c.answered + int(c.command[-1]) / 1000 for c in calls) for calls in grants]
+    earliest = [max(c.sent + int(c.command[-1]) / 1000 for c in calls if c.code == "EXPIRED" or not c.code)
+                for calls in grants]
+    latest = [max(math.inf if c.in_doubt else c.answered + int(c.command[-1]) / 1000 for c in calls)
+              for calls in grants]
     sights = [(call, *seen_in(call, len(grants))) for call in lapses.calls if check_reply(call, verdicts) and call.definite]
+    # A repeat of a granted RESERVE says if its hold has expired.
+    sights += [(call, 0, 1 << n) for n, call in enumerate(lapses.grants) if call.code == "EXPIRED"]
     first_gone = [min((call.answered for call, _, gone in sights if gone >> n & 1), default=math.inf)
                   for n in range(len(grants))]
     for n, moment in enumerate(first_gone):
