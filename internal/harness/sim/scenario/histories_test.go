@@ -64,6 +64,8 @@ type randomStory struct {
 	boxes map[*cluster.Machine]string
 	// cloned has the machines whose staged clones may come home.
 	cloned []*cluster.Machine
+	// homeBox has the original of the rolledBack machine, if that runs on such a clone.
+	homeBox string
 	// readdresses says that addresses change. No folder is then emptied, since it might join under another id.
 	readdresses bool
 }
@@ -76,6 +78,10 @@ func newRandomStory(t *testing.T, seed uint64) *randomStory {
 	r.tallies = newTallies("b", "k", "p", "x")
 	r.observe()
 	r.do("copy-disk %s", namesOf(r.Machines))
+	if r.Chance(0.3) {
+		r.do("run 2s")
+		r.stageClones(nil)
+	}
 	return r
 }
 
@@ -112,7 +118,7 @@ func (r *randomStory) observe() {
 	r.Run(50 * time.Millisecond)
 	r.stopOnFailure()
 	if r.isWhole() {
-		r.rolledBack, r.restoredCopy = nil, false
+		r.rolledBack, r.restoredCopy, r.homeBox = nil, false, ""
 		r.tallies.noteReplicated()
 	}
 }
@@ -258,10 +264,16 @@ func (r *randomStory) restartAfter(verb string, m *cluster.Machine) {
 }
 
 func (r *randomStory) changeBox(m *cluster.Machine) {
-	before := m.Left()
-	r.do("move %v to=box%d as=%s", m, len(r.told), world.Pick(r.World, cluster.FileCopy, cluster.VolumeClone))
-	r.boxes[m] = slices.DeleteFunc(m.Left(), func(box string) bool { return slices.Contains(before, box) })[0]
+	as := world.Pick(r.World, cluster.FileCopy, cluster.VolumeClone)
+	r.boxes[m] = r.leaveBox(m, fmt.Sprintf("move %v to=box%d as=%s", m, len(r.told), as))
 	r.do("start %v", m)
+}
+
+// leaveBox acts out a line that takes a machine to other hardware, and returns the name of what it has left.
+func (r *randomStory) leaveBox(m *cluster.Machine, line string) string {
+	before := m.Left()
+	r.do("%s", line)
+	return slices.DeleteFunc(m.Left(), func(box string) bool { return slices.Contains(before, box) })[0]
 }
 
 func (r *randomStory) fallBack(m *cluster.Machine) {
@@ -275,16 +287,32 @@ func (r *randomStory) fallBack(m *cluster.Machine) {
 // stageClones starts a staging cluster, which runs apart under the same id until the next heal.
 func (r *randomStory) stageClones(*cluster.Machine) {
 	if r.Staged == nil && r.isWhole() {
-		r.cloned = slices.Clone(r.Machines)
-		r.do("stage %s", namesOf(r.Machines))
+		r.cloned = slices.Clone(r.Machines[:world.Pick(r.World, r.Config.Replicas, len(r.Machines))])
+		r.do("stage %s", namesOf(r.cloned))
+		r.do("run 8s")
 	}
 }
 
 func (r *randomStory) bringCloneHome(m *cluster.Machine) {
 	if i := slices.Index(r.cloned, m); i >= 0 && r.mayGoBack(m) {
 		r.cloned = slices.Delete(r.cloned, i, i+1)
-		r.do("come-home %v", m)
+		r.homeBox = r.leaveBox(m, fmt.Sprint("come-home ", m))
+		r.do("heal") // or the clone would be a door to the others
+		if r.Chance(0.5) {
+			r.restartSome()
+		}
 		r.do("start %v", m)
+		r.do("run 8s")
+	}
+}
+
+// restartSome ends every process, and starts about half. None then remembers how far the others had come.
+func (r *randomStory) restartSome() {
+	r.do("kill %s", namesOf(r.Machines))
+	for _, m := range r.Machines {
+		if r.Chance(0.5) {
+			r.do("start %v", m)
+		}
 	}
 }
 
@@ -327,6 +355,11 @@ func (r *randomStory) cancelRecovery(*cluster.Machine) {
 
 // recoverFrom runs larch recover on one side of any partition. It is interrupted with that chance at each order.
 func (r *randomStory) recoverFrom(from *cluster.Machine, options recovery.Options, interruptions float64) error {
+	if r.homeBox != "" { // --restored is the operator's word that the folders are the cluster's own
+		r.do("fall-back %v to=%s", r.rolledBack, r.homeBox)
+		r.do("start %v", r.rolledBack)
+		r.homeBox = ""
+	}
 	parted := func(m *cluster.Machine) bool { return m != from && r.Net.Parted(from.ID, m.ID) }
 	reached := slices.DeleteFunc(slices.Clone(r.Machines), parted)
 	options.Silence, options.Restored = directory.GiveUpAfter, options.Restored || r.rolledBack != nil
