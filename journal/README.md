@@ -25,6 +25,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [Format 8 is read where it lies, and its entries keep their old rules](opening-format-8.md) | We meant to rewrite the state and the log. Our first old logs also missed three branches of the old rules. |
 | [Two histories do not talk](two-histories.md) | We expected the code to shrink, and two phases to be enough for a recovery. |
 | [A node lends its mark over a planned reboot](lent-marks.md) | We had proved that no fix was possible, by assuming that the node did nothing before it went down. |
+| [An independent review of copies, clones, rollbacks and recoveries](histories-checked.md) | One clone could make a sound node set its data aside, and our stated assumptions were too few. |
 
 ## Carts and the shop floor
 

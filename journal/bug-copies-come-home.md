@@ -27,3 +27,6 @@ No wait can help there, since no proof is coming, and the twin must be heard in 
 **Closed** by [keeping two histories apart](two-histories.md). Copies of files cannot run together under the cluster's id. A clone
 of a volume is refused by continuity, or by the directory. Clones of a majority are [a stated
 assumption](../docs/recovery.md#what-larch-assumes-of-you). Scenario: `clones-come-home`.
+
+[An independent review](histories-checked.md) found that one case still shows, and it is now assumed away too. While the directory is
+down, a node that was not cloned believes a clone that names it in `--join`. Scenario: `known-issue-copies-come-home`.
