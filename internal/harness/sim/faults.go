@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/server/core"
@@ -391,7 +392,7 @@ func (r *run) degradeNetwork() {
 func (r *run) holdUp() {
 	window := min(r.Config.Host.IDWindow, 10*time.Second)
 	r.faults++
-	r.HoldUp = r.Between(window*3/4, window*3/2)
+	r.HoldUp = r.Between(window*3/4, ticks.Founding(window).Retention()*3/2)
 	r.Logf("FAULT: some requests are held up for %v", r.HoldUp)
 	r.load.Burst(4)
 	r.After(2*time.Millisecond, func() { r.HoldUp = 0 })
