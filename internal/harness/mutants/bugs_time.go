@@ -41,6 +41,9 @@ var _ = register([]bug{
 	{name: "marks-have-no-slack", edits: []edit{
 		{"base/ticks/ticks.go", " + slackPeriods*r.Period()", ""},
 	}},
+	{name: "horizon-refuses-nothing", edits: []edit{
+		{"statemachine/apply/write.go", "call.Stamp < m.meta.Horizon", "false"},
+	}},
 	{name: "child-has-no-horizon", edits: []edit{
 		{"statemachine/apply/admin.go", "right.Bytes /= 2", "right.Bytes /= 2; right.Horizon = 0"},
 	}},
