@@ -118,7 +118,7 @@ func TestRowsAreSortedAndRepeatsFound(t *testing.T) {
 	lines := slices.Collect(strings.Lines(catalogue("k", rows)))[1:]
 	rand.New(rand.NewPCG(1, 2)).Shuffle(rows, func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
 	text := strings.Join(lines, "")
-	s, next := checked(t, text+lines[0]), 0
+	s, next := checked(t, text), 0
 	for _, b := range slices.SortedFunc(slices.Values(s.blocks), func(a, b block) int { return strings.Compare(a.first, b.first) }) {
 		for _, r := range rowsOf(t, s, b) {
 			if want := fmt.Sprintf("k%06d,%d\n", next, r.OnHand); lines[r.line-1] != want || !strings.HasPrefix(want, r.Key) {
@@ -131,8 +131,12 @@ func TestRowsAreSortedAndRepeatsFound(t *testing.T) {
 		t.Errorf("%d rows, counted as %d", next, s.Rows)
 	}
 	_, err := check(t.Context(), newCutter(strings.NewReader(text+strings.Replace(lines[6], ",", ",1", 1)), Format{}, testPieceBytes))
-	if e, ok := errors.AsType[LineError](err); !ok || e.Line != rows+1 || !strings.HasSuffix(e.Why, "line 7") {
+	if e, ok := errors.AsType[LineError](err); !ok || e.Line != rows+1 || !strings.Contains(e.Why, "line 7:") {
 		t.Errorf("a key with two counts: %v", err)
+	}
+	_, err = read(t, text+lines[6], Format{}, testPieceBytes)
+	if e, ok := errors.AsType[LineError](err); !ok || e.Line != rows+1 || !strings.Contains(e.Why, "line 7:") {
+		t.Errorf("a row that comes twice: %v", err)
 	}
 }
 
@@ -518,5 +522,39 @@ func TestNoPartOfAnExportPassesForTheWhole(t *testing.T) {
 		if err != failure || failure == nil && whole != 1 {
 			t.Errorf("an export ended with %v, and was whole %d times", err, whole)
 		}
+	}
+}
+
+func TestARerunWithOtherFlagsKeepsSales(t *testing.T) {
+	t.Parallel()
+	s := openShop(t)
+	for _, text := range []string{
+		"s1/a,5\n s1/b,2\n",
+		"s1/a,5\r\r\ns1/b,2\r\r\n",
+		"s1/a,5\n" + byteOrderMark + "s1/b,2\n",
+		"s1/a,5\n\"=\"\"s1/b\"\"\",2\n",
+	} {
+		for _, exactFirst := range []bool{false, true} {
+			first := checkedAs(t, Format{ExactKeys: exactFirst}, text)
+			rerun := checkedAs(t, Format{ExactKeys: !exactFirst, DecimalMark: ","}, text)
+			first.ID, rerun.ID = fmt.Sprint(exactFirst), fmt.Sprint(exactFirst)
+			s.importAll(first, false)
+			_, err := s.Do(t.Context(), client.StockAdd("s1/a", -1, ""))
+			s.must(err)
+			o := s.importAll(rerun, false)
+			if stock, err := s.StockGet(t.Context(), "s1/a"); stock.OnHand != 4 || !o.FinishedEarlier {
+				t.Errorf("a rerun of %q left %+v, %v", text, stock, err)
+			}
+		}
+	}
+}
+
+func TestAnEarlierBuildsRecordOfUntidyKeysIsFound(t *testing.T) {
+	t.Parallel()
+	s, source := openShop(t), checked(t, "s1/a,5\n s1/b,2\n")
+	const finished = `{"id":"a","run":"b","blocks":1,"done":1,"claimed":1}`
+	s.must(s.Set(t.Context(), strings.TrimSuffix(source.recordKey(), "s1/"), []byte(finished)))
+	if o := s.importAll(source, false); !o.FinishedEarlier {
+		t.Errorf("the file was imported again: %+v", o)
 	}
 }

@@ -115,6 +115,8 @@ func TestFlagsChooseColumnsAndSettleDoubts(t *testing.T) {
 		{"SKU,417\nCUP-1,5\nSKU,417\n", Format{Count: "417"}, "CUP-1=5"},
 		{"CUP-1,5\n", Format{Key: "north/{key}"}, "north/CUP-1=5"},
 		{"a,1000000000000\nSHOE 42,0\n0.601.9,1\n1.0,2\n", Format{}, "0.601.9=1 1.0=2 SHOE 42=0 a=1000000000000"},
+		{"A-1,0\nA-1,0\n", Format{}, "A-1=0"},
+		{"NESTLÉ®,1\n2×½,2\nKäse 45°,3\n02. Red,4\n", Format{}, "02. Red=4 2×½=2 Käse 45°=3 NESTLÉ®=1"},
 		{"stock,5\n417,6\n", Format{}, "417=6 stock=5"},
 		{"sku;qty\na;1.000\n", Format{DecimalMark: ","}, "a=1000"},
 		{"sku;qty\na;1.000\n", Format{DecimalMark: "."}, "a=1"},
@@ -146,6 +148,15 @@ func TestADoubtfulFileIsRefusedWithItsLineAndCause(t *testing.T) {
 		{saved("1250", ""), Format{}, 2, "whole number"},
 		{saved("KET-2", "4.01235E+12"), Format{}, 3, "rounded"},
 		{saved("KET-2", "2-Mar"), Format{}, 3, "date"},
+		{saved("KET-2", "02. Mrz"), Format{}, 3, "date"},
+		{saved("KET-2", "Okt 12"), Format{}, 3, "date"},
+		{saved("KET-2", "02-févr."), Format{}, 3, "date"},
+		{saved("KET-2", "dic-05"), Format{}, 3, "date"},
+		{saved("KET-2", "KÃ¤se"), Format{}, 3, "wrong encoding"},
+		{saved("KET-2", "Joeâ€™s"), Format{}, 3, "wrong encoding"},
+		{saved("KET-2", "Ñ‡Ð°Ð¹"), Format{}, 3, "wrong encoding"},
+		{"A-1,1\nB-2,1\nA-1,1\n", Format{}, 3, "also on line 1"},
+		{"A-1,0\nA-1,6\n", Format{}, 2, "line 1"},
 		{saved("KET-2", "#REF!"), Format{}, 3, "formula"},
 		{saved("KET-2", "caf\xe9"), Format{}, 3, "UTF-8"},
 		{saved("KET-2", "cafe\u0301"), Format{}, 3, "accents"},
@@ -155,7 +166,7 @@ func TestADoubtfulFileIsRefusedWithItsLineAndCause(t *testing.T) {
 		{saved("KET-2", `" KET-2"`), Format{}, 3, "inside its quotes"},
 		{saved("KET-2", "'=1+1"), Format{}, 3, `write it as "'=1+1"`},
 		{saved("KET-2", " "), Format{}, 3, "nothing under"},
-		{saved("KET-2", "CUP-1 "), Format{}, 3, "another count on line 2"},
+		{saved("KET-2", "CUP-1 "), Format{}, 3, "also on line 2"},
 		{saved("KET-2,12", "KET-2;12,00"), Format{}, 3, "decimal comma"},
 		{cleanFile + "** TOTAL: **,1262\n", Format{}, 5, "totals"},
 		{cleanFile + "Grand Total,1262\n", Format{}, 5, "totals"},
@@ -313,6 +324,9 @@ func TestKeysOfEveryShapeAreSorted(t *testing.T) {
 		key := make([]byte, 1+random.IntN(10))
 		for i := range key {
 			key[i] = "\x00aaab\xff"[random.IntN(6)]
+		}
+		if counts[string(key)] > 0 {
+			continue
 		}
 		counts[string(key)] = len(key)
 		text = fmt.Appendf(appendKey(text, string(key)), ",%d\n", len(key))

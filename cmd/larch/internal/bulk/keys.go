@@ -9,6 +9,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/unicode/norm"
 )
 
@@ -34,6 +35,7 @@ const (
 	plusByte
 	digitByte
 	markByte // a point or a comma
+	tailByte // a character whose byte in Windows-1252 would continue a character in UTF-8
 )
 
 var byteKinds = func() (kinds [256]uint8) {
@@ -55,8 +57,8 @@ func doubt(key string) string {
 	for _, r := range key {
 		if r < utf8.RuneSelf {
 			kinds |= byteKinds[byte(r)]
-		} else if traitsOf(r)&plainTrait == 0 {
-			kinds |= unusualByte
+		} else {
+			kinds |= traitsOf(r).kinds()
 		}
 	}
 	if kinds&unusualByte != 0 {
@@ -69,6 +71,8 @@ func doubt(key string) string {
 		return "looks like a row of totals: delete the row"
 	case kinds&plusByte != 0 && exponent.MatchString(key):
 		return "looks like a long number that a spreadsheet has rounded: format its column as text, and fill it again"
+	case kinds&tailByte != 0 && isMisdecoded(key):
+		return "looks like UTF-8 that was opened in the wrong encoding, and then saved: open the original as UTF-8"
 	case isDate(key):
 		return "looks like a code that a spreadsheet took for a date: format its column as text, and fill it again"
 	case key[0] == '#' && spreadsheetError.MatchString(key):
@@ -118,7 +122,10 @@ const (
 	digitTrait  traits = 1 << 21
 	plainTrait  traits = 1 << 22 // the character is beyond doubt wherever it stands
 	knownTrait  traits = 1 << 23 // so that no answer is zero
+	kindsShift         = 24      // the bits from here on have what byteKinds has for ASCII
 )
+
+func (t traits) kinds() uint8 { return uint8(t >> kindsShift) }
 
 var knownTraits [unicode.MaxRune + 1]atomic.Uint32
 
@@ -138,6 +145,11 @@ func learnTraits(r rune) traits {
 	}
 	if doubtCharacters(alone) == "" && norm.NFC.PropertiesString(alone).BoundaryBefore() {
 		t |= plainTrait
+	} else {
+		t |= unusualByte << kindsShift
+	}
+	if b, ok := charmap.Windows1252.EncodeRune(r); ok && !utf8.RuneStart(b) {
+		t |= tailByte << kindsShift
 	}
 	knownTraits[r].Store(uint32(t))
 	return t
@@ -173,20 +185,50 @@ func joinsLetters(key string, i int, r rune) bool {
 	return unicode.Is(unicode.Join_Control, r) && inside && min(key[i-1], key[next]) >= utf8.RuneSelf
 }
 
-// isDate matches 2-Mar and Mar-02, which are what Excel makes of codes such as MAR2 and 3-2.
+// isMisdecoded reports whether a key that is not ASCII would be valid UTF-8 if it were saved in Windows-1252, as KÃ¤se
+// would. Sound text hardly ever is, except where a sign follows one of three characters, as in NESTLÉ® or 2×½.
+func isMisdecoded(key string) bool {
+	saved := make([]byte, 0, 64)
+	for _, r := range key {
+		b, ok := charmap.Windows1252.EncodeRune(r)
+		if !ok {
+			return false
+		}
+		saved = append(saved, b)
+	}
+	return utf8.Valid(saved) && !strings.ContainsAny(key, "É×ß")
+}
+
+// months are as spreadsheets shorten them in English, German, French, Spanish, Italian, Dutch and Portuguese.
+// Those that are also words in codes, such as "set" and "gen", are left out.
+var months = func() map[string]bool {
+	names := map[string]bool{}
+	for name := range strings.FieldsSeq(`Jan Feb Mar Apr May Jun Jul Aug Sep Sept Oct Nov Dec Mrz Mär Mai Okt Dez
+		janv févr mars avr mai juin juil août sept oct nov déc ene feb mar abr may jun jul ago sep dic
+		apr giu ott jan mrt mei aug okt dec fev dez`) {
+		names[name] = true
+	}
+	return names
+}()
+
+// isDate matches 2-Mar, Mar-02 and 02. Mrz, which are what Excel makes of codes such as MAR2 and 3-2.
 func isDate(key string) bool {
-	if len(key) > len("Mar-02") {
+	const mostDigits = 2
+	if len(key) > len("02. févr.") {
 		return false
 	}
-	day, month, _ := strings.Cut(key, "-")
-	if allDigits(month) {
-		day, month = month, day
+	from, to := 0, len(key)
+	for from < to && byteKinds[key[from]] == digitByte {
+		from++
 	}
-	switch month {
-	case "Jan", "Feb", "Mar", "Apr", "May", "Jun", "Jul", "Aug", "Sep", "Oct", "Nov", "Dec":
-		return allDigits(day)
+	for from == 0 && to > 0 && byteKinds[key[to-1]] == digitByte {
+		to--
 	}
-	return false
+	if digits := len(key) - (to - from); digits == 0 || digits > mostDigits {
+		return false
+	}
+	month := strings.Trim(key[from:to], "-. ")
+	return len(month) < to-from && months[month]
 }
 
 func startsFormula(text string) bool {

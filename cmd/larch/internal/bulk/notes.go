@@ -3,6 +3,7 @@ package bulk
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	"github.com/larchkv/larch/client"
 )
@@ -18,6 +19,30 @@ type Notes struct {
 	Tidied Tally `json:"tidied"`
 
 	untidy []row // the first tidied rows, with their keys as they were written
+
+	// These are of the keys when tidied and of the keys as written, whichever of the two are imported.
+	tidyStart, exactStart sharedStart
+}
+
+// sharedStart is what some keys all begin with.
+type sharedStart struct {
+	text    string
+	hasKeys bool
+}
+
+func (s *sharedStart) add(key string) {
+	if !s.hasKeys {
+		*s = sharedStart{strings.Clone(key), true}
+	}
+	for !strings.HasPrefix(key, s.text) {
+		s.text = s.text[:len(s.text)-1]
+	}
+}
+
+func (s *sharedStart) extend(others sharedStart) {
+	if others.hasKeys {
+		s.add(others.text)
+	}
 }
 
 // Tally counts rows of one kind.
@@ -36,6 +61,8 @@ func (t *Tally) extend(later Tally) {
 func (n *Notes) extend(later Notes) {
 	n.Uncounted.extend(later.Uncounted)
 	n.Tidied.extend(later.Tidied)
+	n.tidyStart.extend(later.tidyStart)
+	n.exactStart.extend(later.exactStart)
 	n.untidy = append(n.untidy, later.untidy[:min(len(later.untidy), maxUntidy-len(n.untidy))]...)
 }
 

@@ -3,8 +3,10 @@ package bulk
 import (
 	"bufio"
 	"bytes"
+	"crypto/sha256"
 	"encoding/csv"
 	"errors"
+	"hash"
 	"io"
 	"iter"
 
@@ -31,6 +33,7 @@ type piece struct {
 // cutter decodes a file, and cuts its text into pieces.
 type cutter struct {
 	text   io.Reader
+	digest hash.Hash // of the text that has been read, before anything that depends on the format is done to it
 	format Format
 	size   int // bounds a piece
 
@@ -41,7 +44,8 @@ type cutter struct {
 
 func newCutter(file io.Reader, format Format, size int) *cutter {
 	text := transform.NewReader(bufio.NewReaderSize(file, readBytes), unicode.BOMOverride(transform.Nop))
-	return &cutter{text: text, format: format, size: size}
+	digest := sha256.New()
+	return &cutter{text: io.TeeReader(text, digest), digest: digest, format: format, size: size}
 }
 
 // next must not be called after it has returned the last piece.

@@ -86,14 +86,17 @@ type record struct {
 	unsent  bool   // the stock-take is new, and the cluster has surely taken no word of it
 }
 
-// recordKey names the import's record. It does not depend on who imports the file.
-func (s *Source) recordKey() string {
+// recordKey names the import's record. It depends on the file's text, the columns chosen and the ID, and on nothing
+// else. A rerun that looked under another name would start afresh, and undo sales.
+func (s *Source) recordKey() string { return s.recordKeyEndingIn(s.tidyStart) }
+
+func (s *Source) recordKeyEndingIn(shared sharedStart) string {
 	digest := s.digest
 	if s.ID != "" {
 		named := sha256.Sum256(slices.Concat(digest, []byte(s.ID)))
 		digest = named[:]
 	}
-	key := fmt.Sprintf("%s%x/%s", keyspace.ImportPrefix, digest[:12], s.shared)
+	key := fmt.Sprintf("%s%x/%s", keyspace.ImportPrefix, digest[:12], shared.text)
 	return key[:min(len(key), command.MaxKeyBytes)]
 }
 
@@ -114,14 +117,27 @@ func manner(format Format, notes Notes) string {
 // ErrOtherRecord is why a run cannot go on from an earlier one. The same command would fare no better.
 var ErrOtherRecord = errors.New("cannot go on from an earlier import of this file")
 
+// findRecord returns the key of the import's record, and what it holds. Earlier builds tidied no keys, so the record
+// that one of them made of an untidy file has another name.
+func findRecord(ctx context.Context, cluster *client.Client, source *Source) (string, client.Result, error) {
+	key, earlierKey := source.recordKey(), source.recordKeyEndingIn(source.exactStart)
+	if earlierKey != key {
+		res, err := cluster.Do(ctx, client.Get(earlierKey))
+		if failed := err != nil && !errors.Is(err, client.ErrForbidden); failed || res.Found {
+			return earlierKey, res, err
+		}
+	}
+	res, err := cluster.Do(ctx, client.Get(key))
+	return key, res, err
+}
+
 // openRecord never drops an unfinished record: the rows behind it may have been sold from.
 func openRecord(ctx context.Context, cluster *client.Client, source *Source, again bool) (*record, error) {
-	r := &record{cluster: cluster, key: source.recordKey()}
-	res, err := cluster.Do(ctx, client.Get(r.key))
+	key, res, err := findRecord(ctx, cluster, source)
 	if err != nil {
 		return nil, fmt.Errorf("looking for an earlier import: %w", err)
 	}
-	r.stored = res.Value
+	r := &record{cluster: cluster, key: key, stored: res.Value}
 	unreadable := json.Unmarshal(res.Value, &r.progress) != nil || r.Done < 0 || r.ID == "" || r.Run == ""
 	switch {
 	case !res.Found, again && !unreadable && r.Done >= r.Blocks:

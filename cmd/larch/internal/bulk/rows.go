@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
 )
 
 const exactAdvice = "add --exact-keys to take every key as it is written"
@@ -19,6 +20,7 @@ type parser struct {
 	*layout
 	rows  *sorter
 	notes Notes
+	plain sharedStart // of the keys that need no tidying
 
 	// These describe the row that is being parsed.
 	line int
@@ -76,6 +78,8 @@ func (l *layout) parse(from piece, rows *sorter) (Notes, error) {
 		start := in.InputOffset()
 		cells, err := in.Read()
 		if err == io.EOF {
+			p.notes.tidyStart.extend(p.plain)
+			p.notes.exactStart.extend(p.plain)
 			return p.notes, nil
 		} else if err != nil {
 			if bad, ok := errors.AsType[*csv.ParseError](err); ok {
@@ -117,26 +121,29 @@ func (p *parser) add(cells []string) error {
 	if err != nil {
 		return err
 	}
-	tidied := false
+	untidy := false
 	for _, part := range p.key {
 		text := part.text
 		if text == "" {
-			var changed bool
-			if text, changed, err = p.keyCell(cells, part.column); err != nil {
+			var cellUntidy bool
+			if text, cellUntidy, err = p.keyCell(cells, part.column); err != nil {
 				return err
 			}
-			tidied = tidied || changed
+			untidy = untidy || cellUntidy
 		}
 		if text == "" {
 			return fmt.Errorf("the row has a count, but nothing under %q to make its key of", p.columns[part.column])
 		}
 		p.rows.extendKey(text)
 	}
-	if size := p.rows.add(count, p.line); size > command.MaxKeyBytes {
-		return fmt.Errorf("a key must be 1 to %d bytes long, not %d", command.MaxKeyBytes, size)
+	key := p.rows.add(count, p.line)
+	if len(key) > command.MaxKeyBytes {
+		return fmt.Errorf("a key must be 1 to %d bytes long, not %d", command.MaxKeyBytes, len(key))
 	}
-	if tidied {
-		p.noteTidied(cells)
+	if untidy {
+		p.noteUntidy(cells)
+	} else {
+		p.plain.add(wire.View(key))
 	}
 	return nil
 }
@@ -169,8 +176,8 @@ func (p *parser) saysNoCount(cell string) bool {
 	return cell == "" && p.wide() || cell == "not stocked" || cell == "parent"
 }
 
-// keyCell returns what a cell adds to its row's key, and whether that took any tidying.
-func (p *parser) keyCell(cells []string, column int) (key string, tidied bool, err error) {
+// keyCell returns what a cell adds to its row's key, and whether the cell is untidy, even if it is taken as it is.
+func (p *parser) keyCell(cells []string, column int) (key string, untidy bool, err error) {
 	cell := cells[column]
 	trimmed := strings.TrimSpace(cell)
 	key, escaped := unguard(trimmed)
@@ -180,7 +187,7 @@ func (p *parser) keyCell(cells []string, column int) (key string, tidied bool, e
 		return key, false, nil
 	case p.ExactKeys:
 		key, err = p.exactCell(cell, column)
-		return key, false, err
+		return key, padded || guarded || strings.HasPrefix(cell, byteOrderMark), err
 	case padded && p.quotesAreExact() && p.beginsWithQuote():
 		why = "has space around it, inside its quotes: delete the space"
 	case padded && p.likeExport && strings.Trim(cell, " ") != trimmed:
@@ -244,16 +251,26 @@ func (p *parser) exactCell(cell string, column int) (string, error) {
 	return strings.ReplaceAll(string(bytes.Join(between[1:len(between)-1], quote)), `""`, `"`), nil
 }
 
-func (p *parser) noteTidied(cells []string) {
-	p.notes.Tidied.add(p.line)
-	if len(p.notes.untidy) == maxUntidy {
+// noteUntidy takes a row whose key depends on whether keys are tidied.
+func (p *parser) noteUntidy(cells []string) {
+	var exact, tidy string
+	for _, part := range p.key {
+		written, tidied := part.text, part.text
+		if part.text == "" {
+			written = cells[part.column]
+			tidied, _ = unguard(strings.TrimSpace(strings.TrimPrefix(written, byteOrderMark)))
+		}
+		exact, tidy = exact+written, tidy+tidied
+	}
+	p.notes.exactStart.add(exact)
+	p.notes.tidyStart.add(tidy)
+	if p.ExactKeys {
 		return
 	}
-	written := row{line: p.line}
-	for _, part := range p.key {
-		if written.Key += part.text; part.text == "" {
-			written.Key += cells[part.column]
-		}
+	p.notes.Tidied.add(p.line)
+	if len(p.notes.untidy) < maxUntidy {
+		written := row{line: p.line}
+		written.Key = exact
+		p.notes.untidy = append(p.notes.untidy, written)
 	}
-	p.notes.untidy = append(p.notes.untidy, written)
 }

@@ -48,8 +48,8 @@ func (pool *sorterPool) put(s *sorter) {
 // extendKey adds text to the key of the next row.
 func (s *sorter) extendKey(text string) { s.keys = append(s.keys, text...) }
 
-// add completes a row, and returns the length of its key.
-func (s *sorter) add(count int64, line int) int {
+// add completes a row, and returns its key.
+func (s *sorter) add(count int64, line int) []byte {
 	r := sortedRow{end: uint32(len(s.keys)), count: count, line: line}
 	if len(s.rows) > 0 {
 		before := s.rows[len(s.rows)-1]
@@ -57,7 +57,7 @@ func (s *sorter) add(count int64, line int) int {
 		s.disordered = s.disordered || bytes.Compare(s.key(r), s.key(before)) < 0
 	}
 	s.rows = append(s.rows, r)
-	return len(s.key(r))
+	return s.key(r)
 }
 
 // addAll adds the rows of the next part of a piece.

@@ -18,14 +18,12 @@ package bulk
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"io"
 	"iter"
 	"runtime"
 	"slices"
 	"sort"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -60,7 +58,6 @@ type Source struct {
 	spool  *spool
 	digest []byte  // of the text and its layout
 	manner string  // what else decides the rows; see progress.Manner
-	shared string  // the start that all keys have
 	blocks []block // in the order in which they are sent
 }
 
@@ -87,7 +84,7 @@ func check(ctx context.Context, file *cutter) (*Source, error) {
 		return nil, err
 	}
 	blocks := slices.Concat(runs...)
-	s.Rows, s.shared, s.blocks = countRows(blocks), sharedStart(blocks), interleave(blocks)
+	s.Rows, s.blocks = countRows(blocks), interleave(blocks)
 	return s, nil
 }
 
@@ -101,8 +98,6 @@ func (s *Source) sortPieces(ctx context.Context, file *cutter) ([][]block, error
 	if err != nil {
 		return nil, err
 	}
-	s.spool.refuseRepeats = layout.wide()
-	hash := sha256.New()
 	var notes []*Notes
 	var readErr error
 	runs, err := s.spool.perform(ctx, func(yield func(job) bool) {
@@ -113,7 +108,6 @@ func (s *Source) sortPieces(ctx context.Context, file *cutter) ([][]block, error
 				*noted, err = layout.sort(p, w)
 				return err
 			})
-			hash.Write(p.text)
 			if !wanted || p.last {
 				return
 			}
@@ -122,8 +116,8 @@ func (s *Source) sortPieces(ctx context.Context, file *cutter) ([][]block, error
 	for _, noted := range notes {
 		s.extend(*noted)
 	}
-	io.WriteString(hash, layout.identity())
-	s.digest, s.manner = hash.Sum(nil), manner(file.format, s.Notes)
+	io.WriteString(file.digest, layout.identity())
+	s.digest, s.manner = file.digest.Sum(nil), manner(file.format, s.Notes)
 	return runs, cmp.Or(err, readErr)
 }
 
@@ -132,18 +126,6 @@ func countRows(blocks []block) (rows int64) {
 		rows += int64(b.rows)
 	}
 	return rows
-}
-
-// sharedStart returns what all the keys of these sorted blocks begin with.
-func sharedStart(blocks []block) string {
-	if len(blocks) == 0 {
-		return ""
-	}
-	shared := blocks[0].first
-	for !strings.HasPrefix(blocks[len(blocks)-1].last, shared) {
-		shared = shared[:len(shared)-1]
-	}
-	return shared
 }
 
 // Close frees the disk space that the sorted rows take.

@@ -43,9 +43,6 @@ type block struct {
 type spool struct {
 	file *os.File
 	size atomic.Int64
-	// refuseRepeats is for a file with columns that are not read. Two of its rows with the same key and count
-	// may be about two shelves, so neither can be dropped.
-	refuseRepeats bool
 }
 
 func newSpool() (*spool, error) {
@@ -77,7 +74,10 @@ func (s *spool) read(b block) ([]row, error) {
 	return rows, nil
 }
 
-// runWriter cuts rows that arrive in order into blocks, and drops repeats.
+// runWriter cuts rows that arrive in order into blocks.
+//
+// Two rows with one key may be a repeat, or be meant to add up, as for two shelves or in a scanner's list of units.
+// Only if both say zero does that come to the same, so any other pair is refused.
 type runWriter struct {
 	spool  *spool
 	blocks []block
@@ -89,14 +89,12 @@ type runWriter struct {
 
 func (w *runWriter) add(r row) error {
 	if before := w.previous; r.Key == before.Key {
-		if w.spool.refuseRepeats {
-			const why = "%.100q is also on line %d: keep one row, or add to --key the column that tells them apart"
-			return LineError{r.line, fmt.Sprintf(why, r.Key, before.line)}
-		}
-		if r.OnHand == before.OnHand {
+		if r.OnHand == 0 && before.OnHand == 0 {
 			return nil
 		}
-		return LineError{r.line, fmt.Sprintf("%.100q has another count on line %d", r.Key, before.line)}
+		const why = "%.100q is also on line %d: give it one row with its whole count, " +
+			"or add to --key a column that tells the rows apart"
+		return LineError{r.line, fmt.Sprintf(why, r.Key, before.line)}
 	}
 	step := r.line - w.previous.line
 	if w.open.rows == 0 {
