@@ -102,9 +102,10 @@ func TestACartIsFoundByItsHoldAndKeys(t *testing.T) {
 
 func TestACartCanBeSoldAsASmallerOne(t *testing.T) {
 	first := newShop(t, "")
-	for i := range 16 { // so that it is not always named after the line that is kept
+	holds := []string{"", "order", strings.Repeat("long order ", 5)}
+	for i := range 8 * len(holds) { // so that it is not always named after the line that is kept
 		s := first.restocked("")
-		cart, err := s.reserve([]string{"", "order"}[i%2], s.lines...)
+		cart, err := s.reserve(holds[i%len(holds)], s.lines...)
 		check(t, err)
 		ctx, smaller := t.Context(), client.Cart{Hold: cart.Hold, Lines: s.lines[:1]}
 		s.refused(s.ReleaseCart(ctx, smaller), client.ErrInvalid)

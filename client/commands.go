@@ -135,8 +135,8 @@ func (c *Client) Commit(ctx context.Context, key, hold string) error {
 // Release gives a hold up, also one that has expired, was refused or has not yet
 // arrived. It is refused with ErrCommitted.
 func (c *Client) Release(ctx context.Context, key, hold string) error {
-	if isMadeUp(hold) { // the key would take it for an unknown hold, and say that it is released
-		return Cart{Hold: hold}.misused("release", key, releasedWhole)
+	if err := c.refuseHiddenLine(ctx, key, hold); err != nil {
+		return err
 	}
 	_, err := c.Do(ctx, Release(key, hold))
 	return err
