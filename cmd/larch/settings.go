@@ -25,7 +25,7 @@ type warnings []string
 type ownLog interface{ logLater(warnings) }
 
 // checkEnvironment finds the LARCH_ variables that no verb reads. One environment may serve several verbs, so another
-// verb's setting is not remarked on.
+// verb's setting is not remarked on, unless its name begins that of a setting which the chosen verb lacks.
 //
 // A misspelling of a setting that the chosen verb then lacks is an error, since the verb would otherwise go on with a
 // default, such as another cluster's address. Any other unknown variable may be the user's own, and gets a warning.
@@ -34,7 +34,15 @@ func checkEnvironment(chosen *kong.Context, environment []string) (warnings, err
 	var found warnings
 	for _, pair := range environment {
 		name, _, _ := strings.Cut(pair, "=")
-		if !strings.HasPrefix(name, "LARCH_") || slices.Contains(known, name) || foreignVariable.MatchString(pair) {
+		if !strings.HasPrefix(name, "LARCH_") || foreignVariable.MatchString(pair) || isRead(chosen, name) {
+			continue
+		}
+		if slices.Contains(known, name) {
+			for _, meant := range known {
+				if lacking[meant] && strings.HasPrefix(meant, name+"_") {
+					found = append(found, fmt.Sprintf("ignoring %s, which is for another verb: did you mean %s?", name, meant))
+				}
+			}
 			continue
 		}
 		switch meant := nearestSetting(name, known); {
@@ -47,6 +55,11 @@ func checkEnvironment(chosen *kong.Context, environment []string) (warnings, err
 		}
 	}
 	return found, nil
+}
+
+// isRead reports whether the chosen verb reads a variable.
+func isRead(chosen *kong.Context, name string) bool {
+	return slices.ContainsFunc(chosen.Flags(), func(flag *kong.Flag) bool { return slices.Contains(flag.Envs, name) })
 }
 
 // knownSettings returns the variables of all verbs, in order.
