@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -207,10 +208,17 @@ func (e *election) hearLeaderless(from keyspace.ReplicaID) {
 // A change of members can otherwise stop a range that has a majority: if only the
 // demoted voter knows of the commit, it may not stand, and the others need its
 // vote, which it refuses them if its log is longer.
+//
+// Raft takes the news as a heartbeat, which ends a candidacy. Only a change of members is worth that.
 func (e *election) learnCommit(request *Message) {
 	r := e.r
 	r.processReady()
-	if r.leader == 0 && r.role() != recovering && request.End.Index > r.log.Commit && r.logHas(request.End) {
+	if r.leader != 0 || r.role() == recovering {
+		return
+	}
+	isNews := request.End.Index > r.log.Commit && r.logHas(request.End)
+	mayChangeMembers := r.lastDescriptorChange > r.log.Commit
+	if isNews && (mayChangeMembers || r.raft.BasicStatus().RaftState != raft.StateCandidate) {
 		r.step(forgeCommit(request.From, r.log.Term, request.End.Index))
 		e.forgetLeader()
 	}

@@ -38,7 +38,7 @@ type node struct {
 
 	cutOff, syncsHeld, appliesHeld bool
 
-	stalled, full, fetchesHeld, losesEntries bool
+	stalled, full, leaving, fetchesHeld, losesEntries bool
 
 	suspicious    bool // it takes the others for dead, and they do not notice
 	needsSnapshot bool
@@ -242,6 +242,10 @@ func (n *node) Refuse(calls []*command.Call, why command.Status) {
 	}
 }
 
+func (n *node) Health() health.State {
+	return health.State{Stalled: n.stalled, Full: n.full, Leaving: n.leaving}
+}
+
 func (n *node) Publish(term uint64, _ keyspace.NodeID, reads *ReadState) {
 	n.term, n.reads = term, reads
 }
@@ -251,6 +255,5 @@ func (n *node) Waived(keyspace.ReplicaID) bool                         { return 
 func (n *node) Published() *keyspace.Descriptor                        { return nil }
 func (n *node) Replicated() bool                                       { return false }
 func (n *node) LatestIncarnation(keyspace.NodeID) keyspace.Incarnation { return 0 }
-func (n *node) Health() health.State                                   { return health.State{Stalled: n.stalled, Full: n.full} }
 func (n *node) EntryCacheFull() bool                                   { return false }
 func (n *node) Reroute([]*command.Call)                                {}

@@ -83,6 +83,25 @@ func TestReadsWaitUntilANewLeaderHasAppliedItsFirstEntry(t *testing.T) {
 	})
 }
 
+// The leader's next heartbeat is answered with the new term while the transferee is still syncing its own vote.
+// The leader then announces that it has no leader, with a commit index that the transferee has not heard.
+func TestALeavingLeaderDoesNotSpoilItsSuccessorsElection(t *testing.T) {
+	for syncTime := 10 * time.Millisecond; syncTime <= 130*time.Millisecond; syncTime += 20 * time.Millisecond {
+		bothWays(t, func(g *group) {
+			for _, n := range g.nodes {
+				n.syncTime = syncTime
+			}
+			term := g.nodes[0].log.Term
+			g.nodes[0].leaving = true
+			g.run(2 * time.Second)
+			next := g.nodes[1]
+			if elections := next.log.Term - term; elections != 1 || next.leader == 0 {
+				g.Errorf("with syncs of %v, there were %d elections, and the leader is %d", syncTime, elections, next.leader)
+			}
+		})
+	}
+}
+
 func TestReadsWaitFromWhenASplitIsProposed(t *testing.T) {
 	g := newGroup(t, Settings{}, 3, 0)
 	leader := g.nodes[0]
