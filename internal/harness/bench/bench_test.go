@@ -76,6 +76,34 @@ func TestCorrectStorePasses(t *testing.T) {
 	}
 }
 
+func TestAReserveWhoseGrantIsLostMayFindItsHoldExpired(t *testing.T) {
+	f := newFake(t)
+	var victim string
+	var toldExpired bool
+	f.mu.Lock()
+	f.losesAnswer = func(c *command.Call) bool {
+		if c.Commands[0].Op != command.Reserve {
+			return false
+		}
+		hold, code := c.Key+c.Commands[0].ID, c.Results[0].Code
+		if victim == "" && code == command.OK {
+			victim = hold
+		}
+		toldExpired = toldExpired || hold == victim && code == command.Expired
+		return hold == victim && code == command.OK
+	}
+	f.mu.Unlock()
+	b := newBench(t, f, Config{Profile: Uniform})
+	must(t, b.Load(t.Context()))
+	g := trade(t, b, shortPlan).Ledger
+	must(t, g.Err())
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !toldExpired || g.Unsettled != 0 {
+		t.Errorf("the reserve was told of the expiry: %v; ledger: %+v", toldExpired, g)
+	}
+}
+
 func TestReusedCatalogue(t *testing.T) {
 	f := newFake(t)
 	first := newBench(t, f, Config{})
@@ -168,6 +196,12 @@ func TestDoctoredStoreIsCaught(t *testing.T) {
 		"a repeat is told of a release that nobody sent": func(f *fake, key string, c command.Command) command.Result {
 			if known := f.at(key).ids[c.ID]; c.Op == command.Reserve && known != nil && known.ending == command.Committed {
 				return command.Result{Code: command.Released}
+			}
+			return f.apply(key, c)
+		},
+		"a repeat is granted after its release": func(f *fake, key string, c command.Command) command.Result {
+			if known := f.at(key).ids[c.ID]; c.Op == command.Reserve && known != nil && known.ending == command.Released {
+				return known.first
 			}
 			return f.apply(key, c)
 		},

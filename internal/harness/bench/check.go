@@ -25,6 +25,8 @@ func (l *lane) check(o *op, res *command.Result) {
 		differs := res.Code != o.want.code || o.want.carriesCount() && res.N != o.want.n
 		if differs && !l.mayEndAs(&o.want, res.Code, o.answered) {
 			l.complain(o, "answered %v %d where it must answer %v %d", res.Code, res.N, o.want.code, o.want.n)
+		} else if o.want.ended && res.Code == command.OK {
+			l.complain(o, "was granted again after its release")
 		}
 		if h := o.hold; h != nil { // it stood in for an extension
 			l.totals.Extends++
@@ -46,6 +48,7 @@ func (l *lane) check(o *op, res *command.Result) {
 		l.checkCommit(o, res)
 	case command.Release:
 		l.totals.Releases++
+		l.freed.add(o.hold.id)
 		l.expectOK(o, res)
 		l.close(o.hold, flows{freed: o.hold.quantity})
 	}
@@ -106,6 +109,11 @@ func (l *lane) checkAdd(o *op, res *command.Result) {
 func (l *lane) checkReserve(o *op, res *command.Result) {
 	a, h := o.account, o.hold
 	l.totals.Reserves++
+	if res.Code == command.Expired { // a copy that we or the router sent earlier was granted, and its answer was lost
+		l.countReserved(h)
+		l.checkExpiry(o, res)
+		return
+	}
 	if res.Code != command.OK {
 		l.totals.Refused++
 		l.undo(o)

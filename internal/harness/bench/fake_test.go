@@ -15,6 +15,8 @@ import (
 type fake struct {
 	// doctor, if set, applies each command in place of apply.
 	doctor func(f *fake, key string, c command.Command) command.Result
+	// losesAnswer, if set, picks calls that end Unknown once they have been applied.
+	losesAnswer func(*command.Call) bool
 
 	mu      sync.Mutex
 	stock   map[string]*fakeStock
@@ -69,8 +71,11 @@ func (f *fake) work() {
 		case luck < 0.5:
 			f.pending = append(f.pending, c)
 		default:
-			f.answer(c)
-			c.Finish(command.Done)
+			if f.answer(c); f.losesAnswer != nil && f.losesAnswer(c) {
+				c.Finish(command.Unknown)
+			} else {
+				c.Finish(command.Done)
+			}
 		}
 	}
 }

@@ -64,9 +64,10 @@ type answer struct {
 	code    command.Code
 	n       int64
 	holdID  int64 // if the write was a reserve that was granted
+	ended   bool  // that hold's release was answered before the repeat was sent, so the repeat must not be granted
 }
 
-// releasedIDs has the ids of the holds whose release has been sent. Ids ascend, and each place keeps only its highest.
+// releasedIDs has the ids of the holds that have been released. Ids ascend, and each place keeps only its highest.
 type releasedIDs [4096]int64
 
 func (r *releasedIDs) place(id int64) *int64 { return &r[id%int64(len(r))] }
@@ -75,6 +76,9 @@ func (r *releasedIDs) add(id int64) { *r.place(id) = max(*r.place(id), id) }
 
 // mayHave is true of every id that was added, and of those whose place a later one has taken.
 func (r *releasedIDs) mayHave(id int64) bool { return id != 0 && id <= *r.place(id) }
+
+// has is true only of ids that were added.
+func (r *releasedIDs) has(id int64) bool { return id != 0 && id == *r.place(id) }
 
 func (l *lane) read(due time.Duration, slot int64) {
 	l.send(due, slot, l.ledger.open(slot), command.Command{Op: command.StockGet})
@@ -167,6 +171,7 @@ func (l *lane) repeat(due time.Duration) bool {
 	}
 	o := l.send(due, first.slot, nil, first.command)
 	o.call.Key = cmp.Or(first.cart, o.call.Key)
+	first.ended = l.freed.has(first.holdID)
 	o.want, o.sent = first, first.sent // the id's age decides how long it may be retried
 	l.totals.Repeats++
 	return true

@@ -113,7 +113,8 @@ type lane struct {
 	wholeCarts slab[wholeCart]
 	aging      calendar[holdRef] // by earliest expiry
 	recent     [64]answer        // a sample of answered writes, to be repeated
-	released   releasedIDs
+	released   releasedIDs       // once the release has been sent
+	freed      releasedIDs       // once it has been answered
 
 	now      time.Duration // as of the last collect
 	inbox    inbox
