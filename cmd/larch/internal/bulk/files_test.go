@@ -361,3 +361,22 @@ func BenchmarkCheck(b *testing.B) {
 		}
 	}
 }
+
+func TestARowOutOfOrderMayComeAnywhereInAPiece(t *testing.T) {
+	const rows = 5 * partBytes / len("k000000,10\n")
+	lines := slices.Collect(strings.Lines(catalogue("k", rows)))[1:]
+	want, err := read(t, strings.Join(lines, ""), Format{}, pieceBytes)
+	if strings.Count(want, "=") != rows {
+		t.Fatalf("got %.40q, %v", want, err)
+	}
+	partRows := partBytes / len(lines[0])
+	for _, place := range []int{1, partRows - 1, partRows, partRows + 1, rows - 1} {
+		text := strings.Join(slices.Insert(slices.Clone(lines[1:]), place, lines[0]), "")
+		if got, err := read(t, text, Format{}, pieceBytes); got != want {
+			t.Errorf("with the first row at %d: got %.40q, %v", place, got, err)
+		}
+		if _, err := read(t, lines[0]+text, Format{}, pieceBytes); err == nil {
+			t.Errorf("a repeat at %d was taken", place)
+		}
+	}
+}

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/wire"
@@ -27,39 +29,83 @@ type parser struct {
 	text []byte // with any empty lines above it
 }
 
-// sort writes a piece's rows in key order. Its parts are parsed at once, so that a file of few pieces uses every core.
+const (
+	// partsAhead of a piece are parsed at once, so that a file of few pieces uses several cores.
+	partsAhead = 4
+	// For a piece of under smallPieceBytes, starting those cores costs a good share of the work, so one does it all.
+	smallPieceBytes = 1 << 20
+)
+
+// sort writes a piece's rows in key order.
 func (l *layout) sort(whole piece, w *runWriter) (Notes, error) {
-	type parsed struct {
-		rows  *sorter
-		notes Notes
-		err   error
-	}
 	for ; whole.above < l.headerLine-1; whole.above++ { // titles need not be well formed
 		_, whole.text, _ = bytes.Cut(whole.text, newline)
 	}
-	var results []chan parsed
-	for part := range whole.parts() {
-		result := make(chan parsed, 1)
-		results = append(results, result)
-		go func() {
-			rows := partSorters.get(part)
-			notes, err := l.parse(part, rows)
-			result <- parsed{rows, notes, err}
-		}()
-	}
 	var notes Notes
-	rows := pieceSorters.get(whole)
-	defer pieceSorters.put(rows)
-	for _, result := range results {
-		part := <-result
-		if part.err != nil {
-			return Notes{}, part.err
+	// Rows go straight to w for as long as they come in order. After that, all the piece's rows go to unsorted.
+	var unsorted *sorter
+	for part := range l.parseParts(whole) {
+		err := part.err
+		if err == nil && unsorted == nil && !part.rows.follows(w.previous.Key) {
+			unsorted = pieceSorters.get(whole)
+			err = unsorted.takeBack(w)
+		}
+		if err != nil {
+			return Notes{}, err
+		}
+		if unsorted != nil {
+			unsorted.addAll(part.rows)
+		} else if err := part.rows.writeTo(w); err != nil {
+			return Notes{}, err
 		}
 		notes.extend(part.notes)
-		rows.addAll(part.rows)
 		partSorters.put(part.rows)
 	}
-	return notes, rows.writeTo(w)
+	if unsorted == nil {
+		return notes, nil
+	}
+	defer pieceSorters.put(unsorted)
+	unsorted.sortAll()
+	return notes, unsorted.writeTo(w)
+}
+
+type parsedPart struct {
+	rows  *sorter
+	notes Notes
+	err   error
+}
+
+// parseParts yields a piece's parts in the order of their lines.
+func (l *layout) parseParts(whole piece) iter.Seq[parsedPart] {
+	parse := func(part piece) parsedPart {
+		rows := partSorters.get(part)
+		notes, err := l.parse(part, rows)
+		return parsedPart{rows, notes, err}
+	}
+	return func(yield func(parsedPart) bool) {
+		var results []chan parsedPart
+		for part := range whole.parts() {
+			if len(whole.text) < smallPieceBytes {
+				if !yield(parse(part)) {
+					return
+				}
+				continue
+			}
+			result := make(chan parsedPart, 1)
+			go func() { result <- parse(part) }()
+			if results = append(results, result); len(results) == partsAhead {
+				if !yield(<-results[0]) {
+					return
+				}
+				results = results[1:]
+			}
+		}
+		for _, result := range results {
+			if !yield(<-result) {
+				return
+			}
+		}
+	}
 }
 
 // parse adds a piece's rows to a sorter.
@@ -179,7 +225,7 @@ func (p *parser) saysNoCount(cell string) bool {
 // keyCell returns what a cell adds to its row's key, and whether the cell is untidy, even if it is taken as it is.
 func (p *parser) keyCell(cells []string, column int) (key string, untidy bool, err error) {
 	cell := cells[column]
-	trimmed := strings.TrimSpace(cell)
+	trimmed := trimSpace(cell)
 	key, escaped := unguard(trimmed)
 	var why string
 	switch padded, guarded := len(trimmed) < len(cell), len(key) < len(trimmed); {
@@ -204,6 +250,17 @@ func (p *parser) keyCell(cells []string, column int) (key string, untidy bool, e
 		return "", false, fmt.Errorf("the key %.100q %s, or %s", cell, why, exactAdvice)
 	}
 	return key, len(key) < len(cell), nil
+}
+
+// trimSpace is strings.TrimSpace, which by itself is slow to find nothing around text that is not ASCII.
+func trimSpace(cell string) string {
+	first, _ := utf8.DecodeRuneInString(cell)
+	last, _ := utf8.DecodeLastRuneInString(cell)
+	const letterOrDigit = lowerLetter | digitTrait
+	if traitsOf(first)&letterOrDigit != 0 && traitsOf(last)&letterOrDigit != 0 {
+		return cell
+	}
+	return strings.TrimSpace(cell)
 }
 
 // spelling returns a key as an export would write it.

@@ -3,6 +3,7 @@ package bulk
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/larchkv/larch/client"
@@ -16,7 +17,7 @@ const fewRows = 16
 type sorter struct {
 	keys        []byte // one after another, and then as much of the next as has been given
 	rows, spare []sortedRow
-	disordered  bool // some key is less than the one before it
+	disordered  bool // some key that add was given is less than the one before it
 }
 
 type sortedRow struct {
@@ -62,11 +63,8 @@ func (s *sorter) add(count int64, line int) []byte {
 
 // addAll adds the rows of the next part of a piece.
 func (s *sorter) addAll(part *sorter) {
-	if len(s.rows) > 0 && len(part.rows) > 0 {
-		s.disordered = s.disordered || bytes.Compare(part.key(part.rows[0]), s.key(s.rows[len(s.rows)-1])) < 0
-	}
 	offset := uint32(len(s.keys))
-	s.keys, s.disordered = append(s.keys, part.keys...), s.disordered || part.disordered
+	s.keys = append(s.keys, part.keys...)
 	for _, r := range part.rows {
 		r.start, r.end = r.start+offset, r.end+offset
 		s.rows = append(s.rows, r)
@@ -75,18 +73,44 @@ func (s *sorter) addAll(part *sorter) {
 
 func (s *sorter) key(r sortedRow) []byte { return s.keys[r.start:r.end] }
 
-// writeTo flushes w, which would otherwise go on referring to the sorter's keys.
-func (s *sorter) writeTo(w *runWriter) error {
-	if s.disordered {
-		s.spare = slices.Grow(s.spare[:0], len(s.rows))[:len(s.rows)]
-		s.sort(s.rows, 0)
+// follows reports whether the rows are in order, and none is before key.
+func (s *sorter) follows(key string) bool {
+	return len(s.rows) == 0 || !s.disordered && key <= wire.View(s.key(s.rows[0]))
+}
+
+// takeBack adds the rows that w has been given, and leaves w empty.
+func (s *sorter) takeBack(w *runWriter) error {
+	if err := w.flush(); err != nil {
+		return err
 	}
+	for _, b := range w.blocks {
+		rows, err := w.spool.read(b)
+		if err != nil {
+			return err
+		}
+		for _, r := range rows {
+			s.extendKey(r.Key)
+			s.add(r.OnHand, r.line)
+		}
+	}
+	w.blocks, w.previous = nil, row{}
+	return nil
+}
+
+// writeTo gives w the rows, which must be in order. The sorter may then be used again.
+func (s *sorter) writeTo(w *runWriter) error {
 	for _, r := range s.rows {
 		if err := w.add(row{client.Count{Key: wire.View(s.key(r)), OnHand: r.count}, r.line}); err != nil {
 			return err
 		}
 	}
-	return w.flush()
+	w.previous.Key = strings.Clone(w.previous.Key)
+	return nil
+}
+
+func (s *sorter) sortAll() {
+	s.spare = slices.Grow(s.spare[:0], len(s.rows))[:len(s.rows)]
+	s.sort(s.rows, 0)
 }
 
 // sort orders rows whose keys agree in their first depth bytes, and keeps equal keys in the order of their lines.

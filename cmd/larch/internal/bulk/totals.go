@@ -16,10 +16,15 @@ type wordTree struct {
 	letters  []rune      // that can come next
 	branches []*wordTree // one for each of letters
 	endsWord bool
+	// lowBytes marks the last eight bits of each of letters, which spares most other letters the search.
+	lowBytes [256]bool
 }
 
 // after returns the branch for a letter, or nil if no word goes on with it.
 func (t *wordTree) after(letter rune) *wordTree {
+	if !t.lowBytes[byte(letter)] {
+		return nil
+	}
 	if i := slices.Index(t.letters, letter); i >= 0 {
 		return t.branches[i]
 	}
@@ -33,6 +38,7 @@ var totals = func() *wordTree {
 		for _, letter := range word {
 			if t.after(letter) == nil {
 				t.letters, t.branches = append(t.letters, letter), append(t.branches, new(wordTree))
+				t.lowBytes[byte(letter)] = true
 			}
 			t = t.after(letter)
 		}
