@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -108,23 +109,43 @@ func TestHAProxyTakesItsConnectionsFromANodeThatHasFailed(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{})
 	client, ctx := c.startHAProxy(), bounded(t)
-	var conns []*redis.Conn // these do not connect again, and the balancer gives each node one
-	for range c.Nodes() {
-		conn := client.Conn()
+	victim := c.Node(0)
+	direct := redis.NewClient(&redis.Options{Addr: victim.Resp, PoolSize: 1, ReadTimeout: waitLimit})
+	defer direct.Close()
+	victimsClients := func() string {
+		info := direct.InfoMap(ctx)
+		must(t, info.Err())
+		return info.Item("Clients", "connected_clients")
+	}
+	pooled := client.Conn() // takes the connection that the client has already, so that each below is new
+	defer pooled.Close()
+	must(t, pooled.Ping(ctx).Err())
+
+	var doomed, spared []*redis.Conn // these do not connect again
+	for len(doomed) < 1 || len(spared) < 2 {
+		before, conn := victimsClients(), client.Conn()
 		defer conn.Close()
 		must(t, conn.Ping(ctx).Err())
-		conns = append(conns, conn)
-	}
-	c.Node(0).Pause()
-	defer c.Node(0).Resume()
-	var errs []error
-	for _, conn := range conns {
-		if err := conn.Ping(ctx).Err(); err != nil {
-			errs = append(errs, err)
+		if victimsClients() != before {
+			doomed = append(doomed, conn)
+		} else {
+			spared = append(spared, conn)
 		}
 	}
-	if len(errs) != 1 || ctx.Err() != nil {
-		t.Errorf("just the paused node's connection should have been closed, and soon: %v, %v", errs, ctx.Err())
+	victim.Pause()
+	defer victim.Resume()
+	// Until the thread that gets the signal has had a turn, the others go on answering.
+	_, err := syscall.Wait4(victim.PID(), nil, syscall.WUNTRACED, nil)
+	must(t, err)
+	for _, conn := range doomed {
+		if err := conn.Ping(ctx).Err(); err == nil || ctx.Err() != nil {
+			t.Errorf("the paused node's connection should have been closed, and soon: %v, %v", err, ctx.Err())
+		}
+	}
+	for _, conn := range spared {
+		if err := conn.Ping(ctx).Err(); err != nil {
+			t.Errorf("another node's connection was closed: %v", err)
+		}
 	}
 }
 

@@ -322,14 +322,22 @@ func TestAClientThatIsSlowToTakeItsRepliesIsNotRefused(t *testing.T) {
 func TestAPauseInALibrarysPipelineDoesNotHideItsWrite(t *testing.T) {
 	t.Parallel()
 	const reads = 24
-	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
-	c.script("CLIENT SETINFO LIB-NAME go-redis => OK", "INCR n => 1")
-	time.Sleep(50 * time.Millisecond)
-	c.send(numbered("STOCK.HOLDS slow%d", reads)...)
-	for range reads - 1 {
-		c.reply()
+	for end := time.Now().Add(testTimeout); time.Now().Before(end); {
+		c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
+		began := time.Now()
+		c.script("CLIENT SETINFO LIB-NAME go-redis => OK", "INCR n => 1")
+		time.Sleep(50 * time.Millisecond)
+		c.send(numbered("STOCK.HOLDS slow%d", reads)...)
+		if time.Since(began) >= timeout(DefaultTimeout).pause() {
+			continue // a busy machine has stretched the pause into one that ends a pipeline
+		}
+		for range reads - 1 {
+			c.reply()
+		}
+		c.expect("-TRYAGAIN")
+		return
 	}
-	c.expect("-TRYAGAIN")
+	t.Fatal("the machine is too busy to leave a short pause")
 }
 
 func TestAPipelineThatOnlyReadsIsSlowedAndNotRefused(t *testing.T) {
