@@ -48,7 +48,7 @@ func (l *lane) check(o *op, res *command.Result) {
 		l.checkCommit(o, res)
 	case command.Release:
 		l.totals.Releases++
-		l.freed.add(o.hold.id)
+		l.freed.add(o.hold.serial)
 		l.expectOK(o, res)
 		l.close(o.hold, flows{freed: o.hold.quantity})
 	}
@@ -63,7 +63,7 @@ func (l *lane) check(o *op, res *command.Result) {
 func (l *lane) mayEndAs(a *answer, code command.Code, by time.Duration) bool {
 	granted := a.command.Op == command.Reserve && a.code == command.OK
 	due := by >= a.sent+time.Duration(a.command.M)*time.Millisecond
-	return granted && (code == command.Released && l.released.mayHave(a.holdID) || code == command.Expired && due)
+	return granted && (code == command.Released && l.released.mayHave(a.holdSerial) || code == command.Expired && due)
 }
 
 func (a *answer) carriesCount() bool {
@@ -199,7 +199,7 @@ func (l *lane) checkExpiredAfter(o *op, res *command.Result, earliest time.Durat
 func (l *lane) remember(o *op, res *command.Result) {
 	first := answer{slot: o.want.slot, sent: o.sent, command: o.command[0], code: res.Code, n: res.N}
 	if first.command.Op == command.Reserve && res.Code == command.OK {
-		first.holdID = o.hold.id
+		first.holdSerial = o.hold.serial
 	}
 	ending := first.command.Op == command.Commit || first.command.Op == command.Release
 	if ending && o.answered > o.hold.earliest {

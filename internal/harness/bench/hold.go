@@ -18,6 +18,8 @@ const (
 // hold is one reserve. It is a user of its account until it is closed.
 type hold struct {
 	holdRef
+	serial int64 // is its own, unlike its id, which the lines of a cart share
+
 	account   uint32 // in ledger.accounts
 	cart      uint32 // if awaited
 	id        int64
@@ -57,28 +59,28 @@ func (l *lane) accountOf(h *hold) *account { return l.ledger.accounts.at(h.accou
 
 // answer is a write and what it must be told if it is sent again.
 type answer struct {
-	slot    int64
-	cart    string // its name, if the write was to a cart
-	sent    time.Duration
-	command command.Command
-	code    command.Code
-	n       int64
-	holdID  int64 // if the write was a reserve that was granted
-	ended   bool  // that hold's release was answered before the repeat was sent, so the repeat must not be granted
+	slot       int64
+	cart       string // its name, if the write was to a cart
+	sent       time.Duration
+	command    command.Command
+	code       command.Code
+	n          int64
+	holdSerial int64 // if the write was a reserve that was granted
+	ended      bool  // that hold's release was answered before the repeat was sent, so the repeat must not be granted
 }
 
-// releasedIDs has the ids of the holds that have been released. Ids ascend, and each place keeps only its highest.
-type releasedIDs [4096]int64
+// releasedHolds has the serials of released holds. Those ascend, and each place keeps only its highest.
+type releasedHolds [4096]int64
 
-func (r *releasedIDs) place(id int64) *int64 { return &r[id%int64(len(r))] }
+func (r *releasedHolds) place(serial int64) *int64 { return &r[serial%int64(len(r))] }
 
-func (r *releasedIDs) add(id int64) { *r.place(id) = max(*r.place(id), id) }
+func (r *releasedHolds) add(serial int64) { *r.place(serial) = max(*r.place(serial), serial) }
 
-// mayHave is true of every id that was added, and of those whose place a later one has taken.
-func (r *releasedIDs) mayHave(id int64) bool { return id != 0 && id <= *r.place(id) }
+// mayHave is true of every serial that was added, and of those whose place a later one has taken.
+func (r *releasedHolds) mayHave(serial int64) bool { return serial != 0 && serial <= *r.place(serial) }
 
-// has is true only of ids that were added.
-func (r *releasedIDs) has(id int64) bool { return id != 0 && id == *r.place(id) }
+// has is true only of serials that were added.
+func (r *releasedHolds) has(serial int64) bool { return serial != 0 && serial == *r.place(serial) }
 
 func (l *lane) read(due time.Duration, slot int64) {
 	l.send(due, slot, l.ledger.open(slot), command.Command{Op: command.StockGet})
@@ -107,6 +109,8 @@ func (l *lane) openHold(a *account, id, quantity int64, ttl time.Duration) *hold
 	index, h := l.holds.take()
 	ttl = wholeMillis(ttl)
 	*h = hold{holdRef: holdRef{index, h.generation}, account: a.index, id: id, quantity: quantity, ttl: ttl, earliest: l.now + ttl}
+	l.holdsOpened++
+	h.serial = l.holdsOpened
 	a.users++
 	a.possible.reserved += quantity
 	l.aging.add(h.earliest, h.holdRef)
@@ -137,7 +141,7 @@ func (l *lane) end(due time.Duration, h *hold, ending command.Op) {
 		l.allowSold(h)
 	} else {
 		l.allowFreed(h)
-		l.released.add(h.id)
+		l.released.add(h.serial)
 	}
 	l.sendFor(due, h, command.Command{Op: ending, ID: l.idText(h.id)})
 }
@@ -171,7 +175,7 @@ func (l *lane) repeat(due time.Duration) bool {
 	}
 	o := l.send(due, first.slot, nil, first.command)
 	o.call.Key = cmp.Or(first.cart, o.call.Key)
-	first.ended = l.freed.has(first.holdID)
+	first.ended = l.freed.has(first.holdSerial)
 	o.want, o.sent = first, first.sent // the id's age decides how long it may be retried
 	l.totals.Repeats++
 	return true

@@ -113,8 +113,10 @@ type lane struct {
 	wholeCarts slab[wholeCart]
 	aging      calendar[holdRef] // by earliest expiry
 	recent     [64]answer        // a sample of answered writes, to be repeated
-	released   releasedIDs       // once the release has been sent
-	freed      releasedIDs       // once it has been answered
+	released   releasedHolds     // once the release has been sent
+	freed      releasedHolds     // once it has been answered
+
+	holdsOpened int64
 
 	now      time.Duration // as of the last collect
 	inbox    inbox
