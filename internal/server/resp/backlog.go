@@ -56,6 +56,12 @@ func (b *backlog) received(bytes int, arrived, now time.Time, continues bool, t 
 	b.bytes, b.dryAt = b.bytes+bytes, time.Time{}
 }
 
+// extend takes bytes that are known to belong to this backlog.
+func (b *backlog) extend(bytes int, arrived, now time.Time) {
+	b.socket.read(bytes, arrived, now)
+	b.bytes, b.dryAt = b.bytes+bytes, time.Time{}
+}
+
 func (b *backlog) isDry() bool     { return !b.dryAt.IsZero() }
 func (b *backlog) isOverdue() bool { return !b.overdueAt.IsZero() }
 

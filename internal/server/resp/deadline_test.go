@@ -280,6 +280,27 @@ func TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom(t *testing.T) {
 	}
 }
 
+// Late commands are counted for only one timeout, so a pause that gave the rest a new deadline would leave it unread.
+func TestAPipelineWhoseRepliesFindNoRoomIsReadOnAfterAPause(t *testing.T) {
+	t.Parallel()
+	const limit = timeout(4 * time.Second)
+	large := strings.Repeat("v", command.MaxValueBytes)
+	memory := budget.New(tinyNodeBytes)
+	others := memory.TryPool.Open(0)
+	others.Force(tinyNodeBytes)
+	defer others.Close()
+	c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: limit.whole(), Budget: memory}).dial(t)
+	c.socket.SetWriteBuffer(128 << 10)
+	c.send(slices.Repeat([]string{"GET large"}, 12)...)
+	half := encode(slices.Repeat([]string{"SET k " + large[:2<<10]}, 4000)...)
+	for range 2 {
+		if _, err := c.Write(half); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(3 * limit.pause() / 2)
+	}
+}
+
 func TestWhatIsCountedAsRefusedHasChangedNothingAndHasAnEnd(t *testing.T) {
 	p := pipeline{deadlines: deadlines{timeout: timeout(DefaultTimeout), now: time.Now()}, connQuota: connQuota{unwritten: maxUnwrittenBytes}}
 	p.account = budget.New(tinyNodeBytes).TryPool.Open(allowanceBytes)

@@ -71,7 +71,13 @@ func (c *conn) fill() error {
 	if n >= bulkBytes {
 		c.bulkAt = p.now
 	}
-	p.received(n, c.Socket.Arrived(), c.parser.midCommand(), p.idle())
+	if p.owed > 0 {
+		// The client has yet to take its replies, so this is the same pipeline, even after a pause. A new deadline
+		// would fall after admit has ceased to count late commands, and the node would then read no more.
+		p.backlog.extend(n, c.Socket.Arrived(), p.now)
+	} else {
+		p.received(n, c.Socket.Arrived(), c.parser.midCommand(), p.idle())
+	}
 	c.parser.filled(n)
 	c.joined, c.stamp = c.server.node.Load() != nil, c.Socket.Gate.Stamp()
 	return nil
