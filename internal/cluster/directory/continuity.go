@@ -32,19 +32,23 @@ type Past struct {
 	History fence.History // the folder's own incarnations, up to the present one
 	// Recorded is the incarnation that the folder's copy of the directory has for its own node.
 	Recorded keyspace.Incarnation
+	// MovedIn is the incarnation in which the folder last changed its address, before its present opening.
+	MovedIn keyspace.Incarnation
 	// Met is the latest incarnation that the folder knows of each node. A handshake has only the listener's.
 	Met fence.Incarnations
 }
 
 // Append encodes p.
 func (p Past) Append(b []byte) []byte {
-	return p.Met.Append(wire.Uint(p.History.Append(wire.Uint(b, p.Lineage)), p.Recorded))
+	b = p.History.Append(wire.Uint(b, p.Lineage))
+	return p.Met.Append(wire.Uint(wire.Uint(b, p.Recorded), p.MovedIn))
 }
 
 // ReadPast decodes a Past.
 func ReadPast(r *wire.Reader) Past {
 	return Past{
-		keyspace.Lineage(r.Uint()), fence.ReadHistory(r), keyspace.Incarnation(r.Uint()), fence.ReadIncarnations(r),
+		Lineage: keyspace.Lineage(r.Uint()), History: fence.ReadHistory(r), Recorded: keyspace.Incarnation(r.Uint()),
+		MovedIn: keyspace.Incarnation(r.Uint()), Met: fence.ReadIncarnations(r),
 	}
 }
 
@@ -61,13 +65,14 @@ func DecodePast(b []byte) (Past, error) {
 // Past returns what this node shows to a seed, whose id it may not know.
 func (d *Directory) Past() Past {
 	own, _ := d.Fleet().Node(d.cfg.Self.ID)
-	return Past{d.cfg.Lineage, d.cfg.History, own.Store.Incarnation, d.Met(d.cfg.Fence.All())}
+	return Past{d.cfg.Lineage, d.cfg.History, own.Store.Incarnation, d.movedIn, d.Met(d.cfg.Fence.All())}
 }
 
 // PastFor returns what this node shows when it connects to another. It leaves out what has been recorded since the
 // folder was opened. That would often be news to the listener, and a clone must restart to take its original's address.
 func (d *Directory) PastFor(listener keyspace.NodeID) Past {
-	return Past{d.cfg.Lineage, d.cfg.History, d.recordedAtOpen, fence.Incarnations{listener: d.known(listener)}}
+	met := fence.Incarnations{listener: d.known(listener)}
+	return Past{d.cfg.Lineage, d.cfg.History, d.recordedAtOpen, d.movedIn, met}
 }
 
 // known returns the latest incarnation that we know a node to have had.
@@ -141,6 +146,9 @@ func (d *Directory) outran(node keyspace.NodeID, p Past) bool {
 // A member is also refused while it has a new address for a node that we hear where it was. That gives away clones
 // which have run without a directory.
 func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
+	if known, _ := d.Fleet().Node(p.Node); known.Addr != p.Addr {
+		p.MovedIn = 0 // it makes no secret of having moved
+	}
 	began := d.cfg.Runtime.Now()
 	var look func()
 	look = func() {

@@ -70,7 +70,8 @@ type Directory struct {
 	incarnations   incarnations
 	givenUp        atomic.Bool          // Config.GivenUp or Config.Replaced has been called
 	recordedAtOpen keyspace.Incarnation // the node's own, in the cache that was loaded
-	movedAtOpen    bool                 // that cache had the node at another address
+	movedIn        keyspace.Incarnation // see Past
+	movedAtOpen    bool                 // the loaded cache had the node at another address
 	openedAt       time.Duration
 	informed       atomic.Bool
 	informing      atomic.Bool // Inform has been called
@@ -91,7 +92,7 @@ func Open(cfg Config) (*Directory, error) {
 	d := &Directory{Cache: cache, cfg: cfg, openedAt: cfg.Runtime.Now()}
 	own, _ := cache.Fleet().Node(cfg.Self.ID)
 	d.writer.cache, d.recordedAtOpen = cache, own.Store.Incarnation
-	d.movedAtOpen = own.Addr != cfg.Self.Addr
+	d.movedAtOpen, d.movedIn = own.Addr != cfg.Self.Addr, cache.lastMove(cfg.Self.ID)
 	d.gossip.d, d.saver.d, d.blocks.d, d.joins.d, d.addresses.d, d.absence.d, d.incarnations.d = d, d, d, d, d, d, d
 	d.disputes.d, d.disputes.until = d, map[keyspace.NodeID]time.Duration{}
 	d.doubts.d, d.doubts.open = d, map[claim]*doubt{}

@@ -32,6 +32,7 @@ var errDoubted = errors.New("its folder has run in an incarnation that this node
 //
 // If the directory does not answer, it is most likely we who have been away, and we must believe the node in order to
 // find the cluster again. The exception is a folder that we have seen its node leave behind.
+// Another is a folder that has been elsewhere and is back at the address on record, all unknown to us.
 type doubts struct {
 	d *Directory
 
@@ -66,10 +67,17 @@ func (s *doubts) check(node keyspace.NodeID, p Past) error {
 		return fmt.Errorf("%w: the folder of n%d has run in a cluster of clones", ErrOtherHistory, node)
 	}
 	open.asking.run(func(done func()) { d.cfg.Runtime.After(0, func() { s.ask(open, done) }) })
-	if d.cfg.Runtime.Now() < open.since+doubtLasts || d.outran(node, p) {
+	cameHome := p.MovedIn > max(d.known(node), d.lastMove(node))
+	if d.cfg.Runtime.Now() < open.since+doubtLasts || d.outran(node, p) || cameHome {
 		return fmt.Errorf("n%d is not heard yet: %w", node, errDoubted)
 	}
 	return nil
+}
+
+// lastMove returns the incarnation in which a node last changed its address, or zero.
+func (c *Cache) lastMove(node keyspace.NodeID) keyspace.Incarnation {
+	move, _ := parseAddress(c.Record(addressName(node)))
+	return move.incarnation
 }
 
 // about returns the doubt about a claim. One that has not been made lately begins afresh, so the directory has its time

@@ -30,6 +30,9 @@ var _ = register([]bug{
 	{name: "any-seed-replaces-a-folder", unit: "cluster/directory", edits: []edit{
 		{"cluster/directory/succession.go", " || !d.isOddOneOut(w)", ""},
 	}},
+	{name: "clone-at-home-is-believed-in-time", edits: []edit{
+		{"cluster/directory/doubts.go", "|| cameHome {", "|| cameHome && false {"},
+	}},
 	{name: "excuse-binds-a-later-replica", edits: []edit{
 		{"multiraft/host/excuses.go", "return e.GivenTo == ours && ", "return "},
 	}},
