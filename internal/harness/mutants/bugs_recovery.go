@@ -20,7 +20,7 @@ var _ = register([]bug{
 	{name: "old-copy-votes", edits: []edit{
 		{"multiraft/host/messages.go", "case !g.host.cfg.Fence.Admit(m.Node, m.Stamp):", "case false:"},
 	}},
-	{name: "old-copy-confirms-read", edits: []edit{
+	{name: "old-copy-confirms-read", unit: "multiraft/readindex", edits: []edit{
 		{"multiraft/readindex/readindex.go", "|| !s.cfg.Fence.Admit(", "|| false && !s.cfg.Fence.Admit("},
 	}},
 	{name: "forgotten-acknowledgement-counts", edits: []edit{
@@ -37,6 +37,8 @@ var _ = register([]bug{
 	}},
 	{name: "change-omits-former-members", edits: []edit{
 		{"multiraft/host/messages.go", "m.Incarnations = h.cfg.Fence.All()", "if g := h.ranges.group(m.Range); g != nil { m.Incarnations = h.cfg.Fence.Of(g.desc.Load()) }"},
+		// The directory spreads the same news within seconds, if it has a majority.
+		{"cluster/directory/incarnations.go", "met > recorded && node", "false && met > recorded && node"},
 	}},
 	{name: "copy-is-heard-anywhere", unit: "network/transport", edits: []edit{
 		{"network/transport/handshake.go", "&& h.address != onRecord {", "&& false {"},

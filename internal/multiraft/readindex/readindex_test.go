@@ -94,3 +94,21 @@ func TestAReadWaitsForASlowVoterButNotForOneThatWasSilentAlready(t *testing.T) {
 		}
 	}
 }
+
+// A handshake refuses an old copy too, but not on a connection from before the later one was heard of.
+func TestAnOldCopyOfAVoterConfirmsNoRead(t *testing.T) {
+	for incarnation, counts := range map[keyspace.Incarnation]bool{4: false, 5: true} {
+		world := &still{}
+		leader, voter := world.start(), world.start()
+		leader.cfg.Fence = fence.New(fence.Config{Runtime: world, Known: fence.Incarnations{2: 5}})
+		voter.cfg.Fence = fence.New(fence.Config{Runtime: world, Incarnation: incarnation})
+		confirmed := false
+		call := &command.Call{Caller: command.CallerFunc(func(*command.Call) { confirmed = true })}
+		state := &replica.ReadState{Range: &keyspace.Descriptor{}, Voters: []keyspace.Member{{Node: 2}}, Need: 1}
+		leader.Confirm([]Read{{call, state}})
+		err := leader.receive(2, append(voter.header(nil, answer, 0), byte(Confirmed)))
+		if err != nil || confirmed != counts {
+			t.Errorf("after an answer from incarnation %d, the read is confirmed: %v (%v)", incarnation, confirmed, err)
+		}
+	}
+}
