@@ -146,8 +146,8 @@ func (d *Directory) outran(node keyspace.NodeID, p Past) bool {
 // A member is also refused while it has a new address for a node that we hear where it was. That gives away clones
 // which have run without a directory.
 func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
-	if known, _ := d.Fleet().Node(p.Node); known.Addr != p.Addr {
-		p.MovedIn = 0 // it makes no secret of having moved
+	if known, _ := d.Fleet().Node(p.Node); known.Addr != p.Addr && (d.movedAtOpen || d.cfg.Moved) {
+		p.MovedIn = 0 // we have reason to expect moves that we have not heard of
 	}
 	began := d.cfg.Runtime.Now()
 	var look func()

@@ -38,6 +38,7 @@ type Config struct {
 	Lineage  keyspace.Lineage
 	History  fence.History // of the node's folder
 	Self     Node          // ID, Addr, Zone and Store as they are now
+	Moved    bool          // the operator has said that addresses have changed
 	Runtime  sched.Runtime
 	Network  peer.Network
 	Mux      *peer.Mux

@@ -32,7 +32,7 @@ var errDoubted = errors.New("its folder has run in an incarnation that this node
 //
 // If the directory does not answer, it is most likely we who have been away, and we must believe the node in order to
 // find the cluster again. The exception is a folder that we have seen its node leave behind.
-// Another is a folder that has been elsewhere and is back at the address on record, all unknown to us.
+// Another is a folder that has run at another address, unknown to us, and has restarted since.
 type doubts struct {
 	d *Directory
 
@@ -67,9 +67,13 @@ func (s *doubts) check(node keyspace.NodeID, p Past) error {
 		return fmt.Errorf("%w: the folder of n%d has run in a cluster of clones", ErrOtherHistory, node)
 	}
 	open.asking.run(func(done func()) { d.cfg.Runtime.After(0, func() { s.ask(open, done) }) })
-	cameHome := p.MovedIn > max(d.known(node), d.lastMove(node))
-	if d.cfg.Runtime.Now() < open.since+doubtLasts || d.outran(node, p) || cameHome {
+	if d.cfg.Runtime.Now() < open.since+doubtLasts || d.outran(node, p) {
 		return fmt.Errorf("n%d is not heard yet: %w", node, errDoubted)
+	}
+	ranElsewhere := p.MovedIn > max(d.known(node), d.lastMove(node))
+	if ranElsewhere {
+		return fmt.Errorf("n%d is not heard yet: %w; if it has only changed its address, restart this node with --moved",
+			node, errDoubted)
 	}
 	return nil
 }

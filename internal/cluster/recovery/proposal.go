@@ -14,6 +14,9 @@ import (
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
+// ErrMaybeRestored is part of an obstacle. Replicas may be holding out for a log that a rollback has taken away.
+var ErrMaybeRestored = errors.New("if a disk has been rolled back, add --restored")
+
 // Options are what an operator can say beyond what the nodes know.
 type Options struct {
 	// OnlyExcuse rules out a new lineage, and so any loss.
@@ -169,7 +172,7 @@ func (n *needs) obstacle() error {
 		return fmt.Errorf("no majority is left of %s, so an excuse is not enough: see larch recover --dry-run", some(without))
 	case len(n.electing) > 0:
 		return fmt.Errorf("nobody leads %s, though a majority is there: check that the nodes can reach each other, "+
-			"and that their disks work", some(n.electing))
+			"and that their disks work; %w", some(n.electing), ErrMaybeRestored)
 	}
 	return nil
 }

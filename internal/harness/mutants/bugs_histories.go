@@ -31,7 +31,7 @@ var _ = register([]bug{
 		{"cluster/directory/succession.go", " || !d.isOddOneOut(w)", ""},
 	}},
 	{name: "clone-at-home-is-believed-in-time", edits: []edit{
-		{"cluster/directory/doubts.go", "|| cameHome {", "|| cameHome && false {"},
+		{"cluster/directory/doubts.go", "if ranElsewhere {", "if ranElsewhere && false {"},
 	}},
 	{name: "excuse-binds-a-later-replica", edits: []edit{
 		{"multiraft/host/excuses.go", "return e.GivenTo == ours && ", "return "},

@@ -38,7 +38,8 @@ var _ = register([]bug{
 	{name: "change-omits-former-members", edits: []edit{
 		{"multiraft/host/messages.go", "m.Incarnations = h.cfg.Fence.All()", "if g := h.ranges.group(m.Range); g != nil { m.Incarnations = h.cfg.Fence.Of(g.desc.Load()) }"},
 		// The directory spreads the same news within seconds, if it has a majority.
-		{"cluster/directory/incarnations.go", "met > recorded && node", "false && met > recorded && node"},
+		{"cluster/directory/incarnations.go", "d.cfg.Fence.Learn(node, recorded)", ""},
+		{"cluster/directory/continuity.go", "p.History.Omits(d.known(node)), p.History.Omits(p.Met[node]):", "false:"},
 	}},
 	{name: "copy-is-heard-anywhere", unit: "network/transport", edits: []edit{
 		{"network/transport/handshake.go", "&& h.address != onRecord {", "&& false {"},

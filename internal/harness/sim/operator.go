@@ -173,8 +173,9 @@ func (r *run) recoverInEarnest() {
 	o.Confirm = func(p *recovery.Proposal) bool { return !p.Separate && (r.harmed != nil || r.losesNothing(p)) }
 	r.runRecover(o, func(err error) {
 		switch {
-		case errors.Is(err, recovery.ErrNotConfirmed):
-			o.Restored = true // all have rebooted at new addresses
+		case errors.Is(err, recovery.ErrNotConfirmed), // all have rebooted at new addresses
+			errors.Is(err, recovery.ErrMaybeRestored) && r.harmed != nil:
+			o.Restored = true
 			r.runRecover(o, func(error) {})
 		case errors.As(err, new(*recovery.DisputeError)) && r.harmed != nil:
 			r.harmed.Kill()
