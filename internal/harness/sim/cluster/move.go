@@ -133,7 +133,7 @@ func (m *Machine) ComeHome() {
 		if staged.ID == m.ID {
 			m.EndClone(staged, stagingBox)
 			m.FallBackTo(stagingBox)
-			m.readdressed = true
+			m.Moved = true
 		}
 	}
 }
@@ -166,7 +166,7 @@ func (c *Cluster) SwapAddresses(a, b *Machine) {
 }
 
 func (m *Machine) takeAddr(addr string) {
-	m.readdressed = true
+	m.Moved = true
 	m.Kill()
 	m.Addr, m.Readdressed = addr, true
 	m.cluster.Logf("%v now has the address %s", m, addr)

@@ -69,6 +69,7 @@
 //	twin n1 [for=(n2, n3)]                  until heal, run a second n1 at its address, to which those nodes send
 //	  ... as=copy|clone                     with move, stage or twin: of the files, or by default of the volume
 //	misjoin n1 join=n2                      stop those copies, and start n1's again with that seed
+//	say-moved n1...                         give them --moved from their next start on
 //	come-home n1...                         kill them, and put their copies at their addresses; "add staged" writes there
 //	ask-copy n1                             have a member ask the first of those copies, as if its --join named that
 //	fall-back n1 [to=a]                     kill it, and return to the folder and marks that it left there

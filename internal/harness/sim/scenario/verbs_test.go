@@ -27,6 +27,7 @@ var verbs = map[string]func(*story, line) string{
 
 	"verify":  func(s *story, l line) string { s.Verify(s.rangeID(l), func(bool) {}); return "" },
 	"recover": (*story).recover, "rebuild": each(rebuild),
+	"say-moved": each(func(_ *story, m *cluster.Machine) { m.Moved = true }),
 	"come-home": each(func(_ *story, m *cluster.Machine) { m.ComeHome() }),
 	"forgive":   func(s *story, _ line) string { s.Forgive(); return "" },
 	"drain":     setState(directory.Draining), "activate": setState(directory.Active),
