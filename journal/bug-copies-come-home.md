@@ -28,5 +28,5 @@ No wait can help there, since no proof is coming, and the twin must be heard in 
 of a volume is refused by continuity, or by the directory. Clones of a majority are [a stated
 assumption](../docs/recovery.md#what-larch-assumes-of-you). Scenario: `clones-come-home`.
 
-[An independent review](histories-checked.md) found that one case still shows, and it is now assumed away too. While the directory is
-down, a node that was not cloned believes a clone that names it in `--join`. Scenario: `known-issue-copies-come-home`.
+[An independent review](histories-checked.md) found that one case still showed. While the directory was down, a node that was not
+cloned believed a clone that named it in `--join`. It now waits instead. Scenario: `clone-asks-nodes-without-the-directory`.

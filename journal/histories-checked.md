@@ -14,7 +14,7 @@ Within those, the review knows of no loss.
 | A copy of a folder of the previous release kept the cluster's id through `recover`, and froze production. | Reading; real processes | Mended |
 | `recover --cancel` thawed given-up nodes while the survivor answered, and they served old counts. | Reading | Mended |
 | A plan said that nothing was lost from a lone voter whose folder was from before its range grew. | Reading | Mended |
-| While the directory was down, nodes that had not been cloned believed a clone, and served staging's counts. | Reading | Mended at its original's address. [Through `--join`](bug-copies-come-home.md) it is assumed away. |
+| While the directory was down, nodes that had not been cloned believed a clone, and served staging's counts. | Reading | [Mended](bug-copies-come-home.md), at the price of a wait. |
 | Clones of all the volumes could never get an id of their own. | Reading | Mended: `--clones` |
 | `recover --restored` did nothing if two disputing nodes could both vote. | Random stories | Mended |
 | The manual named an admin's certificate for `recover`, which needs a node's. `status` told a survivor to start the given-up nodes. | Real processes | Mended |
@@ -60,7 +60,7 @@ Rolling reboots of 18 nodes, `roll.sh` and real volume snapshots were not run.
 | `fork-meets-*`, `repeated-stalls-still-serve`, `ready-*`, and the tests of a lone backup and of `init` | Known issues that now pass, or follow the new `/readyz`. |
 | `fork-at-own-address`, `moved-survivor-is-heard`, `majority-behind-a-partition` | They pass since they ask less: a freeze with nothing erased. A recovered clone at its original's address still serves its own counts. |
 | The five `reboot-*` scenarios | They pass since the crash became a planned reboot. For a crash, `recover-ends-waits` has the excuse. |
-| `directory/stays_test.go` and ten tests of reforms, deleted | `continuity_test.go` and `clones-come-home` hold most. Two on strangers had no successor: see `recover-then-strangers-meet`. Two that were expected to fail went while their bug still showed: see `known-issue-copies-come-home`. |
+| `directory/stays_test.go` and ten tests of reforms, deleted | `continuity_test.go` and `clones-come-home` hold most. Two on strangers had no successor: see `recover-then-strangers-meet`. Two that were expected to fail went while their bug still showed: see `clone-asks-nodes-without-the-directory`. |
 | `absence_test.go` | It no longer waits for the directory's version, rightly, since the handshake has the lineage. |
 | The tests of plans in `adminclient`, and `sim/recover_test.go` | As strict, in package `recovery`. |
 | `e2e`'s tests of folders and `recover`; `TestOneOfTwoClonesStops`, merged | As strict. They use clones, which is the harder case. |

@@ -61,8 +61,8 @@ that tells a recovered clone at its original's address from a survivor.
 - **That a seed which offers to replace a folder is the real cluster.** A staging clone at a dead node's address makes the same
   offer, and an independent review had a production node take it. A folder now gives way only on evidence that it is the stray one.
   Two nodes against two have no such evidence, and both sides wait.
-- **That a doubt must always pass if the directory is down.** That let in a clone at its original's address. One that has been
-  elsewhere, unknown to us, now stays out. Clones of the directory's nodes at new addresses remain the twin of a move.
+- **That a doubt must always pass if the directory is down.** That let clones in. A folder that has run elsewhere, unknown to us,
+  and has restarted since, now stays out. Its twin is a real move that a node has missed, so `--moved` ends that wait.
 
 ## Not known
 

@@ -35,11 +35,8 @@ var _ = register([]bug{
 	{name: "unknown-store-set-aside", unit: "storage/datadir", edits: []edit{
 		{"storage/datadir/store.go", "explain(err error) error {\n\tif statedb.Corrupt(err) {", "explain(err error) error {\nif err != nil {"},
 	}},
-	{name: "change-omits-former-members", edits: []edit{
+	{name: "change-omits-former-members", unit: "multiraft/host", edits: []edit{
 		{"multiraft/host/messages.go", "m.Incarnations = h.cfg.Fence.All()", "if g := h.ranges.group(m.Range); g != nil { m.Incarnations = h.cfg.Fence.Of(g.desc.Load()) }"},
-		// The directory spreads the same news within seconds, if it has a majority.
-		{"cluster/directory/incarnations.go", "d.cfg.Fence.Learn(node, recorded)", ""},
-		{"cluster/directory/continuity.go", "p.History.Omits(d.known(node))", "p.History.Omits(d.cfg.Fence.Latest(node))"},
 	}},
 	{name: "copy-is-heard-anywhere", unit: "network/transport", edits: []edit{
 		{"network/transport/handshake.go", "&& h.address != onRecord {", "&& false {"},
