@@ -21,6 +21,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [Peers remember a node's latest incarnation, and refuse earlier ones](ordered-eras.md) | We thought it harmless that Pebble takes a damaged manifest for a torn one. It lost the tombstone of a removed replica. |
 | [Copied and empty data folders are kept out before they can begin an incarnation](copies-and-empty-folders.md) | We accepted messages from a node that was not yet in the directory. A copy of that node could then get in first. |
 | [An id is remembered for at least a day, by the directory's ticks, and no age is guessed](ticks.md) | We promised that a name is free again after its window. That needed every command's age, which no node can know. |
+| [An independent review of ids and time](once-checked.md) | A gate saved up credit while no tick came. Five tests that nobody had changed could no longer fail, since ids last longer. |
 | [A day of ids is kept whole, and its filters go first when memory is short](a-day-of-ids.md) | Our estimate of their CPU left out the prefetch, and was a third of what we measured. |
 | [Format 8 is read where it lies, and its entries keep their old rules](opening-format-8.md) | We meant to rewrite the state and the log. Our first old logs also missed three branches of the old rules. |
 | [Two histories do not talk](two-histories.md) | We expected the code to shrink, and two phases to be enough for a recovery. |

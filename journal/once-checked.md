@@ -23,6 +23,7 @@ It looked for a command applied twice, an id forgotten early, a hold that ends e
 | Five nodes at the defaults for 13 minutes, one of them stopped | 144,140 writes | A busy connection, an idle one and an idle Go client had no refusal. The returning node refused writes for its first 0.2 s, as in 950f4fe. |
 | The scripts of 20 mended bugs, three repairs and revocation | 24 | 23 passed. `repeat-behind-full-socket` requires a name to be free after its window, and passes without that. The two of suspensions also pass with four windows of sleep. |
 | Simulator seeds with longer hold-ups | 1,500 | None failed. |
+| The mutants of time and ids | 37 | All were caught. Three of the gate were reported as not caught in a first run on an overloaded machine, which was cut off before it gave the reason. |
 
 ## The tests
 
