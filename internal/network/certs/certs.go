@@ -23,6 +23,12 @@ const (
 	authorityKeyFile = "ca.key"
 )
 
+// The names that a Kubernetes secret, such as one from cert-manager, gives a certificate of any kind and its key.
+const (
+	secretCertificateFile = "tls.crt"
+	secretKeyFile         = "tls.key"
+)
+
 // Kind is what a certificate makes its holder. It also names the files: node.crt and node.key.
 type Kind string
 
@@ -37,6 +43,27 @@ func (k Kind) unit() string { return "larch-" + string(k) }
 
 func (k Kind) files(dir string) (certificate, key string) {
 	return filepath.Join(dir, string(k)+".crt"), filepath.Join(dir, string(k)+".key")
+}
+
+// findPair returns the files of the certificate that a folder holds, and of its key. It prefers those that are named
+// for one of the kinds, in order, to those of a Kubernetes secret. If there are none, it names the first kind's.
+func findPair(dir string, kinds ...Kind) (certificate, key string, found bool) {
+	for _, kind := range kinds {
+		if certificate, key := kind.files(dir); !missing(certificate) && !missing(key) {
+			return certificate, key, true
+		}
+	}
+	if certificate := filepath.Join(dir, secretCertificateFile); !missing(certificate) {
+		return certificate, filepath.Join(dir, secretKeyFile), true
+	}
+	certificate, key = kinds[0].files(dir)
+	return certificate, key, false
+}
+
+// missing reports whether a file is known not to exist. Any other error is left for its reader to report.
+func missing(path string) bool {
+	_, err := os.Stat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // Holder says what the other end of a connection has proved itself to be. state may be nil.
@@ -72,13 +99,12 @@ func Client(dir string) (*tls.Config, error) {
 		return nil, err
 	}
 	config := &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, VerifyConnection: requireNode}
-	for _, kind := range []Kind{Node, Admin} {
-		if own, err := readPair(dir, kind); err == nil {
-			config.Certificates = []tls.Certificate{own}
-			break
-		} else if !errors.Is(err, fs.ErrNotExist) {
+	if certificate, key, found := findPair(dir, Node, Admin); found {
+		own, err := readPair(certificate, key)
+		if err != nil {
 			return nil, err
 		}
+		config.Certificates = []tls.Certificate{own}
 	}
 	return config, nil
 }
@@ -95,11 +121,11 @@ func readRoots(dir string) (*x509.CertPool, error) {
 	return roots, nil
 }
 
-func readPair(dir string, kind Kind) (tls.Certificate, error) {
-	certificate, key := kind.files(dir)
+func readPair(certificate, key string) (tls.Certificate, error) {
 	pair, err := tls.LoadX509KeyPair(certificate, key)
 	if err != nil {
-		return pair, fmt.Errorf("%s and its key cannot be used (`larch cert %s` makes them): %w", certificate, kind, err)
+		return pair, fmt.Errorf("%s and its key cannot be used (`larch cert node` or `admin` makes them): %w",
+			certificate, err)
 	}
 	return pair, nil
 }

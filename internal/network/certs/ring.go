@@ -34,7 +34,8 @@ func Open(dir, host string) (*Ring, error) {
 // renewal that is half copied, are an error and leave the Ring as it was.
 func (r *Ring) Reload() (changed bool, err error) {
 	var k keys
-	k.own, err = readPair(r.dir, Node)
+	certificate, key, _ := findPair(r.dir, Node)
+	k.own, err = readPair(certificate, key)
 	if err != nil {
 		return false, err
 	}
@@ -46,7 +47,6 @@ func (r *Ring) Reload() (changed bool, err error) {
 		return false, nil
 	}
 	if err := k.check(r.host); err != nil {
-		certificate, _ := Node.files(r.dir)
 		return false, fmt.Errorf("%s: %w; make another with `larch cert node %s`", certificate, err, r.host)
 	}
 	r.current.Store(&k)
