@@ -4,4 +4,5 @@
 //   - rawconn and pread make system calls without giving up a processor.
 //   - hugepages spares the TLB.
 //   - gcpace makes garbage collections as rare as the memory budget allows.
+//   - malloc keeps the C library within that budget, in a build with cgo.
 package sys

@@ -13,6 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/sys/gcpace"
 	"github.com/larchkv/larch/internal/sys/hugepages"
+	_ "github.com/larchkv/larch/internal/sys/malloc" // keeps a build with cgo within the budget
 )
 
 const (
@@ -20,6 +21,7 @@ const (
 	MinMemoryBytes = 128 << 20
 
 	// goSharePercent of the budget is the Go runtime's. A quarter is the row cache's; the rest is for the binary and for overshoot.
+	// With cgo, that rest also covers Pebble's fortieth, which is then outside the heap.
 	goSharePercent = 65
 	// slackBytes come out of the row cache and the budget for requests, since neither the binary nor the overshoot shrinks with the memory.
 	slackBytes = 64 << 20
@@ -49,11 +51,7 @@ func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) host.Tuning {
 	if cores > 0 {
 		runtime.GOMAXPROCS(cores)
 	}
-	if outsideHeapPercent > 0 {
-		logger.Warn("this binary was built with cgo, and may take much more than --memory; " +
-			"build it with make build, or with CGO_ENABLED=0 go install")
-	}
-	heapBytes := memoryBytes / 100 * (goSharePercent - outsideHeapPercent)
+	heapBytes := memoryBytes / 100 * goSharePercent
 	hugepages.AdviseHeap(heapBytes)
 	if os.Getenv("GOGC") == "" {
 		go gcpace.Pace(heapBytes)
@@ -63,7 +61,7 @@ func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) host.Tuning {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapBytes)
 		// Half of the tenth that a node may go over is left for the collector's overshoot.
-		ceilingBytes := memoryBytes/100*(105-outsideHeapPercent) - tuning.RowCacheBytes - binaryBytes
+		ceilingBytes := memoryBytes/100*105 - tuning.RowCacheBytes - binaryBytes
 		go gcpace.AdjustLimit(heapBytes, ceilingBytes, heapBytes+slackBytes, func(liveBytes int64) {
 			logger.Warn("this node holds more than its memory allows for; give it more --memory, or fewer ranges", "live_mib", liveBytes>>20)
 		})

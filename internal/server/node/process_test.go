@@ -1,21 +1,68 @@
 package node
 
 import (
-	"log/slog"
+	"runtime"
 	"runtime/debug"
-	"slices"
-	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/procfs"
 )
 
-func TestOnlyABuildWithCgoWarnsOfItsMemory(t *testing.T) {
-	t.Setenv("GOGC", "100") // these two keep FitProcess from tuning the test's own collector
-	t.Setenv("GOMEMLIMIT", "off")
-	build, _ := debug.ReadBuildInfo()
-	cgo := slices.Contains(build.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"})
-	var log strings.Builder
-	FitProcess(0, MinMemoryBytes, slog.New(slog.NewTextHandler(&log, nil)))
-	if strings.Contains(log.String(), "built with cgo") != cgo {
-		t.Errorf("cgo is %v, and the log says %q", cgo, log.String())
+// With cgo, as from go install, Pebble's memtables come from malloc. If each thread kept the ones that it had freed,
+// a node's memory would grow with its threads, whatever its budget.
+func TestThreadsDoNotKeepFreedMemtables(t *testing.T) {
+	if testing.Short() {
+		t.Skip("short tests run under the race detector, which keeps memory of its own")
 	}
+	const threads, memtableBytes = 32, 4 << 20
+	before := residentBytes(t)
+	for range threads {
+		done := make(chan error)
+		go func() {
+			runtime.LockOSThread()
+			done <- fillMemtable(memtableBytes)
+			<-t.Context().Done() // the next goroutine must get another thread
+		}()
+		if err := <-done; err != nil {
+			t.Fatal(err)
+		}
+	}
+	kept := residentBytes(t) - before
+	t.Logf("%d threads kept %d MiB", threads, kept>>20)
+	if kept > 6*memtableBytes {
+		t.Error("that is more than six memtables")
+	}
+}
+
+// fillMemtable opens a store, writes one memtable's worth to it, and closes it.
+func fillMemtable(memtableBytes uint64) error {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, MemTableSize: memtableBytes})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	value := make([]byte, memtableBytes/128)
+	for range 128 {
+		if err := db.Set([]byte("key"), value, pebble.NoSync); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// residentBytes returns the process's anonymous memory, once Go has given back all that it can.
+func residentBytes(t *testing.T) int64 {
+	debug.FreeOSMemory()
+	debug.FreeOSMemory() // pools are emptied by the second collection
+	self, err := procfs.Self()
+	if err != nil {
+		t.Skip("this system has no /proc")
+	}
+	status, err := self.NewStatus()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return int64(status.RssAnon)
 }
