@@ -2,10 +2,29 @@
 
 GO ?= go
 
-.PHONY: build fuzz demo sim test lint test-unit test-processes test-racing-nodes full-size mutants soak power-loss promises compare clean
+.PHONY: build dist fuzz demo sim test lint test-unit test-processes test-racing-nodes full-size mutants soak power-loss promises compare clean
 
 build: ## Build bin/larch, one static binary
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/larch ./cmd/larch
+
+# Go takes the version from git: the commit's tag, or else its date and hash. VERSION=v0.1.0 overrides that.
+DIST_BUILD = CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X main.release=$(VERSION)'
+VERSION =
+ARCHES ?= amd64 arm64
+
+dist: ## Build the release archives for Linux, and their checksums, in out/dist; needs GNU tar
+	rm -rf out/dist
+	$(DIST_BUILD) -o out/dist/larch ./cmd/larch
+	set -e; version=$$(out/dist/larch version | cut -d ' ' -f 2); rm out/dist/larch; \
+	case $$version in v*) ;; *) echo "the version is $$version: give one, as in VERSION=v0.1.0"; exit 1;; esac; \
+	for arch in $(ARCHES); do \
+		name=larch-$$version-linux-$$arch; \
+		GOOS=linux GOARCH=$$arch $(DIST_BUILD) -o out/dist/$$name/larch ./cmd/larch; \
+		cp -R LICENSE README.md CHANGELOG.md deploy docs out/dist/$$name; \
+		tar -C out/dist --owner 0 --group 0 --mode u=rwX,go=rX --sort name -czf out/dist/$$name.tar.gz $$name; \
+		rm -r out/dist/$$name; \
+	done
+	cd out/dist && sha256sum *.tar.gz > SHA256SUMS
 
 demo: build ## Sell stock on a local cluster while ranges split and a node dies
 	bin/larch demo

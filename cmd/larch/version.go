@@ -19,8 +19,14 @@ func (c *versionCmd) Run() error {
 	return c.print(v, func() { fmt.Fprintf(stdout, "larch %s (%s, %s)\n", v.Version, v.Go, v.Platform) })
 }
 
-// version is what the Go tool stamped into the binary: a tag, or a commit and its date.
+// release is set by the linker, if make dist is given a VERSION.
+var release string
+
+// version is the release, or else what the Go tool stamped into the binary: a tag, or a commit and its date.
 func version() string {
+	if release != "" {
+		return release
+	}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		return info.Main.Version
 	}
