@@ -38,6 +38,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [A Go cart is named after one of its keys, and its hold is an id on each](naming-carts.md) | We called a double sale a limit. An independent review met it in 10 carts of 30. |
 | [A row keeps one signed count, and the shortfall is derived](shortfall.md) | We took `on_hand` to be unchanged by expiry, and let `FORCE` be an id. |
 | [What carts cost a caller](timing-carts.md) | A busy machine shows no rate that holds a p99 of 20 ms. |
+| [Carts, checked by an independent review](carts-checked.md) | We looked for trouble among the faults, and the double sale needed none. |
 
 ## Speed
 
