@@ -51,16 +51,31 @@ var byteKinds = func() (kinds [256]uint8) {
 	return kinds
 }()
 
-// doubt says why a key, which is trimmed and not empty, is probably not what its author meant. Usually it returns "".
-func doubt(key string) string {
-	var kinds uint8
-	for _, r := range key {
-		if r < utf8.RuneSelf {
-			kinds |= byteKinds[byte(r)]
-		} else {
+// kindsIn looks at every character of every key, so it decodes those of two bytes itself.
+func kindsIn(key string) (kinds uint8) {
+	for i := 0; i < len(key); {
+		switch b := key[i]; {
+		case i+4 <= len(key) && b|key[i+1]|key[i+2]|key[i+3] < utf8.RuneSelf:
+			kinds |= byteKinds[b] | byteKinds[key[i+1]] | byteKinds[key[i+2]] | byteKinds[key[i+3]]
+			i += 4
+		case b < utf8.RuneSelf:
+			kinds |= byteKinds[b]
+			i++
+		case 0xc2 <= b && b < 0xe0 && i+1 < len(key) && !utf8.RuneStart(key[i+1]):
+			kinds |= traitsOf(rune(b&0x1f)<<6 | rune(key[i+1]&0x3f)).kinds()
+			i += 2
+		default:
+			r, size := utf8.DecodeRuneInString(key[i:])
 			kinds |= traitsOf(r).kinds()
+			i += size
 		}
 	}
+	return kinds
+}
+
+// doubt says why a key, which is trimmed and not empty, is probably not what its author meant. Usually it returns "".
+func doubt(key string) string {
+	kinds := kindsIn(key)
 	if kinds&unusualByte != 0 {
 		if why := doubtCharacters(key); why != "" {
 			return why

@@ -9,6 +9,7 @@ import (
 	"hash"
 	"io"
 	"iter"
+	"os"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -17,7 +18,7 @@ import (
 const (
 	// readBytes are asked of the file at a time. The decoder by itself would ask for 4 KiB.
 	readBytes = 64 << 10
-	// partBytes of a piece are parsed by one goroutine.
+	// partBytes of a piece are parsed at a time, so that sorted rows are written while the processor's cache has them.
 	partBytes = 64 << 10
 )
 
@@ -36,6 +37,7 @@ type cutter struct {
 	digest hash.Hash // of the text that has been read, before anything that depends on the format is done to it
 	format Format
 	size   int // bounds a piece
+	room   int // the least that a piece is given, within that bound
 
 	rest   []byte // has been read, and begins the next piece
 	passed int    // how many bytes the pieces so far have had
@@ -43,10 +45,32 @@ type cutter struct {
 }
 
 func newCutter(file io.Reader, format Format, size int) *cutter {
-	text := transform.NewReader(bufio.NewReaderSize(file, readBytes), unicode.BOMOverride(transform.Nop))
 	digest := sha256.New()
-	return &cutter{text: io.TeeReader(text, digest), digest: digest, format: format, size: size}
+	c := &cutter{text: io.TeeReader(decoded(file), digest), digest: digest, format: format, size: size, room: readBytes}
+	if f, ok := file.(*os.File); ok {
+		if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
+			c.room = int(min(info.Size(), int64(size))) + 1 // so that the same read finds the end
+		}
+	}
+	return c
 }
+
+// decoded returns a file's text in UTF-8. Most files have no byte order mark, and are spared the decoder's copies.
+func decoded(file io.Reader) io.Reader {
+	const lowestMarkByte = 0xef
+	head := bufio.NewReader(file)
+	if first, err := head.Peek(1); err != nil {
+		return endedReader{err}
+	} else if first[0] < lowestMarkByte {
+		return head
+	}
+	return transform.NewReader(bufio.NewReaderSize(head, readBytes), unicode.BOMOverride(transform.Nop))
+}
+
+// endedReader repeats the error with which a file has ended.
+type endedReader struct{ err error }
+
+func (r endedReader) Read([]byte) (int, error) { return 0, r.err }
 
 // next must not be called after it has returned the last piece.
 func (c *cutter) next() (piece, error) {
@@ -80,7 +104,7 @@ func (c *cutter) fill() (buffer []byte, last bool, err error) {
 	const growth = 12
 	buffer = c.rest
 	for err == nil && len(buffer) < c.size {
-		larger := make([]byte, min(c.size, max(readBytes, growth*(c.passed+len(buffer)))))
+		larger := make([]byte, min(c.size, max(c.room, growth*(c.passed+len(buffer)))))
 		var read int
 		read, err = io.ReadFull(c.text, larger[copy(larger, buffer):])
 		buffer = larger[:len(buffer)+read]

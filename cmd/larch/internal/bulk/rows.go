@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -29,13 +28,6 @@ type parser struct {
 	text []byte // with any empty lines above it
 }
 
-const (
-	// partsAhead of a piece are parsed at once, so that a file of few pieces uses several cores.
-	partsAhead = 4
-	// For a piece of under smallPieceBytes, starting those cores costs a good share of the work, so one does it all.
-	smallPieceBytes = 1 << 20
-)
-
 // sort writes a piece's rows in key order.
 func (l *layout) sort(whole piece, w *runWriter) (Notes, error) {
 	for ; whole.above < l.headerLine-1; whole.above++ { // titles need not be well formed
@@ -44,9 +36,10 @@ func (l *layout) sort(whole piece, w *runWriter) (Notes, error) {
 	var notes Notes
 	// Rows go straight to w for as long as they come in order. After that, all the piece's rows go to unsorted.
 	var unsorted *sorter
-	for part := range l.parseParts(whole) {
-		err := part.err
-		if err == nil && unsorted == nil && !part.rows.follows(w.previous.Key) {
+	for part := range whole.parts() {
+		rows := partSorters.get(part)
+		noted, err := l.parse(part, rows)
+		if err == nil && unsorted == nil && !rows.follows(w.previous.Key) {
 			unsorted = pieceSorters.get(whole)
 			err = unsorted.takeBack(w)
 		}
@@ -54,12 +47,12 @@ func (l *layout) sort(whole piece, w *runWriter) (Notes, error) {
 			return Notes{}, err
 		}
 		if unsorted != nil {
-			unsorted.addAll(part.rows)
-		} else if err := part.rows.writeTo(w); err != nil {
+			unsorted.addAll(rows)
+		} else if err := rows.writeTo(w); err != nil {
 			return Notes{}, err
 		}
-		notes.extend(part.notes)
-		partSorters.put(part.rows)
+		notes.extend(noted)
+		partSorters.put(rows)
 	}
 	if unsorted == nil {
 		return notes, nil
@@ -67,45 +60,6 @@ func (l *layout) sort(whole piece, w *runWriter) (Notes, error) {
 	defer pieceSorters.put(unsorted)
 	unsorted.sortAll()
 	return notes, unsorted.writeTo(w)
-}
-
-type parsedPart struct {
-	rows  *sorter
-	notes Notes
-	err   error
-}
-
-// parseParts yields a piece's parts in the order of their lines.
-func (l *layout) parseParts(whole piece) iter.Seq[parsedPart] {
-	parse := func(part piece) parsedPart {
-		rows := partSorters.get(part)
-		notes, err := l.parse(part, rows)
-		return parsedPart{rows, notes, err}
-	}
-	return func(yield func(parsedPart) bool) {
-		var results []chan parsedPart
-		for part := range whole.parts() {
-			if len(whole.text) < smallPieceBytes {
-				if !yield(parse(part)) {
-					return
-				}
-				continue
-			}
-			result := make(chan parsedPart, 1)
-			go func() { result <- parse(part) }()
-			if results = append(results, result); len(results) == partsAhead {
-				if !yield(<-results[0]) {
-					return
-				}
-				results = results[1:]
-			}
-		}
-		for _, result := range results {
-			if !yield(<-result) {
-				return
-			}
-		}
-	}
 }
 
 // parse adds a piece's rows to a sorter.
@@ -254,6 +208,9 @@ func (p *parser) keyCell(cells []string, column int) (key string, untidy bool, e
 
 // trimSpace is strings.TrimSpace, which by itself is slow to find nothing around text that is not ASCII.
 func trimSpace(cell string) string {
+	if cell == "" || cell[0]|cell[len(cell)-1] < utf8.RuneSelf {
+		return strings.TrimSpace(cell)
+	}
 	first, _ := utf8.DecodeRuneInString(cell)
 	last, _ := utf8.DecodeLastRuneInString(cell)
 	const letterOrDigit = lowerLetter | digitTrait
