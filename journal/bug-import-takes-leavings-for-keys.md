@@ -17,5 +17,12 @@ A DOS end-of-file mark, a rule of dashes and the zero `.0000` were refused. A he
 
 **Test.** 19 more cases in `files_test.go`, which all failed before.
 
-**Not covered.** A scanner's list with `A-1,1` once for each unit is taken as one row that repeats. Text that was decoded wrongly before it was saved (`KÃ¤se`) and dates in other languages (`02. Mrz`) pass as keys.
-And a record's name ends with the start that all keys share, so adding `--exact-keys` to a file that has a space before a key begins a new stock-take.
+**Mended later.**
+
+- A scanner's list with `A-1,1` once for each unit was read as a count of 1. `950f4fe`'s manual said only that a key with two counts is refused. Now any key on two rows is, unless both say 0.
+  Refusing only repeats of 1 would have missed a list of cases of six.
+- `KÃ¤se` passed. A key is now refused if, saved in Windows-1252, it would be valid UTF-8. That is also true of `NESTLÉ®` and `2×½`, so keys with `É`, `×` or `ß` are spared.
+- `02. Mrz` passed. No rule of shape tells it from `02. Red`, so the list of months has seven languages.
+- [`--exact-keys` could rename the record](bug-import-flag-renames-record.md).
+
+**Not covered.** Text that was decoded by another code page, and months in other languages or that are also words, such as `set`.

@@ -87,6 +87,35 @@ An independent review then measured CPU time for sorted files: medians in ms of 
 | A million with Cyrillic | 477, 910 | 402, 563 |
 | A million of three words | 472, 663 | 390, 433 |
 
-The test for totals had taken a third of the last two. The second column also has [more checks](bug-import-takes-leavings-for-keys.md). So sorted files still cost 10 to 45% more CPU than they did.
+The test for totals had taken a third of the last two. The second column also has [more checks](bug-import-takes-leavings-for-keys.md). So sorted files then cost 10 to 45% more CPU than they did.
 To parse in parts only a file of one large piece gained nothing (9.5, 398, 346, 592 and 496 ms), and was dropped.
-What is left to try is to split rows that have no quotes without `encoding/csv`, which takes a fifth of the time.
+
+### Closing the gap
+
+We had blamed the checks, but most of the loss was fresh memory: each row was kept in its part's sorter and again in its piece's. These are ratios of CPU time to `950f4fe`'s,
+from medians of 3 to 45 fresh processes that took turns on a busy machine. Each step includes those above it.
+
+| Step | 10,000 rows | A million | Cyrillic | Three words |
+|---|--:|--:|--:|--:|
+| Before | 1.06 to 1.20 | 1.28 | 1.40 | |
+| Rows go straight to the spool while they are in order, and are read back at the first that is not | 1.31 | 0.68 | 0.94 | 0.98 |
+| A small piece is parsed by one goroutine (the large files' code is the same, which shows the noise) | 1.19 | 0.70 | 1.15 | 1.12 |
+| No decoder without a byte order mark, and a tighter loop over a key | 1.19 | 0.61 | 0.70 | 0.78 |
+| The file's size chooses the buffer, which spares a small file a garbage collection | 0.57 | 0.58 | 0.68 | 0.69 |
+
+Parsing a piece's parts at once doubled the CPU for 100,000 rows (63 ms against 32), so that went altogether. At the end, in ms of CPU:
+
+| File | `950f4fe`: median (range) | Now |
+|---|--:|--:|
+| 10,000 rows | 8.0 (5.4 to 11) | 4.6 (2.5 to 11) |
+| 30,000 | 15.5 (9.1 to 26) | 17.9 (11 to 30) |
+| 100,000 | 36 (24 to 47) | 42 (25 to 52) |
+| 300,000 | 107 (79 to 122) | 117 (75 to 153) |
+| A million | 653 (591 to 681) | 371 (248 to 410) |
+| A million barcodes | 544 (447 to 627) | 342 (306 to 418) |
+| A million with Cyrillic | 647 (583 to 792) | 479 (409 to 564) |
+| A million of three words | 717 (650 to 778) | 489 (419 to 538) |
+| A million, with a row out of order late in each piece | 936 (764 to 1,048) | 862 (693 to 944) |
+| A million, shuffled | 1,600 (1,520 to 1,739) | 1,130 (1,007 to 1,330) |
+
+So a sorted file of 30,000 to 300,000 rows still costs 10 to 15% more, which is 2 to 10 ms. Its profile is flat: `encoding/csv` takes 35%, and the checks of keys 20%.

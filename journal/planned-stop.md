@@ -24,3 +24,5 @@ singly and in pipelines, through a restart of all three nodes. Every reply was t
 **Limit.** A connection that is never idle is cut after 3.3 s ([later 5 s](bug-stop-cuts-pipeline-again.md)). What it had sent and the node had not read fails in a library that repeats nothing, such as node-redis.
 
 **Wrong guess.** That writes had to be refused for connections to become quiet. Nearly every connection is idle many times a second. They are only never all idle at once.
+
+**Later.** On a loaded machine some stops still left an `INCR` in doubt, because [the leaving leader spoiled the election](bug-leaving-leader-spoils-election.md).
