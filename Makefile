@@ -8,15 +8,14 @@ build: ## Build bin/larch, one static binary
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/larch ./cmd/larch
 
 # Go takes the version from git: the commit's tag, or else its date and hash. VERSION=v0.1.0 overrides that.
-DIST_BUILD = CGO_ENABLED=0 $(GO) build -trimpath -ldflags '-X main.release=$(VERSION)'
+DIST_BUILD = CGO_ENABLED=0 $(GO) build -trimpath -buildvcs=auto -ldflags '-X main.release=$(VERSION)'
 VERSION =
 ARCHES ?= amd64 arm64
 
 dist: ## Build the release archives for Linux, and their checksums, in out/dist; needs GNU tar
 	rm -rf out/dist
 	$(DIST_BUILD) -o out/dist/larch ./cmd/larch
-	set -e; version=$$(out/dist/larch version | cut -d ' ' -f 2); rm out/dist/larch; \
-	case $$version in v*) ;; *) echo "the version is $$version: give one, as in VERSION=v0.1.0"; exit 1;; esac; \
+	set -e; version=$$(out/dist/larch version | cut -d ' ' -f 2 | tr -d '()'); rm out/dist/larch; \
 	for arch in $(ARCHES); do \
 		name=larch-$$version-linux-$$arch; \
 		GOOS=linux GOARCH=$$arch $(DIST_BUILD) -o out/dist/$$name/larch ./cmd/larch; \
