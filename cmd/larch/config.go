@@ -16,7 +16,7 @@ type configCmd struct {
 
 type configGetCmd struct {
 	clusterFlags
-	Name string `arg:"" optional:"" help:"A setting: id-window or replicas."`
+	Name string `arg:"" optional:"" help:"A setting: id-window, history or replicas."`
 }
 
 func (c *configGetCmd) Run(ctx context.Context) error {
@@ -45,7 +45,7 @@ func (c *configGetCmd) Run(ctx context.Context) error {
 
 type configSetCmd struct {
 	clusterFlags
-	Name  string `arg:"" help:"The setting: id-window."`
+	Name  string `arg:"" help:"The setting: id-window or history."`
 	Value string `arg:"" help:"Its new value, such as 90m, 12h or 7d."`
 }
 

@@ -24,7 +24,9 @@ const (
 	// ItemBytes is what an Item takes in memory besides its strings, with a little to spare.
 	ItemBytes = 64
 	// MaxItemBytes is a reply size limit that suffices for any value, and for any one Item.
-	MaxItemBytes = ItemBytes + MaxKeyBytes + MaxValueBytes
+	MaxItemBytes = ItemBytes + MaxKeyBytes + MaxValueBytes + changeBytes
+	// changeBytes bounds what an item of an ArchiveSweep has besides a plain value.
+	changeBytes = 32
 )
 
 const (
@@ -63,6 +65,7 @@ const (
 	// It takes the rows up to the end of that key's range.
 	// ID, If, M, Force → N (rows taken), Value (see RowCode and RowShort).
 	// With IfInTime, M is a deadline, which is a tick. The id is remembered until then, and later the load is Expired.
+	// N is FirstLoad or zero.
 	StockLoad Op = 37
 
 	Extend   Op = 38 // ID (hold), M (ttl in ms)
@@ -82,7 +85,7 @@ func (o Op) Writes() bool { return o >= Set }
 func (o Op) Brief() bool { return o == Exists || o == StockGet }
 
 // Bulky reports whether the op is a read whose answer may be large.
-func (o Op) Bulky() bool { return o == Get || o == Scan || o == Holds || o == CartGet || o == CartList }
+func (o Op) Bulky() bool { return o.GetsValue() || o.Lists() || o == CartList }
 
 // GetsValue reports whether the op is a Bulky read whose answer is one Value, which comes whole or not at all.
 func (o Op) GetsValue() bool { return o == Get || o == CartGet }
@@ -107,7 +110,7 @@ func (o Op) Grows() bool {
 // Alone reports whether the op needs more than its key's row, and so has a request to itself.
 func (o Op) Alone() bool {
 	switch o {
-	case Scan, Holds, StockStatus, StockLoad:
+	case Scan, Holds, StockStatus, StockLoad, StockHistory, FeedSweep:
 		return true
 	}
 	return o.System() || o.Cart() || o.Internal()
@@ -154,7 +157,7 @@ func (c *Command) Fits(bytes int) bool { return c.M <= 0 || int64(bytes) <= c.M 
 
 // Validate says what is wrong with c as a command on key, in words for the caller.
 func (c *Command) Validate(key string) error {
-	if len(key) > MaxKeyBytes+1 || c.Op != Scan && (key == "" || len(key) > MaxKeyBytes) {
+	if len(key) > MaxKeyBytes+1 || !c.Op.Spans() && (key == "" || len(key) > MaxKeyBytes) {
 		return fmt.Errorf("a key must be 1 to %d bytes long, not %d", MaxKeyBytes, len(key))
 	}
 	if len(c.Value) > MaxValueBytes || len(c.Expect) > MaxValueBytes {
@@ -182,6 +185,8 @@ func (c *Command) validateArguments(key string) error {
 		if c.N < 1 {
 			return errors.New("the limit must be at least 1")
 		}
+	case StockHistory, FeedSweep, ArchiveSweep:
+		return c.validateSweep(key)
 	case Set:
 		if c.If > IfEqual {
 			return errors.New("the condition must be NX, XX or IFEQ")
@@ -241,6 +246,8 @@ const (
 	Overflow
 	// NoSpace is no answer. It is the status DiskFull for one command of several; see Reply.StatusOf.
 	NoSpace
+	// Trimmed refuses a sweep of a history that lacks some of the changes asked for.
+	Trimmed
 )
 
 var codeTexts = [...]struct{ word, advice string }{
@@ -256,6 +263,7 @@ var codeTexts = [...]struct{ word, advice string }{
 	NotInteger:   {"ERR", "value is not an integer or out of range"},
 	Overflow:     {"ERR", "increment or decrement would overflow"},
 	NoSpace:      {"TRYAGAIN", "the range's disks are full"},
+	Trimmed:      {"TRIMMED", "events after this cursor are gone; start a new feed, and read the counts afresh"},
 }
 
 // String returns the word by which the Redis port reports c.

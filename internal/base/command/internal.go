@@ -30,7 +30,8 @@ const (
 
 // Internal reports whether the op is one that only a node may send, and only to another node.
 func (o Op) Internal() bool {
-	return o == CartList || o == CartPeek || o >= CartLine && o <= StockSettle
+	reads := o == CartList || o == CartPeek || o == ArchiveSweep
+	return reads || o >= CartLine && o <= StockSettle
 }
 
 // validateMend checks the one internal command whose arguments come from an operator. A record that was given a key

@@ -11,6 +11,9 @@ import (
 // MaxLoadRows bounds the rows of a StockLoad, so that applying one delays its range by about a millisecond.
 const MaxLoadRows = 1024
 
+// FirstLoad marks a StockLoad that fills an empty cluster. If all its rows are new, they get no events.
+const FirstLoad = 1
+
 // AppendLoadRow adds a row to the Value of a StockLoad.
 func AppendLoadRow(b []byte, key string, count int64) []byte {
 	return wire.Int(wire.Bytes(b, key), count)

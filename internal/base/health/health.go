@@ -30,6 +30,8 @@ type State struct {
 	Awaits keyspace.RangeID
 	// SlowSync is about how long the last sync of its log took, if that was a good part of a second. Otherwise it is zero.
 	SlowSync time.Duration
+	// HistoryRoom is for how long a history of its ranges its disk has room. It is zero while there is room for all.
+	HistoryRoom time.Duration
 }
 
 // Slowness is why a node is slow. Its value is its name in metrics and logs, and is empty for a node that is not.
@@ -77,7 +79,7 @@ func (s State) Append(b []byte) []byte {
 	b = wire.Bool(wire.Bool(wire.Bool(b, s.Leaving), s.Stalled), s.Full)
 	b = wire.Bool(wire.Bytes(wire.Bool(wire.Bool(b, s.ReserveLow), s.ReserveExhausted), s.Slow), s.Starved)
 	b = wire.Bool(wire.Bool(b, s.DeadLink), s.Uninformed)
-	return wire.Int(wire.Uint(b, s.Awaits), s.SlowSync)
+	return wire.Int(wire.Int(wire.Uint(b, s.Awaits), s.SlowSync), s.HistoryRoom)
 }
 
 // Read decodes a State, which shares no memory with the input.
@@ -85,6 +87,6 @@ func Read(r *wire.Reader) State {
 	return State{
 		Leaving: r.Bool(), Stalled: r.Bool(), Full: r.Bool(), ReserveLow: r.Bool(), ReserveExhausted: r.Bool(),
 		Slow: Slowness(r.Bytes()), Starved: r.Bool(), DeadLink: r.Bool(), Uninformed: r.Bool(),
-		Awaits: keyspace.RangeID(r.Uint()), SlowSync: time.Duration(r.Int()),
+		Awaits: keyspace.RangeID(r.Uint()), SlowSync: time.Duration(r.Int()), HistoryRoom: time.Duration(r.Int()),
 	}
 }

@@ -7,8 +7,17 @@ import (
 	"time"
 )
 
-// ParseWindow reads an id window as an operator writes it: as a time.Duration, or as whole days.
+// ParseWindow reads an id window as an operator writes it.
 func ParseWindow(text string) (time.Duration, error) {
+	window, err := ParseDuration("the id window", text)
+	if err != nil {
+		return 0, err
+	}
+	return window, ValidateWindow(window)
+}
+
+// ParseDuration reads a time.Duration, or whole days. Its error names what the time is for.
+func ParseDuration(what, text string) (time.Duration, error) {
 	window, err := time.ParseDuration(text)
 	if digits, inDays := strings.CutSuffix(text, "d"); inDays {
 		var days uint64
@@ -16,7 +25,7 @@ func ParseWindow(text string) (time.Duration, error) {
 		window = time.Duration(days) * 24 * time.Hour
 	}
 	if err != nil {
-		return 0, fmt.Errorf("the id window must be a time with its unit, such as 90m, 12h or 7d, not %.40q", text)
+		return 0, fmt.Errorf("%s must be a time with its unit, such as 90m, 12h or 7d, not %.40q", what, text)
 	}
-	return window, ValidateWindow(window)
+	return window, nil
 }

@@ -26,11 +26,8 @@ var _ = register([]bug{
 	{name: "clock-read-after-row", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/shared.go", "holds.Settled(row, clock)", "holds.Settled(row, max(clock, time.Duration(s.clock.Load())))"},
 	}},
-	{name: "extension-leaves-indexed-row", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/apply/write.go", "|| row.Indexed &&", "|| false &&"},
-	}},
-	{name: "swap-leaves-indexed-row", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/apply/write.go", "return c.Op.OnHold()", "return c.Op == command.Extend"},
+	{name: "write-leaves-row-unsettled", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/rows.go", "|| row.Due == stored.Due", "|| true"},
 	}},
 	{name: "forgotten-id-shows", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/dedup/dedup.go", " && t.meta.Remembers(value)", ""},

@@ -16,7 +16,7 @@ var _ = register([]bug{
 		{"storage/statedb/range.go", "l.Ref()", ""},
 	}},
 	{name: "partial-merge-drops-deletions", edits: []edit{
-		{"storage/statedb/compaction.go", "!m.whole || m.tree.counts", "m.tree.counts"},
+		{"storage/statedb/compaction.go", "!m.whole && m.tree != History || m.tree.counts", "m.tree.counts"},
 		{"storage/statedb/compaction.go", "made[0].firstSave, made[0]", "if made == nil { return nil }; made[0].firstSave, made[0]"},
 	}},
 	{name: "compaction-outlives-range", edits: []edit{

@@ -33,7 +33,7 @@ type applier struct {
 	carts     cartDuty
 	spare     []job
 	read      []readindex.Read
-	overdue   []job  // reads that wait for an entry to expire a hold
+	overdue   []job  // reads that wait for an entry to expire a hold, or to reach the end of a sweep
 	rereadSet bool   // an alarm will try those again
 	saveSet   bool   // an alarm will save the machine
 	announced uint64 // the saved index that the flusher knows of
@@ -46,6 +46,8 @@ type applier struct {
 	shared       atomic.Pointer[apply.Shared]
 	estimated    atomic.Bool
 	agenda       atomic.Pointer[dedup.Agenda]
+	// untrimmedFrom is the earliest logical time that the history may have, or zero if it has nothing.
+	untrimmedFrom atomic.Int64
 }
 
 // job is committed entries, a read that the cache could not answer, or a task.
@@ -134,7 +136,13 @@ func (a *applier) answer(j job) error {
 		return nil
 	}
 	call.Status = command.Redirect
-	if a.machine != nil {
+	switch {
+	case a.machine == nil:
+	case call.Commands[0].Op.ReadsHistory():
+		if a.openHistory(read, j.began) {
+			return nil
+		}
+	default:
 		if err := a.machine.Read(call, j.began); err != nil {
 			return err
 		}
@@ -270,6 +278,7 @@ func (a *applier) showProgress() {
 	if agenda, shown := a.machine.Agenda(), a.agenda.Load(); shown == nil || *shown != agenda {
 		a.agenda.Store(new(agenda))
 	}
+	a.untrimmedFrom.Store(int64(a.machine.UntrimmedFrom()))
 	a.group.host.cfg.Ticks.Hear(meta.Ticks)
 	a.group.host.cfg.Clock.Observe(time.Duration(meta.Logical) * time.Microsecond) // so that it goes on after a restart
 }
@@ -291,7 +300,15 @@ func (a *applier) splitSize() int64 {
 	return 0
 }
 
-// packedSize is what a snapshot of the range takes on disk.
+// historySize is what the range's history adds to a snapshot, on disk.
+func (a *applier) historySize() int64 {
+	if shared := a.shared.Load(); shared != nil && a.untrimmedFrom.Load() != 0 {
+		return shared.HistoryBytes()
+	}
+	return 0
+}
+
+// packedSize is what a snapshot of the range takes on disk, without its history.
 func (a *applier) packedSize() int64 {
 	if shared := a.shared.Load(); shared != nil {
 		return shared.Packed(a.bytes.Load())

@@ -40,6 +40,9 @@ type group struct {
 	durable atomic.Uint64
 	share   admission.Share
 	traffic traffic
+	// historyRoom is for how long a history the range has room, if it is led here. Zero is no limit.
+	historyRoom      atomic.Int64
+	shedHistoryUntil atomic.Int64 // a local time; see shedHistory
 
 	mu               sync.Mutex
 	inbox            inbox

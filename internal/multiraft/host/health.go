@@ -37,6 +37,7 @@ func (h *Host) Health() health.State {
 	s.DeadLink, s.Uninformed = h.health.deadLink.Load(), h.cfg.Uninformed()
 	s.Awaits = keyspace.RangeID(h.disk.rebuilds.awaited.Load())
 	s.SlowSync = time.Duration(h.health.slowSync.Load())
+	s.HistoryRoom = time.Duration(h.history.room.Load())
 	return s
 }
 

@@ -44,6 +44,10 @@ type Config struct {
 
 	// ReadTicks reads the directory's count linearizably. It must not block.
 	ReadTicks func(done func(ticks.Reading, error))
+	// HistoryWindow returns for how long the cluster keeps its changes, in whole seconds. It must be cheap.
+	HistoryWindow func() time.Duration
+	// WallMillis reads the wall clock, only to label those changes. It must be cheap.
+	WallMillis func() int64
 	// CPUTime returns the processor time that the process has used. It must not block.
 	CPUTime func() time.Duration
 	// HasDeadLink reports whether some neighbour answers only through another. It must not block.
@@ -152,6 +156,7 @@ type Host struct {
 	janitor    janitor
 	marker     marker
 	disk       diskSpace
+	history    historyBudget
 	memory     memory
 	health     localHealth
 	neighbours neighbourChanges
@@ -166,6 +171,7 @@ type pools struct {
 	background       sched.Pool // routine checksums, and measuring ranges
 	verify           sched.Pool // checksums that an operator awaits
 	survey           sched.Pool // of carts, which must not wait behind checksums to expire
+	history          sched.Pool // reads of it, for which no write must wait
 	install          sched.Pool // on apply workers, new replicas would hold up every range
 }
 
@@ -181,6 +187,7 @@ func newPools(cfg *Config) pools {
 		background:       rt.Pool("background", 2),
 		verify:           rt.Pool("verify", 2),
 		survey:           rt.Pool("survey", 1),
+		history:          rt.Pool("history", max(2, cfg.Cores/4)),
 		install:          rt.Pool("install", 2),
 	}
 }
@@ -234,6 +241,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 			Runtime: rt, Clock: cfg.Clock, Observer: cfg.Observer, Boot: cfg.Liveness.Boot(), Origin: cfg.Store.Origin,
 			Ticks: cfg.Ticks, TrimEntries: cfg.TrimEntries, FollowerPatience: cfg.FollowerPatience, ApplyBytes: cfg.ApplyBytes,
 			RejoinSpread: time.Duration(len(cfg.Store.Logs)) * electionGap, NoFastPath: cfg.NoFastPath, CrossCheck: cfg.CrossCheck,
+			WallMillis: cfg.WallMillis,
 		},
 		env: apply.Env{
 			Store: cfg.Store.State, Cache: rowcache.New(cfg.RowCacheBytes, rt.Random()),
@@ -249,7 +257,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	h.excuses.load()
 	h.flusher.start(h)
 	h.compactor.start(h)
-	h.disk.host, h.health.host = h, h
+	h.disk.host, h.health.host, h.history.host = h, h, h
 	h.disk.rebuilds.host, h.disk.rebuilds.all = h, map[keyspace.RangeID]rebuild{}
 	h.catchUp = catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
 	h.readIndex = readindex.New(readindex.Config{

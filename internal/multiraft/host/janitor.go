@@ -60,6 +60,7 @@ func (j *janitor) watchNeighbours() {
 
 func (j *janitor) pass() {
 	budget := j.host.disk.check()
+	j.host.history.review()
 	j.reviewDeferredFlush()
 	j.host.shareMemory()
 	for _, d := range j.host.ranges.takePostponed() {

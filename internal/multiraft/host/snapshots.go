@@ -17,10 +17,14 @@ import (
 func (g *group) SendSnapshot(to keyspace.Member) {
 	sender := g.replica
 	g.host.snapshots.Send(snapshot.Transfer{
-		Range: g.desc.Load(), To: to, Bytes: g.applier.packedSize(), Capture: g.applier.view,
+		Range: g.desc.Load(), To: to, Capture: g.applier.view,
+		Size: snapshot.Size{Bytes: g.applier.packedSize(), HistoryBytes: g.applier.historySize()},
 		Done: func(outcome snapshot.Outcome) {
 			if outcome == snapshot.Installed {
 				g.host.cfg.Observer.Event(observe.SnapshotSent, g.id)
+			}
+			if outcome == snapshot.NoRoomForHistory {
+				g.shedHistory()
 			}
 			g.do(func(r *replica.Replica) {
 				if r == sender {
@@ -50,8 +54,10 @@ type incomingSnapshot struct {
 }
 
 // Reserve implements snapshot.Receiver.
-func (r *snapshotReceiver) Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID, bytes int64) (snapshot.Reservation, snapshot.Outcome) {
-	h := (*Host)(r)
+func (r *snapshotReceiver) Reserve(
+	d *keyspace.Descriptor, id keyspace.ReplicaID, size snapshot.Size,
+) (snapshot.Reservation, snapshot.Outcome) {
+	h, bytes := (*Host)(r), size.Bytes
 	self, _ := d.Member(id)
 	if self.Node != h.self.Node || self.Store.Disk != h.self.Store.Disk {
 		return nil, snapshot.Lost
@@ -66,6 +72,12 @@ func (r *snapshotReceiver) Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID
 		if in.room == nil && in.group != nil && h.snapshots.Receiving() == 0 { // other snapshots give their room back
 			if old := in.group.applier.packedSize(); h.disk.fitsOnlyInstead(d.ID, bytes, old, self.Learner) && h.disk.rebuilds.ask(d, self, bytes, bytes > old) {
 				refusal = snapshot.NoRoomForBoth
+			}
+		}
+		if in.room != nil && size.HistoryBytes > 0 { // whether a replica can be had does not depend on that
+			in.room.Release()
+			if in.room = h.disk.claim(d.ID, bytes+size.HistoryBytes, in.group); in.room == nil {
+				refusal = snapshot.NoRoomForHistory
 			}
 		}
 		return in.room != nil
@@ -191,7 +203,7 @@ func (g *group) restart(done func()) {
 // A member that never calls it is sent a snapshot instead.
 func (h *Host) Bootstrap(d *keyspace.Descriptor) error {
 	self, _ := d.On(h.self.Node)
-	reservation, _ := (*snapshotReceiver)(h).Reserve(d, self.Replica, 0)
+	reservation, _ := (*snapshotReceiver)(h).Reserve(d, self.Replica, snapshot.Size{})
 	if reservation == nil {
 		return nil
 	}

@@ -256,4 +256,6 @@ func (n *node) Published() *keyspace.Descriptor                        { return 
 func (n *node) Replicated() bool                                       { return false }
 func (n *node) LatestIncarnation(keyspace.NodeID) keyspace.Incarnation { return 0 }
 func (n *node) EntryCacheFull() bool                                   { return false }
-func (n *node) Reroute([]*command.Call)                                {}
+
+func (n *node) HistoryWindow() time.Duration { return 0 }
+func (n *node) Reroute([]*command.Call)      {}

@@ -44,6 +44,7 @@ type leadership struct {
 	busy          bool          // something was proposed since the last tick
 	probing       bool          // a follower's answer needs an append, even an empty one
 	retell        bool          // a follower's idea of the range's time is out of date
+	asked         bool          // see TellTime
 
 	toldTick ticks.Tick // the latest that an entry of this term has had
 	mark     ticks.Mark // for the next entry; zero if there is none
@@ -151,7 +152,7 @@ func (l *leadership) readState() *ReadState {
 func (l *leadership) noteSynced(index uint64) { l.synced, l.fleeingAt = index, 0 }
 
 func (l *leadership) noteProposal(h entry.Header) {
-	l.busy, l.retell = true, false
+	l.busy, l.retell, l.asked = true, false, false
 	l.toldTick, l.mark = max(l.toldTick, h.Ticks.Now), ticks.Mark{}
 	l.unquiesce()
 }
@@ -245,7 +246,7 @@ func (l *leadership) tellTime() {
 // timeDue returns the local time by which the range needs an entry, even an empty one. It is zero if it needs none.
 func (l *leadership) timeDue() time.Duration {
 	const atOnce = 1
-	if l.mark.Tick != 0 || l.retell && l.r.due != 0 {
+	if wanted := l.mark.Tick != 0 || l.asked; wanted || l.retell && l.r.due != 0 {
 		return atOnce
 	}
 	return l.r.due
@@ -260,6 +261,14 @@ func (l *leadership) mayTellTime() bool {
 func (r *Replica) ProposeMark(mark ticks.Mark) {
 	if r.leadership != nil {
 		r.leadership.mark = mark
+	}
+}
+
+// TellTime has a leader make an entry soon, even an empty one.
+// That advances the range's logical time, and trims its history.
+func (r *Replica) TellTime() {
+	if r.leadership != nil {
+		r.leadership.asked = true
 	}
 }
 

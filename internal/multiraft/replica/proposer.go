@@ -203,6 +203,9 @@ func (p *proposer) header() entry.Header {
 	if heard := r.Ticks.Reading(); heard.Now > r.leadership.toldTick {
 		h.Ticks = heard
 	}
+	if window := r.host.HistoryWindow(); window != 0 {
+		h.History, h.WallMillis = window, r.WallMillis()
+	}
 	return h
 }
 

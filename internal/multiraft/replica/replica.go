@@ -35,6 +35,8 @@ type Host interface {
 	Replicated() bool
 	// Health is this node's.
 	Health() health.State
+	// HistoryWindow is for how many whole seconds the range should keep its changes.
+	HistoryWindow() time.Duration
 	// EntryCacheFull reports whether the node has too many entries in memory.
 	EntryCacheFull() bool
 
@@ -63,6 +65,7 @@ type Settings struct {
 	Runtime          sched.Runtime
 	Clock            *clustertime.Clock
 	Ticks            *ticks.Heard
+	WallMillis       func() int64 // see entry.Header
 	Observer         observe.Observer
 	Boot             uint64        // of this process; see liveness.Neighbour
 	Origin           time.Duration // what the machine's clock read when Runtime's read zero

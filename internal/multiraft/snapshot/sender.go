@@ -15,7 +15,7 @@ import (
 type Transfer struct {
 	Range *keyspace.Descriptor
 	To    keyspace.Member
-	Bytes int64 // about, on disk
+	Size
 	// Capture passes the range's present state to use, or nil if there is none.
 	Capture func(use func(*statedb.View))
 	Done    func(Outcome)
@@ -71,7 +71,8 @@ func (s *sender) startQueued() {
 			o := &outgoing{Transfer: l.queue[0], id: s.cfg.Runtime.Random(), line: l}
 			s.active[o.id] = o
 			l.active++
-			s.transmit(o, o.Range.Append(wire.Int(header(offer, o.id, uint64(o.To.Replica)), o.Bytes)))
+			sized := wire.Int(wire.Int(header(offer, o.id, uint64(o.To.Replica)), o.Bytes), o.HistoryBytes)
+			s.transmit(o, o.Range.Append(sized))
 			s.watch(o)
 		}
 	}

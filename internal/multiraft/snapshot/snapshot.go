@@ -56,12 +56,20 @@ const (
 	Lost
 	// NoRoomForBoth is like Failed, but the snapshot would fit if the state that it is to replace were gone.
 	NoRoomForBoth
+	// NoRoomForHistory is like Failed, but the snapshot would fit if its range gave up its history.
+	NoRoomForHistory
 )
+
+// Size is about what a snapshot takes on disk.
+type Size struct {
+	Bytes        int64 // without the history
+	HistoryBytes int64
+}
 
 // Receiver is the node at the receiving end.
 type Receiver interface {
 	// Reserve sets aside the keys and the disk space for a member's state, of about that size, or says why not.
-	Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID, bytes int64) (Reservation, Outcome)
+	Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID, size Size) (Reservation, Outcome)
 }
 
 // Reservation keeps a range's keys free for it. Exactly one of its methods is called.

@@ -117,7 +117,7 @@ func (f *fixture) note(format string, args ...any) {
 }
 
 // Reserve implements Receiver, and the fixture is also the Reservation.
-func (f *fixture) Reserve(*keyspace.Descriptor, keyspace.ReplicaID, int64) (Reservation, Outcome) {
+func (f *fixture) Reserve(*keyspace.Descriptor, keyspace.ReplicaID, Size) (Reservation, Outcome) {
 	if f.refusal != nil {
 		return nil, *f.refusal
 	}

@@ -14,7 +14,7 @@ import (
 // Of all the others it knows only the earliest time in each range, and surveys the range shortly before that.
 const (
 	// lookahead is what counts as soon. A range whose carts keep expiring is surveyed about this often.
-	lookahead = 30 * time.Second
+	lookahead = carts.Lookahead
 	// surveyLead is how long a survey has before the first appointment that it is to find.
 	surveyLead = time.Second
 	// surveyGap is the least time until a range's next survey.
@@ -88,7 +88,7 @@ func (d *Driver) reschedule(led *ledRange, wanted carts.Appointment) {
 	}
 	switch {
 	case wanted.Due == 0:
-	case wanted.Due > d.now+lookahead || d.agenda.bytes >= room:
+	case wanted.Key == "" || wanted.Due > d.now+lookahead || d.agenda.bytes >= room:
 		d.surveyBefore(led, wanted.Due)
 	default:
 		wanted.Key = strings.Clone(wanted.Key) // or it would keep its record in memory

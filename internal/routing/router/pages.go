@@ -26,11 +26,11 @@ type Source interface {
 	Cancel(Ticket)
 }
 
-// Listing is a Scan or a Holds, read page after page. Unlike a Router, it blocks its caller.
+// Listing is a command that Lists, read page after page. Unlike a Router, it blocks its caller.
 //
-// A Scan reads ahead: it asks for the first pages of the next ranges, as many as its reply size limit and its limit on
-// items seem to call for, going by the last few. Each such page has an End of its own, so they never overlap, however
-// wrong the Source is about the ranges' bounds.
+// One that Spans ranges reads ahead: it asks for the first pages of the next ranges, as many as its reply size limit
+// and its limit on items seem to call for, going by the last few. Each such page has an End of its own, so they never
+// overlap, however wrong the Source is about the ranges' bounds.
 //
 // Each page is linearizable. Together they are not one atomic read, nor read in order.
 type Listing struct {
@@ -122,7 +122,7 @@ func (l *Listing) ask() {
 
 // pageEnd returns where the range at key is believed to end, unless c ends sooner.
 func pageEnd(s Source, key string, c *command.Command) string {
-	if c.Op != command.Scan {
+	if !c.Op.Spans() {
 		return c.End
 	}
 	d := s.Locate(&command.Request{Key: key, Commands: []command.Command{*c}})
@@ -136,19 +136,32 @@ func pageEnd(s Source, key string, c *command.Command) string {
 func (l *Listing) advance(p *page) bool {
 	c, res := &l.Command, &p.Results[0]
 	l.bytes, l.items = max(res.Size(), l.bytes/2), max(len(res.Items), l.items/2)
+	// A read of the history says where to go on by a whole Sweep, and any other by its Key alone.
+	next := command.Sweep{Key: res.Value}
+	if c.Op.ReadsHistory() {
+		next, _ = command.DecodeSweep(res.Value) // whoever makes a cursor of it checks that
+	}
 	switch end := p.Commands[0].End; {
+	case c.Op.Sweeps() && next.To == 0: // it is too soon for another sweep
+		return false
 	case int64(len(res.Items)) > c.N: // it was asked for before others had used up the limit on items
-		*res = command.Result{Items: res.Items[:c.N], More: true, Value: res.Items[c.N].Key}
+		next.Key, next.After = res.Items[c.N].Key, command.LogicalTime(res.Items[c.N].N-1)
+		*res = command.Result{Items: res.Items[:c.N], More: true}
 	case res.Needs() > 0: // this range needs the reply bytes that those after it have
 		l.drop()
 	case !res.More && end != c.End:
-		res.More, res.Value = true, end
+		res.More, next.Key, next.After = true, end, 0
 		l.window = min(l.window+widening, maxWindow-1)
 	}
 	c.N -= int64(len(res.Items))
+	if res.Value = next.Key; c.Op.ReadsHistory() {
+		res.Value = next.Encode()
+		c.Value = res.Value
+	}
 	switch {
-	case c.Op == command.Scan:
-		l.Key, res.More = res.Value, res.More && (c.End == "" || res.Value < c.End)
+	case c.Op.Spans():
+		l.Key, res.More = next.Key, res.More && (c.End == "" || next.Key < c.End)
+	case c.Op == command.StockHistory:
 	case res.Value != "":
 		c.ID = res.Value
 	case len(res.Items) > 0:
@@ -175,15 +188,19 @@ func FirstReplyBytes(s Source, key string, c *command.Command, least, most int) 
 	return replyBytes
 }
 
-// Gather runs a Scan or a Holds, and gives c one result for all its pages. It stops at the command's
+// Gather runs a command that Lists, and gives c one result for all its pages. It stops at the command's
 // limit, at the end, or before the item that would take it past maxBytes, whose size it then Needs.
 // Unless it reached the end, More is set, and for a Scan, Value is the key to go on from. It returns the key of its last page.
 func Gather(s Source, c *command.Call, maxBytes int, quit <-chan struct{}) (reached string) {
 	l := Listing{Source: s, Key: c.Key, Command: c.Commands[0], Timeout: DefaultTimeout, Credential: c.Credential, Impatient: c.Impatient, MaxReplyBytes: maxBytes}
 	l.Deadline = func() time.Duration { return c.Deadline }
 	var items []command.Item
+	answered := false
 	for p := range l.Pages(quit) {
-		c.Reply, reached = p.Reply, p.Key
+		if p.Status != command.Done && answered && mayStopShort(&c.Commands[0]) {
+			break
+		}
+		c.Reply, reached, answered = p.Reply, p.Key, true
 		if p.Status != command.Done {
 			break
 		}
@@ -198,4 +215,11 @@ func Gather(s Source, c *command.Call, maxBytes int, quit <-chan struct{}) (reac
 		}
 	}
 	return reached
+}
+
+// mayStopShort reports whether the pages that came before a failure are an answer to c. They are for a sweep, whose
+// reader thus makes progress however long the whole would take. But a reader's first sweep must reach every range.
+func mayStopShort(c *command.Command) bool {
+	s, _ := command.DecodeSweep(c.Value)
+	return c.Op.Sweeps() && s.From != 0
 }

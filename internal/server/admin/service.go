@@ -95,7 +95,7 @@ func toStatus(err error) error {
 		return nil
 	case errors.Is(err, directory.ErrOtherCluster), errors.Is(err, directory.ErrRemoved), errors.Is(err, directory.ErrNoNode), errors.Is(err, directory.ErrOutrun),
 		errors.Is(err, errTooFewNodes), errors.Is(err, errTokenExists), errors.Is(err, errNoSuchToken), errors.Is(err, auth.ErrBadToken),
-		errors.Is(err, ticker.ErrWindowChanged):
+		errors.Is(err, ticker.ErrWindowChanged), errors.Is(err, directory.ErrHistoryWindowChanged):
 		return refusal(err)
 	default:
 		return status.Error(codes.Unavailable, err.Error())

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/core"
 )
@@ -39,6 +41,22 @@ var settings = []setting{{
 			return refusal(err)
 		}
 		return await(ctx, func(done func(error)) { m.Ticker.SetWindowIf(ticks.Tick(version), window, done) })
+	},
+}, {
+	name:    "history",
+	meaning: "how long changes are kept for the feed and for backups, if there is room; 0 for not at all",
+	effect:  "Older changes go at once, and for good. A reader of the feed that still needs them is told TRIMMED.",
+	read: func(ctx context.Context, m *core.Member) (string, uint64, error) {
+		err := await(ctx, m.Directory.CatchUp)
+		window, version := m.Directory.HistoryWindow()
+		return window.String(), uint64(version), err
+	},
+	change: func(ctx context.Context, m *core.Member, value string, version uint64) error {
+		window, err := ticks.ParseDuration("the history", value)
+		if err := cmp.Or(err, directory.ValidateHistoryWindow(window)); err != nil {
+			return refusal(err)
+		}
+		return await(ctx, func(done func(error)) { m.Directory.SetHistoryWindow(int64(version), window, done) })
 	},
 }, {
 	name:    "replicas",

@@ -129,7 +129,10 @@ func (g Grant) Permit(key string, c *command.Command) error {
 	if !strings.HasPrefix(key, g.Prefix) || c.Op == command.StockLoad && !strings.HasPrefix(c.End, g.Prefix) {
 		return fmt.Errorf("the token allows only keys that start with %q", g.Prefix)
 	}
-	if c.Op == command.Scan {
+	if c.Op == command.StockLoad && c.N == command.FirstLoad { // it would cut short the history of its neighbours' keys
+		return errors.New("a token with a prefix cannot make a cluster's first load")
+	}
+	if c.Op.Spans() {
 		if limit := prefixEnd(g.Prefix); limit != "" && (c.End == "" || c.End > limit) {
 			return fmt.Errorf("the token allows only keys that start with %q: end the range at %q or before", g.Prefix, limit)
 		}

@@ -40,6 +40,8 @@ type Config struct {
 	Rebalancer rebalancer.Tuning
 
 	CPUTime func() time.Duration // that the process has used; nil if that is not known
+	// WallMillis reads the wall clock, only to label events. If it is nil, they are labelled with local time.
+	WallMillis func() int64
 
 	Budget *budget.Budget // which the APIs share; nil means that of an ample node
 	Mux    *peer.Mux
@@ -82,6 +84,9 @@ func Open(cfg Config) (*Core, error) {
 	}
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	if cfg.WallMillis == nil {
+		cfg.WallMillis = func() int64 { return cfg.Runtime.Now().Milliseconds() }
 	}
 	if cfg.CPUTime == nil {
 		cfg.CPUTime = func() time.Duration { return 0 }

@@ -60,6 +60,7 @@ type Member struct {
 	rt         sched.Runtime
 	started    time.Duration
 	hasNews    atomic.Bool
+	history    atomic.Int64 // the history window, which every entry asks for
 	fence      *fence.Fence
 	rebalancer *rebalancer.Rebalancer
 
@@ -91,6 +92,7 @@ func assemble(c *Core) (*Member, error) {
 	m.Router = router.New(router.Config{Runtime: rt, Ticks: m.Ticks, Links: m.Links})
 	m.Ticker = ticker.New(ticker.Config{Runtime: rt, Ticks: m.Ticks, Router: m.Router, Leads: m.leadsDirectory})
 	m.Ticker.Learn(m.Directory.Record(ticker.RecordName))
+	m.learnHistoryWindow()
 	m.Carts = m.newCartDriver(cfg)
 	if err := m.openHost(cfg, s, network); err != nil {
 		return nil, err
@@ -151,6 +153,7 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 		Abreast: m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
 		OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
 		Ticks: m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts,
+		HistoryWindow: func() time.Duration { return time.Duration(m.history.Load()) }, WallMillis: cfg.WallMillis,
 	})
 	if err != nil {
 		return err
@@ -189,12 +192,20 @@ func (r registry) VetPast(from keyspace.NodeID, past []byte) error {
 
 func (m *Member) learn(records []command.Record) {
 	m.learnNodes()
+	m.learnHistoryWindow()
 	for _, rec := range records {
 		m.Ticker.Learn(rec)
 		if d, ok := directory.ParseRange(rec); ok {
 			m.learnRange(d)
 		}
 	}
+}
+
+func (m *Member) learnHistoryWindow() {
+	m.mu.Lock() // or an earlier reading could be stored last
+	defer m.mu.Unlock()
+	window, _ := m.Directory.HistoryWindow()
+	m.history.Store(int64(window))
 }
 
 func (m *Member) learnRange(d *keyspace.Descriptor) {

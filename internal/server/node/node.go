@@ -178,6 +178,7 @@ func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 			OpenFiles: n.limits.tables, Anchor: datadir.MachineAnchor, Moved: cfg.Moved,
 		},
 		Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Rebalancer: cfg.Rebalancer, Mux: mux, Budget: n.budget, CPUTime: cpuTime,
+		WallMillis: func() int64 { return time.Now().UnixMilli() },
 		Connect: func(self datadir.Identity, nodes peer.Registry) peer.Network {
 			n.network = transport.New(transport.Config{
 				Cluster: self.Cluster, Node: self.Node, Advertise: cfg.Advertise, Address: nodes.Address, Past: nodes.Past, VetPast: nodes.VetPast,

@@ -208,7 +208,7 @@ func (m *Machine) writeInternal(call *command.Call) error {
 	case command.CartLine:
 		return m.writeLine(call)
 	case command.StockSettle:
-		return m.settleShortKey(call.Key)
+		return m.settleListedKey(call.Key)
 	}
 	r, err := m.loadCart(call.Key)
 	if err != nil || m.putsOff(call) {

@@ -35,7 +35,8 @@ type node struct {
 	machines []*Machine
 	logs     map[keyspace.RangeID][]*pb.Entry
 	now      time.Duration
-	full     bool // entries say that the disks are
+	full     bool          // entries say that the disks are
+	history  time.Duration // that entries ask for
 }
 
 func must(t testing.TB, err error) {
@@ -128,7 +129,7 @@ func tickAt(now time.Duration) ticks.Tick { return ticks.First.Add(now) }
 func (n *node) header(m *Machine) entry.Header {
 	marked := max(n.now-window*28/10, 0)
 	return entry.Header{
-		Elapsed: n.now - m.Meta().Clock, Now: n.now, Full: n.full,
+		Elapsed: n.now - m.Meta().Clock, Now: n.now, Full: n.full, History: n.history,
 		Ticks: ticks.Reading{Now: tickAt(n.now), Window: window, Since: ticks.First},
 		Mark:  ticks.Mark{Clock: marked, Tick: tickAt(marked)},
 	}

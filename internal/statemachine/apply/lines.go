@@ -23,7 +23,7 @@ func (m *Machine) writeLine(call *command.Call) error {
 		return nil
 	}
 	before := carts.Shelf{Floor: m.meta.Floor, DiskFull: m.diskFull}
-	if before.Row, err = m.row(key); err != nil {
+	if before.Row, err = m.rowToWrite(key); err != nil {
 		return err
 	}
 	if before.Line, err = m.line(key, c.ID); err != nil {
@@ -48,6 +48,9 @@ func (m *Machine) writeLine(call *command.Call) error {
 	}
 	if after.Row != before.Row {
 		m.putRow(key, before.Row, after.Row)
+	}
+	if !after.Row.ShowsSameCounts(before.Row) {
+		m.noteEvent(write.Event(before.Row, after.Row), c.ID, &before.Row, &after.Row)
 	}
 	reply.Time = m.meta.Logical
 	call.Results[0] = reply.Result()

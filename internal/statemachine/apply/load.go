@@ -2,6 +2,7 @@ package apply
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -66,7 +67,6 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 		return command.Result{}, err
 	}
 	var codes []byte // up to the last row that was refused or short
-	changed := make([]string, 0, len(rows))
 	for i, r := range rows {
 		row, set := r.old, command.Command{Op: command.StockSet, N: r.count, If: c.If, M: c.M, Force: c.Force}
 		code := rules.WriteStock(&set, &row, new(rules.Outcome)).Code
@@ -76,23 +76,45 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 		if code != command.OK {
 			codes = append(append(codes, make([]byte, i-len(codes))...), byte(code))
 		}
-		if row != r.old {
-			m.changeRow(r.key, r.old, row)
-			changed = append(changed, r.key)
+		rows[i].new = row
+	}
+	m.putLoaded(c, rows)
+	return command.Result{N: int64(len(rows)), Value: string(codes)}, nil
+}
+
+// putLoaded stores the rows that a load has changed, all at one logical time. The first row comes last, since its
+// change goes on to take in the load's id.
+func (m *Machine) putLoaded(c *command.Command, rows []loadRow) {
+	isFirstLoad := c.N == command.FirstLoad
+	for i := range rows {
+		isFirstLoad = isFirstLoad && rows[i].old.Kind == rules.Missing
+	}
+	changed := make([]string, 0, len(rows))
+	for i := range slices.Backward(rows) {
+		r := &rows[i]
+		if r.new == r.old {
+			continue
+		}
+		m.changeRow(r.key, r.old, r.new)
+		if changed = append(changed, r.key); isFirstLoad {
+			m.skipRecord()
+			continue
+		}
+		if m.noteEvent(command.EventImport, c.ID, &r.old, &r.new); i > 0 {
+			m.record(r.key)
 		}
 	}
 	m.env.Cache.ForgetAll(m.shared.owner, changed) // nobody is about to read them
-	return command.Result{N: int64(len(rows)), Value: string(codes)}, nil
 }
 
 // scanFactor times a load's size is how much of the store is worth scanning for its rows.
 const scanFactor = 8
 
-// loadRow is a row of a load, and what its key held before.
+// loadRow is a row of a load, and what its key holds before and after.
 type loadRow struct {
-	key   string
-	count int64
-	old   rules.Row // of a plain value, only the Kind
+	key      string
+	count    int64
+	old, new rules.Row // of a plain value, only the Kind
 }
 
 // findAll finds what ascending keys hold, and leaves the cache to the busy rows.
@@ -119,7 +141,7 @@ func (m *Machine) findAll(rows []loadRow, scanBytes int) (err error) {
 	}
 	for i := 0; i < len(rows) && err == nil; i++ {
 		if r := &rows[i]; r.old.Held > 0 {
-			r.old, err = m.settle(r.key, r.old)
+			r.old, err = m.storeSettled(r.key, r.old)
 		}
 	}
 	return err

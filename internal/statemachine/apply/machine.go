@@ -54,11 +54,12 @@ type Machine struct {
 	saved  uint64 // the applied index in the store
 	shared *Shared
 
-	trees *statedb.Range
-	holds holds.Index
-	dedup dedup.Table
-	carts cartScratch
-	news  news
+	trees   *statedb.Range
+	holds   holds.Index
+	dedup   dedup.Table
+	carts   cartScratch
+	news    news
+	history recorder
 
 	diskFull bool          // as the entry being applied says
 	clockAt  time.Duration // the local time at which meta.Clock was last advanced
@@ -140,6 +141,9 @@ func (m *Machine) applyTimeAndWrites(e *entry.Entry, calls []*command.Call) erro
 	if e.Format8 != nil {
 		return m.replayFormat8(e)
 	}
+	if err := m.listFormat8Holds(); err != nil {
+		return err
+	}
 	m.advanceTime(e.Header)
 	return m.writeAll(&e.Requests, calls)
 }
@@ -158,6 +162,7 @@ func (m *Machine) advanceTime(h entry.Header) {
 	m.meta.Expiries.Pass(m.meta.Clock)
 	m.showClock()
 	m.followHint(h.Now)
+	m.followWindow(h)
 	if h.Mark.Tick != 0 {
 		m.dedup.AddMark(h.Mark)
 	}

@@ -20,6 +20,7 @@ type news struct {
 	// origin turns the range's clock into the local times that are reported. Until ReportCarts is called again,
 	// it only moves later, so no time that has been reported is later than it would now be.
 	origin time.Duration
+	later  time.Duration // the earliest expiry that reportLater has told of since the last survey, or zero
 }
 
 // ReportCarts says whether the machine should gather CartUpdates, as a leader's must. It resets the tally.
@@ -67,12 +68,27 @@ func (m *Machine) reportCart(name string, encoded []byte, waiter *command.Call) 
 	m.news.updates = append(m.news.updates, u)
 }
 
-// reportShortKey tells when a key should next be settled.
-func (m *Machine) reportShortKey(key string, expiry time.Duration) {
+// reportListedKey tells when a key should next be settled.
+func (m *Machine) reportListedKey(key string, expiry time.Duration) {
 	if m.news.wanted {
 		var u carts.Update
 		u.Key, u.Row, u.Due = strings.Clone(key), true, dueAt(m.news.origin, expiry)
 		m.news.updates = append(m.news.updates, u)
+	}
+}
+
+// isSoon reports whether the driver may keep an appointment for an expiry. Zero is none.
+func (m *Machine) isSoon(expiry time.Duration) bool {
+	return expiry != 0 && expiry <= m.meta.Clock+carts.Lookahead
+}
+
+// reportLater tells that some key is due at a time which is not soon, unless the driver will survey the range before
+// that anyway. So most holds cost the driver nothing.
+func (m *Machine) reportLater(expiry time.Duration) {
+	n := &m.news
+	if isNews := n.later == 0 || expiry < n.later; n.wanted && expiry != 0 && isNews {
+		n.later = expiry
+		m.reportListedKey("", expiry)
 	}
 }
 
@@ -91,7 +107,7 @@ type Surveyor struct {
 // Surveyor captures the range for a survey. It must be Run.
 func (m *Machine) Surveyor(scope carts.Scope) (s *Surveyor, err error) {
 	s = &Surveyor{origin: m.news.origin, scope: scope}
-	s.found.Base = carts.Tally{}.Minus(m.news.tally)
+	s.found.Base, m.news.later = carts.Tally{}.Minus(m.news.tally), 0
 	if m.trees.Has(statedb.Carts) {
 		s.view, err = m.View()
 	}
@@ -123,8 +139,10 @@ func (s *Surveyor) take(name, value []byte) error {
 	key, _ := statedb.SplitName(name)
 	_, encoded := statedb.SplitTimestamp(value)
 	if statedb.IsShortName(name) {
-		s.found.Base.ShortKeys++
-		expiry, _ := statedb.SplitTimestamp(encoded)
+		expiry, flags := statedb.SplitTimestamp(encoded)
+		if len(flags) == 0 { // see notShort
+			s.found.Base.ShortKeys++
+		}
 		s.consider(carts.Subject{Key: key, Row: true}, expiry)
 		return nil
 	}

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/rules"
@@ -8,24 +9,54 @@ import (
 )
 
 // A row is in the node's cache if it is small and busy, and in the range's tree in any case.
-// Either copy may still count holds that have expired since it was put there.
+// The two copies are alike, and may still count holds that have expired since the row was stored.
 
 // row returns a key's row as it stands now.
-func (m *Machine) row(key string) (row rules.Row, err error) {
-	row, cached := m.env.Cache.Get(m.shared.owner, key)
-	if !cached {
-		m.env.Lookups.Add(1)
-		row, err = m.storedRow(key)
-	}
+func (m *Machine) row(key string) (rules.Row, error) {
+	stored, err := m.unsettledRow(key)
 	if err != nil {
+		return stored, err
+	}
+	return m.settle(key, stored)
+}
+
+// rowToWrite is row for a write.
+func (m *Machine) rowToWrite(key string) (rules.Row, error) {
+	stored, err := m.unsettledRow(key)
+	if err != nil {
+		return stored, err
+	}
+	return m.storeSettled(key, stored)
+}
+
+// storeSettled settles a stored row. If holds have expired, it stores the row without them, as a change of its own.
+func (m *Machine) storeSettled(key string, stored rules.Row) (rules.Row, error) {
+	row, err := m.settle(key, stored)
+	if err != nil || row.Due == stored.Due {
 		return row, err
 	}
-	settled, err := m.settle(key, row)
-	if err == nil && (!cached || settled != row) {
-		m.env.Cache.Put(m.shared.owner, key, settled)
+	row = m.changeRow(key, stored, row)
+	if m.cacheRow(key, row); row.Held != stored.Held {
+		m.noteEvent(command.EventExpire, "", &stored, &row)
 	}
-	return settled, err
+	m.recordPart(key)
+	return row, nil
 }
+
+// unsettledRow returns a key's row as it was stored, and leaves it in the cache.
+func (m *Machine) unsettledRow(key string) (row rules.Row, err error) {
+	row, cached := m.env.Cache.Get(m.shared.owner, key)
+	if cached {
+		return row, nil
+	}
+	m.env.Lookups.Add(1)
+	if row, err = m.storedRow(key); err == nil {
+		m.cacheRow(key, row)
+	}
+	return row, err
+}
+
+func (m *Machine) cacheRow(key string, row rules.Row) { m.env.Cache.Put(m.shared.owner, key, row) }
 
 func (m *Machine) storedRow(key string) (row rules.Row, err error) {
 	err = m.trees.Get(statedb.Rows, wire.ViewBytes(key), func(value []byte) (err error) {
@@ -49,12 +80,17 @@ func (m *Machine) settle(key string, row rules.Row) (rules.Row, error) {
 
 // putRow replaces the row old.
 func (m *Machine) putRow(key string, old, row rules.Row) {
-	m.env.Cache.Put(m.shared.owner, key, m.changeRow(key, old, row))
+	m.cacheRow(key, m.changeRow(key, old, row))
 }
 
-// changeRow is putRow without the cache, which the caller must then have forget the key. It returns the stored row.
+// changeRow is putRow without the cache, which the caller must then bring into line. It returns the stored row.
 func (m *Machine) changeRow(key string, old, row rules.Row) rules.Row {
-	m.listIfShort(key, old, &row)
+	m.relist(key, old, &row)
+	return m.storeRow(key, old, row)
+}
+
+// storeRow is changeRow without the list of keys that the leader attends to.
+func (m *Machine) storeRow(key string, old, row rules.Row) rules.Row {
 	if err := m.checkRow(key, row); err != nil {
 		panic(err)
 	}

@@ -84,10 +84,15 @@ func (s *Shared) IDBytes() int64 { return s.trees.LogicalBytes(statedb.IDs) }
 // CartBytes estimates the size of the range's unfinished carts and of the lines on its keys.
 func (s *Shared) CartBytes() int64 { return s.trees.LogicalBytes(statedb.Carts) }
 
+// HistoryBytes estimates the disk space of the range's history.
+func (s *Shared) HistoryBytes() int64 {
+	return s.trees.Packed(statedb.History, s.trees.LogicalBytes(statedb.History))
+}
+
 // HoldBytes estimates the part of IDBytes that so many live holds take.
 func (s *Shared) HoldBytes(holds int64) int64 { return min(holds*s.trees.BytesPerID(), s.IDBytes()) }
 
-// Packed estimates the disk space of the range, if its rows have that size.
+// Packed estimates the disk space of the range without its history, if its rows have that size.
 func (s *Shared) Packed(rowBytes int64) int64 {
 	return s.trees.Packed(statedb.Rows, rowBytes) + s.trees.Packed(statedb.IDs, s.IDBytes()) +
 		s.trees.Packed(statedb.Carts, s.CartBytes())

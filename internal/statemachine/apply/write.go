@@ -2,7 +2,6 @@ package apply
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/observe"
@@ -62,6 +61,7 @@ func (m *Machine) write(call *command.Call) (err error) {
 	default:
 		err = m.writeOnce(call)
 	}
+	m.record(call.Key)
 	return err
 }
 
@@ -72,7 +72,7 @@ func (m *Machine) owns(call *command.Call) bool {
 
 // writeOnce runs a request's writes, unless another copy of it has, and then its reads.
 func (m *Machine) writeOnce(call *command.Call) error {
-	old, err := m.row(call.Key)
+	old, err := m.rowToWrite(call.Key)
 	if err != nil {
 		return err
 	}
@@ -85,10 +85,8 @@ func (m *Machine) writeOnce(call *command.Call) error {
 	if err != nil || call.Status != command.Done {
 		return err
 	}
-	// The saved row may be less settled than this one. Its index must not change beneath it, as it
-	// does with an extension, or when one hold ends and another of the same quantity begins.
-	if row != old || row.Indexed && slices.ContainsFunc(call.Commands, isOnHold) {
-		m.putRow(call.Key, old, row)
+	if row != old { // only now, so that no reader sees a part of the request
+		m.cacheRow(call.Key, row)
 	}
 	call.Results = readRow(call.Results, call.Commands[len(call.Results):], row)
 	return nil
@@ -140,8 +138,6 @@ func (m *Machine) effectOnFullDisk(key string, c *command.Command, row *rules.Ro
 	return wastes, err
 }
 
-func isOnHold(c command.Command) bool { return c.Op.OnHold() }
-
 func (m *Machine) nameToken(call *command.Call) []byte {
 	m.name = statedb.TokenName(m.name[:0], call.Key, call.Token.Sender, call.Token.Serial)
 	return m.name
@@ -175,12 +171,10 @@ func (m *Machine) runWrites(call *command.Call, row *rules.Row) (did effect, err
 			result.Code = command.NoSpace
 		case !c.Op.Writes():
 			result = rules.Read(c, *row)
-		case c.Op.Plain():
-			result = rules.WritePlain(c, row)
 		case c.Op == command.StockLoad:
 			result, err = m.writeLoad(call.Key, c)
 		default:
-			result, err = m.writeStock(call.Key, c, row)
+			result, err = m.writeRow(call.Key, c, row)
 		}
 		if err != nil {
 			return did, err
@@ -188,6 +182,26 @@ func (m *Machine) runWrites(call *command.Call, row *rules.Row) (did effect, err
 		call.Results, did = append(call.Results, result), did|does
 	}
 	return did, nil
+}
+
+// writeRow runs a write of one row, as a change of its own, and stores the row. The caller must then cache it.
+func (m *Machine) writeRow(key string, c *command.Command, row *rules.Row) (result command.Result, err error) {
+	m.recordPart(key)
+	old := *row
+	if c.Op.Plain() {
+		result = rules.WritePlain(c, row)
+	} else if result, err = m.writeStock(key, c, row); err != nil {
+		return result, err
+	}
+	// A stock-take that finds the count right is news too. A repeat of it has touched nothing.
+	isStockTake := c.Op == command.StockSet && result.Code == command.OK && m.trees.Touched()
+	if *row != old || isStockTake {
+		*row = m.changeRow(key, old, *row)
+	}
+	if !row.ShowsSameCounts(old) || isStockTake {
+		m.noteEvent(eventOfOp[c.Op], c.ID, &old, row)
+	}
+	return result, nil
 }
 
 // putToken stores the answers of a request's writes under its token, if another copy of it would need them.

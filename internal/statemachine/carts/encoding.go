@@ -111,7 +111,7 @@ func DecodeLine(data []byte) (Line, error) {
 
 // Append encodes w, as the Value of a CartLine.
 func (w Write) Append(b []byte) []byte {
-	if b = wire.Int(wire.Int(b, w.Step), w.Hold); w.Sell != 0 {
+	if b = append(wire.Int(wire.Int(b, w.Step), w.Hold), byte(w.Cause)); w.Sell != 0 {
 		b = wire.Int(wire.Int(b, w.Sell), w.Step-w.SoldAt)
 	}
 	return b
@@ -120,7 +120,7 @@ func (w Write) Append(b []byte) []byte {
 // DecodeWrite decodes a Write.
 func DecodeWrite(data string) (Write, error) {
 	in := wire.ReadString(data)
-	w := Write{Step: readTime(&in), Hold: readQuantity(&in)}
+	w := Write{Step: readTime(&in), Hold: readQuantity(&in), Cause: command.EventKind(in.Byte())}
 	if in.More() {
 		w.Sell = readQuantity(&in)
 		w.SoldAt = w.Step - readTime(&in)

@@ -25,6 +25,23 @@ type Write struct {
 	// Sell units are to be sold first, unless the line has taken a write of the time SoldAt or later.
 	Sell   int64
 	SoldAt command.LogicalTime
+	// Cause is EventAdjust for an adjustment, EventExpire for a cart that has expired, and otherwise zero.
+	Cause command.EventKind
+}
+
+// Event returns the kind of event that w is, given how it has changed the counts of its row.
+func (w Write) Event(before, after rules.Row) command.EventKind {
+	switch {
+	case w.Cause == command.EventAdjust:
+		return command.EventAdjust
+	case after.Count != before.Count:
+		return command.EventCommit
+	case after.Held > before.Held:
+		return command.EventReserve
+	case w.Cause == command.EventExpire:
+		return command.EventExpire
+	}
+	return command.EventRelease
 }
 
 // Reply is a line's answer to a Write.
@@ -43,6 +60,11 @@ func (r *Record) WriteTo(place int) Write {
 	w := Write{Step: r.Step, Hold: it.target(), Sell: it.Sell}
 	if w.Sell != 0 {
 		w.SoldAt = r.SoldAt
+	}
+	if r.Adjustment {
+		w.Cause = command.EventAdjust
+	} else if r.State == command.CartExpired {
+		w.Cause = command.EventExpire
 	}
 	return w
 }

@@ -9,10 +9,14 @@ import (
 
 // This file is what a range's leader tells its node's driver. None of it is replicated, and its times are local.
 
+// Lookahead is how soon something must be due for the driver to keep an appointment for it.
+const Lookahead = 30 * time.Second
+
 // Subject is something that may need a write although no caller sends one.
 type Subject struct {
 	Key string
-	// Row says that it is a short key, whose shortfall the expiry of a hold may end. Otherwise Key names a cart.
+	// Row says that it is a key whose single holds will expire. Otherwise Key names a cart.
+	// A Row without a Key stands for any that a survey is to find.
 	Row bool
 }
 

@@ -31,16 +31,21 @@ type Header struct {
 	Ticks ticks.Reading
 	// Mark is one for the range to keep, or zero.
 	Mark ticks.Mark
+	// History is for how many whole seconds the range is to keep its changes. With zero it records none.
+	History time.Duration
+	// WallMillis is the leader's wall clock, with which those are labelled. It is zero unless History is set.
+	WallMillis int64
 }
 
 // MaxHeaderBytes bounds the encoding of a Header, with the entry's Kind.
-const MaxHeaderBytes = 2 + 4*binary.MaxVarintLen64 + ticks.ReadingBytes
+const MaxHeaderBytes = 2 + 6*binary.MaxVarintLen64 + ticks.ReadingBytes
 
 // A header has a byte of flags. Each optional field has one, and follows only if that is set.
 const (
 	isFull = 1 << iota
 	hasTicks
 	hasMark
+	hasHistory
 	unknownFlags
 )
 
@@ -103,6 +108,10 @@ func header(b []byte, kind Kind, h Header) []byte {
 		b[flags] |= hasMark
 		b = h.Mark.Append(b)
 	}
+	if h.History != 0 {
+		b[flags] |= hasHistory
+		b = wire.Int(wire.Int(b, h.History/time.Second), h.WallMillis)
+	}
 	return b
 }
 
@@ -115,7 +124,10 @@ func readHeader(r *wire.Reader) Header {
 	if flags&hasMark != 0 {
 		h.Mark = ticks.ReadMark(r)
 	}
-	if flags >= unknownFlags {
+	if flags&hasHistory != 0 {
+		h.History, h.WallMillis = time.Duration(r.Int())*time.Second, r.Int()
+	}
+	if flags >= unknownFlags || h.History < 0 {
 		r.Fail()
 	}
 	return h

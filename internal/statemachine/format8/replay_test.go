@@ -117,8 +117,12 @@ func (n *node) apply(id keyspace.RangeID, e *pb.Entry, calls ...*command.Call) {
 }
 
 func (n *node) hash(id keyspace.RangeID) uint32 {
+	return n.hashOf(id, statedb.Rows, statedb.IDs, statedb.Carts)
+}
+
+func (n *node) hashOf(id keyspace.RangeID, trees ...statedb.Tree) uint32 {
 	h, meta := crc32.NewIEEE(), n.machines[id].Meta()
-	for _, tree := range []statedb.Tree{statedb.Rows, statedb.IDs, statedb.Carts} {
+	for _, tree := range trees {
 		must(n.t, n.env.Store.Range(id).Scan(tree, tree.Bounds(meta.Range.Span), func(key, value []byte) bool {
 			if tree != statedb.IDs || meta.Remembers(value) {
 				h.Write(wire.Bytes(wire.Bytes(nil, key), value))
@@ -154,7 +158,7 @@ func TestTheFirstNewEntryDropsWhatOnlyOldEntriesNeedAndNothingElse(t *testing.T)
 		n.apply(s.id, s.entry)
 	}
 	for id, m := range n.machines {
-		before, pairs := *m.Meta(), n.hash(id)
+		before, pairs := *m.Meta(), n.hashOf(id, statedb.Rows, statedb.IDs)
 		reading := ticks.Founding(time.Second)
 		reading.Now = reading.Now.Add(time.Hour)
 		next := raftlog.EntryID{Index: before.Applied.Index + 1, Term: before.Applied.Term + 1}
@@ -162,8 +166,14 @@ func TestTheFirstNewEntryDropsWhatOnlyOldEntriesNeedAndNothingElse(t *testing.T)
 		if after := m.Meta(); before.Format8 == "" || after.Format8 != "" || after.Clock != before.Clock {
 			t.Errorf("the Meta went from %+v to %+v", before, *after)
 		}
-		if n.hash(id) != pairs {
+		if n.hashOf(id, statedb.Rows, statedb.IDs) != pairs {
 			t.Errorf("r%d has forgotten something that no mark has covered", id)
 		}
+		must(t, n.env.Store.Range(id).Scan(statedb.Carts, statedb.Bounds{}, func(name, _ []byte) bool {
+			if !statedb.IsShortName(name) { // which lists a key that has holds
+				t.Errorf("r%d has gained %q", id, name)
+			}
+			return true
+		}))
 	}
 }

@@ -7,9 +7,10 @@
 // Most rows have one hold, or several that expire together, and then the row alone says everything. Otherwise
 // the row is Indexed: beside its ids, the range keeps the quantity that expires at each time.
 //
-// Settling is a pure function of the saved state and the clock, and is never saved for its own sake.
-// So replicas stay alike whichever keys they are asked for, and a million holds that fall due together
-// cost nothing until their rows are used. Records and quantities go when they are forgotten, like any id.
+// Settling is a pure function of the saved state and the clock, and only a write saves it. So replicas stay alike
+// whichever keys they are asked for, and a million holds that fall due together have all expired at once, however long
+// the leader takes to have their rows written.
+// Records and quantities go when they are forgotten, like any id.
 package holds
 
 import (

@@ -60,6 +60,12 @@ func (row Row) Available() int64 { return row.OnHand() - row.Held }
 // Shortfall is how many units have been sold or promised beyond those that exist.
 func (row Row) Shortfall() int64 { return row.OnHand() - row.Count }
 
+// ShowsSameCounts reports whether callers see the same stock record in two rows, or see one in neither.
+func (row Row) ShowsSameCounts(other Row) bool {
+	isRecord, otherIsRecord := row.Kind == Stock && !row.Provisional, other.Kind == Stock && !other.Provisional
+	return isRecord == otherIsRecord && row.Count == other.Count && row.Held == other.Held
+}
+
 // CountsValid reports whether Held is not negative, the shortfall fits in 64 bits, and the lines of carts fit
 // the counts, as in every stored row.
 func (row Row) CountsValid() bool {

@@ -18,7 +18,7 @@ func LineBounds(key, after string) Bounds {
 	return Bounds{LineName(nil, key, after+"\x00"), beginName(nil, key, lineName+1)}
 }
 
-// ShortName appends the name that marks a key as having a shortfall.
+// ShortName appends the name that marks a key as having a shortfall, or single holds.
 func ShortName(b []byte, key string) []byte { return beginName(b, key, shortName) }
 
 // IsCartName reports whether CartName made a name.

@@ -36,7 +36,7 @@ func (t Tree) bySize(layers []layer, allowed int) (n int) {
 	for from := 0; from < allowed; {
 		to := from + runLength(layers[from:])
 		bytes := sum(layers[from:to]).bytes
-		isBase := t != Carts && to == len(layers) && layers[from].InFile() // carts are few, and soon gone
+		isBase := t < Carts && to == len(layers) && layers[from].InFile() // carts and changes are soon gone
 		if due := newer >= bytes || isBase && newer >= bytes/baseShare; due && to <= allowed {
 			n = to
 		}
@@ -60,6 +60,7 @@ func (r *Range) wasteful(t Tree) bool {
 		}
 		switch {
 		case !t.timestamped() || l.clockBytes() == 0:
+		case t == History && l.InFile() && !p.Scarce: // it will soon go as a whole
 		case l.halfLife < r.forgotten[t]:
 			garbage += l.clockBytes()/2 + 1
 		case l.shortLife < r.forgotten[t] && p.Scarce: // the rest may be long holds
@@ -110,7 +111,7 @@ func (m *merge) advance(pairs, bytes int) (more bool, err error) {
 		if !in.Next() {
 			return false, in.Err()
 		}
-		keep := !m.whole || m.tree.counts(in.Value, m.forgotten, m.horizon)
+		keep := !m.whole && m.tree != History || m.tree.counts(in.Key, in.Value, m.forgotten, m.horizon)
 		if m.inPass {
 			if keep, err = m.matters(in.Key, in.Value); err != nil {
 				return false, err
@@ -209,6 +210,9 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 	case evict && n > 0 && sum(layers[:n]).bytes <= r.store.quota.Unclaimed()-r.store.policy.Load().LastBytes:
 		// A merge that has no room must not keep runs in the journal, which would grow until it had none to shrink in.
 		for quota := r.store.mergeQuota(); free > n && sum(layers[:free]).bytes > quota; {
+			free--
+		}
+		for t == History && free > n && sum(layers[:free]).bytes > 2*historyRunFiles*r.store.fileBytes() {
 			free--
 		}
 		n = max(n, t.bySize(layers, free))

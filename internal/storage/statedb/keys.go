@@ -60,14 +60,17 @@ const (
 	// a tick follows, and the value counts as deleted once that is below Meta.Horizon.
 	IDs
 	// Carts has what a range's leader must attend to, under a name: the records of unfinished carts, the lines
-	// that carts have on the range's keys, and the keys that are short. Each value begins with a logical time,
-	// and counts as deleted once that is before Meta.Floor.
+	// that carts have on the range's keys, and the keys that are short or have single holds. Each value begins with a
+	// logical time, and counts as deleted once that is before Meta.Floor.
 	Carts
+	// History has each recent Change of the other three, under its key and its logical time.
+	// A pair counts as deleted once Meta.Trimmed has reached that time.
+	History
 
 	trees
 )
 
-// timestamped reports whether the tree's keys are names, and its values begin with a time at which they are forgotten.
+// timestamped reports whether the tree's keys are names, and its pairs have a time by which they are forgotten.
 func (t Tree) timestamped() bool { return t != Rows }
 
 // Forever is the timestamp of a value that stays until it is deleted.
@@ -81,7 +84,7 @@ const (
 	cartName   = 4 // nothing: it is the record of the cart that the key names
 	saleName   = 5 // the version of one of that cart's part sales
 	lineName   = 6 // a cart that has a line on the key
-	shortName  = 7 // nothing: it marks a key that has a shortfall
+	shortName  = 7 // nothing: it marks a key that has a shortfall, or single holds
 )
 
 func beginName(b []byte, key string, kind byte) []byte {

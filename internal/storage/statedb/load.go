@@ -72,7 +72,7 @@ func (s *Store) loadJournal() error {
 		}
 		if number == l.lastSave {
 			l.Run, l.journalBytes, data = sortedrun.InMemory(summary, bytes.Clone(data)), summary.Bytes+journalKeyBytes, nil
-			s.journalBytes.Add(l.journalBytes)
+			s.countJournal(t, l.journalBytes)
 			tree.restore(l)
 		}
 		return nil

@@ -20,7 +20,7 @@ func (v *View) Measure(rowSize func(key, value []byte) int64, yield func()) (m M
 	const pairsPerYield = 8192
 	tallies, pairs := [trees]tally{{step: 1}, {step: 1}, {step: 1}}, 0
 	v.idsSince = v.Meta.Clock + time.Millisecond // what has settled is dated by the clock, rounded up
-	_, err = v.read(func(t Tree, key, value []byte) bool {
+	_, err = v.WithoutHistory().read(func(t Tree, key, value []byte) bool {
 		pairs++
 		if pairs%pairsPerYield == 0 {
 			yield()

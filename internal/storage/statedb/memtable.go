@@ -52,8 +52,8 @@ func (m *memtable) get(key []byte, hash uint64) (value []byte, found bool) {
 	return m.value(m.pairs[slot-1]), true
 }
 
-// put copies a pair.
-func (m *memtable) put(key, value []byte, hash uint64) {
+// put copies a pair, and returns its place in pairs.
+func (m *memtable) put(key, value []byte, hash uint64) uint32 {
 	if 2*len(m.pairs) >= len(m.slots) {
 		m.grow()
 	}
@@ -63,17 +63,46 @@ func (m *memtable) put(key, value []byte, hash uint64) {
 		*slot = uint32(len(m.pairs))
 	} else if old := m.value(m.pairs[*slot-1]); len(old) == len(value) {
 		copy(old, value)
-		return
+		return *slot - 1
 	}
 	start := uint32(len(m.buffer))
 	m.buffer = append(append(m.buffer, key...), value...)
 	m.pairs[*slot-1] = pair{start, start + uint32(len(key)), uint32(len(m.buffer)), uint32(hash)}
+	return *slot - 1
 }
 
-func (m *memtable) grow() {
+// tail returns the buffer, for the caller to append a key and a value to, and then pass to extend.
+func (m *memtable) tail() []byte {
 	if m.buffer == nil {
 		m.buffer, m.pairs = make([]byte, 0, m.expectBytes), make([]pair, 0, m.expectPairs)
 	}
+	return m.buffer
+}
+
+// extend adds a pair whose key is new, and will never be looked up. Its value begins at an offset in the buffer.
+func (m *memtable) extend(buffer []byte, valueAt int) {
+	m.pairs = append(m.pairs, pair{key: uint32(len(m.buffer)), value: uint32(valueAt), end: uint32(len(buffer))})
+	m.buffer = buffer
+}
+
+// asLayer returns what the table of a tree has within b, as a layer if it has anything.
+func (m *memtable) asLayer(t Tree, b Bounds) []layer {
+	places := sparePlaces.Get().(*[]place)
+	defer sparePlaces.Put(places)
+	*places = m.sorted(b, *places)
+	if len(*places) == 0 {
+		return nil
+	}
+	o := newOutput(t, false, int64(len(*places)))
+	for _, p := range *places {
+		o.add(m.key(m.pairs[p.pair]), m.value(m.pairs[p.pair]))
+	}
+	made, _ := o.finish()
+	return made
+}
+
+func (m *memtable) grow() {
+	m.buffer = m.tail()
 	size := 8
 	for size <= 2*max(len(m.pairs), m.expectPairs) {
 		size *= 2

@@ -46,6 +46,9 @@ type Meta struct {
 	// Floor is the logical time before which a cart's write makes no new line, and so before which
 	// an empty line may be forgotten. It never goes back. Both halves of a split begin with it.
 	Floor command.LogicalTime
+	// Trimmed is the logical time after which the History has every change. It never goes back.
+	// Both halves of a split begin with it.
+	Trimmed command.LogicalTime
 
 	Bytes     int64  // of the rows
 	Estimated bool   // a split has halved that blindly
@@ -72,6 +75,7 @@ const (
 	estimatedTag
 	versionTag
 	format8Tag
+	trimmedTag
 )
 
 func appendOptional[T ~int64 | ~uint64](b []byte, tag byte, value T) []byte {
@@ -98,6 +102,7 @@ func (m *Meta) Append(b []byte) []byte {
 	b = appendOptional(b, lastTokenTag, m.LastToken)
 	b = appendOptional(b, logicalTag, m.Logical)
 	b = appendOptional(b, floorTag, m.Floor)
+	b = appendOptional(b, trimmedTag, m.Trimmed)
 	if m.Estimated {
 		b = append(b, estimatedTag)
 	}
@@ -139,6 +144,8 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 		m.Logical = command.LogicalTime(r.Uint())
 	case floorTag:
 		m.Floor = command.LogicalTime(r.Uint())
+	case trimmedTag:
+		m.Trimmed = command.LogicalTime(r.Uint())
 	case estimatedTag:
 		m.Estimated = true
 	case versionTag:

@@ -25,6 +25,9 @@ func (p *pass) awaits(l layer) bool { return l.InFile() && l.Number <= p.upTo }
 // outgrown reports whether a tree has grown by enough to be rewritten, and has no room for a merge of all its runs.
 // Nobody knows how much of that growth is overwritten rows or holds. The range must be locked.
 func (r *Range) outgrown(tree Tree, quota int64) bool {
+	if tree == History { // nothing in it is overwritten
+		return false
+	}
 	t := &r.trees[tree]
 	layers := t.current()
 	all := sum(layers)
@@ -125,14 +128,16 @@ func (r *Range) rewrite(tree Tree, number uint64, needed int64) *Compaction {
 		return nil
 	}
 	m := &merge{inputs: layers[from:to], bounds: tree.Bounds(r.span), forgotten: r.forgotten[tree], horizon: r.horizon, inPass: true}
-	m.newer, m.older = runsOf(layers[:from]), runsOf(layers[to:])
+	if tree != History { // where no pair hides another
+		m.newer, m.older = runsOf(layers[:from]), runsOf(layers[to:])
+	}
 	m.output = newOutput(tree, runLength(layers[from:]) == len(layers[from:]), sum(m.inputs).pairs)
 	return r.begin(m, claim)
 }
 
 // matters reports whether a pass must keep a pair.
 func (m *merge) matters(key, value []byte) (bool, error) {
-	if hidden, err := anyHas(m.newer, key); hidden || err != nil || m.tree.counts(value, m.forgotten, m.horizon) {
+	if hidden, err := anyHas(m.newer, key); hidden || err != nil || m.tree.counts(key, value, m.forgotten, m.horizon) {
 		return !hidden, err
 	}
 	return anyHas(m.older, key)

@@ -48,10 +48,11 @@ type planner struct {
 	// pebbleClaim belongs to Pebble's compaction. It is nil if there is none, or no room for it.
 	pebbleClaim atomic.Pointer[room.Claim]
 
-	journalBytes atomic.Int64 // of all trees
-	deletedBytes atomic.Int64 // from the journal, since Pebble was last compacted
-	pebbleBytes  atomic.Int64 // on disk, at the last Reclaim
-	outdated     atomic.Bool  // the list must be made again
+	journalBytes        atomic.Int64 // of all trees
+	historyJournalBytes atomic.Int64 // of the History alone
+	deletedBytes        atomic.Int64 // from the journal, since Pebble was last compacted
+	pebbleBytes         atomic.Int64 // on disk, at the last Reclaim
+	outdated            atomic.Bool  // the list must be made again
 
 	listMu sync.Mutex
 	list   []candidate // the most pressing last
@@ -117,7 +118,20 @@ func (s *Store) CompactionUrgent() bool { return s.journalBytes.Load() > s.journ
 func (s *Store) CompactionBehind() bool { return s.journalBytes.Load() > s.journalMemory()*3/2 }
 
 // WriteStalled reports whether compactions are so far behind that no write should be taken.
-func (s *Store) WriteStalled() bool { return s.journalBytes.Load() > s.journalMemory()*2 }
+// The histories have some room beyond that, so that they can give way first.
+func (s *Store) WriteStalled() bool {
+	return s.journalBytes.Load()-min(s.historyJournalBytes.Load(), s.journalMemory()/2) > s.journalMemory()*2
+}
+
+// HistoryStalled reports whether compactions are so far behind that no history should be kept.
+func (s *Store) HistoryStalled() bool { return s.journalBytes.Load() > s.journalMemory()*2 }
+
+// countJournal notes that a tree has so many more bytes in the journal.
+func (s *Store) countJournal(t Tree, bytes int64) {
+	if s.journalBytes.Add(bytes); t == History {
+		s.historyJournalBytes.Add(bytes)
+	}
+}
 
 // noteGrowth is told a tree's size in the journal after a save, lest the next Policy come too late.
 func (s *Store) noteGrowth(journalBytes int64) {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/ticks"
@@ -29,6 +30,9 @@ type Range struct {
 	freed      int64 // the owner's addition to the garbage of the rows, since the last save
 	newIDBytes int64 // likewise, see NoteNewID
 
+	touched    []touch             // what has been put since the last Record
+	lastChange command.LogicalTime // see LastChange; zero until it is known
+
 	logicalBytes [trees]atomic.Int64 // what LogicalBytes last found
 
 	// mu orders the batches that change the range, and guards its trees.
@@ -42,7 +46,7 @@ type Range struct {
 
 // Put sets a key's value, and copies both. An empty value deletes the key.
 func (r *Range) Put(t Tree, key, value []byte) {
-	r.trees[t].memtable.put(key, value, sortedrun.Hash(key))
+	r.touched = append(r.touched, touch{t, r.trees[t].memtable.put(key, value, sortedrun.Hash(key))})
 }
 
 // Free notes that the rows have become smaller, by bytes that a compaction could give back.
@@ -85,20 +89,7 @@ func (r *Range) hold(t Tree) []*sortedrun.Run {
 }
 
 // unsaved returns what a memtable has within b, as a layer if it has anything.
-func (r *Range) unsaved(t Tree, b Bounds) []layer {
-	m, places := &r.trees[t].memtable, sparePlaces.Get().(*[]place)
-	defer sparePlaces.Put(places)
-	*places = m.sorted(b, *places)
-	if len(*places) == 0 {
-		return nil
-	}
-	o := newOutput(t, false, int64(len(*places)))
-	for _, p := range *places {
-		o.add(m.key(m.pairs[p.pair]), m.value(m.pairs[p.pair]))
-	}
-	made, _ := o.finish()
-	return made
-}
+func (r *Range) unsaved(t Tree, b Bounds) []layer { return r.trees[t].memtable.asLayer(t, b) }
 
 // UnsavedBytes is roughly the memory that Save would free.
 func (r *Range) UnsavedBytes() (bytes int) {
@@ -159,6 +150,7 @@ func (r *Range) Save(meta *Meta) error {
 	r.assertFollows(meta, meta.Range.Span)
 	b := r.store.newBatch()
 	r.stage(b, meta)
+	r.dropTrimmed(b)
 	for t := range trees {
 		b.note(r.mergeInMemory(b, t))
 		r.store.noteGrowth(sum(r.trees[t].current()).journalBytes)
@@ -174,6 +166,7 @@ func (r *Range) stage(b *batch, meta *Meta) {
 	}
 	r.store.newIDBytes.Add(r.newIDBytes)
 	r.newIDBytes = 0
+	r.SkipRecord()
 	if r.freed > 0 {
 		r.trees[Rows].garbage, r.freed = r.trees[Rows].garbage+r.freed, 0
 		r.stageFiles(b)
@@ -221,7 +214,7 @@ func (r *Range) journal(b *batch, t Tree, l *layer) {
 		b.set(journalKey(r.id, t, number), header, piece)
 		number, header = number+1, nil
 	}
-	r.store.journalBytes.Add(l.journalBytes)
+	r.store.countJournal(t, l.journalBytes)
 }
 
 // drop has a batch delete layers from the journal, and give up their files once it is durable.
@@ -234,7 +227,7 @@ func (r *Range) drop(b *batch, t Tree, layers []layer) {
 		for number := l.firstSave; number <= l.lastSave; number++ {
 			b.delete(journalKey(r.id, t, number))
 		}
-		r.store.journalBytes.Add(-l.journalBytes)
+		r.store.countJournal(t, -l.journalBytes)
 		r.store.deletedBytes.Add(l.journalBytes)
 	}
 }

@@ -1,7 +1,7 @@
 // Package statedb keeps the state of all of a node's replicas.
 //
-// Each range has its Meta and three small log-structured merge trees of its own: of rows, of ids and of
-// carts. Most of a tree is immutable files, which are read directly (package sortedrun). Its newest runs are
+// Each range has its Meta and four small log-structured merge trees of its own: of rows, ids, carts and
+// history. Most of a tree is immutable files, which are read directly (package sortedrun). Its newest runs are
 // in memory, so a range that is small never needs a file.
 //
 // One Pebble database makes all of that durable, and is read only at a restart. It has the Metas, the

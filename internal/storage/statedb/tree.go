@@ -47,6 +47,7 @@ type layer struct {
 	*sortedrun.Run
 	// shortLife is the earliest of a sample of the times in a run of the IDs, halfLife its median, and life its upper quartile.
 	// The latest would not do: it may be that of a load's record, of which a run has few, and which last for weeks.
+	// In the History, though, life is exactly the latest.
 	shortLife, halfLife, life time.Duration
 	// Those leave out the pairs that are dated by ticks. tickBytes is the logical size of these,
 	// halfTick the median of a sample of their ticks, and lateTick its upper quartile.
@@ -265,6 +266,7 @@ type output struct {
 	times     sample[time.Duration]
 	ticks     sample[ticks.Tick]
 	tickBytes int64
+	latest    time.Duration // of the History
 
 	stride int // of the samples
 }
@@ -283,7 +285,7 @@ const (
 // that would be a third as large as the rows, and a look-up that comes so far is mostly for a key that is there.
 func newOutput(t Tree, oldest bool, pairs int64) *output {
 	o := &output{tree: t, keys: pairs, stride: int(pairs/timeSamples + 1)}
-	if oldest && t == Rows {
+	if oldest && t == Rows || t == History {
 		o.keys = 0
 	}
 	o.archive = oldest && t == IDs && pairs > archivePairs
@@ -292,7 +294,7 @@ func newOutput(t Tree, oldest bool, pairs int64) *output {
 }
 
 func (o *output) beginFile() {
-	o.writer, o.added, o.tickBytes = sortedrun.NewWriter(o.keys), 0, 0
+	o.writer, o.added, o.tickBytes, o.latest = sortedrun.NewWriter(o.keys), 0, 0, 0
 	o.times, o.ticks = sample[time.Duration]{}, sample[ticks.Tick]{}
 	o.writer.Archive = o.archive
 }
@@ -301,6 +303,13 @@ func (o *output) add(key, value []byte) {
 	o.writer.Add(key, value)
 	o.added++
 	if !o.tree.timestamped() {
+		return
+	}
+	if o.tree == History {
+		at := timeOfChange(key).Duration()
+		o.times.add(at, o.stride)
+		o.latest = max(o.latest, at)
+		o.writer.NoteTimestamp(at)
 		return
 	}
 	at, rest := SplitTimestamp(value)
@@ -387,7 +396,7 @@ func (o *output) finish() (made []layer, err error) {
 	}
 	l.shortLife, l.halfLife, l.life = o.times.quartiles()
 	_, l.halfTick, l.lateTick = o.ticks.quartiles()
-	l.tickBytes = o.tickBytes
+	l.tickBytes, l.life = o.tickBytes, max(l.life, o.latest)
 	made, o.files = append([]layer{l}, o.files...), nil
 	return made, nil
 }
@@ -402,13 +411,16 @@ func (o *output) abandon() {
 
 // forgotten returns, for each timestamped tree, the time before which its values count as deleted.
 func (m *Meta) forgotten() [trees]time.Duration {
-	return [trees]time.Duration{IDs: m.Forgotten, Carts: m.Floor.Duration()}
+	return [trees]time.Duration{IDs: m.Forgotten, Carts: m.Floor.Duration(), History: (m.Trimmed + 1).Duration()}
 }
 
 // counts reports whether a pair is part of its tree's contents, and not a deletion or a forgotten id.
-func (t Tree) counts(value []byte, forgotten time.Duration, horizon ticks.Tick) bool {
+func (t Tree) counts(key, value []byte, forgotten time.Duration, horizon ticks.Tick) bool {
 	if !t.timestamped() || len(value) == 0 {
 		return len(value) > 0
+	}
+	if t == History {
+		return timeOfChange(key).Duration() >= forgotten
 	}
 	at, rest := SplitTimestamp(value)
 	if t == IDs && at == Forever {
@@ -419,4 +431,4 @@ func (t Tree) counts(value []byte, forgotten time.Duration, horizon ticks.Tick) 
 }
 
 // Remembers reports whether a value of the IDs is neither a deletion nor forgotten.
-func (m *Meta) Remembers(value []byte) bool { return IDs.counts(value, m.Forgotten, m.Horizon) }
+func (m *Meta) Remembers(value []byte) bool { return IDs.counts(nil, value, m.Forgotten, m.Horizon) }

@@ -51,7 +51,7 @@ func (v *View) read(visit func(t Tree, key, value []byte) bool) (ended bool, err
 		}
 		forgotten := v.Meta.forgotten()[v.tree]
 		for in := v.reader; in.Next(); {
-			if v.tree.counts(in.Value, forgotten, v.Meta.Horizon) && !visit(v.tree, in.Key, in.Value) {
+			if v.tree.counts(in.Key, in.Value, forgotten, v.Meta.Horizon) && !visit(v.tree, in.Key, in.Value) {
 				return false, nil
 			}
 		}
@@ -81,7 +81,7 @@ func (v *View) Next(b []byte, maxBytes int) (chunk []byte, last bool, err error)
 	var builders [trees]page.Builder
 	last, err = v.read(func(t Tree, key, value []byte) bool {
 		pages[t] = builders[t].Append(pages[t], key, value)
-		return len(pages[Rows])+len(pages[IDs])+len(pages[Carts]) < maxBytes
+		return len(pages[Rows])+len(pages[IDs])+len(pages[Carts])+len(pages[History]) < maxBytes
 	})
 	for t := range trees {
 		var pairs int64

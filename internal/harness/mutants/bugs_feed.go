@@ -1,0 +1,61 @@
+package main
+
+const (
+	feedHistory = "statemachine/apply/history.go"
+	feedSweep   = "statemachine/apply/sweep.go"
+	feedBudget  = "multiraft/host/history.go"
+)
+
+// These bugs each break one rule of the sweeps, by which the feed gives each event once.
+var _ = register([]bug{
+	{name: "feed-starts-without-sweep", unit: "statemachine/apply", edits: []edit{
+		{feedSweep, "From: start, To: start}", "From: start}"},
+	}},
+	{name: "feed-answers-before-sweeps-end", unit: "statemachine/apply", edits: []edit{
+		{feedSweep, "case m.meta.Logical < s.To:", "case m.meta.Logical < s.To && isFirst:"},
+	}},
+	{name: "feed-gives-later-events", edits: []edit{
+		{feedSweep, "at > s.From && at <= s.To", "at > s.From"},
+	}},
+	{name: "feed-page-skips-event", edits: []edit{
+		{feedSweep, "command.LogicalTime(item.N-1)", "command.LogicalTime(item.N)"},
+	}},
+	{name: "feed-ignores-trimming", unit: "statemachine/apply", edits: []edit{
+		{feedSweep, "m.meta.Trimmed > s.From && !isFirst", "isFirst && !isFirst"},
+	}},
+	{name: "feed-ignores-lineage", unit: "statemachine/apply", edits: []edit{
+		{feedSweep, "s.Lineage != lineage, ", ""},
+	}},
+	{name: "write-leaves-logical-time", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/write.go", "m.meta.Logical++", ""},
+	}},
+	{name: "child-starts-logical-time-afresh", unit: "statemachine/apply", edits: []edit{
+		before("statemachine/apply/admin.go", "	right.Bytes /= 2", "right.Logical = 0"),
+	}},
+	{name: "child-forgets-trimming", unit: "statemachine/apply", edits: []edit{
+		before("statemachine/apply/admin.go", "	right.Bytes /= 2", "right.Trimmed = 0"),
+	}},
+})
+
+// These lose events, or keep them for too long.
+var _ = register([]bug{
+	{name: "expiry-has-no-event", edits: []edit{
+		{"statemachine/apply/rows.go", "row.Held != stored.Held", "false"},
+	}},
+	{name: "read-takes-expiry-from-feed", edits: []edit{
+		before("statemachine/apply/rows.go", "	return m.settle(key, stored)",
+			"if row, err := m.settle(key, stored); err == nil { m.cacheRow(key, row) }"),
+	}},
+	{name: "distant-expiry-goes-unattended", unit: "harness/sim", edits: []edit{
+		{"statemachine/apply/listed.go", "m.reportLater(row.Due)", ""},
+	}},
+	{name: "snapshot-lacks-history", edits: []edit{
+		before("storage/statedb/view.go", "	var pages [trees][]byte", "v.WithoutHistory()"),
+	}},
+	{name: "skipped-change-trims-nothing", unit: "statemachine/apply", edits: []edit{
+		{feedHistory, "m.meta.Trimmed = m.meta.Logical\n", "\n"},
+	}},
+	{name: "history-fills-disk", unit: "harness/sim", edits: []edit{
+		{feedBudget, "b.room.Store(int64(room))", "b.room.Store(0 * int64(room))"},
+	}},
+})

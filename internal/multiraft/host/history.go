@@ -1,0 +1,172 @@
+package host
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/multiraft/readindex"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+)
+
+const (
+	// maxRangeHistoryBytes bounds what the history adds to a range's snapshots and checksums.
+	maxRangeHistoryBytes = 256 << 20
+	// historyShare is one in how many bytes the histories may take, of those that nothing else on the disk needs.
+	// The others are for their merges, and for whatever is written while trimmed files wait to be deleted.
+	historyShare = 4
+	// minorityWindow is kept even if a minority of a range's nodes has no room for it. Such a node can fall behind
+	// without harm, whereas a reader that keeps up should not have to start again because one disk is full.
+	minorityWindow = 10 * time.Second
+
+	// noRoom is the least room that can be stated, since zero stands for unlimited in a health.State.
+	noRoom    = time.Nanosecond
+	unlimited = time.Duration(math.MaxInt64)
+)
+
+// historyBudget makes the ranges' histories give way before a disk fills.
+//
+// Each node works out for how long a history it has room, and tells its neighbours. A leader puts the shortest of its
+// members' windows in each entry, by which all of them trim alike. No reader has a say in it.
+type historyBudget struct {
+	host  *Host
+	bytes atomic.Int64 // of all the node's histories
+	room  atomic.Int64 // see health.State.HistoryRoom
+}
+
+// review is the janitor's, and follows its check of the disk.
+func (b *historyBudget) review() {
+	h := b.host
+	now, space, room := h.cfg.Clock.Now(), h.cfg.Store.State.HistorySpace(), time.Duration(0)
+	if disk := h.disk.latest.Load(); disk != nil {
+		spare := disk.Free - disk.Promised - disk.Kept - 2*disk.Reserve
+		if spare <= 0 {
+			room = noRoom
+		} else if budget := (spare + space.Bytes) / historyShare; space.Bytes > budget {
+			room = max(space.Fits(budget, now), noRoom)
+		}
+	}
+	if h.cfg.Store.State.HistoryStalled() {
+		room = noRoom
+	}
+	b.bytes.Store(space.Bytes)
+	b.room.Store(int64(room))
+	for _, g := range h.ranges.all() {
+		g.reviewHistory(now)
+	}
+}
+
+// roomOn returns for how long a history a node has room.
+func (b *historyBudget) roomOn(node keyspace.NodeID) time.Duration {
+	room := time.Duration(b.room.Load())
+	if node != b.host.self.Node {
+		n := b.host.cfg.Liveness.Get(node)
+		if room = n.HistoryRoom; !n.Live {
+			return unlimited
+		}
+	}
+	if room == 0 {
+		return unlimited
+	}
+	return room
+}
+
+// roomIn returns for how long a history a range's members have room.
+func (b *historyBudget) roomIn(d *keyspace.Descriptor) time.Duration {
+	least, voters := unlimited, make([]time.Duration, 0, 8)
+	for _, m := range d.Members {
+		room := b.roomOn(m.Node)
+		least = min(least, room)
+		if isUp := m.Node == b.host.self.Node || b.host.isLive(m.Node); isUp && !m.Learner {
+			voters = append(voters, room)
+		}
+	}
+	if least >= minorityWindow || len(voters) < d.Majority() {
+		return least
+	}
+	slices.Sort(voters)
+	return min(minorityWindow, voters[len(voters)-d.Majority()])
+}
+
+// reviewHistory limits the range's window to the room that there is. Only an entry can trim, so it has an idle leader
+// make one whenever a quarter of the window is overdue, or a second of it if room is short.
+func (g *group) reviewHistory(now time.Duration) {
+	h, a := g.host, &g.applier
+	shared := a.shared.Load()
+	if shared == nil || g.leaderNode() != h.self.Node {
+		g.historyRoom.Store(0)
+		return
+	}
+	room := h.history.roomIn(g.desc.Load())
+	if h.cfg.Runtime.Now() < time.Duration(g.shedHistoryUntil.Load()) {
+		room = noRoom
+	}
+	if shared.HistoryBytes() > maxRangeHistoryBytes {
+		space := shared.HistorySpace()
+		room = min(room, space.Fits(maxRangeHistoryBytes, now))
+	}
+	g.historyRoom.Store(int64(max(room, noRoom)))
+	window, from := g.HistoryWindow(), a.untrimmedFrom.Load()
+	overdue := window / 4
+	if window < h.cfg.HistoryWindow() {
+		overdue = min(overdue, time.Second)
+	}
+	if from != 0 && now > command.LogicalTime(from).Duration()+window+overdue {
+		g.do((*replica.Replica).TellTime)
+	}
+}
+
+// shedHistory has the range do without its history for long enough to offer a snapshot again.
+func (g *group) shedHistory() {
+	const period = 15 * time.Second
+	g.shedHistoryUntil.Store(int64(g.host.cfg.Runtime.Now() + period))
+}
+
+// HistoryWindow implements replica.Host.
+func (g *group) HistoryWindow() time.Duration {
+	return g.host.windowWithin(time.Duration(g.historyRoom.Load()))
+}
+
+// windowWithin returns the cluster's window, or as many whole seconds as fit in some room. Zero is room for any.
+func (h *Host) windowWithin(room time.Duration) time.Duration {
+	if window := h.cfg.HistoryWindow(); room == 0 || window <= room {
+		return window
+	}
+	return room.Truncate(time.Second)
+}
+
+// History returns the disk space of the node's histories, and how much of the cluster's window it has room for.
+func (h *Host) History() (bytes int64, window time.Duration) {
+	return h.history.bytes.Load(), h.windowWithin(time.Duration(h.history.room.Load()))
+}
+
+// openHistory begins a read of the history that came at a local time. It reports whether another worker will finish
+// it, so that the range's writes need not wait. Otherwise the call has its Status.
+func (a *applier) openHistory(read readindex.Read, began time.Duration) (handedOver bool) {
+	g, h := a.group, a.group.host
+	now := h.cfg.Clock.Now()
+	asked := now - (h.cfg.Runtime.Now() - began) // or each try would choose a later sweep, and wait again
+	page, awaited := a.machine.OpenHistory(read.Call, asked, h.self.Cluster^uint64(h.self.Lineage))
+	if page != nil {
+		h.pools.history.Submit(sched.Func(func() {
+			if err := page.Read(sched.YieldSparingly(h.cfg.Runtime)); !h.failed(err) {
+				g.release(read.Call)
+				h.reads.add([]readindex.Read{read})
+			}
+		}))
+		return true
+	}
+	// The sweep's end was read off another node's clock, which may be a message's delay ahead of ours.
+	// One from further ahead gets no entries: they could not reach it, and a caller must not be able to move the clock.
+	const maxAhead = 100 * time.Millisecond
+	if ahead := awaited - now; read.Call.Status == command.Unavailable && ahead <= 0 {
+		g.do((*replica.Replica).TellTime)
+	} else if read.Call.Status == command.Unavailable && ahead < maxAhead {
+		h.cfg.Runtime.After(ahead, func() { g.do((*replica.Replica).TellTime) })
+	}
+	return false
+}

@@ -1,0 +1,104 @@
+package apply
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/statemachine/entry"
+	"github.com/larchkv/larch/internal/statemachine/rules"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// This file keeps the range's history. Its invariant: whatever has changed in the range's trees at a logical time after
+// Meta.Trimmed is in the history, under that time.
+//
+// The trees note all that is put in them, and each write ends with record, so no command has to do anything to be
+// recorded. One that changes a count also says so, by noteEvent, and its change is then an event of the feed.
+
+// recorder is what a machine knows of the change that it is making.
+type recorder struct {
+	on     bool           // as the entry being applied says
+	change statedb.Change // its Kind is zero until noteEvent
+}
+
+// followWindow begins an entry's part of the history, and trims what is older than its leader wants kept.
+func (m *Machine) followWindow(h entry.Header) {
+	if m.meta.Range.IsDirectory() {
+		return
+	}
+	m.meta.Trimmed = max(m.meta.Trimmed, m.meta.Logical-command.LogicalTimeOf(h.History))
+	m.history.on = h.History > 0
+	m.history.change.WallMillis = h.WallMillis
+	m.history.change.Clock = (m.meta.Clock + time.Millisecond - 1).Truncate(time.Millisecond)
+}
+
+// noteEvent says that the change being made is an event, whose row has been put.
+func (m *Machine) noteEvent(kind command.EventKind, id string, before, after *rules.Row) {
+	c := &m.history.change
+	c.Kind, c.ID, c.OnHandDelta = kind, id, after.OnHand()-before.OnHand()
+	c.HeldDelta, c.ShortfallDelta = after.Held-before.Held, after.Shortfall()-before.Shortfall()
+}
+
+// record ends the change of a key, at the present logical time.
+func (m *Machine) record(key string) {
+	c := &m.history.change
+	switch {
+	case !m.trees.Touched():
+	case m.history.on:
+		c.Key, c.Time = key, m.meta.Logical
+		m.trees.Record(c)
+	default:
+		m.skipRecord()
+	}
+	c.Key, c.Kind, c.ID = "", command.NoEvent, "" // the strings may lie in an entry of megabytes
+}
+
+// recordPart is record for a write that goes on to change the key again, which it must do at a later time.
+func (m *Machine) recordPart(key string) {
+	if m.trees.Touched() {
+		m.record(key)
+		m.meta.Logical++
+	}
+}
+
+// skipRecord leaves a change out. The history must then begin after it, so that a reader who would miss it is told.
+func (m *Machine) skipRecord() {
+	m.trees.SkipRecord()
+	if !m.meta.Range.IsDirectory() {
+		m.meta.Trimmed = m.meta.Logical
+	}
+}
+
+// eventOfOp has the kind of event that each command on one key makes, if it changes the counts.
+var eventOfOp = [command.Publish]command.EventKind{
+	command.StockAdd: command.EventAdd, command.StockSet: command.EventSet, command.StockDel: command.EventDel,
+	command.Reserve: command.EventReserve, command.Commit: command.EventCommit, command.Release: command.EventRelease,
+}
+
+// EventOf returns the event that a change is. Its Kind must not be zero.
+func EventOf(c *statedb.Change) (command.Event, error) {
+	encoded, err := c.Row()
+	if err != nil {
+		return command.Event{}, err
+	}
+	row, err := rules.DecodeRow(encoded)
+	return command.Event{
+		Key: c.Key, Time: c.Time, WallMillis: c.WallMillis, Kind: c.Kind, ID: c.ID,
+		OnHandDelta: c.OnHandDelta, HeldDelta: c.HeldDelta, ShortfallDelta: c.ShortfallDelta,
+		OnHand: row.OnHand(), Held: row.Held, Shortfall: row.Shortfall(),
+	}, err
+}
+
+// UntrimmedFrom returns the earliest time that the range's history may have, or zero if it has nothing.
+func (m *Machine) UntrimmedFrom() command.LogicalTime {
+	if m.trees.LastChange() <= m.meta.Trimmed {
+		return 0
+	}
+	return m.meta.Trimmed + 1
+}
+
+// HistorySpace returns that of the range.
+func (s *Shared) HistorySpace() (space statedb.HistorySpace) {
+	space.Add(s.trees)
+	return space
+}

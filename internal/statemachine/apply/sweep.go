@@ -1,0 +1,132 @@
+package apply
+
+import (
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// This file answers the reads of the history; command.Sweep has their rules.
+
+const (
+	// Sweeps end on multiples of sweepPeriod, so an idle range needs one entry in that time, however many readers it has.
+	sweepPeriod = time.Second
+	// sweepLag is how far behind cluster time they end. A busy range has passed that already, and needs no entry.
+	sweepLag = 200 * time.Millisecond
+	// maxSwept is how many changes one page looks through. Most may be of other times, or no events.
+	maxSwept = 8 * command.MaxPageItems
+)
+
+// Page is a read of the history that has been accepted. What is left to do needs nothing more of the machine.
+type Page struct {
+	call    *command.Call
+	sweep   command.Sweep
+	changes *statedb.Changes
+	next    string // the first key of the next range, if the read goes on there
+}
+
+// OpenHistory begins a read of the history, given its cluster time and what stands for the node's lineage.
+//
+// It returns a Page, which must be Read. Or else it gives the call its Status, as Read does. That is Unavailable
+// until the range has an entry from the cluster time awaited, or later.
+func (m *Machine) OpenHistory(call *command.Call, now time.Duration, lineage uint64) (_ *Page, awaited time.Duration) {
+	call.Status, call.Results = command.Done, call.Results[:0]
+	if !m.owns(call) {
+		call.Status = command.Redirect
+		return nil, 0
+	}
+	c := &call.Commands[0]
+	s, _ := command.DecodeSweep(c.Value) // it has been validated
+	if c.Op == command.StockHistory {
+		s.From, s.To, s.Key = max(s.After, m.meta.Trimmed), m.meta.Logical, call.Key
+		return m.openPage(call, s, call.Key+"\x00"), 0
+	}
+	if s.To == 0 {
+		s = nextSweep(s, now, lineage)
+	}
+	isFirst := s.From == s.To
+	switch {
+	case s.Lineage != lineage, m.meta.Trimmed > s.From && !isFirst:
+		call.Results = append(call.Results, command.Result{Code: command.Trimmed})
+	case s.To == 0:
+		call.Results = append(call.Results, command.Result{Value: s.Encode()})
+	case m.meta.Logical < s.To:
+		call.Status, awaited = command.Unavailable, s.To.Duration()
+	default:
+		return m.openPage(call, s, c.End), 0
+	}
+	return nil, awaited
+}
+
+// nextSweep gives a reader who is between sweeps the next, unless it is too soon for one.
+func nextSweep(s command.Sweep, now time.Duration, lineage uint64) command.Sweep {
+	if s.From == 0 {
+		start := max(command.LogicalTimeOf(now), 1)
+		return command.Sweep{Lineage: lineage, From: start, To: start}
+	}
+	if end := command.LogicalTimeOf((now - sweepLag).Truncate(sweepPeriod)); end > s.From {
+		s.To = end
+	}
+	return s
+}
+
+func (m *Machine) openPage(call *command.Call, s command.Sweep, end string) *Page {
+	if s.Key != call.Key { // the page was asked for ahead of those before it
+		s.Key, s.After = call.Key, 0
+	}
+	span, beyond := m.clip(keyspace.Span{Start: call.Key, End: end})
+	p := &Page{call: call, sweep: s, changes: m.trees.Changes(span, s.From, s.After)}
+	if beyond {
+		p.next = span.End
+	}
+	return p
+}
+
+// Read gives the call its Results, on any goroutine. It calls yield every so often.
+func (p *Page) Read(yield func()) error {
+	const changesPerYield = 1024
+	c, s := &p.call.Commands[0], p.sweep
+	items, swept := newPage(c), 0
+	var malformed error
+	err := p.changes.Read(func(item command.Item) bool {
+		if swept++; swept%changesPerYield == 0 {
+			yield()
+		}
+		switch at := command.LogicalTime(item.N); {
+		case swept > maxSwept:
+			items.More = true
+		case at > s.From && at <= s.To:
+			malformed = addChange(&items, item)
+		}
+		if items.More {
+			s.Key, s.After = strings.Clone(item.Key), command.LogicalTime(item.N-1)
+		}
+		return !items.More && malformed == nil
+	})
+	if !items.More && p.next != "" {
+		items.More, s.Key, s.After = true, p.next, 0
+	}
+	items.Value = s.Encode()
+	p.call.Results = append(p.call.Results, items.Result)
+	return errors.Join(err, malformed)
+}
+
+// addChange adds a copy of a stored change to a page, in the form that the page's command asks for, if it has one.
+func addChange(p *page, stored command.Item) error {
+	if p.asked.Op == command.ArchiveSweep {
+		p.add(command.Item{Key: strings.Clone(stored.Key), N: stored.N, Value: strings.Clone(stored.Value)})
+		return nil
+	}
+	change, err := statedb.DecodeChange(stored)
+	if err != nil || change.Kind == command.NoEvent {
+		return err
+	}
+	change.Key = strings.Clone(change.Key)
+	event, err := EventOf(&change)
+	p.add(event.Item())
+	return err
+}

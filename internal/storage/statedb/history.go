@@ -1,0 +1,159 @@
+package statedb
+
+import (
+	"encoding/binary"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/sortedrun"
+)
+
+// No pair of the History is ever looked up, replaced or deleted, and each is later than all that were saved before it.
+// So that tree needs no hash table and no filters. A reader passes over the runs that are too old for it, any merge may
+// leave out what has been trimmed, and a run that has been trimmed altogether goes without being read.
+
+const (
+	// timeBytes end the name of a Change. A logical time never needs the first to be 0xff, which would escape a zero.
+	timeBytes = 7
+	// historyRunFiles is the size, in files, from which a run of the History is merged with no newer one.
+	historyRunFiles = 2
+)
+
+// changeName appends the name of a Change. Such names sort by key, and then by time.
+func changeName(b []byte, key string, at command.LogicalTime) []byte {
+	return binary.BigEndian.AppendUint64(escape(b, key), uint64(at)) // its first byte is the zero that ends the key
+}
+
+func timeOfChange(name []byte) command.LogicalTime {
+	if len(name) <= timeBytes { // only a damaged snapshot has such a name
+		return 0
+	}
+	return command.LogicalTime(binary.BigEndian.Uint64(name[len(name)-timeBytes-1:]))
+}
+
+// LastChange returns the time of the latest Change that the range stores, or zero.
+func (r *Range) LastChange() command.LogicalTime {
+	if r.lastChange == 0 {
+		for _, l := range r.trees[History].current() {
+			r.lastChange = max(r.lastChange, command.LogicalTimeOf(l.life))
+		}
+	}
+	return r.lastChange
+}
+
+// Changes is part of a range's history as it stood at one moment. Any one goroutine may read it, and must.
+type Changes struct {
+	runs   []*sortedrun.Run
+	bounds Bounds
+	from   command.LogicalTime
+}
+
+// Changes captures those of a span's keys that are later than from.
+// Those of its first key must be later than after, too. It does not wait for the disk.
+func (r *Range) Changes(span keyspace.Span, from, after command.LogicalTime) *Changes {
+	c := &Changes{bounds: History.Bounds(span), from: from}
+	if span.Start != "" {
+		c.bounds.Lower = changeName(nil, span.Start, max(from, after)+1)
+	}
+	if r.LastChange() <= from {
+		return c
+	}
+	// The memtable is in order of time.
+	recent := r.trees[History].memtable
+	isLater := func(i int) bool { return timeOfChange(recent.key(recent.pairs[i])) > from }
+	recent.pairs = recent.pairs[sort.Search(len(recent.pairs), isLater):]
+	c.runs = runsOf(recent.asLayer(History, c.bounds))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, l := range r.trees[History].current() {
+		if l.life > from.Duration() {
+			l.Ref()
+			c.runs = append(c.runs, l.Run)
+		}
+	}
+	return c
+}
+
+// Read passes visit the changes in order, as items of an ArchiveSweep, until it returns false. It must not keep their
+// strings. Some may be too early, or trimmed: it is told of those too, so that it can bound its work.
+func (c *Changes) Read(visit func(command.Item) bool) error {
+	defer unref(c.runs)
+	m := sortedrun.NewMergeSince(c.runs, c.bounds.Lower, c.bounds.Upper, c.from.Duration())
+	for m.Next() && visit(command.Item{Key: keyOfName(m.Key), N: int64(timeOfChange(m.Key)), Value: wire.View(m.Value)}) {
+	}
+	return m.Err()
+}
+
+// dropTrimmed has a batch delete the oldest layers of the History, as far as nothing in them counts any more.
+// That takes no room, however full the disk. The range must be locked.
+func (r *Range) dropTrimmed(b *batch) {
+	t := &r.trees[History]
+	layers := t.current()
+	kept := len(layers)
+	for kept > 0 && !layers[kept-1].busy && layers[kept-1].life < r.forgotten[History] {
+		kept--
+	}
+	if kept == len(layers) {
+		return
+	}
+	r.drop(b, History, layers[kept:])
+	if t.replace(kept, len(layers)); kept == 0 {
+		t.garbage, t.splits, t.pass, t.passedBytes = 0, 0, pass{}, 0
+	}
+	r.stageFiles(b)
+}
+
+// HistorySpace is the disk space of some ranges' histories, by age.
+type HistorySpace struct {
+	Bytes int64
+	trees [][]layer
+}
+
+// Add counts a range's saved history. Any goroutine may call it.
+func (s *HistorySpace) Add(r *Range) {
+	if layers := r.trees[History].current(); len(layers) > 0 {
+		s.Bytes, s.trees = s.Bytes+sum(layers).bytes, append(s.trees, layers)
+	}
+}
+
+// HistorySpace returns that of all the store's ranges. It does not wait.
+func (s *Store) HistorySpace() (space HistorySpace) {
+	s.mu.Lock()
+	ranges := slices.Clone(s.ranges)
+	s.mu.Unlock()
+	for _, r := range ranges {
+		space.Add(r)
+	}
+	return space
+}
+
+// Fits estimates for how long before now, by cluster time, the changes fit in so many bytes.
+func (s *HistorySpace) Fits(bytes int64, now time.Duration) time.Duration {
+	const step = 250 * time.Millisecond
+	return step * time.Duration(sort.Search(int(now/step), func(steps int) bool {
+		return s.since(now-time.Duration(steps+1)*step) > float64(bytes)
+	}))
+}
+
+// since estimates the bytes of the changes after a time. It takes each half of a layer to be spread evenly.
+func (s *HistorySpace) since(t time.Duration) (bytes float64) {
+	share := func(from, to time.Duration) float64 { return min(max(float64(to-t)/float64(to-from+1), 0), 1) }
+	for _, layers := range s.trees {
+		for i := range layers {
+			l := &layers[i]
+			bytes += float64(l.Bytes) * (share(l.shortLife, l.halfLife) + share(l.halfLife, l.life)) / 2
+		}
+	}
+	return bytes
+}
+
+// WithoutHistory leaves that tree out of whatever is then read from the view.
+func (v *View) WithoutHistory() *View {
+	unref(v.runs[History])
+	v.runs[History] = nil
+	return v
+}
