@@ -62,6 +62,8 @@ var (
 	ErrNotInteger error = refusal(command.NotInteger)
 	// ErrOverflow means that a count would not fit in 64 bits.
 	ErrOverflow error = refusal(command.Overflow)
+	// ErrTrimmed means that the history lacks some of the events that follow a cursor.
+	ErrTrimmed error = refusal(command.Trimmed)
 )
 
 type refusal command.Code
@@ -138,7 +140,7 @@ var opNames = map[command.Op]string{
 	command.Extend: "extend", command.StockDel: "stock delete", command.StockStatus: "stock status",
 	command.StockAdjust: "stock adjust", command.CartGet: "cart get", command.CartReserve: "cart reserve",
 	command.CartExtend: "cart extend", command.CartCommit: "cart commit", command.CartSell: "cart sell",
-	command.CartRelease: "cart release",
+	command.CartRelease: "cart release", command.StockHistory: "stock history", command.FeedSweep: "feed",
 }
 
 // failure returns how a finished call failed, or nil. cause is what cut it short, if anything did.

@@ -52,6 +52,15 @@ func StockLoadUntil(counts []Count, id string, deadline Deadline) Op {
 	return op
 }
 
+// FirstLoad marks a StockLoad as one of those that fill an empty cluster. If all its keys are new, it records no events,
+// and any reader of the feed of their range gets ErrTrimmed. A token with a prefix does not allow it.
+func (op Op) FirstLoad() Op {
+	if op.command.Op == command.StockLoad {
+		op.command.N = command.FirstLoad
+	}
+	return op
+}
+
 // Deadline is a moment in one cluster's future, for StockLoadUntil. It may be saved, and used by any
 // client of that cluster. An outage postpones it. It passes at once if `larch recover` founds the directory anew.
 type Deadline int64

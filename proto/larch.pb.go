@@ -83,6 +83,76 @@ func (StockStatusResponse_Status) EnumDescriptor() ([]byte, []int) {
 	return file_larch_proto_rawDescGZIP(), []int{6, 0}
 }
 
+type Event_Kind int32
+
+const (
+	Event_UNKNOWN Event_Kind = 0
+	Event_ADD     Event_Kind = 1
+	Event_SET     Event_Kind = 2
+	Event_DEL     Event_Kind = 3
+	Event_IMPORT  Event_Kind = 4
+	Event_RESERVE Event_Kind = 5
+	Event_COMMIT  Event_Kind = 6
+	Event_RELEASE Event_Kind = 7
+	Event_EXPIRE  Event_Kind = 8
+	Event_ADJUST  Event_Kind = 9
+)
+
+// Enum value maps for Event_Kind.
+var (
+	Event_Kind_name = map[int32]string{
+		0: "UNKNOWN",
+		1: "ADD",
+		2: "SET",
+		3: "DEL",
+		4: "IMPORT",
+		5: "RESERVE",
+		6: "COMMIT",
+		7: "RELEASE",
+		8: "EXPIRE",
+		9: "ADJUST",
+	}
+	Event_Kind_value = map[string]int32{
+		"UNKNOWN": 0,
+		"ADD":     1,
+		"SET":     2,
+		"DEL":     3,
+		"IMPORT":  4,
+		"RESERVE": 5,
+		"COMMIT":  6,
+		"RELEASE": 7,
+		"EXPIRE":  8,
+		"ADJUST":  9,
+	}
+)
+
+func (x Event_Kind) Enum() *Event_Kind {
+	p := new(Event_Kind)
+	*p = x
+	return p
+}
+
+func (x Event_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Event_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_larch_proto_enumTypes[1].Descriptor()
+}
+
+func (Event_Kind) Type() protoreflect.EnumType {
+	return &file_larch_proto_enumTypes[1]
+}
+
+func (x Event_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Event_Kind.Descriptor instead.
+func (Event_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{7, 0}
+}
+
 type Cart_State int32
 
 const (
@@ -123,11 +193,11 @@ func (x Cart_State) String() string {
 }
 
 func (Cart_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_larch_proto_enumTypes[1].Descriptor()
+	return file_larch_proto_enumTypes[2].Descriptor()
 }
 
 func (Cart_State) Type() protoreflect.EnumType {
-	return &file_larch_proto_enumTypes[1]
+	return &file_larch_proto_enumTypes[2]
 }
 
 func (x Cart_State) Number() protoreflect.EnumNumber {
@@ -136,7 +206,7 @@ func (x Cart_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Cart_State.Descriptor instead.
 func (Cart_State) EnumDescriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{13, 0}
+	return file_larch_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type KeyRequest struct {
@@ -466,6 +536,453 @@ func (x *StockStatusResponse) GetStatus() StockStatusResponse_Status {
 	return StockStatusResponse_UNKNOWN
 }
 
+// An Event is one change of a stock record.
+type Event struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// A logical time, which orders the events of a key.
+	Time int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	// The leader's wall clock, since 1970. It is only a label.
+	WallMs int64      `protobuf:"varint,3,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
+	Kind   Event_Kind `protobuf:"varint,4,opt,name=kind,proto3,enum=larch.v1.Event_Kind" json:"kind,omitempty"`
+	// The id, the hold or the cart. The expiry of single holds has none.
+	Id          []byte `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
+	OnHandDelta int64  `protobuf:"varint,6,opt,name=on_hand_delta,json=onHandDelta,proto3" json:"on_hand_delta,omitempty"`
+	HeldDelta   int64  `protobuf:"varint,7,opt,name=held_delta,json=heldDelta,proto3" json:"held_delta,omitempty"`
+	// The counts after the change.
+	OnHand        int64 `protobuf:"varint,8,opt,name=on_hand,json=onHand,proto3" json:"on_hand,omitempty"`
+	Held          int64 `protobuf:"varint,9,opt,name=held,proto3" json:"held,omitempty"`
+	Shortfall     int64 `protobuf:"varint,10,opt,name=shortfall,proto3" json:"shortfall,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+	mi := &file_larch_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Event.ProtoReflect.Descriptor instead.
+func (*Event) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Event) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Event) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Event) GetWallMs() int64 {
+	if x != nil {
+		return x.WallMs
+	}
+	return 0
+}
+
+func (x *Event) GetKind() Event_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Event_UNKNOWN
+}
+
+func (x *Event) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Event) GetOnHandDelta() int64 {
+	if x != nil {
+		return x.OnHandDelta
+	}
+	return 0
+}
+
+func (x *Event) GetHeldDelta() int64 {
+	if x != nil {
+		return x.HeldDelta
+	}
+	return 0
+}
+
+func (x *Event) GetOnHand() int64 {
+	if x != nil {
+		return x.OnHand
+	}
+	return 0
+}
+
+func (x *Event) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Event) GetShortfall() int64 {
+	if x != nil {
+		return x.Shortfall
+	}
+	return 0
+}
+
+type StockHistoryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Only events with a later time are listed.
+	After int64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Zero means as many as fit in one reply.
+	Limit         int64 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StockHistoryRequest) Reset() {
+	*x = StockHistoryRequest{}
+	mi := &file_larch_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StockHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StockHistoryRequest) ProtoMessage() {}
+
+func (x *StockHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StockHistoryRequest.ProtoReflect.Descriptor instead.
+func (*StockHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *StockHistoryRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *StockHistoryRequest) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *StockHistoryRequest) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type StockHistoryResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Events []*Event               `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	// There are later events.
+	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StockHistoryResponse) Reset() {
+	*x = StockHistoryResponse{}
+	mi := &file_larch_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StockHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StockHistoryResponse) ProtoMessage() {}
+
+func (x *StockHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StockHistoryResponse.ProtoReflect.Descriptor instead.
+func (*StockHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StockHistoryResponse) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+func (x *StockHistoryResponse) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+type FeedStartRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Exclusive. Empty means no bound.
+	End           []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedStartRequest) Reset() {
+	*x = FeedStartRequest{}
+	mi := &file_larch_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedStartRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedStartRequest) ProtoMessage() {}
+
+func (x *FeedStartRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedStartRequest.ProtoReflect.Descriptor instead.
+func (*FeedStartRequest) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FeedStartRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *FeedStartRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+type FeedStartResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cursor        string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedStartResponse) Reset() {
+	*x = FeedStartResponse{}
+	mi := &file_larch_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedStartResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedStartResponse) ProtoMessage() {}
+
+func (x *FeedStartResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedStartResponse.ProtoReflect.Descriptor instead.
+func (*FeedStartResponse) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *FeedStartResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type FeedReadRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Zero means 1,000. There may be fewer, although more are to come.
+	Limit int64 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// How long to wait if there are no events yet; a minute at most.
+	WaitMs        int64 `protobuf:"varint,3,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedReadRequest) Reset() {
+	*x = FeedReadRequest{}
+	mi := &file_larch_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedReadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedReadRequest) ProtoMessage() {}
+
+func (x *FeedReadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedReadRequest.ProtoReflect.Descriptor instead.
+func (*FeedReadRequest) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *FeedReadRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *FeedReadRequest) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *FeedReadRequest) GetWaitMs() int64 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+type FeedReadResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cursor        string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Events        []*Event               `protobuf:"bytes,2,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedReadResponse) Reset() {
+	*x = FeedReadResponse{}
+	mi := &file_larch_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedReadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedReadResponse) ProtoMessage() {}
+
+func (x *FeedReadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedReadResponse.ProtoReflect.Descriptor instead.
+func (*FeedReadResponse) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FeedReadResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *FeedReadResponse) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 // A request may have 256 lines. Those of one key are added up.
 type Line struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -478,7 +995,7 @@ type Line struct {
 
 func (x *Line) Reset() {
 	*x = Line{}
-	mi := &file_larch_proto_msgTypes[7]
+	mi := &file_larch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +1007,7 @@ func (x *Line) String() string {
 func (*Line) ProtoMessage() {}
 
 func (x *Line) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[7]
+	mi := &file_larch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +1020,7 @@ func (x *Line) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Line.ProtoReflect.Descriptor instead.
 func (*Line) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{7}
+	return file_larch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Line) GetKey() []byte {
@@ -530,7 +1047,7 @@ type StockAdjustRequest struct {
 
 func (x *StockAdjustRequest) Reset() {
 	*x = StockAdjustRequest{}
-	mi := &file_larch_proto_msgTypes[8]
+	mi := &file_larch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +1059,7 @@ func (x *StockAdjustRequest) String() string {
 func (*StockAdjustRequest) ProtoMessage() {}
 
 func (x *StockAdjustRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[8]
+	mi := &file_larch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +1072,7 @@ func (x *StockAdjustRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockAdjustRequest.ProtoReflect.Descriptor instead.
 func (*StockAdjustRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{8}
+	return file_larch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StockAdjustRequest) GetName() []byte {
@@ -581,7 +1098,7 @@ type CartRequest struct {
 
 func (x *CartRequest) Reset() {
 	*x = CartRequest{}
-	mi := &file_larch_proto_msgTypes[9]
+	mi := &file_larch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -593,7 +1110,7 @@ func (x *CartRequest) String() string {
 func (*CartRequest) ProtoMessage() {}
 
 func (x *CartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[9]
+	mi := &file_larch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -606,7 +1123,7 @@ func (x *CartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartRequest.ProtoReflect.Descriptor instead.
 func (*CartRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{9}
+	return file_larch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CartRequest) GetCart() []byte {
@@ -629,7 +1146,7 @@ type CartReserveRequest struct {
 
 func (x *CartReserveRequest) Reset() {
 	*x = CartReserveRequest{}
-	mi := &file_larch_proto_msgTypes[10]
+	mi := &file_larch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +1158,7 @@ func (x *CartReserveRequest) String() string {
 func (*CartReserveRequest) ProtoMessage() {}
 
 func (x *CartReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[10]
+	mi := &file_larch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +1171,7 @@ func (x *CartReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartReserveRequest.ProtoReflect.Descriptor instead.
 func (*CartReserveRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{10}
+	return file_larch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CartReserveRequest) GetCart() []byte {
@@ -695,7 +1212,7 @@ type CartExtendRequest struct {
 
 func (x *CartExtendRequest) Reset() {
 	*x = CartExtendRequest{}
-	mi := &file_larch_proto_msgTypes[11]
+	mi := &file_larch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +1224,7 @@ func (x *CartExtendRequest) String() string {
 func (*CartExtendRequest) ProtoMessage() {}
 
 func (x *CartExtendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[11]
+	mi := &file_larch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +1237,7 @@ func (x *CartExtendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartExtendRequest.ProtoReflect.Descriptor instead.
 func (*CartExtendRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{11}
+	return file_larch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CartExtendRequest) GetCart() []byte {
@@ -748,7 +1265,7 @@ type CartSaleRequest struct {
 
 func (x *CartSaleRequest) Reset() {
 	*x = CartSaleRequest{}
-	mi := &file_larch_proto_msgTypes[12]
+	mi := &file_larch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +1277,7 @@ func (x *CartSaleRequest) String() string {
 func (*CartSaleRequest) ProtoMessage() {}
 
 func (x *CartSaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[12]
+	mi := &file_larch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +1290,7 @@ func (x *CartSaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartSaleRequest.ProtoReflect.Descriptor instead.
 func (*CartSaleRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{12}
+	return file_larch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CartSaleRequest) GetCart() []byte {
@@ -813,7 +1330,7 @@ type Cart struct {
 
 func (x *Cart) Reset() {
 	*x = Cart{}
-	mi := &file_larch_proto_msgTypes[13]
+	mi := &file_larch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +1342,7 @@ func (x *Cart) String() string {
 func (*Cart) ProtoMessage() {}
 
 func (x *Cart) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[13]
+	mi := &file_larch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +1355,7 @@ func (x *Cart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cart.ProtoReflect.Descriptor instead.
 func (*Cart) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{13}
+	return file_larch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Cart) GetState() Cart_State {
@@ -889,7 +1406,7 @@ type StockAddRequest struct {
 
 func (x *StockAddRequest) Reset() {
 	*x = StockAddRequest{}
-	mi := &file_larch_proto_msgTypes[14]
+	mi := &file_larch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1418,7 @@ func (x *StockAddRequest) String() string {
 func (*StockAddRequest) ProtoMessage() {}
 
 func (x *StockAddRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[14]
+	mi := &file_larch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1431,7 @@ func (x *StockAddRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockAddRequest.ProtoReflect.Descriptor instead.
 func (*StockAddRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{14}
+	return file_larch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StockAddRequest) GetKey() []byte {
@@ -954,7 +1471,7 @@ type StockAddResponse struct {
 
 func (x *StockAddResponse) Reset() {
 	*x = StockAddResponse{}
-	mi := &file_larch_proto_msgTypes[15]
+	mi := &file_larch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1483,7 @@ func (x *StockAddResponse) String() string {
 func (*StockAddResponse) ProtoMessage() {}
 
 func (x *StockAddResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[15]
+	mi := &file_larch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1496,7 @@ func (x *StockAddResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockAddResponse.ProtoReflect.Descriptor instead.
 func (*StockAddResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{15}
+	return file_larch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StockAddResponse) GetOnHand() int64 {
@@ -1005,7 +1522,7 @@ type StockSetRequest struct {
 
 func (x *StockSetRequest) Reset() {
 	*x = StockSetRequest{}
-	mi := &file_larch_proto_msgTypes[16]
+	mi := &file_larch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1534,7 @@ func (x *StockSetRequest) String() string {
 func (*StockSetRequest) ProtoMessage() {}
 
 func (x *StockSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[16]
+	mi := &file_larch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1547,7 @@ func (x *StockSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockSetRequest.ProtoReflect.Descriptor instead.
 func (*StockSetRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{16}
+	return file_larch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StockSetRequest) GetKey() []byte {
@@ -1078,7 +1595,7 @@ type StockDeleteRequest struct {
 
 func (x *StockDeleteRequest) Reset() {
 	*x = StockDeleteRequest{}
-	mi := &file_larch_proto_msgTypes[17]
+	mi := &file_larch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1607,7 @@ func (x *StockDeleteRequest) String() string {
 func (*StockDeleteRequest) ProtoMessage() {}
 
 func (x *StockDeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[17]
+	mi := &file_larch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1620,7 @@ func (x *StockDeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StockDeleteRequest.ProtoReflect.Descriptor instead.
 func (*StockDeleteRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{17}
+	return file_larch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StockDeleteRequest) GetKey() []byte {
@@ -1132,7 +1649,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_larch_proto_msgTypes[18]
+	mi := &file_larch_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1661,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[18]
+	mi := &file_larch_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1674,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{18}
+	return file_larch_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReserveRequest) GetKey() []byte {
@@ -1198,7 +1715,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_larch_proto_msgTypes[19]
+	mi := &file_larch_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1727,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[19]
+	mi := &file_larch_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1740,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{19}
+	return file_larch_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReserveResponse) GetAvailable() int64 {
@@ -1244,7 +1761,7 @@ type ExtendRequest struct {
 
 func (x *ExtendRequest) Reset() {
 	*x = ExtendRequest{}
-	mi := &file_larch_proto_msgTypes[20]
+	mi := &file_larch_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1773,7 @@ func (x *ExtendRequest) String() string {
 func (*ExtendRequest) ProtoMessage() {}
 
 func (x *ExtendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[20]
+	mi := &file_larch_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1786,7 @@ func (x *ExtendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendRequest.ProtoReflect.Descriptor instead.
 func (*ExtendRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{20}
+	return file_larch_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExtendRequest) GetKey() []byte {
@@ -1303,7 +1820,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_larch_proto_msgTypes[21]
+	mi := &file_larch_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1832,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[21]
+	mi := &file_larch_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1845,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{21}
+	return file_larch_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HoldRequest) GetKey() []byte {
@@ -1358,7 +1875,7 @@ type HoldsRequest struct {
 
 func (x *HoldsRequest) Reset() {
 	*x = HoldsRequest{}
-	mi := &file_larch_proto_msgTypes[22]
+	mi := &file_larch_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1887,7 @@ func (x *HoldsRequest) String() string {
 func (*HoldsRequest) ProtoMessage() {}
 
 func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[22]
+	mi := &file_larch_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1900,7 @@ func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
 func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{22}
+	return file_larch_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HoldsRequest) GetKey() []byte {
@@ -1418,7 +1935,7 @@ type HoldsResponse struct {
 
 func (x *HoldsResponse) Reset() {
 	*x = HoldsResponse{}
-	mi := &file_larch_proto_msgTypes[23]
+	mi := &file_larch_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1947,7 @@ func (x *HoldsResponse) String() string {
 func (*HoldsResponse) ProtoMessage() {}
 
 func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[23]
+	mi := &file_larch_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1960,7 @@ func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsResponse.ProtoReflect.Descriptor instead.
 func (*HoldsResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{23}
+	return file_larch_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HoldsResponse) GetHolds() []*Hold {
@@ -1472,7 +1989,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_larch_proto_msgTypes[24]
+	mi := &file_larch_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +2001,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[24]
+	mi := &file_larch_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +2014,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{24}
+	return file_larch_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Hold) GetHold() []byte {
@@ -1531,7 +2048,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_larch_proto_msgTypes[25]
+	mi := &file_larch_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +2060,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[25]
+	mi := &file_larch_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +2073,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{25}
+	return file_larch_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetResponse) GetFound() bool {
@@ -1582,7 +2099,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_larch_proto_msgTypes[26]
+	mi := &file_larch_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1594,7 +2111,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[26]
+	mi := &file_larch_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1607,7 +2124,7 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{26}
+	return file_larch_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FoundResponse) GetFound() bool {
@@ -1632,7 +2149,7 @@ type SetRequest struct {
 
 func (x *SetRequest) Reset() {
 	*x = SetRequest{}
-	mi := &file_larch_proto_msgTypes[27]
+	mi := &file_larch_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +2161,7 @@ func (x *SetRequest) String() string {
 func (*SetRequest) ProtoMessage() {}
 
 func (x *SetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[27]
+	mi := &file_larch_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +2174,7 @@ func (x *SetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRequest.ProtoReflect.Descriptor instead.
 func (*SetRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{27}
+	return file_larch_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetRequest) GetKey() []byte {
@@ -1726,7 +2243,7 @@ type SetResponse struct {
 
 func (x *SetResponse) Reset() {
 	*x = SetResponse{}
-	mi := &file_larch_proto_msgTypes[28]
+	mi := &file_larch_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +2255,7 @@ func (x *SetResponse) String() string {
 func (*SetResponse) ProtoMessage() {}
 
 func (x *SetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[28]
+	mi := &file_larch_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +2268,7 @@ func (x *SetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetResponse.ProtoReflect.Descriptor instead.
 func (*SetResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{28}
+	return file_larch_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetResponse) GetStored() bool {
@@ -1771,7 +2288,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_larch_proto_msgTypes[29]
+	mi := &file_larch_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +2300,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[29]
+	mi := &file_larch_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +2313,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{29}
+	return file_larch_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -1822,7 +2339,7 @@ type IncrementResponse struct {
 
 func (x *IncrementResponse) Reset() {
 	*x = IncrementResponse{}
-	mi := &file_larch_proto_msgTypes[30]
+	mi := &file_larch_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +2351,7 @@ func (x *IncrementResponse) String() string {
 func (*IncrementResponse) ProtoMessage() {}
 
 func (x *IncrementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[30]
+	mi := &file_larch_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +2364,7 @@ func (x *IncrementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementResponse.ProtoReflect.Descriptor instead.
 func (*IncrementResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{30}
+	return file_larch_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *IncrementResponse) GetValue() int64 {
@@ -1870,7 +2387,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_larch_proto_msgTypes[31]
+	mi := &file_larch_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +2399,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[31]
+	mi := &file_larch_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +2412,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{31}
+	return file_larch_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ScanRequest) GetStart() []byte {
@@ -1930,7 +2447,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_larch_proto_msgTypes[32]
+	mi := &file_larch_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2459,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[32]
+	mi := &file_larch_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2472,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{32}
+	return file_larch_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1986,7 +2503,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_larch_proto_msgTypes[33]
+	mi := &file_larch_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2515,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[33]
+	mi := &file_larch_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2528,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{33}
+	return file_larch_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Row) GetKey() []byte {
@@ -2074,7 +2591,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_larch_proto_msgTypes[34]
+	mi := &file_larch_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2603,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[34]
+	mi := &file_larch_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2616,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{34}
+	return file_larch_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TopologyRequest) GetSince() uint64 {
@@ -2138,7 +2655,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_larch_proto_msgTypes[35]
+	mi := &file_larch_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2667,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[35]
+	mi := &file_larch_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2680,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{35}
+	return file_larch_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TopologyResponse) GetNodes() []*Node {
@@ -2236,7 +2753,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_larch_proto_msgTypes[36]
+	mi := &file_larch_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2765,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[36]
+	mi := &file_larch_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2778,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{36}
+	return file_larch_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Node) GetId() uint32 {
@@ -2308,7 +2825,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_larch_proto_msgTypes[37]
+	mi := &file_larch_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2837,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[37]
+	mi := &file_larch_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2850,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{37}
+	return file_larch_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Range) GetId() uint64 {
@@ -2400,7 +2917,54 @@ const file_larch_proto_rawDesc = "" +
 	"\x04HELD\x10\x03\x12\r\n" +
 	"\tCOMMITTED\x10\x04\x12\f\n" +
 	"\bRELEASED\x10\x05\x12\v\n" +
-	"\aEXPIRED\x10\x06\"4\n" +
+	"\aEXPIRED\x10\x06\"\x88\x03\n" +
+	"\x05Event\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x17\n" +
+	"\awall_ms\x18\x03 \x01(\x03R\x06wallMs\x12(\n" +
+	"\x04kind\x18\x04 \x01(\x0e2\x14.larch.v1.Event.KindR\x04kind\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\fR\x02id\x12\"\n" +
+	"\ron_hand_delta\x18\x06 \x01(\x03R\vonHandDelta\x12\x1d\n" +
+	"\n" +
+	"held_delta\x18\a \x01(\x03R\theldDelta\x12\x17\n" +
+	"\aon_hand\x18\b \x01(\x03R\x06onHand\x12\x12\n" +
+	"\x04held\x18\t \x01(\x03R\x04held\x12\x1c\n" +
+	"\tshortfall\x18\n" +
+	" \x01(\x03R\tshortfall\"x\n" +
+	"\x04Kind\x12\v\n" +
+	"\aUNKNOWN\x10\x00\x12\a\n" +
+	"\x03ADD\x10\x01\x12\a\n" +
+	"\x03SET\x10\x02\x12\a\n" +
+	"\x03DEL\x10\x03\x12\n" +
+	"\n" +
+	"\x06IMPORT\x10\x04\x12\v\n" +
+	"\aRESERVE\x10\x05\x12\n" +
+	"\n" +
+	"\x06COMMIT\x10\x06\x12\v\n" +
+	"\aRELEASE\x10\a\x12\n" +
+	"\n" +
+	"\x06EXPIRE\x10\b\x12\n" +
+	"\n" +
+	"\x06ADJUST\x10\t\"S\n" +
+	"\x13StockHistoryRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x03R\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\x03R\x05limit\"S\n" +
+	"\x14StockHistoryResponse\x12'\n" +
+	"\x06events\x18\x01 \x03(\v2\x0f.larch.v1.EventR\x06events\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\":\n" +
+	"\x10FeedStartRequest\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"+\n" +
+	"\x11FeedStartResponse\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\"X\n" +
+	"\x0fFeedReadRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\x03R\x05limit\x12\x17\n" +
+	"\await_ms\x18\x03 \x01(\x03R\x06waitMs\"S\n" +
+	"\x10FeedReadResponse\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12'\n" +
+	"\x06events\x18\x02 \x03(\v2\x0f.larch.v1.EventR\x06events\"4\n" +
 	"\x04Line\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
 	"\bquantity\x18\x02 \x01(\x03R\bquantity\"N\n" +
@@ -2532,7 +3096,7 @@ const file_larch_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x16\n" +
-	"\x06voters\x18\x05 \x03(\rR\x06voters2\xbb\v\n" +
+	"\x06voters\x18\x05 \x03(\rR\x06voters2\x93\r\n" +
 	"\x05Larch\x121\n" +
 	"\bStockGet\x12\x14.larch.v1.KeyRequest\x1a\x0f.larch.v1.Stock\x12E\n" +
 	"\fStockGetMany\x12\x15.larch.v1.KeysRequest\x1a\x1e.larch.v1.StockGetManyResponse\x12J\n" +
@@ -2545,7 +3109,10 @@ const file_larch_proto_rawDesc = "" +
 	"\x06Extend\x12\x17.larch.v1.ExtendRequest\x1a\x0e.larch.v1.Done\x12/\n" +
 	"\x06Commit\x12\x15.larch.v1.HoldRequest\x1a\x0e.larch.v1.Done\x120\n" +
 	"\aRelease\x12\x15.larch.v1.HoldRequest\x1a\x0e.larch.v1.Done\x128\n" +
-	"\x05Holds\x12\x16.larch.v1.HoldsRequest\x1a\x17.larch.v1.HoldsResponse\x12;\n" +
+	"\x05Holds\x12\x16.larch.v1.HoldsRequest\x1a\x17.larch.v1.HoldsResponse\x12M\n" +
+	"\fStockHistory\x12\x1d.larch.v1.StockHistoryRequest\x1a\x1e.larch.v1.StockHistoryResponse\x12D\n" +
+	"\tFeedStart\x12\x1a.larch.v1.FeedStartRequest\x1a\x1b.larch.v1.FeedStartResponse\x12A\n" +
+	"\bFeedRead\x12\x19.larch.v1.FeedReadRequest\x1a\x1a.larch.v1.FeedReadResponse\x12;\n" +
 	"\vCartReserve\x12\x1c.larch.v1.CartReserveRequest\x1a\x0e.larch.v1.Done\x129\n" +
 	"\n" +
 	"CartExtend\x12\x1b.larch.v1.CartExtendRequest\x1a\x0e.larch.v1.Done\x127\n" +
@@ -2574,118 +3141,135 @@ func file_larch_proto_rawDescGZIP() []byte {
 	return file_larch_proto_rawDescData
 }
 
-var file_larch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_larch_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_larch_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_larch_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_larch_proto_goTypes = []any{
 	(StockStatusResponse_Status)(0), // 0: larch.v1.StockStatusResponse.Status
-	(Cart_State)(0),                 // 1: larch.v1.Cart.State
-	(*KeyRequest)(nil),              // 2: larch.v1.KeyRequest
-	(*Done)(nil),                    // 3: larch.v1.Done
-	(*Stock)(nil),                   // 4: larch.v1.Stock
-	(*KeysRequest)(nil),             // 5: larch.v1.KeysRequest
-	(*StockGetManyResponse)(nil),    // 6: larch.v1.StockGetManyResponse
-	(*StockStatusRequest)(nil),      // 7: larch.v1.StockStatusRequest
-	(*StockStatusResponse)(nil),     // 8: larch.v1.StockStatusResponse
-	(*Line)(nil),                    // 9: larch.v1.Line
-	(*StockAdjustRequest)(nil),      // 10: larch.v1.StockAdjustRequest
-	(*CartRequest)(nil),             // 11: larch.v1.CartRequest
-	(*CartReserveRequest)(nil),      // 12: larch.v1.CartReserveRequest
-	(*CartExtendRequest)(nil),       // 13: larch.v1.CartExtendRequest
-	(*CartSaleRequest)(nil),         // 14: larch.v1.CartSaleRequest
-	(*Cart)(nil),                    // 15: larch.v1.Cart
-	(*StockAddRequest)(nil),         // 16: larch.v1.StockAddRequest
-	(*StockAddResponse)(nil),        // 17: larch.v1.StockAddResponse
-	(*StockSetRequest)(nil),         // 18: larch.v1.StockSetRequest
-	(*StockDeleteRequest)(nil),      // 19: larch.v1.StockDeleteRequest
-	(*ReserveRequest)(nil),          // 20: larch.v1.ReserveRequest
-	(*ReserveResponse)(nil),         // 21: larch.v1.ReserveResponse
-	(*ExtendRequest)(nil),           // 22: larch.v1.ExtendRequest
-	(*HoldRequest)(nil),             // 23: larch.v1.HoldRequest
-	(*HoldsRequest)(nil),            // 24: larch.v1.HoldsRequest
-	(*HoldsResponse)(nil),           // 25: larch.v1.HoldsResponse
-	(*Hold)(nil),                    // 26: larch.v1.Hold
-	(*GetResponse)(nil),             // 27: larch.v1.GetResponse
-	(*FoundResponse)(nil),           // 28: larch.v1.FoundResponse
-	(*SetRequest)(nil),              // 29: larch.v1.SetRequest
-	(*SetResponse)(nil),             // 30: larch.v1.SetResponse
-	(*IncrementRequest)(nil),        // 31: larch.v1.IncrementRequest
-	(*IncrementResponse)(nil),       // 32: larch.v1.IncrementResponse
-	(*ScanRequest)(nil),             // 33: larch.v1.ScanRequest
-	(*ScanResponse)(nil),            // 34: larch.v1.ScanResponse
-	(*Row)(nil),                     // 35: larch.v1.Row
-	(*TopologyRequest)(nil),         // 36: larch.v1.TopologyRequest
-	(*TopologyResponse)(nil),        // 37: larch.v1.TopologyResponse
-	(*Node)(nil),                    // 38: larch.v1.Node
-	(*Range)(nil),                   // 39: larch.v1.Range
+	(Event_Kind)(0),                 // 1: larch.v1.Event.Kind
+	(Cart_State)(0),                 // 2: larch.v1.Cart.State
+	(*KeyRequest)(nil),              // 3: larch.v1.KeyRequest
+	(*Done)(nil),                    // 4: larch.v1.Done
+	(*Stock)(nil),                   // 5: larch.v1.Stock
+	(*KeysRequest)(nil),             // 6: larch.v1.KeysRequest
+	(*StockGetManyResponse)(nil),    // 7: larch.v1.StockGetManyResponse
+	(*StockStatusRequest)(nil),      // 8: larch.v1.StockStatusRequest
+	(*StockStatusResponse)(nil),     // 9: larch.v1.StockStatusResponse
+	(*Event)(nil),                   // 10: larch.v1.Event
+	(*StockHistoryRequest)(nil),     // 11: larch.v1.StockHistoryRequest
+	(*StockHistoryResponse)(nil),    // 12: larch.v1.StockHistoryResponse
+	(*FeedStartRequest)(nil),        // 13: larch.v1.FeedStartRequest
+	(*FeedStartResponse)(nil),       // 14: larch.v1.FeedStartResponse
+	(*FeedReadRequest)(nil),         // 15: larch.v1.FeedReadRequest
+	(*FeedReadResponse)(nil),        // 16: larch.v1.FeedReadResponse
+	(*Line)(nil),                    // 17: larch.v1.Line
+	(*StockAdjustRequest)(nil),      // 18: larch.v1.StockAdjustRequest
+	(*CartRequest)(nil),             // 19: larch.v1.CartRequest
+	(*CartReserveRequest)(nil),      // 20: larch.v1.CartReserveRequest
+	(*CartExtendRequest)(nil),       // 21: larch.v1.CartExtendRequest
+	(*CartSaleRequest)(nil),         // 22: larch.v1.CartSaleRequest
+	(*Cart)(nil),                    // 23: larch.v1.Cart
+	(*StockAddRequest)(nil),         // 24: larch.v1.StockAddRequest
+	(*StockAddResponse)(nil),        // 25: larch.v1.StockAddResponse
+	(*StockSetRequest)(nil),         // 26: larch.v1.StockSetRequest
+	(*StockDeleteRequest)(nil),      // 27: larch.v1.StockDeleteRequest
+	(*ReserveRequest)(nil),          // 28: larch.v1.ReserveRequest
+	(*ReserveResponse)(nil),         // 29: larch.v1.ReserveResponse
+	(*ExtendRequest)(nil),           // 30: larch.v1.ExtendRequest
+	(*HoldRequest)(nil),             // 31: larch.v1.HoldRequest
+	(*HoldsRequest)(nil),            // 32: larch.v1.HoldsRequest
+	(*HoldsResponse)(nil),           // 33: larch.v1.HoldsResponse
+	(*Hold)(nil),                    // 34: larch.v1.Hold
+	(*GetResponse)(nil),             // 35: larch.v1.GetResponse
+	(*FoundResponse)(nil),           // 36: larch.v1.FoundResponse
+	(*SetRequest)(nil),              // 37: larch.v1.SetRequest
+	(*SetResponse)(nil),             // 38: larch.v1.SetResponse
+	(*IncrementRequest)(nil),        // 39: larch.v1.IncrementRequest
+	(*IncrementResponse)(nil),       // 40: larch.v1.IncrementResponse
+	(*ScanRequest)(nil),             // 41: larch.v1.ScanRequest
+	(*ScanResponse)(nil),            // 42: larch.v1.ScanResponse
+	(*Row)(nil),                     // 43: larch.v1.Row
+	(*TopologyRequest)(nil),         // 44: larch.v1.TopologyRequest
+	(*TopologyResponse)(nil),        // 45: larch.v1.TopologyResponse
+	(*Node)(nil),                    // 46: larch.v1.Node
+	(*Range)(nil),                   // 47: larch.v1.Range
 }
 var file_larch_proto_depIdxs = []int32{
-	4,  // 0: larch.v1.StockGetManyResponse.stocks:type_name -> larch.v1.Stock
+	5,  // 0: larch.v1.StockGetManyResponse.stocks:type_name -> larch.v1.Stock
 	0,  // 1: larch.v1.StockStatusResponse.status:type_name -> larch.v1.StockStatusResponse.Status
-	9,  // 2: larch.v1.StockAdjustRequest.lines:type_name -> larch.v1.Line
-	9,  // 3: larch.v1.CartReserveRequest.lines:type_name -> larch.v1.Line
-	9,  // 4: larch.v1.CartSaleRequest.lines:type_name -> larch.v1.Line
-	1,  // 5: larch.v1.Cart.state:type_name -> larch.v1.Cart.State
-	9,  // 6: larch.v1.Cart.lines:type_name -> larch.v1.Line
-	26, // 7: larch.v1.HoldsResponse.holds:type_name -> larch.v1.Hold
-	35, // 8: larch.v1.ScanResponse.rows:type_name -> larch.v1.Row
-	4,  // 9: larch.v1.Row.stock:type_name -> larch.v1.Stock
-	38, // 10: larch.v1.TopologyResponse.nodes:type_name -> larch.v1.Node
-	39, // 11: larch.v1.TopologyResponse.ranges:type_name -> larch.v1.Range
-	2,  // 12: larch.v1.Larch.StockGet:input_type -> larch.v1.KeyRequest
-	5,  // 13: larch.v1.Larch.StockGetMany:input_type -> larch.v1.KeysRequest
-	7,  // 14: larch.v1.Larch.StockStatus:input_type -> larch.v1.StockStatusRequest
-	10, // 15: larch.v1.Larch.StockAdjust:input_type -> larch.v1.StockAdjustRequest
-	16, // 16: larch.v1.Larch.StockAdd:input_type -> larch.v1.StockAddRequest
-	18, // 17: larch.v1.Larch.StockSet:input_type -> larch.v1.StockSetRequest
-	19, // 18: larch.v1.Larch.StockDelete:input_type -> larch.v1.StockDeleteRequest
-	20, // 19: larch.v1.Larch.Reserve:input_type -> larch.v1.ReserveRequest
-	22, // 20: larch.v1.Larch.Extend:input_type -> larch.v1.ExtendRequest
-	23, // 21: larch.v1.Larch.Commit:input_type -> larch.v1.HoldRequest
-	23, // 22: larch.v1.Larch.Release:input_type -> larch.v1.HoldRequest
-	24, // 23: larch.v1.Larch.Holds:input_type -> larch.v1.HoldsRequest
-	12, // 24: larch.v1.Larch.CartReserve:input_type -> larch.v1.CartReserveRequest
-	13, // 25: larch.v1.Larch.CartExtend:input_type -> larch.v1.CartExtendRequest
-	14, // 26: larch.v1.Larch.CartCommit:input_type -> larch.v1.CartSaleRequest
-	14, // 27: larch.v1.Larch.CartSell:input_type -> larch.v1.CartSaleRequest
-	11, // 28: larch.v1.Larch.CartRelease:input_type -> larch.v1.CartRequest
-	11, // 29: larch.v1.Larch.CartGet:input_type -> larch.v1.CartRequest
-	2,  // 30: larch.v1.Larch.Get:input_type -> larch.v1.KeyRequest
-	2,  // 31: larch.v1.Larch.Exists:input_type -> larch.v1.KeyRequest
-	29, // 32: larch.v1.Larch.Set:input_type -> larch.v1.SetRequest
-	2,  // 33: larch.v1.Larch.Delete:input_type -> larch.v1.KeyRequest
-	31, // 34: larch.v1.Larch.Increment:input_type -> larch.v1.IncrementRequest
-	33, // 35: larch.v1.Larch.Scan:input_type -> larch.v1.ScanRequest
-	36, // 36: larch.v1.Larch.Topology:input_type -> larch.v1.TopologyRequest
-	4,  // 37: larch.v1.Larch.StockGet:output_type -> larch.v1.Stock
-	6,  // 38: larch.v1.Larch.StockGetMany:output_type -> larch.v1.StockGetManyResponse
-	8,  // 39: larch.v1.Larch.StockStatus:output_type -> larch.v1.StockStatusResponse
-	3,  // 40: larch.v1.Larch.StockAdjust:output_type -> larch.v1.Done
-	17, // 41: larch.v1.Larch.StockAdd:output_type -> larch.v1.StockAddResponse
-	3,  // 42: larch.v1.Larch.StockSet:output_type -> larch.v1.Done
-	3,  // 43: larch.v1.Larch.StockDelete:output_type -> larch.v1.Done
-	21, // 44: larch.v1.Larch.Reserve:output_type -> larch.v1.ReserveResponse
-	3,  // 45: larch.v1.Larch.Extend:output_type -> larch.v1.Done
-	3,  // 46: larch.v1.Larch.Commit:output_type -> larch.v1.Done
-	3,  // 47: larch.v1.Larch.Release:output_type -> larch.v1.Done
-	25, // 48: larch.v1.Larch.Holds:output_type -> larch.v1.HoldsResponse
-	3,  // 49: larch.v1.Larch.CartReserve:output_type -> larch.v1.Done
-	3,  // 50: larch.v1.Larch.CartExtend:output_type -> larch.v1.Done
-	3,  // 51: larch.v1.Larch.CartCommit:output_type -> larch.v1.Done
-	3,  // 52: larch.v1.Larch.CartSell:output_type -> larch.v1.Done
-	3,  // 53: larch.v1.Larch.CartRelease:output_type -> larch.v1.Done
-	15, // 54: larch.v1.Larch.CartGet:output_type -> larch.v1.Cart
-	27, // 55: larch.v1.Larch.Get:output_type -> larch.v1.GetResponse
-	28, // 56: larch.v1.Larch.Exists:output_type -> larch.v1.FoundResponse
-	30, // 57: larch.v1.Larch.Set:output_type -> larch.v1.SetResponse
-	28, // 58: larch.v1.Larch.Delete:output_type -> larch.v1.FoundResponse
-	32, // 59: larch.v1.Larch.Increment:output_type -> larch.v1.IncrementResponse
-	34, // 60: larch.v1.Larch.Scan:output_type -> larch.v1.ScanResponse
-	37, // 61: larch.v1.Larch.Topology:output_type -> larch.v1.TopologyResponse
-	37, // [37:62] is the sub-list for method output_type
-	12, // [12:37] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	1,  // 2: larch.v1.Event.kind:type_name -> larch.v1.Event.Kind
+	10, // 3: larch.v1.StockHistoryResponse.events:type_name -> larch.v1.Event
+	10, // 4: larch.v1.FeedReadResponse.events:type_name -> larch.v1.Event
+	17, // 5: larch.v1.StockAdjustRequest.lines:type_name -> larch.v1.Line
+	17, // 6: larch.v1.CartReserveRequest.lines:type_name -> larch.v1.Line
+	17, // 7: larch.v1.CartSaleRequest.lines:type_name -> larch.v1.Line
+	2,  // 8: larch.v1.Cart.state:type_name -> larch.v1.Cart.State
+	17, // 9: larch.v1.Cart.lines:type_name -> larch.v1.Line
+	34, // 10: larch.v1.HoldsResponse.holds:type_name -> larch.v1.Hold
+	43, // 11: larch.v1.ScanResponse.rows:type_name -> larch.v1.Row
+	5,  // 12: larch.v1.Row.stock:type_name -> larch.v1.Stock
+	46, // 13: larch.v1.TopologyResponse.nodes:type_name -> larch.v1.Node
+	47, // 14: larch.v1.TopologyResponse.ranges:type_name -> larch.v1.Range
+	3,  // 15: larch.v1.Larch.StockGet:input_type -> larch.v1.KeyRequest
+	6,  // 16: larch.v1.Larch.StockGetMany:input_type -> larch.v1.KeysRequest
+	8,  // 17: larch.v1.Larch.StockStatus:input_type -> larch.v1.StockStatusRequest
+	18, // 18: larch.v1.Larch.StockAdjust:input_type -> larch.v1.StockAdjustRequest
+	24, // 19: larch.v1.Larch.StockAdd:input_type -> larch.v1.StockAddRequest
+	26, // 20: larch.v1.Larch.StockSet:input_type -> larch.v1.StockSetRequest
+	27, // 21: larch.v1.Larch.StockDelete:input_type -> larch.v1.StockDeleteRequest
+	28, // 22: larch.v1.Larch.Reserve:input_type -> larch.v1.ReserveRequest
+	30, // 23: larch.v1.Larch.Extend:input_type -> larch.v1.ExtendRequest
+	31, // 24: larch.v1.Larch.Commit:input_type -> larch.v1.HoldRequest
+	31, // 25: larch.v1.Larch.Release:input_type -> larch.v1.HoldRequest
+	32, // 26: larch.v1.Larch.Holds:input_type -> larch.v1.HoldsRequest
+	11, // 27: larch.v1.Larch.StockHistory:input_type -> larch.v1.StockHistoryRequest
+	13, // 28: larch.v1.Larch.FeedStart:input_type -> larch.v1.FeedStartRequest
+	15, // 29: larch.v1.Larch.FeedRead:input_type -> larch.v1.FeedReadRequest
+	20, // 30: larch.v1.Larch.CartReserve:input_type -> larch.v1.CartReserveRequest
+	21, // 31: larch.v1.Larch.CartExtend:input_type -> larch.v1.CartExtendRequest
+	22, // 32: larch.v1.Larch.CartCommit:input_type -> larch.v1.CartSaleRequest
+	22, // 33: larch.v1.Larch.CartSell:input_type -> larch.v1.CartSaleRequest
+	19, // 34: larch.v1.Larch.CartRelease:input_type -> larch.v1.CartRequest
+	19, // 35: larch.v1.Larch.CartGet:input_type -> larch.v1.CartRequest
+	3,  // 36: larch.v1.Larch.Get:input_type -> larch.v1.KeyRequest
+	3,  // 37: larch.v1.Larch.Exists:input_type -> larch.v1.KeyRequest
+	37, // 38: larch.v1.Larch.Set:input_type -> larch.v1.SetRequest
+	3,  // 39: larch.v1.Larch.Delete:input_type -> larch.v1.KeyRequest
+	39, // 40: larch.v1.Larch.Increment:input_type -> larch.v1.IncrementRequest
+	41, // 41: larch.v1.Larch.Scan:input_type -> larch.v1.ScanRequest
+	44, // 42: larch.v1.Larch.Topology:input_type -> larch.v1.TopologyRequest
+	5,  // 43: larch.v1.Larch.StockGet:output_type -> larch.v1.Stock
+	7,  // 44: larch.v1.Larch.StockGetMany:output_type -> larch.v1.StockGetManyResponse
+	9,  // 45: larch.v1.Larch.StockStatus:output_type -> larch.v1.StockStatusResponse
+	4,  // 46: larch.v1.Larch.StockAdjust:output_type -> larch.v1.Done
+	25, // 47: larch.v1.Larch.StockAdd:output_type -> larch.v1.StockAddResponse
+	4,  // 48: larch.v1.Larch.StockSet:output_type -> larch.v1.Done
+	4,  // 49: larch.v1.Larch.StockDelete:output_type -> larch.v1.Done
+	29, // 50: larch.v1.Larch.Reserve:output_type -> larch.v1.ReserveResponse
+	4,  // 51: larch.v1.Larch.Extend:output_type -> larch.v1.Done
+	4,  // 52: larch.v1.Larch.Commit:output_type -> larch.v1.Done
+	4,  // 53: larch.v1.Larch.Release:output_type -> larch.v1.Done
+	33, // 54: larch.v1.Larch.Holds:output_type -> larch.v1.HoldsResponse
+	12, // 55: larch.v1.Larch.StockHistory:output_type -> larch.v1.StockHistoryResponse
+	14, // 56: larch.v1.Larch.FeedStart:output_type -> larch.v1.FeedStartResponse
+	16, // 57: larch.v1.Larch.FeedRead:output_type -> larch.v1.FeedReadResponse
+	4,  // 58: larch.v1.Larch.CartReserve:output_type -> larch.v1.Done
+	4,  // 59: larch.v1.Larch.CartExtend:output_type -> larch.v1.Done
+	4,  // 60: larch.v1.Larch.CartCommit:output_type -> larch.v1.Done
+	4,  // 61: larch.v1.Larch.CartSell:output_type -> larch.v1.Done
+	4,  // 62: larch.v1.Larch.CartRelease:output_type -> larch.v1.Done
+	23, // 63: larch.v1.Larch.CartGet:output_type -> larch.v1.Cart
+	35, // 64: larch.v1.Larch.Get:output_type -> larch.v1.GetResponse
+	36, // 65: larch.v1.Larch.Exists:output_type -> larch.v1.FoundResponse
+	38, // 66: larch.v1.Larch.Set:output_type -> larch.v1.SetResponse
+	36, // 67: larch.v1.Larch.Delete:output_type -> larch.v1.FoundResponse
+	40, // 68: larch.v1.Larch.Increment:output_type -> larch.v1.IncrementResponse
+	42, // 69: larch.v1.Larch.Scan:output_type -> larch.v1.ScanResponse
+	45, // 70: larch.v1.Larch.Topology:output_type -> larch.v1.TopologyResponse
+	43, // [43:71] is the sub-list for method output_type
+	15, // [15:43] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_larch_proto_init() }
@@ -2693,12 +3277,12 @@ func file_larch_proto_init() {
 	if File_larch_proto != nil {
 		return
 	}
-	file_larch_proto_msgTypes[16].OneofWrappers = []any{}
-	file_larch_proto_msgTypes[27].OneofWrappers = []any{
+	file_larch_proto_msgTypes[23].OneofWrappers = []any{}
+	file_larch_proto_msgTypes[34].OneofWrappers = []any{
 		(*SetRequest_IfExists)(nil),
 		(*SetRequest_IfEqual)(nil),
 	}
-	file_larch_proto_msgTypes[33].OneofWrappers = []any{
+	file_larch_proto_msgTypes[40].OneofWrappers = []any{
 		(*Row_Value)(nil),
 		(*Row_Stock)(nil),
 	}
@@ -2707,8 +3291,8 @@ func file_larch_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_larch_proto_rawDesc), len(file_larch_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   38,
+			NumEnums:      3,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

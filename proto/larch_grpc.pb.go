@@ -31,6 +31,9 @@ const (
 	Larch_Commit_FullMethodName       = "/larch.v1.Larch/Commit"
 	Larch_Release_FullMethodName      = "/larch.v1.Larch/Release"
 	Larch_Holds_FullMethodName        = "/larch.v1.Larch/Holds"
+	Larch_StockHistory_FullMethodName = "/larch.v1.Larch/StockHistory"
+	Larch_FeedStart_FullMethodName    = "/larch.v1.Larch/FeedStart"
+	Larch_FeedRead_FullMethodName     = "/larch.v1.Larch/FeedRead"
 	Larch_CartReserve_FullMethodName  = "/larch.v1.Larch/CartReserve"
 	Larch_CartExtend_FullMethodName   = "/larch.v1.Larch/CartExtend"
 	Larch_CartCommit_FullMethodName   = "/larch.v1.Larch/CartCommit"
@@ -92,6 +95,13 @@ type LarchClient interface {
 	Release(ctx context.Context, in *HoldRequest, opts ...grpc.CallOption) (*Done, error)
 	// Holds lists a key's live holds in order of their ids.
 	Holds(ctx context.Context, in *HoldsRequest, opts ...grpc.CallOption) (*HoldsResponse, error)
+	// StockHistory lists the events of a key that are still kept, oldest first.
+	StockHistory(ctx context.Context, in *StockHistoryRequest, opts ...grpc.CallOption) (*StockHistoryResponse, error)
+	// FeedStart returns a cursor for the events of some keys, from now.
+	FeedStart(ctx context.Context, in *FeedStartRequest, opts ...grpc.CallOption) (*FeedStartResponse, error)
+	// FeedRead returns the events that follow a cursor, each once and in order for its key.
+	// If some are gone, it is refused with TRIMMED.
+	FeedRead(ctx context.Context, in *FeedReadRequest, opts ...grpc.CallOption) (*FeedReadResponse, error)
 	// CartReserve makes a cart hold exactly these lines. If it is refused, the cart's old lines stand.
 	CartReserve(ctx context.Context, in *CartReserveRequest, opts ...grpc.CallOption) (*Done, error)
 	// CartExtend makes an open cart last at least ttl_ms from now. It never shortens one.
@@ -242,6 +252,36 @@ func (c *larchClient) Holds(ctx context.Context, in *HoldsRequest, opts ...grpc.
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(HoldsResponse)
 	err := c.cc.Invoke(ctx, Larch_Holds_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *larchClient) StockHistory(ctx context.Context, in *StockHistoryRequest, opts ...grpc.CallOption) (*StockHistoryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StockHistoryResponse)
+	err := c.cc.Invoke(ctx, Larch_StockHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *larchClient) FeedStart(ctx context.Context, in *FeedStartRequest, opts ...grpc.CallOption) (*FeedStartResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FeedStartResponse)
+	err := c.cc.Invoke(ctx, Larch_FeedStart_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *larchClient) FeedRead(ctx context.Context, in *FeedReadRequest, opts ...grpc.CallOption) (*FeedReadResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FeedReadResponse)
+	err := c.cc.Invoke(ctx, Larch_FeedRead_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -424,6 +464,13 @@ type LarchServer interface {
 	Release(context.Context, *HoldRequest) (*Done, error)
 	// Holds lists a key's live holds in order of their ids.
 	Holds(context.Context, *HoldsRequest) (*HoldsResponse, error)
+	// StockHistory lists the events of a key that are still kept, oldest first.
+	StockHistory(context.Context, *StockHistoryRequest) (*StockHistoryResponse, error)
+	// FeedStart returns a cursor for the events of some keys, from now.
+	FeedStart(context.Context, *FeedStartRequest) (*FeedStartResponse, error)
+	// FeedRead returns the events that follow a cursor, each once and in order for its key.
+	// If some are gone, it is refused with TRIMMED.
+	FeedRead(context.Context, *FeedReadRequest) (*FeedReadResponse, error)
 	// CartReserve makes a cart hold exactly these lines. If it is refused, the cart's old lines stand.
 	CartReserve(context.Context, *CartReserveRequest) (*Done, error)
 	// CartExtend makes an open cart last at least ttl_ms from now. It never shortens one.
@@ -495,6 +542,15 @@ func (UnimplementedLarchServer) Release(context.Context, *HoldRequest) (*Done, e
 }
 func (UnimplementedLarchServer) Holds(context.Context, *HoldsRequest) (*HoldsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Holds not implemented")
+}
+func (UnimplementedLarchServer) StockHistory(context.Context, *StockHistoryRequest) (*StockHistoryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method StockHistory not implemented")
+}
+func (UnimplementedLarchServer) FeedStart(context.Context, *FeedStartRequest) (*FeedStartResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FeedStart not implemented")
+}
+func (UnimplementedLarchServer) FeedRead(context.Context, *FeedReadRequest) (*FeedReadResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FeedRead not implemented")
 }
 func (UnimplementedLarchServer) CartReserve(context.Context, *CartReserveRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method CartReserve not implemented")
@@ -768,6 +824,60 @@ func _Larch_Holds_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LarchServer).Holds(ctx, req.(*HoldsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Larch_StockHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StockHistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).StockHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_StockHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).StockHistory(ctx, req.(*StockHistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Larch_FeedStart_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FeedStartRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).FeedStart(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_FeedStart_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).FeedStart(ctx, req.(*FeedStartRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Larch_FeedRead_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FeedReadRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).FeedRead(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_FeedRead_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).FeedRead(ctx, req.(*FeedReadRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1060,6 +1170,18 @@ var Larch_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Holds",
 			Handler:    _Larch_Holds_Handler,
+		},
+		{
+			MethodName: "StockHistory",
+			Handler:    _Larch_StockHistory_Handler,
+		},
+		{
+			MethodName: "FeedStart",
+			Handler:    _Larch_FeedStart_Handler,
+		},
+		{
+			MethodName: "FeedRead",
+			Handler:    _Larch_FeedRead_Handler,
 		},
 		{
 			MethodName: "CartReserve",

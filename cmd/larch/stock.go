@@ -23,6 +23,7 @@ type stockCmd struct {
 	Commit  stockCommitCmd  `cmd:"" help:"Turn a hold into a sale."`
 	Release stockReleaseCmd `cmd:"" help:"Give a hold up."`
 	Holds   stockHoldsCmd   `cmd:"" help:"List a key's live holds."`
+	History stockHistoryCmd `cmd:"" help:"List the recent changes of a count, and what made each."`
 }
 
 type keyArg struct {

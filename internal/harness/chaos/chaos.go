@@ -159,8 +159,12 @@ func (r *run) round(ctx context.Context, number int) (last bool, err error) {
 		Prefix: prefix, Seed: r.random.Uint64(), Rate: r.Rate, IDWindow: r.IDWindow, Began: r.ledger.began,
 		Clients: r.clients, Redis: r.watcher.redisAddrs, TLS: r.TLS, Token: r.Token,
 	}
+	shopPrefix := "chaos/carts/" + prefix // where no scan of the other keys reaches
+	loadFeed, shopFeed := r.followFeed(ctx, prefix), r.followFeed(ctx, shopPrefix)
+	defer loadFeed.stop()
+	defer shopFeed.stop()
 	load := traffic.Start(ctx, cfg)
-	cfg.Prefix = "chaos/carts/" + prefix // where no scan of the other keys reaches
+	cfg.Prefix = shopPrefix
 	shop := traffic.OpenShop(ctx, cfg)
 	r.runFaults(ctx, load, shop)
 	shop.Close()
@@ -187,6 +191,8 @@ func (r *run) round(ctx context.Context, number int) (last bool, err error) {
 	r.ledger.addRound(history, check.History(history, check.Options{IDWindow: r.IDWindow}))
 	if err == nil && healed && r.ledger.passing() {
 		err = r.judgeShops(ctx, healthyAt)
+		loadFeed.judge(ctx)
+		shopFeed.judge(ctx)
 	}
 	fmt.Fprintf(r.Progress, "round %d: %s\n", number, r.ledger.summary())
 	if ctx.Err() != nil {

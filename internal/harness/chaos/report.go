@@ -51,6 +51,7 @@ type Counts struct {
 	Splits          int `json:"splits"`           // asked for and acknowledged
 	Snapshots       int `json:"snapshots"`        // installed
 	SnapshotsStruck int `json:"snapshots_struck"` // faults that came in the middle of some
+	FeedsTrimmed    int `json:"feeds_trimmed"`    // times that a reader of the feed had to start again
 }
 
 // Fault is one fault, injected or observed.
@@ -108,7 +109,8 @@ type ledger struct {
 func newLedger(cfg Config) *ledger {
 	l := &ledger{began: time.Now(), report: Report{Config: cfg, Events: map[observe.Event]int{}}}
 	for _, p := range slices.Concat(check.Promises, check.CartPromises, []check.Promise{
-		Durable, SplitsExact, ChecksumsEqual, CaughtUp, Rebuilt, HoldsExpire, FloodsAnswered, WithinMemory, NodesStayUp, DisksTrusted, Completed,
+		Durable, SplitsExact, ChecksumsEqual, CaughtUp, Rebuilt, HoldsExpire, FloodsAnswered, WithinMemory, NodesStayUp,
+		DisksTrusted, check.FeedWhole, Completed,
 	}) {
 		l.report.Of(p)
 	}

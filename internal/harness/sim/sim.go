@@ -53,6 +53,7 @@ type run struct {
 	plan      plan
 	load      *workload.Workload
 	shop      *workload.Shop // nil unless the seed uses carts
+	feed      *feedReader    // nil unless it follows the feed
 	injecting bool           // faults and traffic are being drawn
 	undos     []func()       // of the faults so far; each does nothing the second time
 	faults    int
@@ -83,8 +84,14 @@ func Run(seed uint64, trace io.Writer) Result {
 	if usesCarts(seed) {
 		r.shop = r.load.NewShop()
 	}
+	if followsFeed(seed) {
+		r.feed = followFeed(r.Cluster)
+	}
 
 	r.runFaults()
+	if r.feed != nil {
+		r.feed.resting = true
+	}
 	r.recover()
 	recovery := r.Now() - r.healedAt
 	r.Settle(r.Now()+repairLimit, r.NeedsRepair)
@@ -227,6 +234,9 @@ func (r *run) inspect() {
 	}
 	if err := r.load.NoneHeld(sent); err != nil {
 		r.Failf("%w", err)
+	}
+	if r.feed != nil {
+		r.feed.finish()
 	}
 	if r.Config.Host.IDWindow < time.Minute && r.Chance(0.5) {
 		r.quietSpell()

@@ -119,7 +119,7 @@ func (a access) awaitLeader(ctx context.Context, c *command.Call, key string, ti
 // route also returns the key that it came to, which for a scan may lie in a later range.
 func (a access) route(ctx context.Context, c *command.Call) (_ command.Result, key string, _ error) {
 	key = c.Key
-	if cmd := &c.Commands[0]; cmd.Op == command.Scan || cmd.Op == command.Holds {
+	if cmd := &c.Commands[0]; cmd.Op.Lists() {
 		key = router.Gather(a.Router, c, int(cmd.M), ctx.Done())
 		if ctx.Err() != nil {
 			return command.Result{}, key, status.FromContextError(ctx.Err()).Err()

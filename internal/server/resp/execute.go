@@ -64,7 +64,7 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 			t.refuse(problem)
 		} else if t.writes() && !c.Socket.Gate.AdmitWrite() {
 			t.refuse(frozenRefusal(c.Socket.Gate))
-		} else if p := &t.parts[0]; isListing(p.command.Op) {
+		} else if p := &t.parts[0]; p.command.Op.Lists() {
 			p.command.M = int64(router.FirstReplyBytes(c.server.node.Load().Router, p.key, &p.command, firstListingBytes, c.pipeline.maxAnswer))
 		}
 	}

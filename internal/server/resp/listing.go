@@ -8,20 +8,19 @@ import (
 	"github.com/larchkv/larch/internal/routing/router"
 )
 
-// A listing is a RANGE or a STOCK.HOLDS. It takes many pages, and a range covers keys that it does not name. So to keep
+// A listing is a RANGE, a STOCK.HOLDS, or a read of the history.
+// It takes many pages, and a range covers keys that it does not name. So to keep
 // its place in each key's order it has the pipeline to itself. Otherwise it waits for memory, and goes again, as a Get does.
 
 // A listing of one range has this reply size limit at first. One that proves too large starts again with listingGrowth times as much.
 const firstListingBytes, listingGrowth = 4 << 10, 8
 
-func isListing(op command.Op) bool { return op == command.Scan || op == command.Holds }
-
-func (t *task) lists() bool { return len(t.parts) == 1 && isListing(t.parts[0].command.Op) }
+func (t *task) lists() bool { return len(t.parts) == 1 && t.parts[0].command.Op.Lists() }
 
 // settlesListing gives a listing its outcome if that needs no call, and reports whether it has.
 func (p *pipeline) settlesListing(part *part) bool {
 	span := keyspace.Span{Start: part.key, End: part.command.End}
-	if part.command.Op == command.Holds {
+	if !part.command.Op.Spans() {
 		span.End = part.key + "\x00"
 	}
 	if !span.Contains(span.Start) {
@@ -39,21 +38,34 @@ func (p *pipeline) settlesListing(part *part) bool {
 
 // gathers reports whether a call is a listing, and if so has a goroutine wait for its pages.
 func (c *conn) gathers(call *command.Call) bool {
-	if !isListing(call.Commands[0].Op) {
+	if !call.Commands[0].Op.Lists() {
 		return false
 	}
+	feed := call.Caller.(*keyQueue).head.task.feed
 	go func() {
-		ctx, cancel := context.WithTimeout(c.Context, call.Timeout)
-		defer cancel()
-		router.Gather(c.server.node.Load().Router, call, call.MaxReplyBytes(), ctx.Done())
+		if feed != nil {
+			c.readFeed(call, *feed)
+		} else {
+			c.gather(call)
+		}
 		call.Finish(call.Status)
 	}()
 	return true
 }
 
+// gather waits for the pages of a listing, and gives the call its reply.
+func (c *conn) gather(call *command.Call) {
+	ctx, cancel := context.WithTimeout(c.Context, call.Timeout)
+	defer cancel()
+	router.Gather(c.server.node.Load().Router, call, call.MaxReplyBytes(), ctx.Done())
+}
+
 // takeListing is take for a listing.
 func (p *pipeline) takeListing(part *part, res *command.Result) bool {
 	replyBytes, cutShort := int(part.command.M), res.More && int64(len(res.Items)) < part.command.N
+	if part.task.feed != nil { // its cursor goes on from anywhere, so it needs only enough to be worth the round trip
+		cutShort = cutShort && res.Needs() > 0 && replyBytes < min(command.MaxPageBytes, p.maxAnswer)
+	}
 	switch {
 	case !cutShort:
 		part.result, part.task.valueBytes = *res, min(res.Size(), replyBytes)

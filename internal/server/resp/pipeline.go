@@ -42,6 +42,7 @@ type task struct {
 	text    []byte
 	problem string // if not empty, the error to answer with
 	next    *task
+	feed    *feedRead // nil unless it reads the feed
 
 	bytes      int  // that it has from the connection's account
 	claimed    bool // it has the connQuota's claims as well
@@ -151,7 +152,7 @@ func (p *pipeline) add(t *task) {
 func (p *pipeline) enqueue(part *part) {
 	q := p.queues[part.key]
 	switch {
-	case isListing(part.command.Op) && p.settlesListing(part):
+	case part.command.Op.Lists() && p.settlesListing(part):
 	case q != nil && q.unknownBytes > 0:
 		p.finish(part, command.Unavailable, behindUnknown)
 	case part.command.Op.Writes() && (p.unknownBytes > maxUnknownBytes || part.size() > allowanceBytes && p.account.Overdrawn()):
@@ -185,6 +186,7 @@ func (p *pipeline) dispatch(calls []*command.Call, waitOnOverload bool) []*comma
 		q.pack()
 		q.due = p.due(q.head.task)
 		q.Timeout, p.lastDue = q.due.Sub(p.now), later(p.lastDue, q.due)
+		p.allowForWait(q)
 		q.WaitOnOverload = waitOnOverload || !q.Writes() && (p.readsLarge || !p.sized && q.MaxReplyBytes() > 0)
 		calls = append(calls, &q.Call)
 	}
@@ -332,7 +334,7 @@ func (p *pipeline) goesAgain(q *keyQueue, ranOut bool) bool {
 // take gives a part its result, unless that is a value that exceeds its reply size limit.
 // The Gets behind it, up to the next write, would then find the same.
 func (p *pipeline) take(first *part, res *command.Result) bool {
-	if isListing(first.command.Op) {
+	if first.command.Op.Lists() {
 		return p.takeListing(first, res)
 	}
 	if first.command.Op.GetsValue() {

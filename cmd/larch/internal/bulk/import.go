@@ -67,7 +67,7 @@ func (o *Outcome) Settled() int64 { return o.Earlier + o.Imported + o.Doubtful +
 type importer struct {
 	cluster *client.Client
 	source  *Source
-	record  *record // the senders only read its ID and Until
+	record  *record // the senders only read its ID, Until and First
 	Options
 
 	mu       sync.Mutex
@@ -221,6 +221,9 @@ func (m *importer) load(rows []row) (client.Result, error) {
 		counts[i] = r.Count
 	}
 	op := client.StockLoadUntil(counts, m.record.ID, m.record.Until).Force()
+	if m.record.First {
+		op = op.FirstLoad()
+	}
 	for began := time.Now(); ; time.Sleep(retryDelay) {
 		res, err := m.cluster.Do(context.Background(), op)
 		if err == nil && (res.N < 1 || res.N > int64(len(rows))) {

@@ -36,6 +36,9 @@ type progress struct {
 	Claimed int             `json:"claimed"`
 	Until   client.Deadline `json:"deadline"` // the deadline of the blocks in doubt
 
+	// First says that the cluster was empty when the import began, so that its rows need no events.
+	First bool `json:"first,omitempty"`
+
 	// Manner is how the file's cells were read. Another manner may give other blocks, so it cannot go on from here.
 	// It is not part of the record's name, or a retry with one flag more would start afresh, and undo sales.
 	Manner string `json:"manner,omitempty"`
@@ -142,6 +145,7 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 	switch {
 	case !res.Found, again && !unreadable && r.Done >= r.Blocks:
 		r.progress, r.unsent = progress{ID: client.NewID(), Blocks: len(source.blocks), Manner: source.manner}, true
+		r.First = isEmpty(ctx, cluster)
 	case !unreadable && !r.finished() && r.Manner != source.manner:
 		return nil, fmt.Errorf("%w, which read it as %q and not as %q: finish that with the same flags and build, "+
 			"or delete the key %q to set every count afresh", ErrOtherRecord, r.Manner, source.manner, r.key)
@@ -151,6 +155,14 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 	}
 	r.Run = client.NewID()
 	return r, nil
+}
+
+// isEmpty reports whether the cluster is known to have no key. A token with a prefix cannot find that out.
+func isEmpty(ctx context.Context, cluster *client.Client) bool {
+	for range cluster.Scan(ctx, "", "", 1) { // a row or an error
+		return false
+	}
+	return true
 }
 
 // pass moves Done past a block that has been answered.

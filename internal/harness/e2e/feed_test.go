@@ -1,0 +1,161 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/harness/devcluster"
+	larchpb "github.com/larchkv/larch/proto"
+)
+
+// feedPage reads the feed by one interface, and returns each event as "key kind id deltas counts".
+type feedPage func(cursor string, limit int) (next string, events []string)
+
+func eventLine(fields ...any) string { return strings.TrimSpace(fmt.Sprintln(fields...)) }
+
+func (c *cluster) feedPages() map[string]feedPage {
+	t, ctx := c.t, bounded(c.t)
+	db, err := client.Dial(ctx, c.Addrs())
+	must(t, err)
+	conn, err := grpc.NewClient(c.Node(1).Addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	must(t, err)
+	t.Cleanup(func() { db.Close(); conn.Close() })
+	return map[string]feedPage{
+		"Redis": func(cursor string, limit int) (_ string, events []string) {
+			reply, err := c.ports[2].Do(ctx, "FEED.READ", cursor, "LIMIT", limit, "WAIT", 5000).Slice()
+			must(t, err)
+			for _, e := range reply[1].([]any) {
+				events = append(events, eventLine(slices.Delete(e.([]any), 1, 3)...))
+			}
+			return reply[0].(string), events
+		},
+		"gRPC": func(cursor string, limit int) (_ string, events []string) {
+			asked := &larchpb.FeedReadRequest{Cursor: cursor, Limit: int64(limit), WaitMs: 5000}
+			reply, err := larchpb.NewLarchClient(conn).FeedRead(ctx, asked)
+			must(t, err)
+			for _, e := range reply.Events {
+				events = append(events, eventLine(string(e.Key), strings.ToLower(e.Kind.String()), string(e.Id),
+					e.OnHandDelta, e.HeldDelta, e.OnHand, e.Held, e.Shortfall))
+			}
+			return reply.Cursor, events
+		},
+		"Go": func(cursor string, limit int) (_ string, events []string) {
+			next, page, err := db.FeedRead(ctx, cursor, limit, 5*time.Second)
+			must(t, err)
+			for _, e := range page {
+				if time.Since(e.Wall).Abs() > waitLimit {
+					t.Errorf("an event is labelled %v", e.Wall)
+				}
+				events = append(events,
+					eventLine(e.Key, e.Kind, e.ID, e.OnHandDelta, e.HeldDelta, e.OnHand, e.Held, e.Shortfall))
+			}
+			return next, events
+		},
+	}
+}
+
+func TestEveryInterfaceReadsTheSameFeed(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{Nodes: 3})
+	cursor := c.line(`FEED.START "" ""`)
+	c.verb("split b c d e f g h i j k l").prints()
+	c.script(`
+		STOCK.ADD a 10 delivery -> 10
+		STOCK.ADJUST move a -4 k 4 -> OK
+		CART.RESERVE sold 1 60000 a 2 k 1 -> OK
+		CART.COMMIT sold 1 a 2 -> OK
+		CART.RESERVE left 1 1000 k 3 -> OK
+		STOCK.SET f 1 take -> OK
+		STOCK.RESERVE f hold 1 100 -> 0
+		SET plain value -> OK`)
+	want := []string{
+		"a add delivery 10 0 10 0 0", "a adjust move 0 4 10 4 0", "a adjust move -4 -4 6 0 0",
+		"a reserve sold 0 2 6 2 0", "a commit sold -2 -2 4 0 0",
+		"f set take 1 0 1 0 0", "f reserve hold 0 1 1 1 0", "f expire  0 -1 1 0 0",
+		"k adjust move 4 0 4 0 0", "k reserve sold 0 1 4 1 0", "k release sold 0 -1 4 0 0",
+		"k reserve left 0 3 4 3 0", "k expire left 0 -3 4 0 0",
+	}
+	for name, read := range c.feedPages() {
+		for _, limit := range []int{100, 1, 4} {
+			var got []string
+			for next, page := cursor, want; len(got) < len(want) && len(page) > 0; got = append(got, page...) {
+				if next, page = read(next, limit); len(page) > limit {
+					t.Errorf("%s gave %d events for a limit of %d", name, len(page), limit)
+				}
+			}
+			slices.SortStableFunc(got, func(a, b string) int { return int(a[0]) - int(b[0]) })
+			if !slices.Equal(got, want) {
+				t.Errorf("%s, %d at a time, gave\n%s", name, limit, strings.Join(got, "\n"))
+			}
+		}
+	}
+
+	var history []struct{ Time int64 }
+	c.verb("stock history a --json").decode(&history)
+	if len(history) != 5 {
+		t.Fatalf("the history of a is %v", history)
+	}
+	third := c.line(fmt.Sprint("STOCK.HISTORY a LIMIT 1 AFTER ", history[1].Time))
+	if !strings.HasPrefix(third, fmt.Sprint("[[a ", history[2].Time)) || !strings.HasSuffix(third, "-4 -4 6 0 0]]") {
+		t.Errorf("the third event of a is %s", third)
+	}
+	c.verb("feed read "+cursor).prints("delivery", "10 (+10)", "Next cursor")
+	c.script(`
+		STOCK.HISTORY plain -> []
+		STOCK.HISTORY a AFTER -1 -> ERR
+		FEED.START b a -> ERR
+		FEED.READ ` + cursor[1:] + ` -> ERR
+		FEED.READ ` + cursor + ` LIMIT 0 -> ERR
+		FEED.READ ` + cursor + ` WAIT -1 -> ERR`)
+	c.verify()
+}
+
+// The wait is longer than the time that the port gives any other command.
+func TestAWaitForEventsCostsTheCommandsBehindItNothing(t *testing.T) {
+	t.Parallel()
+	const wait = 4500 * time.Millisecond
+	c, ctx := start(t, devcluster.Config{Nodes: 1, Replicas: 1}), bounded(t)
+	pipe := c.ports[0].Pipeline()
+	read := pipe.Do(ctx, "FEED.READ", c.line(`FEED.START "" ""`), "WAIT", wait.Milliseconds())
+	pipe.Do(ctx, "STOCK.ADD", "k", 1, "id")
+	began := time.Now()
+	if _, err := pipe.Exec(ctx); err != nil || time.Since(began) < wait {
+		t.Errorf("after %v: %v, and %v", time.Since(began), read, err)
+	}
+}
+
+func TestACursorIsTrimmedByAFirstImportAndByNoHistory(t *testing.T) {
+	t.Parallel()
+	c, ctx := start(t, devcluster.Config{Nodes: 3}), bounded(t)
+	db, err := client.Dial(ctx, c.Addrs())
+	must(t, err)
+	defer db.Close()
+	across := func(change func()) ([]client.Event, error) {
+		cursor, err := db.FeedStart(ctx, "", "")
+		must(t, err)
+		change()
+		_, events, err := db.FeedRead(ctx, cursor, 0, waitLimit)
+		return events, err
+	}
+	if _, err := across(func() { c.feed("a,1\nb,2\n", "import -").prints() }); !errors.Is(err, client.ErrTrimmed) {
+		t.Errorf("across the first import: %v", err)
+	}
+	c.script("STOCK.HISTORY a -> []")
+	events, err := across(func() { c.feed("b,2\nc,3\n", "import -").prints() })
+	if err != nil || len(events) != 1 || events[0].Kind != "import" || events[0].OnHandDelta != 3 {
+		t.Errorf("across the second import: %+v, %v", events, err)
+	}
+	c.verb("config get history").prints("1h")
+	c.verb("config set history 1s").fails("0 for none")
+	if _, err := across(func() { c.verb("config set history 0").prints() }); !errors.Is(err, client.ErrTrimmed) {
+		t.Errorf("without a history: %v", err)
+	}
+}
