@@ -14,7 +14,7 @@ import (
 
 // Runtime gives one node its clock, timers, randomness and workers.
 type Runtime interface {
-	// Now is monotonic time since an arbitrary moment. Larch never reads the wall clock, and no slewing of that shows here.
+	// Now is monotonic time since an arbitrary moment. No slewing of the wall clock shows here.
 	Now() time.Duration
 	// After calls f once, no sooner than d from now. f must not wait for a disk.
 	After(d time.Duration, f func())
