@@ -240,7 +240,7 @@ var faults = []Fault{
 			s.reboot(n)
 			s.start(n)
 			s.ready(n)
-			s.serves("P48", "planned-reboots")
+			s.serves("P48 P71", "planned-reboots")
 		}
 		s.start(s.few...)
 	}},

@@ -67,6 +67,11 @@ var trials = []struct {
 	{"one-replica", "P1 P13", (*Trial).oneReplica},
 	{"carts-on-three", "P53", func(t *Trial) { t.carts(3) }},
 	{"carts-on-five", "P53", func(t *Trial) { t.carts(5) }},
+	{"planned-stops", "P39 P48", (*Trial).plannedStops},
+	{"replaced-machines", "P39 P60", (*Trial).replacedMachines},
+	{"reboots-beside-dead", "P71", func(t *Trial) { t.rebootsBesideDead(3) }},
+	{"reboots-beside-dead-of-five", "P71", func(t *Trial) { t.rebootsBesideDead(5) }},
+	{"long-absences", "P39 P40", (*Trial).longAbsences},
 }
 
 // runTrials runs those that are asked for, two at a time.
