@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A black-box audit of Larch's promises, on real clusters. See docs/guarantees.md."""
+"""A black-box audit of Larch's promises, on real clusters. See README.md."""
 
 import argparse
 import concurrent.futures
