@@ -45,11 +45,29 @@ func (t *Trial) watch(nodes int) *Watch {
 	t.client, err = t.dialClient(context.Background(), t.token)
 	t.need("no-client", err == nil, err)
 	w := &Watch{Trial: t}
+	w.probing.Go(w.watchMachine)
 	w.startProbes("go", func(ctx context.Context, o *Op) string { return viaGo(ctx, t.client, o) })
 	for _, n := range t.all() {
 		w.probeNode(n)
 	}
 	return w
+}
+
+// watchMachine says how slow the machine itself was. That excuses no refusal, but may explain one.
+func (w *Watch) watchMachine() {
+	file, err := os.Create(w.dir + "/synced")
+	must(err == nil, err)
+	defer file.Close()
+	var slowest, at time.Duration
+	for !w.ended.Load() {
+		due := now() + 100*time.Millisecond
+		time.Sleep(due - now())
+		file.WriteAt([]byte{1}, 0)
+		if file.Sync(); now()-due > slowest {
+			slowest, at = now()-due, due
+		}
+	}
+	say("%s: the machine took up to %v to wake and sync, at %v", w.name, slowest, at)
 }
 
 func (w *Watch) probeNode(n *Node) {
