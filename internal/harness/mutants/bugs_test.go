@@ -17,8 +17,8 @@ func TestEveryBugStillApplies(t *testing.T) {
 	}
 }
 
-func TestPriorArtCitesOnlyWhatExists(t *testing.T) {
-	page := read(t, "../../../docs/prior-art.md")
+func TestTheIndexCitesOnlyWhatExists(t *testing.T) {
+	page := read(t, "README.md")
 	for _, name := range regexp.MustCompile("`(\\w+(?:-\\w+)+)`").FindAllStringSubmatch(page, -1) {
 		_, err := os.Stat("../sim/scenario/testdata/" + name[1])
 		if err != nil && !slices.ContainsFunc(bugs, func(b bug) bool { return b.name == name[1] }) {
