@@ -18,3 +18,7 @@ and with the reserve gone, no connection could commit or delete any key. It also
 Taking the refusal as final, or closing the connection, would let a later command overtake the write.
 
 **Test.** `TestAWriteInDoubtIsSettledOnFullDisks`, which is expected to fail.
+
+**A second way in.** A write to a cart that has lines outside its token's prefix is refused by the range, and that refusal binds no other copy either.
+So if the write first timed out, its connection answers `TRYAGAIN` for that cart, and not `NOPERM`, until the write's stamp is past the horizon.
+A test met this on a machine with ten times more work than cores.

@@ -152,7 +152,10 @@ func TestRetailByGRPCAndUnderACheckoutsToken(t *testing.T) {
 	retailByGRPC(t, api)
 
 	ctx, token := t.Context(), c.token("till --role checkout --prefix s/")
-	port := redis.NewClient(&redis.Options{Addr: c.Node(2).Resp, TLSConfig: c.tls(c.ca), Password: token})
+	// Each attempt has a new connection. On the same one, a refusal would not settle an attempt that had timed out.
+	port := redis.NewClient(&redis.Options{
+		Addr: c.Node(2).Resp, TLSConfig: c.tls(c.ca), Password: token, ConnMaxLifetime: time.Nanosecond,
+	})
 	defer port.Close()
 	for _, line := range []string{
 		"STOCK.SET s/a 0 i", "STOCK.ADD s/a -1 i FORCE", "STOCK.DEL s/a i", "STOCK.ADJUST s/t s/a -1", "SET s/p v",
