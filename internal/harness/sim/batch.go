@@ -32,6 +32,7 @@ var RareEvents = []observe.Event{
 // Batch sums up many seeds.
 type Batch struct {
 	Seeds, Commands, Faults int
+	Restores                int
 	Failed                  []uint64
 	Elapsed                 time.Duration // virtual
 	Slowest                 Result        // of the seeds that passed without an operator, the one that took longest to recover
@@ -47,6 +48,7 @@ func (b *Batch) Add(r Result) {
 	b.Seeds++
 	b.Commands += r.Commands
 	b.Faults += r.Faults
+	b.Restores += r.Restores
 	b.Elapsed += r.Elapsed
 	if r.Failure != "" {
 		b.Failed = append(b.Failed, r.Seed)

@@ -42,6 +42,7 @@ type Result struct {
 	Digest   uint64 // of every event and message
 	Commands int    // answered
 	Faults   int
+	Restores int           // of ranges, each compared with what the range held
 	Elapsed  time.Duration // virtual
 	Recovery time.Duration // from the end of the faults until every replica applied a new write
 	Events   map[observe.Event]int
@@ -58,6 +59,9 @@ type run struct {
 	undos     []func()       // of the faults so far; each does nothing the second time
 	faults    int
 	healedAt  time.Duration // when the fault phase ended
+
+	images   []takenImage
+	restores int // that have been compared
 
 	trapped *cluster.Machine // the one that sprang the trap, if the fault being started waited for an event
 	harmed  *cluster.Machine // nil if every disk is sound
@@ -103,7 +107,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	r.requireNoneDisplaced()
 
 	result := Result{
-		Seed: seed, Digest: w.Digest(), Commands: r.load.Answered, Faults: r.faults,
+		Seed: seed, Digest: w.Digest(), Commands: r.load.Answered, Faults: r.faults, Restores: r.restores,
 		Elapsed: w.Now(), Recovery: recovery, Events: map[observe.Event]int{},
 	}
 	for _, m := range r.Machines {
@@ -133,6 +137,7 @@ func (r *run) runFaults() {
 	if r.shop != nil {
 		r.openShop()
 	}
+	r.planRestores()
 	r.Run(p.length)
 
 	r.Logf("the faults end")

@@ -46,7 +46,7 @@ func TestBatch(t *testing.T) {
 	if err := batch.Err(); err != nil {
 		t.Error(err)
 	}
-	if batch.Commands < minCommands*batch.Seeds || batch.Faults < 5*batch.Seeds {
+	if batch.Commands < minCommands*batch.Seeds || batch.Faults < 5*batch.Seeds || batch.Restores < 2*batch.Seeds {
 		t.Error("the seeds have become too easy")
 	}
 }

@@ -267,16 +267,23 @@ func (f *File) Drain() error { return f.writer.drain(f.file.Write) }
 func (f *File) Finish() (*Run, error) {
 	defer f.writer.release()
 	encoded := bytes.Clone(f.writer.finish(true))
-	err := errors.Join(f.Drain(), f.file.Sync(), f.file.Close(), syncDir(f.folder.fs, f.folder.dir))
-	f.file = nil
-	if err != nil {
-		f.Abandon()
+	if err := f.seal(f.Drain()); err != nil {
 		return nil, err
 	}
 	r := f.folder.adopt(f.number, f.writer.summary)
 	r.archive.Store(f.writer.Archive)
 	f.folder.keepIndex(r, encoded) // to spare its first reader the wait
 	return r, nil
+}
+
+// seal makes the file and its name durable, given how its last write ended. If it fails, the file is abandoned.
+func (f *File) seal(written error) error {
+	err := errors.Join(written, f.file.Sync(), f.file.Close(), syncDir(f.folder.fs, f.folder.dir))
+	f.file = nil
+	if err != nil {
+		f.Abandon()
+	}
+	return err
 }
 
 // Abandon deletes an unfinished file. What cannot be deleted now goes when the folder is next opened.

@@ -19,6 +19,7 @@ type Staging struct {
 	outputs [trees]*output
 	made    [trees][]layer
 	last    [trees][]byte // key
+	garbage [trees]int64  // other ranges' pairs, which only the files of an Intake have
 }
 
 // Stage prepares to receive a range.
@@ -45,12 +46,17 @@ func (st *Staging) Add(chunk []byte, last bool) (err error) {
 	return err
 }
 
-func (st *Staging) add(t Tree, pairs int64, data []byte) error {
+// begin makes a tree's output, for about so many pairs, unless it has one.
+func (st *Staging) begin(t Tree, oldest bool, pairs int64) {
 	const pairBytes = 32 // about; each file has a filter of its own, and ends sooner if that is full
 	if st.outputs[t] == nil {
-		st.outputs[t] = newOutput(t, true, max(min(pairs, st.store.fileBytes()/pairBytes), 1))
+		st.outputs[t] = newOutput(t, oldest, max(min(pairs, st.store.fileBytes()/pairBytes), 1))
 		st.outputs[t].claim, st.outputs[t].fileBytes = st.Room, st.store.fileBytes()
 	}
+}
+
+func (st *Staging) add(t Tree, pairs int64, data []byte) error {
+	st.begin(t, true, pairs)
 	o, bounds := st.outputs[t], t.Bounds(st.Meta.Range.Span)
 	var c page.Cursor
 	for c.Open(data); c.Next(); {
@@ -78,6 +84,7 @@ func (st *Staging) Install() error {
 	}
 	for t := range trees {
 		r.push(b, t, st.made[t])
+		r.trees[t].garbage, r.trees[t].splits = st.garbage[t], min(st.garbage[t], 1)
 		st.made[t] = nil
 	}
 	r.stage(b, &st.Meta)

@@ -1,0 +1,22 @@
+package main
+
+const rollForward = "statemachine/rollforward/rollforward.go"
+
+// These bugs each make a restored range differ from what it held. The two by which a restore would cut a cart in half
+// are cart-write-leaves-logical-time and cart-note-leaves-logical-time.
+var _ = register([]bug{
+	{name: "restore-has-only-events", edits: []edit{
+		before("storage/statedb/change.go", "	history := &r.trees[History].memtable",
+			"if c.Kind == command.NoEvent { r.SkipRecord() }"),
+	}},
+	{name: "restore-lacks-carts", edits: []edit{
+		{"storage/statedb/change.go", "(r.touched[:i], t)", "(r.touched[:i], t) || t.tree == Carts"},
+	}},
+	{name: "restore-ignores-deletions", edits: []edit{
+		before(rollForward, "		if r.overlay.Put(", "if len(value) == 0 { return }"),
+	}},
+	{name: "restore-lowers-floor", edits: []edit{{rollForward, "Floor: r.to", "Floor: old.Floor"}}},
+	{name: "restore-revives-rows-in-files", unit: "storage/statedb", edits: []edit{
+		before("storage/statedb/intake.go", "			parcel = builder.Append(", "if len(m.Value) == 0 { continue }"),
+	}},
+})

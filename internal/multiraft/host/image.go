@@ -1,0 +1,24 @@
+package host
+
+import (
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// Image passes done what this node's replica of a range has applied, or nil if it has no such replica.
+// done must not block, and must see that the image is closed.
+func (h *Host) Image(id keyspace.RangeID, done func(*statedb.Image)) {
+	g := h.ranges.group(id)
+	if g == nil {
+		done(nil)
+		return
+	}
+	g.applier.view(func(view *statedb.View) {
+		if view == nil {
+			done(nil)
+			return
+		}
+		defer view.Close()
+		done(h.cfg.Store.State.Range(id).Image(view.Meta))
+	})
+}

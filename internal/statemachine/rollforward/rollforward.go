@@ -1,0 +1,116 @@
+// Package rollforward makes a range's state at a logical time from an earlier image of it and the changes since.
+//
+// An effect always has a later logical time than its cause, in whichever range that lies. So if every range is rolled
+// forward to one time, the ranges hold what a crash could have left, and their leaders finish the carts as after one.
+package rollforward
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/statemachine/apply"
+	"github.com/larchkv/larch/internal/statemachine/carts"
+	"github.com/larchkv/larch/internal/statemachine/dedup"
+	"github.com/larchkv/larch/internal/statemachine/holds"
+	"github.com/larchkv/larch/internal/statemachine/rules"
+	"github.com/larchkv/larch/internal/storage/calendar"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// A Range is some of an image's keys on their way to a logical time.
+//
+// The keys get one clock, the latest of those that any of their changes has. So they should have been of one range
+// up to that time: the clocks of a split's halves drift apart, and the faster would end the other's holds early.
+type Range struct {
+	base *statedb.Image
+	span keyspace.Span
+	to   command.LogicalTime
+
+	overlay  statedb.Overlay
+	clock    time.Duration
+	rowBytes map[string]int64 // of the rows that have changed
+}
+
+// Begin starts from the keys that an image has in a span. The image must be no later than the time.
+func Begin(base *statedb.Image, span keyspace.Span, to command.LogicalTime) *Range {
+	if base.Meta.Logical > to || !base.Meta.Range.Covers(span) {
+		panic(fmt.Sprintf("%v at time %d cannot give %v at time %d", base.Meta.Range, base.Meta.Logical, span, to))
+	}
+	return &Range{base: base, span: span, to: to, clock: base.Meta.Clock, rowBytes: map[string]int64{}}
+}
+
+// Add takes an item of an ArchiveSweep, and ignores it unless it concerns the range. Each key's must come in order.
+func (r *Range) Add(item command.Item) error {
+	at := command.LogicalTime(item.N)
+	if at <= r.base.Meta.Logical || at > r.to || !r.span.Contains(item.Key) {
+		return nil
+	}
+	change, err := statedb.DecodeChange(item)
+	if err != nil {
+		return err
+	}
+	r.clock = max(r.clock, change.Clock)
+	return change.Puts(func(t statedb.Tree, name, value []byte) {
+		if r.overlay.Put(t, name, value); t == statedb.Rows {
+			r.rowBytes[string(name)] = apply.RowSize(name, value)
+		}
+	})
+}
+
+// Finish returns the state with which the range can begin in another cluster, once all its changes have been added.
+//
+// That cluster's ticks must be of a later generation. The state has no marks, so its ids last for another id window.
+// Its clock goes on from the last change, so each hold and cart has at least the time that it had left.
+func (r *Range) Finish() (*statedb.Image, error) {
+	image, old := r.base.With(r.span, &r.overlay), &r.base.Meta
+	var changedBytes int64
+	for _, bytes := range r.rowBytes {
+		changedBytes += bytes
+	}
+	image.Meta = statedb.Meta{
+		Range: image.Meta.Range, Clock: r.clock, Forgotten: old.Forgotten, Horizon: old.Horizon, LastToken: old.LastToken,
+		// The floor can rise without a change. It was no higher than this, and to raise it is always safe.
+		Logical: r.to, Floor: r.to, Trimmed: r.to,
+		Bytes: max(old.Bytes, changedBytes), Estimated: old.Estimated || len(r.rowBytes) > 0 || r.span != old.Range.Span,
+	}
+	if err := addHolds(image); err != nil {
+		return nil, err
+	}
+	return image, addCarts(image)
+}
+
+// addHolds enters an image's live holds in its calendar.
+func addHolds(image *statedb.Image) error {
+	meta := &image.Meta
+	return image.Each(statedb.IDs, meta.Clock, func(name, value []byte) error {
+		timestamp, payload := dedup.Split(value)
+		if !statedb.IsIDName(name) || timestamp == statedb.Forever {
+			return nil
+		}
+		hold, err := holds.Decode(timestamp, payload, meta.Clock)
+		if hold.Outcome.Fate == rules.Live {
+			meta.Expiries.Add(hold.Expiry)
+		}
+		return err
+	})
+}
+
+// addCarts enters an image's open carts in its calendar.
+func addCarts(image *statedb.Image) error {
+	var record carts.Record
+	return image.Each(statedb.Carts, 0, func(name, value []byte) error {
+		if !statedb.IsCartName(name) {
+			return nil
+		}
+		_, encoded := statedb.SplitTimestamp(value)
+		err := record.Decode(wire.View(encoded))
+		if expiry := record.Expiry(); expiry != 0 && !record.Adjustment {
+			image.Meta.Expiries.Add(calendar.Round(expiry))
+		}
+		image.Meta.Expiries.Pass(image.Meta.Clock)
+		return err
+	})
+}

@@ -1,0 +1,149 @@
+package statedb
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/page"
+	"github.com/larchkv/larch/internal/storage/sortedrun"
+)
+
+// An Image goes to a store as parcels, in order. Each begins with one of these, which are part of the wire format.
+const (
+	metaParcel  byte = iota + 1 // the Meta; it comes first
+	pairsParcel                 // a tree, about how many such pairs it has in all, and one page of them
+	fileParcel                  // a tree, a layer, and the next bytes of that layer's file
+	lastParcel
+)
+
+// parcelBytes leaves room in a node's largest request for one more pair of the largest size.
+const parcelBytes = 512 << 10
+
+// Deliver passes a loaded image to send as parcels for an Intake. Files go as they are. The newer runs, which are
+// small, are merged into one, since a store could not keep in memory all those of a larger cluster.
+func (im *Image) Deliver(send func(parcel []byte) error) error {
+	if err := send(im.Meta.Append([]byte{metaParcel})); err != nil {
+		return err
+	}
+	for _, t := range imageTrees {
+		runs, b := im.runsOf(t), t.Bounds(im.Meta.Range.Span)
+		newer := len(runs)
+		for newer > 0 && runs[newer-1].part > 0 {
+			newer--
+		}
+		if err := deliverMerged(t, sortedRunsOf(runs[:newer]), b, send); err != nil {
+			return err
+		}
+		for _, file := range runs[newer:] {
+			if file.BytesWithin(b.Lower, b.Upper) <= 0 {
+				continue // it has only keys of the other half of a split
+			}
+			for data := range slices.Chunk(file.Data(), parcelBytes) {
+				if err := send(append(file.append([]byte{fileParcel, byte(t)}), data...)); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return send([]byte{lastParcel})
+}
+
+// deliverMerged keeps deletions, since they hide pairs in the files.
+func deliverMerged(t Tree, runs []*sortedrun.Run, b Bounds, send func(parcel []byte) error) error {
+	var pairs int64
+	for _, r := range runs {
+		pairs += r.Pairs
+	}
+	m := sortedrun.NewMerge(runs, b.Lower, b.Upper)
+	for more := m.Next(); more; {
+		var builder page.Builder
+		parcel := wire.Int([]byte{pairsParcel, byte(t)}, pairs)
+		for ; more && len(parcel) < parcelBytes; more = m.Next() {
+			parcel = builder.Append(parcel, m.Key, m.Value)
+		}
+		if err := send(parcel); err != nil {
+			return err
+		}
+	}
+	return m.Err()
+}
+
+// An Intake is an Image on its way into a store. Nothing in the store changes until the last parcel.
+type Intake struct {
+	*Staging
+	files   [trees][]layer
+	partial []byte // of the file that is arriving
+}
+
+// BeginIntake takes an image's first parcel.
+func (s *Store) BeginIntake(parcel []byte) (*Intake, error) {
+	in := wire.Read(parcel)
+	if in.Byte() != metaParcel {
+		return nil, ErrBadSnapshot
+	}
+	meta := ReadMeta(&in)
+	return &Intake{Staging: s.Stage(meta)}, in.Err()
+}
+
+// Take takes the next parcel. The last installs the range, which is durable after the next Flush.
+func (it *Intake) Take(parcel []byte) (installed bool, _ error) {
+	in := wire.Read(parcel)
+	kind := in.Byte()
+	if kind == lastParcel {
+		return true, it.install()
+	}
+	switch t := Tree(in.Byte()); {
+	case !slices.Contains(imageTrees[:], t):
+	case kind == pairsParcel:
+		pairs := in.Int()
+		return false, cmp.Or(in.Err(), it.takePairs(t, pairs, in.Rest()))
+	case kind == fileParcel:
+		return false, it.takeFile(t, &in)
+	}
+	return false, ErrBadSnapshot
+}
+
+func (it *Intake) takePairs(t Tree, pairs int64, data []byte) error {
+	it.begin(t, false, pairs)
+	return it.add(t, pairs, data)
+}
+
+func (it *Intake) takeFile(t Tree, in *wire.Reader) error {
+	summary, l := readLayer(in)
+	if it.partial = append(it.partial, in.Rest()...); int64(len(it.partial)) < summary.Bytes {
+		return in.Err()
+	}
+	parsed, err := sortedrun.Parse(summary, it.partial)
+	if err != nil {
+		return err
+	}
+	if l.Run, err = it.store.folder.Copy(parsed); err != nil {
+		return err
+	}
+	it.files[t], it.partial = append(it.files[t], l), it.partial[:0]
+	return nil
+}
+
+func (it *Intake) install() (err error) {
+	for _, t := range imageTrees {
+		if it.outputs[t] != nil {
+			if it.made[t], err = it.outputs[t].finish(); err != nil {
+				return err
+			}
+		}
+		it.made[t] = append(it.made[t], it.files[t]...)
+		it.garbage[t] = logicalBytesOutside(it.files[t], t.Bounds(it.Meta.Range.Span))
+	}
+	return it.Install()
+}
+
+// logicalBytesOutside estimates what some files have of other ranges' keys.
+func logicalBytesOutside(files []layer, b Bounds) (outside int64) {
+	for _, l := range files {
+		if e := l.Extent(); e == nil || !b.contain([]byte(e.First)) || !b.contain([]byte(e.Last)) {
+			outside += int64(float64(l.Logical) * (1 - float64(l.BytesWithin(b.Lower, b.Upper))/float64(l.Bytes)))
+		}
+	}
+	return outside
+}
