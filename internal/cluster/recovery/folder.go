@@ -25,6 +25,8 @@ type Folder struct {
 	Store   *datadir.Store
 	Runtime sched.Runtime
 
+	filling filling
+
 	surveyed bool // the rest is known, and stays so until the store is opened again
 	holdings []Holding
 	cache    *directory.Cache
@@ -44,6 +46,9 @@ func (f *Folder) Describe(r *Report) error {
 	p, err := f.Prepared()
 	if p != nil {
 		r.Prepared = p.Head
+	}
+	if err == nil {
+		r.Occupied, err = f.occupied()
 	}
 	return err
 }
@@ -65,8 +70,14 @@ func (f *Folder) survey() error {
 		f.Store.Fail(err) // the state is no longer what the store lists, and any damage must be noted
 		return err
 	}
+	tentative, err := f.tentativeLineage()
+	if err != nil {
+		return err
+	}
 	for _, h := range holdings {
-		f.holdings = append(f.holdings, Holding{Holding: h})
+		if !foundedIn(tentative, h.Range) {
+			f.holdings = append(f.holdings, Holding{Holding: h})
+		}
 	}
 	f.cache, f.surveyed = directory.Merge(records, saved.Records("")), true
 	return nil
@@ -97,6 +108,9 @@ func (f *Folder) Prepare(p *Plan) error {
 	if !f.fits(p) || p.Lineage.Generation() <= f.Store.Identity().Lineage.Generation() {
 		return errors.New("this node has changed since the plan was made")
 	}
+	if err := f.secureFilled(p); err != nil {
+		return err
+	}
 	return f.Store.WriteFile(planFile, p.Append(nil))
 }
 
@@ -124,6 +138,9 @@ func (f *Folder) Thaw(abandoned keyspace.Lineage) error {
 // Resume applies the plan of a folder that has just been opened, if it has entered that plan's lineage, and then thaws
 // it. A crash at any point leaves all this to be done again.
 func (f *Folder) Resume() error {
+	if err := f.eraseTentative(); err != nil {
+		return err
+	}
 	self := f.Store.Identity()
 	if _, frozen := f.Store.Frozen(); !frozen {
 		return nil

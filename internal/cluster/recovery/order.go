@@ -22,6 +22,9 @@ const (
 	Commit
 	// Thaw lets a frozen node's replicas run again, as they were: Lineage, if it is prepared for one.
 	Thaw
+	// Fill gives a frozen node the next parcel of a range from a backup: Lineage, Nonce, Range and Parcel.
+	// It alone is not durable until Prepare.
+	Fill
 )
 
 // An Order tells one node to take a step.
@@ -37,6 +40,10 @@ type Order struct {
 
 	Plan    *Plan
 	Lineage keyspace.Lineage
+
+	Nonce  uint64 // of the freeze in which the node has reported
+	Range  keyspace.RangeID
+	Parcel []byte // see statedb.Intake
 }
 
 // Append encodes o.
@@ -46,6 +53,9 @@ func (o Order) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Int(b, o.Silence), o.Outlived), o.Lineage)
 	if o.Step == Prepare {
 		b = o.Plan.Append(b)
+	}
+	if o.Step == Fill {
+		b = wire.Bytes(wire.Uint(wire.Fixed(b, o.Nonce), o.Range), o.Parcel)
 	}
 	return b
 }
@@ -60,7 +70,10 @@ func DecodeOrder(b []byte) (Order, error) {
 	if o.Step == Prepare {
 		o.Plan = ReadPlan(&in)
 	}
-	if o.Step < Excuse || o.Step > Thaw {
+	if o.Step == Fill {
+		o.Nonce, o.Range, o.Parcel = in.Fixed(), keyspace.RangeID(in.Uint()), in.Bytes()
+	}
+	if o.Step < Excuse || o.Step > Fill {
 		in.Fail()
 	}
 	return o, in.Err()

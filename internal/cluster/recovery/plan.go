@@ -45,7 +45,7 @@ type Survivor struct {
 // Founded is a new range, and where its keys come from.
 type Founded struct {
 	Range *keyspace.Descriptor
-	From  keyspace.RangeID // zero if no replica gives it any
+	From  keyspace.RangeID // zero if no replica gives it any, and its own id if a restore does
 	Index uint64           // the end of that replica's log
 	Loss  Loss
 }
@@ -64,10 +64,7 @@ const (
 
 // draft returns the plan by which a census's nodes become a lineage of a cluster. It is a pure function.
 func (c *census) draft(cluster uint64, lineage keyspace.Lineage, o Options) *Plan {
-	p := &Plan{Head: Head{Cluster: cluster, Lineage: lineage}}
-	for _, r := range c.reports {
-		p.Survivors = append(p.Survivors, Survivor{r.ID, r.Freeze.Nonce})
-	}
+	p := &Plan{Head: c.head(cluster, lineage)}
 	tiles := c.tiles()
 	kept := c.keepable(tiles)
 	for _, id := range slices.Sorted(maps.Keys(kept)) {
@@ -82,20 +79,30 @@ func (c *census) draft(cluster uint64, lineage keyspace.Lineage, o Options) *Pla
 	}
 	var first keyspace.RangeID
 	p.Records, first = c.directory.Refound(c.nodesAfter(p, o), len(p.Founded), uint64(lineage))
-	p.Records = c.withNextTicks(p.Records)
+	p.Records = c.withNextTicks(p.Records, ticks.Reading{})
 	for i, f := range p.Founded[1:] {
 		f.Range.ID = first + keyspace.RangeID(i)
 	}
 	return p
 }
 
+func (c *census) head(cluster uint64, lineage keyspace.Lineage) Head {
+	h := Head{Cluster: cluster, Lineage: lineage}
+	for _, r := range c.reports {
+		h.Survivors = append(h.Survivors, Survivor{r.ID, r.Freeze.Nonce})
+	}
+	return h
+}
+
 // withNextTicks has a directory's ticks begin a later generation, since it may have lost some that the ranges have
-// heard of.
-func (c *census) withNextTicks(records []command.Record) []command.Record {
+// heard of. If the ranges are restored, and have heard another cluster's ticks, the generation is later than that one's
+// too, and the id window is the longer of the two.
+func (c *census) withNextTicks(records []command.Record, restored ticks.Reading) []command.Record {
 	latest, recorded := ticker.Parse(c.directory.Record(ticker.RecordName))
 	if !recorded {
 		latest = ticks.Founding(c.directory.Fleet().IDWindow)
 	}
+	latest.Now, latest.Window = max(latest.Now, restored.Now), max(latest.Window, restored.Window)
 	records = slices.DeleteFunc(records, func(rec command.Record) bool { return rec.Name == ticker.RecordName })
 	return append(records, ticker.NextGeneration(latest))
 }

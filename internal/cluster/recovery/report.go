@@ -34,6 +34,8 @@ type Report struct {
 	Records  []command.Record
 	Holdings []Holding
 	Excuses  []datadir.Excuse
+	// Occupied says that some holding has a row, so that no backup may be restored over it.
+	Occupied bool
 }
 
 // A Hearing says when a neighbour was last heard.
@@ -61,7 +63,7 @@ func (r *Report) Append(b []byte) []byte {
 		return wire.Int(wire.Uint(b, h.Node), h.Ago)
 	})
 	b = wire.List(wire.List(b, r.Records, command.Record.Append), r.Holdings, Holding.append)
-	return wire.List(b, r.Excuses, func(e datadir.Excuse, b []byte) []byte {
+	return wire.List(wire.Bool(b, r.Occupied), r.Excuses, func(e datadir.Excuse, b []byte) []byte {
 		return wire.Uint(wire.Uint(appendExcuse(e.Excuse, b), e.GivenIn), e.GivenTo)
 	})
 }
@@ -78,6 +80,7 @@ func DecodeReport(b []byte) (*Report, error) {
 		return Hearing{keyspace.NodeID(in.Uint()), time.Duration(in.Int())}
 	})
 	r.Records, r.Holdings = wire.ReadList(&in, command.ReadRecord), wire.ReadList(&in, readHolding)
+	r.Occupied = in.Bool()
 	r.Excuses = wire.ReadList(&in, func(in *wire.Reader) datadir.Excuse {
 		return datadir.Excuse{
 			Excuse: readExcuse(in), GivenIn: keyspace.Incarnation(in.Uint()), GivenTo: keyspace.ReplicaID(in.Uint()),

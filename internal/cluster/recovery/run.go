@@ -172,19 +172,24 @@ func (r *Run) sendInTurn(to []*Report, o Order) error {
 	return r.Cluster.Send(to[1:], all(o))
 }
 
+// freeze begins a new freeze on each of a census's nodes, and returns the first survey in which all have stopped.
+func (r *Run) freeze(before *census, silent []keyspace.NodeID) (Survey, error) {
+	err := r.Cluster.Send(before.reports, func(to *Report) Order {
+		outlived, _ := before.outlived(to)
+		return Order{Step: Freeze, Absent: silent, Silence: r.Silence, Outlived: outlived}
+	})
+	if err != nil {
+		return Survey{}, err
+	}
+	return r.await(nodesOf(before.reports), func(now *Report) bool {
+		return now.Frozen() && !now.Running && now.Freeze != before.report(now.ID).Freeze
+	})
+}
+
 // freezeAndPlan returns the plan that counts, and the reports that it was made from.
 func (r *Run) freezeAndPlan(p *Proposal) (*Plan, []*Report, error) {
 	before := p.census
-	err := r.Cluster.Send(before.reports, func(to *Report) Order {
-		outlived, _ := before.outlived(to)
-		return Order{Step: Freeze, Absent: p.silent, Silence: r.Silence, Outlived: outlived}
-	})
-	if err != nil {
-		return nil, nil, err
-	}
-	s, err := r.await(nodesOf(before.reports), func(now *Report) bool {
-		return now.Frozen() && !now.Running && now.Freeze != before.report(now.ID).Freeze
-	})
+	s, err := r.freeze(before, p.silent)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -202,16 +207,22 @@ func (r *Run) freezeAndPlan(p *Proposal) (*Plan, []*Report, error) {
 
 // abandon thaws the nodes that a run has frozen, when it has told none to commit.
 func (r *Run) abandon(p *Proposal, cause error) error {
+	_, err := r.thaw(p.census, p.Plan.Lineage)
+	return errors.Join(fmt.Errorf("%w. No data has changed; if any node stays frozen, run larch recover again, "+
+		"or larch recover --cancel", cause), err)
+}
+
+// thaw thaws the nodes that have frozen since a census, and gives up the lineage that they were to begin.
+func (r *Run) thaw(c *census, lineage keyspace.Lineage) (thawed int, _ error) {
 	s, err := r.Cluster.Survey()
 	ours := slices.DeleteFunc(s.Reports, func(now *Report) bool {
-		before := p.census.report(now.ID)
+		before := c.report(now.ID)
 		return before == nil || before.Frozen() || !now.Frozen()
 	})
 	if err == nil {
-		err = r.Cluster.Send(ours, all(Order{Step: Thaw, Lineage: p.Plan.Lineage}))
+		err = r.Cluster.Send(ours, all(Order{Step: Thaw, Lineage: lineage}))
 	}
-	return errors.Join(fmt.Errorf("%w. No data has changed; if any node stays frozen, run larch recover again, "+
-		"or larch recover --cancel", cause), err)
+	return len(ours), err
 }
 
 // finish has the nodes that are prepared for a lineage enter it.

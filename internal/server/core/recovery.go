@@ -33,7 +33,7 @@ func frozen(s *datadir.Store) error {
 			"its data is as it was. To have it rejoin, stop it, empty its data folder and start it with --join. " +
 			"If it is the other side that is not wanted, stop that and run larch recover --cancel here")
 	}
-	return errors.New("this node is frozen by a larch recover that has not finished: " +
+	return errors.New("this node is frozen by a larch recover that has not finished, or a larch restore: " +
 		"run that again, or larch recover --cancel")
 }
 
@@ -95,6 +95,7 @@ func (m *Member) describe(r *recovery.Report) {
 			h.Recovery = raftlog.Unverified
 		}
 		r.Holdings = append(r.Holdings, h)
+		r.Occupied = r.Occupied || s.SplitBytes != 0 && !s.Range.IsDirectory()
 	}
 }
 
@@ -118,6 +119,8 @@ func (c *Core) Obey(o recovery.Order) error {
 			return err
 		}
 		return c.dormant.Prepare(o.Plan)
+	case o.Step == recovery.Fill:
+		return c.dormant.Fill(o)
 	case o.Step == recovery.Commit:
 		err = c.dormant.Commit(o.Lineage)
 	default:
