@@ -74,7 +74,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 		return err
 	}
 
-	bar := newProgressBar(source.Rows)
+	bar := newProgressBar(source.Rows, "rows")
 	var problems io.Writer = stdout
 	if c.JSON {
 		problems = os.Stderr

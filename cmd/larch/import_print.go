@@ -75,14 +75,15 @@ func printNotes(n bulk.Notes) {
 // progressBar draws on standard error: in place on a terminal, and otherwise a line now and then.
 type progressBar struct {
 	total        int64
+	unit         string
 	terminal     bool
 	first, last  int64
 	began, shown time.Time
 	elapsed      time.Duration
 }
 
-func newProgressBar(total int64) *progressBar {
-	return &progressBar{total: total, terminal: isTerminal(os.Stderr)}
+func newProgressBar(total int64, unit string) *progressBar {
+	return &progressBar{total: total, unit: unit, terminal: isTerminal(os.Stderr)}
 }
 
 func (b *progressBar) show(done int64) {
@@ -101,12 +102,12 @@ func (b *progressBar) show(done int64) {
 	}
 	b.shown = now
 	filled := int(width * done / b.total)
-	fmt.Fprintf(os.Stderr, layout, fmt.Sprintf("[%s%s] %3d%%  %s of %s rows, %s a second",
+	fmt.Fprintf(os.Stderr, layout, fmt.Sprintf("[%s%s] %3d%%  %s of %s %s, %s a second",
 		strings.Repeat("=", filled), strings.Repeat(" ", width-filled), 100*done/b.total,
-		humanize.Comma(done), humanize.Comma(b.total), humanize.Comma(b.rate())))
+		humanize.Comma(done), humanize.Comma(b.total), b.unit, humanize.Comma(b.rate())))
 }
 
-// rate is in rows a second, or zero if it is too early to tell.
+// rate is in units a second, or zero if it is too early to tell.
 func (b *progressBar) rate() int64 {
 	if b.elapsed < 100*time.Millisecond {
 		return 0

@@ -1,8 +1,8 @@
 // Package admin is the gRPC service through which operators and joining nodes reach one node.
 //
-// A node answers only for itself, and asks no other node on a caller's behalf, but about carts. Package adminclient
-// asks them all, and puts the answers together. A call can name the cluster or the node that it is
-// meant for, and is then turned down by any other that has come to have the same address.
+// A node answers only for itself, and asks no other node on a caller's behalf, but about carts and the history.
+// Package adminclient asks them all, and puts the answers together. A call can name the cluster or the node that
+// it is meant for, and is then turned down by any other that has come to have the same address.
 package admin
 
 import (
@@ -50,7 +50,7 @@ type Node struct {
 
 // Register adds the Admin and Membership services to a server.
 func Register(server grpc.ServiceRegistrar, n Node) {
-	adminpb.RegisterAdminServer(server, service{Node: n})
+	adminpb.RegisterAdminServer(server, service{Node: n, images: new(openImages)})
 	adminpb.RegisterMembershipServer(server, membership{core: n.Core})
 }
 
@@ -62,6 +62,7 @@ func AnswerCorrupt(ctx context.Context, _ *tap.Info) (context.Context, error) {
 type service struct {
 	adminpb.UnimplementedAdminServer
 	Node
+	images *openImages
 }
 
 // member returns the running node, if it is one and the call is meant for it.

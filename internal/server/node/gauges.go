@@ -34,6 +34,7 @@ func (g gauges) Collect(series chan<- prometheus.Metric) {
 	g.ids(out)
 	g.replicas(out)
 	g.carts(out)
+	g.backup(out)
 	g.refusedWrites(out)
 	g.neighbours(out)
 }

@@ -162,6 +162,419 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_admin_proto_rawDescGZIP(), []int{2}
 }
 
+type ImageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Range         uint64                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
+	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`          // that the range must have
+	Applied       uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"` // the least index that the replica must have applied
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImageRequest) Reset() {
+	*x = ImageRequest{}
+	mi := &file_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImageRequest) ProtoMessage() {}
+
+func (x *ImageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImageRequest.ProtoReflect.Descriptor instead.
+func (*ImageRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ImageRequest) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *ImageRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ImageRequest) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+// Image is package statedb's.
+type Image struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Handle        uint64                 `protobuf:"fixed64,1,opt,name=handle,proto3" json:"handle,omitempty"`
+	Outline       []byte                 `protobuf:"bytes,2,opt,name=outline,proto3" json:"outline,omitempty"`
+	Parts         uint32                 `protobuf:"varint,3,opt,name=parts,proto3" json:"parts,omitempty"`
+	Lineage       uint64                 `protobuf:"varint,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Image) Reset() {
+	*x = Image{}
+	mi := &file_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Image) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Image) ProtoMessage() {}
+
+func (x *Image) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Image.ProtoReflect.Descriptor instead.
+func (*Image) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Image) GetHandle() uint64 {
+	if x != nil {
+		return x.Handle
+	}
+	return 0
+}
+
+func (x *Image) GetOutline() []byte {
+	if x != nil {
+		return x.Outline
+	}
+	return nil
+}
+
+func (x *Image) GetParts() uint32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
+func (x *Image) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+type ImagePartRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Handle        uint64                 `protobuf:"fixed64,1,opt,name=handle,proto3" json:"handle,omitempty"`
+	Part          uint32                 `protobuf:"varint,2,opt,name=part,proto3" json:"part,omitempty"`
+	OmitData      bool                   `protobuf:"varint,3,opt,name=omit_data,json=omitData,proto3" json:"omit_data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImagePartRequest) Reset() {
+	*x = ImagePartRequest{}
+	mi := &file_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImagePartRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImagePartRequest) ProtoMessage() {}
+
+func (x *ImagePartRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImagePartRequest.ProtoReflect.Descriptor instead.
+func (*ImagePartRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ImagePartRequest) GetHandle() uint64 {
+	if x != nil {
+		return x.Handle
+	}
+	return 0
+}
+
+func (x *ImagePartRequest) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
+func (x *ImagePartRequest) GetOmitData() bool {
+	if x != nil {
+		return x.OmitData
+	}
+	return false
+}
+
+type ImagePart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sha256        []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImagePart) Reset() {
+	*x = ImagePart{}
+	mi := &file_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImagePart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImagePart) ProtoMessage() {}
+
+func (x *ImagePart) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImagePart.ProtoReflect.Descriptor instead.
+func (*ImagePart) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ImagePart) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *ImagePart) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *ImagePart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type SweepRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cursor        string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"` // in package command's encoding
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweepRequest) Reset() {
+	*x = SweepRequest{}
+	mi := &file_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweepRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweepRequest) ProtoMessage() {}
+
+func (x *SweepRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
+func (*SweepRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SweepRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+type SweepReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cursor        string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`   // empty if the history has been trimmed
+	Changes       []byte                 `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"` // see AppendChange
+	Cluster       uint64                 `protobuf:"fixed64,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Lineage       uint64                 `protobuf:"varint,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	OriginMs      int64                  `protobuf:"varint,5,opt,name=origin_ms,json=originMs,proto3" json:"origin_ms,omitempty"` // the node's wall clock, less its cluster time
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SweepReply) Reset() {
+	*x = SweepReply{}
+	mi := &file_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SweepReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SweepReply) ProtoMessage() {}
+
+func (x *SweepReply) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SweepReply.ProtoReflect.Descriptor instead.
+func (*SweepReply) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SweepReply) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *SweepReply) GetChanges() []byte {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *SweepReply) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *SweepReply) GetLineage() uint64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *SweepReply) GetOriginMs() int64 {
+	if x != nil {
+		return x.OriginMs
+	}
+	return 0
+}
+
+type BackupNote struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReachesMs     int64                  `protobuf:"varint,1,opt,name=reaches_ms,json=reachesMs,proto3" json:"reaches_ms,omitempty"` // by the wall clock
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupNote) Reset() {
+	*x = BackupNote{}
+	mi := &file_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupNote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupNote) ProtoMessage() {}
+
+func (x *BackupNote) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupNote.ProtoReflect.Descriptor instead.
+func (*BackupNote) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BackupNote) GetReachesMs() int64 {
+	if x != nil {
+		return x.ReachesMs
+	}
+	return 0
+}
+
 type Profile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Addr          string                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
@@ -181,7 +594,7 @@ type Profile struct {
 
 func (x *Profile) Reset() {
 	*x = Profile{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +606,7 @@ func (x *Profile) String() string {
 func (*Profile) ProtoMessage() {}
 
 func (x *Profile) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +619,7 @@ func (x *Profile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Profile.ProtoReflect.Descriptor instead.
 func (*Profile) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Profile) GetAddr() string {
@@ -300,7 +713,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +725,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +738,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Identity) GetProfile() *Profile {
@@ -380,7 +793,7 @@ type PrepareRequest struct {
 
 func (x *PrepareRequest) Reset() {
 	*x = PrepareRequest{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +805,7 @@ func (x *PrepareRequest) String() string {
 func (*PrepareRequest) ProtoMessage() {}
 
 func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +818,7 @@ func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
 func (*PrepareRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PrepareRequest) GetPlan() []byte {
@@ -431,7 +844,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +856,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +869,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BootstrapRequest) GetCluster() uint64 {
@@ -483,7 +896,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +908,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +921,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Welcome) GetCluster() uint64 {
@@ -584,7 +997,7 @@ type DirectoryRequest struct {
 
 func (x *DirectoryRequest) Reset() {
 	*x = DirectoryRequest{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +1009,7 @@ func (x *DirectoryRequest) String() string {
 func (*DirectoryRequest) ProtoMessage() {}
 
 func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +1022,7 @@ func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRequest.ProtoReflect.Descriptor instead.
 func (*DirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DirectoryRequest) GetWithRanges() bool {
@@ -642,7 +1055,7 @@ type DirectoryReply struct {
 
 func (x *DirectoryReply) Reset() {
 	*x = DirectoryReply{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +1067,7 @@ func (x *DirectoryReply) String() string {
 func (*DirectoryReply) ProtoMessage() {}
 
 func (x *DirectoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +1080,7 @@ func (x *DirectoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryReply.ProtoReflect.Descriptor instead.
 func (*DirectoryReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DirectoryReply) GetCluster() uint64 {
@@ -738,7 +1151,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +1163,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +1176,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Node) GetId() uint32 {
@@ -807,7 +1220,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +1232,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +1245,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Range) GetId() uint64 {
@@ -881,7 +1294,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1306,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1319,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -958,7 +1371,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1383,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1396,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Summary) GetResp() string {
@@ -1137,7 +1550,7 @@ type IDForecast struct {
 
 func (x *IDForecast) Reset() {
 	*x = IDForecast{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1562,7 @@ func (x *IDForecast) String() string {
 func (*IDForecast) ProtoMessage() {}
 
 func (x *IDForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1575,7 @@ func (x *IDForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDForecast.ProtoReflect.Descriptor instead.
 func (*IDForecast) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IDForecast) GetFullInNs() int64 {
@@ -1190,7 +1603,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1615,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1628,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Problem) GetWhy() string {
@@ -1245,7 +1658,7 @@ type ReplicaFilter struct {
 
 func (x *ReplicaFilter) Reset() {
 	*x = ReplicaFilter{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1670,7 @@ func (x *ReplicaFilter) String() string {
 func (*ReplicaFilter) ProtoMessage() {}
 
 func (x *ReplicaFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1683,7 @@ func (x *ReplicaFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFilter.ProtoReflect.Descriptor instead.
 func (*ReplicaFilter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaFilter) GetAll() bool {
@@ -1310,7 +1723,7 @@ type ReplicaList struct {
 
 func (x *ReplicaList) Reset() {
 	*x = ReplicaList{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1735,7 @@ func (x *ReplicaList) String() string {
 func (*ReplicaList) ProtoMessage() {}
 
 func (x *ReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1748,7 @@ func (x *ReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaList.ProtoReflect.Descriptor instead.
 func (*ReplicaList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaList) GetReplicas() []*Replica {
@@ -1370,7 +1783,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1795,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1808,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Replica) GetRange() *Range {
@@ -1533,7 +1946,7 @@ type TrafficReport struct {
 
 func (x *TrafficReport) Reset() {
 	*x = TrafficReport{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1958,7 @@ func (x *TrafficReport) String() string {
 func (*TrafficReport) ProtoMessage() {}
 
 func (x *TrafficReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1971,7 @@ func (x *TrafficReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
 func (*TrafficReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TrafficReport) GetRefused() float32 {
@@ -1614,7 +2027,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +2039,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +2052,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *HotKey) GetKey() []byte {
@@ -1675,7 +2088,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +2100,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +2113,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Bucket) GetStage() string {
@@ -1733,7 +2146,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +2158,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +2171,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SplitRequest) GetKeys() [][]byte {
@@ -1777,7 +2190,7 @@ type SplitReply struct {
 
 func (x *SplitReply) Reset() {
 	*x = SplitReply{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +2202,7 @@ func (x *SplitReply) String() string {
 func (*SplitReply) ProtoMessage() {}
 
 func (x *SplitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +2215,7 @@ func (x *SplitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReply.ProtoReflect.Descriptor instead.
 func (*SplitReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SplitReply) GetErrors() []string {
@@ -1823,7 +2236,7 @@ type CartAuditRequest struct {
 
 func (x *CartAuditRequest) Reset() {
 	*x = CartAuditRequest{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +2248,7 @@ func (x *CartAuditRequest) String() string {
 func (*CartAuditRequest) ProtoMessage() {}
 
 func (x *CartAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +2261,7 @@ func (x *CartAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartAuditRequest.ProtoReflect.Descriptor instead.
 func (*CartAuditRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CartAuditRequest) GetStart() []byte {
@@ -1883,7 +2296,7 @@ type CartAuditReply struct {
 
 func (x *CartAuditReply) Reset() {
 	*x = CartAuditReply{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +2308,7 @@ func (x *CartAuditReply) String() string {
 func (*CartAuditReply) ProtoMessage() {}
 
 func (x *CartAuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2321,7 @@ func (x *CartAuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartAuditReply.ProtoReflect.Descriptor instead.
 func (*CartAuditReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CartAuditReply) GetLines() int64 {
@@ -1941,7 +2354,7 @@ type CartMendRequest struct {
 
 func (x *CartMendRequest) Reset() {
 	*x = CartMendRequest{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2366,7 @@ func (x *CartMendRequest) String() string {
 func (*CartMendRequest) ProtoMessage() {}
 
 func (x *CartMendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2379,7 @@ func (x *CartMendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartMendRequest.ProtoReflect.Descriptor instead.
 func (*CartMendRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CartMendRequest) GetDifferences() []*CartDifference {
@@ -1989,7 +2402,7 @@ type CartDifference struct {
 
 func (x *CartDifference) Reset() {
 	*x = CartDifference{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2414,7 @@ func (x *CartDifference) String() string {
 func (*CartDifference) ProtoMessage() {}
 
 func (x *CartDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2014,7 +2427,7 @@ func (x *CartDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartDifference.ProtoReflect.Descriptor instead.
 func (*CartDifference) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CartDifference) GetCart() []byte {
@@ -2054,7 +2467,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2479,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2492,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *VerifyRequest) GetRanges() []uint64 {
@@ -2098,7 +2511,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2523,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2536,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *VerifyReply) GetVerdicts() []*Verdict {
@@ -2145,7 +2558,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2570,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2583,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Verdict) GetError() string {
@@ -2210,7 +2623,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2635,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2648,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RecoveryReport) GetReport() []byte {
@@ -2254,7 +2667,7 @@ type RecoveryOrder struct {
 
 func (x *RecoveryOrder) Reset() {
 	*x = RecoveryOrder{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2679,7 @@ func (x *RecoveryOrder) String() string {
 func (*RecoveryOrder) ProtoMessage() {}
 
 func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2692,7 @@ func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryOrder.ProtoReflect.Descriptor instead.
 func (*RecoveryOrder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RecoveryOrder) GetOrder() []byte {
@@ -2300,7 +2713,7 @@ type NodeStateRequest struct {
 
 func (x *NodeStateRequest) Reset() {
 	*x = NodeStateRequest{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2725,7 @@ func (x *NodeStateRequest) String() string {
 func (*NodeStateRequest) ProtoMessage() {}
 
 func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2738,7 @@ func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateRequest.ProtoReflect.Descriptor instead.
 func (*NodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeStateRequest) GetNode() uint32 {
@@ -2358,7 +2771,7 @@ type NodeStateReply struct {
 
 func (x *NodeStateReply) Reset() {
 	*x = NodeStateReply{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2783,7 @@ func (x *NodeStateReply) String() string {
 func (*NodeStateReply) ProtoMessage() {}
 
 func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2796,7 @@ func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateReply.ProtoReflect.Descriptor instead.
 func (*NodeStateReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NodeStateReply) GetNextTurn() int64 {
@@ -2402,7 +2815,7 @@ type SettingFilter struct {
 
 func (x *SettingFilter) Reset() {
 	*x = SettingFilter{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2827,7 @@ func (x *SettingFilter) String() string {
 func (*SettingFilter) ProtoMessage() {}
 
 func (x *SettingFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2840,7 @@ func (x *SettingFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingFilter.ProtoReflect.Descriptor instead.
 func (*SettingFilter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SettingFilter) GetName() string {
@@ -2446,7 +2859,7 @@ type SettingList struct {
 
 func (x *SettingList) Reset() {
 	*x = SettingList{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2871,7 @@ func (x *SettingList) String() string {
 func (*SettingList) ProtoMessage() {}
 
 func (x *SettingList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2884,7 @@ func (x *SettingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingList.ProtoReflect.Descriptor instead.
 func (*SettingList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SettingList) GetSettings() []*Setting {
@@ -2495,7 +2908,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2920,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2933,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Setting) GetName() string {
@@ -2569,7 +2982,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2994,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +3007,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SettingChange) GetName() string {
@@ -2629,7 +3042,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +3054,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +3067,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -2689,7 +3102,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +3114,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +3127,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Token) GetName() string {
@@ -2748,7 +3161,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +3173,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +3186,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -2803,7 +3216,7 @@ type PutTokenReply struct {
 
 func (x *PutTokenReply) Reset() {
 	*x = PutTokenReply{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +3228,7 @@ func (x *PutTokenReply) String() string {
 func (*PutTokenReply) ProtoMessage() {}
 
 func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +3241,7 @@ func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenReply.ProtoReflect.Descriptor instead.
 func (*PutTokenReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PutTokenReply) GetVersion() uint64 {
@@ -2870,7 +3283,37 @@ const file_admin_proto_rawDesc = "" +
 	"\bclaimant\x18\x03 \x01(\x06R\bclaimant\"%\n" +
 	"\tLoanReply\x12\x18\n" +
 	"\agranted\x18\x01 \x01(\bR\agranted\"\a\n" +
-	"\x05Empty\"\xa3\x02\n" +
+	"\x05Empty\"P\n" +
+	"\fImageRequest\x12\x14\n" +
+	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\"i\n" +
+	"\x05Image\x12\x16\n" +
+	"\x06handle\x18\x01 \x01(\x06R\x06handle\x12\x18\n" +
+	"\aoutline\x18\x02 \x01(\fR\aoutline\x12\x14\n" +
+	"\x05parts\x18\x03 \x01(\rR\x05parts\x12\x18\n" +
+	"\alineage\x18\x04 \x01(\x04R\alineage\"[\n" +
+	"\x10ImagePartRequest\x12\x16\n" +
+	"\x06handle\x18\x01 \x01(\x06R\x06handle\x12\x12\n" +
+	"\x04part\x18\x02 \x01(\rR\x04part\x12\x1b\n" +
+	"\tomit_data\x18\x03 \x01(\bR\bomitData\"K\n" +
+	"\tImagePart\x12\x16\n" +
+	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"&\n" +
+	"\fSweepRequest\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\"\x8f\x01\n" +
+	"\n" +
+	"SweepReply\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x18\n" +
+	"\achanges\x18\x02 \x01(\fR\achanges\x12\x18\n" +
+	"\acluster\x18\x03 \x01(\x06R\acluster\x12\x18\n" +
+	"\alineage\x18\x04 \x01(\x04R\alineage\x12\x1b\n" +
+	"\torigin_ms\x18\x05 \x01(\x03R\boriginMs\"+\n" +
+	"\n" +
+	"BackupNote\x12\x1d\n" +
+	"\n" +
+	"reaches_ms\x18\x01 \x01(\x03R\treachesMs\"\xa3\x02\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
@@ -3094,8 +3537,7 @@ const file_admin_proto_rawDesc = "" +
 	"removed_at\x18\x04 \x03(\v2,.larch.admin.v1.PutTokenReply.RemovedAtEntryR\tremovedAt\x1a<\n" +
 	"\x0eRemovedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xbe\n" +
-	"\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xe1\r\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
 	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
@@ -3111,7 +3553,15 @@ const file_admin_proto_rawDesc = "" +
 	"\tMendCarts\x12\x1f.larch.admin.v1.CartMendRequest\x1a\x15.larch.admin.v1.Empty\x12?\n" +
 	"\x06Report\x12\x15.larch.admin.v1.Empty\x1a\x1e.larch.admin.v1.RecoveryReport\x12>\n" +
 	"\x06Excuse\x12\x1d.larch.admin.v1.RecoveryOrder\x1a\x15.larch.admin.v1.Empty\x12?\n" +
-	"\aRecover\x12\x1d.larch.admin.v1.RecoveryOrder\x1a\x15.larch.admin.v1.Empty\x12P\n" +
+	"\aRecover\x12\x1d.larch.admin.v1.RecoveryOrder\x1a\x15.larch.admin.v1.Empty\x12J\n" +
+	"\fConfirmRange\x12\x1c.larch.admin.v1.ImageRequest\x1a\x1c.larch.admin.v1.ImageRequest\x12@\n" +
+	"\tOpenImage\x12\x1c.larch.admin.v1.ImageRequest\x1a\x15.larch.admin.v1.Image\x12H\n" +
+	"\tReadImage\x12 .larch.admin.v1.ImagePartRequest\x1a\x19.larch.admin.v1.ImagePart\x12E\n" +
+	"\n" +
+	"CloseImage\x12 .larch.admin.v1.ImagePartRequest\x1a\x15.larch.admin.v1.Empty\x12A\n" +
+	"\x05Sweep\x12\x1c.larch.admin.v1.SweepRequest\x1a\x1a.larch.admin.v1.SweepReply\x12?\n" +
+	"\n" +
+	"NoteBackup\x12\x1a.larch.admin.v1.BackupNote\x1a\x15.larch.admin.v1.Empty\x12P\n" +
 	"\fSetNodeState\x12 .larch.admin.v1.NodeStateRequest\x1a\x1e.larch.admin.v1.NodeStateReply\x12J\n" +
 	"\fListSettings\x12\x1d.larch.admin.v1.SettingFilter\x1a\x1b.larch.admin.v1.SettingList\x12G\n" +
 	"\rChangeSetting\x12\x1d.larch.admin.v1.SettingChange\x1a\x17.larch.admin.v1.Setting\x12>\n" +
@@ -3135,122 +3585,141 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_admin_proto_goTypes = []any{
 	(*LoanRequest)(nil),      // 0: larch.admin.v1.LoanRequest
 	(*LoanReply)(nil),        // 1: larch.admin.v1.LoanReply
 	(*Empty)(nil),            // 2: larch.admin.v1.Empty
-	(*Profile)(nil),          // 3: larch.admin.v1.Profile
-	(*Identity)(nil),         // 4: larch.admin.v1.Identity
-	(*PrepareRequest)(nil),   // 5: larch.admin.v1.PrepareRequest
-	(*BootstrapRequest)(nil), // 6: larch.admin.v1.BootstrapRequest
-	(*Welcome)(nil),          // 7: larch.admin.v1.Welcome
-	(*DirectoryRequest)(nil), // 8: larch.admin.v1.DirectoryRequest
-	(*DirectoryReply)(nil),   // 9: larch.admin.v1.DirectoryReply
-	(*Node)(nil),             // 10: larch.admin.v1.Node
-	(*Range)(nil),            // 11: larch.admin.v1.Range
-	(*Member)(nil),           // 12: larch.admin.v1.Member
-	(*Summary)(nil),          // 13: larch.admin.v1.Summary
-	(*IDForecast)(nil),       // 14: larch.admin.v1.IDForecast
-	(*Problem)(nil),          // 15: larch.admin.v1.Problem
-	(*ReplicaFilter)(nil),    // 16: larch.admin.v1.ReplicaFilter
-	(*ReplicaList)(nil),      // 17: larch.admin.v1.ReplicaList
-	(*Replica)(nil),          // 18: larch.admin.v1.Replica
-	(*TrafficReport)(nil),    // 19: larch.admin.v1.TrafficReport
-	(*HotKey)(nil),           // 20: larch.admin.v1.HotKey
-	(*Bucket)(nil),           // 21: larch.admin.v1.Bucket
-	(*SplitRequest)(nil),     // 22: larch.admin.v1.SplitRequest
-	(*SplitReply)(nil),       // 23: larch.admin.v1.SplitReply
-	(*CartAuditRequest)(nil), // 24: larch.admin.v1.CartAuditRequest
-	(*CartAuditReply)(nil),   // 25: larch.admin.v1.CartAuditReply
-	(*CartMendRequest)(nil),  // 26: larch.admin.v1.CartMendRequest
-	(*CartDifference)(nil),   // 27: larch.admin.v1.CartDifference
-	(*VerifyRequest)(nil),    // 28: larch.admin.v1.VerifyRequest
-	(*VerifyReply)(nil),      // 29: larch.admin.v1.VerifyReply
-	(*Verdict)(nil),          // 30: larch.admin.v1.Verdict
-	(*RecoveryReport)(nil),   // 31: larch.admin.v1.RecoveryReport
-	(*RecoveryOrder)(nil),    // 32: larch.admin.v1.RecoveryOrder
-	(*NodeStateRequest)(nil), // 33: larch.admin.v1.NodeStateRequest
-	(*NodeStateReply)(nil),   // 34: larch.admin.v1.NodeStateReply
-	(*SettingFilter)(nil),    // 35: larch.admin.v1.SettingFilter
-	(*SettingList)(nil),      // 36: larch.admin.v1.SettingList
-	(*Setting)(nil),          // 37: larch.admin.v1.Setting
-	(*SettingChange)(nil),    // 38: larch.admin.v1.SettingChange
-	(*TokenList)(nil),        // 39: larch.admin.v1.TokenList
-	(*Token)(nil),            // 40: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),  // 41: larch.admin.v1.PutTokenRequest
-	(*PutTokenReply)(nil),    // 42: larch.admin.v1.PutTokenReply
-	nil,                      // 43: larch.admin.v1.Verdict.SumsEntry
-	nil,                      // 44: larch.admin.v1.TokenList.HeardEntry
-	nil,                      // 45: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	(*ImageRequest)(nil),     // 3: larch.admin.v1.ImageRequest
+	(*Image)(nil),            // 4: larch.admin.v1.Image
+	(*ImagePartRequest)(nil), // 5: larch.admin.v1.ImagePartRequest
+	(*ImagePart)(nil),        // 6: larch.admin.v1.ImagePart
+	(*SweepRequest)(nil),     // 7: larch.admin.v1.SweepRequest
+	(*SweepReply)(nil),       // 8: larch.admin.v1.SweepReply
+	(*BackupNote)(nil),       // 9: larch.admin.v1.BackupNote
+	(*Profile)(nil),          // 10: larch.admin.v1.Profile
+	(*Identity)(nil),         // 11: larch.admin.v1.Identity
+	(*PrepareRequest)(nil),   // 12: larch.admin.v1.PrepareRequest
+	(*BootstrapRequest)(nil), // 13: larch.admin.v1.BootstrapRequest
+	(*Welcome)(nil),          // 14: larch.admin.v1.Welcome
+	(*DirectoryRequest)(nil), // 15: larch.admin.v1.DirectoryRequest
+	(*DirectoryReply)(nil),   // 16: larch.admin.v1.DirectoryReply
+	(*Node)(nil),             // 17: larch.admin.v1.Node
+	(*Range)(nil),            // 18: larch.admin.v1.Range
+	(*Member)(nil),           // 19: larch.admin.v1.Member
+	(*Summary)(nil),          // 20: larch.admin.v1.Summary
+	(*IDForecast)(nil),       // 21: larch.admin.v1.IDForecast
+	(*Problem)(nil),          // 22: larch.admin.v1.Problem
+	(*ReplicaFilter)(nil),    // 23: larch.admin.v1.ReplicaFilter
+	(*ReplicaList)(nil),      // 24: larch.admin.v1.ReplicaList
+	(*Replica)(nil),          // 25: larch.admin.v1.Replica
+	(*TrafficReport)(nil),    // 26: larch.admin.v1.TrafficReport
+	(*HotKey)(nil),           // 27: larch.admin.v1.HotKey
+	(*Bucket)(nil),           // 28: larch.admin.v1.Bucket
+	(*SplitRequest)(nil),     // 29: larch.admin.v1.SplitRequest
+	(*SplitReply)(nil),       // 30: larch.admin.v1.SplitReply
+	(*CartAuditRequest)(nil), // 31: larch.admin.v1.CartAuditRequest
+	(*CartAuditReply)(nil),   // 32: larch.admin.v1.CartAuditReply
+	(*CartMendRequest)(nil),  // 33: larch.admin.v1.CartMendRequest
+	(*CartDifference)(nil),   // 34: larch.admin.v1.CartDifference
+	(*VerifyRequest)(nil),    // 35: larch.admin.v1.VerifyRequest
+	(*VerifyReply)(nil),      // 36: larch.admin.v1.VerifyReply
+	(*Verdict)(nil),          // 37: larch.admin.v1.Verdict
+	(*RecoveryReport)(nil),   // 38: larch.admin.v1.RecoveryReport
+	(*RecoveryOrder)(nil),    // 39: larch.admin.v1.RecoveryOrder
+	(*NodeStateRequest)(nil), // 40: larch.admin.v1.NodeStateRequest
+	(*NodeStateReply)(nil),   // 41: larch.admin.v1.NodeStateReply
+	(*SettingFilter)(nil),    // 42: larch.admin.v1.SettingFilter
+	(*SettingList)(nil),      // 43: larch.admin.v1.SettingList
+	(*Setting)(nil),          // 44: larch.admin.v1.Setting
+	(*SettingChange)(nil),    // 45: larch.admin.v1.SettingChange
+	(*TokenList)(nil),        // 46: larch.admin.v1.TokenList
+	(*Token)(nil),            // 47: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),  // 48: larch.admin.v1.PutTokenRequest
+	(*PutTokenReply)(nil),    // 49: larch.admin.v1.PutTokenReply
+	nil,                      // 50: larch.admin.v1.Verdict.SumsEntry
+	nil,                      // 51: larch.admin.v1.TokenList.HeardEntry
+	nil,                      // 52: larch.admin.v1.PutTokenReply.RemovedAtEntry
 }
 var file_admin_proto_depIdxs = []int32{
-	3,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
-	10, // 1: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
-	11, // 2: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
-	12, // 3: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
-	11, // 4: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
-	15, // 5: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
-	14, // 6: larch.admin.v1.Summary.ids_outgrow_disk:type_name -> larch.admin.v1.IDForecast
-	18, // 7: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
-	11, // 8: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
-	20, // 9: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
-	21, // 10: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
-	27, // 11: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
-	24, // 12: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
-	27, // 13: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
-	30, // 14: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	11, // 15: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	43, // 16: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	37, // 17: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
-	40, // 18: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	44, // 19: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	10, // 20: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	45, // 21: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	10, // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
+	17, // 1: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
+	18, // 2: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
+	19, // 3: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
+	18, // 4: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
+	22, // 5: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
+	21, // 6: larch.admin.v1.Summary.ids_outgrow_disk:type_name -> larch.admin.v1.IDForecast
+	25, // 7: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
+	18, // 8: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
+	27, // 9: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
+	28, // 10: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
+	34, // 11: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
+	31, // 12: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
+	34, // 13: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
+	37, // 14: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	18, // 15: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	50, // 16: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	44, // 17: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
+	47, // 18: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	51, // 19: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	17, // 20: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	52, // 21: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
 	2,  // 22: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	5,  // 23: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	6,  // 24: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	8,  // 25: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	12, // 23: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	13, // 24: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	15, // 25: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
 	2,  // 26: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	16, // 27: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	23, // 27: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
 	2,  // 28: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	22, // 29: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	28, // 30: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	24, // 31: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
-	26, // 32: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
+	29, // 29: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	35, // 30: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	31, // 31: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
+	33, // 32: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
 	2,  // 33: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.Empty
-	32, // 34: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
-	32, // 35: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
-	33, // 36: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	35, // 37: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
-	38, // 38: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
-	2,  // 39: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	41, // 40: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	3,  // 41: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	0,  // 42: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	4,  // 43: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	2,  // 44: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	2,  // 45: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	9,  // 46: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	13, // 47: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	17, // 48: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	19, // 49: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	23, // 50: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	29, // 51: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	25, // 52: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
-	2,  // 53: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
-	31, // 54: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
-	2,  // 55: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
-	2,  // 56: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	34, // 57: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	36, // 58: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
-	37, // 59: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
-	39, // 60: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	42, // 61: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	7,  // 62: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	1,  // 63: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	43, // [43:64] is the sub-list for method output_type
-	22, // [22:43] is the sub-list for method input_type
+	39, // 34: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
+	39, // 35: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
+	3,  // 36: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
+	3,  // 37: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
+	5,  // 38: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
+	5,  // 39: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
+	7,  // 40: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
+	9,  // 41: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
+	40, // 42: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	42, // 43: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
+	45, // 44: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
+	2,  // 45: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	48, // 46: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	10, // 47: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	0,  // 48: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	11, // 49: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	2,  // 50: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	2,  // 51: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	16, // 52: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	20, // 53: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	24, // 54: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	26, // 55: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	30, // 56: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	36, // 57: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	32, // 58: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	2,  // 59: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
+	38, // 60: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
+	2,  // 61: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
+	2,  // 62: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	3,  // 63: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
+	4,  // 64: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
+	6,  // 65: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
+	2,  // 66: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
+	8,  // 67: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
+	2,  // 68: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
+	41, // 69: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	43, // 70: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
+	44, // 71: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
+	46, // 72: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	49, // 73: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	14, // 74: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	1,  // 75: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	49, // [49:76] is the sub-list for method output_type
+	22, // [22:49] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -3267,7 +3736,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   46,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

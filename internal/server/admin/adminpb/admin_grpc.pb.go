@@ -33,6 +33,12 @@ const (
 	Admin_Report_FullMethodName        = "/larch.admin.v1.Admin/Report"
 	Admin_Excuse_FullMethodName        = "/larch.admin.v1.Admin/Excuse"
 	Admin_Recover_FullMethodName       = "/larch.admin.v1.Admin/Recover"
+	Admin_ConfirmRange_FullMethodName  = "/larch.admin.v1.Admin/ConfirmRange"
+	Admin_OpenImage_FullMethodName     = "/larch.admin.v1.Admin/OpenImage"
+	Admin_ReadImage_FullMethodName     = "/larch.admin.v1.Admin/ReadImage"
+	Admin_CloseImage_FullMethodName    = "/larch.admin.v1.Admin/CloseImage"
+	Admin_Sweep_FullMethodName         = "/larch.admin.v1.Admin/Sweep"
+	Admin_NoteBackup_FullMethodName    = "/larch.admin.v1.Admin/NoteBackup"
 	Admin_SetNodeState_FullMethodName  = "/larch.admin.v1.Admin/SetNodeState"
 	Admin_ListSettings_FullMethodName  = "/larch.admin.v1.Admin/ListSettings"
 	Admin_ChangeSetting_FullMethodName = "/larch.admin.v1.Admin/ChangeSetting"
@@ -73,6 +79,16 @@ type AdminClient interface {
 	Report(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RecoveryReport, error)
 	Excuse(ctx context.Context, in *RecoveryOrder, opts ...grpc.CallOption) (*Empty, error)
 	Recover(ctx context.Context, in *RecoveryOrder, opts ...grpc.CallOption) (*Empty, error)
+	// These are for larch backup. ConfirmRange asks a range's leader for an index that covers every acknowledged write.
+	// OpenImage has any replica keep its files as they stand, for ReadImage, until CloseImage or a minute without a call.
+	ConfirmRange(ctx context.Context, in *ImageRequest, opts ...grpc.CallOption) (*ImageRequest, error)
+	OpenImage(ctx context.Context, in *ImageRequest, opts ...grpc.CallOption) (*Image, error)
+	ReadImage(ctx context.Context, in *ImagePartRequest, opts ...grpc.CallOption) (*ImagePart, error)
+	CloseImage(ctx context.Context, in *ImagePartRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Sweep reads the next changes of every kind from the history, in whichever ranges those lie.
+	Sweep(ctx context.Context, in *SweepRequest, opts ...grpc.CallOption) (*SweepReply, error)
+	// NoteBackup records in the directory how far a backup reaches.
+	NoteBackup(ctx context.Context, in *BackupNote, opts ...grpc.CallOption) (*Empty, error)
 	// SetNodeState is safe to repeat, and does nothing once a later turn has been taken.
 	SetNodeState(ctx context.Context, in *NodeStateRequest, opts ...grpc.CallOption) (*NodeStateReply, error)
 	// ListSettings asks the directory. ChangeSetting is safe to repeat, and does nothing once another change has been made.
@@ -232,6 +248,66 @@ func (c *adminClient) Recover(ctx context.Context, in *RecoveryOrder, opts ...gr
 	return out, nil
 }
 
+func (c *adminClient) ConfirmRange(ctx context.Context, in *ImageRequest, opts ...grpc.CallOption) (*ImageRequest, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ImageRequest)
+	err := c.cc.Invoke(ctx, Admin_ConfirmRange_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) OpenImage(ctx context.Context, in *ImageRequest, opts ...grpc.CallOption) (*Image, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Image)
+	err := c.cc.Invoke(ctx, Admin_OpenImage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ReadImage(ctx context.Context, in *ImagePartRequest, opts ...grpc.CallOption) (*ImagePart, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ImagePart)
+	err := c.cc.Invoke(ctx, Admin_ReadImage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) CloseImage(ctx context.Context, in *ImagePartRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Admin_CloseImage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Sweep(ctx context.Context, in *SweepRequest, opts ...grpc.CallOption) (*SweepReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SweepReply)
+	err := c.cc.Invoke(ctx, Admin_Sweep_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) NoteBackup(ctx context.Context, in *BackupNote, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Admin_NoteBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) SetNodeState(ctx context.Context, in *NodeStateRequest, opts ...grpc.CallOption) (*NodeStateReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(NodeStateReply)
@@ -315,6 +391,16 @@ type AdminServer interface {
 	Report(context.Context, *Empty) (*RecoveryReport, error)
 	Excuse(context.Context, *RecoveryOrder) (*Empty, error)
 	Recover(context.Context, *RecoveryOrder) (*Empty, error)
+	// These are for larch backup. ConfirmRange asks a range's leader for an index that covers every acknowledged write.
+	// OpenImage has any replica keep its files as they stand, for ReadImage, until CloseImage or a minute without a call.
+	ConfirmRange(context.Context, *ImageRequest) (*ImageRequest, error)
+	OpenImage(context.Context, *ImageRequest) (*Image, error)
+	ReadImage(context.Context, *ImagePartRequest) (*ImagePart, error)
+	CloseImage(context.Context, *ImagePartRequest) (*Empty, error)
+	// Sweep reads the next changes of every kind from the history, in whichever ranges those lie.
+	Sweep(context.Context, *SweepRequest) (*SweepReply, error)
+	// NoteBackup records in the directory how far a backup reaches.
+	NoteBackup(context.Context, *BackupNote) (*Empty, error)
 	// SetNodeState is safe to repeat, and does nothing once a later turn has been taken.
 	SetNodeState(context.Context, *NodeStateRequest) (*NodeStateReply, error)
 	// ListSettings asks the directory. ChangeSetting is safe to repeat, and does nothing once another change has been made.
@@ -375,6 +461,24 @@ func (UnimplementedAdminServer) Excuse(context.Context, *RecoveryOrder) (*Empty,
 }
 func (UnimplementedAdminServer) Recover(context.Context, *RecoveryOrder) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
+}
+func (UnimplementedAdminServer) ConfirmRange(context.Context, *ImageRequest) (*ImageRequest, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmRange not implemented")
+}
+func (UnimplementedAdminServer) OpenImage(context.Context, *ImageRequest) (*Image, error) {
+	return nil, status.Error(codes.Unimplemented, "method OpenImage not implemented")
+}
+func (UnimplementedAdminServer) ReadImage(context.Context, *ImagePartRequest) (*ImagePart, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadImage not implemented")
+}
+func (UnimplementedAdminServer) CloseImage(context.Context, *ImagePartRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method CloseImage not implemented")
+}
+func (UnimplementedAdminServer) Sweep(context.Context, *SweepRequest) (*SweepReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Sweep not implemented")
+}
+func (UnimplementedAdminServer) NoteBackup(context.Context, *BackupNote) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method NoteBackup not implemented")
 }
 func (UnimplementedAdminServer) SetNodeState(context.Context, *NodeStateRequest) (*NodeStateReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetNodeState not implemented")
@@ -664,6 +768,114 @@ func _Admin_Recover_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ConfirmRange_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ImageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ConfirmRange(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ConfirmRange_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ConfirmRange(ctx, req.(*ImageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_OpenImage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ImageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).OpenImage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_OpenImage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).OpenImage(ctx, req.(*ImageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ReadImage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ImagePartRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ReadImage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ReadImage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ReadImage(ctx, req.(*ImagePartRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_CloseImage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ImagePartRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).CloseImage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_CloseImage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).CloseImage(ctx, req.(*ImagePartRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Sweep_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SweepRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Sweep(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Sweep_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Sweep(ctx, req.(*SweepRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_NoteBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BackupNote)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).NoteBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_NoteBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).NoteBackup(ctx, req.(*BackupNote))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_SetNodeState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(NodeStateRequest)
 	if err := dec(in); err != nil {
@@ -816,6 +1028,30 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Recover",
 			Handler:    _Admin_Recover_Handler,
+		},
+		{
+			MethodName: "ConfirmRange",
+			Handler:    _Admin_ConfirmRange_Handler,
+		},
+		{
+			MethodName: "OpenImage",
+			Handler:    _Admin_OpenImage_Handler,
+		},
+		{
+			MethodName: "ReadImage",
+			Handler:    _Admin_ReadImage_Handler,
+		},
+		{
+			MethodName: "CloseImage",
+			Handler:    _Admin_CloseImage_Handler,
+		},
+		{
+			MethodName: "Sweep",
+			Handler:    _Admin_Sweep_Handler,
+		},
+		{
+			MethodName: "NoteBackup",
+			Handler:    _Admin_NoteBackup_Handler,
 		},
 		{
 			MethodName: "SetNodeState",

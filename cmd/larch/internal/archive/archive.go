@@ -1,0 +1,157 @@
+// Package archive is where larch backup keeps a cluster, and what larch restore reads.
+//
+// An archive has bases and history. A base is an image of each range, taken at any moments. The history has every
+// change, and rolls all of a base's images forward to one logical time, which may be any since the newest of them.
+//
+//	larch-archive     the format, and the id of the one cluster that the archive is of
+//	files/XX/HASH     a part of an image, or of a long stretch, under its SHA-256
+//	history/…         a stretch: every change between two logical times
+//	bases/…           a base's manifest, which is written last, when its files and its history are all there
+//
+// No object ever changes its meaning. So a backup that is killed spoils nothing, nor do two that run at once.
+package archive
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+
+	"github.com/larchkv/larch/cmd/larch/internal/objects"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// format must be raised if an older build would misread an archive, the runs and changes in it included.
+const format = 1
+
+const labelName, filesFolder, historyFolder, basesFolder = "larch-archive", "files", "history", "bases"
+
+// The reasons for which an archive is refused.
+var (
+	ErrForeign    = errors.New("this is not the right backup")
+	ErrUnfinished = errors.New("the backup is unfinished")
+	ErrDamaged    = errors.New("the backup is damaged")
+	ErrNotCovered = errors.New("the backup does not cover that time")
+)
+
+// An Archive is safe for concurrent use.
+type Archive struct {
+	Cluster uint64
+	store   objects.Store
+}
+
+type label struct {
+	Format  int    `json:"format"`
+	Cluster string `json:"cluster"`
+}
+
+// Open returns the archive that a store has.
+func Open(ctx context.Context, store objects.Store) (*Archive, error) {
+	data, err := store.Get(ctx, labelName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("there is no backup of Larch here: %w", err)
+	} else if err != nil {
+		return nil, err
+	}
+	var l label
+	malformed := json.Unmarshal(data, &l)
+	if malformed == nil && l.Format != format {
+		return nil, fmt.Errorf("%w: it has format %d, and this build reads %d; use the larch command that wrote it",
+			ErrForeign, l.Format, format)
+	}
+	cluster, err := strconv.ParseUint(l.Cluster, 16, 64)
+	if malformed != nil || err != nil {
+		return nil, fmt.Errorf("%w: %s cannot be read", ErrDamaged, labelName)
+	}
+	return &Archive{cluster, store}, nil
+}
+
+// Create returns a cluster's archive, which it begins if the store is empty.
+func Create(ctx context.Context, store objects.Store, cluster uint64) (*Archive, error) {
+	a, err := Open(ctx, store)
+	if err == nil && a.Cluster != cluster {
+		return nil, fmt.Errorf("%w: it is of cluster %x, so give cluster %x a folder or prefix of its own",
+			ErrForeign, a.Cluster, cluster)
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return a, err
+	}
+	var other string
+	err = store.List(ctx, "", func(name string, _ int64) bool {
+		other = name
+		return false
+	})
+	if err != nil {
+		return nil, err
+	}
+	if other != "" {
+		return nil, fmt.Errorf("there is no backup here, but there are other files, such as %q: "+
+			"name a new or empty folder or prefix", other)
+	}
+	data, _ := json.Marshal(label{format, fmt.Sprintf("%x", cluster)}) // it has nothing that could fail
+	return &Archive{cluster, store}, store.Put(ctx, labelName, append(data, '\n'))
+}
+
+// A hash names a file by its contents.
+type hash [sha256.Size]byte
+
+func (h hash) name() string           { return fmt.Sprintf("%s/%x/%x", filesFolder, h[:1], h[:]) }
+func (h hash) append(b []byte) []byte { return wire.Bytes(b, h[:]) }
+
+func readHash(in *wire.Reader) (h hash) {
+	copy(h[:], in.Bytes())
+	return h
+}
+
+func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
+	data, err := a.store.Get(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %s is missing", ErrDamaged, name)
+	}
+	return data, err
+}
+
+func failsChecksum(name string) error {
+	return fmt.Errorf("%w: %s fails its checksum", ErrDamaged, name)
+}
+
+func (a *Archive) getFile(ctx context.Context, h hash) ([]byte, error) {
+	data, err := a.get(ctx, h.name())
+	if err == nil && sha256.Sum256(data) != h {
+		return nil, failsChecksum(h.name())
+	}
+	return data, err
+}
+
+// A record is a manifest or a stretch. It is stored after a checksum, which covers its name too, and the cluster's id.
+
+func checksum(name string, content []byte) []byte {
+	sum := sha256.New()
+	sum.Write([]byte(name))
+	sum.Write(content)
+	return sum.Sum(nil)
+}
+
+func (a *Archive) putRecord(ctx context.Context, name string, record []byte) error {
+	content := append(wire.Fixed(nil, a.Cluster), record...)
+	return a.store.Put(ctx, name, append(checksum(name, content), content...))
+}
+
+func (a *Archive) getRecord(ctx context.Context, name string) (*wire.Reader, error) {
+	data, err := a.get(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if len(data) < sha256.Size || !bytes.Equal(data[:sha256.Size], checksum(name, data[sha256.Size:])) {
+		return nil, failsChecksum(name)
+	}
+	in := wire.Read(data[sha256.Size:])
+	if cluster := in.Fixed(); cluster != a.Cluster {
+		return nil, fmt.Errorf("%w: %s is of cluster %x, and %s says %x", ErrForeign, name, cluster, labelName, a.Cluster)
+	}
+	return &in, nil
+}

@@ -1,0 +1,314 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/server/adminclient"
+)
+
+const (
+	pollPeriod = 100 * time.Millisecond
+	// stretchLength is the least that a stretch covers, unless a base waits for it. Each is an object to store and list.
+	stretchLength = 2 * time.Second
+	// notePeriod lies between two writes of a backup's age to the directory, which every node hears of and saves.
+	notePeriod = 15 * time.Second
+	// A backup that follows takes a new base when the history outweighs the last and leastHistoryBytes, or after
+	// longestHistory. A restore thus never replays much more than it copies.
+	leastHistoryBytes, longestHistory = 64 << 20, 6 * time.Hour
+	// maxBreaks is how often a backup that does not follow begins again.
+	maxBreaks = 3
+)
+
+// A finalError is one that no retry would mend.
+type finalError struct{ error }
+
+func (e finalError) Unwrap() error { return e.error }
+
+func isFinal(err error) bool {
+	return errors.As(err, new(finalError)) || errors.Is(err, adminclient.ErrRefused) || errors.Is(err, context.Canceled)
+}
+
+var errBroken error = finalError{errors.New("the cluster has not kept the history that a backup needs. " +
+	"It is off or too short (see larch config get), the disks are nearly full, " +
+	"or a first import or a recovery has cut it")}
+
+// A Backup is one run of larch backup. Every field must be set. Its callbacks may be called at the same time.
+type Backup struct {
+	Cluster *adminclient.Client
+	Archive *Archive
+	// Follow has it go on until it is interrupted, through any outage of the cluster.
+	Follow bool
+	// Patience is for how long it otherwise goes on without progress.
+	Patience time.Duration
+
+	Progress func(copied, ranges int)
+	Finished func(Outcome) // is told of each base
+	Warn     func(error)
+}
+
+// Outcome describes a base that can now be restored.
+type Outcome struct {
+	Cluster string    `json:"cluster"`
+	Time    time.Time `json:"time"` // the latest to which it can
+	Ranges  int       `json:"ranges"`
+	// Bytes is the size of the base. SentBytes is how much of that the archive lacked.
+	Bytes     int64 `json:"bytes"`
+	SentBytes int64 `json:"sent_bytes"`
+}
+
+// Run takes a base. It goes on from the archive's history if the cluster still has all that came since, so that the
+// archive covers the time between two runs too. A run that follows ends without an error once it has a base.
+func (b *Backup) Run(ctx context.Context) error {
+	stretches, err := b.Archive.list(ctx, historyFolder)
+	if err != nil {
+		return err
+	}
+	var resumed entry
+	if len(stretches) > 0 {
+		resumed = last(stretches)
+	}
+	for breaks := 0; ; resumed = (entry{}) {
+		r := &recorder{Backup: b, writer: stretchWriter{archive: b.Archive}, sealed: resumed}
+		err := r.run(ctx)
+		switch {
+		case ctx.Err() != nil && r.hasBase():
+			return nil
+		case !errors.Is(err, errBroken):
+			return err
+		case resumed.to != 0 && !r.hasBase(): // as is usual between nightly runs
+			continue
+		case r.hasBase():
+			breaks = 0
+		}
+		if breaks++; breaks > maxBreaks && !b.Follow {
+			return err
+		} else if breaks == 1 && b.Follow {
+			b.Warn(fmt.Errorf("%w. Beginning again, with a new base", err))
+		}
+		if err := sleep(ctx, time.Second); err != nil {
+			return err
+		}
+	}
+}
+
+// persist repeats a call to the cluster until it succeeds.
+func (b *Backup) persist(ctx context.Context, call func() error) error {
+	for began := time.Now(); ; {
+		err := call()
+		switch overdue := time.Since(began) > b.Patience; {
+		case err == nil || isFinal(err) || overdue && !b.Follow:
+			return err
+		case overdue:
+			b.Warn(fmt.Errorf("still trying: %w", err))
+			began = time.Now()
+		}
+		if err := sleep(ctx, pollPeriod); err != nil {
+			return err
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// A recorder archives one unbroken history, and the bases that are taken during it.
+type recorder struct {
+	*Backup
+	nodes    *adminclient.Nodes // nil after a failure
+	cursor   command.Cursor
+	originMs int64 // the wall time at logical time zero, as last heard
+	writer   stretchWriter
+	// sealed is the last stretch in the archive. The writer has the changes from its end up to the cursor.
+	sealed  entry
+	splits  splitLog
+	notedAt time.Time
+
+	copying *baseCopy // nil unless a base is under way
+	copied  chan error
+	pieces  []*piece // of that base; they belong to its goroutine until copied has been received from, and is nil
+
+	// The next base is due when the writer has written so much, or the history has reached that time.
+	nextBaseBytes int64
+	nextBaseTime  command.LogicalTime
+}
+
+func (r *recorder) hasBase() bool { return r.nextBaseTime != 0 }
+
+func (r *recorder) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		if cancel(); r.copied != nil {
+			<-r.copied
+		}
+	}()
+	r.cursor.Sweep = command.Sweep{Lineage: r.sealed.feed, From: r.sealed.to}
+	for r.Follow || !r.hasBase() {
+		from := r.cursor.From
+		if err := r.sweep(ctx); err != nil {
+			return err
+		}
+		if err := r.advance(ctx); err != nil {
+			return err
+		}
+		if r.cursor.From == from && sleep(ctx, pollPeriod) != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// sweep gives the writer one whole sweep, if one is due.
+func (r *recorder) sweep(ctx context.Context) error {
+	for more := true; more; more = r.cursor.To != 0 {
+		reply, err := r.read(ctx)
+		if err != nil {
+			return err
+		}
+		if reply.Cursor == "" {
+			return errBroken
+		}
+		if r.cursor, err = command.ParseCursor(reply.Cursor); err != nil {
+			return err
+		}
+		if r.originMs = reply.OriginMs; r.sealed.to == 0 {
+			r.sealed = entry{timeline: timeline{reply.Lineage, r.cursor.Lineage}, to: r.cursor.From, start: r.cursor.From}
+		}
+		if err := r.writer.add(ctx, reply.Changes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *recorder) read(ctx context.Context) (reply *adminpb.SweepReply, _ error) {
+	err := r.persist(ctx, func() (err error) {
+		if r.nodes == nil {
+			if r.nodes, err = r.Cluster.Nodes(ctx); err != nil {
+				return err
+			}
+		}
+		if reply, err = r.nodes.Sweep(ctx, r.cursor); err != nil {
+			r.nodes = nil
+		}
+		return err
+	})
+	return reply, err
+}
+
+// advance does what is due between two sweeps.
+func (r *recorder) advance(ctx context.Context) error {
+	if r.copying == nil && (r.writer.written >= r.nextBaseBytes || r.cursor.From >= r.nextBaseTime) {
+		r.beginBase(ctx)
+	}
+	select {
+	case err := <-r.copied:
+		if r.copied = nil; err != nil {
+			return err
+		}
+	default:
+	}
+	// The history must pass the newest image, and not just reach it, so that every base has a stretch.
+	baseIsWhole := r.copying != nil && r.copied == nil && r.cursor.From > newest(r.pieces)
+	if unsealed := (r.cursor.From - r.sealed.to).Duration(); unsealed >= stretchLength || baseIsWhole && unsealed > 0 {
+		if err := r.seal(ctx, baseIsWhole); err != nil {
+			return err
+		}
+	}
+	if baseIsWhole {
+		return r.finishBase(ctx)
+	}
+	if r.hasBase() && time.Since(r.notedAt) > notePeriod {
+		r.noteAge(ctx)
+	}
+	return nil
+}
+
+func (r *recorder) entry(folder string, from, to command.LogicalTime) entry {
+	return entry{folder, r.sealed.timeline, from, to, r.originMs + to.Duration().Milliseconds(), r.sealed.start}
+}
+
+func (r *recorder) seal(ctx context.Context, endsBase bool) error {
+	r.sealed = r.entry(historyFolder, r.sealed.to, r.cursor.From)
+	return r.writer.seal(ctx, r.sealed, r.splits.news(ctx, r.Cluster, endsBase))
+}
+
+func (r *recorder) beginBase(ctx context.Context) {
+	base, copied := &baseCopy{Backup: r.Backup, line: r.sealed.timeline, from: r.cursor.From}, make(chan error, 1)
+	r.copying, r.copied, r.splits = base, copied, splitLog{}
+	go func() {
+		var err error
+		r.pieces, err = base.run(ctx)
+		copied <- err
+	}()
+}
+
+func newest(pieces []*piece) (t command.LogicalTime) {
+	for _, p := range pieces {
+		t = max(t, p.meta.Logical)
+	}
+	return t
+}
+
+func (r *recorder) finishBase(ctx context.Context) error {
+	base := r.entry(basesFolder, r.copying.from, newest(r.pieces))
+	base.wallMs = min(base.wallMs, r.sealed.wallMs)
+	if err := r.Archive.putRecord(ctx, base.name(), wire.List(nil, r.pieces, (*piece).append)); err != nil {
+		return err
+	}
+	sent := r.copying.sent.Load()
+	outcome := Outcome{
+		Cluster: fmt.Sprintf("%x", r.Archive.Cluster), Time: r.sealed.wall(), Ranges: len(r.pieces),
+		Bytes: sent + r.copying.reused.Load(), SentBytes: sent,
+	}
+	r.nextBaseBytes = r.writer.written + max(outcome.Bytes, leastHistoryBytes)
+	r.nextBaseTime = r.sealed.to + command.LogicalTimeOf(longestHistory)
+	r.copying, r.pieces = nil, nil
+	r.noteAge(ctx)
+	r.Finished(outcome)
+	return nil
+}
+
+// noteAge cannot fail a backup, which needs no directory.
+func (r *recorder) noteAge(ctx context.Context) {
+	if err := r.Cluster.NoteBackup(ctx, r.sealed.wall()); err != nil && ctx.Err() == nil {
+		r.Warn(fmt.Errorf("the cluster's metric will not show this backup: %w", err))
+	}
+	r.notedAt = time.Now()
+}
+
+// A splitLog finds the keys at which ranges begin, for the stretches to name. A restore cuts its ranges there too,
+// since the halves of a split have clocks of their own.
+type splitLog struct {
+	named    map[string]bool
+	lookedAt time.Time
+}
+
+// news returns the keys that it has not named before. Unless it is urged, it looks only now and then.
+func (s *splitLog) news(ctx context.Context, cluster *adminclient.Client, urged bool) (keys []string) {
+	if !urged && time.Since(s.lookedAt) < notePeriod {
+		return nil
+	}
+	if s.named == nil {
+		s.named = map[string]bool{}
+	}
+	ranges, _ := cluster.Ranges(ctx) // the next look finds what this one misses
+	for _, r := range ranges {
+		if !s.named[r.Start] {
+			s.named[r.Start], keys = true, append(keys, r.Start)
+		}
+	}
+	s.lookedAt = time.Now()
+	return keys
+}

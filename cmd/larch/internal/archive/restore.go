@@ -1,0 +1,154 @@
+package archive
+
+import (
+	"context"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/recovery"
+	"github.com/larchkv/larch/internal/statemachine/rollforward"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// restorers is how many images are restored at once. Each is in memory as a whole.
+const restorers = 16
+
+// A Moment is what an archive has of its cluster at one logical time. It must be closed.
+type Moment struct {
+	Time    time.Time // by the wall clock
+	Covered []Period  // all the times that the archive has
+
+	archive *Archive
+	logical command.LogicalTime
+	pieces  []*piece
+	changes spool           // a bin for each piece
+	spans   []keyspace.Span // of the ranges to restore; each lies within a piece
+}
+
+// At reads the history up to a time, or up to the latest that can be restored if that is zero.
+func (a *Archive) At(ctx context.Context, to time.Time) (*Moment, error) {
+	c, err := a.catalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	base, chain, err := c.choose(to)
+	if err != nil {
+		return nil, err
+	}
+	m := &Moment{Time: last(chain).wall(), Covered: c.periods(), archive: a, logical: last(chain).to}
+	if m.pieces, err = a.readManifest(ctx, base); err != nil {
+		return nil, err
+	}
+	if !to.IsZero() {
+		if err := m.stopAt(ctx, to, base, last(chain)); err != nil {
+			return nil, err
+		}
+	}
+	m.changes = spool{bins: make([]bin, len(m.pieces)), limit: spoolBytes}
+	splits, err := a.replay(ctx, chain, base.from, func(item command.Item) error {
+		next := sort.Search(len(m.pieces), func(i int) bool { return m.pieces[i].Start > item.Key })
+		return m.changes.add(next-1, item)
+	})
+	if err != nil {
+		m.Close()
+		return nil, err
+	}
+	m.cut(splits)
+	return m, nil
+}
+
+// stopAt maps a wall time within a stretch to the logical time just before the first change that was made after it.
+// Only that stretch is asked, so a leader whose wall clock was wrong moves the result by no more than its length.
+func (m *Moment) stopAt(ctx context.Context, to time.Time, base, within entry) error {
+	m.Time = to.UTC()
+	_, err := m.archive.replay(ctx, []entry{within}, base.to, func(item command.Item) error {
+		change, err := statedb.DecodeChange(item)
+		if change.WallMillis > to.UnixMilli() {
+			m.logical = min(m.logical, change.Time-1)
+		}
+		return err
+	})
+	return err
+}
+
+// cut makes a span begin at each piece, and at each of some other keys.
+func (m *Moment) cut(starts []string) {
+	for _, p := range m.pieces {
+		starts = append(starts, p.Start)
+	}
+	slices.Sort(starts)
+	starts = append(slices.Compact(starts), "")
+	for i := range len(starts) - 1 {
+		m.spans = append(m.spans, keyspace.Span{Start: starts[i], End: starts[i+1]})
+	}
+}
+
+// Close frees the moment's temporary file.
+func (m *Moment) Close() { m.changes.close() }
+
+// Backup returns what a cluster is to be filled with. Calls of progress do not overlap.
+func (m *Moment) Backup(ctx context.Context, progress func(restored, ranges int)) recovery.Backup {
+	b := recovery.Backup{Cluster: m.archive.Cluster, Spans: m.spans}
+	for _, p := range m.pieces {
+		if p.meta.Ticks.Now > b.Ticks.Now {
+			b.Ticks = p.meta.Ticks
+		}
+	}
+	b.Fill = func(install func(int, *statedb.Image) error) error {
+		var mu sync.Mutex
+		restored := 0
+		installAndCount := func(span int, image *statedb.Image) error {
+			if err := install(span, image); err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			restored++
+			progress(restored, len(m.spans))
+			return nil
+		}
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(restorers)
+		for number := range m.pieces {
+			group.Go(func() error { return m.restorePiece(ctx, number, installAndCount) })
+		}
+		return group.Wait()
+	}
+	return b
+}
+
+func (m *Moment) restorePiece(ctx context.Context, number int, install func(int, *statedb.Image) error) (err error) {
+	p := m.pieces[number]
+	parts := make([][]byte, len(p.parts))
+	for i, h := range p.parts {
+		if parts[i], err = m.archive.getFile(ctx, h); err != nil {
+			return err
+		}
+	}
+	base, err := statedb.LoadImage(p.outline, parts)
+	if err != nil {
+		return err
+	}
+	first := sort.Search(len(m.spans), func(i int) bool { return m.spans[i].Start >= p.Start })
+	var ranges []*rollforward.Range
+	for i := first; i < len(m.spans) && p.Covers(m.spans[i]); i++ {
+		ranges = append(ranges, rollforward.Begin(base, m.spans[i], m.logical))
+	}
+	err = m.changes.read(number, func(item command.Item) error {
+		next := sort.Search(len(ranges), func(i int) bool { return m.spans[first+i].Start > item.Key })
+		return ranges[next-1].Add(item)
+	})
+	for i := 0; i < len(ranges) && err == nil; i++ {
+		var image *statedb.Image
+		if image, err = ranges[i].Finish(); err == nil {
+			err = install(first+i, image)
+		}
+	}
+	return err
+}

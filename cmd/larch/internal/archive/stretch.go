@@ -1,0 +1,159 @@
+package archive
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+)
+
+// A stretch is batches of changes, each compressed. A key's changes are in order of time. The stretch's record has
+// the keys at which ranges have lately split, the hashes of all the batches but the last, and then the last.
+
+const (
+	// batchBytes bounds the changes that a backup has in memory.
+	batchBytes = 16 << 20
+	// readAhead is how many records are fetched at once. Most are small, and S3 takes as long for those.
+	readAhead = 32
+)
+
+// Neither can fail with these options.
+var (
+	compressor = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+		return encoder
+	})
+	decompressor = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+		return decoder
+	})
+)
+
+// stretchWriter gathers the next stretch.
+type stretchWriter struct {
+	archive *Archive
+	batch   []byte
+	earlier []hash
+	written int64 // the bytes of all its stretches
+}
+
+func (w *stretchWriter) add(ctx context.Context, changes []byte) error {
+	if w.batch = append(w.batch, changes...); len(w.batch) < batchBytes {
+		return nil
+	}
+	data := w.endBatch(nil)
+	h := hash(sha256.Sum256(data))
+	w.earlier = append(w.earlier, h)
+	return w.archive.store.Put(ctx, h.name(), data)
+}
+
+func (w *stretchWriter) endBatch(b []byte) []byte {
+	b = compressor().EncodeAll(w.batch, b)
+	w.batch, w.written = w.batch[:0], w.written+int64(len(b))
+	return b
+}
+
+// seal stores what has been added as the stretch of an entry, and begins the next.
+func (w *stretchWriter) seal(ctx context.Context, e entry, splits []string) error {
+	record := wire.List(nil, splits, func(key string, b []byte) []byte { return wire.Bytes(b, key) })
+	record = w.endBatch(wire.List(record, w.earlier, hash.append))
+	w.earlier = nil
+	return w.archive.putRecord(ctx, e.name(), record)
+}
+
+// replay passes visit each change of a chain that is later than a time, once.
+// It returns the splits that the chain names.
+func (a *Archive) replay(
+	ctx context.Context, chain []entry, after command.LogicalTime, visit func(command.Item) error,
+) (splits []string, _ error) {
+	visitIfNew := func(item command.Item) error {
+		if command.LogicalTime(item.N) <= after {
+			return nil
+		}
+		return visit(item)
+	}
+	for some := range slices.Chunk(chain, readAhead) {
+		records, err := a.getRecords(ctx, some)
+		if err != nil {
+			return nil, err
+		}
+		for i, in := range records {
+			splits = append(splits, wire.ReadList(in, func(in *wire.Reader) string { return string(in.Bytes()) })...)
+			if err := a.readBatches(ctx, in, visitIfNew); err != nil {
+				return nil, err
+			}
+			after = max(after, some[i].to)
+		}
+	}
+	return splits, nil
+}
+
+func (a *Archive) getRecords(ctx context.Context, entries []entry) ([]*wire.Reader, error) {
+	records := make([]*wire.Reader, len(entries))
+	var group errgroup.Group
+	for i, e := range entries {
+		group.Go(func() (err error) {
+			records[i], err = a.getRecord(ctx, e.name())
+			return err
+		})
+	}
+	return records, group.Wait()
+}
+
+func (a *Archive) readBatches(ctx context.Context, record *wire.Reader, visit func(command.Item) error) error {
+	for _, h := range wire.ReadList(record, readHash) {
+		data, err := a.getFile(ctx, h)
+		if err == nil {
+			err = readBatch(data, visit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return readBatch(record.Rest(), visit)
+}
+
+func readBatch(compressed []byte, visit func(command.Item) error) error {
+	batch, err := decompressor().DecodeAll(compressed, nil)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return adminpb.EachChange(batch, visit)
+}
+
+// Changes passes visit the changes of a cursor's keys that follow it, as far as the archive has them without a gap.
+// It returns the cursor from which the cluster's own feed can go on. No sweep of the cursor may be under way.
+func (a *Archive) Changes(
+	ctx context.Context, from command.Cursor, visit func(command.Item) error,
+) (command.Cursor, error) {
+	c, err := a.catalog(ctx)
+	if err != nil {
+		return from, err
+	}
+	var line timeline
+	for _, s := range c.stretches {
+		if s.feed == from.Lineage {
+			line = s.timeline
+		}
+	}
+	chain := c.chain(line, from.From)
+	if len(chain) == 0 {
+		return from, ErrNotCovered
+	}
+	_, err = a.replay(ctx, chain, from.From, func(item command.Item) error {
+		if !from.Contains(item.Key) {
+			return nil
+		}
+		return visit(item)
+	})
+	from.From = last(chain).to
+	return from, err
+}
