@@ -126,7 +126,7 @@ func (c *importCmd) check(ctx context.Context) (source *bulk.Source, err error) 
 	if err != nil {
 		return nil, c.refusal(err)
 	}
-	source.ID = c.ID
+	source.ID, source.File = c.ID, c.File
 	return source, nil
 }
 

@@ -284,6 +284,11 @@ func confirm(ctx context.Context, v proposalView) bool {
 			"are still running, they may go on taking writes, which will be lost. Switch their machines off first,\n"+
 			"and keep them off until their data folders have been emptied.")
 	}
+	return confirmWord(ctx, word)
+}
+
+// confirmWord asks the operator to type a word, and reports whether that was the answer.
+func confirmWord(ctx context.Context, word string) bool {
 	fmt.Fprintf(os.Stderr, "\nType %q to go on: ", word)
 	answer := make(chan string, 1)
 	go func() {

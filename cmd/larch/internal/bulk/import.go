@@ -115,6 +115,9 @@ func (m *importer) recall() error {
 // run settles the blocks that were left in doubt, under their old deadline, and then sends the others under a new one.
 func (m *importer) run(ctx context.Context) error {
 	rec := m.record
+	if rec.unsent {
+		rec.Origin = newOrigin(ctx, m.cluster, m.source)
+	}
 	// From here on, whoever runs the import goes on with this stock-take. And an
 	// earlier run that is still alive cannot give back, as never sent, what we are about to send.
 	if err := rec.save(); err != nil {
@@ -224,11 +227,17 @@ func (m *importer) load(rows []row) (client.Result, error) {
 	if m.record.First {
 		op = op.FirstLoad()
 	}
+	res, err := persist(context.Background(), m.cluster, op)
+	if err == nil && (res.N < 1 || res.N > int64(len(rows))) {
+		err = fmt.Errorf("the cluster took %d of %d rows", res.N, len(rows))
+	}
+	return res, err
+}
+
+// persist repeats a command that has an id, until it is answered or maxRetryTime has passed.
+func persist(ctx context.Context, cluster *client.Client, op client.Op) (client.Result, error) {
 	for began := time.Now(); ; time.Sleep(retryDelay) {
-		res, err := m.cluster.Do(context.Background(), op)
-		if err == nil && (res.N < 1 || res.N > int64(len(rows))) {
-			err = fmt.Errorf("the cluster took %d of %d rows", res.N, len(rows))
-		}
+		res, err := cluster.Do(ctx, op)
 		if !retryable(err) || time.Since(began) > maxRetryTime {
 			return res, err
 		}

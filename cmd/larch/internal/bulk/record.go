@@ -48,6 +48,10 @@ type progress struct {
 	Problems      []stretch `json:"unset,omitempty"`
 	Unlisted      int64     `json:"unlisted,omitempty"`
 	UnlistedShort int64     `json:"unlisted_short,omitempty"`
+
+	// Origin is for an undo. Once one has begun, the import is Undone, and no more of it may be sent.
+	Origin *origin `json:"origin,omitempty"`
+	Undone bool    `json:"undone,omitempty"`
 }
 
 // stretch is neighbouring rows of a block that have the same problem.
@@ -143,9 +147,11 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 	r := &record{cluster: cluster, key: key, stored: res.Value}
 	unreadable := json.Unmarshal(res.Value, &r.progress) != nil || r.Done < 0 || r.ID == "" || r.Run == ""
 	switch {
-	case !res.Found, again && !unreadable && r.Done >= r.Blocks:
+	case !res.Found, again && !unreadable && (r.Done >= r.Blocks || r.Undone):
 		r.progress, r.unsent = progress{ID: client.NewID(), Blocks: len(source.blocks), Manner: source.manner}, true
 		r.First = isEmpty(ctx, cluster)
+	case r.Undone && !r.finished():
+		return nil, fmt.Errorf("%w, which has been undone: add --again to set every count afresh", ErrOtherRecord)
 	case !unreadable && !r.finished() && r.Manner != source.manner:
 		return nil, fmt.Errorf("%w, which read it as %q and not as %q: finish that with the same flags and build, "+
 			"or delete the key %q to set every count afresh", ErrOtherRecord, r.Manner, source.manner, r.key)

@@ -54,6 +54,8 @@ type Source struct {
 	Notes
 	// ID, which the caller may set, names the stock-take. The same contents under another ID are another import.
 	ID string
+	// File, which the caller may set too, is what an operator knows the import by.
+	File string
 
 	spool  *spool
 	digest []byte  // of the text and its layout

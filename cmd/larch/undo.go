@@ -1,0 +1,185 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/cmd/larch/internal/bulk"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/statemachine/apply"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+func init() {
+	register(using, "undo", "Reverse an import, and keep the sales that were made since.", &undoCmd{})
+}
+
+// Each switch is off so that a bare larch undo shows its plan and asks. None has a gain to measure.
+// See journal/undo.md.
+type undoCmd struct {
+	Import string `arg:"" optional:"" help:"The import's file, or its name from --list. By default, the latest."`
+	clusterFlags
+	ID     string `help:"Choose the import by the --id that it was given."`
+	List   bool   `help:"Only list the imports." xor:"consent"`
+	DryRun bool   `help:"Show the plan, and neither ask nor act." xor:"consent"`
+	Yes    bool   `help:"Act without asking." xor:"consent" env:"-"`
+	Backup string `help:"A backup that has the history which the cluster no longer keeps." placeholder:"URL"`
+}
+
+func (c *undoCmd) Run(ctx context.Context) error {
+	cluster, err := c.dial(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	imports, err := bulk.PastImports(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	if c.List {
+		return c.print(imports, func() { printImports(imports) })
+	}
+	undo, err := c.prepare(ctx, imports)
+	if errors.Is(err, bulk.ErrIncomplete) {
+		return fmt.Errorf("%w, so nothing was undone. A first load into an empty cluster has none. "+
+			"If it has only been trimmed, name a backup that has it with --backup", err)
+	} else if err != nil {
+		return err
+	}
+
+	plan, earlier := undo.Plan()
+	view := viewOfUndo(undo.PastImport, plan, earlier)
+	if c.DryRun {
+		return c.print(view, func() { view.printPlan(stdout) })
+	}
+	if view.printPlan(os.Stderr); !c.Yes && !confirmWord(ctx, "undo") {
+		return errors.New("not confirmed, so nothing changed; --yes confirms without asking")
+	}
+	if plan, earlier, err = undo.Apply(ctx); err != nil {
+		return fmt.Errorf("%w; run larch undo %s to go on", err, undo.ID)
+	}
+	view = viewOfUndo(undo.PastImport, plan, earlier)
+	return c.print(view, func() { view.printOutcome(stdout, "Reversed") })
+}
+
+// prepare returns the undo of the chosen import, once it knows all that has happened since.
+func (c *undoCmd) prepare(ctx context.Context, imports []bulk.PastImport) (*bulk.Undo, error) {
+	chosen, err := c.choose(imports)
+	if err != nil {
+		return nil, err
+	}
+	undo, err := bulk.NewUndo(imports, chosen)
+	if err == nil && c.Backup != "" {
+		err = c.readBackup(ctx, undo)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return undo, undo.CatchUp(ctx)
+}
+
+// choose returns the place of the latest import that the flags describe.
+func (c *undoCmd) choose(imports []bulk.PastImport) (int, error) {
+	for i, past := range slices.Backward(imports) {
+		named := c.Import == "" || slices.Contains([]string{past.ID, past.File, past.Name}, c.Import)
+		if named && (c.ID == "" || c.ID == past.Name || c.ID == past.ID) {
+			return i, nil
+		}
+	}
+	return 0, errors.New("the cluster has no record of such an import; larch undo --list shows those that it has")
+}
+
+func (c *undoCmd) readBackup(ctx context.Context, undo *bulk.Undo) error {
+	source, err := openArchive(ctx, c.Backup)
+	if err != nil {
+		return err
+	}
+	undo.Cursor, err = source.Changes(ctx, undo.Cursor, func(item command.Item) error {
+		change, err := statedb.DecodeChange(item)
+		if err != nil || change.Kind == command.NoEvent {
+			return err
+		}
+		e, err := apply.EventOf(&change)
+		undo.Note(client.Event{
+			Key: strings.Clone(e.Key), Kind: e.Kind.String(), ID: strings.Clone(e.ID),
+			OnHandDelta: e.OnHandDelta, ShortfallDelta: e.ShortfallDelta,
+			Stock: client.Stock{OnHand: e.OnHand, Held: e.Held, Shortfall: e.Shortfall},
+		})
+		return err
+	})
+	return err
+}
+
+func printImports(imports []bulk.PastImport) {
+	list := newTable("IMPORT", "BEGAN", "FILE", "ID", "ROWS", "STATE")
+	for _, past := range imports {
+		state := "unfinished"
+		if past.Undone {
+			state = "undone"
+		} else if past.Finished {
+			state = "finished"
+		}
+		list.row(legible(past.ID), past.Began.Format(time.RFC3339), legible(past.File),
+			legible(past.Name), past.Rows, state)
+	}
+	list.flush()
+}
+
+// undoView is an undo's plan or outcome, for people and for --json. It has every key that is skipped or short.
+type undoView struct {
+	bulk.PastImport
+	Reversed int             `json:"reversed"`
+	Earlier  int             `json:"earlier"` // keys that an earlier run has reversed
+	Changes  []bulk.Reversal `json:"changes"` // the first few
+	Skipped  []bulk.Reversal `json:"skipped"`
+	Short    []bulk.Reversal `json:"short"`
+}
+
+func viewOfUndo(past bulk.PastImport, plan []bulk.Reversal, earlier int) undoView {
+	const shownChanges = 20
+	none := []bulk.Reversal{}
+	v := undoView{PastImport: past, Earlier: earlier, Changes: none, Skipped: none, Short: none}
+	for _, r := range plan {
+		if r.Skipped != "" {
+			v.Skipped = append(v.Skipped, r)
+		} else if v.Reversed++; v.Reversed <= shownChanges {
+			v.Changes = append(v.Changes, r)
+		}
+		if r.Short {
+			v.Short = append(v.Short, r)
+		}
+	}
+	return v
+}
+
+func (v undoView) printPlan(out io.Writer) {
+	fmt.Fprintf(out, "Import %s of %s began at %s.\n", legible(v.ID), legible(v.File), v.Began.Format(time.RFC3339))
+	for _, r := range v.Changes {
+		fmt.Fprintf(out, "%s would go from %d to %d\n", legible(r.Key), r.Count-r.Delta, r.Count)
+	}
+	if more := v.Reversed - len(v.Changes); more > 0 {
+		fmt.Fprintf(out, "and %d more\n", more)
+	}
+	v.printOutcome(out, "An undo would reverse")
+}
+
+func (v undoView) printOutcome(out io.Writer, verb string) {
+	for _, r := range v.Skipped {
+		fmt.Fprintf(out, "Skipped: %s %s\n", legible(r.Key), r.Skipped)
+	}
+	for _, r := range v.Short {
+		fmt.Fprintf(out, "Short: %s has had more sold or held than it had without the import\n", legible(r.Key))
+	}
+	fmt.Fprintf(out, "%s %s, with %d short and %d skipped.\n",
+		verb, plural(v.Reversed, "key"), len(v.Short), len(v.Skipped))
+	if v.Earlier > 0 {
+		fmt.Fprintf(out, "An earlier run had reversed %s.\n", plural(v.Earlier, "key"))
+	}
+}
