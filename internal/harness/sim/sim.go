@@ -104,6 +104,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		r.endure()
 	}
 	r.inspect()
+	r.Require("larch recover ends", repairLimit, func() bool { return !r.recovering })
 	r.requireNoneDisplaced()
 
 	result := Result{
