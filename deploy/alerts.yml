@@ -109,3 +109,10 @@ groups:
         expr: larch_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: ticket}
         annotations: {summary: "The certificate of {{ $labels.instance }} has less than three weeks left."}
+
+      # This suits a nightly backup, and fires too if there has been none. With larch backup --follow, use 300.
+      - alert: LarchBackupOld
+        expr: min by (job) (larch_backup_age_seconds) > 25 * 3600
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The cluster has no recent backup; see larch backup."}

@@ -201,3 +201,14 @@ tests:
             exp_annotations:
               summary: "At the present rate, the ids on a will outgrow its disk."
               description: "Grow the disk, add nodes, or shorten the id window. larch status says how soon, and to what."
+
+  - interval: 1m
+    input_series:
+      - {series: 'larch_backup_age_seconds{job="larch",instance="a"}', values: 89400+60x90}
+    alert_rule_test:
+      - {alertname: LarchBackupOld, eval_time: 65m}
+      - alertname: LarchBackupOld
+        eval_time: 75m
+        exp_alerts:
+          - exp_labels: {job: larch, severity: ticket}
+            exp_annotations: {summary: "The cluster has no recent backup; see larch backup."}
