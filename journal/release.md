@@ -31,6 +31,11 @@ mappings are not in the fourth column. We did not measure the two settings apart
 Not built: a fork of Pebble without malloc, since `go install` refuses a module with `replace`; starting again with
 `MALLOC_ARENA_MAX` set; and a timer for `malloc_trim`.
 
+**A second fault, in both builds.** With 32 cores even the static node went 49% over. Each core adds apply workers, and
+what they hold is in no share of the budget. With only eight workers the peak was 291 MiB. Our first guess, admission's bytes
+for each core, left it at 369. So by default a node now uses at most one core for each 128 MiB. A `--cores` beyond that is obeyed,
+and can still pass the budget. Counting the workers' memory would be the full cure, and is not built.
+
 ## Kubernetes
 
 - **Certificates.** A node reads `tls.crt` and `tls.key`. The manifest could have renamed them, but so would every other user of a

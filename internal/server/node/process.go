@@ -27,6 +27,8 @@ const (
 	slackBytes = 64 << 20
 	// binaryBytes are resident besides the heap and the row cache.
 	binaryBytes = 40 << 20
+	// memoryPerCoreBytes is the budget that each core needs. Every core adds workers, whose buffers no share counts.
+	memoryPerCoreBytes = 128 << 20
 )
 
 // MachineMemory returns the memory of this machine, or of its container if that is less.
@@ -46,10 +48,13 @@ func cpuTime() time.Duration {
 }
 
 // FitProcess confines the Go runtime to a node's budget, and returns the tuning
-// that suits it. Zero cores means all. GOGC and GOMEMLIMIT, if set, have the last word.
+// that suits it. Zero cores means all that the budget has room for.
+// GOGC and GOMEMLIMIT, if set, have the last word.
 func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) host.Tuning {
 	if cores > 0 {
 		runtime.GOMAXPROCS(cores)
+	} else if affordable := int(max(2, memoryBytes/memoryPerCoreBytes)); affordable < runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(affordable)
 	}
 	heapBytes := memoryBytes / 100 * goSharePercent
 	hugepages.AdviseHeap(heapBytes)

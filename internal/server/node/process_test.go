@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"runtime"
 	"runtime/debug"
 	"testing"
@@ -9,6 +10,23 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
 )
+
+func TestANodeUsesOnlyTheCoresThatItsMemoryAllows(t *testing.T) {
+	t.Setenv("GOGC", "100") // these two keep FitProcess from tuning the test's own collector
+	t.Setenv("GOMEMLIMIT", "off")
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for _, c := range []struct{ machine, asked, memoryMiB, want int }{
+		{machine: 32, memoryMiB: 128, want: 2},
+		{machine: 32, memoryMiB: 512, want: 4},
+		{machine: 3, memoryMiB: 512, want: 3},
+		{machine: 32, asked: 8, memoryMiB: 256, want: 8},
+	} {
+		runtime.GOMAXPROCS(c.machine)
+		if got := FitProcess(c.asked, int64(c.memoryMiB)<<20, slog.Default()).Cores; got != c.want {
+			t.Errorf("%+v: the node uses %d cores", c, got)
+		}
+	}
+}
 
 // With cgo, as from go install, Pebble's memtables come from malloc. If each thread kept the ones that it had freed,
 // a node's memory would grow with its threads, whatever its budget.
