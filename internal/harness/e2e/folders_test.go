@@ -101,6 +101,7 @@ func TestAnOriginalThatWasOutOfReachTakesItsPlaceBack(t *testing.T) {
 	n1 := c.Node(0)
 	n1.Pause()
 	clone := cloneOf(t, n1)
+	must(t, os.RemoveAll(filepath.Join(clone.Data, "directory-nodes"))) // a founder may have yet to write its list of nodes
 	must(t, clone.Start(bounded(t)))
 	c.verify()
 	must(t, c.ports[1].Do(bounded(t), "STOCK.ADD", "k", 1, "id1").Err())

@@ -41,14 +41,16 @@ func (n *node) findOriginal(ctx context.Context) error {
 	folder := datadir.Folder{FS: vfs.Default, Dir: n.cfg.Dir, Logger: n.cfg.Logger}
 	self, _ := folder.SavedIdentity()
 	_, known, _ := directory.SavedNodes(folder)
-	i := slices.IndexFunc(known, func(other directory.Node) bool { return other.ID == self.Node })
-	if i < 0 {
+	remembered := folder.SavedAddr() // the list may be lost, and a founder writes it only after it has begun to serve
+	if i := slices.IndexFunc(known, func(other directory.Node) bool { return other.ID == self.Node }); i >= 0 {
+		remembered = known[i].Addr
+	}
+	if remembered == "" {
 		return nil
 	}
 	client := n.adminClient(n.cfg.withoutSelf(n.cfg.Join)...)
 	defer client.Close()
 	client.Pin(self.Cluster)
-	remembered := known[i].Addr
 	if remembered != n.cfg.Advertise && n.tenure.replace == nil {
 		n.tenure.movedFrom = remembered
 	}
