@@ -26,7 +26,7 @@ func init() {
 type undoCmd struct {
 	Import string `arg:"" optional:"" help:"The import's file, or its name from --list. By default, the latest."`
 	clusterFlags
-	ID     string `help:"Choose the import by the --id that it was given."`
+	ID     string `help:"Choose the import by the --id that it was given, or by its name."`
 	List   bool   `help:"Only list the imports." xor:"consent"`
 	DryRun bool   `help:"Show the plan, and neither ask nor act." xor:"consent"`
 	Yes    bool   `help:"Act without asking." xor:"consent" env:"-"`
@@ -63,7 +63,7 @@ func (c *undoCmd) Run(ctx context.Context) error {
 		return errors.New("not confirmed, so nothing changed; --yes confirms without asking")
 	}
 	if plan, earlier, err = undo.Apply(ctx); err != nil {
-		return fmt.Errorf("%w; run larch undo %s to go on", err, undo.ID)
+		return fmt.Errorf("%w; run larch undo --id %s to go on", err, undo.ID)
 	}
 	view = viewOfUndo(undo.PastImport, plan, earlier)
 	return c.print(view, func() { view.printOutcome(stdout, "Reversed") })
