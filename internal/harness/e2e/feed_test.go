@@ -159,3 +159,17 @@ func TestACursorIsTrimmedByAFirstImportAndByNoHistory(t *testing.T) {
 		t.Errorf("without a history: %v", err)
 	}
 }
+
+func TestAWaitForEventsEndsWhenItsNodeStops(t *testing.T) {
+	t.Parallel()
+	const drainLimit = 7 * time.Second // less than that after which the node would give up on the connection
+	c := start(t, devcluster.Config{Nodes: 1, Replicas: 1})
+	cursor, ended := c.line(`FEED.START "" ""`), make(chan error, 1)
+	go func() { ended <- c.ports[0].Do(t.Context(), "FEED.READ", cursor, "WAIT", 50_000).Err() }()
+	time.Sleep(time.Second)
+	began := time.Now()
+	c.Node(0).Stop()
+	if err := <-ended; err != nil || time.Since(began) > drainLimit {
+		t.Errorf("the stop took %v, and the read ended with %v", time.Since(began), err)
+	}
+}

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"context"
 	"errors"
 	"math"
 	"strings"
@@ -81,8 +82,11 @@ var errUnanswered = errors.New("the call has no result")
 
 // readFeed is gather for a read of the feed. It leaves the next cursor as the Value of the result.
 func (c *conn) readFeed(call *command.Call, read feedRead) {
+	waiting, endWait := context.WithCancel(c.Context)
+	defer endWait()
+	defer context.AfterFunc(c.server.drainBegun, endWait)() // or the reader would hold up its node's stop
 	asked := call.Commands[0]
-	_, next, err := router.AwaitEvents(read.cursor, read.wait, c.Context.Done(),
+	_, next, err := router.AwaitEvents(read.cursor, read.wait, waiting.Done(),
 		func(cursor command.Cursor) (command.Result, error) {
 			poll := command.Call{Request: cursor.Request(asked.Op, asked.N), Timeout: call.Timeout}
 			poll.Credential, poll.Commands[0].M = call.Credential, asked.M
