@@ -37,8 +37,18 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [One driver a node finishes carts, and keeps in memory only what is due](cart-driver.md) | Carts that waited for one dead range stopped every expiry on their node. |
 | [A Go cart is named after one of its keys, and its hold is an id on each](naming-carts.md) | We called a double sale a limit. An independent review met it in 10 carts of 30. |
 | [A row keeps one signed count, and the shortfall is derived](shortfall.md) | We took `on_hand` to be unchanged by expiry, and let `FORCE` be an id. |
-| [What carts cost a caller](timing-carts.md) | A busy machine shows no rate that holds a p99 of 20 ms. |
+| [What carts cost a caller](timing-carts.md) | We judged the goal missed on a busy machine. On a quiet one it was met, by the commit alone. |
 | [Carts, checked by an independent review](carts-checked.md) | We looked for trouble among the faults, and the double sale needed none. |
+
+## The history and backups
+
+| Decision | What we got wrong |
+|---|---|
+| [The history records what a write put, and not what its command meant](history-of-changes.md) | The cache held settled rows, so a read could have taken an expiry's event away. |
+| [Each entry says how much history to keep, and any member that lacks room shortens that](history-gives-way.md) | We counted the history in a snapshot's size, and a follower then had no room for a range that fitted. |
+| [A backup copies each range's files as they are, and the history that brings them to one time](backups.md) | An image that is no older than the feed's start need not have every acknowledged write. |
+| [A restore is a recovery whose ranges come from a backup](restores.md) | The design gave each range a lone voter, and one clock to both halves of a split. |
+| [An undo adds the opposite of an import's events, by force](undo.md) | The design skipped keys that were oversold, which would have gone on selling. |
 
 ## Speed
 
@@ -128,6 +138,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [Power cuts, wrong clocks and failover are tested on separate machines](separate-machines.md) | We expected losing a node to be harder than getting it back. Losing it cost 2 s, and its return 13. |
 | [Earlier figures, and the builds behind them, are kept in the journal](earlier-figures.md) | None is recorded. |
 | [The performance page gives today's figures, and the earlier ones are kept here](earlier-performance.md) | None is recorded. |
+| The manual's earlier pages on [three nodes](earlier-three-nodes.md), [scale](earlier-scale.md) and [faults](earlier-faults.md) are kept whole | None is recorded. |
 
 ## The code
 
@@ -135,3 +146,4 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 |---|---|
 | [The packages form ten groups, and things have the field's names](the-house.md) | We planned for `routing` to lie below `multiraft`. The imports run the other way. |
 | [Six places relied on what a library does not promise](library-contracts.md) | We thought that a test of the decoders' fields would notice any change of format. |
+| [A node from `go install` keeps to its memory, and a pod keeps its mark in `/dev/shm`](release.md) | We blamed a stale share of the heap, which was in fact hiding glibc's arenas. |

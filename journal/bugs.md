@@ -163,9 +163,9 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A node whose reads hung, while its syncs went on, kept its ranges](bug-hung-reads-keep-leading.md)
 - [After a long pause a node had gRPC clients send their calls anew, and repeats counted twice](bug-idle-goaway-repeats-calls.md)
 - [A stock-take that had been taken over advised a command that undid sales](bug-import-advises-another-stock-take.md)
+- [An import that was run again with `--exact-keys` undid sales](bug-import-flag-renames-record.md)
 - [Rows that an import had refused before it was killed were never reported](bug-import-forgets-refused-rows.md)
 - [An import took half a count from a pipe whose writer had died](bug-import-of-a-cut-stream.md)
-- [An import that was run again with `--exact-keys` undid sales](bug-import-flag-renames-record.md)
 - [An import took what reports and databases leave in a file for keys and counts](bug-import-takes-leavings-for-keys.md)
 - [A killed import, run again after half the id window, brought back stock that had sold out](bug-import-undoes-sold-out.md)
 - [A stored row with impossible counts was shown, or made the node panic](bug-impossible-counts-in-snapshot.md)
@@ -237,8 +237,8 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A small disk with one large range counted as full with half of it free](bug-overwrites-fill-small-disk.md)
 - [Nodes that were given up served for a moment while they doubted those that had rebooted since](bug-pair-doubts-rebooted-nodes.md)
 - [A node that had stood still broke its Redis connections, on which libraries repeat what was applied](bug-pause-breaks-connections.md)
-- [A pause in a jammed pipeline left it and the node waiting for each other](bug-pause-jams-pipeline.md)
 - [A pause in a pipeline hid its write, and go-redis sent it again](bug-pause-hides-write.md)
+- [A pause in a jammed pipeline left it and the node waiting for each other](bug-pause-jams-pipeline.md)
 - [Holds were late by a pause of the followers, if their leader died meanwhile](bug-paused-followers-lose-time.md)
 - [`larch recover` dropped an acknowledged write that the survivor had in its log](bug-pieces-drop-log-tail.md)
 - [A long pipeline's deadline began again, and go-redis sent it twice](bug-pipeline-deadline-begins-again.md)
