@@ -23,5 +23,8 @@ that changes without the history. It checks each range alone. That carts come ba
 - Erasing them leaves tombstones. Restored ranges therefore get ids above 100 million, which a cluster that goes on empty will not reach.
 - The floor can rise without a change, on a full disk. It is set to the time of the restore.
 
+Our first copy of a file took its index from the buffer after writing that. Pebble's files may change a buffer that they are given, and its test file system does so on purpose.
+Only a run with the `invariants` tag showed it.
+
 **Left open.** A restore does not resume, and starts over. It places replicas on consecutive nodes, so the rebalancer then moves some for zones and copysets.
 A caller's separate commands on two ranges, such as an import's rows and its record, are cut in order only as far as the leaders' cluster times agree.

@@ -44,18 +44,20 @@ func Parse(s Summary, data []byte) (*Run, error) {
 	return r, nil
 }
 
-// Copy durably writes a run that Parse has made of another folder's file. It returns the copy, with one reference.
+// Copy durably writes a run that Parse has made of another folder's file, and uses it up.
+// It returns the copy, with one reference.
 func (f *Folder) Copy(parsed *Run) (*Run, error) {
 	file, err := f.Create(nil)
 	if err != nil {
 		return nil, err
 	}
 	data := parsed.Data()
+	encodedIndex := bytes.Clone(data[parsed.Bytes-parsed.indexBytes:]) // a vfs.File may change what it writes
 	_, err = file.file.Write(data)
 	if err := file.seal(err); err != nil {
 		return nil, err
 	}
 	r := f.adopt(file.number, parsed.Summary)
-	f.keepIndex(r, bytes.Clone(data[r.Bytes-r.indexBytes:]))
+	f.keepIndex(r, encodedIndex)
 	return r, nil
 }
