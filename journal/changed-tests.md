@@ -188,3 +188,15 @@ An independent review checked each test that the deadline rule, the planned stop
 | The script for small calls that pin large messages | Still held. Leaving pinned messages out of the account was caught. | `TestAMessageIsClaimedForAsLongAsACallLiesInIt` |
 
 Not checked here: the tests of stamps and gates (`lockout_test.go`, `limits_test.go`, `window_test.go`, `TestOnlyTheFirstCommandsAfterAStandstill…`), and the changes to the audit's scripts.
+
+## The last mends
+
+A second independent review read these six changes. It did not run them against planted bugs.
+
+| Test | Verdict |
+|---|---|
+| `TestHAProxyTakesItsConnectionsFromANodeThatHasFailed` | Stricter: it now knows which connections must fail, where any one of three would do. |
+| `TestAPauseInALibrarysPipelineDoesNotHideItsWrite` | As strict for 250 ms. It stages again only by its own clock, before it reads a reply, and fails if it never can. It takes that limit from the product, but one of 50 ms or less still fails it. |
+| `TestRowsAreSortedAndRepeatsFound`, `TestADoubtfulFileIsRefused…` | As strict under the new rule, that a key on two rows is refused. Both lines are still checked. |
+| `TestKeysOfEveryShapeAreSorted` | As strict for sorting. It no longer meets repeats of awkward keys, which are now refused. |
+| `TestACartCanBeSoldAsASmallerOne` | Stricter: the same sixteen cases, and eight more. |
