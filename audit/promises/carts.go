@@ -22,6 +22,8 @@ type Shop struct {
 	recording sync.Mutex
 	serial    atomic.Int64
 	shut      atomic.Bool
+
+	diskWasFull atomic.Bool // only then may a cursor be trimmed
 }
 
 const (
@@ -40,6 +42,7 @@ func (t *Trial) carts(nodes int) {
 	t.client, err = t.dialClient(context.Background(), t.token)
 	t.need("no-client", err == nil, err)
 	s := &Shop{Trial: t, Takings: Takings{Ops: map[string][]*Op{}, Final: map[string]string{}}}
+	finishFeed := s.followFeed()
 	s.insist(t.r, "STOCK.ADD %s 1000000000 first FORCE", hotProduct)
 
 	var callers sync.WaitGroup
@@ -74,6 +77,10 @@ func (t *Trial) carts(nodes int) {
 	say("%s: %d attempts, of which %d were answered TRYAGAIN, and %d left in doubt",
 		t.name, count("\n"), count("-> TRYAGAIN"), count("-> UNKNOWN")+count("-> BROKEN"))
 	t.checkTakings(&s.Takings)
+	stretches := finishFeed()
+	say("%s: the feed was trimmed %d times", t.name, len(stretches)-1)
+	t.checkFeed(&s.Takings, stretches)
+	s.compareHistories(stretches[len(stretches)-1])
 }
 
 func (s *Shop) meetFaults() {
@@ -99,6 +106,9 @@ func (s *Shop) meetFaults() {
 		s.r.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 		s.few, s.rest = all[:1], all[1:]
 		say("%s: %s, with %d ranges", s.name, deck[i].name, len(s.before))
+		if deck[i].name == "full-disk" {
+			s.diskWasFull.Store(true)
+		}
 		deck[i].run(s.Stage)
 	}
 	s.settle()

@@ -39,7 +39,7 @@ var trials = []struct {
 	{"recover-behind-firewall", "P62", (*Trial).behindFirewall},
 	{"recover-in-partition", "P62", (*Trial).inPartition},
 	{"recover-beside-newcomer", "P62", (*Trial).besideNewcomer},
-	{"staging", "P13 P33", (*Trial).staging},
+	{"staging", "P13 P33 P70", (*Trial).staging},
 	{"copy", "P33", (*Trial).copyOfMember},
 	{"strangers", "P32", (*Trial).strangers},
 	{"directory-down", "P61", (*Trial).directoryDown},
@@ -71,6 +71,7 @@ var trials = []struct {
 	{"replaced-machines", "P39 P60", (*Trial).replacedMachines},
 	{"reboots-beside-dead", "P71", func(t *Trial) { t.rebootsBesideDead(3) }},
 	{"reboots-beside-dead-of-five", "P71", func(t *Trial) { t.rebootsBesideDead(5) }},
+	{"lost-cluster", "P67", (*Trial).lostCluster},
 	{"long-absences", "P39 P40", (*Trial).longAbsences},
 }
 
