@@ -171,3 +171,21 @@ func (t *Trial) besideNewcomer() {
 	t.start(t.rest...)
 	t.audit()
 }
+
+// afterNewDisk crashes a machine just after another's disk was replaced. The manual's remedy must lose nothing.
+func (t *Trial) afterNewDisk() {
+	t.open(5)
+	emptied, crashed := t.few[0], t.rest[0]
+	t.kill(emptied)
+	t.emptyDisk(emptied)
+	t.start(emptied)
+	t.wait(0.2, 1.5)
+	t.kill(crashed)
+	t.reboot(crashed)
+	t.start(crashed)
+	t.wait(12, 13)
+	status, _ := t.larch("status")
+	t.expect("remedy-not-named", strings.Contains(status, "recover --excuse"), status)
+	t.do("recover", "--excuse")
+	t.audit()
+}

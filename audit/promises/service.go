@@ -290,3 +290,30 @@ func (t *Trial) longAbsences() {
 	useIdle("after")
 	w.serving("calm", t.all(), func() { t.wait(10, 11); t.audit() })
 }
+
+// pipelinesWithoutMajority requires that a node which is left alone refuses a whole pipeline in time.
+func (t *Trial) pipelinesWithoutMajority() {
+	t.open(3)
+	t.kill(t.rest...)
+	var callers sync.WaitGroup
+	for _, pipeline := range []string{
+		"STOCK.ADD a 1 x, STOCK.GET a, STOCK.ADD a 1 y, STOCK.GET a",
+		"STOCK.ADD b 1 x, RANGE b c, STOCK.ADD b 1 y, RANGE b c",
+		"SET c 1, MGET c d, SET d 1, MGET c d, STOCK.HOLDS e",
+		"CART.RESERVE f 1 1000 a 1, CART.GET f, CART.COMMIT f 1",
+	} {
+		var commands [][]string
+		for command := range strings.SplitSeq(pipeline, ",") {
+			commands = append(commands, strings.Fields(command))
+		}
+		callers.Go(func() {
+			for range 2 {
+				ops := t.few[0].redisCarts(commands...)
+				t.need("not-sent", ops != nil, pipeline)
+				last := ops[len(ops)-1]
+				t.expect("late-answer", last.Ret <= last.Due, story(ops))
+			}
+		})
+	}
+	callers.Wait()
+}

@@ -72,6 +72,8 @@ var trials = []struct {
 	{"reboots-beside-dead", "P71", func(t *Trial) { t.rebootsBesideDead(3) }},
 	{"reboots-beside-dead-of-five", "P71", func(t *Trial) { t.rebootsBesideDead(5) }},
 	{"lost-cluster", "P67", (*Trial).lostCluster},
+	{"recover-after-new-disk", "P62", (*Trial).afterNewDisk},
+	{"pipelines-without-majority", "P42", (*Trial).pipelinesWithoutMajority},
 	{"long-absences", "P39 P40", (*Trial).longAbsences},
 }
 
