@@ -32,3 +32,18 @@ Six tests of small disks and slow compactions changed their outcome when the his
   does not fit, so that moment never came, and 24 MB stayed for good. With short room it is now a second.
 - We expected the simulator's reader to run throughout. But a followed range makes an entry every second, so in 4 of over 200 seeds
   there was no instant at which every replica had applied everything. The reader now rests with the other traffic, and catches up afterwards.
+
+## The history broke the bound on memory
+
+An independent review flooded nodes of 256 MiB with values of 1 MiB. They may take 281, and had peaked at 227 to 249. Each row adds to the one before.
+
+| Change | Peak, MiB |
+|---|--:|
+| The history, as first built | 308, 326 |
+| Only 2 MiB of room beyond the stall, and waiting entries count towards it. We guessed that this was the cause. | 323 |
+| No merging of large changes, and Pebble's batch is made at its full size | 288 |
+| A large run in memory takes over its writer's buffer | 283, 288 |
+| Only three large saves at once. This was taken out again. | 281, 307 |
+| **The history gives way while large values come at over an eighth of the memory a second** | 248, 237 |
+
+So such a flood costs a reader its cursor. Sharing a large value between its row and its change would avoid that, and is untried.

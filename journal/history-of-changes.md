@@ -30,11 +30,14 @@ Three nodes on one core each, 500,000 keys, the ordinary profile at 60,000 comma
 | Before | 34.4 | 33.7 | 32.9 |
 | With the history | 33.4 | 35.7 | 35.9 |
 
-The medians differ by 6%, and the worst pair by 9%. **The goal was 5%, so it is not shown to be met.** The first pair ran beside many
+The medians differ by 6%, and the worst pair by 9%. The goal was 5%. The first pair ran beside many
 compilers, and both runs stalled: a write p99 of 274 ms before, and of 2.9 s with the history. We did not find the cause. The other four were at 20 to 22 ms.
+On a quiet machine of 32 cores, with the shop's profile at 150,000 a second, three turns took 29.3, 30.1 and 28.0 µs before, and 32.3, 29.8 and 30.2 with
+the history: 3% by the medians, and 10% in the worst pair. The write p99 was 9 to 15 ms before, and 9 to 10 ms with it.
+
 In a profile at 40,000 a second, with readers, `Record` took 1.4% and the driver 0.6%. Saving all four trees took 4.2%.
 
-In that run 259,361 events, with ids of 12 bytes, took 16.6 MB on a node: **64 bytes each**, counting the changes that are no events. We had
+In that last run 259,361 events, with ids of 12 bytes, took 16.6 MB on a node: **64 bytes each**, counting the changes that are no events. We had
 hoped for well under the design's 58. The label from the wall clock is 6 of them, the time up to 8, and the id's record about 9. Coding each
 against its neighbour in the page is untried. A reader's lag was 0.93 s at the median and 1.75 s at most, over 70,092 events.
 

@@ -36,6 +36,24 @@ type historyBudget struct {
 	host  *Host
 	bytes atomic.Int64 // of all the node's histories
 	room  atomic.Int64 // see health.State.HistoryRoom
+
+	// These belong to review.
+	largeBytes               int64
+	reviewedAt, floodedUntil time.Duration
+}
+
+// isFlooded reports whether large values have lately come faster than the node has the memory to store them twice.
+// Their copies are garbage for the collector, which would fall behind.
+func (b *historyBudget) isFlooded() bool {
+	const floodShare, pause = 8, 30 * time.Second // one part in so many of the node's memory, each second
+	cfg := &b.host.cfg
+	now, total := cfg.Runtime.Now(), cfg.Store.State.LargeChangeBytes()
+	bearable := float64(max(cfg.MemoryBytes/floodShare, leastShareBytes)) * max(now-b.reviewedAt, janitorPeriod).Seconds()
+	if float64(total-b.largeBytes) > bearable {
+		b.floodedUntil = now + pause
+	}
+	b.largeBytes, b.reviewedAt = total, now
+	return now < b.floodedUntil
 }
 
 // review is the janitor's, and follows its check of the disk.
@@ -50,7 +68,7 @@ func (b *historyBudget) review() {
 			room = max(space.Fits(budget, now), noRoom)
 		}
 	}
-	if h.cfg.Store.State.HistoryStalled() {
+	if b.isFlooded() || h.cfg.Store.State.HistoryStalled() {
 		room = noRoom
 	}
 	b.bytes.Store(space.Bytes)

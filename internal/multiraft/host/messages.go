@@ -94,7 +94,7 @@ func (h *Host) shouldDropAppends(g *group) bool {
 	// Only a range that is far behind with applying can keep the log from being trimmed to its budget.
 	pinsLog := h.janitor.logOverBudget.Load() && g.log.Pin() <= log.Tail()
 	behind, full := h.backlogged()
-	return full || h.cfg.Store.State.WriteStalled() && !h.disk.isFull() || (behind || pinsLog) && g.applier.busy() || h.logBacklogged()
+	return full || h.writeStalled() && !h.disk.isFull() || (behind || pinsLog) && g.applier.busy() || h.logBacklogged()
 }
 
 // shouldPutOff reports whether an append had better come again later. Catching up is work in bulk: it comes as fast as it is

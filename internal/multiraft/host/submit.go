@@ -81,7 +81,7 @@ func (h *Host) awaitsNews(g *group) bool {
 
 // takesDespiteCompactions reports whether a call can go ahead while compactions are behind.
 func (h *Host) takesDespiteCompactions(c *command.Call) bool {
-	return c.Commands[0].Op != command.StockLoad && (!h.cfg.Store.State.WriteStalled() || !c.Grows() || c.System())
+	return c.Commands[0].Op != command.StockLoad && (!h.writeStalled() || !c.Grows() || c.System())
 }
 
 func (g *group) redirect(c *command.Call) {

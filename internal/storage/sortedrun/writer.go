@@ -62,9 +62,11 @@ func NewWriter(keys int64) *Writer {
 	return w
 }
 
+// maxKeptBytes bounds the buffer of a spare Writer.
+const maxKeptBytes = 1 << 20
+
 // release makes a finished Writer a spare, unless it is unusually large. The buffer has held the index, and so tells.
 func (w *Writer) release() {
-	const maxKeptBytes = 1 << 20
 	if cap(w.buffer) <= maxKeptBytes {
 		spareWriters.Put(w)
 	}
@@ -150,6 +152,9 @@ func (w *Writer) finish(inFile bool) (encoded []byte) {
 // InMemory ends a Writer that no File has drained.
 func (w *Writer) InMemory() *Run {
 	w.finish(false)
+	if spare := cap(w.buffer) - len(w.buffer); len(w.buffer) > maxKeptBytes && spare < len(w.buffer)/16 {
+		return InMemory(w.summary, w.buffer) // it would not be used again, so a copy would only make garbage
+	}
 	defer w.release()
 	return InMemory(w.summary, bytes.Clone(w.buffer))
 }

@@ -84,7 +84,13 @@ func (r *Range) Record(c *Change) {
 		history.extend(b, valueAt)
 		r.lastChange = c.Time
 	}
+	if bytes := len(b) - valueAt; bytes >= largeChangeBytes {
+		r.store.largeChangeBytes.Add(int64(bytes))
+	}
 }
+
+// LargeChangeBytes is the size of all the large changes that have been recorded since the store was opened.
+func (s *Store) LargeChangeBytes() int64 { return s.largeChangeBytes.Load() }
 
 func (c *Change) assertOwns(t Tree, name []byte) {
 	if t == Rows && string(name) != c.Key || t != Rows && keyOfName(name) != c.Key {

@@ -212,7 +212,7 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 		for quota := r.store.mergeQuota(); free > n && sum(layers[:free]).bytes > quota; {
 			free--
 		}
-		for t == History && free > n && sum(layers[:free]).bytes > 2*historyRunFiles*r.store.fileBytes() {
+		for t == History && free > n && !r.store.worthMergingHistory(sum(layers[:free])) {
 			free--
 		}
 		n = max(n, t.bySize(layers, free))

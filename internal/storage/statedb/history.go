@@ -19,9 +19,20 @@ import (
 const (
 	// timeBytes end the name of a Change. A logical time never needs the first to be 0xff, which would escape a zero.
 	timeBytes = 7
-	// historyRunFiles is the size, in files, from which a run of the History is merged with no newer one.
-	historyRunFiles = 2
+	// maxHistoryRunFiles bounds the size, in files, of what a merge of the History makes.
+	maxHistoryRunFiles = 4
+	// largeChangeBytes is the size from which a change has a page to itself.
+	largeChangeBytes = 16 << 10
 )
+
+// worthMergingHistory reports whether some runs of the History should become one. That frees nothing, and only saves
+// its readers some seeks. Copying large values again and again would cost far more memory and disk than that is worth.
+func (s *Store) worthMergingHistory(all total) bool {
+	if all.bytes >= all.pairs*largeChangeBytes {
+		return all.bytes <= DefaultTreeBytes
+	}
+	return all.bytes <= maxHistoryRunFiles*s.fileBytes()
+}
 
 // changeName appends the name of a Change. Such names sort by key, and then by time.
 func changeName(b []byte, key string, at command.LogicalTime) []byte {

@@ -118,13 +118,17 @@ func (s *Store) CompactionUrgent() bool { return s.journalBytes.Load() > s.journ
 func (s *Store) CompactionBehind() bool { return s.journalBytes.Load() > s.journalMemory()*3/2 }
 
 // WriteStalled reports whether compactions are so far behind that no write should be taken.
-// The histories have some room beyond that, so that they can give way first.
-func (s *Store) WriteStalled() bool {
-	return s.journalBytes.Load()-min(s.historyJournalBytes.Load(), s.journalMemory()/2) > s.journalMemory()*2
+// The histories have a little room beyond that, so that they can give way first.
+func (s *Store) WriteStalled() bool { return s.WriteStalledWith(0) }
+
+// WriteStalledWith is WriteStalled as it would be with so many more bytes in the journal.
+func (s *Store) WriteStalledWith(bytes int64) bool {
+	const historyRoomBytes = 2 << 20
+	return s.journalBytes.Load()+bytes-min(s.historyJournalBytes.Load(), historyRoomBytes) > s.journalMemory()*2
 }
 
 // HistoryStalled reports whether compactions are so far behind that no history should be kept.
-func (s *Store) HistoryStalled() bool { return s.journalBytes.Load() > s.journalMemory()*2 }
+func (s *Store) HistoryStalled() bool { return s.journalBytes.Load() > s.journalMemory()*15/8 }
 
 // countJournal notes that a tree has so many more bytes in the journal.
 func (s *Store) countJournal(t Tree, bytes int64) {

@@ -148,7 +148,7 @@ func (r *Range) Save(meta *Meta) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.assertFollows(meta, meta.Range.Span)
-	b := r.store.newBatch()
+	b := r.store.newBatchFor(r.UnsavedBytes())
 	r.stage(b, meta)
 	r.dropTrimmed(b)
 	for t := range trees {

@@ -81,6 +81,8 @@ type Store struct {
 	flushes  flushes
 	planner
 
+	largeChangeBytes atomic.Int64 // see LargeChangeBytes
+
 	newIDBytes atomic.Int64 // see Range.NoteNewID
 
 	mu      sync.Mutex
@@ -397,6 +399,15 @@ type batch struct {
 }
 
 func (s *Store) newBatch() *batch { return &batch{store: s, batch: s.db.NewBatch()} }
+
+// newBatchFor is newBatch for about so many bytes. Pebble would double a large batch as it grew, and keep all of that.
+func (s *Store) newBatchFor(bytes int) *batch {
+	const largeBytes = 512 << 10
+	if bytes < largeBytes {
+		return s.newBatch()
+	}
+	return &batch{store: s, batch: s.db.NewBatchWithSize(bytes + bytes/64)}
+}
 
 func (b *batch) note(err error) { b.err = cmp.Or(b.err, err) }
 

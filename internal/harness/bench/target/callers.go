@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/larchkv/larch/client"
@@ -17,6 +18,9 @@ import (
 // goroutine that makes a blocking call, with a deadline, on any of many clients.
 // The generator's limit on commands in flight bounds the goroutines.
 type Callers struct {
+	lookOnce sync.Once
+	hadKeys  bool // before the first block was loaded; if not, the catalogue needs no events
+
 	clients  Client
 	deadline time.Duration
 }
@@ -52,8 +56,17 @@ func (t *Callers) Bulk(lane int) bench.Target { return t.clients.Lane(lane) }
 
 // LoadBlock implements bench.Loader. A block that crosses the end of a range takes several loads.
 func (t *Callers) LoadBlock(ctx context.Context, rows []client.Count) error {
+	t.lookOnce.Do(func() {
+		for range t.clients[0].Scan(ctx, "", "", 1) { // a row or an error
+			t.hadKeys = true
+		}
+	})
 	for len(rows) > 0 {
-		res, err := t.load(ctx, client.StockLoad(rows, ""))
+		op := client.StockLoad(rows, "")
+		if !t.hadKeys {
+			op = op.FirstLoad()
+		}
+		res, err := t.load(ctx, op)
 		if err != nil {
 			return err
 		}
