@@ -118,6 +118,7 @@ func (m *importer) run(ctx context.Context) error {
 	if rec.unsent {
 		rec.Origin = newOrigin(ctx, m.cluster, m.source)
 	}
+	rec.noteActivity(ctx)
 	// From here on, whoever runs the import goes on with this stock-take. And an
 	// earlier run that is still alive cannot give back, as never sent, what we are about to send.
 	if err := rec.save(); err != nil {
@@ -167,6 +168,9 @@ func (m *importer) sendUpTo(ctx context.Context, end int, inDoubt bool) error {
 	wg.Wait()
 	if !inDoubt {
 		rec.Claimed = next
+	}
+	if ctx.Err() == nil { // another import may have begun meanwhile
+		rec.noteActivity(ctx)
 	}
 	err := m.save()
 	if rec.Done < end {

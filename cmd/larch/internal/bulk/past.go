@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
@@ -28,6 +30,16 @@ func (o *origin) span() keyspace.Span {
 	return keyspace.Span{Start: string(o.First), End: string(o.Last) + "\x00"}
 }
 
+// compare orders two origins by the feed's times where it can, since importers' wall clocks may disagree.
+func (o *origin) compare(other *origin) int {
+	ours, ourErr := command.ParseCursor(o.Cursor)
+	theirs, theirErr := command.ParseCursor(other.Cursor)
+	if ourErr != nil || theirErr != nil || ours.Lineage != theirs.Lineage {
+		return o.Began.Compare(other.Began)
+	}
+	return cmp.Compare(ours.From, theirs.From)
+}
+
 // newOrigin describes an import that is about to begin. An import needs no history, so this cannot fail.
 func newOrigin(ctx context.Context, cluster *client.Client, s *Source) *origin {
 	first, last := s.blocks[0].first, s.blocks[0].last
@@ -37,6 +49,41 @@ func newOrigin(ctx context.Context, cluster *client.Client, s *Source) *origin {
 	o := &origin{File: s.File, Name: s.ID, Began: time.Now().UTC(), Rows: s.Rows, First: []byte(first), Last: []byte(last)}
 	o.Cursor, _ = cluster.FeedStart(ctx, o.span().Start, o.span().End)
 	return o
+}
+
+// An activity is the latest time at which an import is known to have been running. It is a time of the feed, since
+// importers' wall clocks may disagree. Its Time is zero if the feed could not be started.
+type activity struct {
+	Import  string              `json:"import"`
+	Lineage uint64              `json:"lineage"`
+	Time    command.LogicalTime `json:"time"`
+	Wall    time.Time           `json:"wall"`
+}
+
+// noteActivity has the record say, once it is saved, that the import was running now.
+func (r *record) noteActivity(ctx context.Context) {
+	r.Active = activity{Import: r.ID, Wall: time.Now().UTC()}
+	started, _ := r.cluster.FeedStart(ctx, r.key, r.key+"\x00") // an import needs no feed
+	if now, err := command.ParseCursor(started); err == nil {
+		r.Active.Lineage, r.Active.Time = now.Lineage, now.From
+	}
+}
+
+// follows reports whether the activity came after an import began, at a cursor and a wall time. Another lineage is an
+// earlier one, or else the cursor is trimmed.
+func (a activity) follows(cursor command.Cursor, wall time.Time) bool {
+	if a.Time == 0 {
+		return a.Wall.After(wall)
+	}
+	return a.Lineage == cursor.Lineage && a.Time >= cursor.From
+}
+
+// standing returns the activity of the record's latest stock-take that has not been undone, or zero if it has none.
+func (p *progress) standing() activity {
+	if p.Undone {
+		return p.Replaced
+	}
+	return p.Active
 }
 
 // A PastImport is one that the cluster has a record of.
@@ -65,6 +112,6 @@ func PastImports(ctx context.Context, cluster *client.Client) ([]PastImport, err
 			all = append(all, PastImport{r.ID, o.Name, o.File, o.Began, o.Rows, r.finished(), r.Undone, r})
 		}
 	}
-	slices.SortFunc(all, func(a, b PastImport) int { return a.Began.Compare(b.Began) })
+	slices.SortFunc(all, func(a, b PastImport) int { return a.record.Origin.compare(b.record.Origin) })
 	return all, nil
 }

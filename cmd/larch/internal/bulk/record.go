@@ -52,6 +52,11 @@ type progress struct {
 	// Origin is for an undo. Once one has begun, the import is Undone, and no more of it may be sent.
 	Origin *origin `json:"origin,omitempty"`
 	Undone bool    `json:"undone,omitempty"`
+
+	// These tell the undo of another import whether this one may have confirmed its counts. Replaced is of the
+	// stock-take that stood when Options.Again began this one under the same key.
+	Active   activity `json:"active,omitzero"`
+	Replaced activity `json:"replaced,omitzero"`
 }
 
 // stretch is neighbouring rows of a block that have the same problem.
@@ -148,10 +153,11 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 	unreadable := json.Unmarshal(res.Value, &r.progress) != nil || r.Done < 0 || r.ID == "" || r.Run == ""
 	switch {
 	case !res.Found, again && !unreadable && (r.Done >= r.Blocks || r.Undone):
-		r.progress, r.unsent = progress{ID: client.NewID(), Blocks: len(source.blocks), Manner: source.manner}, true
-		r.First = isEmpty(ctx, cluster)
-	case r.Undone && !r.finished():
-		return nil, fmt.Errorf("%w, which has been undone: add --again to set every count afresh", ErrOtherRecord)
+		r.progress = progress{ID: client.NewID(), Blocks: len(source.blocks), Manner: source.manner, Replaced: r.standing()}
+		r.unsent, r.First = true, isEmpty(ctx, cluster)
+	case r.Undone:
+		return nil, fmt.Errorf("%w, which has been undone: to set every count afresh, add --again or give a new --id",
+			ErrOtherRecord)
 	case !unreadable && !r.finished() && r.Manner != source.manner:
 		return nil, fmt.Errorf("%w, which read it as %q and not as %q: finish that with the same flags and build, "+
 			"or delete the key %q to set every count afresh", ErrOtherRecord, r.Manner, source.manner, r.key)
@@ -200,7 +206,7 @@ func (r *record) save() error {
 		if err == nil && !res.Found { // an earlier attempt of ours may be what changed it
 			res, err = r.cluster.Do(context.Background(), client.Get(r.key))
 			if err == nil && string(res.Value) != string(value) {
-				return errors.New("another import of the same file is running")
+				return overtakenBy(res.Value)
 			}
 		}
 		if err == nil {
@@ -211,6 +217,16 @@ func (r *record) save() error {
 			return fmt.Errorf("recording the import's progress: %w", err)
 		}
 	}
+}
+
+// overtakenBy returns the error of a run whose record somebody else has changed to a value.
+func overtakenBy(value []byte) error {
+	var other progress
+	if json.Unmarshal(value, &other) == nil && other.Undone {
+		return fmt.Errorf("%w, which was undone while it ran: run larch undo --id %q for the rows that were on their way",
+			ErrOtherRecord, other.ID)
+	}
+	return errors.New("another import of the same file is running")
 }
 
 func retryable(err error) bool {

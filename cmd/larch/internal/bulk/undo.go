@@ -45,7 +45,7 @@ type Undo struct {
 	// Cursor is how far it has been told.
 	Cursor command.Cursor
 
-	later        []PastImport     // that may have some of the same keys, and stand
+	later        []PastImport     // that have run since, may have some of the same keys, and stand
 	importEvents map[string]int64 // by the import's id
 	keys         map[string]*trace
 }
@@ -62,14 +62,16 @@ type trace struct {
 // NewUndo begins to undo one of the imports that PastImports has listed.
 func NewUndo(all []PastImport, chosen int) (*Undo, error) {
 	u := &Undo{PastImport: all[chosen], importEvents: map[string]int64{}, keys: map[string]*trace{}}
-	for _, other := range all[chosen+1:] {
-		if !other.Undone && other.record.Origin.span().Overlaps(u.record.Origin.span()) {
-			u.later = append(u.later, other)
-		}
-	}
 	var err error
 	if u.Cursor, err = command.ParseCursor(u.record.Origin.Cursor); err != nil {
 		return nil, ErrIncomplete
+	}
+	for i, other := range all {
+		standing, overlaps := other.record.standing(), other.record.Origin.span().Overlaps(u.record.Origin.span())
+		if i != chosen && overlaps && standing.follows(u.Cursor, u.Began) {
+			other.ID = standing.Import
+			u.later = append(u.later, other)
+		}
 	}
 	return u, nil
 }

@@ -1,0 +1,106 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+)
+
+// take returns the source of a stock-take with an id.
+func take(t *testing.T, id, rows string) *Source {
+	t.Helper()
+	source := checked(t, rows)
+	source.ID = id
+	return source
+}
+
+func undoImport(t *testing.T, s shop, id string) {
+	t.Helper()
+	all, err := PastImports(t.Context(), s.Client)
+	s.must(err)
+	undo, err := NewUndo(all, slices.IndexFunc(all, func(p PastImport) bool { return p.Name == id }))
+	s.must(err)
+	_, _, err = undo.Apply(t.Context())
+	s.must(err)
+}
+
+func wantRows(t *testing.T, s shop, rows string) {
+	t.Helper()
+	if got, want := s.export(), "key,on_hand\n"+rows; got != want {
+		t.Errorf("the cluster has %q, and not %q", got, want)
+	}
+}
+
+func TestUndoLeavesWhatAResumedImportConfirmed(t *testing.T) {
+	t.Parallel()
+	s, good := openShop(t), take(t, "good", "a,50\n")
+	s.importAll(take(t, "first", "a,1\nb,1\n"), false)
+	interrupted := Options{Prepare: func(context.Context) error { return context.Canceled }}
+	if _, err := Import(t.Context(), s.Client, good, interrupted); !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
+	s.importAll(take(t, "bad", "a,50\nb,50\n"), false)
+	s.importAll(good, false)
+	undoImport(t, s, "bad")
+	wantRows(t, s, "a,50\nb,1\n")
+}
+
+func TestUndoLeavesWhatAReplacedRunConfirmed(t *testing.T) {
+	t.Parallel()
+	s, good := openShop(t), take(t, "good", "a,50\n")
+	s.importAll(take(t, "first", "a,1\nb,1\n"), false)
+	s.importAll(take(t, "bad", "a,50\nb,50\n"), false)
+	s.importAll(good, false)
+	for range 2 {
+		s.importAll(good, true)
+		undoImport(t, s, "good")
+	}
+	undoImport(t, s, "bad")
+	wantRows(t, s, "a,50\nb,1\n")
+}
+
+func TestUndoTrustsNoImportersWallClock(t *testing.T) {
+	t.Parallel()
+	s, good := openShop(t), take(t, "good", "a,50\n")
+	s.importAll(take(t, "first", "a,1\nb,1\n"), false)
+	s.importAll(take(t, "bad", "a,50\nb,50\n"), false)
+	s.importAll(good, false)
+	rec, err := openRecord(t.Context(), s.Client, good, false)
+	s.must(err)
+	rec.Origin.Began = rec.Origin.Began.AddDate(0, 0, -1)
+	s.must(rec.save())
+	if all, err := PastImports(t.Context(), s.Client); err != nil || all[len(all)-1].Name != "good" {
+		t.Errorf("the imports are listed as %+v, with %v", all, err)
+	}
+	undoImport(t, s, "bad")
+	wantRows(t, s, "a,50\nb,1\n")
+}
+
+func TestAnUndoneImportDoesNotPassForFinished(t *testing.T) {
+	t.Parallel()
+	s, source := openShop(t), take(t, "undone", "a,50\n")
+	s.importAll(take(t, "first", "a,1\n"), false)
+	s.importAll(source, false)
+	undoImport(t, s, "undone")
+	if o, err := Import(t.Context(), s.Client, source, Options{}); !errors.Is(err, ErrOtherRecord) {
+		t.Errorf("a rerun gave %+v, and %v", o, err)
+	}
+	wantRows(t, s, "a,1\n")
+	s.importAll(source, true)
+	wantRows(t, s, "a,50\n")
+}
+
+func TestARunningImportLearnsOfItsUndo(t *testing.T) {
+	t.Parallel()
+	s := openShop(t)
+	s.importAll(take(t, "first", "a,1\n"), false)
+	overtaken := Options{Prepare: func(context.Context) error {
+		undoImport(t, s, "bad")
+		return nil
+	}}
+	if _, err := Import(t.Context(), s.Client, take(t, "bad", "a,50\n"), overtaken); !errors.Is(err, ErrOtherRecord) {
+		t.Errorf("the import ended with %v", err)
+	}
+	wantRows(t, s, "a,1\n")
+}
