@@ -114,7 +114,7 @@ func (c catalog) periods() (periods []Period) {
 }
 
 // choose returns the newest base that can be restored to a time, or to the latest if that is zero, and the stretches
-// that it needs. The time lies in the last of them.
+// that it needs. By their names, the time lies in the last of them.
 func (c catalog) choose(to time.Time) (entry, []entry, error) {
 	if len(c.bases) == 0 {
 		return entry{}, nil, fmt.Errorf("%w: no run of larch backup has got to its end here", ErrUnfinished)

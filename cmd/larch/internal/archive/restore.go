@@ -46,7 +46,7 @@ func (a *Archive) At(ctx context.Context, to time.Time) (*Moment, error) {
 		return nil, err
 	}
 	if !to.IsZero() {
-		if err := m.stopAt(ctx, to, base, last(chain)); err != nil {
+		if chain, err = m.stopAt(ctx, to, c, base, chain); err != nil {
 			return nil, err
 		}
 	}
@@ -63,18 +63,33 @@ func (a *Archive) At(ctx context.Context, to time.Time) (*Moment, error) {
 	return m, nil
 }
 
-// stopAt maps a wall time within a stretch to the logical time just before the first change that was made after it.
-// Only that stretch is asked, so a leader whose wall clock was wrong moves the result by no more than its length.
-func (m *Moment) stopAt(ctx context.Context, to time.Time, base, within entry) error {
+// stopAt maps a wall time to the logical time just before the first change that was made after it. It is given the
+// chain whose last stretch has that wall time by its name, and returns the chain that has the logical time.
+//
+// Logical time stands still while a whole cluster is down. So a stretch that is sealed after an outage is dated after
+// it too, though it may end before the last writes that preceded it. Those are in the next stretches. No others are
+// asked, so a leader whose wall clock was wrong moves the result by no more than their length.
+func (m *Moment) stopAt(ctx context.Context, to time.Time, c catalog, base entry, chain []entry) ([]entry, error) {
+	// The stretch may end with a sweep that was under way at the outage, and the next with one that lags the restart.
+	const furtherStretches = 2
+	further := c.chain(base.timeline, last(chain).to)
+	further = further[:min(len(further), furtherStretches)]
 	m.Time = to.UTC()
-	_, err := m.archive.replay(ctx, []entry{within}, base.to, func(item command.Item) error {
-		change, err := statedb.DecodeChange(item)
-		if change.WallMillis > to.UnixMilli() {
-			m.logical = min(m.logical, change.Time-1)
+	for after := base.to; ; {
+		within := last(chain)
+		m.logical = within.to
+		_, err := m.archive.replay(ctx, []entry{within}, after, func(item command.Item) error {
+			change, err := statedb.DecodeChange(item)
+			if change.WallMillis > to.UnixMilli() {
+				m.logical = min(m.logical, change.Time-1)
+			}
+			return err
+		})
+		if foundLater := m.logical < within.to; err != nil || foundLater || len(further) == 0 {
+			return chain, err
 		}
-		return err
-	})
-	return err
+		chain, further, after = append(chain, further[0]), further[1:], within.to
+	}
 }
 
 // cut makes a span begin at each piece, and at each of some other keys.

@@ -1,0 +1,39 @@
+package archive
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/cmd/larch/internal/objects"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+)
+
+// The cluster was down from 25 to 1025 by the wall clock, while logical time stood at 25. The stretch that ends at 20
+// was sealed afterwards, so its name dates it after the outage.
+func TestATimeInAnOutageHasTheLastWritesBeforeIt(t *testing.T) {
+	store, err := objects.Open(t.TempDir())
+	must(t, err)
+	a, err := Create(t.Context(), store, 7)
+	must(t, err)
+	w, stretches := stretchWriter{archive: a}, []entry{between(10, 10, 20), between(10, 20, 30)}
+	for i, changes := range [][]struct{ at, wallMs int64 }{{{17, 17}}, {{24, 24}, {27, 1027}}} {
+		for _, c := range changes {
+			value := wire.Int(wire.Int([]byte{byte(command.NoEvent)}, c.wallMs), int64(0))
+			must(t, w.add(t.Context(), adminpb.AppendChange(nil, command.Item{Key: "k", N: c.at, Value: string(value)})))
+		}
+		stretches[i].wallMs += 1000
+		must(t, w.seal(t.Context(), stretches[i], nil))
+	}
+	c := catalog{[]entry{between(10, 10, 12)}, stretches}
+	for to, want := range map[int64]command.LogicalTime{15: 16, 22: 23, 500: 26, 1028: 30} {
+		base, chain, err := c.choose(time.UnixMilli(to))
+		must(t, err)
+		m := &Moment{archive: a}
+		chain, err = m.stopAt(t.Context(), time.UnixMilli(to), c, base, chain)
+		if must(t, err); m.logical != want || last(chain).to < want {
+			t.Errorf("the time %d gives %d, with history up to %d, and not %d", to, m.logical, last(chain).to, want)
+		}
+	}
+}
