@@ -88,6 +88,25 @@ func (c catalog) history(base entry) ([]entry, error) {
 
 func last(entries []entry) entry { return entries[len(entries)-1] }
 
+// reach returns the latest wall time up to which a base's history surely has every change.
+//
+// Logical time stands still while a whole cluster is down. So a stretch that is sealed after an outage is dated after
+// it too, though it may end before the last writes that preceded it. Its date counts once a stretch follows it, or if
+// it completes the base, whose images have those writes.
+func reach(base entry, chain []entry) time.Time {
+	const wallClockSlack = time.Second
+	end := last(chain)
+	if len(chain) == 1 {
+		return end.wall()
+	}
+	before := chain[len(chain)-2]
+	withoutOutage := before.wall().Add((end.to - before.to).Duration())
+	if completesBase := before.to <= base.to; completesBase || end.wall().Sub(withoutOutage) <= wallClockSlack {
+		return end.wall()
+	}
+	return withoutOutage
+}
+
 // A Period is times to any of which an archive can be restored.
 type Period struct {
 	From time.Time `json:"from"`
@@ -102,12 +121,13 @@ func (p Period) String() string { return p.From.Format(TimeLayout) + " to " + p.
 func (c catalog) periods() (periods []Period) {
 	var reached entry
 	for _, base := range c.bases {
-		if base.timeline == reached.timeline && base.to <= reached.to {
+		inSameHistory := base.timeline == reached.timeline && base.to <= reached.to && len(periods) > 0
+		if inSameHistory && !base.wall().After(periods[len(periods)-1].To) {
 			continue
 		}
 		if chain, err := c.history(base); err == nil {
 			reached = last(chain)
-			periods = append(periods, Period{base.wall(), reached.wall()})
+			periods = append(periods, Period{base.wall(), reach(base, chain)})
 		}
 	}
 	return periods
@@ -131,7 +151,7 @@ func (c catalog) choose(to time.Time) (entry, []entry, error) {
 			return base, chain, c.checkEnd(last(chain))
 		}
 		reaches := func(s entry) bool { return s.to >= base.to && !s.wall().Before(to) }
-		if end := slices.IndexFunc(chain, reaches); end >= 0 {
+		if end := slices.IndexFunc(chain, reaches); end >= 0 && !reach(base, chain).Before(to) {
 			return base, chain[:end+1], nil
 		}
 		break

@@ -41,7 +41,7 @@ func (a *Archive) At(ctx context.Context, to time.Time) (*Moment, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Moment{Time: last(chain).wall(), Covered: c.periods(), archive: a, logical: last(chain).to}
+	m := &Moment{Time: reach(base, chain), Covered: c.periods(), archive: a, logical: last(chain).to}
 	if m.pieces, err = a.readManifest(ctx, base); err != nil {
 		return nil, err
 	}
@@ -66,9 +66,8 @@ func (a *Archive) At(ctx context.Context, to time.Time) (*Moment, error) {
 // stopAt maps a wall time to the logical time just before the first change that was made after it. It is given the
 // chain whose last stretch has that wall time by its name, and returns the chain that has the logical time.
 //
-// Logical time stands still while a whole cluster is down. So a stretch that is sealed after an outage is dated after
-// it too, though it may end before the last writes that preceded it. Those are in the next stretches. No others are
-// asked, so a leader whose wall clock was wrong moves the result by no more than their length.
+// The last writes before an outage may be in the next stretches, as reach explains. No others are asked, so a leader
+// whose wall clock was wrong moves the result by no more than their length.
 func (m *Moment) stopAt(ctx context.Context, to time.Time, c catalog, base entry, chain []entry) ([]entry, error) {
 	// The stretch may end with a sweep that was under way at the outage, and the next with one that lags the restart.
 	const furtherStretches = 2

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -36,4 +37,17 @@ func TestATimeInAnOutageHasTheLastWritesBeforeIt(t *testing.T) {
 			t.Errorf("the time %d gives %d, with history up to %d, and not %d", to, m.logical, last(chain).to, want)
 		}
 	}
+}
+
+// The backup died just after it had sealed its first stretch since an outage of a minute.
+func TestAnOutageIsNotCoveredUntilTheHistoryHasPassedIt(t *testing.T) {
+	sealedLate, next := between(10, 20, 30), between(10, 30, 40)
+	sealedLate.wallMs, next.wallMs = 60_030, 60_040
+	c, inOutage := catalog{[]entry{between(10, 10, 12)}, []entry{between(10, 10, 20), sealedLate}}, time.UnixMilli(30_000)
+	if _, _, err := c.choose(inOutage); !errors.Is(err, ErrNotCovered) || c.periods()[0].To.After(inOutage) {
+		t.Errorf("the backup claims %v, and a restore gets %v", c.periods(), err)
+	}
+	c.stretches = append(c.stretches, next)
+	_, _, err := c.choose(inOutage)
+	must(t, err)
 }
