@@ -49,6 +49,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [A backup copies each range's files as they are, and the history that brings them to one time](backups.md) | An image that is no older than the feed's start need not have every acknowledged write. |
 | [A restore is a recovery whose ranges come from a backup](restores.md) | The design gave each range a lone voter, and one clock to both halves of a split. |
 | [An undo adds the opposite of an import's events, by force](undo.md) | The design skipped keys that were oversold, which would have gone on selling. |
+| [An independent review of backups and undo](backups-checked.md) | We dated a stretch as if logical time ran through an outage, and ordered imports by when they began. |
 
 ## Speed
 
