@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
+
+	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 // take returns the source of a stock-take with an id.
@@ -103,4 +105,28 @@ func TestARunningImportLearnsOfItsUndo(t *testing.T) {
 		t.Errorf("the import ended with %v", err)
 	}
 	wantRows(t, s, "a,1\n")
+}
+
+func TestUndoMissesAnImportThatRanBesideItAndWasKilled(t *testing.T) {
+	t.Parallel()
+	s, good := openShop(t), take(t, "good", "a,50\n")
+	s.importAll(take(t, "first", "a,1\n"), false)
+	killed := Options{Prepare: func(ctx context.Context) error {
+		s.importAll(take(t, "bad", "a,50\n"), false)
+		rec, err := openRecord(ctx, s.Client, good, false)
+		s.must(err)
+		rec.Claimed, rec.Until = 1, s.DeadlineIn(resumeLimit)
+		s.must(rec.save())
+		s.must((&importer{cluster: s.Client, source: good, record: rec, answered: map[int][]stretch{}}).send(0, false))
+		return context.Canceled
+	}}
+	if _, err := Import(t.Context(), s.Client, good, killed); !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
+	undoImport(t, s, "bad")
+	var shown error
+	if s.export() == "key,on_hand\na,1\n" {
+		shown = errors.New("the undo reversed a count that the other import had confirmed")
+	}
+	knownissue.Expect(t, "undo-misses-concurrent-import", shown)
 }

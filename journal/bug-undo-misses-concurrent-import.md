@@ -1,0 +1,8 @@
+# An undo misses an import that ran beside the undone one and was cut short
+
+Two imports of the same keys run at once. The second sets a count, and the first then confirms it, which makes no event. The first is killed
+or interrupted, so its record still has the time at which its run began. An undo of the second takes the first for an earlier import, and
+reverses the count. `TestUndoMissesAnImportThatRanBesideItAndWasKilled` shows it. Resuming the first import before the undo avoids it.
+
+Skipping the keys of every unfinished import would close it, but one abandoned feed would then bar every later undo. A time noted with
+each claim of blocks would only narrow it. A mend needs the history to have one event for each load, even if that changes no row.
