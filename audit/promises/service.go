@@ -288,6 +288,8 @@ func (t *Trial) longAbsences() {
 	w.duties = append(w.duties, Duty{Span: Span{from, now()}, name: "absence", nodes: names(rest)})
 	w.serving("return", rest, func() { t.mend(); t.pause(false, paused...); w.admit(paused[0]); w.admit(cutOff[0]) })
 	useIdle("after")
+	// The woken node cannot date what its old connections bring, so it refuses their writes until it has closed them.
+	w.servingFor("woken", t.rest, failover)
 	w.serving("calm", t.all(), func() { t.wait(10, 11); t.audit() })
 }
 
