@@ -32,6 +32,7 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 - [Open: a Go client's lone large value stays on a narrow link](bug-lone-value-stays-on-narrow-link.md)
 - [Open: two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
 - [Open: many gRPC calls with overlong keys close their connection](bug-overlong-key-closes-connection.md)
+- [An undo misses an import that ran beside the undone one and was cut short](bug-undo-misses-concurrent-import.md)
 - [Open: on full disks, a write in doubt bars its key on its Redis connection](bug-unknown-write-bars-key-on-full-disks.md)
 - [Open: a zone that fails while a replica moves within it stops that range](bug-zone-lost-during-move.md)
 
