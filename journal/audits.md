@@ -2,6 +2,39 @@
 
 [The audits](../audit) judge [the promises](../docs/guarantees.md). This entry has their runs, the latest first.
 
+## After time, recovery and carts were rebuilt
+
+An independent review ran the recorder on builds from `fb78fa7a` to `aa0a0ab3`: all 43 trials, and all 63 faults in 80 rounds, with 3.1 million
+linearizable answers. Most faults met only one shape. **No stock count was lost or applied twice.** But only two of the seven runs under load passed whole.
+The machine had 32 cores and a load of 50 to 340, and many runs had the lowest priority.
+
+| What failed | Whose fault, and how we know |
+|---|---|
+| `full-disks`: `STOCK.DEL` is refused after another program has filled every disk (P45) | **Larch's, and open.** It failed four times of four, and 950f4fe passes. `da477e2a` keeps the last of the reserve for the ends of holds. The trial is unchanged, and fails. |
+| `storm-after-old-disk` with five replicas: seven ranges waited, with all nodes up (P40, P49) | **Larch's, and now a stated limit.** Two nodes were on old copies of files when the other three crashed. Staged by itself, it waits where 950f4fe serves. `recover --excuse` ended it, and lost nothing. |
+| `reboot-after-empty-disk`: ranges waited | The known wait. The new trial `recover-after-new-disk` shows that its remedy works. |
+| go-redis applied plain `INCR`s twice, or despite `TRYAGAIN`, on 50 keys in two runs (P29) | The stated limit for a node that stands still, in the four cases that the report printed. Replies then took 7 to 11 s, and nodes lost touch. We did not trace the other 46. |
+| Answers later than 7 s in three runs (P42), and one healing of 60.9 s | Probably the machine: in one run all three nodes logged stalled disks. We guessed that a pipeline's waits add up. They do not: `pipelines-without-majority` is refused within 3.8 s. |
+| Carts were refused in a calm, and sold late beside a dead node | Probably the machine, since a plain `STOCK.ADD` then averaged up to 4 s. Three later trials, with folders in memory, passed. |
+| The new trials of availability, on the shared disk | The disk, at least in part: five separate clusters logged a stall within one second. With folders in memory, planned stops and replaced machines refused nothing. |
+| One planned reboot of eight beside a dead node, in memory: a range waited 3.05 s, where the trial allows 3 | **Unexplained**, and the limit stands. Afterwards 24 reboots took 0.6 to 1.5 s, and 24 restarts 0.6 to 1.8 s. |
+| `long-absences`: a woken node refused writes on its old connections for 2 s | The new judge's, since [the manual](../docs/time.md#the-gate) says so. It now allows that node 3 s, and has not been run since. Nothing else was refused in twelve minutes. |
+| The new judge of the feed | Its own: it left scarce keys out of one side of a sum. Mended, it passed 737,000 cases. Cursors were trimmed only in runs with full disks. |
+
+Two lost clusters came back by the manual alone, with each of 4,514 orders whole.
+
+The Python audit found no violation in 13 of its 19 scenarios, each run alone, so its least numbers of cases were not judged.
+`churn`, `laggards`, `shelves` and `outgrown-disks` were stopped unfinished. `spills` and `full-disks` were not run.
+
+**The check was repeated on `3b6123e7`**, for seven minutes on four shared cores.
+
+| Run | What it covered | Result |
+|---|---|---|
+| Seed 15, `3/3/default`, without tallies in bulk, on disk | 12 faults, with power cuts, and 461,351 linearizable answers | Passed |
+| `carts-on-three` and `carts-on-five`, seed 5, in memory | 32 faults, 359,879 attempts, and the feed | Passed. Cursors were trimmed 47 times, which the judge excuses from the full disks on. |
+| `planned-stops` and `lost-cluster`, seed 2, on disk | Six stops, and 3,184 orders | Passed |
+| `full-disks`, on the same code | | **Failed**, as above |
+
 ## Before 950f4fe was released
 
 The release has the product's code of `578a274`: later commits touched only tests, the simulator and documents. `3b779c7` lacks only [its one fix](bug-recover-overlooks-hidden-node.md), to the plans of `larch recover`.

@@ -191,7 +191,7 @@ Not checked here: the tests of stamps and gates (`lockout_test.go`, `limits_test
 
 ## The last mends
 
-A second independent review read these six changes. It did not run them against planted bugs.
+A second independent review read these changes. It did not run them against planted bugs.
 
 | Test | Verdict |
 |---|---|
@@ -200,3 +200,7 @@ A second independent review read these six changes. It did not run them against 
 | `TestRowsAreSortedAndRepeatsFound`, `TestADoubtfulFileIsRefused…` | As strict under the new rule, that a key on two rows is refused. Both lines are still checked. |
 | `TestKeysOfEveryShapeAreSorted` | As strict for sorting. It no longer meets repeats of awkward keys, which are now refused. |
 | `TestACartCanBeSoldAsASmallerOne` | Stricter: the same sixteen cases, and eight more. |
+| The mutants `extension-leaves-indexed-row` and `swap-leaves-indexed-row` | The code that they broke is gone. `write-leaves-row-unsettled` breaks the rule that replaced it. |
+| `TestTheFirstNewEntryDropsWhatOnlyOldEntriesNeed…` | As strict for rows and ids. It checks the kind of the names that the tree of carts gains, but not which keys they list. |
+| The simulator's seeds, with a reader of the feed | The old failed seeds are now other runs, so they no longer show that their bugs stay mended. |
+| `TestRetailByGRPCAndUnderACheckoutsToken` | As strict for tokens. **But its new connections avoid [an open bug](bug-unknown-write-bars-key-on-full-disks.md)**, and that bug's test has only the way in by full disks. |
