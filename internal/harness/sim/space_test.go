@@ -420,7 +420,7 @@ func TestTheLastOfTheReserveIsKeptForTheEndsOfHolds(t *testing.T) {
 	expect(command.Done, "released", command.Reserve)
 	leave(1 << 20)
 	expect(command.Done, "delisted", command.StockDel)
-	leave(300 << 10)
+	leave(216 << 10)
 	expect(command.DiskFull, "kept", command.StockDel)
 	expect(command.Done, "sold", command.Commit)
 	expect(command.Done, "released", command.Release)

@@ -54,7 +54,8 @@ func (s Space) Exhaustion() int64 {
 
 // Low is the free space that is kept for the ends of holds and the deletes of values, which soon give their room back.
 // The delete of a stock record leaves an id that is larger than the record, and keeps that for the id window.
-func (s Space) Low() int64 { return s.Exhaustion() + 2*s.Floor }
+// Low is less than the ballast, which is four floors or more, so such deletes work after another program has filled the disk.
+func (s Space) Low() int64 { return s.Exhaustion() + s.Floor/2 }
 
 // journalFits reports whether the disk has room for a copy of the journal.
 func (s Space) journalFits() bool { return s.Journal <= s.Free-s.Floor/4 }
