@@ -28,9 +28,11 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 
 - [Open: a node that missed a chain of splits gets the children one at a time](bug-chain-of-splits-catches-up-slowly.md)
 - [Open: a full voter that has fallen behind a large range does not catch up](bug-full-voter-stays-behind.md)
+- [Nodes stay frozen after an interrupted recover](bug-interrupted-freeze-stays.md)
 - [Open: a journal that is larger than all the room left gives none of its garbage back](bug-journal-larger-than-room-left.md)
 - [Open: a Go client's lone large value stays on a narrow link](bug-lone-value-stays-on-narrow-link.md)
 - [Open: two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
+- [Two moved nodes wait for each other beside a disk that was put back](bug-moved-nodes-wait-for-each-other.md)
 - [Open: many gRPC calls with overlong keys close their connection](bug-overlong-key-closes-connection.md)
 - [An undo misses an import that ran beside the undone one and was cut short](bug-undo-misses-concurrent-import.md)
 - [Open: on full disks, a write in doubt bars its key on its Redis connection](bug-unknown-write-bars-key-on-full-disks.md)
