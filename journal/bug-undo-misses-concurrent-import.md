@@ -6,3 +6,7 @@ reverses the count. `TestUndoMissesAnImportThatRanBesideItAndWasKilled` shows it
 
 Skipping the keys of every unfinished import would close it, but one abandoned feed would then bar every later undo. A time noted with
 each claim of blocks would only narrow it. A mend needs the history to have one event for each load, even if that changes no row.
+
+**Mended** by the first of those, since a skip that is named can be made good and a wrong count cannot. An import with blocks in doubt counts as still
+running, and the skip says which key to delete if it was abandoned earlier. An interrupted import now notes its time as it stops, which it had not done.
+`TestUndoLeavesWhatAKilledImportConfirmed` and `TestUndoLeavesWhatAnInterruptedImportConfirmed` both failed before.

@@ -34,7 +34,6 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 - [Open: two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
 - [Two moved nodes wait for each other beside a disk that was put back](bug-moved-nodes-wait-for-each-other.md)
 - [Open: many gRPC calls with overlong keys close their connection](bug-overlong-key-closes-connection.md)
-- [An undo misses an import that ran beside the undone one and was cut short](bug-undo-misses-concurrent-import.md)
 - [Open: on full disks, a write in doubt bars its key on its Redis connection](bug-unknown-write-bars-key-on-full-disks.md)
 - [Open: a zone that fails while a replica moves within it stops that range](bug-zone-lost-during-move.md)
 
@@ -377,6 +376,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [Input that waited through two pauses in a row looked younger than it was](bug-two-pauses-count-twice.md)
 - [Two tests failed now and then on busy cores](bug-two-tests-race-their-set-up.md)
 - [A `ReserveCart` that fails can release lines from under a sale that has no claims](bug-unclaimed-sale-meets-release.md)
+- [An undo misses an import that ran beside the undone one and was cut short](bug-undo-misses-concurrent-import.md)
 - [A rebooted node led ranges for which it could accept no token](bug-uninformed-leader-blocks-range.md)
 - [Two nodes that had been unplugged took a survivor that had rebooted for a copy, and served before they heard it](bug-unplugged-pair-doubts-survivor.md)
 - [Two nodes that `larch recover` had given up served before they heard of it, if they had been unplugged](bug-unplugged-pair-serves-at-once.md)

@@ -169,9 +169,8 @@ func (m *importer) sendUpTo(ctx context.Context, end int, inDoubt bool) error {
 	if !inDoubt {
 		rec.Claimed = next
 	}
-	if ctx.Err() == nil { // another import may have begun meanwhile
-		rec.noteActivity(ctx)
-	}
+	// Another import may have begun meanwhile. A record with no block in doubt must have a time after its last load.
+	rec.noteActivity(context.WithoutCancel(ctx))
 	err := m.save()
 	if rec.Done < end {
 		err = cmp.Or(context.Cause(ctx), err)

@@ -86,6 +86,10 @@ func (p *progress) standing() activity {
 	return p.Active
 }
 
+// mayBeRunning reports whether the stock-take has blocks in doubt. Those may have been applied at any time after
+// its activity was last noted, since an importer that is killed notes nothing.
+func (p *progress) mayBeRunning() bool { return !p.Undone && p.Done < p.Claimed }
+
 // A PastImport is one that the cluster has a record of.
 type PastImport struct {
 	ID       string    `json:"import"` // which its events have

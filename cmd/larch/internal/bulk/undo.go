@@ -68,7 +68,8 @@ func NewUndo(all []PastImport, chosen int) (*Undo, error) {
 	}
 	for i, other := range all {
 		standing, overlaps := other.record.standing(), other.record.Origin.span().Overlaps(u.record.Origin.span())
-		if i != chosen && overlaps && standing.follows(u.Cursor, u.Began) {
+		mayFollow := standing.follows(u.Cursor, u.Began) || other.record.mayBeRunning()
+		if i != chosen && overlaps && mayFollow {
 			other.ID = standing.Import
 			u.later = append(u.later, other)
 		}
@@ -155,7 +156,12 @@ func (u *Undo) whySkipped(key string, t *trace) string {
 	}
 	for _, other := range u.later {
 		// A row that confirms a count has no event.
-		if u.importEvents[other.ID] < other.Rows && other.record.Origin.span().Contains(key) {
+		mayConfirm := u.importEvents[other.ID] < other.Rows && other.record.Origin.span().Contains(key)
+		switch {
+		case mayConfirm && other.record.mayBeRunning():
+			return fmt.Sprintf("may have had its count confirmed by the unfinished import %q; "+
+				"if that had stopped before this one began, delete the key %q", other.ID, other.record.key)
+		case mayConfirm:
 			return fmt.Sprintf("may have had its count confirmed by the later import %q", other.ID)
 		}
 	}

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-
-	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 // take returns the source of a stock-take with an id.
@@ -107,7 +105,7 @@ func TestARunningImportLearnsOfItsUndo(t *testing.T) {
 	wantRows(t, s, "a,1\n")
 }
 
-func TestUndoMissesAnImportThatRanBesideItAndWasKilled(t *testing.T) {
+func TestUndoLeavesWhatAKilledImportConfirmed(t *testing.T) {
 	t.Parallel()
 	s, good := openShop(t), take(t, "good", "a,50\n")
 	s.importAll(take(t, "first", "a,1\n"), false)
@@ -124,9 +122,24 @@ func TestUndoMissesAnImportThatRanBesideItAndWasKilled(t *testing.T) {
 		t.Fatal(err)
 	}
 	undoImport(t, s, "bad")
-	var shown error
-	if s.export() == "key,on_hand\na,1\n" {
-		shown = errors.New("the undo reversed a count that the other import had confirmed")
+	wantRows(t, s, "a,50\n")
+}
+
+func TestUndoLeavesWhatAnInterruptedImportConfirmed(t *testing.T) {
+	t.Parallel()
+	s := openShop(t)
+	s.importAll(take(t, "first", "a,1\n"), false)
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	beside := Options{
+		Prepare: func(context.Context) error {
+			s.importAll(take(t, "bad", "a,50\n"), false)
+			return nil
+		},
+		Progress: func(int64) { interrupt() },
 	}
-	knownissue.Expect(t, "undo-misses-concurrent-import", shown)
+	_, err := Import(ctx, s.Client, take(t, "good", "a,50\n"), beside)
+	s.must(err)
+	undoImport(t, s, "bad")
+	wantRows(t, s, "a,50\n")
 }
