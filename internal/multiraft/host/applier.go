@@ -62,6 +62,15 @@ func (a *applier) queueRead(read readindex.Read) {
 	a.queue(job{read: read, began: a.group.host.cfg.Runtime.Now()})
 }
 
+// take queues committed entries.
+func (a *applier) take(w *replica.Work) {
+	a.group.host.memory.applyBacklog.Add(w.Weight)
+	a.queue(job{work: w})
+}
+
+// leaderChanged is told that the group has published another term or another leader.
+func (a *applier) leaderChanged() {}
+
 func (a *applier) queue(j job) {
 	a.mu.Lock()
 	a.jobs = append(a.jobs, j)

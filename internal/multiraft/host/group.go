@@ -221,13 +221,16 @@ func (g *group) Publish(term uint64, leader keyspace.NodeID, r *replica.ReadStat
 	} else {
 		g.reads.Store(&readState{r, g.rows})
 	}
-	g.term.Store(term)
-	switch was, self := keyspace.NodeID(g.leader.Swap(uint32(leader))), g.host.self.Node; {
+	oldTerm, was := g.term.Swap(term), keyspace.NodeID(g.leader.Swap(uint32(leader)))
+	switch self := g.host.self.Node; {
 	case was != self && leader == self:
 		g.host.counts.leaders.Add(1)
 	case was == self && leader != self:
 		g.host.counts.leaders.Add(-1)
 		g.applier.deposed()
+	}
+	if oldTerm != term || was != leader {
+		g.applier.leaderChanged()
 	}
 }
 
@@ -269,7 +272,4 @@ func (g *group) EntryCacheFull() bool {
 func (g *group) Send(m replica.Message) { g.host.send(&m) }
 
 // Apply implements replica.Host.
-func (g *group) Apply(w *replica.Work) {
-	g.host.memory.applyBacklog.Add(w.Weight)
-	g.applier.queue(job{work: w})
-}
+func (g *group) Apply(w *replica.Work) { g.applier.take(w) }

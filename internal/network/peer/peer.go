@@ -35,6 +35,7 @@ const (
 	Relay                           // requests and replies that go round a dead link
 	RelayConsensus                  // and likewise the messages of the other two lanes
 	RelayBulk
+	Saves // a leader's saves, which followers install in place of executing its entries
 	topics
 )
 
@@ -52,7 +53,7 @@ const (
 // Lane returns the lane on which t travels.
 func (t Topic) Lane() Lane {
 	switch t {
-	case Snapshot, Directory, CatchUp, RelayBulk:
+	case Snapshot, Directory, CatchUp, RelayBulk, Saves:
 		return Bulk
 	case Request, Reply, Relay:
 		return Forward

@@ -145,11 +145,21 @@ func (r *Range) Packed(t Tree, logical int64) int64 {
 
 // Save writes the memtables and a Meta in one batch.
 func (r *Range) Save(meta *Meta) error {
+	d := r.Pack()
+	return r.SaveDelta(meta, &d)
+}
+
+// SaveDelta writes a Delta, which it uses up, and a Meta in one batch. The memtables must be empty.
+func (r *Range) SaveDelta(meta *Meta, d *Delta) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.assertFollows(meta, meta.Range.Span)
-	b := r.store.newBatchFor(r.UnsavedBytes())
-	r.stage(b, meta)
+	var bytes int64
+	for t := range trees {
+		bytes += sum(d.layers[t]).bytes
+	}
+	b := r.store.newBatchFor(int(bytes))
+	r.stageDelta(b, meta, d)
 	r.dropTrimmed(b)
 	for t := range trees {
 		b.note(r.mergeInMemory(b, t))
@@ -160,15 +170,19 @@ func (r *Range) Save(meta *Meta) error {
 
 // stage moves the memtables into the trees, and into a batch with the Meta.
 func (r *Range) stage(b *batch, meta *Meta) {
+	d := r.Pack()
+	r.stageDelta(b, meta, &d)
+}
+
+// stageDelta puts a Delta's runs on top of the trees, and into a batch with the Meta.
+func (r *Range) stageDelta(b *batch, meta *Meta, d *Delta) {
 	for t := range trees {
-		r.push(b, t, r.unsaved(t, Bounds{}))
-		r.trees[t].memtable.reset()
+		r.push(b, t, d.layers[t])
 	}
-	r.store.newIDBytes.Add(r.newIDBytes)
-	r.newIDBytes = 0
-	r.SkipRecord()
-	if r.freed > 0 {
-		r.trees[Rows].garbage, r.freed = r.trees[Rows].garbage+r.freed, 0
+	r.lastChange = 0 // the runs say it now
+	r.store.newIDBytes.Add(d.newIDBytes)
+	if d.freed > 0 {
+		r.trees[Rows].garbage += d.freed
 		r.stageFiles(b)
 	}
 	r.noteMeta(meta)

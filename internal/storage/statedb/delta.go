@@ -1,0 +1,68 @@
+package statedb
+
+import (
+	"bytes"
+
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/sortedrun"
+)
+
+// A Delta is what has been put in a range's trees between two saves, packed as one run for each tree that has changed.
+//
+// Its encoding depends only on what was put, and not on the runs that the range already has. So two replicas that
+// apply the same entries to the same state pack the same bytes, and one replica can save a Delta that another has packed.
+type Delta struct {
+	layers [trees][]layer // at most one each, in memory
+
+	freed, newIDBytes int64 // see Range
+}
+
+// Pack empties the memtables into a Delta. The trees are as they were last saved until SaveDelta is given it.
+func (r *Range) Pack() (d Delta) {
+	for t := range trees {
+		d.layers[t] = r.unsaved(t, Bounds{})
+		r.trees[t].memtable.reset()
+	}
+	d.freed, d.newIDBytes, r.freed, r.newIDBytes = r.freed, r.newIDBytes, 0, 0
+	r.lastChange = 0
+	r.SkipRecord()
+	return d
+}
+
+// Append encodes a Delta that has yet to be saved.
+func (d *Delta) Append(b []byte) []byte {
+	b = wire.Int(wire.Int(b, d.freed), d.newIDBytes)
+	for t := range trees {
+		b = wire.Bool(b, len(d.layers[t]) > 0)
+		for _, l := range d.layers[t] {
+			b = wire.Bytes(l.append(b), l.Data())
+		}
+	}
+	return b
+}
+
+// DecodeDelta decodes a Delta, which shares no memory with the input, and verifies its runs.
+func DecodeDelta(encoded []byte) (d Delta, err error) {
+	in := wire.Read(encoded)
+	d.freed, d.newIDBytes = in.Int(), in.Int()
+	for t := range trees {
+		if !in.Bool() {
+			continue
+		}
+		summary, l := readLayer(&in)
+		if l.Run, err = sortedrun.Parse(summary, bytes.Clone(in.Bytes())); err != nil {
+			return d, err
+		}
+		d.layers[t] = []layer{l}
+	}
+	return d, in.Err()
+}
+
+// EachRow passes visit the rows that the Delta sets or deletes, in order. It must not keep them.
+func (d *Delta) EachRow(visit func(key, value []byte)) error {
+	m := sortedrun.NewMerge(runsOf(d.layers[Rows]), nil, nil)
+	for m.Next() {
+		visit(m.Key, m.Value)
+	}
+	return m.Err()
+}
