@@ -284,6 +284,32 @@ type Caller interface {
 	Answer(*Call)
 }
 
+// BatchCaller is a Caller for which several calls cost less together than one by one.
+type BatchCaller interface {
+	Caller
+	// AnswerRun is Answer for the first of the calls, and for as many of those right after it as the receiver
+	// knows to be its own or its siblings'. It returns how many it has taken, and does not keep the slice.
+	AnswerRun(calls []*Call) (taken int)
+}
+
+// FinishAll hands back calls whose Status has been set, in order.
+func FinishAll(calls []*Call) {
+	for _, c := range calls {
+		if c.Status != Done {
+			c.Results = c.Results[:0]
+		}
+	}
+	for len(calls) > 0 {
+		taken := 1
+		if caller, ok := calls[0].Caller.(BatchCaller); ok {
+			taken = caller.AnswerRun(calls)
+		} else {
+			calls[0].Caller.Answer(calls[0])
+		}
+		calls = calls[taken:]
+	}
+}
+
 // CallerFunc makes a function a Caller.
 type CallerFunc func(*Call)
 

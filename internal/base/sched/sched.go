@@ -29,8 +29,12 @@ type Runtime interface {
 	// MainPool is Pool for the tasks that produce most of what a node writes. They never wait for a disk. A node has one.
 	MainPool(name string, workers int) Pool
 	// Defer wakes w when the main pool has run out of tasks, or has been at them for a fraction of a millisecond.
-	// What those tasks produce then shares a packet or a sync, with no timer. It may be now.
+	// What those tasks produce then shares a packet or a sync, with no timer. It may be now, so the caller holds no
+	// lock that w needs. w may do brief work itself, such as writing to a socket that does not block.
 	Defer(w Waker)
+	// Join has the calling goroutine run t as a worker of the main pool. It goes on to the tasks and deferred wakers
+	// that then wait, for a fraction of a millisecond, so no thread is woken for them. The caller holds no lock.
+	Join(t Task)
 	// LowPriorityPool is Pool for work that nobody waits for. Its workers yield to all others.
 	LowPriorityPool(name string, workers int) Pool
 	// DiskPool is Pool for tasks that may each wait for the disk. It is quick to wake another worker.

@@ -99,6 +99,9 @@ func (s *System) Defer(w Waker) {
 	}
 }
 
+// Join implements Runtime.
+func (s *System) Join(t Task) { t.Run() }
+
 // LowPriorityPool implements Runtime.
 func (s *System) LowPriorityPool(name string, workers int) Pool {
 	return s.start(name, &workerPool{workers: workers, depth: tasksPerWorker, stallAfter: 4 * lowPriorityYield, yield: func() { netpoll.YieldWhileBusy(lowPriorityYield) }})

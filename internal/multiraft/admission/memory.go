@@ -56,3 +56,26 @@ func (m *memory) add(s *Share, calls, bytes int64) {
 
 // Charged counts the calls that wait in ranges.
 func (m *memory) Charged() int64 { return m.calls.Load() }
+
+// Tally is what one worker has charged or released, and has yet to Settle. The node's counts are shared by all its
+// processors, so a worker changes them once for a batch of calls.
+type Tally struct{ bytes, calls int64 }
+
+// Release undoes the Charge of calls that waited in one range.
+func (t *Tally) Release(s *Share, calls []*command.Call) {
+	var bytes int64
+	for _, c := range calls {
+		bytes += weight(c)
+	}
+	s.bytes.Add(-bytes)
+	t.bytes, t.calls = t.bytes-bytes, t.calls-int64(len(calls))
+}
+
+// Settle adds a Tally to the node's counts, and empties it.
+func (m *memory) Settle(t *Tally) {
+	if *t != (Tally{}) {
+		m.calls.Add(t.calls)
+		m.bytes.Add(t.bytes)
+		*t = Tally{}
+	}
+}

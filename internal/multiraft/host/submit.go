@@ -119,38 +119,9 @@ func (g *group) serve(c *command.Call) readindex.Read {
 		c.Caller = &unvouchedWrite{g, c.Caller}
 		return readindex.Read{Call: c, State: r.ReadState}
 	default:
-		g.enqueue(c)
+		g.host.enqueue([]queuedCall{{g, c}})
 	}
 	return readindex.Read{}
-}
-
-// enqueue puts a call into the group's inbox.
-func (g *group) enqueue(c *command.Call) {
-	g.mu.Lock()
-	g.inbox.calls = append(g.inbox.calls, c)
-	first := len(g.inbox.calls) == 1
-	g.mu.Unlock()
-	if first {
-		g.stepper.Wake()
-	}
-}
-
-// finish answers calls that have been applied.
-func (g *group) finish(calls []*command.Call) {
-	for _, c := range calls {
-		if g.release(c); g.applier.waitsForCart(c) {
-			continue
-		}
-		switch c.Status {
-		case command.Redirect:
-			g.host.reroute(g, c)
-		case command.DiskFull:
-			g.host.admission.Refuse(c, c.Status, command.NoCause)
-		default:
-			g.host.counts.refusals.Count(c)
-			c.Finish(c.Status)
-		}
-	}
 }
 
 // reroute takes a call whose key has left g. After a split it is most likely in g's child.

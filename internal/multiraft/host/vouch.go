@@ -27,7 +27,7 @@ func (w *unvouchedWrite) Answer(c *command.Call) {
 		return
 	}
 	c.Credential = command.Credential{}
-	w.group.enqueue(c)
+	w.group.host.enqueue([]queuedCall{{w.group, c}})
 }
 
 // Vouch asks other nodes about a token, for what this one would answer by itself. It reports whether one knew of no revocation.

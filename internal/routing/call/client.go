@@ -114,17 +114,9 @@ func (c *Client) encode(b []byte) []byte {
 	for ; n < len(calls) && bytes < fullBytes; n++ {
 		bytes += calls[n].Size()
 	}
-	b = Requests{Boot: c.remote.boot, Deadline: c.remote.deadline(calls[:n])}.appendHeader(b)
+	b = Requests{Boot: c.remote.boot, Deadline: c.remote.deadline(calls[:n]), First: c.unsent}.appendHeader(b)
 	for _, call := range calls[:n] {
-		tag := c.unsent
-		if call.Forward {
-			tag |= forwardBit
-		}
-		if call.Credential.Given() {
-			b = call.Credential.Append(call.Request.Append(wire.Uint(b, tag|credentialBit)))
-		} else {
-			b = call.Request.Append(wire.Uint(b, tag))
-		}
+		b = appendRequest(b, call)
 		c.unsent++
 	}
 	c.unsentBytes, c.pinging = c.unsentBytes-bytes, false
@@ -138,8 +130,8 @@ func (c *Client) Settle(m Replies, settled []*command.Call) ([]*command.Call, er
 	defer c.mu.Unlock()
 	c.remote.hear(m.Boot, m.Local, c.cfg.Runtime.Now())
 	r := wire.Read(m.Entries)
-	for r.More() {
-		tag := r.Uint() &^ (forwardBit | credentialBit)
+	for tag := uint64(0); r.More(); {
+		tag += uint64(r.Int())
 		if r.Err() != nil {
 			break
 		}

@@ -5,8 +5,10 @@
 // node is once in a round. Neither retries, which is the router's business. A Client sends each call at
 // most once, and says truly whether one that failed can have arrived.
 //
-// A message is a header and then entries. An entry is a tag, chosen by the Client, and a request or a reply in
-// package command's encoding. Decoded strings lie in the message, which must never change afterwards.
+// A message is a header and then entries. An entry has a request or a reply in package command's encoding.
+// A Client numbers its calls with consecutive tags, so only its header names one. A reply begins with the difference
+// between its tag and that of the reply before it in the message, or zero for the first.
+// Decoded strings lie in the message, which must never change afterwards.
 package call
 
 import (
@@ -25,28 +27,59 @@ const (
 	MaxBytes = fullBytes + command.MaxRequestBytes + 128
 	// keptBytes is the largest buffer that is used again, and the most that waits for a round.
 	keptBytes = 32 << 10
-	// forwardBit is set in the tag of a call that has Forward.
-	forwardBit = 1 << 63
-	// credentialBit is set in that of a call whose Credential follows its request.
-	credentialBit = 1 << 62
+)
+
+// A request's entry begins with a byte of these flags.
+const (
+	isForwarded   = 1 << iota // the call has Forward
+	hasCredential             // which follows the request
+	unknownFlags
 )
 
 // Requests is a Client's message. One without entries is a ping.
 type Requests struct {
 	Boot     uint64        // the run of the node that the Client last heard from
 	Deadline time.Duration // the last of the calls', by that run's local clock; zero if any has none
+	First    uint64        // the tag of the first entry
 	Entries  []byte
 	pinned   *pinned // nil until it is first served
 }
 
-func (m Requests) appendHeader(b []byte) []byte { return wire.Int(wire.Uint(b, m.Boot), m.Deadline) }
+func (m Requests) appendHeader(b []byte) []byte {
+	return wire.Fixed(wire.Int(wire.Fixed(b, m.Boot), m.Deadline), m.First)
+}
 
 // ReadRequests decodes a message's header.
 func ReadRequests(message []byte) (m Requests, _ error) {
 	r := wire.Read(message)
-	m.Boot, m.Deadline = r.Uint(), time.Duration(r.Int())
+	m.Boot, m.Deadline, m.First = r.Fixed(), time.Duration(r.Int()), r.Fixed()
 	m.Entries = r.Rest()
 	return m, r.Err()
+}
+
+// appendRequest encodes a call's entry.
+func appendRequest(b []byte, c *command.Call) []byte {
+	var flags byte
+	if c.Forward {
+		flags |= isForwarded
+	}
+	if c.Credential.Given() {
+		return c.Credential.Append(c.Request.Append(append(b, flags|hasCredential)))
+	}
+	return c.Request.Append(append(b, flags))
+}
+
+// readRequest decodes an entry into c.
+func readRequest(r *wire.Reader, c *command.Call) {
+	flags := r.Byte()
+	if flags >= unknownFlags {
+		r.Fail()
+	}
+	c.Forward = flags&isForwarded != 0
+	c.Request.Read(r)
+	if flags&hasCredential != 0 {
+		c.Credential = command.ReadCredential(r)
+	}
 }
 
 // Time is what a process knows of the time. A Server tells it in each message.

@@ -40,7 +40,9 @@ type ServerConfig struct {
 	// MaxWaitingBytes bounds the calls that wait for that. Zero leaves it to the owner, which can stop reading.
 	MaxWaitingBytes int
 
-	Wake sched.Waker // must lead to a Flush
+	// Prompt has replies wait for no round, where the owner has its own way to make them share packets.
+	Prompt bool
+	Wake   sched.Waker // must lead to a Flush
 }
 
 // Server submits one Client's calls to the ranges led here, and gathers their replies. Any goroutine
@@ -89,6 +91,7 @@ func (p *pinned) add(calls int, last bool) {
 // batch is replies that leave together.
 type batch struct {
 	messages [][]byte // beyond its length may lie a buffer to use again
+	lastTag  uint64   // in the last message
 	bytes    int
 	Reservation
 }
@@ -147,15 +150,12 @@ func (s *Server) Serve(m *Requests, maxBytes int) error {
 	r, calls, bytes := wire.Read(m.Entries), (*list)[:0], 0
 	for r.More() && len(m.Entries)-len(r.Rest()) < maxBytes {
 		c := spareCalls.Get().(*command.Call)
-		c.Caller, c.Tag = m.pinned, r.Uint()
-		c.Forward = c.Tag&forwardBit != 0
+		c.Caller, c.Tag = m.pinned, m.First
+		m.First++
 		if m.Boot == s.cfg.Time.Boot { // a message can outlive the run for whose clock it was made
 			c.Deadline = m.Deadline
 		}
-		c.Request.Read(&r)
-		if c.Tag&credentialBit != 0 {
-			c.Credential = command.ReadCredential(&r)
-		}
+		readRequest(&r, c)
 		capReplyLimit(c)
 		calls, bytes = append(calls, c), bytes+weight(c)
 	}
@@ -241,7 +241,7 @@ func (s *Server) answer(c *command.Call, l *large, from *pinned) {
 		l.claim.Keep(s.unsent.bytes - before)
 		s.unsent.large = append(s.unsent.large, l)
 	}
-	due := s.open == 0 || s.unsent.bytes > keptBytes
+	due := s.cfg.Prompt || s.open == 0 || s.unsent.bytes > keptBytes
 	s.mu.Unlock()
 	// Replies wait for the others that are to come, so as to share a packet, but not beyond the next round.
 	if due {
@@ -254,7 +254,7 @@ func (s *Server) answer(c *command.Call, l *large, from *pinned) {
 func (b *batch) add(c *command.Call) {
 	message := b.last()
 	before := len(*message)
-	*message = c.Reply.Append(wire.Uint(*message, c.Tag))
+	*message, b.lastTag = c.Reply.Append(wire.Int(*message, int64(c.Tag-b.lastTag))), c.Tag
 	b.bytes, b.weight = b.bytes+len(*message)-before, b.weight+weight(c)
 }
 
@@ -269,7 +269,7 @@ func (b *batch) last() *[]byte {
 	} else {
 		b.messages = append(b.messages, nil)
 	}
-	b.messages[n] = append(b.messages[n][:0], make([]byte, repliesHeaderBytes)...)
+	b.messages[n], b.lastTag = append(b.messages[n][:0], make([]byte, repliesHeaderBytes)...), 0
 	return &b.messages[n]
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/network/poller"
@@ -44,6 +45,7 @@ type Conn struct {
 
 	mu               sync.Mutex // held for a turn
 	protocol         Protocol
+	now              time.Time
 	open             bool   // it has turns
 	reading, writing bool   // it waits for the socket
 	reads            int    // in this turn
@@ -75,6 +77,13 @@ func (c *Conn) chooseLane(usedUp bool) {
 		c.lane.Store(&c.reactor.ordinary)
 	}
 }
+
+// Now returns a time at which the present turn had not yet begun. It is for the Protocol, during a turn.
+func (c *Conn) Now() time.Time { return c.now }
+
+// Submit is for Protocol.Read. It passes calls on together with those of other connections, with no lock held, and
+// before this connection's next turn. It does not keep the slice. to must be comparable.
+func (c *Conn) Submit(to command.Submitter, calls []*command.Call) { to.Submit(calls) }
 
 // Secure is for Greet. It does the handshake of TLS, and puts that into the Stream unless it fails.
 func (c *Conn) Secure(config *tls.Config) (tls.ConnectionState, error) {
@@ -115,6 +124,7 @@ func (c *Conn) turn() {
 	if !c.open {
 		return
 	}
+	c.now = time.Now()
 	err := c.write()
 	if err == nil {
 		err = c.read()

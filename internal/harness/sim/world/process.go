@@ -91,6 +91,9 @@ func (p *Process) MainPool(name string, workers int) sched.Pool { return p.Pool(
 // Defer implements sched.Runtime. Tasks take no time here, so w need not wait for them.
 func (p *Process) Defer(w sched.Waker) { w.Wake() }
 
+// Join implements sched.Runtime. Waking a worker costs nothing here, so the pool keeps the tasks that t submits.
+func (p *Process) Join(t sched.Task) { t.Run() }
+
 // LowPriorityPool implements sched.Runtime. Any task may be held up here, so it is a pool like the others.
 func (p *Process) LowPriorityPool(name string, workers int) sched.Pool { return p.Pool(name, workers) }
 
