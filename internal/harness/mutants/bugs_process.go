@@ -6,13 +6,13 @@ var _ = register([]bug{
 		{"server/resp/quota.go", "p.hurried, p.hurriedAt = true, p.now", "p.hurriedAt = p.now"},
 	}},
 	{name: "pause-hides-increment", unit: "server/resp", edits: []edit{
-		{"server/resp/deadline.go", " && arrived.Sub(d.backlog.dryAt) >= d.timeout.pause()", ""},
+		{"server/resp/deadline.go", " && d.silence.length() >= d.timeout.pause()", ""},
 	}},
 	{name: "stop-cuts-command", unit: "server/resp", edits: []edit{
 		{"server/resp/drain.go", " || c.parser.midCommand()", ""},
 	}},
 	{name: "stop-cuts-busy-pipeline", unit: "server/resp", edits: []edit{
-		{"server/resp/drain.go", "return p.backlog.dryAt.Add(shortPause)", "return p.now"},
+		{"server/resp/drain.go", "return p.silence.since.Add(shortPause)", "return p.now"},
 	}},
 	{name: "refill-renews-deadline", unit: "server/resp", edits: []edit{
 		{"server/resp/deadline.go", "p.heldUpAt = p.now", ""},

@@ -100,6 +100,7 @@ func (c *conn) Read() error {
 	c.collect()
 	c.submit()
 	c.answer() // what was refused instead
+	c.watchForPause()
 	if c.draining() && !c.quitting {
 		c.quitIfIdle()
 	}

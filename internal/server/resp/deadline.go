@@ -54,6 +54,7 @@ func (t *task) doublesIfResent() bool {
 type deadlines struct {
 	timeout timeout
 	backlog backlog
+	silence silence
 	now     time.Time // as of this turn
 	wakeAt  time.Time // when the connection needs a turn, if nothing else gives it one
 
@@ -78,7 +79,7 @@ type deadlines struct {
 // share may never pause, so the write also ceases to count once no library could still be sending its pipeline.
 func (d *deadlines) received(bytes int, arrived time.Time, midCommand, allAnswered bool) {
 	if d.hurried && d.backlog.isDry() {
-		pipelineEnded := allAnswered && !midCommand && arrived.Sub(d.backlog.dryAt) >= d.timeout.pause()
+		pipelineEnded := allAnswered && !midCommand && d.silence.length() >= d.timeout.pause()
 		d.hurried = !pipelineEnded && d.now.Sub(d.hurriedAt) < d.timeout.longestSending()
 	}
 	refilling := d.hurried && !allAnswered && arrived.Sub(d.heldUpAt) < d.timeout.pause()

@@ -226,6 +226,7 @@ func TestForHowLongAWriteHurriesItsConnection(t *testing.T) {
 		d := deadlines{timeout: timeout(DefaultTimeout), now: now, hurried: true, hurriedAt: now}
 		for range test.commands {
 			d.backlog.noteDry(d.now)
+			d.silence = silence{since: d.now, until: d.now.Add(test.gap)}
 			d.now = d.now.Add(test.gap)
 			d.received(32, d.now, test.midCommand, !test.unanswered)
 		}
@@ -314,7 +315,7 @@ func TestWhatIsCountedAsRefusedHasChangedNothingAndHasAnEnd(t *testing.T) {
 func TestAnOldWriteDoesNotHurryTheReadsOfABusyConnection(t *testing.T) {
 	t.Parallel()
 	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
-	c.script("incr n => 1")
+	c.hurry()
 	for began := time.Now(); time.Since(began) < timeout(DefaultTimeout).longestSending(); {
 		time.Sleep(25 * time.Millisecond)
 		c.script("ping => PONG")
@@ -346,7 +347,8 @@ func TestAPauseInALibrarysPipelineDoesNotHideItsWrite(t *testing.T) {
 	for end := time.Now().Add(testTimeout); time.Now().Before(end); {
 		c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
 		began := time.Now()
-		c.script("CLIENT SETINFO LIB-NAME go-redis => OK", "INCR n => 1")
+		c.script("CLIENT SETINFO LIB-NAME go-redis => OK")
+		c.hurry()
 		time.Sleep(50 * time.Millisecond)
 		c.send(numbered("STOCK.HOLDS slow%d", reads)...)
 		if time.Since(began) >= timeout(DefaultTimeout).pause() {
@@ -365,7 +367,7 @@ func TestAPipelineThatOnlyReadsIsSlowedAndNotRefused(t *testing.T) {
 	t.Parallel()
 	const reads = 32
 	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
-	c.script("INCR n => 1")
+	c.hurry()
 	time.Sleep(2 * timeout(DefaultTimeout).pause())
 	c.script(append(numbered("STOCK.HOLDS slow%d => []", reads), "INCR n => -TRYAGAIN")...)
 }

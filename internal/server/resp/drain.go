@@ -46,7 +46,10 @@ func (c *conn) quitIfIdle() {
 	openFor := p.timeout.readWhileDraining()
 	if c.caughtUp() && p.idle() || c.keepsLastReplies() {
 		// If no silence comes, a moment with no command under way is still the best for a shared connection.
-		openFor = min(openFor-p.timeout.pause(), c.expectsInputUntil().Sub(c.drainingSince))
+		openFor -= p.timeout.pause()
+		if c.silentUntil(c.expectsInputUntil()) {
+			openFor = 0
+		}
 	}
 	if quitAt := c.drainingSince.Add(openFor); p.now.Before(quitAt) {
 		p.wakeBy(quitAt)
@@ -82,11 +85,11 @@ func (c *conn) keepsLastReplies() bool {
 func (c *conn) expectsInputUntil() time.Time {
 	switch p := &c.pipeline; {
 	case p.backlog.since.IsZero(): // the client has connected in order to send something
-		return p.backlog.dryAt.Add(p.timeout.pause())
+		return p.silence.since.Add(p.timeout.pause())
 	case c.keepsLastReplies(): // those replies have a deadline, so they cannot wait for bulkPause
-		return p.backlog.dryAt.Add(shortPause)
+		return p.silence.since.Add(shortPause)
 	case p.hurried:
-		return later(p.backlog.dryAt.Add(shortPause), c.bulkAt.Add(bulkPause))
+		return later(p.silence.since.Add(shortPause), c.bulkAt.Add(bulkPause))
 	default:
 		return p.now
 	}

@@ -125,24 +125,34 @@ func TestAStoppingPortClosesBetweenTwoPipelines(t *testing.T) {
 			f := new(fake)
 			s := serve(t, f, Config{Timeout: DefaultTimeout})
 			c := s.dial(t)
-			c.script("INCR n => 1")
+			c.hurry()
 			var draining sync.WaitGroup
 			draining.Go(s.Drain)
-			sendPipeline := func() (answered bool) {
+			var longestPause time.Duration // within the latest pipeline; a busy machine can stretch it
+			sendPipeline := func() (applied int, answered bool) {
+				longestPause = 0
+				earlier := time.Now()
 				for range pieces {
+					began := time.Now()
 					c.send(slices.Repeat([]string{"INCR n"}, commands)...)
+					longestPause, earlier = max(longestPause, time.Since(earlier)), began
 					time.Sleep(pause)
 				}
 				for range pieces * commands {
 					if _, err := strconv.Atoi(c.reply()); err != nil {
-						return false
+						return applied, false
 					}
+					applied++
 				}
-				return true
+				return applied, true
 			}
 			answered := 1
-			for sendPipeline() {
-				answered += pieces * commands
+			applied, whole := sendPipeline()
+			for ; whole; applied, whole = sendPipeline() {
+				answered += applied
+			}
+			if longestPause >= shortPause { // the client has itself ended a pipeline there
+				answered += applied
 			}
 			draining.Wait()
 			if ran := f.values["n"]; ran != strconv.Itoa(answered) || answered == 1 {

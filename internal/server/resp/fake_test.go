@@ -190,7 +190,8 @@ func serveUnopened(t testing.TB, cfg Config) testServer {
 	return listen(t, cfg, slowclient.DefaultTimeout)
 }
 
-func listen(t testing.TB, cfg Config, patience time.Duration) testServer {
+// listen shows each connection to the meddlers before the server has it.
+func listen(t testing.TB, cfg Config, patience time.Duration, meddlers ...func(*reactor.Conn)) testServer {
 	cfg.Timeout = cmp.Or(cfg.Timeout, testTimeout) // so that a busy machine refuses nothing
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -203,7 +204,14 @@ func listen(t testing.TB, cfg Config, patience time.Duration) testServer {
 	clients := reactor.New(slowclient.NewWatcher(s.cfg.Budget, patience))
 	clients.Open(rt.MainPool("main", 2), new(pace.Ticker))
 	var serving sync.WaitGroup
-	serving.Go(func() { clients.Serve(l, s.Accept) })
+	serving.Go(func() {
+		clients.Serve(l, func(c *reactor.Conn) reactor.Protocol {
+			for _, meddle := range meddlers {
+				meddle(c)
+			}
+			return s.Accept(c)
+		})
+	})
 	t.Cleanup(func() {
 		l.Close()
 		serving.Wait()
@@ -328,6 +336,20 @@ func (c *rawClient) script(lines ...string) {
 			c.t.Errorf("%.80s: got %.80s", line, got)
 		}
 	}
+}
+
+// hurry has the first increment of the key n applied, which hurries the connection. A node that stands still for a
+// third of its timeout must refuse that increment, and so the client does as TRYAGAIN says.
+func (c *rawClient) hurry() {
+	c.t.Helper()
+	eventually(c.t, "an increment is applied", func() bool {
+		c.send("INCR n")
+		reply := c.reply()
+		if reply != "1" && reply != "-TRYAGAIN" {
+			c.t.Fatalf("the first increment was answered %s", reply)
+		}
+		return reply == "1"
+	})
 }
 
 func eventually(t *testing.T, what string, ok func() bool) {

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"io"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/network/poller"
@@ -68,15 +69,16 @@ func (c *conn) fill() error {
 		}
 		return err
 	}
-	if n >= bulkBytes {
-		c.bulkAt = p.now
-	}
 	if p.owed > 0 {
 		// The client has yet to take its replies, so this is the same pipeline, even after a pause. A new deadline
 		// would fall after admit has ceased to count late commands, and the node would then read no more.
 		p.backlog.extend(n, c.Socket.Arrived(), p.now)
 	} else {
 		p.received(n, c.Socket.Arrived(), c.parser.midCommand(), p.idle())
+	}
+	p.silence.interrupt(time.Now())
+	if n >= bulkBytes {
+		c.bulkAt = p.silence.since
 	}
 	c.parser.filled(n)
 	c.joined, c.stamp = c.server.node.Load() != nil, c.Socket.Gate.Stamp()

@@ -35,7 +35,7 @@ func TestGarbageGetsAnErrorAndAClose(t *testing.T) {
 }
 
 func TestCommandThatIsTooLargeIsSkipped(t *testing.T) {
-	c, large := serve(t, new(fake), Config{}).dial(t), strings.Repeat("v", maxCommandBytes/2)
+	c, large := serve(t, new(fake), Config{Timeout: time.Hour}).dial(t), strings.Repeat("v", maxCommandBytes/2)
 	for i, command := range []string{
 		"SET a " + strings.Repeat(large, 4), "SET a " + large + " IFEQ " + large + " NX", "DEL" + strings.Repeat(" n", maxArguments),
 		"SET a " + strings.Repeat(large, 33), "ECHO " + large + large,

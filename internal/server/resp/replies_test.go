@@ -38,7 +38,7 @@ func TestEachCommandGetsOneReplyWhateverGoesWrong(t *testing.T) {
 		})
 		return true
 	}
-	s := serveImpatiently(t, erratic, Config{Budget: budget.New(8 << 20)}, 100*time.Millisecond)
+	s := serveImpatiently(t, erratic, Config{Budget: budget.New(8 << 20), Timeout: time.Hour}, 100*time.Millisecond)
 	var clients sync.WaitGroup
 	var answered atomic.Int64
 	for range 16 {

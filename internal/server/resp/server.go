@@ -103,6 +103,7 @@ func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
 		budget: s.cfg.Budget, account: s.cfg.Budget.TryPool.Open(allowanceBytes), maxAnswer: s.cfg.MaxAnswerBytes, granted: client.Wake,
 	}}
 	c.pipeline.timeout, c.pipeline.backlog.dryAt = timeout(s.cfg.Timeout), time.Now()
+	c.pipeline.silence.interrupt(c.pipeline.backlog.dryAt)
 	c.forgetDrain = context.AfterFunc(s.drainBegun, client.Wake)
 	return c
 }
