@@ -11,7 +11,6 @@
 package page
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math/bits"
 
@@ -165,47 +164,4 @@ func readInFull(data []byte) (shared int, tail, value, rest []byte, ok bool) {
 func (c *Cursor) fail() bool {
 	c.rest, c.err = nil, wire.ErrMalformed
 	return false
-}
-
-// Find returns the value of a key in a page that a Builder wrote. It may use scratch for it.
-//
-// It rebuilds no key, and only counts how much of the one sought the last pair matched. A pair
-// that keeps more than that of its predecessor is still too low, and one that keeps less is too high.
-func Find(data, key, scratch []byte) (value []byte, found bool) {
-	var matched, length int
-	var before ends
-	for at := 0; at < len(data); {
-		head := int(data[at])
-		if head < brief {
-			shared, tail, value, rest, _ := readInFull(data[at:])
-			at, length, before = len(data)-len(rest), shared+len(tail), endsOf(value)
-			if shared > matched {
-				continue
-			}
-			if order := bytes.Compare(tail, key[shared:]); order >= 0 {
-				return value, order == 0
-			}
-			matched = shared + Shared(tail, key[shared:])
-			continue
-		}
-		digits, packed := head&maxDigits, at+1
-		middle := packed + (digits+1)>>1
-		at = middle + head>>4&maxMiddle
-		shared := length - digits
-		if shared > matched {
-			continue
-		} else if shared < matched {
-			break
-		}
-		for matched < min(length, len(key)) && digitAt(data[packed:], matched-shared) == key[matched] {
-			matched++
-		}
-		switch {
-		case matched == len(key):
-			return append(append(append(scratch[:0], before.first), data[middle:at]...), before.last), matched == length
-		case matched < length && digitAt(data[packed:], matched-shared) > key[matched]:
-			return nil, false
-		}
-	}
-	return nil, false
 }

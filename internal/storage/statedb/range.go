@@ -52,25 +52,6 @@ func (r *Range) Put(t Tree, key, value []byte) {
 // Free notes that the rows have become smaller, by bytes that a compaction could give back.
 func (r *Range) Free(bytes int64) { r.freed += bytes }
 
-// Get passes a key's value, which is empty if it has none, to use, which must not keep it.
-func (r *Range) Get(t Tree, key []byte, use func(value []byte) error) error {
-	return r.get(t, key, 0, use)
-}
-
-func (r *Range) get(t Tree, key []byte, since time.Duration, use func(value []byte) error) error {
-	hash := sortedrun.Hash(key)
-	if value, found := r.trees[t].memtable.get(key, hash); found {
-		return use(value)
-	}
-	return r.trees[t].get(key, hash, since, true, use)
-}
-
-// SavedRow is Get of a row as it was last saved, for any goroutine. It may show
-// anything of a key that is no longer the range's, or of a range that has been closed.
-func (r *Range) SavedRow(key []byte, wait bool, use func(value []byte) error) error {
-	return r.trees[Rows].get(key, sortedrun.Hash(key), 0, wait, use)
-}
-
 // Scan passes the pairs within b, in order, to visit until it returns false. It must not keep them.
 func (r *Range) Scan(t Tree, b Bounds, visit func(key, value []byte) bool) error {
 	runs := append(runsOf(r.unsaved(t, b)), r.hold(t)...)
