@@ -158,6 +158,11 @@ func MayChangeDescriptor(e *pb.Entry) bool {
 	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && kindOf(e.Data[0]) == Split
 }
 
+// IsAdmin reports, without decoding, whether e is an admin command.
+func IsAdmin(e *pb.Entry) bool {
+	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && kindOf(e.Data[0]) != Writes
+}
+
 // TellsOnlyTime reports whether e has no request or admin command in it. It may have a tick or a mark.
 func TellsOnlyTime(e *pb.Entry) bool {
 	if len(e.Data) == 0 {
