@@ -148,6 +148,8 @@ func tune(cfg *node.Config, settings map[string]string) error {
 		"follower-patience":    &cfg.Host.FollowerPatience,
 		"tree-bytes":           &cfg.Host.TreeBytes,
 		"save-period":          &cfg.Host.SavePeriod,
+		"install-node-rate":    &cfg.Host.InstallNodeRate,
+		"install-range-rate":   &cfg.Host.InstallRangeRate,
 		"busy-rate":            &cfg.Host.BusyRate,
 		"flush-period":         &cfg.Host.FlushPeriod,
 		"snapshot-chunk-bytes": &cfg.Host.SnapshotChunkBytes,

@@ -167,7 +167,7 @@ func (l *ledger) countEvent(event observe.Event, n int) {
 	l.with(func(r *Report) {
 		r.Events[event] += n
 		r.Counts.Snapshots = r.Events[observe.SnapshotInstalled]
-		if event == observe.ChecksumMismatch && n > 0 {
+		if (event == observe.ChecksumMismatch || event == observe.SaveDisputed) && n > 0 {
 			// The cluster mends this by itself, so the round's own comparison would find nothing.
 			r.Of(ChecksumsEqual).Failf("at %.1f s: a node found a replica that differs from the others", r.Seconds)
 		}

@@ -66,6 +66,14 @@ func (p *plan) cutRuns(seed uint64) {
 	}
 }
 
+// shipSaves has the followers of three seeds in four install their leaders' saves, however few the writes.
+// In the others they seldom have enough, and execute their logs. Like cutRuns, it draws nothing.
+func (p *plan) shipSaves(seed uint64) {
+	if seed%4 != 1 {
+		p.Host.InstallRangeRate, p.Host.InstallNodeRate, p.Host.AuditOneIn = 0, 0, 8
+	}
+}
+
 // drawHost draws thresholds so small that saves, flushes, trims and snapshots collide all the time.
 func drawHost(w *world.World) host.Tuning {
 	t := host.DefaultTuning(world.Pick(w, 1, 2, 4), world.Pick[int64](w, 4<<10, 256<<10))

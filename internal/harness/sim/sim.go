@@ -82,6 +82,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	r := &run{plan: drawPlan(w)}
 	r.plan.Host.NoFastPath = seed%10 == 6 // raft alone must keep every promise too
 	r.plan.cutRuns(seed)
+	r.plan.shipSaves(seed)
 	w.Logf("seed %d: %+v", seed, r.plan)
 	r.Cluster = cluster.Bootstrap(w, r.plan.Config)
 	r.load = workload.New(r.Cluster, r.plan.keys)

@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,21 +23,26 @@ import (
 // applier is a group's apply half. Everything that touches the range's state
 // passes through its one queue, so a snapshot can never overtake an entry.
 type applier struct {
-	group  *group
-	serial *sched.Serial
+	group *group
 
 	mu   sync.Mutex
 	jobs []job
+	// scheduled says that the applier is with a worker, or waits for one. Whoever sets it must call schedule.
+	scheduled bool
 
 	// These belong to the worker.
-	machine   *apply.Machine // nil once erased, or after a failure
-	carts     cartDuty
-	spare     []job
-	read      []readindex.Read
-	overdue   []job  // reads that wait for an entry to expire a hold, or to reach the end of a sweep
-	rereadSet bool   // an alarm will try those again
-	saveSet   bool   // an alarm will save the machine
-	announced uint64 // the saved index that the flusher knows of
+	machine     *apply.Machine // nil once erased, or after a failure
+	claimed     []job          // taken from the front of jobs, and yet to be run
+	quickWrites int            // in the first job, while the applier is in the applyQueue
+	worker      *applyWorker   // nil between runs
+	shipping    shipping
+	installer   installer
+	carts       cartDuty
+	read        []readindex.Read
+	overdue     []job         // reads that wait for an entry to expire a hold, or to reach the end of a sweep
+	rereadSet   bool          // an alarm will try those again
+	saveAt      time.Duration // when an alarm will save the machine, or zero
+	announced   uint64        // the saved index that the flusher knows of
 
 	// Any goroutine may read these.
 	applied      atomic.Uint64
@@ -50,12 +56,41 @@ type applier struct {
 	untrimmedFrom atomic.Int64
 }
 
-// job is committed entries, a read that the cache could not answer, or a task.
+// job is one of: committed entries, a read that needs the machine, a task, a message about saves, or an alarm.
 type job struct {
-	work  *replica.Work
-	read  readindex.Read
-	began time.Duration // of the read
-	task  func() error
+	work    *replica.Work
+	read    readindex.Read
+	began   time.Duration // of the read
+	task    func() error
+	message *saveMessage
+	alarm   alarm
+}
+
+// alarm is a job that, unlike a task, need not wait for the entries that a follower holds.
+type alarm uint8
+
+const (
+	saveByAge alarm = iota + 1
+	saveBySize
+	lateSaveAlarm
+	leaderAlarm // the term or the leader has changed
+)
+
+// quickWrites returns the number of writes in a job that is fit for the applyQueue, and otherwise zero.
+// Such a job takes microseconds, since other ranges' callers wait behind it.
+func (j *job) quickWrites() (writes int) {
+	const maxWeight = 32 << 10
+	w := j.work
+	if w == nil || !w.OnlyWrites || w.Weight > maxWeight {
+		return 0
+	}
+	for i := range w.Proposals {
+		writes += len(w.Proposals[i].Calls)
+	}
+	if w.Leading && w.First == w.Last.Index { // it may only tell the time
+		return max(writes, 1)
+	}
+	return writes
 }
 
 func (a *applier) queueRead(read readindex.Read) {
@@ -69,21 +104,50 @@ func (a *applier) take(w *replica.Work) {
 }
 
 // leaderChanged is told that the group has published another term or another leader.
-func (a *applier) leaderChanged() {}
+func (a *applier) leaderChanged() { a.queue(job{alarm: leaderAlarm}) }
 
 func (a *applier) queue(j job) {
 	a.mu.Lock()
 	a.jobs = append(a.jobs, j)
+	idle := !a.scheduled
+	a.scheduled = true
 	a.mu.Unlock()
-	a.serial.Wake()
+	if idle {
+		a.schedule(&j)
+	}
 }
 
-// Submit implements sched.Pool.
-func (a *applier) Submit(run sched.Task) {
-	if h := a.group.host; a.lowPriority() {
-		h.pools.applyLowPriority.Submit(run)
-	} else {
-		h.pools.apply.Submit(run)
+// schedule passes the applier to the workers that suit its next job.
+func (a *applier) schedule(next *job) {
+	h := a.group.host
+	a.quickWrites = next.quickWrites()
+	switch {
+	case a.quickWrites > 0 && len(a.claimed) == 0:
+		h.applyQueue.add(a)
+	case a.lowPriority():
+		h.pools.applyLowPriority.Submit(a)
+	case next.alarm == saveByAge || next.alarm == saveBySize:
+		h.pools.save.Submit(a)
+	default:
+		h.pools.apply.Submit(a)
+	}
+}
+
+// release ends a worker's turn with the applier. One that has more to do goes to the back of a queue.
+func (a *applier) release() {
+	if len(a.claimed) > 0 {
+		a.schedule(&a.claimed[0])
+		return
+	}
+	var next job
+	a.mu.Lock()
+	more := len(a.jobs) > 0
+	if a.scheduled = more; more {
+		next = a.jobs[0]
+	}
+	a.mu.Unlock()
+	if more {
+		a.schedule(&next)
 	}
 }
 
@@ -110,32 +174,117 @@ func (a *applier) view(use func(*statedb.View)) {
 	})
 }
 
-func (a *applier) run() {
+// Run implements sched.Task. It runs all that is queued, on a worker that has no other range in hand.
+func (a *applier) Run() {
+	w := spareApplyWorkers.Get().(*applyWorker)
+	defer spareApplyWorkers.Put(w)
 	a.mu.Lock()
-	jobs := a.jobs
-	a.jobs = a.spare
+	a.claim(len(a.jobs))
 	a.mu.Unlock()
+	a.runClaimed(w)
+	a.release()
+}
 
-	h := a.group.host
-	for _, j := range jobs {
-		var err error
-		switch {
-		case j.work != nil:
-			err = a.work(j.work)
-		case j.task != nil:
-			err = j.task()
-		default:
-			err = a.answer(j)
+// claimQuickJobs claims those at the front of the queue that are fit for a batch.
+func (a *applier) claimQuickJobs() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	n := 1 // schedule has judged the first
+	for n < len(a.jobs) && a.jobs[n].quickWrites() > 0 {
+		n++
+	}
+	a.claim(n)
+}
+
+// claim needs the lock.
+func (a *applier) claim(n int) {
+	a.claimed = append(a.claimed, a.jobs[:n]...)
+	if a.jobs = slices.Delete(a.jobs, 0, n); len(a.jobs) == 0 {
+		a.jobs = emptied(a.jobs)
+	}
+}
+
+func (a *applier) lookAheadOfClaimed(lookahead *apply.Lookahead) {
+	if a.machine == nil {
+		return
+	}
+	for i := range a.claimed {
+		for _, p := range a.claimed[i].work.Proposals {
+			for _, call := range p.Calls {
+				lookahead.Add(a.machine, call)
+			}
 		}
-		if err == nil && a.machine != nil {
-			err = a.tidy()
+	}
+}
+
+// runClaimed runs the claimed jobs. In a batch it does not save, but leaves that as a claimed job for another worker.
+func (a *applier) runClaimed(w *applyWorker) {
+	h := a.group.host
+	a.worker = w
+	for i := range a.claimed {
+		err := a.runJob(&a.claimed[i])
+		if !w.inBatch {
+			w.answers.flush()
+			if err == nil && a.isFull() {
+				err = a.machine.Save()
+			}
 		}
 		if h.failed(err) {
 			a.machine = nil // its memory may be half changed
 		}
+		if a.machine != nil {
+			a.tidy()
+		}
 	}
-	h.readIndex.Confirm(a.read)
-	a.read, a.spare = emptied(a.read), emptied(jobs)
+	if len(a.read) > 0 {
+		h.readIndex.Confirm(a.read)
+		a.read = emptied(a.read)
+	}
+	a.worker, a.claimed = nil, emptied(a.claimed)
+	if w.inBatch && a.isFull() {
+		a.claimed = append(a.claimed, job{alarm: saveBySize})
+	}
+}
+
+func (a *applier) runJob(j *job) error {
+	switch {
+	case j.work != nil:
+		return a.work(j.work)
+	case j.message != nil:
+		a.takeMessage(j.message)
+		return a.advanceHeld()
+	case j.alarm != 0:
+		return a.ring(j.alarm)
+	}
+	if err := a.applyHeld(); err != nil {
+		return err
+	}
+	if j.task != nil {
+		return j.task()
+	}
+	return a.answer(*j)
+}
+
+func (a *applier) ring(which alarm) error {
+	if a.machine == nil {
+		return nil
+	}
+	switch which {
+	case saveByAge:
+		if a.saveAt == 0 || a.group.host.cfg.Runtime.Now() < a.saveAt { // a later alarm has replaced this one
+			return nil
+		}
+		a.saveAt = 0
+		a.machine.Release()
+		return a.machine.Save()
+	case saveBySize:
+		return a.machine.Save()
+	case lateSaveAlarm:
+		a.installer.alarmSet = false
+	case leaderAlarm:
+		a.stopShipping()
+	}
+	return a.advanceHeld()
 }
 
 func (a *applier) answer(j job) error {
@@ -208,30 +357,63 @@ func (a *applier) reread() (err error) {
 	return err
 }
 
-// work applies committed entries, if there is still a machine to apply them to.
-func (a *applier) work(w *replica.Work) (err error) {
-	h, entries := a.group.host, w.Entries
+// work applies committed entries, or holds them for the leader's save, if there is still a machine to apply them to.
+func (a *applier) work(w *replica.Work) error {
+	g, h := a.group, a.group.host
 	defer h.memory.applyBacklog.Add(-w.Weight)
-	h.cfg.Observer.Event(observe.ApplyStarting, a.group.id)
-	if w.Fetch != nil {
-		entries, err = w.Fetch.Load()
+	h.cfg.Observer.Event(observe.ApplyStarting, g.id)
+	if !w.Leading {
+		defer a.reviewLoad()
 	}
+	if a.mayHold(w) {
+		a.hold(w)
+		return a.advanceHeld()
+	}
+	entries, err := w.Load()
 	if err != nil || a.machine == nil {
 		return err
 	}
-	if h.janitor.cold.Load() && !w.Leading { // a leader has done so as the writes came in
-		a.machine.Prefetch(entries)
+	if err := a.applyHeld(); err != nil {
+		return err
 	}
-	return a.apply(w, entries)
+	if err := a.execute(w, entries); err != nil {
+		return err
+	}
+	if a.shipping.active() {
+		a.shipping.weight += w.Weight
+	}
+	a.showProgress()
+	a.handBack(w)
+	return a.reread()
 }
 
-func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
-	g, h, proposals := a.group, a.group.host, w.Proposals
+// execute runs some of a Work's entries through the machine. If the Work has proposals, they must be all of them.
+func (a *applier) execute(w *replica.Work, entries []*pb.Entry) error {
 	a.beginCartWork(w, entries)
+	proposals, worker := w.Proposals, a.worker
+	if worker.inBatch {
+		return a.applyEntries(w, entries, &proposals)
+	}
+	for len(entries) > 0 {
+		n := a.machine.LookAhead(&worker.lookahead, entries, lookaheadWrites)
+		err := a.applyEntries(w, entries[:n], &proposals)
+		worker.lookahead.Reset()
+		worker.answers.flush()
+		if err != nil {
+			return err
+		}
+		entries = entries[n:]
+	}
+	return nil
+}
+
+// applyEntries applies entries, and uses up the proposals that they are.
+func (a *applier) applyEntries(w *replica.Work, entries []*pb.Entry, proposals *[]replica.Proposal) error {
+	g, h := a.group, a.group.host
 	for _, e := range entries {
 		var calls []*command.Call
-		if len(proposals) > 0 && proposals[0].Index == e.GetIndex() {
-			calls, proposals = proposals[0].Calls, proposals[1:]
+		if next := *proposals; len(next) > 0 && next[0].Index == e.GetIndex() {
+			calls, *proposals = next[0].Calls, next[1:]
 		}
 		effect, err := a.machine.Apply(e, calls)
 		if err != nil {
@@ -240,18 +422,21 @@ func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
 		if effect != (apply.Effect{}) {
 			a.carryOut(w, e, effect)
 		}
-		g.finish(calls)
+		a.worker.answers.add(g, calls)
 		a.updateDriver()
 		if calls != nil && replica.Sampled(e.GetIndex()) {
 			h.cfg.Observer.Took(observe.Apply, h.cfg.Runtime.Now()-w.Committed)
 		}
 	}
+	return nil
+}
+
+// handBack returns a Work whose entries have all been applied. The replica may use its memory again at once.
+func (a *applier) handBack(w *replica.Work) {
 	a.machine.Backdate(w.RunsFrom)
 	a.endCartWork()
 	w.Due, w.Proposals = a.machine.Due(), nil
-	a.showProgress()
-	g.applied(w)
-	return a.reread()
+	a.group.applied(w)
 }
 
 func (a *applier) carryOut(w *replica.Work, e *pb.Entry, effect apply.Effect) {
@@ -325,34 +510,30 @@ func (a *applier) packedSize() int64 {
 	return 0
 }
 
-// tidy saves the machine if it has gathered enough, sets an alarm if it has gathered
-// anything, and has the next flush report what has been saved.
-func (a *applier) tidy() error {
+// isFull reports whether the machine has gathered enough to be saved.
+func (a *applier) isFull() bool {
+	h := a.group.host
+	if a.machine == nil {
+		return false
+	}
+	return int64(a.machine.UnsavedBytes()) >= h.memory.saveBytes.Load() || 2*a.shipping.weight >= h.cfg.ApplyBytes
+}
+
+// tidy sets an alarm if the machine has gathered anything, and has the next flush report what has been saved.
+func (a *applier) tidy() {
 	g, h, m := a.group, a.group.host, a.machine
-	if int64(m.UnsavedBytes()) >= h.memory.saveBytes.Load() {
-		if err := m.Save(); err != nil {
-			return err
-		}
-	}
-	a.unsaved.Store(int64(m.UnsavedBytes()))
-	if !m.Idle() && !a.saveSet {
-		a.saveSet = true
-		at := h.cfg.Runtime.Now() + sched.Jitter(h.cfg.Runtime, h.cfg.SavePeriod/2)
-		h.wheel.At(at, sched.Func(func() { a.do(a.save) }))
-	}
+	a.unsaved.Store(int64(m.UnsavedBytes()) + a.installer.heldWeight)
 	if saved := m.Saved(); saved > a.announced {
 		a.announced = saved
 		h.flusher.eventually(func() { g.durable.Store(saved) })
 		h.compactor.wake()
 	}
-	return nil
-}
-
-func (a *applier) save() error {
-	a.saveSet = false
-	if a.machine == nil {
-		return nil
+	if a.saveAt == 0 && !m.Idle() {
+		period := h.cfg.SavePeriod / 2
+		if a.shipping.active() {
+			period = h.cfg.shipPeriod()
+		}
+		a.saveAt = h.cfg.Runtime.Now() + sched.Jitter(h.cfg.Runtime, period)
+		h.wheel.At(a.saveAt, sched.Func(func() { a.queue(job{alarm: saveByAge}) }))
 	}
-	a.machine.Release()
-	return a.machine.Save()
 }

@@ -98,6 +98,11 @@ type Tuning struct {
 	SnapshotChunkBytes  int
 	SnapshotBytesPerSec int64 // and, separately, for followers catching up from the log
 
+	// A follower installs its leader's saves while its range has InstallRangeRate writes a second, and all its node's
+	// followers together have InstallNodeRate. It still executes the entries of one save in AuditOneIn, and compares.
+	InstallRangeRate, InstallNodeRate int64
+	AuditOneIn                        int
+
 	Outliers liveness.Tuning
 
 	// NoFastPath replicates through raft alone. It is off since the fast paths save a fifth of the CPU.
@@ -115,6 +120,7 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		BusyRate: pace.DefaultBusyRate, SaveBytes: 96 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, DeferFlushCommands: 500, TreeBytes: statedb.DefaultTreeBytes,
+		InstallRangeRate: 25, InstallNodeRate: 2000, AuditOneIn: 32,
 		SnapshotChunkBytes: 128 << 10, SnapshotBytesPerSec: 64 << 20, Outliers: liveness.DefaultTuning(),
 	}
 }
@@ -145,6 +151,9 @@ type Host struct {
 	readIndex *readindex.Service
 	counts    counts
 
+	applyQueue applyQueue
+	installs   installs
+
 	// On a message's way:
 	early     earlyMessages
 	catchUp   catchUp
@@ -167,6 +176,7 @@ type pools struct {
 	step             sched.Pool // never waits for a disk
 	apply            sched.Pool // for ranges whose callers are waiting
 	applyLowPriority sched.Pool // for the others
+	save             sched.Pool // leaders' saves, for which no other range must wait
 	fetch            sched.Pool // see coldRead
 	background       sched.Pool // routine checksums, and measuring ranges
 	verify           sched.Pool // checksums that an operator awaits
@@ -183,6 +193,7 @@ func newPools(cfg *Config) pools {
 		step:             cfg.Workers,
 		apply:            rt.Pool("apply", appliers),
 		applyLowPriority: rt.LowPriorityPool("apply-low", appliers),
+		save:             rt.Pool("save", max(2, cfg.Cores)),
 		fetch:            rt.DiskPool("fetch", fetchersPerCore*max(1, cfg.Cores)),
 		background:       rt.Pool("background", 2),
 		verify:           rt.Pool("verify", 2),
@@ -253,6 +264,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	h.admission = admission.New(admission.Config{Runtime: rt, Cores: cfg.Cores, Main: h.pools.step, Disk: []sched.Pool{h.pools.apply, h.pools.fetch}})
 	h.reads.host, h.reads.serial = h, sched.NewSerial(h.pools.step, h.reads.confirm)
 	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
+	h.applyQueue.host, h.installs.limitBytes = h, max(cfg.MemoryBytes/heldShare, leastHeldBytes)
 	h.excuses.host = h
 	h.excuses.load()
 	h.flusher.start(h)
@@ -274,6 +286,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	})
 	cfg.Mux.Handle(peer.Replica, h.receive)
 	cfg.Mux.Handle(peer.CatchUp, h.receive)
+	cfg.Mux.Handle(peer.Saves, h.receiveSaveMessage)
 	h.neighbours.host = h
 	cfg.Liveness.OnChange(func(node keyspace.NodeID) {
 		h.neighbours.add(node)

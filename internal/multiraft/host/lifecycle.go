@@ -71,7 +71,6 @@ func (h *Host) register(m *apply.Machine, self keyspace.ReplicaID, recovery raft
 	g := &group{host: h, id: meta.Range.ID, self: self}
 	g.stepper = sched.NewSerial(h.pools.step, g.step)
 	g.applier.group, g.applier.machine = g, m
-	g.applier.serial = sched.NewSerial(&g.applier, g.applier.run)
 	h.ranges.add(g, meta.Range, from, func(orphan *raftlog.Range) *raftlog.Range {
 		if orphan == nil || orphan.Replica < self {
 			return h.cfg.Store.Log.NewRange(g.id, self, meta.Applied, recovery)
@@ -201,6 +200,7 @@ func (g *group) erase(forGood bool) {
 		}
 		m := a.machine
 		a.machine = nil
+		a.forgetSaves()
 		if err := m.Erase(tombstone); err != nil {
 			return err
 		}

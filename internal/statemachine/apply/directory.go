@@ -73,7 +73,7 @@ func (m *Machine) Fill(records []command.Record) error {
 		m.meta.Version = rec.Version - 1
 		m.putRecord(rules.Row{}, rec)
 	}
-	return m.save()
+	return m.save(nil)
 }
 
 func (m *Machine) announceRecords() error {

@@ -51,7 +51,9 @@ type Env struct {
 type Machine struct {
 	env    *Env
 	meta   statedb.Meta
-	saved  uint64 // the applied index in the store
+	saved  savePoint
+	load   Load
+	onSave func(*Save)
 	shared *Shared
 
 	trees   *statedb.Range
@@ -79,8 +81,9 @@ func Open(env *Env, meta statedb.Meta) (*Machine, error) {
 }
 
 func newMachine(env *Env, meta statedb.Meta, trees *statedb.Range, owner rowcache.Owner) *Machine {
-	m := &Machine{env: env, meta: meta, saved: meta.Applied.Index, trees: trees, clockAt: env.Runtime.Now()}
+	m := &Machine{env: env, meta: meta, trees: trees, clockAt: env.Runtime.Now()}
 	m.meta.Expiries, m.runsFrom = slices.Clone(meta.Expiries), m.clockAt
+	m.saved = m.savePointAt(&meta)
 	m.holds, m.dedup = holds.NewIndex(trees, &m.meta), dedup.NewTable(trees, &m.meta)
 	m.shared = &Shared{env: env, trees: trees, owner: owner}
 	m.shared.clock.Store(int64(meta.Clock))
@@ -123,6 +126,7 @@ func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
 	m.assertNext(id)
 	// Nothing can see this index before the entry's effects: it is saved only together with them.
 	m.meta.Applied = id
+	m.load.EntryBytes += int64(len(raw.Data))
 	if len(raw.Data) == 0 {
 		return Effect{}, nil
 	}
@@ -205,37 +209,15 @@ func (m *Machine) Due() time.Duration {
 	return min(expireAt, (m.clockAt + recordPeriod).Truncate(recordPeriod))
 }
 
-// Saved is the applied index that the store has.
-func (m *Machine) Saved() uint64 { return m.saved }
-
-// UnsavedBytes is roughly the memory that Save would free.
-func (m *Machine) UnsavedBytes() int { return m.trees.UnsavedBytes() }
-
-// Save writes everything back to the store.
-func (m *Machine) Save() error {
-	if m.saved == m.meta.Applied.Index {
-		return nil
-	}
-	return m.save()
-}
-
-func (m *Machine) save() error {
-	err := m.trees.Save(&m.meta)
-	if err == nil {
-		m.noteSaved(&m.meta)
-	}
-	return err
-}
-
 // noteSaved follows each save, and must come before any other machine takes over keys from this one.
 func (m *Machine) noteSaved(meta *statedb.Meta) {
-	m.saved = meta.Applied.Index
+	m.saved = m.savePointAt(meta)
 	m.shared.current.Store(&interval{desc: meta.Range})
 	m.event(observe.StateSaved)
 }
 
 // Idle reports whether the machine has nothing to save, and nothing to Release.
-func (m *Machine) Idle() bool { return m.saved == m.meta.Applied.Index && m.trees.Idle() }
+func (m *Machine) Idle() bool { return m.saved.index == m.meta.Applied.Index && m.trees.Idle() }
 
 // Release frees unused memory. It should be called every few seconds while the machine is not Idle.
 func (m *Machine) Release() { m.trees.Release() }

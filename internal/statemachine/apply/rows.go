@@ -86,6 +86,7 @@ func (m *Machine) putRow(key string, old, row rules.Row) {
 // changeRow is putRow without the cache, which the caller must then bring into line. It returns the stored row.
 func (m *Machine) changeRow(key string, old, row rules.Row) rules.Row {
 	m.relist(key, old, &row)
+	m.sumRow(key, &old, &row)
 	return m.storeRow(key, old, row)
 }
 

@@ -3,9 +3,12 @@ package apply
 import (
 	"cmp"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/statemachine/holds"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -29,8 +32,25 @@ func (m *Machine) writeAll(encoded *wire.Reader, calls []*command.Call) error {
 			return err
 		}
 	}
+	m.load.Writes += int64(requests)
 	m.env.Requests.Add(uint64(requests))
 	return nil
+}
+
+// LookAhead makes the look-ups of about so many writes at the start of some entries, all together. It returns how many
+// entries that covers, at least one, after which the caller must Reset the Lookahead. An admin command goes alone.
+func (m *Machine) LookAhead(lookahead *Lookahead, entries []*pb.Entry, writes int) (covered int) {
+	defer m.forgetReplayed()
+	for ; covered < len(entries) && writes > 0 && !entry.IsAdmin(entries[covered]); covered++ {
+		e, _ := entry.Decode(entries[covered]) // Apply will say what is wrong
+		for q := &m.replayed; e.Requests.More(); writes-- {
+			if q.Request.Read(&e.Requests); e.Requests.Err() == nil {
+				lookahead.Add(m, q)
+			}
+		}
+	}
+	lookahead.Run()
+	return max(covered, 1)
 }
 
 // forgetReplayed lets go of the entry that the scratch call's strings lie in. It may be megabytes, in every range.

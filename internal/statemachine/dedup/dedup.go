@@ -29,7 +29,14 @@ type Table struct {
 
 // NewTable returns the table of the range whose Meta is at meta.
 func NewTable(trees *statedb.Range, meta *statedb.Meta) Table {
-	return Table{trees: trees, meta: meta, latest: max(meta.Clock+time.Millisecond, meta.Expiries.Last())}
+	t := Table{trees: trees, meta: meta}
+	t.NoteUnseenRecords()
+	return t
+}
+
+// NoteUnseenRecords tells the table that its tree has records which it has not put there itself.
+func (t *Table) NoteUnseenRecords() {
+	t.latest = max(t.latest, t.meta.Clock+time.Millisecond, t.meta.Expiries.Last())
 }
 
 // AddMark keeps an entry's mark until it ripens.

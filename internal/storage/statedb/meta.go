@@ -54,6 +54,11 @@ type Meta struct {
 	Estimated bool   // a split has halved that blindly
 	Version   uint64 // in the directory: of the newest record
 
+	// RowSum gains the fingerprint of each row that a write stores, and loses that of the row which the write found.
+	// So the fingerprints of the range's rows exceed it by a constant, unless a write has found a row that was not
+	// the one stored. That shows even if every replica has since installed the write's result.
+	RowSum uint64
+
 	// Format8 is what the entries of disk format 8 need to be replayed. The first entry of a later format clears it.
 	Format8 string
 }
@@ -76,6 +81,7 @@ const (
 	versionTag
 	format8Tag
 	trimmedTag
+	rowSumTag
 )
 
 func appendOptional[T ~int64 | ~uint64](b []byte, tag byte, value T) []byte {
@@ -103,6 +109,7 @@ func (m *Meta) Append(b []byte) []byte {
 	b = appendOptional(b, logicalTag, m.Logical)
 	b = appendOptional(b, floorTag, m.Floor)
 	b = appendOptional(b, trimmedTag, m.Trimmed)
+	b = appendOptional(b, rowSumTag, m.RowSum)
 	if m.Estimated {
 		b = append(b, estimatedTag)
 	}
@@ -146,6 +153,8 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 		m.Floor = command.LogicalTime(r.Uint())
 	case trimmedTag:
 		m.Trimmed = command.LogicalTime(r.Uint())
+	case rowSumTag:
+		m.RowSum = r.Uint()
 	case estimatedTag:
 		m.Estimated = true
 	case versionTag:

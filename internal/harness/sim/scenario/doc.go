@@ -22,7 +22,7 @@
 //	  ... known-issue=(NAME, OUTPUT)        with any line: it is expected to fail, by printing OUTPUT
 //	flood n1                                more writes at once than a node admits
 //	add-everywhere [repeat=N]               STOCK.ADD in every range at once
-//	answers                                 wait for what was sent in the background
+//	answers [sorted]                        wait for what was sent in the background; sorted is for a fair race
 //	split KEY [background] | split-many N   divide a range, or N times
 //	lead n1 [background]                    transfer a range's leadership
 //	change n4 step=add|promote|demote|remove [background]

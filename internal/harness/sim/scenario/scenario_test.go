@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -96,6 +97,9 @@ func newStory(l line) *story {
 	host.TrimEntries = arg(l, "trim-entries", host.TrimEntries)
 	host.LogBytes = arg(l, "log-bytes", host.LogBytes)
 	host.SaveBytes = arg(l, "save-bytes", host.SaveBytes)
+	if l.HasArg("install-saves") { // however few the writes; and audit-one-in=1 executes every one
+		host.InstallRangeRate, host.InstallNodeRate, host.AuditOneIn = 0, 0, arg(l, "audit-one-in", math.MaxInt32)
+	}
 	host.TreeBytes = arg(l, "tree-bytes", host.TreeBytes)
 	host.ApplyBytes = arg(l, "apply-bytes", host.ApplyBytes)
 	host.SnapshotChunkBytes = arg(l, "chunk-bytes", host.SnapshotChunkBytes)

@@ -218,13 +218,15 @@ func describe(c *command.Call) string {
 	return fmt.Sprint("on_hand=", c.Results[0].N)
 }
 
-func (s *story) answers(line) string {
+func (s *story) answers(l line) string {
 	var answers []string
 	for _, answer := range s.background {
 		s.Require("an answer comes", limit, func() bool { return *answer != "" })
 		answers = append(answers, *answer)
 	}
-	s.background = nil
+	if s.background = nil; l.HasArg("sorted") {
+		slices.Sort(answers)
+	}
 	return strings.Join(answers, "\n")
 }
 

@@ -1,0 +1,25 @@
+package main
+
+// These bugs are in how followers install their leaders' saves.
+var _ = register([]bug{
+	{name: "save-installed-over-a-gap", edits: []edit{
+		{"multiraft/host/install.go", "beginsHere := save.From ==", "beginsHere := save.From >="},
+		{"statemachine/apply/save.go", "s.From != m.meta.Applied.Index ||", ""},
+		{"statemachine/apply/save.go", "if s.Basis != m.saved.digest {", "if false {"},
+	}},
+	{name: "admin-command-is-held", edits: []edit{
+		{"multiraft/host/install.go", " && w.OnlyWrites", ""},
+	}},
+	{name: "task-overtakes-held-entries", edits: []edit{
+		{"multiraft/host/applier.go", "case j.alarm != 0:", "case j.task != nil:\nreturn j.task()\ncase j.alarm != 0:"},
+	}},
+	{name: "late-save-is-awaited-for-ever", edits: []edit{
+		{"multiraft/host/install.go", "patiencePeriods = 3", "patiencePeriods = 1 << 20"},
+	}},
+	{name: "install-keeps-old-calendar", edits: []edit{
+		before("statemachine/apply/save.go", "meta.Range = m.meta.Range", "meta.Expiries = m.meta.Expiries"),
+	}},
+	{name: "no-save-is-audited", edits: []edit{
+		{"multiraft/host/install.go", "return a.machine.Compare(save)", "return a.machine.Save()"},
+	}},
+})

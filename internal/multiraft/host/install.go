@@ -1,0 +1,341 @@
+package host
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/statemachine/apply"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+// This file lets a busy follower install its leader's saves, in place of executing the entries that they are the
+// effects of. The follower holds its committed entries until the save comes, and then hands them back as applied.
+//
+// The log stays the only truth:
+//
+//   - A save is installed only on the state at which it begins, and only if the entries that are held, which are
+//     committed, include its last by index and term. By Raft's log matching, the leader executed those very entries.
+//   - An admin command is never held, so every replica carries it out itself.
+//   - Held entries are executed as soon as anything needs the state: a task, a new term or a lost leader. They are also
+//     executed if the save is late, or if they take too much memory. The follower rejoins at the end of the next save.
+//
+// A leader that has diverged must not pass its state off as everybody's. So a follower executes one save in
+// Tuning.AuditOneIn, and disputes it if the results differ. What slips through is found by statedb.Meta.RowSum.
+
+const (
+	// patiencePeriods is for how many ship periods an entry is held at most.
+	patiencePeriods = 3
+	// backoffPeriods is for how many of them a follower does without saves, after one has been late or wrong.
+	backoffPeriods = 10
+	// maxWaitingSaves bounds the saves that wait in one range for their entries. The oldest are dropped.
+	maxWaitingSaves = 16
+	// Held entries have one part in heldShare of the node's memory, and so have saves that wait.
+	heldShare, leastHeldBytes = 32, 2 << 20
+)
+
+// installs is what all of a node's followers share.
+type installs struct {
+	limitBytes   int64
+	heldBytes    atomic.Int64 // of entries
+	messageBytes atomic.Int64 // of saveMessages that are queued or waiting
+
+	mu        sync.Mutex
+	since     time.Duration
+	writes    int64 // that followers have applied since then
+	perSecond int64 // in the time before that
+}
+
+func (n *installs) hasRoomForMessage() bool { return n.messageBytes.Load() < n.limitBytes }
+
+// count adds writes that a follower has applied, and returns how many all of them have lately applied in a second.
+func (n *installs) count(writes int64, now, period time.Duration) (perSecond int64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.writes += writes
+	if elapsed := now - n.since; elapsed > period {
+		n.since, n.writes, n.perSecond = now, 0, ratePerSecond(n.writes, elapsed)
+	}
+	return max(n.perSecond, ratePerSecond(n.writes, period))
+}
+
+func ratePerSecond(count int64, in time.Duration) int64 {
+	return int64(float64(count) / max(in, time.Millisecond).Seconds())
+}
+
+// installer is a follower's part in that. It belongs to the apply worker.
+type installer struct {
+	// held is committed entries that have yet to be handed back, in order. Part of the first Work may be applied.
+	held       []heldWork
+	heldWeight int64
+
+	// saves wait for their entries, in order of their ends. They all come from the leader of term.
+	saves  []*saveMessage
+	term   uint64
+	leader keyspace.NodeID
+	// promised says that this leader will send its next save.
+	promised bool
+
+	backoffUntil time.Duration // no save is asked for or taken before this
+	alarmSet     bool          // an alarm will look whether the save is late
+
+	reviewedAt   time.Duration // see reviewLoad
+	reviewedLoad apply.Load
+}
+
+type heldWork struct {
+	*replica.Work
+	loaded []*pb.Entry // nil unless some have been executed
+}
+
+// entries returns those that come after one index, up to another.
+func (w *heldWork) entries(after, to uint64) (_ []*pb.Entry, err error) {
+	if w.loaded == nil {
+		if w.loaded, err = w.Load(); err != nil {
+			return nil, err
+		}
+	}
+	return w.loaded[after+1-w.First : min(to, w.Last.Index)+1-w.First], nil
+}
+
+// mayHold reports whether a save could take the place of a Work.
+func (a *applier) mayHold(w *replica.Work) bool {
+	in := &a.installer
+	if !in.promised && len(in.saves) == 0 {
+		return false
+	}
+	// A replica that has only just ceased to lead may have callers, and one that recovers waits for its applied index.
+	nobodyWaits := !w.Leading && len(w.Proposals) == 0 && w.Recovery == raftlog.Normal
+	return nobodyWaits && w.OnlyWrites && w.Fetch == nil && a.machine != nil
+}
+
+func (a *applier) hold(w *replica.Work) {
+	in := &a.installer
+	in.held, in.heldWeight = append(in.held, heldWork{Work: w}), in.heldWeight+w.Weight
+	a.group.host.installs.heldBytes.Add(w.Weight)
+}
+
+func (a *applier) hearFromLeader(m *saveMessage) {
+	in, h := &a.installer, a.group.host
+	if h.cfg.Runtime.Now() < in.backoffUntil {
+		return
+	}
+	if m.term != in.term {
+		a.forgetSaves()
+	}
+	in.term, in.leader, in.promised = m.term, m.node, m.kind == saveFollowed
+	if m.save == nil {
+		return
+	}
+	place, _ := slices.BinarySearchFunc(in.saves, m, func(x, y *saveMessage) int {
+		return cmp.Compare(x.save.To.Index, y.save.To.Index)
+	})
+	in.saves = slices.Insert(in.saves, place, m)
+	h.installs.messageBytes.Add(m.weight())
+	if len(in.saves) > maxWaitingSaves {
+		a.takeFirstSave()
+	}
+}
+
+func (a *applier) takeFirstSave() *apply.Save {
+	m := a.installer.saves[0]
+	a.installer.saves = slices.Delete(a.installer.saves, 0, 1)
+	a.group.host.installs.messageBytes.Add(-m.weight())
+	return m.save
+}
+
+// forgetSaves drops the saves that wait, and the promise of more.
+func (a *applier) forgetSaves() {
+	for a.installer.promised = false; len(a.installer.saves) > 0; {
+		a.takeFirstSave()
+	}
+}
+
+func (a *applier) backOff() {
+	cfg := &a.group.host.cfg
+	a.installer.backoffUntil = cfg.Runtime.Now() + backoffPeriods*cfg.shipPeriod()
+	a.forgetSaves()
+}
+
+// advanceHeld applies the held entries that saves have come for, and the rest too unless they may go on waiting.
+func (a *applier) advanceHeld() error {
+	in, h := &a.installer, a.group.host
+	if err := a.useSaves(); err != nil || a.machine == nil {
+		return err
+	}
+	if sameLeader := a.group.term.Load() == in.term && a.group.leaderNode() == in.leader; !sameLeader {
+		a.forgetSaves()
+	}
+	if len(in.held) == 0 {
+		return nil
+	}
+	lateAt := in.held[0].Committed + patiencePeriods*h.cfg.shipPeriod()
+	if in.promised && h.cfg.Runtime.Now() >= lateAt {
+		h.cfg.Observer.Event(observe.SaveLate, a.group.id)
+		a.backOff()
+	}
+	hasRoom := in.heldWeight < h.cfg.ApplyBytes && h.installs.heldBytes.Load() < h.installs.limitBytes
+	if !in.promised || !hasRoom {
+		return a.executeHeld(in.lastHeld())
+	}
+	if !in.alarmSet {
+		in.alarmSet = true
+		h.wheel.At(lateAt, sched.Func(func() { a.queue(job{alarm: lateSaveAlarm}) }))
+	}
+	return nil
+}
+
+// applyHeld brings the state up to all that has been committed and queued so far.
+func (a *applier) applyHeld() error {
+	if err := a.useSaves(); err != nil || len(a.installer.held) == 0 || a.machine == nil {
+		return err
+	}
+	return a.executeHeld(a.installer.lastHeld())
+}
+
+func (in *installer) lastHeld() uint64 { return in.held[len(in.held)-1].Last.Index }
+
+// holds reports whether an entry is among those held.
+func (in *installer) holds(id raftlog.EntryID) bool {
+	return slices.ContainsFunc(in.held, func(w heldWork) bool {
+		return w.First <= id.Index && id.Index <= w.Last.Index && w.TermAt(id.Index) == id.Term
+	})
+}
+
+// useSaves goes through the saves whose entries have all come.
+func (a *applier) useSaves() error {
+	for in := &a.installer; len(in.saves) > 0 && a.machine != nil; {
+		end := in.saves[0].save.To
+		isPast := end.Index <= a.machine.Meta().Applied.Index
+		if !isPast && !in.holds(end) {
+			return nil
+		}
+		if save := a.takeFirstSave(); !isPast {
+			if err := a.useSave(save); errors.Is(err, apply.ErrDiverged) {
+				a.dispute(err)
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// useSave takes the machine to the end of a save, whose last entry is held.
+func (a *applier) useSave(save *apply.Save) error {
+	g, cfg := a.group, &a.group.host.cfg
+	beginsHere := save.From == a.machine.Meta().Applied.Index
+	if !beginsHere || cfg.Runtime.Random()%uint64(max(cfg.AuditOneIn, 1)) == 0 {
+		if err := a.executeHeld(save.To.Index); err != nil {
+			return err
+		}
+		cfg.Observer.Event(observe.SaveAudited, g.id)
+		return a.machine.Compare(save)
+	}
+	if cfg.CrossCheck {
+		if err := a.rehearse(save); errors.Is(err, apply.ErrDiverged) {
+			cfg.Logger.Error("a save is not what its entries make", "range", g.id, "error", err)
+			cfg.Observer.Event(observe.SaveMisinstalled, g.id)
+		} else if err != nil {
+			return err
+		}
+	}
+	a.resignCarts()
+	if err := a.machine.Install(save); err != nil {
+		return err
+	}
+	cfg.Observer.Event(observe.SaveInstalled, g.id)
+	a.handBackHeld()
+	return nil
+}
+
+// rehearse executes a save's entries on a copy of the machine.
+func (a *applier) rehearse(save *apply.Save) error {
+	return a.machine.Rehearse(save, func(double *apply.Machine) error {
+		for held := a.installer.held; double.Meta().Applied != save.To; held = held[1:] {
+			entries, err := held[0].entries(double.Meta().Applied.Index, save.To.Index)
+			if err != nil {
+				return err
+			}
+			for _, e := range entries {
+				if _, err := double.Apply(e, nil); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// executeHeld executes the held entries up to an index.
+func (a *applier) executeHeld(to uint64) error {
+	for in := &a.installer; a.machine.Meta().Applied.Index < to; {
+		w := &in.held[0]
+		entries, err := w.entries(a.machine.Meta().Applied.Index, to)
+		if err != nil {
+			return err
+		}
+		if err := a.execute(w.Work, entries); err != nil {
+			return err
+		}
+		a.handBackHeld()
+	}
+	return nil
+}
+
+// handBackHeld returns to the replica each held Work whose entries have all been applied.
+func (a *applier) handBackHeld() {
+	in := &a.installer
+	for len(in.held) > 0 && in.held[0].Last.Index <= a.machine.Meta().Applied.Index {
+		w := in.held[0].Work
+		in.held = slices.Delete(in.held, 0, 1)
+		in.heldWeight -= w.Weight
+		a.group.host.installs.heldBytes.Add(-w.Weight)
+		a.handBack(w)
+	}
+	a.showProgress()
+}
+
+// dispute tells the leader that its state differs from ours. We keep ours, and the replicas then vote by checksum.
+func (a *applier) dispute(why error) {
+	g, in := a.group, &a.installer
+	g.host.cfg.Logger.Error("a replica differs from its leader", "range", g.id, "leader", in.leader, "error", why)
+	g.host.cfg.Observer.Event(observe.SaveDisputed, g.id)
+	g.sendSaveMessage(in.leader, saveDisputed, in.term, nil)
+	a.backOff()
+}
+
+// reviewLoad asks the leader for its saves, if they would save this node enough. A save has a fixed cost, so the range
+// must be busy. So must the node: while executing costs it little, every replica had better check the others.
+func (a *applier) reviewLoad() {
+	g, h, in := a.group, a.group.host, &a.installer
+	now, period := h.cfg.Runtime.Now(), h.cfg.shipPeriod()
+	elapsed := now - in.reviewedAt
+	if elapsed < period || a.machine == nil {
+		return
+	}
+	if awaitsSave := len(in.held) > 0 && a.machine.Load() == in.reviewedLoad; awaitsSave {
+		return
+	}
+	load := a.machine.Load().Minus(in.reviewedLoad)
+	in.reviewedAt, in.reviewedLoad = now, a.machine.Load()
+	if load.Writes <= 0 || h.cfg.NoFastPath || g.id == keyspace.DirectoryRange {
+		return
+	}
+	nodeIsBusy := h.installs.count(load.Writes, now, 2*period) >= h.cfg.InstallNodeRate
+	rangeIsBusy := ratePerSecond(load.Writes, elapsed) >= h.cfg.InstallRangeRate
+	worthwhile := nodeIsBusy && rangeIsBusy && areSmall(load.EntryBytes, load.Writes)
+	leader := g.leaderNode()
+	if follows := leader != 0 && leader != h.self.Node; follows && worthwhile && now >= in.backoffUntil {
+		g.sendSaveMessage(leader, savesWanted, g.term.Load(), nil)
+	}
+}

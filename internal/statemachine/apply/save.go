@@ -1,0 +1,199 @@
+package apply
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// A Save is the effect of the entries after From, up to and including To, as one replica has written it to its store.
+// A machine is a function of its log, so any other replica that is at From can install the Save and execute nothing.
+type Save struct {
+	From uint64
+	To   raftlog.EntryID
+	// Basis is the digest of the Meta at From. That has the RowSum, so it differs between replicas that have ever
+	// changed a row differently.
+	Basis uint64
+	Load  Load // of those entries
+
+	meta, delta []byte // encoded
+}
+
+// Load is an amount of applying.
+type Load struct {
+	Writes     int64 // requests
+	EntryBytes int64
+}
+
+// Minus returns what has been added to a running Load since an earlier reading of it.
+func (l Load) Minus(earlier Load) Load {
+	return Load{Writes: l.Writes - earlier.Writes, EntryBytes: l.EntryBytes - earlier.EntryBytes}
+}
+
+// Bytes is about the size of the encoded Save.
+func (s *Save) Bytes() int64 { return int64(len(s.meta) + len(s.delta)) }
+
+// Append encodes s.
+func (s *Save) Append(b []byte) []byte {
+	b = wire.Fixed(wire.Uint(wire.Uint(wire.Uint(b, s.From), s.To.Index), s.To.Term), s.Basis)
+	b = wire.Int(wire.Int(b, s.Load.Writes), s.Load.EntryBytes)
+	return wire.Bytes(wire.Bytes(b, s.meta), s.delta)
+}
+
+// ReadSave decodes a Save, which shares the memory of the input.
+func ReadSave(r *wire.Reader) *Save {
+	return &Save{
+		From: r.Uint(), To: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}, Basis: r.Fixed(),
+		Load: Load{Writes: r.Int(), EntryBytes: r.Int()}, meta: r.Bytes(), delta: r.Bytes(),
+	}
+}
+
+// savePoint is where a machine stood when it was last saved.
+type savePoint struct {
+	index  uint64
+	digest uint64 // of the Meta
+	load   Load
+}
+
+func (m *Machine) savePointAt(meta *statedb.Meta) savePoint {
+	var buffer [1024]byte
+	return savePoint{index: meta.Applied.Index, digest: xxh3.Hash(meta.Append(buffer[:0])), load: m.load}
+}
+
+// Load returns all that the machine has executed or installed since it was opened.
+func (m *Machine) Load() Load { return m.load }
+
+// Saved is the applied index that the store has.
+func (m *Machine) Saved() uint64 { return m.saved.index }
+
+// UnsavedBytes is roughly the memory that Save would free.
+func (m *Machine) UnsavedBytes() int { return m.trees.UnsavedBytes() }
+
+// OnSave has the machine pass each Save that it makes to observer, which must not keep it. Nil ends that.
+// A split is no Save: every replica must carry it out.
+func (m *Machine) OnSave(observer func(*Save)) { m.onSave = observer }
+
+// Save writes everything back to the store.
+func (m *Machine) Save() error {
+	if m.saved.index == m.meta.Applied.Index {
+		return nil
+	}
+	return m.save(m.onSave)
+}
+
+func (m *Machine) save(observer func(*Save)) error {
+	delta := m.pack(observer)
+	return m.saveDelta(&delta)
+}
+
+// pack empties the memtables, and shows observer, unless it is nil, the Save that they make.
+func (m *Machine) pack(observer func(*Save)) statedb.Delta {
+	delta := m.trees.Pack()
+	if observer == nil {
+		return delta
+	}
+	buffer := spareSaveBuffers.Get().(*[]byte)
+	defer spareSaveBuffers.Put(buffer)
+	meta := m.meta.Append((*buffer)[:0])
+	*buffer = delta.Append(meta)
+	observer(&Save{
+		From: m.saved.index, To: m.meta.Applied, Basis: m.saved.digest, Load: m.load.Minus(m.saved.load),
+		meta: (*buffer)[:len(meta)], delta: (*buffer)[len(meta):],
+	})
+	return delta
+}
+
+var spareSaveBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (m *Machine) saveDelta(delta *statedb.Delta) error {
+	err := m.trees.SaveDelta(&m.meta, delta)
+	if err == nil {
+		m.noteSaved(&m.meta)
+	}
+	return err
+}
+
+// ErrDiverged says that this replica and the one that made a Save differ. It does not say which of them is wrong.
+var ErrDiverged = errors.New("the replicas differ")
+
+// Install takes the machine from s.From to s.To without executing the entries. The caller must have them in its own
+// log, know them to be committed, and know that none is an admin command. After ErrDiverged, nothing has changed.
+func (m *Machine) Install(s *Save) error {
+	if s.From != m.meta.Applied.Index || s.To.Index <= s.From || m.meta.Range.IsDirectory() {
+		panic(fmt.Sprintf("r%d: at %+v, cannot install the save from %d to %+v", m.meta.Range.ID, m.meta.Applied, s.From, s.To))
+	}
+	if err := m.Save(); err != nil {
+		return err
+	}
+	if s.Basis != m.saved.digest {
+		return fmt.Errorf("%w at entry %d", ErrDiverged, s.From)
+	}
+	encodedMeta := wire.Read(s.meta)
+	meta := statedb.ReadMeta(&encodedMeta)
+	delta, err := statedb.DecodeDelta(s.delta)
+	if err := errors.Join(err, encodedMeta.Err()); err != nil {
+		return fmt.Errorf("%w: %w", ErrDiverged, err)
+	}
+	if meta.Applied != s.To || meta.Range.Epoch != m.meta.Range.Epoch {
+		return fmt.Errorf("%w: the save up to %+v is of %v at %+v", ErrDiverged, s.To, meta.Range, meta.Applied)
+	}
+
+	meta.Range = m.meta.Range
+	m.meta = meta
+	m.load.Writes += s.Load.Writes
+	m.load.EntryBytes += s.Load.EntryBytes
+	m.dedup.NoteUnseenRecords()
+	m.showClock()
+	var changed []string
+	if err := delta.EachRow(func(key, _ []byte) { changed = append(changed, string(key)) }); err != nil {
+		return err
+	}
+	err = m.saveDelta(&delta)
+	m.env.Cache.ForgetAll(m.shared.owner, changed)
+	return err
+}
+
+// Compare saves a machine that has executed the entries up to s.To, and returns ErrDiverged unless it agrees with s.
+func (m *Machine) Compare(s *Save) error {
+	var difference error
+	err := m.save(func(own *Save) { difference = own.compare(s) })
+	return cmp.Or(err, difference)
+}
+
+// compare checks two Saves that end at one entry. Their runs can be compared only if they also begin at one.
+func (s *Save) compare(other *Save) error {
+	sameStart := s.From == other.From
+	switch {
+	case sameStart && s.Basis != other.Basis:
+		return fmt.Errorf("%w at entry %d", ErrDiverged, s.From)
+	case !bytes.Equal(s.meta, other.meta):
+		return fmt.Errorf("%w at entry %d", ErrDiverged, s.To.Index)
+	case sameStart && !bytes.Equal(s.delta, other.delta):
+		return fmt.Errorf("%w in what the entries after %d, up to %d, have stored", ErrDiverged, s.From, s.To.Index)
+	}
+	return nil
+}
+
+// Rehearse has execute apply the entries of s to a copy of the machine, and returns ErrDiverged unless the copy then
+// agrees with s. The machine is saved, and is otherwise left as it was. Tests use this to check each Install.
+func (m *Machine) Rehearse(s *Save, execute func(*Machine) error) error {
+	if err := m.Save(); err != nil {
+		return err
+	}
+	env := &Env{Store: m.env.Store, Cache: m.env.Cache, Runtime: m.env.Runtime, Observer: observe.Nobody{}}
+	double := newMachine(env, m.meta, m.trees, env.Cache.NewOwner())
+	double.meta.Marks = slices.Clone(m.meta.Marks)
+	err := execute(double)
+	double.pack(func(own *Save) { err = cmp.Or(err, own.compare(s)) })
+	return err
+}
