@@ -9,9 +9,26 @@ import "bytes"
 func Find(data, key, scratch []byte) (value []byte, found bool) {
 	var matched, length int
 	var before ends
+	var unpacked [maxSuffixBytes]byte
 	for at := 0; at < len(data); {
 		head := int(data[at])
+		if isNamed(data[at]) {
+			pair := data[at:]
+			h := readNamed(pair)
+			if at += h.size(); h.keep() > matched {
+				continue
+			}
+			suffix := h.appendSuffix(unpacked[:0], pair)
+			if order := bytes.Compare(suffix, key[h.keep():]); order >= 0 {
+				return h.value(pair), order == 0
+			}
+			matched = h.keep() + Shared(suffix, key[h.keep():])
+			continue
+		}
 		if head < brief {
+			if head >= dated {
+				return findByReading(data, key)
+			}
 			shared, tail, value, rest, _ := readInFull(data[at:])
 			at, length, before = len(data)-len(rest), shared+len(tail), endsOf(value)
 			if shared > matched {

@@ -3,11 +3,15 @@
 // Each pair is written as its difference from the one before. Neighbouring stock rows
 // differ in the last few digits of the key and in one count, and take about six bytes.
 //
-// The first byte of a pair says how it is written:
+// The first byte of a pair gives its form. The forms are part of the disk format.
 //
-//	1 mmm tttt   t digits replace the end of the key, two to a byte, and m bytes replace
+//	0            full: the number of bytes that the key keeps, the rest of the key, and the value
+//	1 mmm tttt   brief: t digits replace the end of the key, two to a byte, and m bytes replace
 //	             all of the value but its first and last
-//	0            the number of bytes that the key keeps, the rest of it, and the value
+//	001 …        named: the key ends with a kind and an id; see named.go
+//	01 …         dated: the key ends with a time, and the value resembles an earlier one; see dated.go
+//
+// Any pair can be written in full, so a page holds whatever it is given. A Layout only says which short form to try.
 package page
 
 import (
@@ -17,12 +21,25 @@ import (
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
+// These are the lowest first bytes of the short forms.
+const brief, dated, named = 0x80, 0x40, 0x20
+
+const maxDigits, maxMiddle = 15, 7
+
+// Layout says what most pairs of a page look like.
+type Layout uint8
+
 const (
-	brief                = 0x80
-	maxDigits, maxMiddle = 15, 7
+	// Rows have keys that end in digits. Only the full and the brief form are used.
+	Rows Layout = iota
+	// Names are keys that are followed by a zero, a small number and an id.
+	Names
+	// Changes have keys that are followed by a time of eight bytes, and values that begin with a label.
+	// Such a page is meant to be read from its start. Find is slow on it.
+	Changes
 )
 
-// ends is what a brief pair takes over from the value before it.
+// ends is what a brief pair takes over from the value before it, which must be that of a brief or a full pair.
 type ends struct {
 	first, last byte
 	known       bool
@@ -39,7 +56,7 @@ func endsOf(value []byte) ends {
 func Shared(a, b []byte) (n int) {
 	limit := min(len(a), len(b))
 	for ; n+8 <= limit; n += 8 {
-		if diff := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); diff != 0 {
+		if diff := binary.LittleEndian.Uint64(a[n:n+8]) ^ binary.LittleEndian.Uint64(b[n:n+8]); diff != 0 {
 			return n + bits.TrailingZeros64(diff)/8
 		}
 	}
@@ -49,104 +66,133 @@ func Shared(a, b []byte) (n int) {
 	return n
 }
 
-// Builder appends pages to a buffer. The zero Builder is at the start of a page.
+// Builder appends pages to a buffer. The zero Builder is at the start of a page of Rows.
 type Builder struct {
+	// Layout may be changed only before a Begin, or in a zero Builder.
+	Layout Layout
+
 	key  []byte
 	ends ends
+	past *past // nil until there has been a dated pair
 }
 
 // Begin makes the next pair the first of a page.
-func (b *Builder) Begin() { b.key, b.ends = b.key[:0], ends{} }
+func (b *Builder) Begin() {
+	b.key, b.ends = b.key[:0], ends{}
+	b.past.forget()
+}
 
 // Key returns the page's last key, which is valid until the next change.
 func (b *Builder) Key() []byte { return b.key }
 
 // Append adds a pair to the page with which data ends.
 func (b *Builder) Append(data, key, value []byte) []byte {
-	shared := Shared(key, b.key)
-	tail, ends := key[shared:], endsOf(value)
-	if len(key) == len(b.key) && ends == b.ends && ends.known && len(value) <= maxMiddle+2 && isDigits(tail) {
-		data = appendDigits(append(data, brief|byte(len(value)-2)<<4|byte(len(tail))), tail)
-		data = append(data, value[1:len(value)-1]...)
-	} else {
-		data = wire.Bytes(wire.Bytes(wire.Len(append(data, 0), shared), tail), value)
-	}
-	b.key, b.ends = append(b.key[:shared], tail...), ends
-	return data
-}
-
-func isDigits(tail []byte) bool {
-	for _, c := range tail {
-		if c-'0' > 9 {
-			return false
+	keep, lengthBefore, endsBefore := Shared(key, b.key), len(b.key), b.ends
+	b.key, b.ends = append(b.key[:0], key...), ends{}
+	var fits bool
+	switch b.Layout {
+	case Names:
+		data, fits = appendNamed(data, keep, key[keep:], value)
+	case Changes:
+		data, fits = b.appendDated(data, keep, key, len(key) == lengthBefore, value)
+	default:
+		b.ends = endsOf(value)
+		if resembles := len(key) == lengthBefore && b.ends == endsBefore; resembles && b.ends.known {
+			data, fits = appendBrief(data, key[keep:], value[1:len(value)-1])
 		}
 	}
-	return len(tail) <= maxDigits
+	if fits {
+		return data
+	}
+	return wire.Bytes(wire.Bytes(wire.Len(append(data, 0), keep), key[keep:]), value)
 }
 
-func appendDigits(b, digits []byte) []byte {
-	for ; len(digits) >= 2; digits = digits[2:] {
-		b = append(b, digits[0]&15|digits[1]<<4)
+func appendBrief(data, suffix, middle []byte) (_ []byte, fits bool) {
+	digits, n := packDigits(suffix)
+	if n < len(suffix) || len(middle) > maxMiddle {
+		return data, false
 	}
-	if len(digits) == 1 {
-		b = append(b, digits[0]&15)
+	data = append(data, brief|byte(len(middle))<<4|byte(n))
+	return appendWord(appendWord(data, digits, (n+1)/2), word(middle), len(middle)), true
+}
+
+// AppendFollowing is Append of a Cursor's pair. The pair that the Cursor had before must be the last that was appended.
+// The two then differ as they did in the Cursor's page, so a brief pair is copied and not encoded again.
+func (b *Builder) AppendFollowing(data []byte, c *Cursor) []byte {
+	if c.briefBytes == 0 || !b.ends.known {
+		return b.Append(data, c.Key, c.Value)
 	}
-	return b
+	copy(b.key, c.Key)
+	if pair := c.data[c.at-c.briefBytes : c.at]; len(pair) > wordBytes {
+		return append(data, pair...)
+	}
+	return appendWord(data, word(c.data[c.at-c.briefBytes:]), c.briefBytes)
 }
 
 // Cursor reads a page. Key and Value are valid until it moves.
 type Cursor struct {
 	Key, Value []byte
-	rest       []byte
+
+	data       []byte
+	at         int // where the next pair begins
+	briefBytes int // the size of the present pair if it is brief, or else zero
 	ends       ends
-	small      [maxMiddle + 2]byte // a brief pair's value
+	small      [1 + wordBytes]byte // a brief pair's value
+	past       *past               // nil until there has been a dated pair
 	err        error
 }
 
 // Open puts the cursor before the first pair of a page, which must not change while it is read.
-func (c *Cursor) Open(data []byte) { c.Key, c.ends, c.rest, c.err = c.Key[:0], ends{}, data, nil }
+func (c *Cursor) Open(data []byte) {
+	c.Key, c.Value, c.ends, c.data, c.at, c.err = c.Key[:0], nil, ends{}, data, 0, nil
+	c.past.forget()
+}
 
 // Err reports whether the cursor has stopped at something that no Builder wrote.
 func (c *Cursor) Err() error { return c.err }
 
 // Next moves to the next pair, and reports whether there is one.
 func (c *Cursor) Next() bool {
-	if len(c.rest) == 0 {
+	if c.at >= len(c.data) {
 		return false
 	}
-	head := c.rest[0]
-	if head&brief == 0 {
-		return c.nextInFull()
+	pair := c.data[c.at:]
+	head := pair[0]
+	if head < brief {
+		return c.nextLong(pair)
 	}
 	digits, middle := int(head&maxDigits), int(head>>4&maxMiddle)
-	packed := (digits + 1) / 2
-	if 1+packed+middle > len(c.rest) || digits > len(c.Key) || !c.ends.known {
+	middleAt := 1 + (digits+1)/2
+	if middleAt+middle > len(pair) || digits > len(c.Key) || !c.ends.known {
 		return c.fail()
 	}
-	tail, body := c.Key[len(c.Key)-digits:], c.rest[1:]
-	for i := range tail {
-		tail[i] = digitAt(body, i)
-	}
+	c.Key = appendUnpackedDigits(c.Key[:len(c.Key)-digits], word(pair[1:]), digits)
+	binary.LittleEndian.PutUint64(c.small[1:], word(pair[middleAt:]))
 	c.small[0], c.small[middle+1] = c.ends.first, c.ends.last
-	for i := range middle {
-		c.small[i+1] = body[packed+i]
-	}
-	c.Value, c.rest = c.small[:middle+2], body[packed+middle:]
+	c.Value, c.briefBytes = c.small[:middle+2], middleAt+middle
+	c.at += c.briefBytes
 	return true
 }
 
-func digitAt(packed []byte, i int) byte { return '0' + packed[i>>1]>>(i&1*4)&15 }
-
-func (c *Cursor) nextInFull() bool {
-	shared, tail, value, rest, ok := readInFull(c.rest)
+// nextLong reads a pair that is not brief.
+func (c *Cursor) nextLong(pair []byte) bool {
+	c.briefBytes, c.ends = 0, ends{}
+	switch head := pair[0]; {
+	case head >= dated:
+		return c.nextDated(pair)
+	case head >= named:
+		return c.nextNamed(pair)
+	}
+	shared, tail, value, rest, ok := readInFull(pair)
 	if !ok || uint(shared) > uint(len(c.Key)) {
 		return c.fail()
 	}
-	c.Key, c.Value, c.ends, c.rest = append(c.Key[:shared], tail...), value, endsOf(value), rest
+	c.Key, c.Value, c.ends = append(c.Key[:shared], tail...), value, endsOf(value)
+	c.at += len(pair) - len(rest)
 	return true
 }
 
-// readInFull reads the pair with which data begins, which is not brief.
+// readInFull reads the full pair with which data begins.
 func readInFull(data []byte) (shared int, tail, value, rest []byte, ok bool) {
 	// Each of an id's three numbers is one byte.
 	if len(data) > 3 && data[1]|data[2] < 0x80 {
@@ -162,6 +208,6 @@ func readInFull(data []byte) (shared int, tail, value, rest []byte, ok bool) {
 }
 
 func (c *Cursor) fail() bool {
-	c.rest, c.err = nil, wire.ErrMalformed
+	c.data, c.at, c.briefBytes, c.err = nil, 0, 0, wire.ErrMalformed
 	return false
 }
