@@ -6,11 +6,11 @@ var _ = register([]bug{
 		{"storage/statedb/state.go", "s.retired = append(s.retired, b.retired...)", "unref(b.retired)"},
 	}},
 	{name: "file-named-before-sync", edits: []edit{
-		{"storage/sortedrun/folder.go", "f.file.Sync(), f.file.Close()", "f.file.Close()"},
-		{"storage/sortedrun/folder.go", "vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})", "file"},
+		{"storage/sortedrun/file.go", "f.file.Sync(), f.file.Close()", "f.file.Close()"},
+		{"storage/sortedrun/file.go", "vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})", "file"},
 	}},
 	{name: "folder-not-synced", edits: []edit{
-		{"storage/sortedrun/folder.go", ", syncDir(f.folder.fs, f.folder.dir)", ""},
+		{"storage/sortedrun/file.go", ", syncDir(f.folder.fs, f.folder.dir)", ""},
 	}},
 	{name: "split-takes-no-reference", edits: []edit{
 		{"storage/statedb/range.go", "l.Ref()", ""},
@@ -53,7 +53,7 @@ var _ = register([]bug{
 		{"multiraft/host/disk.go", "bytes < old-old/8", "bytes < old"},
 	}},
 	{name: "rows-in-one-file", unit: "storage/statedb", edits: []edit{
-		{"storage/statedb/tree.go", "err = o.endFile()", "_ = o.endFile"},
+		{"storage/statedb/output.go", "err = o.endFile()", "_ = o.endFile"},
 	}},
 	{name: "pass-drops-needed-deletions", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/pass.go", "return anyHas(m.older, key)", "return false, nil"},
@@ -68,7 +68,7 @@ var _ = register([]bug{
 		{"multiraft/host/disk.go", "bytes+s.stateBytes-state+", "bytes+"},
 	}},
 	{name: "unwritten-page-charged", unit: "storage/statedb", edits: []edit{
-		{"storage/statedb/tree.go", "o.writer.Drainable()", "o.writer.Buffered()"},
+		{"storage/statedb/output.go", "o.writer.Drainable()", "o.writer.Buffered()"},
 	}},
 	{name: "journal-waits-for-large-merge", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/compaction.go", "sum(layers[:free]).bytes > quota", "quota < 0"},

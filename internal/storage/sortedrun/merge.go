@@ -3,21 +3,27 @@ package sortedrun
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
+	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/larchkv/larch/internal/storage/page"
 )
 
 // maxReadAhead is the most pages that a cursor reads at once. It begins with one, since most scans are short.
-const maxReadAhead, maxReadAheadBytes = 64, 128 << 10
+const maxReadAhead, maxReadAheadBytes = 128, 128 << 10
+
+// maxMergeAheadBytes bounds what the cursors of a Merge read ahead all together. A history may have hundreds of runs.
+const maxMergeAheadBytes = 1 << 20
 
 // cursor reads through one run.
 type cursor struct {
 	page.Cursor
 	run *Run
 	rd  *reader
-	age int // the higher, the older the run
+	age int32 // its place in the Merge: the higher, the older the run
 
 	since time.Duration // pages that have only earlier timestamps are passed over
 	end   int           // the page before which it stops
@@ -25,8 +31,9 @@ type cursor struct {
 	page   int    // the next to be opened
 	loaded []byte // it, and any that follow
 	buffer []byte
-	ahead  int  // the pages to read next time
-	unread bool // it is at the run's first pair, and has only the Key of that
+	ahead  int   // the pages to read next time
+	most   int64 // the bytes to read at once
+	unread bool  // it is at the run's first pair, and has only the Key of that
 }
 
 // read completes the pair at which an unread cursor is.
@@ -61,7 +68,7 @@ func (c *cursor) turnPage() (err error) {
 	if len(c.loaded) == 0 {
 		end := c.page + 1
 		for ; end < min(c.page+c.ahead, c.end); end++ {
-			if c.rd.offset(end+1)-start > maxReadAheadBytes || c.rd.allBefore(end, c.since) {
+			if c.rd.offset(end+1)-start > c.most || c.rd.allBefore(end, c.since) {
 				break
 			}
 		}
@@ -85,16 +92,12 @@ func (c *cursor) turnPage() (err error) {
 
 // seek moves to the first pair whose key is no lower than key. No pair from upper on will be wanted.
 func (c *cursor) seek(key, upper []byte) (more bool, err error) {
-	c.rd, err = c.run.open(true)
-	if err != nil {
-		return false, err
-	}
 	c.end = c.rd.pages()
 	switch {
 	case c.since > 0 && c.run.InFile(): // the next page that is not passed over may lie far beyond upper
 		c.page, c.end = c.rd.pagesWithin(key, upper)
 	case bytes.Compare(key, c.rd.first) < 0: // a short scan may never come so far
-		c.Key, c.unread = bytes.Clone(c.rd.first), true
+		c.Key, c.unread = append(c.Key[:0], c.rd.first...), true
 		return true, nil
 	default:
 		c.page, _ = c.rd.locate(key)
@@ -110,11 +113,27 @@ func (c *cursor) seek(key, upper []byte) (more bool, err error) {
 type Merge struct {
 	Key, Value []byte
 
-	upper   []byte
-	current *cursor
-	waiting []*cursor // the others that have not ended, each at a key of its own, the highest first
-	err     error
+	cursors []cursor
+	// common is how many bytes all the keys of all the runs begin with. The eight that follow are a key's head.
+	// Keys are in the order of their heads, so most comparisons are of two numbers.
+	common    int
+	upper     []byte
+	upperHead uint64 // no key with a lower head has reached upper
+
+	current    *cursor
+	sameSource bool     // the pair before was the current cursor's too
+	waiting    []waiter // the other cursors that have not ended, each at a key of its own, the highest first
+	err        error
 }
+
+// waiter is a cursor, and the head of the key that it is at.
+type waiter struct {
+	head uint64
+	age  int32
+}
+
+// spareMerges have been closed, and lend their cursors' buffers to the next.
+var spareMerges = sync.Pool{New: func() any { return new(Merge) }}
 
 // NewMerge returns a Merge, before its first pair, of the keys from lower up to upper. The runs
 // come newest first. An empty upper is no bound.
@@ -123,16 +142,42 @@ func NewMerge(runs []*Run, lower, upper []byte) *Merge { return NewMergeSince(ru
 // NewMergeSince is like NewMerge, but does not read the pages of files whose timestamps are all before since.
 // So it may give a pair that is hidden by one in such a page, which the caller can tell by asking the newer files.
 func NewMergeSince(runs []*Run, lower, upper []byte, since time.Duration) *Merge {
-	m := &Merge{upper: upper, waiting: make([]*cursor, 0, len(runs))}
-	cursors := make([]cursor, len(runs))
+	m := spareMerges.Get().(*Merge)
+	m.cursors, m.upper = slices.Grow(m.cursors, len(runs))[:len(runs)], upper
+	most := int64(min(maxReadAheadBytes, maxMergeAheadBytes/max(len(runs), 1)))
+	var common []byte
 	for age, r := range runs {
-		c := &cursors[age]
-		c.run, c.age, c.ahead, c.since = r, age, 1, since
-		if m.note(c.seek(lower, upper)) {
-			m.place(c)
+		c := &m.cursors[age]
+		c.run, c.age, c.ahead, c.most, c.since = r, int32(age), 1, most, since
+		if c.rd, m.err = r.open(true); m.err != nil {
+			return m
+		}
+		if age == 0 {
+			common = c.rd.prefix
+		}
+		common = common[:page.Shared(common, c.rd.prefix)]
+	}
+	switch m.common = len(common); {
+	case len(upper) > 0 && bytes.HasPrefix(upper, common):
+		m.upperHead = m.head(upper)
+	case len(upper) == 0 || bytes.Compare(upper, common) > 0:
+		m.upperHead = math.MaxUint64
+	}
+	for age := range m.cursors {
+		if c := &m.cursors[age]; m.note(c.seek(lower, upper)) {
+			m.place(c, m.head(c.Key))
 		}
 	}
 	return m
+}
+
+func (m *Merge) head(key []byte) uint64 {
+	if len(key) >= m.common+8 {
+		return binary.BigEndian.Uint64(key[m.common:])
+	}
+	var padded [8]byte
+	copy(padded[:], key[min(m.common, len(key)):])
+	return binary.BigEndian.Uint64(padded[:])
 }
 
 func (m *Merge) note(more bool, err error) bool {
@@ -142,46 +187,104 @@ func (m *Merge) note(more bool, err error) bool {
 	return more
 }
 
-// place puts a cursor among those that wait. Of two that meet at a key, the older moves on.
-func (m *Merge) place(c *cursor) {
+// place puts a cursor, whose key has that head, among those that wait. Of two that meet at a key, the older moves on.
+func (m *Merge) place(c *cursor, head uint64) {
 	for {
-		i, meets := slices.BinarySearchFunc(m.waiting, c, func(a, b *cursor) int { return bytes.Compare(b.Key, a.Key) })
-		if !meets {
-			m.waiting = slices.Insert(m.waiting, i, c)
+		waiting := append(m.waiting, waiter{})
+		i := len(waiting) - 1
+		for ; i > 0 && waiting[i-1].head < head; i-- {
+			waiting[i] = waiting[i-1]
+		}
+		if i == 0 || waiting[i-1].head > head {
+			waiting[i], m.waiting = waiter{head, c.age}, waiting
 			return
 		}
-		if c.age < m.waiting[i].age {
-			c, m.waiting[i] = m.waiting[i], c
+		at, meets := m.breakTie(waiting[:i], c.Key)
+		if !meets {
+			copy(waiting[at+1:], waiting[at:i])
+			waiting[at], m.waiting = waiter{head, c.age}, waiting
+			return
+		}
+		m.waiting = append(waiting[:i], waiting[i+1:]...)
+		if other := &waiting[at]; c.age < other.age {
+			c, other.age = &m.cursors[other.age], c.age
 		}
 		if !m.note(c.next()) {
 			return
 		}
+		head = m.head(c.Key)
 	}
+}
+
+// breakTie returns the place of a key among some waiters, of which the last has the same head, and reports whether
+// the cursor in that place is at the very key.
+func (m *Merge) breakTie(waiting []waiter, key []byte) (at int, meets bool) {
+	end := len(waiting)
+	for at = end - 1; at > 0 && waiting[at-1].head == waiting[end-1].head; {
+		at--
+	}
+	for at < end {
+		middle := (at + end) / 2
+		switch bytes.Compare(m.cursors[waiting[middle].age].Key, key) {
+		case 0:
+			return middle, true
+		case 1:
+			at = middle + 1
+		default:
+			end = middle
+		}
+	}
+	return at, false
 }
 
 // Next moves to the next pair, and reports whether there is one.
 func (m *Merge) Next() bool {
-	c := m.current
-	if c != nil && !m.note(c.next()) {
-		c = nil
-	}
-	if n := len(m.waiting); n > 0 && (c == nil || bytes.Compare(c.Key, m.waiting[n-1].Key) >= 0) {
-		if c != nil {
-			m.place(c)
+	c, head, staysFirst := m.current, uint64(0), false
+	if c != nil && (c.Next() || m.note(c.next())) {
+		head = m.head(c.Key)
+		if staysFirst = len(m.waiting) == 0 || head < m.waiting[len(m.waiting)-1].head; !staysFirst {
+			m.place(c, head)
 		}
-		n = len(m.waiting) - 1
-		c, m.waiting = m.waiting[n], m.waiting[:n]
 	}
-	if c == nil || m.err != nil || len(m.upper) > 0 && bytes.Compare(c.Key, m.upper) >= 0 || c.unread && !m.note(c.read()) {
-		m.current, m.waiting = nil, nil
-		return false
+	if m.sameSource = staysFirst; !staysFirst {
+		last := len(m.waiting) - 1
+		if last < 0 {
+			return m.end()
+		}
+		c, head, m.waiting = &m.cursors[m.waiting[last].age], m.waiting[last].head, m.waiting[:last]
+		m.current = c
 	}
-	m.current, m.Key, m.Value = c, c.Key, c.Value
+	reachesUpper := head >= m.upperHead && len(m.upper) > 0 && bytes.Compare(c.Key, m.upper) >= 0
+	if m.err != nil || reachesUpper || c.unread && !m.note(c.read()) {
+		return m.end()
+	}
+	m.Key, m.Value = c.Key, c.Value
 	return true
 }
 
+func (m *Merge) end() (more bool) {
+	m.current, m.waiting = nil, m.waiting[:0]
+	return false
+}
+
 // Source returns the place, among the Merge's runs, of the one that its pair is from.
-func (m *Merge) Source() int { return m.current.age }
+func (m *Merge) Source() int { return int(m.current.age) }
 
 // Err returns what stopped the Merge before its end, if anything did.
 func (m *Merge) Err() error { return m.err }
+
+// Close returns Err, and lets a later Merge have the memory of this one, which must not be used again.
+// A Merge that is not closed is only garbage.
+func (m *Merge) Close() error {
+	for i := range m.cursors {
+		c := &m.cursors[i]
+		if c.Open(nil); int64(cap(c.buffer)) > 2*c.most {
+			c.buffer = nil
+		}
+		*c = cursor{Cursor: c.Cursor, buffer: c.buffer}
+	}
+	err := m.err
+	*m = Merge{cursors: m.cursors[:0], waiting: m.waiting[:0]}
+	spareMerges.Put(m)
+	return err
+}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/larchkv/larch/internal/storage/page"
 )
 
 var roomy = Limits{Files: 100, Bytes: 1 << 30}
@@ -34,7 +35,7 @@ func newFolder(t *testing.T, limits Limits) *Folder {
 
 // write makes a run, in memory if there is no folder.
 func write(t *testing.T, f *Folder, pairs map[string]string) *Run {
-	w := NewWriter(int64(len(pairs) * (len(pairs) % 2))) // some have no filter
+	w := NewWriter(page.Rows, int64(len(pairs)*(len(pairs)%2))) // some have no filter
 	var file *File
 	var err error
 	if f != nil {

@@ -17,6 +17,8 @@ const (
 	pageBytes = 1000
 	// archivePageBytes makes an index a quarter of the size, and costs the disk no more than a small page does.
 	archivePageBytes = 4000
+	// changesPageBytes is large, since the first changes of a page have nothing to resemble, and none is looked up.
+	changesPageBytes = 8000
 	// A page takes leastPagePairs, and as many times a key's length, unless it reaches maxPageBytes.
 	// With large values or long keys, the index would otherwise be a large part of the run.
 	leastPagePairs, maxPageBytes = 12, 16 << 10
@@ -37,10 +39,13 @@ type Writer struct {
 	drained int64 // the bytes that came before the buffer
 	start   int   // of the open page, in the buffer
 	pairs   int   // in the open page
+	wanted  int   // the size of a page
 
 	first      []byte // key
 	separators []byte // each after its length
 	ends       []pageEnd
+	// entries and tails are only lent to the index, while it is encoded.
+	entries, tails []byte
 
 	timestamped bool          // NoteTimestamp has been called
 	openLatest  time.Duration // the latest timestamp in the open page
@@ -52,12 +57,14 @@ var spareWriters = sync.Pool{New: func() any { return new(Writer) }}
 
 // NewWriter returns a Writer whose filter suits that many keys. With zero it makes none.
 // Once it has been made into a run, it must not be used.
-func NewWriter(keys int64) *Writer {
+func NewWriter(layout page.Layout, keys int64) *Writer {
 	w := spareWriters.Get().(*Writer)
 	*w = Writer{
 		filter: newFilter(w.filter, keys), builder: w.builder,
 		buffer: w.buffer[:0], separators: w.separators[:0], ends: w.ends[:0], latest: w.latest[:0],
+		first: w.first[:0], entries: w.entries, tails: w.tails,
 	}
+	w.builder.Layout = layout
 	w.builder.Begin()
 	return w
 }
@@ -74,18 +81,39 @@ func (w *Writer) release() {
 
 // Add appends a pair.
 func (w *Writer) Add(key, value []byte) {
-	size, wanted := len(w.buffer)-w.start, pageBytes
-	if w.Archive {
-		wanted = archivePageBytes
+	w.makeRoom(key, value)
+	w.buffer = w.builder.Append(w.buffer, key, value)
+}
+
+// AddFollowing is Add of a Merge's pair, when the last that was added is the one that the Merge had before.
+// If both are from one run, the pair can often be copied as it is packed.
+func (w *Writer) AddFollowing(m *Merge) {
+	if w.makeRoom(m.Key, m.Value); m.sameSource {
+		w.buffer = w.builder.AppendFollowing(w.buffer, &m.current.Cursor)
+	} else {
+		w.buffer = w.builder.Append(w.buffer, m.Key, m.Value)
 	}
+}
+
+func (w *Writer) pageBytes() int {
 	switch {
+	case w.builder.Layout == page.Changes:
+		return changesPageBytes
+	case w.Archive:
+		return archivePageBytes
+	}
+	return pageBytes
+}
+
+// makeRoom ends the open page if it is full, and counts a pair that is about to be appended.
+func (w *Writer) makeRoom(key, value []byte) {
+	switch size := len(w.buffer) - w.start; {
 	case w.summary.Pairs == 0:
-		w.first = bytes.Clone(key)
-	case size >= max(wanted, leastPagePairs*len(key)) && w.pairs >= leastPagePairs, size+len(value) >= maxPageBytes:
+		w.first, w.wanted = append(w.first, key...), w.pageBytes()
+	case size >= w.wanted && size >= leastPagePairs*len(key) && w.pairs >= leastPagePairs, size+len(value) >= maxPageBytes:
 		w.separators = wire.Bytes(w.separators, key[:page.Shared(key, w.builder.Key())+1])
 		w.endPage()
 	}
-	w.buffer = w.builder.Append(w.buffer, key, value)
 	w.pairs++
 	w.summary.Pairs++
 	w.summary.Logical += int64(len(key) + len(value))
@@ -133,12 +161,13 @@ func (w *Writer) finish(inFile bool) (encoded []byte) {
 	}
 	if w.pairs > 0 {
 		w.endPage()
-		x.entries = make([]byte, 0, len(w.ends)*entryBytes)
+		x.entries, x.tails = w.entries[:0], w.tails[:0]
 		x.addPage(nil, w.ends[0])
 		r := wire.Read(w.separators)
 		for _, end := range w.ends[1:] {
 			x.addPage(r.Bytes()[len(x.prefix):], end)
 		}
+		w.entries, w.tails = x.entries, x.tails
 	}
 	x.latest = w.latest
 	w.buffer = x.append(w.buffer)

@@ -24,15 +24,20 @@ type Change struct {
 	ID                                     string
 	OnHandDelta, HeldDelta, ShortfallDelta int64
 
-	puts string // encoded
+	label string // see below
+	puts  string // encoded
 }
 
-// A Change is encoded as its fields and then its pairs. Most of a pair repeats what the change says already, and so each
-// begins with a byte that has its tree, the kind of its name, and which of these parts are left out.
+// A Change is encoded as a label, its fields and then its pairs. The label is the ID of an event, and otherwise the id
+// that the change put, if any. It comes first, and times are given as distances, since that is what packs well in a
+// page of the layout page.Changes.
+//
+// Most of a pair repeats what the change says already, and so each begins with a byte that has its tree, the kind of
+// its name, and which of these parts are left out.
 const (
 	nameKindBits = 0x0f // zero for a row, whose value alone follows
 	inCarts      = 0x10 // or else in the IDs
-	namedByID    = 0x20 // the rest of the name is the change's ID, and does not follow
+	namedByID    = 0x20 // the rest of the name is the change's label, and does not follow
 
 	datingBits   = 0xc0
 	deletedPair  = 0x00 // no value follows
@@ -59,10 +64,14 @@ func (r *Range) Record(c *Change) {
 	b := changeName(history.tail(), c.Key, c.Time)
 	valueAt, prefixBytes := len(b), len(b)-len(history.buffer)-timeBytes
 
-	b = wire.Int(append(b, byte(c.Kind)), c.WallMillis)
-	b = wire.Int(b, c.Clock.Milliseconds()-c.Time.Duration().Milliseconds()) // the two run alike
+	label, millis := c.ID, c.Time.Duration().Milliseconds()
+	if c.Kind == command.NoEvent {
+		label = r.touchedID(prefixBytes)
+	}
+	b = append(wire.Bytes(b, label), byte(c.Kind))
+	b = wire.Int(wire.Int(b, c.WallMillis-millis), c.Clock.Milliseconds()-millis) // the three run alike
 	if c.Kind != command.NoEvent {
-		b = wire.Int(wire.Int(wire.Int(wire.Bytes(b, c.ID), c.OnHandDelta), c.HeldDelta), c.ShortfallDelta)
+		b = wire.Int(wire.Int(wire.Int(b, c.OnHandDelta), c.HeldDelta), c.ShortfallDelta)
 	}
 	pairsAt := len(b)
 	for i, t := range r.touched {
@@ -77,7 +86,7 @@ func (r *Range) Record(c *Change) {
 		if t.tree == Rows {
 			b = wire.Bytes(append(b, 0), value)
 		} else if name[prefixBytes] != tokenName {
-			b = c.appendNamed(b, t.tree, name[prefixBytes:], value)
+			b = c.appendNamed(b, label, t.tree, name[prefixBytes:], value)
 		}
 	}
 	if r.SkipRecord(); len(b) > pairsAt {
@@ -87,6 +96,20 @@ func (r *Range) Record(c *Change) {
 	if bytes := len(b) - valueAt; bytes >= largeChangeBytes {
 		r.store.largeChangeBytes.Add(int64(bytes))
 	}
+}
+
+// touchedID returns the first id that has been put since the last Record, given where the kinds of its names lie.
+func (r *Range) touchedID(kindAt int) string {
+	ids := &r.trees[IDs].memtable
+	for _, t := range r.touched {
+		if t.tree != IDs {
+			continue
+		}
+		if name := ids.key(ids.pairs[t.pair]); name[kindAt] == idName {
+			return wire.View(name[kindAt+1:])
+		}
+	}
+	return ""
 }
 
 // LargeChangeBytes is the size of all the large changes that have been recorded since the store was opened.
@@ -99,12 +122,12 @@ func (c *Change) assertOwns(t Tree, name []byte) {
 }
 
 // appendNamed encodes a pair of the IDs or the Carts, given its name from the kind on.
-func (c *Change) appendNamed(b []byte, t Tree, name, value []byte) []byte {
+func (c *Change) appendNamed(b []byte, label string, t Tree, name, value []byte) []byte {
 	head := len(b)
 	if b = append(b, name[0]); t == Carts {
 		b[head] |= inCarts
 	}
-	if string(name[1:]) == c.ID {
+	if string(name[1:]) == label {
 		b[head] |= namedByID
 	} else {
 		b = wire.Bytes(b, name[1:])
@@ -127,10 +150,11 @@ func (c *Change) appendNamed(b []byte, t Tree, name, value []byte) []byte {
 // DecodeChange reads an item of an ArchiveSweep. The change's strings lie in the item's.
 func DecodeChange(item command.Item) (Change, error) {
 	r := wire.ReadString(item.Value)
-	c := Change{Key: item.Key, Time: command.LogicalTime(item.N), Kind: command.EventKind(r.Byte()), WallMillis: r.Int()}
-	c.Clock = time.Duration(c.Time.Duration().Milliseconds()+r.Int()) * time.Millisecond
+	c := Change{Key: item.Key, Time: command.LogicalTime(item.N), label: r.Text(), Kind: command.EventKind(r.Byte())}
+	millis := c.Time.Duration().Milliseconds()
+	c.WallMillis, c.Clock = millis+r.Int(), time.Duration(millis+r.Int())*time.Millisecond
 	if c.Kind != command.NoEvent {
-		c.ID, c.OnHandDelta, c.HeldDelta, c.ShortfallDelta = r.Text(), r.Int(), r.Int(), r.Int()
+		c.ID, c.OnHandDelta, c.HeldDelta, c.ShortfallDelta = c.label, r.Int(), r.Int(), r.Int()
 	}
 	c.puts = wire.View(r.Rest())
 	return c, r.Err()
@@ -177,7 +201,7 @@ type encodedPair struct {
 func (c *Change) eachPair(visit func(encodedPair)) error {
 	r := wire.ReadString(c.puts)
 	for r.More() {
-		p := encodedPair{head: r.Byte(), name: c.ID, timestamp: c.Clock}
+		p := encodedPair{head: r.Byte(), name: c.label, timestamp: c.Clock}
 		if p.head != 0 && p.head&namedByID == 0 {
 			p.name = r.Text()
 		}

@@ -81,6 +81,7 @@ type merge struct {
 	forgotten time.Duration
 	horizon   ticks.Tick
 	reader    *sortedrun.Merge
+	keptLast  bool // the reader's last pair went to the output
 	// newer and older are the tree's other runs, if the merge is part of a pass.
 	newer, older []*sortedrun.Run
 	inPass       bool
@@ -109,7 +110,8 @@ func (m *merge) advance(pairs, bytes int) (more bool, err error) {
 	}
 	for in := m.reader; pairs > 0 && m.writer.Buffered() < bytes; pairs-- {
 		if !in.Next() {
-			return false, in.Err()
+			m.reader = nil
+			return false, in.Close()
 		}
 		keep := !m.whole && m.tree != History || m.tree.counts(in.Key, in.Value, m.forgotten, m.horizon)
 		if m.inPass {
@@ -117,9 +119,12 @@ func (m *merge) advance(pairs, bytes int) (more bool, err error) {
 				return false, err
 			}
 		}
-		if keep {
+		if keep && m.keptLast {
+			m.addFollowing(in)
+		} else if keep {
 			m.add(in.Key, in.Value)
 		}
+		m.keptLast = keep
 	}
 	return true, nil
 }

@@ -64,5 +64,5 @@ func (d *Delta) EachRow(visit func(key, value []byte)) error {
 	for m.Next() {
 		visit(m.Key, m.Value)
 	}
-	return m.Err()
+	return m.Close()
 }

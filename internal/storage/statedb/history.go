@@ -96,7 +96,7 @@ func (c *Changes) Read(visit func(command.Item) bool) error {
 	m := sortedrun.NewMergeSince(c.runs, c.bounds.Lower, c.bounds.Upper, c.from.Duration())
 	for m.Next() && visit(command.Item{Key: keyOfName(m.Key), N: int64(timeOfChange(m.Key)), Value: wire.View(m.Value)}) {
 	}
-	return m.Err()
+	return m.Close()
 }
 
 // dropTrimmed has a batch delete the oldest layers of the History, as far as nothing in them counts any more.

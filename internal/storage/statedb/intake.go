@@ -57,7 +57,7 @@ func deliverMerged(t Tree, runs []*sortedrun.Run, b Bounds, send func(parcel []b
 	}
 	m := sortedrun.NewMerge(runs, b.Lower, b.Upper)
 	for more := m.Next(); more; {
-		var builder page.Builder
+		builder := page.Builder{Layout: t.layout()}
 		parcel := wire.Int([]byte{pairsParcel, byte(t)}, pairs)
 		for ; more && len(parcel) < parcelBytes; more = m.Next() {
 			parcel = builder.Append(parcel, m.Key, m.Value)

@@ -59,7 +59,7 @@ func (r *Range) Scan(t Tree, b Bounds, visit func(key, value []byte) bool) error
 	m := sortedrun.NewMerge(runs, b.Lower, b.Upper)
 	for m.Next() && (len(m.Value) == 0 || visit(m.Key, m.Value)) {
 	}
-	return m.Err()
+	return m.Close()
 }
 
 // hold returns a tree's runs, each with a reference.

@@ -58,6 +58,7 @@ func (v *View) read(visit func(t Tree, key, value []byte) bool) (ended bool, err
 		if err := v.reader.Err(); err != nil {
 			return false, err
 		}
+		_ = v.reader.Close() // it has no error
 	}
 	return true, nil
 }
@@ -79,6 +80,9 @@ func (v *View) Each(t Tree, visit func(key, value []byte)) error {
 func (v *View) Next(b []byte, maxBytes int) (chunk []byte, last bool, err error) {
 	var pages [trees][]byte
 	var builders [trees]page.Builder
+	for t := range trees {
+		builders[t].Layout = t.layout()
+	}
 	last, err = v.read(func(t Tree, key, value []byte) bool {
 		pages[t] = builders[t].Append(pages[t], key, value)
 		return len(pages[Rows])+len(pages[IDs])+len(pages[Carts])+len(pages[History]) < maxBytes
