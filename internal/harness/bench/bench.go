@@ -37,16 +37,24 @@ type Target interface {
 	Submit(calls []*command.Call)
 }
 
-// Laned is a Target that is cheaper if each lane keeps to its own part of it.
-type Laned interface {
+// Divisible is a Target that is cheaper if each goroutine that sends keeps to its own part of it.
+type Divisible interface {
 	Target
-	Lane(i int) Target
+	// Part returns the i-th of so many parts, which together use all of the Target's connections.
+	Part(i, parts int) Target
+}
+
+func partOf(target Target, i, parts int) Target {
+	if whole, ok := target.(Divisible); ok {
+		return whole.Part(i, parts)
+	}
+	return target
 }
 
 // Costly is a Target that spends much on each call in order to be lifelike, and has a cheaper way for what is not timed.
 type Costly interface {
 	Target
-	Bulk(lane int) Target
+	Bulk() Target
 }
 
 // DefaultLanes leaves half of the cores to the target's own goroutines.

@@ -408,7 +408,7 @@ func BenchmarkLane(b *testing.B) {
 	for i := 0; b.Loop(); i++ {
 		l.shoppers.next(l.now, 0)
 		if i%100 == 0 {
-			l.flush(l.target)
+			l.flush(l.bulk)
 			l.collect()
 		}
 	}

@@ -19,7 +19,7 @@ const (
 )
 
 // crew is the lanes that one goroutine runs during a trial. They send through
-// the first one's target, so that thin traffic is not cut into thinner frames.
+// one part of the target, so that thin traffic is not cut into thinner frames.
 type crew struct {
 	pacers []*pacer
 	rate   float64
@@ -49,7 +49,7 @@ func formCrews(lanes []*lane, s *schedule, rec *recorder) []crew {
 }
 
 // offer sends the crew's share of a trial, and waits for the answers.
-func (c crew) offer(ctx context.Context) {
+func (c crew) offer(ctx context.Context, to Target) {
 	first := c.pacers[0].lane
 	tick := cmp.Or(first.cfg.Tick, max(minTick, time.Duration(min(1, c.rate/maxTickRate)*float64(maxTick))))
 	alarm := newAlarm()
@@ -65,7 +65,7 @@ func (c crew) offer(ctx context.Context) {
 				first.outbox, p.outbox = append(first.outbox, p.outbox...), p.outbox[:0]
 			}
 		}
-		first.flush(first.target)
+		first.flush(to)
 		alarm.nap(wake - clock())
 	}
 	for _, p := range c.pacers {

@@ -7,13 +7,15 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/bench/pile"
 	"github.com/larchkv/larch/internal/sys/netpoll"
+	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
 const (
@@ -69,7 +71,8 @@ type op struct {
 	call    command.Call
 	command [1]command.Command
 	result  [1]command.Result
-	inbox   *inbox
+	inbox   *pile.Pile[op]
+	link    pile.Link[op]
 
 	due, sent           time.Duration
 	attempted, answered time.Duration // of the last attempt
@@ -86,26 +89,16 @@ type op struct {
 // Answer implements command.Caller.
 func (o *op) Answer(*command.Call) {
 	o.answered = clock()
-	in := o.inbox
-	in.mu.Lock()
-	in.ops = append(in.ops, o)
-	in.mu.Unlock()
-}
-
-// inbox is the only part of a lane that other goroutines touch.
-type inbox struct {
-	mu  sync.Mutex
-	ops []*op
+	o.inbox.Push(o, &o.link)
 }
 
 // lane sends the commands for one partition of the keys and checks their answers.
 type lane struct {
-	cfg    *Config
-	target Target
-	bulk   Target // between trials
-	own    partition
-	rng    *rand.Rand
-	wrong  *wrongAnswers
+	cfg   *Config
+	bulk  Target // between trials
+	own   partition
+	rng   *rand.Rand
+	wrong *wrongAnswers
 
 	shoppers   shoppers
 	ledger     ledger
@@ -119,7 +112,7 @@ type lane struct {
 	holdsOpened int64
 
 	now      time.Duration // as of the last collect
-	inbox    inbox
+	inbox    pile.Pile[op] // the only part of a lane that other goroutines touch
 	answers  []*op
 	outbox   []*command.Call
 	retries  calendar[*op]
@@ -138,14 +131,11 @@ type lane struct {
 
 // newLane makes a generator's i-th lane.
 func newLane(target Target, cfg *Config, i int, wrong *wrongAnswers) *lane {
-	l := &lane{cfg: cfg, target: target, wrong: wrong, rng: rand.New(rand.NewPCG(rand.Uint64(), 0)), idSeed: rand.Uint64()}
-	if laned, ok := target.(Laned); ok {
-		l.target = laned.Lane(i)
-	}
-	l.bulk = l.target
+	l := &lane{cfg: cfg, wrong: wrong, rng: rand.New(rand.NewPCG(rand.Uint64(), 0)), idSeed: rand.Uint64()}
 	if costly, ok := target.(Costly); ok {
-		l.bulk = costly.Bulk(i)
+		target = costly.Bulk()
 	}
+	l.bulk = partOf(target, i, cfg.Lanes)
 	l.aging, l.retries = newCalendar[holdRef](holdGrain, clock()), newCalendar[*op](time.Millisecond, clock())
 
 	number, lanes, whole := cfg.Shard+i*cfg.Shards, cfg.Lanes*cfg.Shards, newPartition(cfg.Catalogue.Keys, 0, 1)
@@ -223,9 +213,12 @@ func (l *lane) flush(to Target) {
 
 // collect deals with the answers that have arrived and the retries that are due.
 func (l *lane) collect() {
-	l.inbox.mu.Lock()
-	l.answers, l.inbox.ops = l.inbox.ops, l.answers[:0]
-	l.inbox.mu.Unlock()
+	l.answers = l.answers[:0]
+	for o := range l.inbox.TakeAll() {
+		prefetch.Write(o)
+		l.answers = append(l.answers, o)
+	}
+	slices.Reverse(l.answers)
 	l.now = clock() // later than every answer, so no expiry that they could show is missed
 	l.aging.drain(l.now, l.age)
 	for _, o := range l.answers {

@@ -430,7 +430,7 @@ func TestTheMixOfCommands(t *testing.T) {
 	l.totals = Ledger{}
 	for i := range rate * seconds {
 		l.shoppers.next(l.now, time.Duration(i)*time.Second/rate)
-		l.flush(l.target)
+		l.flush(l.bulk)
 		l.collect()
 	}
 	g := b.Report().Ledger

@@ -74,8 +74,9 @@ func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
 	rec := newRecorder(s, &b.cfg, meter)
 	rec.share = b.share()
 	var wg sync.WaitGroup
-	for _, c := range formCrews(b.lanes, s, rec) {
-		wg.Go(func() { c.offer(ctx) })
+	crews := formCrews(b.lanes, s, rec)
+	for i, c := range crews {
+		wg.Go(func() { c.offer(ctx, partOf(b.target, i, len(crews))) })
 	}
 	wg.Wait()
 	t := rec.trial()

@@ -16,13 +16,12 @@ import (
 
 // Callers drives a cluster as a fleet of services would: each command is a
 // goroutine that makes a blocking call, with a deadline, on any of many clients.
-// The generator's limit on commands in flight bounds the goroutines.
 type Callers struct {
+	blocking
+	clients Client
+
 	lookOnce sync.Once
 	hadKeys  bool // before the first block was loaded; if not, the catalogue needs no events
-
-	clients  Client
-	deadline time.Duration
 }
 
 // DialCallers opens so many clients, for callers who give each attempt that long.
@@ -31,28 +30,24 @@ func DialCallers(ctx context.Context, dial Dialer, clients int, deadline time.Du
 	if err != nil {
 		return nil, err
 	}
-	return &Callers{clients: all, deadline: deadline}, nil
+	t := &Callers{clients: all}
+	t.blocking = blocking{connections: clients, deadline: deadline, call: t.call}
+	return t, nil
 }
 
 // Close ends the calls that are under way.
-func (t *Callers) Close() { t.clients.Close() }
-
-// Submit implements bench.Target. The calls that begin together share the timer of their deadline.
-func (t *Callers) Submit(calls []*command.Call) {
-	ctx, cancel := context.WithTimeout(context.Background(), t.deadline)
-	context.AfterFunc(ctx, cancel)
-	for _, call := range calls {
-		go t.call(ctx, call)
-	}
+func (t *Callers) Close() {
+	t.clients.Close()
+	t.stop()
 }
 
-func (t *Callers) call(ctx context.Context, call *command.Call) {
-	res, err := t.clients[rand.IntN(len(t.clients))].Do(ctx, translate.Op(call.Key, &call.Commands[0]))
+func (t *Callers) call(ctx context.Context, client int, call *command.Call) {
+	res, err := t.clients[client].Do(ctx, translate.Op(call.Key, &call.Commands[0]))
 	finish(call, &res, err)
 }
 
 // Bulk implements bench.Costly.
-func (t *Callers) Bulk(lane int) bench.Target { return t.clients.Lane(lane) }
+func (t *Callers) Bulk() bench.Target { return t.clients }
 
 // LoadBlock implements bench.Loader. A block that crosses the end of a range takes several loads.
 func (t *Callers) LoadBlock(ctx context.Context, rows []client.Count) error {

@@ -55,8 +55,8 @@ func (t Client) Close() {
 // Submit implements bench.Target.
 func (t Client) Submit(calls []*command.Call) { t[0].Submit(calls) }
 
-// Lane implements bench.Laned.
-func (t Client) Lane(i int) bench.Target { return t[i%len(t)] }
+// Part implements bench.Divisible.
+func (t Client) Part(i, _ int) bench.Target { return t[i%len(t)] }
 
 func (c single) Submit(calls []*command.Call) {
 	var ops [128]client.Op

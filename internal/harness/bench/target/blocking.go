@@ -1,0 +1,153 @@
+package target
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/bench"
+	"github.com/larchkv/larch/internal/harness/bench/pile"
+)
+
+// maxIdleCallers bounds the goroutines that a pool keeps, or every collection would mark all that an overload needed.
+const maxIdleCallers = 1 << 13
+
+// blocking is a bench.Divisible that gives each command a goroutine, which makes one blocking call, with a deadline,
+// on a connection that is drawn at random. The generator's limit on commands in flight bounds the goroutines.
+//
+// It stands in for a fleet of services, each of which would have one connection and a processor's cache to itself.
+// So each part has connections of its own, and starts the calls of one connection together.
+type blocking struct {
+	connections int
+	deadline    time.Duration
+	// call must finish the call.
+	call func(ctx context.Context, connection int, call *command.Call)
+
+	mu    sync.Mutex
+	pools []*callerPool // by the number of their part
+}
+
+// Submit implements bench.Target.
+func (b *blocking) Submit(calls []*command.Call) { b.Part(0, 1).Submit(calls) }
+
+// Part implements bench.Divisible.
+func (b *blocking) Part(i, parts int) bench.Target {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for len(b.pools) <= i {
+		b.pools = append(b.pools, &callerPool{owner: b})
+	}
+	first, end := b.connections*i/parts, b.connections*(i+1)/parts
+	return &blockingPart{pool: b.pools[i], first: first, drawn: make([][]*command.Call, max(end-first, 1))}
+}
+
+// stop waits for the calls that are under way, and ends all goroutines.
+func (b *blocking) stop() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, pool := range b.pools {
+		pool.stop()
+	}
+}
+
+type blockingPart struct {
+	pool  *callerPool
+	first int               // of its connections
+	drawn [][]*command.Call // for each of those; guarded by the pool's lock
+}
+
+// Submit implements bench.Target. The calls that begin together share the context that has their deadline.
+func (p *blockingPart) Submit(calls []*command.Call) {
+	pool := p.pool
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	pool.takeBack(maxIdleCallers)
+	together := &batch{unfinished: len(calls)}
+	ctx, cancel := context.WithTimeout(context.Background(), pool.owner.deadline)
+	together.cancel = cancel
+	for _, call := range calls {
+		i := rand.IntN(len(p.drawn))
+		p.drawn[i] = append(p.drawn[i], call)
+	}
+	for i, drawn := range p.drawn {
+		for _, call := range drawn {
+			c := pool.take()
+			c.batch = together
+			c.jobs <- job{ctx, p.first + i, call}
+		}
+		p.drawn[i] = drawn[:0]
+	}
+}
+
+// batch is calls that began together.
+type batch struct {
+	unfinished int
+	cancel     context.CancelFunc
+}
+
+type job struct {
+	ctx        context.Context
+	connection int
+	call       *command.Call
+}
+
+// caller is a goroutine that makes one call after another. A new one for each call would have to grow its stack.
+type caller struct {
+	pile.Link[caller]
+	jobs  chan job
+	batch *batch // of its last call
+}
+
+// callerPool is one part's callers. Each is busy, on the finished pile, or idle.
+type callerPool struct {
+	owner    *blocking
+	finished pile.Pile[caller]
+
+	mu      sync.Mutex
+	idle    []*caller // the last is the likeliest to be in a cache
+	callers int
+}
+
+func (p *callerPool) take() *caller {
+	if n := len(p.idle); n > 0 {
+		c := p.idle[n-1]
+		p.idle = p.idle[:n-1]
+		return c
+	}
+	c := &caller{jobs: make(chan job, 1)}
+	p.callers++
+	go p.serve(c)
+	return c
+}
+
+func (p *callerPool) serve(c *caller) {
+	call := p.owner.call
+	for j := range c.jobs {
+		call(j.ctx, j.connection, j.call)
+		p.finished.Push(c, &c.Link)
+	}
+}
+
+// takeBack makes the callers that have finished idle, and ends all but keep of the idle ones.
+func (p *callerPool) takeBack(keep int) {
+	for c := range p.finished.TakeAll() {
+		if c.batch.unfinished--; c.batch.unfinished == 0 {
+			c.batch.cancel()
+		}
+		p.idle = append(p.idle, c)
+	}
+	for len(p.idle) > keep {
+		close(p.take().jobs)
+		p.callers--
+	}
+}
+
+func (p *callerPool) stop() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.takeBack(0); p.callers > 0; p.takeBack(0) {
+		time.Sleep(time.Millisecond)
+	}
+}
