@@ -47,6 +47,16 @@ type Pool interface {
 	Submit(Task)
 }
 
+// SubmitLong is Submit for a task that may keep a processor for a millisecond, which is worth waking a worker for.
+// The pool's other tasks do not wait behind it while any worker is idle, and no goroutine that has Joined takes it.
+func SubmitLong(p Pool, t Task) {
+	if workers, ok := p.(*workerPool); ok {
+		workers.submit(&workers.long, t)
+	} else {
+		p.Submit(t)
+	}
+}
+
 // Task is a piece of work for a Pool.
 type Task interface{ Run() }
 

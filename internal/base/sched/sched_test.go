@@ -173,3 +173,66 @@ func TestAnAwaitedTaskYieldsForAQuarterOfItsTime(t *testing.T) {
 		t.Errorf("3 s of work took %v", rt.now)
 	}
 }
+
+// settled returns a main pool whose workers have had time to fall asleep.
+func settled(s *sched.System, workers int) sched.Pool {
+	pool := s.MainPool("main", workers)
+	time.Sleep(20 * time.Millisecond)
+	return pool
+}
+
+// absorb keeps one of a pool's workers in a long task until the test ends.
+func absorb(t *testing.T, pool sched.Pool) {
+	begun := make(chan struct{})
+	sched.SubmitLong(pool, sched.Func(func() {
+		close(begun)
+		<-t.Context().Done()
+	}))
+	<-begun
+}
+
+func TestAGuestRunsShortTasksAndThenWhatIsDeferred(t *testing.T) {
+	s := system(t)
+	pool := settled(s, 1)
+	absorb(t, pool)
+	var ran []string
+	note := func(name string) sched.Func { return func() { ran = append(ran, name) } }
+	sched.SubmitLong(pool, sched.Func(func() {
+		if t.Context().Err() == nil {
+			t.Error("a guest took a long task")
+		}
+	}))
+	// A guest that loses its processor overstays, and rightly leaves its task to the next.
+	for range 100 {
+		ran = nil
+		s.Join(sched.Func(func() {
+			pool.Submit(sched.Func(func() {
+				s.Defer(note("deferred"))
+				note("task")()
+			}))
+		}))
+		if slices.Equal(ran, []string{"task", "deferred"}) {
+			return
+		}
+	}
+	t.Errorf("the guest ran %q", ran)
+}
+
+func TestAGuestThatOverstaysLeavesItsTasksToAWorker(t *testing.T) {
+	s, done := system(t), make(chan struct{})
+	pool := settled(s, 1)
+	s.Join(sched.Func(func() {
+		pool.Submit(sched.Func(func() { done <- struct{}{} }))
+		time.Sleep(time.Millisecond)
+	}))
+	<-done
+}
+
+func TestNothingDeferredWaitsForAWorkerInALongTask(t *testing.T) {
+	s, woken := system(t), false
+	absorb(t, settled(s, 1))
+	s.Defer(sched.Func(func() { woken = true }))
+	if !woken {
+		t.Error("the waker was kept for a worker that is not looking")
+	}
+}

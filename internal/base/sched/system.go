@@ -39,7 +39,7 @@ func (s *System) Now() time.Duration { return s.clock.now() }
 func (s *System) Random() uint64 { return rand.Uint64() }
 
 // Yield implements Runtime.
-func (s *System) Yield() { netpoll.Yield() }
+func (s *System) Yield() { netpoll.YieldWhileBusy(longTaskYield) }
 
 // After implements Runtime.
 func (s *System) After(d time.Duration, f func()) {
@@ -62,7 +62,7 @@ func (s *System) After(d time.Duration, f func()) {
 // AfterPoll implements Runtime.
 func (s *System) AfterPoll(f func()) {
 	go func() {
-		netpoll.Yield()
+		netpoll.AwaitPoll()
 		s.run(f)
 	}()
 }
@@ -80,15 +80,30 @@ func (s *System) run(f func()) {
 	f()
 }
 
+const (
+	// tasksPerWorker is the queue that one worker is left to get through before another is woken.
+	tasksPerWorker = 24
+	// lookupsPerWorker replaces it where a task may take as long as the disk does.
+	lookupsPerWorker = 4
+	// stallAfter is how long queued tasks wait behind one that is slow or blocked.
+	stallAfter = 300 * time.Microsecond
+	// watchPeriod is how soon that is noticed if no further task comes. Setting so short a timer wakes a thread, so
+	// the main pool, whose tasks never block, has mainWatchPeriod.
+	watchPeriod, mainWatchPeriod = 2 * time.Millisecond, 10 * time.Millisecond
+	// longTaskYield is the longest that a task waits in Yield, and lowPriorityYield the longest that a worker
+	// waits between tasks in a pool whose work can wait.
+	longTaskYield, lowPriorityYield = 500 * time.Microsecond, 3 * time.Millisecond
+)
+
 // Pool implements Runtime.
 func (s *System) Pool(name string, workers int) Pool {
-	return s.start(name, &workerPool{workers: workers, depth: tasksPerWorker, stallAfter: stallAfter, yield: netpoll.Yield})
+	return s.start(name, workers, poolPolicy{tasksPerWorker, stallAfter, watchPeriod, netpoll.Yield})
 }
 
 // MainPool implements Runtime.
 func (s *System) MainPool(name string, workers int) Pool {
-	p := s.Pool(name, workers)
-	s.main.Store(p.(*workerPool))
+	p := s.start(name, workers, poolPolicy{tasksPerWorker, stallAfter, mainWatchPeriod, netpoll.Yield})
+	s.main.Store(p)
 	return p
 }
 
@@ -100,23 +115,28 @@ func (s *System) Defer(w Waker) {
 }
 
 // Join implements Runtime.
-func (s *System) Join(t Task) { t.Run() }
+func (s *System) Join(t Task) {
+	if p := s.main.Load(); p == nil || !p.join(t) {
+		t.Run()
+	}
+}
 
 // LowPriorityPool implements Runtime.
 func (s *System) LowPriorityPool(name string, workers int) Pool {
-	return s.start(name, &workerPool{workers: workers, depth: tasksPerWorker, stallAfter: 4 * lowPriorityYield, yield: func() { netpoll.YieldWhileBusy(lowPriorityYield) }})
+	yield := func() { netpoll.YieldWhileBusy(lowPriorityYield) }
+	return s.start(name, workers, poolPolicy{tasksPerWorker, 4 * lowPriorityYield, 4 * lowPriorityYield, yield})
 }
 
 // DiskPool implements Runtime.
 func (s *System) DiskPool(name string, workers int) Pool {
-	return s.start(name, &workerPool{workers: workers, depth: lookupsPerWorker, stallAfter: stallAfter / 2, yield: netpoll.Yield})
+	return s.start(name, workers, poolPolicy{lookupsPerWorker, stallAfter / 2, watchPeriod, netpoll.Yield})
 }
 
 // start sets a pool's workers going. Profiles label each with the name.
-func (s *System) start(name string, p *workerPool) Pool {
+func (s *System) start(name string, workers int, policy poolPolicy) *workerPool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	p.clock, p.stopped = s, s.stopped
+	p := &workerPool{system: s, workers: workers, poolPolicy: policy, stopped: s.stopped}
 	p.watch = time.AfterFunc(time.Hour, p.check)
 	p.watch.Stop()
 	p.work.L = &p.mu
@@ -140,157 +160,4 @@ func (s *System) Stop() {
 	s.mu.Unlock()
 	s.active.Wait()
 	s.soon.close()
-}
-
-const (
-	// tasksPerWorker is the queue that one worker is left to get through before another is woken.
-	tasksPerWorker = 24
-	// lookupsPerWorker replaces it where a task may take as long as the disk does.
-	lookupsPerWorker = 4
-	// stallAfter is how long queued tasks wait behind one that is slow or blocked.
-	stallAfter = 300 * time.Microsecond
-	// timeSlice is how long a worker runs before it lets the network, and the goroutines that it has readied, have a go.
-	timeSlice = 250 * time.Microsecond
-	// lowPriorityYield is how long workers yield for in a pool whose work can wait.
-	lowPriorityYield = 3 * time.Millisecond
-)
-
-// workerPool keeps as few workers awake as will do. Waking one costs as much as
-// ten short tasks, so another is woken only when the queue is long or has stopped moving.
-type workerPool struct {
-	clock      *System
-	workers    int
-	depth      int // see tasksPerWorker
-	stallAfter time.Duration
-	yield      func()      // at the end of a time slice
-	watch      *time.Timer // notices a stopped queue when no new task comes to do so
-
-	mu       sync.Mutex
-	work     sync.Cond
-	queue    []Task
-	head     int           // queue[:head] has been taken
-	movedAt  time.Duration // when a task was last taken
-	idle     int           // workers waiting on work
-	waking   bool          // one of them has been signalled and has not yet looked
-	watching bool
-	deferred []Waker // until a worker finds the queue empty, or ends its time slice
-	stopped  bool
-}
-
-func (p *workerPool) Submit(t Task) {
-	p.mu.Lock()
-	if !p.stopped {
-		p.queue = append(p.queue, t)
-		p.wakeWorker()
-	}
-	p.mu.Unlock()
-}
-
-func (p *workerPool) wakeWorker() {
-	queued, awake := len(p.queue)-p.head, p.workers-p.idle
-	switch {
-	case queued == 0 || p.idle == 0 || p.waking:
-	case queued > awake*p.depth || p.clock.Now() > p.movedAt+p.stallAfter:
-		p.waking = true
-		p.work.Signal()
-	default:
-		p.beginWatch()
-	}
-}
-
-func (p *workerPool) beginWatch() {
-	if !p.watching {
-		p.watching = true
-		p.watch.Reset(2 * time.Millisecond)
-	}
-}
-
-// postpone keeps w for a worker to wake, unless none is awake.
-func (p *workerPool) postpone(w Waker) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.idle == p.workers && !p.waking || p.stopped {
-		return false
-	}
-	p.deferred = append(p.deferred, w)
-	p.beginWatch() // that worker's task may be a long one
-	return true
-}
-
-// wakeDeferred needs the lock, which it gives up meanwhile.
-func (p *workerPool) wakeDeferred() {
-	var buffer [8]Waker
-	deferred := append(buffer[:0], p.deferred...)
-	p.deferred = p.deferred[:0]
-	p.mu.Unlock()
-	defer p.mu.Lock()
-	for _, w := range deferred {
-		w.Wake()
-	}
-}
-
-func (p *workerPool) check() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.watching = false
-	p.wakeDeferred()
-	p.wakeWorker()
-}
-
-func (p *workerPool) serve() {
-	var running time.Duration // since when, without a break
-	for t := p.take(&running); t != nil; t = p.take(&running) {
-		t.Run()
-		if now := p.clock.Now(); now > running+timeSlice {
-			p.endTimeSlice()
-			running = p.clock.Now()
-		}
-	}
-}
-
-func (p *workerPool) endTimeSlice() {
-	p.mu.Lock()
-	p.wakeDeferred()
-	p.mu.Unlock()
-	p.yield()
-}
-
-// take waits for a task. It returns nil once the pool has stopped.
-func (p *workerPool) take(running *time.Duration) Task {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	waited := false
-	for p.head == len(p.queue) && !p.stopped {
-		if len(p.deferred) > 0 {
-			p.wakeDeferred()
-			continue
-		}
-		p.idle++
-		p.work.Wait()
-		p.idle--
-		p.waking, waited = false, true
-	}
-	if p.stopped {
-		return nil
-	}
-	p.movedAt = p.clock.Now()
-	if waited {
-		*running = p.movedAt
-	}
-	t := p.queue[p.head]
-	p.head++
-	if p.head*2 >= len(p.queue) {
-		n := copy(p.queue, p.queue[p.head:])
-		clear(p.queue[n:])
-		p.queue, p.head = p.queue[:n], 0
-	}
-	p.wakeWorker()
-	return t
-}
-
-func (p *workerPool) stop() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.stopped, p.queue, p.head = true, nil, 0
-	p.work.Broadcast()
 }

@@ -1,11 +1,14 @@
 package netpoll
 
 import (
+	"bytes"
 	"encoding/binary"
+	"fmt"
 	"os"
 	"runtime"
 	"sync"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -39,8 +42,7 @@ func (b *bell) ring(fd uintptr) bool {
 	return err != nil
 }
 
-// Yield returns once the network has been polled.
-func Yield() {
+func awaitPoll() {
 	b, _ := spareBells.Get().(*bell)
 	if b == nil {
 		var err error
@@ -55,3 +57,37 @@ func Yield() {
 		spareBells.Put(b)
 	}
 }
+
+// socketsMayWait reports whether Go's poller may have events that no processor has taken. It takes none itself.
+func socketsMayWait() bool {
+	set := unix.PollFd{Fd: runtimeSet(), Events: unix.POLLIN}
+	if set.Fd < 0 {
+		return true
+	}
+	var noWait unix.Timespec
+	ready, _, _ := syscall.RawSyscall6(
+		unix.SYS_PPOLL, uintptr(unsafe.Pointer(&set)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
+	return ready != 0
+}
+
+// runtimeSet returns the descriptor of the epoll set that is Go's poller, or -1 if /proc does not show it.
+// The runtime makes that set when the process opens its first file, and never closes it.
+// It is known by having a member that only the runtime has been told of.
+var runtimeSet = sync.OnceValue(func() (set int32) {
+	const searchedDescriptors = 256
+	set = -1
+	b, err := newBell()
+	if err != nil {
+		return set
+	}
+	defer spareBells.Put(b)
+	_ = b.conn.Control(func(bell uintptr) { // it fails only for a closed file
+		member := fmt.Appendf(nil, "\ntfd: %8d ", bell)
+		for fd := int32(0); fd < searchedDescriptors && set < 0; fd++ {
+			if info, _ := os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", fd)); bytes.Contains(info, member) {
+				set = fd
+			}
+		}
+	})
+	return set
+})

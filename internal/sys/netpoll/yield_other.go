@@ -4,5 +4,8 @@ package netpoll
 
 import "runtime"
 
-// Yield can only make way for goroutines that are already runnable.
-func Yield() { runtime.Gosched() }
+// awaitPoll can only make way for goroutines that are already runnable.
+func awaitPoll() { runtime.Gosched() }
+
+// socketsMayWait is false, since nothing could be done about them.
+func socketsMayWait() bool { return false }

@@ -27,3 +27,9 @@ func TestWorkThatCanWaitStillGetsItsTurnInABusyProcess(t *testing.T) {
 	done.Store(true)
 	others.Wait()
 }
+
+func BenchmarkYieldWhenNobodyWaits(b *testing.B) {
+	for b.Loop() {
+		netpoll.Yield()
+	}
+}
