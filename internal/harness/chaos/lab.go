@@ -30,6 +30,7 @@ var eagerFlags = []string{
 	"--tune", "follower-patience=1s",
 	"--tune", "save-period=500ms",
 	"--tune", "flush-period=1s",
+	"--tune", "install-node-rate=0",
 	"--tune", "tree-bytes=2000",
 	"--tune", "snapshot-chunk-bytes=4096",
 	"--tune", "segment-bytes=2097152",

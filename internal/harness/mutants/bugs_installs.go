@@ -14,7 +14,10 @@ var _ = register([]bug{
 		{"multiraft/host/applier.go", "case j.alarm != 0:", "case j.task != nil:\nreturn j.task()\ncase j.alarm != 0:"},
 	}},
 	{name: "late-save-is-awaited-for-ever", edits: []edit{
-		{"multiraft/host/install.go", "patiencePeriods = 3", "patiencePeriods = 1 << 20"},
+		{"multiraft/host/install.go", "savePatience = time.Second", "savePatience = time.Hour"},
+	}},
+	{name: "held-entries-are-skipped", edits: []edit{
+		{"multiraft/host/install.go", "	return a.executeHeld(a.installer.lastHeld())", "return nil"},
 	}},
 	{name: "install-keeps-old-calendar", edits: []edit{
 		before("statemachine/apply/save.go", "meta.Range = m.meta.Range", "meta.Expiries = m.meta.Expiries"),

@@ -33,9 +33,9 @@ import (
 // Tuning.AuditOneIn, and disputes it if the results differ. What slips through is found by statedb.Meta.RowSum.
 
 const (
-	// patiencePeriods is for how many ship periods an entry is held at most.
-	patiencePeriods = 3
-	// backoffPeriods is for how many of them a follower does without saves, after one has been late or wrong.
+	// savePatience is how long a follower waits for a save beyond the time by which the leader should have made it.
+	savePatience = time.Second
+	// backoffPeriods is for how many ship periods a follower does without saves, after one has been late or wrong.
 	backoffPeriods = 10
 	// maxWaitingSaves bounds the saves that wait in one range for their entries. The oldest are dropped.
 	maxWaitingSaves = 16
@@ -178,7 +178,7 @@ func (a *applier) advanceHeld() error {
 	if len(in.held) == 0 {
 		return nil
 	}
-	lateAt := in.held[0].Committed + patiencePeriods*h.cfg.shipPeriod()
+	lateAt := in.held[0].Committed + 2*h.cfg.shipPeriod() + savePatience
 	if in.promised && h.cfg.Runtime.Now() >= lateAt {
 		h.cfg.Observer.Event(observe.SaveLate, a.group.id)
 		a.backOff()

@@ -99,7 +99,7 @@ func (a *applier) takeMessage(m *saveMessage) {
 
 const (
 	// leasePeriods is for how many ship periods one savesWanted lasts. A follower repeats it as the saves come.
-	leasePeriods = 6
+	leasePeriods = 5
 	// maxBytesPerWrite bounds the entries of a save that is worth shipping, and the save. Loads and large values
 	// cost no more to execute than to install, and should not cross the network twice.
 	maxBytesPerWrite = 1 << 10
@@ -148,7 +148,8 @@ func (a *applier) subscribe(m *saveMessage) {
 		a.saveAt = 0 // the alarm that is set may be too late
 	}
 	s.subscribers = slices.DeleteFunc(s.subscribers, func(old subscriber) bool { return old.node == m.node })
-	s.subscribers = append(s.subscribers, subscriber{m.node, cfg.Runtime.Now() + leasePeriods*cfg.shipPeriod()})
+	until := cfg.Runtime.Now() + leasePeriods*cfg.shipPeriod() + savePatience
+	s.subscribers = append(s.subscribers, subscriber{m.node, until})
 	s.term = m.term
 	a.machine.OnSave(a.ship)
 }

@@ -10,6 +10,7 @@
 // Nodes are n1, n2 and so on. key= picks a range by a key in it, and is "k" if left out.
 //
 //	cluster [nodes=3] [trim-entries=N] ...  bootstrap one; see newStory for the settings
+//	  ... install-saves                     have followers install their leaders' saves, however few the writes
 //	add delta=N [id=X] [repeat=N] [via=n1]  STOCK.ADD, one at a time; via asks only that node's Host
 //	reserve id=X qty=N ttl=D                STOCK.RESERVE
 //	extend | commit | release-hold id=X     the rest of a hold's life
