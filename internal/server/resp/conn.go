@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -52,22 +51,6 @@ type conn struct {
 
 	settled []*keyQueue // swapped with the inbox's
 	calls   []*command.Call
-	widest  int // the most key queues that those two, and the pipeline's own, have grown to hold
-}
-
-// inbox takes the key queues whose calls have been answered, from any goroutine.
-type inbox struct {
-	mu       sync.Mutex
-	queues   []*keyQueue
-	inFlight int    // calls that have yet to be answered
-	onAnswer func() // is called under the lock after each answer
-}
-
-func (in *inbox) put(q *keyQueue) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.queues, in.inFlight = append(in.queues, q), in.inFlight-1
-	in.onAnswer()
 }
 
 // Greet sets up TLS, and lets the client in if the gate is open or its certificate is enough.
@@ -85,7 +68,9 @@ func (c *conn) Greet() bool {
 		}
 		c.pipeline.backlog.dryAt = c.Secured // a command that came with the handshake is not as old as its connection
 	}
-	c.login, _ = cfg.Gate.Login(&state, "")
+	if login, err := cfg.Gate.Login(&state, ""); err == nil {
+		c.login = &login
+	}
 	return true
 }
 
@@ -97,7 +82,7 @@ func (c *conn) Read() error {
 	c.collect()
 	c.noteHeldUpClient()
 	err := c.admit()
-	c.collect()
+	c.parser.rest()
 	c.submit()
 	c.answer() // what was refused instead
 	c.watchForPause()
@@ -106,11 +91,6 @@ func (c *conn) Read() error {
 	}
 	c.setAlarm()
 	c.movedByLastRead = c.Socket.Moved()
-	if p := &c.pipeline; len(p.queues) > 0 {
-		c.widest = max(c.widest, len(p.queues))
-	} else if c.widest > turnParts { // no budget counts these, and they never shrink
-		c.widest, p.queues, p.ready, c.calls, c.settled, c.inbox.queues = 0, map[string]*keyQueue{}, nil, nil, nil, nil
-	}
 	if len(c.out) > before {
 		c.Wake() // to write those, or to use the memory that they have freed
 	}
@@ -134,7 +114,11 @@ func (c *conn) setAlarm() {
 // admit puts commands in the pipeline, for as long as it takes them.
 func (c *conn) admit() (err error) {
 	var commands int64
-	defer func() { c.server.commands.Add(commands) }()
+	defer func() {
+		if commands > 0 { // all processors share the counter
+			c.server.commands.Add(commands)
+		}
+	}()
 	for parts := 0; parts < turnParts; {
 		switch {
 		case c.vouching != nil:
@@ -191,13 +175,11 @@ func (c *conn) linger() error {
 func (c *conn) collect() {
 	c.pipeline.now = time.Now()
 	c.pipeline.followPool()
-	c.inbox.mu.Lock()
-	c.settled, c.inbox.queues = c.inbox.queues, c.settled[:0]
-	c.inbox.mu.Unlock()
-	for _, q := range c.settled {
+	settled := c.inbox.takeAll(c.settled)
+	for _, q := range settled {
 		c.pipeline.settle(q)
 	}
-	clear(c.settled)
+	c.settled = emptied(settled)
 	c.answer()
 }
 
@@ -226,15 +208,13 @@ func (c *conn) submit() {
 		p.wakeBy(c.resendAt)
 	}
 	p.claimForWaiting()
-	c.calls = p.dispatch(calls, c.loader.waitsOnOverload(&c.server.loaders, p.parts))
-	if len(c.calls) == 0 {
+	calls = p.dispatch(calls, c.loader.waitsOnOverload(&c.server.loaders, p.parts))
+	if len(calls) == 0 {
 		return
 	}
-	c.inbox.mu.Lock()
-	c.inbox.inFlight += len(c.calls)
-	c.inbox.mu.Unlock()
-	c.server.node.Load().Router.Submit(slices.DeleteFunc(c.calls, c.gathers))
-	clear(c.calls)
+	c.inbox.expect(len(calls))
+	c.Submit(c.server.node.Load().Router, slices.DeleteFunc(calls, c.gathers))
+	c.calls = emptied(calls)
 }
 
 // Replies implements reactor.Protocol.
@@ -279,13 +259,8 @@ func (c *conn) Close() {
 	if c.alarm != nil {
 		c.alarm.Stop()
 	}
-	c.inbox.mu.Lock()
-	defer c.inbox.mu.Unlock()
-	c.inbox.onAnswer = func() {
-		if c.inbox.inFlight == 0 {
-			c.pipeline.releaseClaims()
-			c.pipeline.account.Close()
-		}
-	}
-	c.inbox.onAnswer()
+	c.inbox.close(func() {
+		c.pipeline.releaseClaims()
+		c.pipeline.account.Close()
+	})
 }

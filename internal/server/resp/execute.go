@@ -106,7 +106,8 @@ func (c *conn) prepare(t *task, v *verb, name string, args []string) (problem st
 			return "NOPERM " + err.Error()
 		}
 		cmd := &p.command
-		p.key, cmd.ID, cmd.Value, cmd.Expect, cmd.End = own(p.key), own(cmd.ID), own(cmd.Value), own(cmd.Expect), own(cmd.End)
+		p.key, cmd.ID = c.slab.own(p.key), c.slab.own(cmd.ID)
+		cmd.Value, cmd.Expect, cmd.End = own(cmd.Value), own(cmd.Expect), own(cmd.End)
 	}
 	return ""
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/network/poller"
-	"github.com/larchkv/larch/internal/server/auth"
 )
 
 // smallCommandBytes is the size, parts included, up to which a command is read without a claim of its own.
@@ -15,6 +14,7 @@ const smallCommandBytes = allowanceBytes
 // input is the command that is being read.
 type input struct {
 	parser  parser
+	slab    slab
 	args    []string // if it is whole, and waits for memory
 	bytes   int      // that it has from the account
 	claimed bool     // it has the connQuota's request claim instead
@@ -27,7 +27,7 @@ type input struct {
 func (c *conn) parse() (*task, error) {
 	for {
 		var err error
-		if len(c.args) == 0 && c.login == (auth.Session{}) {
+		if len(c.args) == 0 && c.login == nobody {
 			c.args, err = c.parser.next(maxGreetingBytes)
 		} else if len(c.args) == 0 {
 			c.args, err = c.parser.next(maxCommandBytes)
@@ -89,7 +89,7 @@ func (c *conn) fill() error {
 func (c *conn) claimCommand() (ready bool, problem string) {
 	p := &c.pipeline
 	switch bytes, most := c.parser.announced(); {
-	case !c.claimed && bytes <= max(c.bytes, smallCommandBytes) || c.login == (auth.Session{}):
+	case !c.claimed && bytes <= max(c.bytes, smallCommandBytes) || c.login == nobody:
 		return true, ""
 	case c.denied != nil:
 		return false, denial(c.denied)

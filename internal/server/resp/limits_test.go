@@ -312,3 +312,23 @@ func TestACommandThatComesWithALateHandshakeIsNotLate(t *testing.T) {
 	c.r.Reset(c.Conn)
 	c.script("SET k v => OK")
 }
+
+// Connections share the buffers that they read into, so a command that waits must have left its own.
+func TestAWaitingCommandIsNotOverwrittenByLaterInput(t *testing.T) {
+	f := new(fake)
+	held := f.hold(func(c *command.Call) bool { return c.Writes() })
+	c := serve(t, f, Config{}).dial(t)
+	long := strings.Repeat("k", maxSlabString+1)
+	c.send("STOCK.ADD key 1 id", "SET "+long+" value IFEQ old")
+	add, set := next(t, held), next(t, held)
+	for i := range 16 { // whichever worker has the turn
+		c.send(fmt.Sprint("SET other", i, " ", strings.Repeat("x", 1000)))
+		f.finish(next(t, held))
+	}
+	got := []string{add.Key, add.Commands[0].ID, set.Key, set.Commands[0].Value, set.Commands[0].Expect}
+	if want := []string{"key", "id", long, "value", "old"}; !slices.Equal(got, want) {
+		t.Errorf("their strings have become %q", got)
+	}
+	f.finish(add)
+	f.finish(set)
+}

@@ -27,8 +27,8 @@ func (p *pipeline) settlesListing(part *part) bool {
 		p.finish(part, command.Done, "")
 		return true
 	}
-	for key := range p.queues { // only those with a write of unknown outcome are left
-		if span.Contains(key) {
+	for q := range p.queues.all() { // only those with a write of unknown outcome are left
+		if span.Contains(q.key) {
 			p.finish(part, command.Unavailable, behindUnknown)
 			return true
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"sync"
 
 	"github.com/larchkv/larch/internal/base/wire"
 )
@@ -39,13 +40,15 @@ type protocolError string
 
 func (e protocolError) Error() string { return "ERR Protocol error: " + string(e) }
 
-// parser cuts a stream into commands. Arguments share memory with its buffers,
-// so it never writes a byte twice; a full buffer is left to the collector.
+// parser cuts a stream into commands. Arguments share memory with its buffers, and so last only until the next command
+// is asked for; see own. Between pipelines it has no buffer, so thousands of connections read into the same few.
 //
 // It looks at each byte once however the stream is cut up, and allocates for
 // a declared length only once that has been claimed. redcon's readers do neither.
 type parser struct {
 	buf []byte // what has been read and not parsed; its capacity is still free
+	// borrowed is the chunkPool's buffer in which buf lies, or nil. One that fills up is left to the collector.
+	borrowed *chunk
 
 	// The command so far.
 	args     []string
@@ -62,22 +65,33 @@ type errSkipped string
 
 func (e errSkipped) Error() string { return string(e) }
 
-// own returns a string that keeps no more memory alive than about its length. A large argument has a buffer to itself.
-func own(argument string) string {
-	if len(argument) >= chunkBytes {
-		return argument
+type chunk [chunkBytes]byte
+
+var chunkPool = sync.Pool{New: func() any { return new(chunk) }}
+
+// rest gives up the buffer if all of it has been parsed, and next has since found no further command.
+func (p *parser) rest() {
+	if p.midCommand() || len(p.args) > 0 {
+		return
 	}
-	return strings.Clone(argument)
+	if p.borrowed != nil {
+		chunkPool.Put(p.borrowed)
+	}
+	p.buf, p.borrowed = nil, nil
 }
 
 // space returns where to read to next.
 func (p *parser) space() []byte {
+	if cap(p.buf) == 0 && !p.midCommand() {
+		p.borrowed = chunkPool.Get().(*chunk)
+		p.buf = p.borrowed[:0]
+	}
 	if cap(p.buf)-len(p.buf) < minReadBytes {
 		size := max(chunkBytes, 2*len(p.buf))
 		if whole := p.size + 2 + minReadBytes; p.sized && p.skipping == nil && whole > chunkBytes && (p.trusted || whole < size) {
 			size = whole
 		}
-		p.buf = append(make([]byte, 0, size), p.buf...)
+		p.buf, p.borrowed = append(make([]byte, 0, size), p.buf...), nil
 	}
 	return p.buf[len(p.buf):cap(p.buf)]
 }
@@ -107,8 +121,8 @@ func (p *parser) announced() (bytes, most int) {
 // dropBuffer lets go of the buffer, between commands.
 func (p *parser) dropBuffer() { *p = parser{buf: bytes.Clone(p.buf)} }
 
-// next returns the next command, or none if it needs more input. The slice, but
-// not its strings, is reused by the next call. Of its errors, only an errSkipped lets it go on.
+// next returns the next command, or none if it needs more input.
+// Of its errors, only an errSkipped lets it go on.
 func (p *parser) next(maxBytes int) ([]string, error) {
 	for p.missing == 0 {
 		clear(p.args)
@@ -162,7 +176,7 @@ func (p *parser) skip(answer errSkipped) {
 		n := min(p.size, len(p.buf))
 		p.buf, p.size = p.buf[n:], p.size-n
 	}
-	p.buf, p.args, p.trusted, p.skipping = bytes.Clone(p.buf), nil, false, answer
+	p.buf, p.borrowed, p.args, p.trusted, p.skipping = bytes.Clone(p.buf), nil, nil, false, answer
 }
 
 func (p *parser) argument(maxBytes int) (whole bool, err error) {

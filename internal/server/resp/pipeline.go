@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -31,10 +32,10 @@ const (
 type task struct {
 	parts   []part // one for each key
 	one     [1]part
-	waiting int          // parts without an outcome
-	arrived time.Time    // its deadline runs from then
-	stamp   ticks.Tick   // from the connection's gate
-	login   auth.Session // under which it was sent
+	waiting int           // parts without an outcome
+	arrived time.Time     // its deadline runs from then
+	stamp   ticks.Tick    // from the connection's gate
+	login   *auth.Session // under which it was sent
 	resp3   bool
 	binding bool                       // no refusal can stand for its reply, as when it has changed the session
 	echo    bool                       // it is an ECHO
@@ -74,7 +75,9 @@ func (t *task) add(key string, c command.Command) {
 	if t.parts == nil {
 		t.parts = t.one[:0]
 	}
-	t.parts = append(t.parts, part{task: t, key: key, command: c})
+	t.parts = slices.Grow(t.parts, 1)[:len(t.parts)+1]
+	added := &t.parts[len(t.parts)-1]
+	added.task, added.key, added.command = t, key, c
 }
 
 // writes reports whether t's parts do: all or none.
@@ -87,6 +90,11 @@ func (t *task) release() {
 
 // keyQueue is a connection's unanswered parts on one key, and the call that carries the first of them.
 type keyQueue struct {
+	// These are the keyTable's, which uses them while the call is out.
+	key        string
+	hash       uint64
+	sameBucket *keyQueue
+
 	command.Call
 	inbox        *inbox
 	head, tail   *part // in the order sent
@@ -97,11 +105,12 @@ type keyQueue struct {
 
 	// Those of the call's first part.
 	due   time.Time
-	login auth.Session
-}
+	login *auth.Session
 
-// Answer implements command.Caller.
-func (q *keyQueue) Answer(*command.Call) { q.inbox.put(q) }
+	// The call's Commands and Results lie here, unless it has several.
+	oneCommand [1]command.Command
+	oneResult  [1]command.Result
+}
 
 // pipeline orders the commands of one connection. It does no I/O and never waits.
 //
@@ -118,7 +127,7 @@ type pipeline struct {
 	deadlines
 	inbox      *inbox
 	head, tail *task // awaiting their replies, in the order sent
-	queues     map[string]*keyQueue
+	queues     keyTable
 	ready      []*keyQueue // with parts queued and no call out
 	again      []*keyQueue // whose calls are to be submitted again, after a pause
 
@@ -150,7 +159,8 @@ func (p *pipeline) add(t *task) {
 }
 
 func (p *pipeline) enqueue(part *part) {
-	q := p.queues[part.key]
+	hash := hashKey(part.key)
+	q := p.queues.find(part.key, hash)
 	switch {
 	case part.command.Op.Lists() && p.settlesListing(part):
 	case q != nil && q.unknownBytes > 0:
@@ -161,8 +171,9 @@ func (p *pipeline) enqueue(part *part) {
 		q.tail.next, q.tail = part, part
 	default:
 		q = queuePool.Get().(*keyQueue)
-		q.Key, q.Caller, q.inbox, q.head, q.tail = part.key, q, p.inbox, part, part
-		p.queues[part.key] = q
+		q.key, q.hash, q.inbox, q.head, q.tail = part.key, hash, p.inbox, part, part
+		q.Caller, q.Commands, q.Results = q, q.oneCommand[:0], q.oneResult[:0]
+		p.queues.add(q)
 		p.proceed(q)
 	}
 }
@@ -190,18 +201,17 @@ func (p *pipeline) dispatch(calls []*command.Call, waitOnOverload bool) []*comma
 		q.WaitOnOverload = waitOnOverload || !q.Writes() && (p.readsLarge || !p.sized && q.MaxReplyBytes() > 0)
 		calls = append(calls, &q.Call)
 	}
-	clear(p.ready)
-	p.ready = p.ready[:0]
+	p.ready = emptied(p.ready)
 	return calls
 }
 
 // verdict is the latest word on a login, which serves for all the calls that go together.
 type verdict struct {
-	login  auth.Session
+	login  *auth.Session
 	denied error
 }
 
-func (v *verdict) on(login auth.Session) error {
+func (v *verdict) on(login *auth.Session) error {
 	if v.login != login {
 		v.login = login
 		_, v.denied = login.Grant()
@@ -251,7 +261,8 @@ func (p *pipeline) redispatch(calls []*command.Call) []*command.Call {
 func (q *keyQueue) pack() {
 	clear(q.Commands)
 	q.login = q.head.task.login
-	q.Request = command.Request{Key: q.Key, Commands: q.Commands[:0], Credential: q.login.Credential(), Stamp: q.head.task.stamp}
+	q.Key, q.Commands, q.Credential = q.key, q.Commands[:0], q.login.Credential()
+	q.Token, q.Stamp, q.Resent = command.Token{}, q.head.task.stamp, false
 	writable, reads, bytes := true, 0, 0 // reads is where those since the last write start
 	for part := q.head; part != nil && part.needs == 0 && part.task.login == q.login && len(q.Commands) < command.MaxCommands; part = part.next {
 		op := part.command.Op
@@ -309,6 +320,7 @@ func (p *pipeline) settle(q *keyQueue) {
 	switch {
 	case q.Status == command.Unknown && q.Writes():
 		q.tail, q.unknownBytes = nil, partBytes+q.Size()
+		q.leaveSlabs()
 		p.unknownBytes += q.unknownBytes
 		p.account.Force(q.unknownBytes) // it outlives its tasks
 		p.again = append(p.again, q)
@@ -317,6 +329,15 @@ func (p *pipeline) settle(q *keyQueue) {
 		p.proceed(q)
 	default:
 		p.retire(q)
+	}
+}
+
+// leaveSlabs copies the strings of a write that outlives its neighbours in the pipeline.
+func (q *keyQueue) leaveSlabs() {
+	q.key = own(q.key)
+	q.Key = q.key
+	for i := range q.Commands {
+		q.Commands[i].ID = own(q.Commands[i].ID)
 	}
 }
 
@@ -372,12 +393,8 @@ func (p *pipeline) settleUnknown(q *keyQueue) {
 }
 
 func (p *pipeline) retire(q *keyQueue) {
-	delete(p.queues, q.Key)
-	clear(q.Commands)
-	clear(q.Results)
-	commands, results := q.Commands[:0], q.Results[:0]
+	p.queues.remove(q)
 	*q = keyQueue{}
-	q.Commands, q.Results = commands, results
 	queuePool.Put(q)
 }
 

@@ -303,7 +303,7 @@ func (p *pipeline) resume(t *task) {
 			part.command = command.Command{Op: command.Exists} // the cheapest way out of its keyQueue
 		}
 		p.clearShort(part)
-		if q := p.queues[part.key]; q.parked && q.head == part {
+		if q := p.queues.find(part.key, hashKey(part.key)); q.parked && q.head == part {
 			q.parked, p.ready = false, append(p.ready, q)
 		}
 	}

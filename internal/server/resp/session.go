@@ -23,13 +23,16 @@ type session struct {
 	name  string
 	resp3 bool
 
-	login  auth.Session
-	grant  auth.Grant // login's, as of this turn
-	denied error      // or why it has none
+	login  *auth.Session // is replaced, and never changed
+	grant  auth.Grant    // login's, as of this turn
+	denied error         // or why it has none
 
 	inMulti  bool
 	quitting bool
 }
+
+// nobody is the login of a client that has yet to authenticate.
+var nobody = new(auth.Session)
 
 // denial answers a command whose connection has no grant.
 func denial(err error) string {
@@ -113,7 +116,7 @@ func (c *conn) auth(args []string) ([]byte, error) {
 	if err != nil {
 		return nil, fmt.Errorf("NOAUTH %w", err)
 	}
-	c.login = login
+	c.login = &login
 	c.grant, c.denied = login.Grant()
 	verdict := make(chan error, 1)
 	c.vouching = verdict
@@ -129,7 +132,7 @@ func (c *conn) vouched() bool {
 	select {
 	case err := <-c.vouching:
 		if c.vouching = nil; err != nil {
-			c.login, c.denied, c.quitting = auth.Session{}, err, true
+			c.login, c.denied, c.quitting = nobody, err, true
 			c.next.refuse(c.refuseHandshake(denial(err)))
 		}
 		return true

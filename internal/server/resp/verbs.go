@@ -19,7 +19,7 @@ type verb struct {
 	// A verb on keys has parse, which gives a task its parts, and render.
 	parse  func(t *task, args []string) error
 	render func([]byte, *task) []byte
-	// Any other has local, which returns the reply. Its errors begin with their code.
+	// Any other has local, which returns the reply. Its errors begin with their code. It keeps no argument.
 	local func(c *conn, args []string) ([]byte, error)
 	open  bool // it needs no authentication
 }
@@ -104,12 +104,14 @@ var errSyntax = errors.New("syntax error")
 
 // integer accepts, like Redis, only the one way of writing each number.
 func integer(text, what string) (int64, error) {
-	var written [len("-9223372036854775808")]byte
-	n, err := strconv.ParseInt(text[:min(len(text), len(written))], 10, 64)
-	if err != nil || string(strconv.AppendInt(written[:0], n, 10)) != text {
-		return 0, fmt.Errorf("%s is not an integer or out of range", what)
+	digits := strings.TrimPrefix(text, "-")
+	canonical := text == "0" || digits != "" && digits[0] >= '1'
+	if canonical && len(text) <= len("-9223372036854775808") {
+		if n, err := strconv.ParseInt(text, 10, 64); err == nil {
+			return n, nil
+		}
 	}
-	return n, nil
+	return 0, fmt.Errorf("%s is not an integer or out of range", what)
 }
 
 func eachKey(op command.Op) func(*task, []string) error {
