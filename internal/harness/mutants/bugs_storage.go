@@ -71,7 +71,7 @@ var _ = register([]bug{
 		{"storage/statedb/output.go", "o.writer.Drainable()", "o.writer.Buffered()"},
 	}},
 	{name: "journal-waits-for-large-merge", unit: "storage/statedb", edits: []edit{
-		{"storage/statedb/compaction.go", "sum(layers[:free]).bytes > quota", "quota < 0"},
+		{"storage/statedb/compaction.go", "in.bytes > quota", "quota < 0"},
 	}},
 	{name: "split-taken-for-even", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/range.go", "float64(a) / float64(a+b)", "0.5"},

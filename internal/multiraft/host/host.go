@@ -118,7 +118,7 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 	return Tuning{
 		Cores: cores, MemoryBytes: memoryBytes, RowCacheBytes: memoryBytes / rowCacheShare, IDWindow: ticks.DefaultWindow,
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
-		BusyRate: pace.DefaultBusyRate, SaveBytes: 96 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
+		BusyRate: pace.DefaultBusyRate, SaveBytes: 256 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, DeferFlushCommands: 500, TreeBytes: statedb.DefaultTreeBytes,
 		InstallRangeRate: 25, InstallNodeRate: 2000, AuditOneIn: 32,
 		SnapshotChunkBytes: 128 << 10, SnapshotBytesPerSec: 64 << 20, Outliers: liveness.DefaultTuning(),

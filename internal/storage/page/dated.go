@@ -79,7 +79,9 @@ func (p *past) reshape(template int, length uint8) {
 }
 
 // appendDated appends a pair whose key begins with so many bytes of the one before, unless it is not dated.
-func (b *Builder) appendDated(data []byte, keep int, key []byte, sameLength bool, value []byte) (_ []byte, fits bool) {
+func (b *Builder) appendDated(
+	data []byte, keep int, key []byte, sameLength bool, value []byte, id packedID,
+) (_ []byte, fits bool) {
 	stemEnd := len(key) - timeBytes
 	if stemEnd < 0 || key[stemEnd] != 0 || len(value) == 0 {
 		return data, false
@@ -103,7 +105,7 @@ func (b *Builder) appendDated(data []byte, keep int, key []byte, sameLength bool
 	changed := (bits.Len64(time^p.time) + 7) / 8
 	data, p.time = appendWord(data, time, changed), time
 
-	data, labelForm := p.appendLabel(data, value[1:bodyAt])
+	data, labelForm := p.appendLabel(data, value[1:bodyAt], id)
 	head, body := dated|labelForm|byte(changed), value[bodyAt:]
 
 	shape := uint16(len(body))<<8 | uint16(body[0])
@@ -122,7 +124,7 @@ func (b *Builder) appendDated(data []byte, keep int, key []byte, sameLength bool
 	return data, true
 }
 
-func (p *past) appendLabel(data, label []byte) (_ []byte, form byte) {
+func (p *past) appendLabel(data, label []byte, id packedID) (_ []byte, form byte) {
 	if bytes.Equal(label, p.label()) {
 		return data, sameLabel
 	}
@@ -131,7 +133,12 @@ func (p *past) appendLabel(data, label []byte) (_ []byte, form byte) {
 	if len(label) != p.packedLength {
 		data, form = append(data, byte(len(label))), sizedPackedLabel
 	}
-	data, packed := appendPackedID(data, label)
+	packed := id.length == len(label) && id.isLabel
+	if packed {
+		data = append(data, id.data[:packedIDBytes(id.length)]...)
+	} else {
+		data, packed = appendPackedID(data, label)
+	}
 	if !packed || len(label) == 0 {
 		return append(append(data[:start], byte(len(label))), label...), sizedLabel
 	}
@@ -177,7 +184,7 @@ func (c *Cursor) nextDated(pair []byte) bool {
 	head, digits, template := pair[0], int(pair[1]>>4), int(pair[1]%templates)
 	in, ok := c.readDatedKey(pair[2:], digits, int(head%timeBytes))
 	if ok {
-		in, ok = c.past.readLabel(in, head&labelForms)
+		in, ok = c.readLabel(in, head&labelForms)
 	}
 	if ok {
 		in, ok = c.readBody(in, template, head&newShape != 0)
@@ -210,7 +217,8 @@ func (c *Cursor) readDatedKey(in []byte, digits, changed int) (rest []byte, ok b
 	return in[changed:], true
 }
 
-func (p *past) readLabel(in []byte, form byte) (rest []byte, ok bool) {
+func (c *Cursor) readLabel(in []byte, form byte) (rest []byte, ok bool) {
+	p := c.past
 	length := p.packedLength
 	switch {
 	case form == sameLabel:
@@ -231,7 +239,7 @@ func (p *past) readLabel(in []byte, form byte) (rest []byte, ok bool) {
 		return nil, false
 	}
 	appendUnpackedID(p.value[:1], in, length) // in place
-	p.packedLength = length
+	p.packedLength, c.id = length, packedID{in, length, true}
 	return in[size:], true
 }
 

@@ -69,7 +69,7 @@ func TestEveryLayoutGivesBackWhatItWasGiven(t *testing.T) {
 			if !c.Next() || string(c.Key) != key || !bytes.Equal(c.Value, pairs[key]) {
 				t.Fatalf("seed %d: read %q = %q, %v; want %q = %q", seed, c.Key, c.Value, c.Err(), key, pairs[key])
 			}
-			copied = copier.AppendFollowing(copied, &c)
+			copied = copier.AppendFrom(copied, &c, true)
 			if reused.Layout == Changes && seed > 100 { // Find is slow there
 				continue
 			}

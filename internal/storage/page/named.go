@@ -72,7 +72,7 @@ func (h namedHeader) appendSuffix(key, pair []byte) []byte {
 const maxSuffixBytes = maxStem + 2 + maxTail + wordBytes
 
 // appendNamed appends a pair, given what its key has after the bytes that it keeps, unless a part is too long.
-func appendNamed(data []byte, keep int, suffix, value []byte) (_ []byte, fits bool) {
+func appendNamed(data []byte, keep int, suffix, value []byte, id packedID) (_ []byte, fits bool) {
 	h, tail := namedHeader(named<<24|packedStem), suffix
 	digits, stem := packDigits(suffix)
 	if !endsKey(suffix, stem) {
@@ -96,7 +96,12 @@ func appendNamed(data []byte, keep int, suffix, value []byte) (_ []byte, fits bo
 	} else {
 		data = append(data, suffix[:stem]...)
 	}
-	data, packed := appendPackedID(data, tail)
+	packed := id.length == len(tail) && !id.isLabel
+	if packed {
+		data = append(data, id.data[:packedIDBytes(id.length)]...)
+	} else {
+		data, packed = appendPackedID(data, tail)
+	}
 	if packed {
 		h |= packedTail
 	} else {
@@ -121,6 +126,8 @@ func (c *Cursor) nextNamed(pair []byte) bool {
 		return c.fail()
 	}
 	c.Key, c.Value = h.appendSuffix(c.Key[:h.keep()], pair), pair[size-h.valueBytes():size]
-	c.at += size
+	if c.at += size; h&packedTail != 0 {
+		c.id = packedID{data: pair[h.tailAt():], length: h.tail()}
+	}
 	return true
 }

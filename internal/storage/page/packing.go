@@ -89,6 +89,13 @@ func init() {
 
 func packedIDBytes(characters int) int { return (6*characters + 7) / 8 }
 
+// packedID is an id as a page has it.
+type packedID struct {
+	data    []byte
+	length  int  // in characters; zero if there is no such id
+	isLabel bool // of a dated pair. Otherwise it is the end of a named pair's key.
+}
+
 // appendPackedID appends an id at six bits a character, unless one of them is not in the idAlphabet.
 func appendPackedID(b, id []byte) (_ []byte, fits bool) {
 	start := len(b)

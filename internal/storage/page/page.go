@@ -66,6 +66,17 @@ func Shared(a, b []byte) (n int) {
 	return n
 }
 
+// Head returns the first eight bytes of a key, padded with zeros, as a number. A later key never has a lower one.
+func Head(key []byte) (head uint64) {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
+	for i, c := range key {
+		head |= uint64(c) << (56 - 8*i)
+	}
+	return head
+}
+
 // Builder appends pages to a buffer. The zero Builder is at the start of a page of Rows.
 type Builder struct {
 	// Layout may be changed only before a Begin, or in a zero Builder.
@@ -87,14 +98,21 @@ func (b *Builder) Key() []byte { return b.key }
 
 // Append adds a pair to the page with which data ends.
 func (b *Builder) Append(data, key, value []byte) []byte {
+	return b.append(data, key, value, packedID{})
+}
+
+// append is Append for a pair whose id may have been packed already.
+func (b *Builder) append(data, key, value []byte, id packedID) []byte {
 	keep, lengthBefore, endsBefore := Shared(key, b.key), len(b.key), b.ends
 	b.key, b.ends = append(b.key[:0], key...), ends{}
 	var fits bool
 	switch b.Layout {
 	case Names:
-		data, fits = appendNamed(data, keep, key[keep:], value)
+		if lengthBefore > 0 { // a page that is searched begins with a full pair
+			data, fits = appendNamed(data, keep, key[keep:], value, id)
+		}
 	case Changes:
-		data, fits = b.appendDated(data, keep, key, len(key) == lengthBefore, value)
+		data, fits = b.appendDated(data, keep, key, len(key) == lengthBefore, value, id)
 	default:
 		b.ends = endsOf(value)
 		if resembles := len(key) == lengthBefore && b.ends == endsBefore; resembles && b.ends.known {
@@ -116,11 +134,11 @@ func appendBrief(data, suffix, middle []byte) (_ []byte, fits bool) {
 	return appendWord(appendWord(data, digits, (n+1)/2), word(middle), len(middle)), true
 }
 
-// AppendFollowing is Append of a Cursor's pair. The pair that the Cursor had before must be the last that was appended.
-// The two then differ as they did in the Cursor's page, so a brief pair is copied and not encoded again.
-func (b *Builder) AppendFollowing(data []byte, c *Cursor) []byte {
-	if c.briefBytes == 0 || !b.ends.known {
-		return b.Append(data, c.Key, c.Value)
+// AppendFrom is Append of a Cursor's pair, and copies the parts that need not be packed again. follows says that the
+// pair which the Cursor had before is the last that was appended. The two then differ as they did in the Cursor's page.
+func (b *Builder) AppendFrom(data []byte, c *Cursor, follows bool) []byte {
+	if !follows || c.briefBytes == 0 || !b.ends.known {
+		return b.append(data, c.Key, c.Value, c.id)
 	}
 	copy(b.key, c.Key)
 	if pair := c.data[c.at-c.briefBytes : c.at]; len(pair) > wordBytes {
@@ -138,13 +156,14 @@ type Cursor struct {
 	briefBytes int // the size of the present pair if it is brief, or else zero
 	ends       ends
 	small      [1 + wordBytes]byte // a brief pair's value
+	id         packedID            // the tail of a named pair, or the label of a dated one
 	past       *past               // nil until there has been a dated pair
 	err        error
 }
 
 // Open puts the cursor before the first pair of a page, which must not change while it is read.
 func (c *Cursor) Open(data []byte) {
-	c.Key, c.Value, c.ends, c.data, c.at, c.err = c.Key[:0], nil, ends{}, data, 0, nil
+	*c = Cursor{Key: c.Key[:0], data: data, past: c.past}
 	c.past.forget()
 }
 
@@ -176,7 +195,7 @@ func (c *Cursor) Next() bool {
 
 // nextLong reads a pair that is not brief.
 func (c *Cursor) nextLong(pair []byte) bool {
-	c.briefBytes, c.ends = 0, ends{}
+	c.briefBytes, c.ends, c.id.length = 0, ends{}, 0
 	switch head := pair[0]; {
 	case head >= dated:
 		return c.nextDated(pair)

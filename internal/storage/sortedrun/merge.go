@@ -3,7 +3,6 @@ package sortedrun
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
@@ -171,14 +170,7 @@ func NewMergeSince(runs []*Run, lower, upper []byte, since time.Duration) *Merge
 	return m
 }
 
-func (m *Merge) head(key []byte) uint64 {
-	if len(key) >= m.common+8 {
-		return binary.BigEndian.Uint64(key[m.common:])
-	}
-	var padded [8]byte
-	copy(padded[:], key[min(m.common, len(key)):])
-	return binary.BigEndian.Uint64(padded[:])
-}
+func (m *Merge) head(key []byte) uint64 { return page.Head(key[min(m.common, len(key)):]) }
 
 func (m *Merge) note(more bool, err error) bool {
 	if err != nil {

@@ -85,14 +85,11 @@ func (w *Writer) Add(key, value []byte) {
 	w.buffer = w.builder.Append(w.buffer, key, value)
 }
 
-// AddFollowing is Add of a Merge's pair, when the last that was added is the one that the Merge had before.
-// If both are from one run, the pair can often be copied as it is packed.
-func (w *Writer) AddFollowing(m *Merge) {
-	if w.makeRoom(m.Key, m.Value); m.sameSource {
-		w.buffer = w.builder.AppendFollowing(w.buffer, &m.current.Cursor)
-	} else {
-		w.buffer = w.builder.Append(w.buffer, m.Key, m.Value)
-	}
+// AddFrom is Add of a Merge's pair, and copies the parts that need not be packed again.
+// follows says that the last pair to be added is the one that the Merge had before.
+func (w *Writer) AddFrom(m *Merge, follows bool) {
+	w.makeRoom(m.Key, m.Value)
+	w.buffer = w.builder.AppendFrom(w.buffer, &m.current.Cursor, follows && m.sameSource)
 }
 
 func (w *Writer) pageBytes() int {

@@ -3,6 +3,7 @@ package statedb
 import (
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -12,9 +13,9 @@ import (
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
 
-// Runs are merged by size: one joins a merge of all that are newer once those are as large as it is. A
-// tree thus has a few runs, and a pair is rewritten a few times. Only a merge that takes in the oldest run
-// can drop deletions and forgotten ids, since any other would uncover what they hide.
+// Runs are merged by size, in tiers: one joins a merge of all that are newer once it would be only one of a fan-in of
+// equal runs. A wider fan-in rewrites a pair less often, and leaves look-ups more runs to test. Only a merge that takes
+// in the oldest run can drop deletions and forgotten ids, since any other would uncover what they hide.
 //
 // Small merges are part of a save, and stay in memory. The others are Compactions, and write files.
 // Where there is no room to merge all of a tree, a pass takes the place of that.
@@ -24,25 +25,43 @@ const (
 	smallBytes, smallPairs = 256 << 10, 24 << 10
 	// maxSaves is how many runs in the journal one in memory may stand for, since a restart reads them all.
 	maxSaves = 64
-	// baseShare of the oldest run of rows or ids is how large the others may grow together. Those have filters in memory.
-	baseShare = 8
+	// baseShare of the oldest run of rows is how large the others may grow together. Those have filters in memory.
+	baseShare = 4
+
+	// searchedFanIn is for the trees in which keys are looked up, and unsearchedFanIn for runs in memory that few ask
+	// about: those of the History, and all of a replica that saves another's Deltas. Most then reach a file unmerged.
+	searchedFanIn, unsearchedFanIn = 4, 16
+	// tinyRunBytes is the size below which runs are merged in twos, whatever the fan-in.
+	// A run takes about a quarter of that in memory besides its bytes, and a node may have 80,000 trees.
+	tinyRunBytes = 2 << 10
 )
 
 func (t total) small() bool { return t.bytes <= smallBytes && t.pairs <= smallPairs }
 
 // bySize returns how many of a tree's newest layers should be merged, among those that may be.
-func (t Tree) bySize(layers []layer, allowed int) (n int) {
+func (t Tree) bySize(layers []layer, allowed int, fanIn int64) (n int) {
 	var newer int64
 	for from := 0; from < allowed; {
 		to := from + runLength(layers[from:])
 		bytes := sum(layers[from:to]).bytes
-		isBase := t < Carts && to == len(layers) && layers[from].InFile() // carts and changes are soon gone
-		if due := newer >= bytes || isBase && newer >= bytes/baseShare; due && to <= allowed {
+		isBase := to == len(layers) && layers[from].InFile()
+		if newer >= t.dueAt(bytes, isBase, fanIn) && to <= allowed {
 			n = to
 		}
 		newer, from = newer+bytes, to
 	}
 	return n
+}
+
+// dueAt returns the size of the newer runs at which one of so many bytes joins them. A base is the oldest, in files.
+func (t Tree) dueAt(bytes int64, isBase bool, fanIn int64) int64 {
+	switch {
+	case isBase && t == Rows:
+		return bytes / baseShare
+	case isBase && t != History, bytes < tinyRunBytes:
+		return bytes
+	}
+	return bytes * (fanIn - 1)
 }
 
 // wasteful reports whether so much of a tree is garbage, or another's, that all its runs should be merged. The range must be locked.
@@ -119,10 +138,8 @@ func (m *merge) advance(pairs, bytes int) (more bool, err error) {
 				return false, err
 			}
 		}
-		if keep && m.keptLast {
-			m.addFollowing(in)
-		} else if keep {
-			m.add(in.Key, in.Value)
+		if keep {
+			m.addFrom(in, m.keptLast)
 		}
 		m.keptLast = keep
 	}
@@ -133,15 +150,12 @@ func (m *merge) advance(pairs, bytes int) (more bool, err error) {
 //
 // The journal keeps the runs as they were saved, so most such merges write nothing. It gets
 // the result in their place only if that is much less, or if the merge has taken in files.
-func (r *Range) mergeInMemory(b *batch, t Tree) error {
+func (r *Range) mergeInMemory(b *batch, t Tree, fanIn int64) error {
 	tree := &r.trees[t]
 	layers := tree.current()
-	n := leading(layers, false)
-	for !sum(layers[:n]).small() {
-		n--
-	}
+	n := sort.Search(leading(layers, false), func(n int) bool { return !sum(layers[:n+1]).small() })
 	wasteful := sum(layers).small() && r.wasteful(t)
-	n = t.bySize(layers, n)
+	n = t.bySize(layers, n, fanIn)
 	if wasteful {
 		n = len(layers)
 	} else if n < 2 {
@@ -214,13 +228,12 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 		}
 	case evict && n > 0 && sum(layers[:n]).bytes <= r.store.quota.Unclaimed()-r.store.policy.Load().LastBytes:
 		// A merge that has no room must not keep runs in the journal, which would grow until it had none to shrink in.
-		for quota := r.store.mergeQuota(); free > n && sum(layers[:free]).bytes > quota; {
-			free--
-		}
-		for t == History && free > n && !r.store.worthMergingHistory(sum(layers[:free])) {
-			free--
-		}
-		n = max(n, t.bySize(layers, free))
+		quota, all := r.store.mergeQuota(), sum(layers)
+		free = sort.Search(free, func(last int) bool {
+			in := sum(layers[:last+1])
+			return in.bytes > quota || t == History && !worthMergingHistory(in, all)
+		})
+		n = max(n, t.bySize(layers, free, searchedFanIn))
 		needed = sum(layers[:n]).bytes
 	default:
 		return nil

@@ -15,6 +15,15 @@ type Delta struct {
 	layers [trees][]layer // at most one each, in memory
 
 	freed, newIDBytes int64 // see Range
+	foreign           bool  // another replica packed it
+}
+
+// fanIn returns that of the merges in memory that follow the Delta's save.
+func (d *Delta) fanIn(t Tree) int64 {
+	if d.foreign || t == History {
+		return unsearchedFanIn
+	}
+	return searchedFanIn
 }
 
 // Pack empties the memtables into a Delta. The trees are as they were last saved until SaveDelta is given it.
@@ -44,7 +53,7 @@ func (d *Delta) Append(b []byte) []byte {
 // DecodeDelta decodes a Delta, which shares no memory with the input, and verifies its runs.
 func DecodeDelta(encoded []byte) (d Delta, err error) {
 	in := wire.Read(encoded)
-	d.freed, d.newIDBytes = in.Int(), in.Int()
+	d.freed, d.newIDBytes, d.foreign = in.Int(), in.Int(), true
 	for t := range trees {
 		if !in.Bool() {
 			continue

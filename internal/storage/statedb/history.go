@@ -19,19 +19,18 @@ import (
 const (
 	// timeBytes end the name of a Change. A logical time never needs the first to be 0xff, which would escape a zero.
 	timeBytes = 7
-	// maxHistoryRunFiles bounds the size, in files, of what a merge of the History makes.
-	maxHistoryRunFiles = 4
+	// historyRunShare of a History is the most that a merge of its files makes. So it has up to about a hundred runs.
+	historyRunShare = 24
 	// largeChangeBytes is the size from which a change has a page to itself.
 	largeChangeBytes = 16 << 10
 )
 
-// worthMergingHistory reports whether some runs of the History should become one. That frees nothing, and only saves
-// its readers some seeks. Copying large values again and again would cost far more memory and disk than that is worth.
-func (s *Store) worthMergingHistory(all total) bool {
-	if all.bytes >= all.pairs*largeChangeBytes {
-		return all.bytes <= DefaultTreeBytes
-	}
-	return all.bytes <= maxHistoryRunFiles*s.fileBytes()
+// worthMergingHistory reports whether some runs of a History should become one. That frees nothing, and only saves
+// its readers some seeks. So a change is written to one file and stays there, unless the files are small and many.
+// Copying large values again and again would cost far more memory and disk than any seeks are worth.
+func worthMergingHistory(some, all total) bool {
+	hasLargeValues := some.bytes >= some.pairs*largeChangeBytes
+	return some.bytes <= DefaultTreeBytes || !hasLargeValues && some.bytes <= all.bytes/historyRunShare
 }
 
 // changeName appends the name of a Change. Such names sort by key, and then by time.
@@ -163,8 +162,4 @@ func (s *HistorySpace) since(t time.Duration) (bytes float64) {
 }
 
 // WithoutHistory leaves that tree out of whatever is then read from the view.
-func (v *View) WithoutHistory() *View {
-	unref(v.runs[History])
-	v.runs[History] = nil
-	return v
-}
+func (v *View) WithoutHistory() *View { return v.without(History) }

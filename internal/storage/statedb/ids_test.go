@@ -131,10 +131,10 @@ func TestLiveHoldsAreFoundWithoutReadingTheSettledIDsAroundThem(t *testing.T) {
 	}
 }
 
-func TestIDsAreMergedIntoTheOldestRunAtAnEighthOfItsSize(t *testing.T) {
+func TestIDsAreMergedIntoTheOldestRunOnceTheyAreAsMany(t *testing.T) {
 	const ids = 40_000
 	d := newDayOfIDs(t, ids, 0)
-	d.put(ids, ids+ids/6, settledAt)
+	d.put(ids, 2*ids+ids/6, settledAt)
 	layers := d.Range(2).trees[IDs].current()
 	if runLength(layers) != len(layers) || layers[0].below != len(layers)-1 || len(layers) < 4 {
 		t.Errorf("of %d files, %d are the newest run, and a look-up passes over %d",

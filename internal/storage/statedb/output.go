@@ -74,9 +74,9 @@ func (o *output) add(key, value []byte) {
 	}
 }
 
-// addFollowing is add of a merge's pair, when the last that was added is the one that the merge had before.
-func (o *output) addFollowing(in *sortedrun.Merge) {
-	o.writer.AddFollowing(in)
+// addFrom is add of a merge's pair: see sortedrun.Writer.AddFrom.
+func (o *output) addFrom(in *sortedrun.Merge, follows bool) {
+	o.writer.AddFrom(in, follows)
 	if o.added++; o.tree.timestamped() {
 		o.noteDate(in.Key, in.Value)
 	}

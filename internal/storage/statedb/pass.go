@@ -22,6 +22,9 @@ func (p *pass) begun() bool { return p.upTo != 0 }
 
 func (p *pass) awaits(l layer) bool { return l.InFile() && l.Number <= p.upTo }
 
+// outgrownShare of a tree is how much it grows between passes.
+const outgrownShare = 8
+
 // outgrown reports whether a tree has grown by enough to be rewritten, and has no room for a merge of all its runs.
 // Nobody knows how much of that growth is overwritten rows or holds. The range must be locked.
 func (r *Range) outgrown(tree Tree, quota int64) bool {
@@ -39,7 +42,7 @@ func (r *Range) outgrown(tree Tree, quota int64) bool {
 	}
 	oldest := slices.IndexFunc(layers, func(l layer) bool { return l.lastSave == layers[len(layers)-1].lastSave })
 	base := max(sum(layers[oldest:]).bytes, t.passedBytes)
-	return all.bytes > base+base/baseShare
+	return all.bytes > base+base/outgrownShare
 }
 
 // beginPass does so unless one has begun, or a compaction is writing files that it would miss. The range must be locked.

@@ -292,8 +292,11 @@ func (s *Store) Sweep() error { return s.folder.Sweep() }
 func (s *Store) Reclaim() error {
 	err := s.Sweep()
 	live, deleted := s.journalBytes.Load(), s.deletedBytes.Load()
-	worthwhile := max(live, 32<<20)
-	if p := s.policy.Load(); p.Exhausted {
+	// All that is live must be copied. With room to spare, that waits until it adds only a third to what was written.
+	const ampleShare = 8
+	p := s.policy.Load()
+	worthwhile := max(live, 32<<20, min(3*live, p.QuotaBytes/ampleShare))
+	if p.Exhausted {
 		worthwhile = 64 << 10
 	} else if p.Scarce {
 		worthwhile = max(live/4, 64<<10)

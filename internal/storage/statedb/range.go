@@ -143,7 +143,7 @@ func (r *Range) SaveDelta(meta *Meta, d *Delta) error {
 	r.stageDelta(b, meta, d)
 	r.dropTrimmed(b)
 	for t := range trees {
-		b.note(r.mergeInMemory(b, t))
+		b.note(r.mergeInMemory(b, t, d.fanIn(t)))
 		r.store.noteGrowth(sum(r.trees[t].current()).journalBytes)
 	}
 	return b.commit()

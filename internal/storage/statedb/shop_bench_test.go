@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"runtime/debug"
 	"runtime/metrics"
 	"strings"
 	"sync/atomic"
@@ -48,6 +49,7 @@ var writeRates = [...]int{125, 225, 400, 750}
 // writes and a follower that saves its Deltas. Each store has those ranges' share of a node's memory. The figures are
 // for each write on one replica, and leave out executing it. Syncs are skipped. Run it with -benchtime 1x.
 func BenchmarkFortyMinutes(b *testing.B) {
+	defer debug.SetGCPercent(debug.SetGCPercent(800)) // so that collections are as rare as a node's
 	leader, follower := newBenchStore(b), newBenchStore(b)
 	env := &apply.Env{
 		Store: leader.Store, Cache: rowcache.New(64<<20, 1), Runtime: world.New(1, nil).Spawn(0), Observer: observe.Nobody{},

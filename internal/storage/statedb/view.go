@@ -36,9 +36,15 @@ func (r *Range) View(meta *Meta) *View {
 // Close releases the view.
 func (v *View) Close() {
 	for t := range trees {
-		unref(v.runs[t])
-		v.runs[t] = nil
+		v.without(t)
 	}
+}
+
+// without leaves a tree out of whatever is then read from the view.
+func (v *View) without(t Tree) *View {
+	unref(v.runs[t])
+	v.runs[t] = nil
+	return v
 }
 
 // read passes pairs to visit, tree by tree, until it returns false. The next call
@@ -65,12 +71,13 @@ func (v *View) read(visit func(t Tree, key, value []byte) bool) (ended bool, err
 
 // Each passes the pairs of one tree to visit, in order, using up the view. It must not keep them.
 func (v *View) Each(t Tree, visit func(key, value []byte)) error {
+	for later := t + 1; later < trees; later++ {
+		v.without(later)
+	}
 	v.tree, v.reader = t, nil
-	_, err := v.read(func(from Tree, key, value []byte) bool {
-		if from == t {
-			visit(key, value)
-		}
-		return from == t
+	_, err := v.read(func(_ Tree, key, value []byte) bool {
+		visit(key, value)
+		return true
 	})
 	return err
 }

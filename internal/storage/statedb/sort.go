@@ -1,0 +1,97 @@
+package statedb
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/larchkv/larch/internal/storage/page"
+)
+
+// place is a pair's position in its memtable, with its head: the first eight bytes in which its key can differ from
+// the others that are being sorted. A range's keys begin alike, so their heads nearly always decide their order.
+type place struct {
+	head uint64
+	pair uint32
+}
+
+// sorter puts a memtable's pairs in order. It is only memory, which spareSorters keep between sorts.
+type sorter struct{ places, spare []place }
+
+var spareSorters = sync.Pool{New: func() any { return new(sorter) }}
+
+// leastRadixPairs is the number of pairs from which a radix sort is quicker than comparing their keys.
+const leastRadixPairs = 48
+
+// sort returns the places of the pairs within b, in order. They are valid until the next sort.
+func (s *sorter) sort(m *memtable, b Bounds) []place {
+	s.places = s.places[:0]
+	unbounded := len(b.Lower)+len(b.Upper) == 0
+	for i, p := range m.pairs {
+		if unbounded || b.contain(m.key(p)) {
+			s.places = append(s.places, place{pair: uint32(i)})
+		}
+	}
+	s.sortPart(m, s.places)
+	return s.places
+}
+
+// sortPart sorts some places by their heads, and then each stretch of equal heads, such as a hot key's ids, likewise.
+func (s *sorter) sortPart(m *memtable, places []place) {
+	var varying uint64
+	if len(places) >= leastRadixPairs {
+		varying = setHeads(m, places)
+	}
+	if varying == 0 { // they are few, or differ only in how many zeros they end with
+		slices.SortFunc(places, func(x, y place) int { return bytes.Compare(m.key(m.pairs[x.pair]), m.key(m.pairs[y.pair])) })
+		return
+	}
+	s.sortByHeads(places, varying)
+	for from, to := 0, 1; from < len(places); from, to = to, to+1 {
+		for to < len(places) && places[to].head == places[from].head {
+			to++
+		}
+		if to-from > 1 {
+			s.sortPart(m, places[from:to])
+		}
+	}
+}
+
+// setHeads does so, and returns the bits in which they differ.
+func setHeads(m *memtable, places []place) (varying uint64) {
+	common := m.key(m.pairs[places[0].pair])
+	for _, p := range places {
+		common = common[:page.Shared(common, m.key(m.pairs[p.pair]))]
+	}
+	for i, p := range places {
+		places[i].head = page.Head(m.key(m.pairs[p.pair])[len(common):])
+		varying |= places[i].head ^ places[0].head
+	}
+	return varying
+}
+
+// sortByHeads is a radix sort from the lowest byte up, which passes over the bytes that do not vary.
+func (s *sorter) sortByHeads(places []place, varying uint64) {
+	s.spare = slices.Grow(s.spare[:0], len(places))
+	from, to := places, s.spare[:len(places)]
+	for shift := 0; shift < 64; shift += 8 {
+		if byte(varying>>shift) == 0 {
+			continue
+		}
+		var starts [256]uint32
+		for i := range from {
+			starts[byte(from[i].head>>(shift&63))]++
+		}
+		var start uint32
+		for digit, count := range &starts {
+			starts[digit], start = start, start+count
+		}
+		for _, p := range from {
+			digit := byte(p.head >> (shift & 63))
+			to[starts[digit]] = p
+			starts[digit]++
+		}
+		from, to = to, from
+	}
+	copy(places, from)
+}
