@@ -17,7 +17,7 @@ var _ = register([]bug{
 	}},
 	{name: "network-reader-purges", edits: []edit{
 		before("storage/raftlog/log.go", "// Close closes", "func (l *Log) Purge() { _ = l.segments.recycle() }"),
-		{"multiraft/host/messages.go", "shouldDropAppends(g *group) bool {", "shouldDropAppends(g *group) bool {\nh.cfg.Store.Log.Purge()"},
+		{"multiraft/host/messages.go", "appendPressure() appendPressure {", "appendPressure() appendPressure {\nh.cfg.Store.Log.Purge()"},
 	}},
 	{name: "index-saved-before-split", edits: []edit{
 		before("statemachine/apply/admin.go", "m.event(observe.SplitStarting)", "_ = m.Save()"),
@@ -32,13 +32,14 @@ var _ = register([]bug{
 			"if waiter != nil && !voted { defer waiter.Synced(); waiter = raftlog.WaiterFunc(func() {}) }"),
 	}},
 	{name: "fast-leader-commits-alone", edits: []edit{
-		{"multiraft/replica/fastpath_leader.go", "if have < p.r.desc.Majority() {", "if have == 0 {"},
+		{"multiraft/replica/fastpath_leader.go", "if have < p.majority {", "if have == 0 {"},
 	}},
 	{name: "fast-follower-takes-any-term", edits: []edit{
-		{"multiraft/replica/fastpath_follower.go", "if m.From != r.leader || in.GetTerm() != r.log.Term {", "if r == nil {"},
+		{"multiraft/replica/fastpath_follower.go", " && sender == p.r.leader && term == p.r.log.Term", ""},
 	}},
 	{name: "fast-leader-drops-snapshot", unit: "multiraft/replica", edits: []edit{
-		{"multiraft/replica/fastpath_leader.go", "if m.GetType() == pb.MsgSnap {", "if false {"},
+		{"multiraft/replica/ready.go", "r.sendSnapshot(keyspace.ReplicaID(m.GetTo()))",
+			"if r.leaderFast.enteredAt == 0 { r.sendSnapshot(keyspace.ReplicaID(m.GetTo())) }"},
 	}},
 	{name: "fast-leader-counts-learners", edits: []edit{
 		{"multiraft/replica/fastpath_leader.go", "!f.Learner && f.match > log.Commit", "f.match > log.Commit"},
@@ -47,13 +48,14 @@ var _ = register([]bug{
 		{"multiraft/replica/fastpath_leader.go", "if l.synced > log.Commit {", "if true {"},
 	}},
 	{name: "fast-leader-takes-any-term", edits: []edit{
-		{"multiraft/replica/fastpath_leader.go", " && m.Raft.GetTerm() == p.r.log.Term", ""},
+		{"multiraft/replica/fastpath_leader.go", " || ack.Term != r.log.Term", ""},
 	}},
 	{name: "fast-follower-ignores-previous-term", edits: []edit{
-		{"multiraft/replica/fastpath_follower.go", "last == raftlog.EntryID{Index: in.GetIndex(), Term: in.GetLogTerm()}", "last.Index == in.GetIndex()"},
+		{"multiraft/replica/fastpath_follower.go", "previous == p.r.log.Last()", "previous.Index == p.r.log.Last().Index"},
 	}},
 	{name: "fast-follower-answers-before-sync", edits: []edit{
-		{"multiraft/replica/fastpath_follower.go", "p.acknowledge(end))", "raftlog.WaiterFunc(func() {})); p.acknowledge(end).Synced()"},
+		{"multiraft/replica/fastpath_follower.go", "&LogWrite{Replica: r, Messages: []Message{promise}})",
+			"raftlog.WaiterFunc(func() {})); r.host.Send(promise)"},
 	}},
 	{name: "fast-follower-passes-a-change", unit: "multiraft/replica", edits: []edit{
 		{"multiraft/replica/fastpath_follower.go", " && r.applied.Index >= r.lastDescriptorChange", ""},

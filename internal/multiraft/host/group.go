@@ -18,10 +18,18 @@ import (
 // group is one replica, under one replica id, for as long as it is on this node.
 // This file is its step half.
 type group struct {
+	// The fields as far as adopted are those that every round uses: see heldGroups.
 	host *Host
 	id   keyspace.RangeID
 	self keyspace.ReplicaID
 	log  *raftlog.Range
+	// stepping is held while the group is stepped, or is in a round.
+	stepping sync.Mutex
+	replica  *replica.Replica // guarded by stepping; nil unless running
+	needed   atomic.Bool      // its leader last said that no majority with space does without it
+	// historyRoom is for how long a history the range has room, if it is led here. Zero is no limit.
+	historyRoom atomic.Int64
+
 	// adopted says that the log was here before the state.
 	adopted bool
 	// handover is for the first replica of a child.
@@ -34,27 +42,21 @@ type group struct {
 	term   atomic.Uint64                       // see replica.Host.Publish
 	leader atomic.Uint32
 	reads  atomic.Pointer[readState]
-	needed atomic.Bool // its leader last said that no majority with space does without it
-	_      [64]byte    // every read looks at the above, so it gets cache lines that writes leave alone
+	_      [64]byte // every read looks at the above, so it gets cache lines that writes leave alone
 
-	durable atomic.Uint64
-	share   admission.Share
-	traffic traffic
-	// historyRoom is for how long a history the range has room, if it is led here. Zero is no limit.
-	historyRoom      atomic.Int64
+	durable          atomic.Uint64
+	share            admission.Share
+	traffic          traffic
 	shedHistoryUntil atomic.Int64 // a local time; see shedHistory
 
-	mu               sync.Mutex
-	inbox            inbox
-	committedEnd     uint64 // a follower's acknowledgement of this index can wait for the next step
-	awaitsCompletion bool   // completions must wake the stepper
-	denied           bool   // a voter refused to confirm a read
-	stepper          *sched.Serial
+	mu             sync.Mutex
+	inbox          inbox
+	awaitsApplying bool // a Prepared Work that has been applied must wake the stepper
+	denied         bool // a voter refused to confirm a read
+	stepper        *sched.Serial
 
-	// stepping is held while the group is stepped, and guards the rest.
-	stepping      sync.Mutex
+	// stepping guards the rest.
 	phase         phase
-	replica       *replica.Replica // nil unless running
 	stopped       *replica.Replica // the last one, meanwhile
 	rows          *apply.Shared
 	spare         inbox
@@ -80,13 +82,22 @@ func (g *group) stillReads(r *replica.ReadState) bool {
 type inbox struct {
 	synced   []*replica.LogWrite
 	applied  []*replica.Work
+	progress progress
 	tasks    []func()
 	messages []*replica.Message
 	calls    []*command.Call
 	weight   int64 // of the entries in messages
 }
 
+// progress is all that a step needs to know of the Prepared Works that have been applied, which is the latest.
+type progress struct {
+	replica *replica.Replica
+	last    raftlog.EntryID
+	due     time.Duration
+}
+
 func (in *inbox) reset() {
+	in.progress = progress{}
 	in.synced, in.applied, in.tasks = emptied(in.synced), emptied(in.applied), emptied(in.tasks)
 	in.messages, in.calls, in.weight = emptied(in.messages), emptied(in.calls), 0
 }
@@ -108,6 +119,14 @@ func (g *group) post(f func()) {
 	g.stepper.Wake()
 }
 
+// postCalls has the group's next step take some calls. It asks for that step even if there are none.
+func (g *group) postCalls(calls []*command.Call) {
+	g.mu.Lock()
+	g.inbox.calls = append(g.inbox.calls, calls...)
+	g.mu.Unlock()
+	g.stepper.Wake()
+}
+
 // do runs f in the group's next step, if its replica is then running.
 func (g *group) do(f func(*replica.Replica)) {
 	g.post(func() {
@@ -118,11 +137,18 @@ func (g *group) do(f func(*replica.Replica)) {
 }
 
 func (g *group) step() {
+	if g.advance() {
+		g.host.enqueue([]queuedCall{{group: g}}) // only now, or the round might find the group still being stepped
+	}
+}
+
+// advance gives the replica all that has come for it, and reports whether that has left an entry for a round to make.
+func (g *group) advance() (awaitsRound bool) {
 	g.stepping.Lock()
 	defer g.stepping.Unlock()
 	g.mu.Lock()
 	in, denied := g.inbox, g.denied
-	g.inbox, g.awaitsCompletion, g.denied, g.committedEnd = g.spare, false, false, 0
+	g.inbox, g.awaitsApplying, g.denied = g.spare, false, false
 	g.mu.Unlock()
 
 	now := g.host.cfg.Runtime.Now()
@@ -141,10 +167,12 @@ func (g *group) step() {
 		}
 		r.Submit(in.calls)
 		g.schedule(r.Advance(), now)
+		awaitsRound = r.AwaitsRound()
 	}
 	g.host.memory.noteUnstepped(-in.weight)
 	in.reset()
 	g.spare = in
+	return awaitsRound
 }
 
 // complete gives the replica what the log and the apply half have finished.
@@ -165,6 +193,9 @@ func (g *group) complete(in *inbox, now time.Duration) {
 			r.Applied(w)
 		}
 	}
+	if in.progress.replica == r {
+		r.AppliedUpTo(in.progress.last, in.progress.due)
+	}
 	r.Flushed(g.durable.Load())
 	if len(in.applied) > 0 && r.Range().Removed(g.self) {
 		g.remove()
@@ -173,16 +204,29 @@ func (g *group) complete(in *inbox, now time.Duration) {
 
 // schedule arranges for the next step.
 func (g *group) schedule(alarm, now time.Duration) {
-	if alarm < g.alarmAt || g.alarmAt <= now {
-		g.alarmAt = alarm
-		g.host.wheel.At(alarm, g.stepper)
-	}
-	awaited, committedEnd := g.replica.AwaitsCompletion(), g.replica.CommittedEnd()
+	g.setAlarm(alarm, now)
+	awaited := g.replica.AwaitsApplying()
 	g.mu.Lock()
-	g.awaitsCompletion, g.committedEnd = awaited, committedEnd
-	missed := awaited && len(g.inbox.synced)+len(g.inbox.applied) > 0
+	g.awaitsApplying = awaited
+	missed := awaited && g.inbox.progress.replica != nil
 	g.mu.Unlock()
 	if missed {
+		g.stepper.Wake()
+	}
+}
+
+func (g *group) setAlarm(at, now time.Duration) {
+	if at < g.alarmAt || g.alarmAt <= now {
+		g.alarmAt = at
+		g.host.wheel.At(at, g.stepper)
+	}
+}
+
+// StepBy implements replica.Host.
+func (g *group) StepBy(at time.Duration) {
+	if now := g.host.cfg.Runtime.Now(); at > now {
+		g.setAlarm(at, now)
+	} else {
 		g.stepper.Wake()
 	}
 }
@@ -197,21 +241,38 @@ func (g *group) Synced(w *replica.LogWrite) {
 	}
 	g.mu.Lock()
 	g.inbox.synced = append(g.inbox.synced, w)
-	awaited := g.awaitsCompletion
+	g.mu.Unlock()
+	g.stepper.Wake()
+}
+
+// applied takes back a Work from the apply half, which must not touch it again.
+func (g *group) applied(w *replica.Work) {
+	prepared := w.Prepared()
+	g.mu.Lock()
+	awaited := g.awaitsApplying || !prepared
+	if prepared {
+		g.inbox.progress = progress{w.Replica, w.Last, w.Due}
+		w.Recycle()
+	} else {
+		g.inbox.applied = append(g.inbox.applied, w)
+	}
 	g.mu.Unlock()
 	if awaited {
 		g.stepper.Wake()
 	}
 }
 
-func (g *group) applied(w *replica.Work) {
-	g.mu.Lock()
-	g.inbox.applied = append(g.inbox.applied, w)
-	awaited := g.awaitsCompletion || len(w.Ranges) > 0
-	g.mu.Unlock()
-	if awaited {
-		g.stepper.Wake()
+// vacate has the replica give up the log's segments before a number. It runs in a step.
+func (g *group) vacate(before uint32, overBudget bool) {
+	rest := g.replica.Vacate(before, overBudget)
+	if rest == nil {
+		return
 	}
+	g.host.catchUp.line.Do(func() {
+		if whole, err := rest.Load(); !g.host.failed(err) {
+			g.do(func(r *replica.Replica) { r.Carry(whole) })
+		}
+	})
 }
 
 // Publish implements replica.Host.

@@ -155,6 +155,7 @@ type Host struct {
 	installs   installs
 
 	// On a message's way:
+	leading   leading
 	early     earlyMessages
 	catchUp   catchUp
 	snapshots *snapshot.Service
@@ -287,6 +288,8 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	cfg.Mux.Handle(peer.Replica, h.receive)
 	cfg.Mux.Handle(peer.CatchUp, h.receive)
 	cfg.Mux.Handle(peer.Saves, h.receiveSaveMessage)
+	cfg.Mux.Handle(peer.Round, h.receiveRound)
+	h.leading.start(h)
 	h.neighbours.host = h
 	cfg.Liveness.OnChange(func(node keyspace.NodeID) {
 		h.neighbours.add(node)

@@ -123,7 +123,7 @@ func (j *janitor) vacate(before uint32, overBudget bool) {
 	h := j.host
 	for _, g := range h.ranges.all() {
 		if g.log.Pin() < before {
-			g.do(func(r *replica.Replica) { h.failed(r.Vacate(before, overBudget)) })
+			g.do(func(*replica.Replica) { g.vacate(before, overBudget) })
 		}
 	}
 	h.failed(j.carryOrphans(before))

@@ -71,7 +71,7 @@ func (h *Host) deliver(m *replica.Message) {
 		g.needed.Store(needed)
 	}
 	weight := raftlog.Weight(m.Raft.GetEntries())
-	if weight > 0 && (h.shouldDropAppends(g) || h.shouldPutOff(g.desc.Load(), m) || h.disk.declines(g.desc.Load(), m)) {
+	if weight > 0 && (h.appendPressure().drops(g) || h.shouldPutOff(g.desc.Load(), m) || h.disk.declines(g.desc.Load(), m)) {
 		return
 	}
 	g.mu.Lock()
@@ -80,21 +80,29 @@ func (h *Host) deliver(m *replica.Message) {
 		g.inbox.weight += weight
 		h.memory.noteUnstepped(weight)
 	}
-	idle := g.committedEnd != 0 && m.Acknowledges(g.committedEnd)
 	g.mu.Unlock()
-	if !idle {
-		g.stepper.Wake()
-	}
+	g.stepper.Wake()
 }
 
-// shouldDropAppends reports whether a follower should take no more entries for now. Its
-// leader then goes on with the others, and sends them again later.
-func (h *Host) shouldDropAppends(g *group) bool {
-	log := h.cfg.Store.Log
-	// Only a range that is far behind with applying can keep the log from being trimmed to its budget.
-	pinsLog := h.janitor.logOverBudget.Load() && g.log.Pin() <= log.Tail()
+// appendPressure says which of a node's followers should take no more entries for now. Their
+// leaders then go on with the others, and send the entries again later.
+type appendPressure struct {
+	onAll bool
+	// The others bear only on a follower that has entries to apply.
+	applyBehind   bool
+	logOverBudget bool
+}
+
+func (h *Host) appendPressure() appendPressure {
 	behind, full := h.backlogged()
-	return full || h.writeStalled() && !h.disk.isFull() || (behind || pinsLog) && g.applier.busy() || h.logBacklogged()
+	storeStalled := h.writeStalled() && !h.disk.isFull()
+	return appendPressure{full || storeStalled || h.logBacklogged(), behind, h.janitor.logOverBudget.Load()}
+}
+
+func (p appendPressure) drops(g *group) bool {
+	// Only a range that is far behind with applying can keep the log from being trimmed to its budget.
+	pinsLog := p.logOverBudget && g.log.Pin() <= g.host.cfg.Store.Log.Tail()
+	return p.onAll || (p.applyBehind || pinsLog) && g.applier.busy()
 }
 
 // shouldPutOff reports whether an append had better come again later. Catching up is work in bulk: it comes as fast as it is

@@ -1,14 +1,14 @@
 package replica
 
 import (
-	"slices"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
-	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
@@ -17,11 +17,9 @@ type Work struct {
 	Replica    *Replica
 	First      uint64 // the index of the first entry
 	Last       raftlog.EntryID
-	OnlyWrites bool // it is known that no entry is an admin command
-	Entries    []*pb.Entry
-	Fetch      *raftlog.Fetch // if not nil, its entries replace Entries
-	Proposals  []Proposal     // the entries that were proposed here, in order
-	Weight     int64          // of Entries
+	OnlyWrites bool       // it is known that no entry is an admin command
+	Proposals  []Proposal // the entries that were proposed here, in order
+	Weight     int64      // of the entries, once they are loaded
 	Leading    bool
 	Term       uint64           // the replica's
 	Recovery   raftlog.Recovery // a split's child inherits it
@@ -34,30 +32,64 @@ type Work struct {
 	Ranges  []*keyspace.Descriptor // each new descriptor, in order
 	Refused []uint64               // the indexes of refused admin commands
 	Due     time.Duration          // see apply.Machine.Due
+
+	// One of these has the entries.
+	span     *raftlog.Span
+	prepared *preparedWork
 }
 
 // TermAt returns the term of one of the entries.
-func (w *Work) TermAt(index uint64) uint64 { return w.Entries[index-w.First].GetTerm() }
-
-// Load returns the entries, and may wait for the disk. It is called once at most.
-func (w *Work) Load() ([]*pb.Entry, error) {
-	if w.Fetch != nil {
-		return w.Fetch.Load()
+func (w *Work) TermAt(index uint64) uint64 {
+	if w.prepared != nil {
+		return w.Last.Term
 	}
-	return w.Entries, nil
+	return w.span.TermAt(index)
 }
+
+// Load returns the entries, and may wait for the disk.
+func (w *Work) Load() ([]*pb.Entry, error) {
+	if w.prepared != nil {
+		return w.prepared.entries[:], nil
+	}
+	return w.span.Load()
+}
+
+// Prepared reports whether w is one entry that a leader made in a round. Once that has been applied, the host calls
+// Recycle in place of Replica.Applied, and tells the replica by AppliedUpTo in its next step.
+func (w *Work) Prepared() bool { return w.prepared != nil }
+
+// Recycle gives up a Prepared Work, with its entry's data and its list of calls.
+func (w *Work) Recycle() {
+	p := w.prepared
+	clear(p.calls)
+	p.Replica = nil
+	sparePreparedWork.Put(p)
+}
+
+// preparedWork is a Work of one entry, with the memory for all that it points to.
+type preparedWork struct {
+	Work
+	proposal [1]Proposal
+	entries  [1]*pb.Entry
+	entry    raftlog.HeldEntry
+	data     []byte
+	calls    []*command.Call
+}
+
+var sparePreparedWork = sync.Pool{New: func() any { return new(preparedWork) }}
 
 // dispatcher gives the apply worker each committed entry once, in order. The entries need
 // not be on our own disk yet: a restart discards a log that ends before its state.
 type dispatcher struct {
 	r     *Replica
 	last  uint64 // that has been dispatched
-	bytes int64  // the weight of the entries that have yet to come back
+	bytes int64  // the weight of the entries that have yet to come back, but for Prepared ones, which admission bounds
 }
 
 // dispatchCommitted dispatches as many entries as the apply worker may have at once.
 func (d *dispatcher) dispatchCommitted() {
 	r := d.r
+	d.dispatchPrepared()
 	if d.last == r.log.Commit || r.followerFast.holdsBack() || d.bytes >= r.ApplyBytes {
 		return
 	}
@@ -69,6 +101,24 @@ func (d *dispatcher) dispatchCommitted() {
 	r.host.Apply(w)
 }
 
+// dispatchPrepared dispatches the next committed entries, for as long as those are Prepared.
+func (d *dispatcher) dispatchPrepared() {
+	for r := d.r; d.last < r.log.Commit; {
+		p := r.proposer.takePrepared(d.last + 1)
+		if p == nil {
+			return
+		}
+		id := p.proposal[0].EntryID
+		p.entries[0] = p.entry.Set(id, false, p.data)
+		p.Work = Work{prepared: p, OnlyWrites: true, Weight: raftlog.WeightOf(p.data)}
+		if len(p.calls) > 0 {
+			p.Proposals = p.proposal[:]
+		}
+		d.advance(&p.Work, id)
+		r.host.Apply(&p.Work)
+	}
+}
+
 // dispatchAll dispatches the entries up to an index, however many. It is for a replica that has stopped.
 func (d *dispatcher) dispatchAll(index uint64) {
 	for d.last < index {
@@ -76,28 +126,30 @@ func (d *dispatcher) dispatchAll(index uint64) {
 	}
 }
 
-// next makes a Work of some of the entries up to an index.
+// next makes a Work of some of the entries up to an index. The log is not trimmed beyond them until it has come back.
 func (d *dispatcher) next(index uint64) *Work {
 	r := d.r
-	entries := r.log.Entries(d.last+1, index+1, uint64(r.ApplyBytes))
-	w := &Work{Replica: r, Entries: entries, Leading: r.leadership != nil, Recovery: r.log.Recovery, Committed: r.now, Clock: r.handover}
-	w.Term, w.First = r.log.Term, d.last+1
-	w.Last = raftlog.EntryID{Index: entries[len(entries)-1].GetIndex(), Term: entries[len(entries)-1].GetTerm()}
-	w.OnlyWrites = !raftlog.NeedFetch(entries) && !slices.ContainsFunc(entries, entry.IsAdmin)
-	if raftlog.NeedFetch(entries) {
-		w.Fetch = r.log.Fetch(entries)
+	span := r.log.Span(d.last+1, index+1, uint64(r.ApplyBytes))
+	w := &Work{span: &span, OnlyWrites: d.last >= r.lastAdmin, Weight: span.Weight()}
+	if span.NeedsDisk() {
 		r.event(observe.LogFetched)
 	}
-	if w.Fetch != nil || slices.ContainsFunc(entries, entry.MayChangeDescriptor) {
+	if d.last < r.lastDescriptorChange {
 		// Record the commit ahead of anything that a child logs. If a crash then
 		// forgets the split, the parent replays it without needing a leader.
 		r.log.Append(nil, nil)
 	}
-	w.Weight = raftlog.Weight(entries)
 	d.bytes += w.Weight
-	d.last = entries[len(entries)-1].GetIndex()
-	w.RunsFrom = r.clock.dispatch(d.last)
+	d.advance(w, span.Last())
 	return w
+}
+
+// advance notes that a Work has the entries up to last, and tells it how the replica stands.
+func (d *dispatcher) advance(w *Work, last raftlog.EntryID) {
+	r := d.r
+	w.Replica, w.First, w.Last, d.last = r, d.last+1, last, last.Index
+	w.Leading, w.Term, w.Recovery = r.leadership != nil, r.log.Term, r.log.Recovery
+	w.Committed, w.Clock, w.RunsFrom = r.now, r.handover, r.clock.dispatch(last.Index)
 }
 
 func (d *dispatcher) finished(w *Work) { d.bytes -= w.Weight }

@@ -148,8 +148,7 @@ func (e *election) observe(m *Message) bool {
 	switch m.Raft.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat:
 		if m.Raft.GetTerm() >= r.log.Term {
-			e.trustUntil, e.leaderBoot = r.now+electionTimeout, m.Boot
-			r.trimmer.hearFloor(m.Number)
+			e.hearLeader(m.Boot, m.Number)
 		}
 	case pb.MsgTimeoutNow:
 		e.transferTerm, e.transferUntil = m.Raft.GetTerm(), r.now+quorumTicks*tick
@@ -174,6 +173,12 @@ func (e *election) observe(m *Message) bool {
 		}
 	}
 	return true
+}
+
+// hearLeader notes an append or a heartbeat from a process that leads, and the floor for trimming that it gave.
+func (e *election) hearLeader(boot, floor uint64) {
+	e.trustUntil, e.leaderBoot = e.r.now+electionTimeout, boot
+	e.r.trimmer.hearFloor(floor)
 }
 
 // countVote gives up an election in which a voter may have forgotten its vote, and could give it again to

@@ -3,30 +3,27 @@ package replica
 import (
 	"fmt"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
-// With Settings.CrossCheck, which the simulator sets, the fast paths are compared with raft, and a difference is a panic.
-// The follower's is compared at each message. The leader's is compared only when it reports, and raft is then given the same
-// acknowledgements. So that finds a wrong count, but not a commit that came early: scenarios and mutants cover that.
+// With Settings.CrossCheck, which the simulator sets, the fast paths are compared with raft, and a difference is a
+// panic. The follower's is compared at each message, and the leader's at each acknowledgement that might commit an
+// entry. Raft is given the same acknowledgements, so that finds a wrong count, but not an acknowledgement that came
+// early: scenarios and mutants cover that.
 
-// check requires that raft, now told of the entries after those that it knew, has come to our commit and our matches.
-// It hears of no acknowledgement of an earlier entry, so its match may lag there.
-func (p *leaderFastPath) check(known uint64) {
-	r, l := p.r, p.r.leadership
-	s := r.raft.Status()
-	own := s.Progress[uint64(r.self)].Match
-	if s.GetCommit() != r.log.Commit || own != l.synced {
-		panic(fmt.Sprintf("%v: the fast path has commit %d with %d synced; raft has %d and %d", r.desc, r.log.Commit, l.synced, s.GetCommit(), own))
-	}
-	for _, f := range l.followers {
-		match := s.Progress[uint64(f.Replica)].Match
-		if match > f.match || match < f.match && f.match > known {
-			panic(fmt.Sprintf("%v: the fast path has a match of %d for n%d; raft has %d", r.desc, f.match, f.Node, match))
+// check requires that a RawNode, which is then thrown away, comes to our commit index, and to no match beyond ours.
+func (p *leaderFastPath) check() {
+	r := p.r
+	p.restoreRaft().WithProgress(func(id uint64, _ raft.ProgressType, rafts tracker.Progress) {
+		if f := r.leadership.follower(keyspace.ReplicaID(id)); f != nil && rafts.Match > f.match {
+			panic(fmt.Sprintf("%v: the fast path has a match of %d for n%d; raft has %d", r.desc, f.match, f.Node, rafts.Match))
 		}
-	}
+	})
 }
 
 // outcome is where a follower stands after its leader's message, and what it answers.
@@ -56,9 +53,9 @@ func (p *followerFastPath) raftsOutcome(in *pb.Message) outcome {
 }
 
 // check requires that we have come to where raft did.
-func (p *followerFastPath) check(rafts outcome, acknowledged uint64) {
+func (p *followerFastPath) check(rafts outcome, last raftlog.EntryID, acknowledged uint64) {
 	r := p.r
-	ours := outcome{term: r.log.Term, vote: r.log.Vote, commit: r.log.Commit, last: r.log.Last(), acknowledged: acknowledged}
+	ours := outcome{term: r.log.Term, vote: r.log.Vote, commit: r.log.Commit, last: last, acknowledged: acknowledged}
 	if ours != rafts {
 		panic(fmt.Sprintf("%v: the fast path has %+v; raft has %+v", r.desc, ours, rafts))
 	}

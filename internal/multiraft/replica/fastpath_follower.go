@@ -2,11 +2,11 @@ package replica
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
@@ -19,7 +19,8 @@ const (
 )
 
 // followerFastPath takes the leader's next entries and acknowledges them, without raft. It drops the
-// RawNode altogether, and makes a new one as soon as there is anything to decide.
+// RawNode altogether, and makes a new one as soon as there is anything to decide. Entries come by Follow, in a
+// round, or in a step if the leader has sent them through raft.
 //
 // This is safe because all of a follower's state is in its log, apart from who leads. A new RawNode
 // starts from that log, as after a restart, and one heartbeat tells it the leader. Unlike after a restart,
@@ -46,7 +47,7 @@ type followerFastPath struct {
 	dispatchAt time.Duration // zero if none of them is committed
 }
 
-func (p *followerFastPath) active() bool { return p.r.raft == nil }
+func (p *followerFastPath) active() bool { return p.r.raft == nil && p.r.leadership == nil }
 
 // tryEnter lets go of raft, if nothing is under way.
 func (p *followerFastPath) tryEnter() {
@@ -69,28 +70,64 @@ func (p *followerFastPath) leave() {
 // take deals with a message if that needs no decision, and reports whether it did.
 func (p *followerFastPath) take(m *Message) bool {
 	switch {
-	case !p.active() || !p.followsOn(m):
+	case !p.suits(m):
 		return false
 	case p.r.CrossCheck:
 		rafts := p.raftsOutcome(m.Raft)
-		p.check(rafts, p.extend(m.Raft))
+		acknowledged := p.extend(m.Raft)
+		p.check(rafts, p.r.log.Last(), acknowledged)
 	default:
 		p.extend(m.Raft)
 	}
 	return true
 }
 
-// followsOn reports whether a message is our leader's heartbeat, or its next entries of writes.
-func (p *followerFastPath) followsOn(m *Message) bool {
-	r, in, last := p.r, m.Raft, p.r.log.Last()
-	if m.From != r.leader || in.GetTerm() != r.log.Term {
+// suits reports whether a message is our leader's heartbeat, or its next entries of writes.
+func (p *followerFastPath) suits(m *Message) bool {
+	in := m.Raft
+	if !p.isLeader(m.From, in.GetTerm()) {
 		return false
 	}
 	if in.GetType() == pb.MsgHeartbeat {
-		return in.GetCommit() <= last.Index
+		return in.GetCommit() <= p.r.log.Last().Index
 	}
-	return in.GetType() == pb.MsgApp && last == raftlog.EntryID{Index: in.GetIndex(), Term: in.GetLogTerm()} &&
+	return in.GetType() == pb.MsgApp && p.followsOn(raftlog.EntryID{Index: in.GetIndex(), Term: in.GetLogTerm()}) &&
 		!slices.ContainsFunc(in.Entries, entry.MayChangeDescriptor)
+}
+
+// isLeader reports whether the fast path is following that replica, in that term.
+func (p *followerFastPath) isLeader(sender keyspace.ReplicaID, term uint64) bool {
+	return p.active() && sender == p.r.leader && term == p.r.log.Term
+}
+
+func (p *followerFastPath) followsOn(previous raftlog.EntryID) bool {
+	return previous == p.r.log.Last()
+}
+
+// Follow adds our leader's next entry to a round. If it reports false, a step must take the entry's Message instead.
+func (r *Replica) Follow(round *Round, from *Envelope, e *NextEntry) bool {
+	p, previous := &r.followerFast, raftlog.EntryID{Index: e.Index - 1, Term: e.Term}
+	if !p.isLeader(e.From, e.Term) || from.Boot != r.election.leaderBoot || !p.followsOn(previous) {
+		return false
+	}
+	var rafts outcome
+	if r.CrossCheck {
+		rafts = p.raftsOutcome(e.Message(*from).Raft)
+	}
+	r.SetTime(round.now)
+	r.election.hearLeader(from.Boot, e.Floor)
+	r.log.Commit = max(r.log.Commit, e.Commit)
+	r.dispatcher.dispatchCommitted()
+	r.clock.inherit(r.now)
+	r.recordClock()
+	p.batchBytes += raftlog.WeightOf(e.Data)
+
+	id := raftlog.EntryID{Index: r.log.Last().Index + 1, Term: r.log.Term}
+	round.add(r.log, e.Data, Item{Range: e.Range, From: r.self, To: r.leader, EntryID: id})
+	if r.CrossCheck {
+		p.check(rafts, id, id.Index)
+	}
+	return true
 }
 
 // extend takes a message that follows on, and returns the index that it will acknowledge, if any.
@@ -104,33 +141,9 @@ func (p *followerFastPath) extend(in *pb.Message) uint64 {
 	end := r.log.Last().Index + uint64(len(in.Entries))
 	r.log.Commit = max(r.log.Commit, min(in.GetCommit(), end))
 	p.batchBytes += raftlog.Weight(in.Entries)
-	r.write(in.Entries, false, p.acknowledge(end))
+	promise := r.wrap(&pb.Message{Type: pb.MsgAppResp.Enum(), To: in.From, Term: in.Term, Index: &end})
+	r.write(in.Entries, false, &LogWrite{Replica: r, Messages: []Message{promise}})
 	return end
-}
-
-// acknowledgement is a LogWrite with the memory for its one message: the promise to the leader that we have some entries.
-type acknowledgement struct {
-	LogWrite
-	message     [1]Message
-	raft        pb.Message
-	term, index uint64
-}
-
-var spareAcknowledgements = sync.Pool{New: func() any { return new(acknowledgement) }}
-
-func (p *followerFastPath) acknowledge(index uint64) *acknowledgement {
-	r, a := p.r, spareAcknowledgements.Get().(*acknowledgement)
-	a.term, a.index = r.log.Term, index
-	a.raft.Type, a.raft.Term, a.raft.Index = appendResponse, &a.term, &a.index
-	a.message[0] = r.message(Raft, r.leader)
-	a.message[0].Raft, a.Replica, a.Messages = &a.raft, r, a.message[:]
-	return a
-}
-
-// Synced implements raftlog.Waiter.
-func (a *acknowledgement) Synced() {
-	a.LogWrite.Synced() // it is not Awaited, so the host has done with it
-	spareAcknowledgements.Put(a)
 }
 
 // holdsBack is told that there are committed entries, and reports whether they should wait for more.
@@ -138,7 +151,7 @@ func (p *followerFastPath) holdsBack() bool {
 	switch {
 	case !p.active():
 		return false
-	case p.r.desc.IsDirectory():
+	case p.r.log.ID() == keyspace.DirectoryRange:
 		p.dispatchAt = p.r.now // its followers feed their nodes' maps and tokens
 	case p.dispatchAt == 0:
 		p.dispatchAt = p.r.now + applyBatchTime

@@ -1,30 +1,32 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
-	"sync"
 
-	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3"
 
-	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
 // Raft's limits on what a follower has in flight do not apply on the fast path, so these do.
 const (
-	maxUnreportedEntries = 64
-	maxUnreportedBytes   = 256 << 10
+	maxUnacknowledgedEntries = 256
+	maxUnacknowledgedBytes   = 256 << 10
 )
 
-// leaderFastPath appends entries, sends them, counts who has them and commits them, all without raft.
-// It reports to raft afterwards, many entries at once, before raft is asked to do anything else.
+// leaderFastPath appends entries, sends them, counts who has them and commits them, all without raft. It runs in the
+// host's rounds, and not in the replica's steps. It drops the RawNode, and makes a new one when there is anything to
+// decide.
 //
 // This is safe because it is entered only where Raft leaves a leader no choice, and left before there is one:
 //
 //   - The term cannot change. The only message that it takes is an acknowledgement in our own term.
-//     Any other goes through rawNode, which reports first, and so does every tick.
-//   - The members cannot change. It is entered only once every split and change of members that we have
-//     proposed has been applied, and it appends only entries of writes. An admin command goes through rawNode too.
+//     Any other goes through rawNode, which leaves the fast path first, and so does every heartbeat.
+//   - The members cannot change. It is entered only once every split and change of members that we have proposed has
+//     been applied, and it appends only entries of writes. An admin command goes through rawNode too.
 //     We are therefore a voter throughout: raft deposes a leader as soon as it applies its own demotion.
 //   - Every uncommitted entry is of our own term, since it is entered with nothing uncommitted.
 //     So Raft's rule against counting the replicas of an earlier term's entry never arises,
@@ -34,81 +36,160 @@ const (
 //   - It sends each entry after its predecessor, with the commit index, to the followers that are live. One
 //     that has missed an entry rejects the next, which ends the fast path, and raft then repairs its log.
 //
-// While it is active, storage hides the unreported entries. Raft therefore sees a leader that has
-// been idle, and then one that proposes some entries and hears them acknowledged. It must come to the
-// same commit index, and handleReady stops the node if it comes to a lower one.
+// Nothing is lost with the RawNode but its guesses about followers that are out of reach. A leader's state in Raft is
+// its log, its term and who has what, and the replica keeps all three. The new RawNode is told only those facts (see
+// restoreLeader), and must come to our commit index by its own count. If it does not, the node stops.
 type leaderFastPath struct {
-	r               *Replica
-	unreported      uint64 // entries at the end of the log
-	unreportedBytes int
+	r         *Replica
+	enteredAt uint64 // the last index, and the commit index, at that time
+	majority  int    // of the voters
 }
 
-func (p *leaderFastPath) active() bool { return p.unreported > 0 }
+func (p *leaderFastPath) active() bool { return p.r.raft == nil && p.r.leadership != nil }
 
-// leave brings raft up to date, and does what it then asks for.
-func (p *leaderFastPath) leave() {
-	if p.active() {
-		p.report()
-		p.r.processReady()
-	}
-}
-
-// admitsNext reports whether the next entry of writes can do without raft.
-func (p *leaderFastPath) admitsNext() bool {
-	if p.unreported >= maxUnreportedEntries || p.unreportedBytes >= maxUnreportedBytes {
-		p.leave()
-	}
-	if p.active() {
-		return true
-	}
+// mayEnter reports whether raft has nothing under way: every entry is committed, and is on every disk in reach.
+func (p *leaderFastPath) mayEnter() bool {
 	r, l, last := p.r, p.r.leadership, p.r.log.Last().Index
+	if l == nil || r.NoFastPath || r.mayBeReady {
+		return false
+	}
 	behind := func(f follower) bool { return f.reachable() && (f.match < last || f.catchUp.fetching) }
-	// Raft will hear only of acknowledgements of our entries, so it must need no others.
-	done := r.log.Commit == last && l.synced == last && !r.mayBeReady
-	return !r.NoFastPath && done && !l.transferring() && l.pastReadBarrier() && !slices.ContainsFunc(l.followers, behind)
+	replicated := r.log.Commit == last && l.synced == last && !slices.ContainsFunc(l.followers, behind)
+	settled := l.quorate && !l.transferring() && l.pastReadBarrier()
+	return replicated && settled && !r.proposer.hasProposals()
 }
 
-// appendMessage is raft's message for one entry, with the memory for all that it points to.
-type appendMessage struct {
-	raft         pb.Message
-	after        raftlog.EntryID
-	term, commit uint64
-	entries      [1]*pb.Entry
+// suits reports whether the range's next entry, of these calls, can do without raft.
+// Beside a bulky entry raft costs nothing, and it knows how to pace those.
+func (p *leaderFastPath) suits(calls []*command.Call) bool {
+	if !p.active() && !p.mayEnter() {
+		return false
+	}
+	bytes := 0
+	for _, c := range calls {
+		if bytes += c.Size(); bytes >= bulkyBytes || needsReadState(c) {
+			return false
+		}
+	}
+	for i := range p.r.leadership.followers {
+		if f := &p.r.leadership.followers[i]; f.reachable() && (f.shortOfSpace() || p.outruns(f)) {
+			return false
+		}
+	}
+	return true
 }
 
-var (
-	spareAppendMessages           = sync.Pool{New: func() any { return new(appendMessage) }}
-	appendRequest, appendResponse = pb.MsgApp.Enum(), pb.MsgAppResp.Enum()
-)
+// outruns reports whether a follower has as much in flight as it may.
+func (p *leaderFastPath) outruns(f *follower) bool {
+	log := p.r.log
+	return log.Last().Index-f.match >= maxUnacknowledgedEntries || log.BytesAfter(f.match) >= maxUnacknowledgedBytes
+}
 
-// propose appends an entry, and sends it to the followers.
-func (p *leaderFastPath) propose(data []byte) {
-	r, a := p.r, spareAppendMessages.Get().(*appendMessage)
-	defer spareAppendMessages.Put(a)
-	a.after, a.term, a.commit = r.log.Last(), r.log.Term, r.log.Commit
-	id := raftlog.EntryID{Index: a.after.Index + 1, Term: a.term}
-	a.entries[0] = raftlog.NewEntry(id, false, data)
-	p.unreported, p.unreportedBytes = p.unreported+1, p.unreportedBytes+len(data)
-	r.write(a.entries[:], false, &LogWrite{Replica: r, end: id})
+// takesQueue reports whether a step should leave the next entry for a round to make.
+func (p *leaderFastPath) takesQueue() bool {
+	return p.suits(p.r.proposer.writes) && p.r.host.Health().Shortage() == health.NoShortage
+}
 
-	m := &a.raft
-	m.Type, m.Term, m.Index, m.LogTerm, m.Commit, m.Entries = appendRequest, &a.term, &a.after.Index, &a.after.Term, &a.commit, a.entries[:]
-	for i := range r.leadership.followers {
-		if f := &r.leadership.followers[i]; f.reachable() {
-			m.To = (*uint64)(&f.Replica)
-			r.host.Send(r.wrap(m))
+// AwaitsRound reports whether a step has left an entry for Propose to make.
+func (r *Replica) AwaitsRound() bool {
+	wanted := len(r.proposer.writes) > 0 || r.leadership.timeIsDue()
+	return wanted && r.proposer.hasRoom() && r.leaderFast.takesQueue()
+}
+
+// Propose is Submit for a round. If the fast path can, it makes an entry of the calls and of any writes that were
+// waiting. Otherwise it keeps the calls, and asks for a step unless they only wait for an acknowledgement.
+func (r *Replica) Propose(round *Round, calls []*command.Call) {
+	r.SetTime(round.now)
+	p, fast := &r.proposer, &r.leaderFast
+	mustWait := fast.active() && !p.hasRoom() && !slices.ContainsFunc(calls, needsReadState)
+	switch {
+	case mustWait:
+		p.queue(calls)
+	case len(calls) == 0 && len(p.writes) == 0 && !r.leadership.timeIsDue():
+	case !p.queued() && fast.append(round, calls):
+	default:
+		p.queue(calls)
+		if len(p.reads) == 0 && fast.append(round, p.writes) {
+			p.writes = slices.Delete(p.writes, 0, len(p.writes))
+		} else {
+			r.host.StepBy(r.now)
 		}
 	}
 }
 
-// take deals with a message if that needs no decision, and reports whether it did. The leadership has noted its match.
-func (p *leaderFastPath) take(m *Message) bool {
-	taken := p.active() && m.Raft.GetType() == pb.MsgAppResp && !m.Raft.GetReject() && m.Raft.GetTerm() == p.r.log.Term
-	if taken {
-		p.commit()
+// isUpToDate reports whether a step would find nothing to do before it proposed these calls.
+func (p *leaderFastPath) isUpToDate(round *Round, calls []*command.Call) bool {
+	r := p.r
+	for i := range r.leadership.followers {
+		if f := &r.leadership.followers[i]; !f.reviewed(&round.outbox(f.Node, r.host).neighbour) {
+			return false
+		}
 	}
-	return taken
+	givenUp := len(calls) > 0 && calls[0].Deadline != 0 && r.now > calls[0].Deadline
+	return !round.shortOfSpace && !givenUp
 }
+
+// append adds an entry of writes to a round, for the log and for each follower in reach. It reports whether it could.
+func (p *leaderFastPath) append(round *Round, calls []*command.Call) bool {
+	if !p.suits(calls) || !p.isUpToDate(round, calls) {
+		return false
+	}
+	r, l := p.r, p.r.leadership
+	if !p.active() {
+		r.raft, p.enteredAt, p.majority = nil, r.log.Commit, r.desc.Majority()
+	}
+	if r.log.Last().Term != r.log.Term {
+		panic(fmt.Sprintf("%v: the leader of term %d follows on from entry %+v", r.desc, r.log.Term, r.log.Last()))
+	}
+	if l.quiesced() {
+		l.unquiesce()
+		r.host.StepBy(l.tickAt)
+	}
+	id, data := r.proposer.prepare(calls, &round.moment)
+	r.clock.propose(id.Index, r.now)
+	r.recordClock()
+
+	own := Item{Range: r.log.ID(), From: r.self, To: r.self, EntryID: id}
+	round.add(r.log, data, own)
+	next := NextEntry{Item: own, Commit: r.log.Commit, Floor: r.trimmer.floor, Data: data}
+	for i := range l.followers {
+		if f := &l.followers[i]; f.reachable() {
+			out := round.outbox(f.Node, r.host)
+			next.To = f.Replica
+			out.Items = next.Append(out.Items)
+		}
+	}
+	return true
+}
+
+// Acknowledge gives a leader's fast path an acknowledgement, which may be its own. If it reports false, a step must
+// take that instead: by Step, or by RoundSynced if it is the leader's own. Otherwise Propose must follow.
+func (r *Replica) Acknowledge(round *Round, ack *Item) bool {
+	l := r.leadership
+	if !r.leaderFast.active() || ack.Term != r.log.Term || ack.Index > r.log.Last().Index {
+		return false
+	}
+	switch f := l.follower(ack.From); {
+	case ack.From == r.self:
+		l.noteSynced(ack.Index)
+	case f == nil || f.catchUp.out:
+		return false
+	case ack.Index > f.match:
+		l.noteMatch(f, ack.Index)
+	}
+	if ack.Index > r.log.Commit {
+		r.SetTime(round.now)
+		r.leaderFast.commit()
+		if r.CrossCheck {
+			r.leaderFast.check()
+		}
+		r.dispatcher.dispatchCommitted()
+	}
+	return true
+}
+
+// RoundSynced tells a leader, in a step, that an entry which it made in a round is on its disk.
+func (r *Replica) RoundSynced(id raftlog.EntryID) { r.LogSynced(&LogWrite{Replica: r, end: id}) }
 
 // commit advances the commit index over what a majority has on disk.
 func (p *leaderFastPath) commit() {
@@ -123,40 +204,42 @@ func (p *leaderFastPath) commit() {
 				have++
 			}
 		}
-		if have < p.r.desc.Majority() {
+		if have < p.majority {
 			return
 		}
 	}
 }
 
-// report has raft propose as many blank entries as are unreported, and hear who has them.
-// The appends that it then wants made have been, with the real data, so they are dropped.
-func (p *leaderFastPath) report() {
-	r, l, last := p.r, p.r.leadership, p.r.log.Last()
-	known := last.Index - p.unreported
-	if err := r.raft.Step(forgeBlankProposals(p.unreported)); err != nil {
-		panic(r.desc.String() + ": raft has ceased to lead during the fast path: " + err.Error())
-	}
-	p.unreported, p.unreportedBytes = 0, 0
-	for _, m := range r.raft.Ready().Messages {
-		if m.GetType() == pb.MsgSnap { // raft would not ask twice
-			r.sendSnapshot(keyspace.ReplicaID(m.GetTo()))
-		}
-	}
-	r.step(forgeLogged(last))
-
-	p.reportAcknowledgement(r.self, l.synced)
-	for i := range l.followers {
-		if f := &l.followers[i]; f.match > known {
-			p.reportAcknowledgement(f.Replica, f.match)
-		}
-	}
-	r.reportApplied()
-	if r.CrossCheck {
-		p.check(known)
-	}
+// leave makes a new RawNode, which leads our term.
+func (p *leaderFastPath) leave() {
+	p.r.raft = p.restoreRaft()
+	p.r.reportApplied()
 }
 
-func (p *leaderFastPath) reportAcknowledgement(from keyspace.ReplicaID, index uint64) {
-	p.r.step(forgeAcknowledgement(from, p.r.log.Term, index))
+// restoreRaft returns a RawNode that has been told of every entry which a follower in reach has yet to acknowledge,
+// and of the last in any case. It must therefore find for itself which of those are committed.
+func (p *leaderFastPath) restoreRaft() *raft.RawNode {
+	r, l := p.r, p.r.leadership
+	settled := min(r.log.Commit, r.log.Last().Index-1)
+	for i := range l.followers {
+		if f := &l.followers[i]; f.reachable() {
+			settled = min(settled, max(f.match, p.enteredAt))
+		}
+	}
+	matches := []match{{r.self, l.synced}}
+	for i := range l.followers {
+		// Raft takes a follower for live if it hears of its match, so it hears of an absent one's only if that counts.
+		if f := &l.followers[i]; f.match > settled || f.match == settled && f.reachable() {
+			matches = append(matches, match{f.Replica, f.match})
+		}
+	}
+	node, err := restoreLeader(r.self, storage{r.log, r.desc}, settled, r.log.Last(), matches)
+	if err != nil {
+		panic(fmt.Sprintf("%v: %v", r.desc, err))
+	}
+	s := node.BasicStatus()
+	if s.RaftState != raft.StateLeader || s.GetTerm() != r.log.Term || s.GetCommit() != r.log.Commit {
+		panic(fmt.Sprintf("%v: the fast path has %+v, from the matches %v; raft has %v", r.desc, r.log.State, matches, s))
+	}
+	return node
 }

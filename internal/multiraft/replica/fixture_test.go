@@ -14,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/statemachine/entry"
@@ -35,6 +36,8 @@ type node struct {
 	group *group
 	id    keyspace.NodeID
 	log   *raftlog.Range
+	disk  *raftlog.Log
+	round Round
 
 	cutOff, syncsHeld, appliesHeld bool
 
@@ -56,7 +59,7 @@ type node struct {
 	work    []*Work
 	sent    []pb.MessageType
 	applied []raftlog.EntryID
-	told    time.Duration // the range's clock, by the entries that were applied from memory
+	told    time.Duration // the range's clock, by the entries that were applied
 	term    uint64
 	reads   *ReadState
 }
@@ -76,7 +79,7 @@ func newGroup(t *testing.T, s Settings, voters, learners int) *group {
 		g.world.Close()
 	})
 	g.settings.Runtime, g.settings.Clock, g.settings.Observer = process, clustertime.NewClock(process), observe.Nobody{}
-	g.settings.Ticks = new(ticks.Heard)
+	g.settings.Ticks, g.settings.WallMillis = new(ticks.Heard), func() int64 { return 0 }
 	g.settings.Boot, g.settings.TrimEntries, g.settings.ApplyBytes, g.settings.FollowerPatience = 1, 1, 1<<20, time.Hour
 
 	members := make([]keyspace.Member, voters+learners)
@@ -92,7 +95,7 @@ func newGroup(t *testing.T, s Settings, voters, learners int) *group {
 		if err != nil || log.Start(func(uint64) {}) != nil {
 			t.Fatal("cannot start a log:", err)
 		}
-		g.nodes = append(g.nodes, &node{group: g, id: m.Node, log: log.NewRange(desc.ID, m.Replica, statedb.InitialApplied, raftlog.Normal)})
+		g.nodes = append(g.nodes, &node{group: g, id: m.Node, disk: log, log: log.NewRange(desc.ID, m.Replica, statedb.InitialApplied, raftlog.Normal)})
 	}
 	for _, n := range g.nodes {
 		n.Replica = New(&g.settings, n, Start{Range: desc, Applied: statedb.InitialApplied, Log: n.log})
@@ -119,7 +122,7 @@ func (n *node) runStep() {
 			for _, m := range w.Messages {
 				n.Send(m)
 			}
-			if w.Awaited() && w.Replica == n.Replica {
+			if w.Awaited() && w.Replica == n.Replica && (w.raft != nil || !n.acknowledge(n.self, w.end)) {
 				n.LogSynced(w)
 			}
 		}
@@ -130,9 +133,62 @@ func (n *node) runStep() {
 		}
 	}
 	for _, m := range take(&n.inbox) {
-		n.Step(m)
+		if !n.takeInRound(m) {
+			n.Step(m)
+		}
 	}
-	n.Advance()
+	if n.Advance(); n.AwaitsRound() {
+		n.beginRound()
+		n.propose()
+	}
+}
+
+func (n *node) beginRound() { n.round.BeginLeading(n.Settings, n.full) }
+
+// propose ends a leader's round. Its items travel as the messages for which they stand.
+func (n *node) propose() {
+	if n.Propose(&n.round, nil); len(n.round.Entries) == 0 {
+		return
+	}
+	n.disk.AppendRound(n.round.Entries, &LogWrite{Replica: n.Replica, end: n.round.Promises[0].EntryID})
+	for _, out := range n.round.Outboxes {
+		for in := wire.Read(out.Items); in.More(); {
+			var e NextEntry
+			if e.Read(&in); in.Err() != nil {
+				n.group.Fatal(in.Err())
+			}
+			n.Send(*e.Message(Envelope{Node: out.Node, Boot: n.Boot}))
+		}
+	}
+}
+
+func (n *node) acknowledge(from keyspace.ReplicaID, id raftlog.EntryID) bool {
+	n.beginRound()
+	taken := n.Acknowledge(&n.round, &Item{From: from, To: n.self, EntryID: id})
+	if taken {
+		n.propose()
+	}
+	return taken
+}
+
+// takeInRound offers the fast paths any message that could have been an item of a round.
+func (n *node) takeInRound(m *Message) bool {
+	in := m.Raft
+	id := raftlog.EntryID{Index: in.GetIndex() + uint64(len(in.GetEntries())), Term: in.GetTerm()}
+	if in.GetType() == pb.MsgAppResp && !in.GetReject() {
+		return n.acknowledge(m.From, id)
+	}
+	if len(in.GetEntries()) != 1 || in.GetLogTerm() != id.Term || !entry.IsWrites(in.Entries[0].Data) {
+		return false
+	}
+	next := NextEntry{Item{m.Range, m.From, m.To, id}, in.GetCommit(), m.Number, in.Entries[0].Data}
+	n.round.BeginFollowing(n.Runtime.Now())
+	if next.Commit >= id.Index || !n.Follow(&n.round, &Envelope{Boot: m.Boot}, &next) {
+		return false
+	}
+	promise := n.round.Promises[0].Acknowledgement(Envelope{Node: m.Node})
+	n.disk.AppendRound(n.round.Entries, &LogWrite{Replica: n.Replica, Messages: []Message{*promise}})
+	return true
 }
 
 func take[T any](s *[]T) []T {
@@ -142,7 +198,11 @@ func take[T any](s *[]T) []T {
 }
 
 func (n *node) apply(w *Work) {
-	for _, e := range w.Entries {
+	entries, err := w.Load()
+	if err != nil {
+		n.group.Fatal(err)
+	}
+	for _, e := range entries {
 		n.applied = append(n.applied, raftlog.EntryID{Index: e.GetIndex(), Term: e.GetTerm()})
 		if decoded, err := entry.Decode(e); err == nil {
 			n.told += decoded.Elapsed
@@ -151,7 +211,12 @@ func (n *node) apply(w *Work) {
 	for _, p := range w.Proposals {
 		n.Refuse(p.Calls, command.Done)
 	}
-	n.Applied(w)
+	if w.Prepared() {
+		n.AppliedUpTo(w.Last, w.Due)
+		w.Recycle()
+	} else {
+		n.Applied(w)
+	}
 }
 
 // reboot starts a replica again, with no proof that its log is current.
@@ -166,9 +231,11 @@ type write struct{ ends []command.Status }
 
 func (w *write) Answer(c *command.Call) { w.ends = append(w.ends, c.Status) }
 
-func (n *node) submitWrite() *write {
+func (n *node) submitWrite() *write { return n.submit(command.Command{Op: command.Del}) }
+
+func (n *node) submit(c command.Command) *write {
 	w := new(write)
-	n.Submit([]*command.Call{{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.Del}}}, Caller: w}})
+	n.Submit([]*command.Call{{Request: command.Request{Key: "k", Commands: []command.Command{c}}, Caller: w}})
 	return w
 }
 
@@ -211,18 +278,11 @@ func (n *node) CatchUp(m Message, fetch *raftlog.Fetch, pacedBytes int) {
 	})
 }
 
-// Synced keeps a copy, since a LogWrite that is not awaited is used again.
 func (n *node) Synced(w *LogWrite) {
-	kept := *w
-	kept.Messages = nil
-	for _, m := range w.Messages {
-		again, _ := Decode(m.Node, m.Append(nil))
-		kept.Messages = append(kept.Messages, *again)
-	}
 	if n.syncTime == 0 {
-		n.synced = append(n.synced, &kept)
+		n.synced = append(n.synced, w)
 	} else {
-		n.Runtime.After(n.syncTime, func() { n.synced = append(n.synced, &kept) })
+		n.Runtime.After(n.syncTime, func() { n.synced = append(n.synced, w) })
 	}
 }
 
@@ -259,3 +319,4 @@ func (n *node) EntryCacheFull() bool                                   { return 
 
 func (n *node) HistoryWindow() time.Duration { return 0 }
 func (n *node) Reroute([]*command.Call)      {}
+func (n *node) StepBy(time.Duration)         {}

@@ -8,6 +8,7 @@ import (
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
@@ -73,6 +74,13 @@ type follower struct {
 }
 
 func (f *follower) reachable() bool { return f.live && !f.lost }
+
+func (f *follower) shortOfSpace() bool { return f.full || f.low || f.exhausted }
+
+// reviewed reports whether reviewFollowers has taken in all that matters to an append of what is known of its node.
+func (f *follower) reviewed(n *liveness.Neighbour) bool {
+	return n.Live == f.live && n.Boot == f.boot && f.shortOfSpace() == (n.Full || n.ReserveLow || n.ReserveExhausted)
+}
 
 // newLeadership begins a term, whose first entry has been appended at an index.
 func newLeadership(r *Replica, first uint64) *leadership {
@@ -149,16 +157,22 @@ func (l *leadership) readState() *ReadState {
 	return l.reads
 }
 
-func (l *leadership) noteSynced(index uint64) { l.synced, l.fleeingAt = index, 0 }
+func (l *leadership) noteSynced(index uint64) { l.synced, l.fleeingAt = max(l.synced, index), 0 }
 
-func (l *leadership) noteProposal(h entry.Header) {
+// noteMatch hears that a follower has more of the log than it had.
+func (l *leadership) noteMatch(f *follower, index uint64) {
+	f.match, f.acked, f.silentSince, f.noRoom, l.idleTicks = index, true, 0, refusals{}, 0
+}
+
+func (l *leadership) noteProposal(h *entry.Header) {
 	l.busy, l.retell, l.asked = true, false, false
 	l.toldTick, l.mark = max(l.toldTick, h.Ticks.Now), ticks.Mark{}
 	l.unquiesce()
 }
 
-// observe sees a message before raft or the fast path does.
+// observe sees a message before raft does.
 func (l *leadership) observe(m *Message) {
+	l.r.rawNode() // which must not find a match that the fast path has not counted
 	kind := m.Raft.GetType()
 	if kind == pb.MsgPreVote {
 		l.heartbeatSoon = true
@@ -178,8 +192,7 @@ func (l *leadership) observe(m *Message) {
 			// A late answer to an empty append may have set raft going, and it takes what we withheld since for sent.
 			l.r.rawNode().ReportUnreachable(uint64(f.Replica))
 		}
-		f.match, f.acked = m.Raft.GetIndex(), true // only now, since rawNode reports no match that the fast path has not counted
-		f.silentSince, f.noRoom, l.idleTicks = 0, refusals{}, 0
+		l.noteMatch(f, m.Raft.GetIndex())
 	case kind == pb.MsgAppResp && f.catchUp.acknowledged(m.Raft.GetIndex()):
 		// It had the fetched entries already, which is no news to raft. That may be waiting
 		// for the answer to an append that we withheld, and only a heartbeat's would move it.
@@ -234,13 +247,19 @@ func (l *leadership) advance() {
 
 // tellTime makes an empty entry, if one is due. It follows the writes, which may all have been refused. l may be nil.
 func (l *leadership) tellTime() {
-	if l == nil || len(l.r.proposer.writes) > 0 {
-		return
+	if l.timeIsDue() && len(l.r.proposer.writes) == 0 && !l.r.leaderFast.takesQueue() {
+		l.r.proposer.proposeWrites()
 	}
-	r := l.r
-	if due := l.timeDue(); due != 0 && due <= r.now && l.mayTellTime() {
-		r.proposer.proposeWrites()
-	}
+}
+
+// timeIsDue reports whether the range needs an entry now, even an empty one. l may be nil.
+func (l *leadership) timeIsDue() bool {
+	return l != nil && l.timeIsWanted() && l.mayTellTime()
+}
+
+func (l *leadership) timeIsWanted() bool {
+	due := l.timeDue()
+	return due != 0 && due <= l.r.now
 }
 
 // timeDue returns the local time by which the range needs an entry, even an empty one. It is zero if it needs none.
@@ -432,18 +451,4 @@ func (l *leadership) alarm() time.Duration {
 		at = min(at, due)
 	}
 	return at
-}
-
-// awaitsCompletion reports whether our own sync or apply may be what somebody is waiting for.
-func (l *leadership) awaitsCompletion() bool {
-	r := l.r
-	if !l.pastReadBarrier() || l.transferring() || r.desc.Voters() == 1 || r.due != 0 && r.due <= r.now {
-		return true
-	}
-	for i := range l.followers {
-		if l.followers[i].match > r.log.Commit {
-			return true
-		}
-	}
-	return false
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -49,8 +48,6 @@ type Message struct {
 	Needed     health.Shortage      // the worst at which the recipient should still take the entries
 	Normal     bool                 // the sender is not recovering itself
 	Waived     []keyspace.ReplicaID // the members whose answers the sender does without
-
-	decoded *decoded // that it is part of, if any
 }
 
 // Reply returns a message of the given kind that goes back the way m came.
@@ -78,11 +75,6 @@ func (m *Message) TellsIncarnations() bool { return m.Raft.GetType() == pb.MsgVo
 // ChangesMembers reports whether m carries a change of members, with which incarnations go too.
 func (m *Message) ChangesMembers() bool {
 	return slices.ContainsFunc(m.Raft.GetEntries(), func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange })
-}
-
-// Acknowledges reports whether m says only that its sender has the entries up to index.
-func (m *Message) Acknowledges(index uint64) bool {
-	return m.Raft.GetType() == pb.MsgAppResp && !m.Raft.GetReject() && m.Raft.GetIndex() == index
 }
 
 // Append encodes m. Raft's messages get an encoding of our own, which decodes
@@ -131,22 +123,11 @@ type decoded struct {
 	one                                [1]*pb.Entry
 }
 
-var spareDecoded = sync.Pool{New: func() any { return new(decoded) }}
-
-// recycle gives up a message to which nothing refers any more, its entries aside.
-func (m *Message) recycle() {
-	if d := m.decoded; d != nil {
-		*d = decoded{}
-		spareDecoded.Put(d)
-	}
-}
-
 // Decode reads a message from a node. It may share memory with data.
 func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 	r := wire.Read(data)
-	d := spareDecoded.Get().(*decoded)
+	d := new(decoded)
 	m := &d.Message
-	m.decoded = d
 	m.Kind, m.Range, m.Node = Kind(r.Byte()), keyspace.RangeID(r.Uint()), from
 	m.From, m.To = keyspace.ReplicaID(r.Uint()), keyspace.ReplicaID(r.Uint())
 	m.Stamp, m.Incarnations, m.Number = fence.ReadStamp(&r), fence.ReadIncarnations(&r), r.Uint()

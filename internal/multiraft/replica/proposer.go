@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
@@ -52,6 +53,7 @@ type Proposal struct {
 	raftlog.EntryID
 	Calls    []*command.Call
 	proposed time.Duration
+	prepared *preparedWork // if the entry was made in a round
 }
 
 type adminProposal struct {
@@ -61,15 +63,23 @@ type adminProposal struct {
 
 func (p *proposer) queued() bool { return len(p.writes)+len(p.reads) > 0 }
 
+func (p *proposer) hasProposals() bool { return len(p.proposals)+len(p.admin) > 0 }
+
+// hasRoom reports whether another entry of writes may be in flight.
+func (p *proposer) hasRoom() bool { return p.r.log.Last().Index < p.r.log.Commit+maxUncommitted }
+
+// needsReadState reports whether a call is a read, or a write that has yet to be vouched for.
+func needsReadState(c *command.Call) bool { return !c.Writes() || c.Credential.Given() }
+
 func (p *proposer) queue(calls []*command.Call) {
 	if !p.queued() {
 		p.queuedAt = p.r.now
 	}
 	for _, c := range calls {
-		if c.Writes() && !c.Credential.Given() { // or it needs a ReadState first, to be vouched for
-			p.writes = append(p.writes, c)
-		} else {
+		if needsReadState(c) {
 			p.reads = append(p.reads, c)
+		} else {
+			p.writes = append(p.writes, c)
 		}
 	}
 }
@@ -84,7 +94,7 @@ func (p *proposer) deposed() { p.deposedAt = p.r.now }
 
 // waiting reports whether any caller is waiting for something that may never come.
 func (p *proposer) waiting() bool {
-	return p.queued() || p.r.leadership == nil && len(p.proposals)+len(p.admin) > 0
+	return p.queued() || p.r.leadership == nil && p.hasProposals()
 }
 
 // advance proposes what can be proposed, and turns away what has no prospect here.
@@ -118,8 +128,8 @@ func (p *proposer) serve(l *leadership) {
 		p.refuseForSpace(l)
 	}
 	p.refusePastDeadline()
-	for len(p.writes) > 0 && !l.transferring() && r.log.Last().Index < r.log.Commit+maxUncommitted {
-		if !p.proposeWrites() {
+	for len(p.writes) > 0 && !l.transferring() && p.hasRoom() {
+		if r.leaderFast.takesQueue() || !p.proposeWrites() {
 			break
 		}
 	}
@@ -164,23 +174,19 @@ func (p *proposer) refusePastDeadline() {
 	}
 }
 
-// proposeWrites makes one entry of as many queued writes as fit, or of none, which only advances the range's clock.
+// proposeWrites has raft make one entry of as many queued writes as fit, or of none, which only tells the time.
 func (p *proposer) proposeWrites() bool {
 	r, n, size := p.r, 0, entry.MaxHeaderBytes
 	for ; n < len(p.writes) && size < entryBytes; n++ {
 		size += p.writes[n].Size()
 	}
-	calls, header := p.writes[:n:n], p.header()
+	calls, header := p.writes[:n:n], p.header(new(r.moment()))
 	data := entry.AppendWrites(make([]byte, 0, size), header, calls)
-	fast := r.leaderFast.admitsNext()
-	if !fast && r.raft.Propose(data) != nil {
+	if r.rawNode().Propose(data) != nil {
 		return false
 	}
-	id := p.claimNext(header)
-	r.mayBeReady = !fast
-	if fast {
-		r.leaderFast.propose(data)
-	}
+	id := p.claimNext(&header)
+	r.mayBeReady = true
 	if n > 0 {
 		p.proposals = append(p.proposals, Proposal{EntryID: id, Calls: calls, proposed: r.now})
 		p.sample(id, observe.Queue, r.now-p.queuedAt)
@@ -196,21 +202,44 @@ func (p *proposer) proposeWrites() bool {
 	return true
 }
 
+// prepare makes an entry of writes for a round, together with the Work in which it will be applied.
+func (p *proposer) prepare(calls []*command.Call, at *moment) (raftlog.EntryID, []byte) {
+	p.diskFull = false // the fast path runs only while every member in reach has space
+	w, header := sparePreparedWork.Get().(*preparedWork), p.header(at)
+	id := p.claimNext(&header)
+	w.data, w.calls = entry.AppendWrites(w.data[:0], header, calls), append(w.calls[:0], calls...)
+	p.proposals = append(p.proposals, Proposal{EntryID: id, Calls: w.calls, proposed: p.r.now, prepared: w})
+	if !p.queued() {
+		p.queuedAt = p.r.now
+	}
+	p.sample(id, observe.Queue, p.r.now-p.queuedAt)
+	return id, w.data
+}
+
+// moment is what a node's clocks read, for the headers of the entries that it makes together.
+type moment struct {
+	clusterTime time.Duration
+	ticks       ticks.Reading
+	wallMillis  int64
+}
+
+func (s *Settings) moment() moment { return moment{s.Clock.Now(), s.Ticks.Reading(), s.WallMillis()} }
+
 // header returns that of an entry which is proposed now.
-func (p *proposer) header() entry.Header {
+func (p *proposer) header(at *moment) entry.Header {
 	r := p.r
-	h := entry.Header{Elapsed: r.clock.age(r.now), Now: r.Clock.Now(), Full: p.diskFull, Mark: r.leadership.mark}
-	if heard := r.Ticks.Reading(); heard.Now > r.leadership.toldTick {
-		h.Ticks = heard
+	h := entry.Header{Elapsed: r.clock.age(r.now), Now: at.clusterTime, Full: p.diskFull, Mark: r.leadership.mark}
+	if at.ticks.Now > r.leadership.toldTick {
+		h.Ticks = at.ticks
 	}
 	if window := r.host.HistoryWindow(); window != 0 {
-		h.History, h.WallMillis = window, r.WallMillis()
+		h.History, h.WallMillis = window, at.wallMillis
 	}
 	return h
 }
 
 // claimNext returns the place of the entry that is about to be appended.
-func (p *proposer) claimNext(header entry.Header) raftlog.EntryID {
+func (p *proposer) claimNext(header *entry.Header) raftlog.EntryID {
 	id := raftlog.EntryID{Index: p.r.log.Last().Index + 1, Term: p.r.log.Term}
 	p.abandon(id.Index) // anything of ours that was there has been overwritten, but may live on elsewhere
 	p.r.leadership.noteProposal(header)
@@ -241,7 +270,7 @@ func (p *proposer) proposeAdmin(c *entry.AdminCommand, done func(error)) (index 
 	case c.Kind != entry.Checksum && c.Epoch != r.desc.Epoch:
 		return 0, ErrChanged
 	}
-	header := p.header()
+	header := p.header(new(r.moment()))
 	data := c.Append(nil, header)
 	if c.Kind == entry.Change {
 		err = r.rawNode().ProposeConfChange(&pb.ConfChange{Context: data})
@@ -251,13 +280,28 @@ func (p *proposer) proposeAdmin(c *entry.AdminCommand, done func(error)) (index 
 	if err != nil {
 		return 0, ErrBusy
 	}
-	id := p.claimNext(header)
+	id := p.claimNext(&header)
 	p.admin, r.mayBeReady = append(p.admin, adminProposal{id, done}), true
 	if c.ChangesDescriptor() {
 		// A child may be led elsewhere as soon as this commits. Reads must wait until we know our bounds and our voters.
 		l.raiseReadBarrier(id.Index)
 	}
 	return id.Index, nil
+}
+
+// takePrepared returns the Work for a committed entry, if that was made in a round of this leadership.
+func (p *proposer) takePrepared(index uint64) *preparedWork {
+	r := p.r
+	if len(p.proposals) == 0 || r.leadership == nil {
+		return nil
+	}
+	first := p.proposals[0]
+	if first.prepared == nil || first.EntryID != (raftlog.EntryID{Index: index, Term: r.log.Term}) {
+		return nil
+	}
+	p.proposals, first.prepared.proposal[0] = slices.Delete(p.proposals, 0, 1), first
+	p.sample(first.EntryID, observe.Replicate, r.now-first.proposed)
+	return first.prepared
 }
 
 // takeCommitted returns the proposals up to an index that are still ours.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -56,6 +57,54 @@ func forgeFollowerAlive(follower keyspace.ReplicaID, term uint64) *pb.Message {
 	return &pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(uint64(follower)), Term: &term}
 }
 
+// match says that a member has the log, up to an index, on its disk.
+type match struct {
+	member keyspace.ReplicaID
+	index  uint64
+}
+
+// restoreLeader makes a RawNode for a replica that has won the term of its last entry, and has dropped the RawNode
+// that won it. The entries up to settled are committed. That one and all after it, of which there must be one, are of
+// that term.
+//
+// Raft has no way to begin as a leader, so it is taken through the election again: it is shown the log as far as
+// settled, stands, and is given the votes. It then appends as many blank entries as the log has real ones, of which the
+// first is its own for a new term, and hears who has them. All that it asks for meanwhile was done long ago, with the
+// real data, and is dropped. So no message leaves, and nothing is written.
+//
+// It relies on a new leader appending exactly one entry, and on raft keeping nothing that it has read from its storage.
+func restoreLeader(
+	self keyspace.ReplicaID, log raft.Storage, settled uint64, last raftlog.EntryID, matches []match,
+) (*raft.RawNode, error) {
+	_, members, err := log.InitialState()
+	if err != nil {
+		return nil, err
+	}
+	shown := &struct{ raft.Storage }{beforeElection{members, raftlog.EntryID{Index: settled, Term: last.Term}}}
+	node, err := raft.NewRawNode(raftConfig(self, settled, shown))
+	if err != nil {
+		return nil, err
+	}
+	err = node.Step(forgeCampaignNow(self))
+	for _, voter := range members.Voters {
+		err = cmp.Or(err, node.Step(forgeVote(voter, last.Term)))
+	}
+	if rest := last.Index - settled - 1; rest > 0 {
+		err = cmp.Or(err, node.Step(forgeBlankProposals(rest)))
+	}
+	for _, m := range matches {
+		err = cmp.Or(err, node.Step(forgeAcknowledgement(m.member, last.Term, m.index)))
+	}
+	node.Ready()
+	shown.Storage = log
+	return node, cmp.Or(err, node.Step(forgeLogged(last)))
+}
+
+// forgeVote gives a candidate a vote, which may be its own.
+func forgeVote(voter, term uint64) *pb.Message {
+	return &pb.Message{Type: pb.MsgVoteResp.Enum(), From: &voter, Term: &term}
+}
+
 // forgeBlankProposals makes a leader append so many entries, which stand for those that the fast path has logged.
 // Raft may write to the entries that it is given, so no two are the same object.
 func forgeBlankProposals(count uint64) *pb.Message {
@@ -79,7 +128,7 @@ func forgeLogged(last raftlog.EntryID) *pb.Message {
 //
 // It relies on raft counting its own copy by the same message as a follower's.
 func forgeAcknowledgement(member keyspace.ReplicaID, term, index uint64) *pb.Message {
-	return &pb.Message{Type: appendResponse, From: new(uint64(member)), Term: &term, Index: &index}
+	return &pb.Message{Type: pb.MsgAppResp.Enum(), From: new(uint64(member)), Term: &term, Index: &index}
 }
 
 // maxOfferedBytes is raft's limit on the committed entries that it has offered to be applied, and has not had back.

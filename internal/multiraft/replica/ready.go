@@ -42,7 +42,7 @@ func (r *Replica) startRaft() { r.raft, r.mayBeReady = r.newRaft(), true }
 
 // newRaft makes a RawNode from the log. No entry that has been dispatched may be a change that is still to be applied.
 func (r *Replica) newRaft() *raft.RawNode {
-	node, err := raft.NewRawNode(raftConfig(r.self, r.dispatcher.last, storage{r.log, r.desc, &r.leaderFast.unreported}))
+	node, err := raft.NewRawNode(raftConfig(r.self, r.dispatcher.last, storage{r.log, r.desc}))
 	if err != nil {
 		panic(fmt.Sprintf("%v: %v", r.desc, err))
 	}
@@ -65,7 +65,7 @@ func (r *Replica) rawNode() *raft.RawNode {
 	if r.followerFast.active() {
 		r.followerFast.leave()
 	} else if r.leaderFast.active() {
-		r.leaderFast.report()
+		r.leaderFast.leave()
 	}
 	return r.raft
 }
@@ -230,6 +230,9 @@ func (r *Replica) write(entries []*pb.Entry, voted bool, waiter raftlog.Waiter) 
 	default:
 		r.clock.inherit(r.now)
 	}
+	if slices.ContainsFunc(entries, entry.IsAdmin) {
+		r.lastAdmin = max(r.lastAdmin, entries[len(entries)-1].GetIndex())
+	}
 	r.recordClock()
 	if len(entries) > 0 || voted {
 		r.log.Append(entries, waiter)
@@ -245,6 +248,7 @@ func (r *Replica) LogSynced(w *LogWrite) {
 	}
 	ours := r.leadership != nil && w.end.Term == r.log.Term
 	if ours {
+		r.rawNode() // which must not find a copy that the fast path has not counted
 		r.leadership.noteSynced(w.end.Index)
 	}
 	switch {
@@ -252,9 +256,7 @@ func (r *Replica) LogSynced(w *LogWrite) {
 		for _, m := range w.own {
 			r.step(m)
 		}
-	case ours && r.leaderFast.active():
-		r.leaderFast.commit()
 	case ours: // it was appended on the fast path, which we have since left
-		r.leaderFast.reportAcknowledgement(r.self, w.end.Index)
+		r.step(forgeAcknowledgement(r.self, r.log.Term, w.end.Index))
 	}
 }

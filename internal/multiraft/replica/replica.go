@@ -43,6 +43,8 @@ type Host interface {
 	// Publish tells other goroutines the replica's term, its leader, and whether it may serve reads.
 	// It is called before any message that depends on a change has left. Term zero confirms nobody's read.
 	Publish(term uint64, leader keyspace.NodeID, reads *ReadState)
+	// StepBy asks, from a round, for a step no later than a local time.
+	StepBy(time.Duration)
 	// Send keeps nothing of the message.
 	Send(Message)
 	// CatchUp sends an append whose entries must first be fetched, and calls CaughtUp. Only pacedBytes count against its rate.
@@ -90,37 +92,41 @@ type ReadState struct {
 
 // Replica is one range's Raft. One goroutine at a time may use it.
 type Replica struct {
+	// The fields as far as election are those that a round uses: see Prefetch.
+
 	*Settings
 	host Host
 	self keyspace.ReplicaID
-
-	now, startedAt time.Duration
+	now  time.Duration
 
 	log   *raftlog.Range
 	clock rangeClock
 	// lastDescriptorChange is the last entry that is, or may be, a split or a change of members.
 	lastDescriptorChange uint64
 	handover             Handover // as of that
+	lastAdmin            uint64   // the last entry that is, or may be, any admin command
 
 	applied raftlog.EntryID
 	desc    *keyspace.Descriptor // as of applied
 	due     time.Duration        // when the state wants another entry, to expire a hold; zero for never
 
-	raft       *raft.RawNode // nil on the follower's fast path; see rawNode
+	raft       *raft.RawNode // nil on either fast path; see rawNode
 	mayBeReady bool          // raft has been given something since processReady
 	leader     keyspace.ReplicaID
-	unlisted   []keyspace.Member // who have written to us, but are not in desc yet
-	published  published
 
-	election     election
 	leadership   *leadership // nil unless leading
+	leaderFast   leaderFastPath
+	followerFast followerFastPath
 	proposer     proposer
 	dispatcher   dispatcher
 	trimmer      trimmer
+	election     election
 	recovery     recovery
-	leaderFast   leaderFastPath
-	followerFast followerFastPath
 	snapshots    map[keyspace.ReplicaID]bool // the members to which one is being sent
+
+	startedAt time.Duration
+	unlisted  []keyspace.Member // who have written to us, but are not in desc yet
+	published published
 }
 
 // published is what the host was last told.
@@ -172,7 +178,7 @@ func New(settings *Settings, host Host, s Start) *Replica {
 		r.event(observe.LogDiscarded)
 	}
 	r.log.Commit = max(r.log.Commit, s.Applied.Index) // commit is saved lazily
-	r.lastDescriptorChange = r.log.Last().Index
+	r.lastDescriptorChange, r.lastAdmin = r.log.Last().Index, r.log.Last().Index
 	r.startClock(s.Clock)
 	r.election, r.proposer, r.recovery = election{r: r}, proposer{r: r}, recovery{r: r}
 	r.dispatcher, r.trimmer = dispatcher{r: r, last: s.Applied.Index}, trimmer{r: r, durable: r.log.Base().Index}
@@ -224,8 +230,7 @@ func (r *Replica) stepRaft(m *Message) {
 			return
 		}
 	}
-	if r.leaderFast.take(m) || r.followerFast.take(m) {
-		m.recycle()
+	if r.followerFast.take(m) {
 		return
 	}
 	r.step(m.Raft)
@@ -275,29 +280,9 @@ func (r *Replica) nextAlarm() (at time.Duration) {
 	return at
 }
 
-// AwaitsCompletion reports whether a LogWrite or a Work that comes back now needs an Advance.
-// Most do not, and can wait for the next message.
-func (r *Replica) AwaitsCompletion() bool {
-	switch {
-	case r.followerFast.active():
-		return r.followerFast.overdue()
-	case r.log.Commit > r.dispatcher.last || r.log.Recovery != raftlog.Normal || len(r.proposer.admin) > 0:
-		return true
-	case r.leadership != nil:
-		return r.leadership.awaitsCompletion()
-	}
-	return r.leader == 0 || r.election.isTransferee()
-}
-
-// CommittedEnd returns a leader's last index if that is committed and its next tick
-// is near, and otherwise zero. Further acknowledgements of it need no Advance.
-func (r *Replica) CommittedEnd() uint64 {
-	l := r.leadership
-	if l == nil || l.quiesced() || l.transferring() || l.idleTicks > 0 || r.log.Commit != r.log.Last().Index {
-		return 0
-	}
-	return r.log.Commit
-}
+// AwaitsApplying reports whether the replica needs a step as soon as a Prepared Work has been applied.
+// Usually its next tick is soon enough.
+func (r *Replica) AwaitsApplying() bool { return r.leadership == nil || r.leadership.timeIsWanted() }
 
 // NeighbourChanged tells the replica that a member's node has died, returned or restarted.
 func (r *Replica) NeighbourChanged() {
@@ -333,18 +318,24 @@ func (r *Replica) Retire(child keyspace.RangeID) {
 
 // Applied takes back a Work that has been applied.
 func (r *Replica) Applied(w *Work) {
-	last := w.Entries[len(w.Entries)-1]
-	r.applied, r.due = raftlog.EntryID{Index: last.GetIndex(), Term: last.GetTerm()}, w.Due
+	r.applied, r.due = w.Last, w.Due
 	r.checkMarks()
 	for _, d := range w.Ranges {
 		r.adopt(d)
 	}
 	r.dispatcher.finished(w)
-	if !r.followerFast.active() && !r.leaderFast.active() {
+	if r.raft != nil {
 		r.reportApplied()
 	}
 	r.proposer.concludeAdmin(w.Refused)
 	r.recovery.finishIfCaughtUp()
+}
+
+// AppliedUpTo tells of the latest Prepared Work that has been applied. Every other before it must have come back.
+func (r *Replica) AppliedUpTo(last raftlog.EntryID, due time.Duration) {
+	if last.Index > r.applied.Index {
+		r.Applied(&Work{Last: last, Due: due})
+	}
 }
 
 // adopt takes on a descriptor that has been applied.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,8 +36,9 @@ func TestALearnersDiskDoesNotCount(t *testing.T) {
 }
 
 func TestEveryReplicaAppliesEachEntryOnceAndInOrder(t *testing.T) {
+	const writes = 192
 	bothWays(t, func(g *group) {
-		for i := range 3 * maxUnreportedEntries {
+		for i := range writes {
 			g.nodes[2].cutOff = i/10 == 5
 			g.nodes[0].submitWrite()
 			g.run(5 * time.Millisecond)
@@ -48,7 +50,7 @@ func TestEveryReplicaAppliesEachEntryOnceAndInOrder(t *testing.T) {
 					g.Fatalf("n%d applied %v", n.id, n.applied)
 				}
 			}
-			if len(n.applied) <= 3*maxUnreportedEntries || !slices.Equal(n.applied, g.nodes[0].applied) {
+			if len(n.applied) <= writes || !slices.Equal(n.applied, g.nodes[0].applied) {
 				g.Errorf("n%d applied %d entries, and its leader %d", n.id, len(n.applied), len(g.nodes[0].applied))
 			}
 		}
@@ -155,24 +157,72 @@ func TestAQuiescedLeaderSendsAHeartbeatEveryFifteenSeconds(t *testing.T) {
 	}
 }
 
-func TestASnapshotThatRaftAsksForDuringAReportIsSent(t *testing.T) {
+func TestAFollowerGetsASnapshotIfTheFastPathHasTrimmedWhatItLacks(t *testing.T) {
+	for name, lose := range map[string]func(*node) *bool{
+		"absent": func(n *node) *bool { return &n.cutOff },
+		"deaf":   func(n *node) *bool { return &n.losesEntries },
+	} {
+		g := newGroup(t, Settings{CrossCheck: true}, 3, 0)
+		leader, late := g.nodes[0], g.nodes[2]
+		*lose(late), late.needsSnapshot = true, true
+		g.expect(leader.submitWrite(), "with one follower", command.Done)
+		leader.Flushed(leader.log.Last().Index)
+		if leader.Vacate(0, true); !leader.leaderFast.active() || leader.log.Base() != leader.log.Last() {
+			t.Fatalf("%s: the log was not trimmed on the fast path: %+v", name, leader.Status())
+		}
+		*lose(late) = false
+		if g.run(time.Second); leader.offers == 0 {
+			t.Errorf("%s: no snapshot was sent", name)
+		}
+	}
+}
+
+func TestALeaderThatLeavesTheFastPathSendsAndWritesNothing(t *testing.T) {
 	g := newGroup(t, Settings{CrossCheck: true}, 3, 0)
-	leader, late := g.nodes[0], g.nodes[2]
-	late.syncsHeld, late.needsSnapshot = true, true
+	leader := g.nodes[0]
+	g.nodes[2].syncsHeld = true
 	g.expect(leader.submitWrite(), "with one follower", command.Done)
-	leader.Flushed(leader.log.Last().Index)
-	if err := leader.Vacate(0, true); err != nil {
-		t.Fatal(err)
-	}
-	// Raft goes back to the follower's match, and finds that trimmed when it hears of the next entry.
-	late.cutOff = true
+	g.nodes[1].syncsHeld = true
+	w := leader.submitWrite()
 	g.run(5 * time.Millisecond)
-	leader.submitWrite()
-	if g.run(5 * time.Millisecond); !leader.leaderFast.active() || leader.offers != 0 {
-		t.Fatalf("the fast path is in use: %v, and %d snapshots were sent", leader.leaderFast.active(), leader.offers)
+	leader.sent = nil
+	state, fast := leader.log.State, leader.leaderFast.active()
+	leader.rawNode()
+	if leader.processReady(); !fast || len(leader.sent) > 0 || leader.log.State != state || leader.disk.BacklogBytes() > 0 {
+		t.Errorf("on the fast path: %v; it sent %v, and went from %+v to %+v", fast, leader.sent, state, leader.log.State)
 	}
-	if leader.leaderFast.leave(); leader.offers != 1 {
-		t.Errorf("%d snapshots were sent", leader.offers)
+	g.nodes[1].syncsHeld = false
+	g.expect(w, "once raft has heard of a second disk", command.Done)
+}
+
+func TestAChangeOfMembersIsLoggedStraightFromTheFastPath(t *testing.T) {
+	g := newGroup(t, Settings{CrossCheck: true}, 3, 0)
+	leader := g.nodes[0]
+	leader.appliesHeld = true
+	for range 3 {
+		leader.submitWrite()
+		g.run(10 * time.Millisecond)
+	}
+	fast := leader.leaderFast.active()
+	index := leader.ProposeAdmin(entry.AdminCommand{Kind: entry.Change, Epoch: leader.desc.Epoch}, func(error) {})
+	if !fast || index == 0 || !leader.log.HasChange(index-1, index) {
+		t.Errorf("on the fast path: %v; entry %d is no change", fast, index)
+	}
+}
+
+func TestTheFastPathBoundsWhatAFollowerHasInFlight(t *testing.T) {
+	g := newGroup(t, Settings{CrossCheck: true}, 3, 0)
+	leader, slow := g.nodes[0], g.nodes[2]
+	slow.syncsHeld = true
+	from, value := slow.log.Last().Index, strings.Repeat("x", bulkyBytes-1000)
+	for range 2 * maxUnacknowledgedBytes / bulkyBytes {
+		w := leader.submit(command.Command{Op: command.Set, Value: value})
+		if g.run(5 * time.Millisecond); len(w.ends) == 0 {
+			t.Fatal("a write waited for the slow follower")
+		}
+		if fast, sent := leader.leaderFast.active(), slow.log.BytesAfter(from); fast != (sent-len(value) < maxUnacknowledgedBytes) {
+			t.Fatalf("with %d bytes in flight, the fast path is in use: %v", sent, fast)
+		}
 	}
 }
 

@@ -137,7 +137,7 @@ func TestAFollowerThatHadTheFetchedEntriesIsSentTheNextAtOnce(t *testing.T) {
 	if needed.log.Last() == leader.log.Last() {
 		t.Fatal("the next entry was not withheld")
 	}
-	needed.Send(needed.wrap(&pb.Message{Type: appendResponse, To: new(uint64(leader.self)), Term: new(leader.term), Index: &fetched}))
+	needed.Send(needed.wrap(&pb.Message{Type: pb.MsgAppResp.Enum(), To: new(uint64(leader.self)), Term: new(leader.term), Index: &fetched}))
 	g.expect(w, "once the follower has answered", command.Done)
 	if slices.Contains(leader.sent, pb.MsgHeartbeat) {
 		t.Error("it took a heartbeat")

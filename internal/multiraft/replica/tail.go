@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"fmt"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/health"
@@ -47,9 +45,10 @@ func (r *Replica) offerTail(request *Message) {
 		Entries: r.log.Entries(after+1, last.Index+1, maxMessageBytes),
 	}
 	if raftlog.NeedFetch(m.Raft.Entries) {
-		panic(fmt.Sprintf("%v: the entries after %d are not committed, and yet are not in memory", r.desc, after))
+		r.host.CatchUp(m, r.log.Fetch(m.Raft.Entries), 0)
+	} else {
+		r.host.Send(m)
 	}
-	r.host.Send(m)
 }
 
 func (r *Replica) takeTail(m *Message) {

@@ -1,6 +1,11 @@
 package replica
 
-import "github.com/larchkv/larch/internal/base/observe"
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
 
 // trimmer lets go of entries: from memory once nobody in reach needs them, and from the log once
 // the state has them durably. Each replica trims for itself, so no entry is needed to order it.
@@ -20,9 +25,19 @@ func (r *Replica) Flushed(index uint64) {
 
 // Vacate gives up what it can of the log's segments before a number. If the log is over
 // its budget, it keeps nothing for followers.
-func (r *Replica) Vacate(before uint32, overBudget bool) error {
+//
+// If what remains must be written again, it returns that. The host loads it on another worker, and calls Carry.
+func (r *Replica) Vacate(before uint32, overBudget bool) *raftlog.Fetch {
 	r.processReady() // raft's unsent appends may refer to entries that are about to go
 	return r.trimmer.vacate(before, overBudget)
+}
+
+// Carry writes the entries that Vacate returned again, at the head of the log, unless the range has changed since.
+func (r *Replica) Carry(whole []*pb.Entry) {
+	if r.log.Base().Index == r.log.Commit {
+		r.event(observe.LogCarried)
+		r.log.Carry(whole)
+	}
 }
 
 func (t *trimmer) hearFloor(floor uint64) { t.floor = floor }
@@ -55,13 +70,12 @@ func (t *trimmer) advance() {
 
 func (t *trimmer) trim(to uint64) {
 	r := t.r
-	r.leaderFast.leave() // raft must not find the log gone from under what it knows
 	r.log.Trim(to)
 	r.event(observe.LogTrimmed)
 	r.checkMarks()
 }
 
-func (t *trimmer) vacate(before uint32, overBudget bool) error {
+func (t *trimmer) vacate(before uint32, overBudget bool) *raftlog.Fetch {
 	log, to := t.r.log, t.durable
 	if !overBudget {
 		to = min(to, t.floor)
@@ -71,12 +85,7 @@ func (t *trimmer) vacate(before uint32, overBudget bool) error {
 	}
 	// What remains of an idle range is its vote; of one without a majority, its uncommitted entries too.
 	if log.Pin() < before && log.Base().Index == log.Commit {
-		t.r.event(observe.LogCarried)
-		whole, err := log.FetchAll().Load() // reads nothing: uncommitted entries are always in memory
-		if err != nil {
-			return err
-		}
-		log.Carry(whole)
+		return log.FetchAll()
 	}
 	return nil
 }

@@ -35,7 +35,9 @@ const (
 	Relay                           // requests and replies that go round a dead link
 	RelayConsensus                  // and likewise the messages of the other two lanes
 	RelayBulk
-	Saves // a leader's saves, which followers install in place of executing its entries
+	Round       // the next entries of many ranges, from their leader
+	RoundSynced // and the acknowledgements of those
+	Saves       // a leader's saves, which followers install in place of executing its entries
 	topics
 )
 
@@ -62,6 +64,9 @@ func (t Topic) Lane() Lane {
 	}
 }
 
+// Borrowed reports whether the memory of a message on t is used again once its Handler has returned.
+func (t Topic) Borrowed() bool { return t == Round || t == RoundSynced }
+
 // Network sends messages to other nodes.
 type Network interface {
 	// Send copies message and returns at once. If too much is already queued for
@@ -87,7 +92,7 @@ type Buffered interface {
 	AfterSending(to keyspace.NodeID, topic Topic, done func())
 }
 
-// Handler takes a message, which it may keep but must not change. It runs on a
+// Handler takes a message, which it must not change, and may keep unless its topic is Borrowed. It runs on a
 // network reader, so it must wait for neither a disk nor a queue. An error
 // means that the message was malformed.
 type Handler func(from keyspace.NodeID, message []byte) error

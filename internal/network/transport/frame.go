@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/network/peer"
@@ -71,27 +72,41 @@ type frameReader struct {
 
 // next returns a body in a buffer of its own.
 func (f *frameReader) next() ([]byte, error) {
-	if _, err := io.ReadFull(f.from, f.header[:]); err != nil {
+	size, err := f.readHeader()
+	if err != nil {
 		return nil, err
 	}
-	size, sum := binary.LittleEndian.Uint32(f.header[:]), binary.LittleEndian.Uint32(f.header[4:])
-	if size > f.limit {
-		return nil, fmt.Errorf("%w: it claims %d bytes", errBadFrame, size)
+	return f.readBody(size, nil)
+}
+
+// readHeader returns the size of the next body.
+func (f *frameReader) readHeader() (int, error) {
+	if _, err := io.ReadFull(f.from, f.header[:]); err != nil {
+		return 0, err
 	}
-	body, err := readExactly(f.from, int(size))
-	if err == nil && crc32.Checksum(body, castagnoli) != sum {
+	size := binary.LittleEndian.Uint32(f.header[:])
+	if size > f.limit {
+		return 0, fmt.Errorf("%w: it claims %d bytes", errBadFrame, size)
+	}
+	return int(size), nil
+}
+
+// readBody returns that body, in the buffer if it fits.
+func (f *frameReader) readBody(size int, buffer []byte) ([]byte, error) {
+	body, err := readExactly(f.from, size, buffer)
+	if err == nil && crc32.Checksum(body, castagnoli) != binary.LittleEndian.Uint32(f.header[4:]) {
 		return nil, fmt.Errorf("%w: its checksum is wrong", errBadFrame)
 	}
 	return body, err
 }
 
-func readExactly(r io.Reader, size int) ([]byte, error) {
+func readExactly(r io.Reader, size int, buffer []byte) ([]byte, error) {
 	if size > trustedBytes {
 		var body bytes.Buffer
 		_, err := io.CopyN(&body, r, int64(size))
 		return body.Bytes(), err
 	}
-	body := make([]byte, size)
+	body := slices.Grow(buffer[:0], size)[:size]
 	_, err := io.ReadFull(r, body)
 	return body, err
 }
@@ -103,7 +118,7 @@ func unpack(body []byte, deliver func(peer.Topic, []byte)) error {
 		if r.Err() != nil {
 			return fmt.Errorf("%w: a message runs past its end", errBadFrame)
 		}
-		deliver(topic, wire.Keep(message, len(body)))
+		deliver(topic, message)
 	}
 	return nil
 }

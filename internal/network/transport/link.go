@@ -13,7 +13,6 @@ import (
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/peer"
-	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
 const (
@@ -23,6 +22,8 @@ const (
 	keptBytes = 1 << 20
 	// largeBytes is the size from which a message is dropped if the node's budget has no memory for it.
 	largeBytes = 4 << 10
+	// maxHurriedBytes is the most that a worker writes itself, to save waking the link's goroutine.
+	maxHurriedBytes = 128 << 10
 
 	// dialTimeout allows TCP one repeat of its first packet. The next would come 2 s later.
 	dialTimeout = 1300 * time.Millisecond
@@ -50,28 +51,79 @@ type link struct {
 	lane    peer.Lane
 	alarm   pace.Alarm
 
+	// writing is held from taking the queue until that has been written. It is taken before mu.
+	writing sync.Mutex
+	spare   []byte // guarded by writing
+
 	mu       sync.Mutex
 	queue    batch
 	account  budget.Account
 	messages uint64 // ever queued
 	running  bool
-	session  *session      // the latest
+	session  *session      // nil unless there is a connection
 	backOff  time.Duration // zero unless the last dial failed
 	failedAt time.Duration
 }
 
 func (l *link) send(topic peer.Topic, message []byte) bool {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !l.reachable() || len(l.queue.buf)+len(message) > maxQueuedBytes || !l.claim(topic, len(message)) {
+	first := len(l.queue.buf) == 0
+	taken := l.reachable() && len(l.queue.buf)+len(message) <= maxQueuedBytes && l.claim(topic, len(message))
+	if taken {
+		l.queue.add(topic, message)
+		l.messages++
+	}
+	l.mu.Unlock()
+	if taken && first {
+		l.network.cfg.Defer(l)
+	}
+	return taken
+}
+
+// Wake has the queue written. Waking a goroutine costs several times as much as a packet,
+// so the caller writes the queue itself, as far as it can without waiting.
+func (l *link) Wake() {
+	if l.lane == peer.Bulk || !l.writeHurriedly() {
+		l.alarm.Wake()
+	}
+}
+
+// writeHurriedly reports whether it has left nothing for pump to do.
+func (l *link) writeHurriedly() bool {
+	if !l.writing.TryLock() {
 		return false
 	}
-	if len(l.queue.buf) == 0 {
-		l.network.cfg.Defer(l.alarm)
+	defer l.writing.Unlock()
+	l.mu.Lock()
+	s := l.session
+	brief := len(l.queue.buf) <= maxHurriedBytes && len(l.queue.after) == 0
+	if s == nil || s.backedUp || !brief {
+		l.mu.Unlock()
+		return false
 	}
-	l.queue.add(topic, message)
-	l.messages++
-	return true
+	b := l.take()
+	l.mu.Unlock()
+
+	s.socket.hurry(true)
+	l.spare = s.write(b)
+	l.release(b)
+	s.backedUp = s.socket.hurry(false)
+	return !s.backedUp
+}
+
+// writePatiently writes what a hurried write has left, and then the queue.
+func (l *link) writePatiently(s *session) {
+	l.writing.Lock()
+	s.backedUp = false
+	if _, err := s.socket.Write(nil); err != nil {
+		s.end(err)
+	}
+	l.mu.Lock()
+	b := l.take()
+	l.mu.Unlock()
+	l.spare = s.write(b)
+	l.writing.Unlock()
+	l.release(b)
 }
 
 // claim reserves memory for a message. Requests and replies have been claimed by those who send them.
@@ -164,7 +216,7 @@ func (l *link) run() {
 func (l *link) fail(dialling bool) {
 	l.mu.Lock()
 	dropped := l.queue
-	l.running, l.queue = false, batch{}
+	l.running, l.queue, l.session = false, batch{}, nil
 	if dialling {
 		l.backOff, l.failedAt = min(max(2*l.backOff, minBackOff), maxBackOff), l.network.now()
 	}
@@ -187,10 +239,10 @@ func (l *link) dial() (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{address: address}
+	s := &session{address: address, socket: newSocket(raw)}
 	s.ctx, s.end = context.WithCancelCause(n.ctx)
 	context.AfterFunc(s.ctx, func() { abort(raw) })
-	s.conn, err = n.greet(rawconn.Wrap(raw), l.to.id, address)
+	s.conn, err = n.greet(s.socket, l.to.id, address)
 	if err != nil {
 		s.end(err)
 		return nil, err
@@ -215,15 +267,18 @@ func (l *link) pump(s *session) error {
 	idle := pace.NewAlarm()
 	defer l.watch(s, idle)()
 
-	var spare []byte
+	defer func() {
+		l.writing.Lock()
+		l.spare = nil
+		l.writing.Unlock()
+	}()
+
 	for {
 		select {
 		case <-l.alarm:
-			b := l.take(spare)
-			spare = s.write(b)
-			l.release(b)
+			l.writePatiently(s)
 		case <-idle:
-			if !s.awaitsAck() && l.retire() {
+			if l.retire(s) {
 				s.end(errIdle)
 				return errIdle
 			}
@@ -254,32 +309,35 @@ func (l *link) watch(s *session, idle pace.Alarm) (stop func()) {
 	})
 }
 
-// take swaps the queue for an empty one that is built on spare.
-func (l *link) take(spare []byte) batch {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+// take swaps the queue for an empty one. It needs both locks.
+func (l *link) take() batch {
 	b := l.queue
-	l.queue = batch{buf: spare}
+	l.queue, l.spare = batch{buf: l.spare}, nil
 	return b
 }
 
 // retire gives up the link, unless a message has just come.
-func (l *link) retire() bool {
+func (l *link) retire(s *session) bool {
+	l.writing.Lock()
+	defer l.writing.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.queue.buf)+len(l.queue.after) > 0 {
+	if len(l.queue.buf)+len(l.queue.after) > 0 || s.awaitsAck() {
 		return false
 	}
-	l.running, l.queue = false, batch{}
+	l.running, l.queue, l.session = false, batch{}, nil
 	return true
 }
 
 // session is one connection of a link.
 type session struct {
 	address string
-	conn    net.Conn
+	socket  *socket
+	conn    net.Conn // the socket, or TLS over it
 	ctx     context.Context
 	end     context.CancelCauseFunc // closes the connection; the first cause counts
+
+	backedUp bool // a hurried write has left bytes in the socket; guarded by the link's writing
 
 	sent, received atomic.Uint64 // bytes given to conn; bytes that the other end has read
 }

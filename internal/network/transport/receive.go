@@ -2,18 +2,24 @@ package transport
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/network/peer"
 )
 
 const (
 	readBufferBytes = 32 << 10
+	// maxReusedBytes is the largest frame whose memory is used again.
+	maxReusedBytes = 2 * frameTargetBytes
 	// ackDelay is how long a receiver gathers bytes before it says that it has them.
 	ackDelay = 250 * time.Millisecond
 	ackBytes = 8
@@ -36,22 +42,71 @@ func (n *Network) serve(raw net.Conn, first hello, known func()) {
 	raw.SetDeadline(time.Time{})
 	n.remote(h.from).heardFrom()
 
-	frames := frameReader{from: bufio.NewReaderSize(&ackingReader{conn: conn}, readBufferBytes), limit: maxFrameBytes}
-	deliver := func(topic peer.Topic, message []byte) {
-		if err := n.cfg.Mux.Deliver(h.from, topic, message); err != nil {
-			n.complain("dropped a malformed message", "peer", h.from, "topic", topic, "error", err)
-		}
-	}
+	buffered := bufio.NewReaderSize(&ackingReader{conn: conn}, readBufferBytes)
+	r := receiver{network: n, from: h.from, buffered: buffered, frames: frameReader{from: buffered, limit: maxFrameBytes}}
 	for err == nil {
-		var body []byte
-		body, err = frames.next()
-		if err == nil {
-			err = unpack(body, deliver)
-		}
+		err = r.receive()
 	}
 	if errors.Is(err, errBadFrame) {
 		n.complain("closed a connection from a peer; check the network between the two", "peer", h.from, "error", err)
 	}
+}
+
+// receiver delivers the frames of one connection.
+type receiver struct {
+	network  *Network
+	from     keyspace.NodeID
+	buffered *bufio.Reader
+	frames   frameReader
+
+	body   []byte // of the frame that is being delivered
+	reused bool   // its memory will be
+	err    error  // from unpacking it
+}
+
+var spareBodies = sync.Pool{New: func() any { return new([]byte) }}
+
+// receive delivers the next frame. Most bytes on the Consensus lane are of Borrowed topics, and make no garbage.
+func (r *receiver) receive() error {
+	size, err := r.frames.readHeader()
+	if err != nil || size == 0 {
+		return err
+	}
+	first, err := r.buffered.Peek(1)
+	if err != nil {
+		return err
+	}
+	lane, buffer := peer.Topic(first[0]).Lane(), &r.body
+	if r.reused = lane == peer.Consensus && size <= maxReusedBytes; r.reused {
+		buffer = spareBodies.Get().(*[]byte)
+		defer spareBodies.Put(buffer)
+	}
+	if *buffer, err = r.frames.readBody(size, *buffer); err != nil {
+		return err
+	}
+	if r.body = *buffer; lane == peer.Bulk {
+		r.Run()
+	} else {
+		r.network.cfg.Join(r)
+	}
+	r.body = nil
+	return r.err
+}
+
+// Run delivers the messages of the body.
+func (r *receiver) Run() {
+	r.err = unpack(r.body, func(topic peer.Topic, message []byte) {
+		switch {
+		case topic.Borrowed():
+		case r.reused:
+			message = bytes.Clone(message)
+		default:
+			message = wire.Keep(message, len(r.body))
+		}
+		if err := r.network.cfg.Mux.Deliver(r.from, topic, message); err != nil {
+			r.network.complain("dropped a malformed message", "peer", r.from, "topic", topic, "error", err)
+		}
+	})
 }
 
 // ackingReader reads from a connection, and tells the sender how much it has read.

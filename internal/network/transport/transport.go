@@ -59,6 +59,8 @@ type Config struct {
 	Budget *budget.Budget
 	// Defer says when to write; see sched.Runtime. Nil means at once.
 	Defer func(sched.Waker)
+	// Join runs the delivery of a frame; see sched.Runtime. Nil means just that.
+	Join func(sched.Task)
 	// IdleTimeout closes a connection that carries nothing. Zero means 30 seconds.
 	IdleTimeout time.Duration
 	// Dial, if set, replaces plain TCP.
@@ -92,6 +94,9 @@ func New(cfg Config) *Network {
 	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
 	if cfg.Defer == nil {
 		cfg.Defer = sched.Waker.Wake
+	}
+	if cfg.Join == nil {
+		cfg.Join = sched.Task.Run
 	}
 	if cfg.Dial == nil {
 		cfg.Dial = func(ctx context.Context, address string) (net.Conn, error) {

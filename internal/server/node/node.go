@@ -182,7 +182,7 @@ func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 		Connect: func(self datadir.Identity, nodes peer.Registry) peer.Network {
 			n.network = transport.New(transport.Config{
 				Cluster: self.Cluster, Node: self.Node, Advertise: cfg.Advertise, Address: nodes.Address, Past: nodes.Past, VetPast: nodes.VetPast,
-				Mux: mux, Logger: cfg.Logger, Defer: n.runtime.Defer, TLS: n.peerTLS, Budget: n.budget,
+				Mux: mux, Logger: cfg.Logger, Defer: n.runtime.Defer, Join: n.runtime.Join, TLS: n.peerTLS, Budget: n.budget,
 			})
 			return n.network
 		},

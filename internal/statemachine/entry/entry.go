@@ -160,8 +160,11 @@ func MayChangeDescriptor(e *pb.Entry) bool {
 
 // IsAdmin reports, without decoding, whether e is an admin command.
 func IsAdmin(e *pb.Entry) bool {
-	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && kindOf(e.Data[0]) != Writes
+	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && !IsWrites(e.Data)
 }
+
+// IsWrites reports, without decoding, whether the data of an ordinary entry is of the kind Writes.
+func IsWrites(data []byte) bool { return len(data) > 0 && kindOf(data[0]) == Writes }
 
 // TellsOnlyTime reports whether e has no request or admin command in it. It may have a tick or a mark.
 func TellsOnlyTime(e *pb.Entry) bool {

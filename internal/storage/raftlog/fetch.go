@@ -20,77 +20,156 @@ var blank [MaxEntryBytes]byte
 
 func standIn(e *pb.Entry) bool { return len(e.Data) > 0 && &e.Data[0] == &blank[0] }
 
+// HeldEntry is raft's entry, with the memory for the numbers that it points to.
+type HeldEntry struct {
+	entry pb.Entry
+	id    EntryID
+}
+
+var confChange = pb.EntryConfChange.Enum()
+
+// Set fills in the entry, and returns it.
+func (h *HeldEntry) Set(id EntryID, change bool, data []byte) *pb.Entry {
+	e := &h.entry
+	h.id, e.Index, e.Term, e.Type, e.Data = id, &h.id.Index, &h.id.Term, nil, data
+	if change {
+		e.Type = confChange
+	}
+	return e
+}
+
 // NewEntry builds an entry in one allocation.
 func NewEntry(id EntryID, change bool, data []byte) *pb.Entry {
-	e := &struct {
-		pb.Entry
-		id   EntryID
-		kind pb.EntryType
-	}{id: id}
-	e.Index, e.Term, e.Data = &e.id.Index, &e.id.Term, data
-	if change {
-		e.kind = pb.EntryConfChange
-		e.Type = &e.kind
-	}
-	return &e.Entry
+	return new(HeldEntry).Set(id, change, data)
 }
 
 // Entries returns the entries from lo up to hi, stopping early beyond maxBytes
 // but returning at least one. Some may be stand-ins: see Fetch.
 func (r *Range) Entries(lo, hi, maxBytes uint64) []*pb.Entry {
-	// framingBytes is at least what raft counts for an entry beyond its data.
-	const framingBytes = 32
-	firstCached := r.Last().Index + 1 - uint64(len(r.cached))
-	entries := make([]*pb.Entry, 0, min(hi-lo, 1024))
-	for i, size := lo, uint64(0); i < hi; i++ {
-		s := r.slot(i)
-		size += uint64(s.length()) + framingBytes
-		if size > maxBytes && i > lo {
-			break
+	span := r.Span(lo, hi, maxBytes)
+	entries := make([]*pb.Entry, len(span.slots), len(span.slots)+len(span.cached))
+	for i, s := range span.slots {
+		data := blank[:s.length():s.length()]
+		if r.log.inMemory(s) {
+			if copied := make([]byte, s.length()); r.log.readMemory(copied, s.at) {
+				data = copied
+			}
 		}
-		if i >= firstCached {
-			entries = append(entries, r.cached[i-firstCached])
-			continue
-		}
-		var data []byte
-		if s.length() > 0 {
-			data = blank[:s.length():s.length()]
-		}
-		term, _ := r.TermAt(i)
-		entries = append(entries, NewEntry(EntryID{Index: i, Term: term}, s.size&changeBit != 0, data))
+		entries[i] = NewEntry(span.id(lo+uint64(i)), s.isChange(), data)
 	}
-	return entries
-}
-
-func (r *Range) slot(index uint64) slot { return r.slots[index-r.base.Index-1] }
-
-// Fetch is entries of which some must still be read from disk. It keeps their
-// segments from being recycled until it is loaded or abandoned, which any
-// goroutine may do, once.
-type Fetch struct {
-	entries []*pb.Entry
-	reads   []read
-}
-
-type read struct {
-	slot
-	from  *segment
-	entry int
+	return append(entries, span.cached...)
 }
 
 // NeedFetch reports whether any of the entries is a stand-in.
 func NeedFetch(entries []*pb.Entry) bool { return slices.ContainsFunc(entries, standIn) }
 
-// Fetch prepares to read the stand-ins among entries, which the range must still hold.
-func (r *Range) Fetch(entries []*pb.Entry) *Fetch {
-	f := &Fetch{entries: entries}
-	for i, e := range entries {
-		if standIn(e) {
-			s := r.slot(e.GetIndex())
-			from := r.log.segments.get(s.at.segment())
-			from.readers.Add(1)
-			f.reads = append(f.reads, read{slot: s, from: from, entry: i})
+// Span is some consecutive entries of a range, by where they lie. Any goroutine may load it, for as long as the
+// range has not been trimmed beyond its start. A Fetch has no such limit.
+type Span struct {
+	log    *Log
+	first  uint64
+	terms  []EntryID   // as in the Range
+	slots  []slot      // of the first entries
+	cached []*pb.Entry // the rest
+}
+
+// Span is like Entries, but touches none of their data.
+func (r *Range) Span(lo, hi, maxBytes uint64) Span {
+	// framingBytes is at least what raft counts for an entry beyond its data.
+	const framingBytes = 32
+	slots := r.slots[lo-r.base.Index-1 : hi-r.base.Index-1]
+	for i, size := 0, uint64(0); i < len(slots); i++ {
+		if size += uint64(slots[i].length()) + framingBytes; size > maxBytes && i > 0 {
+			slots, hi = slots[:i], lo+uint64(i)
 		}
+	}
+	span := Span{log: r.log, first: lo, terms: slices.Clone(r.terms)}
+	if firstCached := r.Last().Index + 1 - uint64(len(r.cached)); hi > firstCached {
+		span.cached = slices.Clone(r.cached[max(lo, firstCached)-firstCached : hi-firstCached])
+	}
+	span.slots = slices.Clone(slots[:len(slots)-len(span.cached)])
+	return span
+}
+
+// Last returns the last entry of a span that is not empty.
+func (s *Span) Last() EntryID { return s.id(s.first + uint64(len(s.slots)+len(s.cached)) - 1) }
+
+func (s *Span) id(index uint64) EntryID { return EntryID{Index: index, Term: s.TermAt(index)} }
+
+// TermAt returns the term of one of the entries.
+func (s *Span) TermAt(index uint64) uint64 { return termAt(s.terms, index) }
+
+// Weight is the memory that the entries take once they are loaded.
+func (s *Span) Weight() int64 {
+	return Weight(s.cached) + int64(len(s.slots)*entryOverheadBytes+dataBytes(s.slots))
+}
+
+// NeedsDisk reports whether Load would have to read from the disk, if it were called now.
+func (s *Span) NeedsDisk() bool {
+	return slices.ContainsFunc(s.slots, func(at slot) bool { return !s.log.inMemory(at) })
+}
+
+// Load returns the entries with all their data. It may wait for the disk.
+func (s *Span) Load() ([]*pb.Entry, error) {
+	if len(s.slots) == 0 {
+		return s.cached, nil
+	}
+	held, rest := make([]HeldEntry, len(s.slots)), make([]byte, dataBytes(s.slots))
+	entries := make([]*pb.Entry, len(s.slots), len(s.slots)+len(s.cached))
+	for i, at := range s.slots {
+		id, data := s.id(s.first+uint64(i)), rest[:at.length():at.length()]
+		if err := s.log.read(data, at); err != nil {
+			return nil, fmt.Errorf("reading entry %d from the log: %w", id.Index, err)
+		}
+		entries[i], rest = held[i].Set(id, at.isChange(), data), rest[len(data):]
+	}
+	return append(entries, s.cached...), nil
+}
+
+// read fills data with an entry's.
+func (l *Log) read(data []byte, s slot) error {
+	if len(data) == 0 {
+		return nil
+	}
+	if !l.inMemory(s) || !l.readMemory(data, s.at) {
+		from := l.segments.get(s.at.segment())
+		if from == nil {
+			return fmt.Errorf("segment %d has been released", s.at.segment())
+		}
+		if _, err := from.ReadAt(data, s.at.offset()); err != nil {
+			return err
+		}
+	}
+	if crc32.Checksum(data, castagnoli) != s.sum {
+		return fmt.Errorf("%w: it fails its checksum in segment %d", ErrDamaged, s.at.segment())
+	}
+	return nil
+}
+
+// Fetch is a Span that keeps its segments from being recycled until it is
+// loaded or abandoned, which any goroutine may do, once.
+type Fetch struct {
+	span Span
+	from uint32 // the segment that it holds, or zero
+}
+
+// Fetch prepares to read entries, of which some may be stand-ins. The range must still hold them.
+func (r *Range) Fetch(entries []*pb.Entry) *Fetch {
+	if !NeedFetch(entries) {
+		return &Fetch{span: Span{cached: entries}}
+	}
+	return r.fetch(entries[0].GetIndex(), entries[0].GetIndex()+uint64(len(entries)))
+}
+
+// FetchAll prepares to read every entry that the range holds.
+func (r *Range) FetchAll() *Fetch { return r.fetch(r.base.Index+1, r.Last().Index+1) }
+
+func (r *Range) fetch(lo, hi uint64) *Fetch {
+	f := &Fetch{span: r.Span(lo, hi, math.MaxUint64)}
+	if len(f.span.slots) > 0 {
+		// Segments are recycled oldest first, so the first keeps the rest.
+		f.from = f.span.slots[0].at.segment()
+		r.log.segments.hold(f.from, 1)
 	}
 	return f
 }
@@ -98,30 +177,12 @@ func (r *Range) Fetch(entries []*pb.Entry) *Fetch {
 // Load reads from the disk, and returns the entries with all their data.
 func (f *Fetch) Load() ([]*pb.Entry, error) {
 	defer f.Abandon()
-	entries := slices.Clone(f.entries)
-	for _, rd := range f.reads {
-		e, data := entries[rd.entry], make([]byte, rd.length())
-		if _, err := rd.from.ReadAt(data, rd.at.offset()); err != nil {
-			return nil, fmt.Errorf("reading entry %d from the log: %w", e.GetIndex(), err)
-		}
-		if crc32.Checksum(data, castagnoli) != rd.sum {
-			return nil, fmt.Errorf("%w: entry %d in segment %d fails its checksum", ErrDamaged, e.GetIndex(), rd.at.segment())
-		}
-		entries[rd.entry] = NewEntry(EntryID{Index: e.GetIndex(), Term: e.GetTerm()}, rd.size&changeBit != 0, data)
-	}
-	return entries, nil
+	return f.span.Load()
 }
 
 // Abandon gives up without reading.
 func (f *Fetch) Abandon() {
-	for _, rd := range f.reads {
-		rd.from.readers.Add(-1)
+	if f.from != 0 {
+		f.span.log.segments.hold(f.from, -1)
 	}
-}
-
-// FetchAll prepares to read every entry that the range holds.
-func (r *Range) FetchAll() *Fetch { return r.fetchFrom(r.base.Index + 1) }
-
-func (r *Range) fetchFrom(index uint64) *Fetch {
-	return r.Fetch(r.Entries(index, r.Last().Index+1, math.MaxUint64))
 }

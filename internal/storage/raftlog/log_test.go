@@ -28,6 +28,8 @@ type fixture struct {
 	process *world.Process
 	fatal   error
 
+	recentBytes int
+
 	log    *Log
 	ranges map[keyspace.RangeID]*Range
 }
@@ -55,7 +57,7 @@ func must(t *testing.T, err error) {
 
 func (f *fixture) config() Config {
 	return Config{
-		Dir: "/log", Salt: 0x5eed5a175eed5a17, SegmentBytes: segmentBytes,
+		Dir: "/log", Salt: 0x5eed5a175eed5a17, SegmentBytes: segmentBytes, RecentBytes: f.recentBytes,
 		Runtime: f.process, Observer: observe.Nobody{}, Fatal: func(err error) { f.fatal = err },
 	}
 }
@@ -195,7 +197,7 @@ func TestAFetchNoticesDamage(t *testing.T) {
 	f.put(r, 11, "evicted")
 	r.Evict(11)
 	f.corrupt("evicted")
-	if _, err := r.fetchFrom(11).Load(); !errors.Is(err, ErrDamaged) {
+	if _, err := r.fetch(11, r.Last().Index+1).Load(); !errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -59,6 +59,7 @@ type model struct {
 func TestPowerLossAtEveryWriteKeepsAPrefixWithAllThatWasSynced(t *testing.T) {
 	for seed := range uint64(8) {
 		m := &model{fixture: newFixture(t, seed), twins: twins{}, history: []string{""}}
+		m.recentBytes = int(seed%4) * 300
 		m.hook = func(op disk.Op, _ string) error {
 			if op != disk.Read {
 				m.checkPowerLoss()
@@ -97,11 +98,13 @@ func (m *model) live() {
 
 func (m *model) step(id keyspace.RangeID) {
 	r, tw := m.ranges[id], m.twins[id]
-	switch n := m.IntN(20); {
+	switch n := m.IntN(28); {
 	case r == nil:
 		base, replica := EntryID{Index: 10, Term: 5}, keyspace.ReplicaID(1+m.IntN(9))
 		m.ranges[id] = m.log.NewRange(id, replica, base, Unverified)
 		m.twins[id] = &twin{State: State{Replica: replica, Term: 5, Commit: 10, Recovery: Unverified}, base: base}
+	case n >= 20:
+		m.appendRound()
 	case n < 8:
 		m.append(r, tw, tw.last()+1)
 	case n < 12: // a new leader overwrites what is not committed
@@ -142,6 +145,25 @@ func (m *model) append(r *Range, tw *twin, first uint64) {
 	}
 	r.State = tw.State
 	r.Append(entries, nil)
+}
+
+// appendRound adds an entry to most of the ranges. Some have moved to a term that no record has had yet.
+func (m *model) appendRound() {
+	var round []Next
+	for _, r := range m.sorted() {
+		tw := m.twins[r.id]
+		if m.Chance(0.2) {
+			continue
+		}
+		if m.Chance(0.2) {
+			tw.Term, tw.Vote = tw.Term+1, uint64(m.IntN(4))
+		}
+		tw.Commit = m.from(tw.Commit, tw.last())
+		data := []byte(strings.Repeat(fmt.Sprint(m.IntN(100)), m.IntN(20)))
+		tw.entries = append(tw.entries, NewEntry(EntryID{Index: tw.last() + 1, Term: tw.Term}, false, data))
+		r.State, round = tw.State, append(round, Next{r, data})
+	}
+	m.log.AppendRound(round, nil)
 }
 
 // checkPowerLoss recovers a copy of the disk as a power cut would leave it now.

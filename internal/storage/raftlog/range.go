@@ -42,18 +42,30 @@ type State struct {
 	StampedAt time.Duration
 }
 
+// promises is the part of a State that a round's record leaves out.
+type promises struct {
+	replica    keyspace.ReplicaID
+	term, vote uint64
+	recovery   Recovery
+}
+
+func (s *State) promises() promises { return promises{s.Replica, s.Term, s.Vote, s.Recovery} }
+
 // Range is one replica's part of the log: the entries after its base.
 type Range struct {
 	State
 	log *Log
 	id  keyspace.RangeID
 
-	base   EntryID     // the last entry trimmed away
-	slots  []slot      // one for each entry
-	terms  []EntryID   // where each term begins
-	cached []*pb.Entry // the newest entries, including all that are uncommitted or unsynced
+	base     EntryID   // the last entry trimmed away
+	slots    []slot    // one for each entry
+	lastTerm uint64    // of the last slot, if there is any
+	terms    []EntryID // where each term begins
+	// cached is a suffix of the log. It has every entry since the last of a round that is uncommitted or unsynced.
+	cached []*pb.Entry
 
-	newest       uint32 // the segment with the latest record
+	recorded     promises // in the latest record that has the whole State
+	newest       uint32   // the segment with that record
 	pin          atomic.Uint32
 	recordedBase uint64 // used only in recovery
 }
@@ -67,7 +79,24 @@ type slot struct {
 
 const changeBit = 1 << 31
 
-func (s slot) length() int { return int(s.size &^ changeBit) }
+func (s slot) length() int    { return int(s.size &^ changeBit) }
+func (s slot) isChange() bool { return s.size&changeBit != 0 }
+
+func dataBytes(slots []slot) (bytes int) {
+	for _, s := range slots {
+		bytes += s.length()
+	}
+	return bytes
+}
+
+// termAt returns the term of an entry, given where each term begins.
+func termAt(terms []EntryID, index uint64) uint64 {
+	i := len(terms) - 1
+	for terms[i].Index > index {
+		i--
+	}
+	return terms[i].Term
+}
 
 // NewRange starts a range's log after base, superseding any that the id had.
 func (l *Log) NewRange(id keyspace.RangeID, replica keyspace.ReplicaID, base EntryID, recovery Recovery) *Range {
@@ -87,7 +116,7 @@ func (r *Range) Last() EntryID {
 	if len(r.slots) == 0 {
 		return r.base
 	}
-	return EntryID{Index: r.base.Index + uint64(len(r.slots)), Term: r.terms[len(r.terms)-1].Term}
+	return EntryID{Index: r.base.Index + uint64(len(r.slots)), Term: r.lastTerm}
 }
 
 // TermAt returns the term of an entry from the base to the last.
@@ -95,17 +124,20 @@ func (r *Range) TermAt(index uint64) (term uint64, ok bool) {
 	if index < r.base.Index || index > r.Last().Index {
 		return 0, false
 	}
-	for i := len(r.terms) - 1; i >= 0 && index > r.base.Index; i-- {
-		if r.terms[i].Index <= index {
-			return r.terms[i].Term, true
-		}
+	if index == r.base.Index {
+		return r.base.Term, true
 	}
-	return r.base.Term, true
+	return termAt(r.terms, index), true
+}
+
+// BytesAfter returns the size of the data in the entries after an index.
+func (r *Range) BytesAfter(index uint64) int {
+	return dataBytes(r.slots[max(index, r.base.Index)-r.base.Index:])
 }
 
 // HasChange reports whether an entry after one index, and up to another, is a change of members.
 func (r *Range) HasChange(after, upTo uint64) bool {
-	return slices.ContainsFunc(r.slots[after-r.base.Index:upTo-r.base.Index], func(s slot) bool { return s.size&changeBit != 0 })
+	return slices.ContainsFunc(r.slots[after-r.base.Index:upTo-r.base.Index], slot.isChange)
 }
 
 // Append records State and entries, which replace any that they overlap. The
@@ -191,6 +223,8 @@ func (r *Range) cut(index uint64) {
 	r.terms = slices.DeleteFunc(r.terms, func(t EntryID) bool { return t.Index >= index })
 	if len(r.slots) == 0 {
 		r.slots, r.terms = nil, nil
+	} else {
+		r.lastTerm = r.terms[len(r.terms)-1].Term
 	}
 }
 
@@ -199,7 +233,11 @@ func (r *Range) forget(base EntryID) {
 	gone := int(min(base.Index-r.base.Index, uint64(len(r.slots))))
 	// What is left tells whether the range is still busy, and so will grow as long again.
 	left := r.slots[gone:]
-	r.base, r.slots = base, append(make([]slot, 0, min(len(r.slots), 4*len(left))), left...)
+	room := r.slots[:0]
+	if cap(room) > 32*len(left) {
+		room = make([]slot, 0, min(len(r.slots), 4*len(left)))
+	}
+	r.base, r.slots = base, append(room, left...)
 	r.uncache(0, max(0, len(r.cached)-len(r.slots)))
 	for len(r.terms) > 1 && r.terms[1].Index <= base.Index+1 {
 		r.terms = r.terms[1:]
@@ -214,13 +252,15 @@ func (r *Range) forget(base EntryID) {
 // entryOverheadBytes is roughly what an entry takes in memory beyond its data.
 const entryOverheadBytes = 128
 
+// WeightOf is the memory that an entry with that data takes.
+func WeightOf(data []byte) int64 { return int64(entryOverheadBytes + len(data)) }
+
 // Weight is the memory that entries take.
-func Weight(entries []*pb.Entry) int64 {
-	n := int64(len(entries)) * entryOverheadBytes
+func Weight(entries []*pb.Entry) (weight int64) {
 	for _, e := range entries {
-		n += int64(len(e.Data))
+		weight += WeightOf(e.Data)
 	}
-	return n
+	return weight
 }
 
 func (r *Range) cache(entries []*pb.Entry) {

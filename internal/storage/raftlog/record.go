@@ -12,7 +12,8 @@ import (
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
-// RecordKind is the first byte of a record. A record is one range's whole State and base, then any entries:
+// RecordKind is the first byte of a record. Unless it is a round's, a record is one range's
+// whole State and base, then any entries:
 //
 //	kind range replica term vote commit recovery stampedAt base.index base.term
 //	count [first.index {term isChange data}...]
@@ -26,9 +27,10 @@ type RecordKind uint8
 
 // The kinds of record.
 const (
-	Extend  RecordKind = iota + 5 // its entries replace any suffix that they overlap
-	Replace                       // earlier records of the range no longer count
-	Drop                          // the range is gone
+	Extend    RecordKind = iota + 5 // its entries replace any suffix that they overlap
+	Replace                         // earlier records of the range no longer count
+	Drop                            // the range is gone
+	roundKind                       // an entry for each of many ranges: see AppendRound
 )
 
 // Header is all of a record but its entries. Without a Kind, it is an older format's record that is passed over.
@@ -39,8 +41,8 @@ type Header struct {
 	Base EntryID
 }
 
-func (l *Log) readHeader(in *wire.Reader) Header {
-	h := Header{Kind: RecordKind(in.Byte())}
+func (l *Log) readHeader(kind RecordKind, in *wire.Reader) Header {
+	h := Header{Kind: kind}
 	if h.Kind < Extend && l.cfg.ReadOlderHeader != nil {
 		return l.cfg.ReadOlderHeader(byte(h.Kind), in)
 	}
@@ -54,14 +56,19 @@ func (l *Log) readHeader(in *wire.Reader) Header {
 	return h
 }
 
+// appendHeader begins a record in a segment.
+func (r *Range) appendHeader(out []byte, kind RecordKind, segment uint32) []byte {
+	r.newest, r.recorded = segment, r.promises()
+	out = wire.Uint(wire.Uint(append(out, byte(kind)), r.id), r.Replica)
+	out = wire.Uint(wire.Uint(wire.Uint(out, r.Term), r.Vote), r.Commit)
+	out = wire.Int(append(out, byte(r.Recovery)), r.StampedAt.Milliseconds())
+	return wire.Uint(wire.Uint(out, r.base.Index), r.base.Term)
+}
+
 // write appends a record, and notes where its entries lie.
 func (r *Range) write(kind RecordKind, entries []*pb.Entry, w Waiter) {
 	b := r.log.lock()
-	out := wire.Uint(wire.Uint(append(b.data, byte(kind)), r.id), r.Replica)
-	out = wire.Uint(wire.Uint(wire.Uint(out, r.Term), r.Vote), r.Commit)
-	out = wire.Int(append(out, byte(r.Recovery)), r.StampedAt.Milliseconds())
-	out = wire.Uint(wire.Uint(out, r.base.Index), r.base.Term)
-	out = wire.Len(out, len(entries))
+	out := wire.Len(r.appendHeader(b.data, kind, b.start.segment()), len(entries))
 	if len(entries) > 0 {
 		out = wire.Uint(out, entries[0].GetIndex())
 	}
@@ -71,7 +78,7 @@ func (r *Range) write(kind RecordKind, entries []*pb.Entry, w Waiter) {
 		r.push(e.GetTerm(), change, e.Data, b.start+position(len(out)))
 	}
 	grown := len(out) - len(b.data)
-	b.data, r.newest = out, b.start.segment()
+	b.data = out
 	r.log.backlog.Add(int64(grown))
 	r.log.unlock(w)
 	r.repin()
@@ -82,8 +89,8 @@ func (r *Range) write(kind RecordKind, entries []*pb.Entry, w Waiter) {
 
 // push indexes the entry after the last, whose data ends at end.
 func (r *Range) push(term uint64, change bool, data []byte, end position) {
-	if n := len(r.terms); n == 0 || r.terms[n-1].Term != term {
-		r.terms = append(r.terms, EntryID{Index: r.Last().Index + 1, Term: term})
+	if len(r.terms) == 0 || r.lastTerm != term {
+		r.terms, r.lastTerm = append(r.terms, EntryID{Index: r.Last().Index + 1, Term: term}), term
 	}
 	s := slot{at: end - position(len(data)), size: uint32(len(data)), sum: crc32.Checksum(data, castagnoli)}
 	if change {
@@ -113,12 +120,16 @@ func (r *Range) replay(h Header, in *wire.Reader, end position) {
 	}
 }
 
-func (r *Range) replayEntries(in *wire.Reader, count int, end position) {
-	first := in.Uint()
+// resumeAt makes first the index of the next entry to be replayed.
+func (r *Range) resumeAt(first uint64) {
 	if first <= r.base.Index || first > r.Last().Index+1 {
 		r.base, r.slots, r.terms = EntryID{Index: first - 1}, nil, nil
 	}
 	r.cut(first)
+}
+
+func (r *Range) replayEntries(in *wire.Reader, count int, end position) {
+	r.resumeAt(in.Uint())
 	for ; count > 0 && in.Err() == nil; count-- {
 		term, change, data := in.Uint(), in.Bool(), in.Bytes()
 		r.push(term, change, data, end-position(len(in.Rest())))
@@ -126,7 +137,7 @@ func (r *Range) replayEntries(in *wire.Reader, count int, end position) {
 }
 
 // finishRecovery checks the replayed range, and reads in the entries that are
-// not known to be committed: those always stay in memory, so that they can be carried.
+// not known to be committed, since some may have come by Append: see Range.cached.
 func (r *Range) finishRecovery() error {
 	last := r.Last().Index
 	if r.base.Index != r.recordedBase || r.Commit < r.base.Index || r.Commit > last {
@@ -134,7 +145,7 @@ func (r *Range) finishRecovery() error {
 			ErrDamaged, r.id, r.base.Index, last, r.recordedBase, r.Commit)
 	}
 	r.repin()
-	entries, err := r.fetchFrom(r.Commit + 1).Load()
+	entries, err := r.fetch(r.Commit+1, last+1).Load()
 	r.cache(entries)
 	return err
 }

@@ -33,7 +33,7 @@ func Open(cfg Config) (*Log, []*Range, error) {
 		return nil, nil, err
 	}
 	l := &Log{cfg: cfg}
-	l.segments = &segments{cfg: &l.cfg, dir: dir, first: 1}
+	l.segments = &segments{cfg: &l.cfg, dir: dir, first: 1, fetches: map[uint32]int{}}
 	rec := recovery{log: l, ranges: map[keyspace.RangeID]*Range{}}
 	ranges, err := rec.run()
 	if err != nil {
@@ -76,6 +76,7 @@ func (rec *recovery) run() ([]*Range, error) {
 		start = at(rec.last.segment()+1, 0)
 	}
 	l.open = l.newBatch(start)
+	l.recent.oldest.Store(uint64(start))
 
 	ranges := slices.SortedFunc(maps.Values(rec.ranges), func(a, b *Range) int { return cmp.Compare(a.id, b.id) })
 	for _, r := range ranges {
@@ -115,13 +116,13 @@ func (rec *recovery) openSegments() error {
 			if err != nil {
 				return err
 			}
-			s.files = append(s.files, &segment{File: f})
+			s.files = append(s.files, f)
 		}
 	}
 	return nil
 }
 
-func (rec *recovery) replaySegment(number uint32, seg *segment) error {
+func (rec *recovery) replaySegment(number uint32, seg vfs.File) error {
 	data, err := rec.read(seg)
 	if err != nil {
 		return err
@@ -156,7 +157,7 @@ func (rec *recovery) replaySegment(number uint32, seg *segment) error {
 	}
 }
 
-func (rec *recovery) read(seg *segment) ([]byte, error) {
+func (rec *recovery) read(seg vfs.File) ([]byte, error) {
 	info, err := seg.Stat()
 	if err != nil || info.Size() == 0 {
 		return nil, err
@@ -181,7 +182,12 @@ func batchAt(data, salt []byte) []byte {
 func (rec *recovery) replayBatch(start position, b []byte) error {
 	in := wire.Read(b[headerBytes:])
 	for in.More() {
-		h := rec.log.readHeader(&in)
+		kind := RecordKind(in.Byte())
+		if kind == roundKind {
+			rec.replayRound(&in, start+position(len(b)))
+			continue
+		}
+		h := rec.log.readHeader(kind, &in)
 		if in.Err() != nil || h.Kind == 0 {
 			continue
 		}

@@ -34,14 +34,10 @@ type segments struct {
 	oneSpare   atomic.Bool   // only one spare is kept
 	noNewSpare atomic.Bool   // and none is made
 
-	mu    sync.Mutex // never held across I/O
-	first uint32     // the number of files[0]
-	files []*segment
-}
-
-type segment struct {
-	vfs.File
-	readers atomic.Int32 // fetches that have yet to read from it
+	mu      sync.Mutex // never held across I/O
+	first   uint32     // the number of files[0]
+	files   []vfs.File
+	fetches map[uint32]int // how many have yet to read from a segment, which may not have been written yet
 }
 
 func (s *segments) path(number uint32) string {
@@ -53,13 +49,22 @@ func (s *segments) salt(number uint32) uint64 {
 }
 
 // get returns a segment, or nil if it does not exist yet.
-func (s *segments) get(number uint32) *segment {
+func (s *segments) get(number uint32) vfs.File {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if i := int(number - s.first); i < len(s.files) {
 		return s.files[i]
 	}
 	return nil
+}
+
+// hold counts a fetch that needs a segment, or with -1 counts it no longer.
+func (s *segments) hold(number uint32, fetches int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.fetches[number] += fetches; s.fetches[number] == 0 {
+		delete(s.fetches, number)
+	}
 }
 
 func (s *segments) next() uint32 {
@@ -130,7 +135,7 @@ func (s *segments) add(number uint32, spare string) error {
 	s.mu.Lock()
 	won := number == s.first+uint32(len(s.files))
 	if won {
-		s.files = append(s.files, &segment{File: f})
+		s.files = append(s.files, f)
 	}
 	s.mu.Unlock()
 	if !won {
@@ -179,10 +184,10 @@ func (s *segments) recycle() error {
 	return s.add(s.next(), s.sparePath())
 }
 
-func (s *segments) takeReleased() (uint32, *segment) {
+func (s *segments) takeReleased() (uint32, vfs.File) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.first >= s.released.Load() || s.files[0].readers.Load() > 0 {
+	if s.first >= s.released.Load() || s.fetches[s.first] > 0 {
 		return 0, nil
 	}
 	seg := s.files[0]
@@ -191,7 +196,7 @@ func (s *segments) takeReleased() (uint32, *segment) {
 	return s.first - 1, seg
 }
 
-func (s *segments) retire(number uint32, seg *segment) error {
+func (s *segments) retire(number uint32, seg vfs.File) error {
 	// The old name must be gone for good before the file can be written under a new one.
 	err := s.cfg.FS.Rename(s.path(number), s.sparePath())
 	if room.Lacking(err) {

@@ -26,8 +26,10 @@ type Config struct {
 	Host         host.Tuning
 	Rebalancer   rebalancer.Tuning
 	SegmentBytes int64
-	OpenFiles    int   // see statedb.Config
-	FileBytes    int64 // likewise
+	// RecentLogBytes is as in datadir.Config.
+	RecentLogBytes int
+	OpenFiles      int   // see statedb.Config
+	FileBytes      int64 // likewise
 
 	Conditions network.Conditions
 	Latency    time.Duration // see world.Process

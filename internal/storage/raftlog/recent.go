@@ -1,0 +1,93 @@
+package raftlog
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// recent is a ring of the newest bytes that the log has written. It is the only memory in which the entries of a
+// round are kept, and holds no pointer for the garbage collector to follow. What it has lost is read from the disk.
+type recent struct {
+	// oldest is a position before which the ring has nothing. All from there on is in the ring, or has yet to
+	// be put there by the writer.
+	oldest atomic.Uint64
+
+	mu    sync.Mutex
+	ring  []byte
+	added int64     // bytes, ever
+	runs  []stretch // in order, one for each segment of which the ring has any part
+}
+
+// stretch says that the bytes of a segment from start to end were added to the ring when it had had so many others.
+type stretch struct {
+	start, end position
+	after      int64
+}
+
+// add copies a batch into a ring of the given size. A batch that would displace most of the ring only empties it.
+func (c *recent) add(start position, data []byte, size int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	end := start + position(len(data))
+	if len(data) > size/2 {
+		c.runs = c.runs[:0]
+		c.oldest.Store(uint64(end))
+		return
+	}
+	if c.ring == nil {
+		c.ring = make([]byte, size)
+	}
+	if n := len(c.runs); n > 0 && c.runs[n-1].end == start {
+		c.runs[n-1].end = end
+	} else {
+		c.runs = append(c.runs, stretch{start, end, c.added})
+	}
+	copy(c.ring, data[copy(c.ring[c.added%int64(size):], data):])
+	c.added += int64(len(data))
+
+	overwritten := c.added - int64(size)
+	c.runs = slices.DeleteFunc(c.runs, func(s stretch) bool { return s.after+int64(s.end-s.start) <= overwritten })
+	if first := &c.runs[0]; first.after < overwritten {
+		first.start, first.after = first.start+position(overwritten-first.after), overwritten
+	}
+	c.oldest.Store(uint64(c.runs[0].start))
+}
+
+// read fills data with the bytes at a position, and reports whether the ring had them.
+func (c *recent) read(data []byte, from position) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range c.runs {
+		if s.start <= from && from < s.end {
+			offset := (s.after + int64(from-s.start)) % int64(len(c.ring))
+			copy(data[copy(data, c.ring[offset:]):], c.ring)
+			return true
+		}
+	}
+	return false
+}
+
+// inMemory reports whether an entry can be had without the disk. That may cease to be so at any moment.
+func (l *Log) inMemory(s slot) bool {
+	return s.length() == 0 || s.at >= position(l.recent.oldest.Load())
+}
+
+// readMemory fills data with the bytes at a position. If it reports false, they are on the disk.
+func (l *Log) readMemory(data []byte, from position) bool {
+	// The writer adds a batch to the ring before it lets go of the batch, so one of the three must find it.
+	return l.recent.read(data, from) || l.readBatches(data, from) || l.recent.read(data, from)
+}
+
+func (l *Log) readBatches(data []byte, from position) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	read := func(b *batch) bool {
+		has := b.start <= from && from < b.end()
+		if has {
+			copy(data, b.data[from-b.start:])
+		}
+		return has
+	}
+	return read(l.open) || slices.ContainsFunc(l.sealed, read)
+}
