@@ -94,7 +94,8 @@ func (s *stalls) unpark(e errand) (wanted bool) {
 // probe tries the oldest errand of each stall that has none out. It runs at each tick.
 func (s *stalls) probe() {
 	for _, st := range s.all {
-		if s.bytes > s.driver.cfg.MaxBytes {
+		// A stall that has orphans will end with a sweep in any case, so it gains nothing by keeping more carts.
+		if len(st.orphans) > 0 || s.bytes > s.driver.cfg.MaxBytes {
 			s.shed(st)
 		}
 		for ; !st.probing && len(st.errands) > 0; st.errands = st.errands[1:] {
