@@ -100,6 +100,20 @@ func (c *Controller) Refuse(call *command.Call, status command.Status, cause com
 	call.Fail(status, cause)
 }
 
+// RefuseAll is Refuse for calls whose Status and Cause have been set.
+func (c *Controller) RefuseAll(calls []*command.Call) {
+	var counts [len(c.refused)]uint64
+	for _, call := range calls {
+		counts[call.Status]++
+	}
+	for status, n := range counts {
+		if n > 0 {
+			c.refused[status].Add(n)
+		}
+	}
+	command.FinishAll(calls)
+}
+
 // Refused counts the calls that were turned away with a status.
 func (c *Controller) Refused(status command.Status) uint64 { return c.refused[status].Load() }
 

@@ -71,14 +71,15 @@ func TestOnlyTheStagesThatWaitForAPoolAreLimitedByIt(t *testing.T) {
 func TestAStuckRangeLeavesMemoryForOthersAndLargeWritesForStock(t *testing.T) {
 	var stuck, other Share
 	n, large, stock := newNode(), callOf(command.Set, strings.Repeat("v", largeCallBytes)), callOf(command.Reserve, "")
-	for n.Charge(&stuck, large) {
+	var tally Tally
+	for n.Charge(&tally, &stuck, large) {
 	}
-	if !n.Charge(&stuck, stock) {
+	if !n.Charge(&tally, &stuck, stock) {
 		t.Error("large writes have shut out stock")
 	}
-	for n.Charge(&stuck, stock) {
+	for n.Charge(&tally, &stuck, stock) {
 	}
-	if !n.Charge(&other, stock) {
+	if !n.Charge(&tally, &other, stock) {
 		t.Error("one range has shut out another")
 	}
 	n.Release(&other, stock)

@@ -13,6 +13,8 @@ const (
 	// A write of largeCallBytes must leave a quarter of that. It, and a read whose
 	// answer may be large, must also leave reserveBytes for stock commands.
 	largeCallBytes, reserveBytes = 32 << 10, 256 << 10
+	// maxTallyBytes is how much one worker may charge before the others can see it.
+	maxTallyBytes = 32 << 10
 )
 
 // memory is what the calls that wait in ranges take.
@@ -29,8 +31,9 @@ func (s *Share) Idle() bool { return s.bytes.Load() == 0 }
 
 func weight(c *command.Call) int64 { return callBytes + int64(c.Size()) }
 
-// Charge reports whether a call may wait in a range, until Release. One range may have half of the memory, so that a stuck one cannot shut out the rest.
-func (m *memory) Charge(s *Share, c *command.Call) bool {
+// Charge reports whether a call may wait in a range, until Release. One range may have half of the memory, so that a
+// stuck one cannot shut out the rest. The caller must Settle the Tally soon after.
+func (m *memory) Charge(t *Tally, s *Share, c *command.Call) bool {
 	w, forNode, forRange := weight(c), m.maxBytes, m.maxBytes/2
 	switch op := c.Commands[0].Op; {
 	case op.Bulky():
@@ -38,20 +41,21 @@ func (m *memory) Charge(s *Share, c *command.Call) bool {
 	case w >= largeCallBytes && op != command.StockLoad:
 		forNode, forRange = forNode*3/4-w, forRange-reserveBytes-w
 	}
-	if m.bytes.Load() >= forNode || s.bytes.Load() >= forRange {
+	if m.bytes.Load()+t.bytes >= forNode || s.bytes.Load() >= forRange {
 		return false
 	}
-	m.add(s, 1, w)
+	s.bytes.Add(w)
+	if t.bytes, t.calls = t.bytes+w, t.calls+1; t.bytes >= maxTallyBytes {
+		m.Settle(t)
+	}
 	return true
 }
 
 // Release undoes Charge.
-func (m *memory) Release(s *Share, c *command.Call) { m.add(s, -1, -weight(c)) }
-
-func (m *memory) add(s *Share, calls, bytes int64) {
-	m.calls.Add(calls)
-	m.bytes.Add(bytes)
-	s.bytes.Add(bytes)
+func (m *memory) Release(s *Share, c *command.Call) {
+	var t Tally
+	t.Release(s, []*command.Call{c})
+	m.Settle(&t)
 }
 
 // Charged counts the calls that wait in ranges.

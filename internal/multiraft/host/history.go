@@ -173,7 +173,7 @@ func (a *applier) openHistory(read readindex.Read, began time.Duration) (handedO
 		h.pools.history.Submit(sched.Func(func() {
 			if err := page.Read(sched.YieldSparingly(h.cfg.Runtime)); !h.failed(err) {
 				g.release(read.Call)
-				h.reads.add([]readindex.Read{read})
+				h.readIndex.Confirm([]readindex.Read{read})
 			}
 		}))
 		return true

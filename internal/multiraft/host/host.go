@@ -147,7 +147,6 @@ type Host struct {
 
 	// On a call's way:
 	admission *admission.Controller
-	reads     pendingReads
 	readIndex *readindex.Service
 	counts    counts
 
@@ -263,7 +262,6 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		wheel: sched.NewWheel(rt, 50*time.Millisecond),
 	}
 	h.admission = admission.New(admission.Config{Runtime: rt, Cores: cfg.Cores, Main: h.pools.step, Disk: []sched.Pool{h.pools.apply, h.pools.fetch}})
-	h.reads.host, h.reads.serial = h, sched.NewSerial(h.pools.step, h.reads.confirm)
 	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
 	h.applyQueue.host, h.installs.limitBytes = h, max(cfg.MemoryBytes/heldShare, leastHeldBytes)
 	h.excuses.host = h

@@ -6,12 +6,14 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/invariants"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/storage/raftlog"
+	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
 // registry is what this node has of each range: a group, an incoming snapshot, an orphan log or a tombstone.
@@ -26,6 +28,11 @@ type registry struct {
 	orphans    map[keyspace.RangeID]*raftlog.Range // logs whose state has yet to come, by a split or a snapshot
 	tombstones map[keyspace.RangeID]keyspace.ReplicaID
 	postponed  map[keyspace.RangeID]*keyspace.Descriptor // that remove an orphan; see removeOrphan
+
+	// These mirror groups and byKey for readers that take no lock. They change only while mu is held.
+	byID             groupTable
+	keyIndex         atomic.Pointer[keyIndex] // nil if byKey has changed since one was made
+	unindexedLookUps atomic.Int64
 }
 
 // newRegistry begins with every log an orphan.
@@ -44,11 +51,8 @@ func newRegistry(logs []*raftlog.Range, tombstones map[keyspace.RangeID]keyspace
 	return r
 }
 
-func (r *registry) group(id keyspace.RangeID) *group {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return r.groups[id]
-}
+// group takes no lock.
+func (r *registry) group(id keyspace.RangeID) *group { return r.byID.get(id) }
 
 // lookUp returns all that is here of a range.
 func (r *registry) lookUp(id keyspace.RangeID) (g *group, orphan *raftlog.Range, tombstone keyspace.ReplicaID) {
@@ -74,17 +78,40 @@ func (r *registry) overlapping(span keyspace.Span) (groups []*group) {
 	return groups
 }
 
-// locate finds each call's group, or nil.
+// locate finds each call's group, or nil. It seldom takes a lock.
 func (r *registry) locate(calls []*command.Call, groups []*group) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
+	index := r.keyIndex.Load()
+	if index == nil {
+		index = r.reindex(len(calls))
+	}
 	for i, c := range calls {
-		if len(c.Commands) > 0 && c.System() {
-			groups[i] = r.groups[keyspace.DirectoryRange]
-		} else {
-			groups[i], _ = r.byKey.Find(c.Key)
+		switch {
+		case len(c.Commands) > 0 && c.System():
+			groups[i] = r.group(keyspace.DirectoryRange)
+		case index == nil:
+			groups[i] = r.groupAt(c.Key)
+		default:
+			groups[i] = index.find(c.Key)
+		}
+		if g := groups[i]; g != nil {
+			prefetch.Read(&g.id)
+			prefetch.Read(&g.reads)
 		}
 	}
+}
+
+// reindex notes look-ups that found no keyIndex. Once those have cost about as much as making one does, it makes
+// one, and until then it returns nil. So a node with many ranges that keep splitting does not spend its time here.
+func (r *registry) reindex(lookUps int) *keyIndex {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	if r.unindexedLookUps.Add(int64(lookUps)) < int64(len(r.groups)) {
+		return nil
+	}
+	index := newKeyIndex(&r.byKey)
+	r.unindexedLookUps.Store(0)
+	r.keyIndex.Store(index)
+	return index
 }
 
 func (r *registry) size() int {
@@ -117,14 +144,22 @@ func (r *registry) nodes() []keyspace.NodeID {
 
 // checkTerms answers another node's leaders: see package readindex.
 func (r *registry) checkTerms(b []byte, checks []readindex.TermCheck, vouch func(command.Credential) command.Status) []byte {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
 	for _, c := range checks {
+		if g := r.group(c.Range); g != nil {
+			prefetch.Read(&g.self)
+			prefetch.Read(&g.term)
+		}
+	}
+	var verdict command.Status
+	for i, c := range checks {
+		if i == 0 || c.Credential != checks[i-1].Credential {
+			verdict = vouch(c.Credential)
+		}
 		var term uint64
-		if g := r.groups[c.Range]; g != nil && g.self == c.Replica {
+		if g := r.group(c.Range); g != nil && g.self == c.Replica {
 			term = g.term.Load()
 		}
-		switch verdict := vouch(c.Credential); {
+		switch {
 		case verdict == command.Unauthenticated:
 			b = append(b, byte(readindex.Revoked))
 		case verdict != command.Done:
@@ -161,6 +196,7 @@ func (r *registry) add(g *group, d *keyspace.Descriptor, from *split, logFor fun
 	}
 	r.groups[g.id] = g
 	r.occupy(g, d)
+	r.byID.put(g.id, g) // last, since its readers take no lock
 }
 
 // resize gives a group the keys of a state that has replaced its own.
@@ -185,6 +221,7 @@ func (r *registry) occupy(g *group, d *keyspace.Descriptor) {
 }
 
 func (r *registry) freeKeys(g *group) {
+	r.keyIndex.Store(nil)
 	if d := g.desc.Load(); d != nil && !d.IsDirectory() {
 		r.byKey.Clear(d.Span)
 	}
@@ -194,6 +231,7 @@ func (r *registry) freeKeys(g *group) {
 func (r *registry) remove(g *group, tombstone keyspace.ReplicaID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.byID.put(g.id, nil)
 	r.freeKeys(g)
 	delete(r.groups, g.id)
 	if tombstone != 0 {

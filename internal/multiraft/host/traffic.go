@@ -21,14 +21,36 @@ type traffic struct {
 	toSplit, toShow sample
 }
 
-func (t *traffic) count(c *command.Call) {
-	counter, n := &t.reads, uint64(len(c.Commands))
-	if c.Writes() {
-		counter = &t.writes
+// trafficTally counts one batch's commands to a range, so that the range's counters change once.
+type trafficTally struct {
+	of            *traffic
+	before        uint64 // the range's commands when the tally was opened
+	reads, writes uint64
+}
+
+func (t *traffic) open() trafficTally {
+	return trafficTally{of: t, before: t.reads.Load() + t.writes.Load()}
+}
+
+func (t *trafficTally) count(c *command.Call, writes bool) {
+	n := uint64(len(c.Commands))
+	if writes {
+		t.writes += n
+	} else {
+		t.reads += n
 	}
-	if counter.Add(n)%sampleEvery < n {
-		t.toSplit.offer(c.Key)
-		t.toShow.offer(c.Key)
+	if (t.before+t.reads+t.writes)%sampleEvery < n {
+		t.of.toSplit.offer(c.Key)
+		t.of.toShow.offer(c.Key)
+	}
+}
+
+func (t *trafficTally) close() {
+	if t.reads > 0 {
+		t.of.reads.Add(t.reads)
+	}
+	if t.writes > 0 {
+		t.of.writes.Add(t.writes)
 	}
 }
 

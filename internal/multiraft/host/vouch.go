@@ -21,20 +21,35 @@ type unvouchedWrite struct {
 }
 
 // Answer implements command.Caller.
-func (w *unvouchedWrite) Answer(c *command.Call) {
-	if c.Caller = w.caller; c.Status != command.Done {
-		w.group.Refuse([]*command.Call{c}, c.Status)
-		return
+func (w *unvouchedWrite) Answer(c *command.Call) { w.AnswerRun([]*command.Call{c}) }
+
+// AnswerRun implements command.BatchCaller. The writes that have been vouched for go to their ranges together.
+func (w *unvouchedWrite) AnswerRun(calls []*command.Call) (taken int) {
+	b := spareBatches.Get().(*batch)
+	defer spareBatches.Put(b)
+	for ; taken < len(calls); taken++ {
+		c := calls[taken]
+		standIn, ok := c.Caller.(*unvouchedWrite)
+		if !ok {
+			break
+		}
+		if c.Caller = standIn.caller; c.Status == command.Done {
+			c.Credential = command.Credential{}
+			b.queued = append(b.queued, queuedCall{standIn.group, c})
+		} else {
+			standIn.group.Refuse([]*command.Call{c}, c.Status)
+		}
 	}
-	c.Credential = command.Credential{}
-	w.group.host.enqueue([]queuedCall{{w.group, c}})
+	w.group.host.enqueue(b.queued)
+	b.queued = cleared(b.queued)
+	return taken
 }
 
 // Vouch asks other nodes about a token, for what this one would answer by itself. It reports whether one knew of no revocation.
 func (h *Host) Vouch(token command.Credential, done func(vouched bool)) {
 	c := &command.Call{Caller: command.CallerFunc(func(c *command.Call) { done(c.Status == command.Done) })}
 	c.Credential = token
-	h.reads.add([]readindex.Read{{Call: c, State: new(replica.ReadState)}})
+	h.readIndex.Confirm([]readindex.Read{{Call: c, State: new(replica.ReadState)}})
 }
 
 // vouchers returns a few members that are likely to answer. The directory's only voter needs none, since no token is revoked without it.

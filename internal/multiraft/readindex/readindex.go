@@ -10,8 +10,8 @@
 // that has been sent, no round's number is used twice, and a node's answer to a round counts once.
 // (A row that must come from the disk is read while its check is out. Package host's coldRead says why that is safe.)
 //
-// The term checks of a whole round, whatever their ranges, travel in one message to each node,
-// and are answered there by the network reader: no replica is stepped.
+// A round has one term check for each range and voter, however many reads that range has. They travel in one message
+// to each node, and are answered there by the network reader: no replica is stepped.
 //
 // A check also names its call's command.Credential, so a voter that confirms it has vouched for that too.
 package readindex
@@ -207,17 +207,10 @@ func (s *Service) handleAnswer(from keyspace.NodeID, number uint64, results []by
 		return
 	}
 	defer r.release()
-	for _, call := range a.confirmed {
-		call.Finish(command.Done)
+	for _, id := range a.denied {
+		s.cfg.Denied(id)
 	}
-	for _, read := range a.denied {
-		s.cfg.Denied(read.State.Range.ID)
-		read.Call.Finish(command.Unavailable)
-	}
-	for _, call := range a.revoked {
-		call.Reason = command.Revoked
-		call.Finish(command.Unauthenticated)
-	}
+	command.FinishAll(a.decided)
 }
 
 // count takes one node's answers. If they were awaited, it returns their round, held, and what they decide.
@@ -229,7 +222,7 @@ func (s *Service) count(from keyspace.NodeID, number uint64, results []byte) (*r
 		return nil, nil
 	}
 	a := r.queryOf(from)
-	if a == nil || a.answered || len(a.reads) != len(results) {
+	if a == nil || a.answered || len(a.polls) != len(results) {
 		return nil, nil // a repeat must not count twice
 	}
 	s.waiting.Add(-int64(r.hold().decide(a, results)))
@@ -256,7 +249,7 @@ func (s *Service) GiveUpOnSilent() {
 		r := s.rounds[number]
 		for i := 0; r != nil && i < len(r.asked); i++ {
 			if a := &r.asked[i]; !a.answered && !s.cfg.Live(a.node) {
-				all = append(all, owed{a.node, number, len(a.reads)})
+				all = append(all, owed{a.node, number, len(a.polls)})
 			}
 		}
 	}
