@@ -124,17 +124,18 @@ func authorize(ctx context.Context) (clientapi.Permit, error) {
 	return nil, nil
 }
 
-func (f *fake) authorizeStream(node keyspace.NodeID) func(*tls.ConnectionState, string) (clientapi.Permit, error) {
-	return func(_ *tls.ConnectionState, token string) (clientapi.Permit, error) {
+func (f *fake) authorizeStream(node keyspace.NodeID) func(*tls.ConnectionState, string) (clientapi.Standing, error) {
+	return func(_ *tls.ConnectionState, token string) (clientapi.Standing, error) {
 		if token != fakeToken {
 			return nil, errors.New("no such token")
 		}
-		return func(*command.Request) (command.Status, string) {
+		permit := func(*command.Request) (command.Status, string) {
 			if f.unsure.Load() == uint32(node) {
 				return command.Unavailable, "unsure"
 			}
 			return command.Done, ""
-		}, nil
+		}
+		return func() clientapi.Permit { return permit }, nil
 	}
 }
 

@@ -57,6 +57,13 @@ func SubmitLong(p Pool, t Task) {
 	}
 }
 
+// Join is Runtime.Join, for a caller that has only the pool.
+func Join(p Pool, t Task) {
+	if workers, ok := p.(*workerPool); !ok || !workers.join(t) {
+		t.Run()
+	}
+}
+
 // Task is a piece of work for a Pool.
 type Task interface{ Run() }
 

@@ -112,3 +112,22 @@ func TestAnOldCopyOfAVoterConfirmsNoRead(t *testing.T) {
 		}
 	}
 }
+
+func TestReadsShareACheckOnlyWithTheSameStateAndCredential(t *testing.T) {
+	s := new(still).start()
+	voters := []keyspace.Member{{Node: 2}}
+	earlier := &replica.ReadState{Range: &keyspace.Descriptor{ID: 5}, Term: 1, Voters: voters, Need: 1}
+	later := &replica.ReadState{Range: earlier.Range, Term: 2, Voters: voters, Need: 1}
+	var reads []Read
+	for _, state := range []*replica.ReadState{earlier, earlier, later, later} {
+		reads = append(reads, Read{&command.Call{Caller: command.CallerFunc(func(*command.Call) {})}, state})
+	}
+	reads[3].Call.Credential.Record = "token"
+	s.Confirm(reads)
+	s.handleAnswer(2, 0, []byte{byte(Superseded), byte(Confirmed), byte(Revoked)})
+	for i, want := range []command.Status{command.Unavailable, command.Unavailable, command.Done, command.Unauthenticated} {
+		if got := reads[i].Call.Status; got != want || s.Waiting() != 0 {
+			t.Errorf("read %d is %v, not %v, and %d still wait", i, got, want, s.Waiting())
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -8,57 +9,114 @@ import (
 	"github.com/larchkv/larch/internal/base/sched"
 )
 
-// DefaultBusyRate suits a server. The journal says how it and the periods were chosen.
-const DefaultBusyRate = 16_000
+// DefaultBusyRate has the period follow the use of the processors. journal/rounds-by-cpu.md has the measurements.
+const DefaultBusyRate = 0
 
 const (
-	// manyClients make the shortest period worthwhile at manyClientsShare of the busy rate, and twice as many, twice that period.
-	// Each client sends a packet in a period however little it has to say, so this bounds a node's packets a second.
-	manyClients, manyClientsShare = 12, 0.4
-	// stickiness keeps a steady load from changing its period back and forth.
+	// leastRate is the commands a second below which the shortest period is no use, however busy the processors are.
+	// Each period that is twice as long needs twice as many. Callers who each wait for their answer would
+	// otherwise be slowed, on a machine that is busy with something else.
+	leastRate = 6000
+	// stickiness is the share of the rate at which a period began, below which it may end at once.
 	stickiness = 0.75
+	// dwell is how long it lasts otherwise. A longer period lowers the use of the processors, which is thus no proof
+	// that a shorter one would do.
+	dwell = 5 * time.Second
 )
 
-// Node is the Ticker of a node, whose period follows its traffic.
+// rungs are the periods, each with the shares of the processors' time beyond which a node leaves it.
+// Each rung saves half as much as the one before, and adds twice as much delay. So the later ones begin at a higher
+// use, and need a smaller gap between beginning and ending.
+var rungs = [...]struct {
+	period                    time.Duration
+	shorterBelow, longerAbove float64
+}{
+	{0, 0, 0.60},
+	{shortestPeriod, 0.40, 0.62},
+	{2 * shortestPeriod, 0.45, 0.66},
+	{4 * shortestPeriod, 0.52, 0.90},
+	{LongestPeriod, 0.78, 2},
+}
+
+// Node is the Ticker of a node. Its period is the shortest that leaves the processors some time to spare.
 type Node struct {
 	Ticker
 	busyRate float64
+	commands atomic.Int64 // since the last review
+	reviewed atomic.Int64 // when that was
 
-	clients, commands atomic.Int64
-	began             atomic.Int64 // the present review
+	mu        sync.Mutex // held for a review
+	cpuShare  func() float64
+	lastShare float64
+	rung      int
+	roseAt    time.Duration // when the rung last rose
+	roseRate  float64       // the commands a second then
 }
 
-// NewNode returns the Ticker of a node that works in rounds from so many commands a second on.
-// Twice as many make the period twice as long.
+// NewNode returns the Ticker of a node. Unless busyRate is zero, the node works in rounds from so many commands a
+// second on, whatever its processors are doing, and twice as many make the period twice as long.
 func NewNode(rt sched.Runtime, clock *clustertime.Clock, busyRate int) *Node {
 	return &Node{Ticker: Ticker{rt: rt, clock: clock, lags: true}, busyRate: float64(busyRate)}
 }
 
-// Enter counts a client that keeps to the period, until Leave.
-func (n *Node) Enter() { n.clients.Add(1) }
-
-// Leave undoes Enter.
-func (n *Node) Leave() { n.clients.Add(-1) }
+// Follow gives the node a way to learn what share of its processors' time has been used since it last asked.
+func (n *Node) Follow(cpuShare func() float64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.cpuShare = cpuShare
+}
 
 // Count notes commands that have arrived.
 func (n *Node) Count(commands int) {
 	n.commands.Add(int64(commands))
-	now, began := n.rt.Now(), n.began.Load()
-	if elapsed := now - time.Duration(began); elapsed >= reviewPeriod && n.began.CompareAndSwap(began, int64(now)) {
-		rate := float64(n.commands.Swap(0)) / elapsed.Seconds()
-		n.period.Store(int64(min(max(n.Period(), n.periodFor(rate)), n.periodFor(rate/stickiness))))
+	now, reviewed := n.rt.Now(), n.reviewed.Load()
+	elapsed := now - time.Duration(reviewed)
+	if elapsed >= reviewPeriod && n.reviewed.CompareAndSwap(reviewed, int64(now)) {
+		n.review(now, float64(n.commands.Swap(0))/elapsed.Seconds())
 	}
 }
 
-func (n *Node) periodFor(rate float64) time.Duration {
-	times := rate / n.busyRate
-	if times >= manyClientsShare {
-		times = max(times, float64(n.clients.Load())/manyClients)
+func (n *Node) review(now time.Duration, rate float64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	rung := 0
+	if n.busyRate != 0 {
+		rung = n.rungForRate(rate / n.busyRate)
+	} else if highest := n.rungForRate(rate / leastRate); highest > 0 && n.cpuShare != nil {
+		rung = min(highest, n.rungForCPU(now, rate))
 	}
-	for period := LongestPeriod; period >= shortestPeriod; period /= 2 {
-		if times >= float64(period/shortestPeriod) {
-			return period
+	if rung > n.rung {
+		n.roseAt, n.roseRate = now, rate
+	}
+	n.rung = rung
+	n.period.Store(int64(rungs[rung].period))
+}
+
+// rungForRate takes a rate as a multiple of that for the shortest period.
+func (n *Node) rungForRate(times float64) (rung int) {
+	for rung = len(rungs) - 1; rung > 0; rung-- {
+		needed := float64(rungs[rung].period / shortestPeriod)
+		if rung <= n.rung {
+			needed *= stickiness
+		}
+		if times >= needed {
+			break
 		}
 	}
-	return 0
+	return rung
+}
+
+// rungForCPU goes by two reviews in a row, so that a collection or a merge changes nothing.
+func (n *Node) rungForCPU(now time.Duration, rate float64) int {
+	share, present := n.cpuShare(), rungs[n.rung]
+	least, most := min(share, n.lastShare), max(share, n.lastShare)
+	n.lastShare = share
+	mayEnd := rate < stickiness*n.roseRate || now > n.roseAt+dwell
+	switch {
+	case least > present.longerAbove:
+		return n.rung + 1
+	case most < present.shorterBelow && mayEnd:
+		return n.rung - 1
+	}
+	return n.rung
 }

@@ -1,11 +1,11 @@
 // Package pace has a busy node and its clients work in rounds.
 //
-// A packet, a sync and a wake-up each cost as much as dozens of commands. So a busy node sets a period, and
-// tells it to its clients. They all write at the multiples of that period by cluster time. A little later the
-// node begins a round: it takes up everything that has come, and sends the replies that were still waiting
-// for company. A round's commands then share their entries, packets and syncs, and wait for no other timer.
+// A packet, a sync and a wake-up each cost as much as dozens of commands. So a node that is short of processor time
+// sets a period, and tells it to its clients. They all write at the multiples of that period by cluster time. A little later the
+// node begins a round: it takes up everything that has come.
+// A round's commands then share their entries, packets and syncs, and wait for no other timer.
 //
-// On a quiet node the period is zero, and nothing waits at all.
+// While it has time to spare the period is zero, however many its clients are, and nothing waits at all.
 package pace
 
 import (
@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// A period is one of these, or a half of the longest. So a client's ticks fall on those of every node that it writes to.
-	shortestPeriod, LongestPeriod = 750 * time.Microsecond, 3 * time.Millisecond
+	// A period is the shortest times a power of two. So a client's ticks fall on those of every node that it writes to.
+	shortestPeriod, LongestPeriod = 500 * time.Microsecond, 4 * time.Millisecond
 	// lagShare of a period lies between the clients' writing and the node's round, for their packets to arrive in.
 	lagShare = 3
 	// reviewPeriod is the time over which a node measures its traffic, and for which a client goes by what it was told.

@@ -42,29 +42,57 @@ func phase(at time.Duration) time.Duration {
 	return (at % LongestPeriod).Truncate(10 * time.Microsecond)
 }
 
-func TestThePeriodFollowsTheRateAndTheClients(t *testing.T) {
-	for _, c := range []struct {
-		clients, rate int
-		want          time.Duration
-	}{
-		{1, 15_000, 0}, {1, 17_000, shortestPeriod}, {1, 40_000, 2 * shortestPeriod}, {1, 1_000_000, LongestPeriod},
-		{48, 6000, 0}, {48, 7000, LongestPeriod}, {12, 7000, shortestPeriod}, {11, 7000, 0},
+func TestABusyRateSetsThePeriod(t *testing.T) {
+	for rate, want := range map[int]time.Duration{
+		15_000: 0, 17_000: shortestPeriod, 40_000: 2 * shortestPeriod, 1_000_000: LongestPeriod,
 	} {
 		b := newBench()
-		n := NewNode(b.rt, b.clock, DefaultBusyRate)
-		for range c.clients {
-			n.Enter()
+		n := NewNode(b.rt, b.clock, 16_000)
+		if got := b.offer(n, rate); got != want {
+			t.Errorf("at %d a second, the period is %v, not %v", rate, got, want)
 		}
-		if got := b.offer(n, c.rate); got != c.want {
-			t.Errorf("%d clients send %d a second, and the period is %v, not %v", c.clients, c.rate, got, c.want)
-		}
-		if got := b.offer(n, c.rate*8/10); got != c.want {
-			t.Errorf("at a fifth less than %d a second, the period has gone from %v to %v", c.rate, c.want, got)
+		if got := b.offer(n, rate*8/10); got != want {
+			t.Errorf("at a fifth less than %d a second, the period has gone from %v to %v", rate, want, got)
 		}
 		if got := b.offer(n, 1000); got != 0 {
 			t.Errorf("a node that has become quiet has a period of %v", got)
 		}
 	}
+}
+
+// The node's commands take a share of its processors whatever the period. Its packets take 40% without rounds, a
+// quarter at the shortest period, and half as much at each longer one.
+func TestThePeriodIsTheShortestThatLeavesTimeToSpareAndDoesNotFlap(t *testing.T) {
+	for commandsShare, want := range map[float64]time.Duration{
+		0.15: 0, 0.25: shortestPeriod, 0.45: 2 * shortestPeriod, 0.7: 4 * shortestPeriod, 0.9: LongestPeriod,
+	} {
+		b := newBench()
+		n := NewNode(b.rt, b.clock, DefaultBusyRate)
+		n.Follow(func() float64 { return commandsShare + min(0.4, 0.25*shortestPeriod.Seconds()/n.Period().Seconds()) })
+		b.offer(n, 100_000)
+		for second := range 20 {
+			if got := b.offer(n, 100_000); got != want {
+				t.Fatalf("with commands taking %v, the period in second %d is %v, not %v", commandsShare, second, got, want)
+			}
+		}
+		if got := b.offer(n, leastRate/2); got != 0 {
+			t.Errorf("a busy machine with few commands has a period of %v", got)
+		}
+	}
+}
+
+func TestABriefBurstOfWorkBeginsNoRounds(t *testing.T) {
+	b, reviews := newBench(), 0
+	n := NewNode(b.rt, b.clock, DefaultBusyRate)
+	n.Follow(func() float64 {
+		if n.Period() != 0 {
+			t.Errorf("the period is %v", n.Period())
+		}
+		reviews++
+		return float64(reviews % 2)
+	})
+	b.offer(n, 100_000)
+	b.offer(n, 100_000)
 }
 
 func TestANodesRoundFollowsItsClientsWriting(t *testing.T) {
@@ -78,7 +106,7 @@ func TestANodesRoundFollowsItsClientsWriting(t *testing.T) {
 		b.Run(b.Between(0, LongestPeriod))
 		asked := b.clock.Now()
 		wrote := b.next(&c.Ticker)
-		if round := b.next(&n.Ticker); phase(wrote) != 0 || wrote-asked > LongestPeriod || phase(round) != LongestPeriod/lagShare {
+		if round := b.next(&n.Ticker); phase(wrote) != 0 || wrote-asked > LongestPeriod || phase(round) != phase(LongestPeriod/lagShare) {
 			t.Fatalf("a command of %v was written at %v, and a round began at %v", asked, wrote, round)
 		}
 	}

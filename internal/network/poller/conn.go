@@ -24,6 +24,15 @@ var ErrNotReady error = syscall.EAGAIN
 // ErrTurnOver is what Read returns when it has had all that Allow gave it. It is temporary too, but no wake-up follows.
 var ErrTurnOver error = syscall.EINTR
 
+// Rounds says when a Poller looks at its sockets.
+type Rounds interface {
+	// Period and Next are those of a pace.Ticker.
+	Period() time.Duration
+	Next(sched.Waker)
+	// Join is that of a sched.Runtime.
+	Join(sched.Task)
+}
+
 // Conn is a socket that waits as any net.Conn does until it is watched, and never afterwards.
 // One goroutine at a time may read, write or flush it.
 type Conn struct {

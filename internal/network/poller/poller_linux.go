@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -14,9 +15,9 @@ import (
 // Poller is an epoll set of sockets that Go's own poller does not know.
 //
 // To wait for the set, it is the one member of a second set, the gate, which Go does know.
-// That member fires once, and stays silent until the sockets have been looked at.
+// Once that member's event has been taken, the gate is silent until it is armed again, so packets wake nobody.
 type Poller struct {
-	next    func(sched.Waker)
+	rounds  Rounds
 	sockets int
 	gateFD  int
 	gate    *os.File // nil if the sets could not be made
@@ -27,9 +28,9 @@ type Poller struct {
 	events [256]unix.EpollEvent
 }
 
-// New returns a Poller that, once a socket is ready, asks next to say when to look at them all.
-func New(next func(sched.Waker)) *Poller {
-	p := &Poller{next: next, conns: map[int32]*Conn{}}
+// New returns a Poller that looks at its sockets once in a round.
+func New(rounds Rounds) *Poller {
+	p := &Poller{rounds: rounds, conns: map[int32]*Conn{}}
 	var errs [2]error
 	p.sockets, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.gateFD, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -40,36 +41,73 @@ func New(next func(sched.Waker)) *Poller {
 	}
 	p.gate = os.NewFile(uintptr(p.gateFD), "gate")
 	gate, _ := p.gate.SyscallConn() // it fails only for a nil file
-	fired := make([]unix.EpollEvent, 1)
-	go gate.Read(func(fd uintptr) bool {
-		if n, _ := unix.EpollWait(int(fd), fired, 0); n > 0 {
-			next(p)
-		}
+	go gate.Read(func(uintptr) bool {
+		p.gateOpened()
 		return false // until the gate is closed
 	})
 	return p
+}
+
+// gateOpened is called when some socket may have become ready.
+func (p *Poller) gateOpened() {
+	if p.rounds.Period() == 0 {
+		p.rounds.Join((*prompt)(p))
+		return
+	}
+	var fired [1]unix.EpollEvent
+	if takeEvents(p.gateFD, fired[:]) > 0 {
+		p.rounds.Next(p)
+	}
+}
+
+// prompt is the task of looking at the sockets while there are no rounds. The gate then stays armed.
+type prompt Poller
+
+func (p *prompt) Run() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	(*Poller)(p).look()
 }
 
 func (p *Poller) arm(op int) error {
 	return unix.EpollCtl(p.gateFD, op, p.sockets, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
 }
 
-// Wake looks at the sockets.
+// Wake looks at the sockets, at a tick. If any is ready it will look again at the next, and needs no gate for that.
 func (p *Poller) Wake() {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.conns == nil {
-		return
+	again := p.look() && p.rounds.Period() != 0
+	if !again && p.conns != nil {
+		p.arm(unix.EPOLL_CTL_MOD) // it cannot fail while both sets are open
 	}
-	for n := len(p.events); n == len(p.events); {
-		n, _ = unix.EpollWait(p.sockets, p.events[:], 0)
-		for _, e := range p.events[:max(n, 0)] {
+	p.mu.Unlock()
+	if again {
+		p.rounds.Next(p)
+	}
+}
+
+// look wakes the sockets that are ready, and reports whether there were any. It needs the lock.
+func (p *Poller) look() (found bool) {
+	for n := len(p.events); n == len(p.events) && p.conns != nil; {
+		n = takeEvents(p.sockets, p.events[:])
+		for _, e := range p.events[:n] {
 			if c := p.conns[e.Fd]; c != nil {
 				c.notice(e.Events)
+				found = true
 			}
 		}
 	}
-	p.arm(unix.EPOLL_CTL_MOD) // it cannot fail while both sets are open
+	return found
+}
+
+// takeEvents does not wait, and so need not tell Go's scheduler; see package rawconn.
+func takeEvents(set int, events []unix.EpollEvent) int {
+	n, _, errno := unix.RawSyscall6(
+		unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
 }
 
 func (c *Conn) notice(events uint32) {
@@ -85,7 +123,7 @@ func (c *Conn) notice(events uint32) {
 // Watch has w woken whenever c may have become ready, until c is closed. w must not block, nor call back.
 func (p *Poller) Watch(c *Conn, w sched.Waker) error {
 	if p.gate == nil {
-		return c.watchAlone(w, p.next)
+		return c.watchAlone(w, p.rounds.Next)
 	}
 	file, fd, err := detach(c)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/network/pace"
@@ -17,13 +18,22 @@ func check(t *testing.T, err error) {
 	}
 }
 
+// rounds has ticks that far apart.
+type rounds time.Duration
+
+func (r rounds) Period() time.Duration { return time.Duration(r) }
+func (r rounds) Next(w sched.Waker)    { time.AfterFunc(r.Period(), w.Wake) }
+func (rounds) Join(t sched.Task)       { t.Run() }
+
 // eachWay runs a test on a watched socket and its other end, with and without the platform's own poller.
 func eachWay(t *testing.T, test func(t *testing.T, c *Conn, ready pace.Alarm, other *net.TCPConn)) {
-	p := New(sched.Waker.Wake)
+	p, paced := New(rounds(0)), New(rounds(time.Millisecond))
 	defer p.Close()
+	defer paced.Close()
 	for name, watch := range map[string]func(*Conn, sched.Waker) error{
-		"together": p.Watch,
-		"alone":    func(c *Conn, w sched.Waker) error { return c.watchAlone(w, sched.Waker.Wake) },
+		"together":  p.Watch,
+		"in rounds": paced.Watch,
+		"alone":     func(c *Conn, w sched.Waker) error { return c.watchAlone(w, sched.Waker.Wake) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			l, err := net.Listen("tcp", "127.0.0.1:0")

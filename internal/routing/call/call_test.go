@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/clustertime"
@@ -303,4 +304,35 @@ func TestACallThatWaitedForMemoryIsJudgedAgain(t *testing.T) {
 	if len(p.hosted) > 0 || get.Status != command.Unauthenticated || p.pool.Used() > 0 {
 		t.Errorf("it ended %v, and %d bytes are claimed", get.Status, p.pool.Used())
 	}
+}
+
+func TestAMessagesRepliesLeaveTogetherOrAtTheSecondTick(t *testing.T) {
+	p, wakes := newPair(t), 0
+	rt := p.Spawn(0)
+	clock := clustertime.NewClock(rt)
+	rounds := pace.NewNode(rt, clock, 1)
+	p.server = call.NewServer(call.ServerConfig{
+		Runtime: rt, Time: call.Time{Clock: clock, Ticks: new(ticks.Heard)}, Rounds: rounds, Host: p,
+		Wake: sched.Func(func() { wakes++ }),
+	})
+	p.Run(time.Second)
+	rounds.Count(1000)
+	for range 2 {
+		p.ask("a", command.Exists)
+		p.ask("b", command.Exists)
+		if err := p.serve(p.requests()[0]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expect := func(answered int, wait time.Duration, want int) {
+		t.Helper()
+		p.hosted[answered].Finish(command.Unavailable)
+		if p.Run(wait); wakes != want {
+			t.Fatalf("%v after answer %d, there have been %d wakes, not %d", wait, answered, wakes, want)
+		}
+	}
+	expect(0, rounds.Period(), 0)
+	expect(1, 0, 1)
+	p.server.Flush(func([]byte) {})
+	expect(2, 2*rounds.Period(), 2)
 }

@@ -46,7 +46,7 @@ type large struct {
 }
 
 // Answer takes the call back from the host.
-func (l *large) Answer(c *command.Call) { l.server.answer(c, l, nil) }
+func (l *large) Answer(c *command.Call) { l.server.answer([]*command.Call{c}, l, nil) }
 
 // release gives up the claim. l may be nil.
 func (l *large) release() {

@@ -17,8 +17,6 @@ const (
 	callBytes, commandBytes = 384, 160
 	// Expansion is the most that a byte of a message's entries can take once it is decoded.
 	Expansion = 224
-	// maxSpareCommands is the longest call whose memory is used again. A short one that took it over would weigh more than it says.
-	maxSpareCommands = 2
 )
 
 // ServerConfig is what a Server needs.
@@ -56,7 +54,9 @@ type Server struct {
 	bytes       int // of the calls whose replies have yet to leave
 	pinnedBytes int // of the messages that have been served to their end, and in which calls still lie
 	unsent      batch
-	pinged      bool // a message is owed even if there are no replies
+	pinged      bool   // a message is owed even if there are no replies
+	awaitsTick  bool   // its patience is to be woken
+	spent       spares // calls that have been answered since the last Flush
 	waiting     waiting
 	closed      bool
 	idle        func() // is called once it is closed, and no call is open
@@ -71,7 +71,18 @@ type pinned struct {
 }
 
 // Answer takes one of the message's calls back from the host.
-func (p *pinned) Answer(c *command.Call) { p.server.answer(c, nil, p) }
+func (p *pinned) Answer(c *command.Call) { p.server.answer([]*command.Call{c}, nil, p) }
+
+// AnswerRun implements command.BatchCaller.
+func (p *pinned) AnswerRun(calls []*command.Call) (taken int) {
+	for ; taken < len(calls); taken++ {
+		if from, _ := calls[taken].Caller.(*pinned); from != p {
+			break
+		}
+	}
+	p.server.answer(calls[:taken], nil, p)
+	return taken
+}
 
 // counted returns the message's part of pinnedBytes.
 func (p *pinned) counted() int {
@@ -93,6 +104,7 @@ type batch struct {
 	messages [][]byte // beyond its length may lie a buffer to use again
 	lastTag  uint64   // in the last message
 	bytes    int
+	sawTick  bool // the first of them has waited past one
 	Reservation
 }
 
@@ -107,29 +119,6 @@ func (r Reservation) Large() bool { return len(r.large) > 0 }
 
 // NewServer returns a Server that owes its Client a message, which will bring the node's clock.
 func NewServer(cfg ServerConfig) *Server { return &Server{cfg: cfg, pinged: true} }
-
-var (
-	spareCalls = sync.Pool{New: func() any {
-		c := new(struct {
-			command.Call
-			oneCommand [1]command.Command
-			oneResult  [1]command.Result
-		})
-		c.Commands, c.Results = c.oneCommand[:0], c.oneResult[:0]
-		return &c.Call
-	}}
-	spareLists = sync.Pool{New: func() any { return new([]*command.Call) }}
-)
-
-func recycle(c *command.Call) {
-	if cap(c.Commands) > maxSpareCommands {
-		return
-	}
-	clear(c.Commands)
-	clear(c.Results)
-	*c = command.Call{Request: command.Request{Commands: c.Commands[:0]}, Reply: command.Reply{Results: c.Results[:0]}}
-	spareCalls.Put(c)
-}
 
 func weight(c *command.Call) int {
 	bytes := callBytes + commandBytes*len(c.Commands) + len(c.Key)
@@ -147,9 +136,11 @@ func (s *Server) Serve(m *Requests, maxBytes int) error {
 	if m.pinned == nil {
 		m.pinned = &pinned{server: s, bytes: len(m.Entries)}
 	}
+	var empty spares
+	defer empty.close()
 	r, calls, bytes := wire.Read(m.Entries), (*list)[:0], 0
 	for r.More() && len(m.Entries)-len(r.Rest()) < maxBytes {
-		c := spareCalls.Get().(*command.Call)
+		c := empty.take()
 		c.Caller, c.Tag = m.pinned, m.First
 		m.First++
 		if m.Boot == s.cfg.Time.Boot { // a message can outlive the run for whose clock it was made
@@ -214,17 +205,19 @@ func (s *Server) submit(calls []*command.Call, from *pinned) {
 }
 
 // Answer takes back a call that has memory of its own, and no claim.
-func (s *Server) Answer(c *command.Call) { s.answer(c, nil, nil) }
+func (s *Server) Answer(c *command.Call) { s.answer([]*command.Call{c}, nil, nil) }
 
-func (s *Server) answer(c *command.Call, l *large, from *pinned) {
-	defer recycle(c)
-	if c.Status == command.Redirect && c.Range == nil {
-		c.Range = s.cfg.Locate(&c.Request)
+// answer takes back calls that lie in one message, or a single call that may have a claim.
+func (s *Server) answer(calls []*command.Call, l *large, from *pinned) {
+	for _, c := range calls {
+		if c.Status == command.Redirect && c.Range == nil {
+			c.Range = s.cfg.Locate(&c.Request)
+		}
 	}
 	s.mu.Lock()
-	s.open--
+	s.open -= len(calls)
 	if from != nil {
-		from.add(-1, false)
+		from.add(-len(calls), false)
 	}
 	if s.closed {
 		idle := s.open == 0
@@ -236,18 +229,44 @@ func (s *Server) answer(c *command.Call, l *large, from *pinned) {
 		return
 	}
 	before := s.unsent.bytes
-	s.unsent.add(c)
+	for _, c := range calls {
+		s.unsent.add(c)
+		s.spent.give(c)
+	}
 	if l != nil {
 		l.claim.Keep(s.unsent.bytes - before)
 		s.unsent.large = append(s.unsent.large, l)
 	}
-	due := s.cfg.Prompt || s.open == 0 || s.unsent.bytes > keptBytes
+	messageAnswered := from != nil && from.served && from.calls == 0
+	due := s.cfg.Prompt || s.open == 0 || messageAnswered || s.unsent.bytes > keptBytes || s.cfg.Rounds.Period() == 0
+	beginsWait := !due && !s.awaitsTick
+	s.awaitsTick = s.awaitsTick || beginsWait
 	s.mu.Unlock()
-	// Replies wait for the others that are to come, so as to share a packet, but not beyond the next round.
 	if due {
 		s.cfg.Wake.Wake()
-	} else if before == 0 {
-		s.cfg.Rounds.Next(s.cfg.Wake)
+	} else if beginsWait {
+		s.cfg.Rounds.Next((*patience)(s))
+	}
+}
+
+// patience bounds the time for which replies wait for company.
+//
+// A Client sends one message in a round, and its replies leave together when the last is ready, so that they too
+// cost one packet. A write seldom takes less than a period, so the others wait for it until the second tick.
+type patience Server
+
+// Wake is called at a tick.
+func (p *patience) Wake() {
+	p.mu.Lock()
+	waiting := p.unsent.bytes > 0
+	due := waiting && p.unsent.sawTick
+	waitsOn := waiting && !due
+	p.unsent.sawTick, p.awaitsTick = waiting, waitsOn
+	p.mu.Unlock()
+	if due {
+		p.cfg.Wake.Wake()
+	} else if waitsOn {
+		p.cfg.Rounds.Next(p)
 	}
 }
 
@@ -282,6 +301,7 @@ func (s *Server) Flush(send func(message []byte)) Reservation {
 		s.unsent.last()
 	}
 	s.sending, s.unsent, s.pinged = s.unsent, s.sending, false
+	s.spent.close()
 	s.mu.Unlock()
 
 	sent := s.sending

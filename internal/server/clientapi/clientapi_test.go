@@ -78,7 +78,7 @@ func listen(t *testing.T, n *clientapi.Node, authorize func(context.Context) (cl
 type setup struct {
 	node         *clientapi.Node
 	authorize    func(context.Context) (clientapi.Permit, error)
-	login        func(*tls.ConnectionState, string) (clientapi.Permit, error) // authorize, for streams
+	login        func(*tls.ConnectionState, string) (clientapi.Standing, error) // authorize, for streams
 	guard        tap.ServerInHandle
 	memory       *budget.Budget
 	stallTimeout time.Duration

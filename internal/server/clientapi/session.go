@@ -4,7 +4,6 @@ import (
 	"io"
 
 	"github.com/larchkv/larch/internal/base/budget"
-	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/poller"
 	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/stream"
@@ -24,12 +23,12 @@ const (
 // session is the reactor.Protocol of one stream. If it stops reading for want of memory, it is woken when
 // some of its replies have come, or its claim is granted.
 type session struct {
-	conn    *reactor.Conn
-	streams *Streams
-	in      *stream.Reader
-	rounds  *pace.Node
-	server  *call.Server // nil unless the client was welcome
-	permit  Permit       // nil if anyone may do anything
+	conn     *reactor.Conn
+	streams  *Streams
+	in       *stream.Reader
+	server   *call.Server // nil unless the client was welcome
+	standing Standing     // nil if anyone may do anything
+	access   access       // as last judged
 
 	account budget.Account   // for the server's calls, and the messages that they lie in
 	latest  int              // bytes of the latest message, which is counted with the connection, or has the claim
@@ -43,6 +42,7 @@ type session struct {
 
 // Replies implements reactor.Protocol.
 func (st *session) Replies(b []byte) []byte {
+	st.judge()
 	st.unsent = st.server.Flush(func(message []byte) { b = stream.Append(b, message) })
 	return b
 }
@@ -91,6 +91,7 @@ func (st *session) serve() error {
 		if piece == 0 && before > 0 {
 			return nil
 		}
+		st.judge()
 		err := st.server.Serve(&st.unread, piece)
 		st.settle()
 		if err != nil {
@@ -151,7 +152,6 @@ func (st *session) Close() {
 	if st.server == nil {
 		return
 	}
-	st.rounds.Leave()
 	st.server.Sent(st.unsent)
 	st.settle()
 	claim := st.claim

@@ -23,9 +23,12 @@ type Streams struct {
 	// TLS is nil if streams are in the clear.
 	TLS *tls.Config
 	// Authorize finds out who opens a stream, and fails if it is nobody known. If it is nil, anyone may do anything.
-	Authorize func(state *tls.ConnectionState, token string) (Permit, error)
+	Authorize func(state *tls.ConnectionState, token string) (Standing, error)
 	Budget    *budget.Budget
 }
+
+// Standing judges a stream's caller afresh, and returns the Permit for the requests that have been read by then.
+type Standing func() Permit
 
 // Accept is for a reactor.Reactor to Serve.
 func (s *Streams) Accept(c *reactor.Conn) reactor.Protocol {
@@ -44,7 +47,7 @@ func (st *session) Greet() bool {
 	if err != nil {
 		return false
 	}
-	a, welcome := s.admit(&state, hello)
+	a, standing, welcome := s.admit(&state, hello)
 	if magic == oldClientMagic {
 		welcome.Status, welcome.Reason = oldUnauthenticated, oldClientAdvice
 	}
@@ -55,22 +58,40 @@ func (st *session) Greet() bool {
 		return false
 	}
 	rawconn.LimitUnsent(c.Socket, unsentBytes)
-	st.rounds, st.server = a.Rounds, call.NewServer(call.ServerConfig{
-		Runtime: a.Runtime, Time: a.Time, Rounds: a.Rounds, Host: a.Host, Locate: a.Router.Locate, Permit: a.check,
+	st.access.Node, st.standing = a, standing
+	st.server = call.NewServer(call.ServerConfig{
+		Runtime: a.Runtime, Time: a.Time, Rounds: a.Rounds, Host: st, Locate: a.Router.Locate, Permit: st.check,
 		Unsure: command.Unreachable, // so that the client goes through another node, as it would if its stream had been refused
 		Pool:   &s.Budget.Replies, PoolBytes: s.Budget.Replies.Limit() / quotaDivisor, Wake: c,
 	})
-	st.permit = a.permit
-	st.rounds.Enter()
 	return true
 }
 
+// judge precedes the checking of requests, so that a revocation reaches open streams.
+func (st *session) judge() {
+	if st.standing != nil {
+		st.access.permit = st.standing()
+	}
+}
+
+func (st *session) check(q *command.Request) (status command.Status, reason string) {
+	return st.access.check(q)
+}
+
+// Submit implements command.Submitter, for the session's server.
+func (st *session) Submit(calls []*command.Call) { st.conn.Submit((*nodeHost)(st.access.Node), calls) }
+
+// nodeHost is a Node's Host, as a value that is equal for all of its streams.
+type nodeHost Node
+
+func (n *nodeHost) Submit(calls []*command.Call) { n.Host.Submit(calls) }
+
 // Welcome implements reactor.Protocol.
 func (st *session) Welcome() bool {
-	if st.permit == nil {
+	if st.standing == nil {
 		return true
 	}
-	status, _ := st.permit(new(command.Request)) // which any valid token allows
+	status, _ := st.standing()(new(command.Request)) // which any valid token allows
 	return status != command.Unauthenticated
 }
 
@@ -87,17 +108,17 @@ func (s *Streams) secure(c *reactor.Conn) (magic string, _ tls.ConnectionState, 
 	return magic, state, err == nil
 }
 
-func (s *Streams) admit(state *tls.ConnectionState, hello stream.Hello) (a access, _ stream.Welcome) {
-	a.Node = s.Node()
-	if a.Node == nil { // a node that has not joined knows no tokens either
-		return a, stream.Welcome{Status: command.Unavailable, Reason: notJoined}
+func (s *Streams) admit(state *tls.ConnectionState, hello stream.Hello) (a *Node, standing Standing, _ stream.Welcome) {
+	a = s.Node()
+	if a == nil { // a node that has not joined knows no tokens either
+		return a, nil, stream.Welcome{Status: command.Unavailable, Reason: notJoined}
 	}
 	if s.Authorize != nil {
 		var err error
-		a.permit, err = s.Authorize(state, hello.Token)
+		standing, err = s.Authorize(state, hello.Token)
 		if err != nil {
-			return a, stream.Welcome{Status: auth.StatusOf(err), Reason: err.Error(), Cluster: a.Cluster, Node: a.ID}
+			return a, nil, stream.Welcome{Status: auth.StatusOf(err), Reason: err.Error(), Cluster: a.Cluster, Node: a.ID}
 		}
 	}
-	return a, stream.Welcome{Status: command.Done, Cluster: a.Cluster, Node: a.ID}
+	return a, standing, stream.Welcome{Status: command.Done, Cluster: a.Cluster, Node: a.ID}
 }

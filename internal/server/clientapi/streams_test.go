@@ -124,11 +124,12 @@ func (s *streamer) awaitEnd() {
 	}
 }
 
-func login(_ *tls.ConnectionState, token string) (clientapi.Permit, error) {
+func login(_ *tls.ConnectionState, token string) (clientapi.Standing, error) {
 	if token != "token" {
 		return nil, errors.New("no such token")
 	}
-	return guard(context.Background())
+	permit, err := guard(context.Background())
+	return func() clientapi.Permit { return permit }, err
 }
 
 func TestStream(t *testing.T) {
@@ -293,13 +294,14 @@ func TestAMessageIsClaimedForAsLongAsACallLiesInIt(t *testing.T) {
 
 func TestAStreamWhoseTokenIsRevokedIsClosed(t *testing.T) {
 	var revoked atomic.Bool
-	s := openStream(t, setup{node: newNode(t, nil), stallTimeout: 300 * time.Millisecond, login: func(*tls.ConnectionState, string) (clientapi.Permit, error) {
-		return func(*command.Request) (command.Status, string) {
+	s := openStream(t, setup{node: newNode(t, nil), stallTimeout: 300 * time.Millisecond, login: func(*tls.ConnectionState, string) (clientapi.Standing, error) {
+		permit := func(*command.Request) (command.Status, string) {
 			if revoked.Load() {
 				return command.Unauthenticated, "revoked"
 			}
 			return command.Done, ""
-		}, nil
+		}
+		return func() clientapi.Permit { return permit }, nil
 	}}.listen(t), "")
 	revoked.Store(true)
 	var ping []byte

@@ -37,6 +37,7 @@ import (
 	"github.com/larchkv/larch/internal/server/resp"
 	"github.com/larchkv/larch/internal/server/slowclient"
 	"github.com/larchkv/larch/internal/storage/datadir"
+	"github.com/larchkv/larch/internal/sys/cpuload"
 )
 
 const (
@@ -177,7 +178,7 @@ func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 			MemoryBytes: cfg.Host.MemoryBytes, SegmentBytes: cfg.SegmentBytes,
 			OpenFiles: n.limits.tables, Anchor: datadir.MachineAnchor, Moved: cfg.Moved,
 		},
-		Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Rebalancer: cfg.Rebalancer, Mux: mux, Budget: n.budget, CPUTime: cpuTime,
+		Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Rebalancer: cfg.Rebalancer, Mux: mux, Budget: n.budget, CPUTime: cpuload.ProcessTime,
 		WallMillis: func() int64 { return time.Now().UnixMilli() },
 		Connect: func(self datadir.Identity, nodes peer.Registry) peer.Network {
 			n.network = transport.New(transport.Config{
@@ -210,6 +211,7 @@ func (n *node) becomeMember(m *core.Member) {
 		n.tokens.follow(n.runtime, m)
 	}
 	n.network.Start(n.port)
+	m.Rounds.Follow(cpuload.NewMeter().Share)
 	n.reactor.Open(m.Workers, &m.Rounds.Ticker)
 	n.redis.Open(resp.Node{Router: m.Router})
 	n.watchProblems(m)

@@ -5,8 +5,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"syscall"
-	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
@@ -38,13 +36,6 @@ func MachineMemory() int64 {
 		total = min(total, limit)
 	}
 	return int64(total)
-}
-
-// cpuTime returns the processor time that the process has used.
-func cpuTime() time.Duration {
-	var u syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &u) // fails only for bad arguments
-	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
 }
 
 // FitProcess confines the Go runtime to a node's budget, and returns the tuning

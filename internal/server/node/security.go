@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -117,11 +118,11 @@ func (n *node) grpcGuard() ([]grpc.ServerOption, func(context.Context) (clientap
 }
 
 // streamGuard is grpcGuard for the Go client's streams.
-func (s *security) streamGuard() func(*tls.ConnectionState, string) (clientapi.Permit, error) {
+func (s *security) streamGuard() func(*tls.ConnectionState, string) (clientapi.Standing, error) {
 	if s.gate == nil {
 		return nil
 	}
-	return func(state *tls.ConnectionState, token string) (clientapi.Permit, error) {
+	return func(state *tls.ConnectionState, token string) (clientapi.Standing, error) {
 		session, grant, err := s.login(state, token)
 		if err == nil {
 			ctx, cancel := context.WithTimeout(context.Background(), auth.Trust) // in case the node is stopping
@@ -131,7 +132,7 @@ func (s *security) streamGuard() func(*tls.ConnectionState, string) (clientapi.P
 		if err != nil {
 			return nil, err
 		}
-		return permit(session), grant.Require(auth.Read)
+		return standing(session), grant.Require(auth.Read)
 	}
 }
 
@@ -193,17 +194,33 @@ func tokenIn(header metadata.MD) string {
 	return ""
 }
 
-// permit asks the session afresh for each request, so that a revocation reaches open streams.
+// permit asks the session afresh for each request, so that a revocation reaches open calls.
 func permit(session auth.Session) clientapi.Permit {
-	return func(q *command.Request) (command.Status, string) {
+	judge := standing(session)
+	return func(q *command.Request) (command.Status, string) { return judge()(q) }
+}
+
+// standing allocates nothing for as long as the session is good, since its grant never changes.
+func standing(session auth.Session) clientapi.Standing {
+	var granted atomic.Pointer[clientapi.Permit]
+	return func() clientapi.Permit {
 		grant, err := session.Grant()
 		if err != nil {
-			return auth.StatusOf(err), err.Error()
+			return func(*command.Request) (command.Status, string) { return auth.StatusOf(err), err.Error() }
 		}
+		if granted.Load() == nil {
+			granted.Store(new(permitWithin(grant, session.Credential())))
+		}
+		return *granted.Load()
+	}
+}
+
+func permitWithin(grant auth.Grant, credential command.Credential) clientapi.Permit {
+	return func(q *command.Request) (command.Status, string) {
 		if err := grant.PermitRequest(q); err != nil {
 			return command.Forbidden, err.Error()
 		}
-		q.Credential = session.Credential()
+		q.Credential = credential
 		return command.Done, ""
 	}
 }

@@ -227,7 +227,9 @@ func TestARevocationIsConfirmedOnlyOnceItIsSaved(t *testing.T) {
 		m.Directory.Apply([]command.Record{{Name: auth.RecordPrefix + "ann", Epoch: 2}}, 0)
 	})
 	knows := func() bool { return m.Member().Directory.Record(auth.RecordPrefix+"ann").Epoch == 2 }
-	c.Require("it has the news", time.Minute, knows)
+	if !c.Await(time.Microsecond, time.Second, knows) { // a longer step could take in the saving too
+		t.Fatal("it has not had the news")
+	}
 	if toAnother, toItsHolder := confirms(); toAnother || toItsHolder {
 		t.Errorf("before it is saved, it is confirmed to another: %v; to the token's holder: %v", toAnother, toItsHolder)
 	}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/network/poller"
 	"github.com/larchkv/larch/internal/server/slowclient"
@@ -35,16 +34,20 @@ type Conn struct {
 	Stream net.Conn
 	// Secured is the earliest that anything can have been sent through TLS, or zero.
 	Secured time.Time
-	// Any goroutine may HangUp, which ends the Context, or Wake the connection for a turn. Neither waits.
+	// Any goroutine may HangUp, which ends the Context. It does not wait.
 	Context context.Context
 	HangUp  context.CancelFunc
-	*sched.Serial
 
 	reactor *Reactor
 	lane    atomic.Pointer[lane] // for its next turn
+	// wakes counts those that no finished turn has covered. While it is not zero, the connection is in a lane or a batch.
+	wakes        atomic.Int64
+	coveredWakes int64 // by the present turn
+	next         *Conn // in its lane
 
 	mu               sync.Mutex // held for a turn
 	protocol         Protocol
+	batch            *batch // nil between turns
 	now              time.Time
 	open             bool   // it has turns
 	reading, writing bool   // it waits for the socket
@@ -55,35 +58,46 @@ type Conn struct {
 
 func newConn(ctx context.Context, socket net.Conn, r *Reactor) *Conn {
 	c := &Conn{Socket: poller.NewConn(socket), reactor: r}
-	c.Stream, c.Serial = c.Socket, sched.NewSerial(turns{c}, c.turn)
+	c.Stream = c.Socket
 	c.lane.Store(&r.ordinary)
 	c.Context, c.HangUp = context.WithCancel(ctx)
 	return c
 }
 
-// turns is the sched.Pool of one connection.
-type turns struct{ conn *Conn }
+// Wake asks for a turn that begins after this call. Any goroutine may call it, and it does not wait.
+func (c *Conn) Wake() {
+	if c.wakes.Add(1) == 1 {
+		c.lane.Load().add(c)
+	}
+}
 
-func (p turns) Submit(t sched.Task) { p.conn.lane.Load().Submit(t) }
+// endTurn sends a connection that has been woken during its turn to the back of its lane.
+func (c *Conn) endTurn() {
+	if c.wakes.Add(-c.coveredWakes) > 0 {
+		c.lane.Load().add(c)
+	}
+}
 
 // chooseLane follows a turn, which may have been used up.
 func (c *Conn) chooseLane(usedUp bool) {
+	lane := &c.reactor.ordinary
 	switch {
 	case !c.protocol.Welcome():
-		c.lane.Store(&c.reactor.strangers)
+		lane = &c.reactor.strangers
 	case usedUp:
-		c.lane.Store(&c.reactor.busy)
-	default:
-		c.lane.Store(&c.reactor.ordinary)
+		lane = &c.reactor.busy
+	}
+	if c.lane.Load() != lane {
+		c.lane.Store(lane)
 	}
 }
 
 // Now returns a time at which the present turn had not yet begun. It is for the Protocol, during a turn.
 func (c *Conn) Now() time.Time { return c.now }
 
-// Submit is for Protocol.Read. It passes calls on together with those of other connections, with no lock held, and
-// before this connection's next turn. It does not keep the slice. to must be comparable.
-func (c *Conn) Submit(to command.Submitter, calls []*command.Call) { to.Submit(calls) }
+// Submit is for the Protocol, during a turn. It passes calls on together with those of other connections, with no
+// lock held, and before this connection's next turn. It does not keep the slice. to must be comparable.
+func (c *Conn) Submit(to command.Submitter, calls []*command.Call) { c.batch.add(to, calls) }
 
 // Secure is for Greet. It does the handshake of TLS, and puts that into the Stream unless it fails.
 func (c *Conn) Secure(config *tls.Config) (tls.ConnectionState, error) {
@@ -118,18 +132,19 @@ func (c *Conn) watch(p *poller.Poller) error {
 	return err
 }
 
-func (c *Conn) turn() {
+func (c *Conn) turn(b *batch, now time.Time) {
+	c.coveredWakes = c.wakes.Load()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.open {
 		return
 	}
-	c.now = time.Now()
+	c.batch, c.now = b, now
 	err := c.write()
 	if err == nil {
 		err = c.read()
 	}
-	c.reading = err == poller.ErrNotReady
+	c.batch, c.reading = nil, err == poller.ErrNotReady
 	c.chooseLane(err == poller.ErrTurnOver)
 	switch err {
 	case nil, poller.ErrNotReady:

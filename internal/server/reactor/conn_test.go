@@ -2,17 +2,22 @@ package reactor
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/network/certs"
+	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/poller"
 )
 
@@ -59,7 +64,7 @@ func (g *greedy) Sent() { g.unsent = 0 }
 func newReactor(t *testing.T, workers sched.Pool) *Reactor {
 	r := New(nil)
 	t.Cleanup(r.Close)
-	r.Open(workers, nil)
+	r.Open(workers, new(pace.Ticker))
 	return r
 }
 
@@ -101,42 +106,62 @@ func (q *queue) runOne() {
 }
 
 // crowd returns the sockets of many connections that have each been sent several turns' worth.
-func crowd(t *testing.T, r *Reactor, strangers bool) (sockets []*socket) {
+// They count their turns, and take no time over them, so that only the bounds on turns end a batch.
+func crowd(t *testing.T, r *Reactor, strangers bool, turns *int) (sockets []*socket) {
 	for range 3 * maxLongTurns {
 		sock := new(socket)
-		sock.arrived.Write(make([]byte, 2*readBytes+1))
+		sock.arrived.WriteString("abc")
 		c := newConn(t.Context(), sock, r)
-		c.protocol, c.open, sockets = &greedy{conn: c, stranger: strangers}, true, append(sockets, sock)
+		c.protocol, c.open = &counted{greedy{conn: c, stranger: strangers}, turns}, true
 		c.chooseLane(false)
 		c.Wake()
+		sockets = append(sockets, sock)
 	}
 	return sockets
 }
 
-func TestFewLongTurnsAreAheadOfRaft(t *testing.T) {
-	var workers, aside queue
-	r := newReactor(t, &workers)
-	r.strangers.pool = &aside
-	strangers := crowd(t, r, true)
-	for ; len(aside) > 0; aside.runOne() {
-		if len(aside) > 1 || len(workers) > 0 {
-			t.Fatalf("strangers have %d turns at once, and %d in the main pool", len(aside), len(workers))
+// counted uses up a turn for each byte.
+type counted struct {
+	greedy
+	turns *int
+}
+
+func (c *counted) Read() error {
+	*c.turns++
+	_, err := c.conn.Stream.Read(make([]byte, 1))
+	return cmp.Or(err, poller.ErrTurnOver)
+}
+
+// runAll runs a pool's tasks, and fails if ever more than so many turns were ahead of a task submitted last.
+func runAll(t *testing.T, pool *queue, turns *int, most func() int, sockets []*socket) {
+	t.Helper()
+	for len(*pool) > 0 {
+		before, limit := *turns, most()
+		for range len(*pool) {
+			pool.runOne()
+		}
+		if *turns-before > limit {
+			t.Fatalf("%d turns were in the pool at once, and the limit is %d", *turns-before, limit)
 		}
 	}
-	clients := crowd(t, r, false)
-	for range clients { // their first turns
-		workers.runOne()
-	}
-	for ; len(workers) > 0; workers.runOne() {
-		if len(workers) > maxLongTurns {
-			t.Fatalf("%d long turns are in the main pool", len(workers))
-		}
-	}
-	for _, sock := range append(strangers, clients...) {
+	for _, sock := range sockets {
 		if sock.arrived.Len() > 0 {
 			t.Fatal("a connection was left unread")
 		}
 	}
+}
+
+func TestFewLongTurnsAreAheadOfRaft(t *testing.T) {
+	var workers, aside queue
+	r, turns := newReactor(t, &workers), 0
+	r.strangers.pool = func() sched.Pool { return &aside }
+	runAll(t, &aside, &turns, func() int { return 1 }, crowd(t, r, true, &turns))
+	if len(workers) > 0 {
+		t.Fatal("strangers have turns in the main pool")
+	}
+	turns = 0
+	clients := crowd(t, r, false, &turns)
+	runAll(t, &workers, &turns, func() int { return maxLongTurns + r.ordinary.waiting }, clients)
 }
 
 func TestATurnReadsFewRecordsOfTLS(t *testing.T) {
@@ -166,19 +191,60 @@ func TestATurnReadsFewRecordsOfTLS(t *testing.T) {
 
 func TestFewTurnsOfAnyLengthAreAheadOfRaft(t *testing.T) {
 	var workers queue
-	r := newReactor(t, &workers)
+	r, turns := newReactor(t, &workers), 0
 	var sockets []*socket
 	for len(sockets) < 2*maxTurns {
-		sockets = append(sockets, crowd(t, r, false)...)
+		sockets = append(sockets, crowd(t, r, false, &turns)...)
 	}
-	for ; len(workers) > 0; workers.runOne() {
-		if len(workers) > maxTurns+maxLongTurns {
-			t.Fatalf("%d turns are in the main pool", len(workers))
-		}
+	runAll(t, &workers, &turns, func() int { return maxTurns + maxLongTurns }, sockets)
+}
+
+// caller submits one call in each of its first two turns, and asks for another turn at once.
+type caller struct {
+	greedy
+	to    *destination
+	turns int
+}
+
+func (c *caller) Read() error {
+	if c.turns++; c.turns <= 2 {
+		c.conn.Submit(c.to, []*command.Call{{Tag: uint64(c.turns)}})
+		c.conn.Wake()
 	}
-	for _, sock := range sockets {
-		if sock.arrived.Len() > 0 {
-			t.Fatal("a connection was left unread")
+	return poller.ErrNotReady
+}
+
+// destination notes the tags of each batch, once other workers have done all that they can.
+type destination struct {
+	workers *queue
+	batches [][]uint64
+}
+
+func (d *destination) Submit(calls []*command.Call) {
+	for len(*d.workers) > 0 {
+		d.workers.runOne()
+	}
+	var tags []uint64
+	for _, c := range calls {
+		tags = append(tags, c.Tag)
+	}
+	d.batches = append(d.batches, tags)
+}
+
+func TestConnectionsShareASubmitAndKeepTheirOrder(t *testing.T) {
+	var workers queue
+	r, to := newReactor(t, &workers), &destination{workers: &workers}
+	synctest.Test(t, func(t *testing.T) { // in which no batch runs out of time
+		for range 3 {
+			c := newConn(t.Context(), new(socket), r)
+			c.protocol, c.open = &caller{greedy: greedy{conn: c}, to: to}, true
+			c.Wake()
 		}
+		for len(workers) > 0 {
+			workers.runOne()
+		}
+	})
+	if got := fmt.Sprint(to.batches); got != "[[1 1 1] [2 2 2]]" {
+		t.Error("the calls were submitted as", got)
 	}
 }

@@ -2,52 +2,108 @@ package reactor
 
 import (
 	"sync"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/sched"
 )
 
-// lane lets only so many tasks into a pool at once. The rest wait in order, and so in nobody else's way.
-// A connection is one task at most, which bounds them.
+const (
+	// A batch takes no further turn once it has gathered maxBatchCalls, or has lasted for maxBatchTime.
+	maxBatchCalls = 768
+	maxBatchTime  = time.Millisecond
+)
+
+// lane is connections that wait for their turns, in order. One task gives many of them theirs, as a batch.
+//
+// A lane has at most two tasks queued in its pool, which bounds the turns that are ahead of other work. While few
+// connections wait it has a short task, which whoever is awake can run. Otherwise it has a long one.
 type lane struct {
-	pool sched.Pool
+	pool      func() sched.Pool
+	few, most int // the turns in a short task, and in that and a long one together
 
-	mu      sync.Mutex
-	free    int
-	waiting []sched.Task
+	mu                      sync.Mutex
+	first, last             *Conn // linked by their next
+	waiting                 int
+	shortQueued, longQueued bool
 }
 
-// Submit implements sched.Pool.
-func (l *lane) Submit(t sched.Task) {
+// add queues a connection that is in no lane.
+func (l *lane) add(c *Conn) {
 	l.mu.Lock()
-	admitted := l.free > 0
-	if admitted {
-		l.free--
+	if l.last == nil {
+		l.first = c
 	} else {
-		l.waiting = append(l.waiting, t)
+		l.last.next = c
 	}
+	l.last = c
+	l.waiting++
+	l.scheduleAndUnlock()
+}
+
+// scheduleAndUnlock makes sure that a task is queued for the connections that wait.
+func (l *lane) scheduleAndUnlock() {
+	long := l.waiting > l.few && !l.longQueued
+	short := l.waiting > 0 && !long && !l.longQueued && !l.shortQueued
+	l.longQueued, l.shortQueued = l.longQueued || long, l.shortQueued || short
 	l.mu.Unlock()
-	if admitted {
-		l.start(t)
+	if long {
+		sched.SubmitLong(l.pool(), (*longBatch)(l))
+	} else if short {
+		l.pool().Submit((*shortBatch)(l))
 	}
 }
 
-func (l *lane) start(t sched.Task) {
-	l.pool.Submit(sched.Func(func() {
-		t.Run()
-		if next := l.next(); next != nil {
-			l.start(next)
-		}
-	}))
-}
-
-// next returns the task to which a finished one's place goes, or nil.
-func (l *lane) next() (t sched.Task) {
+// take returns the connection that has waited longest, or nil.
+func (l *lane) take() *Conn {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.waiting) == 0 {
-		l.free++
-		return nil
+	c := l.first
+	if c != nil {
+		l.waiting--
+		if l.first, c.next = c.next, nil; l.first == nil {
+			l.last = nil
+		}
 	}
-	t, l.waiting[0], l.waiting = l.waiting[0], nil, l.waiting[1:]
-	return t
+	return c
+}
+
+// shortBatch and longBatch are a lane's tasks.
+type (
+	shortBatch lane
+	longBatch  lane
+)
+
+func (l *shortBatch) Run() {
+	l.mu.Lock()
+	needless := l.longQueued
+	l.shortQueued = false
+	l.mu.Unlock()
+	if !needless {
+		(*lane)(l).run(l.few)
+	}
+}
+
+func (l *longBatch) Run() {
+	l.mu.Lock()
+	l.longQueued = false
+	l.mu.Unlock()
+	(*lane)(l).run(l.most - l.few)
+}
+
+// run gives up to so many connections their turns, and then submits the calls that they have read.
+func (l *lane) run(turns int) {
+	b := spareBatches.Get().(*batch)
+	defer spareBatches.Put(b)
+	now := time.Now()
+	for ends := now.Add(maxBatchTime); turns > 0 && b.calls < maxBatchCalls && now.Before(ends); turns-- {
+		c := l.take()
+		if c == nil {
+			break
+		}
+		b.turn(c, now)
+		now = now.Add(time.Since(now)) // which reads one clock, where time.Now reads two
+	}
+	l.mu.Lock()
+	l.scheduleAndUnlock()
+	b.end()
 }

@@ -4,6 +4,8 @@
 // In a turn it writes the replies that are ready, and then serves what it can read. It never waits: while it has no
 // memory for more it does not read, and TCP holds the client back. The Go client's streams and the Redis port are Protocols.
 //
+// One task gives a batch of connections their turns, and then submits all their calls together.
+//
 // Raft shares the pool, so a turn's work is bounded, and so is the number of turns that can be ahead of it. A connection that
 // has used up its turn queues in a narrower lane for the next. One without a valid token has its turns off the pool, one at a time.
 package reactor
@@ -26,9 +28,11 @@ import (
 const (
 	// greetingTimeout keeps a client that never finishes its handshake from holding a connection.
 	greetingTimeout = 10 * time.Second
-	// maxLongTurns is how many connections that have used up their last turn may be in the main pool at once, and
+	// maxLongTurns is how many connections that have used up their last turn may be ahead of another task, and
 	// maxTurns how many others. Those need a bound too, since a turn that is just short of the limits takes as long.
 	maxLongTurns, maxTurns = 32, 128
+	// fewTurns are not worth waking a worker for.
+	fewTurns = 8
 )
 
 // Protocol is what is spoken on one connection. Its methods are never called at the same time, and only Greet may wait.
@@ -70,14 +74,21 @@ type goroutines struct{}
 
 func (goroutines) Submit(t sched.Task) { go t.Run() }
 
+// oneAtATime is a sched.Pool of one worker.
+type oneAtATime struct{ queue *sched.Queue }
+
+func (p oneAtATime) Submit(t sched.Task) { p.queue.Do(t.Run) }
+
 // New returns a Reactor that knows no rounds until Open.
 func New(stalls *slowclient.Watcher) *Reactor {
 	r := &Reactor{stalls: stalls, tls: certs.NewServer(math.MaxInt)} // a connection keeps its place while it waits
-	r.ordinary.pool, r.ordinary.free = r, maxTurns
-	r.busy.pool, r.busy.free = r, maxLongTurns
-	r.strangers.pool, r.strangers.free = goroutines{}, 1
+	workers := func() sched.Pool { return r.rounds.Load().workers }
+	r.ordinary.pool, r.ordinary.few, r.ordinary.most = workers, fewTurns, maxTurns
+	r.busy.pool, r.busy.most = workers, maxLongTurns
+	aside := oneAtATime{sched.NewQueue(goroutines{})}
+	r.strangers.pool, r.strangers.most = func() sched.Pool { return aside }, 1
 	r.Open(goroutines{}, new(pace.Ticker))
-	r.poller = poller.New(func(w sched.Waker) { r.rounds.Load().ticker.Next(w) })
+	r.poller = poller.New((*polling)(r))
 	return r
 }
 
@@ -86,8 +97,12 @@ func (r *Reactor) Open(workers sched.Pool, ticker *pace.Ticker) {
 	r.rounds.Store(&rounds{workers, ticker})
 }
 
-// Submit implements sched.Pool.
-func (r *Reactor) Submit(t sched.Task) { r.rounds.Load().workers.Submit(t) }
+// polling is the Reactor as a poller.Rounds.
+type polling Reactor
+
+func (r *polling) Period() time.Duration { return r.rounds.Load().ticker.Period() }
+func (r *polling) Next(w sched.Waker)    { r.rounds.Load().ticker.Next(w) }
+func (r *polling) Join(t sched.Task)     { sched.Join(r.rounds.Load().workers, t) }
 
 // Close follows the return of every Serve.
 func (r *Reactor) Close() { r.poller.Close() }

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package cpuload
+
+// machineUsage is not known here.
+func machineUsage() usage { return usage{} }
