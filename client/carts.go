@@ -55,13 +55,13 @@ type CartRecord struct {
 //
 // Like every command on a cart, it is safe to repeat after ErrUnknown, and the cluster finishes it whoever crashes.
 func (c *Client) CartReserve(ctx context.Context, name string, version int64, ttl time.Duration, lines ...Line) error {
-	_, err := c.run(ctx, CartReserve(name, version, ttl, lines...))
+	_, err := c.Do(ctx, CartReserve(name, version, ttl, lines...))
 	return err
 }
 
 // CartExtend makes an open cart last at least ttl from now. It is refused with ErrNoHold, or with the cart's ending.
 func (c *Client) CartExtend(ctx context.Context, name string, ttl time.Duration) error {
-	_, err := c.run(ctx, CartExtend(name, ttl))
+	_, err := c.Do(ctx, CartExtend(name, ttl))
 	return err
 }
 
@@ -99,7 +99,7 @@ func (c *Client) CartGet(ctx context.Context, name string) (CartRecord, error) {
 // name. Names are as for carts, and must differ from theirs. It is refused with ErrInsufficient or ErrConflict, or
 // with ErrExpired if a key could not be reached for a minute.
 func (c *Client) StockAdjust(ctx context.Context, name string, deltas ...Line) error {
-	_, err := c.run(ctx, StockAdjust(name, deltas...))
+	_, err := c.Do(ctx, StockAdjust(name, deltas...))
 	return err
 }
 

@@ -6,8 +6,9 @@
 // whole program: all its methods are safe for concurrent use. A program that makes
 // more than about 300,000 blocking calls a second should spread them over several.
 //
-// While the nodes are busy, a Client holds commands for up to 3 ms, so that they share a packet.
-// Otherwise it sends at once.
+// While the nodes are busy, a Client holds commands for a few milliseconds, so that they share a packet.
+// A call whose context is cancelled may then go on until it is 50 ms old. Deadlines are kept exactly.
+// Otherwise a Client sends, and cancels, at once.
 //
 // Commands that overlap in time may take effect in any order.
 //
@@ -149,9 +150,9 @@ func (c *Client) Close() error {
 }
 
 // Do runs op and waits for its answer.
-func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
-	res, err := c.run(ctx, op)
-	return resultOf(op.command.Op, &res), err
+func (c *Client) Do(ctx context.Context, op Op) (res Result, err error) {
+	err = c.await(ctx, newPending(&op), &res)
+	return res, err
 }
 
 // Go starts op and returns at once. Unless it fails it costs no goroutine and no timer, so
@@ -180,7 +181,7 @@ func (c *Client) GoAll(ops []Op, done func(i int, res Result, err error)) {
 	var batch [128]*command.Call
 	calls := batch[:0]
 	for i := range ops {
-		p := newPending(ops[i])
+		p := newPending(&ops[i])
 		p.client, p.done, p.Tag = c, done, uint64(i)
 		calls = append(calls, &p.Call)
 		if len(calls) == len(batch) || i == len(ops)-1 {
@@ -190,107 +191,10 @@ func (c *Client) GoAll(ops []Op, done func(i int, res Result, err error)) {
 	}
 }
 
-func (c *Client) run(ctx context.Context, op Op) (command.Result, error) {
-	return c.await(ctx, newPending(op))
-}
-
-// insist is run, for a command that waits out an overload.
-func (c *Client) insist(ctx context.Context, op Op) (command.Result, error) {
-	p := newPending(op)
+// insist is Do, for a command that waits out an overload.
+func (c *Client) insist(ctx context.Context, op Op) (res Result, err error) {
+	p := newPending(&op)
 	p.WaitOnOverload = true
-	return c.await(ctx, p)
-}
-
-func (c *Client) await(ctx context.Context, p *pending) (command.Result, error) {
-	if err := ctx.Err(); err != nil {
-		defer p.release()
-		p.Status = command.Unavailable
-		return command.Result{}, c.failure(&p.Call, err)
-	}
-	return c.finish(ctx, p, c.start(ctx, p))
-}
-
-// start sends p on its way. The caller must then finish it.
-func (c *Client) start(ctx context.Context, p *pending) router.Ticket {
-	var timeout time.Duration
-	timeout, p.Deadline = c.timeFor(ctx)
-	if p.finished == nil {
-		p.finished = make(chan struct{}, 1)
-	}
-	return c.router.Start(&p.Call, timeout)
-}
-
-// finish waits for p's answer, or cancels it when ctx ends.
-func (c *Client) finish(ctx context.Context, p *pending, ticket router.Ticket) (command.Result, error) {
-	defer p.release()
-	select {
-	case <-p.finished:
-	case <-ctx.Done():
-		c.router.Cancel(ticket)
-		<-p.finished
-	}
-	if err := c.failure(&p.Call, ctx.Err()); err != nil {
-		return command.Result{}, err
-	}
-	return p.Results[0], nil
-}
-
-// timeFor returns a call's timeout and its Deadline.
-func (c *Client) timeFor(ctx context.Context) (timeout, deadline time.Duration) {
-	end, ok := ctx.Deadline()
-	if !ok {
-		return c.timeout, 0
-	}
-	left := min(time.Until(end), maxTimeout)
-	// Let the context end first, so that the error matches it.
-	return left + time.Second, c.runtime.Now() + left
-}
-
-// maxTimeout keeps the sums of distant deadlines from overflowing.
-const maxTimeout = 365 * 24 * time.Hour
-
-// pending is a command on its way. It ends in done if that is set, and otherwise in finished.
-type pending struct {
-	command.Call
-	command [1]command.Command
-	result  [1]command.Result
-
-	client   *Client
-	done     func(int, Result, error)
-	finished chan struct{}
-}
-
-var pendingPool = sync.Pool{New: func() any { return new(pending) }}
-
-func newPending(op Op) *pending {
-	p := pendingPool.Get().(*pending)
-	p.command[0] = op.command
-	p.Key, p.Commands, p.Results, p.Caller = op.key, p.command[:], p.result[:0], p
-	return p
-}
-
-func (p *pending) release() {
-	*p = pending{finished: p.finished}
-	pendingPool.Put(p)
-}
-
-// Answer takes the call back from the router.
-func (p *pending) Answer(*command.Call) {
-	if p.done == nil {
-		p.finished <- struct{}{}
-		return
-	}
-	var res Result
-	done, i, err := p.done, int(p.Tag), p.client.failure(&p.Call, nil)
-	if err == nil {
-		res = resultOf(p.command[0].Op, &p.result[0])
-	}
-	// What fails without a node's answer may do so on the stack of GoAll, to which done may come straight back.
-	nested := p.Status != command.Done && p.client.submitting.Load() > 0
-	p.release()
-	if nested {
-		go done(i, res, err)
-	} else {
-		done(i, res, err)
-	}
+	err = c.await(ctx, p, &res)
+	return res, err
 }

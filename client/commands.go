@@ -32,23 +32,18 @@ const maxReads = 2048
 
 // readAll runs a read of each key, and passes take the results in order. It starts no more once one has failed.
 func (c *Client) readAll(ctx context.Context, keys []string, read func(string) Op, take func(int, Result)) error {
-	type started struct {
-		*pending
-		ticket router.Ticket
-	}
 	var failure error
-	window := make([]started, min(len(keys), maxReads))
+	window := make([]*pending, min(len(keys), maxReads))
 	for sent, taken := 0, 0; taken < sent || failure == nil && sent < len(keys); taken++ {
 		for ; failure == nil && sent < min(len(keys), taken+len(window)); sent++ {
-			p := newPending(read(keys[sent]))
+			p := newPending(new(read(keys[sent])))
 			p.WaitOnOverload = true // or the overload that these reads cause would fail them all
-			window[sent%len(window)] = started{p, c.start(ctx, p)}
+			c.start(ctx, p)
+			window[sent%len(window)] = p
 		}
-		oldest := window[taken%len(window)]
-		op := oldest.command[0].Op
-		res, err := c.finish(ctx, oldest.pending, oldest.ticket)
-		if failure = cmp.Or(failure, err); failure == nil {
-			take(taken, resultOf(op, &res))
+		var res Result
+		if failure = cmp.Or(failure, c.finish(ctx, window[taken%len(window)], &res)); failure == nil {
+			take(taken, res)
 		}
 	}
 	return failure

@@ -44,22 +44,27 @@ type link struct {
 	node    keyspace.NodeID
 	cancel  context.CancelFunc
 	calls   *call.Client
-	alarm   pace.Alarm // there is something to send
+	alarm   pace.Alarm // the writer has something to send
 	greeted bool       // by the node; nothing is sent before that
+
+	sending sync.Mutex                // is held from making a message until the outlet has it
+	send    func(message []byte) bool // nil until the writer has begun
 
 	used, heard atomic.Uint64 // batches of calls, and messages
 	heardBefore uint64        // at the watchdog's last look
 
-	socket         atomic.Pointer[net.Conn] // nil until it has connected
-	receiving      atomic.Bool              // a message has partly come
-	moved, crawled atomic.Uint64            // bytes, when it was last asked whether it crawls, and the times that it did
+	outlet         atomic.Pointer[outlet] // nil until it has connected
+	receiving      atomic.Bool            // a message has partly come
+	moved, crawled atomic.Uint64          // bytes, when it was last asked whether it crawls, and the times that it did
 
 	guess budget.Guess // of the size of the node's values
 }
 
 func newLink(c *Client, node keyspace.NodeID) *link {
 	s := &link{client: c, node: node, alarm: pace.NewAlarm()}
-	s.calls = call.NewClient(call.ClientConfig{Runtime: c.runtime, Rounds: &c.rounds.Ticker, Wake: s.alarm, Crawled: &s.crawled})
+	s.calls = call.NewClient(call.ClientConfig{
+		Runtime: c.runtime, Rounds: &c.rounds.Ticker, Wake: s.alarm, WakeInline: s, Crawled: &s.crawled,
+	})
 	return s
 }
 
@@ -105,12 +110,12 @@ func (s *link) checkSilence() (progress uint64, timeout time.Duration) {
 
 // crawls is router.Narrow's. A frozen node's kernel takes bytes too, but only those that need not wait.
 func (s *link) crawls() bool {
-	socket := s.socket.Load()
-	if socket == nil {
+	outlet := s.outlet.Load()
+	if outlet == nil {
 		return false
 	}
-	moved := rawconn.Moved(*socket)
-	crawls := s.moved.Swap(moved) != moved && (s.receiving.Load() || rawconn.Unsent(*socket) > 0)
+	moved := rawconn.Moved(outlet.socket)
+	crawls := s.moved.Swap(moved) != moved && (s.receiving.Load() || rawconn.Unsent(outlet.socket) > 0)
 	if crawls {
 		s.crawled.Add(1)
 	}
@@ -119,11 +124,11 @@ func (s *link) crawls() bool {
 
 // greet opens a stream, which lasts until ctx ends.
 func (s *link) greet(ctx context.Context, addr string) (*stream.Reader, net.Conn, error) {
-	conn, socket, err := s.client.connectStream(ctx, addr)
+	conn, outlet, err := s.client.connectStream(ctx, addr)
 	if err != nil {
 		return nil, nil, err
 	}
-	s.socket.Store(&socket)
+	s.outlet.Store(outlet)
 	if _, err := conn.Write(stream.Hello{Token: s.client.token}.Append(nil)); err != nil {
 		return nil, nil, err
 	}
@@ -157,7 +162,7 @@ func (s *link) receive(in *stream.Reader, calls []*command.Call) ([]*command.Cal
 	s.client.rounds.Hear(m.Period, s.client.runtime.Now())
 	s.heard.Add(1)
 	calls, err = s.calls.Settle(m, calls)
-	router.FinishAll(slices.DeleteFunc(calls, s.askAgain))
+	command.FinishAll(slices.DeleteFunc(calls, s.askAgain))
 	return calls, err
 }
 
@@ -175,18 +180,40 @@ func (s *link) askAgain(c *command.Call) bool {
 	return needs > 0
 }
 
+// Wake sends a message on the caller's goroutine, unless that would have to wait. The writer sees to the rest.
+func (s *link) Wake() {
+	sentAll := false
+	if s.sending.TryLock() {
+		sentAll = s.send != nil && !s.outlet.Load().blocked() && !s.calls.FlushOne(s.send) && !s.outlet.Load().blocked()
+		s.sending.Unlock()
+	}
+	if !sentAll {
+		s.alarm.Wake()
+	}
+}
+
+// write is the writer: it sends what Wake cannot, and waits for the socket if it must.
 func (s *link) write(ctx context.Context, conn net.Conn) {
+	outlet := s.outlet.Load()
+	outlet.stopWaiting()
 	var buffer []byte
-	send := func(message []byte) bool {
+	s.sending.Lock()
+	s.send = func(message []byte) bool {
 		buffer = stream.Append(buffer[:0], message)
 		_, _ = conn.Write(buffer) // the reader learns of a failure too, and says why
 		return true
 	}
+	s.sending.Unlock()
 	for <-s.alarm; ctx.Err() == nil; <-s.alarm {
-		s.calls.Flush(send)
+		s.sending.Lock()
+		for outlet.drain(); s.calls.FlushOne(s.send); {
+			outlet.drain()
+		}
+		outlet.drain()
 		if cap(buffer) > keptBytes {
 			buffer = nil
 		}
+		s.sending.Unlock()
 	}
 }
 

@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"maps"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -18,23 +20,38 @@ import (
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/routing/seeds"
 	"github.com/larchkv/larch/internal/routing/stream"
-	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
 // links is the Client's router.Links: at most one stream to each node, opened on demand.
 type links struct {
 	client *Client
 
-	mu        sync.RWMutex
+	streams atomic.Pointer[map[keyspace.NodeID]*link]
+
+	mu        sync.Mutex
 	addresses map[keyspace.NodeID]string
-	streams   map[keyspace.NodeID]*link
+}
+
+// all returns the streams. The map never changes, so that calls need no lock to read it.
+func (l *links) all() map[keyspace.NodeID]*link {
+	if streams := l.streams.Load(); streams != nil {
+		return *streams
+	}
+	return nil
+}
+
+// replace gives a node another stream, or none. It needs the lock.
+func (l *links) replace(node keyspace.NodeID, s *link) {
+	streams := maps.Collect(maps.All(l.all()))
+	if streams[node] = s; s == nil {
+		delete(streams, node)
+	}
+	l.streams.Store(&streams)
 }
 
 // Send implements router.Links.
 func (l *links) Send(node keyspace.NodeID, calls []*command.Call) {
-	l.mu.RLock()
-	s := l.streams[node]
-	l.mu.RUnlock()
+	s := l.all()[node]
 	if s == nil {
 		s = l.open(node)
 	}
@@ -49,9 +66,7 @@ func (l *links) Send(node keyspace.NodeID, calls []*command.Call) {
 
 // Crawls implements router.Narrow.
 func (l *links) Crawls(node keyspace.NodeID) bool {
-	l.mu.RLock()
-	s := l.streams[node]
-	l.mu.RUnlock()
+	s := l.all()[node]
 	return s != nil && s.crawls()
 }
 
@@ -60,7 +75,7 @@ func (l *links) open(node keyspace.NodeID) *link {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c := l.client
-	if s := l.streams[node]; s != nil || c.ctx.Err() != nil {
+	if s := l.all()[node]; s != nil || c.ctx.Err() != nil {
 		return s
 	}
 	addr, known := l.addresses[node]
@@ -68,17 +83,14 @@ func (l *links) open(node keyspace.NodeID) *link {
 		c.refreshSoon()
 		return nil
 	}
-	if l.streams == nil {
-		l.streams = map[keyspace.NodeID]*link{}
-	}
 	ctx, cancel := context.WithCancel(c.ctx)
 	s := newLink(c, node)
 	s.cancel = cancel
-	l.streams[node] = s
+	l.replace(node, s)
 	c.running.Go(func() {
 		err := s.run(ctx, addr)
 		l.mu.Lock()
-		delete(l.streams, node)
+		l.replace(node, nil)
 		l.mu.Unlock()
 		s.end(err)
 	})
@@ -89,7 +101,7 @@ func (l *links) open(node keyspace.NodeID) *link {
 func (l *links) setAddresses(addresses map[keyspace.NodeID]string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for node, s := range l.streams {
+	for node, s := range l.all() {
 		if addr, known := addresses[node]; known && addr != l.addresses[node] {
 			s.cancel()
 		}
@@ -104,23 +116,26 @@ func (l *links) close() {
 	l.client.cancel()
 }
 
-// connectStream returns a connection that is ready for a stream.Hello, and is closed when ctx ends, and its socket.
-func (c *Client) connectStream(ctx context.Context, addr string) (conn, socket net.Conn, err error) {
-	socket, err = new(net.Dialer).DialContext(ctx, "tcp", addr)
+// connectStream returns a connection that is ready for a stream.Hello, and is closed when ctx ends, and its outlet.
+func (c *Client) connectStream(ctx context.Context, addr string) (net.Conn, *outlet, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 	if err != nil {
 		return nil, nil, err
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
-	conn = rawconn.Wrap(socket)
+	conn, err := newOutlet(socket.(*net.TCPConn))
+	if err != nil {
+		return nil, nil, err
+	}
 	if _, err := io.WriteString(conn, stream.Magic); err != nil || c.tls == nil {
-		return conn, socket, err
+		return conn, conn, err
 	}
 	config := c.tls.Clone()
 	config.NextProtos = nil
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(addr)
 	}
-	return tls.Client(conn, config), socket, nil
+	return tls.Client(conn, config), conn, nil
 }
 
 // connect makes a gRPC connection for one use, since a kept one would impose gRPC's own, slower back-off.

@@ -173,19 +173,20 @@ func IfPresent() Condition { return Condition{kind: command.IfPresent} }
 // IfEqual holds if the key has this value.
 func IfEqual(value []byte) Condition { return Condition{command.IfEqual, string(value)} }
 
-func resultOf(op command.Op, res *command.Result) Result {
+// fill sets those fields of a zero Result that an op's answer has.
+func (r *Result) fill(op command.Op, res *command.Result) {
 	switch {
 	case op == command.StockGet:
-		return Result{Stock: Stock{OnHand: res.N, Held: res.Held, Shortfall: res.Shortfall}}
+		r.Stock = Stock{OnHand: res.N, Held: res.Held, Shortfall: res.Shortfall}
 	case op == command.StockStatus:
-		return Result{Status: Status(res.N), cart: strings.Clone(res.Value)}
+		r.Status, r.cart = Status(res.N), strings.Clone(res.Value)
 	case op == command.CartGet && res.Found:
-		return Result{Found: true, Cart: cartRecordOf(res)}
+		r.Found, r.Cart = true, cartRecordOf(res)
 	case op == command.StockLoad:
-		return Result{N: res.N, rowCodes: strings.Clone(res.Value)}
+		r.N, r.rowCodes = res.N, strings.Clone(res.Value)
 	case op == command.Get && res.Found:
-		return Result{Found: true, Value: []byte(res.Value)}
+		r.Found, r.Value = true, []byte(res.Value)
 	default:
-		return Result{Found: res.Found, N: res.N}
+		r.Found, r.N = res.Found, res.N
 	}
 }

@@ -3,6 +3,7 @@
 //   - netpoll yields to the network, and has timers that fire on time.
 //   - rawconn and pread make system calls without giving up a processor.
 //   - hugepages spares the TLB, and prefetch lets cache misses overlap.
+//   - bell wakes a goroutine with fewer cache misses than a channel does.
 //   - gcpace makes garbage collections as rare as the memory budget allows.
 //   - malloc keeps the C library within that budget, in a build with cgo.
 package sys

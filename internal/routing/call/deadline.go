@@ -1,9 +1,8 @@
 package call
 
 import (
+	"math"
 	"time"
-
-	"github.com/larchkv/larch/internal/base/command"
 )
 
 // drift is twice the part by which a monotonic clock may be wrong.
@@ -27,14 +26,13 @@ func (c *remoteClock) hear(boot uint64, reading, now time.Duration) {
 // convert returns what the node's clock reads at a time of ours, less the time that a reply takes.
 func (c *remoteClock) convert(local time.Duration) time.Duration { return c.least + local - c.at }
 
-// deadline returns the last of the calls' deadlines by the node's clock, or zero if any call has none.
-func (c *remoteClock) deadline(calls []*command.Call) time.Duration {
-	var last time.Duration
-	for _, call := range calls {
-		if call.Deadline == 0 {
-			return 0
-		}
-		last = max(last, call.Deadline)
+// never stands for the deadline of a call that has none.
+const never = time.Duration(math.MaxInt64)
+
+// deadline converts a deadline to the node's clock, or never to zero.
+func (c *remoteClock) deadline(local time.Duration) time.Duration {
+	if local == never {
+		return 0
 	}
-	return c.convert(last) + max(last-c.at, 0)/drift // a link that has been idle must not make it early
+	return c.convert(local) + max(local-c.at, 0)/drift // a link that has been idle must not make it early
 }

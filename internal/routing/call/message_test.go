@@ -27,7 +27,11 @@ func TestADeadlineIsConvertedToTheClockOfTheNodesLatestRun(t *testing.T) {
 	calls := []*command.Call{{Deadline: time.Minute}, {Deadline: time.Minute + time.Second}}
 	expect := func(want time.Duration, why string) {
 		t.Helper()
-		if got := remote.deadline(calls); got < want || got > want+want/400 {
+		var message draft
+		for _, c := range calls {
+			message.count(c)
+		}
+		if got := remote.deadline(message.deadline); got < want || got > want+want/400 {
 			t.Errorf("%s, the deadline is %v, not %v", why, got, want)
 		}
 	}

@@ -179,7 +179,7 @@ func (k *link) settle(message []byte) error {
 	for _, c := range calls {
 		unpin(c.Results, len(message))
 	}
-	router.FinishAll(calls)
+	command.FinishAll(calls)
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/admission"
+	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
 const (
@@ -45,18 +46,44 @@ var (
 	unanswered   = outcome{status: command.Unavailable, reason: "no answer came in time"}
 )
 
-// flight is a call in flight: the router's state for it, from its start to its end.
-type flight struct {
-	// These are set before the router's lock is taken.
+// Flight is the memory that a Router needs for one call, from its start to its end. The zero Flight is ready for use.
+type Flight struct {
+	serial uint64 // counts its uses
+	// spent means that a link or a queue may point here after the call has ended, so the memory is not used again.
+	spent bool
+	departure
+	progress
+	first attempt // is used for all copies, until one of them is abandoned
+}
+
+// Reusable reports whether f, whose call has been finished, may serve another call.
+// Its Owner must not use it again either if it has passed the Ticket to Cancel.
+func (f *Flight) Reusable() bool { return !f.spent }
+
+// Owner is a command.Caller that brings the Flight for its call, in memory that its core has touched already.
+type Owner interface {
+	// Flight is called once when the call starts. It also says whether Lingers is wanted.
+	Flight() (f *Flight, remind bool)
+	// Lingers is called, once, within twice the LingerTime if the call has not ended by then. It must not block.
+	Lingers()
+}
+
+// departure is what is set in a Flight before the router's lock is taken.
+type departure struct {
 	call    *command.Call
-	timeout time.Duration
 	bytes   int
+	pooled  bool  // it has no Owner
+	remind  Owner // if that has yet to be told that the call lingers
+	timeout time.Duration
 	invalid error
+	guess   *target // of its range, for the first copy
 	event   event
 	arrival
+}
 
-	serial   uint64 // counts its uses
-	place    int    // in Router.flights
+// progress is the part of a Flight that the router's lock guards.
+type progress struct {
+	place    int // in Router.flights
 	started  time.Duration
 	deadline time.Duration
 
@@ -82,8 +109,15 @@ type flight struct {
 // call may end, and its caller reuse it, while a slow link still has the copy.
 type attempt struct {
 	command.Call
+	oneResult  [1]command.Result
+	oneCommand [1]command.Command
+	course
+}
+
+// course is what a Router notes about an attempt.
+type course struct {
 	router    *Router
-	flight    *flight // nil for a probe, or once the flight has stopped waiting for it
+	flight    *Flight // nil for a probe, or once the flight has stopped waiting for it
 	late      Ticket  // in that case the flight, which its answer may still end
 	node      *node
 	target    *target // nil if the range is unknown
@@ -92,25 +126,33 @@ type attempt struct {
 	ahead     int           // copies that were out to the node when it was sent
 	large     int           // bytes of the node's window
 	event     event
-
-	oneCommand [1]command.Command
-	oneResult  [1]command.Result
 }
 
-func (r *Router) newAttempt() *attempt {
-	a := &attempt{router: r}
-	a.event.answered = a
-	a.Caller, a.Commands, a.Results = a, a.oneCommand[:0], a.oneResult[:0]
+// prepare readies an attempt that is new, or that its last call has finished with.
+func (a *attempt) prepare(r *Router) *attempt {
+	if a.router == nil {
+		a.Caller, a.event.answered, a.Commands, a.Results = a, a, a.oneCommand[:0], a.oneResult[:0]
+	}
+	a.router = r
 	return a
 }
 
-func (r *Router) newFlight(c *command.Call, timeout time.Duration, arrived arrival) *flight {
-	f, _ := r.spare.Get().(*flight)
-	if f == nil {
-		f = new(flight)
+// newFlight does all that a call's start needs no lock for.
+func (r *Router) newFlight(c *command.Call, timeout time.Duration, arrived arrival) (f *Flight) {
+	d := departure{call: c, bytes: c.Size(), timeout: timeout, invalid: c.Validate(), arrival: arrived}
+	if d.invalid == nil {
+		d.guess = r.table.guess(&c.Request)
 	}
-	f.call, f.timeout, f.event = c, timeout, event{started: f}
-	f.bytes, f.invalid, f.arrival = c.Size(), c.Validate(), arrived
+	if owner, owned := c.Caller.(Owner); owned {
+		var remind bool
+		if f, remind = owner.Flight(); remind {
+			d.remind = owner
+		}
+	} else {
+		f, d.pooled = r.spare.Get().(*Flight), true
+		prefetch.Write(f)
+	}
+	f.departure, f.event.started = d, f
 	return f
 }
 
@@ -119,7 +161,7 @@ func resumes(c *command.Call) bool {
 	return c.Writes() && (c.Resent || c.Token != command.Token{} && !c.Forward)
 }
 
-func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
+func (r *Router) admit(w *work, f *Flight, quota *admission.Quota) {
 	c := f.call
 	bytes, arrived, resumed := f.bytes, f.arrival, resumes(c)
 	if refusal := r.checkStart(f, resumed, quota); refusal.status != command.Done {
@@ -131,9 +173,10 @@ func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
 		return
 	}
 	now := r.now(w)
-	*f = flight{
-		call: c, serial: f.serial, place: len(r.flights), bytes: bytes, started: now, deadline: now + min(f.timeout, never-now),
-		attempt: f.attempt, inDoubt: resumed, resumed: resumed, refusal: outcome{status: command.Unavailable},
+	f.arrival = arrival{}
+	f.progress = progress{
+		place: len(r.flights), started: now, deadline: now + min(f.timeout, never-now),
+		attempt: f.first.prepare(r), inDoubt: resumed, resumed: resumed, refusal: outcome{status: command.Unavailable},
 	}
 	f.patience = time.Duration(f.largeBytes()) * patiencePerByte
 	r.flights, r.bytes = append(r.flights, f), r.bytes+bytes
@@ -144,12 +187,15 @@ func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
 			c.Stamp, f.arrival = arrived.heard, arrived
 		}
 	}
+	if f.remind != nil {
+		r.tickBy(w, now+LingerTime)
+	}
 	r.dispatch(w, f)
 	r.tickBy(w, now+watchPeriod)
 }
 
 // checkStart returns why a call may not begin, or the status Done.
-func (r *Router) checkStart(f *flight, resumed bool, quota *admission.Quota) outcome {
+func (r *Router) checkStart(f *Flight, resumed bool, quota *admission.Quota) outcome {
 	switch c := f.call; {
 	case f.invalid != nil:
 		return outcome{status: command.Invalid, reason: f.invalid.Error()}
@@ -165,19 +211,22 @@ func (r *Router) checkStart(f *flight, resumed bool, quota *admission.Quota) out
 }
 
 // retire makes a flight spare. Any goroutine may then take it, so only its serial may be looked at again.
-func (r *Router) retire(f *flight) {
+func (r *Router) retire(f *Flight) {
 	f.call, f.refusal = nil, outcome{}
 	f.serial++
-	r.spare.Put(f)
+	if f.pooled && f.Reusable() {
+		r.spare.Put(f)
+	}
 }
 
 // dispatch sends f's next copy, or has it wait if there is nobody to ask just now.
-func (r *Router) dispatch(w *work, f *flight) {
+func (r *Router) dispatch(w *work, f *Flight) {
 	if r.awaitsRefresh(w, f) {
 		r.pause(w, f)
 		return
 	}
-	to := r.table.find(&f.call.Request)
+	to := r.table.confirm(&f.call.Request, f.guess)
+	f.guess = nil
 	if to != nil && !to.admits(r.now(w)) {
 		r.awaitLeader(w, f)
 		return
@@ -194,7 +243,7 @@ func (r *Router) dispatch(w *work, f *flight) {
 		return
 	}
 	if f.attempt == nil {
-		f.attempt = r.newAttempt()
+		f.attempt = new(attempt).prepare(r)
 	}
 	a := f.attempt
 	commands := append(a.Commands[:0], f.call.Commands...)
@@ -210,7 +259,7 @@ func (r *Router) dispatch(w *work, f *flight) {
 	w.send(n.id, &a.Call)
 }
 
-func (r *Router) choose(w *work, f *flight, to *target) *node {
+func (r *Router) choose(w *work, f *Flight, to *target) *node {
 	if n := r.usable(w, f.hint); n != nil {
 		return n
 	}
@@ -231,22 +280,28 @@ func (r *Router) choose(w *work, f *flight, to *target) *node {
 // Answer takes the reply to a copy.
 func (a *attempt) Answer(*command.Call) { a.router.post(&a.event) }
 
-// FinishAll finishes calls whose replies are filled in. Links use it for the
-// calls of one frame, since a Router then deals with them all together.
-func FinishAll(calls []*command.Call) {
-	var r *Router
-	for _, c := range calls {
-		a, ours := c.Caller.(*attempt)
-		if !ours || r != nil && a.router != r {
-			c.Finish(c.Status)
-			continue
+// AnswerRun implements command.BatchCaller. The Router deals with the replies under one hold of its lock.
+func (a *attempt) AnswerRun(calls []*command.Call) (taken int) {
+	r := a.router
+	for ; taken < len(calls); taken++ {
+		next, ours := calls[taken].Caller.(*attempt)
+		if !ours {
+			break
 		}
-		r = a.router
-		r.inbox.push(&a.event)
+		prefetch.Write(&next.course)
 	}
-	if r != nil {
-		r.attend()
+	var latest *event
+	for i, c := range calls[:taken] {
+		next := c.Caller.(*attempt)
+		if next.router != r {
+			taken = i
+			break
+		}
+		next.event.next, latest = latest, &next.event
 	}
+	r.inbox.push(&a.event, latest)
+	r.attend()
+	return taken
 }
 
 func (r *Router) take(w *work, a *attempt) {
@@ -255,7 +310,7 @@ func (r *Router) take(w *work, a *attempt) {
 	} else {
 		a.node.avoided, a.node.heard, a.node.owes = false, r.now(w), false
 		r.answeredAt = r.now(w)
-		if a.PastDeadline(r.cfg.Runtime) {
+		if a.Deadline != 0 && r.now(w) > a.Deadline {
 			a.node.window.noteWasted(r.now(w))
 		}
 		a.node.window.noteAnswer(r.now(w), a.sent, a.ahead)
@@ -280,7 +335,7 @@ func (a *attempt) speaksForLater() bool {
 	return a.Status == command.Done && (!a.Writes() || a.AnswerBinds())
 }
 
-func (r *Router) judge(w *work, f *flight, a *attempt) {
+func (r *Router) judge(w *work, f *Flight, a *attempt) {
 	switch a.Status {
 	case command.Done:
 		a.node.window.noteServed()
@@ -331,7 +386,7 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 
 // judgeDenied deals with a copy that was refused for its access token. A node that is cut off has not heard of a new one, so
 // it speaks for itself alone. But a call with a Credential has been let in already, and is refused only on news of a revocation.
-func (r *Router) judgeDenied(w *work, f *flight, a *attempt) {
+func (r *Router) judgeDenied(w *work, f *Flight, a *attempt) {
 	if to := r.table.find(&a.Request); to != nil && !f.call.Credential.Given() {
 		if !slices.Contains(f.deniedBy, a.node.id) {
 			f.deniedBy = append(f.deniedBy, a.node.id)
@@ -347,7 +402,7 @@ func (r *Router) judgeDenied(w *work, f *flight, a *attempt) {
 }
 
 // secondOpinion returns a voter in reach that has not denied f, or zero if there is none, or if those that have not are no majority.
-func (r *Router) secondOpinion(w *work, f *flight, to *target) (next keyspace.NodeID) {
+func (r *Router) secondOpinion(w *work, f *Flight, to *target) (next keyspace.NodeID) {
 	lead := 0 // of those that have not
 	for i := range to.Members {
 		switch m := to.Members[(f.tries+i)%len(to.Members)]; {
@@ -370,7 +425,7 @@ func (r *Router) secondOpinion(w *work, f *flight, to *target) (next keyspace.No
 //
 // The call itself may be new, since a process that has been away stamps with an old tick. Its caller is then free to
 // retry, unless we have ourselves held the call for the id window. One that has resumed it only waits for this news.
-func (r *Router) judgeStale(w *work, f *flight) {
+func (r *Router) judgeStale(w *work, f *Flight) {
 	heldForWindow := !f.call.Forward && r.now(w)-f.started >= r.cfg.Ticks.Reading().Window
 	if heldForWindow || f.resumed {
 		r.complete(w, f, outcome{status: command.Stale})
@@ -382,7 +437,7 @@ func (r *Router) judgeStale(w *work, f *flight) {
 
 // redirect learns what it can from a node that did not serve a copy, and
 // returns the range as it is now known.
-func (r *Router) redirect(w *work, f *flight, a *attempt) *target {
+func (r *Router) redirect(w *work, f *Flight, a *attempt) *target {
 	if a.Range != nil {
 		r.table.learn(a.Range)
 	}
@@ -414,7 +469,7 @@ func (r *Router) needsForwarding(w *work, a *attempt, to *target) bool {
 	return a.Status == command.Redirect && !to.has(a.node.id) && slices.ContainsFunc(to.Members, cutOff)
 }
 
-func (r *Router) retry(w *work, f *flight, to *target) {
+func (r *Router) retry(w *work, f *Flight, to *target) {
 	switch {
 	case r.now(w) >= f.deadline:
 		r.giveUp(w, f)
@@ -435,7 +490,7 @@ func (r *Router) retry(w *work, f *flight, to *target) {
 
 // awaitLeader is for when there is nobody to ask just now.
 // On a node, a large write holds memory that those of other ranges need, so it does not wait for one that is down.
-func (r *Router) awaitLeader(w *work, f *flight) {
+func (r *Router) awaitLeader(w *work, f *Flight) {
 	if f.call.Impatient || r.admission != nil && f.largeBytes() > 0 && r.table.find(&f.call.Request).down(r.now(w)) {
 		r.giveUp(w, f)
 	} else {
@@ -444,21 +499,21 @@ func (r *Router) awaitLeader(w *work, f *flight) {
 }
 
 // pause has f wait about a quarter as long as it has lived, within limits.
-func (r *Router) pause(w *work, f *flight) {
+func (r *Router) pause(w *work, f *Flight) {
 	now := r.now(w)
 	f.due = now + sched.Jitter(r.cfg.Runtime, min(max((now-f.started)/4, minPause), maxPause))
 	r.tickBy(w, now+retryPeriod)
 }
 
 // abandon stops counting on the copy that is out. The links still own it.
-func (f *flight) abandon() {
+func (f *Flight) abandon() {
 	f.inDoubt = f.inDoubt || f.call.Writes()
 	f.refusal = unanswered
 	f.attempt.flight, f.attempt.late = nil, Ticket{f, f.serial}
-	f.attempt, f.out = nil, false
+	f.attempt, f.out, f.spent = nil, false, true
 }
 
-func (r *Router) giveUp(w *work, f *flight) {
+func (r *Router) giveUp(w *work, f *Flight) {
 	if f.out {
 		f.abandon()
 	}
@@ -469,7 +524,7 @@ func (r *Router) giveUp(w *work, f *flight) {
 }
 
 // complete ends f, which has no copy out.
-func (r *Router) complete(w *work, f *flight, end outcome) {
+func (r *Router) complete(w *work, f *Flight, end outcome) {
 	c := f.call
 	c.Resent = end.status == command.Unknown
 	if !c.Resent {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/admission"
+	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
 // Thousands of goroutines may each start or cancel one call, and a node's workers each answer one. If they all queued for the
@@ -18,7 +19,7 @@ const backlogCalls, backlogTime = 1024, 5 * time.Millisecond
 
 // event is a call that has been started or cancelled, or a copy that has been answered.
 type event struct {
-	started   *flight
+	started   *Flight
 	cancelled Ticket
 	answered  *attempt
 	next      *event
@@ -43,11 +44,12 @@ func (in *inbox) backlogged(rt sched.Runtime) bool {
 	return since != 0 && now > since+int64(backlogTime) && in.top.Load() != nil
 }
 
-func (in *inbox) push(e *event) {
+// push adds a chain of events, which leads from the latest to the earliest.
+func (in *inbox) push(earliest, latest *event) {
 	for {
 		top := in.top.Load()
-		e.next = top
-		if in.top.CompareAndSwap(top, e) {
+		earliest.next = top
+		if in.top.CompareAndSwap(top, latest) {
 			return
 		}
 	}
@@ -66,7 +68,7 @@ func (in *inbox) takeAll() (first *event) {
 }
 
 func (r *Router) post(e *event) {
-	r.inbox.push(e)
+	r.inbox.push(e, e)
 	r.attend()
 }
 
@@ -80,9 +82,33 @@ func (r *Router) attend() {
 	}
 }
 
+// warmUp asks for the memory that the answers among the next few events will touch, and returns the event after those.
+// Another core has usually touched it last. An attempt leads to its flight, and only that to its call.
+func warmUp(first *event) (rest *event) {
+	const together = 16
+	rest = first
+	for n := 0; rest != nil && n < together; n, rest = n+1, rest.next {
+		if a := rest.answered; a != nil && a.flight != nil {
+			prefetch.Write(&a.flight.call)
+			prefetch.Write(&a.flight.progress)
+			prefetch.Write(a.target)
+		}
+	}
+	for e := first; e != rest; e = e.next {
+		if a := e.answered; a != nil && a.flight != nil {
+			prefetch.Write(a.flight.call)
+		}
+	}
+	return rest
+}
+
 func (r *Router) drain(w *work) {
 	var quota admission.Quota
-	for e, opened := r.inbox.takeAll(), false; e != nil; {
+	e := r.inbox.takeAll()
+	for cold, opened := e, false; e != nil; {
+		if e == cold {
+			cold = warmUp(e)
+		}
 		this := *e // e may be used again as soon as it has been dealt with
 		e.next, e = nil, this.next
 		switch f := this.cancelled.flight; {

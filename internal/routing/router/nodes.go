@@ -14,6 +14,8 @@ const (
 	// and at retryPeriod while any is pausing.
 	watchPeriod = 50 * time.Millisecond
 	retryPeriod = 10 * time.Millisecond
+	// LingerTime is longer than nearly all calls take. The timer also runs at that period while an Owner wants reminding.
+	LingerTime = 25 * time.Millisecond
 
 	// A node that owes an answer and says nothing at all for answerLimit is
 	// avoided. One that is answering other calls has until AttemptLimit.
@@ -102,7 +104,7 @@ func (r *Router) usable(w *work, id keyspace.NodeID) *node {
 	}
 	if now := r.now(w); now >= n.probeAt {
 		n.probeAt = now + probePeriod
-		probe := r.newAttempt()
+		probe := new(attempt).prepare(r)
 		probe.node, probe.sent, probe.Key = n, now, "\x00"
 		n.window.open++
 		n.ask(now)
@@ -126,7 +128,7 @@ func (r *Router) anyNode(w *work, to *target) (member *node) {
 }
 
 // wayRound returns a node that could pass f on and is not jammed, or nil. Each try begins with another.
-func (r *Router) wayRound(w *work, f *flight, to *target) *node {
+func (r *Router) wayRound(w *work, f *Flight, to *target) *node {
 	if to == nil {
 		return nil
 	}
@@ -177,7 +179,9 @@ func (r *Router) tick(at time.Duration) {
 	})
 	// Backwards, because a flight that completes is replaced by the last one.
 	for i := len(r.flights) - 1; i >= 0; i-- {
-		switch f := r.flights[i]; {
+		f := r.flights[i]
+		r.remind(w, f)
+		switch {
 		case now >= f.deadline:
 			r.giveUp(w, f)
 		case f.out:
@@ -193,8 +197,19 @@ func (r *Router) tick(at time.Duration) {
 	}
 }
 
+// remind tells f's Owner, if that has asked, once the call has lasted for the LingerTime.
+func (r *Router) remind(w *work, f *Flight) {
+	switch now := r.now(w); {
+	case f.remind == nil:
+	case now-f.started < LingerTime:
+		r.tickBy(w, now+LingerTime)
+	default:
+		w.lingering, f.remind = append(w.lingering, f.remind), nil
+	}
+}
+
 // watch sends another copy if the one that is out is overdue.
-func (r *Router) watch(w *work, f *flight, excused bool) {
+func (r *Router) watch(w *work, f *Flight, excused bool) {
 	a, now := f.attempt, r.now(w)
 	n := a.node
 	if crawled := r.crawled(n, now); crawled > 0 { // the copy or its answer may be on the way, and another would only queue behind it

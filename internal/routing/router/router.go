@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -66,17 +68,18 @@ type Config struct {
 
 // Router is a command.Submitter for every key. Its methods never block.
 type Router struct {
-	cfg   Config
-	inbox inbox
-	spare sync.Pool // of flights
-
+	cfg       Config
+	spare     sync.Pool               // of flights
 	refreshed atomic.Pointer[refresh] // nil in a node
+	table     table                   // guarded by mu, but for its guesses
+	nodes     nodes                   // guarded by mu
 
+	// What comes above is seldom written, and what follows, by every call.
+	_         cpu.CacheLinePad
+	inbox     inbox
 	mu        sync.Mutex
-	table     table
-	nodes     nodes
 	token     command.Token         // the last one given out
-	flights   []*flight             // every unfinished call
+	flights   []*Flight             // every unfinished call
 	bytes     int                   // in them
 	admission *admission.Controller // nil in a client
 	closed    bool
@@ -92,7 +95,9 @@ func New(cfg Config) *Router {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.MaxCalls = cmp.Or(cfg.MaxCalls, DefaultMaxCalls)
 	cfg.MaxBytes = cmp.Or(cfg.MaxBytes, DefaultMaxBytes)
-	return &Router{cfg: cfg, token: command.Token{Sender: cfg.Runtime.Random() | 1}}
+	r := &Router{cfg: cfg, token: command.Token{Sender: cfg.Runtime.Random() | 1}}
+	r.spare.New = func() any { return new(Flight) }
+	return r
 }
 
 // SetNodes says whom to ask about a key whose range is unknown or out of reach.
@@ -137,11 +142,16 @@ func (r *Router) Locate(q *command.Request) *keyspace.Descriptor {
 // A call that has Forward is one copy of a client's, and keeps its Token. Since it too is refused only if all the copies that are made of it were, it ends as one copy would.
 func (r *Router) Submit(calls []*command.Call) {
 	arrived := r.arrive()
-	w := r.begin()
-	quota := r.admission.Open(admission.Routing, int64(len(r.flights)))
+	w := spareWork.Get().(*work)
 	for _, c := range calls {
-		r.admit(w, r.newFlight(c, cmp.Or(c.Timeout, r.cfg.Timeout), arrived), &quota)
+		w.starting = append(w.starting, r.newFlight(c, cmp.Or(c.Timeout, r.cfg.Timeout), arrived))
 	}
+	r.mu.Lock()
+	quota := r.admission.Open(admission.Routing, int64(len(r.flights)))
+	for _, f := range w.starting {
+		r.admit(w, f, &quota)
+	}
+	clear(w.starting)
 	quota.Close()
 	r.end(w)
 }
@@ -161,7 +171,7 @@ func (r *Router) Start(c *command.Call, timeout time.Duration) Ticket {
 
 // Ticket names a call that was started.
 type Ticket struct {
-	flight *flight
+	flight *Flight
 	serial uint64 // flights are reused
 }
 
@@ -181,8 +191,10 @@ func (r *Router) Close() {
 // work is what was decided under the lock and must be done outside it, since
 // links and callers may call back.
 type work struct {
-	batches  []batch
-	finished []*command.Call
+	batches   []batch
+	finished  []*command.Call
+	lingering []Owner
+	starting  []*Flight // of a Submit, until it has the lock
 
 	now     time.Duration // read on first use
 	nowRead bool
@@ -230,11 +242,12 @@ func (r *Router) carryOut(w *work) {
 		clear(b.calls)
 		b.calls = b.calls[:0]
 	}
-	for _, c := range w.finished {
-		c.Finish(c.Status)
+	for _, owner := range w.lingering {
+		owner.Lingers()
 	}
+	command.FinishAll(w.finished)
 	clear(w.finished)
-	*w = work{batches: w.batches[:0], finished: w.finished[:0]}
+	*w = work{batches: w.batches[:0], finished: w.finished[:0], starting: w.starting[:0]}
 	spareWork.Put(w)
 }
 

@@ -44,7 +44,7 @@ func (r *Router) arrive() arrival {
 }
 
 // awaitsRefresh reports whether f's first copy must wait. Once it has said no, f's stamp is final.
-func (r *Router) awaitsRefresh(w *work, f *flight) bool {
+func (r *Router) awaitsRefresh(w *work, f *Flight) bool {
 	last := f.overdue
 	if last == nil {
 		return false

@@ -2,10 +2,12 @@ package router
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
 // leaderlessPeriod is how often a leaderless range is asked whether it has a leader again.
@@ -21,6 +23,8 @@ type target struct {
 	// served is the last node to serve a call, whereas leader may come from a redirect. That copy was sent at servedAt.
 	served   keyspace.NodeID
 	servedAt time.Duration
+	// superseded means that a newer range has taken some of the keys that the table's index gives to this one.
+	superseded bool
 
 	// leaderless means that a call has asked around in vain. Until one succeeds,
 	// only one call goes out in each leaderlessPeriod, so an election is not buried in retries.
@@ -86,6 +90,58 @@ func (t *target) passOver(node keyspace.NodeID) {
 type table struct {
 	ranges    keyspace.Map[*target]
 	directory *target
+
+	// index is a copy of ranges that is quick to search, and needs no lock. Wherever it is out of date, it gives nil
+	// or a target that is superseded. It is made anew once such misses have cost about as much as that does.
+	index   atomic.Pointer[index]
+	changed bool // ranges has, since the index was made
+	misses  int  // since then
+}
+
+type index struct {
+	starts  keyspace.Index
+	targets []*target // for each of the starts; nil where no range is known
+}
+
+// guess returns what the index has for q, which must then be confirmed. It needs no lock.
+func (t *table) guess(q *command.Request) (to *target) {
+	if x := t.index.Load(); x != nil && !q.System() {
+		if i := x.starts.Find(q.Key); i >= 0 {
+			to = x.targets[i]
+			prefetch.Read(to)
+		}
+	}
+	return to
+}
+
+// confirm is find, for a caller that may have a guess.
+func (t *table) confirm(q *command.Request, guess *target) *target {
+	if guess != nil && !guess.superseded {
+		return guess
+	}
+	if t.changed && !q.System() {
+		t.misses++
+		if x := t.index.Load(); x == nil || t.misses > len(x.targets) {
+			t.reindex()
+		}
+	}
+	return t.find(q)
+}
+
+func (t *table) reindex() {
+	var starts []string
+	var targets []*target
+	for span, to := range t.ranges.Overlapping(keyspace.Span{}) {
+		if last := len(starts) - 1; last >= 0 && starts[last] == span.Start { // no gap follows the range before
+			starts, targets = starts[:last], targets[:last]
+		}
+		starts, targets, to.superseded = append(starts, span.Start), append(targets, to), false
+		if span.End != "" {
+			starts, targets = append(starts, span.End), append(targets, nil)
+		}
+	}
+	t.index.Store(&index{keyspace.NewIndex(starts), targets})
+	t.changed, t.misses = false, 0
 }
 
 func (t *table) find(q *command.Request) *target {
@@ -115,8 +171,11 @@ func (t *table) learn(d *keyspace.Descriptor) {
 	for span, to := range t.ranges.Overlapping(d.Span) {
 		if to.Epoch >= d.Epoch {
 			newer = append(newer, piece{span, to})
+		} else {
+			to.superseded = true
 		}
 	}
+	t.changed = true
 	t.ranges.Put(d.Span, succeed(before, d))
 	for _, p := range newer {
 		t.ranges.Put(p.Span, p.to)

@@ -122,7 +122,7 @@ func (win *window) allows(rt sched.Runtime, now time.Duration) bool {
 
 // mayRetry decides whether to send again what the node has refused. Retries are
 // kept to a tenth of the useful work, so they ride out a burst but cannot feed an overload.
-func (win *window) mayRetry(f *flight) bool {
+func (win *window) mayRetry(f *Flight) bool {
 	if f.retries == maxRetries || win.spent+retryCost > retryBudget {
 		return false
 	}
@@ -132,7 +132,7 @@ func (win *window) mayRetry(f *flight) bool {
 }
 
 // largeBytes returns what f counts towards a window. An import paces its loads for itself.
-func (f *flight) largeBytes() int {
+func (f *Flight) largeBytes() int {
 	if f.bytes < largeBytes || f.call.Commands[0].Op == command.StockLoad {
 		return 0
 	}
@@ -140,7 +140,7 @@ func (f *flight) largeBytes() int {
 }
 
 // holdBack reports whether n's window is too full for f. If so it refuses f, or has it wait.
-func (r *Router) holdBack(w *work, f *flight, n *node) bool {
+func (r *Router) holdBack(w *work, f *Flight, n *node) bool {
 	win := &n.window
 	switch {
 	case !f.inDoubt && !f.call.HighPriority() && !win.allows(r.cfg.Runtime, r.now(w)):
@@ -153,6 +153,7 @@ func (r *Router) holdBack(w *work, f *flight, n *node) bool {
 	case f.largeBytes() > 0 && win.largeOut >= largeWindowBytes:
 		if f.awaits != n {
 			f.awaits, win.largeWaiting = n, append(win.largeWaiting, Ticket{f, f.serial})
+			f.spent = true
 		}
 		f.refusal, f.due = tooLarge, r.now(w)+largeReview
 	default:

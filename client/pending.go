@@ -1,0 +1,174 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/sys/bell"
+	"github.com/larchkv/larch/internal/sys/prefetch"
+)
+
+// pending is a command on its way, with all the memory that it needs in one piece.
+// It ends in done if that is set, and otherwise rings its bell.
+type pending struct {
+	bell bell.Bell
+	pendingCall
+	flight router.Flight
+}
+
+// pendingCall is the part of a pending that is cleared between uses.
+type pendingCall struct {
+	done   func(int, Result, error)
+	client *Client // if done is set
+
+	ticket   router.Ticket
+	reminded bool // the router will say if the call lingers
+	// cancelled means that the router may yet look at the ticket, and so at the flight.
+	cancelled bool
+
+	result [1]command.Result
+	command.Call
+	command [1]command.Command
+}
+
+// What a pending's bell can say.
+const (
+	answered = 1 << iota
+	// lingering may come late, and be meant for an earlier use of the pending. That only costs a little time.
+	lingering
+)
+
+var pendingPool = sync.Pool{New: func() any { return new(pending) }}
+
+func newPending(op *Op) *pending {
+	p := pendingPool.Get().(*pending)
+	prefetch.Write(p)
+	p.command[0] = op.command
+	p.Key, p.Commands, p.Results, p.Caller = op.key, p.command[:], p.result[:0], p
+	return p
+}
+
+func (p *pending) release() {
+	if p.flight.Reusable() && !p.cancelled {
+		p.pendingCall = pendingCall{}
+		pendingPool.Put(p)
+	}
+}
+
+// Flight implements router.Owner.
+func (p *pending) Flight() (_ *router.Flight, remind bool) { return &p.flight, p.reminded }
+
+// Lingers implements router.Owner.
+func (p *pending) Lingers() { p.bell.Ring(lingering) }
+
+// await runs p, and releases it.
+func (c *Client) await(ctx context.Context, p *pending, res *Result) error {
+	if err := ctx.Err(); err != nil {
+		defer p.release()
+		p.Status = command.Unavailable
+		return c.failure(&p.Call, err)
+	}
+	c.start(ctx, p)
+	return c.finish(ctx, p, res)
+}
+
+// start sends p on its way. The caller must then finish it.
+//
+// To watch a context costs about as much as the rest of a call, and nearly every call is answered long before its
+// context ends. So while the nodes are busy, a context is watched only once its call lingers, or its deadline is near.
+func (c *Client) start(ctx context.Context, p *pending) {
+	var timeout time.Duration
+	timeout, p.Deadline = c.timeFor(ctx)
+	deadlineIsNear := p.Deadline != 0 && timeout-contextLead < 4*router.LingerTime
+	p.reminded = c.rounds.Period() > 0 && !deadlineIsNear
+	p.ticket = c.router.Start(&p.Call, timeout)
+}
+
+// finish waits for p's answer, or cancels it when ctx ends. It fills res unless the call failed, and releases p.
+func (c *Client) finish(ctx context.Context, p *pending, res *Result) (err error) {
+	if !p.reminded || p.bell.Wait()&answered == 0 {
+		c.watch(ctx, p)
+	}
+	if p.succeeded() {
+		res.fill(p.command[0].Op, &p.Results[0])
+	} else {
+		err = c.failure(&p.Call, ctx.Err())
+	}
+	p.release()
+	return err
+}
+
+// watch waits for p's answer, which comes at once if ctx ends.
+func (c *Client) watch(ctx context.Context, p *pending) {
+	if ctx.Done() != nil {
+		ticket := p.ticket
+		stop := context.AfterFunc(ctx, func() { c.router.Cancel(ticket) })
+		defer func() { p.cancelled = !stop() }()
+	}
+	for p.bell.Wait()&answered == 0 {
+	}
+}
+
+func (p *pending) succeeded() bool {
+	return p.Status == command.Done && p.Results[0].Code == command.OK
+}
+
+const (
+	// maxTimeout keeps the sums of distant deadlines from overflowing.
+	maxTimeout = 365 * 24 * time.Hour
+	// contextLead is how long before its call's timeout a context ends, so that the error matches the context's.
+	contextLead = time.Second
+)
+
+// timeFor returns a call's timeout and its Deadline.
+func (c *Client) timeFor(ctx context.Context) (timeout, deadline time.Duration) {
+	end, ok := ctx.Deadline()
+	if !ok {
+		return c.timeout, 0
+	}
+	left := min(time.Until(end), maxTimeout)
+	return left + contextLead, c.runtime.Now() + left
+}
+
+// AnswerRun implements command.BatchCaller.
+func (*pending) AnswerRun(calls []*command.Call) (taken int) {
+	for ; taken < len(calls); taken++ {
+		p, ours := calls[taken].Caller.(*pending)
+		if !ours {
+			break
+		}
+		prefetch.Write(&p.bell)
+	}
+	for _, c := range calls[:taken] {
+		c.Caller.Answer(c)
+	}
+	return taken
+}
+
+// Answer takes the call back from the router.
+func (p *pending) Answer(*command.Call) {
+	if p.done == nil {
+		p.bell.Ring(answered)
+	} else {
+		p.callBack()
+	}
+}
+
+func (p *pending) callBack() {
+	var res Result
+	done, i, err := p.done, int(p.Tag), p.client.failure(&p.Call, nil)
+	if err == nil {
+		res.fill(p.command[0].Op, &p.result[0])
+	}
+	// What fails without a node's answer may do so on the stack of GoAll, to which done may come straight back.
+	nested := p.Status != command.Done && p.client.submitting.Load() > 0
+	p.release()
+	if nested {
+		go done(i, res, err)
+	} else {
+		done(i, res, err)
+	}
+}
