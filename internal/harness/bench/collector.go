@@ -4,6 +4,8 @@ import (
 	"os"
 	"runtime"
 	"sync"
+
+	"github.com/larchkv/larch/internal/sys/hugepages"
 )
 
 // ballast is never touched, so it takes no memory. It only counts as live heap.
@@ -18,6 +20,7 @@ func ReduceCollections() {
 	for i := range ballast {
 		ballast[i] = make([]byte, bytesPerLane)
 	}
+	hugepages.AdviseHeap(int64(len(ballast)) * bytesPerLane) // the callers and their stacks will lie there too
 	// The memory for that garbage is touched now, so that no trial pays for the page faults.
 	memory := make([][]byte, len(ballast))
 	var wg sync.WaitGroup
