@@ -4,6 +4,7 @@
 //   - rawconn and pread make system calls without giving up a processor.
 //   - hugepages spares the TLB, and prefetch lets cache misses overlap.
 //   - bell wakes a goroutine with fewer cache misses than a channel does.
+//   - cpuload says how short the process is of processor time.
 //   - gcpace makes garbage collections as rare as the memory budget allows.
 //   - malloc keeps the C library within that budget, in a build with cgo.
 package sys

@@ -66,7 +66,8 @@ type Controller struct {
 	delay    atomic.Int64
 
 	mu      sync.Mutex
-	probes  [stages][]*probe // a stage's delay is that of its own and of all earlier ones
+	probes  [stages][]*probe     // a stage's delay is that of its own and of all earlier ones
+	front   func() time.Duration // see WatchFront
 	sampled time.Duration
 }
 
@@ -84,6 +85,13 @@ func New(cfg Config) *Controller {
 		c.limits[i].calls.Store(unlimited)
 	}
 	return c
+}
+
+// WatchFront adds to every stage's delay the time for which clients' connections wait to be read.
+func (c *Controller) WatchFront(delay func() time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.front = delay
 }
 
 // Delay is how long a task waits for all the pools, or zero if the node is quiet.
@@ -178,6 +186,9 @@ func (c *Controller) sample(now time.Duration) {
 		busy = busy || c.limits[i].underWay.Load() >= leastCalls/2 || c.limits[i].refusing(now)
 	}
 	var delay time.Duration
+	if busy && c.front != nil {
+		delay = c.front()
+	}
 	for stage, probes := range c.probes {
 		for i := 0; busy && i < len(probes); i++ {
 			delay += probes[i].wait(now)

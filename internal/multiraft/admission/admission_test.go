@@ -87,3 +87,11 @@ func TestAStuckRangeLeavesMemoryForOthersAndLargeWritesForStock(t *testing.T) {
 		t.Error("a range with no calls has memory booked")
 	}
 }
+
+func TestConnectionsThatWaitForTheirTurnsLimitEveryStage(t *testing.T) {
+	n, read := newNode(), callOf(command.StockGet, "")
+	n.WatchFront(func() time.Duration { return 3 * target })
+	if got := n.offer(read, 4*burstCalls); got != [stages]bool{} {
+		t.Errorf("the stages admit %v", got)
+	}
+}

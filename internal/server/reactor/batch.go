@@ -43,7 +43,7 @@ func (b *batch) add(to command.Submitter, calls []*command.Call) {
 	b.calls += len(calls)
 }
 
-// end submits the calls, and leaves the batch empty.
+// end submits the calls, and gives up the batch.
 func (b *batch) end() {
 	for i := range b.outboxes {
 		o := &b.outboxes[i]
@@ -56,4 +56,5 @@ func (b *batch) end() {
 	}
 	clear(b.senders)
 	b.outboxes, b.senders, b.calls = b.outboxes[:0], b.senders[:0], 0
+	spareBatches.Put(b)
 }

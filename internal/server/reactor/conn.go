@@ -42,8 +42,9 @@ type Conn struct {
 	lane    atomic.Pointer[lane] // for its next turn
 	// wakes counts those that no finished turn has covered. While it is not zero, the connection is in a lane or a batch.
 	wakes        atomic.Int64
-	coveredWakes int64 // by the present turn
-	next         *Conn // in its lane
+	coveredWakes int64         // by the present turn
+	next         *Conn         // in its lane
+	queuedAt     time.Duration // in that, since the epoch
 
 	mu               sync.Mutex // held for a turn
 	protocol         Protocol

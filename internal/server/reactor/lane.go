@@ -11,6 +11,8 @@ const (
 	// A batch takes no further turn once it has gathered maxBatchCalls, or has lasted for maxBatchTime.
 	maxBatchCalls = 768
 	maxBatchTime  = time.Millisecond
+	// fewCalls take no longer to submit than a short task should.
+	fewCalls = 64
 )
 
 // lane is connections that wait for their turns, in order. One task gives many of them theirs, as a batch.
@@ -25,10 +27,25 @@ type lane struct {
 	first, last             *Conn // linked by their next
 	waiting                 int
 	shortQueued, longQueued bool
+	begun                   *batch // by a short task, for the long one that is queued to finish
+}
+
+// epoch is the time from which lanes count, since only the monotonic clock is then read.
+var epoch = time.Now()
+
+// delay returns for how long the first connection has waited.
+func (l *lane) delay() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.first == nil {
+		return 0
+	}
+	return time.Since(epoch) - l.first.queuedAt
 }
 
 // add queues a connection that is in no lane.
 func (l *lane) add(c *Conn) {
+	c.queuedAt = time.Since(epoch)
 	l.mu.Lock()
 	if l.last == nil {
 		l.first = c
@@ -42,7 +59,7 @@ func (l *lane) add(c *Conn) {
 
 // scheduleAndUnlock makes sure that a task is queued for the connections that wait.
 func (l *lane) scheduleAndUnlock() {
-	long := l.waiting > l.few && !l.longQueued
+	long := (l.waiting > l.few || l.begun != nil) && !l.longQueued
 	short := l.waiting > 0 && !long && !l.longQueued && !l.shortQueued
 	l.longQueued, l.shortQueued = l.longQueued || long, l.shortQueued || short
 	l.mu.Unlock()
@@ -73,37 +90,57 @@ type (
 	longBatch  lane
 )
 
-func (l *shortBatch) Run() {
+// Run may be on a network reader, which must soon return to its socket. If the few connections turn out to
+// have many calls, it leaves those to a long task.
+func (s *shortBatch) Run() {
+	l := (*lane)(s)
 	l.mu.Lock()
 	needless := l.longQueued
 	l.shortQueued = false
 	l.mu.Unlock()
-	if !needless {
-		(*lane)(l).run(l.few)
+	if needless {
+		return
+	}
+	b := spareBatches.Get().(*batch)
+	l.giveTurns(b, l.few, fewCalls)
+	l.mu.Lock()
+	leaves := b.calls > fewCalls && l.begun == nil
+	if leaves {
+		l.begun = b
+	}
+	if l.scheduleAndUnlock(); !leaves {
+		b.end()
 	}
 }
 
-func (l *longBatch) Run() {
+func (long *longBatch) Run() {
+	l := (*lane)(long)
 	l.mu.Lock()
-	l.longQueued = false
-	l.mu.Unlock()
-	(*lane)(l).run(l.most - l.few)
+	b := l.begun
+	l.begun, l.longQueued = nil, false
+	if needsHelp := l.waiting > l.most-l.few; needsHelp {
+		l.scheduleAndUnlock()
+	} else {
+		l.mu.Unlock()
+	}
+	if b == nil {
+		b = spareBatches.Get().(*batch)
+	}
+	l.giveTurns(b, l.most-l.few, maxBatchCalls)
+	l.mu.Lock()
+	l.scheduleAndUnlock()
+	b.end()
 }
 
-// run gives up to so many connections their turns, and then submits the calls that they have read.
-func (l *lane) run(turns int) {
-	b := spareBatches.Get().(*batch)
-	defer spareBatches.Put(b)
+// giveTurns gives up to so many connections their turns, until the batch has more than so many calls.
+func (l *lane) giveTurns(b *batch, turns, calls int) {
 	now := time.Now()
-	for ends := now.Add(maxBatchTime); turns > 0 && b.calls < maxBatchCalls && now.Before(ends); turns-- {
+	for ends := now.Add(maxBatchTime); turns > 0 && b.calls <= calls && now.Before(ends); turns-- {
 		c := l.take()
 		if c == nil {
-			break
+			return
 		}
 		b.turn(c, now)
 		now = now.Add(time.Since(now)) // which reads one clock, where time.Now reads two
 	}
-	l.mu.Lock()
-	l.scheduleAndUnlock()
-	b.end()
 }

@@ -104,6 +104,9 @@ func (r *polling) Period() time.Duration { return r.rounds.Load().ticker.Period(
 func (r *polling) Next(w sched.Waker)    { r.rounds.Load().ticker.Next(w) }
 func (r *polling) Join(t sched.Task)     { sched.Join(r.rounds.Load().workers, t) }
 
+// Delay is how long clients' connections wait for their turns. The main pool's own queue does not show that.
+func (r *Reactor) Delay() time.Duration { return max(r.ordinary.delay(), r.busy.delay()) }
+
 // Close follows the return of every Serve.
 func (r *Reactor) Close() { r.poller.Close() }
 
