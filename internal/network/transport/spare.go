@@ -12,7 +12,10 @@ type Spare struct {
 	port *Port
 	conn net.Conn
 	host string
-	kept bool // guarded by the lock of the port's spares
+
+	// These are guarded by the lock of the port's spares.
+	kept   bool
+	hangUp func() // nil while it is enough to close conn
 }
 
 // SpareOf returns the place of a connection from a Port, or nil if it has an ordinary one.
@@ -28,6 +31,19 @@ func (s *Spare) Keep() {
 	s.port.spares.mu.Lock()
 	defer s.port.spares.mu.Unlock()
 	s.kept = true
+}
+
+// OnDisplace is for whoever moves the connection to another descriptor, and must precede that. hangUp must not wait.
+func (s *Spare) OnDisplace(hangUp func()) {
+	s.port.spares.mu.Lock()
+	defer s.port.spares.mu.Unlock()
+	s.hangUp = hangUp
+}
+
+func (s *Spare) displace() {
+	if s.conn.Close(); s.hangUp != nil {
+		s.hangUp()
+	}
 }
 
 func (s *Spare) leave() {
@@ -62,7 +78,7 @@ func (all *spares) take(s *Spare) bool {
 		if victim < 0 {
 			return false
 		}
-		all.taken[victim].conn.Close()
+		all.taken[victim].displace()
 		all.remove(victim)
 	}
 	all.taken = append(all.taken, s)

@@ -37,6 +37,7 @@ type Conn struct {
 	// Any goroutine may HangUp, which ends the Context. It does not wait.
 	Context context.Context
 	HangUp  context.CancelFunc
+	Inbox   Inbox
 
 	reactor *Reactor
 	lane    atomic.Pointer[lane] // for its next turn
@@ -59,7 +60,7 @@ type Conn struct {
 
 func newConn(ctx context.Context, socket net.Conn, r *Reactor) *Conn {
 	c := &Conn{Socket: poller.NewConn(socket), reactor: r}
-	c.Stream = c.Socket
+	c.Stream, c.Inbox.conn = c.Socket, c
 	c.lane.Store(&r.ordinary)
 	c.Context, c.HangUp = context.WithCancel(ctx)
 	return c
@@ -102,7 +103,12 @@ func (c *Conn) Submit(to command.Submitter, calls []*command.Call) { c.batch.add
 
 // Secure is for Greet. It does the handshake of TLS, and puts that into the Stream unless it fails.
 func (c *Conn) Secure(config *tls.Config) (tls.ConnectionState, error) {
-	secured := c.reactor.tls.Accept(c.Socket, config)
+	return c.SecureBy(c.reactor.tls, config)
+}
+
+// SecureBy is Secure for a Protocol whose handshakes are not to wait behind those of the others.
+func (c *Conn) SecureBy(server *certs.Server, config *tls.Config) (tls.ConnectionState, error) {
+	secured := server.Accept(c.Socket, config)
 	err := secured.Handshake()
 	if err == nil {
 		c.Stream, c.Secured = securedStream{secured, c}, secured.Answered()

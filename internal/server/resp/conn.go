@@ -27,7 +27,6 @@ const (
 type conn struct {
 	*reactor.Conn
 	server *Server
-	inbox  inbox
 	session
 	input
 
@@ -49,7 +48,7 @@ type conn struct {
 	out                      []byte      // replies that the reactor has yet to take
 	outMemory, writingMemory replyMemory // held by those, and by the ones that the reactor is writing
 
-	settled []*keyQueue // swapped with the inbox's
+	settled []*command.Call // swapped with the Inbox's
 	calls   []*command.Call
 }
 
@@ -175,11 +174,11 @@ func (c *conn) linger() error {
 func (c *conn) collect() {
 	c.pipeline.now = time.Now()
 	c.pipeline.followPool()
-	settled := c.inbox.takeAll(c.settled)
-	for _, q := range settled {
-		c.pipeline.settle(q)
+	settled := c.Inbox.Take(c.settled)
+	for _, call := range settled {
+		c.pipeline.settle(call.Caller.(*keyQueue))
 	}
-	c.settled = emptied(settled)
+	c.settled = reactor.Emptied(settled)
 	c.answer()
 }
 
@@ -212,9 +211,9 @@ func (c *conn) submit() {
 	if len(calls) == 0 {
 		return
 	}
-	c.inbox.expect(len(calls))
+	c.Inbox.Expect(len(calls))
 	c.Submit(c.server.node.Load().Router, slices.DeleteFunc(calls, c.gathers))
-	c.calls = emptied(calls)
+	c.calls = reactor.Emptied(calls)
 }
 
 // Replies implements reactor.Protocol.
@@ -259,7 +258,7 @@ func (c *conn) Close() {
 	if c.alarm != nil {
 		c.alarm.Stop()
 	}
-	c.inbox.close(func() {
+	c.Inbox.Close(func() {
 		c.pipeline.releaseClaims()
 		c.pipeline.account.Close()
 	})

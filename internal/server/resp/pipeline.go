@@ -9,6 +9,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/server/reactor"
 )
 
 // maxUnknownBytes bounds the unsettled writes of a connection. Beyond it, new writes are refused.
@@ -96,7 +97,7 @@ type keyQueue struct {
 	sameBucket *keyQueue
 
 	command.Call
-	inbox        *inbox
+	inbox        *reactor.Inbox
 	head, tail   *part // in the order sent
 	inFlight     int   // how many of them, from the head, the call carries
 	retries      int   // of the call
@@ -112,6 +113,15 @@ type keyQueue struct {
 	oneResult  [1]command.Result
 }
 
+// Inbox implements reactor.Addressee.
+func (q *keyQueue) Inbox() *reactor.Inbox { return q.inbox }
+
+// Answer implements command.Caller.
+func (q *keyQueue) Answer(c *command.Call) { q.inbox.PutRun(c) }
+
+// AnswerRun implements command.BatchCaller.
+func (q *keyQueue) AnswerRun(calls []*command.Call) int { return q.inbox.PutRun(calls...) }
+
 // pipeline orders the commands of one connection. It does no I/O and never waits.
 //
 // A key has one keyQueue, and that has at most one call out. What queues behind the call goes
@@ -125,7 +135,7 @@ type keyQueue struct {
 type pipeline struct {
 	connQuota
 	deadlines
-	inbox      *inbox
+	inbox      *reactor.Inbox
 	head, tail *task // awaiting their replies, in the order sent
 	queues     keyTable
 	ready      []*keyQueue // with parts queued and no call out
@@ -201,7 +211,7 @@ func (p *pipeline) dispatch(calls []*command.Call, waitOnOverload bool) []*comma
 		q.WaitOnOverload = waitOnOverload || !q.Writes() && (p.readsLarge || !p.sized && q.MaxReplyBytes() > 0)
 		calls = append(calls, &q.Call)
 	}
-	p.ready = emptied(p.ready)
+	p.ready = reactor.Emptied(p.ready)
 	return calls
 }
 

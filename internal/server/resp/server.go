@@ -98,9 +98,9 @@ func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
 		return nil
 	}
 	s.connections.Add(1)
-	c := &conn{Conn: client, server: s, inbox: inbox{onAnswer: client.Wake}}
+	c := &conn{Conn: client, server: s}
 	c.session = session{id: s.accepted.Add(1), login: nobody}
-	c.pipeline = pipeline{inbox: &c.inbox, connQuota: connQuota{
+	c.pipeline = pipeline{inbox: &c.Inbox, connQuota: connQuota{
 		budget: s.cfg.Budget, account: s.cfg.Budget.TryPool.Open(allowanceBytes), maxAnswer: s.cfg.MaxAnswerBytes, granted: client.Wake,
 	}}
 	c.pipeline.timeout, c.pipeline.backlog.dryAt = timeout(s.cfg.Timeout), time.Now()
