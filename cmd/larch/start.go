@@ -119,7 +119,7 @@ func (c *startCmd) Run(ctx context.Context) error {
 		Version: version(), Logger: logger, FlushLog: flushLog,
 		Rebalancer: rebalancer.DefaultTuning(),
 	}
-	cfg.Host = node.FitProcess(c.Cores, memory, cfg.Logger)
+	cfg.Host, cfg.BufferPool = node.FitProcess(c.Cores, memory, cfg.Logger)
 	cfg.Host.NoFastPath = c.NoFastPath
 	cfg.Host.IDWindow, cfg.Rebalancer.SplitBytes, cfg.Rebalancer.ReplaceAfter = c.IDWindow, int64(c.SplitSize), c.ReplaceAfter
 	if err := tune(&cfg, c.Tune); err != nil {

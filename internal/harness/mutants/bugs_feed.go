@@ -44,7 +44,7 @@ var _ = register([]bug{
 	}},
 	{name: "read-takes-expiry-from-feed", edits: []edit{
 		before("statemachine/apply/rows.go", "	return m.settle(key, stored)",
-			"if row, err := m.settle(key, stored); err == nil { m.cacheRow(key, row) }"),
+			"if row, err := m.settle(key, stored); err == nil && row != stored { m.storeRow(key, stored, row); m.trees.SkipRecord() }"),
 	}},
 	{name: "distant-expiry-goes-unattended", unit: "harness/sim", edits: []edit{
 		{"statemachine/apply/listed.go", "m.reportLater(row.Due)", ""},

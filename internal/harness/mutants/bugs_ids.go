@@ -10,7 +10,7 @@ var _ = register([]bug{
 		{"storage/statedb/ids.go", "} else if hidden {", "} else if hidden && false {"},
 	}},
 	{name: "skipped-run-uncovers-ended-hold", unit: "storage/statedb", edits: []edit{
-		{"storage/statedb/lookup.go", "oldest := i == n-1 && len(rest) == 0", "oldest := true"},
+		{"storage/sortedrun/finder.go", "isOldest := s.level == len(s.Stack.levels)", "isOldest := true"},
 	}},
 	{name: "filters-crowd-out-indexes", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/load.go", "r.trees[IDs].markArchive()", "_ = r"},

@@ -14,8 +14,9 @@ var _ = register([]bug{
 	{name: "load-applies-after-deadline", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/load.go", "c.If == command.IfInTime && deadline < m.meta.Ticks.Now", "false"},
 	}},
-	{name: "load-leaves-cache-stale", edits: []edit{
-		{"statemachine/apply/load.go", "m.env.Cache.ForgetAll(m.shared.owner, changed)", ""},
+	{name: "load-leaves-published-row-stale", edits: []edit{
+		before("storage/statedb/published.go", "// catchUp fills", "func (r *Range) Unpublish() { r.publisher.pending = nil }"),
+		{"statemachine/apply/load.go", "\tm.putLoaded(c, rows)", "\tm.putLoaded(c, rows); m.trees.Unpublish()"},
 	}},
 	{name: "holds-lost-in-split", edits: []edit{
 		{"statemachine/apply/admin.go", "right.Applied = statedb.InitialApplied", "right.Applied, right.Expiries = statedb.InitialApplied, nil"},

@@ -11,11 +11,11 @@ var _ = register([]bug{
 	{name: "wrongtype-forgotten", edits: []edit{
 		{"statemachine/rules/rules.go", "row.Kind == Plain && c.Op.OnHold()", "row.Kind == Plain"},
 	}},
-	{name: "late-lookup-ignores-write", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/apply/shared.go", "return !iv.mayHaveChanged(tag) && s.current", "return s.current"},
+	{name: "lookup-ignores-bounds", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/reader.go", " && before.desc.Contains(call.Key)", ""},
 	}},
-	{name: "late-lookup-ignores-save", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/apply/shared.go", " && s.current.Load() == iv", ""},
+	{name: "late-lookup-ignores-split", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/reader.go", " || s.current.Load() != before.desc", ""},
 	}},
 	{name: "indexed-hold-never-expires", edits: []edit{
 		{"statemachine/holds/holds.go", "row.Held -= quantity", ""},
@@ -24,7 +24,7 @@ var _ = register([]bug{
 		{"statemachine/holds/holds.go", "= calendar.Round(clock), row", "= clock, row"},
 	}},
 	{name: "clock-read-after-row", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/apply/shared.go", "holds.Settled(row, clock)", "holds.Settled(row, max(clock, time.Duration(s.clock.Load())))"},
+		{"statemachine/apply/reader.go", "holds.Settled(row, before.clock)", "holds.Settled(row, s.Clock())"},
 	}},
 	{name: "write-leaves-row-unsettled", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/rows.go", "|| row.Due == stored.Due", "|| true"},

@@ -66,6 +66,10 @@ func (p *plan) cutRuns(seed uint64) {
 	}
 }
 
+// sizePools gives a third of the seeds no buffer pool, so that reads wait for the disk, and a third one that is always
+// evicting. Like cutRuns, it draws nothing.
+func (p *plan) sizePools(seed uint64) { p.PoolBytes = []int64{0, 16 << 10, 128 << 10}[seed%3] }
+
 // shipSaves has the followers of three seeds in four install their leaders' saves, however few the writes.
 // In the others they seldom have enough, and execute their logs. Like cutRuns, it draws nothing.
 func (p *plan) shipSaves(seed uint64) {

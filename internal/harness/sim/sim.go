@@ -83,6 +83,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	r.plan.RecentLogBytes = [...]int{1, 2 << 10, 32 << 10}[seed%3]
 	r.plan.Host.NoFastPath = seed%10 == 6 // raft alone must keep every promise too
 	r.plan.cutRuns(seed)
+	r.plan.sizePools(seed)
 	r.plan.shipSaves(seed)
 	w.Logf("seed %d: %+v", seed, r.plan)
 	r.Cluster = cluster.Bootstrap(w, r.plan.Config)

@@ -17,17 +17,13 @@ import (
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/statemachine/entry"
-	"github.com/larchkv/larch/internal/statemachine/rowcache"
 	"github.com/larchkv/larch/internal/storage/datadir"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-const (
-	// batchBytes bounds the committed entries that are in memory at once, and the rows that they leave unsaved.
-	batchBytes    = 4 << 20
-	rowCacheBytes = 1 << 20
-)
+// batchBytes bounds the committed entries that are in memory at once, and the rows that they leave unsaved.
+const batchBytes = 4 << 20
 
 // A Holding is what a store has of one range.
 type Holding struct {
@@ -56,7 +52,7 @@ func Open(store *datadir.Store, rt sched.Runtime) (*Replicas, error) {
 		store: store, node: store.Identity().Node, tombstones: tombstones, logs: map[keyspace.RangeID]*raftlog.Range{},
 	}
 	r.env = apply.Env{
-		Store: store.State, Cache: rowcache.New(rowCacheBytes, 1), Runtime: rt, Observer: observe.Nobody{},
+		Store: store.State, Runtime: rt, Observer: observe.Nobody{},
 		OnRecords: func(records []command.Record, _ uint64) { r.records = append(r.records, records...) },
 	}
 	for _, log := range store.Logs {

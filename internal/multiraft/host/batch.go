@@ -180,9 +180,6 @@ func (b *batch) sort(v *batchVisit, c *command.Call) {
 	default:
 		b.queued = append(b.queued, queuedCall{g, c})
 	}
-	if mayRead && b.host.janitor.cold.Load() {
-		v.state.rows.Prefetch(c) // the disk reads while the write is being replicated
-	}
 }
 
 func (b *batch) sendWrites() {

@@ -232,7 +232,7 @@ func TestANodeWithOneReadThatHangsIsStalledThoughOthersEnd(t *testing.T) {
 	for c, ended := state.NextCompaction(), false; err == nil && !ended; {
 		ended, err = c.Step()
 	}
-	read := func() error { return r.SavedRow([]byte("k"), true, func([]byte) error { return nil }) }
+	read := func() error { return r.Get(statedb.Rows, []byte("k"), func([]byte) error { return nil }) }
 	stalled := func() (is bool) {
 		for range 2 * readStallLimit / healthPeriod {
 			is, err = h.health.readStalled(), errors.Join(err, read())

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/statemachine/apply"
 )
@@ -69,20 +68,4 @@ func (c *coldRead) Answer(*command.Call) {
 	}
 	g.release(call)
 	call.Finish(status)
-}
-
-// warmUp has the kernel cache the store's files, with enough reads at once to use a disk's bandwidth.
-func (h *Host) warmUp() {
-	const readers, readBytes = 4, 256 << 10
-	warmup, pool := h.cfg.Store.State.NewWarmup(), h.cfg.Runtime.DiskPool("warm-up", readers)
-	for range readers {
-		var reader *sched.Serial
-		buffer := make([]byte, readBytes)
-		reader = sched.NewSerial(pool, func() {
-			if warmup.Step(buffer) {
-				reader.Wake()
-			}
-		})
-		reader.Wake()
-	}
 }

@@ -286,8 +286,10 @@ func (g *group) Publish(term uint64, leader keyspace.NodeID, r *replica.ReadStat
 	switch self := g.host.self.Node; {
 	case was != self && leader == self:
 		g.host.counts.leaders.Add(1)
+		g.noteLeading(true)
 	case was == self && leader != self:
 		g.host.counts.leaders.Add(-1)
+		g.noteLeading(false)
 		g.applier.deposed()
 	}
 	if oldTerm != term || was != leader {

@@ -21,7 +21,6 @@ import (
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/statemachine/apply"
-	"github.com/larchkv/larch/internal/statemachine/rowcache"
 	"github.com/larchkv/larch/internal/storage/datadir"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -78,10 +77,9 @@ type Config struct {
 
 // Tuning holds the sizes and periods that shape a Host's work.
 type Tuning struct {
-	Cores         int
-	MemoryBytes   int64
-	RowCacheBytes int64
-	IDWindow      time.Duration // with which the node would found a cluster
+	Cores       int
+	MemoryBytes int64
+	IDWindow    time.Duration // with which the node would found a cluster
 
 	TrimEntries         uint64        // a range is due for trimming after this many
 	LogBytes            int64         // beyond this, the log is trimmed whoever needs it
@@ -116,7 +114,7 @@ type Tuning struct {
 // DefaultTuning suits a node with that many cores and that much memory.
 func DefaultTuning(cores int, memoryBytes int64) Tuning {
 	return Tuning{
-		Cores: cores, MemoryBytes: memoryBytes, RowCacheBytes: memoryBytes / rowCacheShare, IDWindow: ticks.DefaultWindow,
+		Cores: cores, MemoryBytes: memoryBytes, IDWindow: ticks.DefaultWindow,
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		BusyRate: pace.DefaultBusyRate, SaveBytes: 256 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, DeferFlushCommands: 500, TreeBytes: statedb.DefaultTreeBytes,
@@ -162,6 +160,7 @@ type Host struct {
 	// Beside those:
 	flusher    flusher
 	compactor  compactor
+	warmer     warmer
 	janitor    janitor
 	marker     marker
 	disk       diskSpace
@@ -237,7 +236,6 @@ func Open(cfg Config) (*Host, error) {
 	for _, g := range groups {
 		g.start(true, false)
 	}
-	h.warmUp()
 	h.janitor.start(h)
 	h.marker.host = h
 	h.marker.awaitRound()
@@ -255,7 +253,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 			WallMillis: cfg.WallMillis,
 		},
 		env: apply.Env{
-			Store: cfg.Store.State, Cache: rowcache.New(cfg.RowCacheBytes, rt.Random()),
+			Store:   cfg.Store.State,
 			Runtime: rt, Observer: cfg.Observer, OnRecords: cfg.OnRecords,
 		},
 		pools: newPools(&cfg),
@@ -268,6 +266,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	h.excuses.load()
 	h.flusher.start(h)
 	h.compactor.start(h)
+	h.warmer.start(h)
 	h.disk.host, h.health.host, h.history.host = h, h, h
 	h.disk.rebuilds.host, h.disk.rebuilds.all = h, map[keyspace.RangeID]rebuild{}
 	h.catchUp = catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}

@@ -12,15 +12,12 @@ import (
 const (
 	janitorPeriod = 500 * time.Millisecond
 	watchPeriod   = 5 * time.Second
-	// coldReads from the disk in one pass show that the page cache lacks part of the store.
-	coldReads = 10
 )
 
 // janitor is the node's housekeeping: it watches the disk, and keeps the log within its budget.
 type janitor struct {
 	host *Host
 
-	cold          atomic.Bool // rows and ids are worth asking the disk for before they are needed
 	logOverBudget atomic.Bool // the log is far beyond its budget
 
 	// These belong to the pass.
@@ -28,7 +25,6 @@ type janitor struct {
 	flushedHead uint32
 	vacatedAt   uint64 // the count of flushes
 	watchedAt   time.Duration
-	diskReads   uint64
 	commands    uint64
 }
 
@@ -42,6 +38,7 @@ func (j *janitor) start(h *Host) {
 		// These must not wait behind a pass that is itself waiting for the disk.
 		j.watchNeighbours()
 		h.early.age()
+		h.warmer.planner.Wake()
 		pass.Wake()
 	})
 }
@@ -68,7 +65,6 @@ func (j *janitor) pass() {
 	}
 	j.host.excuses.removeMembers()
 	j.host.compactor.pass()
-	j.watchCache()
 	h, log := j.host, j.host.cfg.Store.Log
 	now, head := h.cfg.Runtime.Now(), log.Head()
 	overBudget := log.Bytes() > budget
@@ -90,12 +86,6 @@ func (j *janitor) pass() {
 		j.vacatedAt = flushes
 		j.vacate(head, false)
 	}
-}
-
-func (j *janitor) watchCache() {
-	reads := j.host.cfg.Store.State.CacheMisses() // prefetches count, or they would stop as soon as they worked
-	j.cold.Store(reads >= j.diskReads+coldReads)
-	j.diskReads = reads
 }
 
 func (j *janitor) reviewDeferredFlush() {

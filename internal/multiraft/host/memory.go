@@ -5,7 +5,6 @@ import "sync/atomic"
 // Whatever grows with the traffic has a share of the node's memory: one part in so many.
 // The state store has shares of its own, which come to about three tenths.
 const (
-	rowCacheShare = 4  // when it is full, rows are read from the store
 	entriesShare  = 16 // committed entries are read back from the log
 	backlogShare  = 16 // followers take no entries; from half of it, those that are behind with applying take none
 	arrivedShare  = 64 // followers take no entries until the step workers have caught up

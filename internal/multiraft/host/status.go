@@ -80,8 +80,10 @@ type Stats struct {
 	Reads, Writes            uint64 // commands served since the process started
 
 	Applied   uint64 // writes, by leaders and followers
-	Lookups   uint64 // rows that the cache did not have
+	Lookups   uint64 // that had to read a page from its file
 	DiskReads uint64
+
+	BufferPoolBytes, IndexBytes int64
 }
 
 // Stats describes the host as a whole. It is cheap.
@@ -100,7 +102,8 @@ func (h *Host) Stats() Stats {
 		DiskFreeBytes: disk.Free, DiskBytes: disk.Total,
 		ApplyBacklogBytes: h.memory.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
 		Reads: h.counts.reads.Load(), Writes: h.counts.writes.Load(),
-		Applied: h.env.Requests.Load(), Lookups: h.env.Lookups.Load(), DiskReads: diskReads,
+		Applied: h.env.Requests.Load(), Lookups: h.cfg.Store.State.PageReads(), DiskReads: diskReads,
+		BufferPoolBytes: h.cfg.Store.State.BufferPoolBytes(), IndexBytes: h.cfg.Store.State.IndexBytes(),
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/storage/bufferpool"
 )
 
 // Config is what a node needs. The errors that it causes name the flags of `larch start`.
@@ -24,7 +25,8 @@ type Config struct {
 	Certs              string // a folder made by `larch cert node`; it turns on TLS and tokens
 	Insecure           bool   // serve off loopback without them
 
-	Host         host.Tuning // with the node's cores and memory
+	Host         host.Tuning      // with the node's cores and memory
+	BufferPool   *bufferpool.Pool // see FitProcess; if it is nil, the store makes its own
 	Rebalancer   rebalancer.Tuning
 	SegmentBytes int64 // of the log; zero for the default
 

@@ -22,7 +22,8 @@ func TestANodeUsesOnlyTheCoresThatItsMemoryAllows(t *testing.T) {
 		{machine: 32, asked: 8, memoryMiB: 256, want: 8},
 	} {
 		runtime.GOMAXPROCS(c.machine)
-		if got := FitProcess(c.asked, int64(c.memoryMiB)<<20, slog.Default()).Cores; got != c.want {
+		tuning, _ := FitProcess(c.asked, int64(c.memoryMiB)<<20, slog.Default())
+		if got := tuning.Cores; got != c.want {
 			t.Errorf("%+v: the node uses %d cores", c, got)
 		}
 	}

@@ -73,7 +73,7 @@ func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 	m.event(observe.SplitCommitted)
 
 	m.meta = left
-	return Effect{Range: left.Range, Child: newMachine(m.env, right, trees, m.shared.owner)}, nil
+	return Effect{Range: left.Range, Child: newMachine(m.env, right, trees)}, nil
 }
 
 // Dissolve ends the range outside its log, and makes new ranges of some parts of its keys. It is the operator's last

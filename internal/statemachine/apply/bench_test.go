@@ -21,7 +21,6 @@ import (
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/statemachine/entry"
-	"github.com/larchkv/larch/internal/statemachine/rowcache"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 	"github.com/larchkv/larch/internal/storage/statedb"
 	"github.com/larchkv/larch/internal/sys/hugepages"
@@ -93,7 +92,7 @@ func (t traffic) entry(n int) *pb.Entry {
 func (t traffic) run(b *testing.B) {
 	store, err := statedb.Open(statedb.Config{FS: vfs.Default, Dir: b.TempDir(), MemoryBytes: 4 << 30, Logger: slog.New(slog.DiscardHandler)})
 	must(b, err)
-	env := &Env{Store: store, Cache: rowcache.New(64<<20, 1), Runtime: world.New(1, nil).Spawn(0), Observer: observe.Nobody{}}
+	env := &Env{Store: store, Runtime: world.New(1, nil).Spawn(0), Observer: observe.Nobody{}}
 	machines := make([]*Machine, t.ranges)
 	for r := range machines {
 		meta := statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange+keyspace.RangeID(r), nil), Applied: statedb.InitialApplied}

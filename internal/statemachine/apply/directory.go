@@ -59,7 +59,7 @@ func (m *Machine) putRecord(old rules.Row, rec command.Record) rules.Row {
 	m.meta.Version++
 	rec.Version = m.meta.Version
 	row := rules.Row{Kind: rules.Plain, Value: wire.View(rec.Append(nil))}
-	m.putRow(rec.Name, old, row)
+	m.changeRow(rec.Name, old, row)
 	return row
 }
 

@@ -10,6 +10,16 @@ import (
 	"github.com/larchkv/larch/internal/base/observe"
 )
 
+// readShared reads a key's counts as another goroutine than the machine's would.
+func (n *node) readShared(shared *Shared, key string) (onHand int64, _ Outcome) {
+	call := &command.Call{Request: n.request(key, counts)}
+	outcome, err := shared.Read(call, true)
+	if must(n.t, err); outcome != Found {
+		return 0, outcome
+	}
+	return call.Results[0].N, outcome
+}
+
 func TestALookUpThatFinishesLateLeavesNoTrace(t *testing.T) {
 	meanwhile := map[string]func(*node){
 		"a write":               func(*node) {},
@@ -21,24 +31,27 @@ func TestALookUpThatFinishesLateLeavesNoTrace(t *testing.T) {
 		n.expect(n.request("k", add("first", 5)), "5")
 		must(t, n.owner("k").Save())
 		shared := n.owner("k").Shared()
-		evict := func() { n.env.Cache.Forget(shared.owner, "k") }
-		evict()
 		n.onEvent = func(e observe.Event) {
 			if e != observe.RowFetched {
 				return
 			}
-			if then == nil {
+			if n.onEvent = nil; then == nil {
 				n.split("f")
 			}
 			n.expect(n.request("k", add("second", 1)), "6")
 			if then != nil {
 				then(n)
 			}
-			evict()
 		}
-		row, outcome, err := shared.Fetch("k", true)
-		if _, cached := n.env.Cache.Get(shared.owner, "k"); outcome != NeedsMachine || err != nil || cached {
-			t.Errorf("after %s, a look-up gave %+v, %v, %v", name, row, outcome, err)
+		// The first read began before the write, and may come before it. A parent shows nothing of its child's keys.
+		for _, want := range []int64{5, 6} {
+			got, outcome := n.readShared(shared, "k")
+			if then == nil && outcome != NeedsMachine || then != nil && got != want {
+				t.Errorf("after %s, a look-up gave %d, %v", name, got, outcome)
+			}
+		}
+		if got, _ := n.readShared(n.owner("k").Shared(), "k"); got != 6 {
+			t.Errorf("after %s, the key's range shows %d", name, got)
 		}
 		n.expect(n.request("k", counts), "6")
 	}
@@ -49,8 +62,8 @@ func TestAClosedMachineShowsNothingOfTheStore(t *testing.T) {
 	m := n.owner("k")
 	n.onEvent = func(observe.Event) { m.Close() }
 	for range 2 {
-		if _, outcome, err := m.Shared().Fetch("k", true); outcome != NeedsMachine || err != nil {
-			t.Errorf("a look-up gave %v, %v", outcome, err)
+		if _, outcome := n.readShared(m.Shared(), "k"); outcome != NeedsMachine {
+			t.Errorf("a look-up gave %v", outcome)
 		}
 	}
 }

@@ -17,8 +17,9 @@ import (
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/statemachine/entry"
-	"github.com/larchkv/larch/internal/statemachine/rowcache"
+	"github.com/larchkv/larch/internal/storage/bufferpool"
 	"github.com/larchkv/larch/internal/storage/raftlog"
+	"github.com/larchkv/larch/internal/storage/sortedrun"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -26,11 +27,11 @@ const window = 10 * time.Second
 
 // node is a store and its machines, with a log for each. Its clocks move only with entries.
 type node struct {
-	t          *testing.T
-	disk       *disk.Disk
-	env        *Env
-	cacheBytes int64
-	onEvent    func(observe.Event)
+	t         *testing.T
+	disk      *disk.Disk
+	env       *Env
+	poolBytes int64 // of its buffer pool. With none, its ranges are not served, as if it followed them.
+	onEvent   func(observe.Event)
 
 	machines []*Machine
 	logs     map[keyspace.RangeID][]*pb.Entry
@@ -46,8 +47,8 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func newNode(t *testing.T, cacheBytes int64) *node {
-	n := &node{t: t, disk: disk.New(), cacheBytes: cacheBytes, logs: map[keyspace.RangeID][]*pb.Entry{}}
+func newNode(t *testing.T, poolBytes int64) *node {
+	n := &node{t: t, disk: disk.New(), poolBytes: poolBytes, logs: map[keyspace.RangeID][]*pb.Entry{}}
 	n.open()
 	first := statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange, nil), Applied: statedb.InitialApplied}
 	must(t, errors.Join(n.env.Store.Stage(first).Install(), n.env.Store.Flush()))
@@ -67,10 +68,18 @@ func (n *node) Took(observe.Stage, time.Duration) {}
 func (n *node) open() {
 	store, err := statedb.Open(statedb.Config{
 		FS: n.disk.Mount(nil), Dir: "/state", MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler),
+		BufferPool: bufferpool.New(n.poolBytes),
 	})
 	must(n.t, err)
 	rt := world.New(uint64(n.now), nil).Spawn(0)
-	n.env = &Env{Store: store, Cache: rowcache.New(n.cacheBytes, rt.Random()), Runtime: rt, Observer: n}
+	n.env = &Env{Store: store, Runtime: rt, Observer: n}
+}
+
+// warm brings the files of the ranges that are served into the buffer pool.
+func (n *node) warm() {
+	n.env.Store.PlanWarmUp()
+	for warmer := new(sortedrun.Warmer); n.env.Store.WarmIndex() || n.env.Store.WarmPages(warmer); {
+	}
 }
 
 // crash forgets all that was not flushed, and replays the logs as a follower would.
@@ -103,10 +112,10 @@ func (n *node) catchUp(with *node) {
 }
 
 func (n *node) apply(m *Machine, e *pb.Entry, calls []*command.Call) Effect {
-	if n.cacheBytes == 0 { // the smallest cache still has a few rows
-		n.env.Cache = rowcache.New(0, 0)
-	}
-	m.Prefetch([]*pb.Entry{e})
+	m.Shared().SetServed(n.poolBytes > 0)
+	var lookahead Lookahead
+	m.LookAhead(&lookahead, []*pb.Entry{e}, 1)
+	defer lookahead.Reset()
 	effect, err := m.Apply(e, calls)
 	must(n.t, err)
 	if effect.Child != nil {

@@ -15,7 +15,7 @@ import (
 func (m *Machine) replayFormat8(e *entry.Entry) error {
 	err := format8.Replay(format8.Range{
 		Meta: &m.meta, Trees: m.trees, ShowClock: m.showClock, Row: m.row, Publish: m.publish,
-		PutRow: func(key string, old, row rules.Row) { m.cacheRow(key, m.storeRow(key, old, row)) },
+		PutRow: func(key string, old, row rules.Row) { m.storeRow(key, old, row) },
 	}, *e.Format8, e.Requests)
 	m.trees.SkipRecord() // logical time has yet to begin, and so has the history
 	if errors.Is(err, wire.ErrMalformed) {

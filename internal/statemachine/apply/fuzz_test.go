@@ -17,7 +17,6 @@ import (
 	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/statemachine/holds"
-	"github.com/larchkv/larch/internal/statemachine/rowcache"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/page"
 	"github.com/larchkv/larch/internal/storage/raftlog"
@@ -39,7 +38,7 @@ func newSubject(t *testing.T) *subject {
 	})
 	s.must(err)
 	t.Cleanup(func() { store.Close() })
-	s.env = &apply.Env{Store: store, Cache: rowcache.New(1<<20, 1), Runtime: sched.NewSystem(), Observer: observe.Nobody{}}
+	s.env = &apply.Env{Store: store, Runtime: sched.NewSystem(), Observer: observe.Nobody{}}
 	meta := statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: statedb.InitialApplied}
 	s.must(store.Stage(meta).Install())
 	s.reopen()

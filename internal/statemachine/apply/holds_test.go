@@ -86,7 +86,7 @@ func TestHoldsAgreeWithAPlainModel(t *testing.T) {
 				must(t, n.owner(key).Save())
 				n.compact()
 			case luck < 154:
-				n.env.Cache.Forget(n.owner(key).shared.owner, key)
+				n.warm()
 			default:
 				var held int64
 				for _, h := range live {
@@ -104,7 +104,7 @@ func TestHoldsAgreeWithAPlainModel(t *testing.T) {
 			if step%20 == 19 { // often, since later writes would hide a difference
 				follower.catchUp(n)
 				if !maps.Equal(n.checksums(), follower.checksums()) {
-					t.Fatalf("seed %d, step %d: a replica without a cache differs", seed, step)
+					t.Fatalf("seed %d, step %d: a follower differs", seed, step)
 				}
 			}
 		}
@@ -138,7 +138,7 @@ func TestReplicasAgreeAfterARequestThatChangesOnlyARowsIndex(t *testing.T) {
 		n.expect(n.request("k", add("more", 1)), "10")
 		follower.catchUp(n)
 		if !maps.Equal(n.checksums(), follower.checksums()) {
-			t.Errorf("after %s, a replica without a cache differs", name)
+			t.Errorf("after %s, a follower differs", name)
 		}
 	}
 }
@@ -149,7 +149,6 @@ func TestALookUpThatAnExtensionOvertakesShowsNoExpiry(t *testing.T) {
 	n.expect(n.request("k", reserve), "3")
 	m := n.owner("k")
 	must(t, m.Save())
-	n.env.Cache.Forget(m.shared.owner, "k")
 	// No event lies between the look-up and its use, so this moves the clock alone, as an extension and then time would have.
 	n.onEvent = func(observe.Event) { m.shared.clock.Add(int64(window)) }
 	call := &command.Call{Request: n.request("k", counts)}
@@ -270,7 +269,7 @@ func TestImpossibleCountsStopTheNodeInEveryBuild(t *testing.T) {
 					t.Errorf("a row was written with %d of %d held", held, count)
 				}
 			}()
-			newNode(t, 1<<20).machines[0].putRow("k", rules.Row{}, rules.Row{Kind: rules.Stock, Count: count, Held: held})
+			newNode(t, 1<<20).machines[0].changeRow("k", rules.Row{}, rules.Row{Kind: rules.Stock, Count: count, Held: held})
 		}()
 	}
 }

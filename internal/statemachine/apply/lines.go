@@ -47,7 +47,7 @@ func (m *Machine) writeLine(call *command.Call) error {
 		m.recordHold(key, c.ID, user, &before, &after)
 	}
 	if after.Row != before.Row {
-		m.putRow(key, before.Row, after.Row)
+		m.changeRow(key, before.Row, after.Row)
 	}
 	if !after.Row.ShowsSameCounts(before.Row) {
 		m.noteEvent(write.Event(before.Row, after.Row), c.ID, &before.Row, &after.Row)

@@ -89,14 +89,13 @@ func (m *Machine) putLoaded(c *command.Command, rows []loadRow) {
 	for i := range rows {
 		isFirstLoad = isFirstLoad && rows[i].old.Kind == rules.Missing
 	}
-	changed := make([]string, 0, len(rows))
 	for i := range slices.Backward(rows) {
 		r := &rows[i]
 		if r.new == r.old {
 			continue
 		}
 		m.changeRow(r.key, r.old, r.new)
-		if changed = append(changed, r.key); isFirstLoad {
+		if isFirstLoad {
 			m.skipRecord()
 			continue
 		}
@@ -104,7 +103,6 @@ func (m *Machine) putLoaded(c *command.Command, rows []loadRow) {
 			m.record(r.key)
 		}
 	}
-	m.env.Cache.ForgetAll(m.shared.owner, changed) // nobody is about to read them
 }
 
 // scanFactor times a load's size is how much of the store is worth scanning for its rows.
@@ -117,7 +115,7 @@ type loadRow struct {
 	old, new rules.Row // of a plain value, only the Kind
 }
 
-// findAll finds what ascending keys hold, and leaves the cache to the busy rows.
+// findAll finds what ascending keys hold.
 // Most loads are of adjacent keys, which one scan finds for much less than
 // looking each up. Those that lie more than scanBytes along are looked up.
 func (m *Machine) findAll(rows []loadRow, scanBytes int) (err error) {

@@ -30,7 +30,6 @@ import (
 	"github.com/larchkv/larch/internal/statemachine/dedup"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/statemachine/holds"
-	"github.com/larchkv/larch/internal/statemachine/rowcache"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -38,11 +37,10 @@ import (
 // Env is what all of a node's machines share.
 type Env struct {
 	Store    *statedb.Store
-	Cache    *rowcache.Cache
 	Runtime  sched.Runtime
 	Observer observe.Observer
-	// Requests counts the writes that machines have applied, and Lookups the rows that the cache did not have.
-	Requests, Lookups atomic.Uint64
+	// Requests counts the writes that machines have applied.
+	Requests atomic.Uint64
 	// OnRecords is fed every change of the directory range.
 	OnRecords func(records []command.Record, version uint64)
 }
@@ -73,22 +71,22 @@ type Machine struct {
 
 // Open returns the machine of a range whose Meta is in the store.
 func Open(env *Env, meta statedb.Meta) (*Machine, error) {
-	m := newMachine(env, meta, env.Store.Range(meta.Range.ID), env.Cache.NewOwner())
+	m := newMachine(env, meta, env.Store.Range(meta.Range.ID))
 	if meta.Range.IsDirectory() {
 		return m, m.announceRecords()
 	}
 	return m, nil
 }
 
-func newMachine(env *Env, meta statedb.Meta, trees *statedb.Range, owner rowcache.Owner) *Machine {
+func newMachine(env *Env, meta statedb.Meta, trees *statedb.Range) *Machine {
 	m := &Machine{env: env, meta: meta, trees: trees, clockAt: env.Runtime.Now()}
 	m.meta.Expiries, m.runsFrom = slices.Clone(meta.Expiries), m.clockAt
 	m.saved = m.savePointAt(&meta)
 	m.holds, m.dedup = holds.NewIndex(trees, &m.meta), dedup.NewTable(trees, &m.meta)
-	m.shared = &Shared{env: env, trees: trees, owner: owner}
+	m.shared = &Shared{env: env, trees: trees}
 	m.shared.clock.Store(int64(meta.Clock))
 	m.shared.origin.Store(math.MaxInt64 / 2) // no read comes before the first Backdate
-	m.shared.current.Store(&interval{desc: meta.Range})
+	m.shared.current.Store(meta.Range)
 	return m
 }
 
@@ -128,14 +126,18 @@ func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
 	m.meta.Applied = id
 	m.load.EntryBytes += int64(len(raw.Data))
 	if len(raw.Data) == 0 {
+		m.trees.Publish() // a new leader's first entry: what it applied as a follower is about to be read
 		return Effect{}, nil
 	}
 	e, err := entry.Decode(raw)
 	if err != nil {
 		return Effect{}, m.unreadable(err)
 	}
-	if err := m.applyTimeAndWrites(&e, calls); err != nil || e.Kind == entry.Writes {
+	if err := m.applyTimeAndWrites(&e, calls); err != nil {
 		return Effect{}, err
+	}
+	if m.trees.Publish(); e.Kind == entry.Writes {
+		return Effect{}, nil
 	}
 	return m.applyAdmin(&e.AdminCommand)
 }
@@ -212,7 +214,7 @@ func (m *Machine) Due() time.Duration {
 // noteSaved follows each save, and must come before any other machine takes over keys from this one.
 func (m *Machine) noteSaved(meta *statedb.Meta) {
 	m.saved = m.savePointAt(meta)
-	m.shared.current.Store(&interval{desc: meta.Range})
+	m.shared.current.Store(meta.Range)
 	m.event(observe.StateSaved)
 }
 

@@ -8,12 +8,11 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// A row is in the node's cache if it is small and busy, and in the range's tree in any case.
-// The two copies are alike, and may still count holds that have expired since the row was stored.
+// A stored row may still count holds that have expired since it was stored.
 
 // row returns a key's row as it stands now.
 func (m *Machine) row(key string) (rules.Row, error) {
-	stored, err := m.unsettledRow(key)
+	stored, err := m.storedRow(key)
 	if err != nil {
 		return stored, err
 	}
@@ -22,7 +21,7 @@ func (m *Machine) row(key string) (rules.Row, error) {
 
 // rowToWrite is row for a write.
 func (m *Machine) rowToWrite(key string) (rules.Row, error) {
-	stored, err := m.unsettledRow(key)
+	stored, err := m.storedRow(key)
 	if err != nil {
 		return stored, err
 	}
@@ -36,27 +35,12 @@ func (m *Machine) storeSettled(key string, stored rules.Row) (rules.Row, error) 
 		return row, err
 	}
 	row = m.changeRow(key, stored, row)
-	if m.cacheRow(key, row); row.Held != stored.Held {
+	if row.Held != stored.Held {
 		m.noteEvent(command.EventExpire, "", &stored, &row)
 	}
 	m.recordPart(key)
 	return row, nil
 }
-
-// unsettledRow returns a key's row as it was stored, and leaves it in the cache.
-func (m *Machine) unsettledRow(key string) (row rules.Row, err error) {
-	row, cached := m.env.Cache.Get(m.shared.owner, key)
-	if cached {
-		return row, nil
-	}
-	m.env.Lookups.Add(1)
-	if row, err = m.storedRow(key); err == nil {
-		m.cacheRow(key, row)
-	}
-	return row, err
-}
-
-func (m *Machine) cacheRow(key string, row rules.Row) { m.env.Cache.Put(m.shared.owner, key, row) }
 
 func (m *Machine) storedRow(key string) (row rules.Row, err error) {
 	err = m.trees.Get(statedb.Rows, wire.ViewBytes(key), func(value []byte) (err error) {
@@ -78,12 +62,7 @@ func (m *Machine) settle(key string, row rules.Row) (rules.Row, error) {
 	return settled, err
 }
 
-// putRow replaces the row old.
-func (m *Machine) putRow(key string, old, row rules.Row) {
-	m.cacheRow(key, m.changeRow(key, old, row))
-}
-
-// changeRow is putRow without the cache, which the caller must then bring into line. It returns the stored row.
+// changeRow replaces the stored row old, and returns the row as it is now stored.
 func (m *Machine) changeRow(key string, old, row rules.Row) rules.Row {
 	m.relist(key, old, &row)
 	m.sumRow(key, &old, &row)
@@ -95,7 +74,6 @@ func (m *Machine) storeRow(key string, old, row rules.Row) rules.Row {
 	if err := m.checkRow(key, row); err != nil {
 		panic(err)
 	}
-	m.shared.current.Load().noteChange(tag(key))
 	growth := row.Size(key) - old.Size(key)
 	m.meta.Bytes += growth
 	if growth < 0 {

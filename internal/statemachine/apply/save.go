@@ -154,13 +154,7 @@ func (m *Machine) Install(s *Save) error {
 	m.load.EntryBytes += s.Load.EntryBytes
 	m.dedup.NoteUnseenRecords()
 	m.showClock()
-	var changed []string
-	if err := delta.EachRow(func(key, _ []byte) { changed = append(changed, string(key)) }); err != nil {
-		return err
-	}
-	err = m.saveDelta(&delta)
-	m.env.Cache.ForgetAll(m.shared.owner, changed)
-	return err
+	return m.saveDelta(&delta)
 }
 
 // Compare saves a machine that has executed the entries up to s.To, and returns ErrDiverged unless it agrees with s.
@@ -190,8 +184,8 @@ func (m *Machine) Rehearse(s *Save, execute func(*Machine) error) error {
 	if err := m.Save(); err != nil {
 		return err
 	}
-	env := &Env{Store: m.env.Store, Cache: m.env.Cache, Runtime: m.env.Runtime, Observer: observe.Nobody{}}
-	double := newMachine(env, m.meta, m.trees, env.Cache.NewOwner())
+	env := &Env{Store: m.env.Store, Runtime: m.env.Runtime, Observer: observe.Nobody{}}
+	double := newMachine(env, m.meta, m.trees)
 	double.meta.Marks = slices.Clone(m.meta.Marks)
 	err := execute(double)
 	double.pack(func(own *Save) { err = cmp.Or(err, own.compare(s)) })

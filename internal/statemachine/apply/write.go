@@ -92,21 +92,16 @@ func (m *Machine) owns(call *command.Call) bool {
 
 // writeOnce runs a request's writes, unless another copy of it has, and then its reads.
 func (m *Machine) writeOnce(call *command.Call) error {
-	old, err := m.rowToWrite(call.Key)
+	row, err := m.rowToWrite(call.Key)
 	if err != nil {
 		return err
 	}
-	row := old
-
 	repeated, err := m.repeatIfAnswered(call)
 	if !repeated && err == nil {
 		err = m.writeFirst(call, &row)
 	}
 	if err != nil || call.Status != command.Done {
 		return err
-	}
-	if row != old { // only now, so that no reader sees a part of the request
-		m.cacheRow(call.Key, row)
 	}
 	call.Results = readRow(call.Results, call.Commands[len(call.Results):], row)
 	return nil
@@ -204,7 +199,7 @@ func (m *Machine) runWrites(call *command.Call, row *rules.Row) (did effect, err
 	return did, nil
 }
 
-// writeRow runs a write of one row, as a change of its own, and stores the row. The caller must then cache it.
+// writeRow runs a write of one row, as a change of its own, and stores the row.
 func (m *Machine) writeRow(key string, c *command.Command, row *rules.Row) (result command.Result, err error) {
 	m.recordPart(key)
 	old := *row

@@ -22,7 +22,6 @@ import (
 	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/statemachine/format8"
-	"github.com/larchkv/larch/internal/statemachine/rowcache"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -79,7 +78,7 @@ func newNode(t *testing.T) *node {
 	t.Cleanup(func() { must(t, store.Close()) })
 	rt := world.New(1, nil).Spawn(0)
 	n := &node{t: t, machines: map[keyspace.RangeID]*apply.Machine{}}
-	n.env = &apply.Env{Store: store, Cache: rowcache.New(1<<20, 1), Runtime: rt, Observer: observe.Nobody{}}
+	n.env = &apply.Env{Store: store, Runtime: rt, Observer: observe.Nobody{}}
 	first := statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange, nil), Applied: statedb.InitialApplied}
 	n.install(store.Stage(first))
 	return n

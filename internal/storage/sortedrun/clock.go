@@ -1,47 +1,48 @@
 package sortedrun
 
-import "slices"
-
-// clock is the runs that have something costly in memory, which it takes from those
-// that have not used it lately when their weights pass a limit. It is the algorithm of that name.
-type clock struct {
-	limit int64
-	weigh func(*Run) int64
-	used  func(*Run) bool // since it was last asked
-	take  func(*Run)
-
-	ring   []*Run
-	hand   int
-	weight int64
+// ring is a set of runs, in an order that depends only on what was added and removed.
+type ring struct {
+	runs   []*Run
+	places map[*Run]int
 }
 
-func (c *clock) fits(weight int64) bool { return c.weight+weight <= c.limit }
+func (g *ring) has(r *Run) bool {
+	_, found := g.places[r]
+	return found
+}
 
-func (c *clock) add(r *Run) {
-	for len(c.ring) > 0 && !c.fits(c.weigh(r)) {
-		c.hand = (c.hand + 1) % len(c.ring)
-		if !c.used(c.ring[c.hand]) {
-			c.evict(c.hand)
+func (g *ring) add(r *Run) {
+	if g.places == nil {
+		g.places = map[*Run]int{}
+	}
+	g.places[r], g.runs = len(g.runs), append(g.runs, r)
+}
+
+// remove reports whether the ring had the run.
+func (g *ring) remove(r *Run) bool {
+	place, found := g.places[r]
+	if found {
+		last := len(g.runs) - 1
+		g.runs[place], g.places[g.runs[last]] = g.runs[last], place
+		g.runs[last], g.runs = nil, g.runs[:last]
+		delete(g.places, r)
+	}
+	return found
+}
+
+// clock is the runs that have something costly in memory. It chooses among them by the algorithm of that name.
+type clock struct {
+	ring
+	hand int
+}
+
+// victim returns a run that has not been used lately. The clock must not be empty.
+// used reports whether a run has been used since it was last asked.
+func (c *clock) victim(used func(*Run) bool) *Run {
+	for range len(c.runs) + 1 { // others may use the runs as fast as the hand moves
+		if c.hand = (c.hand + 1) % len(c.runs); !used(c.runs[c.hand]) {
+			break
 		}
 	}
-	c.ring, c.weight = append(c.ring, r), c.weight+c.weigh(r)
-}
-
-func (c *clock) evict(i int) {
-	r, last := c.ring[i], len(c.ring)-1
-	c.ring[i] = c.ring[last]
-	c.ring, c.weight = slices.Delete(c.ring, last, last+1), c.weight-c.weigh(r)
-	c.take(r)
-}
-
-func (c *clock) remove(r *Run) {
-	if i := slices.Index(c.ring, r); i >= 0 {
-		c.evict(i)
-	}
-}
-
-func (c *clock) clear() {
-	for len(c.ring) > 0 {
-		c.evict(0)
-	}
+	return c.runs[c.hand]
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchkv/larch/internal/storage/bufferpool"
 	"github.com/larchkv/larch/internal/sys/pread"
 )
 
@@ -24,43 +25,44 @@ const suffix = ".run"
 type Limits struct {
 	Files int
 	Bytes int64
+	Pool  *bufferpool.Pool // for the pages of the files that are served; may be nil
 }
 
 // Folder is a directory of runs, each in a numbered file. It does not know which of them matter: its
 // owner names those when it opens the folder, and holds a reference to each for as long as a restart might.
 type Folder struct {
-	fs  vfs.FS
-	dir string
+	fs   vfs.FS
+	dir  string
+	pool *bufferpool.Pool
+	_    [64]byte // every look-up reads the above
 
+	pageReads  atomic.Uint64 // that look-ups have tried, since the pool lacked their pages
 	number     atomic.Uint64 // the highest in use
 	bytes      atomic.Int64
 	waits      pread.Waits
-	misses     atomic.Uint64 // reads that were not to wait, and that the page cache could not serve
-	prefetches atomic.Int32  // that are under way
+	prefetches atomic.Int32 // that are under way
 	// reading counts the reads under way that began in even rounds, and in odd ones; see ReadRound.
 	reading [2]atomic.Int64
 	round   atomic.Uint64
 
-	mu                   sync.Mutex
-	descriptors, indexes clock
-	discarded            []*Run
+	stacks stackCaches
+
+	mu             sync.Mutex
+	maxDescriptors int
+	descriptors    clock
+	indexes        indexCache
+	served         ring
+	servings       uint64 // counts the calls of Serve
+	discarded      []*Run
+	closed         bool
 }
 
 // OpenFolder opens or creates a folder, and returns the named runs, each with one reference.
 // It fails if one of them is missing, and otherwise deletes all others.
 func OpenFolder(fs vfs.FS, dir string, limits Limits, named map[uint64]Summary) (*Folder, map[uint64]*Run, error) {
-	f, runs := &Folder{fs: fs, dir: dir}, map[uint64]*Run{}
-	f.descriptors = clock{
-		limit: int64(limits.Files),
-		weigh: func(*Run) int64 { return 1 },
-		used:  func(r *Run) bool { return r.descriptor.Load().used.Swap(false) },
-		take:  func(r *Run) { r.descriptor.Swap(nil).release() },
-	}
-	f.indexes = clock{
-		limit: limits.Bytes,
-		weigh: func(r *Run) int64 { return r.reader.Load().bytes },
-		used:  func(r *Run) bool { return r.reader.Load().used.Swap(false) },
-		take:  func(r *Run) { r.reader.Store(nil) },
+	f, runs := &Folder{fs: fs, dir: dir, pool: limits.Pool, maxDescriptors: limits.Files}, map[uint64]*Run{}
+	if f.indexes.limit = limits.Bytes; f.pool == nil {
+		f.pool = bufferpool.New(0)
 	}
 	if err := errors.Join(fs.MkdirAll(dir, 0o750), syncDir(fs, fs.PathDir(dir))); err != nil {
 		return nil, nil, err
@@ -123,17 +125,14 @@ func (f *Folder) LastNumber() uint64 { return f.number.Load() }
 // DiskReads counts the reads that the page cache could not serve, and their time.
 func (f *Folder) DiskReads() (count uint64, took time.Duration) { return f.waits.Total() }
 
-// CacheMisses counts the DiskReads, and also the reads that were left to the kernel and not waited for.
-func (f *Folder) CacheMisses() uint64 {
-	waited, _ := f.waits.Total()
-	return waited + f.misses.Load()
-}
+// PageReads counts the pages that look-ups have had to ask of their files.
+func (f *Folder) PageReads() uint64 { return f.pageReads.Load() }
 
 // IndexBytes returns the memory of the indexes and filters that the folder keeps.
 func (f *Folder) IndexBytes() int64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.indexes.weight
+	return f.indexes.bytes()
 }
 
 // ReadRound returns a number that grows with each call, unless a read is still under way from before it last did.
@@ -162,6 +161,9 @@ func (f *Folder) openFile(r *Run) (*descriptor, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if r.descriptor.Load() == nil && !r.deleted.Load() {
+		for len(f.descriptors.runs) >= max(f.maxDescriptors, 1) {
+			f.closeFile(f.descriptors.victim(func(r *Run) bool { return r.descriptor.Load().used.Swap(false) }))
+		}
 		d.users.Add(1)
 		r.descriptor.Store(d)
 		f.descriptors.add(r)
@@ -169,10 +171,14 @@ func (f *Folder) openFile(r *Run) (*descriptor, error) {
 	return d, nil
 }
 
-// keepIndex returns a reader for a run's index, and keeps it likewise.
-//
-// When memory is short, the filters of archives go before any index does. A look-up without a filter reads one page, which
-// can be prefetched. One without an index must first wait for all of that.
+// closeFile gives up the folder's use of a run's descriptor, if it has one. The folder must be locked.
+func (f *Folder) closeFile(r *Run) {
+	if f.descriptors.remove(r) {
+		r.descriptor.Swap(nil).release()
+	}
+}
+
+// keepIndex returns a reader for a run's index, and keeps it likewise. It replaces one that has lost its filter.
 func (f *Folder) keepIndex(r *Run, encoded []byte) *reader {
 	rd := newReader(encoded)
 	if r.Extent() == nil && len(rd.last) > 0 {
@@ -180,30 +186,22 @@ func (f *Folder) keepIndex(r *Run, encoded []byte) *reader {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if r.reader.Load() != nil || r.deleted.Load() {
+	if kept := r.reader.Load(); kept != nil && kept.lostFilterBytes == 0 || r.deleted.Load() {
 		return rd
 	}
-	if !f.indexes.fits(rd.bytes) && r.archive.Load() {
-		rd = rd.withoutFilter()
+	f.indexes.set(r, nil)
+	f.indexes.add(r, rd)
+	const pinnedShare = 16 // of the limit, by which Stacks may exceed it
+	if f.indexes.evictedBytes > f.indexes.limit/pinnedShare {
+		f.dropStacks()
 	}
-	f.dropArchiveFilters(rd.bytes)
-	r.reader.Store(rd)
-	f.indexes.add(r)
 	return rd
 }
 
-// dropArchiveFilters does so until there is room for so many bytes, or none is left. The folder must be locked.
-func (f *Folder) dropArchiveFilters(needed int64) {
-	for _, r := range f.indexes.ring {
-		if f.indexes.fits(needed) {
-			return
-		}
-		if rd := r.reader.Load(); r.archive.Load() && len(rd.filter) > 0 {
-			smaller := rd.withoutFilter()
-			r.reader.Store(smaller)
-			f.indexes.weight -= rd.bytes - smaller.bytes
-		}
-	}
+// dropStacks lets go of the indexes that only Stacks have. The folder must be locked.
+func (f *Folder) dropStacks() {
+	f.stacks.empty()
+	f.indexes.evictedBytes = 0
 }
 
 func (f *Folder) discard(r *Run) {
@@ -217,12 +215,16 @@ func (f *Folder) Sweep() (err error) {
 	f.mu.Lock()
 	discarded := f.discarded
 	f.discarded = nil
+	var closing []*bufferpool.Table
 	for _, r := range discarded {
 		r.deleted.Store(true)
-		f.descriptors.remove(r)
-		f.indexes.remove(r)
+		f.closeFile(r)
+		f.indexes.set(r, nil)
+		closing = f.stopServing(r, closing)
 	}
+	f.dropStacks()
 	f.mu.Unlock()
+	closeTables(closing)
 	for _, r := range discarded {
 		f.bytes.Add(-r.Bytes)
 		if failure := f.fs.Remove(r.name()); !errors.Is(failure, fs.ErrNotExist) {
@@ -232,10 +234,15 @@ func (f *Folder) Sweep() (err error) {
 	return err
 }
 
-// Close closes the open files.
+// Close closes the open files, and gives back the folder's part of the buffer pool.
 func (f *Folder) Close() {
 	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.descriptors.clear()
-	f.indexes.clear()
+	f.closed = true
+	for _, r := range slices.Concat(f.descriptors.runs, f.indexes.served.runs, f.indexes.others.runs) {
+		f.closeFile(r)
+		f.indexes.set(r, nil)
+	}
+	f.dropStacks()
+	f.mu.Unlock()
+	f.Serve(nil, nil)
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -148,6 +149,17 @@ func (x *index) pagesWithin(lower, upper []byte) (from, to int) {
 		to++
 	}
 	return from, to
+}
+
+// firstPageFrom returns the first page that begins at an offset or later, which may be the one after the last.
+func (x *index) firstPageFrom(offset int64) int {
+	return sort.Search(x.pages(), func(page int) bool { return x.offset(page) >= offset })
+}
+
+// spans reports whether a key lies within the run, as far as the index knows.
+func (x *index) spans(key []byte) bool {
+	withinEnds := bytes.Compare(key, x.first) >= 0 && (len(x.last) == 0 || bytes.Compare(key, x.last) <= 0)
+	return withinEnds && x.pages() > 0 && bytes.HasPrefix(key, x.prefix)
 }
 
 func (x *index) tail(page int) []byte {

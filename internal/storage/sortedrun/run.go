@@ -2,7 +2,8 @@
 //
 // A run is pages of one to four kilobytes, and then an index and a Bloom filter. The
 // bytes are the same in memory as in a file. While a file is in use its index and filter are in memory,
-// so a look-up is at most one read of one page. No page is cached here, since the kernel does that.
+// so a look-up is at most one read of one page. The pages of the files that are served are kept in a buffer pool,
+// as far as they fit, and are verified once, on their way in. Scans and merges always read the files.
 //
 // The index has the checksums of the pages, and the run's Summary that of the index. So a page
 // that is sound in itself, but belongs to another run or another place, is found out too.
@@ -18,12 +19,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/bufferpool"
 	"github.com/larchkv/larch/internal/storage/page"
 	"github.com/larchkv/larch/internal/sys/pread"
 )
@@ -68,6 +69,12 @@ type Run struct {
 
 	extent  atomic.Pointer[Extent] // nil until the index of its file has been read
 	archive atomic.Bool
+
+	table atomic.Pointer[bufferpool.Table] // nil unless the run is served, and has been warmed
+
+	// The folder's lock guards these.
+	served  bool
+	serving uint64 // the number of the last Serve that named the run
 }
 
 // Extent is the first and the last key of a run.
@@ -80,25 +87,39 @@ func (r *Run) Extent() *Extent { return r.extent.Load() }
 // when the folder is short of memory. Without a filter, a look-up of a key that the run lacks reads a page.
 func (r *Run) MarkArchive() { r.archive.Store(true) }
 
-// reader is what a run has in memory. Most look-ups end at the filter, so that and used share a cache line.
+// reader is what a run has in memory.
 type reader struct {
-	used atomic.Bool // since the folder last asked
 	index
-	data  []byte // all of a run that has no file
-	bytes int64  // of the index, with the filter if it has one
+	data    []byte                  // all of a run that has no file
+	locator atomic.Pointer[locator] // nil until a key is looked up
+
+	used            atomic.Bool // since the folder last asked
+	bytes           int64       // of the index, with its locator, and the filter if it has one
+	lostFilterBytes int64       // the size of a filter that the file has, and the reader has not
 }
 
 func newReader(encodedIndex []byte) *reader {
-	rd := &reader{index: readIndex(encodedIndex), bytes: int64(len(encodedIndex))}
+	rd := &reader{index: readIndex(encodedIndex)}
+	rd.bytes = int64(len(encodedIndex) + rd.pages()*locatorBytesPerPage)
 	rd.used.Store(true)
 	return rd
 }
 
-// withoutFilter returns a reader of the same file that shares no memory with rd.
+// withoutFilter returns a reader of the same file that does not keep rd's encoded index in memory.
 func (rd *reader) withoutFilter() *reader {
 	x := rd.index
 	x.filter = nil
-	return newReader(x.append(make([]byte, 0, int(rd.bytes)-len(rd.filter))))
+	smaller := newReader(x.append(make([]byte, 0, int(rd.bytes)-len(rd.filter)-rd.pages()*locatorBytesPerPage)))
+	smaller.lostFilterBytes = int64(len(rd.filter))
+	smaller.locator.Store(rd.locator.Load())
+	return smaller
+}
+
+func (rd *reader) locatorOfPages() *locator {
+	if rd.locator.Load() == nil {
+		rd.locator.CompareAndSwap(nil, newLocator(&rd.index))
+	}
+	return rd.locator.Load()
 }
 
 // descriptor is a run's open file.
@@ -151,15 +172,6 @@ func (d *descriptor) release() {
 	}
 }
 
-// Filter returns the run's filter, which the caller must not keep, or else an empty one if the run has not
-// been read lately. The Get that follows then brings it into memory, or tells the folder to leave it there.
-func (r *Run) Filter() Filter {
-	if rd := r.reader.Load(); rd != nil && rd.used.Load() {
-		return rd.filter
-	}
-	return nil
-}
-
 // open returns the run's reader, which stays good after the folder has let go of it.
 func (r *Run) open(wait bool) (*reader, error) {
 	rd := r.reader.Load()
@@ -189,7 +201,9 @@ func (r *Run) loadIndex() (*reader, error) {
 func (r *Run) borrow(wait bool) (*descriptor, error) {
 	switch d := r.descriptor.Load(); {
 	case d != nil && d.acquire():
-		d.used.Store(true)
+		if !d.used.Load() {
+			d.used.Store(true)
+		}
 		return d, nil
 	case wait:
 		return r.folder.openFile(r)
@@ -217,7 +231,6 @@ func (r *Run) read(p []byte, offset int64, wait bool) error {
 	case d.fd == vfs.InvalidFd:
 		return ErrWouldWait
 	case !pread.Cached(d.fd, p, offset):
-		r.folder.misses.Add(1)
 		r.folder.prefetch(d, offset, int64(len(p)))
 		return ErrWouldWait
 	}
@@ -236,23 +249,6 @@ func (r *Run) BytesWithin(lower, upper []byte) int64 {
 	}
 	from, to := rd.pagesWithin(lower, upper)
 	return rd.offset(to) - rd.offset(from)
-}
-
-// Warm loads the run's index, and has the kernel cache whatever of its file seems not to be cached. It returns how much
-// of the page cache that takes. An archive's pages are left alone, since they would crowd out those that are read more.
-// Errors are left for a look-up to meet.
-func (r *Run) Warm(buffer []byte) (cached int64) {
-	const probeBytes = 8 << 10
-	if _, err := r.open(true); err != nil || !r.InFile() || r.archive.Load() {
-		return 0
-	}
-	for offset := int64(0); offset < r.Bytes; offset += int64(len(buffer)) {
-		chunk := buffer[:min(int64(len(buffer)), r.Bytes-offset)]
-		if r.read(chunk[:min(probeBytes, len(chunk))], offset, false) != nil && r.read(chunk, offset, true) != nil {
-			break
-		}
-	}
-	return r.Bytes
 }
 
 func (r *Run) name() string { return r.folder.path(r.Number) }
@@ -278,6 +274,7 @@ type scratch struct {
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // Get passes a key's value, if the run has one, to use, which must not keep it. hash is the key's Hash.
+// It asks this run alone, and not the buffer pool. Commands use a Finder.
 func (r *Run) Get(key []byte, hash uint64, wait bool, use func(value []byte) error) (found bool, err error) {
 	rd, err := r.open(wait)
 	if err != nil || !rd.filter.MayHold(NewProbe(hash)) {
@@ -289,10 +286,7 @@ func (r *Run) Get(key []byte, hash uint64, wait bool, use func(value []byte) err
 	}
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	data, err := r.load(rd, i, i+1, s.page[:], wait)
-	if err == nil {
-		err = r.verify(rd, i, data)
-	}
+	data, err := r.readPage(rd, i, s.page[:], wait)
 	if err != nil {
 		return false, err
 	}
@@ -303,14 +297,13 @@ func (r *Run) Get(key []byte, hash uint64, wait bool, use func(value []byte) err
 	return true, use(value)
 }
 
-// MayHoldSince reports whether the run may have a pair for a key with a timestamp of since or later. It does not wait.
-func (r *Run) MayHoldSince(key []byte, since time.Duration) bool {
-	rd := r.reader.Load()
-	if rd == nil {
-		return true
+// readPage returns one page, verified. It reads it into buffer if it fits.
+func (r *Run) readPage(rd *reader, page int, buffer []byte, wait bool) ([]byte, error) {
+	data, err := r.load(rd, page, page+1, buffer, wait)
+	if err != nil {
+		return nil, err
 	}
-	page, possible := rd.locate(key)
-	return possible && !rd.allBefore(page, since)
+	return data, r.verify(rd, page, data)
 }
 
 // load returns the pages from one up to another, unverified. It reads them into buffer if they fit.

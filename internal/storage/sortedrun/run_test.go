@@ -152,8 +152,13 @@ func numbered(n int) map[string]string {
 	return pairs
 }
 
+// indexBytesOf returns the memory that the index of a file of some pairs takes.
+func indexBytesOf(t *testing.T, pairs map[string]string) int64 {
+	return write(t, newFolder(t, roomy), pairs).reader.Load().bytes
+}
+
 func TestAFolderKeepsWithinItsLimitsAndSparesWhatIsBusy(t *testing.T) {
-	indexBytes := write(t, nil, numbered(999)).indexBytes
+	indexBytes := indexBytesOf(t, numbered(999))
 	for _, limits := range []Limits{{Files: 4, Bytes: 1 << 30}, {Files: 100, Bytes: 4 * indexBytes}} {
 		f := newFolder(t, limits)
 		busy, reopened := write(t, f, numbered(999)), 0
@@ -164,8 +169,8 @@ func TestAFolderKeepsWithinItsLimitsAndSparesWhatIsBusy(t *testing.T) {
 				reopened++
 			}
 			_, found, err := get(busy, "00007", true)
-			if !found || err != nil || len(f.descriptors.ring) > limits.Files || f.indexes.weight > limits.Bytes {
-				t.Fatalf("with %+v, %d files are open and %d indexes kept, and a look-up gives %v, %v", limits, len(f.descriptors.ring), len(f.indexes.ring), found, err)
+			if !found || err != nil || len(f.descriptors.runs) > limits.Files || f.IndexBytes() > limits.Bytes {
+				t.Fatalf("with %+v, %d files are open and %d indexes kept, and a look-up gives %v, %v", limits, len(f.descriptors.runs), len(f.indexes.others.runs), found, err)
 			}
 		}
 		if reopened > 20 {
@@ -191,17 +196,14 @@ func TestAFilterOutlastsItsFilesDescriptor(t *testing.T) {
 }
 
 func TestAFilterThatIsOnlyTestedStaysInMemory(t *testing.T) {
-	f := newFolder(t, Limits{Files: 100, Bytes: 4 * write(t, nil, numbered(999)).indexBytes})
+	f := newFolder(t, Limits{Files: 100, Bytes: 4 * indexBytesOf(t, numbered(999))})
 	busy, dropped := write(t, f, numbered(999)), 0
 	for range 40 {
 		write(t, f, numbered(999))
 		if busy.reader.Load() == nil {
 			dropped++
 		}
-		if busy.Filter().MayHold(NewProbe(Hash([]byte("00007x")))) {
-			_, _, err := get(busy, "00007x", true)
-			must(t, err)
-		}
+		must(t, findAll(f, []*Run{busy}, []string{"00007x"})[0].Err)
 	}
 	if dropped > 5 {
 		t.Errorf("the busy filter was dropped %d times", dropped)

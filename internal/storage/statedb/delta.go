@@ -66,12 +66,3 @@ func DecodeDelta(encoded []byte) (d Delta, err error) {
 	}
 	return d, in.Err()
 }
-
-// EachRow passes visit the rows that the Delta sets or deletes, in order. It must not keep them.
-func (d *Delta) EachRow(visit func(key, value []byte)) error {
-	m := sortedrun.NewMerge(runsOf(d.layers[Rows]), nil, nil)
-	for m.Next() {
-		visit(m.Key, m.Value)
-	}
-	return m.Close()
-}

@@ -249,6 +249,7 @@ func TestADamagedOrMissingFileIsCorruptionAndNeverAnEmptyRange(t *testing.T) {
 func TestALookUpNeverGoesBackWhileFilesComeAndGo(t *testing.T) {
 	s, meta := open(t, disk.New()), &Meta{Range: describe(2, "", "")}
 	r := treesOf(t, s, meta.Range)
+	r.SetServed(true)
 	var saved atomic.Int64
 	var others sync.WaitGroup
 	const rounds, keys = 300, 50
@@ -261,14 +262,18 @@ func TestALookUpNeverGoesBackWhileFilesComeAndGo(t *testing.T) {
 	}
 	lookUp := func() error {
 		least := fmt.Sprintf("%05d", saved.Load())
-		return r.SavedRow([]byte("7"), true, func(value []byte) error {
+		return findRow(r, []byte("7"), func(value []byte) error {
 			if string(value) < least && least != "00000" {
-				return fmt.Errorf("read %q after %s was saved", value, least)
+				return fmt.Errorf("read %q after %s was published", value, least)
 			}
 			return nil
 		})
 	}
-	for _, task := range []func() error{compact, compact, lookUp, lookUp, func() error { return errors.Join(s.Flush(), s.Reclaim()) }} {
+	tidy := func() error {
+		warm(s)
+		return errors.Join(s.Flush(), s.Reclaim())
+	}
+	for _, task := range []func() error{compact, compact, lookUp, lookUp, tidy} {
 		others.Go(func() {
 			for ; saved.Load() < rounds && !t.Failed(); runtime.Gosched() {
 				if err := task(); err != nil {
@@ -281,30 +286,13 @@ func TestALookUpNeverGoesBackWhileFilesComeAndGo(t *testing.T) {
 		for i := range keys {
 			r.Put(Rows, fmt.Append(nil, i), fmt.Appendf(nil, "%05d", round))
 		}
+		r.Publish()
+		saved.Add(1)
 		if err := errors.Join(r.Save(meta), r.Scan(Rows, Bounds{}, func(_, _ []byte) bool { return true })); err != nil {
 			t.Error(err)
 		}
-		saved.Add(1)
 		time.Sleep(100 * time.Microsecond)
 	}
 	others.Wait()
 	requireNoLeaks(t, s)
-}
-
-func TestAWarmupReadsEveryFileAndKeepsNone(t *testing.T) {
-	s, _ := stocked(t)
-	s.reopen()
-	read := map[string]bool{}
-	s.hook = func(op disk.Op, path string) error {
-		if op == disk.Read {
-			read[path] = true
-		}
-		return nil
-	}
-	for w := s.NewWarmup(); w.Step(make([]byte, 4<<10)); {
-	}
-	if files := runFiles(t, s.Store); len(files) == 0 || len(read) != len(files) {
-		t.Fatalf("of %v, it read %v", files, read)
-	}
-	s.checkAll()
 }

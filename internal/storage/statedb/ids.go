@@ -10,7 +10,7 @@ import (
 
 // The tree of IDs has a whole id window of records, a day's by default, and nearly all of them lie in its oldest run.
 // That run need not be in the page cache, nor its filter in memory. This file has the ways to use the tree without
-// waiting for the disk: a live hold is found without reading old pages, and a new id's page is asked for early.
+// waiting for the disk: a live hold is found without reading old pages.
 
 // GetSince is Get of the IDs, for a caller to whom a value with a timestamp before since is as good as none.
 // So is one that is dated by a tick.
@@ -43,11 +43,6 @@ func (r *Range) ScanSince(b Bounds, since time.Duration, visit func(name, value 
 		}
 	}
 	return m.Err()
-}
-
-// PrefetchID has the kernel begin to read the page that a Get of a name will need. Any goroutine may call it.
-func (r *Range) PrefetchID(name []byte) {
-	_ = r.trees[IDs].get(name, sortedrun.Hash(name), 0, false, func([]byte) error { return nil })
 }
 
 // BytesPerID estimates the logical size of a pair of the IDs.

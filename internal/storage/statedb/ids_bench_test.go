@@ -2,7 +2,6 @@ package statedb
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,10 +56,4 @@ func BenchmarkHotKey(b *testing.B) {
 			_ = r.Scan(IDs, all, visit)
 		}
 	})
-	unordered := slices.Clone(r.trees[IDs].current())
-	for i := range unordered {
-		unordered[i].below = 0
-	}
-	r.trees[IDs].layers.Store(&unordered)
-	b.Run("new-id/every-file", lookUp(r))
 }

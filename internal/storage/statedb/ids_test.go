@@ -136,9 +136,8 @@ func TestIDsAreMergedIntoTheOldestRunOnceTheyAreAsMany(t *testing.T) {
 	d := newDayOfIDs(t, ids, 0)
 	d.put(ids, 2*ids+ids/6, settledAt)
 	layers := d.Range(2).trees[IDs].current()
-	if runLength(layers) != len(layers) || layers[0].below != len(layers)-1 || len(layers) < 4 {
-		t.Errorf("of %d files, %d are the newest run, and a look-up passes over %d",
-			len(layers), runLength(layers), layers[0].below)
+	if runLength(layers) != len(layers) || len(layers) < 4 {
+		t.Errorf("of %d files, %d are the newest run", len(layers), runLength(layers))
 	}
 }
 

@@ -116,6 +116,7 @@ func (s *Store) loadFiles() error {
 	limits := sortedrun.Limits{
 		Files: max(s.cfg.OpenFiles-pebbleFiles, leastFiles),
 		Bytes: cmp.Or(s.cfg.IndexBytes, max(s.cfg.MemoryBytes/indexShare, leastBytes)),
+		Pool:  s.cfg.BufferPool,
 	}
 	folder, runs, err := sortedrun.OpenFolder(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, RunsDir), limits, summaries)
 	if err != nil {

@@ -2,99 +2,140 @@ package statedb
 
 import (
 	"errors"
-	"slices"
+	"sync"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/epoch"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
+	"github.com/larchkv/larch/internal/sys/prefetch"
 )
+
+// lookups is a batch of look-ups in the saved runs of a store's ranges.
+type lookups struct {
+	all     []sortedrun.Lookup
+	targets []target // one for each
+	finder  sortedrun.Finder
+}
+
+// target is the tree in which a key is looked up.
+type target struct {
+	*Range
+	tree Tree
+	// answered says that something newer than the saved runs has the key, so that they are not searched.
+	answered bool
+	// searched is the tree's layers, as they were searched.
+	searched *[]layer
+}
+
+func (b *lookups) add(r *Range, t Tree, key []byte, hash uint64) {
+	b.all = append(b.all, sortedrun.Lookup{Key: key, Hash: hash})
+	b.targets = append(b.targets, target{Range: r, tree: t})
+	prefetch.Read(&r.trees[t].layers)
+	prefetch.Read(&r.readable)
+}
+
+// reset empties the batch, and lets go of all that it points to.
+func (b *lookups) reset() {
+	clear(b.all)
+	clear(b.targets)
+	b.all, b.targets = b.all[:0], b.targets[:0]
+}
+
+// prefetchStack is for a look-up whose range has been prefetched.
+func (t *target) prefetchStack() { prefetch.Read(t.stacks[t.tree].Peek()) }
+
+// findSaved makes the look-ups that are not answered yet.
+func (b *lookups) findSaved(wait bool) {
+	for again := true; again; again = b.overtaken() {
+		for i := range b.targets {
+			if t := &b.targets[i]; !t.answered {
+				t.searched = t.trees[t.tree].layers.Load()
+				b.all[i].Stack, b.all[i].Value, b.all[i].Err = t.stackOf(t.tree, t.searched), nil, nil
+			}
+		}
+		b.finder.Find(b.all, wait)
+	}
+}
+
+// overtaken reports whether a compaction has deleted a file under a look-up, which holds no references.
+func (b *lookups) overtaken() bool {
+	for i := range b.all {
+		t, err := &b.targets[i], b.all[i].Err
+		if err != nil && errors.Is(err, sortedrun.ErrDeleted) && t.trees[t.tree].layers.Load() != t.searched {
+			return true
+		}
+	}
+	return false
+}
+
+// stackOf returns the Stack of a tree's layers, or nil if there are none.
+func (r *Range) stackOf(t Tree, layers *[]layer) *sortedrun.Stack {
+	if layers == nil {
+		return nil
+	}
+	if stack := r.stacks[t].Of(layers); stack != nil {
+		return stack
+	}
+	return r.store.folder.NewStack(&r.stacks[t], layers, runsOf(*layers))
+}
 
 // Get passes a key's value, which is empty if it has none, to use, which must not keep it.
 func (r *Range) Get(t Tree, key []byte, use func(value []byte) error) error {
 	return r.get(t, key, 0, use)
 }
 
+var spareLookups = sync.Pool{New: func() any { return new(lookups) }}
+
 func (r *Range) get(t Tree, key []byte, since time.Duration, use func(value []byte) error) error {
 	hash := sortedrun.Hash(key)
 	if value, found := r.trees[t].memtable.get(key, hash); found {
 		return use(value)
 	}
-	return r.trees[t].get(key, hash, since, true, use)
+	if value, found := r.lookahead.found(r, t, key, hash); found {
+		return use(value)
+	}
+	b := spareLookups.Get().(*lookups)
+	defer spareLookups.Put(b)
+	defer b.reset()
+	b.add(r, t, key, hash)
+	b.all[0].Since = since
+	if b.findSaved(true); b.all[0].Err != nil {
+		return b.all[0].Err
+	}
+	return use(b.all[0].Value)
 }
 
-// SavedRow is Get of a row as it was last saved, for any goroutine. It may show
-// anything of a key that is no longer the range's, or of a range that has been closed.
-func (r *Range) SavedRow(key []byte, wait bool, use func(value []byte) error) error {
-	return r.trees[Rows].get(key, sortedrun.Hash(key), 0, wait, use)
+// ErrUnpublished ends the look-up of a row that may have changed since the last save, and that only its owner can read.
+var ErrUnpublished = errors.New("the row has not been published")
+
+// RowFinder looks up rows of any of a store's ranges, all together, while their owners go on changing them.
+// One goroutine at a time may use it. The zero RowFinder is ready for use.
+//
+// Each row is as it was, at some moment of the Find, last published or saved.
+// Anything may be found for a key that is no longer its range's, or in a range that has been closed.
+type RowFinder struct {
+	lookups
+	probes []*rowTable // for each look-up, the published table that may have its key
+	values []byte      // copies of the published ones
+	reader epoch.Reader
 }
 
-// noteOrder sets the layers' below and first, as far as their extents are known.
-func noteOrder(layers []layer) {
-	var next *sortedrun.Extent
-	for i := range slices.Backward(layers) {
-		l := &layers[i]
-		extent := l.Extent()
-		l.below = 0
-		if extent != nil {
-			l.first = extent.First
-			if next != nil && next.Last < extent.First {
-				l.below = layers[i+1].below + 1
-			}
-		}
-		next = extent
+// Add asks for a row. The key must not change before the Reset.
+func (f *RowFinder) Add(r *Range, key []byte) { f.add(r, Rows, key, sortedrun.Hash(key)) }
+
+// Find makes the look-ups. Unless wait is set, one that needs the disk ends with ErrWouldWait.
+func (f *RowFinder) Find(wait bool) {
+	if len(f.all) > 0 {
+		// A save adds its run before it withdraws the published rows, so in this order a row cannot be missed.
+		f.findPublished()
+		f.findSaved(wait)
 	}
 }
 
-// nextFor returns the newest of some layers that could have a key, and the older layers that could too.
-func nextFor(layers []layer, key []byte) (*sortedrun.Run, []layer) {
-	low, high := 0, layers[0].below
-	for low < high {
-		if middle := (low + high) / 2; layers[middle].first <= string(key) {
-			high = middle
-		} else {
-			low = middle + 1
-		}
-	}
-	return layers[low].Run, layers[layers[0].below+1:]
+// Row returns what was found for the key that was added at that place. It is valid until the Reset.
+func (f *RowFinder) Row(place int) (value []byte, err error) {
+	return f.all[place].Value, f.all[place].Err
 }
 
-// get passes a key's saved value, which may be empty, to use. One with a timestamp before since may be given as empty.
-func (t *tree) get(key []byte, hash uint64, since time.Duration, wait bool, use func(value []byte) error) error {
-	for {
-		layers := t.layers.Load()
-		err := getFrom(layers, key, hash, since, wait, use)
-		// A look-up holds no references, so a compaction can overtake it.
-		if err == nil || !errors.Is(err, sortedrun.ErrDeleted) || t.layers.Load() == layers {
-			return err
-		}
-	}
-}
-
-// getFrom finds all the filters before it tests any. Each is three cache misses
-// away, and only in loops as short as these do the misses of several runs overlap.
-func getFrom(layers *[]layer, key []byte, hash uint64, since time.Duration, wait bool, use func([]byte) error) error {
-	if layers == nil {
-		return use(nil)
-	}
-	const together = 12
-	var runs [together]*sortedrun.Run
-	var filters [together]sortedrun.Filter
-	probe := sortedrun.NewProbe(hash)
-	for rest := *layers; len(rest) > 0; {
-		n := 0
-		for ; n < together && len(rest) > 0; n++ {
-			runs[n], rest = nextFor(rest, key)
-			filters[n] = runs[n].Filter()
-		}
-		for i, run := range runs[:n] {
-			// An early value in any run but the oldest must be found, since it may hide a late one.
-			oldest := i == n-1 && len(rest) == 0
-			if !filters[i].MayHold(probe) || since > 0 && oldest && !run.MayHoldSince(key, since) {
-				continue
-			}
-			if found, err := run.Get(key, hash, wait, use); found || err != nil {
-				return err
-			}
-		}
-	}
-	return use(nil)
-}
+// Reset makes the RowFinder ready for other keys.
+func (f *RowFinder) Reset() { f.reset() }

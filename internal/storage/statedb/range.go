@@ -18,17 +18,21 @@ import (
 // ErrWouldWait ends a look-up that must not wait for the disk, and would have had to.
 var ErrWouldWait = sortedrun.ErrWouldWait
 
-// Range is the trees of one replica. It has one owner, who alone may use it but for SavedRow, Packed,
-// LogicalBytes, BytesPerID and PrefetchID. Compactions change its runs meanwhile, and never what they hold.
+// Range is the trees of one replica. It has one owner, who alone may use it but for Packed, LogicalBytes,
+// BytesPerID, SetServed and a RowFinder. Compactions change its runs meanwhile, and never what they hold.
 //
 // After a split both halves have the parent's runs, with keys beyond their own spans in them.
 // Nobody may ask for those, and merges leave them out.
 type Range struct {
+	readable
 	store      *Store
 	id         keyspace.RangeID
 	trees      [trees]tree
 	freed      int64 // the owner's addition to the garbage of the rows, since the last save
 	newIDBytes int64 // likewise, see NoteNewID
+
+	publisher publisher
+	lookahead *Lookahead // that has run for some of its keys, or nil
 
 	touched    []touch             // what has been put since the last Record
 	lastChange command.LogicalTime // see LastChange; zero until it is known
@@ -46,7 +50,11 @@ type Range struct {
 
 // Put sets a key's value, and copies both. An empty value deletes the key.
 func (r *Range) Put(t Tree, key, value []byte) {
-	r.touched = append(r.touched, touch{t, r.trees[t].memtable.put(key, value, sortedrun.Hash(key))})
+	hash := sortedrun.Hash(key)
+	if t == Rows {
+		r.noteRow(key, value, hash)
+	}
+	r.touched = append(r.touched, touch{t, r.trees[t].memtable.put(key, value, hash)})
 }
 
 // Free notes that the rows have become smaller, by bytes that a compaction could give back.
@@ -87,11 +95,12 @@ func (r *Range) Idle() bool {
 			return false
 		}
 	}
-	return true
+	return r.publisher.table == nil
 }
 
 // Release frees the memory that the last Save kept, unless it is in use.
 func (r *Range) Release() {
+	r.publisher.release()
 	for t := range trees {
 		if m := &r.trees[t].memtable; len(m.pairs) == 0 {
 			*m = memtable{}
@@ -160,6 +169,7 @@ func (r *Range) stageDelta(b *batch, meta *Meta, d *Delta) {
 	for t := range trees {
 		r.push(b, t, d.layers[t])
 	}
+	r.noteRowsSaved()
 	r.lastChange = 0 // the runs say it now
 	r.store.newIDBytes.Add(d.newIDBytes)
 	if d.freed > 0 {

@@ -168,7 +168,7 @@ func (s *shop) check(m *Meta) {
 	s.checkRecent(r, m, viewed[IDs])
 	for range 100 {
 		if key := shopKey(s.random.IntN(shopKeys)); m.Range.Contains(key) {
-			must(s.t, r.SavedRow([]byte(key), true, func(value []byte) error {
+			must(s.t, findRow(r, []byte(key), func(value []byte) error {
 				if string(value) != s.want[Rows][key] {
 					return fmt.Errorf("%s is %q, want %q", key, value, s.want[Rows][key])
 				}

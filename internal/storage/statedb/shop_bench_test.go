@@ -26,7 +26,6 @@ import (
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/statemachine/entry"
-	"github.com/larchkv/larch/internal/statemachine/rowcache"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -52,7 +51,7 @@ func BenchmarkFortyMinutes(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // so that collections are as rare as a node's
 	leader, follower := newBenchStore(b), newBenchStore(b)
 	env := &apply.Env{
-		Store: leader.Store, Cache: rowcache.New(64<<20, 1), Runtime: world.New(1, nil).Spawn(0), Observer: observe.Nobody{},
+		Store: leader.Store, Runtime: world.New(1, nil).Spawn(0), Observer: observe.Nobody{},
 	}
 	var aisles []*aisle
 	for i, rate := range writeRates {

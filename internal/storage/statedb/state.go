@@ -37,9 +37,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
+	"github.com/larchkv/larch/internal/base/epoch"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/bufferpool"
 	"github.com/larchkv/larch/internal/storage/room"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
@@ -53,10 +55,12 @@ type Config struct {
 	OpenFiles   int   // the most descriptors to use, or zero for no limit
 	FileBytes   int64 // unless it is zero, it replaces defaultFileBytes, which tests have too little data to reach
 	IndexBytes  int64 // likewise, it replaces the share of memory for indexes and filters
-	Observer    observe.Observer
-	Logger      *slog.Logger
-	Fatal       func(error) // told of failures in the background
-	Tune        func(*pebble.Options)
+	// BufferPool has the pages of the ranges that are served. If it is nil, the store makes one of a quarter of the memory.
+	BufferPool *bufferpool.Pool
+	Observer   observe.Observer
+	Logger     *slog.Logger
+	Fatal      func(error) // told of failures in the background
+	Tune       func(*pebble.Options)
 	// ReadOlderMeta, if it is set, decodes a Meta whose first byte is of an older format.
 	ReadOlderMeta func(*wire.Reader) Meta
 }
@@ -79,6 +83,7 @@ type Store struct {
 
 	erasures erasures
 	flushes  flushes
+	warmUp   warmUp
 	planner
 
 	largeChangeBytes atomic.Int64 // see LargeChangeBytes
@@ -105,6 +110,9 @@ func Failed(err error) bool {
 func Open(cfg Config) (*Store, error) {
 	cfg.Observer = cmp.Or[observe.Observer](cfg.Observer, observe.Nobody{})
 	cfg.OpenFiles = cmp.Or(cfg.OpenFiles, math.MaxInt32)
+	if cfg.BufferPool == nil {
+		cfg.BufferPool = bufferpool.New(cfg.MemoryBytes / 4)
+	}
 	s := &Store{cfg: cfg}
 	s.SetPolicy(Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes})
 	options := newOptions(cfg, yieldingFS{cfg.FS, s})
@@ -305,8 +313,14 @@ func (s *Store) ReadRound() uint64 { return s.folder.ReadRound() }
 // DiskReads counts the reads of runs that the page cache could not serve, those of compactions included, and their time.
 func (s *Store) DiskReads() (count uint64, took time.Duration) { return s.folder.DiskReads() }
 
-// CacheMisses counts the DiskReads, and also the reads that were left to the kernel and not waited for.
-func (s *Store) CacheMisses() uint64 { return s.folder.CacheMisses() }
+// PageReads counts the pages that look-ups have had to ask of their files, since the buffer pool lacked them.
+func (s *Store) PageReads() uint64 { return s.folder.PageReads() }
+
+// BufferPoolBytes returns the memory that the buffer pool takes.
+func (s *Store) BufferPoolBytes() int64 { return s.cfg.BufferPool.ResidentBytes() }
+
+// readers is the domain of all that is read without a lock, and is not left to the garbage collector.
+func (s *Store) readers() *epoch.Domain { return &s.cfg.BufferPool.Readers }
 
 // IndexBytes returns the memory that the indexes and filters of files take.
 func (s *Store) IndexBytes() int64 { return s.folder.IndexBytes() }

@@ -303,7 +303,7 @@ func TestAStoreReportsThatCompactionsAreBehindUntilTheyCatchUp(t *testing.T) {
 // A tree has a run for each save after a restart, which are more than a look-up takes at once.
 func TestALookUpFindsTheNewestValueAmongManyRuns(t *testing.T) {
 	const runs = 40
-	var r Range
+	r := treesOf(t, open(t, disk.New()), describe(2, "", ""))
 	for save := range runs {
 		for key := save; key < runs; key++ {
 			r.Put(Rows, fmt.Append(nil, key), fmt.Append(nil, save))

@@ -55,10 +55,6 @@ type layer struct {
 	journalBytes        int64
 	// busy says that a Compaction has it as an input.
 	busy bool
-	// below counts the layers that follow, each with all its keys before those of the one above it, as the files of a
-	// run do. A look-up need ask only one of them, which it finds by first. Both are set by tree.replace.
-	below int
-	first string
 }
 
 // hasTicks begins the encoding of a layer that has pairs dated by ticks. No Summary begins so, since no run is empty.
@@ -103,7 +99,6 @@ func (t *tree) current() []layer {
 func (t *tree) replace(from, to int, with ...layer) {
 	old := t.current()
 	layers := slices.Concat(old[:from], with, old[to:])
-	noteOrder(layers)
 	t.layers.Store(&layers)
 	if invariants.Enabled {
 		t.assertOrdered()

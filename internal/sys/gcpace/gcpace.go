@@ -22,9 +22,9 @@ const (
 // collection delays some commands, so they should be as rare as memory allows.
 // The limit alone would do that too, but a heap that lives at its limit keeps
 // returning pages to the kernel and faulting them in again.
-func Pace(limitBytes int64) {
+func Pace(limitBytes func() int64) {
 	for percent := int64(100); ; time.Sleep(time.Second) {
-		wanted := min(max(limitBytes*80/(liveBytes()+1)-100, 50), maxGCPercent)
+		wanted := min(max(limitBytes()*80/(LiveBytes()+1)-100, 50), maxGCPercent)
 		if wanted > percent*9/8 || wanted < percent*15/16 { // setting it stops the world
 			percent = wanted
 			debug.SetGCPercent(int(percent))
@@ -38,26 +38,26 @@ func Pace(limitBytes int64) {
 //
 // The limit stops at ceilingBytes for as long as that leaves tightLimitPercent of the live heap.
 // warn is called each time that the limit rises past warnBytes.
-func AdjustLimit(limitBytes, ceilingBytes, warnBytes int64, warn func(liveBytes int64)) {
-	for limit := limitBytes; ; time.Sleep(time.Second) {
-		live := liveBytes()
+func AdjustLimit(limitBytes func() int64, ceilingBytes, warnBytes int64, warn func(liveBytes int64)) {
+	for limit := limitBytes(); ; time.Sleep(time.Second) {
+		live := LiveBytes()
 		wanted := live * ampleLimitPercent / 100
 		if live*tightLimitPercent/100 <= ceilingBytes {
 			wanted = min(wanted, ceilingBytes)
 		}
-		wanted = max(wanted, limitBytes)
+		wanted = max(wanted, limitBytes())
 		if wanted > warnBytes && limit <= warnBytes {
 			warn(live)
 		}
-		if wanted != limit {
+		if wanted > limit || wanted < limit-limit/64 { // setting it stops the world
 			limit = wanted
 			debug.SetMemoryLimit(limit)
 		}
 	}
 }
 
-// liveBytes returns what the last collection found live.
-func liveBytes() int64 {
+// LiveBytes returns what the last collection found live.
+func LiveBytes() int64 {
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(sample)
 	return int64(sample[0].Value.Uint64())

@@ -3,3 +3,5 @@
 package hugepages
 
 func advise([]byte) {}
+
+func populate([]byte) bool { return false }

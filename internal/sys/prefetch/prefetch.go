@@ -15,3 +15,8 @@ func Write[T any](p *T) { forWriting(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
 // Bytes asks for the contents of b, which will be read.
 func Bytes(b []byte) { forReading(unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b))) }
+
+// Slice asks for the elements of s, which will be read.
+func Slice[T any](s []T) {
+	forReading(unsafe.Pointer(unsafe.SliceData(s)), uintptr(len(s))*unsafe.Sizeof(s[0]))
+}

@@ -30,6 +30,7 @@ type Config struct {
 	RecentLogBytes int
 	OpenFiles      int   // see statedb.Config
 	FileBytes      int64 // likewise
+	PoolBytes      int64 // of each buffer pool; with none, every look-up in a file reads the disk
 
 	Conditions network.Conditions
 	Latency    time.Duration // see world.Process

@@ -19,6 +19,7 @@ import (
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/server/core"
+	"github.com/larchkv/larch/internal/storage/bufferpool"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
@@ -83,8 +84,8 @@ func (l *instance) open() {
 		Config: datadir.Config{
 			FS: l.fs, Dir: dataDir, Addr: m.Addr, Marks: l, Runtime: l.process, Observer: l, Logger: l.logger(),
 			StartAnew: m.Damaged, Fatal: l.fatal, MemoryBytes: storeMemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
-			RecentLogBytes: c.Config.RecentLogBytes,
-			OpenFiles:      c.Config.OpenFiles, FileBytes: c.Config.FileBytes, Anchor: l.fs.Anchor, Moved: !m.cloned && (m.Moved || m.staged()),
+			RecentLogBytes: c.Config.RecentLogBytes, BufferPool: bufferpool.New(c.Config.PoolBytes),
+			OpenFiles: c.Config.OpenFiles, FileBytes: c.Config.FileBytes, Anchor: l.fs.Anchor, Moved: !m.cloned && (m.Moved || m.staged()),
 		},
 		Zone: m.zone, Host: c.Config.Host, Rebalancer: c.Config.Rebalancer, Mux: mux, CPUTime: l.cpuTime,
 		Connect: func(self datadir.Identity, nodes peer.Registry) peer.Network {

@@ -1,0 +1,38 @@
+package main
+
+// These are the mutants of finding rows without their owner, and of the buffer pool.
+var _ = register([]bug{
+	{name: "write-is-not-published", edits: []edit{
+		{"statemachine/apply/machine.go", "if m.trees.Publish(); e.Kind", "if e.Kind"},
+	}},
+	{name: "new-leader-shows-saved-rows", edits: []edit{
+		{"storage/statedb/published.go", "\t\tp.behind = true\n\t\tr.published.Store(withheld)\n", ""},
+	}},
+	{name: "full-table-loses-row", edits: []edit{
+		{"storage/statedb/published.go", "p.filling, p.behind = false, true", "_ = p"},
+	}},
+	{name: "published-rows-outlast-save", edits: []edit{
+		{"storage/statedb/published.go", "r.withdraw(nil)", ""},
+	}},
+	{name: "stack-outlasts-its-runs", edits: []edit{
+		{"storage/sortedrun/stack.go", " && s.source == source", ""},
+	}},
+	{name: "lookahead-outlasts-save", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/lookahead.go", " && target.searched == r.trees[t].layers.Load()", ""},
+	}},
+	{name: "directory-loses-first-block", edits: []edit{
+		{"storage/page/directory.go", "return Block{Pairs: data}", "return Block{}"},
+	}},
+	{name: "evicted-page-stays-in-table", unit: "storage/bufferpool", edits: []edit{
+		{"storage/bufferpool/bufferpool.go", "if !keep || !t.append(page, nil, data, 0) {", "if keep && !t.append(page, nil, data, 0) {"},
+	}},
+	{name: "segment-reused-under-reader", unit: "storage/bufferpool", edits: []edit{
+		{"storage/bufferpool/bufferpool.go", "p.Readers.Wait()", ""},
+	}},
+	{name: "warm-up-takes-damaged-page", unit: "storage/sortedrun", edits: []edit{
+		{"storage/sortedrun/serve.go", " || r.verify(rd, number, data) != nil", ""},
+	}},
+	{name: "locator-ignores-tie", unit: "storage/sortedrun", edits: []edit{
+		{"storage/sortedrun/finder.go", "if tied {", "if tied && false {"},
+	}},
+})

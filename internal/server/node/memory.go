@@ -1,0 +1,86 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/storage/bufferpool"
+	"github.com/larchkv/larch/internal/sys/gcpace"
+	"github.com/larchkv/larch/internal/sys/resident"
+)
+
+// A node's memory is divided between Go's heap and the buffer pool. The heap comes first: all that grows with the
+// traffic is there, and can take up to heapPercent. But it seldom needs half of that, and lends the pool the rest.
+const (
+	// heapPercent of the memory is the most that the Go runtime is given.
+	heapPercent = 65
+	// The pool can always have one part in poolShare. The rest is for the binary and for the collector's overshoot.
+	// With cgo, that rest also covers Pebble's fortieth, which is then outside the heap.
+	poolShare = 4
+	// sharedPercent is what the two have together while the heap lends. The pool gives way to any overshoot then.
+	sharedPercent = 96
+	// slackBytes come out of the pool and the budget for requests, since neither the binary nor the overshoot shrinks with the memory.
+	slackBytes = 64 << 20
+	// binaryBytes are resident besides the heap and the pool.
+	binaryBytes = 40 << 20
+
+	// A heap that lends keeps roomPercent of what is live, and at least one part in garbageShare of the memory beyond that.
+	roomPercent, garbageShare = 175, 8
+)
+
+// memoryBudget is a node's --memory.
+type memoryBudget int64
+
+func (m memoryBudget) mostHeap() int64 { return int64(m) / 100 * heapPercent }
+
+func (m memoryBudget) leastPool() int64 {
+	share := int64(m) / poolShare
+	return share - min(share/2, slackBytes)
+}
+
+// divide returns the limits of a heap that has so many live bytes, and of a pool that could use demandBytes.
+func (m memoryBudget) divide(liveBytes, demandBytes int64) (heapBytes, poolBytes int64) {
+	shared := int64(m)/100*sharedPercent - slackBytes
+	heapNeeds := max(liveBytes/100*roomPercent, liveBytes+int64(m)/garbageShare)
+	if poolBytes = min(demandBytes, shared-heapNeeds); poolBytes <= m.leastPool() {
+		return m.mostHeap(), m.leastPool()
+	}
+	return min(shared-poolBytes, m.mostHeap()), poolBytes
+}
+
+// memoryDivider keeps dividing a process's memory.
+type memoryDivider struct {
+	budget    memoryBudget
+	pool      *bufferpool.Pool
+	heapBytes atomic.Int64 // the heap's limit
+}
+
+func newMemoryDivider(budget memoryBudget) *memoryDivider {
+	_, mostPool := budget.divide(0, int64(budget))
+	d := &memoryDivider{budget: budget, pool: bufferpool.New(mostPool)}
+	d.pool.SetLimit(budget.leastPool())
+	d.heapBytes.Store(budget.mostHeap())
+	return d
+}
+
+// run never returns.
+func (d *memoryDivider) run() {
+	const (
+		// While the heap lends, a flood must not be able to fill a tenth of the memory between two looks.
+		lendingPeriod, idlePeriod = 20 * time.Millisecond, 250 * time.Millisecond
+		// The live heap counts as its recent peak, which takes about fadeTime to fade. So the pool is not always changing size.
+		fadeTime = 2 * time.Minute
+	)
+	var peakLiveBytes int64
+	for period := idlePeriod; ; time.Sleep(period) {
+		peakLiveBytes = max(gcpace.LiveBytes(), peakLiveBytes-peakLiveBytes/int64(fadeTime/period))
+		heapBytes, poolBytes := d.budget.divide(peakLiveBytes, d.pool.DemandBytes())
+		if period = idlePeriod; poolBytes > d.budget.leastPool() {
+			// What is live is known only after a collection, so the pool also gives way to whatever is resident now.
+			unused := int64(d.budget) - resident.Bytes()
+			period, poolBytes = lendingPeriod, max(min(poolBytes, d.pool.ResidentBytes()+unused), d.budget.leastPool())
+		}
+		d.pool.SetLimit(poolBytes)
+		d.heapBytes.Store(heapBytes)
+	}
+}

@@ -1,0 +1,21 @@
+package node
+
+import "testing"
+
+func TestTheHeapLendsThePoolOnlyWhatItDoesNotNeed(t *testing.T) {
+	for _, budget := range []memoryBudget{MinMemoryBytes, 768 << 20, 4 << 30} {
+		memory := int64(budget)
+		for live := int64(0); live < memory; live += memory / 50 {
+			for demand := int64(0); demand < 2*memory; demand += memory / 10 {
+				heap, pool := budget.divide(live, demand)
+				fits := heap+pool <= memory && pool >= budget.leastPool()
+				if !fits || heap < min(live/100*roomPercent, budget.mostHeap()) {
+					t.Fatalf("of %d bytes, with %d live and %d wanted, the heap gets %d and the pool %d", memory, live, demand, heap, pool)
+				}
+			}
+		}
+	}
+	if _, pool := memoryBudget(4<<30).divide(900<<20, 2200<<20); pool != 2200<<20 {
+		t.Errorf("the rows that a node of the shop leads get only %d MiB", pool>>20)
+	}
+}

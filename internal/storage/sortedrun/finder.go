@@ -1,0 +1,294 @@
+package sortedrun
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/epoch"
+	"github.com/larchkv/larch/internal/storage/bufferpool"
+	"github.com/larchkv/larch/internal/storage/page"
+	"github.com/larchkv/larch/internal/sys/prefetch"
+)
+
+// Lookup is the search for one key in a Stack.
+type Lookup struct {
+	Stack *Stack // if it is nil, Find leaves the Lookup alone
+	Key   []byte
+	Hash  uint64
+	// Since, unless it is zero, says that a value with an earlier timestamp is as good as none.
+	Since time.Duration
+
+	// Value is that of the newest run that has the key, and is empty if none has. It is valid until the next Find.
+	Value []byte
+	Err   error
+}
+
+// Finder makes look-ups, for one goroutine at a time. The zero Finder is ready for use.
+//
+// A look-up is a chain of about ten reads of memory, nearly all of which miss the processor's caches. So a Finder takes
+// many look-ups through each link together, and prefetches the next link of each, so that they wait at the same time.
+type Finder struct {
+	searches [together]search
+	active   []*search // those that are under way, and then, up to its capacity, the others
+	reader   epoch.Reader
+
+	values  []byte // copies of those that were found in memory that will not last
+	small   [16]byte
+	buffer  []byte // for a page that is read from its file
+	indexer page.Indexer
+}
+
+const (
+	// together is about how many misses it takes to keep a core's memory system busy.
+	together = 32
+	// maxPrefetchBytes bounds what is prefetched of anything that may be large.
+	maxPrefetchBytes = 1024
+	// maxKeptValueBytes bounds the buffer that a Finder keeps for values.
+	maxKeptValueBytes = 256 << 10
+)
+
+// search is a Lookup that is under way.
+type search struct {
+	*Lookup // nil once it has ended
+	probe   Probe
+	level   int     // the next to be tried
+	member  *member // that is being asked
+
+	// The search is at a node of the member's locator, whose pages begin with page. At height zero, it has its page.
+	node, height, page int
+
+	frame    bufferpool.Frame
+	block    page.Block
+	inMemory bool // block has whatever the member has of the key
+}
+
+// Find gives each Lookup its Value or its Err. All the Stacks must be of one folder.
+// Unless wait is set, a look-up that needs the disk ends with ErrWouldWait, and the read of its page is begun.
+func (f *Finder) Find(lookups []Lookup, wait bool) {
+	if f.values = f.values[:0]; cap(f.values) > maxKeptValueBytes {
+		f.values = nil
+	}
+	if f.active == nil {
+		f.active = make([]*search, together)
+		for i := range f.active {
+			f.active[i] = &f.searches[i]
+		}
+		f.active = f.active[:0]
+	}
+	// A search that a filter has misled goes on to its next run beside the new ones.
+	for lookups = f.begin(lookups); len(f.active) > 0; lookups = f.begin(lookups) {
+		pool := f.active[0].Stack.folder.pool
+		f.chooseRuns()
+		if f.dropEnded(); len(f.active) == 0 {
+			continue
+		}
+		f.locatePages()
+		section := pool.Readers.Enter(&f.reader)
+		f.findBlocks(pool)
+		f.searchBlocks()
+		section.Leave()
+		for _, s := range f.active {
+			if !s.inMemory {
+				f.searchFile(s, wait)
+			}
+		}
+		f.dropEnded()
+	}
+}
+
+// begin starts as many look-ups as there is room for, prefetches their words of all filters, and returns the rest.
+func (f *Finder) begin(lookups []Lookup) (rest []Lookup) {
+	old := len(f.active)
+	for ; len(lookups) > 0 && len(f.active) < together; lookups = lookups[1:] {
+		if l := &lookups[0]; l.Stack != nil {
+			l.Value, l.Err = nil, nil
+			f.active = f.active[:len(f.active)+1]
+			s := f.active[len(f.active)-1]
+			s.Lookup, s.probe, s.level = l, NewProbe(l.Hash), 0
+			prefetch.Slice(l.Stack.levels)
+			prefetch.Bytes(l.Stack.bounds[:min(len(l.Stack.bounds), 128)])
+		}
+	}
+	for _, s := range f.active[old:] {
+		for i := range s.Stack.levels {
+			if filter := s.filterOf(&s.Stack.levels[i]); len(filter) > 0 {
+				prefetch.Read(&filter.word(s.probe)[0])
+			}
+		}
+	}
+	return lookups
+}
+
+func (s *search) filterOf(l *level) Filter {
+	if l.to-l.from == 1 {
+		return l.filter
+	}
+	return s.Stack.memberFor(l, s.Key).filter
+}
+
+// dropEnded takes the searches that have ended out of the active ones. They keep no pointer to any run.
+func (f *Finder) dropEnded() {
+	kept := 0
+	for i, s := range f.active {
+		if s.Lookup == nil {
+			s.member, s.block.Pairs = nil, nil
+			continue
+		}
+		f.active[i], f.active[kept] = f.active[kept], s
+		kept++
+	}
+	f.active = f.active[:kept]
+}
+
+// chooseRuns takes each search to its next run whose filter admits the key. If there is none, the search ends.
+func (f *Finder) chooseRuns() {
+	for _, s := range f.active {
+		levels := s.Stack.levels
+		for s.level < len(levels) && !s.filterOf(&levels[s.level]).MayHold(s.probe) {
+			s.level++
+		}
+		if s.level == len(levels) {
+			s.Lookup = nil
+			continue
+		}
+		s.member = s.Stack.memberFor(&levels[s.level], s.Key)
+		s.level++
+		prefetch.Read(s.member)
+	}
+}
+
+// locatePages takes each search down its run's locator.
+func (f *Finder) locatePages() {
+	tallest := 0
+	for _, s := range f.active {
+		m := s.member
+		s.node, s.height, s.page = 0, m.height, 0
+		if tallest = max(tallest, s.height); s.height > 0 {
+			prefetch.Read(&m.nodes[0])
+		}
+		if !m.inFile {
+			prefetch.Read(m.rd)
+		}
+	}
+	for height := tallest; height > 0; height-- {
+		for _, s := range f.active {
+			if s.height == height {
+				s.descend()
+			}
+		}
+	}
+}
+
+// descend moves to a child of the search's node, and prefetches what will be read of that.
+func (s *search) descend() {
+	m := s.member
+	n := &m.nodes[s.node]
+	place, tied := n.child(s.Key)
+	if tied {
+		place = n.breakTie(&m.rd.index, s.Key, place, s.height, s.page)
+	}
+	s.height--
+	s.node, s.page = int(n.firstChild)+place, s.page+place<<(s.height*fanOutBits)
+	switch {
+	case s.height > 0:
+		prefetch.Read(&m.nodes[s.node])
+	case m.frames != nil:
+		prefetch.Read(&m.frames[s.page])
+	default:
+		prefetch.Bytes(m.rd.entries[max(s.page-1, 0)*entryBytes : (s.page+1)*entryBytes])
+	}
+}
+
+// findBlocks gives each search whose page is in memory the part of it that must be read.
+func (f *Finder) findBlocks(pool *bufferpool.Pool) {
+	for _, s := range f.active {
+		m := s.member
+		s.frame, s.inMemory = 0, false
+		switch {
+		case m.rd == nil:
+		case !m.inFile:
+			s.block, s.inMemory = page.Block{Pairs: m.rd.data[m.rd.offset(s.page):m.rd.offset(s.page+1)]}, true
+			s.prefetchBlock()
+		case m.frames != nil:
+			if s.frame = m.frames.Of(s.page); s.frame != 0 {
+				pool.Prefetch(s.frame, page.HeadBytes)
+			}
+		}
+	}
+	for _, s := range f.active {
+		if s.frame != 0 {
+			s.block, s.inMemory = page.Narrow(pool.Page(s.frame), s.Key), true
+			s.prefetchBlock()
+		}
+	}
+}
+
+func (s *search) prefetchBlock() {
+	prefetch.Bytes(s.block.Pairs[:min(len(s.block.Pairs), maxPrefetchBytes)])
+}
+
+// searchBlocks ends the searches whose blocks have their keys.
+func (f *Finder) searchBlocks() {
+	for _, s := range f.active {
+		if !s.inMemory {
+			continue
+		}
+		if value, found := s.block.Find(s.Key, f.small[:]); found {
+			f.end(s, value, s.frame == 0)
+		}
+	}
+}
+
+// end gives a search its value. pageLasts says that the page is in memory which only the garbage collector frees.
+func (f *Finder) end(s *search, value []byte, pageLasts bool) {
+	if mayBeInScratch := len(value) <= len(f.small); mayBeInScratch || !pageLasts {
+		f.values = append(f.values, value...)
+		value = f.values[len(f.values)-len(value) : len(f.values) : len(f.values)]
+	}
+	s.Value = value
+	s.Lookup = nil
+}
+
+// searchFile reads a search's page from its file, and ends the search if that has the key or cannot be read.
+func (f *Finder) searchFile(s *search, wait bool) {
+	data, err := f.readPage(s, wait)
+	if err != nil {
+		s.Err = err
+		s.Lookup = nil
+	} else if value, found := page.Find(data, s.Key, f.small[:]); found {
+		f.end(s, value, len(data) > len(f.buffer))
+	}
+}
+
+// readPage returns a search's page, verified, and offers it to the buffer pool.
+// It returns nil if the index shows that the page is not worth reading.
+func (f *Finder) readPage(s *search, wait bool) (data []byte, err error) {
+	m, number := s.member, s.page
+	r, rd, table := m.run, m.rd, m.run.table.Load()
+	if rd == nil {
+		if rd, err = r.open(wait); err != nil {
+			return nil, err
+		}
+		number, _ = rd.locate(s.Key)
+	}
+	if hasMoreInMemory := m.rd == nil || table != m.table; hasMoreInMemory {
+		s.Stack.stale.Store(true)
+	}
+	if !rd.filter.MayHold(s.probe) || !rd.spans(s.Key) {
+		return nil, nil
+	}
+	// An early value in any run but the oldest must be found, since it may hide a late one.
+	if isOldest := s.level == len(s.Stack.levels); isOldest && rd.allBefore(number, s.Since) {
+		return nil, nil
+	}
+	if f.buffer == nil {
+		f.buffer = make([]byte, 2*maxPageBytes)
+	}
+	r.folder.pageReads.Add(1)
+	if data, err = r.readPage(rd, number, f.buffer, wait); err != nil {
+		return nil, err
+	}
+	if table != nil && r.folder.pool.Takes(len(data)) {
+		table.Offer(number, f.indexer.Directory(data), data)
+	}
+	return data, nil
+}

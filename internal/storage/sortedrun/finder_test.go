@@ -1,0 +1,101 @@
+package sortedrun
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larchkv/larch/internal/storage/bufferpool"
+)
+
+// serve has the files among some runs served, and their pages loaded if warm is set.
+func serve(f *Folder, runs []*Run, warm bool) {
+	files := slices.DeleteFunc(slices.Clone(runs), func(r *Run) bool { return !r.InFile() })
+	f.Serve(files, func(int) {})
+	for _, r := range files {
+		r.WarmIndex()
+		for offset := int64(0); warm && offset < r.PageBytes(); offset += WarmBytes {
+			new(Warmer).IntoPool(r, offset)
+		}
+	}
+}
+
+func findAll(f *Folder, runs []*Run, keys []string) []Lookup {
+	stack, lookups := f.NewStack(new(StackCache), nil, runs), make([]Lookup, len(keys))
+	for i, key := range keys {
+		lookups[i] = Lookup{Stack: stack, Key: []byte(key), Hash: Hash([]byte(key))}
+	}
+	new(Finder).Find(lookups, true)
+	f.pool.Maintain()
+	return lookups
+}
+
+func TestAFinderAgreesWithAMapWhereverThePagesAre(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	f := newFolder(t, Limits{Files: 3, Bytes: 40 << 10, Pool: bufferpool.New(1 << 20)})
+	for round := range 40 {
+		prefixes, all := []string{"", "shop/", "shop/1", "tills/of/a/long/name/"}, map[string]string{}
+		var runs []*Run
+		for range 1 + round%6 {
+			pairs := anyPairs(random, prefixes[random.IntN(4)], []int{3, 3000}[random.IntN(2)])
+			maps.Copy(pairs, anyPairs(random, prefixes[3], 1+round%2*1000))
+			runs = slices.Insert(runs, 0, write(t, []*Folder{nil, f, f}[random.IntN(3)], pairs))
+			maps.Copy(all, pairs)
+		}
+		keys := slices.Sorted(maps.Keys(all))
+		for range 500 {
+			keys = append(keys, anyKey(random, prefixes[random.IntN(4)]))
+		}
+		for attempt := range 3 {
+			for i, l := range findAll(f, runs, keys) {
+				if string(l.Value) != all[keys[i]] || l.Err != nil {
+					t.Fatalf("round %d.%d: %q is %.20q, %v; want %.20q", round, attempt, keys[i], l.Value, l.Err, all[keys[i]])
+				}
+			}
+			serve(f, runs, round%4 > 0)
+		}
+	}
+}
+
+func TestALocatorFindsEveryPageOfATallRun(t *testing.T) {
+	pairs := map[string]string{}
+	for i := range 52_000 {
+		pairs[fmt.Sprintf("store/%d/a-long-and-constant-part/%07d", i%3, i*131)] = strings.Repeat("v", 90)
+	}
+	f, r := newFolder(t, roomy), write(t, nil, pairs)
+	if height := r.reader.Load().locatorOfPages().height; height < 4 {
+		t.Fatalf("the locator has only %d levels", height)
+	}
+	for _, l := range findAll(f, []*Run{r}, slices.Collect(maps.Keys(pairs))) {
+		if len(l.Value) == 0 {
+			t.Fatalf("%s is missing", l.Key)
+		}
+	}
+}
+
+func TestADamagedPageNeverEntersThePool(t *testing.T) {
+	for _, warm := range []bool{false, true} {
+		f, pairs := newFolder(t, Limits{Files: 3, Bytes: 1 << 20, Pool: bufferpool.New(1 << 20)}), numbered(199)
+		r := write(t, f, pairs)
+		data, err := os.ReadFile(r.name())
+		must(t, err)
+		data[strings.Index(string(data), "value of 150")] = 'V'
+		must(t, os.WriteFile(r.name(), data, 0o600))
+		serve(f, []*Run{r}, warm)
+		for range 3 {
+			found := findAll(f, []*Run{r}, []string{"00001", "00150"})
+			if string(found[0].Value) != "value of 1" || !pebble.IsCorruptionError(found[1].Err) {
+				t.Fatalf("a sound page gave %q, and a damaged one %q, %v", found[0].Value, found[1].Value, found[1].Err)
+			}
+		}
+		if r.table.Load().Of(0) == 0 {
+			t.Error("the sound page is not in the pool")
+		}
+	}
+}

@@ -1,0 +1,104 @@
+package sortedrun
+
+// indexCache decides which files have their indexes and filters in memory. Its folder's lock guards it.
+//
+// The files that are served come first, since nearly every look-up is in one of them. The others have what is left,
+// and at least one part in othersShare. Among either kind, the filters of archives go before any index does: a look-up
+// without a filter reads one page, but one without an index must first wait for all of that.
+type indexCache struct {
+	limit          int64
+	served, others indexes
+	// evictedBytes have been evicted since the folder's Stacks were last dropped, and those may still hold them.
+	evictedBytes int64
+}
+
+const othersShare = 8
+
+// indexes is those of one kind of file.
+type indexes struct {
+	clock
+	filtered ring // the archives among them that have their filters
+	bytes    int64
+}
+
+func (c *indexCache) bytes() int64 { return c.served.bytes + c.others.bytes }
+
+func (c *indexCache) kindOf(r *Run) *indexes {
+	if r.served {
+		return &c.served
+	}
+	return &c.others
+}
+
+// roomForServed is how many more bytes the served files can have, without any of them losing anything.
+func (c *indexCache) roomForServed() int64 {
+	return c.limit - c.served.bytes - min(c.others.bytes, c.limit/othersShare)
+}
+
+// add gives a run that has none a reader, which may lose its filter, and makes room for it.
+func (c *indexCache) add(r *Run, rd *reader) {
+	for own := c.kindOf(r); c.bytes()+rd.bytes > c.limit; {
+		othersBytes := c.others.bytes
+		if !r.served {
+			othersBytes += rd.bytes
+		}
+		loser := &c.served
+		if othersHaveEnough := othersBytes > c.limit/othersShare; c.served.bytes == 0 || othersHaveEnough && c.others.bytes > 0 {
+			loser = &c.others
+		}
+		if loser == own && r.hasSpareFilter(rd) {
+			rd = rd.withoutFilter()
+		} else if !c.shrink(loser) {
+			break
+		}
+	}
+	c.set(r, rd)
+}
+
+func (r *Run) hasSpareFilter(rd *reader) bool { return r.archive.Load() && len(rd.filter) > 0 }
+
+// shrink evicts one filter or index of a kind, and reports whether there was any.
+func (c *indexCache) shrink(kind *indexes) bool {
+	before := kind.bytes
+	switch {
+	case len(kind.filtered.runs) > 0:
+		r := kind.filtered.runs[0]
+		c.set(r, r.reader.Load().withoutFilter())
+	case len(kind.runs) > 0:
+		c.set(kind.victim(func(r *Run) bool { return r.reader.Load().used.Swap(false) }), nil)
+	default:
+		return false
+	}
+	c.evictedBytes += before - kind.bytes
+	return true
+}
+
+// set replaces a run's reader. Either may be nil.
+func (c *indexCache) set(r *Run, rd *reader) {
+	c.kindOf(r).remove(r)
+	r.reader.Store(rd)
+	c.kindOf(r).add(r)
+}
+
+// setServed changes the kind of a run.
+func (c *indexCache) setServed(r *Run, served bool) {
+	c.kindOf(r).remove(r)
+	r.served = served
+	c.kindOf(r).add(r)
+}
+
+func (x *indexes) add(r *Run) {
+	if rd := r.reader.Load(); rd != nil {
+		x.clock.add(r)
+		if x.bytes += rd.bytes; r.hasSpareFilter(rd) {
+			x.filtered.add(r)
+		}
+	}
+}
+
+func (x *indexes) remove(r *Run) {
+	if x.clock.remove(r) {
+		x.filtered.remove(r)
+		x.bytes -= r.reader.Load().bytes
+	}
+}

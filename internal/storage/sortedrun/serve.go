@@ -1,0 +1,167 @@
+package sortedrun
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchkv/larch/internal/storage/bufferpool"
+	"github.com/larchkv/larch/internal/storage/page"
+	"github.com/larchkv/larch/internal/sys/pread"
+)
+
+// This file brings the files in which keys are looked up into memory, before the look-ups would.
+// None of it changes an answer, and it leaves any error for a look-up to meet. It needs no references to the runs.
+
+// Serve says in which files keys are now looked up. Only those have pages in the buffer pool,
+// and their indexes are the last to be evicted. It passes isNew each that was not served until now.
+func (f *Folder) Serve(runs []*Run, isNew func(place int)) {
+	var closing []*bufferpool.Table
+	f.mu.Lock()
+	f.servings++
+	for i, r := range runs {
+		if r.serving = f.servings; !r.served && !r.deleted.Load() && !f.closed {
+			f.served.add(r)
+			f.indexes.setServed(r, true)
+			isNew(i)
+		}
+	}
+	for _, r := range slices.Backward(f.served.runs) {
+		if r.serving != f.servings {
+			closing = f.stopServing(r, closing)
+		}
+	}
+	f.mu.Unlock()
+	closeTables(closing)
+}
+
+// stopServing appends the run's table, if it has one, to those that the caller must close. The folder must be locked.
+func (f *Folder) stopServing(r *Run, closing []*bufferpool.Table) []*bufferpool.Table {
+	if f.served.remove(r) {
+		f.indexes.setServed(r, false)
+	}
+	if table := r.table.Swap(nil); table != nil {
+		return append(closing, table)
+	}
+	return closing
+}
+
+func closeTables(tables []*bufferpool.Table) {
+	for _, table := range tables {
+		table.Close()
+	}
+}
+
+// WarmIndex opens a served file, and loads its index. From then on the buffer pool takes its pages.
+func (r *Run) WarmIndex() {
+	f := r.folder
+	rd, err := r.open(true)
+	if err == nil && f.hasRoomForFilter(r, rd) {
+		rd, err = r.loadIndex()
+	}
+	if err != nil {
+		return
+	}
+	rd.locatorOfPages()
+	if d, err := r.borrow(true); err == nil {
+		d.release()
+	}
+	table := f.pool.NewTable(rd.pages(), r.Bytes-r.indexBytes)
+	f.mu.Lock()
+	taken := r.served && r.table.CompareAndSwap(nil, table)
+	f.mu.Unlock()
+	if !taken {
+		table.Close()
+	}
+}
+
+// hasRoomForFilter reports whether a served run's reader has lost its filter, and could have it back.
+func (f *Folder) hasRoomForFilter(r *Run, rd *reader) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return r.served && rd.lostFilterBytes > 0 && rd.lostFilterBytes <= f.indexes.roomForServed()
+}
+
+// Warmer reads the pages of served files, for one goroutine at a time. The zero Warmer is ready for use.
+type Warmer struct {
+	buffer  []byte
+	indexer page.Indexer
+}
+
+// WarmBytes is how much of a file a Warmer reads at once. That takes a third of a millisecond of CPU.
+const WarmBytes = 224 << 10
+
+// PageBytes is the size of all the run's pages.
+func (r *Run) PageBytes() int64 { return r.Bytes - r.indexBytes }
+
+// IsServed reports whether the run is still served, once WarmIndex has been called.
+func (r *Run) IsServed() bool { return r.table.Load() != nil }
+
+// IsArchive reports whether MarkArchive applies to the run.
+func (r *Run) IsArchive() bool { return r.archive.Load() }
+
+// IntoPool loads the pages that begin within WarmBytes of an offset into the buffer pool.
+// It reports whether there was room for them, without evicting anything.
+func (w *Warmer) IntoPool(r *Run, offset int64) (hadRoom bool) {
+	rd, table := r.reader.Load(), r.table.Load()
+	if rd == nil || table == nil {
+		return true
+	}
+	from, to := rd.firstPageFrom(offset), rd.firstPageFrom(offset+WarmBytes)
+	if from < to && !r.folder.pool.Takes(int(rd.offset(to)-rd.offset(to-1))) {
+		to-- // it may be a megabyte
+	}
+	if from == to {
+		return true
+	}
+	r.readAhead(offset)
+	pages, err := r.load(rd, from, to, w.buffer, true)
+	if err != nil {
+		return true
+	}
+	w.buffer = pages
+	for number := from; number < to; number++ {
+		data := pages[rd.offset(number)-rd.offset(from) : rd.offset(number+1)-rd.offset(from)]
+		if table.Of(number) != 0 || r.verify(rd, number, data) != nil {
+			continue
+		}
+		if !table.Load(number, w.indexer.Directory(data), data) {
+			return false
+		}
+	}
+	return true
+}
+
+// IntoKernel has the kernel cache WarmBytes of a served file from an offset, unless it seems to have them.
+func (w *Warmer) IntoKernel(r *Run, offset int64) {
+	if !r.IsServed() {
+		return
+	}
+	if cached := r.readAhead(offset); !cached {
+		size := int(min(WarmBytes, r.PageBytes()-offset))
+		w.buffer = slices.Grow(w.buffer[:0], size)[:size]
+		_ = r.read(w.buffer, offset, true) // so as not to run ahead of the disk
+	}
+}
+
+// readAhead reports whether the kernel seems to have cached a file at an offset. If not, it has the disk begin on
+// enough from there on to use its bandwidth, and not so much that a sync of the log would wait long.
+func (r *Run) readAhead(offset int64) (cached bool) {
+	const probeBytes, aheadBytes = 4 << 10, 8 * WarmBytes
+	d, err := r.borrow(true)
+	if err != nil {
+		return false
+	}
+	defer d.release()
+	var probe [probeBytes]byte
+	end := min(offset+aheadBytes, r.PageBytes())
+	for _, at := range [...]int64{offset, max(offset, end-probeBytes)} {
+		if d.fd == vfs.InvalidFd || !pread.Cached(d.fd, probe[:min(probeBytes, end-at)], at) {
+			for ; offset < end; offset += WarmBytes { // the kernel may cut a long request short
+				_ = d.file.Prefetch(offset, WarmBytes)
+			}
+			return false
+		}
+	}
+	return true
+}

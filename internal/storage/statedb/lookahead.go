@@ -1,0 +1,99 @@
+package statedb
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+
+	"github.com/larchkv/larch/internal/storage/sortedrun"
+	"github.com/larchkv/larch/internal/sys/prefetch"
+)
+
+// Lookahead searches the saved runs for many keys together, on behalf of the owner of their ranges. Until the Reset,
+// Range.Get of one of those keys uses what was found, unless the memtable has the key or the runs have changed.
+// So no answer depends on it. The zero Lookahead is ready for use.
+type Lookahead struct {
+	lookups
+	keys   []byte
+	places []uint32 // open addressing, by hash: a place among the look-ups plus one, or zero
+	cold   []*Range // those that need the disk
+}
+
+// Add notes a key that will be looked up, and copies it.
+func (a *Lookahead) Add(r *Range, t Tree, key []byte) {
+	a.keys = append(a.keys, key...)
+	a.add(r, t, a.keys[len(a.keys)-len(key):], sortedrun.Hash(key))
+	prefetch.Read(&r.trees[t].memtable)
+}
+
+// Run makes the look-ups. It never waits for the disk, but has it begin to read what they lack.
+func (a *Lookahead) Run() {
+	size := 2 << bits.Len(uint(len(a.all)))
+	a.places = slices.Grow(a.places[:0], size)[:size]
+	clear(a.places)
+	for i := range a.targets {
+		t, l := &a.targets[i], &a.all[i]
+		t.prefetchStack()
+		t.trees[t.tree].memtable.prefetch(l.Hash)
+		place := a.place(t.Range, t.tree, l.Key, l.Hash)
+		if t.answered = *place != 0; !t.answered { // a key that was added twice is looked up once
+			*place = uint32(i + 1)
+		}
+	}
+	for i := range a.targets {
+		if t, l := &a.targets[i], &a.all[i]; !t.answered {
+			_, t.answered = t.trees[t.tree].memtable.get(l.Key, l.Hash)
+			t.lookahead = a
+			if t.tree == Rows {
+				t.publisher.prefetch(l.Hash)
+			}
+		}
+	}
+	a.findSaved(false)
+	for i := range a.all {
+		// Whoever looks next meets any other error again, and may wait for the disk to report it.
+		if r := a.targets[i].Range; a.all[i].Err != nil && !a.NeedsDisk(r) {
+			a.cold = append(a.cold, r)
+		}
+	}
+}
+
+// place returns the one that has a key's look-up, or else the empty one that would.
+func (a *Lookahead) place(r *Range, t Tree, key []byte, hash uint64) *uint32 {
+	for i := hash; ; i++ {
+		place := &a.places[i&uint64(len(a.places)-1)]
+		if *place == 0 {
+			return place
+		}
+		l, target := &a.all[*place-1], &a.targets[*place-1]
+		if sameTree := target.Range == r && target.tree == t; sameTree && l.Hash == hash && bytes.Equal(l.Key, key) {
+			return place
+		}
+	}
+}
+
+// found returns what a tree's saved runs have for a key, if the Lookahead, which may be nil, knows that.
+func (a *Lookahead) found(r *Range, t Tree, key []byte, hash uint64) (value []byte, known bool) {
+	if a == nil {
+		return nil, false
+	}
+	place := *a.place(r, t, key, hash)
+	if place == 0 {
+		return nil, false
+	}
+	l, target := &a.all[place-1], &a.targets[place-1]
+	return l.Value, !target.answered && l.Err == nil && target.searched == r.trees[t].layers.Load()
+}
+
+// NeedsDisk reports whether a Get of one of a range's keys would wait for the disk.
+func (a *Lookahead) NeedsDisk(r *Range) bool { return slices.Contains(a.cold, r) }
+
+// Reset forgets the keys. The caller must still own their ranges.
+func (a *Lookahead) Reset() {
+	for i := range a.targets {
+		a.targets[i].lookahead = nil
+	}
+	a.reset()
+	clear(a.cold)
+	a.keys, a.cold = a.keys[:0], a.cold[:0]
+}
