@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/routing/router"
@@ -21,18 +22,21 @@ type pending struct {
 
 // pendingCall is the part of a pending that is cleared between uses.
 type pendingCall struct {
+	result [1]command.Result
+	command.Call
 	done   func(int, Result, error)
-	client *Client // if done is set
+	client *Client  // if done is set
+	next   *pending // was answered right after this one; only to be prefetched
 
 	ticket   router.Ticket
 	reminded bool // the router will say if the call lingers
 	// cancelled means that the router may yet look at the ticket, and so at the flight.
 	cancelled bool
-
-	result [1]command.Result
-	command.Call
-	command [1]command.Command
+	command   [1]command.Command
 }
+
+// finishStackBytes is about how much stack a caller needs once it is answered.
+const finishStackBytes = 320
 
 // What a pending's bell can say.
 const (
@@ -89,8 +93,12 @@ func (c *Client) start(ctx context.Context, p *pending) {
 
 // finish waits for p's answer, or cancels it when ctx ends. It fills res unless the call failed, and releases p.
 func (c *Client) finish(ctx context.Context, p *pending, res *Result) (err error) {
-	if !p.reminded || p.bell.Wait()&answered == 0 {
+	if !p.reminded || p.bell.Wait(finishStackBytes)&answered == 0 {
 		c.watch(ctx, p)
+	}
+	prefetch.Write(&p.pendingCall)
+	if p.next != nil {
+		prefetch.WriteFrom(p.next, unsafe.Offsetof(p.flight))
 	}
 	if p.succeeded() {
 		res.fill(p.command[0].Op, &p.Results[0])
@@ -108,7 +116,7 @@ func (c *Client) watch(ctx context.Context, p *pending) {
 		stop := context.AfterFunc(ctx, func() { c.router.Cancel(ticket) })
 		defer func() { p.cancelled = !stop() }()
 	}
-	for p.bell.Wait()&answered == 0 {
+	for p.bell.Wait(finishStackBytes)&answered == 0 {
 	}
 }
 
@@ -135,16 +143,23 @@ func (c *Client) timeFor(ctx context.Context) (timeout, deadline time.Duration) 
 
 // AnswerRun implements command.BatchCaller.
 func (*pending) AnswerRun(calls []*command.Call) (taken int) {
-	for ; taken < len(calls); taken++ {
+	var bells [32]*bell.Bell
+	var previous *pending
+	for ; taken < min(len(calls), len(bells)); taken++ {
 		p, ours := calls[taken].Caller.(*pending)
-		if !ours {
+		if !ours || p.done != nil {
 			break
 		}
-		prefetch.Write(&p.bell)
+		if previous != nil {
+			previous.next = p
+		}
+		previous, bells[taken] = p, &p.bell
 	}
-	for _, c := range calls[:taken] {
-		c.Caller.Answer(c)
+	if taken == 0 {
+		calls[0].Caller.Answer(calls[0])
+		return 1
 	}
+	bell.RingAll(bells[:taken], answered)
 	return taken
 }
 

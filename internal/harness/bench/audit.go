@@ -29,10 +29,10 @@ func (b *Bench) Audit(ctx context.Context, scope Scope) error {
 		return fmt.Errorf("releasing the holds: %w", err)
 	}
 	err := b.step(ctx, "auditing", func(l *lane, ctx context.Context) error {
-		if l.ledger.sparse != nil {
-			return l.auditSparse(ctx)
+		if l.cfg.Profile == Larchmont {
+			return l.auditShop(ctx)
 		}
-		return l.auditDense(ctx, scope)
+		return l.auditCatalogue(ctx, scope)
 	})
 	if err == nil {
 		err = b.auditHotProduct(ctx)
@@ -67,9 +67,9 @@ func (l *lane) releaseAll(ctx context.Context) error {
 	})
 }
 
-func (l *lane) auditDense(ctx context.Context, scope Scope) error {
+func (l *lane) auditCatalogue(ctx context.Context, scope Scope) error {
 	return l.walk(ctx, l.own.slots, func(slot int64) bool {
-		if l.ledger.dense[slot] == (row{}) && (scope == WrittenKeys || !l.ledger.loaded) {
+		if !l.ledger.rows.get(slot).written() && (scope == WrittenKeys || !l.ledger.loaded) {
 			return false
 		}
 		l.totals.KeysAudited++
@@ -78,8 +78,8 @@ func (l *lane) auditDense(ctx context.Context, scope Scope) error {
 	})
 }
 
-// auditSparse reads again the keys whose abandoned holds have not expired. That is late at first, and in the end wrong.
-func (l *lane) auditSparse(ctx context.Context) error {
+// auditShop reads again the keys whose abandoned holds have not expired. That is late at first, and in the end wrong.
+func (l *lane) auditShop(ctx context.Context) error {
 	slots := l.ledger.written()
 	l.totals.KeysAudited += int64(len(slots))
 	for round := 0; round < auditRounds && len(slots) > 0; round++ {

@@ -1,6 +1,13 @@
 package bench
 
-import "time"
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/sys/prefetch"
+)
+
+// lookAhead is how many uses ahead an item is prefetched.
+const lookAhead = 8
 
 // fifo is a queue whose memory follows its length.
 type fifo[T any] struct{ items []T }
@@ -18,12 +25,12 @@ func (q *fifo[T]) pop() T {
 
 const slabChunk = 1024
 
-// slab keeps items at fixed addresses, and names them by index. If they hold no
-// pointer, tens of millions of them cost the garbage collector next to nothing.
+// slab keeps items at fixed addresses, and names them by index.
 type slab[T any] struct {
-	chunks []*[slabChunk]T
-	made   uint32
-	spare  []uint32
+	reserve *reserve // nil if the items hold pointers
+	chunks  []*[slabChunk]T
+	made    uint32
+	spare   []uint32
 }
 
 func (s *slab[T]) len() int           { return int(s.made) - len(s.spare) }
@@ -35,10 +42,11 @@ func (s *slab[T]) take() (uint32, *T) {
 	index := s.made
 	if n := len(s.spare); n > 0 {
 		index, s.spare = s.spare[n-1], s.spare[:n-1]
+		prefetch.Write(s.at(s.spare[:n][max(0, n-lookAhead)]))
 	} else {
 		s.made++
 		if index%slabChunk == 0 {
-			s.chunks = append(s.chunks, new([slabChunk]T))
+			s.chunks = append(s.chunks, allot[[slabChunk]T](s.reserve))
 		}
 	}
 	return index, s.at(index)
@@ -60,8 +68,9 @@ type entry[T any] struct {
 	next uint32 // unless it is the last of its chain
 }
 
-func newCalendar[T any](grain, now time.Duration) calendar[T] {
-	return calendar[T]{grain: grain, slots: map[int64]chain{}, next: int64(now / grain)}
+// newCalendar returns an empty calendar. If its items hold pointers, r must be nil.
+func newCalendar[T any](grain, now time.Duration, r *reserve) calendar[T] {
+	return calendar[T]{grain: grain, slots: map[int64]chain{}, entries: slab[entry[T]]{reserve: r}, next: int64(now / grain)}
 }
 
 func (c *calendar[T]) add(at time.Duration, item T) {

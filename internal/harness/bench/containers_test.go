@@ -10,20 +10,22 @@ import (
 )
 
 func TestATableAgreesWithAMap(t *testing.T) {
-	const keys = 50 * tableParts
-	got, want := newTable[int](), map[int64]int{}
-	for i := range 20 * keys {
-		key := rand.Int64N(keys)
-		value, found := got.get(key)
-		if wanted, ok := want[key]; value != wanted || found != ok {
-			t.Fatalf("key %d has %d (%v), not %d (%v)", key, value, found, wanted, ok)
+	keys := make([]int64, 5*fullSegment<<leastDepth) // enough that segments split twice
+	for i := range keys {
+		keys[i] = rand.Int64N(LarchmontKeys)
+	}
+	got, want := newTable(newReserve()), map[int64]row{}
+	for range 3 * len(keys) {
+		key := keys[rand.IntN(len(keys))]
+		if got.get(key) != want[key] {
+			t.Fatalf("key %d has %d, not %d", key, got.get(key), want[key])
 		}
 		if rand.IntN(3) == 0 {
 			got.delete(key)
 			delete(want, key)
 		} else {
-			got.set(key, i)
-			want[key] = i
+			want[key] = 1 + rand.N[row](1<<rowBits-1)
+			got.set(key, want[key])
 		}
 	}
 	if got.len() != len(want) || !maps.Equal(maps.Collect(got.all()), want) {
@@ -39,7 +41,7 @@ func TestACalendarKeepsOrderInFewObjects(t *testing.T) {
 		runtime.ReadMemStats(&stats)
 		return int(stats.HeapObjects)
 	}
-	before, c := objects(), newCalendar[int](time.Second, 0)
+	before, c := objects(), newCalendar[int](time.Second, 0, nil)
 	for turn := range 3 {
 		for slot := range slots {
 			c.add(time.Duration(slot)*time.Second, 3*slot+turn)

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/bench/pile"
@@ -59,25 +60,27 @@ func newAlarm() alarm {
 	return alarm{netpoll.NewTimer(func() { rung <- struct{}{} }), rung}
 }
 
+// nap sleeps at least until Go next polls the network, however short d is. So a generator that is short of processors
+// reads answers before it starts more callers, each of whom would make the others slower.
 func (a alarm) nap(d time.Duration) {
-	if d > 0 {
-		a.Set(d)
-		<-a.rung
-	}
+	a.Set(d)
+	<-a.rung
 }
 
 // op is one command, from when it is due until it has a definite answer.
 type op struct {
-	call    command.Call
-	command [1]command.Command
-	result  [1]command.Result
-	inbox   *pile.Pile[op]
-	link    pile.Link[op]
+	// The target touches these fields, of which call must be the first.
+	call     command.Call
+	command  [1]command.Command
+	result   [1]command.Result
+	inbox    *pile.Pile[op]
+	link     pile.Link[op]
+	answered time.Duration // when the last attempt was
 
-	due, sent           time.Duration
-	attempted, answered time.Duration // of the last attempt
-	attempts            int
-	doubtful            bool // some attempt may have been applied
+	due, sent time.Duration
+	attempted time.Duration // when the last attempt was made
+	attempts  int
+	doubtful  bool // some attempt may have been applied
 
 	account *account // nil for a cart, a repeat or a load
 	before  flows    // the account's sure flows when first sent
@@ -85,6 +88,9 @@ type op struct {
 	cart    *wholeCart
 	want    answer // for a repeat
 }
+
+// Prefetch asks for the memory that is touched to send or to finish a call that a Bench has submitted.
+func Prefetch(call *command.Call) { prefetch.WriteFrom(call, unsafe.Offsetof(op{}.due)) }
 
 // Answer implements command.Caller.
 func (o *op) Answer(*command.Call) {
@@ -101,6 +107,7 @@ type lane struct {
 	wrong *wrongAnswers
 
 	shoppers   shoppers
+	records    *reserve
 	ledger     ledger
 	holds      slab[hold]
 	wholeCarts slab[wholeCart]
@@ -136,11 +143,14 @@ func newLane(target Target, cfg *Config, i int, wrong *wrongAnswers) *lane {
 		target = costly.Bulk()
 	}
 	l.bulk = partOf(target, i, cfg.Lanes)
-	l.aging, l.retries = newCalendar[holdRef](holdGrain, clock()), newCalendar[*op](time.Millisecond, clock())
+	l.records = newReserve()
+	l.holds.reserve, l.wholeCarts.reserve = l.records, l.records
+	l.aging = newCalendar[holdRef](holdGrain, clock(), l.records)
+	l.retries = newCalendar[*op](time.Millisecond, clock(), nil)
 
 	number, lanes, whole := cfg.Shard+i*cfg.Shards, cfg.Lanes*cfg.Shards, newPartition(cfg.Catalogue.Keys, 0, 1)
 	if cfg.Profile == Larchmont {
-		l.own, l.ledger = whole, newSparseLedger(larchmontSeed)
+		l.own, l.ledger = whole, newLedger(larchmontSeed, l.records)
 		l.shoppers = newLarchmontShoppers(l, newAisle(cfg.Catalogue, number, lanes))
 		return l
 	}
@@ -148,7 +158,8 @@ func newLane(target Target, cfg *Config, i int, wrong *wrongAnswers) *lane {
 	if cfg.LoadOnly {
 		l.own = whole.stretch(cfg.Shard, cfg.Shards).stretch(i, cfg.Lanes)
 	}
-	l.ledger = newDenseLedger(l.rng.Uint64(), l.own.slots)
+	l.ledger = newLedger(l.rng.Uint64(), l.records)
+	l.ledger.briefHolds = true
 	l.shoppers = &quickShoppers{lane: l, habits: cfg.Profile.habits(), picker: newPicker(cfg, l.own, l.rng)}
 	return l
 }
@@ -182,6 +193,7 @@ func (l *lane) send(due time.Duration, slot int64, a *account, c command.Command
 	var o *op
 	if n := len(l.spare); n > 0 {
 		o, l.spare = l.spare[n-1], l.spare[:n-1]
+		prefetch.Write(l.spare[:n][max(0, n-lookAhead)])
 	} else {
 		o = &op{inbox: &l.inbox}
 	}
@@ -221,8 +233,15 @@ func (l *lane) collect() {
 	slices.Reverse(l.answers)
 	l.now = clock() // later than every answer, so no expiry that they could show is missed
 	l.aging.drain(l.now, l.age)
-	for _, o := range l.answers {
-		l.settle(o)
+	for some := range slices.Chunk(l.answers, 4*lookAhead) {
+		for _, o := range some {
+			prefetch.Write(o.account)
+			prefetch.Write(o.hold)
+			l.ledger.rows.prefetch(o.want.slot)
+		}
+		for _, o := range some {
+			l.settle(o)
+		}
 	}
 	l.retries.drain(l.now, l.attempt)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
 // The habits of Larchmont's shoppers. Config.TimeScale shortens the times.
@@ -38,6 +39,8 @@ type larchmontShoppers struct {
 	*lane
 	aisle aisle
 	grace time.Duration
+	drawn [2 * lookAhead]int64 // a ring of the next popular keys
+	draws uint
 
 	carts     slab[cart]
 	errands   fifo[errand]
@@ -86,14 +89,31 @@ type expiry struct {
 func newLarchmontShoppers(l *lane, aisle aisle) *larchmontShoppers {
 	s := &larchmontShoppers{lane: l, aisle: aisle, grace: expiryGrace}
 	s.leave()
+	for range s.drawn {
+		s.popularKey() // which is not yet a drawn one
+	}
 	return s
 }
 
 func (s *larchmontShoppers) leave() {
 	*s = larchmontShoppers{
-		lane: s.lane, aisle: s.aisle, grace: s.grace, live: s.live, checkouts: newCalendar[uint32](time.Millisecond, 0),
-		lastLooks: newCalendar[holdRef](holdGrain, clock()), expiries: newCalendar[expiry](holdGrain, clock()),
+		lane: s.lane, aisle: s.aisle, grace: s.grace, live: s.live, drawn: s.drawn,
+		checkouts: newCalendar[uint32](time.Millisecond, 0, s.records),
+		lastLooks: newCalendar[holdRef](holdGrain, clock(), s.records),
+		expiries:  newCalendar[expiry](holdGrain, clock(), s.records),
 	}
+	s.carts.reserve = s.records
+}
+
+// popularKey picks a store by its size, and a product by its popularity.
+// It draws keys well before they are used, so that the ledger's memory for them has come by then.
+func (s *larchmontShoppers) popularKey() (slot int64) {
+	s.draws++
+	oldest := &s.drawn[s.draws%uint(len(s.drawn))]
+	slot, *oldest = *oldest, s.aisle.popular(s.rng, s.aisle.store(s.rng))
+	s.ledger.rows.prefetch(*oldest)
+	s.ledger.prefetchDetails(s.drawn[(s.draws+lookAhead)%uint(len(s.drawn))])
+	return slot
 }
 
 func (s *larchmontShoppers) share() float64 { return s.aisle.share }
@@ -107,7 +127,7 @@ func (s *larchmontShoppers) next(due, elapsed time.Duration) {
 	s.watchExpiries()
 	if s.rng.Float64() < readShare {
 		if !s.takeLastLook(due) {
-			s.read(due, s.aisle.popular(s.rng, s.aisle.store(s.rng)))
+			s.read(due, s.popularKey())
 		}
 		return
 	}
@@ -150,6 +170,7 @@ func (s *larchmontShoppers) beginCart(ending command.Op, ttl, think time.Duratio
 	for lines := make([]int64, 0, maxLines); len(lines) < c.waiting; {
 		if slot := s.aisle.popular(s.rng, store); !slices.Contains(lines, slot) {
 			lines = append(lines, slot)
+			s.ledger.rows.prefetch(slot)
 			s.errands.push(errand{op: command.Reserve, slot: slot, cart: index})
 		}
 	}
@@ -161,7 +182,11 @@ func (s *larchmontShoppers) runErrand(due time.Duration) bool {
 	if s.errands.len() == 0 {
 		return false
 	}
-	switch e := s.errands.pop(); e.op {
+	e := s.errands.pop()
+	if s.errands.len() > 0 && s.errands.front().op.OnHold() {
+		prefetch.Write(s.accountOf(s.holds.at(s.errands.front().hold.index)))
+	}
+	switch e.op {
 	case command.Reserve:
 		s.reserveLine(due, e)
 	case command.StockAdd:
@@ -198,7 +223,7 @@ func (s *larchmontShoppers) otherWrite(due time.Duration) {
 	store, quantity := s.aisle.store(s.rng), 1+s.rng.Int64N(maxQuantity)
 	switch chance := s.rng.IntN(2*meanDelivery + 1); {
 	case chance < meanDelivery:
-		s.add(due, s.ledger.open(s.aisle.popular(s.rng, store)), -quantity)
+		s.add(due, s.ledger.open(s.popularKey()), -quantity)
 	case chance < 2*meanDelivery:
 		slot := s.aisle.shelf(s.rng, store) + s.rng.Int64N(shelfProducts)
 		s.add(due, s.ledger.open(slot), quantity*int64(1-chance%2*2))
@@ -206,6 +231,7 @@ func (s *larchmontShoppers) otherWrite(due time.Duration) {
 		rows := minDelivery + s.rng.Int64N(maxDelivery-minDelivery+1)
 		first := s.aisle.shelf(s.rng, store) + s.rng.Int64N(shelfProducts-rows+1)
 		for i := range rows {
+			s.ledger.rows.prefetch(first + i)
 			s.errands.push(errand{op: command.StockAdd, slot: first + i})
 		}
 		s.runErrand(due)
@@ -274,6 +300,7 @@ func (s *larchmontShoppers) checkOut(index uint32) {
 func (s *larchmontShoppers) endCart(index uint32) {
 	c := s.carts.at(index)
 	for _, ref := range c.holds[:c.kept] {
+		prefetch.Write(s.holds.at(ref.index))
 		s.errands.push(errand{op: c.ending, hold: ref})
 	}
 	s.carts.free(index)

@@ -101,7 +101,7 @@ func (s *larchmontShoppers) releaseStanding(ctx context.Context, n int) error {
 
 // reserveStanding gives a few holds a shorter life, so that some expire, and are probed, during any trial.
 func (s *larchmontShoppers) reserveStanding() {
-	a, ttl := s.ledger.open(s.aisle.popular(s.rng, s.aisle.store(s.rng))), s.cfg.StandingTTL
+	a, ttl := s.ledger.open(s.popularKey()), s.cfg.StandingTTL
 	if s.restock(s.now, a, 1, 0) {
 		return
 	}

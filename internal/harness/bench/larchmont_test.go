@@ -68,7 +68,7 @@ func TestLarchmontPassesACorrectStore(t *testing.T) {
 			}
 			remembered := 0
 			for _, l := range b.lanes {
-				remembered += l.ledger.sparse.len() + l.ledger.notes.len() + l.ledger.accounts.len() + l.holds.len()
+				remembered += l.ledger.rows.len() + l.ledger.notes.len() + l.ledger.accounts.len() + l.holds.len()
 			}
 			if int64(remembered) != g.KeysAudited || f.liveHolds() != 0 {
 				t.Errorf("it remembers %d things about %d written keys, and left %d holds", remembered, g.KeysAudited, f.liveHolds())
@@ -240,7 +240,7 @@ func TestTheLedgerFileCarriesCountsOn(t *testing.T) {
 	// A write that was lost between runs is found by the very first read.
 	last := resume(2)
 	l := last.lanes[0]
-	for key, n := range l.ledger.notes.all() {
+	for key, n := range l.ledger.all() {
 		if n == exactly(int64(n.lo)) {
 			f.mu.Lock()
 			f.at(last.Catalogue().Key(key)).onHand++

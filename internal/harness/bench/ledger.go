@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 	"sync"
+
+	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
 // flows counts the units that have moved through one key since its account was opened.
@@ -50,8 +52,8 @@ type account struct {
 	slot     int64
 	users    int  // commands in flight, live holds, and commands whose fate was never learned
 	base     span // on hand when the account was opened; answers narrow it if it was not known
-	dirty    bool // its count belongs in its row
-	learning bool // it was opened without an exact count
+	dirty    bool // the key is to be audited
+	recorded bool // the key needs a row even if it is not dirty, since firstCount does not tell its count
 	foreign  bool // stray holds may be an earlier run's, and so need not be overdue
 
 	sure     flows // acknowledged
@@ -86,17 +88,25 @@ func (a *account) admit(seen, change span) (allowed span, ok bool) {
 	return allowed, true
 }
 
-// row is what is known of a key at rest. It holds no pointer, so hundreds of
-// millions of them cost the garbage collector nothing.
-type row struct {
-	count   int32  // on hand plus one; zero if this run has not changed it; or inexact
-	account uint32 // index plus one; zero if none is open
-}
+// row is what the ledger's table has of a key: a number of 31 bits, its kind, and whether the key is dirty.
+// The zero row says nothing.
+type row uint64
 
-// inexact is the count of a row that was changed, and has a note.
-const inexact = -1
+// The kinds of row, and the bit of a dirty one.
+const (
+	exactRow row = 1 + iota // the number is on hand, and nothing is held
+	notedRow                // it is an index in ledger.notes
+	openRow                 // it is an index in ledger.accounts
+	dirtyRow                // of the first two kinds: this run has written the key
+)
 
-// note is what is known of a key at rest, if that is less than its count or comes from an earlier run.
+func newRow(kind row, number uint32) row { return row(number)<<3 | kind }
+
+func (r row) kind() row      { return r % dirtyRow }
+func (r row) dirty() bool    { return r&dirtyRow != 0 }
+func (r row) number() uint32 { return uint32(r >> 3) }
+
+// note is what is known of a key at rest.
 type note struct {
 	lo, hi, stray int32
 	foreign       bool
@@ -109,14 +119,24 @@ var anything = note{hi: maxCount, stray: maxCount, foreign: true}
 
 func exactly(count int64) note { return note{lo: int32(count), hi: int32(count)} }
 
-// ledger is what a lane knows of its keys. Its rows are either dense, one for
-// every key, or sparse, for only those that are in use or have been written.
+func (n note) exact() bool { return n == exactly(int64(n.lo)) }
+
+// note returns what is known of the key, if no write to it is in flight and no hold is open.
+func (a *account) note() note {
+	change := a.sure.added - a.sure.taken - a.sure.sold
+	clamp := func(n int64) int32 { return int32(min(max(n, 0), maxCount)) }
+	return note{clamp(a.base.lo + change), clamp(a.base.hi + change), clamp(a.sure.stray), a.foreign && a.sure.stray > 0}
+}
+
+// ledger is what a lane knows of its keys. It has rows for those that are in use, or may not be as they were loaded.
 type ledger struct {
-	seed     uint64
-	loaded   bool // firstCount gives the counts that rows and notes do not
-	dense    []row
-	sparse   *table[row]
-	notes    *table[note]
+	seed   uint64
+	loaded bool // firstCount gives the counts that rows do not
+	// briefHolds means that no hold outlasts its run. Every key whose count is learned is then audited too.
+	briefHolds bool
+
+	rows     *table
+	notes    slab[note]
 	accounts slab[account]
 
 	file        *os.File // may be nil; see OpenLedger
@@ -124,69 +144,67 @@ type ledger struct {
 	fileErr     error
 }
 
-func newDenseLedger(seed uint64, slots int64) ledger {
-	const rowsPerPage = 512
-	rows := make([]row, slots)
-	for i := 0; i < len(rows); i += rowsPerPage {
-		rows[i].count = 0 // takes the page fault now, not during a trial
-	}
-	return ledger{seed: seed, dense: rows, notes: newTable[note]()}
-}
-
-func newSparseLedger(seed uint64) ledger {
-	return ledger{seed: seed, sparse: newTable[row](), notes: newTable[note]()}
-}
-
-func (g *ledger) row(slot int64) row {
-	if g.sparse != nil {
-		r, _ := g.sparse.get(slot)
-		return r
-	}
-	return g.dense[slot]
-}
-
-func (g *ledger) setRow(slot int64, r row) {
-	switch {
-	case g.sparse == nil:
-		g.dense[slot] = r
-	case r == row{}:
-		g.sparse.delete(slot)
-	default:
-		g.sparse.set(slot, r)
-	}
+func newLedger(seed uint64, r *reserve) ledger {
+	return ledger{seed: seed, rows: newTable(r), notes: slab[note]{reserve: r}, accounts: slab[account]{reserve: r}}
 }
 
 // recall returns what is known of a key that has no account.
 func (g *ledger) recall(slot int64, r row) note {
-	if r.count > 0 {
-		return exactly(int64(r.count - 1))
-	}
-	n, noted := g.notes.get(slot)
 	switch {
-	case noted:
-		return n
+	case r.kind() == exactRow:
+		return exactly(int64(r.number()))
+	case r.kind() == notedRow:
+		return *g.notes.at(r.number())
 	case g.loaded:
 		return exactly(firstCount(g.seed, slot))
-	case g.sparse == nil: // the holds of those profiles do not outlast their run
+	case g.briefHolds:
 		return note{hi: maxCount}
 	}
 	return anything
 }
 
+// replace gives a key another row, and frees any note of the one that it had.
+func (g *ledger) replace(slot int64, old, r row) {
+	if old.kind() == notedRow {
+		g.notes.free(old.number())
+	}
+	g.rows.set(slot, r)
+}
+
+// rowOf returns a row that stands for a note, and is not dirty.
+func (g *ledger) rowOf(n note) row {
+	if n.exact() {
+		return newRow(exactRow, uint32(n.lo))
+	}
+	index, kept := g.notes.take()
+	*kept = n
+	return newRow(notedRow, index)
+}
+
+// prefetchDetails asks for the note or the account of a key whose row has been prefetched.
+func (g *ledger) prefetchDetails(slot int64) {
+	switch r := g.rows.get(slot); r.kind() {
+	case notedRow:
+		prefetch.Write(g.notes.at(r.number()))
+	case openRow:
+		prefetch.Write(g.accounts.at(r.number()))
+	}
+}
+
 // open returns a key's account with one more user.
 func (g *ledger) open(slot int64) *account {
-	r := g.row(slot)
-	if r.account == 0 {
-		n := g.recall(slot, r)
-		index, a := g.accounts.take()
-		*a = account{index: index, slot: slot, base: span{int64(n.lo), int64(n.hi)}, foreign: n.foreign}
-		a.sure.stray, a.learning = int64(n.stray), n != exactly(int64(n.lo))
-		a.dirty = r.count != 0 || a.learning && g.sparse == nil
-		r.account = index + 1
-		g.setRow(slot, r)
+	r := g.rows.get(slot)
+	if r.kind() == openRow {
+		a := g.accounts.at(r.number())
+		a.users++
+		return a
 	}
-	a := g.accounts.at(r.account - 1)
-	a.users++
+	n := g.recall(slot, r)
+	index, a := g.accounts.take()
+	*a = account{index: index, slot: slot, users: 1, base: span{int64(n.lo), int64(n.hi)}, foreign: n.foreign}
+	a.sure.stray, a.recorded = int64(n.stray), r != 0 || !g.loaded
+	a.dirty = r.dirty() || g.briefHolds && !n.exact()
+	g.replace(slot, r, newRow(openRow, index))
 	return a
 }
 
@@ -204,29 +222,27 @@ func (g *ledger) leave(a *account) {
 	if a.users > 0 {
 		return
 	}
-	change := a.sure.added - a.sure.taken - a.sure.sold
-	clamp := func(n int64) int32 { return int32(min(max(n, 0), maxCount)) }
-	n := note{clamp(a.base.lo + change), clamp(a.base.hi + change), clamp(a.sure.stray), a.foreign && a.sure.stray > 0}
-	var r row
 	switch {
-	case a.dirty && n == exactly(int64(n.lo)):
-		r.count = n.lo + 1
-		g.notes.delete(a.slot)
 	case a.dirty:
-		r.count = inexact
-		g.notes.set(a.slot, n)
-	case a.learning:
-		g.notes.set(a.slot, n)
+		g.rows.set(a.slot, g.rowOf(a.note())|dirtyRow)
+	case a.recorded:
+		g.rows.set(a.slot, g.rowOf(a.note()))
+	default:
+		g.rows.delete(a.slot)
 	}
-	g.setRow(a.slot, r)
 	g.accounts.free(a.index)
 }
 
-// written lists, in order, the keys of a sparse ledger that this run has written.
-func (g *ledger) written() []int64 {
-	slots := make([]int64, 0, g.sparse.len())
-	for slot := range g.sparse.all() {
-		slots = append(slots, slot)
+// written reports whether this run has written a row's key. With nothing in flight, only a write keeps an account open.
+func (r row) written() bool { return r.dirty() || r.kind() == openRow }
+
+// written lists, in order, the keys that this run has written.
+func (g *ledger) written() (slots []int64) {
+	slots = make([]int64, 0, g.rows.len()) // what is never touched takes no memory
+	for slot, r := range g.rows.all() {
+		if r.written() {
+			slots = append(slots, slot)
+		}
 	}
 	slices.Sort(slots)
 	return slots
@@ -234,25 +250,21 @@ func (g *ledger) written() []int64 {
 
 // overdue returns how much of a key at rest is not known to have expired, although it should have.
 func (g *ledger) overdue(slot int64) int32 {
-	n, _ := g.notes.get(slot)
-	if !n.foreign && g.row(slot).account == 0 {
-		return n.stray
+	if r := g.rows.get(slot); r.kind() == notedRow && !g.recall(slot, r).foreign {
+		return g.recall(slot, r).stray
 	}
 	return 0
 }
 
-// all yields what a sparse ledger knows of each key that may not be as it was loaded.
+// all yields what is known of each key that may not be as it was loaded.
 func (g *ledger) all() iter.Seq2[int64, note] {
 	return func(yield func(int64, note) bool) {
-		for slot, n := range g.notes.all() {
-			if g.row(slot) == (row{}) && !yield(slot, n) {
-				return
-			}
-		}
-		for slot, r := range g.sparse.all() {
-			n := g.recall(slot, r)
-			if r.account != 0 && g.accounts.at(r.account-1).dirty {
-				n = anything
+		for slot, r := range g.rows.all() {
+			n := anything
+			if r.kind() != openRow {
+				n = g.recall(slot, r)
+			} else if a := g.accounts.at(r.number()); !a.dirty {
+				n = a.note()
 			}
 			if !yield(slot, n) {
 				return

@@ -70,7 +70,11 @@ func (b *Bench) readLedger(file *os.File) error {
 			return err
 		}
 		key, n := parseRecord(record)
-		b.lanes[b.cfg.Catalogue.ownerOf(key, len(b.lanes)*b.cfg.Shards)/b.cfg.Shards].ledger.notes.set(key, n)
+		if key < 0 || key >= b.cfg.Catalogue.Keys || n.lo < 0 {
+			return fmt.Errorf("the record at byte %d is damaged", size)
+		}
+		g := &b.lanes[b.cfg.Catalogue.ownerOf(key, len(b.lanes)*b.cfg.Shards)/b.cfg.Shards].ledger
+		g.replace(key, g.rows.get(key), g.rowOf(n))
 	}
 }
 

@@ -11,18 +11,18 @@ func TestNoRingIsLostOrHeardTwice(t *testing.T) {
 	var there, back bell.Bell
 	go func() {
 		for range turns {
-			back.Ring(there.Wait())
+			back.Ring(there.Wait(0))
 		}
 	}()
 	for turn := range turns {
 		there.Ring(1 << (turn % 8))
-		if news := back.Wait(); news != 1<<(turn%8) {
+		if news := back.Wait(0); news != 1<<(turn%8) {
 			t.Fatalf("turn %d brought %b", turn, news)
 		}
 	}
 	back.Ring(1)
 	back.Ring(4)
-	if news := back.Wait(); news != 5 {
+	if news := back.Wait(0); news != 5 {
 		t.Errorf("two rings brought %b", news)
 	}
 }

@@ -8,15 +8,18 @@ package prefetch
 import "unsafe"
 
 // Read asks for all of *p, which will be read.
-func Read[T any](p *T) { forReading(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+func Read[T any](p *T) { forReading(uintptr(unsafe.Pointer(p)), unsafe.Sizeof(*p)) }
 
 // Write asks for all of *p, which will be written. That also takes it from the caches of other cores.
-func Write[T any](p *T) { forWriting(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
+func Write[T any](p *T) { forWriting(uintptr(unsafe.Pointer(p)), unsafe.Sizeof(*p)) }
+
+// WriteFrom is Write for so many bytes, however large *p is.
+func WriteFrom[T any](p *T, bytes uintptr) { forWriting(uintptr(unsafe.Pointer(p)), bytes) }
 
 // Bytes asks for the contents of b, which will be read.
-func Bytes(b []byte) { forReading(unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b))) }
+func Bytes(b []byte) { forReading(uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b))) }
 
 // Slice asks for the elements of s, which will be read.
 func Slice[T any](s []T) {
-	forReading(unsafe.Pointer(unsafe.SliceData(s)), uintptr(len(s))*unsafe.Sizeof(s[0]))
+	forReading(uintptr(unsafe.Pointer(unsafe.SliceData(s))), uintptr(len(s))*unsafe.Sizeof(s[0]))
 }

@@ -4,10 +4,14 @@ package prefetch
 
 import "unsafe"
 
-// These ask for each line of 64 bytes that overlaps the given ones.
+// These two ask for each line of 64 bytes that overlaps the given ones.
+
+func forReading(start, bytes uintptr)
+func forWriting(start, bytes uintptr)
 
 //go:noescape
-func forReading(start unsafe.Pointer, bytes uintptr)
+func pointees(words unsafe.Pointer, bytes uintptr)
 
-//go:noescape
-func forWriting(start unsafe.Pointer, bytes uintptr)
+// whereabouts returns the address of the running goroutine's descriptor, the bounds of its stack, with which
+// a descriptor begins, and the stack pointer.
+func whereabouts() (descriptor, low, pointer, high uintptr)

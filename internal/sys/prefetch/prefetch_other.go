@@ -4,5 +4,9 @@ package prefetch
 
 import "unsafe"
 
-func forReading(unsafe.Pointer, uintptr) {}
-func forWriting(unsafe.Pointer, uintptr) {}
+func forReading(start, bytes uintptr) {}
+func forWriting(start, bytes uintptr) {}
+
+func pointees(unsafe.Pointer, uintptr) {}
+
+func whereabouts() (descriptor, low, pointer, high uintptr) { return 0, 0, 0, 0 }

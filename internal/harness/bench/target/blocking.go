@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/harness/bench"
 	"github.com/larchkv/larch/internal/harness/bench/pile"
+	"github.com/larchkv/larch/internal/sys/bell"
+	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
 // maxIdleCallers bounds the goroutines that a pool keeps, or every collection would mark all that an overload needed.
@@ -65,39 +68,53 @@ func (p *blockingPart) Submit(calls []*command.Call) {
 	defer pool.mu.Unlock()
 	pool.takeBack(maxIdleCallers)
 	together := &batch{unfinished: len(calls)}
-	ctx, cancel := context.WithTimeout(context.Background(), pool.owner.deadline)
-	together.cancel = cancel
+	together.ctx, together.cancel = context.WithTimeout(context.Background(), pool.owner.deadline)
 	for _, call := range calls {
 		i := rand.IntN(len(p.drawn))
 		p.drawn[i] = append(p.drawn[i], call)
 	}
 	for i, drawn := range p.drawn {
-		for _, call := range drawn {
-			c := pool.take()
-			c.batch = together
-			c.jobs <- job{ctx, p.first + i, call}
-		}
+		pool.start(together, p.first+i, drawn)
 		p.drawn[i] = drawn[:0]
 	}
 }
 
 // batch is calls that began together.
 type batch struct {
+	ctx        context.Context
 	unfinished int
 	cancel     context.CancelFunc
 }
 
+// job is the memory that a caller begins with.
 type job struct {
-	ctx        context.Context
-	connection int
-	call       *command.Call
+	caller *caller
+	call   *command.Call
+	key    string
 }
+
+func (j *job) prefetch() {
+	if j.call != nil {
+		prefetch.Write(j.caller)
+		bench.Prefetch(j.call)
+		prefetch.Bytes(wire.ViewBytes(j.key))
+	}
+}
+
+// What a caller's bell can say.
+const employed, dismissed = 1, 2
+
+// callStackBytes is about how much stack a call of the Go client takes.
+const callStackBytes = 2560
 
 // caller is a goroutine that makes one call after another. A new one for each call would have to grow its stack.
 type caller struct {
 	pile.Link[caller]
-	jobs  chan job
-	batch *batch // of its last call
+	batch      *batch
+	bell       bell.Bell
+	ctx        context.Context
+	connection int
+	job, next  job // the latter is that of the caller which is likely to run next on the same core
 }
 
 // callerPool is one part's callers. Each is busy, on the finished pile, or idle.
@@ -108,15 +125,32 @@ type callerPool struct {
 	mu      sync.Mutex
 	idle    []*caller // the last is the likeliest to be in a cache
 	callers int
+	bells   []*bell.Bell // start's
+}
+
+// start gives each of some calls on one connection to a caller.
+func (p *callerPool) start(b *batch, connection int, calls []*command.Call) {
+	var previous *caller
+	p.bells = p.bells[:0]
+	for _, call := range calls {
+		c := p.take()
+		c.batch, c.ctx, c.connection, c.job, c.next = b, b.ctx, connection, job{c, call, call.Key}, job{}
+		if previous != nil {
+			previous.next = c.job
+		}
+		previous, p.bells = c, append(p.bells, &c.bell)
+	}
+	bell.RingAll(p.bells, employed)
 }
 
 func (p *callerPool) take() *caller {
 	if n := len(p.idle); n > 0 {
 		c := p.idle[n-1]
+		prefetch.Write(p.idle[max(0, n-8)])
 		p.idle = p.idle[:n-1]
 		return c
 	}
-	c := &caller{jobs: make(chan job, 1)}
+	c := new(caller)
 	p.callers++
 	go p.serve(c)
 	return c
@@ -124,8 +158,10 @@ func (p *callerPool) take() *caller {
 
 func (p *callerPool) serve(c *caller) {
 	call := p.owner.call
-	for j := range c.jobs {
-		call(j.ctx, j.connection, j.call)
+	for c.bell.Wait(callStackBytes) == employed {
+		c.job.prefetch()
+		c.next.prefetch()
+		call(c.ctx, c.connection, c.job.call)
 		p.finished.Push(c, &c.Link)
 	}
 }
@@ -139,7 +175,7 @@ func (p *callerPool) takeBack(keep int) {
 		p.idle = append(p.idle, c)
 	}
 	for len(p.idle) > keep {
-		close(p.take().jobs)
+		p.take().bell.Ring(dismissed)
 		p.callers--
 	}
 }

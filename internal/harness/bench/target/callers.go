@@ -43,6 +43,7 @@ func (t *Callers) Close() {
 
 func (t *Callers) call(ctx context.Context, client int, call *command.Call) {
 	res, err := t.clients[client].Do(ctx, translate.Op(call.Key, &call.Commands[0]))
+	bench.Prefetch(call)
 	finish(call, &res, err)
 }
 
