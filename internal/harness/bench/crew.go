@@ -106,10 +106,12 @@ func (p *pacer) step(tick time.Duration) time.Duration {
 		limit = maxCallers / p.cfg.Lanes
 		p.shed(limit)
 	}
-	for burst := 0; p.due <= now && p.due < p.end && p.inFlight < limit && burst < maxBurst; burst++ {
+	burst, firstDue := 0, time.Duration(p.due)
+	for ; p.due <= now && p.due < p.end && p.inFlight < limit && burst < maxBurst; burst++ {
 		p.shoppers.next(time.Duration(p.due), time.Duration(p.due)-s.start)
 		p.due += p.rng.ExpFloat64() * p.meanGap / s.pace(time.Duration(p.due))
 	}
+	p.tally.tookUp(burst, firstDue, p.now)
 
 	backlog := float64(p.inFlight) + max(0, min(now, p.end)-p.due)/p.meanGap
 	p.tally.advance(p.now, int64(backlog))

@@ -16,8 +16,10 @@ const maxLatency = time.Hour
 func NewHistogram() Histogram { return Histogram{hdr.New(1, maxLatency.Microseconds(), 2)} }
 
 // Record counts one latency.
-func (h Histogram) Record(d time.Duration) {
-	_ = h.RecordValue(min(max(d, 0), maxLatency).Microseconds()) // fails only out of range
+func (h Histogram) Record(d time.Duration) { h.recordMany(d, 1) }
+
+func (h Histogram) recordMany(d time.Duration, n int) {
+	_ = h.RecordValues(min(max(d, 0), maxLatency).Microseconds(), int64(n)) // fails only out of range
 }
 
 // MarshalText implements encoding.TextMarshaler.

@@ -25,13 +25,9 @@ const (
 	// maxSpare bounds the ops that a lane keeps for reuse, or every collection would mark all that an overload once needed.
 	maxSpare = 1 << 12
 	// maxInFlight bounds a generator's unanswered commands. Further ones stay due, and are sent late.
-	maxInFlight = 1 << 20
-	// walkInFlight is the same bound for loading and auditing, which go as fast as they are answered.
-	walkInFlight = 1 << 14
-	// coldWalkInFlight replaces it where rows come from the disk, and more would be refused as an overload.
-	coldWalkInFlight = 1 << 11
-	retryDelay       = 20 * time.Millisecond
-	maxRetryWindow   = 2 * time.Minute
+	maxInFlight    = 1 << 20
+	retryDelay     = 20 * time.Millisecond
+	maxRetryWindow = 2 * time.Minute
 
 	// Deadline is how long one of Larchmont's callers waits for an attempt.
 	Deadline = 250 * time.Millisecond
@@ -125,6 +121,7 @@ type lane struct {
 	retries  calendar[*op]
 	spare    []*op
 	inFlight int
+	window   window // between trials
 	text     arena
 	idSeed   uint64
 	lastID   int64
@@ -247,6 +244,7 @@ func (l *lane) collect() {
 }
 
 func (l *lane) settle(o *op) {
+	l.window.note(o.call.Status == command.Done && o.answered-o.attempted < promptWalk)
 	switch status := o.call.Status; {
 	case status == command.Done:
 		l.check(o, &o.call.Results[0])
@@ -333,15 +331,12 @@ func (l *lane) giveUp(o *op) {
 // pump sends what next sends, as fast as it is answered, until next returns false.
 func (l *lane) pump(ctx context.Context, next func() bool) error {
 	l.failure = nil
-	window := walkInFlight / l.cfg.Lanes
-	if l.cfg.Profile == Larchmont {
-		window = coldWalkInFlight / l.cfg.Lanes
-	}
+	l.window = newWindow(l.cfg)
 	alarm := newAlarm()
 	defer alarm.Close()
 	for more := true; more || l.inFlight > 0; alarm.nap(minTick) {
 		l.collect()
-		for burst := 0; more && l.inFlight < window && burst < maxBurst; burst++ {
+		for burst := 0; more && l.inFlight < l.window.size() && burst < maxBurst; burst++ {
 			more = next()
 		}
 		l.flush(l.bulk)

@@ -49,7 +49,7 @@ func (p Printer) Interval(i Interval) {
 			line += fmt.Sprintf("  missed %.1f%%  disk %.1f%%", 100*n.MissShare, 100*n.DiskShare)
 		}
 	}
-	fmt.Fprintf(p.To, "%s  load cores %.1f\n", line, i.Cost.GeneratorCores)
+	fmt.Fprintf(p.To, "%s  load cores %.1f  lag %.1f/%.1f ms\n", line, i.Cost.GeneratorCores, i.Lag.P99, i.Lag.Max)
 }
 
 // String gives the p50, p99 and p99.9.
@@ -156,6 +156,8 @@ func (t *Trial) printDetails(w io.Writer) {
 		Grouped(t.Refusals.Count), t.Refusals, Grouped(t.Timeouts), Grouped(t.Unanswered-t.Unsent), Grouped(t.Unsent))
 	fmt.Fprintf(w, "  %s live holds, %s seen late. Peak memory: %s a server, %s the generator.\n",
 		Grouped(t.LiveHolds), Grouped(t.LateHolds), size(t.Cost.PeakMemoryBytes), size(t.Cost.GeneratorBytes))
+	fmt.Fprintf(w, "  The generator took %.1f µs of CPU a command. It lagged by %.1f ms at the p99, and %.1f at most.\n",
+		t.Cost.GeneratorCores*1e6/max(1, t.Achieved), t.Lag.P99, t.Lag.Max)
 	if t.Carts.Count > 0 {
 		fmt.Fprintf(w, "  %s carts a second were reserved, in %v (p50/p99/p99.9).\n",
 			Grouped(float64(t.Carts.Count)/t.ElapsedSeconds), t.Carts)
@@ -166,7 +168,7 @@ func (t *Trial) printDetails(w io.Writer) {
 	}
 	lookups := "not reported"
 	if n.Lookups > 0 {
-		lookups = fmt.Sprintf("%.1f%% missed the row cache, %.1f disk reads a hundred", 100*n.MissShare, 100*n.DiskShare)
+		lookups = fmt.Sprintf("%.1f%% missed the buffer pool, %.1f disk reads a hundred", 100*n.MissShare, 100*n.DiskShare)
 	}
 	fmt.Fprintf(w, "  Nodes: %s live holds; --memory %s, machine %s; on disk %s and a log of %s; log sync %.2f ms; look-ups %s.\n",
 		Grouped(n.LiveHolds), size(n.BudgetBytes), size(n.MachineBytes), size(n.StateBytes), size(n.LogBytes), n.SyncMillis, lookups)

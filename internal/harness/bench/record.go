@@ -15,6 +15,7 @@ type counts struct {
 	carts               Histogram // those of the writes that were granted a whole cart
 	refusals            Histogram // attempts that were turned away, from their sending
 	answers             Histogram // attempts that were answered, likewise
+	lag                 Histogram // from when commands were due until their lane took them up
 	unanswered, retries int64
 	unsent              int64 // of the unanswered
 	unknown             int64 // attempts to write whose outcome was not learned
@@ -26,7 +27,7 @@ type counts struct {
 func newCounts() *counts {
 	return &counts{
 		reads: NewHistogram(), writes: NewHistogram(), carts: NewHistogram(),
-		refusals: NewHistogram(), answers: NewHistogram(),
+		refusals: NewHistogram(), answers: NewHistogram(), lag: NewHistogram(),
 	}
 }
 
@@ -36,6 +37,7 @@ func (c *counts) add(o *counts) {
 	c.carts.Merge(o.carts.Histogram)
 	c.refusals.Merge(o.refusals.Histogram)
 	c.answers.Merge(o.answers.Histogram)
+	c.lag.Merge(o.lag.Histogram)
 	c.unknown += o.unknown
 	c.timeouts += o.timeouts
 	c.prompt += o.prompt
@@ -51,13 +53,14 @@ func (c *counts) reset() {
 	c.carts.Reset()
 	c.refusals.Reset()
 	c.answers.Reset()
+	c.lag.Reset()
 	c.unanswered, c.unsent, c.retries, c.timeouts, c.prompt, c.unknown = 0, 0, 0, 0, 0, 0
 }
 
 func (c *counts) summary(second int) Second {
 	return Second{
 		At: second, Reads: c.reads.latency(), Writes: c.writes.latency(), Refusals: c.refusals.latency(),
-		Answers: c.answers.latency(), Unknown: c.unknown,
+		Answers: c.answers.latency(), Lag: c.lag.latency(), Unknown: c.unknown,
 		Timeouts: c.timeouts, Prompt: c.prompt, Unanswered: c.unanswered, Unsent: c.unsent, Retries: c.retries, Backlog: c.backlog,
 	}
 }
@@ -79,6 +82,13 @@ func (t *tally) shed(due time.Duration) {
 	if t.timed(due) {
 		t.unanswered++
 		t.unsent++
+	}
+}
+
+// tookUp counts commands that a lane has taken up together, all as late as the first.
+func (t *tally) tookUp(commands int, firstDue, now time.Duration) {
+	if commands > 0 && t.timed(firstDue) {
+		t.lag.recordMany(now-firstDue, commands)
 	}
 }
 
@@ -147,6 +157,8 @@ type recorder struct {
 	cfg      *Config
 	meter    *metering
 	share    float64 // of the rate, that the lanes offer
+	// intervals is for the Watcher. It may write to a disk that the nodes keep busy, which no lane must wait for.
+	intervals chan Interval
 
 	mu       sync.Mutex
 	reached  []int           // the second that each lane is in
@@ -158,10 +170,13 @@ type recorder struct {
 	untold   int     // how many those are
 }
 
+// maxUntold is how many intervals the Watcher may fall behind before the lanes wait for it.
+const maxUntold = 256
+
 func newRecorder(s *schedule, cfg *Config, meter *metering) *recorder {
 	first := s.second(s.start)
 	return &recorder{
-		schedule: s, cfg: cfg, interval: newCounts(), meter: meter,
+		schedule: s, cfg: cfg, interval: newCounts(), meter: meter, intervals: make(chan Interval, maxUntold),
 		reached: slices.Repeat([]int{first}, cfg.Lanes), open: map[int]*counts{}, next: first, total: newCounts(),
 	}
 }
@@ -208,9 +223,9 @@ func (r *recorder) tell(second int, c *counts) {
 		return
 	}
 	r.interval.backlog = c.backlog
-	r.cfg.Watcher.Interval(Interval{
+	r.intervals <- Interval{
 		Second: r.interval.summary(second + 1 - r.untold), Seconds: r.untold, Rate: r.schedule.Rate, Share: r.share, Cost: r.meter.recent(),
-	})
+	}
 	r.interval.reset()
 	r.untold = 0
 }
@@ -226,6 +241,7 @@ func (r *recorder) trial() Trial {
 		Rate: s.Rate, Share: r.share, Began: epoch.Add(s.begin).UTC(), Seconds: s.Duration.Seconds(),
 		ElapsedSeconds: max(0, elapsed.Seconds()), Overrun: s.overrun.Load(), Carts: r.total.carts.latency(),
 		Unanswered: r.total.unanswered, Unsent: r.total.unsent, Retries: r.total.retries, Timeouts: r.total.timeouts, Timeline: r.timeline,
+		Lag:           r.total.lag.latency(),
 		ReadHistogram: r.total.reads, WriteHistogram: r.total.writes, RefusalHistogram: r.total.refusals,
 	}
 }

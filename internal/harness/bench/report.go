@@ -135,6 +135,9 @@ type Trial struct {
 	Reads    Latency `json:"reads"`
 	Writes   Latency `json:"writes"`
 	Carts    Latency `json:"carts,omitzero"` // the reserves of whole carts that were granted
+	// Lag is how long commands were due before the generator took them up. It is part of their latency, and no
+	// store can cause it. If it is well above the generator's tick, the generator has stalled or is short of cores.
+	Lag Latency `json:"generator_lag"`
 	// Unanswered counts commands that never got a definite answer, or were never sent.
 	Unanswered int64 `json:"unanswered"`
 	Unsent     int64 `json:"unsent"` // of those, the ones for which the shop had no caller free in time
@@ -163,6 +166,7 @@ type Second struct {
 	Writes      Latency `json:"writes"`
 	Refusals    Latency `json:"refusals"`
 	Answers     Latency `json:"answers"` // of the attempts that were answered, each from its own sending
+	Lag         Latency `json:"generator_lag"`
 	Unknown     int64   `json:"unknown"` // attempts to write whose outcome was not learned
 	Timeouts    int64   `json:"timeouts"`
 	Prompt      int64   `json:"within_deadline"`
@@ -299,7 +303,7 @@ func (t *Trial) merge(o *Trial) error {
 	t.Share += o.Share
 	t.ElapsedSeconds = max(t.ElapsedSeconds, o.ElapsedSeconds)
 	t.Overrun, t.Unfilled = t.Overrun || o.Overrun, cmp.Or(t.Unfilled, o.Unfilled)
-	t.Carts = t.Carts.worst(o.Carts)
+	t.Carts, t.Lag = t.Carts.worst(o.Carts), t.Lag.worst(o.Lag)
 	t.Unanswered += o.Unanswered
 	t.Unsent += o.Unsent
 	t.Retries += o.Retries
@@ -321,7 +325,7 @@ func (t *Trial) merge(o *Trial) error {
 		sum.Refusals, sum.Timeouts = sum.Refusals.worst(s.Refusals), sum.Timeouts+s.Timeouts
 		sum.Answers, sum.Unknown = sum.Answers.worst(s.Answers), sum.Unknown+s.Unknown
 		sum.Prompt, sum.Unanswered, sum.Unsent = sum.Prompt+s.Prompt, sum.Unanswered+s.Unanswered, sum.Unsent+s.Unsent
-		sum.MemoryBytes = max(sum.MemoryBytes, s.MemoryBytes)
+		sum.Lag, sum.MemoryBytes = sum.Lag.worst(s.Lag), max(sum.MemoryBytes, s.MemoryBytes)
 	}
 	return nil
 }

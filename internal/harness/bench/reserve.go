@@ -6,8 +6,8 @@ import (
 	"github.com/larchkv/larch/internal/sys/hugepages"
 )
 
-// A reserve's chunks double in size between these bounds.
-const firstChunkBytes, maxChunkBytes = 4 << 20, 64 << 20
+// chunkBytes lasts a lane for about a second, and takes some 15 ms to make ready on a virtual machine.
+const chunkBytes = 2 * hugepages.Bytes
 
 // reserve has the memory in which a lane's records grow, by gigabytes in a long run. None of it is freed before all is.
 //
@@ -21,12 +21,12 @@ type reserve struct {
 
 func newReserve() *reserve {
 	r := &reserve{next: make(chan []byte, 1)}
-	r.prepare(firstChunkBytes)
+	r.prepare()
 	return r
 }
 
-func (r *reserve) prepare(bytes int) {
-	chunk := hugepages.Reserve(r, bytes, true)
+func (r *reserve) prepare() {
+	chunk := hugepages.Reserve(r, chunkBytes, true)
 	hugepages.Populate(chunk)
 	r.next <- chunk
 }
@@ -40,7 +40,7 @@ func allot[T any](r *reserve) (item *T) {
 	bytes := (int(unsafe.Sizeof(*item)) + lineBytes - 1) / lineBytes * lineBytes
 	if len(r.free) < bytes {
 		r.free = <-r.next
-		go r.prepare(min(2*len(r.free), maxChunkBytes))
+		go r.prepare()
 	}
 	item, r.free = (*T)(unsafe.Pointer(&r.free[0])), r.free[bytes:]
 	return item

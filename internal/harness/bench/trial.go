@@ -78,7 +78,13 @@ func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
 	for i, c := range crews {
 		wg.Go(func() { c.offer(ctx, partOf(b.target, i, len(crews))) })
 	}
-	wg.Wait()
+	go func() {
+		wg.Wait()
+		close(rec.intervals)
+	}()
+	for interval := range rec.intervals {
+		b.cfg.Watcher.Interval(interval)
+	}
 	t := rec.trial()
 	t.Cost = meter.stop()
 	after := b.Report().Ledger

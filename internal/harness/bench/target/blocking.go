@@ -25,8 +25,8 @@ const maxIdleCallers = 1 << 13
 type blocking struct {
 	connections int
 	deadline    time.Duration
-	// call must finish the call.
-	call func(ctx context.Context, connection int, call *command.Call)
+	// call must finish the job's call.
+	call func(ctx context.Context, connection int, j job)
 
 	mu    sync.Mutex
 	pools []*callerPool // by the number of their part
@@ -161,7 +161,7 @@ func (p *callerPool) serve(c *caller) {
 	for c.bell.Wait(callStackBytes) == employed {
 		c.job.prefetch()
 		c.next.prefetch()
-		call(c.ctx, c.connection, c.job.call)
+		call(c.ctx, c.connection, c.job)
 		p.finished.Push(c, &c.Link)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/client"
-	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/bench"
 	"github.com/larchkv/larch/internal/harness/translate"
 )
@@ -41,10 +40,10 @@ func (t *Callers) Close() {
 	t.stop()
 }
 
-func (t *Callers) call(ctx context.Context, client int, call *command.Call) {
-	res, err := t.clients[client].Do(ctx, translate.Op(call.Key, &call.Commands[0]))
-	bench.Prefetch(call)
-	finish(call, &res, err)
+func (t *Callers) call(ctx context.Context, client int, j job) {
+	res, err := t.clients[client].Do(ctx, translate.Op(j.key, &j.call.Commands[0]))
+	j.prefetch() // it has left the cache meanwhile
+	finish(j.call, &res, err)
 }
 
 // Bulk implements bench.Costly.
