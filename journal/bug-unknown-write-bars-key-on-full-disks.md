@@ -21,4 +21,4 @@ Taking the refusal as final, or closing the connection, would let a later comman
 
 **A second way in.** A write to a cart that has lines outside its token's prefix is refused by the range, and that refusal binds no other copy either.
 So if the write first timed out, its connection answers `TRYAGAIN` for that cart, and not `NOPERM`, until the write's stamp is past the horizon.
-A test met this on a machine with ten times more work than cores.
+A test met this on a machine with ten times more work than cores. `TestAForbiddenCartWriteInDoubtIsSettled` stages it, and is expected to fail.

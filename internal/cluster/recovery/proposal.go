@@ -15,7 +15,7 @@ import (
 )
 
 // ErrMaybeRestored is part of an obstacle. Replicas may be holding out for a log that a rollback has taken away.
-var ErrMaybeRestored = errors.New("if a disk has been rolled back, add --restored")
+var ErrMaybeRestored = errors.New("if a disk has been rolled back, run larch recover --restored")
 
 // Options are what an operator can say beyond what the nodes know.
 type Options struct {

@@ -113,7 +113,7 @@ func (r *run) losesNothing(p *recovery.Proposal) bool {
 	}
 	allThere := true
 	for _, m := range r.Machines {
-		if p.Plan.Includes(m.ID) {
+		if p.Plan.Includes(m.ID) || len(p.GivenUp) == 0 && m.Newcomer() {
 			continue
 		}
 		allThere = false

@@ -297,19 +297,52 @@ func TestAWriteInDoubtIsSettledOnFullDisks(t *testing.T) {
 	}
 	w.Run(2 * time.Second)
 	leader, _ := w.Leader(w.RangeOf("0").ID)
-	follower, other := w.Machines[leader.ID%3], w.Machines[(leader.ID+1)%3]
 	if h := leader.Member().Host.Health(); !h.Full || h.ReserveExhausted {
 		t.Fatalf("the leader's disk should be full, with its reserve left: %+v", h)
 	}
+	expectLastingDoubt(t, w, command.Command{Op: command.Set, Value: "x"})
+}
+
+// A range refuses a cart that has lines outside the token's prefix, and keeps no record of that either.
+func TestAForbiddenCartWriteInDoubtIsSettled(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	lines := string(command.AppendLines(nil, command.Line{Key: "other", Quantity: 1}))
+	release := command.Command{Op: command.CartRelease, Expect: "0"}
+	for _, step := range []struct {
+		key     string
+		command command.Command
+		want    command.Status
+	}{
+		{"other", command.Command{Op: command.StockAdd, ID: "delivery", N: 1}, command.Done},
+		{"0", command.Command{Op: command.CartReserve, N: 1, M: time.Hour.Milliseconds(), Value: lines}, command.Done},
+		{"0", release, command.Forbidden},
+	} {
+		if status := submitter(w, w.Machines[0], step.key, step.command)(); status != step.want {
+			t.Fatalf("%+v ended %v", step, status)
+		}
+	}
+	expectLastingDoubt(t, w, release)
+}
+
+// submitter returns a function that has a machine route the same call once more, and waits for its end.
+func submitter(w *testCluster, via *cluster.Machine, key string, c command.Command) func() command.Status {
 	var ended bool
 	call := &command.Call{Caller: command.CallerFunc(func(*command.Call) { ended = true })}
-	call.Key, call.Commands = "0", []command.Command{{Op: command.Set, Value: "x"}}
-	submit := func() command.Status {
+	call.Key, call.Commands = key, []command.Command{c}
+	return func() command.Status {
 		ended = false
-		follower.Do(func(m *core.Member) { m.Router.Submit([]*command.Call{call}) })
+		via.Do(func(m *core.Member) { m.Router.Submit([]*command.Call{call}) })
 		w.Require("the call ends", time.Minute, func() bool { return ended })
 		return call.Status
 	}
+}
+
+// expectLastingDoubt has a write of the key "0" end in doubt, and submits it again to a healthy cluster.
+func expectLastingDoubt(t *testing.T, w *testCluster, write command.Command) {
+	leader, _ := w.Leader(w.RangeOf("0").ID)
+	follower, other := w.Machines[leader.ID%3], w.Machines[(leader.ID+1)%3]
+	submit := submitter(w, follower, "0", write)
 	leader.Process().Pause()
 	other.Process().Pause()
 	if status := submit(); status != command.Unknown {
@@ -319,10 +352,10 @@ func TestAWriteInDoubtIsSettledOnFullDisks(t *testing.T) {
 	other.Process().Resume()
 	w.Run(5 * time.Second)
 	var shown error
-	if submit() == command.Unknown {
+	if status := submit(); status == command.Unknown {
 		shown = errors.New("with every node up, the write is still in doubt")
-	} else if call.Status != command.Done {
-		t.Fatalf("the write ended %v", call.Status)
+	} else if status != command.Done && status != command.Forbidden {
+		t.Fatalf("the write ended %v", status)
 	}
 	knownissue.Expect(t, "unknown-write-bars-key-on-full-disks", shown)
 }

@@ -22,7 +22,7 @@ const (
 	Missing                          // the replica addressed has no state on its node
 	Removed                          // Descriptor, which proves that the recipient has been removed from the range
 	RecoveryRequest                  // Number, to be echoed, or zero for no response; End, which I have applied; Term, to move to first
-	RecoveryResponse                 // Number, Term, End, Descriptor, Normal, Waived, Incarnations, Age
+	RecoveryResponse                 // Number, Term, End, SeenAt, Descriptor, Normal, Waived, Incarnations, Age
 	Checksum                         // Number is the sum of the state at End
 	Diverged                         // the recipient's state differs from the majority's
 	TailRequest                      // End, my last entry; Number, my commit index
@@ -44,6 +44,7 @@ type Message struct {
 	Age        time.Duration // the least that the entries up to End can have; see rangeClock
 	Term       uint64
 	End        raftlog.EntryID
+	SeenAt     keyspace.NodeID // whose log ended there, if the sender only passes that on
 	Descriptor *keyspace.Descriptor
 	Needed     health.Shortage      // the worst at which the recipient should still take the entries
 	Normal     bool                 // the sender is not recovering itself
@@ -91,7 +92,7 @@ func (m *Message) Append(b []byte) []byte {
 	case RecoveryResponse:
 		b = wire.List(b, m.Waived, func(id keyspace.ReplicaID, b []byte) []byte { return wire.Uint(b, id) })
 		b = wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
-		return wire.Int(wire.Bool(m.Descriptor.Append(b), m.Normal), m.Age)
+		return wire.Uint(wire.Int(wire.Bool(m.Descriptor.Append(b), m.Normal), m.Age), m.SeenAt)
 	case RecoveryRequest, TailRequest:
 		return wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 	case Checksum:
@@ -140,7 +141,7 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 	case RecoveryResponse:
 		m.Waived = readReplicas(&r)
 		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)
-		m.Normal, m.Age = r.Bool(), time.Duration(r.Int())
+		m.Normal, m.Age, m.SeenAt = r.Bool(), time.Duration(r.Int()), keyspace.NodeID(r.Uint())
 	case RecoveryRequest, TailRequest:
 		m.Term, m.End.Index, m.End.Term = r.Uint(), r.Uint(), r.Uint()
 	case Checksum:

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -55,7 +56,9 @@ type recovery struct {
 type bound struct {
 	term uint64
 	end  raftlog.EntryID
-	at   keyspace.NodeID // whose log ended there
+	at   keyspace.NodeID // that answered with that end
+	// seenAt is whose log ended there. It differs from at if that member was catching up too, and passed on its own bound.
+	seenAt keyspace.NodeID
 }
 
 // survey is a recovering replica's requests, and the responses so far.
@@ -64,6 +67,7 @@ type survey struct {
 	nonce    uint64                                    // ties responses to this survey, and so to after our start
 	members  *keyspace.Descriptor                      // the newest that anyone has shown us
 	answered map[keyspace.ReplicaID]raftlog.EntryID    // where their logs end
+	passedOn map[keyspace.ReplicaID]keyspace.NodeID    // whose log that is, or zero if it is their own
 	lost     map[keyspace.ReplicaID]bool               // their nodes say that they are gone for good
 	met      map[keyspace.ReplicaID]fence.Incarnations // what each last knew of the members, itself included
 	askAt    time.Duration
@@ -107,7 +111,7 @@ func (c *recovery) beginSurvey() {
 		bound: bound{term: r.log.Term, end: r.log.Last()},
 		nonce: r.Runtime.Random() | 1, members: r.desc, askAt: r.now,
 		answered: map[keyspace.ReplicaID]raftlog.EntryID{}, lost: map[keyspace.ReplicaID]bool{},
-		met:    map[keyspace.ReplicaID]fence.Incarnations{},
+		met: map[keyspace.ReplicaID]fence.Incarnations{}, passedOn: map[keyspace.ReplicaID]keyspace.NodeID{},
 		normal: map[keyspace.ReplicaID]response{}, awaitAllUntil: r.now + recoveryRequestPeriod,
 	}
 }
@@ -256,8 +260,9 @@ func (c *recovery) sendResponses() {
 		return // our descriptor may lack a member who alone has what was forgotten; they will ask again
 	}
 	end, age := r.log.Last(), r.clock.age(r.now)
+	var seenAt keyspace.NodeID
 	if !c.mayVoteFor(end) {
-		end, age = c.bound.end, 0
+		end, seenAt, age = c.bound.end, c.bound.seenAt, 0
 	}
 	met := fence.Incarnations{}
 	for _, m := range r.desc.Members {
@@ -267,7 +272,7 @@ func (c *recovery) sendResponses() {
 		m := &responses[i]
 		m.Incarnations, m.Waived = met, c.waived(r.desc)
 		m.Term, m.End, m.Descriptor, m.Normal = r.log.Term, end, r.desc, r.log.Recovery == raftlog.Normal
-		m.Age = age
+		m.SeenAt, m.Age = seenAt, age
 	}
 	// A record advances the machine's mark, so no copy of the folder that predates the asker's incarnation looks current.
 	r.log.Append(nil, &LogWrite{Replica: r, Messages: responses})
@@ -288,7 +293,7 @@ func (c *recovery) takeResponse(m *Message) {
 	c.r.hearAge(m) // a machine that has not rebooted knows for how long we were away
 	s.term = max(s.term, m.Term)
 	if s.answered[m.From].Before(m.End) {
-		s.answered[m.From] = m.End
+		s.answered[m.From], s.passedOn[m.From] = m.End, m.SeenAt
 	}
 	if m.Normal {
 		s.normal[m.From] = response{originOf(m), m.Term, m.Descriptor.Epoch}
@@ -309,7 +314,7 @@ func (c *recovery) endSurvey() {
 func (s *survey) conclude() *bound {
 	for _, m := range s.members.Members {
 		if end := s.answered[m.Replica]; s.end.Before(end) && (!m.Learner || s.members.Voters() == 2) {
-			s.end, s.at = end, m.Node
+			s.end, s.at, s.seenAt = end, m.Node, cmp.Or(s.passedOn[m.Replica], m.Node)
 		}
 	}
 	return &s.bound
@@ -333,7 +338,7 @@ func (c *recovery) waitingFor() (nodes []keyspace.NodeID) {
 			nodes = append(nodes, c.r.nodeOf(c.r.self))
 		}
 	} else if c.stranded() {
-		nodes = append(nodes, c.bound.at)
+		nodes = append(nodes, c.bound.seenAt)
 	}
 	return nodes
 }

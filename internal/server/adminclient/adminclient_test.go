@@ -167,3 +167,17 @@ func TestARangeWhoseMajorityNeedsAFullFollowerThatIsBehindIsUnavailable(t *testi
 		}
 	}
 }
+
+func TestTheAdviceOnAWaitFitsWhetherTheAwaitedNodeRuns(t *testing.T) {
+	v := &view{Range: bounded(2, "", "", 3)}
+	for _, node := range []uint32{1, 2} {
+		v.replicas = append(v.replicas, &adminpb.Replica{Node: node, Waiting: []uint32{3}})
+	}
+	for want, r := range map[string]*roster{"bring the awaited nodes back": rosterOf(3, 3), "--restored": rosterOf(3)} {
+		for _, got := range []string{r.diagnose(v).Advice, r.problems([]*view{v})[0]} {
+			if !strings.Contains(got, want) {
+				t.Errorf("%q lacks %q", got, want)
+			}
+		}
+	}
+}

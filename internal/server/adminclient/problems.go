@@ -14,7 +14,19 @@ const (
 	adviceOnMajority = "bring the missing nodes back; if they are gone for good, `larch recover` shows what would be lost"
 	adviceOnSpace    = "free some space there, or bring the missing nodes back"
 	adviceOnRecovery = "bring the awaited nodes back with their disks, or end the wait with `larch recover --excuse`"
+	adviceOnOldDisk  = "if that lasts, end the wait with `larch recover --excuse`, " +
+		"or if that cannot and a disk has been rolled back, with `larch recover --restored`"
 )
+
+// adviseOnWait says how to end a wait for some nodes. One that runs, and yet is waited for, has lost a part of its log.
+func (r *roster) adviseOnWait(awaited map[uint32]bool) string {
+	for node := range awaited {
+		if r.present[node] == nil {
+			return adviceOnRecovery
+		}
+	}
+	return adviceOnOldDisk
+}
 
 // maxNamed bounds the nodes that one sentence names. The rest are counted.
 const maxNamed = 8
@@ -44,7 +56,7 @@ func (r *roster) outages(views []*view) (sentences []string) {
 	}
 	for _, p := range []condition{majorityLost, waiting, electing} {
 		if o := byCondition[p]; o != nil {
-			sentences = append(sentences, o.sentence(p))
+			sentences = append(sentences, r.describeOutage(o, p))
 		}
 	}
 	return sentences
@@ -88,13 +100,15 @@ func (o *outage) names() (ranges, nodes string) {
 	return fmt.Sprintf("Each of %d ranges, such as %s,", len(o.ranges), labelOf(o.ranges[len(o.ranges)-1]).Name()), nodes
 }
 
-func (o *outage) sentence(p condition) string {
+func (r *roster) describeOutage(o *outage, p condition) string {
 	where, nodes := o.names()
 	switch p {
 	case majorityLost:
 		return fmt.Sprintf("%s is unavailable, since it has no majority without %s: %s.", where, nodes, adviceOnMajority)
 	case waiting:
-		return fmt.Sprintf("%s is unavailable, since a replica that has rebooted waits for %s to answer its recovery request: %s.", where, nodes, adviceOnRecovery)
+		return fmt.Sprintf("%s is unavailable, since a replica that has rebooted waits for %s "+
+			"to answer its recovery request: %s.",
+			where, nodes, r.adviseOnWait(o.needed))
 	default:
 		return fmt.Sprintf("%s is unavailable, since it has yet to elect a leader: if that lasts, check that %s can reach each other.", where, nodes)
 	}

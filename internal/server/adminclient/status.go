@@ -239,7 +239,9 @@ func (r *roster) diagnose(v *view) Trouble {
 			why = "no majority"
 			t.Advice = adviceOnMajority
 		case waiting:
-			t.Advice = adviceOnRecovery
+			o := outage{needed: map[uint32]bool{}}
+			o.add(v, waiting)
+			t.Advice = r.adviseOnWait(o.needed)
 		}
 		whys = slices.Insert(whys, 0, why)
 	}

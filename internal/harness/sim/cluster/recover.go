@@ -184,3 +184,6 @@ func (m *Machine) GivenUpBy(lineage keyspace.Lineage) bool {
 
 // Lineage returns that of the machine's folder, when it was last opened.
 func (m *Machine) Lineage() keyspace.Lineage { return m.lineage }
+
+// Newcomer reports whether the machine runs on a folder that has yet to join the cluster, and so has no writes.
+func (m *Machine) Newcomer() bool { return !m.Joined && m.Member() == nil && m.Waiting() == nil }

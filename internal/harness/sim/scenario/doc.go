@@ -27,7 +27,7 @@
 //	split KEY [background] | split-many N   divide a range, or N times
 //	lead n1 [background]                    transfer a range's leadership
 //	change n4 step=add|promote|demote|remove [background]
-//	grow                                    start one more machine, and wait until it has joined
+//	grow [background]                       start one more machine, and wait until it has joined
 //	verify | remove-node n1                 as an operator would
 //	drain | activate n4 [via=n1]            likewise, but only ask, and only once
 //	recover n1...|staged [background]       larch recover, by an operator who reaches only these

@@ -313,10 +313,10 @@ func (s *story) change(l line) string {
 	return ""
 }
 
-func (s *story) grow(line) string {
+func (s *story) grow(l line) string {
 	m := s.Add()
 	m.Start()
-	s.Require("the machine joins", limit, func() bool { return m.Member() != nil })
+	s.Require("the machine joins", limit, func() bool { return m.Member() != nil || l.HasArg("background") })
 	return ""
 }
 
