@@ -21,6 +21,14 @@ type feedPage func(cursor string, limit int) (next string, events []string)
 
 func eventLine(fields ...any) string { return strings.TrimSpace(fmt.Sprintln(fields...)) }
 
+func linesOfEvents(events []*larchpb.Event) (lines []string) {
+	for _, e := range events {
+		lines = append(lines, eventLine(string(e.Key), strings.ToLower(e.Kind.String()), string(e.Id),
+			e.OnHandDelta, e.HeldDelta, e.OnHand, e.Held, e.Shortfall))
+	}
+	return lines
+}
+
 func (c *cluster) feedPages() map[string]feedPage {
 	t, ctx := c.t, bounded(c.t)
 	db, err := client.Dial(ctx, c.Addrs())
@@ -41,11 +49,7 @@ func (c *cluster) feedPages() map[string]feedPage {
 			asked := &larchpb.FeedReadRequest{Cursor: cursor, Limit: int64(limit), WaitMs: 5000}
 			reply, err := larchpb.NewLarchClient(conn).FeedRead(ctx, asked)
 			must(t, err)
-			for _, e := range reply.Events {
-				events = append(events, eventLine(string(e.Key), strings.ToLower(e.Kind.String()), string(e.Id),
-					e.OnHandDelta, e.HeldDelta, e.OnHand, e.Held, e.Shortfall))
-			}
-			return reply.Cursor, events
+			return reply.Cursor, linesOfEvents(reply.Events)
 		},
 		"Go": func(cursor string, limit int) (_ string, events []string) {
 			next, page, err := db.FeedRead(ctx, cursor, limit, 5*time.Second)
@@ -171,5 +175,53 @@ func TestAWaitForEventsEndsWhenItsNodeStops(t *testing.T) {
 	c.Node(0).Stop()
 	if err := <-ended; err != nil || time.Since(began) > drainLimit {
 		t.Errorf("the stop took %v, and the read ended with %v", time.Since(began), err)
+	}
+}
+
+func TestStartingTheFeedAndReadingAHistoryByGRPC(t *testing.T) {
+	t.Parallel()
+	c, ctx := startSecure(t), bounded(t)
+	admin := larchpb.NewLarchClient(c.grpc(c.admin, ""))
+	api := larchpb.NewLarchClient(c.grpc(c.ca, c.token("store --role read --prefix s/")))
+	add := func(key, id string, delta int64) {
+		_, err := admin.StockAdd(ctx, &larchpb.StockAddRequest{Key: []byte(key), Delta: delta, Id: []byte(id), Force: true})
+		must(t, err)
+	}
+	expect := func(events []*larchpb.Event, want ...string) {
+		t.Helper()
+		if got := linesOfEvents(events); !slices.Equal(got, want) {
+			t.Fatalf("got %q, not %q", got, want)
+		}
+	}
+	add("s/a", "before", 5)
+	started, err := api.FeedStart(ctx, &larchpb.FeedStartRequest{Start: []byte("s/a"), End: []byte("s/b")})
+	must(t, err)
+	add("s/0", "below", 1)
+	add("s/b", "beyond", 1)
+	add("s/a", "sale", -7)
+	const before, sale = "s/a add before 5 0 5 0 0", "s/a add sale -5 0 0 0 2"
+	page, err := api.FeedRead(ctx, &larchpb.FeedReadRequest{Cursor: started.Cursor, WaitMs: waitLimit.Milliseconds()})
+	must(t, err)
+	expect(page.Events, sale)
+
+	first, err := api.StockHistory(ctx, &larchpb.StockHistoryRequest{Key: []byte("s/a"), Limit: 1})
+	must(t, err)
+	expect(first.Events, before)
+	rest, err := api.StockHistory(ctx, &larchpb.StockHistoryRequest{Key: []byte("s/a"), After: first.Events[0].Time})
+	must(t, err)
+	if expect(rest.Events, sale); !first.More || rest.More || rest.Events[0].Time != page.Events[0].Time {
+		t.Errorf("the history is {%v} and then {%v}, and the feed has {%v}", first, rest, page)
+	}
+
+	for _, refusal := range [][2]string{
+		{"NOPERM", second(api.StockHistory(ctx, &larchpb.StockHistoryRequest{Key: []byte("t/a")}))},
+		{"NOPERM", second(api.FeedStart(ctx, &larchpb.FeedStartRequest{Start: []byte("s/")}))},
+		{"at least 1", second(api.StockHistory(ctx, &larchpb.StockHistoryRequest{Key: []byte("s/a"), Limit: -1}))},
+		{"negative", second(api.StockHistory(ctx, &larchpb.StockHistoryRequest{Key: []byte("s/a"), After: -1}))},
+		{"after the start", second(admin.FeedStart(ctx, &larchpb.FeedStartRequest{Start: []byte("b"), End: []byte("a")}))},
+	} {
+		if want, got := refusal[0], refusal[1]; !strings.Contains(got, want) {
+			t.Errorf("got %q, not %q", got, want)
+		}
 	}
 }
