@@ -84,6 +84,14 @@ func (op Op) Force() Op {
 	return op
 }
 
+// UnlessRecounted guards a StockAdd that corrects an earlier count. The add is refused with ErrMismatch if the key may
+// have been counted, imported or deleted after a time of the feed, such as an Event's. That refusal does not use up the
+// id, so the caller may read on in the feed and try again with a later time.
+func (op Op) UnlessRecounted(after int64) Op {
+	op.command.If, op.command.M = command.IfNotRecounted, after
+	return op
+}
+
 // StockStatus fills Status.
 func StockStatus(key, id string) Op { return Op{key, command.Command{Op: command.StockStatus, ID: id}} }
 

@@ -10,3 +10,7 @@ each claim of blocks would only narrow it. A mend needs the history to have one 
 **Mended** by the first of those, since a skip that is named can be made good and a wrong count cannot. An import with blocks in doubt counts as still
 running, and the skip says which key to delete if it was abandoned earlier. An interrupted import now notes its time as it stops, which it had not done.
 `TestUndoLeavesWhatAKilledImportConfirmed` and `TestUndoLeavesWhatAnInterruptedImportConfirmed` both failed before.
+
+**Later made exact in time.** The first row that each load confirms now has an event. An import with blocks in doubt counts only if it has had an event since the undone one began,
+so an abandoned feed bars nothing. That event may lie before the undone import's keys, so the undo reads the feed from the other's first key. In keys it is still not exact:
+all those within the bounds of a later import are skipped, and named.

@@ -55,7 +55,7 @@ const (
 	Incr Op = 18 // by N → N
 
 	// A refusal of these with Insufficient has N (available).
-	StockAdd Op = 32 // ID, N (delta), Force → N (on hand)
+	StockAdd Op = 32 // ID, N (delta), Force, If, M (see IfNotRecounted) → N (on hand)
 	StockSet Op = 33 // ID, N (count), If, M (expected on hand), Force
 	Reserve  Op = 34 // ID (hold), N (quantity), M (ttl in ms) → N (available)
 	Commit   Op = 35 // ID (hold)
@@ -128,7 +128,7 @@ func (o Op) Urgent() bool {
 // System reports whether the op addresses the directory. Only nodes may send those.
 func (o Op) System() bool { return o == Lookup || o == Publish }
 
-// Condition guards a Set or a StockSet.
+// Condition guards a write.
 type Condition uint8
 
 // A stock-take knows only Always and IfEqual.
@@ -138,6 +138,9 @@ const (
 	IfPresent
 	IfEqual
 	IfInTime // only for a load
+	// IfNotRecounted is only for a StockAdd, whose M is a logical time. The add is refused with Mismatch if the key may
+	// have been counted, imported or deleted after that time. Neither the condition nor that refusal is remembered.
+	IfNotRecounted
 )
 
 // Command is one operation on a request's key. See Op for the meaning of its fields.
@@ -173,7 +176,9 @@ func (c *Command) Validate(key string) error {
 }
 
 func (c *Command) validateArguments(key string) error {
-	if c.If != Always && c.Op != Set && c.Op != StockSet && c.Op != StockLoad {
+	isGuardedAdd := c.Op == StockAdd && c.If == IfNotRecounted && 0 <= c.M && c.M <= maxLogicalTime
+	takesConditions := c.Op == Set || c.Op == StockSet || c.Op == StockLoad
+	if c.If != Always && !takesConditions && !isGuardedAdd {
 		return errors.New("only a set or a stock-take can have a condition")
 	}
 	if c.Force && c.Op != StockAdd && c.Op != StockSet && c.Op != StockLoad {

@@ -33,6 +33,9 @@ func (k EventKind) String() string {
 	return eventNames[k]
 }
 
+// Recounts reports whether such an event replaces the count, whatever that was.
+func (k EventKind) Recounts() bool { return k == EventSet || k == EventDel || k == EventImport }
+
 // Event is one change of a stock record. No two events of a key have the same Time.
 type Event struct {
 	Key  string

@@ -70,6 +70,7 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 	for i, r := range rows {
 		row, set := r.old, command.Command{Op: command.StockSet, N: r.count, If: c.If, M: c.M, Force: c.Force}
 		code := rules.WriteStock(&set, &row, new(rules.Outcome)).Code
+		rows[i].confirmed = code == command.OK && row == r.old
 		if code == command.OK && row.Shortfall() > 0 {
 			code = command.ShortRow
 		}
@@ -84,14 +85,21 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 
 // putLoaded stores the rows that a load has changed, all at one logical time. The first row comes last, since its
 // change goes on to take in the load's id.
+//
+// Of the rows whose counts it only confirms, the first is stored too. Its event tells an undo that this import was
+// running, whatever became of the importer. Events for the rest would let each nightly file flood the history.
 func (m *Machine) putLoaded(c *command.Command, rows []loadRow) {
 	isFirstLoad := c.N == command.FirstLoad
 	for i := range rows {
 		isFirstLoad = isFirstLoad && rows[i].old.Kind == rules.Missing
 	}
+	firstConfirmed := slices.IndexFunc(rows, func(r loadRow) bool { return r.confirmed })
+	if firstConfirmed >= 0 {
+		m.meta.Confirmed = m.meta.Logical
+	}
 	for i := range slices.Backward(rows) {
 		r := &rows[i]
-		if r.new == r.old {
+		if r.new == r.old && i != firstConfirmed {
 			continue
 		}
 		m.changeRow(r.key, r.old, r.new)
@@ -110,9 +118,10 @@ const scanFactor = 8
 
 // loadRow is a row of a load, and what its key holds before and after.
 type loadRow struct {
-	key      string
-	count    int64
-	old, new rules.Row // of a plain value, only the Kind
+	key       string
+	count     int64
+	old, new  rules.Row // of a plain value, only the Kind
+	confirmed bool      // the load has found its count right
 }
 
 // findAll finds what ascending keys hold.

@@ -247,6 +247,9 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row) (co
 			return command.Result{Code: command.Conflict, Found: true}, err
 		}
 	}
+	if c.If == command.IfNotRecounted {
+		return m.addUnlessRecounted(key, *c, row, before.Outcome)
+	}
 	after := before
 	result := rules.WriteStock(c, row, &after.Outcome)
 	switch {

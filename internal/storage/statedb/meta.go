@@ -49,6 +49,9 @@ type Meta struct {
 	// Trimmed is the logical time after which the History has every change. It never goes back.
 	// Both halves of a split begin with it.
 	Trimmed command.LogicalTime
+	// Confirmed is the logical time of the last load that found a count right. Such rows may have no events.
+	// Both halves of a split begin with it.
+	Confirmed command.LogicalTime
 
 	Bytes     int64  // of the rows
 	Estimated bool   // a split has halved that blindly
@@ -82,6 +85,7 @@ const (
 	format8Tag
 	trimmedTag
 	rowSumTag
+	confirmedTag
 )
 
 func appendOptional[T ~int64 | ~uint64](b []byte, tag byte, value T) []byte {
@@ -110,6 +114,7 @@ func (m *Meta) Append(b []byte) []byte {
 	b = appendOptional(b, floorTag, m.Floor)
 	b = appendOptional(b, trimmedTag, m.Trimmed)
 	b = appendOptional(b, rowSumTag, m.RowSum)
+	b = appendOptional(b, confirmedTag, m.Confirmed)
 	if m.Estimated {
 		b = append(b, estimatedTag)
 	}
@@ -155,6 +160,8 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 		m.Trimmed = command.LogicalTime(r.Uint())
 	case rowSumTag:
 		m.RowSum = r.Uint()
+	case confirmedTag:
+		m.Confirmed = command.LogicalTime(r.Uint())
 	case estimatedTag:
 		m.Estimated = true
 	case versionTag:

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
+
+	"github.com/larchkv/larch/client"
 )
 
 // take returns the source of a stock-take with an id.
@@ -15,13 +17,18 @@ func take(t *testing.T, id, rows string) *Source {
 	return source
 }
 
-func undoImport(t *testing.T, s shop, id string) {
+func beginUndo(t *testing.T, s shop, id string) *Undo {
 	t.Helper()
 	all, err := PastImports(t.Context(), s.Client)
 	s.must(err)
 	undo, err := NewUndo(all, slices.IndexFunc(all, func(p PastImport) bool { return p.Name == id }))
 	s.must(err)
-	_, _, err = undo.Apply(t.Context())
+	return undo
+}
+
+func undoImport(t *testing.T, s shop, id string) {
+	t.Helper()
+	_, _, err := beginUndo(t, s, id).Apply(t.Context())
 	s.must(err)
 }
 
@@ -142,4 +149,53 @@ func TestUndoLeavesWhatAnInterruptedImportConfirmed(t *testing.T) {
 	s.must(err)
 	undoImport(t, s, "bad")
 	wantRows(t, s, "a,50\n")
+}
+
+func TestUndoLeavesWhatIsCountedAfterItsPlan(t *testing.T) {
+	t.Parallel()
+	s := openShop(t)
+	s.importAll(take(t, "first", "a,1\nb,1\nc,1\nd,1\ne,1\nf,1\n"), false)
+	s.importAll(take(t, "bad", "a,50\nb,50\nc,50\nd,50\ne,50\nf,50\n"), false)
+	undo := beginUndo(t, s, "bad")
+	s.must(undo.CatchUp(t.Context()))
+	plan, _ := undo.Plan()
+	for _, op := range []client.Op{
+		client.StockSet("a", 70, "x"), client.StockDelete("b", "x"), client.StockAdd("c", 2, "x"),
+	} {
+		_, err := s.Do(t.Context(), op)
+		s.must(err)
+	}
+	s.must(undo.carryOut(t.Context(), plan[:3]))
+	s.importAll(take(t, "confirming", "d,50\ne,50\n"), false)
+	s.must(undo.carryOut(t.Context(), plan[3:]))
+	wantRows(t, s, "a,70\nc,3\nd,50\ne,50\nf,1\n")
+	for _, r := range plan {
+		if reversed := r.Key == "c" || r.Key == "f"; reversed != (r.Skipped == "") {
+			t.Errorf("the outcome has %+v", r)
+		}
+	}
+}
+
+// The abandoned import has a block in doubt, which begins before the keys of the undone one.
+func TestAnAbandonedImportBarsAnUndoOnlyIfItHasLoadedSince(t *testing.T) {
+	t.Parallel()
+	s, abandoned := openShop(t), take(t, "abandoned", "a,1\nb,50\n")
+	s.importAll(take(t, "first", "a,1\nb,1\n"), false)
+	interrupted := Options{Prepare: func(context.Context) error { return context.Canceled }}
+	if _, err := Import(t.Context(), s.Client, abandoned, interrupted); !errors.Is(err, context.Canceled) {
+		t.Fatal(err)
+	}
+	rec, err := openRecord(t.Context(), s.Client, abandoned, false)
+	s.must(err)
+	rec.Claimed, rec.Until = 1, s.DeadlineIn(resumeLimit)
+	s.must(rec.save())
+
+	s.importAll(take(t, "bad", "b,50\n"), false)
+	undoImport(t, s, "bad")
+	wantRows(t, s, "a,1\nb,1\n")
+
+	s.importAll(take(t, "bad again", "b,50\n"), false)
+	s.must((&importer{cluster: s.Client, source: abandoned, record: rec, answered: map[int][]stretch{}}).send(0, false))
+	undoImport(t, s, "bad again")
+	wantRows(t, s, "a,1\nb,50\n")
 }
