@@ -12,6 +12,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
@@ -265,6 +266,13 @@ func TestAFollowerThatIgnoresItsLeaderIsReplaced(t *testing.T) {
 	deaf, _ := d.On(leader.ID%3 + 1)
 	// Its node sends heartbeats, and its other replicas work.
 	f.Net.Lose = func(topic peer.Topic, message []byte) bool {
+		if topic == peer.Round { // the other ranges' entries in it are sent again, by raft
+			in, e := wire.Read(message), replica.NextEntry{}
+			for replica.ReadEnvelope(0, &in); in.More() && e.Range != d.ID; {
+				e.Read(&in)
+			}
+			return e.Range == d.ID && e.To == deaf.Replica
+		}
 		if topic != peer.Replica && topic != peer.CatchUp {
 			return false
 		}

@@ -42,4 +42,10 @@ var _ = register([]bug{
 	{name: "ring-serves-overwritten-bytes", unit: "storage/raftlog", edits: []edit{
 		{"storage/raftlog/recent.go", "first.after < overwritten {", "false {"},
 	}},
+	{name: "hurried-write-loses-its-rest", unit: "network/transport", edits: []edit{
+		{"network/transport/link.go", "return !s.backedUp", "return true"},
+	}},
+	{name: "handler-keeps-a-reused-frame", unit: "network/transport", edits: []edit{
+		{"network/transport/receive.go", "message = bytes.Clone(message)", "_ = bytes.Clone"},
+	}},
 })

@@ -23,9 +23,6 @@ type heldGroups struct {
 // hold returns the replica of each group. That is nil for a group that is nil, is being stepped, or is not running.
 func (s *heldGroups) hold(groups []*group) []*replica.Replica {
 	for _, g := range groups {
-		prefetch.Write((*[unsafe.Offsetof(g.adopted)]byte)(unsafe.Pointer(g)))
-	}
-	for _, g := range groups {
 		var r *replica.Replica
 		if g != nil && g.stepping.TryLock() {
 			if r = g.replica; r == nil {
@@ -48,6 +45,14 @@ func (s *heldGroups) release(groups []*group) {
 		}
 	}
 	s.replicas, s.held = emptied(s.replicas), emptied(s.held)
+}
+
+// prefetch asks the processor for the part of a group that a round uses. g may be nil.
+func (g *group) prefetch() { prefetch.Write((*[unsafe.Offsetof(g.adopted)]byte)(unsafe.Pointer(g))) }
+
+// prefetchQueue does so for the part of an applier that takes a Work.
+func (a *applier) prefetchQueue() {
+	prefetch.Write((*[unsafe.Offsetof(a.worker)]byte)(unsafe.Pointer(a)))
 }
 
 // hears reports whether an item is for this very replica, from one that it may listen to. The group must be held:

@@ -56,6 +56,7 @@ func (f *following) findGroups(h *Host) {
 		if g == nil || diskFull || pressure.drops(g) {
 			g = nil
 		}
+		g.prefetch()
 		f.groups = append(f.groups, g)
 	}
 }

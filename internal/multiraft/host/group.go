@@ -29,6 +29,7 @@ type group struct {
 	needed   atomic.Bool      // its leader last said that no majority with space does without it
 	// historyRoom is for how long a history the range has room, if it is led here. Zero is no limit.
 	historyRoom atomic.Int64
+	visit       int32 // belongs to leading: one more than the group's place in the present run, or zero
 
 	// adopted says that the log was here before the state.
 	adopted bool
@@ -103,8 +104,10 @@ func (in *inbox) reset() {
 }
 
 // emptied returns s for reuse, unless a burst has made it too large to keep.
-func emptied[T any](s []T) []T {
-	if cap(s) > 1024 {
+func emptied[T any](s []T) []T { return emptiedWithin(s, 1024) }
+
+func emptiedWithin[T any](s []T, limit int) []T {
+	if cap(s) > limit {
 		return nil
 	}
 	clear(s)

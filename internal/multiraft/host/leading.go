@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -32,9 +33,10 @@ type leading struct {
 
 	// These belong to run.
 	taken   leaderEvents
-	groups  []*group // those that the events are for, in the order of their first
-	visits  []visit  // one for each of those
-	visitOf map[*group]int
+	groups  []*group           // those that the events are for, in the order of their first
+	visits  []visit            // one for each of those
+	calls   []*command.Call    // the memory of the visits
+	acks    []*acknowledgement // likewise
 	held    heldGroups
 	round   replica.Round
 	message []byte
@@ -55,7 +57,8 @@ type queuedCall struct {
 
 type acknowledgement struct {
 	replica.Item
-	from replica.Envelope // zero if it is from this node's own log
+	from  replica.Envelope // zero if it is from this node's own log
+	group *group           // nil until the run has looked it up, or if there is none
 }
 
 func (a *acknowledgement) isOwn() bool { return a.From == a.To }
@@ -64,10 +67,12 @@ func (a *acknowledgement) isOwn() bool { return a.From == a.To }
 type visit struct {
 	calls []*command.Call
 	acks  []*acknowledgement
+
+	callCount, ackCount int // that it is to have
 }
 
 func (l *leading) start(h *Host) {
-	l.host, l.serial, l.visitOf = h, sched.NewSerial(h.pools.step, l.run), map[*group]int{}
+	l.host, l.serial = h, sched.NewSerial(h.pools.step, l.run)
 	h.cfg.Mux.Handle(peer.RoundSynced, l.receive)
 }
 
@@ -99,7 +104,7 @@ func (l *leading) receive(node keyspace.NodeID, message []byte) error {
 func (l *leading) acknowledge(from replica.Envelope, items []replica.Item) {
 	l.mu.Lock()
 	for _, item := range items {
-		if ack := (acknowledgement{item, from}); ack.isOwn() || len(l.arrived.acks) < maxQueuedAcknowledgements {
+		if ack := (acknowledgement{Item: item, from: from}); ack.isOwn() || len(l.arrived.acks) < maxQueuedAcknowledgements {
 			l.arrived.acks = append(l.arrived.acks, ack)
 		}
 	}
@@ -117,23 +122,42 @@ func (l *leading) run() {
 		end := min(first+maxRoundRanges, len(l.groups))
 		l.lead(l.groups[first:end], l.visits[first:end])
 	}
-	for i := range l.groups {
-		v := &l.visits[i]
-		v.calls, v.acks = emptied(v.calls), emptied(v.acks)
+	for _, g := range l.groups {
+		g.visit = 0
 	}
-	clear(l.visitOf)
-	l.groups, l.taken = emptied(l.groups), leaderEvents{emptied(l.taken.calls), emptied(l.taken.acks)}
+	const kept = 1 << 14 // a node has only one of each list
+	l.groups, l.visits = emptiedWithin(l.groups, kept), emptiedWithin(l.visits, kept)
+	l.calls, l.acks = emptiedWithin(l.calls, kept), emptiedWithin(l.acks, kept)
+	l.taken = leaderEvents{emptiedWithin(l.taken.calls, kept), emptiedWithin(l.taken.acks, kept)}
 }
 
+// sortByGroup is a counting sort, which keeps each group's calls in order.
 func (l *leading) sortByGroup() {
-	for i := range l.taken.acks {
-		ack := &l.taken.acks[i]
-		if g := l.host.ranges.group(ack.Range); g != nil {
-			v := l.visitTo(g)
-			v.acks = append(v.acks, ack)
+	acks, calls := l.taken.acks, l.taken.calls
+	for i := range acks {
+		acks[i].group = l.host.ranges.group(acks[i].Range)
+		acks[i].group.prefetch()
+	}
+	for _, queued := range calls {
+		queued.group.prefetch()
+	}
+	for i := range acks {
+		if g := acks[i].group; g != nil {
+			l.visitTo(g).ackCount++
 		}
 	}
-	for _, queued := range l.taken.calls {
+	for _, queued := range calls {
+		l.visitTo(queued.group).callCount++
+	}
+	l.shareOut(len(calls), len(acks))
+	for i := range acks {
+		if g := acks[i].group; g != nil {
+			v := l.visitTo(g)
+			v.acks = append(v.acks, &acks[i])
+			g.applier.prefetchQueue()
+		}
+	}
+	for _, queued := range calls {
 		if v := l.visitTo(queued.group); queued.call != nil {
 			v.calls = append(v.calls, queued.call)
 		}
@@ -141,15 +165,22 @@ func (l *leading) sortByGroup() {
 }
 
 func (l *leading) visitTo(g *group) *visit {
-	i, known := l.visitOf[g]
-	if !known {
-		i = len(l.groups)
-		l.visitOf[g], l.groups = i, append(l.groups, g)
-		if i == len(l.visits) {
-			l.visits = append(l.visits, visit{})
-		}
+	if g.visit == 0 {
+		l.groups, l.visits = append(l.groups, g), append(l.visits, visit{})
+		g.visit = int32(len(l.visits))
 	}
-	return &l.visits[i]
+	return &l.visits[g.visit-1]
+}
+
+// shareOut gives each visit empty lists, with room for what has been counted.
+func (l *leading) shareOut(callCount, ackCount int) {
+	l.calls, l.acks = slices.Grow(l.calls, callCount)[:callCount], slices.Grow(l.acks, ackCount)[:ackCount]
+	calls, acks := l.calls, l.acks
+	for i := range l.visits {
+		v := &l.visits[i]
+		v.calls, calls = calls[:0:v.callCount], calls[v.callCount:]
+		v.acks, acks = acks[:0:v.ackCount], acks[v.ackCount:]
+	}
 }
 
 // lead makes the visits to some groups.

@@ -1,82 +1,9 @@
 package replica
 
 import (
-	"sync"
-	"time"
-
-	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
-
-// Work is committed entries for the apply worker, and what came of them.
-type Work struct {
-	Replica    *Replica
-	First      uint64 // the index of the first entry
-	Last       raftlog.EntryID
-	OnlyWrites bool       // it is known that no entry is an admin command
-	Proposals  []Proposal // the entries that were proposed here, in order
-	Weight     int64      // of the entries, once they are loaded
-	Leading    bool
-	Term       uint64           // the replica's
-	Recovery   raftlog.Recovery // a split's child inherits it
-	Committed  time.Duration
-	Clock      Handover      // for the child of a split among the entries
-	RunsFrom   time.Duration // see apply.Machine.Backdate
-
-	// The apply worker fills in the rest.
-
-	Ranges  []*keyspace.Descriptor // each new descriptor, in order
-	Refused []uint64               // the indexes of refused admin commands
-	Due     time.Duration          // see apply.Machine.Due
-
-	// One of these has the entries.
-	span     *raftlog.Span
-	prepared *preparedWork
-}
-
-// TermAt returns the term of one of the entries.
-func (w *Work) TermAt(index uint64) uint64 {
-	if w.prepared != nil {
-		return w.Last.Term
-	}
-	return w.span.TermAt(index)
-}
-
-// Load returns the entries, and may wait for the disk.
-func (w *Work) Load() ([]*pb.Entry, error) {
-	if w.prepared != nil {
-		return w.prepared.entries[:], nil
-	}
-	return w.span.Load()
-}
-
-// Prepared reports whether w is one entry that a leader made in a round. Once that has been applied, the host calls
-// Recycle in place of Replica.Applied, and tells the replica by AppliedUpTo in its next step.
-func (w *Work) Prepared() bool { return w.prepared != nil }
-
-// Recycle gives up a Prepared Work, with its entry's data and its list of calls.
-func (w *Work) Recycle() {
-	p := w.prepared
-	clear(p.calls)
-	p.Replica = nil
-	sparePreparedWork.Put(p)
-}
-
-// preparedWork is a Work of one entry, with the memory for all that it points to.
-type preparedWork struct {
-	Work
-	proposal [1]Proposal
-	entries  [1]*pb.Entry
-	entry    raftlog.HeldEntry
-	data     []byte
-	calls    []*command.Call
-}
-
-var sparePreparedWork = sync.Pool{New: func() any { return new(preparedWork) }}
 
 // dispatcher gives the apply worker each committed entry once, in order. The entries need
 // not be on our own disk yet: a restart discards a log that ends before its state.

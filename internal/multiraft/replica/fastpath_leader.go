@@ -145,7 +145,7 @@ func (p *leaderFastPath) append(round *Round, calls []*command.Call) bool {
 		l.unquiesce()
 		r.host.StepBy(l.tickAt)
 	}
-	id, data := r.proposer.prepare(calls, &round.moment)
+	id, data := r.proposer.prepare(round, calls)
 	r.clock.propose(id.Index, r.now)
 	r.recordClock()
 

@@ -203,11 +203,11 @@ func (p *proposer) proposeWrites() bool {
 }
 
 // prepare makes an entry of writes for a round, together with the Work in which it will be applied.
-func (p *proposer) prepare(calls []*command.Call, at *moment) (raftlog.EntryID, []byte) {
+func (p *proposer) prepare(round *Round, calls []*command.Call) (raftlog.EntryID, []byte) {
 	p.diskFull = false // the fast path runs only while every member in reach has space
-	w, header := sparePreparedWork.Get().(*preparedWork), p.header(at)
+	w, header := round.works.take(), p.header(&round.moment)
 	id := p.claimNext(&header)
-	w.data, w.calls = entry.AppendWrites(w.data[:0], header, calls), append(w.calls[:0], calls...)
+	w.fill(header, calls)
 	p.proposals = append(p.proposals, Proposal{EntryID: id, Calls: w.calls, proposed: p.r.now, prepared: w})
 	if !p.queued() {
 		p.queuedAt = p.r.now

@@ -113,6 +113,7 @@ type Round struct {
 	now          time.Duration
 	moment       moment
 	shortOfSpace bool
+	works        preparedWorks
 	byNode       map[keyspace.NodeID]*Outbox
 }
 
@@ -180,6 +181,9 @@ func Prefetch(replicas []*Replica) {
 	}
 	for _, r := range replicas {
 		r.log.Prefetch()
+		if len(r.proposer.proposals) > 0 {
+			r.proposer.proposals[0].prepared.prefetch()
+		}
 		if l := r.leadership; l != nil {
 			for i := range l.followers {
 				prefetch.Write((*[followerBytes]byte)(unsafe.Pointer(&l.followers[i])))
