@@ -7,6 +7,7 @@ import (
 	"unique"
 
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
 // Index finds a key's place among some bounds, such as the starts of all ranges. It never changes, so any goroutine
@@ -88,6 +89,14 @@ func appendNode(b []byte, bounds []string, depth, rank int) []byte {
 		}
 	}
 	return b
+}
+
+// Prefetch precedes so many calls of Find. If those would touch much of the Index, it asks for all of it at once.
+func (x *Index) Prefetch(finds int) {
+	const bytesPerFind = 512 // a miss that overlaps costs a tenth of one that does not
+	if len(x.nodes) <= finds*bytesPerFind {
+		prefetch.Bytes(wire.ViewBytes(x.nodes))
+	}
 }
 
 // Find returns the position of the last bound that is not above key, or -1 if there is none.

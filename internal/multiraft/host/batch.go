@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/multiraft/admission"
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/statemachine/apply"
@@ -109,10 +110,25 @@ func (b *batch) locate(calls []*command.Call) {
 		}
 		b.visitOf[i] = *latest
 	}
+	b.openVisits()
+}
+
+// openVisits also asks for the memory that later stages need of each range, one level of pointers at a time.
+func (b *batch) openVisits() {
 	for i := range b.visits {
 		v := &b.visits[i]
 		if v.traffic = v.group.traffic.open(); v.state != nil {
-			prefetch.Read(v.state.Range)
+			prefetch.Read(v.state.ReadState)
+			prefetch.Read(v.group.desc.Load()) // which is nearly always the state's
+		}
+	}
+	for i := range b.visits {
+		if state := b.visits[i].state; state != nil {
+			prefetch.Bytes(wire.ViewBytes(state.Range.Start))
+			prefetch.Bytes(wire.ViewBytes(state.Range.End))
+			for voter := range state.Voters {
+				prefetch.Read(&state.Voters[voter])
+			}
 		}
 	}
 }

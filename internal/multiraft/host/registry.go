@@ -83,6 +83,8 @@ func (r *registry) locate(calls []*command.Call, groups []*group) {
 	index := r.keyIndex.Load()
 	if index == nil {
 		index = r.reindex(len(calls))
+	} else {
+		index.bounds.Prefetch(len(calls))
 	}
 	for i, c := range calls {
 		switch {

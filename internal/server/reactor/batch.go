@@ -11,8 +11,10 @@ import (
 // batch is the turns that one task gives, and the calls that they have read. Between tasks it is empty.
 type batch struct {
 	outboxes []outbox
-	calls    int     // in all of them
-	senders  []*Conn // whose turns end only when their calls have been submitted, which keeps each one's calls in order
+	calls    int // in all of them
+	// held are connections whose turns end with the batch. Those that have read calls thus submit them in order,
+	// and those that want another turn wait for it behind the pool's other tasks.
+	held []*Conn
 }
 
 // outbox is a batch's calls for one destination.
@@ -25,10 +27,9 @@ var spareBatches = sync.Pool{New: func() any { return new(batch) }}
 
 func (b *batch) turn(c *Conn, now time.Time) {
 	before := b.calls
-	if c.turn(b, now); b.calls > before {
-		b.senders = append(b.senders, c)
-	} else {
-		c.endTurn()
+	c.turn(b, now)
+	if b.calls > before || !c.endLastTurn() {
+		b.held = append(b.held, c)
 	}
 }
 
@@ -43,18 +44,18 @@ func (b *batch) add(to command.Submitter, calls []*command.Call) {
 	b.calls += len(calls)
 }
 
-// end submits the calls, and gives up the batch.
-func (b *batch) end() {
+// Run submits the calls, and gives up the batch.
+func (b *batch) Run() {
 	for i := range b.outboxes {
 		o := &b.outboxes[i]
 		o.to.Submit(o.calls)
 		clear(o.calls)
 		o.to, o.calls = nil, o.calls[:0]
 	}
-	for _, c := range b.senders {
+	for _, c := range b.held {
 		c.endTurn()
 	}
-	clear(b.senders)
-	b.outboxes, b.senders, b.calls = b.outboxes[:0], b.senders[:0], 0
+	clear(b.held)
+	b.outboxes, b.held, b.calls = b.outboxes[:0], b.held[:0], 0
 	spareBatches.Put(b)
 }

@@ -80,6 +80,9 @@ func (c *Conn) endTurn() {
 	}
 }
 
+// endLastTurn is endTurn, unless the connection has been woken during its turn.
+func (c *Conn) endLastTurn() (ended bool) { return c.wakes.CompareAndSwap(c.coveredWakes, 0) }
+
 // chooseLane follows a turn, which may have been used up.
 func (c *Conn) chooseLane(usedUp bool) {
 	lane := &c.reactor.ordinary

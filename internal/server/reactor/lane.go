@@ -13,6 +13,9 @@ const (
 	maxBatchTime  = time.Millisecond
 	// fewCalls take no longer to submit than a short task should.
 	fewCalls = 64
+	// maxUnsharedCalls are few enough for one worker to go on and propose their writes, which then share a frame with
+	// the term checks of their reads. With more, another worker does that while the reads are looked up.
+	maxUnsharedCalls = 256
 )
 
 // lane is connections that wait for their turns, in order. One task gives many of them theirs, as a batch.
@@ -109,7 +112,7 @@ func (s *shortBatch) Run() {
 		l.begun = b
 	}
 	if l.scheduleAndUnlock(); !leaves {
-		b.end()
+		b.Run()
 	}
 }
 
@@ -129,7 +132,11 @@ func (long *longBatch) Run() {
 	l.giveTurns(b, l.most-l.few, maxBatchCalls)
 	l.mu.Lock()
 	l.scheduleAndUnlock()
-	b.end()
+	if b.calls > 0 && b.calls <= maxUnsharedCalls {
+		sched.Join(l.pool(), b)
+	} else {
+		b.Run()
+	}
 }
 
 // giveTurns gives up to so many connections their turns, until the batch has more than so many calls.
