@@ -14,13 +14,13 @@ var _ = register([]bug{
 	{name: "batch-skips-confirmation", edits: []edit{
 		{"multiraft/host/batch.go", "b.unconfirmed = append(b.unconfirmed, read)", "c.Finish(command.Done)"},
 	}},
-	{name: "index-of-keys-outlasts-split", edits: []edit{
+	{name: "index-of-keys-outlasts-split", unit: "multiraft/host", edits: []edit{
 		{"multiraft/host/registry.go", "r.keyIndex.Store(nil)", ""},
 	}},
-	{name: "answer-goes-to-another-client", edits: []edit{
+	{name: "answer-goes-to-another-client", unit: "routing/call", edits: []edit{
 		{"routing/call/server.go", "from != p {", "from == nil {"},
 	}},
 	{name: "turn-ends-before-its-calls-leave", unit: "server/reactor", edits: []edit{
-		{"server/reactor/batch.go", "b.calls > before {", "b.calls < before {"},
+		{"server/reactor/batch.go", "b.calls > before ||", "b.calls < before ||"},
 	}},
 })

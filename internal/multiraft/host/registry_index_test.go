@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
@@ -41,4 +42,20 @@ func TestTheIndexOfKeysAgreesWithTheSpans(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestCallsAreLocatedInTheChildAsSoonAsItIsAdded(t *testing.T) {
+	r := newRegistry(nil, map[keyspace.RangeID]keyspace.ReplicaID{})
+	expect := func(want *group) {
+		t.Helper()
+		for range 4 { // the first few go without an index
+			groups := []*group{nil}
+			if r.locate([]*command.Call{{Request: command.Request{Key: "x"}}}, groups); groups[0] != want {
+				t.Fatalf("the key is not located in r%d", want.id)
+			}
+		}
+	}
+	parent := addGroup(r, describe(10, "a", "z"), nil)
+	expect(parent)
+	expect(addGroup(r, describe(11, "m", "z"), &split{parent, describe(10, "a", "m")}))
 }

@@ -336,3 +336,25 @@ func TestAMessagesRepliesLeaveTogetherOrAtTheSecondTick(t *testing.T) {
 	p.server.Flush(func([]byte) {})
 	expect(2, 2*rounds.Period(), 2)
 }
+
+func TestCallsThatAreFinishedTogetherGoBackToTheirOwnServers(t *testing.T) {
+	pairs := []*pair{newPair(t), newPair(t)}
+	var hosted []*command.Call
+	for _, p := range pairs {
+		p.ask("a", command.Exists)
+		p.ask("b", command.Exists)
+		if err := p.serve(p.requests()[0]); err != nil {
+			t.Fatal(err)
+		}
+		hosted, p.hosted = append(hosted, p.hosted...), nil
+	}
+	for _, c := range hosted {
+		echo(c)
+	}
+	command.FinishAll(hosted)
+	for _, p := range pairs {
+		if settled, err := p.settle(p.answer(nil)[0]); err != nil || len(settled) != 2 {
+			t.Errorf("%d calls were settled: %v", len(settled), err)
+		}
+	}
+}
