@@ -7,8 +7,10 @@
 // more than about 300,000 blocking calls a second should spread them over several.
 //
 // While the nodes are busy, a Client holds commands for a few milliseconds, so that they share a packet.
-// A call whose context is cancelled may then go on until it is 50 ms old. Deadlines are kept exactly.
-// Otherwise a Client sends, and cancels, at once.
+// Otherwise it sends at once.
+//
+// A call ends as soon as its context's deadline passes. If the context is cancelled instead, and many calls
+// are under way, the call may go on waiting for its answer until it is 50 ms old.
 //
 // Commands that overlap in time may take effect in any order.
 //

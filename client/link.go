@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -205,6 +206,7 @@ func (s *link) write(ctx context.Context, conn net.Conn) {
 	}
 	s.sending.Unlock()
 	for <-s.alarm; ctx.Err() == nil; <-s.alarm {
+		runtime.Gosched() // or it would run right after the caller that woke it, and each caller would have a packet
 		s.sending.Lock()
 		for outlet.drain(); s.calls.FlushOne(s.send); {
 			outlet.drain()

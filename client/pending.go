@@ -82,12 +82,12 @@ func (c *Client) await(ctx context.Context, p *pending, res *Result) error {
 // start sends p on its way. The caller must then finish it.
 //
 // To watch a context costs about as much as the rest of a call, and nearly every call is answered long before its
-// context ends. So while the nodes are busy, a context is watched only once its call lingers, or its deadline is near.
+// context ends. So among many calls, a context is watched only once its call lingers, or its deadline is near.
 func (c *Client) start(ctx context.Context, p *pending) {
 	var timeout time.Duration
 	timeout, p.Deadline = c.timeFor(ctx)
 	deadlineIsNear := p.Deadline != 0 && timeout-contextLead < 4*router.LingerTime
-	p.reminded = c.rounds.Period() > 0 && !deadlineIsNear
+	p.reminded = c.router.Crowded() && !deadlineIsNear
 	p.ticket = c.router.Start(&p.Call, timeout)
 }
 

@@ -187,6 +187,9 @@ func (r *Router) admit(w *work, f *Flight, quota *admission.Quota) {
 			c.Stamp, f.arrival = arrived.heard, arrived
 		}
 	}
+	if len(r.flights) >= crowdCalls && !r.Crowded() {
+		r.crowded.Store(true)
+	}
 	if f.remind != nil {
 		r.tickBy(w, now+LingerTime)
 	}

@@ -168,6 +168,7 @@ func (r *Router) tick(at time.Duration) {
 		return // an earlier tick took this one's place
 	}
 	r.ticking = false
+	r.crowded.Store(len(r.flights) >= crowdCalls)
 	now := r.now(w)
 	// If this process was the one that stood still, the silence is not the nodes' fault.
 	stoodStill := now-at > answerLimit/2

@@ -71,6 +71,7 @@ type Router struct {
 	cfg       Config
 	spare     sync.Pool               // of flights
 	refreshed atomic.Pointer[refresh] // nil in a node
+	crowded   atomic.Bool             // is set by the start of a call, and cleared by a tick
 	table     table                   // guarded by mu, but for its guesses
 	nodes     nodes                   // guarded by mu
 
@@ -168,6 +169,12 @@ func (r *Router) Start(c *command.Call, timeout time.Duration) Ticket {
 	r.post(&f.event)
 	return ticket
 }
+
+// crowdCalls is how many unfinished calls make a Router Crowded.
+const crowdCalls = 8
+
+// Crowded reports whether many calls have been under way at once since the last tick. It needs no lock.
+func (r *Router) Crowded() bool { return r.crowded.Load() }
 
 // Ticket names a call that was started.
 type Ticket struct {

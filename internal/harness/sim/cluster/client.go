@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -38,7 +39,7 @@ func (c *Cluster) NewClient() *Client {
 		}
 	})
 	router.SetNodes(nodes)
-	return &Client{router, process, s}
+	return &Client{Router: router, Process: process, streams: s}
 }
 
 // Client is a command.Submitter.
@@ -46,13 +47,39 @@ type Client struct {
 	*router.Router
 	Process *world.Process
 	streams *streams
+	spare   *router.Flight
 }
 
 // SubmitWithin submits a call for a caller who gives up after d, as one with a context does.
 func (c *Client) SubmitWithin(call *command.Call, d time.Duration) {
-	call.Deadline = c.Process.Now() + d
+	w := &waiter{client: c, caller: call.Caller, flight: cmp.Or(c.spare, new(router.Flight))}
+	c.spare, call.Caller, call.Deadline = nil, w, c.Process.Now()+d
 	ticket := c.Start(call, d+time.Second)
-	c.streams.cluster.After(d, func() { c.Cancel(ticket) })
+	c.streams.cluster.After(d, func() {
+		if w.cancelled = !w.answered; w.cancelled {
+			c.Cancel(ticket)
+		}
+	})
+}
+
+// waiter is a router.Owner that uses its flights again by the same rule as the Go client.
+type waiter struct {
+	client              *Client
+	caller              command.Caller
+	flight              *router.Flight
+	answered, cancelled bool
+}
+
+func (w *waiter) Flight() (_ *router.Flight, remind bool) { return w.flight, true }
+
+func (w *waiter) Lingers() {}
+
+func (w *waiter) Answer(call *command.Call) {
+	if w.flight.Reusable() && !w.cancelled {
+		w.client.spare = w.flight
+	}
+	w.answered, call.Caller = true, w.caller
+	w.caller.Answer(call)
 }
 
 // CutOffFrom has the client's connections to these machines refused from now on, and to no other.
