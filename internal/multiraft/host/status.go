@@ -83,7 +83,7 @@ type Stats struct {
 	Lookups   uint64 // that had to read a page from its file
 	DiskReads uint64
 
-	BufferPoolBytes, IndexBytes int64
+	BufferPoolBytes int64
 }
 
 // Stats describes the host as a whole. It is cheap.
@@ -103,7 +103,7 @@ func (h *Host) Stats() Stats {
 		ApplyBacklogBytes: h.memory.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
 		Reads: h.counts.reads.Load(), Writes: h.counts.writes.Load(),
 		Applied: h.env.Requests.Load(), Lookups: h.cfg.Store.State.PageReads(), DiskReads: diskReads,
-		BufferPoolBytes: h.cfg.Store.State.BufferPoolBytes(), IndexBytes: h.cfg.Store.State.IndexBytes(),
+		BufferPoolBytes: h.cfg.Store.State.BufferPoolBytes(),
 	}
 }
 

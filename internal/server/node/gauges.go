@@ -67,7 +67,6 @@ func (g gauges) host(out scrape) {
 	out.gauge("memory_budget_bytes", "The node's --memory.", g.node.cfg.Host.MemoryBytes)
 	out.gauge("machine_memory_bytes", "Memory of the machine, or of the node's container.", MachineMemory())
 	out.gauge("buffer_pool_bytes", "Memory that holds pages of the ranges that this node leads.", h.BufferPoolBytes)
-	out.gauge("index_bytes", "Memory that holds the indexes and filters of the store's files.", h.IndexBytes)
 	const lookups = "Look-ups for reads that were served and writes that were applied, by where they ended."
 	out.counter("lookups_total", lookups, "outcome", "cached", max(h.Reads+h.Applied, h.Lookups)-h.Lookups)
 	out.counter("lookups_total", lookups, "outcome", "store", h.Lookups)
