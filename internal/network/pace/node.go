@@ -16,7 +16,7 @@ const (
 	// leastRate is the commands a second below which the shortest period is no use, however busy the processors are.
 	// Each period that is twice as long needs twice as many. Callers who each wait for their answer would
 	// otherwise be slowed, on a machine that is busy with something else.
-	leastRate = 6000
+	leastRate = 16_000
 	// stickiness is the share of the rate at which a period began, below which it may end at once.
 	stickiness = 0.75
 	// dwell is how long it lasts otherwise. A longer period lowers the use of the processors, which is thus no proof
@@ -31,11 +31,10 @@ var rungs = [...]struct {
 	period                    time.Duration
 	shorterBelow, longerAbove float64
 }{
-	{0, 0, 0.60},
-	{shortestPeriod, 0.40, 0.62},
-	{2 * shortestPeriod, 0.45, 0.66},
-	{4 * shortestPeriod, 0.52, 0.90},
-	{LongestPeriod, 0.78, 2},
+	{0, 0, 0.72},
+	{shortestPeriod, 0.45, 0.72},
+	{2 * shortestPeriod, 0.52, 0.88},
+	{LongestPeriod, 0.72, 1},
 }
 
 // Node is the Ticker of a node. Its period is the shortest that leaves the processors some time to spare.

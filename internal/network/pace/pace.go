@@ -19,7 +19,7 @@ import (
 
 const (
 	// A period is the shortest times a power of two. So a client's ticks fall on those of every node that it writes to.
-	shortestPeriod, LongestPeriod = 500 * time.Microsecond, 4 * time.Millisecond
+	shortestPeriod, LongestPeriod = time.Millisecond, 4 * time.Millisecond
 	// lagShare of a period lies between the clients' writing and the node's round, for their packets to arrive in.
 	lagShare = 3
 	// reviewPeriod is the time over which a node measures its traffic, and for which a client goes by what it was told.

@@ -60,15 +60,15 @@ func TestABusyRateSetsThePeriod(t *testing.T) {
 	}
 }
 
-// The node's commands take a share of its processors whatever the period. Its packets take 40% without rounds, a
+// The node's commands take a share of its processors whatever the period. Its packets take half without rounds, a
 // quarter at the shortest period, and half as much at each longer one.
 func TestThePeriodIsTheShortestThatLeavesTimeToSpareAndDoesNotFlap(t *testing.T) {
 	for commandsShare, want := range map[float64]time.Duration{
-		0.15: 0, 0.25: shortestPeriod, 0.45: 2 * shortestPeriod, 0.7: 4 * shortestPeriod, 0.9: LongestPeriod,
+		0.2: 0, 0.35: shortestPeriod, 0.6: 2 * shortestPeriod, 0.9: LongestPeriod,
 	} {
 		b := newBench()
 		n := NewNode(b.rt, b.clock, DefaultBusyRate)
-		n.Follow(func() float64 { return commandsShare + min(0.4, 0.25*shortestPeriod.Seconds()/n.Period().Seconds()) })
+		n.Follow(func() float64 { return commandsShare + min(0.5, 0.25*shortestPeriod.Seconds()/n.Period().Seconds()) })
 		b.offer(n, 100_000)
 		for second := range 20 {
 			if got := b.offer(n, 100_000); got != want {
