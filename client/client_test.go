@@ -77,7 +77,7 @@ func TestDial(t *testing.T) {
 	_, err := client.Dial(t.Context(), f.addrs, client.WithToken("wrong"))
 	wantKinds(t, err, client.ErrUnauthenticated)
 
-	f.servers[0].Stop()
+	f.ports[0].Close()
 	_, err = client.Dial(t.Context(), f.addrs[:1], client.WithTimeout(100*time.Millisecond))
 	wantKinds(t, err, client.ErrTryAgain, context.DeadlineExceeded)
 
@@ -161,7 +161,7 @@ func TestEveryWriteAppliesOnceThroughALeadersDeath(t *testing.T) {
 		waiting.Done()
 	})
 	<-dying
-	f.servers[1].Stop()
+	f.ports[1].Close()
 	waiting.Wait()
 	slices.Sort(answers)
 	for i, n := range answers {

@@ -1,19 +1,16 @@
 package client_test
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/codes"
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/budget"
@@ -28,8 +25,10 @@ import (
 	"github.com/larchkv/larch/internal/network/transport"
 	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/clientapi"
 	"github.com/larchkv/larch/internal/server/reactor"
+	"github.com/larchkv/larch/internal/server/rpc"
 	"github.com/larchkv/larch/internal/server/slowclient"
 )
 
@@ -41,7 +40,7 @@ type fake struct {
 	unsure  atomic.Uint32 // a node that refuses every token just now
 	addrs   []string
 	publish func(name string, value []byte) // to the directory
-	servers []*grpc.Server                  // to stop one is to close its port, and so its streams
+	ports   []*transport.Port               // to close one is to end its connections
 	time    sched.Runtime                   // which they all run on
 
 	mu     sync.Mutex // held while script runs
@@ -90,7 +89,7 @@ func newFakeWithWindow(t testing.TB, window time.Duration, script func(keyspace.
 	for _, m := range members {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		check(t, err)
-		addr, server := listener.Addr().String(), grpc.NewServer(clientapi.ServerOptions(nil)...)
+		addr := listener.Addr().String()
 		entry := m.Store.Append(wire.Bytes(wire.Bytes(wire.Uint(nil, m.Node), addr), "zone"))
 		f.publish(fmt.Sprint("node/", m.Node), wire.Bool(wire.Uint(entry, directory.Active), false))
 
@@ -101,27 +100,27 @@ func newFakeWithWindow(t testing.TB, window time.Duration, script func(keyspace.
 			Time: call.Time{Boot: 1, Clock: clock, Ticks: f.ticks}, HasNews: func() bool { return true },
 		}
 		member := func() *clientapi.Node { return node }
-		clientapi.Register(server, clientapi.Config{Node: member, Authorize: authorize})
 		memory := budget.New(budget.AmpleBytes)
 		port, stalls := transport.Split(listener, transport.DefaultLimits), slowclient.NewWatcher(memory, slowclient.DefaultTimeout)
-		go server.Serve(clientapi.Meter(port.GRPC(), memory, stalls))
+		server := clientapi.NewServer(clientapi.Config{Node: member, Budget: memory, Guard: authorize})
 		clients, streams := reactor.New(stalls), &clientapi.Streams{Node: member, Authorize: f.authorizeStream(m.Node), Budget: memory}
 		clients.Open(rt.Pool("main", 1), &node.Rounds.Ticker)
 		go func() {
 			defer clients.Close()
 			clients.Serve(port.Streams(), streams.Accept)
 		}()
-		t.Cleanup(server.Stop)
-		f.addrs, f.servers = append(f.addrs, addr), append(f.servers, server)
+		go clients.Serve(port.GRPC(), server.Accept)
+		t.Cleanup(func() { port.Close() })
+		f.addrs, f.ports = append(f.addrs, addr), append(f.ports, port)
 	}
 	return f
 }
 
-func authorize(ctx context.Context) (clientapi.Permit, error) {
-	if !slices.Contains(metadata.ValueFromIncomingContext(ctx, "authorization"), "Bearer "+fakeToken) {
-		return nil, errors.New("no such token")
+func authorize(_ string, caller *rpc.Caller) (auth.Session, error) {
+	if caller.Token != fakeToken {
+		return auth.Session{}, clientapi.Report(codes.Unauthenticated, "NOAUTH", "no such token")
 	}
-	return nil, nil
+	return auth.Session{}, nil
 }
 
 func (f *fake) authorizeStream(node keyspace.NodeID) func(*tls.ConnectionState, string) (clientapi.Standing, error) {

@@ -59,7 +59,7 @@ type benchCmd struct {
 	Deadline time.Duration `group:"The larchmont profile" help:"How long a caller of the Go client waits for each attempt. The default is 250ms, which the report counts by in any case."`
 	Note     string        `group:"The larchmont profile" help:"Text for the report, about what the nodes cannot tell."`
 
-	Via         string        `group:"Generator" help:"The Go client, plain gRPC calls, or the Redis port with or without pipelining: ${enum}." enum:"client,grpc,redis,redis-unpipelined" default:"client"`
+	Via         string        `group:"Generator" help:"The Go client, gRPC calls by its library or as bare frames, or the Redis port with or without pipelining: ${enum}." enum:"client,grpc,grpc-frames,redis,redis-unpipelined" default:"client"`
 	Connections int           `group:"Generator" help:"Connections for gRPC or Redis. The default is 48 for gRPC, 16 a node for Redis, or 2,000 in all unpipelined."`
 	Lanes       int           `group:"Generator" help:"Goroutines that make and check traffic. The default is one for two cores."`
 	Tick        time.Duration `group:"Generator" help:"How long due commands may gather, which counts as latency. By default it grows with the rate, from 100us to 1ms."`
@@ -205,6 +205,8 @@ func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster) (closableTar
 	switch {
 	case c.Via == "grpc":
 		return target.DialGRPC(cluster.flags.Addr, cmp.Or(c.Connections, grpcConnections), c.Certs.config, c.Token)
+	case c.Via == "grpc-frames":
+		return target.DialFrames(cluster.flags.Addr, cmp.Or(c.Connections, grpcConnections), c.Certs.config, c.Token)
 	case c.Via == "client" && c.larchmont():
 		return target.DialCallers(ctx, cluster.flags.dial, (c.Clients+c.Shards-1)/c.Shards, cmp.Or(c.Deadline, bench.Deadline))
 	case c.Via == "client":

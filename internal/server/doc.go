@@ -1,7 +1,8 @@
 // Package server is one Larch process, and its APIs.
 //
 //   - node gives real clocks, disks and sockets to core, which assembles the groups below. The simulator runs core too.
-//   - clientapi serves gRPC and the Go client's streams, and resp the Redis port. reactor gives their connections turns.
+//   - clientapi serves gRPC, over rpc, and the Go client's streams. resp is the Redis port.
+//   - reactor gives all their connections turns.
 //   - admin is each node's service for operators, and adminclient puts all the nodes' answers together.
 //   - console is the live page, and problem lists the reasons why a node refuses or slows commands.
 //   - auth says who a caller is, and slowclient which callers hold memory and make no progress.

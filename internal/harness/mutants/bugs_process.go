@@ -23,9 +23,6 @@ var _ = register([]bug{
 	{name: "failed-stat-taken-for-absence", unit: "storage/datadir", edits: []edit{
 		{"storage/datadir/files.go", "return err == nil, err", "return err == nil, nil"},
 	}},
-	{name: "refused-call-keeps-timer", unit: "server/clientapi", edits: []edit{
-		{"server/clientapi/callparent.go", "\t\t\tparent.cancel()", "\t\t\t_ = parent"},
-	}},
 	{name: "missing-page-not-prefetched", unit: "storage/sortedrun", edits: []edit{
 		{"storage/sortedrun/run.go", "r.folder.prefetch(d, offset, int64(len(p)))", ""},
 	}},

@@ -18,7 +18,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
@@ -54,10 +53,8 @@ func Register(server grpc.ServiceRegistrar, n Node) {
 	adminpb.RegisterMembershipServer(server, membership{core: n.Core})
 }
 
-// AnswerCorrupt is the whole service of a node that waits with a corrupt store. It answers a call at its headers.
-func AnswerCorrupt(ctx context.Context, _ *tap.Info) (context.Context, error) {
-	return ctx, status.Error(codes.DataLoss, adminpb.ErrCorrupt.Error())
-}
+// ErrCorruptStore answers every call to a node that waits with a corrupt store.
+var ErrCorruptStore = status.Error(codes.DataLoss, adminpb.ErrCorrupt.Error())
 
 type service struct {
 	adminpb.UnimplementedAdminServer

@@ -1,33 +1,26 @@
 package clientapi_test
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"io"
 	"net"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
-	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/routing/stream"
-	"github.com/larchkv/larch/internal/server/clientapi"
-	"github.com/larchkv/larch/internal/server/slowclient"
+	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/server/rpc"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -103,20 +96,18 @@ func TestCallsBeyondTheirShareAreRefused(t *testing.T) {
 	}
 }
 
-// Each has yet to say how large it is, and may send a whole window unasked.
-func TestASetThatMayBeLargeTakesFiveTimesTheShareOfACall(t *testing.T) {
+// Each sends a whole window unasked, and then waits for the memory of the rest.
+func TestALargeSetTakesFiveTimesTheShareOfACall(t *testing.T) {
 	const calls, share = 128, 16 << 20 / 16
-	shared, refused := dial(t, setup{node: newNode(t, nil), memory: budget.New(16 << 20)}.listen(t)), atomic.Int64{}
-	for range calls {
-		call, err := shared.NewStream(t.Context(), &grpc.StreamDesc{}, larchpb.Larch_Set_FullMethodName)
-		check(t, err)
-		go func() {
-			if status.Code(call.RecvMsg(&larchpb.SetResponse{})) == codes.Aborted {
-				refused.Add(1)
-			}
-		}()
+	memory := budget.New(16 << 20)
+	c := newCaller(t, setup{node: newNode(t, nil), memory: memory}.listen(t))
+	c.begin(calls, "", windowBytes)
+	if !c.connected() {
+		t.Fatal("the connection was closed")
 	}
-	eventually(t, "the excess is refused", func() bool { return calls-refused.Load() <= 2+share/(80<<10) })
+	if kept := calls - c.refused.Load(); kept < 2 || kept > 2+share/(80<<10) {
+		t.Errorf("%d calls were let in", kept)
+	}
 }
 
 func TestScansWithTheLongestBoundsDoNotBreakAFullConnection(t *testing.T) {
@@ -133,56 +124,6 @@ func TestScansWithTheLongestBoundsDoNotBreakAFullConnection(t *testing.T) {
 		if err := <-failures; status.Code(err) != codes.Aborted {
 			t.Fatal(err)
 		}
-	}
-}
-
-// deserted is a connection whose client has gone, leaving input without end. Like a socket, it shows that only to the second write.
-type deserted struct {
-	net.Conn
-	t      *testing.T
-	gone   atomic.Bool
-	writes atomic.Int64 // since then
-	left   bytes.Buffer
-	calls  uint32
-}
-
-func (c *deserted) Write(b []byte) (int, error) {
-	if c.gone.Load() && c.writes.Add(1) > 1 {
-		return 0, syscall.EPIPE
-	}
-	return len(b), nil
-}
-
-func (c *deserted) Read(b []byte) (int, error) {
-	if c.left.Len() == 0 {
-		flooder := caller{t: c.t, framer: http2.NewFramer(&c.left, nil), calls: c.calls}
-		flooder.begin(1, "", 0)
-		flooder.framer.WriteRSTStream(2*c.calls+1, http2.ErrCodeCancel)
-		c.calls++
-	}
-	n, _ := c.left.Read(b)
-	return n, c.SetDeadline(time.Time{}) // which fails once it is closed
-}
-
-func TestAFloodOfResetCallsEndsWhenItsSenderHasGone(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	f, memory := &flood{Listener: listener, conns: make(chan net.Conn, 1)}, budget.New(smallNodeBytes)
-	end, _ := net.Pipe()
-	c := &deserted{Conn: end, t: t}
-	c.left.Write(append([]byte(http2.ClientPreface), 0, 0, 0, byte(http2.FrameSettings), 0, 0, 0, 0, 0))
-	f.conns <- c
-	var calls atomic.Int64
-	server := grpc.NewServer(clientapi.ServerOptions(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
-		c.gone.Store(calls.Add(1) > 2048)
-		return ctx, nil
-	})...)
-	defer server.Stop()
-	clientapi.Register(server, clientapi.Config{Node: func() *clientapi.Node { return nil }})
-	go server.Serve(clientapi.Meter(f, memory, slowclient.NewWatcher(memory, time.Hour)))
-	eventually(t, "it is closed, or far too much is read", func() bool { return c.SetDeadline(time.Time{}) != nil || calls.Load() > 4096 })
-	if after := calls.Load() - 2048; after <= 0 || after > 256 {
-		t.Errorf("%d calls were read after the client had gone", after)
 	}
 }
 
@@ -204,9 +145,9 @@ func TestReadsOfARangeThatIsDownHoldNoMemory(t *testing.T) {
 		}
 	})
 	var begun atomic.Int64
-	api := larchpb.NewLarchClient(dial(t, setup{node: node, memory: budget.New(smallNodeBytes), authorize: func(context.Context) (clientapi.Permit, error) {
+	api := larchpb.NewLarchClient(dial(t, setup{node: node, memory: budget.New(smallNodeBytes), guard: func(string, *rpc.Caller) (auth.Session, error) {
 		begun.Add(1)
-		return nil, nil
+		return auth.Session{}, nil
 	}}.listen(t)))
 	ended := make(chan error, waiting)
 	for range waiting {
@@ -224,27 +165,19 @@ func TestReadsOfARangeThatIsDownHoldNoMemory(t *testing.T) {
 }
 
 func TestOnlyAConnectionThatNeverCallsIsEndedForBeingIdle(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		memory, l := budget.New(budget.AmpleBytes), bufconn.Listen(1<<16)
-		server := grpc.NewServer(clientapi.ServerOptions(nil)...)
-		defer time.Sleep(time.Minute) // for the watcher to end
-		defer server.Stop()
-		clientapi.Register(server, clientapi.Config{Node: func() *clientapi.Node { return nil }})
-		go server.Serve(clientapi.Meter(l, memory, slowclient.NewWatcher(memory, slowclient.DefaultTimeout)))
-		for _, calls := range []bool{true, false} {
-			conn, err := grpc.NewClient("passthrough:///node", grpc.WithTransportCredentials(insecure.NewCredentials()),
-				grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return l.DialContext(ctx) }))
-			check(t, err)
-			if conn.Connect(); calls {
-				larchpb.NewLarchClient(conn).Topology(t.Context(), &larchpb.TopologyRequest{})
-			}
-			time.Sleep(map[bool]time.Duration{true: 20 * time.Minute, false: 35 * time.Second}[calls])
-			if state := conn.GetState(); (state == connectivity.Ready) != calls {
-				t.Errorf("it has called: %v, and is %v", calls, state)
-			}
-			conn.Close()
-		}
+	const timeout = time.Second
+	address := setup{stallTimeout: timeout}.listen(t)
+	caller, silent := dial(t, address), dial(t, address)
+	eventually(t, "a call is answered", func() bool {
+		_, err := larchpb.NewLarchClient(caller).Topology(t.Context(), &larchpb.TopologyRequest{})
+		return status.Code(err) == codes.Aborted
 	})
+	silent.Connect()
+	time.Sleep(3 * timeout) // more than slowclient.MaxIdleLooks
+	eventually(t, "the silent one is closed", func() bool { return silent.GetState() == connectivity.Idle })
+	if state := caller.GetState(); state != connectivity.Ready {
+		t.Errorf("the one that has called is %v", state)
+	}
 }
 
 // overlongKey sends one beside some other calls, to a node that had so many bytes left for calls.
@@ -269,11 +202,9 @@ func TestAnOverlongKeyNeedsNoWholeWindowToGetItsError(t *testing.T) {
 }
 
 func TestAnOverlongKeyGetsAnErrorThoughCallsHaveNoMemoryLeft(t *testing.T) {
-	err := overlongKey(t, 1, 0)
-	if status.Code(err) != codes.Unavailable {
-		err = nil
+	if err := overlongKey(t, 1, 0); status.Code(err) != codes.Aborted {
+		t.Errorf("it got %v", err)
 	}
-	knownissue.Expect(t, "overlong-key-closes-connection", err)
 }
 
 func TestOneUnfinishedCallEndsABusyConnection(t *testing.T) {

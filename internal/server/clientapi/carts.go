@@ -8,48 +8,34 @@ import (
 	larchpb "github.com/larchkv/larch/proto"
 )
 
-// lineBytes is what a decoded line takes in memory, besides its key.
-const lineBytes = 112
-
-// writeCart runs a write to a cart or an adjustment, with its lines if it has any.
-func (s *service) writeCart(
-	ctx context.Context, name []byte, cmd command.Command, lines []*larchpb.Line,
-) (*larchpb.Done, error) {
-	var encoded []byte
+func encodeLines(lines []*larchpb.Line) string {
+	encoded := make([]byte, 0, 512) // on the stack, and enough for most carts
 	for _, l := range lines {
 		encoded = command.AppendLines(encoded, command.Line{Key: wire.View(l.GetKey()), Quantity: l.GetQuantity()})
 	}
-	if err := callOf(ctx).claim(len(lines)*lineBytes + cap(encoded)); err != nil {
-		return nil, err
+	return string(encoded)
+}
+
+func stockAdjust(in *larchpb.StockAdjustRequest) ([]byte, command.Command) {
+	return in.Name, command.Command{Op: command.StockAdjust, Value: encodeLines(in.Lines)}
+}
+
+func cartReserve(in *larchpb.CartReserveRequest) ([]byte, command.Command) {
+	return in.Cart, command.Command{Op: command.CartReserve, N: in.Version, M: in.TtlMs, Value: encodeLines(in.Lines)}
+}
+
+func cartExtend(in *larchpb.CartExtendRequest) ([]byte, command.Command) {
+	return in.Cart, command.Command{Op: command.CartExtend, M: in.TtlMs}
+}
+
+func cartSale(op command.Op) func(*larchpb.CartSaleRequest) ([]byte, command.Command) {
+	return func(in *larchpb.CartSaleRequest) ([]byte, command.Command) {
+		return in.Cart, command.Command{Op: op, N: in.Version, Value: encodeLines(in.Lines)}
 	}
-	cmd.Value = wire.View(encoded)
-	_, err := s.run(ctx, name, cmd)
-	return &larchpb.Done{}, err
 }
 
-func (s *service) StockAdjust(ctx context.Context, in *larchpb.StockAdjustRequest) (*larchpb.Done, error) {
-	return s.writeCart(ctx, in.GetName(), command.Command{Op: command.StockAdjust}, in.GetLines())
-}
-
-func (s *service) CartReserve(ctx context.Context, in *larchpb.CartReserveRequest) (*larchpb.Done, error) {
-	cmd := command.Command{Op: command.CartReserve, N: in.GetVersion(), M: in.GetTtlMs()}
-	return s.writeCart(ctx, in.GetCart(), cmd, in.GetLines())
-}
-
-func (s *service) CartExtend(ctx context.Context, in *larchpb.CartExtendRequest) (*larchpb.Done, error) {
-	return s.writeCart(ctx, in.GetCart(), command.Command{Op: command.CartExtend, M: in.GetTtlMs()}, nil)
-}
-
-func (s *service) CartCommit(ctx context.Context, in *larchpb.CartSaleRequest) (*larchpb.Done, error) {
-	return s.writeCart(ctx, in.GetCart(), command.Command{Op: command.CartCommit, N: in.GetVersion()}, in.GetLines())
-}
-
-func (s *service) CartSell(ctx context.Context, in *larchpb.CartSaleRequest) (*larchpb.Done, error) {
-	return s.writeCart(ctx, in.GetCart(), command.Command{Op: command.CartSell, N: in.GetVersion()}, in.GetLines())
-}
-
-func (s *service) CartRelease(ctx context.Context, in *larchpb.CartRequest) (*larchpb.Done, error) {
-	return s.writeCart(ctx, in.GetCart(), command.Command{Op: command.CartRelease}, nil)
+func cartRelease(in *larchpb.CartRequest) ([]byte, command.Command) {
+	return in.Cart, command.Command{Op: command.CartRelease}
 }
 
 func (s *service) CartGet(ctx context.Context, in *larchpb.CartRequest) (*larchpb.Cart, error) {

@@ -8,41 +8,32 @@ package clientapi
 
 import (
 	"context"
+	"crypto/tls"
 	"math"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/encoding"
-	grpcproto "google.golang.org/grpc/encoding/proto"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
 
+	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/server/rpc"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
 const (
-	// Calls beyond maxCallsPerConnection are refused. A client that was told of the limit would
-	// hold them back instead, for any length of time, and they would then look new.
-	maxCallsPerConnection = 1024
-	maxMessageBytes       = call.MaxBytes + 1<<10
-	// A fixed window turns off gRPC's bandwidth probing, which costs a ping for each frame of thin
-	// traffic. The connection's bounds nothing, since gRPC opens it again at once; see windowBytes.
-	connWindowBytes = 4 << 20
-
-	// These keep a client that never makes a call from holding a connection, or much memory.
-	handshakeTimeout = 10 * time.Second
-	maxHeaderBytes   = 16 << 10
-
 	topologyPageBytes = 512 << 10
 	// topologyCopies is how much larger than its records a page is while it is being made.
 	topologyCopies = 2
@@ -67,41 +58,36 @@ type Node struct {
 // status keeps it out, for the reason given. The request is valid. One that is let in by a token is given its Credential.
 type Permit func(*command.Request) (status command.Status, reason string)
 
-// Config is what the gRPC service needs.
+// Config is what the gRPC server needs.
 type Config struct {
 	// Node returns nil until the node has joined a cluster.
-	Node func() *Node
-	// Authorize finds out who makes a call, and fails if it is
-	// nobody known. If it is nil, anyone may do anything.
-	Authorize func(context.Context) (Permit, error)
+	Node   func() *Node
+	Budget *budget.Budget
+
+	// These are as in rpc.Config, and may be nil.
+	TLS         *tls.Config
+	Guard       rpc.Guard
+	Interceptor grpc.UnaryServerInterceptor
+	// Permit judges each request of a caller whom the Guard has let in. If it is nil, they may do anything.
+	Permit func(*auth.Session, *command.Request) (status command.Status, reason string)
 }
 
-// ServerOptions returns the limits that the gRPC service expects of its server,
-// which must serve a listener from Meter. guard, if not nil, may refuse a call at its headers.
-func ServerOptions(guard tap.ServerInHandle) []grpc.ServerOption {
-	return []grpc.ServerOption{
-		grpc.MaxRecvMsgSize(maxMessageBytes),
-		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(grpcproto.Name)}),
-		grpc.InTapHandle(cancelRefused(admit(guard))),
-		grpc.ReadBufferSize(0), // see followedConn
-		Creds(nil),
-		grpc.StatsHandler(events{}),
-		grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.StaticStreamWindowSize(windowBytes),
-		grpc.StaticConnWindowSize(connWindowBytes),
-		// No connection is told to go away for being idle. After a pause it only seems so, and its client would send what was on its way anew.
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 20 * time.Second}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+// NewServer returns a gRPC server with the Larch service, and reflection for all the services that it comes to have.
+func NewServer(cfg Config) *rpc.Server {
+	s, server := &service{cfg: cfg}, rpc.NewServer(rpc.Config{
+		TLS: cfg.TLS, Guard: cfg.Guard, Interceptor: cfg.Interceptor,
+		Budget: cfg.Budget, NoMemory: errNoMemory, MaxRequestBytes: call.MaxBytes + 1<<10, Unmarshal: unmarshal,
+		OperatorPrefix: "/" + strings.TrimSuffix(adminpb.Admin_ServiceDesc.ServiceName, "Admin"),
+	})
+	larchpb.RegisterLarchServer(server, s)
+	for name, method := range briefMethods {
+		server.RegisterCommand(name, briefMethod{method, s})
 	}
+	reflection.Register(server)
+	return server
 }
 
-// Register adds the Larch service to s, and reflection for all of s's services.
-func Register(s *grpc.Server, cfg Config) {
-	larchpb.RegisterLarchServer(s, &service{cfg: cfg})
-	reflection.Register(s)
-}
-
+// service has the methods that are not among briefMethods.
 type service struct {
 	larchpb.UnimplementedLarchServer
 	cfg Config
@@ -113,20 +99,39 @@ type access struct {
 	permit Permit // nil allows everything
 }
 
-func (s *service) accessFor(ctx context.Context) (a access, err error) {
-	if s.cfg.Authorize != nil {
-		a.permit, err = s.cfg.Authorize(ctx)
-		if ctx.Err() != nil { // a call that has run out of time says nothing of its token
-			return a, status.FromContextError(ctx.Err()).Err()
-		} else if err != nil {
-			return a, failure(command.Unauthenticated, err.Error())
-		}
-	}
-	a.Node = s.cfg.Node()
+// callAccess is the node, for one gRPC call.
+type callAccess struct {
+	*Node
+	service *service
+	call    *rpc.Call
+}
+
+func (s *service) accessOf(k *rpc.Call) (callAccess, error) {
+	a := callAccess{s.cfg.Node(), s, k}
 	if a.Node == nil {
 		return a, failure(command.Unavailable, notJoined)
 	}
 	return a, nil
+}
+
+// fill makes c the call for a command, if that is valid and allowed.
+func (a callAccess) fill(c *command.Call, key []byte, cmd command.Command) error {
+	c.Key, c.Commands = wire.View(key), append(c.Commands, cmd)
+	if verdict, reason := a.check(&c.Request); verdict != command.Done {
+		return failure(verdict, reason)
+	}
+	if !a.call.Deadline.IsZero() {
+		c.Deadline = a.Runtime.Now() + min(time.Until(a.call.Deadline), time.Hour)
+	}
+	return nil
+}
+
+func (a callAccess) check(q *command.Request) (status command.Status, reason string) {
+	status, reason = access{}.check(q)
+	if permit := a.service.cfg.Permit; status == command.Done && permit != nil {
+		return permit(&a.call.Session, q)
+	}
+	return status, reason
 }
 
 // check returns command.Done if q may be submitted.
@@ -146,7 +151,7 @@ func (a access) check(q *command.Request) (status command.Status, reason string)
 
 // Topology shows a client the directory's nodes and ranges, and nothing else of it.
 func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*larchpb.TopologyResponse, error) {
-	a, err := s.accessFor(ctx)
+	a, err := s.accessOf(rpc.CallOf(ctx))
 	if err != nil {
 		return nil, err
 	}
@@ -156,13 +161,13 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 	if !a.HasNews() { // a new client would stamp its writes with an old tick, and have them refused
 		return nil, failure(command.Unavailable, "this node has not heard from the others since it started")
 	}
-	records, through := a.Directory.Changes(in.GetSince(), smallBytes)
+	records, through := a.Directory.Changes(in.GetSince(), rpc.SmallBytes)
 	if through < a.Directory.Version() {
-		page := callOf(ctx).conn.replies.await(ctx, topologyCopies*topologyPageBytes)
+		page := a.call.ReserveReply(ctx, topologyCopies*topologyPageBytes)
 		if page == nil {
 			return nil, status.FromContextError(ctx.Err()).Err()
 		}
-		defer callOf(ctx).keep(page)
+		a.call.Keep(page, topologyCopies*topologyPageBytes)
 		records, through = a.Directory.Changes(in.GetSince(), topologyPageBytes)
 	}
 	heard := a.Time.Ticks.Reading()

@@ -2,12 +2,11 @@ package clientapi_test
 
 import (
 	"cmp"
-	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchkv/larch/internal/base/budget"
@@ -29,8 +27,10 @@ import (
 	"github.com/larchkv/larch/internal/network/transport"
 	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/clientapi"
 	"github.com/larchkv/larch/internal/server/reactor"
+	"github.com/larchkv/larch/internal/server/rpc"
 	"github.com/larchkv/larch/internal/server/slowclient"
 	larchpb "github.com/larchkv/larch/proto"
 )
@@ -66,20 +66,20 @@ func newNode(t *testing.T, h host) *clientapi.Node {
 	return n
 }
 
-func serve(t *testing.T, n *clientapi.Node, authorize func(context.Context) (clientapi.Permit, error)) larchpb.LarchClient {
-	return larchpb.NewLarchClient(dial(t, listen(t, n, authorize)))
+func serve(t *testing.T, n *clientapi.Node, guard rpc.Guard) larchpb.LarchClient {
+	return larchpb.NewLarchClient(dial(t, listen(t, n, guard)))
 }
 
-func listen(t *testing.T, n *clientapi.Node, authorize func(context.Context) (clientapi.Permit, error)) (address string) {
-	return setup{node: n, authorize: authorize}.listen(t)
+func listen(t *testing.T, n *clientapi.Node, guard rpc.Guard) (address string) {
+	return setup{node: n, guard: guard, permit: keepSecrets}.listen(t)
 }
 
 // setup is a server to be. Only its node is required.
 type setup struct {
 	node         *clientapi.Node
-	authorize    func(context.Context) (clientapi.Permit, error)
-	login        func(*tls.ConnectionState, string) (clientapi.Standing, error) // authorize, for streams
-	guard        tap.ServerInHandle
+	permit       func(*auth.Session, *command.Request) (command.Status, string)
+	login        func(*tls.ConnectionState, string) (clientapi.Standing, error) // guard, for streams
+	guard        rpc.Guard
 	memory       *budget.Budget
 	stallTimeout time.Duration
 	tls          *tls.Config // for streams
@@ -88,21 +88,21 @@ type setup struct {
 func (d setup) listen(t *testing.T) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
-	server, memory := grpc.NewServer(clientapi.ServerOptions(d.guard)...), cmp.Or(d.memory, budget.New(budget.AmpleBytes))
+	memory := cmp.Or(d.memory, budget.New(budget.AmpleBytes))
 	member := func() *clientapi.Node { return d.node }
-	clientapi.Register(server, clientapi.Config{Node: member, Authorize: d.authorize})
+	server := clientapi.NewServer(clientapi.Config{Node: member, Budget: memory, Guard: d.guard, Permit: d.permit})
 	port, stalls := transport.Split(listener, transport.DefaultLimits), slowclient.NewWatcher(memory, cmp.Or(d.stallTimeout, slowclient.DefaultTimeout))
-	go server.Serve(clientapi.Meter(port.GRPC(), memory, stalls))
 	clients, streams := reactor.New(stalls), &clientapi.Streams{Node: member, TLS: d.tls, Authorize: d.login, Budget: memory}
 	if d.node != nil {
 		clients.Open(d.node.Runtime.MainPool("main", 2), &d.node.Rounds.Ticker)
 	}
-	go func() {
-		defer clients.Close()
-		clients.Serve(port.Streams(), streams.Accept)
-	}()
+	var serving sync.WaitGroup
+	serving.Go(func() { clients.Serve(port.Streams(), streams.Accept) })
+	serving.Go(func() { clients.Serve(port.GRPC(), server.Accept) })
 	t.Cleanup(func() {
-		server.Stop()
+		port.Close()
+		serving.Wait()
+		clients.Close()
 		eventually(t, "all memory has been given back", func() bool { return memory.Used()+memory.Waiting() == 0 })
 	})
 	return listener.Addr().String()
@@ -187,14 +187,12 @@ func TestPlainCalls(t *testing.T) {
 		}})
 }
 
-// guard forbids keys that start with "secret".
-func guard(context.Context) (clientapi.Permit, error) {
-	return func(q *command.Request) (command.Status, string) {
-		if strings.HasPrefix(q.Key, "secret") {
-			return command.Forbidden, "not that key"
-		}
-		return command.Done, ""
-	}, nil
+// keepSecrets forbids keys that start with "secret".
+func keepSecrets(_ *auth.Session, q *command.Request) (command.Status, string) {
+	if strings.HasPrefix(q.Key, "secret") {
+		return command.Forbidden, "not that key"
+	}
+	return command.Done, ""
 }
 
 func TestCodesTellRefusedFromUnknown(t *testing.T) {
@@ -210,8 +208,7 @@ func TestCodesTellRefusedFromUnknown(t *testing.T) {
 			c.Finish(command.Overloaded)
 		}
 	})
-	api := serve(t, node, guard)
-	nobody := func(context.Context) (clientapi.Permit, error) { return nil, errors.New("no token") }
+	api := serve(t, node, nil)
 	for _, c := range []struct {
 		api       larchpb.LarchClient
 		key, word string
@@ -223,7 +220,7 @@ func TestCodesTellRefusedFromUnknown(t *testing.T) {
 		{api, "busy", "TRYAGAIN", codes.Aborted},
 		{api, "", "ERR", codes.InvalidArgument},
 		{api, "secret", "NOPERM", codes.PermissionDenied},
-		{serve(t, node, nobody), "k", "NOAUTH", codes.Unauthenticated},
+		{serve(t, node, refuseAll), "k", "NOAUTH", codes.Unauthenticated},
 		{serve(t, nil, nil), "k", "TRYAGAIN", codes.Aborted},
 	} {
 		_, err := c.api.Increment(t.Context(), &larchpb.IncrementRequest{Key: []byte(c.key)})

@@ -11,6 +11,12 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 )
 
+// These are made once, since an overloaded node has no time to word each refusal.
+var (
+	errOverloaded = failure(command.Overloaded, command.NodeLoad.String())
+	errNoMemory   = failure(command.Overloaded, "the node has no memory for so many calls at once")
+)
+
 // failure reports a request that got no results. A refusal uses a code that
 // gRPC never makes up by itself, so it cannot be taken for a broken connection.
 func failure(s command.Status, reason string) error {
@@ -33,6 +39,9 @@ func failure(s command.Status, reason string) error {
 
 // errorOf returns why a finished call of one command failed or was refused, or nil.
 func errorOf(c *command.Call) error {
+	if c.Status == command.Overloaded && c.Cause == command.NodeLoad {
+		return errOverloaded
+	}
 	if c.Status != command.Done {
 		return failure(c.Status, c.Reason)
 	}

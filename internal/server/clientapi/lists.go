@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/server/rpc"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -26,23 +26,24 @@ const (
 	keyBytes = 1 << 10
 )
 
-// Unmarshal decodes a list only as far as one item too many, for which its request is refused.
+// decoder is given only new messages, which it need not reset.
+var decoder = proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}
+
+// unmarshal decodes a list only as far as one item too many, for which its request is refused.
 // Each two bytes of a message could otherwise become a hundred in memory.
-func (c codec) Unmarshal(data mem.BufferSlice, v any) error {
-	switch v.(type) {
+func unmarshal(encoded []byte, message proto.Message) error {
+	switch message.(type) {
 	case interface{ GetLines() []*larchpb.Line }:
-		return unmarshalUpTo(data, v.(proto.Message), "lines", command.MaxCartLines+1)
+		return unmarshalUpTo(encoded, message, "lines", command.MaxCartLines+1)
 	case *larchpb.KeysRequest:
-		return unmarshalUpTo(data, v.(proto.Message), "keys", maxKeys+1)
+		return unmarshalUpTo(encoded, message, "keys", maxKeys+1)
 	}
-	return c.CodecV2.Unmarshal(data, v)
+	return decoder.Unmarshal(encoded, message)
 }
 
 // unmarshalUpTo decodes a message as far as so many items of one of its lists.
-func unmarshalUpTo(data mem.BufferSlice, message proto.Message, list protoreflect.Name, items int) error {
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
-	defer buffer.Free()
-	encoded, end := buffer.ReadOnlyData(), 0
+func unmarshalUpTo(encoded []byte, message proto.Message, list protoreflect.Name, items int) error {
+	end := 0
 	listField := message.ProtoReflect().Descriptor().Fields().ByName(list).Number()
 	for items > 0 && end < len(encoded) {
 		field, _, length := protowire.ConsumeField(encoded[end:])
@@ -53,37 +54,24 @@ func unmarshalUpTo(data mem.BufferSlice, message proto.Message, list protoreflec
 			items--
 		}
 	}
-	return proto.Unmarshal(encoded[:end], message)
-}
-
-// claim adds to the memory of a call for as long as it lasts, or fails if the connection may have no more.
-func (k *grpcCall) claim(bytes int) error {
-	if bytes <= smallBytes {
-		return nil
-	}
-	k.conn.mu.Lock()
-	defer k.conn.mu.Unlock()
-	if k.ended || !k.conn.account.Try(bytes) {
-		return failure(command.Overloaded, command.Memory.String())
-	}
-	k.bytes += bytes
-	return nil
+	return decoder.Unmarshal(encoded[:end], message)
 }
 
 func (s *service) StockGetMany(ctx context.Context, in *larchpb.KeysRequest) (*larchpb.StockGetManyResponse, error) {
-	a, err := s.accessFor(ctx)
+	a, err := s.accessOf(rpc.CallOf(ctx))
 	if err != nil {
 		return nil, err
 	}
 	if len(in.GetKeys()) > maxKeys {
 		return nil, failure(command.Invalid, fmt.Sprintf("one call may read at most %d keys", maxKeys))
 	}
-	if err := callOf(ctx).claim(len(in.GetKeys()) * keyBytes); err != nil {
-		return nil, err
+	if !a.call.Claim(len(in.GetKeys()) * keyBytes) {
+		return nil, errNoMemory
 	}
 	calls := make([]*command.Call, len(in.GetKeys()))
 	for i, key := range in.GetKeys() {
-		if calls[i], err = a.newCall(ctx, key, command.Command{Op: command.StockGet}); err != nil {
+		calls[i] = new(command.Call)
+		if err := a.fill(calls[i], key, command.Command{Op: command.StockGet}); err != nil {
 			return nil, err
 		}
 	}
@@ -101,7 +89,7 @@ func (s *service) StockGetMany(ctx context.Context, in *larchpb.KeysRequest) (*l
 }
 
 // await routes some calls, all at once, and returns when they have finished. It cancels them if ctx ends first.
-func (a access) await(ctx context.Context, calls ...*command.Call) error {
+func (a callAccess) await(ctx context.Context, calls ...*command.Call) error {
 	if len(calls) == 0 {
 		return nil
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,20 +17,21 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/server/clientapi"
+	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/server/rpc"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
 // caller speaks HTTP/2 by hand, so that it can leave requests unfinished.
 type caller struct {
-	t      *testing.T
-	framer *http2.Framer
-	calls  uint32
-	pongs  chan struct{} // closed with the connection
+	t       *testing.T
+	framer  *http2.Framer
+	calls   uint32
+	refused atomic.Int64  // calls that have ended before their requests did
+	pongs   chan struct{} // closed with the connection
 }
 
 func newCaller(t *testing.T, address string) *caller {
@@ -41,6 +43,9 @@ func newCaller(t *testing.T, address string) *caller {
 		defer close(c.pongs)
 		replies := http2.NewFramer(nil, conn)
 		for f, err := replies.ReadFrame(); err == nil; f, err = replies.ReadFrame() {
+			if _, ok := f.(*http2.RSTStreamFrame); ok {
+				c.refused.Add(1)
+			}
 			if ping, ok := f.(*http2.PingFrame); ok && ping.IsAck() {
 				c.pongs <- struct{}{}
 			}
@@ -133,11 +138,11 @@ func TestAClientThatIgnoresItsWindowCostsNothing(t *testing.T) {
 
 func TestAStrangerClaimsNothing(t *testing.T) {
 	memory := budget.New(smallNodeBytes)
-	address := setup{node: newNode(t, nil), memory: memory, guard: func(ctx context.Context, call *tap.Info) (context.Context, error) {
-		if call.Header.Get("authorization")[0] != "token" {
-			return ctx, status.Error(codes.Unauthenticated, "NOAUTH")
+	address := setup{node: newNode(t, nil), memory: memory, guard: func(method string, caller *rpc.Caller) (auth.Session, error) {
+		if caller.Token != "token" {
+			return refuseAll(method, caller)
 		}
-		return ctx, nil
+		return auth.Session{}, nil
 	}}.listen(t)
 	behind, stranger := newCaller(t, address), newCaller(t, address)
 	behind.begin(1, "token", windowBytes)
@@ -194,16 +199,15 @@ func TestRefusedCallsLeaveNothingBehind(t *testing.T) {
 }
 
 func TestACallEndsAtItsDeadline(t *testing.T) {
-	ended := make(chan struct{})
-	address := setup{node: newNode(t, nil), authorize: func(ctx context.Context) (clientapi.Permit, error) {
-		<-ctx.Done()
-		close(ended)
-		return nil, ctx.Err()
-	}}.listen(t)
+	memory := budget.New(smallNodeBytes)
+	others := memory.Replies.Ask(memory.Replies.Limit(), nil)
+	defer others.Release()
+	node := newNode(t, func(c *command.Call) { answer(c, command.Result{Value: string(make([]byte, 100_000))}) })
+	api := larchpb.NewLarchClient(dial(t, setup{node: node, memory: memory}.listen(t)))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	if _, err := larchpb.NewLarchClient(dial(t, address)).Exists(ctx, largeKey); status.Code(err) != codes.DeadlineExceeded {
+	if _, err := api.Get(ctx, largeKey); status.Code(err) != codes.DeadlineExceeded {
 		t.Fatal(err)
 	}
-	<-ended
+	eventually(t, "it has left the queue for memory", func() bool { return !memory.Contended() })
 }

@@ -178,7 +178,7 @@ func (st *session) Stall(_, writing bool) slowclient.Stall {
 	case writing:
 		return slowclient.Private
 	case st.partial || st.account.Used() > 0: // it is the client that waits
-	case st.silence == maxIdleLooks:
+	case st.silence == slowclient.MaxIdleLooks:
 		st.conn.HangUp()
 	default:
 		st.silence++

@@ -10,6 +10,7 @@ import (
 	"github.com/larchkv/larch/internal/routing/stream"
 	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/reactor"
+	"github.com/larchkv/larch/internal/server/rpc"
 	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
@@ -62,7 +63,7 @@ func (st *session) Greet() bool {
 	st.server = call.NewServer(call.ServerConfig{
 		Runtime: a.Runtime, Time: a.Time, Rounds: a.Rounds, Host: st, Locate: a.Router.Locate, Permit: st.check,
 		Unsure: command.Unreachable, // so that the client goes through another node, as it would if its stream had been refused
-		Pool:   &s.Budget.Replies, PoolBytes: s.Budget.Replies.Limit() / quotaDivisor, Wake: c,
+		Pool:   &s.Budget.Replies, PoolBytes: s.Budget.Replies.Limit() / rpc.QuotaDivisor, Wake: c,
 	})
 	return true
 }

@@ -1,7 +1,6 @@
 package clientapi_test
 
 import (
-	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -128,8 +127,8 @@ func login(_ *tls.ConnectionState, token string) (clientapi.Standing, error) {
 	if token != "token" {
 		return nil, errors.New("no such token")
 	}
-	permit, err := guard(context.Background())
-	return func() clientapi.Permit { return permit }, err
+	permit := func(q *command.Request) (command.Status, string) { return keepSecrets(nil, q) }
+	return func() clientapi.Permit { return permit }, nil
 }
 
 func TestStream(t *testing.T) {

@@ -32,8 +32,9 @@ func (n *node) drainClients() {
 	close(n.redisDrained)
 
 	// This comes last since it closes the port that peers dial too.
-	defer time.AfterFunc(grpcDrainLimit, n.grpc.Stop).Stop()
-	n.grpc.GracefulStop()
+	n.port.Close()
+	n.grpc.Drain(grpcDrainLimit)
+	close(n.grpcDrained)
 }
 
 // drainingListener reports that it has been closed only once drained is, since a reactor then ends all its connections.

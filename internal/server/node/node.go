@@ -19,8 +19,6 @@ import (
 	"syscall"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
@@ -35,6 +33,7 @@ import (
 	"github.com/larchkv/larch/internal/server/problem"
 	"github.com/larchkv/larch/internal/server/reactor"
 	"github.com/larchkv/larch/internal/server/resp"
+	"github.com/larchkv/larch/internal/server/rpc"
 	"github.com/larchkv/larch/internal/server/slowclient"
 	"github.com/larchkv/larch/internal/storage/datadir"
 	"github.com/larchkv/larch/internal/sys/cpuload"
@@ -65,7 +64,7 @@ type node struct {
 	listeners struct{ main, resp, http net.Listener }
 	gates     gates
 	port      *transport.Port
-	grpc      *grpc.Server
+	grpc      *rpc.Server
 	stalls    *slowclient.Watcher
 	reactor   *reactor.Reactor
 	serving   sync.WaitGroup // the reactor, until the listeners are closed
@@ -81,8 +80,8 @@ type node struct {
 	sought  atomic.Bool // --join has led to a cluster
 	sample  sample
 
-	balancers    balancers
-	redisDrained chan struct{} // closed when the Redis port owes no more replies
+	balancers                 balancers
+	redisDrained, grpcDrained chan struct{} // closed when that port owes no more replies
 }
 
 // run runs a node on one opening of its folder. For startAnew, see datadir.Config.
@@ -227,9 +226,7 @@ func (n *node) becomeMember(m *core.Member) {
 
 // serve starts the APIs. Each server runs until stop closes it.
 func (n *node) serve() {
-	options, authorize := n.grpcGuard()
-	n.grpc = grpc.NewServer(options...)
-	clientapi.Register(n.grpc, clientapi.Config{Node: n.api.Load, Authorize: authorize})
+	n.grpc = n.newGRPCServer()
 	n.registerHealth()
 	admin.Register(n.grpc, admin.Node{
 		Core: n.core, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http),
@@ -244,9 +241,9 @@ func (n *node) serve() {
 	n.http = n.newHTTPServer()
 	streams := &clientapi.Streams{Node: n.api.Load, TLS: n.apiTLS, Authorize: n.streamGuard(), Budget: n.budget}
 	n.serving.Go(func() { n.reactor.Serve(n.port.Streams(), streams.Accept) })
-	n.redisDrained = make(chan struct{})
+	n.redisDrained, n.grpcDrained = make(chan struct{}), make(chan struct{})
 	n.serving.Go(func() { n.reactor.Serve(drainingListener{n.listeners.resp, n.redisDrained}, n.redis.Accept) })
-	go n.grpc.Serve(clientapi.Meter(n.port.GRPC(), n.budget, n.stalls))
+	n.serving.Go(func() { n.reactor.Serve(drainingListener{n.port.GRPC(), n.grpcDrained}, n.grpc.Accept) })
 	go n.serveHTTP()
 	n.cfg.Logger.Info("started", "version", n.cfg.Version, "dir", n.cfg.Dir, "listen", n.cfg.Listen,
 		"resp", n.cfg.Resp, "http", n.cfg.HTTP, "tls", n.ring != nil, "cores", n.cfg.Host.Cores, "memory_mib", n.cfg.Host.MemoryBytes>>20,

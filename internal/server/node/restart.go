@@ -10,15 +10,16 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/net/netutil"
-	"google.golang.org/grpc"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/routing/seeds"
 	"github.com/larchkv/larch/internal/server/admin"
 	"github.com/larchkv/larch/internal/server/adminclient"
-	"github.com/larchkv/larch/internal/server/clientapi"
+	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/server/reactor"
+	"github.com/larchkv/larch/internal/server/rpc"
 	"github.com/larchkv/larch/internal/server/slowclient"
 	"github.com/larchkv/larch/internal/storage/datadir"
 	"github.com/larchkv/larch/internal/storage/room"
@@ -110,16 +111,23 @@ func awaitServedByOthers(ctx context.Context, cfg Config, corruption error) erro
 // serveCorrupt answers every call at the node's address with the news that its store is corrupt, so that larch status can tell.
 // It takes so many connections at once, and treats them all as a running node does strangers.
 func (s *security) serveCorrupt(l net.Listener, places int) (stop func()) {
-	options := clientapi.ServerOptions(admin.AnswerCorrupt)
+	cfg := rpc.Config{Budget: budget.New(0)} // no call gets past its headers
+	cfg.Guard = func(string, *rpc.Caller) (auth.Session, error) { return auth.Session{}, admin.ErrCorruptStore }
 	if s.ring != nil {
-		options = append(options, clientapi.Creds(s.ring.API()))
+		cfg.TLS = s.ring.API()
 	}
-	server, none := grpc.NewServer(options...), budget.New(0) // no call gets past its headers
-	go server.Serve(clientapi.Meter(netutil.LimitListener(l, places), none, slowclient.NewWatcher(none, slowclient.DefaultTimeout)))
-	return func() {
-		server.Stop()
-		l.Close() // in case Serve has yet to begin
-	}
+	server, clients := rpc.NewServer(cfg), reactor.New(slowclient.NewWatcher(cfg.Budget, slowclient.DefaultTimeout))
+	l = gate.Listen(l) // which goes on accepting after descriptors have run out
+	go func() {
+		defer clients.Close()
+		clients.Serve(l, func(c *reactor.Conn) reactor.Protocol {
+			if server.Connections() >= places {
+				return nil
+			}
+			return server.Accept(c)
+		})
+	}()
+	return func() { l.Close() }
 }
 
 func (c *Config) withoutSelf(addrs []string) []string {

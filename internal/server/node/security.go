@@ -13,10 +13,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/metadata"
-	grpcpeer "google.golang.org/grpc/peer"
-	"google.golang.org/grpc/tap"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -25,6 +21,7 @@ import (
 	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/clientapi"
+	"github.com/larchkv/larch/internal/server/rpc"
 	"github.com/larchkv/larch/internal/server/slowclient"
 	larchpb "github.com/larchkv/larch/proto"
 )
@@ -106,18 +103,16 @@ func roleFor(method string) auth.Role {
 	return auth.Node
 }
 
-// grpcGuard returns what a gRPC server, and the data service on it, need to keep strangers out.
-func (n *node) grpcGuard() ([]grpc.ServerOption, func(context.Context) (clientapi.Permit, error)) {
-	if n.gate == nil {
-		return clientapi.ServerOptions(nil), nil
+// newGRPCServer returns a server that keeps strangers out, if the node has tokens.
+func (n *node) newGRPCServer() *rpc.Server {
+	cfg := clientapi.Config{Node: n.api.Load, Budget: n.budget}
+	if n.gate != nil {
+		cfg.TLS, cfg.Guard, cfg.Interceptor, cfg.Permit = n.apiTLS, n.admitCall, n.judgeAgain, permit
 	}
-	// A tap sees a call's headers before anything is spent on its body; an interceptor does not.
-	return append(clientapi.ServerOptions(n.admitCall), clientapi.Creds(n.apiTLS), grpc.UnaryInterceptor(n.judgeAgain)), func(ctx context.Context) (clientapi.Permit, error) {
-		return permit(auth.SessionOf(ctx)), nil
-	}
+	return clientapi.NewServer(cfg)
 }
 
-// streamGuard is grpcGuard for the Go client's streams.
+// streamGuard keeps strangers out of the Go client's streams.
 func (s *security) streamGuard() func(*tls.ConnectionState, string) (clientapi.Standing, error) {
 	if s.gate == nil {
 		return nil
@@ -144,23 +139,23 @@ func (s *security) login(state *tls.ConnectionState, token string) (session auth
 	return session, grant, err
 }
 
-func (n *node) admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
-	var state tls.ConnectionState
-	if p, ok := grpcpeer.FromContext(ctx); ok {
-		info, _ := p.AuthInfo.(credentials.TLSInfo)
-		state = info.State
+// admitCall is the node's rpc.Guard. It hashes a token only when that is new to its connection, or is no longer good.
+func (n *node) admitCall(method string, caller *rpc.Caller) (auth.Session, error) {
+	session := caller.Known
+	grant, err := session.Grant()
+	if err != nil {
+		session, grant, err = n.login(caller.TLS, caller.Token)
 	}
-	session, grant, err := n.login(&state, tokenIn(call.Header))
 	if errors.Is(err, auth.ErrUnsure) && n.api.Load() == nil {
-		return ctx, clientapi.Report(codes.Aborted, "TRYAGAIN", n.core.Absence().Error())
+		return session, clientapi.Report(codes.Aborted, "TRYAGAIN", n.core.Absence().Error())
 	}
 	if err != nil {
-		return ctx, n.refuseCaller(call.FullMethodName, err)
+		return session, n.refuseCaller(method, err)
 	}
-	if err := grant.Require(roleFor(call.FullMethodName)); err != nil {
-		return ctx, clientapi.Report(codes.PermissionDenied, "NOPERM", err.Error())
+	if err := grant.Require(roleFor(method)); err != nil {
+		return session, clientapi.Report(codes.PermissionDenied, "NOPERM", err.Error())
 	}
-	return auth.WithSession(ctx, session), nil
+	return session, nil
 }
 
 // judgeAgain precedes a call's handler, since its body may come long after its headers. A command is vouched for on its way to its range.
@@ -187,17 +182,13 @@ func (s *security) refuseCaller(method string, err error) error {
 	return clientapi.Report(codes.Unauthenticated, "NOAUTH", err.Error())
 }
 
-func tokenIn(header metadata.MD) string {
-	if values := header.Get("authorization"); len(values) > 0 {
-		return strings.TrimPrefix(values[0], "Bearer ")
-	}
-	return ""
-}
-
 // permit asks the session afresh for each request, so that a revocation reaches open calls.
-func permit(session auth.Session) clientapi.Permit {
-	judge := standing(session)
-	return func(q *command.Request) (command.Status, string) { return judge()(q) }
+func permit(session *auth.Session, q *command.Request) (command.Status, string) {
+	grant, err := session.Grant()
+	if err != nil {
+		return auth.StatusOf(err), err.Error()
+	}
+	return permitWithin(grant, session.Credential())(q)
 }
 
 // standing allocates nothing for as long as the session is good, since its grant never changes.

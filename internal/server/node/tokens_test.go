@@ -163,7 +163,7 @@ func TestNothingIsAnsweredOnOneNodesWordForAToken(t *testing.T) {
 			}
 		}
 		var q command.Request
-		if permit(session)(&q); q.Credential != (command.Credential{Record: auth.RecordPrefix + "ann", Epoch: 3}) {
+		if permit(&session, &q); q.Credential != (command.Credential{Record: auth.RecordPrefix + "ann", Epoch: 3}) {
 			t.Errorf("a command has the credential %v", q.Credential)
 		}
 	}

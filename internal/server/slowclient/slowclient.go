@@ -24,6 +24,9 @@ const (
 	contendedDivisor = 6
 	// looks is how often connections are looked at within the timeout.
 	looks = 30
+	// MaxIdleLooks is for how many looks a stream may be silent, or one gRPC call keep a claim and move no byte. That
+	// catches a client that leaves some calls unread while it keeps the connection busy with others.
+	MaxIdleLooks = 60
 )
 
 // Stall is what the node is waiting for a client to do.

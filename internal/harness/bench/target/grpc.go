@@ -3,7 +3,6 @@ package target
 import (
 	"context"
 	"crypto/tls"
-	"math/rand/v2"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -11,30 +10,38 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/harness/bench"
 	"github.com/larchkv/larch/internal/harness/translate"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
+// A fixed window turns off gRPC's bandwidth probing, which costs a ping and its answer for nearly every reply.
+const windowBytes = 4 << 20
+
 // GRPC drives a cluster as Callers does, but by plain gRPC calls, as a program in another language would.
 type GRPC struct {
-	conns []*grpc.ClientConn
-	ctx   context.Context // carries the token
+	blocking
+	conns   []*grpc.ClientConn
+	headers metadata.MD // carry the token
 }
 
 // DialGRPC spreads so many connections over the nodes. Each connects when first used.
 func DialGRPC(addrs []string, connections int, config *tls.Config, token string) (*GRPC, error) {
-	t, security := &GRPC{ctx: context.Background()}, insecure.NewCredentials()
+	t, security := new(GRPC), insecure.NewCredentials()
+	t.blocking = blocking{connections: connections, deadline: bench.Deadline, call: t.call}
 	if config != nil {
 		security = credentials.NewTLS(config)
 	}
 	if token != "" {
-		t.ctx = metadata.AppendToOutgoingContext(t.ctx, "authorization", "Bearer "+token)
+		t.headers = metadata.Pairs("authorization", "Bearer "+token)
 	}
 	for i := range connections {
-		conn, err := grpc.NewClient("passthrough:///"+addrs[i%len(addrs)], grpc.WithTransportCredentials(security))
+		conn, err := grpc.NewClient("passthrough:///"+addrs[i%len(addrs)], grpc.WithTransportCredentials(security),
+			grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes))
 		if err != nil {
 			t.Close()
 			return nil, err
@@ -49,21 +56,26 @@ func (t *GRPC) Close() {
 	for _, conn := range t.conns {
 		conn.Close()
 	}
+	t.stop()
 }
 
-// Submit implements bench.Target.
-func (t *GRPC) Submit(calls []*command.Call) {
-	ctx, cancel := context.WithTimeout(t.ctx, bench.Deadline)
-	context.AfterFunc(ctx, cancel)
-	for _, call := range calls {
-		go t.call(ctx, call)
+func (t *GRPC) call(ctx context.Context, connection int, j job) {
+	if t.headers != nil {
+		ctx = metadata.NewOutgoingContext(ctx, t.headers)
 	}
+	method, in := requestFor(j.call)
+	var out counts
+	end := status.Convert(t.conns[connection].Invoke(ctx, method, in, &out))
+	conclude(j.call, &out, end.Code(), end.Message())
 }
 
-func (t *GRPC) call(ctx context.Context, call *command.Call) {
-	res, err := invoke(ctx, larchpb.NewLarchClient(t.conns[rand.IntN(len(t.conns))]), call)
-	fate := command.Done
-	switch failure := status.Convert(err); failure.Code() {
+// counts stands for any of the replies, whose numbers are all in their first two fields.
+type counts = larchpb.Stock
+
+// conclude finishes a call by its gRPC status.
+func conclude(call *command.Call, out *counts, code codes.Code, message string) {
+	fate, res := command.Done, command.Result{N: out.GetOnHand(), Held: out.GetHeld()}
+	switch code {
 	case codes.OK:
 	case codes.DeadlineExceeded, codes.Unavailable, codes.Canceled:
 		fate = command.Unavailable
@@ -71,48 +83,45 @@ func (t *GRPC) call(ctx context.Context, call *command.Call) {
 			fate = command.Unknown
 		}
 	default:
-		fate, res.Code = translate.ErrorText([]byte(failure.Message()))
-		res = translate.Refusal(&call.Commands[0], res.Code, failure.Message())
+		fate, res.Code = translate.ErrorText(wire.ViewBytes(message))
+		res = translate.Refusal(&call.Commands[0], res.Code, message)
 	}
 	if fate == command.Done {
 		Answer(call, res)
 	} else {
-		Fail([]*command.Call{call}, fate, status.Convert(err).Message())
+		Fail([]*command.Call{call}, fate, message)
 	}
 }
 
-func invoke(ctx context.Context, to larchpb.LarchClient, call *command.Call) (res command.Result, err error) {
-	c, key := &call.Commands[0], []byte(call.Key)
-	switch id := []byte(c.ID); c.Op {
+// requestFor returns a request that shares memory with the call.
+func requestFor(call *command.Call) (method string, _ proto.Message) {
+	c := &call.Commands[0]
+	switch key, id := wire.ViewBytes(call.Key), wire.ViewBytes(c.ID); c.Op {
 	case command.StockAdd:
-		out, err := to.StockAdd(ctx, &larchpb.StockAddRequest{Key: key, Delta: c.N, Id: id})
-		return command.Result{N: out.GetOnHand()}, err
+		return larchpb.Larch_StockAdd_FullMethodName, &larchpb.StockAddRequest{Key: key, Delta: c.N, Id: id}
 	case command.Reserve:
-		out, err := to.Reserve(ctx, &larchpb.ReserveRequest{Key: key, Hold: id, Quantity: c.N, TtlMs: c.M})
-		return command.Result{N: out.GetAvailable()}, err
+		return larchpb.Larch_Reserve_FullMethodName, &larchpb.ReserveRequest{Key: key, Hold: id, Quantity: c.N, TtlMs: c.M}
 	case command.StockSet:
-		_, err = to.StockSet(ctx, &larchpb.StockSetRequest{Key: key, Count: &c.N, Id: id})
+		return larchpb.Larch_StockSet_FullMethodName, &larchpb.StockSetRequest{Key: key, Count: &c.N, Id: id}
 	case command.Extend:
-		_, err = to.Extend(ctx, &larchpb.ExtendRequest{Key: key, Hold: id, TtlMs: c.M})
+		return larchpb.Larch_Extend_FullMethodName, &larchpb.ExtendRequest{Key: key, Hold: id, TtlMs: c.M}
 	case command.Commit:
-		_, err = to.Commit(ctx, &larchpb.HoldRequest{Key: key, Hold: id})
+		return larchpb.Larch_Commit_FullMethodName, &larchpb.HoldRequest{Key: key, Hold: id}
 	case command.Release:
-		_, err = to.Release(ctx, &larchpb.HoldRequest{Key: key, Hold: id})
+		return larchpb.Larch_Release_FullMethodName, &larchpb.HoldRequest{Key: key, Hold: id}
 	case command.CartReserve:
 		request := &larchpb.CartReserveRequest{Cart: key, Version: c.N, TtlMs: c.M}
 		for key, quantity := range c.Lines() {
-			request.Lines = append(request.Lines, &larchpb.Line{Key: []byte(key), Quantity: quantity})
+			request.Lines = append(request.Lines, &larchpb.Line{Key: wire.ViewBytes(key), Quantity: quantity})
 		}
-		_, err = to.CartReserve(ctx, request)
+		return larchpb.Larch_CartReserve_FullMethodName, request
 	case command.CartExtend:
-		_, err = to.CartExtend(ctx, &larchpb.CartExtendRequest{Cart: key, TtlMs: c.M})
+		return larchpb.Larch_CartExtend_FullMethodName, &larchpb.CartExtendRequest{Cart: key, TtlMs: c.M}
 	case command.CartCommit:
-		_, err = to.CartCommit(ctx, &larchpb.CartSaleRequest{Cart: key, Version: c.N})
+		return larchpb.Larch_CartCommit_FullMethodName, &larchpb.CartSaleRequest{Cart: key, Version: c.N}
 	case command.CartRelease:
-		_, err = to.CartRelease(ctx, &larchpb.CartRequest{Cart: key})
+		return larchpb.Larch_CartRelease_FullMethodName, &larchpb.CartRequest{Cart: key}
 	default:
-		out, err := to.StockGet(ctx, &larchpb.KeyRequest{Key: key})
-		return command.Result{N: out.GetOnHand(), Held: out.GetHeld()}, err
+		return larchpb.Larch_StockGet_FullMethodName, &larchpb.KeyRequest{Key: key}
 	}
-	return res, err
 }

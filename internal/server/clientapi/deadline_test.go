@@ -7,9 +7,10 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/tap"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/server/rpc"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -30,13 +31,13 @@ func TestACallsDeadlineReachesItsLeader(t *testing.T) {
 	}
 }
 
-func TestARefusedCallLeavesNoTimerAndEndsNoOtherCall(t *testing.T) {
-	held, contexts := make(chan *command.Call, 8), make(chan context.Context, 2)
-	guard := func(ctx context.Context, info *tap.Info) (context.Context, error) {
-		if contexts <- ctx; info.FullMethodName == larchpb.Larch_Get_FullMethodName {
-			return ctx, status.Error(codes.PermissionDenied, "refused at its headers")
+func TestARefusedCallEndsNoOtherCall(t *testing.T) {
+	held := make(chan *command.Call, 8)
+	guard := func(method string, _ *rpc.Caller) (auth.Session, error) {
+		if method == larchpb.Larch_Get_FullMethodName {
+			return auth.Session{}, status.Error(codes.PermissionDenied, "refused at its headers")
 		}
-		return ctx, nil
+		return auth.Session{}, nil
 	}
 	address := setup{node: newNode(t, func(c *command.Call) { held <- c }), guard: guard}.listen(t)
 	c := larchpb.NewLarchClient(dial(t, address))
@@ -47,12 +48,9 @@ func TestARefusedCallLeavesNoTimerAndEndsNoOtherCall(t *testing.T) {
 		_, err := c.Exists(ctx, largeKey)
 		ended <- err
 	}()
-	admitted, call := <-contexts, <-held
+	call := <-held
 	if _, err := c.Get(ctx, largeKey); status.Code(err) != codes.PermissionDenied {
 		t.Fatal(err)
-	}
-	if refused := <-contexts; refused.Err() == nil || admitted.Err() != nil {
-		t.Errorf("the refused call's context has ended with %v, and the other's with %v", refused.Err(), admitted.Err())
 	}
 	answer(call, command.Result{})
 	check(t, <-ended)

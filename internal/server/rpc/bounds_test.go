@@ -1,0 +1,116 @@
+package rpc
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/network/pace"
+	"github.com/larchkv/larch/internal/server/auth"
+)
+
+// The tests of each bound go by its constant. This holds the constants to docs/security.md.
+func TestTheBoundsOfGRPCAreAsDocumented(t *testing.T) {
+	for bound, holds := range map[string]bool{
+		"a turn has 512 frames":                   turnFrames == 512,
+		"strangers have 20,000 frames a second":   time.Second/strangerInterval == 20_000,
+		"a call takes 16 KiB, and a large Set 80": callBytes == 16<<10 && callBytes+windowBytes == 80<<10,
+	} {
+		if !holds {
+			t.Error("it is no longer so that", bound)
+		}
+	}
+}
+
+func TestACallThatIsResetCountsUntilItHasBeenServed(t *testing.T) {
+	s := serve(t, nil)
+	c := s.dial(t)
+	for range maxCallsPerConnection {
+		c.WriteRSTStream(c.call(echoCommand, "held"), http2.ErrCodeCancel)
+	}
+	c.expect(fmt.Sprint(c.call(echoCommand, "abc"), ": status 10"))
+	s.nextHeld().Finish(command.Done)
+	c.expectNothing()
+	c.expect(fmt.Sprint(c.call(echoCommand, "abc"), ": 10 bytes"))
+}
+
+func TestAClientThatTakesNoAnswersIsReadNoFurther(t *testing.T) {
+	c := serve(t, nil).dial(t)
+	c.call(echoCommand, "abc")
+	var pings bytes.Buffer
+	for f := http2.NewFramer(&pings, nil); pings.Len() < 1<<20; {
+		f.WritePing(false, [8]byte{})
+	}
+	for range 96 { // more than the sockets hold
+		c.socket.SetWriteDeadline(time.Now().Add(time.Second))
+		if _, err := c.socket.Write(pings.Bytes()); os.IsTimeout(err) {
+			return
+		}
+	}
+	t.Error("the answers to 96 MiB of pings were kept")
+}
+
+// manualPool has the test run each task.
+type manualPool chan sched.Task
+
+func (p manualPool) Submit(t sched.Task) { p <- t }
+
+// flood returns a client that has filled its socket with calls that it resets, none of which has been read.
+func flood(t *testing.T) (_ *testServer, c *rawClient, tasks manualPool, read *atomic.Int64) {
+	read, tasks = new(atomic.Int64), make(manualPool, 1<<16)
+	s := serve(t, func(string, *Caller) (auth.Session, error) {
+		read.Add(1)
+		return auth.Session{}, nil
+	})
+	c = s.dial(t)
+	c.call(echoCommand, "abc")
+	c.expect("1: 10 bytes", "1: status 0")
+	s.clients.Open(tasks, new(pace.Ticker))
+	eventually(t, "its next turn is the test's to give", func() bool {
+		c.WritePriority(1, http2.PriorityParam{})
+		return len(tasks) > 0
+	})
+	frames := bufio.NewWriterSize(c.socket, 1<<20)
+	c.Framer = http2.NewFramer(frames, nil)
+	for range 8 * turnFrames {
+		c.streams++
+		// These are the first call's headers, from HPACK's tables.
+		c.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*c.streams + 1, BlockFragment: []byte{0x83, 0xbe, 0xbf}, EndHeaders: true})
+		c.WriteRSTStream(2*c.streams+1, http2.ErrCodeCancel)
+	}
+	check(t, frames.Flush())
+	read.Store(0)
+	return s, c, tasks, read
+}
+
+func TestATurnTakesFewFrames(t *testing.T) {
+	_, _, tasks, read := flood(t)
+	for total := int64(0); total < 4*turnFrames; total = read.Load() {
+		// The first of these has the connection's ordinary turn, after which it must queue with the busy ones.
+		if (<-tasks).Run(); total == 0 && read.Load() > turnFrames/2 {
+			t.Fatalf("%d calls were read before anything else could run", read.Load())
+		}
+	}
+}
+
+func TestAFloodOfResetCallsEndsWhenItsSenderHasGone(t *testing.T) {
+	s, c, tasks, read := flood(t)
+	c.socket.Close()
+	eventually(t, "the connection is closed", func() bool {
+		for len(tasks) > 0 {
+			(<-tasks).Run()
+		}
+		return s.Connections() == 0
+	})
+	if n := read.Load(); n == 0 || n > 2*turnFrames {
+		t.Errorf("%d calls were read after the client had gone", n)
+	}
+}

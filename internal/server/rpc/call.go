@@ -1,0 +1,185 @@
+package rpc
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/network/gate"
+	"github.com/larchkv/larch/internal/server/auth"
+)
+
+const (
+	// Calls beyond maxCallsPerConnection are refused.
+	maxCallsPerConnection = 1024
+	// callBytes is what a call takes, with a goroutine if it needs one.
+	callBytes = 16 << 10
+	// SmallBytes is the size up to which a request, or a reply, is counted with its call.
+	SmallBytes = 2 << 10
+)
+
+// Call is one gRPC call. Its exported fields never change, and the others are guarded by its connection's lock.
+type Call struct {
+	Session  auth.Session // of its caller
+	Stamp    ticks.Tick   // of its headers
+	Deadline time.Time    // zero if it has none
+
+	conn     *conn
+	stream   uint32
+	method   *method
+	metadata metadata.MD // nil for a Command
+
+	// The call's memory is given back once it is closed, and no longer being served.
+	closed  bool // its stream is
+	serving bool // a goroutine or a command.Submitter has it
+	bytes   int  // in the connection's account
+	kept    []*Reservation
+	// listed is set once anything but the connection's map and its Inbox has pointed to the call. It is then not reused.
+	listed    bool
+	idleLooks int
+
+	requestState
+	replyState
+
+	cancel  context.CancelFunc // nil unless it has a goroutine
+	changed *sync.Cond         // nil unless that may wait for a request, or for a reply to leave
+
+	routed     command.Call // a Command's; whoever serves the call has it meanwhile
+	unprepared error        // why that was never submitted, if so
+	oneCall    [1]*command.Call
+	oneCommand [1]command.Command
+	oneResult  [1]command.Result
+	briefReply [48]byte
+}
+
+var spareCalls = sync.Pool{New: func() any { return new(Call) }}
+
+// newCall returns an open call, which has so many bytes of the account.
+func (c *conn) newCall(stream uint32, m *method, bytes int) *Call {
+	k := spareCalls.Get().(*Call)
+	k.conn, k.stream, k.method, k.bytes, k.receiveWindow = c, stream, m, bytes, windowBytes
+	c.calls[stream] = k
+	c.counted++
+	return k
+}
+
+// claim takes bytes from the account, if they are to be had. A connection's only call always has its headers and its
+// window, which are counted with the connection.
+func (c *conn) claim(bytes int, alone bool) bool {
+	if alone {
+		c.account.Force(bytes)
+	}
+	return alone || c.account.Try(bytes)
+}
+
+// reset closes the stream of a client that has broken its rules.
+func (k *Call) reset(code http2.ErrCode) {
+	k.conn.framer.WriteRSTStream(k.stream, code)
+	k.close()
+}
+
+// close follows the last frame of k's stream.
+func (k *Call) close() {
+	delete(k.conn.calls, k.stream)
+	k.closed, k.received, k.unsent = true, nil, nil
+	if k.cancel != nil {
+		k.cancel()
+	}
+	if !k.serving {
+		k.free()
+	}
+}
+
+// endService follows the return of whoever has served k.
+func (k *Call) endService() {
+	if k.serving = false; k.closed {
+		k.free()
+	}
+}
+
+func (k *Call) free() {
+	if k.bytes == 0 {
+		panic("the memory of a gRPC call was given back twice")
+	}
+	k.conn.account.Release(k.bytes)
+	k.conn.counted, k.bytes = k.conn.counted-1, 0
+	k.large.Release()
+	for _, r := range k.kept {
+		r.Release()
+	}
+}
+
+func (k *Call) signal() {
+	if k.changed != nil {
+		k.changed.Broadcast()
+	}
+}
+
+// Gate returns the gate of k's connection.
+func (k *Call) Gate() *gate.Gate { return k.conn.Socket.Gate }
+
+// Sizes returns what k's connection has seen of values.
+func (k *Call) Sizes() *Sizes { return &k.conn.sizes }
+
+// Claim is for k's goroutine. It adds to the call's memory for as long as that lasts, if the connection may have more.
+func (k *Call) Claim(bytes int) bool {
+	if bytes <= SmallBytes {
+		return true
+	}
+	k.conn.mu.Lock()
+	defer k.conn.mu.Unlock()
+	if !k.conn.account.Try(bytes) {
+		return false
+	}
+	k.bytes += bytes
+	return true
+}
+
+// ReserveReply is for k's goroutine. It waits for the memory of a large reply, and returns nil if ctx ends first.
+func (k *Call) ReserveReply(ctx context.Context, bytes int) *Reservation {
+	q := k.conn.replies
+	r := &Reservation{own: q.own.Await(bytes, ctx.Done())}
+	if r.own != nil {
+		r.pooled = q.pool.Await(bytes, ctx.Done())
+	}
+	if r.pooled == nil {
+		r.Release()
+		return nil
+	}
+	return r
+}
+
+// Keep is for k's goroutine. It holds so much of a reservation until the call has ended, and so its replies have left.
+func (k *Call) Keep(r *Reservation, bytes int) {
+	r.pooled.Keep(bytes)
+	k.conn.mu.Lock()
+	defer k.conn.mu.Unlock()
+	k.kept = append(k.kept, r)
+}
+
+// QuotaDivisor divides a pool into what one connection may hold, or wait for.
+const QuotaDivisor = 16
+
+// quota is the part of a pool that one connection may use. It keeps the connection from filling the pool, or its queue.
+type quota struct{ own, pool *budget.Pool }
+
+func newQuota(pool *budget.Pool) quota {
+	return quota{budget.NewPool(pool.Limit() / QuotaDivisor), pool}
+}
+
+// Reservation is a claim that counts against both a connection's quota and the node's pool.
+type Reservation struct{ own, pooled *budget.Claim }
+
+// Release may be repeated, and r may be nil.
+func (r *Reservation) Release() {
+	if r != nil {
+		r.pooled.Release()
+		r.own.Release()
+	}
+}

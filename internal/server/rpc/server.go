@@ -1,0 +1,132 @@
+// Package rpc serves gRPC on the reactor's connections.
+//
+// It takes services as a grpc.Server does, and leaves the encoding of frames and headers to package http2. It has the
+// connection itself for three reasons; journal/grpc-on-the-reactor.md has the measurements:
+//
+//   - A method that is one Command is served within its connection's turn, and its round, with no goroutine. To refuse
+//     a call then costs little, so an overloaded node goes on serving.
+//   - Every call, request and reply claims its memory before it has any. One for which there is none waits or is refused.
+//   - A write takes its stamp from the bytes that brought it; see package gate.
+//
+// Each call is counted from its headers until its stream is closed and nothing serves it any more. So a client that
+// resets its calls gains no room for more. The only compression is none, and binary metadata is passed over.
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/network/certs"
+	"github.com/larchkv/larch/internal/network/transport"
+	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/server/slowclient"
+)
+
+// Caller is what a call's headers say of who makes it.
+type Caller struct {
+	TLS   *tls.ConnectionState
+	Token string
+	// Known is the session for which the connection's last call was admitted, if that had the same token.
+	Known auth.Session
+}
+
+// Guard judges a call at its headers, and returns who makes it. It must not wait.
+type Guard func(method string, caller *Caller) (auth.Session, error)
+
+// Config is what a Server needs.
+type Config struct {
+	TLS         *tls.Config                 // nil for plain TCP
+	Guard       Guard                       // nil lets everyone in
+	Interceptor grpc.UnaryServerInterceptor // may be nil; it sees no Command
+	Budget      *budget.Budget
+	// NoMemory refuses a call for which the budget has no room.
+	NoMemory        error
+	MaxRequestBytes int
+	Unmarshal       func([]byte, proto.Message) error // which must not keep the bytes
+	// OperatorPrefix begins the methods that change the cluster. None is served on a connection whose gate is frozen.
+	OperatorPrefix string
+}
+
+// Command serves a unary method whose request is one command, and whose reply is small. Its methods must not wait.
+type Command interface {
+	// Prepare fills in c, and returns where to submit it. It keeps nothing of the request.
+	Prepare(k *Call, request []byte, c *command.Call) (command.Submitter, error)
+	// Reply is given c once that has finished.
+	Reply(c *command.Call) (proto.Message, error)
+}
+
+// method has one of command, unary and stream.
+type method struct {
+	command Command
+	unary   grpc.MethodHandler
+	stream  *grpc.StreamDesc
+	service any
+}
+
+// takesMany reports whether a call may have any number of requests.
+func (m *method) takesMany() bool { return m.stream != nil && m.stream.ClientStreams }
+
+// Server serves gRPC clients. Everything is registered before its first connection.
+type Server struct {
+	cfg      Config
+	methods  map[string]*method
+	services map[string]grpc.ServiceInfo
+
+	tls, spareTLS *certs.Server
+	strangers     slowclient.Throttle
+	connections   atomic.Int64
+
+	drainBegun context.Context // ends when Drain is called
+	beginDrain context.CancelFunc
+}
+
+// NewServer returns a Server with no services.
+func NewServer(cfg Config) *Server {
+	s := &Server{cfg: cfg, methods: map[string]*method{}, services: map[string]grpc.ServiceInfo{}}
+	if cfg.TLS != nil {
+		s.cfg.TLS = certs.Offering(cfg.TLS, certs.OperatorProtocol, http2.NextProtoTLS)
+		s.tls = certs.NewServer(math.MaxInt)                        // a connection keeps its place while it waits
+		s.spareTLS = certs.NewServer(transport.DefaultLimits.Spare) // unless that is a spare one
+	}
+	s.drainBegun, s.beginDrain = context.WithCancel(context.Background())
+	return s
+}
+
+// RegisterService implements grpc.ServiceRegistrar. Each call of the service has a goroutine.
+func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
+	prefix := "/" + desc.ServiceName + "/"
+	for _, m := range desc.Methods {
+		s.methods[prefix+m.MethodName] = &method{unary: m.Handler, service: service}
+	}
+	for _, m := range desc.Streams {
+		s.methods[prefix+m.StreamName] = &method{stream: &m, service: service}
+	}
+	s.services[desc.ServiceName] = grpc.ServiceInfo{Metadata: desc.Metadata}
+}
+
+// RegisterCommand takes a method over from its service, which has been registered.
+func (s *Server) RegisterCommand(name string, c Command) { s.methods[name] = &method{command: c} }
+
+// GetServiceInfo names the services, for reflection.
+func (s *Server) GetServiceInfo() map[string]grpc.ServiceInfo { return s.services }
+
+// Connections counts the open connections.
+func (s *Server) Connections() int { return int(s.connections.Load()) }
+
+// Drain tells each client to go elsewhere, and returns when their calls have ended or the time is up.
+func (s *Server) Drain(limit time.Duration) {
+	const lookPeriod = 2 * time.Millisecond
+	s.beginDrain()
+	for end := time.Now().Add(limit); s.Connections() > 0 && time.Now().Before(end); {
+		time.Sleep(lookPeriod)
+	}
+}
