@@ -16,7 +16,7 @@ groups:
         annotations: {summary: "Half of the nodes or more do not answer Prometheus."}
 
       - alert: LarchReplicasDiffer
-        expr: increase(larch_events_total{event="checksum-mismatch"}[1h]) > 0
+        expr: increase(larch_events_total{event=~"checksum-mismatch|save-disputed"}[1h]) > 0
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} found replicas whose checksums differ."}
 

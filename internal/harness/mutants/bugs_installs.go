@@ -10,9 +10,6 @@ var _ = register([]bug{
 	{name: "admin-command-is-held", edits: []edit{
 		{"multiraft/host/install.go", " && w.OnlyWrites", ""},
 	}},
-	{name: "task-overtakes-held-entries", edits: []edit{
-		{"multiraft/host/applier.go", "case j.alarm != 0:", "case j.task != nil:\nreturn j.task()\ncase j.alarm != 0:"},
-	}},
 	{name: "late-save-is-awaited-for-ever", edits: []edit{
 		{"multiraft/host/install.go", "savePatience = time.Second", "savePatience = time.Hour"},
 	}},
@@ -21,6 +18,12 @@ var _ = register([]bug{
 	}},
 	{name: "install-keeps-old-calendar", edits: []edit{
 		before("statemachine/apply/save.go", "meta.Range = m.meta.Range", "meta.Expiries = m.meta.Expiries"),
+	}},
+	{name: "row-sum-is-not-audited", edits: []edit{
+		{"statemachine/apply/rowsum.go", "return meta.RowOffsetKnown &&", "return false &&"},
+	}},
+	{name: "split-keeps-row-offset", edits: []edit{
+		{"statemachine/apply/admin.go", "left.RowOffsetKnown && !left.Estimated", "true"},
 	}},
 	{name: "no-save-is-audited", edits: []edit{
 		{"multiraft/host/install.go", "return a.machine.Compare(save)", "return a.machine.Save()"},

@@ -142,14 +142,15 @@ func (h *Host) Measure(id keyspace.RangeID, done func(middle string, err error))
 			return
 		}
 		h.pools.background.Submit(sched.Func(func() {
-			measured, err := view.Measure(apply.RowSize, h.cfg.Runtime.Yield)
+			var totals apply.RowTotals
+			measured, err := view.Measure(totals.Add, h.cfg.Runtime.Yield)
 			view.Close()
 			finish := h.later(func(err error) { done(measured.Middle, err) })
 			if h.failed(err) || !view.Meta.Estimated {
 				finish(err)
 				return
 			}
-			within(g, finish, func(r *replica.Replica) { r.ProposeAdmin(apply.Correction(&view.Meta, measured), finish) })
+			within(g, finish, func(r *replica.Replica) { r.ProposeAdmin(totals.Correction(&view.Meta), finish) })
 		}))
 	})
 }

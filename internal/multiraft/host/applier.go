@@ -49,6 +49,7 @@ type applier struct {
 	child        atomic.Uint64 // see statedb.Meta
 	bytes, holds atomic.Int64
 	unsaved      atomic.Int64 // bytes
+	awaitingSave atomic.Int64 // entries that are held
 	shared       atomic.Pointer[apply.Shared]
 	estimated    atomic.Bool
 	agenda       atomic.Pointer[dedup.Agenda]

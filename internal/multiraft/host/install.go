@@ -122,6 +122,7 @@ func (a *applier) hold(w *replica.Work) {
 	in := &a.installer
 	in.held, in.heldWeight = append(in.held, heldWork{Work: w}), in.heldWeight+w.Weight
 	a.group.host.installs.heldBytes.Add(w.Weight)
+	a.awaitingSave.Add(int64(w.Last.Index + 1 - w.First))
 }
 
 func (a *applier) hearFromLeader(m *saveMessage) {
@@ -300,6 +301,7 @@ func (a *applier) handBackHeld() {
 		in.held = slices.Delete(in.held, 0, 1)
 		in.heldWeight -= w.Weight
 		a.group.host.installs.heldBytes.Add(-w.Weight)
+		a.awaitingSave.Add(-int64(w.Last.Index + 1 - w.First))
 		a.handBack(w)
 	}
 	a.showProgress()

@@ -189,6 +189,6 @@ func (a *applier) settleDispute() {
 	h := a.group.host
 	if now := h.cfg.Runtime.Now(); now >= a.shipping.nextDisputeAt {
 		a.shipping.nextDisputeAt = now + disputeGap
-		h.Verify(a.group.id, true, func(Verdict, error) {})
+		h.Verify(a.group.id, false, func(Verdict, error) {})
 	}
 }

@@ -212,7 +212,8 @@ func (h *Host) Bootstrap(d *keyspace.Descriptor) error {
 	if in.group != nil {
 		return nil
 	}
-	m, err := h.ingest(h.cfg.Store.State.Stage(statedb.Meta{Range: d, Applied: statedb.InitialApplied}))
+	empty := statedb.Meta{Range: d, Applied: statedb.InitialApplied, RowOffsetKnown: !d.IsDirectory()}
+	m, err := h.ingest(h.cfg.Store.State.Stage(empty))
 	if err := errors.Join(err, h.cfg.Store.State.Flush()); err != nil {
 		return err
 	}

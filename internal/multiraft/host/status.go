@@ -18,6 +18,8 @@ type Status struct {
 	SplitBytes int64 // of rows and live holds
 	Estimated  bool  // both are guesses, after a split, until Measure
 	Holds      int
+	// AwaitingSave counts the committed entries that a follower is leaving to its leader's next save.
+	AwaitingSave int64
 
 	Reads, Writes uint64 // commands served here since the process started
 }
@@ -45,6 +47,7 @@ func (g *group) status() Status {
 	s := Status{
 		Bytes: a.size(), SplitBytes: a.splitSize(), Estimated: a.estimated.Load(), Holds: int(a.holds.Load()),
 		Reads: g.traffic.reads.Load(), Writes: g.traffic.writes.Load(),
+		AwaitingSave: a.awaitingSave.Load(),
 	}
 	g.stepping.Lock()
 	defer g.stepping.Unlock()

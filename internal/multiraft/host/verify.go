@@ -8,6 +8,7 @@ import (
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -22,11 +23,18 @@ type Verdict struct {
 	Range *keyspace.Descriptor // at Index
 	Index uint64
 	Sums  map[keyspace.NodeID]uint64 // lacks the members that did not answer
+	// Unbalanced says that a majority agree on rows which the log did not make; see statedb.Meta.RowSum.
+	Unbalanced bool
 }
 
 type verification struct {
 	Verdict
-	done func(Verdict, error)
+	done    func(Verdict, error)
+	awaited bool
+
+	// These are of the leader's own state, once it has its checksum.
+	meta   *statedb.Meta
+	totals apply.RowTotals
 }
 
 // Verify has every replica of a range led here checksum its state at one log
@@ -36,7 +44,7 @@ func (h *Host) Verify(id keyspace.RangeID, awaited bool, done func(Verdict, erro
 	g := h.ranges.group(id)
 	fail := h.later(func(err error) { done(Verdict{}, err) })
 	within(g, fail, func(r *replica.Replica) {
-		v := &verification{Verdict: Verdict{Sums: map[keyspace.NodeID]uint64{}}, done: done}
+		v := &verification{Verdict: Verdict{Sums: map[keyspace.NodeID]uint64{}}, done: done, awaited: awaited}
 		v.Index = r.ProposeAdmin(entry.AdminCommand{Kind: entry.Checksum, Asker: g.self, Awaited: awaited}, func(err error) {
 			if err != nil && (v.Index == 0 || g.verifications[v.Index] == v) {
 				delete(g.verifications, v.Index)
@@ -69,6 +77,10 @@ func (g *group) checksum(view *statedb.View, asker keyspace.ReplicaID, awaited b
 		pool, yield = h.pools.verify, sched.YieldSparingly(h.cfg.Runtime)
 	}
 	pool.Submit(sched.Func(func() {
+		var totals apply.RowTotals
+		if asker == g.self {
+			view.OnRow = func(key, value []byte) { totals.Add(key, value) }
+		}
 		sum, err := view.Checksum(yield)
 		view.Close()
 		if h.failed(err) {
@@ -82,7 +94,7 @@ func (g *group) checksum(view *statedb.View, asker keyspace.ReplicaID, awaited b
 		index := meta.Applied.Index
 		g.post(func() {
 			if v := g.verifications[index]; v != nil {
-				v.Range = meta.Range
+				v.Range, v.meta, v.totals = meta.Range, meta, totals
 				g.collect(index, h.self.Node, sum)
 			}
 		})
@@ -120,7 +132,25 @@ func (g *group) conclude(index uint64) {
 			g.reportMismatch(m, v, agreed)
 		}
 	}
+	if votes[v.Sums[g.host.self.Node]] >= v.Range.Majority() && !v.Range.IsDirectory() {
+		g.auditRows(v)
+	}
 	g.host.later(func(error) { v.done(v.Verdict, nil) })(nil)
+}
+
+// auditRows checks the rows on which a majority agree against their RowSum. No replica could repair a difference.
+// So every routine comparison reports it again, until an operator has been told, and the sum then begins afresh.
+func (g *group) auditRows(v *verification) {
+	h := g.host
+	if v.Unbalanced = v.totals.Contradict(v.meta); v.Unbalanced {
+		h.cfg.Observer.Event(observe.ChecksumMismatch, g.id)
+		h.cfg.Logger.Error("a range's rows are not what its log made; run larch verify", "range", v.Range, "index", v.Index)
+	}
+	// The rebalancer measures a range whose size is estimated, which finds the offset too.
+	lacksOffset := !v.meta.RowOffsetKnown && !v.meta.Estimated
+	if g.replica != nil && (lacksOffset || v.Unbalanced && v.awaited) {
+		g.replica.ProposeAdmin(v.totals.Correction(v.meta), func(error) {})
+	}
 }
 
 // reportMismatch reports a replica that differs from the others. If a majority agree, it is the one in the wrong.

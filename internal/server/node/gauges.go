@@ -89,7 +89,7 @@ func (g gauges) replicas(out scrape) {
 		// A leader without a majority in reach is no leader.
 		leaderless += one(r.Leader == 0 || r.Leader == g.member.Node && !r.Leading)
 		recovering += one(r.Recovering)
-		lag = max(lag, int64(r.Committed)-int64(r.Applied))
+		lag = max(lag, int64(r.Committed)-int64(r.Applied)-r.AwaitingSave)
 		if r.Leading {
 			well := 1
 			for _, f := range r.Followers {
@@ -104,7 +104,7 @@ func (g gauges) replicas(out scrape) {
 	out.gauge("replicas_leaderless", "Replicas here that know of no working leader.", leaderless)
 	out.gauge("replicas_recovering", "Replicas here that may not vote until their disk is proven current.", recovering)
 	out.gauge("ranges_under_replicated", "Ranges led here with fewer current voters than they should have.", short)
-	out.gauge("apply_lag_entries", "The most that a replica here has committed and not yet applied.", lag)
+	out.gauge("apply_lag_entries", "The most that a replica here has committed and has yet to execute.", lag)
 	out.gauge("holds", "Live holds and open carts in the ranges led here.", holds)
 }
 

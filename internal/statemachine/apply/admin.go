@@ -27,9 +27,8 @@ func (m *Machine) applyAdmin(cmd *entry.AdminCommand) (Effect, error) {
 			m.meta.Range, m.meta.Child = next, 0
 			return Effect{Range: next}, m.Save()
 		}
-	case cmd.Kind == entry.Resize && m.meta.Estimated:
-		m.meta.Bytes, m.meta.Estimated = m.meta.Bytes+cmd.Bytes, false
-		return Effect{}, nil
+	case cmd.Kind == entry.Resize:
+		return Effect{Refused: !m.correct(cmd)}, nil
 	}
 	return Effect{Refused: true}, nil
 }
@@ -39,11 +38,6 @@ func outdated(cmd *entry.AdminCommand, d *keyspace.Descriptor) bool { return cmd
 
 func splits(cmd *entry.AdminCommand, d *keyspace.Descriptor) bool {
 	return cmd.Kind == entry.Split && !d.IsDirectory() && d.Contains(cmd.Key) && cmd.Key != d.Start
-}
-
-// Correction returns the admin command that makes a range's estimated size right, given a Measure of it.
-func Correction(meta *statedb.Meta, measured statedb.Measurement) entry.AdminCommand {
-	return entry.AdminCommand{Kind: entry.Resize, Epoch: meta.Range.Epoch, Bytes: measured.Bytes - meta.Bytes}
 }
 
 // split divides the range at a key, and moves no rows: both halves begin with the parent's sorted runs.
@@ -56,6 +50,7 @@ func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 	m.event(observe.SplitStarting)
 	left := m.meta
 	left.Estimated, left.Expiries = left.Estimated || left.Bytes != 0, left.Expiries.Halved()
+	left.RowOffsetKnown = left.RowOffsetKnown && !left.Estimated // nobody knows which rows each half has
 	right := left
 	left.Range, right.Range = m.meta.Range.Split(cmd.Key, cmd.Child)
 	right.Range = right.Range.CreatedOn(cmd.Stores)
@@ -97,6 +92,7 @@ func (m *Machine) Dissolve(tail []*pb.Entry, pieces []*keyspace.Descriptor, tomb
 		children[i] = m.meta
 		children[i].Range, children[i].Applied, children[i].Child = d, statedb.InitialApplied, 0
 		children[i].Estimated = m.meta.Estimated || d.Span != had
+		children[i].RowOffsetKnown = m.meta.RowOffsetKnown && d.Span == had
 	}
 	remnant := *m.meta.Range
 	remnant.End = remnant.Start + "\x00" // so that the pieces are credited with the rows

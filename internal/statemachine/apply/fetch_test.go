@@ -83,9 +83,10 @@ func TestARangesSizeCountsItsHoldsAndIDs(t *testing.T) {
 		view, err := m.View()
 		must(t, err)
 		defer view.Close()
-		measured, err := view.Measure(RowSize, func() {})
+		var totals RowTotals
+		measured, err := view.Measure(totals.Add, func() {})
 		must(t, err)
-		correction := Correction(&view.Meta, measured)
+		correction := totals.Correction(&view.Meta)
 		n.commit(m, correction.Append(nil, n.header(m)), nil)
 		return measured.Middle
 	}

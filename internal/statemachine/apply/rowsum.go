@@ -3,8 +3,17 @@ package apply
 import (
 	"github.com/zeebo/xxh3"
 
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/statemachine/rules"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
+
+// This file keeps statedb.Meta.RowSum, and audits it against the rows.
+//
+// A follower that installs a save takes the leader's word for what each write found. If the leader's copy of a row
+// was wrong, all replicas then have one wrong result, and their checksums agree. But the RowSum has lost the
+// fingerprint of a row that it never gained, so it no longer adds up, on any replica, however the row changes later.
 
 // fingerprint is a row's term in statedb.Meta.RowSum, given the hash of its key. That of a missing row is zero.
 func fingerprint(keyHash uint64, row *rules.Row) uint64 {
@@ -29,4 +38,48 @@ func mix(x uint64) uint64 {
 func (m *Machine) sumRow(key string, old, row *rules.Row) {
 	keyHash := xxh3.HashString(key)
 	m.meta.RowSum += fingerprint(keyHash, row) - fingerprint(keyHash, old)
+}
+
+// RowTotals adds up all the rows of a view.
+type RowTotals struct {
+	bytes        int64
+	fingerprints uint64
+}
+
+// Add counts a stored row, and returns its RowSize.
+func (t *RowTotals) Add(key, stored []byte) int64 {
+	row := rules.Row{Kind: rules.Plain}
+	if len(stored) > 0 && rules.Kind(stored[0]) == rules.Plain {
+		row.Value = wire.View(stored[1:]) // DecodeRow would copy it
+	} else {
+		row, _ = rules.DecodeRow(stored) // a malformed row shows as a sum that does not add up
+	}
+	size := row.Size(wire.View(key))
+	t.bytes += size
+	t.fingerprints += fingerprint(xxh3.Hash(key), &row)
+	return size
+}
+
+// Contradict reports whether the totals show that a row has changed otherwise than by a write, or that a write has
+// built on a row that was not stored. meta must be the view's.
+func (t *RowTotals) Contradict(meta *statedb.Meta) bool {
+	return meta.RowOffsetKnown && t.fingerprints != meta.RowSum+meta.RowOffset
+}
+
+// Correction returns the admin command that makes a range's estimated size and its RowOffset right. meta must be the
+// view's. Writes change the totals and the Meta alike, so the command is still right after any number of them.
+func (t *RowTotals) Correction(meta *statedb.Meta) entry.AdminCommand {
+	offset := wire.Fixed(nil, t.fingerprints-meta.RowSum)
+	return entry.AdminCommand{Kind: entry.Resize, Epoch: meta.Range.Epoch, Bytes: t.bytes - meta.Bytes, Key: string(offset)}
+}
+
+// correct carries out a Correction, and reports whether there was anything to do.
+func (m *Machine) correct(cmd *entry.AdminCommand) (corrected bool) {
+	if m.meta.Estimated {
+		m.meta.Bytes, m.meta.Estimated, corrected = m.meta.Bytes+cmd.Bytes, false, true
+	}
+	if offset := wire.ReadString(cmd.Key); offset.More() { // disk format 8 had none
+		m.meta.RowOffset, m.meta.RowOffsetKnown, corrected = offset.Fixed(), true, true
+	}
+	return corrected
 }

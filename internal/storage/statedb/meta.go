@@ -58,9 +58,11 @@ type Meta struct {
 	Version   uint64 // in the directory: of the newest record
 
 	// RowSum gains the fingerprint of each row that a write stores, and loses that of the row which the write found.
-	// So the fingerprints of the range's rows exceed it by a constant, unless a write has found a row that was not
+	// So the fingerprints of the range's rows exceed it by RowOffset, unless a write has found a row that was not
 	// the one stored. That shows even if every replica has since installed the write's result.
-	RowSum uint64
+	RowSum, RowOffset uint64
+	// RowOffsetKnown is false from a split, a restore or an upgrade until the rows are next read through.
+	RowOffsetKnown bool
 
 	// Format8 is what the entries of disk format 8 need to be replayed. The first entry of a later format clears it.
 	Format8 string
@@ -86,6 +88,7 @@ const (
 	trimmedTag
 	rowSumTag
 	confirmedTag
+	rowOffsetTag
 )
 
 func appendOptional[T ~int64 | ~uint64](b []byte, tag byte, value T) []byte {
@@ -115,6 +118,9 @@ func (m *Meta) Append(b []byte) []byte {
 	b = appendOptional(b, trimmedTag, m.Trimmed)
 	b = appendOptional(b, rowSumTag, m.RowSum)
 	b = appendOptional(b, confirmedTag, m.Confirmed)
+	if m.RowOffsetKnown {
+		b = wire.Uint(append(b, rowOffsetTag), m.RowOffset)
+	}
 	if m.Estimated {
 		b = append(b, estimatedTag)
 	}
@@ -162,6 +168,8 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 		m.RowSum = r.Uint()
 	case confirmedTag:
 		m.Confirmed = command.LogicalTime(r.Uint())
+	case rowOffsetTag:
+		m.RowOffset, m.RowOffsetKnown = r.Uint(), true
 	case estimatedTag:
 		m.Estimated = true
 	case versionTag:

@@ -15,6 +15,9 @@ import (
 // references to them. One goroutine at a time may use it, and must close it.
 type View struct {
 	Meta Meta
+	// OnRow, unless it is nil, is shown each row that Dump or Checksum reads. It must not keep it.
+	OnRow func(key, value []byte)
+
 	runs [trees][]*sortedrun.Run
 
 	tree   Tree             // that is being read
@@ -111,6 +114,9 @@ func (v *View) Dump(w io.Writer) error {
 	for last := false; !last; chunk = chunk[:0] {
 		var err error
 		last, err = v.read(func(t Tree, key, value []byte) bool {
+			if t == Rows && v.OnRow != nil {
+				v.OnRow(key, value)
+			}
 			chunk = wire.Bytes(wire.Bytes(append(chunk, byte(t)), key), value)
 			return len(chunk) < chunkBytes
 		})

@@ -33,7 +33,7 @@ var verbs = map[string]func(*story, line) string{
 	"drain":     setState(directory.Draining), "activate": setState(directory.Active),
 	"remove-node": each((*story).removeNode),
 
-	"grow": (*story).grow,
+	"grow": (*story).grow, "keep-busy": (*story).keepBusy,
 
 	"power-down": each((*story).powerDown), "lend": each((*story).lend),
 	"shut-down": each((*story).shutDown),
