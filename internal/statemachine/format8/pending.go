@@ -36,7 +36,7 @@ func (r *replay) timeHold(t timing, h *holds.Hold) {
 	p := &r.pending[len(r.pending)-1]
 	p.timings = append(p.timings, t)
 	p.time(t, h)
-	r.put(t.hold.stored(), h.Append(nil), h.Expiry)
+	r.put(t.hold.stored(), h.AppendLong(nil), h.Expiry)
 }
 
 func (p *pending) time(t timing, h *holds.Hold) {
@@ -128,7 +128,7 @@ func (r *replay) moveHold(name holdName, to holds.Hold, clock time.Duration) {
 	}
 	after := holds.Hold{Outcome: before.Outcome, Deadline: max(before.Deadline, to.Deadline)}
 	after.Expiry = calendar.Round(max(to.Expiry, after.Deadline, min(before.Expiry, clock)))
-	r.put(name.stored(), after.Append(nil), after.Expiry)
+	r.put(name.stored(), after.AppendLong(nil), after.Expiry)
 	old := r.row(name.key)
 	row := old
 	r.ok(r.holds.Move(name.key, &row, before, after))

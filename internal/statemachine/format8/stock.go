@@ -42,7 +42,7 @@ func (r *replay) writeStock(key string, c *command.Command, row *rules.Row, sent
 		r.timeHold(timing{name, rules.Deadline(c, r.Meta.Clock), 0}, &after)
 		r.ok(r.holds.Add(key, row, after))
 	default:
-		r.put(name.stored(), after.Outcome.Append(nil), r.settledAt())
+		r.put(name.stored(), after.Outcome.AppendLong(nil), r.settledAt())
 		if before.Outcome.Fate == rules.Live {
 			r.ok(r.holds.Remove(key, row, before))
 		}
@@ -83,6 +83,6 @@ func (r *replay) writeLoad(key string, c *command.Command, sent time.Duration) c
 		}
 		outcome.Answer++
 	}
-	r.put(name, append(outcome.Append(nil), codes...), timestamp)
+	r.put(name, append(outcome.AppendLong(nil), codes...), timestamp)
 	return command.Result{N: outcome.Answer, Value: string(codes)}
 }

@@ -36,8 +36,13 @@ func (h *Hold) LastUntil(deadline time.Duration) {
 }
 
 // Append encodes a live hold as a payload, whose timestamp is to be its Expiry.
-func (h Hold) Append(b []byte) []byte {
-	return wire.Uint(h.Outcome.Append(b), uint64((h.Expiry - h.Deadline).Milliseconds()))
+func (h Hold) Append(b []byte) []byte { return h.appendDeadline(h.Outcome.Append(b)) }
+
+// AppendLong is Append with the long form of the Outcome.
+func (h Hold) AppendLong(b []byte) []byte { return h.appendDeadline(h.Outcome.AppendLong(b)) }
+
+func (h Hold) appendDeadline(b []byte) []byte {
+	return wire.Uint(b, uint64((h.Expiry - h.Deadline).Milliseconds()))
 }
 
 // Decode reads a dedup record's payload, as it stands at a time of the range's clock.

@@ -62,11 +62,40 @@ func (row Row) Size(key string) int64 {
 	return 0
 }
 
-// An Outcome's second byte has its condition in the high four bits, then forcedBit, then its Fate.
-const forcedBit = 1 << 3
+// An Outcome has a long form, which begins with its Op, and a short one for the commands that are nearly all of a
+// day's ids: adds and reserves that succeeded, and had no condition.
+const (
+	// The long form's second byte has the condition in its high four bits, then forcedBit, then the Fate.
+	forcedBit = 1 << 3
+
+	// The short form's first byte has these bits, then forcedBit, then the Fate. N follows, then a reserve's ttl, and
+	// then the Answer. No Op has shortBit.
+	shortBit, reserveBit, minutesBit = 1 << 7, 1 << 6, 1 << 5
+
+	minuteMillis = 60_000 // the unit of the ttl, if minutesBit is set
+)
 
 // Append encodes r.
 func (r Outcome) Append(b []byte) []byte {
+	isCommon := r.Op == command.Reserve || r.Op == command.StockAdd && r.M == 0
+	if !isCommon || r.Code != command.OK || r.If != command.Always {
+		return r.AppendLong(b)
+	}
+	head := len(b)
+	if b = wire.Int(append(b, shortBit|byte(r.Fate)), r.N); r.Force {
+		b[head] |= forcedBit
+	}
+	if r.Op == command.Reserve {
+		if b[head] |= reserveBit; r.M%minuteMillis == 0 {
+			b[head], r.M = b[head]|minutesBit, r.M/minuteMillis
+		}
+		b = wire.Int(b, r.M)
+	}
+	return wire.Int(b, r.Answer)
+}
+
+// AppendLong encodes r in the form that suits any Outcome. Disk format 8 has no other.
+func (r Outcome) AppendLong(b []byte) []byte {
 	packed := byte(r.If)<<4 | byte(r.Fate)
 	if r.Force {
 		packed |= forcedBit
@@ -77,13 +106,30 @@ func (r Outcome) Append(b []byte) []byte {
 
 // ReadOutcome decodes an Outcome.
 func ReadOutcome(in *wire.Reader) Outcome {
-	op, packed, code := in.Byte(), in.Byte(), in.Byte()
-	r := Outcome{Op: command.Op(op), If: command.Condition(packed >> 4), Code: command.Code(code)}
+	var r Outcome
+	packed := in.Byte()
+	if packed&shortBit != 0 {
+		r = readShortOutcome(in, packed)
+	} else {
+		r.Op, packed, r.Code = command.Op(packed), in.Byte(), command.Code(in.Byte())
+		r.If, r.N, r.M, r.Answer = command.Condition(packed>>4), in.Int(), in.Int(), in.Int()
+	}
 	r.Force, r.Fate = packed&forcedBit != 0, Fate(packed&(forcedBit-1))
-	r.N, r.M, r.Answer = in.Int(), in.Int(), in.Int()
 	if r.Fate > Expired {
 		in.Fail()
 		return Outcome{}
 	}
+	return r
+}
+
+func readShortOutcome(in *wire.Reader, head byte) Outcome {
+	r := Outcome{Op: command.StockAdd, N: in.Int()}
+	if head&reserveBit != 0 {
+		r.Op, r.M = command.Reserve, in.Int()
+	}
+	if head&minutesBit != 0 {
+		r.M *= minuteMillis
+	}
+	r.Answer = in.Int()
 	return r
 }
