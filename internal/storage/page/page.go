@@ -147,6 +147,47 @@ func (b *Builder) AppendFrom(data []byte, c *Cursor, follows bool) []byte {
 	return appendWord(data, word(c.data[c.at-c.briefBytes:]), c.briefBytes)
 }
 
+// Stretch is some consecutive pairs.
+type Stretch struct{ Pairs, LogicalBytes int }
+
+// CopyStretch appends brief pairs that follow a Cursor's, which must be the last that was appended, and moves the
+// Cursor over them. Its Value is then void. It stops after about so many bytes, and before any pair that is not plainly
+// below the key limit, which is no bound if it is empty. The limit must be above the Cursor's key.
+//
+// Most of a merge into the oldest run of rows is such stretches, so this rebuilds only the last key. A pair is below the
+// limit if it keeps the byte in which the Cursor's key is, or replaces that with a digit that is still too low.
+func (b *Builder) CopyStretch(data []byte, c *Cursor, limit []byte, bytes int) (_ []byte, copied Stretch) {
+	if !b.ends.known || !c.ends.known {
+		return data, copied
+	}
+	// A pair of decisiveDigits replaces the key from the byte in which it differs from the limit.
+	decisiveDigits, limitDigit := len(c.Key)+1, byte(0)
+	if matched := Shared(c.Key, limit); matched < len(limit) {
+		decisiveDigits, limitDigit = len(c.Key)-matched, limit[matched]
+	}
+	var lastDigits uint64 // of the last key, its very last in the highest bits
+	at, changed := c.at, 0
+	for end := min(len(c.data), at+bytes); at < end && c.data[at] >= brief; {
+		head, packed := int(c.data[at]), word(c.data[at+1:])
+		digits, middle := head&maxDigits, head>>4&maxMiddle
+		next := at + 1 + (digits+1)/2 + middle
+		isBelow := digits < decisiveDigits || digits == decisiveDigits && '0'+byte(packed&15) < limitDigit
+		if !isBelow || digits == 0 || next > len(c.data) {
+			break
+		}
+		lastDigits = lastDigits<<(4*digits&63)>>(4*digits&63) | packed<<(-4*digits&63)
+		at, changed = next, max(changed, digits)
+		copied = Stretch{copied.Pairs + 1, copied.LogicalBytes + len(c.Key) + middle + 2}
+	}
+	if copied.Pairs == 0 {
+		return data, copied
+	}
+	c.Key = appendUnpackedDigits(c.Key[:len(c.Key)-changed], lastDigits>>(-4*changed&63), changed)
+	copy(b.key, c.Key)
+	data, c.at, c.Value = append(data, c.data[c.at:at]...), at, nil
+	return data, copied
+}
+
 // Cursor reads a page. Key and Value are valid until it moves.
 type Cursor struct {
 	Key, Value []byte

@@ -246,12 +246,27 @@ func (m *Merge) Next() bool {
 		c, head, m.waiting = &m.cursors[m.waiting[last].age], m.waiting[last].head, m.waiting[:last]
 		m.current = c
 	}
-	reachesUpper := head >= m.upperHead && len(m.upper) > 0 && bytes.Compare(c.Key, m.upper) >= 0
-	if m.err != nil || reachesUpper || c.unread && !m.note(c.read()) {
+	if m.err != nil || m.reachesUpper(c.Key, head) || c.unread && !m.note(c.read()) {
 		return m.end()
 	}
 	m.Key, m.Value = c.Key, c.Value
 	return true
+}
+
+// limit returns the key below which the current cursor has all of the Merge's pairs, or an empty one if it has them all.
+func (m *Merge) limit() []byte {
+	if len(m.waiting) == 0 {
+		return m.upper
+	}
+	next := m.waiting[len(m.waiting)-1]
+	if key := m.cursors[next.age].Key; !m.reachesUpper(key, next.head) {
+		return key
+	}
+	return m.upper
+}
+
+func (m *Merge) reachesUpper(key []byte, head uint64) bool {
+	return head >= m.upperHead && len(m.upper) > 0 && string(key) >= string(m.upper)
 }
 
 func (m *Merge) end() (more bool) {

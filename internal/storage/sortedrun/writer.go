@@ -33,6 +33,7 @@ type Writer struct {
 
 	summary Summary
 	filter  Filter
+	hashes  []uint64 // of the open page, which the filter has yet to take
 	builder page.Builder
 
 	buffer  []byte
@@ -62,7 +63,7 @@ func NewWriter(layout page.Layout, keys int64) *Writer {
 	*w = Writer{
 		filter: newFilter(w.filter, keys), builder: w.builder,
 		buffer: w.buffer[:0], separators: w.separators[:0], ends: w.ends[:0], latest: w.latest[:0],
-		first: w.first[:0], entries: w.entries, tails: w.tails,
+		first: w.first[:0], hashes: w.hashes[:0], entries: w.entries, tails: w.tails,
 	}
 	w.builder.Layout = layout
 	w.builder.Begin()
@@ -92,6 +93,21 @@ func (w *Writer) AddFrom(m *Merge, follows bool) {
 	w.buffer = w.builder.AppendFrom(w.buffer, &m.current.Cursor, follows && m.sameSource)
 }
 
+// CopyStretch follows AddFrom. If the Merge's next pairs are all from the same run, and none is a deletion, it may add
+// some of them too, for much less than AddFrom would take. The Merge passes over those. It returns how many they were.
+// A Writer that makes a filter or is told timestamps needs each key, and adds none.
+func (w *Writer) CopyStretch(m *Merge) (pairs int) {
+	if len(w.filter) > 0 || w.timestamped {
+		return 0
+	}
+	var copied page.Stretch
+	w.buffer, copied = w.builder.CopyStretch(w.buffer, &m.current.Cursor, m.limit(), w.wanted-(len(w.buffer)-w.start))
+	w.pairs += copied.Pairs
+	w.summary.Pairs += int64(copied.Pairs)
+	w.summary.Logical += int64(copied.LogicalBytes)
+	return copied.Pairs
+}
+
 func (w *Writer) pageBytes() int {
 	switch {
 	case w.builder.Layout == page.Changes:
@@ -115,7 +131,7 @@ func (w *Writer) makeRoom(key, value []byte) {
 	w.summary.Pairs++
 	w.summary.Logical += int64(len(key) + len(value))
 	if len(w.filter) > 0 {
-		w.filter.add(NewProbe(Hash(key)))
+		w.hashes = append(w.hashes, Hash(key))
 	}
 }
 
@@ -135,6 +151,10 @@ func (w *Writer) Buffered() int { return len(w.buffer) }
 func (w *Writer) Drainable() int { return w.start }
 
 func (w *Writer) endPage() {
+	for _, hash := range w.hashes { // together, so that the cache misses overlap
+		w.filter.add(NewProbe(hash))
+	}
+	w.hashes = w.hashes[:0]
 	w.ends = append(w.ends, pageEnd{w.drained + int64(len(w.buffer)), crc32.Checksum(w.buffer[w.start:], castagnoli)})
 	if w.timestamped {
 		w.latest = binary.LittleEndian.AppendUint32(w.latest, secondOf(w.openLatest))

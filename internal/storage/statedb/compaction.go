@@ -141,7 +141,10 @@ func (m *merge) advance(pairs, bytes int) (more bool, err error) {
 		if keep {
 			m.addFrom(in, m.keptLast)
 		}
-		m.keptLast = keep
+		if m.keptLast = keep; keep && m.tree == Rows && m.whole { // where every row that is no deletion is kept
+			copied := m.writer.CopyStretch(in)
+			m.added, pairs = m.added+copied, pairs-copied/4
+		}
 	}
 	return true, nil
 }
