@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -379,4 +380,36 @@ func TestARowOutOfOrderMayComeAnywhereInAPiece(t *testing.T) {
 			t.Errorf("a repeat at %d was taken", place)
 		}
 	}
+}
+
+func FuzzPlainRowsAreReadAsPackageCSVReadsThem(f *testing.F) {
+	for _, text := range []string{
+		"a,1\r\n\r\n b ,2,\n\nc,3\r", "a,1\r\r\n\r", "a,1\nb\n", ",\n--,-\na,x", "a\r,1",
+		"\"a,b\",\"1\"\n\n\"c\"\"\",2\nd,3", "a,1\n\"b\nc\",2", "a\"b,1", "\"a\"b,1", "\n\"'=1\",1,\"\"",
+	} {
+		f.Add(text, true, false)
+		f.Add(text, false, true)
+		f.Add(text, false, false)
+	}
+	f.Fuzz(func(t *testing.T, rows string, exact, tabs bool) {
+		text := []byte("sku,qty\n" + rows)
+		if hasSpacedQuote(text) {
+			t.Skip()
+		}
+		if tabs {
+			text = bytes.ReplaceAll(text, []byte(","), []byte("\t"))
+		}
+		l, err := findLayout(text, Format{ExactKeys: exact})
+		if err != nil {
+			t.Fatal(err)
+		}
+		outcome := func(read func(*parser, []byte, int) error) string {
+			p := parser{layout: l, rows: new(sorter)}
+			err := read(&p, text, 0)
+			return fmt.Sprint(*p.rows, p.notes, p.plain, err)
+		}
+		if got, want := outcome((*parser).readPlain), outcome((*parser).readCSV); got != want {
+			t.Errorf("got %s, not %s", got, want)
+		}
+	})
 }

@@ -103,6 +103,10 @@ func readingsOf(text []byte, line int) (readings []reading) {
 	text = text[:min(len(text), headerBytes)]
 	first, _, _ := bytes.Cut(text, newline)
 	for _, separator := range separators {
+		// A separator that the text lacks would give just one cell. With a tab and a quote, that could be all the text.
+		if separator != rune(separators[0]) && !bytes.ContainsRune(text, separator) {
+			continue
+		}
 		if cells, err := newCSVReader(text, separator).Read(); err == nil {
 			readings = append(readings, reading{line, separator, trimCells(cells), len(cells)})
 		}

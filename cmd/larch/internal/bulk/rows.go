@@ -70,32 +70,97 @@ func (l *layout) parse(from piece, rows *sorter) (Notes, error) {
 		text = bytes.TrimPrefix(text, []byte(byteOrderMark))
 		text = bytes.ReplaceAll(text, []byte("\n"+byteOrderMark), newline)
 	}
-	in := newCSVReader(text, l.separator)
+	read := p.readPlain
+	if hasSpacedQuote(text) || l.separator == 0 {
+		read = p.readCSV
+	}
+	if err := read(text, from.above); err != nil {
+		return Notes{}, err
+	}
+	p.notes.tidyStart.extend(p.plain)
+	p.notes.exactStart.extend(p.plain)
+	return p.notes, nil
+}
+
+// readCSV takes the rows of any text, which has so many lines above it.
+func (p *parser) readCSV(text []byte, above int) error {
+	in := newCSVReader(text, p.separator)
 	// Only a quote needs the reader to drop the space before it. Other cells are trimmed below, where that is noted.
-	spacedQuote := bytes.Contains(text, quote) && bytes.Contains(text, []byte(` "`)) // the first search is far faster
-	in.TrimLeadingSpace = in.TrimLeadingSpace && !l.ExactKeys && spacedQuote
+	in.TrimLeadingSpace = in.TrimLeadingSpace && !p.ExactKeys && hasSpacedQuote(text)
 	for {
 		start := in.InputOffset()
 		cells, err := in.Read()
 		if err == io.EOF {
-			p.notes.tidyStart.extend(p.plain)
-			p.notes.exactStart.extend(p.plain)
-			return p.notes, nil
+			return nil
 		} else if err != nil {
 			if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-				err = LineError{from.above + bad.StartLine, bad.Err.Error()}
+				err = LineError{above + bad.StartLine, bad.Err.Error()}
 			}
-			return Notes{}, err
+			return err
 		}
 		line, _ := in.FieldPos(0)
-		p.line, p.text = from.above+line, text[start:in.InputOffset()]
-		if p.line == l.headerLine {
-			continue
-		}
-		if err := p.add(cells); err != nil && !p.isFiller(cells) {
-			return Notes{}, LineError{p.line, err.Error()}
+		if err := p.take(cells, above+line, text[start:in.InputOffset()]); err != nil {
+			return err
 		}
 	}
+}
+
+func hasSpacedQuote(text []byte) bool {
+	return bytes.Contains(text, quote) && bytes.Contains(text, []byte(` "`)) // the first search is far faster
+}
+
+// readPlain is readCSV for as long as the rows are plain. Package csv would copy each of them twice.
+func (p *parser) readPlain(text []byte, line int) error {
+	var cells []string
+	unread := text
+	for written := range bytes.Lines(text) {
+		if row := strings.TrimSuffix(strings.TrimSuffix(wire.View(written), "\n"), "\r"); row != "" {
+			if cells = splitPlain(cells[:0], row, byte(p.separator)); cells == nil {
+				return p.readCSV(unread, line)
+			}
+			if err := p.take(cells, line+1, written); err != nil {
+				return err
+			}
+		}
+		unread, line = unread[len(written):], line+1
+	}
+	return nil
+}
+
+// splitPlain appends the cells of a line, or returns nil if it has quotes other than around whole cells.
+func splitPlain(cells []string, row string, separator byte) []string {
+	for {
+		end := 0
+		if inside, quoted := strings.CutPrefix(row, `"`); quoted {
+			length := strings.IndexByte(inside, '"')
+			if length < 0 {
+				return nil
+			}
+			cells, end = append(cells, inside[:length]), length+len(`""`)
+		} else {
+			for end < len(row) && row[end] != separator && row[end] != '"' {
+				end++
+			}
+			cells = append(cells, row[:end])
+		}
+		if end == len(row) {
+			return cells
+		} else if row[end] != separator {
+			return nil
+		}
+		row = row[end+1:]
+	}
+}
+
+// take adds a row, unless it is the header or a filler.
+func (p *parser) take(cells []string, line int, text []byte) error {
+	if p.line, p.text = line, text; line == p.headerLine {
+		return nil
+	}
+	if err := p.add(cells); err != nil && !p.isFiller(cells) {
+		return LineError{line, err.Error()}
+	}
+	return nil
 }
 
 // isFiller reports whether a row is empty, is a rule of dashes, or repeats the header as joined files do.
@@ -284,7 +349,7 @@ func (p *parser) noteUntidy(cells []string) {
 	p.notes.Tidied.add(p.line)
 	if len(p.notes.untidy) < maxUntidy {
 		written := row{line: p.line}
-		written.Key = exact
+		written.Key = strings.Clone(exact) // which may lie in the piece
 		p.notes.untidy = append(p.notes.untidy, written)
 	}
 }
