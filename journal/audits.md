@@ -10,7 +10,7 @@ The machine had 32 cores and a load of 50 to 340, and many runs had the lowest p
 
 | What failed | Whose fault, and how we know |
 |---|---|
-| `full-disks`: `STOCK.DEL` is refused after another program has filled every disk (P45) | **Larch's, and mended.** It failed four times of four, and 950f4fe passes. `da477e2a` kept two floors for the ends of holds, which on a small disk was more than the ballast leaves. It now keeps half a floor, and the unchanged trial passes. We did not measure whether a flood of deletes can overshoot that. |
+| `full-disks`: `STOCK.DEL` is refused after another program has filled every disk (P45) | **Larch's, and mended.** It failed four times of four, and 950f4fe passes. `da477e2a` kept two floors for the ends of holds, which on a small disk was more than the ballast leaves. It now keeps half a floor, and the unchanged trial passes. An independent check then flooded such disks with deletes on twelve connections: 100,029 were taken, the rest refused with 41 MiB left, and all 30,000 live holds could still be sold. |
 | `storm-after-old-disk` with five replicas: seven ranges waited, with all nodes up (P40, P49) | **Larch's, and now a stated limit.** Two nodes were on old copies of files when the other three crashed. Staged by itself, it waits where 950f4fe serves. `recover --excuse` ended it, and lost nothing. |
 | `reboot-after-empty-disk`: ranges waited | The known wait. The new trial `recover-after-new-disk` shows that its remedy works. |
 | go-redis applied plain `INCR`s twice, or despite `TRYAGAIN`, on 50 keys in two runs (P29) | The stated limit for a node that stands still, in the four cases that the report printed. Replies then took 7 to 11 s, and nodes lost touch. We did not trace the other 46. |

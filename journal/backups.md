@@ -34,4 +34,17 @@ The second run also had 151 ranges against about 50, so that is no clean compari
 **What we got wrong.** The design asked only that an image be no older than the feed's start. That does not give every acknowledged write, since a range's logical time can be
 ahead of the others' and a follower can lag. So the leader now answers a read first, and the image must have reached that index.
 
-**Left open.** Nothing prunes an archive. A backup trusts a file of the right name and size, so only `larch restore --dry-run` finds one that has rotted.
+**Left open.** A backup trusts a file of the right name and size, so only `larch restore --dry-run` finds one that has rotted.
+
+## 900 million rows, and the shop's p99
+
+A base first ran as fast as it could, with three parts at once on each node. Each node now reads one part at a time, at 32 MiB a second.
+Three nodes with 900 million rows each (7.0 GiB, 506 ranges) were so backed up in 79 s, to a folder in memory. These are single runs, and the p99 is of writes, for each four seconds:
+
+| Build | Shape | Before, ms | During, ms |
+|---|---|--:|--:|
+| Paced, with a part in one message | Two cores a node, 50,000 commands a second | 19 to 21 | 26 to 154 |
+| Parts hashed and sent in slices of 512 KiB, yielding to clients | Four cores a node, 125,000 a second, the first 28 s of a backup | 9 to 11 | 31, and then 11 to 13 |
+
+We had expected the pace to be enough. But a part of 4 MiB takes a core for about 15 ms, however seldom it comes. The two runs also differ in their cores and their generator,
+so they do not say what the slices gain by themselves. We did not trace the first four seconds.

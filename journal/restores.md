@@ -10,7 +10,7 @@ stock as if the rest were sold out.
 | **Freeze the nodes as `larch recover` does, send every member the files, and begin a lineage** | Chosen. The freeze, the commit, the new directory, the next generation of ticks and the way to cancel all existed. It adds one step. |
 
 **Measured.** The same rows went to 180 replicas on four nodes in 6.6, 6.8 and 7.4 s, with 2.1 s of the command's CPU. All shared four cores of a busy AMD EPYC.
-An export then equalled the imported file. In proportion, 900 million rows take about 220 s on those cores. We have not run that.
+An export then equalled the imported file. 900 million rows (7.0 GiB) later took 137 s into three nodes, in one run on twelve shared cores at a load of 60 to 120, with all folders in memory.
 
 **How it is checked.** The simulator rolls one replica's image forward to the logical time of a later one, and compares every pair. Four mutants show that this notices state
 that changes without the history. It checks each range alone. That carts come back whole is checked with real processes, and by the model of carts.

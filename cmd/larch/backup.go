@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,9 +26,35 @@ type backupCmd struct {
 	// service. It is off since the command then never ends. See journal/backups.md.
 	Follow  bool          `help:"Go on archiving every change, until interrupted."`
 	Timeout time.Duration `help:"How long to go on without progress. With --follow it only warns." default:"1m"`
+	Rate    byteSize      `help:"The most that each node reads in a second, for a base." default:"32MiB" placeholder:"SIZE"`
+	// Keep bounds the backup's size: set it once you know how far back you may need to go. It is off since it deletes
+	// what cannot be replaced. See journal/pruning-backups.md.
+	Keep *retention `help:"Delete what is not needed to restore the last so long, such as 30d or 36h, or the 'latest'." env:"-"`
+}
+
+// retention is a flag for how long a backup is kept.
+type retention time.Duration
+
+func (r *retention) UnmarshalText(text []byte) error {
+	keep, err := time.ParseDuration(string(text))
+	if number, inDays := strings.CutSuffix(string(text), "d"); inDays {
+		var days uint64
+		days, err = strconv.ParseUint(number, 10, 16)
+		keep = time.Duration(days) * 24 * time.Hour
+	}
+	// Whoever writes 6m for half a year must not lose all but six minutes.
+	if string(text) != "latest" && (err != nil || keep < time.Hour) {
+		return fmt.Errorf("%q is not an hour or more: write it like 30d or 36h, or as latest", text)
+	}
+	*r = retention(keep)
+	return nil
 }
 
 func (c *backupCmd) Run(ctx context.Context) error {
+	const leastRate byteSize = 8 << 20 // a node closes an image that has waited a minute for its turn
+	if c.Rate < leastRate {
+		return fmt.Errorf("--rate must be at least %v", leastRate)
+	}
 	store, err := objects.Open(c.URL)
 	if err != nil {
 		return err
@@ -41,9 +69,11 @@ func (c *backupCmd) Run(ctx context.Context) error {
 		return err
 	}
 
-	bar := &rangeBar{}
+	bar, newBase, pruned := &rangeBar{}, make(chan struct{}, 1), make(chan error)
+	go func() { pruned <- c.pruneAfterEach(ctx, target, newBase) }()
 	backup := archive.Backup{
-		Cluster: cluster, Archive: target, Follow: c.Follow, Patience: c.Timeout, Progress: bar.show,
+		Cluster: cluster, Archive: target, Follow: c.Follow, Patience: c.Timeout, BytesPerSec: int64(c.Rate),
+		Progress: bar.show,
 		Warn: func(err error) {
 			bar.clear()
 			fmt.Fprintln(os.Stderr, "larch:", err)
@@ -51,13 +81,37 @@ func (c *backupCmd) Run(ctx context.Context) error {
 		Finished: func(o archive.Outcome) {
 			bar.clear()
 			_ = c.print(o, func() { printBackup(o) }) // main reports a failure of the standard output
+			select {
+			case newBase <- struct{}{}:
+			default: // a pruning is due already
+			}
 		},
 	}
 	err = backup.Run(ctx)
+	close(newBase)
+	err = errors.Join(err, <-pruned)
 	if bar.clear(); errors.Is(err, context.Canceled) {
 		return errors.New("interrupted; run the same command again to go on")
 	}
 	return err
+}
+
+// pruneAfterEach runs beside the backup, so that one which follows does not fall behind. That one outlasts a failure.
+func (c *backupCmd) pruneAfterEach(ctx context.Context, target *archive.Archive, newBase <-chan struct{}) error {
+	if c.Keep == nil {
+		return nil
+	}
+	for range newBase {
+		switch freed, err := target.Prune(ctx, time.Duration(*c.Keep)); {
+		case err != nil && !c.Follow:
+			return fmt.Errorf("the new backup is whole, but old ones were not pruned: %w", err)
+		case err != nil && ctx.Err() == nil:
+			fmt.Fprintln(os.Stderr, "larch: old backups were not pruned:", err)
+		case err == nil && freed > 0:
+			fmt.Fprintf(os.Stderr, "Pruned %v of old files.\n", byteSize(freed))
+		}
+	}
+	return nil
 }
 
 // adminOfAll returns a client that has every node for a seed, since a backup must outlast the ones that --addr names.

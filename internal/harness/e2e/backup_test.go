@@ -285,3 +285,27 @@ func TestARestoredClusterKeepsItsOwnTokens(t *testing.T) {
 	c.verb("stock get k --certs " + c.ca + " --token " + own).prints("17")
 	c.verb("stock get k --certs " + c.ca + " --token " + old).fails()
 }
+
+func TestABackupIsPrunedBesideOneThatFollows(t *testing.T) {
+	t.Parallel()
+	source, archive := start(t, devcluster.Config{Nodes: 1}), t.TempDir()
+	source.script("STOCK.ADD k 5 first -> 5")
+	source.follow(archive)
+	first := objectsIn(t, archive, "bases")[0]
+	source.script("STOCK.ADD k 2 second -> 7")
+	source.verb("backup " + archive + " --keep 6m").fails("like 30d")
+	source.verb("backup " + archive + " --keep 30d").prints()
+	if bases := objectsIn(t, archive, "bases"); len(bases) != 2 {
+		t.Fatalf("a month's bases are %q", bases)
+	}
+	source.verb("backup " + archive + " --keep latest").prints()
+	if bases := objectsIn(t, archive, "bases"); len(bases) != 1 || bases[0] == first {
+		t.Fatalf("the latest base is %q", bases)
+	}
+	source.script("STOCK.ADD k 1 third -> 8")
+	awaitArchived(t, archive)
+
+	c := start(t, devcluster.Config{Nodes: 1})
+	c.verb("restore " + archive).prints()
+	c.script("STOCK.GET k -> [8 0]\nSTOCK.ADD k 5 first -> 5")
+}

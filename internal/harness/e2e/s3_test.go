@@ -64,6 +64,10 @@ func TestBackupToS3SendsOnlyWhatIsNew(t *testing.T) {
 		}
 		return nil
 	})
+	var verified struct{ Covered []struct{ From string } }
+	source.verb("restore --dry-run --json " + url).decode(&verified)
+	source.verb("backup --keep latest " + url).prints()
+	source.verb("restore --dry-run " + url + " --to " + verified.Covered[0].From).fails("does not cover")
 	source.verb("backup " + strings.Replace(url, "backups", "mistyped", 1)).fails("bucket does not exist")
 
 	c := start(t, devcluster.Config{Nodes: 3})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -26,6 +27,8 @@ const (
 	maxOpenImages = 64
 	// imagePatience is how long an image stays open without a call, as when its backup has been killed.
 	imagePatience = time.Minute
+	// sliceBytes of a part are hashed or sent at a time. A whole part would keep a core from the clients for over 10 ms.
+	sliceBytes = 512 << 10
 
 	sweepItems, sweepBytes = 1 << 16, 8 << 20
 
@@ -45,6 +48,9 @@ type openImage struct {
 	mu sync.Mutex // keeps the image from being closed while it is read
 	*statedb.Image
 	expiry *time.Timer
+	// sending is the whole of the part with that number, while its slices are being asked for. Otherwise it is nil.
+	sending *adminpb.ImagePart
+	number  uint32
 }
 
 // add takes an image over, and closes it if there are too many.
@@ -63,9 +69,9 @@ func (o *openImages) add(image *statedb.Image) (handle uint64, _ error) {
 	return handle, nil
 }
 
-func (o *openImages) read(handle uint64, part int) ([]byte, error) {
+func (o *openImages) read(request *adminpb.ImagePartRequest, yield func()) (*adminpb.ImagePart, error) {
 	o.mu.Lock()
-	open := o.all[handle]
+	open := o.all[request.Handle]
 	o.mu.Unlock()
 	if open == nil {
 		return nil, errNoImage
@@ -76,7 +82,34 @@ func (o *openImages) read(handle uint64, part int) ([]byte, error) {
 		return nil, errNoImage
 	}
 	open.expiry.Reset(imagePatience)
-	return open.Part(part)
+	if yield(); open.sending == nil || open.number != request.Part {
+		if err := open.load(request.Part, yield); err != nil {
+			return nil, err
+		}
+	}
+	whole := open.sending
+	rest := whole.Data[min(request.Offset, uint64(whole.Size)):]
+	if request.OmitData {
+		rest = nil
+	}
+	if len(rest) <= sliceBytes {
+		open.sending = nil
+	}
+	return &adminpb.ImagePart{Sha256: whole.Sha256, Size: whole.Size, Data: rest[:min(len(rest), sliceBytes)]}, nil
+}
+
+func (open *openImage) load(number uint32, yield func()) error {
+	data, err := open.Part(int(number))
+	if err != nil {
+		return err
+	}
+	sum := sha256.New()
+	for slice := range slices.Chunk(data, sliceBytes) {
+		yield()
+		sum.Write(slice)
+	}
+	open.number, open.sending = number, &adminpb.ImagePart{Sha256: sum.Sum(nil), Size: int64(len(data)), Data: data}
+	return nil
 }
 
 func (o *openImages) close(handle uint64) {
@@ -170,16 +203,8 @@ func (s service) OpenImage(ctx context.Context, request *adminpb.ImageRequest) (
 }
 
 func (s service) ReadImage(_ context.Context, request *adminpb.ImagePartRequest) (*adminpb.ImagePart, error) {
-	data, err := s.images.read(request.Handle, int(request.Part))
-	if err != nil {
-		return nil, toStatus(err)
-	}
-	sum := sha256.Sum256(data)
-	part := &adminpb.ImagePart{Sha256: sum[:], Size: int64(len(data))}
-	if !request.OmitData {
-		part.Data = data
-	}
-	return part, nil
+	part, err := s.images.read(request, s.Core.Yield)
+	return part, toStatus(err)
 }
 
 func (s service) CloseImage(_ context.Context, request *adminpb.ImagePartRequest) (*adminpb.Empty, error) {

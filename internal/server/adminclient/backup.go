@@ -64,7 +64,7 @@ func (c *Client) NoteBackup(ctx context.Context, reaches time.Time) error {
 type Image struct {
 	*adminpb.Image
 	roster *roster
-	node   uint32
+	Node   uint32
 }
 
 // OpenImage opens an image of a range that has a key, with every write that was acknowledged before the call.
@@ -87,10 +87,10 @@ func (n *Nodes) OpenImage(ctx context.Context, r Range, key string, attempt int)
 		return nil, err
 	}
 	slices.Sort(voters)
-	image := &Image{roster: n.roster, node: voters[(int(r.ID)+attempt)%len(voters)]}
+	image := &Image{roster: n.roster, Node: voters[(int(r.ID)+attempt)%len(voters)]}
 	const followerLag = time.Second // a follower lets its entries gather before it applies them
 	for began := time.Now(); ; {
-		image.Image, err = ask(ctx, n.roster, image.node, callTimeout, adminpb.AdminClient.OpenImage, request)
+		image.Image, err = ask(ctx, n.roster, image.Node, callTimeout, adminpb.AdminClient.OpenImage, request)
 		if err == nil || time.Since(began) > followerLag || pause(ctx) != nil {
 			return image, err
 		}
@@ -100,11 +100,21 @@ func (n *Nodes) OpenImage(ctx context.Context, r Range, key string, attempt int)
 // Part reads one of the image's parts, or only its hash and size.
 func (im *Image) Part(ctx context.Context, part uint32, omitData bool) (*adminpb.ImagePart, error) {
 	request := &adminpb.ImagePartRequest{Handle: im.Handle, Part: part, OmitData: omitData}
-	return ask(ctx, im.roster, im.node, callTimeout, adminpb.AdminClient.ReadImage, request)
+	for data := []byte(nil); ; request.Offset = uint64(len(data)) {
+		slice, err := ask(ctx, im.roster, im.Node, callTimeout, adminpb.AdminClient.ReadImage, request)
+		if err != nil || omitData {
+			return slice, err
+		}
+		data = append(slices.Grow(data, max(0, int(slice.Size)-len(data))), slice.Data...)
+		if int64(len(data)) >= slice.Size || len(slice.Data) == 0 {
+			slice.Data = data
+			return slice, nil
+		}
+	}
 }
 
 // Close lets the node delete the image's files. If that fails, the node soon closes the image by itself.
 func (im *Image) Close(ctx context.Context) {
 	request := &adminpb.ImagePartRequest{Handle: im.Handle}
-	_, _ = ask(context.WithoutCancel(ctx), im.roster, im.node, rosterTimeout, adminpb.AdminClient.CloseImage, request)
+	_, _ = ask(context.WithoutCancel(ctx), im.roster, im.Node, rosterTimeout, adminpb.AdminClient.CloseImage, request)
 }

@@ -208,3 +208,6 @@ func (c *Core) settle(m *Member) {
 		}))
 	})
 }
+
+// Yield lets the clients' work go before that of a backup; see sched.Runtime.
+func (c *Core) Yield() { c.cfg.Runtime.Yield() }

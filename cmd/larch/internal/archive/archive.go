@@ -4,9 +4,10 @@
 // change, and rolls all of a base's images forward to one logical time, which may be any since the newest of them.
 //
 //	larch-archive     the format, and the id of the one cluster that the archive is of
-//	files/XX/HASH     a part of an image, or of a long stretch, under its SHA-256
+//	files/XX/HASH-…   a part of an image, or of a long stretch, under its SHA-256 and when it was sent
 //	history/…         a stretch: every change between two logical times
 //	bases/…           a base's manifest, which is written last, when its files and its history are all there
+//	pins/…            a copy of a manifest that is in use, so that nothing which it needs is pruned; see prune.go
 //
 // No object ever changes its meaning. So a backup that is killed spoils nothing, nor do two that run at once.
 package archive
@@ -22,13 +23,16 @@ import (
 	"strconv"
 
 	"github.com/larchkv/larch/cmd/larch/internal/objects"
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
 // format must be raised if an older build would misread an archive, the runs and changes in it included.
-const format = 1
+const format = 2
 
-const labelName, filesFolder, historyFolder, basesFolder = "larch-archive", "files", "history", "bases"
+const labelName = "larch-archive"
+
+const filesFolder, historyFolder, basesFolder, pinsFolder = "files", "history", "bases", "pins"
 
 // The reasons for which an archive is refused.
 var (
@@ -96,15 +100,42 @@ func Create(ctx context.Context, store objects.Store, cluster uint64) (*Archive,
 	return &Archive{cluster, store}, store.Put(ctx, labelName, append(data, '\n'))
 }
 
-// A hash names a file by its contents.
-type hash [sha256.Size]byte
+type hash = [sha256.Size]byte
 
-func (h hash) name() string           { return fmt.Sprintf("%s/%x/%x", filesFolder, h[:1], h[:]) }
-func (h hash) append(b []byte) []byte { return wire.Bytes(b, h[:]) }
+// A file is named by its contents, and by where the history stood when it was sent or its base began. So contents
+// that are sent again get a new name, and a pruning that was held up cannot delete them.
+type file struct {
+	hash hash
+	sent position
+}
 
-func readHash(in *wire.Reader) (h hash) {
-	copy(h[:], in.Bytes())
-	return h
+const fileLayout = filesFolder + "/%02x/%x-%016x-%014x"
+
+func (f file) name() string {
+	return fmt.Sprintf(fileLayout, f.hash[0], f.hash[:], f.sent.lineage, f.sent.time)
+}
+
+func (f file) append(b []byte) []byte {
+	return wire.Int(wire.Uint(wire.Bytes(b, f.hash[:]), f.sent.lineage), f.sent.time)
+}
+
+func readFile(in *wire.Reader) (f file) {
+	copy(f.hash[:], in.Bytes())
+	f.sent = position{in.Uint(), command.LogicalTime(in.Int())}
+	return f
+}
+
+// listFiles passes over any object that is not named as a file.
+func (a *Archive) listFiles(ctx context.Context, visit func(f file, size int64)) error {
+	return a.store.List(ctx, filesFolder, func(name string, size int64) bool {
+		var f file
+		var sum []byte
+		_, err := fmt.Sscanf(name, fileLayout, new(byte), &sum, &f.sent.lineage, &f.sent.time)
+		if copy(f.hash[:], sum); err == nil && f.name() == name {
+			visit(f, size)
+		}
+		return true
+	})
 }
 
 func (a *Archive) get(ctx context.Context, name string) ([]byte, error) {
@@ -119,10 +150,10 @@ func failsChecksum(name string) error {
 	return fmt.Errorf("%w: %s fails its checksum", ErrDamaged, name)
 }
 
-func (a *Archive) getFile(ctx context.Context, h hash) ([]byte, error) {
-	data, err := a.get(ctx, h.name())
-	if err == nil && sha256.Sum256(data) != h {
-		return nil, failsChecksum(h.name())
+func (a *Archive) getFile(ctx context.Context, f file) ([]byte, error) {
+	data, err := a.get(ctx, f.name())
+	if err == nil && sha256.Sum256(data) != f.hash {
+		return nil, failsChecksum(f.name())
 	}
 	return data, err
 }

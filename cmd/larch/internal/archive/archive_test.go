@@ -69,7 +69,8 @@ func TestReplayGivesEachChangeOnce(t *testing.T) {
 	w, value := stretchWriter{archive: a}, strings.Repeat("v", batchBytes/3)
 	for _, s := range []entry{between(1, 1, 5), between(3, 3, 7), between(1, 5, 6), between(1, 6, 9)} {
 		for at := s.from + 1; at <= s.to; at++ {
-			must(t, w.add(t.Context(), adminpb.AppendChange(nil, command.Item{Key: "k", N: int64(at), Value: value})))
+			change := adminpb.AppendChange(nil, command.Item{Key: "k", N: int64(at), Value: value})
+			must(t, w.add(t.Context(), s.begins(), change))
 		}
 		must(t, w.seal(t.Context(), s, nil))
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/adminclient"
 )
@@ -46,6 +45,8 @@ type Backup struct {
 	Follow bool
 	// Patience is for how long it otherwise goes on without progress.
 	Patience time.Duration
+	// BytesPerSec bounds what it has each node read for a base.
+	BytesPerSec int64
 
 	Progress func(copied, ranges int)
 	Finished func(Outcome) // is told of each base
@@ -79,7 +80,7 @@ func (b *Backup) Run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil && r.hasBase():
 			return nil
-		case !errors.Is(err, errBroken):
+		case !errors.Is(err, errBroken) && !errors.Is(err, errPruned):
 			return err
 		case resumed.to != 0 && !r.hasBase(): // as is usual between nightly runs
 			continue
@@ -185,7 +186,7 @@ func (r *recorder) sweep(ctx context.Context) error {
 		if r.originMs = reply.OriginMs; r.sealed.to == 0 {
 			r.sealed = entry{timeline: timeline{reply.Lineage, r.cursor.Lineage}, to: r.cursor.From, start: r.cursor.From}
 		}
-		if err := r.writer.add(ctx, reply.Changes); err != nil {
+		if err := r.writer.add(ctx, position{r.sealed.lineage, r.cursor.From}, reply.Changes); err != nil {
 			return err
 		}
 	}
@@ -264,7 +265,7 @@ func newest(pieces []*piece) (t command.LogicalTime) {
 func (r *recorder) finishBase(ctx context.Context) error {
 	base := r.entry(basesFolder, r.copying.from, newest(r.pieces))
 	base.wallMs = min(base.wallMs, r.sealed.wallMs)
-	if err := r.Archive.putRecord(ctx, base.name(), wire.List(nil, r.pieces, (*piece).append)); err != nil {
+	if err := r.Archive.publish(ctx, base, r.copying.parent, r.pieces); err != nil {
 		return err
 	}
 	sent := r.copying.sent.Load()

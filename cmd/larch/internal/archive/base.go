@@ -14,28 +14,29 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// These bound the ranges that are copied at once. Each has one part in memory, here and on its node, of about 4 MiB.
+// These bound the ranges that are copied at once. Each has one part in memory, of about 4 MiB.
 const maxCopiers, copiersPerNode = 64, 3
 
 // A piece is the image that a base has of some keys. The image may have others too.
 type piece struct {
 	keyspace.Span
 	outline []byte
-	parts   []hash
+	parts   []file
 	meta    statedb.Meta // from the outline
 }
 
 func (p *piece) append(b []byte) []byte {
-	return wire.List(wire.Bytes(wire.Bytes(wire.Bytes(b, p.Start), p.End), p.outline), p.parts, hash.append)
+	return wire.List(wire.Bytes(wire.Bytes(wire.Bytes(b, p.Start), p.End), p.outline), p.parts, file.append)
 }
 
 func readPiece(in *wire.Reader) *piece {
 	p := &piece{Span: keyspace.Span{Start: in.Text(), End: in.Text()}, outline: in.Bytes()}
-	p.parts = wire.ReadList(in, readHash)
+	p.parts = wire.ReadList(in, readFile)
 	var err error
 	if p.meta, err = statedb.MetaOfOutline(p.outline); err != nil {
 		in.Fail()
@@ -56,6 +57,10 @@ func tile(pieces []*piece) bool {
 	return len(pieces) > 0
 }
 
+func (a *Archive) putManifest(ctx context.Context, base entry, pieces []*piece) error {
+	return a.putRecord(ctx, base.name(), wire.List(nil, pieces, (*piece).append))
+}
+
 func (a *Archive) readManifest(ctx context.Context, base entry) ([]*piece, error) {
 	in, err := a.getRecord(ctx, base.name())
 	if err != nil {
@@ -74,8 +79,8 @@ type baseCopy struct {
 	line timeline
 	from command.LogicalTime // no image may be older, since the history is only sure to be archived from here on
 
-	stored       sync.Map // the size of each file that the archive has, by name
-	incremental  bool     // it had some at the start
+	heritage
+	pacer        pacer
 	sent, reused atomic.Int64
 
 	mu      sync.Mutex
@@ -84,13 +89,11 @@ type baseCopy struct {
 	copied  int
 }
 
+func (c *baseCopy) begins() position { return position{c.line.lineage, c.from} }
+
 // run returns the base's pieces, whose parts are all in the archive.
-func (c *baseCopy) run(ctx context.Context) (pieces []*piece, _ error) {
-	err := c.Archive.store.List(ctx, filesFolder, func(name string, size int64) bool {
-		c.stored.Store(name, size)
-		c.incremental = true
-		return true
-	})
+func (c *baseCopy) run(ctx context.Context) (pieces []*piece, err error) {
+	c.heritage, err = c.Archive.inherit(ctx, c.begins())
 	c.missing.Put(keyspace.Span{}, 0)
 	for err == nil && !tile(pieces) {
 		err = c.persist(ctx, func() error { return c.pass(ctx) })
@@ -181,7 +184,7 @@ func (c *baseCopy) copyRange(ctx context.Context, nodes *adminclient.Nodes, t ta
 		return nil, fmt.Errorf("r%d is behind the history; see larch status", t.from.ID)
 	}
 	p := &piece{Span: intersect(t.span, meta.Range.Span), outline: image.Outline, meta: meta}
-	p.parts = make([]hash, image.Parts)
+	p.parts = make([]file, image.Parts)
 	for part := range image.Parts {
 		if p.parts[part], err = c.copyPart(ctx, image, part); err != nil {
 			return nil, err
@@ -191,28 +194,39 @@ func (c *baseCopy) copyRange(ctx context.Context, nodes *adminclient.Nodes, t ta
 }
 
 // copyPart has a part leave its node only if the archive lacks it.
-func (c *baseCopy) copyPart(ctx context.Context, image *adminclient.Image, number uint32) (h hash, _ error) {
-	part, err := image.Part(ctx, number, c.incremental)
+func (c *baseCopy) copyPart(ctx context.Context, image *adminclient.Image, number uint32) (file, error) {
+	f, mayHaveIt := file{sent: c.begins()}, len(c.reusable) > 0
+	part, err := c.readPart(ctx, image, number, mayHaveIt)
 	if err != nil {
-		return h, err
+		return f, err
 	}
-	copy(h[:], part.Sha256)
-	if size, _ := c.stored.Load(h.name()); size == part.Size {
+	copy(f.hash[:], part.Sha256)
+	if stored, found := c.reusable[contents{f.hash, part.Size}]; found {
 		c.reused.Add(part.Size)
-		return h, nil
+		return stored, nil
 	}
-	if c.incremental {
-		if part, err = image.Part(ctx, number, false); err != nil {
-			return h, err
+	if mayHaveIt {
+		if part, err = c.readPart(ctx, image, number, false); err != nil {
+			return f, err
 		}
 	}
-	if sha256.Sum256(part.Data) != h {
-		return h, errors.New("a file was damaged on its way from a node")
+	if sha256.Sum256(part.Data) != f.hash {
+		return f, errors.New("a file was damaged on its way from a node")
 	}
-	if err := c.Archive.store.Put(ctx, h.name(), part.Data); err != nil {
-		return h, finalError{err}
+	if err := c.Archive.store.Put(ctx, f.name(), part.Data); err != nil {
+		return f, finalError{err}
 	}
-	c.stored.Store(h.name(), part.Size)
 	c.sent.Add(part.Size)
-	return h, nil
+	return f, nil
+}
+
+// readPart waits for its node's turn. A part whose data are omitted counts too, since the node reads and hashes it.
+func (c *baseCopy) readPart(
+	ctx context.Context, image *adminclient.Image, number uint32, omitData bool,
+) (part *adminpb.ImagePart, _ error) {
+	err := c.pacer.inTurn(ctx, image.Node, c.BytesPerSec, func() (bytes int64, err error) {
+		part, err = image.Part(ctx, number, omitData)
+		return part.GetSize(), err
+	})
+	return part, err
 }

@@ -17,6 +17,18 @@ type timeline struct {
 	feed    uint64 // what a cursor knows it by
 }
 
+// A position is a moment of a cluster's life.
+type position struct {
+	lineage uint64
+	time    command.LogicalTime
+}
+
+func (p position) compare(q position) int {
+	return cmp.Or(cmp.Compare(p.lineage, q.lineage), cmp.Compare(p.time, q.time))
+}
+
+func (p position) before(q position) bool { return p.compare(q) < 0 }
+
 // An entry is what the name of a stretch or a manifest says, so that a listing alone tells what an archive covers.
 //
 // A stretch has the changes after from, up to and including to. A base's images have logical times between the two.
@@ -26,6 +38,7 @@ type entry struct {
 	from, to command.LogicalTime
 	wallMs   int64 // at about the time to
 	// start is the time from which the backup that wrote the entry had an unbroken history.
+	// A pin has a random one, to make its name unique, and its wallMs is when it was written.
 	start command.LogicalTime
 }
 
@@ -35,7 +48,9 @@ func (e entry) name() string {
 	return e.folder + fmt.Sprintf(entryLayout, e.lineage, e.feed, e.to, e.from, e.start, e.wallMs)
 }
 
-func (e entry) wall() time.Time { return time.UnixMilli(e.wallMs).UTC() }
+func (e entry) begins() position { return position{e.lineage, e.from} }
+func (e entry) ends() position   { return position{e.lineage, e.to} }
+func (e entry) wall() time.Time  { return time.UnixMilli(e.wallMs).UTC() }
 
 // A catalog is an archive's entries, each kind in order of timeline and then of to.
 type catalog struct{ bases, stretches []entry }
@@ -57,9 +72,7 @@ func (a *Archive) list(ctx context.Context, folder string) (entries []entry, _ e
 		}
 		return true
 	})
-	slices.SortFunc(entries, func(a, b entry) int {
-		return cmp.Or(cmp.Compare(a.lineage, b.lineage), cmp.Compare(a.to, b.to))
-	})
+	slices.SortFunc(entries, func(a, b entry) int { return a.ends().compare(b.ends()) })
 	return entries, err
 }
 

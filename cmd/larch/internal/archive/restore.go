@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sort"
 	"sync"
@@ -25,6 +27,8 @@ type Moment struct {
 	Covered []Period  // all the times that the archive has
 
 	archive *Archive
+	base    entry
+	unpin   func() // nil if the archive may only be read
 	logical command.LogicalTime
 	pieces  []*piece
 	changes spool           // a bin for each piece
@@ -41,26 +45,42 @@ func (a *Archive) At(ctx context.Context, to time.Time) (*Moment, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Moment{Time: reach(base, chain), Covered: c.periods(), archive: a, logical: last(chain).to}
+	m := &Moment{Time: reach(base, chain), Covered: c.periods(), archive: a, base: base, logical: last(chain).to}
 	if m.pieces, err = a.readManifest(ctx, base); err != nil {
 		return nil, err
 	}
+	// Any other failure most likely means keys that may not write. A restore must work with those too.
+	if m.unpin, err = a.pin(ctx, base, m.pieces, base); errors.Is(err, errPruned) {
+		return nil, err
+	}
+	if err := m.readHistory(ctx, to, c, chain); err != nil {
+		m.Close()
+		return nil, m.explain(ctx, err)
+	}
+	return m, nil
+}
+
+// explain keeps a moment that could not be pinned from calling the archive damaged, if it has only been pruned.
+func (m *Moment) explain(ctx context.Context, err error) error {
+	if errors.Is(err, ErrDamaged) && m.unpin == nil {
+		return cmp.Or(m.archive.checkUnpruned(ctx, m.base), err)
+	}
+	return err
+}
+
+func (m *Moment) readHistory(ctx context.Context, to time.Time, c catalog, chain []entry) (err error) {
 	if !to.IsZero() {
-		if chain, err = m.stopAt(ctx, to, c, base, chain); err != nil {
-			return nil, err
+		if chain, err = m.stopAt(ctx, to, c, m.base, chain); err != nil {
+			return err
 		}
 	}
 	m.changes = spool{bins: make([]bin, len(m.pieces)), limit: spoolBytes}
-	splits, err := a.replay(ctx, chain, base.from, func(item command.Item) error {
+	splits, err := m.archive.replay(ctx, chain, m.base.from, func(item command.Item) error {
 		next := sort.Search(len(m.pieces), func(i int) bool { return m.pieces[i].Start > item.Key })
 		return m.changes.add(next-1, item)
 	})
-	if err != nil {
-		m.Close()
-		return nil, err
-	}
 	m.cut(splits)
-	return m, nil
+	return err
 }
 
 // stopAt maps a wall time to the logical time just before the first change that was made after it. It is given the
@@ -103,8 +123,12 @@ func (m *Moment) cut(starts []string) {
 	}
 }
 
-// Close frees the moment's temporary file.
-func (m *Moment) Close() { m.changes.close() }
+// Close frees the moment's temporary file, and lets its base be pruned.
+func (m *Moment) Close() {
+	if m.changes.close(); m.unpin != nil {
+		m.unpin()
+	}
+}
 
 // Backup returns what a cluster is to be filled with. Calls of progress do not overlap.
 func (m *Moment) Backup(ctx context.Context, progress func(restored, ranges int)) recovery.Backup {
@@ -127,12 +151,12 @@ func (m *Moment) Backup(ctx context.Context, progress func(restored, ranges int)
 			progress(restored, len(m.spans))
 			return nil
 		}
-		group, ctx := errgroup.WithContext(ctx)
+		group, going := errgroup.WithContext(ctx)
 		group.SetLimit(restorers)
 		for number := range m.pieces {
-			group.Go(func() error { return m.restorePiece(ctx, number, installAndCount) })
+			group.Go(func() error { return m.restorePiece(going, number, installAndCount) })
 		}
-		return group.Wait()
+		return m.explain(ctx, group.Wait())
 	}
 	return b
 }
@@ -140,8 +164,8 @@ func (m *Moment) Backup(ctx context.Context, progress func(restored, ranges int)
 func (m *Moment) restorePiece(ctx context.Context, number int, install func(int, *statedb.Image) error) (err error) {
 	p := m.pieces[number]
 	parts := make([][]byte, len(p.parts))
-	for i, h := range p.parts {
-		if parts[i], err = m.archive.getFile(ctx, h); err != nil {
+	for i, f := range p.parts {
+		if parts[i], err = m.archive.getFile(ctx, f); err != nil {
 			return err
 		}
 	}

@@ -22,7 +22,8 @@ func TestATimeInAnOutageHasTheLastWritesBeforeIt(t *testing.T) {
 	for i, changes := range [][]struct{ at, wallMs int64 }{{{17, 17}}, {{24, 24}, {27, 1027}}} {
 		for _, c := range changes {
 			value := wire.Int(wire.Int([]byte{byte(command.NoEvent)}, c.wallMs), int64(0))
-			must(t, w.add(t.Context(), adminpb.AppendChange(nil, command.Item{Key: "k", N: c.at, Value: string(value)})))
+			change := adminpb.AppendChange(nil, command.Item{Key: "k", N: c.at, Value: string(value)})
+			must(t, w.add(t.Context(), stretches[i].begins(), change))
 		}
 		stretches[i].wallMs += 1000
 		must(t, w.seal(t.Context(), stretches[i], nil))

@@ -16,7 +16,7 @@ import (
 )
 
 // A stretch is batches of changes, each compressed. A key's changes are in order of time. The stretch's record has
-// the keys at which ranges have lately split, the hashes of all the batches but the last, and then the last.
+// the keys at which ranges have lately split, the files of all the batches but the last, and then the last.
 
 const (
 	// batchBytes bounds the changes that a backup has in memory.
@@ -41,18 +41,19 @@ var (
 type stretchWriter struct {
 	archive *Archive
 	batch   []byte
-	earlier []hash
+	earlier []file
 	written int64 // the bytes of all its stretches
 }
 
-func (w *stretchWriter) add(ctx context.Context, changes []byte) error {
+// add takes some changes, and the position within their stretch that the history has reached.
+func (w *stretchWriter) add(ctx context.Context, reached position, changes []byte) error {
 	if w.batch = append(w.batch, changes...); len(w.batch) < batchBytes {
 		return nil
 	}
 	data := w.endBatch(nil)
-	h := hash(sha256.Sum256(data))
-	w.earlier = append(w.earlier, h)
-	return w.archive.store.Put(ctx, h.name(), data)
+	f := file{sha256.Sum256(data), reached}
+	w.earlier = append(w.earlier, f)
+	return w.archive.store.Put(ctx, f.name(), data)
 }
 
 func (w *stretchWriter) endBatch(b []byte) []byte {
@@ -64,7 +65,7 @@ func (w *stretchWriter) endBatch(b []byte) []byte {
 // seal stores what has been added as the stretch of an entry, and begins the next.
 func (w *stretchWriter) seal(ctx context.Context, e entry, splits []string) error {
 	record := wire.List(nil, splits, func(key string, b []byte) []byte { return wire.Bytes(b, key) })
-	record = w.endBatch(wire.List(record, w.earlier, hash.append))
+	record = w.endBatch(wire.List(record, w.earlier, file.append))
 	w.earlier = nil
 	return w.archive.putRecord(ctx, e.name(), record)
 }
@@ -109,8 +110,8 @@ func (a *Archive) getRecords(ctx context.Context, entries []entry) ([]*wire.Read
 }
 
 func (a *Archive) readBatches(ctx context.Context, record *wire.Reader, visit func(command.Item) error) error {
-	for _, h := range wire.ReadList(record, readHash) {
-		data, err := a.getFile(ctx, h)
+	for _, f := range wire.ReadList(record, readFile) {
+		data, err := a.getFile(ctx, f)
 		if err == nil {
 			err = readBatch(data, visit)
 		}

@@ -94,6 +94,12 @@ func (b *bucket) List(ctx context.Context, folder string, visit func(name string
 	return ctx.Err()
 }
 
+func (b *bucket) Delete(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
+	defer cancel()
+	return b.explain(name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
+}
+
 func (b *bucket) explain(name string, err error) error {
 	if err == nil {
 		return nil

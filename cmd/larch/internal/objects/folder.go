@@ -77,9 +77,22 @@ func (f folder) List(_ context.Context, beneath string, visit func(name string, 
 			return err
 		}
 		info, err := entry.Info()
+		if errors.Is(err, fs.ErrNotExist) { // it has just been deleted
+			return nil
+		}
 		if err == nil && !visit(name, info.Size()) {
 			return fs.SkipAll
 		}
 		return err
 	})
+}
+
+func (f folder) Delete(ctx context.Context, name string) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if err := os.Remove(f.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return syncDir(filepath.Dir(f.path(name)))
 }

@@ -17,6 +17,8 @@ type Store interface {
 	Get(ctx context.Context, name string) ([]byte, error)
 	// List passes visit the objects beneath a folder, or all if that is empty, until it returns false.
 	List(ctx context.Context, folder string, visit func(name string, size int64) bool) error
+	// Delete durably removes an object, if there is one.
+	Delete(ctx context.Context, name string) error
 }
 
 // Open returns the store at a folder's path, a file:// URL or an s3:// URL. It neither reads nor writes the store.

@@ -296,6 +296,7 @@ type ImagePartRequest struct {
 	Handle        uint64                 `protobuf:"fixed64,1,opt,name=handle,proto3" json:"handle,omitempty"`
 	Part          uint32                 `protobuf:"varint,2,opt,name=part,proto3" json:"part,omitempty"`
 	OmitData      bool                   `protobuf:"varint,3,opt,name=omit_data,json=omitData,proto3" json:"omit_data,omitempty"`
+	Offset        uint64                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,11 +352,18 @@ func (x *ImagePartRequest) GetOmitData() bool {
 	return false
 }
 
+func (x *ImagePartRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type ImagePart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sha256        []byte                 `protobuf:"bytes,1,opt,name=sha256,proto3" json:"sha256,omitempty"`
 	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"` // a slice of the part, from the offset on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3292,11 +3300,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x06handle\x18\x01 \x01(\x06R\x06handle\x12\x18\n" +
 	"\aoutline\x18\x02 \x01(\fR\aoutline\x12\x14\n" +
 	"\x05parts\x18\x03 \x01(\rR\x05parts\x12\x18\n" +
-	"\alineage\x18\x04 \x01(\x04R\alineage\"[\n" +
+	"\alineage\x18\x04 \x01(\x04R\alineage\"s\n" +
 	"\x10ImagePartRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\x06R\x06handle\x12\x12\n" +
 	"\x04part\x18\x02 \x01(\rR\x04part\x12\x1b\n" +
-	"\tomit_data\x18\x03 \x01(\bR\bomitData\"K\n" +
+	"\tomit_data\x18\x03 \x01(\bR\bomitData\x12\x16\n" +
+	"\x06offset\x18\x04 \x01(\x04R\x06offset\"K\n" +
 	"\tImagePart\x12\x16\n" +
 	"\x06sha256\x18\x01 \x01(\fR\x06sha256\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
