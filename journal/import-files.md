@@ -118,4 +118,13 @@ Parsing a piece's parts at once doubled the CPU for 100,000 rows (63 ms against 
 | A million, with a row out of order late in each piece | 936 (764 to 1,048) | 862 (693 to 944) |
 | A million, shuffled | 1,600 (1,520 to 1,739) | 1,130 (1,007 to 1,330) |
 
-So a sorted file of 30,000 to 300,000 rows still costs 10 to 15% more, which is 2 to 10 ms. Its profile is flat: `encoding/csv` takes 35%, and the checks of keys 20%.
+So a sorted file of 30,000 to 300,000 rows then still cost 10 to 15% more, which is 2 to 10 ms. Its profile is flat: `encoding/csv` takes 35%, and the checks of keys 20%.
+
+Rows whose quotes only enclose whole cells now bypass `encoding/csv`, and a fuzzer compares the two readers. We had only ever timed files without quotes. One with quoted keys and no header
+took 75 ms more, at any size: the search for a header tried tabs, with which each of 30 lines ran on for 64 KiB. These are medians of 21 fresh processes in turn, on a busy machine, in ms of CPU:
+
+| Rows | `950f4fe`, and now | With quoted keys |
+|---|--:|--:|
+| 30,000 | 17.5, 18.1 (19.3, 19.2 in 151 runs) | 22.5, 19.2 |
+| 100,000 | 43, 37 | 45, 38 |
+| 300,000 | 130, 98 | 143, 93 |

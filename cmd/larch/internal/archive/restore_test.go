@@ -21,7 +21,7 @@ func TestATimeInAnOutageHasTheLastWritesBeforeIt(t *testing.T) {
 	w, stretches := stretchWriter{archive: a}, []entry{between(10, 10, 20), between(10, 20, 30)}
 	for i, changes := range [][]struct{ at, wallMs int64 }{{{17, 17}}, {{24, 24}, {27, 1027}}} {
 		for _, c := range changes {
-			value := wire.Int(wire.Int([]byte{byte(command.NoEvent)}, c.wallMs), int64(0))
+			value := wire.Int(wire.Int(append(wire.Bytes(nil, ""), byte(command.NoEvent)), c.wallMs), int64(0))
 			change := adminpb.AppendChange(nil, command.Item{Key: "k", N: c.at, Value: string(value)})
 			must(t, w.add(t.Context(), stretches[i].begins(), change))
 		}

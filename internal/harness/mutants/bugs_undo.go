@@ -1,0 +1,11 @@
+package main
+
+// These bugs each let an undo change a count that has been taken since it last read the feed.
+var _ = register([]bug{
+	{name: "undo-overlooks-stock-take", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/recount.go", "change.Kind.Recounts()", "false"},
+	}},
+	{name: "undo-overlooks-confirmed-row", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/recount.go", "max(m.meta.Trimmed, m.meta.Confirmed)", "m.meta.Trimmed"},
+	}},
+})
