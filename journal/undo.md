@@ -38,3 +38,5 @@ We first meant to remember the refusal under the id, like every other. Each atte
 so a delayed copy is refused without any record, and one id serves all attempts.
 
 On the way we found that the undo listed the other imports only before it asked the operator. One that confirmed a count while the question was open went unnoticed. It now lists them after each read of the feed.
+
+The look-up is not free. Undoing 200,000 rows took three nodes 41 s of CPU where it had taken 9, and 16 s where it had taken 9, in one run each on a busy machine. We did not profile that.
