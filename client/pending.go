@@ -22,8 +22,8 @@ type pending struct {
 
 // pendingCall is the part of a pending that is cleared between uses.
 type pendingCall struct {
-	result [1]command.Result
 	command.Call
+	result [1]command.Result // where the router's prefetch expects it
 	done   func(int, Result, error)
 	client *Client  // if done is set
 	next   *pending // was answered right after this one; only to be prefetched

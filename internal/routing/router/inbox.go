@@ -3,7 +3,9 @@ package router
 import (
 	"sync/atomic"
 	"time"
+	"unsafe"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/admission"
 	"github.com/larchkv/larch/internal/sys/prefetch"
@@ -82,21 +84,26 @@ func (r *Router) attend() {
 	}
 }
 
-// warmUp asks for the memory that the answers among the next few events will touch, and returns the event after those.
+// warmUp asks for the memory that the next few events will touch, and returns the event after those.
 // Another core has usually touched it last. An attempt leads to its flight, and only that to its call.
 func warmUp(first *event) (rest *event) {
 	const together = 16
+	const callAndResultBytes = unsafe.Sizeof(command.Call{}) + unsafe.Sizeof(command.Result{}) // as most callers keep them
 	rest = first
 	for n := 0; rest != nil && n < together; n, rest = n+1, rest.next {
 		if a := rest.answered; a != nil && a.flight != nil {
 			prefetch.Write(&a.flight.call)
 			prefetch.Write(&a.flight.progress)
 			prefetch.Write(a.target)
+		} else if f := rest.started; f != nil && first.next != nil { // a lone call is this goroutine's own
+			prefetch.Write(f)
+			prefetch.Read(f.call)
+			prefetch.Read(f.guess)
 		}
 	}
 	for e := first; e != rest; e = e.next {
 		if a := e.answered; a != nil && a.flight != nil {
-			prefetch.Write(a.flight.call)
+			prefetch.WriteFrom(a.flight.call, callAndResultBytes)
 		}
 	}
 	return rest

@@ -35,7 +35,8 @@ func RingAll(bells []*Bell, news uint8) {
 		for _, b := range some {
 			prefetch.Write(b)
 		}
-		var next prefetch.Goroutine
+		// Go runs first the goroutine that was woken last, and then the others in order.
+		next := some[0].whereabouts()
 		for _, b := range slices.Backward(some) {
 			b.mu.Lock()
 			b.news |= news
@@ -48,6 +49,12 @@ func RingAll(bells []*Bell, news uint8) {
 			b.ringing.Signal() // a sleeper that has taken the news already, and sleeps anew, goes back to sleep
 		}
 	}
+}
+
+func (b *Bell) whereabouts() prefetch.Goroutine {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.sleeper
 }
 
 // Wait returns all the bits that have been rung since it last returned, once there is one. Only one goroutine at

@@ -15,7 +15,8 @@ import (
 )
 
 // maxIdleCallers bounds the goroutines that a pool keeps, or every collection would mark all that an overload needed.
-const maxIdleCallers = 1 << 13
+// Only maxDismissals end at a time, since an overload comes in waves, and a new goroutine is dear.
+const maxIdleCallers, maxDismissals = 1 << 12, 4
 
 // blocking is a bench.Divisible that gives each command a goroutine, which makes one blocking call, with a deadline,
 // on a connection that is drawn at random. The generator's limit on commands in flight bounds the goroutines.
@@ -66,7 +67,8 @@ func (p *blockingPart) Submit(calls []*command.Call) {
 	pool := p.pool
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
-	pool.takeBack(maxIdleCallers)
+	pool.takeBack()
+	pool.dismiss(min(len(pool.idle)-maxIdleCallers, maxDismissals))
 	together := &batch{unfinished: len(calls)}
 	together.ctx, together.cancel = context.WithTimeout(context.Background(), pool.owner.deadline)
 	for _, call := range calls {
@@ -166,15 +168,19 @@ func (p *callerPool) serve(c *caller) {
 	}
 }
 
-// takeBack makes the callers that have finished idle, and ends all but keep of the idle ones.
-func (p *callerPool) takeBack(keep int) {
+// takeBack makes the callers that have finished idle.
+func (p *callerPool) takeBack() {
 	for c := range p.finished.TakeAll() {
 		if c.batch.unfinished--; c.batch.unfinished == 0 {
 			c.batch.cancel()
 		}
 		p.idle = append(p.idle, c)
 	}
-	for len(p.idle) > keep {
+}
+
+// dismiss ends so many idle callers.
+func (p *callerPool) dismiss(callers int) {
+	for range callers {
 		p.take().bell.Ring(dismissed)
 		p.callers--
 	}
@@ -183,7 +189,8 @@ func (p *callerPool) takeBack(keep int) {
 func (p *callerPool) stop() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for p.takeBack(0); p.callers > 0; p.takeBack(0) {
-		time.Sleep(time.Millisecond)
+	for ; p.callers > 0; time.Sleep(time.Millisecond) {
+		p.takeBack()
+		p.dismiss(len(p.idle))
 	}
 }
