@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -84,6 +85,67 @@ func TestAWindowSettlesAtWhatTheStoreAnswersPromptly(t *testing.T) {
 		}
 		if w.size() < capacity*9/10 || w.size() > capacity*11/10 {
 			t.Errorf("the window is %d for a store that takes %d", w.size(), capacity)
+		}
+	}
+}
+
+// accomplice answers each command at once from the ledger itself, and so needs no memory for a store.
+type accomplice struct{}
+
+func (accomplice) Submit(calls []*command.Call) {
+	for _, c := range calls {
+		c.Results = append(c.Results, expectedResult(c.Caller.(*op)))
+		c.Finish(command.Done)
+	}
+}
+
+// expectedResult is right if nothing else is in flight.
+func expectedResult(o *op) command.Result {
+	a, c := o.account, &o.command[0]
+	if a == nil && o.want.ended {
+		return command.Result{Code: command.Released}
+	} else if a == nil {
+		return command.Result{Code: o.want.code, N: o.want.n}
+	}
+	onHand := min(max(firstCount(larchmontSeed, a.slot), a.base.lo), a.base.hi) + a.sure.added - a.sure.taken - a.sure.sold
+	held := a.sure.reserved - a.sure.ended
+	switch {
+	case c.Op == command.StockAdd && onHand+c.N < held, c.Op == command.Reserve && onHand-c.N < held:
+		return command.Result{Code: command.Insufficient}
+	case c.Op == command.Reserve:
+		return command.Result{N: onHand - held - c.N}
+	case c.Op == command.Commit && o.hold.kind != shopped:
+		return command.Result{Code: command.Expired}
+	}
+	return command.Result{N: onHand + c.N, Held: held}
+}
+
+// BenchmarkALongRun takes one lane of nine through 40 minutes at a million commands a second, by a clock that
+// it moves itself. That needs a few minutes and 1.5 GB. It has no ledger file, and so learns every key that it reads.
+func BenchmarkALongRun(b *testing.B) {
+	const rate, length, step = 1e6, 40 * time.Minute, 10 * time.Millisecond
+	defer func(real time.Time) { epoch = real }(epoch)
+	for b.Loop() {
+		shop, _ := New(accomplice{}, Config{Profile: Larchmont, Catalogue: LarchmontCatalogue("", 900e6), Lanes: 1, Shards: 9})
+		l, began := shop.lanes[0], clock()
+		var slowest time.Duration
+		for elapsed := step; elapsed <= length; elapsed += step {
+			epoch = epoch.Add(min(0, clock()-began-elapsed))
+			before := ownCPU()
+			for range int(rate * l.shoppers.share() * step.Seconds()) {
+				l.shoppers.next(l.now, elapsed)
+				l.flush(l.bulk)
+				l.collect()
+			}
+			slowest = max(slowest, ownCPU()-before)
+		}
+		own, _ := processUsage(os.Getpid())
+		b.ReportMetric(slowest.Seconds()*1000, "ms-of-CPU/slowest-step")
+		b.ReportMetric(float64(own.PeakBytes)/1e9, "GB")
+		b.ReportMetric(float64(l.ledger.rows.len()), "keys")
+		b.ReportMetric(float64(l.holds.len()), "holds")
+		if err := shop.Report().Ledger.Err(); err != nil {
+			b.Error(err)
 		}
 	}
 }
