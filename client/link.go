@@ -163,9 +163,15 @@ func (s *link) receive(in *stream.Reader, calls []*command.Call) ([]*command.Cal
 	s.client.rounds.Hear(m.Period, s.client.runtime.Now())
 	s.heard.Add(1)
 	calls, err = s.calls.Settle(m, calls)
+	if !slices.ContainsFunc(calls, liesInMessage) {
+		in.Recycle(message)
+	}
 	command.FinishAll(slices.DeleteFunc(calls, s.askAgain))
 	return calls, err
 }
+
+// liesInMessage reports whether c's reply may have strings, which share the memory of the message that brought it.
+func liesInMessage(c *command.Call) bool { return c.Status != command.Done || c.Results[0].Size() > 0 }
 
 // askAgain repeats a Get whose value exceeded its reply size limit, and reports whether it has.
 func (s *link) askAgain(c *command.Call) bool {

@@ -33,6 +33,7 @@ import (
 //
 // Submit must not block or keep the slice, and every call must be finished in
 // bounded time. One that is not Done is sent again with the same id.
+// The key of a read is valid only until the read is Done.
 type Target interface {
 	Submit(calls []*command.Call)
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/sys/prefetch"
@@ -9,17 +10,21 @@ import (
 // lookAhead is how many uses ahead an item is prefetched.
 const lookAhead = 8
 
-// fifo is a queue whose memory follows its length.
-type fifo[T any] struct{ items []T }
+// fifo is a queue that allocates only when it is longer than ever before.
+type fifo[T any] struct {
+	items []T
+	taken int // from the front of items
+}
 
-func (q *fifo[T]) len() int    { return len(q.items) }
-func (q *fifo[T]) front() T    { return q.items[0] }
+func (q *fifo[T]) len() int    { return len(q.items) - q.taken }
+func (q *fifo[T]) front() T    { return q.items[q.taken] }
 func (q *fifo[T]) push(item T) { q.items = append(q.items, item) }
 
 func (q *fifo[T]) pop() T {
-	var zero T
-	item := q.items[0]
-	q.items[0], q.items = zero, q.items[1:]
+	item := q.front()
+	if q.taken++; 2*q.taken >= len(q.items) {
+		q.items, q.taken = slices.Delete(q.items, 0, q.taken), 0
+	}
 	return item
 }
 
@@ -70,7 +75,9 @@ type entry[T any] struct {
 
 // newCalendar returns an empty calendar. If its items hold pointers, r must be nil.
 func newCalendar[T any](grain, now time.Duration, r *reserve) calendar[T] {
-	return calendar[T]{grain: grain, slots: map[int64]chain{}, entries: slab[entry[T]]{reserve: r}, next: int64(now / grain)}
+	return calendar[T]{
+		grain: grain, slots: map[int64]chain{}, entries: slab[entry[T]]{reserve: r}, next: int64(now / grain),
+	}
 }
 
 func (c *calendar[T]) add(at time.Duration, item T) {

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -90,7 +91,7 @@ func (f *fake) answer(c *command.Call) {
 
 func (f *fake) at(key string) *fakeStock {
 	if f.stock[key] == nil {
-		f.stock[key] = &fakeStock{ids: map[string]*fakeID{}, live: map[string]*fakeID{}}
+		f.stock[strings.Clone(key)] = &fakeStock{ids: map[string]*fakeID{}, live: map[string]*fakeID{}}
 	}
 	return f.stock[key]
 }

@@ -14,6 +14,7 @@ import (
 	"unsafe"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/harness/bench/pile"
 	"github.com/larchkv/larch/internal/sys/netpoll"
 	"github.com/larchkv/larch/internal/sys/prefetch"
@@ -23,7 +24,7 @@ const (
 	// maxBurst bounds the commands that are sent between two looks at the answers.
 	maxBurst = 1024
 	// maxSpare bounds the ops that a lane keeps for reuse, or every collection would mark all that an overload once needed.
-	maxSpare = 1 << 12
+	maxSpare = 1 << 13
 	// maxInFlight bounds a generator's unanswered commands. Further ones stay due, and are sent late.
 	maxInFlight    = 1 << 20
 	retryDelay     = 20 * time.Millisecond
@@ -83,6 +84,9 @@ type op struct {
 	hold    *hold
 	cart    *wholeCart
 	want    answer // for a repeat
+	// readKey holds the key of one read after another, since those keys would be most of the generator's garbage.
+	// A write's key must never change: a client may yet send a copy that it has given up.
+	readKey []byte
 }
 
 // Prefetch asks for the memory that is touched to send or to finish a call that a Bench has submitted.
@@ -181,8 +185,10 @@ func (l *lane) idText(id int64) string {
 	return l.text.keep(base64.RawURLEncoding.AppendEncode(l.text.next(), bits[:]))
 }
 
-func (l *lane) key(slot int64) string {
-	return l.text.keep(l.cfg.Catalogue.appendKey(l.text.next(), l.own.key(slot)))
+func (l *lane) key(slot int64) string { return l.text.keep(l.appendKey(l.text.next(), slot)) }
+
+func (l *lane) appendKey(b []byte, slot int64) []byte {
+	return l.cfg.Catalogue.appendKey(b, l.own.key(slot))
 }
 
 // send queues a command for the next flush. It takes over one user of a, if there is one.
@@ -199,7 +205,14 @@ func (l *lane) send(due time.Duration, slot int64, a *account, c command.Command
 	if a != nil {
 		o.before = a.sure
 	}
-	o.call.Request = command.Request{Key: l.key(slot), Commands: o.command[:]}
+	o.call.Request = command.Request{Commands: o.command[:]}
+	if c.Op == command.StockGet {
+		const usualKeyBytes = 48
+		o.readKey = l.appendKey(slices.Grow(o.readKey[:0], usualKeyBytes), slot)
+		o.call.Key = wire.View(o.readKey)
+	} else {
+		o.call.Key = l.key(slot)
+	}
 	l.inFlight++
 	l.attempt(o)
 	return o
@@ -234,6 +247,7 @@ func (l *lane) collect() {
 		for _, o := range some {
 			prefetch.Write(o.account)
 			prefetch.Write(o.hold)
+			prefetch.WriteFrom(unsafe.SliceData(o.readKey), uintptr(len(o.readKey)))
 			l.ledger.rows.prefetch(o.want.slot)
 		}
 		for _, o := range some {
@@ -266,6 +280,7 @@ func (l *lane) settle(o *op) {
 func (l *lane) failed(o *op) (again bool) {
 	status, op := o.call.Status, o.command[0].Op
 	o.doubtful = o.doubtful || !status.Retryable()
+	o.readKey = nil // the target may still have it
 	l.tally.failed(o)
 	if l.tally == nil && op == command.Reserve && status.Retryable() {
 		l.totals.FillRefusals++

@@ -168,7 +168,8 @@ func (t *Trial) printDetails(w io.Writer) {
 	}
 	lookups := "not reported"
 	if n.Lookups > 0 {
-		lookups = fmt.Sprintf("%.1f%% missed the buffer pool, %.1f disk reads a hundred", 100*n.MissShare, 100*n.DiskShare)
+		lookups = fmt.Sprintf("%.1f%% missed the buffer pool, %.1f disk reads a hundred",
+			100*n.MissShare, 100*n.DiskShare)
 	}
 	fmt.Fprintf(w, "  Nodes: %s live holds; --memory %s, machine %s; on disk %s and a log of %s; log sync %.2f ms; look-ups %s.\n",
 		Grouped(n.LiveHolds), size(n.BudgetBytes), size(n.MachineBytes), size(n.StateBytes), size(n.LogBytes), n.SyncMillis, lookups)

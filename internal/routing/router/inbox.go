@@ -88,7 +88,8 @@ func (r *Router) attend() {
 // Another core has usually touched it last. An attempt leads to its flight, and only that to its call.
 func warmUp(first *event) (rest *event) {
 	const together = 16
-	const callAndResultBytes = unsafe.Sizeof(command.Call{}) + unsafe.Sizeof(command.Result{}) // as most callers keep them
+	// Most callers keep a call's result right behind it.
+	const callAndResultBytes = unsafe.Sizeof(command.Call{}) + unsafe.Sizeof(command.Result{})
 	rest = first
 	for n := 0; rest != nil && n < together; n, rest = n+1, rest.next {
 		if a := rest.answered; a != nil && a.flight != nil {

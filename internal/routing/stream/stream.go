@@ -4,7 +4,7 @@
 // Welcome. From then on they exchange the messages of package call. The node's comes first, and brings the time.
 //
 // Each message is four bytes of length, and a body. What is decoded lies in the
-// body, which is never used again. There is no flow control but TCP's.
+// body, which is used again only if it is recycled. There is no flow control but TCP's.
 package stream
 
 import (
@@ -61,6 +61,7 @@ type Reader struct {
 	in     *bufio.Reader
 	body   []byte // nil unless a message is partly read
 	filled int
+	spare  []byte // for the next message, if it fits
 }
 
 // NewReader returns a Reader from r.
@@ -106,6 +107,13 @@ func (r *Reader) Size() (int, error) {
 	return int(binary.LittleEndian.Uint32(length)), nil
 }
 
+// Recycle gives back the body of a message, in which nothing that is still in use may lie.
+func (r *Reader) Recycle(body []byte) {
+	if cap(body) <= bufferBytes {
+		r.spare = body
+	}
+}
+
 // Message reads the next message.
 func (r *Reader) Message() (body []byte, _ error) {
 	if r.body == nil {
@@ -114,7 +122,10 @@ func (r *Reader) Message() (body []byte, _ error) {
 			return nil, err
 		}
 		r.in.Discard(lengthBytes)
-		r.body, r.filled = make([]byte, size), 0
+		if r.spare == nil || size > cap(r.spare) {
+			r.spare = make([]byte, size)
+		}
+		r.body, r.filled, r.spare = r.spare[:size], 0, nil
 	}
 	n, err := io.ReadFull(r.in, r.body[r.filled:])
 	r.filled += n
