@@ -10,7 +10,7 @@
 // Otherwise it sends at once.
 //
 // A call ends as soon as its context's deadline passes. If the context is cancelled instead, and many calls
-// are under way, the call may go on waiting for its answer until it is 50 ms old.
+// are under way, the call may wait another 25 ms for its answer.
 //
 // Commands that overlap in time may take effect in any order.
 //

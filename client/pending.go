@@ -23,13 +23,13 @@ type pending struct {
 // pendingCall is the part of a pending that is cleared between uses.
 type pendingCall struct {
 	command.Call
+	polled context.Context   // is set if the caller leaves its context to Review
 	result [1]command.Result // where the router's prefetch expects it
 	done   func(int, Result, error)
 	client *Client  // if done is set
 	next   *pending // was answered right after this one; only to be prefetched
 
-	ticket   router.Ticket
-	reminded bool // the router will say if the call lingers
+	ticket router.Ticket
 	// cancelled means that the router may yet look at the ticket, and so at the flight.
 	cancelled bool
 	command   [1]command.Command
@@ -40,9 +40,8 @@ const finishStackBytes = 320
 
 // What a pending's bell can say.
 const (
-	answered = 1 << iota
-	// lingering may come late, and be meant for an earlier use of the pending. That only costs a little time.
-	lingering
+	answered  = 1 << iota
+	mustWatch // the router polls the context no longer
 )
 
 var pendingPool = sync.Pool{New: func() any { return new(pending) }}
@@ -63,10 +62,19 @@ func (p *pending) release() {
 }
 
 // Flight implements router.Owner.
-func (p *pending) Flight() (_ *router.Flight, remind bool) { return &p.flight, p.reminded }
+func (p *pending) Flight() (_ *router.Flight, reviewed bool) { return &p.flight, p.polled != nil }
 
-// Lingers implements router.Owner.
-func (p *pending) Lingers() { p.bell.Ring(lingering) }
+// Review implements router.Owner. It wakes the caller if the context has ended, or may do so before the next review.
+func (p *pending) Review(now time.Duration) (again bool) {
+	if p.polled.Err() == nil && (p.Deadline == 0 || p.Deadline-now > nearDeadline) {
+		return true
+	}
+	p.bell.Ring(mustWatch)
+	return false
+}
+
+// nearDeadline is how long before its deadline a context is watched. It allows for a review that comes late.
+const nearDeadline = 2 * router.ReviewPeriod
 
 // await runs p, and releases it.
 func (c *Client) await(ctx context.Context, p *pending, res *Result) error {
@@ -82,18 +90,19 @@ func (c *Client) await(ctx context.Context, p *pending, res *Result) error {
 // start sends p on its way. The caller must then finish it.
 //
 // To watch a context costs about as much as the rest of a call, and nearly every call is answered long before its
-// context ends. So among many calls, a context is watched only once its call lingers, or its deadline is near.
+// context ends. So among many calls, the router's timer polls the context until its deadline is near.
 func (c *Client) start(ctx context.Context, p *pending) {
 	var timeout time.Duration
 	timeout, p.Deadline = c.timeFor(ctx)
-	deadlineIsNear := p.Deadline != 0 && timeout-contextLead < 4*router.LingerTime
-	p.reminded = c.router.Crowded() && !deadlineIsNear
+	if deadlineIsFar := p.Deadline == 0 || timeout-contextLead > nearDeadline; deadlineIsFar && c.router.Crowded() {
+		p.polled = ctx
+	}
 	p.ticket = c.router.Start(&p.Call, timeout)
 }
 
 // finish waits for p's answer, or cancels it when ctx ends. It fills res unless the call failed, and releases p.
 func (c *Client) finish(ctx context.Context, p *pending, res *Result) (err error) {
-	if !p.reminded || p.bell.Wait(finishStackBytes)&answered == 0 {
+	if p.polled == nil || p.bell.Wait(finishStackBytes)&answered == 0 {
 		c.watch(ctx, p)
 	}
 	prefetch.Write(&p.pendingCall)

@@ -20,7 +20,7 @@ func ReduceCollections() {
 	for i := range ballast {
 		ballast[i] = make([]byte, bytesPerLane)
 	}
-	hugepages.AdviseHeap(int64(len(ballast)) * bytesPerLane) // the callers and their stacks will lie there too
+	hugepages.AdviseHeap(2 * int64(len(ballast)) * bytesPerLane) // for that garbage, and for the stacks of an overload
 	// The memory for that garbage is touched now, so that no trial pays for the page faults.
 	memory := make([][]byte, len(ballast))
 	var wg sync.WaitGroup

@@ -8,7 +8,7 @@ var _ = register([]bug{
 	{name: "index-outlives-its-ranges", unit: "routing/router", edits: []edit{
 		{"routing/router/table.go", " && !guess.superseded", ""},
 	}},
-	{name: "reminder-waits-for-slow-tick", unit: "routing/router", edits: []edit{
-		{"routing/router/nodes.go", "r.tickBy(w, now+LingerTime)", ""},
+	{name: "review-waits-for-slow-tick", unit: "routing/router", edits: []edit{
+		{"routing/router/nodes.go", "r.tickBy(w, r.now(w)+ReviewPeriod)", ""},
 	}},
 })

@@ -62,22 +62,23 @@ func (f *Flight) Reusable() bool { return !f.spent }
 
 // Owner is a command.Caller that brings the Flight for its call, in memory that its core has touched already.
 type Owner interface {
-	// Flight is called once when the call starts. It also says whether Lingers is wanted.
-	Flight() (f *Flight, remind bool)
-	// Lingers is called, once, within twice the LingerTime if the call has not ended by then. It must not block.
-	Lingers()
+	// Flight is called once when the call starts. It also says whether reviews are wanted.
+	Flight() (f *Flight, reviewed bool)
+	// Review is called at least once in each ReviewPeriod, until it returns false or the call ends.
+	// The Router's lock is held, so it must neither block nor call the Router.
+	Review(now time.Duration) (again bool)
 }
 
 // departure is what is set in a Flight before the router's lock is taken.
 type departure struct {
-	call    *command.Call
-	bytes   int
-	pooled  bool  // it has no Owner
-	remind  Owner // if that has yet to be told that the call lingers
-	timeout time.Duration
-	invalid error
-	guess   *target // of its range, for the first copy
-	event   event
+	call     *command.Call
+	bytes    int
+	pooled   bool  // it has no Owner
+	reviewer Owner // for as long as that wants reviews
+	timeout  time.Duration
+	invalid  error
+	guess    *target // of its range, for the first copy
+	event    event
 	arrival
 }
 
@@ -144,9 +145,9 @@ func (r *Router) newFlight(c *command.Call, timeout time.Duration, arrived arriv
 		d.guess = r.table.guess(&c.Request)
 	}
 	if owner, owned := c.Caller.(Owner); owned {
-		var remind bool
-		if f, remind = owner.Flight(); remind {
-			d.remind = owner
+		var reviewed bool
+		if f, reviewed = owner.Flight(); reviewed {
+			d.reviewer = owner
 		}
 	} else {
 		f, d.pooled = r.spare.Get().(*Flight), true
@@ -190,8 +191,8 @@ func (r *Router) admit(w *work, f *Flight, quota *admission.Quota) {
 	if len(r.flights) >= crowdCalls && !r.Crowded() {
 		r.crowded.Store(true)
 	}
-	if f.remind != nil {
-		r.tickBy(w, now+LingerTime)
+	if f.reviewer != nil {
+		r.tickBy(w, now+ReviewPeriod)
 	}
 	r.dispatch(w, f)
 	r.tickBy(w, now+watchPeriod)

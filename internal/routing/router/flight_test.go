@@ -13,12 +13,16 @@ import (
 // owner makes one call after another, and keeps its flight whenever it may.
 type owner struct {
 	command.Call
-	flight             *router.Flight
-	answers, reminders int
+	flight           *router.Flight
+	answers, reviews int
 }
 
 func (o *owner) Answer(*command.Call) { o.answers++ }
-func (o *owner) Lingers()             { o.reminders++ }
+
+func (o *owner) Review(time.Duration) bool {
+	o.reviews++
+	return true
+}
 
 func (o *owner) Flight() (*router.Flight, bool) {
 	if o.flight == nil || !o.flight.Reusable() {
@@ -45,20 +49,21 @@ func TestACopyThatOutlivesItsCallHasNothingToDoWithTheNext(t *testing.T) {
 	}
 }
 
-func TestAnOwnerIsRemindedOnceOfACallThatLingers(t *testing.T) {
+func TestAnOwnerIsReviewedInEachPeriodUntilItsCallEnds(t *testing.T) {
 	var held *command.Call
 	w, o := newWorld(router.Config{}, func(_ keyspace.NodeID, c *command.Call) { held = c }), new(owner)
-	for i := range 30 { // each at another phase of the router's timer
-		o.start(w, "quick", time.Second)
-		w.pass(router.LingerTime - time.Millisecond)
+	for phase := range 30 {
+		o.start(w, "k", time.Second)
+		for period := range 4 {
+			o.reviews = 0
+			if w.pass(router.ReviewPeriod); o.reviews == 0 {
+				t.Fatalf("there was no review in period %d", period)
+			}
+		}
 		done(held)
-		o.start(w, "slow", time.Second)
-		w.pass(2 * router.LingerTime)
-		soon := o.reminders
-		w.pass(4 * router.LingerTime)
-		done(held)
-		if soon != i+1 || o.reminders != i+1 {
-			t.Fatalf("%d slow calls brought %d reminders in time, and %d in all", i+1, soon, o.reminders)
+		o.reviews = 0
+		if w.pass(time.Duration(phase) * time.Millisecond); o.reviews > 0 {
+			t.Fatal("a call was reviewed after its end")
 		}
 	}
 }

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
 const (
@@ -14,8 +16,8 @@ const (
 	// and at retryPeriod while any is pausing.
 	watchPeriod = 50 * time.Millisecond
 	retryPeriod = 10 * time.Millisecond
-	// LingerTime is longer than nearly all calls take. The timer also runs at that period while an Owner wants reminding.
-	LingerTime = 25 * time.Millisecond
+	// ReviewPeriod is the most time between two ticks while any Owner wants reviews.
+	ReviewPeriod = 25 * time.Millisecond
 
 	// A node that owes an answer and says nothing at all for answerLimit is
 	// avoided. One that is answering other calls has until AttemptLimit.
@@ -181,7 +183,8 @@ func (r *Router) tick(at time.Duration) {
 	// Backwards, because a flight that completes is replaced by the last one.
 	for i := len(r.flights) - 1; i >= 0; i-- {
 		f := r.flights[i]
-		r.remind(w, f)
+		r.warmUpBefore(i)
+		r.review(w, f)
 		switch {
 		case now >= f.deadline:
 			r.giveUp(w, f)
@@ -198,14 +201,22 @@ func (r *Router) tick(at time.Duration) {
 	}
 }
 
-// remind tells f's Owner, if that has asked, once the call has lasted for the LingerTime.
-func (r *Router) remind(w *work, f *Flight) {
-	switch now := r.now(w); {
-	case f.remind == nil:
-	case now-f.started < LingerTime:
-		r.tickBy(w, now+LingerTime)
-	default:
-		w.lingering, f.remind = append(w.lingering, f.remind), nil
+// warmUpBefore asks for the memory of the flights that a tick comes to soon after the i-th. In an overload there are
+// tens of thousands, and without this their misses would prolong it.
+func (r *Router) warmUpBefore(i int) {
+	const ahead = 8
+	prefetch.WriteFrom(r.flights[max(0, i-2*ahead)], unsafe.Offsetof(Flight{}.first))
+	f := r.flights[max(0, i-ahead)]
+	prefetch.Read(&f.first.course)
+	prefetch.Read(&f.call.Deadline)
+}
+
+// review gives f's Owner its turn, if that wants one.
+func (r *Router) review(w *work, f *Flight) {
+	if f.reviewer != nil && f.reviewer.Review(r.now(w)) {
+		r.tickBy(w, r.now(w)+ReviewPeriod)
+	} else {
+		f.reviewer = nil
 	}
 }
 

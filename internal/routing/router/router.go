@@ -198,10 +198,9 @@ func (r *Router) Close() {
 // work is what was decided under the lock and must be done outside it, since
 // links and callers may call back.
 type work struct {
-	batches   []batch
-	finished  []*command.Call
-	lingering []Owner
-	starting  []*Flight // of a Submit, until it has the lock
+	batches  []batch
+	finished []*command.Call
+	starting []*Flight // of a Submit, until it has the lock
 
 	now     time.Duration // read on first use
 	nowRead bool
@@ -248,9 +247,6 @@ func (r *Router) carryOut(w *work) {
 		r.cfg.Links.Send(b.node, b.calls)
 		clear(b.calls)
 		b.calls = b.calls[:0]
-	}
-	for _, owner := range w.lingering {
-		owner.Lingers()
 	}
 	command.FinishAll(w.finished)
 	clear(w.finished)

@@ -7,7 +7,6 @@
 package bell
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/larchkv/larch/internal/sys/prefetch"
@@ -31,23 +30,28 @@ func (b *Bell) Ring(news uint8) { RingAll([]*Bell{b}, news) }
 // RingAll is Ring for several bells, in order.
 func RingAll(bells []*Bell, news uint8) {
 	const together = 32
-	for some := range slices.Chunk(bells, together) {
-		for _, b := range some {
-			prefetch.Write(b)
-		}
-		// Go runs first the goroutine that was woken last, and then the others in order.
-		next := some[0].whereabouts()
-		for _, b := range slices.Backward(some) {
-			b.mu.Lock()
-			b.news |= news
-			b.next, next = next, b.sleeper
-			b.mu.Unlock()
-			prefetch.Pointees(&b.ringing)
-			next.Descriptor()
-		}
-		for _, b := range some {
-			b.ringing.Signal() // a sleeper that has taken the news already, and sleeps anew, goes back to sleep
-		}
+	for i := 0; i < len(bells); i += together {
+		ringTogether(bells[i:min(i+together, len(bells))], news)
+	}
+}
+
+func ringTogether(bells []*Bell, news uint8) {
+	for _, b := range bells {
+		prefetch.Write(b)
+	}
+	// Go runs first the goroutine that was woken last, and then the others in order.
+	next := bells[0].whereabouts()
+	for i := len(bells) - 1; i >= 0; i-- {
+		b := bells[i]
+		b.mu.Lock()
+		b.news |= news
+		b.next, next = next, b.sleeper
+		b.mu.Unlock()
+		prefetch.Pointees(&b.ringing)
+		next.Descriptor()
+	}
+	for _, b := range bells {
+		b.ringing.Signal() // a sleeper that has taken the news already, and sleeps anew, goes back to sleep
 	}
 }
 

@@ -26,3 +26,10 @@ func TestNoRingIsLostOrHeardTwice(t *testing.T) {
 		t.Errorf("two rings brought %b", news)
 	}
 }
+
+func TestRingingAllocatesNothing(t *testing.T) {
+	first, second := new(bell.Bell), new(bell.Bell)
+	if n := testing.AllocsPerRun(10, func() { bell.RingAll([]*bell.Bell{first, second}, 1) }); n != 0 {
+		t.Errorf("it made %v allocations", n)
+	}
+}

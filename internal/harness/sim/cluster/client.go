@@ -70,9 +70,9 @@ type waiter struct {
 	answered, cancelled bool
 }
 
-func (w *waiter) Flight() (_ *router.Flight, remind bool) { return w.flight, true }
+func (w *waiter) Flight() (_ *router.Flight, reviewed bool) { return w.flight, true }
 
-func (w *waiter) Lingers() {}
+func (w *waiter) Review(time.Duration) (again bool) { return !w.cancelled }
 
 func (w *waiter) Answer(call *command.Call) {
 	if w.flight.Reusable() && !w.cancelled {
