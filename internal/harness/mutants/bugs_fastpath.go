@@ -36,7 +36,7 @@ var _ = register([]bug{
 	{name: "round-omits-a-changed-vote", unit: "storage/raftlog", edits: []edit{
 		{"storage/raftlog/round.go", " || r.recorded != r.promises()", ""},
 	}},
-	{name: "round-relies-on-an-old-segment", edits: []edit{
+	{name: "round-relies-on-an-old-segment", unit: "storage/raftlog", edits: []edit{
 		{"storage/raftlog/round.go", "r.newest != segment || ", ""},
 	}},
 	{name: "ring-serves-overwritten-bytes", unit: "storage/raftlog", edits: []edit{
