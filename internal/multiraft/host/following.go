@@ -34,6 +34,7 @@ func (h *Host) receiveRound(node keyspace.NodeID, message []byte) error {
 	f.findGroups(h)
 
 	replicas := f.held.hold(f.groups)
+	defer f.held.release(f.groups)
 	f.round.BeginFollowing(h.cfg.Runtime.Now())
 	for i, g := range f.groups {
 		r, e := replicas[i], &f.entries[i]
@@ -44,7 +45,6 @@ func (h *Host) receiveRound(node keyspace.NodeID, message []byte) error {
 		}
 	}
 	h.logRound(&f.round, node)
-	f.held.release(f.groups)
 	return nil
 }
 

@@ -186,6 +186,7 @@ func (l *leading) shareOut(callCount, ackCount int) {
 // lead makes the visits to some groups.
 func (l *leading) lead(groups []*group, visits []visit) {
 	replicas := l.held.hold(groups)
+	defer l.held.release(groups)
 	l.beginRound()
 	for i, g := range groups {
 		r, v := replicas[i], &visits[i]
@@ -202,7 +203,6 @@ func (l *leading) lead(groups []*group, visits []visit) {
 		}
 	}
 	l.endRound()
-	l.held.release(groups)
 }
 
 // count gives an acknowledgement to a group's fast path, or else to its next step. r is nil if the group is not held.
