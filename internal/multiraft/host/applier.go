@@ -34,6 +34,8 @@ type applier struct {
 	machine     *apply.Machine // nil once erased, or after a failure
 	claimed     []job          // taken from the front of jobs, and yet to be run
 	quickWrites int            // in the first job, while the applier is in the applyQueue
+	nextWork    *replica.Work  // that job's, likewise
+	firstJob    *job           // where it was queued; only for prefetching
 	worker      *applyWorker   // nil between runs
 	shipping    shipping
 	installer   installer
@@ -111,7 +113,9 @@ func (a *applier) queue(j job) {
 	a.mu.Lock()
 	a.jobs = append(a.jobs, j)
 	idle := !a.scheduled
-	a.scheduled = true
+	if idle {
+		a.scheduled, a.firstJob = true, &a.jobs[0]
+	}
 	a.mu.Unlock()
 	if idle {
 		a.schedule(&j)
@@ -121,7 +125,7 @@ func (a *applier) queue(j job) {
 // schedule passes the applier to the workers that suit its next job.
 func (a *applier) schedule(next *job) {
 	h := a.group.host
-	a.quickWrites = next.quickWrites()
+	a.quickWrites, a.nextWork = next.quickWrites(), next.work
 	switch {
 	case a.quickWrites > 0 && len(a.claimed) == 0:
 		h.applyQueue.add(a)
@@ -205,19 +209,6 @@ func (a *applier) claim(n int) {
 	}
 }
 
-func (a *applier) lookAheadOfClaimed(lookahead *apply.Lookahead) {
-	if a.machine == nil {
-		return
-	}
-	for i := range a.claimed {
-		for _, p := range a.claimed[i].work.Proposals {
-			for _, call := range p.Calls {
-				lookahead.Add(a.machine, call)
-			}
-		}
-	}
-}
-
 // runClaimed runs the claimed jobs. In a batch it does not save, but leaves that as a claimed job for another worker.
 func (a *applier) runClaimed(w *applyWorker) {
 	h := a.group.host
@@ -241,7 +232,7 @@ func (a *applier) runClaimed(w *applyWorker) {
 		h.readIndex.Confirm(a.read)
 		a.read = emptied(a.read)
 	}
-	a.worker, a.claimed = nil, emptied(a.claimed)
+	a.worker, a.nextWork, a.claimed = nil, nil, emptied(a.claimed)
 	if w.inBatch && a.isFull() {
 		a.claimed = append(a.claimed, job{alarm: saveBySize})
 	}
@@ -383,7 +374,12 @@ func (a *applier) work(w *replica.Work) error {
 	if a.shipping.active() {
 		a.shipping.weight += w.Weight
 	}
-	a.showProgress()
+	// The rest of a busy range's progress can wait for its next save, which comes within two ship periods.
+	if a.shipping.active() && w.OnlyWrites {
+		a.applied.Store(w.Last.Index)
+	} else {
+		a.showProgress()
+	}
 	a.handBack(w)
 	return a.reread()
 }
@@ -396,7 +392,7 @@ func (a *applier) execute(w *replica.Work, entries []*pb.Entry) error {
 		return a.applyEntries(w, entries, &proposals)
 	}
 	for len(entries) > 0 {
-		n := a.machine.LookAhead(&worker.lookahead, entries, lookaheadWrites)
+		n := a.lookAhead(entries, proposals)
 		err := a.applyEntries(w, entries[:n], &proposals)
 		worker.lookahead.Reset()
 		worker.answers.flush()
@@ -406,6 +402,25 @@ func (a *applier) execute(w *replica.Work, entries []*pb.Entry) error {
 		entries = entries[n:]
 	}
 	return nil
+}
+
+// lookAhead makes the look-ups of the first of some entries, and returns how many that covers. Those that were
+// proposed here need no decoding.
+func (a *applier) lookAhead(entries []*pb.Entry, proposals []replica.Proposal) (covered int) {
+	w := a.worker
+	for covered < min(len(entries), len(proposals)) && len(w.writes) < lookaheadWrites {
+		p := &proposals[covered]
+		if p.Index != entries[covered].GetIndex() || len(p.Calls) == 0 {
+			break
+		}
+		w.expect(a.machine, p.Calls)
+		covered++
+	}
+	if covered == 0 {
+		return a.machine.LookAhead(&w.lookahead, entries, lookaheadWrites)
+	}
+	w.lookAhead()
+	return covered
 }
 
 // applyEntries applies entries, and uses up the proposals that they are.
@@ -528,6 +543,7 @@ func (a *applier) tidy() {
 		a.announced = saved
 		h.flusher.eventually(func() { g.durable.Store(saved) })
 		h.compactor.wake()
+		a.showProgress()
 	}
 	if a.saveAt == 0 && !m.Idle() {
 		period := h.cfg.SavePeriod / 2

@@ -3,8 +3,12 @@ package host
 import (
 	"slices"
 	"sync"
+	"unsafe"
 
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/apply"
+	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
 // lookaheadWrites is about how many writes have their rows and ids looked up together. It is enough for their cache
@@ -16,8 +20,14 @@ type applyWorker struct {
 	lookahead apply.Lookahead
 	answers   answers
 	batch     []*applier
+	writes    []pendingWrite // whose look-ups are about to be made
 	// inBatch says that the look-ups for the jobs in hand have been made.
 	inBatch bool
+}
+
+type pendingWrite struct {
+	machine *apply.Machine
+	call    *command.Call
 }
 
 var spareApplyWorkers = sync.Pool{New: func() any { return new(applyWorker) }}
@@ -70,11 +80,8 @@ func (q *applyQueue) Run() {
 	w := spareApplyWorkers.Get().(*applyWorker)
 	defer spareApplyWorkers.Put(w)
 	w.batch, w.inBatch = q.take(w.batch), true
-	for _, a := range w.batch {
-		a.claimQuickJobs()
-		a.lookAheadOfClaimed(&w.lookahead)
-	}
-	w.lookahead.Run()
+	w.claimBatch()
+	w.lookAhead()
 	for _, a := range w.batch {
 		// A range that must wait for the disk keeps its jobs, and so goes on by itself.
 		if a.machine == nil || !w.lookahead.NeedsDisk(a.machine) {
@@ -87,4 +94,72 @@ func (q *applyQueue) Run() {
 		a.release()
 	}
 	w.batch, w.inBatch = emptied(w.batch), false
+}
+
+// claimBatch claims the quick jobs of the batch, and lists their writes. Each loop asks for the memory that the next
+// one reads, so that the cache misses of all the ranges overlap.
+func (w *applyWorker) claimBatch() {
+	for _, a := range w.batch {
+		prefetch.Write(a)
+	}
+	for _, a := range w.batch {
+		a.nextWork.Prefetch()
+		prefetch.Read(&a.group.host)
+		prefetch.Write(&a.group.share)
+		prefetch.WriteFrom(&a.group.mu, unsafe.Offsetof(a.group.stepper)-unsafe.Offsetof(a.group.mu))
+		prefetch.Write(a.firstJob)
+		prefetch.Write(unsafe.SliceData(a.claimed))
+		a.prefetchMachine(0)
+	}
+	for _, a := range w.batch {
+		a.nextWork.PrefetchEntry()
+		a.prefetchMachine(1)
+	}
+	for _, a := range w.batch {
+		a.prefetchMachine(2)
+	}
+	for _, a := range w.batch {
+		a.claimQuickJobs()
+		for i := range a.claimed {
+			for _, p := range a.claimed[i].work.Proposals {
+				w.expect(a.machine, p.Calls)
+			}
+		}
+	}
+}
+
+func (a *applier) prefetchMachine(step int) {
+	if a.machine != nil {
+		a.machine.Prefetch(step)
+	}
+}
+
+// expect lists the calls that a machine, which may be nil, is about to apply.
+func (w *applyWorker) expect(machine *apply.Machine, calls []*command.Call) {
+	if machine == nil {
+		return
+	}
+	for _, call := range calls {
+		prefetch.Write(call)
+		w.writes = append(w.writes, pendingWrite{machine, call})
+	}
+}
+
+// lookAhead makes the look-ups of the writes that have been listed. The caller must later Reset the Lookahead.
+func (w *applyWorker) lookAhead() {
+	for _, write := range w.writes {
+		call := write.call
+		prefetch.Read(unsafe.SliceData(call.Commands))
+		prefetch.Write(unsafe.SliceData(call.Results))
+		prefetch.Bytes(wire.ViewBytes(call.Key))
+	}
+	for _, write := range w.writes {
+		prefetch.Bytes(wire.ViewBytes(write.call.Commands[0].ID))
+	}
+	for _, write := range w.writes {
+		w.lookahead.Add(write.machine, write.call)
+	}
+	w.lookahead.Run()
+	clear(w.writes)
+	w.writes = w.writes[:0]
 }

@@ -60,6 +60,17 @@ func (w *Work) Load() ([]*pb.Entry, error) {
 // Recycle in place of Replica.Applied, and tells the replica by AppliedUpTo in its next step.
 func (w *Work) Prepared() bool { return w.prepared != nil }
 
+// Prefetch asks for w without reading it, and for what lies beside it if it is Prepared.
+func (w *Work) Prefetch() { prefetch.WriteFrom(w, unsafe.Sizeof(preparedWork{})) }
+
+// PrefetchEntry follows Prefetch, and asks for the header and the list of calls of a Prepared entry.
+func (w *Work) PrefetchEntry() {
+	if p := w.prepared; p != nil {
+		prefetch.Read(unsafe.SliceData(p.data))
+		prefetch.Write(unsafe.SliceData(p.calls))
+	}
+}
+
 // Recycle gives up a Prepared Work, with its entry's data and its list of calls.
 func (w *Work) Recycle() {
 	p := w.prepared

@@ -30,8 +30,6 @@ type cartScratch struct {
 	// entryBytes is the size of the records that the entry at entryIndex has worked on so far.
 	entryIndex uint64
 	entryBytes int
-
-	lineName []byte // apart from Machine.name, which a command on a single hold is using
 }
 
 func (m *Machine) moment() carts.Moment {

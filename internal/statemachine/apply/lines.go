@@ -59,8 +59,8 @@ func (m *Machine) writeLine(call *command.Call) error {
 
 // line returns a cart's line on a key. One that has been forgotten must not show, since only some replicas have it.
 func (m *Machine) line(key, cart string) (line carts.Line, err error) {
-	m.carts.lineName = statedb.LineName(m.carts.lineName[:0], key, cart)
-	err = m.trees.Get(statedb.Carts, m.carts.lineName, func(value []byte) (err error) {
+	m.lineName = statedb.LineName(m.lineName[:0], key, cart)
+	err = m.trees.Get(statedb.Carts, m.lineName, func(value []byte) (err error) {
 		if timestamp, encoded := statedb.SplitTimestamp(value); len(value) > 0 && timestamp >= m.meta.Floor.Duration() {
 			line, err = carts.DecodeLine(encoded)
 		}

@@ -31,8 +31,8 @@ func (m *Machine) relist(key string, old rules.Row, row *rules.Row) {
 	if !row.Listed && row.Due != 0 {
 		value = append(value, notShort)
 	}
-	m.carts.lineName = statedb.ShortName(m.carts.lineName[:0], key)
-	m.trees.Put(statedb.Carts, m.carts.lineName, value)
+	m.lineName = statedb.ShortName(m.lineName[:0], key)
+	m.trees.Put(statedb.Carts, m.lineName, value)
 	if row.Listed != old.Listed || m.isSoon(old.Due) || m.isSoon(row.Due) {
 		m.reportListedKey(key, row.Due)
 	} else {

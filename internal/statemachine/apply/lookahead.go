@@ -11,21 +11,33 @@ import (
 type Lookahead struct {
 	trees statedb.Lookahead
 	name  []byte // scratch
+
+	scratch   scratch
+	borrowers []*Machine // of that, until the Reset
 }
 
 // Add notes what a write will look up. It keeps nothing of the call.
 func (a *Lookahead) Add(m *Machine, call *command.Call) {
+	if n := len(a.borrowers); n == 0 || a.borrowers[n-1] != m {
+		a.borrowers = append(a.borrowers, m)
+		m.borrow(&a.scratch)
+	}
 	key := call.Key
 	switch first := &call.Commands[0]; {
-	case OfOneRow(call):
+	case OfOneRow(call), first.Op == command.StockSettle:
 		a.trees.Add(m.trees, statedb.Rows, wire.ViewBytes(key))
+		if mayRelist := first.Op == command.Reserve || first.Op.OnHold(); mayRelist {
+			a.name = statedb.ShortName(a.name, key)
+			m.trees.PrefetchPut(statedb.Carts, a.name)
+			a.name = a.name[:0]
+		}
 	case first.Op == command.CartLine:
 		a.trees.Add(m.trees, statedb.Rows, wire.ViewBytes(key))
 		a.addName(m, statedb.Carts, statedb.LineName(a.name, key, first.ID))
 		if hold := command.HoldOf(first.ID); hold != "" {
 			a.addName(m, statedb.IDs, statedb.Name(a.name, key, hold))
 		}
-	case first.Op.Cart():
+	case first.Op.Cart(), first.Op == command.CartTend:
 		a.addName(m, statedb.Carts, statedb.CartName(a.name, key))
 		if first.Op.Grows() { // a new name is looked for among the finished carts
 			a.addName(m, statedb.IDs, statedb.CartName(a.name, key))
@@ -54,4 +66,11 @@ func (a *Lookahead) Run() { a.trees.Run() }
 func (a *Lookahead) NeedsDisk(m *Machine) bool { return a.trees.NeedsDisk(m.trees) }
 
 // Reset forgets what has been found. The caller must still own the machines.
-func (a *Lookahead) Reset() { a.trees.Reset() }
+func (a *Lookahead) Reset() {
+	a.trees.Reset()
+	for _, m := range a.borrowers {
+		m.giveBack()
+	}
+	clear(a.borrowers)
+	a.borrowers = a.borrowers[:0]
+}

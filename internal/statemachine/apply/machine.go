@@ -57,7 +57,6 @@ type Machine struct {
 	trees   *statedb.Range
 	holds   holds.Index
 	dedup   dedup.Table
-	carts   cartScratch
 	news    news
 	history recorder
 
@@ -66,7 +65,11 @@ type Machine struct {
 	runsFrom time.Duration // and that from which it has run on since; see Backdate
 
 	name, payload []byte // scratch
-	replayed      command.Call
+	lineName      []byte // likewise, for a name in the Carts while a command on a single hold is using name
+
+	// Most writes need none of the rest, which is not prefetched.
+	carts    cartScratch
+	replayed command.Call
 }
 
 // Open returns the machine of a range whose Meta is in the store.

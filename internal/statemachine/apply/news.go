@@ -21,6 +21,8 @@ type news struct {
 	// it only moves later, so no time that has been reported is later than it would now be.
 	origin time.Duration
 	later  time.Duration // the earliest expiry that reportLater has told of since the last survey, or zero
+	// surveyedThrough is the latest expiry for which the last survey can have made an appointment.
+	surveyedThrough time.Duration
 }
 
 // ReportCarts says whether the machine should gather CartUpdates, as a leader's must. It resets the tally.
@@ -77,9 +79,11 @@ func (m *Machine) reportListedKey(key string, expiry time.Duration) {
 	}
 }
 
-// isSoon reports whether the driver may keep an appointment for an expiry. Zero is none.
+// isSoon reports whether the driver should hear of a key with that expiry. Zero is none. A later expiry is left
+// to a survey, by when most holds have ended.
 func (m *Machine) isSoon(expiry time.Duration) bool {
-	return expiry != 0 && expiry <= m.meta.Clock+carts.Lookahead
+	const leastSurveyPeriod = 10 * time.Second
+	return expiry != 0 && expiry <= max(m.meta.Clock+leastSurveyPeriod, m.news.surveyedThrough)
 }
 
 // reportLater tells that some key is due at a time which is not soon, unless the driver will survey the range before
@@ -108,6 +112,7 @@ type Surveyor struct {
 func (m *Machine) Surveyor(scope carts.Scope) (s *Surveyor, err error) {
 	s = &Surveyor{origin: m.news.origin, scope: scope}
 	s.found.Base, m.news.later = carts.Tally{}.Minus(m.news.tally), 0
+	m.news.surveyedThrough = min(m.meta.Clock+carts.Lookahead, m.meta.Expiries.Last())
 	if m.trees.Has(statedb.Carts) {
 		s.view, err = m.View()
 	}

@@ -22,7 +22,9 @@ func (m *Machine) writeAll(encoded *wire.Reader, calls []*command.Call) error {
 		}
 	}
 	requests := len(calls)
-	defer m.forgetReplayed()
+	if calls == nil {
+		defer m.forgetReplayed()
+	}
 	for ; calls == nil && encoded.More(); requests++ {
 		m.replayed.Request.Read(encoded)
 		if encoded.Err() != nil {

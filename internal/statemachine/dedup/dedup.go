@@ -39,6 +39,9 @@ func (t *Table) NoteUnseenRecords() {
 	t.latest = max(t.latest, t.meta.Clock+time.Millisecond, t.meta.Expiries.Last())
 }
 
+// UseScratch gives the table memory for what it finds and for what it puts. With nil it allocates its own.
+func (t *Table) UseScratch(found, value []byte) { t.found, t.value = found, value }
+
 // AddMark keeps an entry's mark until it ripens.
 func (t *Table) AddMark(mark ticks.Mark) {
 	mark.Clock = min(mark.Clock, t.meta.Clock) // so that nothing can ever be forgotten as it is stored

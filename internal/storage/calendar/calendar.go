@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
 // Grain is what times are rounded up to. Holds that fall due within one expire together.
@@ -32,7 +33,18 @@ type period struct {
 
 // find returns the place of the first period that does not end before t.
 func (c Calendar) find(t time.Duration) int {
+	if n := len(c); n > 1 && c[n-2].last < t { // most new holds are the last to fall due
+		return n - 1 + c[n-1:].find(t)
+	}
 	return sort.Search(len(c), func(i int) bool { return c[i].last >= t })
+}
+
+// Prefetch asks for the first period and the last two, which are all that most entries use.
+func (c Calendar) Prefetch() {
+	if n := len(c); n > 0 {
+		prefetch.Read(&c[0])
+		prefetch.Slice(c[max(n-2, 0):])
+	}
 }
 
 // Add counts a hold.

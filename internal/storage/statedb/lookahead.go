@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 	"github.com/larchkv/larch/internal/sys/prefetch"
@@ -97,3 +98,21 @@ func (a *Lookahead) Reset() {
 	clear(a.cold)
 	a.keys, a.cold = a.keys[:0], a.cold[:0]
 }
+
+// Prefetch asks for the parts of the range that its owner uses for any write.
+func (r *Range) Prefetch() {
+	prefetch.Read(&r.readable)
+	for t := range trees {
+		prefetch.WriteFrom(&r.trees[t], unsafe.Offsetof(r.trees[t].saves))
+	}
+	prefetch.WriteFrom(&r.freed, unsafe.Offsetof(r.logicalBytes)-unsafe.Offsetof(r.freed))
+}
+
+// PrefetchTails follows Prefetch, and asks for the memory to which a Record will append.
+func (r *Range) PrefetchTails() {
+	r.trees[History].memtable.prefetchTail()
+	prefetch.Write(unsafe.SliceData(r.touched))
+}
+
+// PrefetchPut asks for what the Put of a key will touch, if that key is not looked up first.
+func (r *Range) PrefetchPut(t Tree, key []byte) { r.trees[t].memtable.prefetch(sortedrun.Hash(key)) }
