@@ -104,6 +104,7 @@ func TestVerificationCanFail(t *testing.T) {
 		final   bool
 	}{
 		{&adminpb.Verdict{Range: all, Sums: equal}, "", true},
+		{&adminpb.Verdict{Range: all, Sums: equal, Unbalanced: true}, "checksums differ", true},
 		{&adminpb.Verdict{Range: all, Sums: map[uint32]uint64{1: 7, 2: 7, 3: 8}}, "checksums differ", true},
 		{&adminpb.Verdict{Range: all, Sums: map[uint32]uint64{1: 7, 2: 7}}, "no checksum from n3", false},
 		{&adminpb.Verdict{Range: bounded(2, "", "m", 3), Sums: equal}, "no range", false},

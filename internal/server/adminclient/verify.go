@@ -165,6 +165,10 @@ func (all findings) record(asked *adminpb.Range, v *adminpb.Verdict) {
 			sums = append(sums, fmt.Sprintf("n%d has %016x", node, v.Sums[node]))
 		}
 		f.why = fmt.Sprintf("%s at index %d: %s", ChecksumsDiffer, v.Index, strings.Join(sums, ", "))
+	} else if v.Unbalanced {
+		f.differ = true
+		f.why = fmt.Sprintf("%s at index %d between the rows and the writes that made them: "+
+			"a leader built on a damaged row, and the other replicas took its result", ChecksumsDiffer, v.Index)
 	} else if len(missing) > 0 {
 		f.why = "no checksum from " + names(missing)
 	}

@@ -2560,6 +2560,7 @@ type Verdict struct {
 	Range         *Range                 `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
 	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	Sums          map[uint32]uint64      `protobuf:"bytes,4,rep,name=sums,proto3" json:"sums,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // by node
+	Unbalanced    bool                   `protobuf:"varint,5,opt,name=unbalanced,proto3" json:"unbalanced,omitempty"`                                                                 // a majority agree on rows that the log did not make
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2620,6 +2621,13 @@ func (x *Verdict) GetSums() map[uint32]uint64 {
 		return x.Sums
 	}
 	return nil
+}
+
+func (x *Verdict) GetUnbalanced() bool {
+	if x != nil {
+		return x.Unbalanced
+	}
+	return false
 }
 
 type RecoveryReport struct {
@@ -3490,12 +3498,15 @@ const file_admin_proto_rawDesc = "" +
 	"\rVerifyRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\x04R\x06ranges\"B\n" +
 	"\vVerifyReply\x123\n" +
-	"\bverdicts\x18\x01 \x03(\v2\x17.larch.admin.v1.VerdictR\bverdicts\"\xd2\x01\n" +
+	"\bverdicts\x18\x01 \x03(\v2\x17.larch.admin.v1.VerdictR\bverdicts\"\xf2\x01\n" +
 	"\aVerdict\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12+\n" +
 	"\x05range\x18\x02 \x01(\v2\x15.larch.admin.v1.RangeR\x05range\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x125\n" +
-	"\x04sums\x18\x04 \x03(\v2!.larch.admin.v1.Verdict.SumsEntryR\x04sums\x1a7\n" +
+	"\x04sums\x18\x04 \x03(\v2!.larch.admin.v1.Verdict.SumsEntryR\x04sums\x12\x1e\n" +
+	"\n" +
+	"unbalanced\x18\x05 \x01(\bR\n" +
+	"unbalanced\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"(\n" +
