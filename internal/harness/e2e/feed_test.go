@@ -149,12 +149,16 @@ func TestACursorIsTrimmedByAFirstImportAndByNoHistory(t *testing.T) {
 		_, events, err := db.FeedRead(ctx, cursor, 0, waitLimit)
 		return events, err
 	}
-	if _, err := across(func() { c.feed("a,1\nb,2\n", "import -").prints() }); !errors.Is(err, client.ErrTrimmed) {
+	if _, err := across(func() { c.feed("a,1\nb,2\nd,4\n", "import -").prints() }); !errors.Is(err, client.ErrTrimmed) {
 		t.Errorf("across the first import: %v", err)
 	}
 	c.script("STOCK.HISTORY a -> []")
-	events, err := across(func() { c.feed("b,2\nc,3\n", "import -").prints() })
-	if err != nil || len(events) != 1 || events[0].Kind != "import" || events[0].OnHandDelta != 3 {
+	events, err := across(func() { c.feed("b,2\nc,3\nd,4\n", "import -").prints() })
+	var lines []string
+	for _, e := range events {
+		lines = append(lines, eventLine(e.Key, e.Kind, e.OnHandDelta))
+	}
+	if err != nil || !slices.Equal(lines, []string{"b import 0", "c import 3"}) { // only the first row that is confirmed
 		t.Errorf("across the second import: %+v, %v", events, err)
 	}
 	c.verb("config get history").prints("1h")
