@@ -49,7 +49,7 @@ type link struct {
 	greeted bool       // by the node; nothing is sent before that
 
 	sending sync.Mutex                // is held from making a message until the outlet has it
-	send    func(message []byte) bool // nil until the writer has begun
+	send    func(message []byte) bool // nil until the writer has had a turn
 
 	used, heard atomic.Uint64 // batches of calls, and messages
 	heardBefore uint64        // at the watchdog's last look
@@ -201,24 +201,17 @@ func (s *link) Wake() {
 
 // write is the writer: it sends what Wake cannot, and waits for the socket if it must.
 func (s *link) write(ctx context.Context, conn net.Conn) {
-	outlet := s.outlet.Load()
-	outlet.stopWaiting()
 	var buffer []byte
-	s.sending.Lock()
-	s.send = func(message []byte) bool {
+	send := func(message []byte) bool {
 		buffer = stream.Append(buffer[:0], message)
 		_, _ = conn.Write(buffer) // the reader learns of a failure too, and says why
 		return true
 	}
-	s.sending.Unlock()
 	for <-s.alarm; ctx.Err() == nil; <-s.alarm {
 		runtime.Gosched() // or it would run right after the caller that woke it, and each caller would have a packet
 		s.sending.Lock()
-		for outlet.drain(); s.calls.FlushOne(s.send); {
-			outlet.drain()
-		}
-		outlet.drain()
-		if cap(buffer) > keptBytes {
+		s.outlet.Load().patiently(func() { s.calls.Flush(send) })
+		if s.send = send; cap(buffer) > keptBytes {
 			buffer = nil
 		}
 		s.sending.Unlock()

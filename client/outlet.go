@@ -26,18 +26,11 @@ func newOutlet(socket *net.TCPConn) (*outlet, error) {
 	raw, err := socket.SyscallConn()
 	o := &outlet{Conn: rawconn.Wrap(socket), socket: socket, raw: raw}
 	o.try = func(fd uintptr) {
-		if n, err := rawconn.Write(fd, o.offered); err == nil { // drain meets any error again
+		if n, err := rawconn.Write(fd, o.offered); err == nil { // patiently meets any error again
 			o.offered = o.offered[n:]
 		}
 	}
 	return o, err
-}
-
-// stopWaiting makes every later Write return at once. Its caller must then see to a drain if the outlet is blocked.
-func (o *outlet) stopWaiting() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.impatient = true
 }
 
 // Write implements net.Conn.
@@ -62,13 +55,19 @@ func (o *outlet) blocked() bool {
 	return len(o.backlog) > 0
 }
 
-// drain waits until the socket has taken the backlog. If that fails it makes all later writes fail, since no byte may
-// follow a gap.
-func (o *outlet) drain() {
+// patiently waits until the socket has taken the backlog, and then calls write, whose Writes wait too.
+// Afterwards Writes return at once, and whoever leaves the outlet blocked must see to another call of this.
+func (o *outlet) patiently(write func()) {
 	o.mu.Lock()
-	defer o.mu.Unlock()
 	if _, err := o.Conn.Write(o.backlog); err != nil {
-		o.socket.CloseWrite()
+		o.socket.CloseWrite() // since no byte may follow a gap
 	}
-	o.backlog = nil
+	o.backlog, o.impatient = nil, false
+	o.mu.Unlock()
+
+	write()
+
+	o.mu.Lock()
+	o.impatient = true
+	o.mu.Unlock()
 }

@@ -27,15 +27,12 @@ func TestAnOutletNeitherWaitsForItsPeerNorReorders(t *testing.T) {
 
 	var written, received bytes.Buffer
 	write := func() { io.CopyN(io.MultiWriter(o, &written), rand.Reader, 30_000) }
-	for o.stopWaiting(); !o.blocked(); {
+	for o.patiently(func() {}); !o.blocked(); {
 		write()
 	}
 	io.CopyN(&received, peer, int64(written.Len()-len(o.backlog)))
 	write() // the socket has room again, but the backlog must go first
-	go func() {
-		o.drain()
-		o.Close()
-	}()
+	go o.patiently(func() { o.Close() })
 	io.Copy(&received, peer)
 	if !bytes.Equal(received.Bytes(), written.Bytes()) {
 		t.Errorf("the %d bytes that came are not the %d that were written", received.Len(), written.Len())
