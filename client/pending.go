@@ -165,6 +165,9 @@ func (*pending) AnswerRun(calls []*command.Call) (taken int) {
 		previous, bells[taken] = p, &p.bell
 	}
 	if taken == 0 {
+		if soon, ours := calls[min(4, len(calls)-1)].Caller.(*pending); ours {
+			prefetch.Write(&soon.pendingCall)
+		}
 		calls[0].Caller.Answer(calls[0])
 		return 1
 	}

@@ -58,13 +58,31 @@ func (t Client) Submit(calls []*command.Call) { t[0].Submit(calls) }
 // Part implements bench.Divisible.
 func (t Client) Part(i, _ int) bench.Target { return t[i%len(t)] }
 
+// Submit implements bench.Target. Many calls are worth a goroutine, which spares the lane half of its work.
+// That matters for a hot key, whose commands all come from one lane.
 func (c single) Submit(calls []*command.Call) {
+	const manyCalls = 200
+	if len(calls) >= manyCalls {
+		go c.start(slices.Clone(calls))
+	} else {
+		c.start(slices.Clone(calls))
+	}
+}
+
+func (c single) start(calls []*command.Call) {
+	const ahead = 8 // answers come roughly in order
 	var ops [128]client.Op
-	for batch := range slices.Chunk(slices.Clone(calls), len(ops)) {
-		for i, call := range batch {
-			ops[i] = translate.Op(call.Key, &call.Commands[0])
+	for first := 0; first < len(calls); first += len(ops) {
+		rest := calls[first:]
+		batch := ops[:min(len(rest), len(ops))]
+		for i := range batch {
+			bench.Prefetch(rest[min(i+ahead, len(rest)-1)])
+			batch[i] = translate.Op(rest[i].Key, &rest[i].Commands[0])
 		}
-		c.GoAll(ops[:len(batch)], func(i int, res client.Result, err error) { finish(batch[i], &res, err) })
+		c.GoAll(batch, func(i int, res client.Result, err error) {
+			bench.Prefetch(rest[min(i+ahead, len(rest)-1)])
+			finish(rest[i], &res, err)
+		})
 	}
 }
 
