@@ -165,9 +165,7 @@ func (*pending) AnswerRun(calls []*command.Call) (taken int) {
 		previous, bells[taken] = p, &p.bell
 	}
 	if taken == 0 {
-		if soon, ours := calls[min(4, len(calls)-1)].Caller.(*pending); ours {
-			prefetch.Write(&soon.pendingCall)
-		}
+		prefetch.WriteFrom(calls[min(8, len(calls)-1)], unsafe.Sizeof(pendingCall{})) // for a later callback
 		calls[0].Caller.Answer(calls[0])
 		return 1
 	}

@@ -218,7 +218,7 @@ func (r *run) measure(ctx context.Context, s *settings, plan cores.Plan, sys sys
 	}
 	b, err := bench.New(target, bench.Config{
 		Catalogue: site.catalogue, Profile: s.Profile, IDWindow: s.IDWindow,
-		TimeScale: s.TimeScale, Fill: s.Fill, NoExtend: r.System == "baseline",
+		TimeScale: s.TimeScale, Fill: s.Fill,
 		Meter: site.meter, Metrics: site.metrics, Interval: 10, Watcher: bench.Printer{To: os.Stdout, Brief: !s.larchmont(), Wide: true},
 	})
 	if err != nil {
