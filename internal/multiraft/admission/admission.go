@@ -35,6 +35,8 @@ const (
 	averagingPeriod = time.Second
 	// linger is how long a limit stays in force after a refusal, though the queues be short.
 	linger = 100 * time.Millisecond
+	// mostRefusals for each call that is admitted are all that the wait of connections can bring about; see WatchFront.
+	mostRefusals = 2
 )
 
 // Stage is a place where calls are admitted. Each has its own count of them, and its own limit.
@@ -69,6 +71,9 @@ type Controller struct {
 	probes  [stages][]*probe     // a stage's delay is that of its own and of all earlier ones
 	front   func() time.Duration // see WatchFront
 	sampled time.Duration
+	// surplusRefusals is by how many the recent refusals for the load have exceeded mostRefusals for each admitted call.
+	surplusRefusals float64
+	refusedThen     uint64 // at the last sample
 }
 
 // New returns a Controller that has refused nothing.
@@ -88,6 +93,9 @@ func New(cfg Config) *Controller {
 }
 
 // WatchFront adds to every stage's delay the time for which clients' connections wait to be read.
+//
+// A refusal cannot shorten that wait for a client that sends more as soon as it is answered, as one with a full
+// pipeline does. The node would refuse ever more, and serve next to nothing. So the wait counts only up to mostRefusals.
 func (c *Controller) WatchFront(delay func() time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -186,7 +194,7 @@ func (c *Controller) sample(now time.Duration) {
 		busy = busy || c.limits[i].underWay.Load() >= leastCalls/2 || c.limits[i].refusing(now)
 	}
 	var delay time.Duration
-	if busy && c.front != nil {
+	if refusesEnough := c.weighRefusals(elapsed); busy && c.front != nil && !refusesEnough {
 		delay = c.front()
 	}
 	for stage, probes := range c.probes {
@@ -196,6 +204,16 @@ func (c *Controller) sample(now time.Duration) {
 		c.limits[stage].adjust(now, elapsed, delay)
 	}
 	c.delay.Store(int64(delay))
+}
+
+// weighRefusals reports whether the node has lately refused more than mostRefusals for each call that it has admitted.
+func (c *Controller) weighRefusals(elapsed time.Duration) bool {
+	refused := c.Refused(command.Overloaded)
+	admitted := max(c.limits[Routing].admitted.Load(), c.limits[Serving].admitted.Load())
+	c.surplusRefusals *= max(0, 1-float64(elapsed)/float64(linger))
+	c.surplusRefusals += float64(refused-c.refusedThen) - float64(mostRefusals*admitted)
+	c.refusedThen = refused
+	return c.surplusRefusals > 0
 }
 
 const unlimited = math.MaxInt32

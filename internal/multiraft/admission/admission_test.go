@@ -95,3 +95,30 @@ func TestConnectionsThatWaitForTheirTurnsLimitEveryStage(t *testing.T) {
 		t.Errorf("the stages admit %v", got)
 	}
 }
+
+// The clients keep their pipelines full, so their connections wait for as long whatever the node answers.
+func TestConnectionsThatAlwaysWaitCannotHaveNearlyEverythingRefused(t *testing.T) {
+	const readEachMillisecond, millisecondsEach = 100, 30
+	n, read := newNode(), callOf(command.StockGet, "")
+	n.WatchFront(func() time.Duration { return 3 * target })
+	var begun [millisecondsEach]int64
+	var underWay, admitted int64
+	for ms := range 4000 {
+		slot := &begun[ms%millisecondsEach]
+		underWay, *slot = underWay-*slot, 0
+		quota := n.Open(Routing, underWay)
+		for range readEachMillisecond {
+			if quota.Take(read) {
+				*slot++
+			}
+		}
+		quota.Close()
+		if underWay += *slot; ms >= 3000 {
+			admitted += *slot
+		}
+		n.Run(time.Millisecond)
+	}
+	if percent := admitted / 1000; percent < 25 || percent > 45 {
+		t.Errorf("%d%% of the last second's calls were admitted", percent)
+	}
+}
