@@ -3,6 +3,7 @@
 //
 // Calls wait for no round here, since their clients' sockets were read at the beginning of one. They are flushed by a task
 // behind the round's others, and so share a message, which reaches their leader within its own round.
+// Nor do replies wait, since they share the frames that go to their node anyway, and then wait at their connection.
 package forward
 
 import (
@@ -127,6 +128,7 @@ func newLink(cfg *Config, node keyspace.NodeID) *link {
 	k.client = call.NewClient(call.ClientConfig{Runtime: cfg.Runtime, Rounds: new(pace.Ticker), Wake: sched.NewSerial(cfg.Workers, k.ask)})
 	k.server = call.NewServer(call.ServerConfig{
 		Runtime: cfg.Runtime, Time: cfg.Time, Rounds: cfg.Rounds, Host: cfg.Host, Locate: cfg.Locate, Permit: k.permit,
+		Prompt: true,
 		// A node at the end of a slow link leaves half of the pool for the rest.
 		Pool: pool, PoolBytes: pool.Limit() / 2, MaxWaitingBytes: maxWaitingBytes, Wake: sched.NewSerial(cfg.Workers, k.reply),
 	})
@@ -169,17 +171,23 @@ func (k *link) reply() {
 	}
 }
 
+var spareLists = sync.Pool{New: func() any { return new([]*command.Call) }}
+
 func (k *link) settle(message []byte) error {
 	m, err := call.ReadReplies(message)
 	if err != nil {
 		return err
 	}
 	k.cfg.Time.Hear(m)
-	calls, err := k.client.Settle(m, make([]*command.Call, 0, 128))
+	list := spareLists.Get().(*[]*command.Call)
+	defer spareLists.Put(list)
+	calls, err := k.client.Settle(m, *list)
 	for _, c := range calls {
 		unpin(c.Results, len(message))
 	}
 	command.FinishAll(calls)
+	clear(calls)
+	*list = calls[:0]
 	return err
 }
 
