@@ -63,9 +63,37 @@ type manualPool chan sched.Task
 
 func (p manualPool) Submit(t sched.Task) { p <- t }
 
+// takeOverTurns returns once c waits for a turn that is the test's to give.
+func (s *testServer) takeOverTurns(c *rawClient) manualPool {
+	tasks := make(manualPool, 1<<16)
+	s.clients.Open(tasks, new(pace.Ticker))
+	eventually(s.t, "the connection waits for a turn", func() bool {
+		c.WritePriority(1, http2.PriorityParam{})
+		return len(tasks) > 0
+	})
+	return tasks
+}
+
+func TestACallThatHasSpentHalfItsTimeInTheSocketIsRefused(t *testing.T) {
+	s := serve(t, nil)
+	c := s.dial(t)
+	c.call(echoCommand, "abc")
+	c.expect("1: 10 bytes", "1: status 0")
+	tasks := s.takeOverTurns(c)
+	c.call(echoCommand, "abc", "grpc-timeout", "250m")
+	c.call(echoCommand, "abc", "grpc-timeout", "1H")
+	time.Sleep(500 * time.Millisecond)
+	go func() {
+		for task := range tasks {
+			task.Run()
+		}
+	}()
+	c.expect("3: status 10", "5: 10 bytes", "5: status 0")
+}
+
 // flood returns a client that has filled its socket with calls that it resets, none of which has been read.
 func flood(t *testing.T) (_ *testServer, c *rawClient, tasks manualPool, read *atomic.Int64) {
-	read, tasks = new(atomic.Int64), make(manualPool, 1<<16)
+	read = new(atomic.Int64)
 	s := serve(t, func(string, *Caller) (auth.Session, error) {
 		read.Add(1)
 		return auth.Session{}, nil
@@ -73,11 +101,7 @@ func flood(t *testing.T) (_ *testServer, c *rawClient, tasks manualPool, read *a
 	c = s.dial(t)
 	c.call(echoCommand, "abc")
 	c.expect("1: 10 bytes", "1: status 0")
-	s.clients.Open(tasks, new(pace.Ticker))
-	eventually(t, "its next turn is the test's to give", func() bool {
-		c.WritePriority(1, http2.PriorityParam{})
-		return len(tasks) > 0
-	})
+	tasks = s.takeOverTurns(c)
 	frames := bufio.NewWriterSize(c.socket, 1<<20)
 	c.Framer = http2.NewFramer(frames, nil)
 	for range 8 * turnFrames {

@@ -65,8 +65,9 @@ type conn struct {
 	unclaimed  []*Call          // whose large requests wait for memory, oldest first
 	answered   []*command.Call  // swapped with the Inbox's
 
-	called bool   // some call has had valid headers
-	caller Caller // of the latest call
+	greeted time.Time
+	called  bool   // some call has had valid headers
+	caller  Caller // of the latest call
 	// turnedAway says that the Guard refused that call, and unknown that this was for want of a valid token.
 	turnedAway, unknown bool
 }
@@ -111,6 +112,7 @@ func (c *conn) Greet() bool {
 	if err == nil {
 		_, err = io.ReadFull(c.Stream, preface)
 	}
+	c.greeted = time.Now()
 	return err == nil && string(preface) == http2.ClientPreface
 }
 

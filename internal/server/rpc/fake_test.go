@@ -110,6 +110,7 @@ func serve(t testing.TB, guard Guard) *testServer {
 	s := &testServer{t: t, address: l.Addr().String(), held: make(chan *command.Call, 4*maxCallsPerConnection)}
 	s.Server = NewServer(Config{
 		Guard: guard, Budget: memory, NoMemory: status.Error(codes.Aborted, "no memory"),
+		Overloaded:      status.Error(codes.Aborted, "overloaded"),
 		MaxRequestBytes: 4 << 20, Unmarshal: proto.Unmarshal, OperatorPrefix: "/admin",
 	})
 	s.RegisterService(&testService, nil)

@@ -149,6 +149,9 @@ func (c *conn) admit(h *headerReader) (*Call, error) {
 		if !ok {
 			return nil, status.Errorf(codes.Internal, "malformed grpc-timeout %.20q", text)
 		}
+		if m.command != nil && c.waited() > max(timeout/2, leastOverdue) {
+			return nil, c.server.cfg.Overloaded
+		}
 		deadline = time.Now().Add(timeout) // not the turn's beginning, or it could precede the client's own
 	}
 	bytes := callBytes
@@ -164,6 +167,16 @@ func (c *conn) admit(h *headerReader) (*Call, error) {
 		k.metadata = h.metadata()
 	}
 	return k, nil
+}
+
+// A call's timeout runs from when its headers are read. A node that fell behind with reading would thus serve every
+// call after its caller had given up. So a Command that may have waited for half its time, and for at least
+// leastOverdue, is refused at its headers, which is cheap enough for the node to catch up.
+const leastOverdue = 50 * time.Millisecond
+
+// waited returns the longest for which what was last read can have been on this machine.
+func (c *conn) waited() time.Duration {
+	return min(c.Now().Sub(c.Socket.Arrived()), c.Now().Sub(c.greeted))
 }
 
 // headerCopies is how much more than HTTP/2's count of them many small headers take as metadata.

@@ -48,10 +48,10 @@ type Config struct {
 	Guard       Guard                       // nil lets everyone in
 	Interceptor grpc.UnaryServerInterceptor // may be nil; it sees no Command
 	Budget      *budget.Budget
-	// NoMemory refuses a call for which the budget has no room.
-	NoMemory        error
-	MaxRequestBytes int
-	Unmarshal       func([]byte, proto.Message) error // which must not keep the bytes
+	// These refuse a call for which the budget has no room, and one that has waited too long to be read.
+	NoMemory, Overloaded error
+	MaxRequestBytes      int
+	Unmarshal            func([]byte, proto.Message) error // which must not keep the bytes
 	// OperatorPrefix begins the methods that change the cluster. None is served on a connection whose gate is frozen.
 	OperatorPrefix string
 }
