@@ -11,6 +11,7 @@ import (
 	"github.com/larchkv/larch/internal/network/poller"
 	"github.com/larchkv/larch/internal/server/reactor"
 	"github.com/larchkv/larch/internal/server/slowclient"
+	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
 const (
@@ -175,8 +176,11 @@ func (c *conn) collect() {
 	c.pipeline.now = time.Now()
 	c.pipeline.followPool()
 	settled := c.Inbox.Take(c.settled)
-	for _, call := range settled {
-		c.pipeline.settle(call.Caller.(*keyQueue))
+	for calls := range slices.Chunk(settled, prefetchCalls) {
+		prefetchQueues(calls)
+		for _, call := range calls {
+			c.pipeline.settle(call.Caller.(*keyQueue))
+		}
 	}
 	c.settled = reactor.Emptied(settled)
 	c.answer()
@@ -218,6 +222,7 @@ func (c *conn) submit() {
 
 // Replies implements reactor.Protocol.
 func (c *conn) Replies(buffer []byte) (replies []byte) {
+	prefetch.Write(c) // this begins a turn, and one connection among thousands has left the cache since its last
 	c.collect()
 	if c.keepsLastReplies() {
 		c.writingMemory = replyMemory{}

@@ -4,12 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/tidwall/redcon"
+
+	"github.com/larchkv/larch/internal/sys/resident"
 )
 
 // This file has what the port tells clients and tools about itself, and about the commands of Redis that it lacks.
@@ -33,7 +34,7 @@ func (c *conn) info(wanted []string) ([]byte, error) {
 		{"Clients", []field{
 			{"connected_clients", s.Connections()}, {"maxclients", s.cfg.MaxConnections}, {"blocked_clients", 0},
 		}},
-		{"Memory", []field{{"used_memory", residentBytes()}}},
+		{"Memory", []field{{"used_memory", resident.Bytes()}}},
 		{"Persistence", []field{{"loading", 0}, {"rdb_bgsave_in_progress", 0}, {"aof_rewrite_in_progress", 0}}},
 		{"Stats", []field{
 			{"total_connections_received", s.accepted.Load()}, {"total_commands_processed", s.commands.Load()},
@@ -53,14 +54,6 @@ func (c *conn) info(wanted []string) ([]byte, error) {
 		}
 	}
 	return appendTexts(nil, strings.Join(shown, "\r\n")), nil
-}
-
-// residentBytes returns the memory that the process takes, or zero on a system that has no /proc.
-func residentBytes() int {
-	var mappedPages, residentPages int
-	statm, _ := os.ReadFile("/proc/self/statm")
-	_, _ = fmt.Sscan(string(statm), &mappedPages, &residentPages)
-	return residentPages * os.Getpagesize()
 }
 
 func (c *conn) commands(args []string) ([]byte, error) {

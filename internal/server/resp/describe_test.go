@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/redis/go-redis/v9"
+
+	"github.com/larchkv/larch/internal/sys/resident"
 )
 
 func TestInfoHasEveryFigureThatRedisCliStatPrints(t *testing.T) {
@@ -22,7 +24,7 @@ func TestInfoHasEveryFigureThatRedisCliStatPrints(t *testing.T) {
 		}
 	}
 	for name, least := range map[string]int{
-		"used_memory": residentBytes() / 100, "connected_clients": 2, "blocked_clients": 0,
+		"used_memory": resident.Bytes() / 100, "connected_clients": 2, "blocked_clients": 0,
 		"total_commands_processed": 2, "total_connections_received": 2,
 	} {
 		if n, given := figures[name]; !given || n < least {

@@ -5,11 +5,13 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/reactor"
+	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
 // maxUnknownBytes bounds the unsettled writes of a connection. Beyond it, new writes are refused.
@@ -91,12 +93,13 @@ func (t *task) release() {
 
 // keyQueue is a connection's unanswered parts on one key, and the call that carries the first of them.
 type keyQueue struct {
+	command.Call // comes first; see prefetchQueues
+
 	// These are the keyTable's, which uses them while the call is out.
 	key        string
 	hash       uint64
 	sameBucket *keyQueue
 
-	command.Call
 	inbox        *reactor.Inbox
 	head, tail   *part // in the order sent
 	inFlight     int   // how many of them, from the head, the call carries
@@ -105,8 +108,9 @@ type keyQueue struct {
 	unknownBytes int   // not zero while the call is a write whose outcome is unknown
 
 	// Those of the call's first part.
-	due   time.Time
-	login *auth.Session
+	due       time.Time
+	login     *auth.Session
+	firstTask *task // only to be prefetched
 
 	// The call's Commands and Results lie here, unless it has several.
 	oneCommand [1]command.Command
@@ -270,7 +274,7 @@ func (p *pipeline) redispatch(calls []*command.Call) []*command.Call {
 // Reads with no write between them see one state, so equal ones share a command.
 func (q *keyQueue) pack() {
 	clear(q.Commands)
-	q.login = q.head.task.login
+	q.login, q.firstTask = q.head.task.login, q.head.task
 	q.Key, q.Commands, q.Credential = q.key, q.Commands[:0], q.login.Credential()
 	q.Token, q.Stamp, q.Resent = command.Token{}, q.head.task.stamp, false
 	writable, reads, bytes := true, 0, 0 // reads is where those since the last write start
@@ -299,6 +303,19 @@ func (q *keyQueue) pack() {
 	}
 }
 
+// prefetchCalls is how many answers have their cache misses overlapped.
+const prefetchCalls = 16
+
+// prefetchQueues asks for the key queues of some calls, and for their tasks. All have left the cache while they waited.
+func prefetchQueues(calls []*command.Call) {
+	for _, call := range calls {
+		prefetch.WriteFrom(call, unsafe.Sizeof(keyQueue{}))
+	}
+	for _, call := range calls {
+		prefetch.Write(call.Caller.(*keyQueue).firstTask)
+	}
+}
+
 // settle takes a key queue whose call has been answered.
 func (p *pipeline) settle(q *keyQueue) {
 	if q.unknownBytes > 0 {
@@ -313,6 +330,9 @@ func (p *pipeline) settle(q *keyQueue) {
 	}
 	if ranOut && p.mayReadLarge() && p.budget.Contended() {
 		p.movedAt = p.now // a flood is the likely cause, so the reads behind this one need not share its fate
+	}
+	if q.Status == command.Overloaded && q.Cause == command.NodeLoad {
+		q.Reason = "" // for overloadedReply
 	}
 	q.retries, q.Reason = 0, strings.Clone(q.Reason)
 	for ; q.inFlight > 0; q.inFlight-- {

@@ -16,6 +16,9 @@ const (
 	revoked  = "NOAUTH\t"   // redis-py; nothing has been applied on a connection that never logged in
 )
 
+// overloadedReply is made once, since an overloaded node has no time to word each refusal.
+var overloadedReply = redcon.AppendError(nil, tryAgain+retryReason(command.Overloaded))
+
 // refuse makes t's reply an error, in place of whatever it was to do.
 func (t *task) refuse(message string) *task {
 	t.parts, t.one, t.render, t.text = nil, [1]part{}, nil, redcon.AppendError(nil, message)
@@ -29,6 +32,8 @@ func (t *task) appendReply(b []byte) []byte {
 		return redcon.AppendError(b, t.problem)
 	case t.render == nil:
 		return append(b, t.text...)
+	case len(t.parts) == 1 && t.parts[0].status == command.Overloaded && t.parts[0].reason == "":
+		return append(b, overloadedReply...)
 	}
 	if failure := t.failure(); failure != "" {
 		return redcon.AppendError(b, failure)
@@ -126,7 +131,7 @@ func (p *part) failure() string {
 func retryReason(s command.Status) string {
 	switch s {
 	case command.Overloaded:
-		return "the node is overloaded; retry after a pause"
+		return command.NodeLoad.String()
 	case command.DiskFull:
 		return "the range's disks are full; deletes and the ends of holds still work, and other writes resume when there is space"
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/redisconn"
 	"github.com/larchkv/larch/internal/harness/translate"
+	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
 const (
@@ -63,6 +64,8 @@ type connection struct {
 	conn net.Conn
 	in   *bufio.Reader
 	out  []byte
+	// renewAt is when to move the deadline on. To do that for each command would cost as much as encoding it.
+	renewAt time.Time
 }
 
 func (c *connection) close() {
@@ -77,7 +80,8 @@ func (c *connection) connect() error {
 	defer cancel()
 	conn, err := redisconn.Dial(ctx, c.Addr, c.TLS, c.Token)
 	if err == nil {
-		c.conn, c.in = conn, bufio.NewReader(conn)
+		c.conn, c.renewAt = rawconn.Wrap(conn), time.Time{}
+		c.in = bufio.NewReader(c.conn)
 	}
 	return err
 }
@@ -103,7 +107,10 @@ func (c *connection) exchange(batch []*command.Call) (finished int, err error) {
 		c.out = c.Append(c.out, call)
 	}
 	c.out = append(c.out, c.Barrier...)
-	_ = c.conn.SetDeadline(time.Now().Add(replyTimeout)) // if it is closed, Write says so
+	if now := time.Now(); now.After(c.renewAt) {
+		c.renewAt = now.Add(replyTimeout / 10)
+		_ = c.conn.SetDeadline(c.renewAt.Add(replyTimeout)) // if it is closed, Write says so
+	}
 	if _, err := c.conn.Write(c.out); err != nil {
 		return 0, err
 	}
