@@ -15,3 +15,5 @@ and beside a flood of real calls 0.6 s.
 **Cost.** None that showed above the noise: eight connections made 28,000 and 29,000 calls a second before, and 25,000 and 35,000 after. A flood of 400 gets a third as many answers.
 
 **Not mended.** There are no quotas. A flood of real commands overloads the node like any other, and then everybody's get `TRYAGAIN` alike.
+
+**Later.** gRPC [moved to the reactor](grpc-on-the-reactor.md), whose lanes replace the turnstile. The test is `TestATurnTakesFewFrames`.

@@ -1,4 +1,4 @@
-# Open: many gRPC calls with overlong keys close their connection
+# Many gRPC calls with overlong keys closed their connection
 
 **How it shows.** 450 callers on one connection sent keys of 60,000 bytes to a node with 512 MiB, and 50 sent valid increments. Most calls ended `Unavailable`, the valid ones too, which were then in doubt.
 
@@ -12,3 +12,5 @@
 **Why the rest is open.** The reader would have to end that one call, and throw its data away. gRPC gives it no way to, so it would have to forge frames in both directions. That has not been tried.
 
 **Test.** `TestAnOverlongKeyGetsAnErrorThoughCallsHaveNoMemoryLeft`, which is expected to fail.
+
+**Closed** by [serving gRPC on the reactor](grpc-on-the-reactor.md). The one call gets `ERR`, or `TRYAGAIN` if there is no memory to read it.
