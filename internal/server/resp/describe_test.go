@@ -24,7 +24,7 @@ func TestInfoHasEveryFigureThatRedisCliStatPrints(t *testing.T) {
 		}
 	}
 	for name, least := range map[string]int{
-		"used_memory": resident.Bytes() / 100, "connected_clients": 2, "blocked_clients": 0,
+		"used_memory": int(resident.Bytes()) / 100, "connected_clients": 2, "blocked_clients": 0,
 		"total_commands_processed": 2, "total_connections_received": 2,
 	} {
 		if n, given := figures[name]; !given || n < least {
