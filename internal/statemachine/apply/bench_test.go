@@ -21,6 +21,7 @@ import (
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/statemachine/entry"
+	"github.com/larchkv/larch/internal/storage/bufferpool"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 	"github.com/larchkv/larch/internal/storage/statedb"
 	"github.com/larchkv/larch/internal/sys/hugepages"
@@ -50,12 +51,12 @@ func serialID(hold int) string {
 
 func benchKey(r, k int) string { return fmt.Sprintf("larchmont/store/%04d/gtin/%014d", r, k*249_871) }
 
-// BenchmarkApply is a follower's time for a command, with its saves. Compactions run beside it. The trees
+// BenchmarkApply is one worker's time for a command, with its saves. Compactions run beside it. The trees
 // grow as it goes on, so compare only runs of the same length, such as -benchtime 3000000x.
 func BenchmarkApply(b *testing.B) {
 	hugepages.AdviseHeap(4 << 30)
-	b.Run("hot-key/random-ids", traffic{1, 1, 256, 96 << 10, randomID}.run)
-	b.Run("hot-key/serial-ids", traffic{1, 1, 256, 96 << 10, serialID}.run)
+	b.Run("hot-key/random-ids", traffic{1, 1, 256, 256 << 10, randomID}.run)
+	b.Run("hot-key/serial-ids", traffic{1, 1, 256, 256 << 10, serialID}.run)
 	b.Run("many-keys", traffic{500, 1000, 1, 24 << 10, randomID}.run)
 }
 
@@ -90,7 +91,10 @@ func (t traffic) entry(n int) *pb.Entry {
 }
 
 func (t traffic) run(b *testing.B) {
-	store, err := statedb.Open(statedb.Config{FS: vfs.Default, Dir: b.TempDir(), MemoryBytes: 4 << 30, Logger: slog.New(slog.DiscardHandler)})
+	store, err := statedb.Open(statedb.Config{
+		FS: vfs.Default, Dir: b.TempDir(), MemoryBytes: 4 << 30, Logger: slog.New(slog.DiscardHandler),
+		BufferPool: bufferpool.New(1 << 30),
+	})
 	must(b, err)
 	env := &Env{Store: store, Runtime: world.New(1, nil).Spawn(0), Observer: observe.Nobody{}}
 	machines := make([]*Machine, t.ranges)
@@ -99,6 +103,7 @@ func (t traffic) run(b *testing.B) {
 		must(b, store.Stage(meta).Install())
 		machines[r], err = Open(env, meta)
 		must(b, err)
+		machines[r].Shared().SetServed(true)
 	}
 	saved := make(chan struct{}, 1)
 	var compactor sync.WaitGroup
@@ -107,9 +112,12 @@ func (t traffic) run(b *testing.B) {
 			compactAll(b, store)
 		}
 	})
+	var lookahead Lookahead
 	apply := func(n int, e *pb.Entry) {
 		m := machines[n%t.ranges]
+		m.LookAhead(&lookahead, []*pb.Entry{e}, 1)
 		_, err := m.Apply(e, nil)
+		lookahead.Reset()
 		if m.UnsavedBytes() >= t.saveBytes {
 			err = errors.Join(err, m.Save())
 			select {

@@ -35,7 +35,11 @@ func mix(x uint64) uint64 {
 }
 
 // sumRow brings the RowSum into line with a row that replaces the stored row old.
+// The directory keeps none: it ships no saves, and its entries of disk format 8 come this way on only some replicas.
 func (m *Machine) sumRow(key string, old, row *rules.Row) {
+	if m.meta.Range.IsDirectory() {
+		return
+	}
 	keyHash := xxh3.HashString(key)
 	m.meta.RowSum += fingerprint(keyHash, row) - fingerprint(keyHash, old)
 }
@@ -69,8 +73,12 @@ func (t *RowTotals) Contradict(meta *statedb.Meta) bool {
 // Correction returns the admin command that makes a range's estimated size and its RowOffset right. meta must be the
 // view's. Writes change the totals and the Meta alike, so the command is still right after any number of them.
 func (t *RowTotals) Correction(meta *statedb.Meta) entry.AdminCommand {
-	offset := wire.Fixed(nil, t.fingerprints-meta.RowSum)
-	return entry.AdminCommand{Kind: entry.Resize, Epoch: meta.Range.Epoch, Bytes: t.bytes - meta.Bytes, Key: string(offset)}
+	cmd := entry.AdminCommand{Kind: entry.Resize, Epoch: meta.Range.Epoch, Bytes: t.bytes - meta.Bytes}
+	// Until logical time has begun, entries of disk format 8 may follow the view, and those do not keep the RowSum.
+	if meta.Logical != 0 && !meta.Range.IsDirectory() {
+		cmd.Key = string(wire.Fixed(nil, t.fingerprints-meta.RowSum))
+	}
+	return cmd
 }
 
 // correct carries out a Correction, and reports whether there was anything to do.
