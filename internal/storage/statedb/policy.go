@@ -174,13 +174,13 @@ func (c candidate) start() *Compaction {
 	return c.compact(c.tree, c.evict)
 }
 
-// candidates lists the next file of the passes, the trees that are wasteful, and then those that must leave memory
-// for the journal to fit its budget. Those are the largest, so that each file is worth its syncs.
+// candidates lists the next file of the passes, the trees that are wasteful or crowded, and then those that must
+// leave memory for the journal to fit its budget. Those are the largest, so that each file is worth its syncs.
 func (s *Store) candidates() []candidate {
 	s.mu.Lock()
 	ranges := slices.Clone(s.ranges)
 	s.mu.Unlock()
-	var wasteful, inMemory []candidate
+	var wasteful, crowded, inMemory []candidate
 	excess, treeBytes := -s.journalBudget(), s.policy.Load().TreeBytes
 	smallest := treeBytes
 	if s.journalBytes.Load() > s.journalBudget() {
@@ -208,6 +208,9 @@ func (s *Store) candidates() []candidate {
 					c.needed = sum(layers).bytes
 				}
 				wasteful = append(wasteful, c)
+			} else if r.crowded(t) {
+				c.evict, excess = true, excess-c.journalBytes
+				crowded = append(crowded, c)
 			} else if c.journalBytes >= min(smallest, treeBytes) {
 				inMemory = append(inMemory, c)
 			}
@@ -231,7 +234,16 @@ func (s *Store) candidates() []candidate {
 		first--
 		inMemory[first].evict, excess = true, excess-inMemory[first].journalBytes
 	}
-	return slices.Concat(nextOfPasses(mayPass, quota), wasteful, inMemory[first:])
+	return slices.Concat(nextOfPasses(mayPass, quota), wasteful, crowded, inMemory[first:])
+}
+
+// crowded reports whether look-ups in a tree must test many runs in memory, which are too large for a save to merge.
+// A restart leaves a run for every save in the journal, and a follower merges few. The range must be locked.
+func (r *Range) crowded(t Tree) bool {
+	const maxRuns = 16
+	layers := r.trees[t].current()
+	inMemory := layers[:leading(layers, false)]
+	return t != History && r.served.Load() && len(inMemory) > maxRuns && !sum(inMemory).small()
 }
 
 // choose returns the wasteful trees to compact next, the first last, and those that there is no room for.
