@@ -2,9 +2,10 @@
 //
 //   - netpoll yields to the network, and has timers that fire on time.
 //   - rawconn and pread make system calls without giving up a processor.
+//   - blocking makes the long ones, and gives it up at once.
 //   - hugepages spares the TLB, and prefetch lets cache misses overlap.
 //   - bell wakes a goroutine with fewer cache misses than a channel does.
-//   - cpuload says how short the process is of processor time.
+//   - cpuload says how short the process is of processor time, and resident how much memory it takes.
 //   - gcpace makes garbage collections as rare as the memory budget allows.
 //   - malloc keeps the C library within that budget, in a build with cgo.
 package sys

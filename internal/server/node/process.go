@@ -43,7 +43,7 @@ func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) (host.Tuning,
 	}
 	budget := memoryBudget(memoryBytes)
 	divider := newMemoryDivider(budget)
-	hugepages.AdviseHeap(budget.mostHeap())
+	go hugepages.AdviseHeap(budget.mostHeap()).PopulateAhead()
 	if os.Getenv("GOGC") == "" {
 		go gcpace.Pace(divider.heapBytes.Load)
 	}

@@ -5,3 +5,5 @@ package hugepages
 func advise([]byte) {}
 
 func populate([]byte) bool { return false }
+
+func populateAt(uintptr, int) bool { return false }

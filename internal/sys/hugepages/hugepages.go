@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/metrics"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -54,13 +56,43 @@ func Release(memory []byte) {
 	}
 }
 
+// Heap is the address space into which the Go heap will grow, from its start upwards.
+type Heap struct {
+	start uintptr
+	bytes int64
+}
+
 // AdviseHeap covers the next bytes by which the Go heap will grow. The runtime
 // has no way to ask for that, but it reuses address space: so we allocate that
 // much without touching it, advise the kernel, and let it go.
-func AdviseHeap(bytes int64) {
+func AdviseHeap(bytes int64) Heap {
 	const worthwhileBytes = 512 << 20
-	if bytes >= worthwhileBytes {
-		advise(make([]byte, bytes))
-		runtime.GC()
+	if bytes < worthwhileBytes {
+		return Heap{}
+	}
+	memory := make([]byte, bytes)
+	advise(memory)
+	heap := Heap{start: uintptr(unsafe.Pointer(&memory[0])), bytes: bytes}
+	runtime.GC()
+	return heap
+}
+
+// PopulateAhead keeps a growing heap resident a little beyond what it uses, and returns if it ever reaches its full size.
+// Otherwise whoever first touches each huge page waits for it, and holds a processor meanwhile. That takes 8 ms
+// in a virtual machine whose host supplies memory only then.
+func (h Heap) PopulateAhead() {
+	const period, aheadShare = 200 * time.Millisecond, 4 // of what is used
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/gc/heap/goal:bytes"},
+	}
+	for populated := int64(0); populated+Bytes <= h.bytes; time.Sleep(period) {
+		metrics.Read(samples)
+		objects, gaps, goal := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+		wanted := min(int64(min(objects+objects/aheadShare, goal)+gaps), h.bytes)
+		for ; populated+Bytes <= wanted; populated += Bytes {
+			if !populateAt(h.start+uintptr(populated), Bytes) {
+				return
+			}
+		}
 	}
 }

@@ -1,9 +1,6 @@
 // Package pread reads from files without letting a slow disk idle a processor.
 //
-// Go leaves a goroutine its processor through a system call until a monitor notices,
-// which can take milliseconds. A few reads that wait for the disk then stop a whole node,
-// with its cores idle. So a read first takes only what the page cache has. If that is not
-// all, it gives its processor up before it waits.
+// A read first takes only what the page cache has. If that is not all, it gives its processor up before it waits.
 package pread
 
 import (

@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/larchkv/larch/internal/sys/blocking"
 )
 
 // maxCachedBytes keeps a call short that the collector cannot interrupt.
@@ -27,19 +29,10 @@ func cached(fd uintptr, p []byte, offset int64) (n int, missed bool) {
 
 // waiting reads what it can, and lets another thread have the processor at once.
 func waiting(fd uintptr, p []byte, offset int64) int {
-	entersyscallblock()
-	read, _, errno := syscall.RawSyscall6(unix.SYS_PREAD64, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), uintptr(offset), 0, 0)
-	exitsyscall()
+	read, errno := blocking.Syscall(unix.SYS_PREAD64,
+		fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), uintptr(offset))
 	if errno != 0 {
 		return 0
 	}
 	return int(read)
 }
-
-// The runtime promises to keep these two for callers outside it.
-
-//go:linkname entersyscallblock runtime.entersyscallblock
-func entersyscallblock()
-
-//go:linkname exitsyscall runtime.exitsyscall
-func exitsyscall()
