@@ -9,7 +9,8 @@ import (
 const indexReaders = 4
 
 // warmer brings the files of the ranges that the node leads into memory; see statedb.Store.PlanWarmUp.
-// Commands wait for indexes, but can do without pages, so the reader of those yields to them.
+// Pages have one reader, which takes at most a core. It has no low priority, since a busy node needs it most:
+// a page that it loads costs a fifth of the CPU of a look-up that misses.
 type warmer struct {
 	planner *sched.Serial
 	indexes [indexReaders]*sched.Serial
@@ -19,7 +20,7 @@ type warmer struct {
 func (w *warmer) start(h *Host) {
 	store, rt := h.cfg.Store.State, h.cfg.Runtime
 	var memory sortedrun.Warmer
-	w.pages = sched.NewSerial(rt.LowPriorityPool("warm-pages", 1), func() {
+	w.pages = sched.NewSerial(rt.Pool("warm-pages", 1), func() {
 		if store.WarmPages(&memory) {
 			w.pages.Wake()
 		}

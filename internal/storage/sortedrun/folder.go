@@ -222,6 +222,7 @@ func (f *Folder) Sweep() (err error) {
 		f.indexes.set(r, nil)
 		closing = f.stopServing(r, closing)
 	}
+	f.indexes.age()
 	f.dropStacks()
 	f.mu.Unlock()
 	closeTables(closing)

@@ -1,15 +1,18 @@
 package sortedrun
 
+import "slices"
+
 // indexCache decides which files have their indexes and filters in memory. Its folder's lock guards it.
 //
-// The files that are served come first, since nearly every look-up is in one of them. The others have what is left,
-// and at least one part in othersShare. Among either kind, the filters of archives go before any index does: a look-up
+// The files that are served come first, since nearly every look-up is in one of them. The others have what is left
+// for as long as they use it, and at least one part in othersShare. Among either kind, the filters of archives go before any index does: a look-up
 // without a filter reads one page, but one without an index must first wait for all of that.
 type indexCache struct {
 	limit          int64
 	served, others indexes
 	// evictedBytes have been evicted since the folder's Stacks were last dropped, and those may still hold them.
 	evictedBytes int64
+	sweeps int
 }
 
 const othersShare = 8
@@ -71,6 +74,20 @@ func (c *indexCache) shrink(kind *indexes) bool {
 	}
 	c.evictedBytes += before - kind.bytes
 	return true
+}
+
+// age evicts the indexes of files that are not served, once they have been unused for agingSweeps, or up to twice that.
+// Their memory is worth more to the buffer pool.
+func (c *indexCache) age() {
+	const agingSweeps = 20
+	if c.sweeps++; c.sweeps%agingSweeps != 0 {
+		return
+	}
+	for _, r := range slices.Backward(c.others.runs) {
+		if c.others.bytes > c.limit/othersShare && !r.reader.Load().used.Swap(false) {
+			c.set(r, nil)
+		}
+	}
 }
 
 // set replaces a run's reader. Either may be nil.
