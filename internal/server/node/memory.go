@@ -17,8 +17,8 @@ const (
 	// The pool can always have one part in poolShare. The rest is for the binary and for the collector's overshoot.
 	// With cgo, that rest also covers Pebble's fortieth, which is then outside the heap.
 	poolShare = 4
-	// sharedPercent is what the two have together while the heap lends. The pool gives way to any overshoot then.
-	sharedPercent = 96
+	// sharedPercent is what the two may fill together while the heap lends. The pool gives way to any overshoot then.
+	sharedPercent = 98
 	// slackBytes come out of the pool and the budget for requests, since neither the binary nor the overshoot shrinks with the memory.
 	slackBytes = 64 << 20
 	// binaryBytes are resident besides the heap and the pool.
@@ -26,6 +26,8 @@ const (
 
 	// A heap that lends keeps roomPercent of what is live, and at least one part in garbageShare of the memory beyond that.
 	roomPercent, garbageShare = 175, 8
+	// The collector aims below the heap's limit, so only about filledPercent of that is resident.
+	filledPercent = 88
 )
 
 // memoryBudget is a node's --memory.
@@ -42,10 +44,11 @@ func (m memoryBudget) leastPool() int64 {
 func (m memoryBudget) divide(liveBytes, demandBytes int64) (heapBytes, poolBytes int64) {
 	shared := int64(m)/100*sharedPercent - slackBytes
 	heapNeeds := max(liveBytes/100*roomPercent, liveBytes+int64(m)/garbageShare)
-	if poolBytes = min(demandBytes, shared-heapNeeds); poolBytes <= m.leastPool() {
+	poolBytes = min(demandBytes, shared-heapNeeds/100*filledPercent)
+	if lends := poolBytes > m.leastPool() && heapNeeds < m.mostHeap(); !lends {
 		return m.mostHeap(), m.leastPool()
 	}
-	return min(shared-poolBytes, m.mostHeap()), poolBytes
+	return min(max(shared-poolBytes, heapNeeds), m.mostHeap()), poolBytes
 }
 
 // memoryDivider keeps dividing a process's memory.

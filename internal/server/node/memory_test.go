@@ -8,7 +8,7 @@ func TestTheHeapLendsThePoolOnlyWhatItDoesNotNeed(t *testing.T) {
 		for live := int64(0); live < memory; live += memory / 50 {
 			for demand := int64(0); demand < 2*memory; demand += memory / 10 {
 				heap, pool := budget.divide(live, demand)
-				fits := heap+pool <= memory && pool >= budget.leastPool()
+				fits := heap/100*filledPercent+pool <= memory && pool >= budget.leastPool()
 				if !fits || heap < min(live/100*roomPercent, budget.mostHeap()) {
 					t.Fatalf("of %d bytes, with %d live and %d wanted, the heap gets %d and the pool %d", memory, live, demand, heap, pool)
 				}
