@@ -16,6 +16,7 @@ var _ = register([]bug{
 	}},
 	{name: "stack-outlasts-its-runs", edits: []edit{
 		{"storage/sortedrun/stack.go", " && s.source == source", ""},
+		{"storage/statedb/tree.go", "t.stack.Drop()", ""},
 	}},
 	{name: "lookahead-outlasts-save", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/lookahead.go", " && target.searched == r.trees[t].layers.Load()", ""},

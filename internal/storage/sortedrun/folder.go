@@ -53,6 +53,7 @@ type Folder struct {
 	indexes        indexCache
 	served         ring
 	servings       uint64 // counts the calls of Serve
+	sweeps         int
 	discarded      []*Run
 	closed         bool
 }
@@ -222,8 +223,11 @@ func (f *Folder) Sweep() (err error) {
 		f.indexes.set(r, nil)
 		closing = f.stopServing(r, closing)
 	}
-	f.indexes.age()
-	f.dropStacks()
+	const agingSweeps = 20 // about five seconds
+	if f.sweeps++; f.sweeps%agingSweeps == 0 {
+		f.indexes.age()
+		f.dropStacks() // making them again marks their indexes as used
+	}
 	f.mu.Unlock()
 	closeTables(closing)
 	for _, r := range discarded {

@@ -12,7 +12,6 @@ type indexCache struct {
 	served, others indexes
 	// evictedBytes have been evicted since the folder's Stacks were last dropped, and those may still hold them.
 	evictedBytes int64
-	sweeps int
 }
 
 const othersShare = 8
@@ -76,13 +75,9 @@ func (c *indexCache) shrink(kind *indexes) bool {
 	return true
 }
 
-// age evicts the indexes of files that are not served, once they have been unused for agingSweeps, or up to twice that.
+// age evicts the indexes of files that are not served, if they have been unused since it was last called.
 // Their memory is worth more to the buffer pool.
 func (c *indexCache) age() {
-	const agingSweeps = 20
-	if c.sweeps++; c.sweeps%agingSweeps != 0 {
-		return
-	}
 	for _, r := range slices.Backward(c.others.runs) {
 		if c.others.bytes > c.limit/othersShare && !r.reader.Load().used.Swap(false) {
 			c.set(r, nil)

@@ -53,12 +53,18 @@ func (s *Stack) memberFor(l *level, key []byte) *member {
 
 // StackCache keeps a tree's Stack from one look-up to the next. The zero StackCache is empty.
 //
-// A Stack keeps its indexes in memory, whatever their folder decides. So the folder empties all StackCaches at each
-// Sweep, and sooner if it has evicted much. A busy tree makes its Stack again in microseconds; an idle one has none.
-type StackCache struct{ stack atomic.Pointer[Stack] }
+// A Stack keeps its indexes in memory, whatever their folder decides. So the folder empties all StackCaches every few
+// seconds, and sooner if it has evicted much. A busy tree makes its Stack again in microseconds; an idle one has none.
+type StackCache struct {
+	stack  atomic.Pointer[Stack]
+	listed atomic.Bool // by the folder, which will empty it
+}
 
 // Peek returns whatever Stack is kept, for the caller to prefetch.
 func (c *StackCache) Peek() *Stack { return c.stack.Load() }
+
+// Drop empties the cache.
+func (c *StackCache) Drop() { c.stack.Store(nil) }
 
 // Of returns the Stack that was made for a source, or nil if another must be made.
 func (c *StackCache) Of(source any) *Stack {
@@ -91,7 +97,7 @@ func (f *Folder) NewStack(c *StackCache, source any, runs []*Run) *Stack {
 		}
 		above = extent
 	}
-	if c.stack.Swap(s) == nil {
+	if c.stack.Store(s); !c.listed.Swap(true) {
 		f.stacks.add(c)
 	}
 	return s
@@ -115,6 +121,7 @@ func (s *stackCaches) empty() {
 	s.filled = nil
 	s.mu.Unlock()
 	for _, c := range filled {
-		c.stack.Store(nil)
+		c.listed.Store(false)
+		c.Drop()
 	}
 }

@@ -25,6 +25,9 @@ func (a *Lookahead) Add(r *Range, t Tree, key []byte) {
 	a.keys = append(a.keys, key...)
 	a.add(r, t, a.keys[len(a.keys)-len(key):], sortedrun.Hash(key))
 	prefetch.Read(&r.trees[t].memtable)
+	if t == Rows {
+		prefetch.Write(&r.publisher)
+	}
 }
 
 // Run makes the look-ups. It never waits for the disk, but has it begin to read what they lack.
@@ -36,6 +39,9 @@ func (a *Lookahead) Run() {
 		t, l := &a.targets[i], &a.all[i]
 		t.prefetchStack()
 		t.trees[t.tree].memtable.prefetch(l.Hash)
+		if t.tree == Rows {
+			prefetch.Read(t.publisher.table)
+		}
 		place := a.place(t.Range, t.tree, l.Key, l.Hash)
 		if t.answered = *place != 0; !t.answered { // a key that was added twice is looked up once
 			*place = uint32(i + 1)

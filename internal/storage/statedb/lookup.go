@@ -31,7 +31,6 @@ func (b *lookups) add(r *Range, t Tree, key []byte, hash uint64) {
 	b.all = append(b.all, sortedrun.Lookup{Key: key, Hash: hash})
 	b.targets = append(b.targets, target{Range: r, tree: t})
 	prefetch.Read(&r.trees[t].layers)
-	prefetch.Read(&r.readable)
 }
 
 // reset empties the batch, and lets go of all that it points to.
@@ -42,7 +41,7 @@ func (b *lookups) reset() {
 }
 
 // prefetchStack is for a look-up whose range has been prefetched.
-func (t *target) prefetchStack() { prefetch.Read(t.stacks[t.tree].Peek()) }
+func (t *target) prefetchStack() { prefetch.Read(t.trees[t.tree].stack.Peek()) }
 
 // findSaved makes the look-ups that are not answered yet.
 func (b *lookups) findSaved(wait bool) {
@@ -73,10 +72,10 @@ func (r *Range) stackOf(t Tree, layers *[]layer) *sortedrun.Stack {
 	if layers == nil {
 		return nil
 	}
-	if stack := r.stacks[t].Of(layers); stack != nil {
+	if stack := r.trees[t].stack.Of(layers); stack != nil {
 		return stack
 	}
-	return r.store.folder.NewStack(&r.stacks[t], layers, runsOf(*layers))
+	return r.store.folder.NewStack(&r.trees[t].stack, layers, runsOf(*layers))
 }
 
 // Get passes a key's value, which is empty if it has none, to use, which must not keep it.
@@ -121,7 +120,10 @@ type RowFinder struct {
 }
 
 // Add asks for a row. The key must not change before the Reset.
-func (f *RowFinder) Add(r *Range, key []byte) { f.add(r, Rows, key, sortedrun.Hash(key)) }
+func (f *RowFinder) Add(r *Range, key []byte) {
+	f.add(r, Rows, key, sortedrun.Hash(key))
+	prefetch.Read(&r.published)
+}
 
 // Find makes the look-ups. Unless wait is set, one that needs the disk ends with ErrWouldWait.
 func (f *RowFinder) Find(wait bool) {

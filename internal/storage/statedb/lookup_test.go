@@ -93,7 +93,7 @@ func TestAWarmUpBringsTheRangesThatAreServedIntoMemoryAndNoOthers(t *testing.T) 
 		leader.SetServed(true)
 		follower.SetServed(false)
 		warm(s.Store)
-		must(t, s.Sweep())
+		inMemory(t, leader, 1) // a look-up that misses shows that its Stack is out of date
 		s.reads = 0
 		if led, followed := inMemory(t, leader, rows), inMemory(t, follower, rows); led != rows || followed+s.reads > 0 {
 			t.Fatalf("%d rows that are served are in memory, and %d others; they took %d reads", led, followed, s.reads)

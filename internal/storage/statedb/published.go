@@ -18,10 +18,9 @@ import (
 
 // readable is what any goroutine may read of a Range, beside its trees' layers. It fills a cache line, and seldom changes.
 type readable struct {
-	stacks    [trees]sortedrun.StackCache
 	published atomic.Pointer[rowTable] // nil if no row has been published since the last save
 	served    atomic.Bool
-	_         [20]byte
+	_         [52]byte
 }
 
 // withheld stands in for the published table of a range whose unsaved rows only its owner can read.
@@ -138,7 +137,7 @@ func (p *publisher) add(key, value []byte, hash uint64) bool {
 func (p *publisher) prefetch(hash uint64) {
 	if p.filling {
 		prefetch.Write(p.table.slot(uint32(hash)))
-		prefetch.Write(&p.table.records[min(p.used+bytesPerSlot, len(p.table.records)-1)])
+		prefetch.Write(&p.table.records[min(p.used+2*bytesPerSlot, len(p.table.records)-1)])
 	}
 }
 

@@ -19,10 +19,9 @@ import (
 //
 // A large run is cut into several files. Each is a layer, with the same number as the others and no key in common.
 type tree struct {
-	memtable memtable                // belongs to the range's owner
-	layers   atomic.Pointer[[]layer] // any goroutine may read it; it is replaced, never changed
+	memtable memtable // belongs to the range's owner
 
-	// The range's lock guards the rest.
+	// The range's lock guards the rest, but for layers and stack.
 
 	saves uint64 // the number of the last
 	// garbage is about how many logical bytes of the runs a merge of them all would drop, as far as is known
@@ -32,7 +31,12 @@ type tree struct {
 	splits int64
 	// failures counts the compactions that have failed since one last succeeded.
 	failures int
-	pass     pass
+
+	// Any goroutine may read these two, so they lie a cache line away from any memtable.
+	layers atomic.Pointer[[]layer] // it is replaced, never changed
+	stack  sortedrun.StackCache    // of those layers
+
+	pass pass
 	// passedBytes is the size of the runs at the end of the last pass, unless they have all been merged since.
 	passedBytes int64
 	passedAt    time.Duration // what was forgotten when the last pass began
@@ -100,6 +104,7 @@ func (t *tree) replace(from, to int, with ...layer) {
 	old := t.current()
 	layers := slices.Concat(old[:from], with, old[to:])
 	t.layers.Store(&layers)
+	t.stack.Drop() // so as not to keep the old runs in memory
 	if invariants.Enabled {
 		t.assertOrdered()
 	}
