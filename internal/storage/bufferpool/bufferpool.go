@@ -7,6 +7,8 @@
 // by copying out the live pages of one that has enough dead ones, or else by evicting the oldest. A busy page that is
 // evicted is read again at once, so it costs one miss for each turn of the log, and readers need keep no statistics.
 //
+// Each Class of pages has a log of its own, so that those which are seldom read twice cannot wash the others out.
+//
 // A segment is reused only after every reader that could have found a page in it has left its epoch.Section.
 package bufferpool
 
@@ -41,6 +43,20 @@ const (
 	spareSegments = 1
 )
 
+// Class says which pages are evicted first.
+type Class uint8
+
+const (
+	// Lasting pages are read again and again.
+	Lasting Class = iota
+	// Passing pages are mostly read again at once, or never. They have the room that the others leave,
+	// and can always have one part in passingShare.
+	Passing
+
+	classes
+	passingShare = 64
+)
+
 // Pool is a bounded amount of memory, of which only what has been needed is resident.
 type Pool struct {
 	// Readers is the domain in whose Sections Frames may be found and read.
@@ -61,13 +77,14 @@ type Pool struct {
 
 	mu       sync.Mutex
 	segments []segment
-	log      []*segment // those that have frames, oldest first. The last is open.
-	free     []*segment // those that are resident and empty
-	tables   []*Table   // by id
+	logs     [classes][]*segment // those that have frames, oldest first. The last of each is open.
+	free     []*segment          // those that are resident and empty
+	tables   []*Table            // by id
 	freeIDs  []uint32
 }
 
 type segment struct {
+	class      Class
 	start      int // in the pool's memory
 	used, live int // the bytes of all its frames, and of those that a Table still has
 }
@@ -89,7 +106,7 @@ func New(maxBytes int64) *Pool {
 // ResidentBytes is the memory that the pool takes now.
 func (p *Pool) ResidentBytes() int64 { return p.residentBytes.Load() }
 
-// DemandBytes is about the memory that would hold all the pages of the open Tables.
+// DemandBytes is about the memory that would hold all the Lasting pages of the open Tables.
 func (p *Pool) DemandBytes() int64 { return p.demandBytes.Load() * 9 / 8 }
 
 // Frame is where a page lies in its pool, or zero if it is not there.
@@ -119,10 +136,11 @@ func (p *Pool) Page(f Frame) []byte {
 // Table is the pages that a pool has of one file.
 type Table struct {
 	Frames
-	pool      *Pool
-	id        uint32
-	fileBytes int64
-	closed    bool // the pool's lock guards it
+	pool        *Pool
+	id          uint32
+	class       Class
+	demandBytes int64
+	closed      bool // the pool's lock guards it
 }
 
 // Frames has the Frame of each of a file's pages. Only the holder of the pool's lock changes them.
@@ -132,9 +150,12 @@ type Frames []atomic.Uint32
 func (f Frames) Of(page int) Frame { return Frame(f[page].Load()) }
 
 // NewTable returns an empty Table, for a file that has so many pages of so many bytes in all.
-func (p *Pool) NewTable(pages int, fileBytes int64) *Table {
-	t := &Table{Frames: make(Frames, pages), pool: p, fileBytes: fileBytes}
-	p.demandBytes.Add(fileBytes)
+func (p *Pool) NewTable(class Class, pages int, fileBytes int64) *Table {
+	t := &Table{Frames: make(Frames, pages), pool: p, class: class}
+	if class == Lasting {
+		t.demandBytes = fileBytes
+	}
+	p.demandBytes.Add(t.demandBytes)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.freeIDs) == 0 {
@@ -155,7 +176,7 @@ func pop[T any](stack *[]T) T {
 func (t *Table) Close() {
 	const ahead = 16 // each header is a cache miss
 	p := t.pool
-	p.demandBytes.Add(-t.fileBytes)
+	p.demandBytes.Add(-t.demandBytes)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for page := range t.Frames {
@@ -186,7 +207,7 @@ func (t *Table) Offer(page int, head, body []byte) {
 	}
 }
 
-// Load is like Offer, but makes room, so long as that evicts nothing. It reports whether the pool may have more.
+// Load is like Offer, but makes room, so long as that evicts no Lasting page. It reports whether the pool may have more.
 func (t *Table) Load(page int, head, body []byte) (hasRoom bool) {
 	p := t.pool
 	for {
@@ -216,13 +237,15 @@ func (t *Table) put(page int, head, body []byte) bool {
 // The pool must be locked.
 func (t *Table) append(page int, head, body []byte, spare int) bool {
 	p, size := t.pool, len(head)+len(body)
-	if len(p.log) == 0 || p.log[len(p.log)-1].used+frameBytes(size) > p.segmentBytes {
+	log := p.logs[t.class]
+	if len(log) == 0 || log[len(log)-1].used+frameBytes(size) > p.segmentBytes {
 		if len(p.free) <= spare {
 			return false
 		}
-		p.log = append(p.log, pop(&p.free))
+		log = append(log, pop(&p.free))
+		log[len(log)-1].class, p.logs[t.class] = t.class, log
 	}
-	open := p.log[len(p.log)-1]
+	open := log[len(log)-1]
 	offset := open.start + open.used
 	open.used, open.live = open.used+frameBytes(size), open.live+frameBytes(size)
 
@@ -261,11 +284,12 @@ func (p *Pool) makeRoom(segments int, mayEvict bool) (succeeded bool) {
 			s, gained = pop(&p.absent), gained+p.segmentBytes
 			p.residentBytes.Add(int64(p.segmentBytes))
 			hugepages.Populate(p.memory[s.start:][:p.segmentBytes])
-		case mayEvict && s != nil:
-			s, gained = p.oldest(), gained+p.segmentBytes
-			p.vacate(s, false)
 		default:
-			return succeeded
+			if s = p.victim(mayEvict); s == nil {
+				return succeeded
+			}
+			gained += p.segmentBytes
+			p.vacate(s, false)
 		}
 		p.mu.Lock()
 		p.free = append(p.free, s)
@@ -282,7 +306,7 @@ func (p *Pool) SetLimit(bytes int64) {
 	for p.residentSegments() > p.limit {
 		s := p.takeFree()
 		if s == nil {
-			s = p.oldest()
+			s = p.victim(true)
 			p.vacate(s, false)
 		}
 		hugepages.Release(p.memory[s.start:][:p.segmentBytes])
@@ -308,19 +332,31 @@ func (p *Pool) takeFree() *segment {
 	return pop(&p.free)
 }
 
-func (p *Pool) oldest() *segment {
+// victim returns the segment to evict, or nil. Unless anyClass is set, it is one that the Passing pages can spare.
+func (p *Pool) victim(anyClass bool) *segment {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.log[0]
+	lasting, passing := p.logs[Lasting], p.logs[Passing]
+	switch {
+	case len(passing) > max(1, p.limit/passingShare):
+		return passing[0]
+	case anyClass && len(lasting) > 0:
+		return lasting[0]
+	case anyClass && len(passing) > 0:
+		return passing[0]
+	}
+	return nil
 }
 
-// deadest returns the segment of the log that has the most dead bytes, and those. It leaves out the open one.
+// deadest returns the segment that has the most dead bytes, if any has some, and those. It leaves out the open ones.
 func (p *Pool) deadest() (deadest *segment, deadBytes int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, s := range p.log[:max(len(p.log)-1, 0)] {
-		if deadest == nil || s.used-s.live > deadBytes {
-			deadest, deadBytes = s, s.used-s.live
+	for _, log := range p.logs {
+		for _, s := range log[:max(len(log)-1, 0)] {
+			if s.used-s.live > deadBytes {
+				deadest, deadBytes = s, s.used-s.live
+			}
 		}
 	}
 	return deadest, deadBytes
@@ -330,7 +366,7 @@ func (p *Pool) deadest() (deadest *segment, deadBytes int) {
 // If keep is set, its live pages move to the end of the log, as far as there is room for them.
 func (p *Pool) vacate(s *segment, keep bool) {
 	p.mu.Lock()
-	p.log = slices.DeleteFunc(p.log, func(other *segment) bool { return other == s })
+	p.logs[s.class] = slices.DeleteFunc(p.logs[s.class], func(other *segment) bool { return other == s })
 	for offset := s.start; offset < s.start+s.used && s.live > 0; {
 		header, data := binary.LittleEndian.Uint64(p.memory[offset:]), p.Page(frameAt(offset))
 		t, page := p.tables[header>>40], int(header>>16&maxNumber)

@@ -18,7 +18,7 @@ func content(file, page int) []byte {
 
 // load returns a table with as many of a file's pages as there is room for, and how many those are.
 func load(p *Pool, file, pages int) (t *Table, loaded int) {
-	t = p.NewTable(pages, 0)
+	t = p.NewTable(Lasting, pages, 0)
 	for loaded < pages && t.Load(loaded, nil, content(file, loaded)) {
 		loaded++
 	}
@@ -47,7 +47,7 @@ func TestALoadTakesOnlyFreeRoomAndAnOfferThatOfTheOldest(t *testing.T) {
 	if loaded < 600 || present(t, first, 1) != loaded || p.ResidentBytes() != 256<<10 {
 		t.Fatalf("%d pages were loaded, into %d bytes", loaded, p.ResidentBytes())
 	}
-	second := p.NewTable(100, 0)
+	second := p.NewTable(Lasting, 100, 0)
 	for page := range 100 {
 		p.Maintain()
 		second.Offer(page, content(2, page)[:5], content(2, page)[5:])
@@ -59,7 +59,7 @@ func TestALoadTakesOnlyFreeRoomAndAnOfferThatOfTheOldest(t *testing.T) {
 
 func TestTheRoomOfAClosedTableIsUsedAgainThoughOthersShareItsSegments(t *testing.T) {
 	p := New(1 << 20)
-	kept, closed := p.NewTable(2000, 0), p.NewTable(2000, 0)
+	kept, closed := p.NewTable(Lasting, 2000, 0), p.NewTable(Lasting, 2000, 0)
 	each := 0
 	for kept.Load(each, nil, content(1, each)) && closed.Load(each, nil, content(2, each)) {
 		each++
@@ -69,6 +69,22 @@ func TestTheRoomOfAClosedTableIsUsedAgainThoughOthersShareItsSegments(t *testing
 	later, loaded := load(p, 3, 2000)
 	if present(t, later, 3) < each*9/10 || present(t, kept, 1) < each*9/10 || present(t, closed, 2) > 0 {
 		t.Errorf("of %d pages each, %d are kept, and %d more were loaded", each, present(t, kept, 1), loaded)
+	}
+}
+
+func TestPassingPagesHaveOnlyTheRoomThatLastingOnesLeave(t *testing.T) {
+	p := New(1 << 20)
+	first, _ := load(p, 1, 1000)
+	passing := p.NewTable(Passing, 5000, 0)
+	for page := range 5000 {
+		p.Maintain()
+		passing.Offer(page, nil, content(2, page))
+	}
+	if present(t, first, 1) != 1000 || present(t, passing, 2) < 1400 {
+		t.Fatalf("%d lasting pages are left, beside %d passing ones", present(t, first, 1), present(t, passing, 2))
+	}
+	if _, loaded := load(p, 3, 5000); loaded < 1400 || present(t, first, 1) != 1000 || present(t, passing, 2) == 0 {
+		t.Errorf("%d more were loaded, and %d passing ones are left", loaded, present(t, passing, 2))
 	}
 }
 
@@ -90,7 +106,7 @@ func TestAReaderNeverSeesAPageThatIsBeingReplaced(t *testing.T) {
 	p := New(32 << 10)
 	var tables [files]atomic.Pointer[Table]
 	for file := range tables {
-		tables[file].Store(p.NewTable(pages, 0))
+		tables[file].Store(p.NewTable(Lasting, pages, 0))
 	}
 	var hits atomic.Int64
 	var done atomic.Bool

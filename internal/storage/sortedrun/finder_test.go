@@ -19,7 +19,7 @@ func serve(f *Folder, runs []*Run, warm bool) {
 	files := slices.DeleteFunc(slices.Clone(runs), func(r *Run) bool { return !r.InFile() })
 	f.Serve(files, func(int) {})
 	for _, r := range files {
-		r.WarmIndex()
+		r.WarmIndex(bufferpool.Lasting)
 		for offset := int64(0); warm && offset < r.PageBytes(); offset += WarmBytes {
 			new(Warmer).IntoPool(r, offset)
 		}

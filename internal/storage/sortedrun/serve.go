@@ -53,7 +53,7 @@ func closeTables(tables []*bufferpool.Table) {
 }
 
 // WarmIndex opens a served file, and loads its index. From then on the buffer pool takes its pages.
-func (r *Run) WarmIndex() {
+func (r *Run) WarmIndex(class bufferpool.Class) {
 	f := r.folder
 	rd, err := r.open(true)
 	if err == nil && f.hasRoomForFilter(r, rd) {
@@ -66,7 +66,7 @@ func (r *Run) WarmIndex() {
 	if d, err := r.borrow(true); err == nil {
 		d.release()
 	}
-	table := f.pool.NewTable(rd.pages(), r.Bytes-r.indexBytes)
+	table := f.pool.NewTable(class, rd.pages(), r.PageBytes())
 	f.mu.Lock()
 	taken := r.served && r.table.CompareAndSwap(nil, table)
 	f.mu.Unlock()
@@ -101,7 +101,7 @@ func (r *Run) IsServed() bool { return r.table.Load() != nil }
 func (r *Run) IsArchive() bool { return r.archive.Load() }
 
 // IntoPool loads the pages that begin within WarmBytes of an offset into the buffer pool.
-// It reports whether there was room for them, without evicting anything.
+// It reports whether there was room for them, without evicting any that are Lasting.
 func (w *Warmer) IntoPool(r *Run, offset int64) (hadRoom bool) {
 	rd, table := r.reader.Load(), r.table.Load()
 	if rd == nil || table == nil {

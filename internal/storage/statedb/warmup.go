@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/larchkv/larch/internal/storage/bufferpool"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
 
@@ -13,7 +14,7 @@ import (
 //
 // Indexes come first, since a look-up must wait for all of one. Then rows go to the buffer pool, the smallest runs first,
 // since those have the busiest rows. They take only the room that is free, so each file is tried just once.
-// What finds none is left in the kernel's page cache, and so are the recent ids, whose pages are seldom read twice.
+// What finds none is left in the kernel's page cache, and so are carts and recent ids, whose pages are seldom read twice.
 
 // warmStage is what a file needs next.
 type warmStage int
@@ -99,9 +100,13 @@ func (s *Store) WarmIndex() (more bool) {
 	if !due {
 		return false
 	}
-	if job.run.WarmIndex(); job.tree != IDs {
+	if job.tree == Rows {
+		job.run.WarmIndex(bufferpool.Lasting)
 		w.add(warmPool, job)
-	} else if !job.run.IsArchive() { // its pages would crowd out those that are read more
+		return true
+	}
+	job.run.WarmIndex(bufferpool.Passing)
+	if !job.run.IsArchive() { // its pages would crowd out those that are read more
 		w.add(warmKernel, job)
 	}
 	return true
