@@ -68,7 +68,7 @@ type Config struct {
 // The store's shares of the node's memory: one part in so many.
 const (
 	journalShare  = 8   // beyond it the largest runs in memory go to files, and at twice that, writes are refused
-	indexShare    = 8   // beyond it the filters of the oldest ids are dropped, and then the indexes that are not in use
+	indexShare    = 6   // beyond it the filters of the oldest ids are dropped, and then the indexes that are not in use
 	memtableShare = 128 // for each of Pebble's, of which there are mostly two
 )
 
