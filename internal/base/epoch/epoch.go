@@ -3,7 +3,8 @@
 // A reader follows pointers to such memory only within a Section. A writer first removes the last pointer, then notes
 // the epoch, and reuses the memory once that epoch has Passed. By then every Section that could have seen it has ended.
 //
-// A Section lasts microseconds, and never waits. So in the simulator none is open while another worker runs.
+// In a Domain on which anybody calls Wait, a Section lasts microseconds, and never waits. So in the simulator none
+// is open while another worker runs.
 package epoch
 
 import (

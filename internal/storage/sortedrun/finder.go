@@ -238,7 +238,7 @@ func (f *Finder) searchBlocks() {
 	}
 }
 
-// end gives a search its value. pageLasts says that the page is in memory which only the garbage collector frees.
+// end gives a search its value. pageLasts says that the page is in memory that stays as it is until the next Find.
 func (f *Finder) end(s *search, value []byte, pageLasts bool) {
 	if mayBeInScratch := len(value) <= len(f.small); mayBeInScratch || !pageLasts {
 		f.values = append(f.values, value...)

@@ -132,9 +132,13 @@ type descriptor struct {
 
 // InMemory returns the run that has those bytes, and keeps them.
 func InMemory(s Summary, data []byte) *Run {
-	r := &Run{Summary: s}
-	r.reader.Store(&reader{index: readIndex(data[s.Bytes-s.indexBytes:]), data: data})
-	return r
+	// One object is quicker for the collector to mark than two, and a node has tens of thousands of such runs.
+	both := &struct {
+		run Run
+		rd  reader
+	}{Run{Summary: s}, reader{index: readIndex(data[s.Bytes-s.indexBytes:]), data: data}}
+	both.run.reader.Store(&both.rd)
+	return &both.run
 }
 
 // InFile reports whether the run is not in memory.
@@ -143,16 +147,17 @@ func (r *Run) InFile() bool { return r.Number != 0 }
 // Data returns the bytes of a run that is in memory.
 func (r *Run) Data() []byte { return r.reader.Load().data }
 
-// Ref keeps the run's file from being deleted until Unref. The caller must be sure of another reference meanwhile.
+// Ref keeps the run's file from being deleted, or its memory from being recycled, until Unref. The caller must be sure
+// that a file has another reference meanwhile, and that a run in memory has not been retired.
 func (r *Run) Ref() {
-	if r.InFile() && r.refs.Add(1) == 1 {
+	if r.refs.Add(1) == 1 && r.InFile() {
 		panic(fmt.Sprintf("%s was taken up after its last reference had gone", r.name()))
 	}
 }
 
 // Unref gives up a reference. After the last, the folder's next Sweep deletes the file.
 func (r *Run) Unref() {
-	if r.InFile() && r.refs.Add(-1) == 0 {
+	if r.refs.Add(-1) == 0 && r.InFile() {
 		r.folder.discard(r)
 	}
 }

@@ -1,7 +1,6 @@
 package sortedrun
 
 import (
-	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
@@ -202,5 +201,5 @@ func (w *Writer) InMemory() *Run {
 		return InMemory(w.summary, w.buffer) // it would not be used again, so a copy would only make garbage
 	}
 	defer w.release()
-	return InMemory(w.summary, bytes.Clone(w.buffer))
+	return InMemory(w.summary, append(NewBuffer(len(w.buffer)), w.buffer...))
 }

@@ -178,10 +178,18 @@ func (r *Range) mergeInMemory(b *batch, t Tree, fanIn int64) error {
 		made[0].firstSave, made[0].lastSave, made[0].journalBytes = layers[n-1].firstSave, layers[0].lastSave, in.journalBytes
 	}
 	tree.replace(0, n, made...)
+	r.store.retire(m.inputs)
 	if tree.noteMerged(m, made); in.files > 0 || m.garbage+m.splits > 0 {
 		r.stageFiles(b)
 	}
 	return nil
+}
+
+// retire lets later saves have the memory of layers that have just left their tree.
+func (s *Store) retire(layers []layer) {
+	for i := range layers {
+		s.recycler.Retire(layers[i].Run)
+	}
 }
 
 // noteMerged accounts for a merge whose output has replaced its inputs.
@@ -360,6 +368,7 @@ func (c *Compaction) commit(made []layer) error {
 		made[i].lastSave = c.inputs[0].lastSave
 	}
 	tree.replace(from, from+len(c.inputs), made...)
+	r.store.retire(c.inputs)
 	tree.noteMerged(c.merge, made)
 	if c.inPass {
 		r.store.outdated.Store(true) // the next file need not wait for a Policy

@@ -1,8 +1,6 @@
 package statedb
 
 import (
-	"bytes"
-
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
@@ -59,7 +57,8 @@ func DecodeDelta(encoded []byte) (d Delta, err error) {
 			continue
 		}
 		summary, l := readLayer(&in)
-		if l.Run, err = sortedrun.Parse(summary, bytes.Clone(in.Bytes())); err != nil {
+		data := in.Bytes()
+		if l.Run, err = sortedrun.Parse(summary, append(sortedrun.NewBuffer(len(data)), data...)); err != nil {
 			return d, err
 		}
 		d.layers[t] = []layer{l}

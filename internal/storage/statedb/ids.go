@@ -42,7 +42,7 @@ func (r *Range) ScanSince(b Bounds, since time.Duration, visit func(name, value 
 			break
 		}
 	}
-	return m.Err()
+	return m.Close()
 }
 
 // BytesPerID estimates the logical size of a pair of the IDs.

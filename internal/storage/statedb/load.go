@@ -54,16 +54,30 @@ var errPieces = fmt.Errorf("%w: the pieces of a run in the journal do not add up
 func (s *Store) loadJournal() error {
 	var summary sortedrun.Summary
 	var l layer
-	var data []byte // nil between saves
+	var data []byte   // nil between saves
+	var saves []layer // of the tree that is being read, the oldest first
+	var of *tree
+	endTree := func() {
+		if len(saves) > 0 {
+			slices.Reverse(saves)
+			of.replace(0, 0, saves...)
+			of.saves, saves = saves[0].lastSave, saves[:0]
+		}
+	}
 	err := s.each(journalPrefix, func(key, value []byte) error {
 		r, id, t := wire.Read(value), rangeOfKey(key), treeOfJournalKey(key)
 		if data == nil {
 			summary, l = readLayer(&r)
-			l.firstSave, data = l.lastSave+1-pieces(summary.Bytes), []byte{}
+			l.firstSave = l.lastSave + 1 - pieces(summary.Bytes)
+			data = sortedrun.NewBuffer(int(min(max(summary.Bytes, 0), DefaultTreeBytes)))
 		}
 		tree, err := s.treeOf(id, t)
 		if err := cmp.Or(err, r.Err()); err != nil {
 			return err
+		}
+		if tree != of {
+			endTree()
+			of = tree
 		}
 		number := l.firstSave + pieces(int64(len(data)))
 		data = append(data, r.Rest()...)
@@ -71,12 +85,16 @@ func (s *Store) loadJournal() error {
 			return errPieces
 		}
 		if number == l.lastSave {
-			l.Run, l.journalBytes, data = sortedrun.InMemory(summary, bytes.Clone(data)), summary.Bytes+journalKeyBytes, nil
+			if len(data) > DefaultTreeBytes { // it has grown by appending, and has room to spare
+				data = bytes.Clone(data)
+			}
+			l.Run, l.journalBytes, data = sortedrun.InMemory(summary, data), summary.Bytes+journalKeyBytes, nil
 			s.countJournal(t, l.journalBytes)
-			tree.restore(l)
+			saves = append(saves, l)
 		}
 		return nil
 	})
+	endTree()
 	if err == nil && data != nil {
 		return errPieces
 	}
@@ -118,7 +136,7 @@ func (s *Store) loadFiles() error {
 		Bytes: cmp.Or(s.cfg.IndexBytes, max(s.cfg.MemoryBytes/indexShare, leastBytes)),
 		Pool:  s.cfg.BufferPool,
 	}
-	folder, runs, err := sortedrun.OpenFolder(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, RunsDir), limits, summaries)
+	folder, runs, err := sortedrun.OpenFolder(s.fs, s.cfg.FS.PathJoin(s.cfg.Dir, RunsDir), limits, summaries)
 	if err != nil {
 		return err
 	}

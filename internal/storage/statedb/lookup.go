@@ -15,6 +15,9 @@ type lookups struct {
 	all     []sortedrun.Lookup
 	targets []target // one for each
 	finder  sortedrun.Finder
+	// section keeps the runs in memory from being recycled, from the first search until the reset. Values may lie in them.
+	section       epoch.Section
+	sectionReader epoch.Reader
 }
 
 // target is the tree in which a key is looked up.
@@ -35,6 +38,10 @@ func (b *lookups) add(r *Range, t Tree, key []byte, hash uint64) {
 
 // reset empties the batch, and lets go of all that it points to.
 func (b *lookups) reset() {
+	if b.section != (epoch.Section{}) {
+		b.section.Leave()
+		b.section = epoch.Section{}
+	}
 	clear(b.all)
 	clear(b.targets)
 	b.all, b.targets = b.all[:0], b.targets[:0]
@@ -45,6 +52,9 @@ func (t *target) prefetchStack() { prefetch.Read(t.trees[t.tree].stack.Peek()) }
 
 // findSaved makes the look-ups that are not answered yet.
 func (b *lookups) findSaved(wait bool) {
+	if len(b.targets) > 0 && b.section == (epoch.Section{}) {
+		b.section = b.targets[0].store.recycler.Readers.Enter(&b.sectionReader)
+	}
 	for again := true; again; again = b.overtaken() {
 		for i := range b.targets {
 			if t := &b.targets[i]; !t.answered {

@@ -16,6 +16,7 @@ import (
 // findRow is what any goroutine finds of a row.
 func findRow(r *Range, key []byte, use func(value []byte) error) error {
 	var f RowFinder
+	defer f.Reset()
 	f.Add(r, key)
 	f.Find(true)
 	value, err := f.Row(0)

@@ -141,6 +141,7 @@ func (r *Range) Save(meta *Meta) error {
 
 // SaveDelta writes a Delta, which it uses up, and a Meta in one batch. The memtables must be empty.
 func (r *Range) SaveDelta(meta *Meta, d *Delta) error {
+	r.store.recycler.Recycle()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.assertFollows(meta, meta.Range.Span)

@@ -69,6 +69,7 @@ type Config struct {
 const (
 	journalShare  = 8   // beyond it the largest runs in memory go to files, and at twice that, writes are refused
 	indexShare    = 6   // beyond it the filters of the oldest ids are dropped, and then the indexes that are not in use
+	recycledShare = 128 // beyond it the memory of replaced runs is left to the garbage collector
 	memtableShare = 128 // for each of Pebble's, of which there are mostly two
 )
 
@@ -77,9 +78,11 @@ const RunsDir = "runs"
 
 // Store is the state of all of a node's replicas.
 type Store struct {
-	cfg    Config
-	db     *pebble.DB
-	folder *sortedrun.Folder
+	cfg      Config
+	db       *pebble.DB
+	folder   *sortedrun.Folder
+	fs       *pacedFS // cfg.FS, as those two use it
+	recycler *sortedrun.Recycler
 
 	erasures erasures
 	flushes  flushes
@@ -113,9 +116,10 @@ func Open(cfg Config) (*Store, error) {
 	if cfg.BufferPool == nil {
 		cfg.BufferPool = bufferpool.New(cfg.MemoryBytes / 4)
 	}
-	s := &Store{cfg: cfg}
+	s := &Store{cfg: cfg, recycler: sortedrun.NewRecycler(cfg.MemoryBytes / recycledShare)}
+	s.fs = &pacedFS{FS: cfg.FS, store: s}
 	s.SetPolicy(Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes})
-	options := newOptions(cfg, yieldingFS{cfg.FS, s})
+	options := newOptions(cfg, yieldingFS{s.fs, s})
 	events := options.EventListener
 	events.FlushBegin, events.FlushEnd = s.flushes.begin, s.flushes.end
 	events.CompactionBegin = func(pebble.CompactionInfo) { s.pebbleClaim.Swap(s.claimForPebble()).Release() }
@@ -138,6 +142,7 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
+	s.fs.running.Store(true)
 	return s, nil
 }
 
@@ -243,6 +248,7 @@ func newOptions(cfg Config, fs vfs.FS) *pebble.Options {
 		MemTableSize:                uint64(memtable),
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       96,
+		L0CompactionFileThreshold:   math.MaxInt32,
 		L0StopWritesThreshold:       math.MaxInt32, // a write stall would stop every range at once
 		LBaseMaxBytes:               math.MaxInt32, // so that one level is enough
 		MaxOpenFiles:                pebbleFiles,
@@ -252,9 +258,9 @@ func newOptions(cfg Config, fs vfs.FS) *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { cfg.Fatal(info.Details) },
 		},
 	}
-	o.TargetFileSizes[0] = 2 * memtable
 	o.FlushSplitBytes = 1 << 40 // never reached, and yet Pebble can multiply it by its number of layers
 	for i := range o.Levels {
+		o.TargetFileSizes[i] = defaultFileBytes // see pacedFS
 		o.Levels[i].BlockSize = 32 << 10
 		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression } // runs are packed already
 	}
@@ -327,6 +333,7 @@ func (s *Store) IndexBytes() int64 { return s.folder.IndexBytes() }
 
 // Close closes the store without flushing it.
 func (s *Store) Close() error {
+	s.fs.running.Store(false)
 	s.folder.Close()
 	return s.db.Close()
 }
