@@ -1,6 +1,8 @@
 package bell_test
 
 import (
+	"runtime"
+	"sync"
 	"testing"
 
 	"github.com/larchkv/larch/internal/sys/bell"
@@ -31,5 +33,23 @@ func TestRingingAllocatesNothing(t *testing.T) {
 	first, second := new(bell.Bell), new(bell.Bell)
 	if n := testing.AllocsPerRun(10, func() { bell.RingAll([]*bell.Bell{first, second}, 1) }); n != 0 {
 		t.Errorf("it made %v allocations", n)
+	}
+}
+
+// A goroutine may have several bells, and wait for them in any order.
+func TestABellWithoutASleeperHoldsUpNoOther(t *testing.T) {
+	for range 300 {
+		bells := make([]*bell.Bell, 40)
+		var sleepers sync.WaitGroup
+		for i := range bells {
+			b := new(bell.Bell)
+			if bells[i] = b; i%3 != 0 {
+				sleepers.Go(func() { b.Wait(0) })
+			}
+		}
+		runtime.Gosched()
+		sleepers.Go(func() { bell.RingAll(bells[5:25], 2) })
+		bell.RingAll(bells, 1)
+		sleepers.Wait()
 	}
 }
