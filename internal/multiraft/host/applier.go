@@ -392,7 +392,13 @@ func (a *applier) execute(w *replica.Work, entries []*pb.Entry) error {
 		return a.applyEntries(w, entries, &proposals)
 	}
 	for len(entries) > 0 {
-		n := a.lookAhead(entries, proposals)
+		// A follower may have a whole save's entries to execute, which must not keep a processor from the leaders.
+		writes := lookaheadWrites
+		if a.lowPriority() {
+			writes = lowPriorityWrites
+			a.group.host.cfg.Runtime.Yield()
+		}
+		n := a.lookAhead(entries, proposals, writes)
 		err := a.applyEntries(w, entries[:n], &proposals)
 		worker.lookahead.Reset()
 		worker.answers.flush()
@@ -404,11 +410,11 @@ func (a *applier) execute(w *replica.Work, entries []*pb.Entry) error {
 	return nil
 }
 
-// lookAhead makes the look-ups of the first of some entries, and returns how many that covers. Those that were
+// lookAhead makes the look-ups of about so many writes, and returns how many entries that covers. Those that were
 // proposed here need no decoding.
-func (a *applier) lookAhead(entries []*pb.Entry, proposals []replica.Proposal) (covered int) {
+func (a *applier) lookAhead(entries []*pb.Entry, proposals []replica.Proposal, writes int) (covered int) {
 	w := a.worker
-	for covered < min(len(entries), len(proposals)) && len(w.writes) < lookaheadWrites {
+	for covered < min(len(entries), len(proposals)) && len(w.writes) < writes {
 		p := &proposals[covered]
 		if p.Index != entries[covered].GetIndex() || len(p.Calls) == 0 {
 			break
@@ -417,7 +423,7 @@ func (a *applier) lookAhead(entries []*pb.Entry, proposals []replica.Proposal) (
 		covered++
 	}
 	if covered == 0 {
-		return a.machine.LookAhead(&w.lookahead, entries, lookaheadWrites)
+		return a.machine.LookAhead(&w.lookahead, entries, writes)
 	}
 	w.lookAhead()
 	return covered

@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/sys/prefetch"
@@ -14,6 +15,9 @@ import (
 // lookaheadWrites is about how many writes have their rows and ids looked up together. It is enough for their cache
 // misses to overlap, and so few that what is found is still in the processor's cache when the writes are executed.
 const lookaheadWrites = 96
+
+// lowPriorityWrites replaces it on a follower, which yields after so many.
+const lowPriorityWrites = 16
 
 // applyWorker is the scratch memory of one task of an apply pool.
 type applyWorker struct {
@@ -70,7 +74,7 @@ func (q *applyQueue) take(batch []*applier) []*applier {
 	q.submitted = more
 	q.mu.Unlock()
 	if more {
-		q.Wake()
+		sched.SubmitLong(q.host.pools.apply, q)
 	}
 	return batch
 }

@@ -23,8 +23,9 @@ import (
 	"github.com/larchkv/larch/internal/statemachine/carts"
 )
 
-// tickPeriod is the grain of the timer. What falls due within one period shares its entries.
-const tickPeriod = 50 * time.Millisecond
+// tickPeriod is the grain of the timer. What falls due within one period is sent at once, so it is short enough
+// for the expiries of a busy node to take its apply workers about a millisecond.
+const tickPeriod = 10 * time.Millisecond
 
 // Router takes commands to their ranges' leaders. It is router.Router.
 type Router interface {

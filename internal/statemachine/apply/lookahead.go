@@ -9,8 +9,9 @@ import (
 // Lookahead makes the look-ups of many writes together, before any is executed. No answer depends on it:
 // a write that needs anything else looks that up by itself. The zero Lookahead is ready for use.
 type Lookahead struct {
-	trees statedb.Lookahead
-	name  []byte // scratch
+	trees   statedb.Lookahead
+	name    []byte // scratch
+	lastRow []byte // the key of the last that was added for the present machine
 
 	scratch   scratch
 	borrowers []*Machine // of that, until the Reset
@@ -21,10 +22,15 @@ func (a *Lookahead) Add(m *Machine, call *command.Call) {
 	if n := len(a.borrowers); n == 0 || a.borrowers[n-1] != m {
 		a.borrowers = append(a.borrowers, m)
 		m.borrow(&a.scratch)
+		a.lastRow = a.lastRow[:0]
 	}
 	key := call.Key
 	switch first := &call.Commands[0]; {
 	case OfOneRow(call), first.Op == command.StockSettle:
+		if key == string(a.lastRow) { // as it is for most writes to a hot key
+			break
+		}
+		a.lastRow = append(a.lastRow[:0], key...)
 		a.trees.Add(m.trees, statedb.Rows, wire.ViewBytes(key))
 		if mayRelist := first.Op == command.Reserve || first.Op.OnHold(); mayRelist {
 			a.name = statedb.ShortName(a.name, key)
