@@ -4,7 +4,7 @@
 // concurrent commands into shared frames, and retries through splits, elections
 // and dead nodes. Its retries never apply a command twice. One Client serves a
 // whole program: all its methods are safe for concurrent use. A program that makes
-// more than about 400,000 blocking calls a second should spread them over several.
+// more than about 500,000 blocking calls a second should spread them over several.
 //
 // While the nodes are busy, a Client holds commands for a few milliseconds, so that they share a packet.
 // Otherwise it sends at once.

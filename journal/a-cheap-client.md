@@ -20,22 +20,22 @@ core takes 60 or 250 ns here, and a call touched about a hundred, one after anot
 | A call, its flight and its first copy are one object; a flat index of ranges; the caller encodes and the timer writes; no `select` on the context | 210,000 | 22.1 |
 | The generator's heap is in huge pages | 241,000 | 19.5 |
 | Sleepers are woken together, and each prefetches the next one's stack; the ledger is one prefetched table; a lane that is behind lets answers go first | 404,000 | 11.3 |
+| Sleepers wake each other in chains, with some smaller savings | 677,000 | 7.3 |
 
-In three turns each, the old build offered 100,000 a second at 47.9, 48.0 and 48.7 µs (35.3 in an earlier trial), and the final one 400,000 at
-11.2, 11.0 and 11.1. The packets and the wake-ups are a fixed cost, so the figure depends on the rate and on the cores:
+In three turns each, the old build offered 100,000 a second at 44.2, 45.6 and 40.1 µs (35 to 49 in other trials), and the final one 400,000 at
+10.4, 9.6 and 9.3. The packets and the wake-ups are a fixed cost, so the figure depends on the rate and on the cores:
 
 | Cores | Period, ms | Offered a second | µs a command | p99 of reads, ms |
 |--:|--:|--:|--:|--:|
-| 5 | 3 | 100,000 | 27.7 | 7 |
-| 8 | 3 | 750,000 | 9.3 | 27 |
-| 14 | 3 | 750,000 | 13.2 | 9 |
-| 14 | 4 | 750,000 | 12.3 | 12 |
-| 4, with 24 clients | 4 | 150,000 | 12.1 | 8 |
+| 14 | 4 | 750,000 | 12.2 | 9 |
+| 14 | 4 | 1,100,000 | 9.3 | 9 |
+| 14 | 4 | 1,600,000, of which 1,560,000 were answered | 8.7 | 64 |
+| 7, with one client | 4 | 600,000 | 8.1 | 23 |
+| 5, before the chains | 3 | 100,000 | 27.7 | 7 |
+| 4, with 24 clients, before the chains | 4 | 150,000 | 12.1 | 8 |
 | The same | none | 150,000 | 22.8 | 5 |
-| 7, with one client | 4 | 400,000 | 9.3 | 12 |
 
-So 10 µs is met only on cores that are nearly full. With the slack that a good tail needs it is 12 to 13, since Go wakes and
-spins idle threads, and calls move among more caches. One client that was offered 600,000 answered under 200,000.
+So 10 µs is met once the cores are about three quarters full. With more slack it is not, since Go wakes and spins idle threads.
 On a node, a call that is submitted in a batch costs the router 0.42 µs, and no allocation.
 
 ## What we got wrong
@@ -47,6 +47,9 @@ On a node, a call that is submitted in a batch costs the router 0.42 µs, and no
 - A call that lasted 25 ms was at first woken to watch its context. That made slow calls dearer, so a hiccup fed itself. Now the router's
   tick polls the contexts. After a stall of 100 ms at 70% load, the generator's worst lag fell from 135 to 63 ms. The price of either is that a
   cancellation, unlike a deadline, can be noticed late, by 25 ms. A client with fewer than eight calls under way does not pay it.
+- With the misses overlapped, fourteen cores still offered only 800,000 to 1,040,000, and four of them were idle. We guessed at too few lanes, and then at the
+  kernel's placing of threads. It was **Go's global run queue**: a core that readies more than 256 goroutines spills into it, and others then walk its
+  cold list under one lock. Only a generator that is catching up makes such bursts, so a hiccup could turn into a lasting collapse. Chains ready one goroutine in sixteen.
 - Without rounds, the writer ran right after the caller that woke it, ahead of the callers that could have shared the packet. It now yields first.
   We did not measure that by itself.
 

@@ -12,7 +12,7 @@ when it is late: its `lag` is how long commands were due before a lane took them
 | Tables that double, and fresh memory, which costs 3 to 4 s a gigabyte on this VM | Extendible hashing, in segments of 32 KB. They, the holds and the accounts come from huge pages that another goroutine has touched. |
 | Collections. One forced at 450,000 a second marked for 49 ms, and the lanes lagged by 30. | The records are not in the heap. Garbage is 21 bytes a command, from about 100 by our estimate, so at a million a second there is less than one collection a minute. |
 | A lane printed the progress line while holding the lock that all lanes take, often to the nodes' disk | Another goroutine prints. |
-| A hiccup fed itself, since each late command was a new goroutine with a stack to grow | Callers are kept, and dismissed slowly. After a stall of 400 ms at 70% load, it had caught up within two seconds. |
+| A hiccup fed itself, since each late command was a new goroutine with a stack to grow | Callers are kept, dismissed slowly, and [woken in chains](a-cheap-client.md). When a stub stood still for 100 ms at 900,000 a second, the worst lag was 28 ms. |
 | The ledger file is appended to by the lanes | Unchanged, since a key must be noted before it is written. Keep the file off the nodes' disk. |
 
 A key takes a cell of eight bytes, where it took 16 in one table and 24 in another. The hash can be inverted, so a cell has only
