@@ -42,3 +42,5 @@ behind raft's back (scenario `late-acknowledgement`). A mutant that takes entrie
 needed a scenario of its own.
 
 **Wrong guess.** That what raft says in a Ready is either needed now or said again later.
+
+A leader now drops its RawNode after all, and both paths serve many ranges together: see [replication by rounds](replication-by-rounds.md).

@@ -33,6 +33,9 @@ var _ = register([]bug{
 	{name: "restored-leader-counts-itself", edits: []edit{
 		{"multiraft/replica/fastpath_leader.go", "{r.self, l.synced}", "{r.self, r.log.Last().Index}"},
 	}},
+	{name: "round-counts-another-term", unit: "multiraft/replica", edits: []edit{
+		{"multiraft/replica/fastpath_leader.go", " || ack.Term != r.log.Term", ""},
+	}},
 	{name: "round-omits-a-changed-vote", unit: "storage/raftlog", edits: []edit{
 		{"storage/raftlog/round.go", " || r.recorded != r.promises()", ""},
 	}},

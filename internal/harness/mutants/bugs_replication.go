@@ -48,7 +48,8 @@ var _ = register([]bug{
 		{"multiraft/replica/fastpath_leader.go", "if l.synced > log.Commit {", "if true {"},
 	}},
 	{name: "fast-leader-takes-any-term", edits: []edit{
-		{"multiraft/replica/fastpath_leader.go", " || ack.Term != r.log.Term", ""},
+		before("multiraft/replica/replica.go", "r.leadership.observe(m)",
+			"if r.leaderFast.active() && onlyTellsTerm(m.Raft) { return }"),
 	}},
 	{name: "fast-follower-ignores-previous-term", edits: []edit{
 		{"multiraft/replica/fastpath_follower.go", "previous == p.r.log.Last()", "previous.Index == p.r.log.Last().Index"},

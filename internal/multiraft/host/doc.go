@@ -9,6 +9,9 @@
 //	calls ─▶ step ─▶ log writer ─▶ step ─▶ apply ─▶ answers
 //	          └─▶ peers                      └─▶ save ─▶ flush ─▶ trim
 //
+// In the steady state the step halves of many ranges run together, in rounds:
+// see leading.go and following.go. A group's own step does whatever is unusual.
+//
 // Waiting runs one way: nothing to the left ever waits for anything to its
 // right. What cannot be taken on is refused at Submit, or dropped on arrival
 // for Raft to send again.

@@ -7,6 +7,9 @@
 //  3. Step for each message, and Submit for the calls that have come.
 //  4. Advance, which returns the time by which the next step is due.
 //
+// Between steps, the host runs the fast paths of many replicas together, in a Round: see Propose,
+// Follow and Acknowledge. A range in the steady state is stepped only a few times a second.
+//
 // During any of these the replica may append to its log, and ask its Host to send,
 // apply or refuse something. None of that waits. An idle replica asks for nothing but a
 // rare heartbeat: followers are never ticked, and elect when the leader's node falls silent.

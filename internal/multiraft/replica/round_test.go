@@ -35,6 +35,19 @@ func TestAnEntryOnTheFastPathsAllocatesNothing(t *testing.T) {
 	}
 }
 
+func TestAnAcknowledgementOfAnotherTermCommitsNothing(t *testing.T) {
+	g := newGroup(t, Settings{}, 3, 0)
+	leader := g.nodes[0]
+	g.nodes[1].syncsHeld, g.nodes[2].syncsHeld = true, true
+	w := leader.submitWrite()
+	g.expect(w, "on one disk")
+	stale := raftlog.EntryID{Index: leader.log.Last().Index, Term: leader.log.Term - 1}
+	if !leader.leaderFast.active() || leader.acknowledge(g.nodes[1].self, stale) {
+		t.Error("the fast path is not in use, or has taken it")
+	}
+	g.expect(w, "after an acknowledgement from an earlier term")
+}
+
 func FuzzNextEntry(f *testing.F) {
 	item := Item{Range: 2, From: 1, To: 2, EntryID: raftlog.EntryID{Index: 12, Term: 6}}
 	for _, e := range []NextEntry{

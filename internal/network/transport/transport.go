@@ -2,7 +2,7 @@
 //
 // A node dials one connection for each peer and lane that it sends on, and only
 // sends on it; all that comes back is an acknowledgement of the bytes read. Many messages
-// share a checksummed frame and a system call.
+// share a checksummed frame and a system call, which the worker that ends a round makes itself if it need not wait.
 //
 // A message is written to at most one connection, once, so none is ever
 // repeated. When a connection ends, what it had queued is dropped. Send never
