@@ -9,6 +9,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
 // Limits on one request.
@@ -290,6 +291,19 @@ type BatchCaller interface {
 	// AnswerRun is Answer for the first of the calls, and for as many of those right after it as the receiver
 	// knows to be its own or its siblings'. It returns how many it has taken, and does not keep the slice.
 	AnswerRun(calls []*Call) (taken int)
+}
+
+// Prefetch asks for the memory of calls that another core may have had last, so that the cache misses overlap.
+func Prefetch(calls []*Call) {
+	for _, c := range calls {
+		prefetch.Write(c)
+	}
+	for _, c := range calls {
+		if cap(c.Commands) > 0 && cap(c.Results) > 0 {
+			prefetch.Write(&c.Commands[:1][0])
+			prefetch.Write(&c.Results[:1][0])
+		}
+	}
 }
 
 // FinishAll hands back calls whose Status has been set, in order.

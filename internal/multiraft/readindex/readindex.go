@@ -210,6 +210,7 @@ func (s *Service) handleAnswer(from keyspace.NodeID, number uint64, results []by
 	for _, id := range a.denied {
 		s.cfg.Denied(id)
 	}
+	command.Prefetch(a.decided)
 	command.FinishAll(a.decided)
 }
 

@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
 const (
@@ -13,12 +12,13 @@ const (
 	maxSpareCommands = 2
 	// bundleCalls bounds a bundle, and so what a Server holds besides its Usage.
 	bundleCalls = 32
-	// prefetchAhead is how many calls before its use a call's memory is asked for. Another core has often had it last.
-	prefetchAhead = 4
 )
 
 // bundle is some empty calls. They pass from those who answer to those who decode a bundle at a time.
-type bundle struct{ calls []*command.Call }
+type bundle struct {
+	calls      []*command.Call
+	prefetched bool // since the last was added
+}
 
 var stockedBundles, emptyBundles sync.Pool
 
@@ -34,8 +34,9 @@ func (s *spares) take() *command.Call {
 		}
 	}
 	calls, last := s.bundle.calls, len(s.bundle.calls)-1
-	if last >= prefetchAhead {
-		prefetch.Write(calls[last-prefetchAhead])
+	if !s.bundle.prefetched {
+		s.bundle.prefetched = true
+		command.Prefetch(calls)
 	}
 	c := calls[last]
 	calls[last], s.bundle.calls = nil, calls[:last]
@@ -64,9 +65,10 @@ func (s *spares) give(c *command.Call) {
 	c.Commands, c.Results = commands[:0], results[:0]
 	if s.bundle == nil {
 		if s.bundle, _ = emptyBundles.Get().(*bundle); s.bundle == nil {
-			s.bundle = &bundle{make([]*command.Call, 0, bundleCalls)}
+			s.bundle = &bundle{calls: make([]*command.Call, 0, bundleCalls)}
 		}
 	}
+	s.bundle.prefetched = false
 	if s.bundle.calls = append(s.bundle.calls, c); len(s.bundle.calls) == bundleCalls {
 		s.close()
 	}
