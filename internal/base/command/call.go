@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -271,6 +272,20 @@ type Call struct {
 	Impatient bool
 	// Forward asks a node that would redirect this copy to pass it on instead, since its sender cannot reach the leader.
 	Forward bool
+
+	// KeyInRoom says that Key lies in KeyRoom, and so lasts only until the call is finished. See KeepKey.
+	KeyInRoom bool
+	KeyRoom   *[KeyRoomBytes]byte // may be nil
+}
+
+// KeyRoomBytes is the longest key that can lie in its call.
+const KeyRoomBytes = 64
+
+// KeepKey gives c's key memory that outlasts the call. A host calls it before c goes to a range's workers.
+func (c *Call) KeepKey() {
+	if c.KeyInRoom {
+		c.Key, c.KeyInRoom = strings.Clone(c.Key), false
+	}
 }
 
 // PastDeadline reports whether c's Deadline has passed. It reads the clock only if there is one.

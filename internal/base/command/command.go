@@ -155,6 +155,9 @@ type Command struct {
 	End    string
 }
 
+// Texts returns all of c's strings.
+func (c *Command) Texts() [4]*string { return [...]*string{&c.ID, &c.Value, &c.Expect, &c.End} }
+
 // Fits reports whether an answer of that size is within a Bulky read's reply size limit.
 func (c *Command) Fits(bytes int) bool { return c.M <= 0 || int64(bytes) <= c.M }
 

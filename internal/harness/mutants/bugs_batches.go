@@ -20,6 +20,9 @@ var _ = register([]bug{
 	{name: "answer-goes-to-another-client", unit: "routing/call", edits: []edit{
 		{"routing/call/server.go", "from != p {", "from == nil {"},
 	}},
+	{name: "write-lies-in-reused-message", unit: "routing/call", edits: []edit{
+		{"routing/call/server.go", "if m.Transient {", "if false {"},
+	}},
 	{name: "turn-ends-before-its-calls-leave", unit: "server/reactor", edits: []edit{
 		{"server/reactor/batch.go", "b.calls > before ||", "b.calls < before ||"},
 	}},

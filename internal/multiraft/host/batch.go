@@ -169,7 +169,9 @@ func (b *batch) refuse(c *command.Call, status command.Status, cause command.Cau
 // charge reports whether a call may wait in a range. If not, it is refused.
 func (b *batch) charge(g *group, c *command.Call) bool {
 	charged := b.host.admission.Charge(&b.charged, &g.share, c)
-	if !charged {
+	if charged {
+		c.KeepKey()
+	} else {
 		b.refuse(c, command.Overloaded, command.Memory)
 	}
 	return charged

@@ -358,3 +358,31 @@ func TestCallsThatAreFinishedTogetherGoBackToTheirOwnServers(t *testing.T) {
 		}
 	}
 }
+
+func TestNoCallLiesInATransientMessage(t *testing.T) {
+	p := newPair(t)
+	full := command.Command{Op: command.StockGet}
+	for _, field := range reflect.ValueOf(&full).Elem().Fields() {
+		if field.Kind() == reflect.String {
+			field.SetString("text")
+		}
+	}
+	asked := []*command.Call{
+		p.ask("short", command.StockGet), p.ask(strings.Repeat("k", command.KeyRoomBytes+1), command.StockGet),
+		p.ask("write", command.Del), p.ask("token", command.StockGet), p.ask("texts", command.StockGet),
+	}
+	asked[3].Credential.Record = "record"
+	asked[4].Commands[0] = full
+	message := call.EncodeRequests(asked...)
+	m, _ := call.ReadRequests(message)
+	m.Transient = true
+	if err := p.server.Serve(&m, len(m.Entries)); err != nil {
+		t.Fatal(err)
+	}
+	clear(message)
+	for i, c := range asked {
+		if got := p.hosted[i].Request; !reflect.DeepEqual(got, c.Request) {
+			t.Errorf("got %+v, want %+v", got, c.Request)
+		}
+	}
+}

@@ -8,7 +8,7 @@
 // A message is a header and then entries. An entry has a request or a reply in package command's encoding.
 // A Client numbers its calls with consecutive tags, so only its header names one. A reply begins with the difference
 // between its tag and that of the reply before it in the message, or zero for the first.
-// Decoded strings lie in the message, which must never change afterwards.
+// Decoded strings lie in the message, which must never change afterwards unless it is Transient.
 package call
 
 import (
@@ -42,7 +42,9 @@ type Requests struct {
 	Deadline time.Duration // the last of the calls', by that run's local clock; zero if any has none
 	First    uint64        // the tag of the first entry
 	Entries  []byte
-	pinned   *pinned // nil until it is first served
+	// Transient says that the message's memory is used again once it has been served, so no call may lie in it.
+	Transient bool
+	pinned    *pinned // nil until it is first served
 }
 
 func (m Requests) appendHeader(b []byte) []byte {
@@ -79,6 +81,46 @@ func readRequest(r *wire.Reader, c *command.Call) {
 	c.Request.Read(r)
 	if flags&hasCredential != 0 {
 		c.Credential = command.ReadCredential(r)
+	}
+}
+
+// moveToKeyRoom takes a call out of its message, if it is a brief read with a short key, as most are.
+// One that is to be forwarded is left alone, since a router keeps copies of a call after it has finished it.
+func moveToKeyRoom(c *command.Call) {
+	if len(c.Commands) != 1 || len(c.Key) > command.KeyRoomBytes || c.Forward || c.Credential.Given() {
+		return
+	}
+	only := &c.Commands[0]
+	if hasText := len(only.ID)+len(only.Value)+len(only.Expect)+len(only.End) > 0; only.Op.Brief() && !hasText {
+		c.Key, c.KeyInRoom = wire.View(append(c.KeyRoom[:0], c.Key...)), true
+	}
+}
+
+// moveOut takes the other calls out of their entries, which have so many bytes, into one allocation for all.
+func moveOut(calls []*command.Call, bytes int) {
+	if bytes == 0 {
+		return
+	}
+	memory := make([]byte, 0, bytes)
+	move := func(s *string) {
+		if *s == "" {
+			*s = "" // it may still have pointed into the message
+			return
+		}
+		memory = append(memory, *s...)
+		*s = wire.View(memory[len(memory)-len(*s):])
+	}
+	for _, c := range calls {
+		if c.KeyInRoom {
+			continue
+		}
+		move(&c.Key)
+		move(&c.Credential.Record)
+		for i := range c.Commands {
+			for _, text := range c.Commands[i].Texts() {
+				move(text)
+			}
+		}
 	}
 }
 

@@ -138,6 +138,7 @@ func (s *Server) Serve(m *Requests, maxBytes int) error {
 	}
 	var empty spares
 	defer empty.close()
+	lyingBytes := 0 // of the entries in which calls lie
 	r, calls, bytes := wire.Read(m.Entries), (*list)[:0], 0
 	for r.More() && len(m.Entries)-len(r.Rest()) < maxBytes {
 		c := empty.take()
@@ -146,7 +147,11 @@ func (s *Server) Serve(m *Requests, maxBytes int) error {
 		if m.Boot == s.cfg.Time.Boot { // a message can outlive the run for whose clock it was made
 			c.Deadline = m.Deadline
 		}
+		before := len(r.Rest())
 		readRequest(&r, c)
+		if moveToKeyRoom(c); !c.KeyInRoom {
+			lyingBytes += before - len(r.Rest())
+		}
 		capReplyLimit(c)
 		calls, bytes = append(calls, c), bytes+weight(c)
 	}
@@ -154,6 +159,9 @@ func (s *Server) Serve(m *Requests, maxBytes int) error {
 	defer clear(calls)
 	if r.Err() != nil {
 		return r.Err()
+	}
+	if m.Transient {
+		moveOut(calls, lyingBytes)
 	}
 
 	s.mu.Lock()

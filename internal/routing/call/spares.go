@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/invariants"
 )
 
 const (
@@ -48,8 +49,9 @@ func newCall() *command.Call {
 		command.Call
 		oneCommand [1]command.Command
 		oneResult  [1]command.Result
+		keyRoom    [command.KeyRoomBytes]byte
 	})
-	c.Commands, c.Results = c.oneCommand[:0], c.oneResult[:0]
+	c.Commands, c.Results, c.KeyRoom = c.oneCommand[:0], c.oneResult[:0], &c.keyRoom
 	return &c.Call
 }
 
@@ -58,11 +60,14 @@ func (s *spares) give(c *command.Call) {
 	if cap(c.Commands) > maxSpareCommands {
 		return
 	}
-	commands, results := c.Commands, c.Results
+	commands, results, keyRoom := c.Commands, c.Results, c.KeyRoom
+	if invariants.Enabled {
+		clear(keyRoom[:]) // so that whoever has kept the key goes wrong at once
+	}
 	clear(commands)
 	clear(results)
 	*c = command.Call{}
-	c.Commands, c.Results = commands[:0], results[:0]
+	c.Commands, c.Results, c.KeyRoom = commands[:0], results[:0], keyRoom
 	if s.bundle == nil {
 		if s.bundle, _ = emptyBundles.Get().(*bundle); s.bundle == nil {
 			s.bundle = &bundle{calls: make([]*command.Call, 0, bundleCalls)}

@@ -14,6 +14,8 @@ import (
 const (
 	// freeBytes is the largest message that is counted with its connection.
 	freeBytes = 64 << 10
+	// reusedBytes is the largest whose memory is kept for the next.
+	reusedBytes = 16 << 10
 	// turnBytes of requests are served before the node's other work has a turn.
 	turnBytes = 8 << 10
 	// leastPieceBytes of a message may be decoded whatever other streams hold, once this one holds nothing.
@@ -130,6 +132,9 @@ func (st *session) next() (read bool, _ error) {
 	st.partial, st.silence = false, 0
 	st.unread, err = call.ReadRequests(message)
 	st.latest = len(st.unread.Entries)
+	if st.unread.Transient = cap(message) <= reusedBytes; st.unread.Transient {
+		st.in.Recycle(message) // the next is read only when this one has been served
+	}
 	return err == nil, err
 }
 
