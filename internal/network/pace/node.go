@@ -25,16 +25,14 @@ const (
 )
 
 // rungs are the periods, each with the shares of the processors' time beyond which a node leaves it.
-// Each rung saves half as much as the one before, and adds twice as much delay. So the later ones begin at a higher
-// use, and need a smaller gap between beginning and ending.
+// The gap between beginning a period and ending it is wider than the share that the period saves.
 var rungs = [...]struct {
 	period                    time.Duration
 	shorterBelow, longerAbove float64
 }{
 	{0, 0, 0.72},
-	{shortestPeriod, 0.45, 0.72},
-	{2 * shortestPeriod, 0.52, 0.88},
-	{LongestPeriod, 0.72, 1},
+	{shortestPeriod, 0.38, 0.74},
+	{LongestPeriod, 0.55, 1},
 }
 
 // Node is the Ticker of a node. Its period is the shortest that leaves the processors some time to spare.

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// A period is the shortest times a power of two. So a client's ticks fall on those of every node that it writes to.
-	shortestPeriod, LongestPeriod = time.Millisecond, 4 * time.Millisecond
+	// A period is zero or one of these. So a client's ticks fall on those of every node that it writes to.
+	shortestPeriod, LongestPeriod = 1500 * time.Microsecond, 3 * time.Millisecond
 	// lagShare of a period lies between the clients' writing and the node's round, for their packets to arrive in.
 	lagShare = 3
 	// reviewPeriod is the time over which a node measures its traffic, and for which a client goes by what it was told.

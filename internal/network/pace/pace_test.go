@@ -64,7 +64,7 @@ func TestABusyRateSetsThePeriod(t *testing.T) {
 // quarter at the shortest period, and half as much at each longer one.
 func TestThePeriodIsTheShortestThatLeavesTimeToSpareAndDoesNotFlap(t *testing.T) {
 	for commandsShare, want := range map[float64]time.Duration{
-		0.2: 0, 0.35: shortestPeriod, 0.6: 2 * shortestPeriod, 0.9: LongestPeriod,
+		0.2: 0, 0.25: shortestPeriod, 0.45: shortestPeriod, 0.5: LongestPeriod,
 	} {
 		b := newBench()
 		n := NewNode(b.rt, b.clock, DefaultBusyRate)
