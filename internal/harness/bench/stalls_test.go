@@ -107,7 +107,8 @@ func expectedResult(o *op) command.Result {
 	} else if a == nil {
 		return command.Result{Code: o.want.code, N: o.want.n}
 	}
-	onHand := min(max(firstCount(larchmontSeed, a.slot), a.base.lo), a.base.hi) + a.sure.added - a.sure.taken - a.sure.sold
+	onHand := min(max(firstCount(larchmontSeed, a.slot), a.base.lo), a.base.hi)
+	onHand += a.sure.added - a.sure.taken - a.sure.sold
 	held := a.sure.reserved - a.sure.ended
 	switch {
 	case c.Op == command.StockAdd && onHand+c.N < held, c.Op == command.Reserve && onHand-c.N < held:
@@ -126,7 +127,8 @@ func BenchmarkALongRun(b *testing.B) {
 	const rate, length, step = 1e6, 40 * time.Minute, 10 * time.Millisecond
 	defer func(real time.Time) { epoch = real }(epoch)
 	for b.Loop() {
-		shop, _ := New(accomplice{}, Config{Profile: Larchmont, Catalogue: LarchmontCatalogue("", 900e6), Lanes: 1, Shards: 9})
+		cfg := Config{Profile: Larchmont, Catalogue: LarchmontCatalogue("", 900e6), Lanes: 1, Shards: 9}
+		shop, _ := New(accomplice{}, cfg)
 		l, began := shop.lanes[0], clock()
 		var slowest time.Duration
 		for elapsed := step; elapsed <= length; elapsed += step {
