@@ -11,6 +11,7 @@ import (
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
 const (
@@ -61,10 +62,9 @@ func (b *historyBudget) review() {
 	h := b.host
 	now, space, room := h.cfg.Clock.Now(), h.cfg.Store.State.HistorySpace(), time.Duration(0)
 	if disk := h.disk.latest.Load(); disk != nil {
-		spare := disk.Free - disk.Promised - disk.Kept - 2*disk.Reserve
-		if spare <= 0 {
+		if budget := historyBudgetBytes(disk, space.Bytes); budget == 0 {
 			room = noRoom
-		} else if budget := (spare + space.Bytes) / historyShare; space.Bytes > budget {
+		} else if space.Bytes > budget {
 			room = max(space.Fits(budget, now), noRoom)
 		}
 	}
@@ -76,6 +76,18 @@ func (b *historyBudget) review() {
 	for _, g := range h.ranges.all() {
 		g.reviewHistory(now)
 	}
+}
+
+// historyBudgetBytes returns how large a node's histories may be, given how large they are.
+//
+// Nodes that share a disk know nothing of each other, and each takes the others' histories for data that must stay.
+// They still settle at equal sizes, which for three nodes come to half of what nothing else needs.
+func historyBudgetBytes(disk *datadir.Space, bytes int64) int64 {
+	spare := disk.Free - disk.Promised - disk.Kept - 2*disk.Reserve
+	if spare <= 0 {
+		return 0
+	}
+	return (spare + bytes) / historyShare
 }
 
 // roomOn returns for how long a history a node has room.

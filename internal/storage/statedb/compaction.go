@@ -73,7 +73,8 @@ func (r *Range) wasteful(t Tree) bool {
 	} else if p.Scarce {
 		bearable /= 4
 	}
-	for _, l := range layers {
+	for i := range layers {
+		l := &layers[i]
 		if l.hasPassedTicks(r.horizon) {
 			garbage += l.tickBytes/2 + 1
 		}

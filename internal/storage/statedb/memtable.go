@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 
+	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
@@ -13,6 +14,9 @@ type memtable struct {
 	buffer []byte
 	pairs  []pair
 	slots  []slot // by open addressing
+
+	// lowest and highest are the places of the extreme keys among the first spanned pairs. Only scans keep them up.
+	spanned, lowest, highest int
 
 	expectBytes, expectPairs int // about the most that recent saves had
 }
@@ -137,6 +141,23 @@ func (m *memtable) asLayer(t Tree, b Bounds) []layer {
 	return made
 }
 
+// mayHave reports whether any key could lie within b. An import scans ahead of each block of rows that it puts, and
+// this spares it a walk through all the blocks before.
+func (m *memtable) mayHave(b Bounds) bool {
+	keyAt := func(place int) string { return wire.View(m.key(m.pairs[place])) }
+	for ; m.spanned < len(m.pairs); m.spanned++ {
+		if key := keyAt(m.spanned); key > keyAt(m.highest) {
+			m.highest = m.spanned
+		} else if key < keyAt(m.lowest) {
+			m.lowest = m.spanned
+		}
+	}
+	if len(m.pairs) == 0 || keyAt(m.highest) < string(b.Lower) {
+		return false
+	}
+	return len(b.Upper) == 0 || keyAt(m.lowest) < string(b.Upper)
+}
+
 func (m *memtable) grow() {
 	m.buffer = m.tail()
 	size := 8
@@ -155,6 +176,7 @@ func (m *memtable) grow() {
 // reset empties the table. It keeps the memory of a busy one, within bounds.
 func (m *memtable) reset() {
 	const busyBytes, maxKeptBytes = 2 << 10, 512 << 10
+	m.spanned, m.lowest, m.highest = 0, 0, 0
 	// One small save says little: the clock may have called for it just after a full one.
 	m.expectBytes = max(min(len(m.buffer), maxKeptBytes)*9/8, m.expectBytes*3/4)
 	m.expectPairs = max(len(m.pairs)*9/8, m.expectPairs*3/4)

@@ -173,6 +173,7 @@ func (o *output) finish() (made []layer, err error) {
 			return nil, err
 		}
 	}
+	l.setSize(l.Summary)
 	l.shortLife, l.halfLife, l.life = o.times.quartiles()
 	_, l.halfTick, l.lateTick = o.ticks.quartiles()
 	l.tickBytes, l.life = o.tickBytes, max(l.life, o.latest)

@@ -78,7 +78,13 @@ func (r *Range) hold(t Tree) []*sortedrun.Run {
 }
 
 // unsaved returns what a memtable has within b, as a layer if it has anything.
-func (r *Range) unsaved(t Tree, b Bounds) []layer { return r.trees[t].memtable.asLayer(t, b) }
+func (r *Range) unsaved(t Tree, b Bounds) []layer {
+	m := &r.trees[t].memtable
+	if isScan := len(b.Lower) > 0; isScan && !m.mayHave(b) {
+		return nil
+	}
+	return m.asLayer(t, b)
+}
 
 // UnsavedBytes is roughly the memory that Save would free.
 func (r *Range) UnsavedBytes() (bytes int) {

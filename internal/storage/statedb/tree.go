@@ -46,6 +46,9 @@ type tree struct {
 // layer is a run in its tree.
 type layer struct {
 	*sortedrun.Run
+	// These repeat the run's Summary. Twice a second the store sums up all its layers, of which it may have 60,000, and
+	// each run is a cache miss away.
+	Bytes, Pairs, Logical int64
 	// shortLife is the earliest of a sample of the times in a run of the IDs, halfLife its median, and life its upper quartile.
 	// The latest would not do: it may be that of a load's record, of which a run has few, and which last for weeks.
 	// In the History, though, life is exactly the latest.
@@ -79,9 +82,14 @@ func readLayer(r *wire.Reader) (sortedrun.Summary, layer) {
 		l.tickBytes, l.halfTick, l.lateTick = r.Int(), ticks.Tick(r.Uint()), ticks.Tick(r.Uint())
 	}
 	summary := sortedrun.ReadSummary(r)
+	l.setSize(summary)
 	l.shortLife, l.halfLife, l.life = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
 	l.lastSave = r.Uint()
 	return summary, l
+}
+
+func (l *layer) setSize(s sortedrun.Summary) {
+	l.Bytes, l.Pairs, l.Logical = s.Bytes, s.Pairs, s.Logical
 }
 
 // clockBytes is the logical size of the pairs that are not dated by ticks.
@@ -110,18 +118,19 @@ func (t *tree) replace(from, to int, with ...layer) {
 	}
 }
 
-// total is the sum of some layers.
+// total is the sum of some layers. Its last three fields mean something only if they are in a tree.
 type total struct {
-	bytes, pairs, logical, journalBytes int64
-	saves                               uint64
-	files                               int
+	bytes, pairs, logical int64
+	journalBytes          int64
+	saves                 uint64
+	files                 int
 }
 
 func sum(layers []layer) (t total) {
 	for i := range layers {
 		l := &layers[i]
 		t.bytes, t.pairs, t.logical = t.bytes+l.Bytes, t.pairs+l.Pairs, t.logical+l.Logical
-		if l.InFile() {
+		if inFile := l.journalBytes == 0; inFile {
 			t.files++
 		} else {
 			t.journalBytes, t.saves = t.journalBytes+l.journalBytes, t.saves+l.lastSave-l.firstSave+1
