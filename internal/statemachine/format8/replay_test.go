@@ -176,3 +176,23 @@ func TestTheFirstNewEntryDropsWhatOnlyOldEntriesNeedAndNothingElse(t *testing.T)
 		}))
 	}
 }
+
+// The recorded log has no entry of the directory's. Its replicas, too, had each saved a different part of their log.
+func TestAnOldEntryOfTheDirectoryChangesNothingThatTheOlderBuildLacked(t *testing.T) {
+	const writesKind, blankStampBytes = 1, 9
+	n := newNode(t)
+	n.env.OnRecords = func([]command.Record, uint64) {}
+	want := statedb.Meta{Range: keyspace.Initial(keyspace.DirectoryRange, nil), Applied: statedb.InitialApplied}
+	n.install(n.env.Store.Stage(want))
+
+	publish := command.Request{Key: "record", Commands: []command.Command{{Op: command.Publish, N: 1, Value: "x"}}}
+	data := publish.Append(append([]byte{writesKind}, make([]byte, blankStampBytes)...))
+	want.Applied.Index++
+	n.apply(keyspace.DirectoryRange, raftlog.NewEntry(want.Applied, false, data))
+
+	got := n.machines[keyspace.DirectoryRange].Meta()
+	want.Version, want.Bytes, want.Format8 = 1, got.Bytes, got.Format8
+	if !bytes.Equal(got.Append(nil), want.Append(nil)) {
+		t.Errorf("the entry leaves\n%+v, want\n%+v", *got, want)
+	}
+}
