@@ -18,7 +18,7 @@ const (
 	// A round looks at ranges until this many in a row had best stay, so an even cluster costs next to nothing.
 	maxFruitless = 32
 	// A leader that serves busyRate commands a second begins one move for balance in a round. It transfers the leadership
-	// of one in busyShare of its ranges, since a new leader has none of a range's reads in its cache.
+	// of one in busyShare of its ranges, since a new leader has none of a range's pages in its buffer pool.
 	busyRate, busyShare = 1000, 16
 
 	// pollPeriod is how often a move that waits for a follower looks again.

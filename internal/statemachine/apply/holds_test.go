@@ -38,7 +38,7 @@ func (n *node) listed(key string) (ids []string, pages int) {
 	return ids, pages
 }
 
-// One replica is read all the time, and so settles its rows in its cache. Its follower has no cache, and is never read.
+// One replica is read all the time, and so settles its rows. Its follower is never read.
 func TestHoldsAgreeWithAPlainModel(t *testing.T) {
 	const onHand = 1 << 30
 	for seed := range uint64(12) {

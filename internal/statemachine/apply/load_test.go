@@ -26,7 +26,7 @@ func (n *node) load(id string, count int64, keys ...string) command.Request {
 func TestALoadAppliesOnceThoughASplitPartsItsRows(t *testing.T) {
 	n := newNode(t, 1<<20)
 	n.split("y")
-	n.expect(n.request("n", counts), "0") // which the cache now knows
+	n.expect(n.request("n", counts), "0")
 	n.expect(n.load("take", 5, "a", "n", "z"), "2")
 	n.expect(n.request("z", counts), "0")
 	n.expect(n.request("n", add("sale", -1)), "4")
