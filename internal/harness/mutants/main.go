@@ -40,7 +40,7 @@ var (
 	atOnce = flag.Int("j", max(1, runtime.NumCPU()/4), "how many bugs to try side by side")
 	share  = flag.String("share", "0/1", "try only the Kth of every N bugs, given as K/N; K may be any number, such as the count of commits")
 
-	failedScenario = regexp.MustCompile(`--- FAIL: TestScenarios/([\w-]+)`)
+	failedScenario = regexp.MustCompile(`--- FAIL: (?:TestScenarios/|TestRandom)(Histories/\d+|[a-z\d][\w-]*)`)
 	failedTest     = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
 	failedSeed     = regexp.MustCompile(`(?m)^seed (\d+) failed`)
 )
