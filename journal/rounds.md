@@ -21,3 +21,5 @@ The last three rows compare `a21dd54` with later commits, and so include the new
 Thin Redis traffic is answered sooner, and costs a fifth more CPU.
 
 Streams have since been moved to [one poller](one-call.md), which also took the timer out of the host.
+
+The period now [follows the use of CPU](rounds-by-cpu.md), and [the front works by the batch](front-in-batches.md).

@@ -125,7 +125,8 @@ func TestReadsShareACheckOnlyWithTheSameStateAndCredential(t *testing.T) {
 	reads[3].Call.Credential.Record = "token"
 	s.Confirm(reads)
 	s.handleAnswer(2, 0, []byte{byte(Superseded), byte(Confirmed), byte(Revoked)})
-	for i, want := range []command.Status{command.Unavailable, command.Unavailable, command.Done, command.Unauthenticated} {
+	statuses := []command.Status{command.Unavailable, command.Unavailable, command.Done, command.Unauthenticated}
+	for i, want := range statuses {
 		if got := reads[i].Call.Status; got != want || s.Waiting() != 0 {
 			t.Errorf("read %d is %v, not %v, and %d still wait", i, got, want, s.Waiting())
 		}

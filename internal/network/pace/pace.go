@@ -1,8 +1,8 @@
 // Package pace has a busy node and its clients work in rounds.
 //
 // A packet, a sync and a wake-up each cost as much as dozens of commands. So a node that is short of processor time
-// sets a period, and tells it to its clients. They all write at the multiples of that period by cluster time. A little later the
-// node begins a round: it takes up everything that has come.
+// sets a period, and tells it to its clients. They all write at the multiples of that period by cluster time.
+// A little later the node begins a round: it takes up everything that has come.
 // A round's commands then share their entries, packets and syncs, and wait for no other timer.
 //
 // While it has time to spare the period is zero, however many its clients are, and nothing waits at all.

@@ -106,7 +106,8 @@ func TestANodesRoundFollowsItsClientsWriting(t *testing.T) {
 		b.Run(b.Between(0, LongestPeriod))
 		asked := b.clock.Now()
 		wrote := b.next(&c.Ticker)
-		if round := b.next(&n.Ticker); phase(wrote) != 0 || wrote-asked > LongestPeriod || phase(round) != phase(LongestPeriod/lagShare) {
+		round := b.next(&n.Ticker)
+		if phase(wrote) != 0 || wrote-asked > LongestPeriod || phase(round) != phase(LongestPeriod/lagShare) {
 			t.Fatalf("a command of %v was written at %v, and a round began at %v", asked, wrote, round)
 		}
 	}
