@@ -63,12 +63,14 @@ The indexes and filters of the ranges that a node leads reached 437 MiB. Those o
 
 The shares in the heap can add up to two thirds of `--memory`, and the rows need over half. So the heap lends the pool what it does not need,
 and the pool gives way within 20 ms when the process passes `--memory`. The price is more frequent collections, since the heap grows by only half of what is live.
+Under the shop and a flood of values of 500 KB, a node of 4,096 MiB peaked at 4,120, and its pool gave back 100 MiB.
 
 ## Cold starts
 
 At 300,000 a second, a restarted cluster refused commands for 6 s. Its p99 for writes was 56 ms just after 10 s, and first under 20 after 14, so **the goal of 10 s is missed.**
 The files were mostly in the kernel's cache, so a cold disk would be slower. The time goes on merging the journal's runs, and on fresh memory:
 this VM's host supplies that at first touch, for 3 to 4 s of CPU a gigabyte, against 0.05 for memory that it has supplied before.
+Nodes of two cores that were nearly saturated, at 130,000 a second, needed 28 s to fill their pools. Toward the end of that, a read's look-up took 2.7 µs.
 
 ## Elsewhere
 
