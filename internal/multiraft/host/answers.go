@@ -43,10 +43,3 @@ func (a *answers) flush() {
 	command.FinishAll(a.calls)
 	a.calls = emptied(a.calls)
 }
-
-// finish answers calls that have been applied.
-func (g *group) finish(calls []*command.Call) {
-	var out answers
-	out.add(g, calls)
-	out.flush()
-}

@@ -130,7 +130,8 @@ var ErrDiverged = errors.New("the replicas differ")
 // log, know them to be committed, and know that none is an admin command. After ErrDiverged, nothing has changed.
 func (m *Machine) Install(s *Save) error {
 	if s.From != m.meta.Applied.Index || s.To.Index <= s.From || m.meta.Range.IsDirectory() {
-		panic(fmt.Sprintf("r%d: at %+v, cannot install the save from %d to %+v", m.meta.Range.ID, m.meta.Applied, s.From, s.To))
+		panic(fmt.Sprintf("r%d: at %+v, cannot install the save from %d to %+v",
+			m.meta.Range.ID, m.meta.Applied, s.From, s.To))
 	}
 	if err := m.Save(); err != nil {
 		return err

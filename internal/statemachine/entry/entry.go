@@ -58,7 +58,7 @@ const (
 	Split                    // Epoch, Key, Child, Stores
 	Change                   // Epoch, Change
 	Checksum                 // Asker, Awaited
-	Resize                   // Epoch, Bytes
+	Resize                   // Epoch, Bytes, and in Key any offset of the row sum
 )
 
 // AdminCommand is an entry about the range itself. One made for another Epoch is refused.
