@@ -56,7 +56,9 @@ the median sync went from 0.8 ms to 2.0 and 2.9. Asking the kernel for a short t
 | That, and a slice of 0.1 ms | 15.9, 15.4, 15.0 | 18.6, 17.0, 25.1 |
 
 The generator's own lag had a p99 of 5 to 57 ms in those phases, so they show only that there was no large gain. At 30,000/s the patch cost 0.15 of a core, by keeping the monitor awake.
-One processor more than there are cores made no difference that we could see either.
+
+**One processor more than there are cores** let a saturated two-core node use 1.84 cores in place of 1.61 and 1.67. Just below saturation, at 250,000/s, the p99s of writes were 89, 69, 131, 92 and 72 ms with it,
+and 140, 111, 43, 31 and 20 without, while caches warmed. That decides nothing, and it is worth trying again on a quiet machine.
 
 **A hint of the range from the client** was not built. The flat index finds a range in 0.1 µs, and a hint would still have to be checked.
 
@@ -64,6 +66,9 @@ One processor more than there are cores made no difference that we could see eit
 
 A trace at 130,000/s showed goroutines running for 10 to 18 ms without a break, in allocations, and sometimes holding the log's lock. The heap was still growing, and the first touch of a huge page takes that long on
 a VM whose host supplies memory on demand. Next came syncs on the shared disk, of which 12% took over 1.5 ms. Trials that last less than the heap's growth mostly measure the first.
+
+Later, on the shop at 230,000/s and two cores a node, six seconds in a row had a p99 of 12 to 18 ms for writes. A trace of four of them had no collection, and network readers waited 1.2 ms for a processor at the p99.
+The intervals before and after had 64 and 47 ms. We suspect collections, and did not catch one in that trace.
 
 **Wrong guesses.** That a few connections make a short task: eight can bring a thousand calls, and they kept a network reader from its socket for milliseconds. Such a batch now passes to a worker.
 That the probe of the main pool would still see overload: connections now wait in lanes, whose delay had to be added. And `perf` on one process made context switches look like a tenth of the CPU, which they were not when it watched the cores.

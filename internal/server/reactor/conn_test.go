@@ -199,7 +199,7 @@ func TestFewTurnsOfAnyLengthAreAheadOfRaft(t *testing.T) {
 	runAll(t, &workers, &turns, func() int { return maxTurns + maxLongTurns }, sockets)
 }
 
-// caller submits one call in each of its first two turns, and asks for another turn at once.
+// caller submits one call in each of its first two turns.
 type caller struct {
 	greedy
 	to    *destination
@@ -208,19 +208,21 @@ type caller struct {
 
 func (c *caller) Read() error {
 	if c.turns++; c.turns <= 2 {
-		c.conn.Submit(c.to, []*command.Call{{Tag: uint64(c.turns)}})
-		c.conn.Wake()
+		c.conn.Submit(c.to, []*command.Call{{Tag: uint64(c.turns), Caller: c}})
 	}
 	return poller.ErrNotReady
 }
 
-// destination notes the tags of each batch, once other workers have done all that they can.
+func (c *caller) Answer(*command.Call) { c.conn.Wake() }
+
+// destination wakes the connections of a batch, lets other workers do all that they can, and then notes its tags.
 type destination struct {
 	workers *queue
 	batches [][]uint64
 }
 
 func (d *destination) Submit(calls []*command.Call) {
+	command.FinishAll(calls)
 	for len(*d.workers) > 0 {
 		d.workers.runOne()
 	}
