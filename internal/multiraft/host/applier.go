@@ -376,6 +376,9 @@ func (a *applier) work(w *replica.Work) error {
 	}
 	// The rest of a busy range's progress can wait for its next save, which comes within two ship periods.
 	if a.shipping.active() && w.OnlyWrites {
+		if a.holds.Load() == 0 { // any other count is an estimate, but zero says that there is none
+			a.holds.Store(int64(a.machine.Holds()))
+		}
 		a.applied.Store(w.Last.Index)
 	} else {
 		a.showProgress()
