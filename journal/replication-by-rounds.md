@@ -77,7 +77,7 @@ logged their slow syncs. One had no stall, and a p99 of 4.6 ms. The other's stal
 latency while ranges pass on and off the fast paths, and finds no such wait. We did not learn why the parent's three trials were spared.
 
 In three profiles at 250,000/s, an entry took 3.5 to 6.7 µs on its leader, with the encoding of its writes and the hand-over to the apply worker, and 0.5 to 2 µs on a follower.
-We had aimed at 1 µs on each. We then replaced a map in the leader's round and prefetched each entry's Work, but the machine was too noisy to show what that gained.
+We had aimed at 1 µs on each. We then replaced a map in the leader's round and prefetched each entry's Work, after which one profile of the shop showed 3.1 and 0.8 µs. The machine was too noisy to say how much that change gained.
 Syncs and sockets now cost more than the entries do: about 130 µs a sync, and 20 µs to send a packet.
 
 When a node was paused for 2 s at that rate, latency was back to normal about 3 s after it resumed.
@@ -87,6 +87,8 @@ When a node was paused for 2 s at that rate, latency was back to normal about 3 
 - **A first import was slower,** at 620,000 to 870,000 rows a second against 910,000 to 1,050,000. Appending to the log took twice as long, and the log dropped
   any buffer above 1 MiB. Keeping those cut that time to a quarter. A later build, with other changes too, loaded 1,040,000 and 1,220,000.
 - **A panic in a round hung the simulator,** which describes every replica after a failure, and waited for locks that the round still held.
+- **The simulator never found a range's lock taken,** since its tasks do not overlap. So what a round then does went untested, and the test for lost wake-ups
+  passed with one put in. Half the seeds, and that test, now treat some ranges as taken (`ContendOneIn`).
 - **Three new mutants survived every scenario,** and two old ones were no longer caught. The old scenarios had reached the fast paths by luck of timing.
 
 **Wrong guess.** That telling raft of entries in bulk was cheap, and that only the number of reports mattered.

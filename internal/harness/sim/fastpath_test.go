@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/multiraft/host"
 )
 
 // Ranges that are now busy and now idle pass between their steps and the node's rounds all the time. A wake-up that is
@@ -13,7 +14,9 @@ import (
 func TestNoWriteWaitsForATimerOnAHealthyCluster(t *testing.T) {
 	t.Parallel()
 	const writes, limit = 3000, 20 * time.Millisecond
-	w, answered := newTestCluster(t, 1), 0
+	tuning := host.DefaultTuning(1, 64<<20)
+	tuning.ContendOneIn = 16
+	w, answered := tunedTestCluster(t, 1, tuning), 0
 	for i := range writes {
 		q := w.next(command.StockAdd)
 		if i%3 == 0 { // its expiry needs an entry of its own

@@ -81,6 +81,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	w := world.New(seed, trace)
 	r := &run{plan: drawPlan(w)}
 	r.plan.RecentLogBytes = [...]int{1, 2 << 10, 32 << 10}[seed%3]
+	r.plan.Host.ContendOneIn = [...]uint64{0, 100, 0, 8}[seed%4]
 	r.plan.Host.NoFastPath = seed%10 == 6 // raft alone must keep every promise too
 	r.plan.cutRuns(seed)
 	r.plan.sizePools(seed)

@@ -21,10 +21,11 @@ type heldGroups struct {
 }
 
 // hold returns the replica of each group. That is nil for a group that is nil, is being stepped, or is not running.
-func (s *heldGroups) hold(groups []*group) []*replica.Replica {
+func (s *heldGroups) hold(cfg *Config, groups []*group) []*replica.Replica {
 	for _, g := range groups {
 		var r *replica.Replica
-		if g != nil && g.stepping.TryLock() {
+		contended := cfg.ContendOneIn != 0 && cfg.Runtime.Random()%cfg.ContendOneIn == 0
+		if g != nil && !contended && g.stepping.TryLock() {
 			if r = g.replica; r == nil {
 				g.stepping.Unlock()
 			} else {

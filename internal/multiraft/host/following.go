@@ -33,7 +33,7 @@ func (h *Host) receiveRound(node keyspace.NodeID, message []byte) error {
 	}
 	f.findGroups(h)
 
-	replicas := f.held.hold(f.groups)
+	replicas := f.held.hold(&h.cfg, f.groups)
 	defer f.held.release(f.groups)
 	f.round.BeginFollowing(h.cfg.Runtime.Now())
 	for i, g := range f.groups {

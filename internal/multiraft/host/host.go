@@ -109,6 +109,9 @@ type Tuning struct {
 	// CrossCheck asks raft whether it agrees with all that is done without it, so that a fast path's mistake is a panic. It is off since it does
 	// the work that they save; neither its cost nor its gain was measured. Turn it on in tests, as the simulator does. journal/without-raft.md is on what it checks.
 	CrossCheck bool
+	// ContendOneIn has a round treat one group in so many as if it were being stepped. It is zero since it only costs
+	// time. The simulator sets it, since its tasks never overlap. See journal/replication-by-rounds.md.
+	ContendOneIn uint64
 }
 
 // DefaultTuning suits a node with that many cores and that much memory.

@@ -185,7 +185,7 @@ func (l *leading) shareOut(callCount, ackCount int) {
 
 // lead makes the visits to some groups.
 func (l *leading) lead(groups []*group, visits []visit) {
-	replicas := l.held.hold(groups)
+	replicas := l.held.hold(&l.host.cfg, groups)
 	defer l.held.release(groups)
 	l.beginRound()
 	for i, g := range groups {
