@@ -171,6 +171,8 @@ func TestLargeRequestsWaitTheirTurn(t *testing.T) {
 		}
 	}
 	check(t, calls.Wait())
+	held.Lock()
+	defer held.Unlock()
 	if held.bytes < command.MaxValueBytes || held.bytes > memory.Requests.Limit() {
 		t.Errorf("at most %d bytes were claimed", held.bytes)
 	}

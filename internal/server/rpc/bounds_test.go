@@ -107,7 +107,8 @@ func flood(t *testing.T) (_ *testServer, c *rawClient, tasks manualPool, read *a
 	for range 8 * turnFrames {
 		c.streams++
 		// These are the first call's headers, from HPACK's tables.
-		c.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*c.streams + 1, BlockFragment: []byte{0x83, 0xbe, 0xbf}, EndHeaders: true})
+		block := []byte{0x83, 0xbe, 0xbf}
+		c.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*c.streams + 1, BlockFragment: block, EndHeaders: true})
 		c.WriteRSTStream(2*c.streams+1, http2.ErrCodeCancel)
 	}
 	check(t, frames.Flush())

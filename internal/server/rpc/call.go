@@ -40,7 +40,8 @@ type Call struct {
 	serving bool // a goroutine or a command.Submitter has it
 	bytes   int  // in the connection's account
 	kept    []*Reservation
-	// listed is set once anything but the connection's map and its Inbox has pointed to the call. It is then not reused.
+	// listed is set once anything but the connection's map and its Inbox has pointed to the call.
+	// Such a call is never used again.
 	listed    bool
 	idleLooks int
 

@@ -39,7 +39,7 @@ func TestEachCallerGetsItsOwnReplyAmongCallsOfAllSizesAndSomeCancelled(t *testin
 				var out text
 				err := conn.Invoke(ctx, []string{echoCommand, echoUnary}[rand.N(2)], in, &out)
 				if cancel(); out.Value != in.Value && !(impatient && status.Code(err) == codes.Canceled) {
-					return fmt.Errorf("%.10q of %d bytes came back as %.10q: %v", in.Value, len(in.Value), out.Value, err)
+					return fmt.Errorf("%.10q came back as %.10q: %v", in.Value, out.Value, err)
 				}
 			}
 			return nil
@@ -106,19 +106,27 @@ func TestABadCallGetsAnErrorAndItsConnectionGoesOn(t *testing.T) {
 		send func(*rawClient)
 		want string
 	}{
-		"no such method":      {with(":path", "/test/None"), "status 12"},
-		"not gRPC":            {with("content-type", "text/html"), "status 3"},
-		"not a POST":          {with(":method", "GET"), "status 3"},
-		"compression":         {with("grpc-encoding", "gzip"), "status 12"},
-		"a timeout's unit":    {with("grpc-timeout", "5s"), "status 13"},
-		"too many headers":    {with(slices.Repeat([]string{"a", strings.Repeat("b", 1000)}, 100)...), "FRAME_SIZE_ERROR"},
-		"no request":          {sending(nil), "status 13"},
-		"half a request":      {sending(whole[:7]), "status 13"},
-		"two requests":        {sending(slices.Concat(whole, whole)), "status 13"},
-		"a compressed flag":   {sending(append([]byte{1}, whole[1:]...)), "status 13"},
-		"a request of 4 GiB":  {func(c *rawClient) { c.WriteData(c.begin(echoUnary), false, []byte{0, 255, 255, 255, 255}) }, "status 8"},
-		"data after the last": {func(c *rawClient) { c.WriteData(c.call(echoCommand, "held"), true, whole) }, "STREAM_CLOSED"},
-		"a window too wide":   {func(c *rawClient) { c.WriteWindowUpdate(c.begin(echoUnary), math.MaxInt32) }, "FLOW_CONTROL_ERROR"},
+		"no such method":   {with(":path", "/test/None"), "status 12"},
+		"not gRPC":         {with("content-type", "text/html"), "status 3"},
+		"not a POST":       {with(":method", "GET"), "status 3"},
+		"compression":      {with("grpc-encoding", "gzip"), "status 12"},
+		"a timeout's unit": {with("grpc-timeout", "5s"), "status 13"},
+		"too many headers": {
+			with(slices.Repeat([]string{"a", strings.Repeat("b", 1000)}, 100)...), "FRAME_SIZE_ERROR",
+		},
+		"no request":        {sending(nil), "status 13"},
+		"half a request":    {sending(whole[:7]), "status 13"},
+		"two requests":      {sending(slices.Concat(whole, whole)), "status 13"},
+		"a compressed flag": {sending(append([]byte{1}, whole[1:]...)), "status 13"},
+		"a request of 4 GiB": {func(c *rawClient) {
+			c.WriteData(c.begin(echoUnary), false, []byte{0, 255, 255, 255, 255})
+		}, "status 8"},
+		"data after the last": {func(c *rawClient) {
+			c.WriteData(c.call(echoCommand, "held"), true, whole)
+		}, "STREAM_CLOSED"},
+		"a window too wide": {func(c *rawClient) {
+			c.WriteWindowUpdate(c.begin(echoUnary), math.MaxInt32)
+		}, "FLOW_CONTROL_ERROR"},
 		"a late request": {func(c *rawClient) {
 			stream := c.begin(echoCommand, "grpc-timeout", "1n")
 			c.expectNothing()

@@ -107,7 +107,8 @@ func (k *Call) newContext() (ctx context.Context) {
 func (k *Call) handle(ctx context.Context, request *[]byte) {
 	c, m := k.conn, k.method
 	ctx = peer.NewContext(ctx, &peer.Peer{Addr: c.Socket.RemoteAddr()})
-	s := &stream{call: k, request: request, ctx: auth.WithSession(metadata.NewIncomingContext(ctx, k.metadata), k.Session)}
+	ctx = auth.WithSession(metadata.NewIncomingContext(ctx, k.metadata), k.Session)
+	s := &stream{call: k, request: request, ctx: ctx}
 	var reply []byte
 	var err error
 	if m.stream != nil {

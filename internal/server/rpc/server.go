@@ -5,7 +5,7 @@
 //
 //   - A method that is one Command is served within its connection's turn, and its round, with no goroutine. To refuse
 //     a call then costs little, so an overloaded node goes on serving.
-//   - Every call, request and reply claims its memory before it has any. One for which there is none waits or is refused.
+//   - Every call, request and reply claims its memory first. One for which there is none waits or is refused.
 //   - A write takes its stamp from the bytes that brought it; see package gate.
 //
 // Each call is counted from its headers until its stream is closed and nothing serves it any more. So a client that

@@ -100,7 +100,8 @@ func requestFor(call *command.Call) (method string, _ proto.Message) {
 	case command.StockAdd:
 		return larchpb.Larch_StockAdd_FullMethodName, &larchpb.StockAddRequest{Key: key, Delta: c.N, Id: id}
 	case command.Reserve:
-		return larchpb.Larch_Reserve_FullMethodName, &larchpb.ReserveRequest{Key: key, Hold: id, Quantity: c.N, TtlMs: c.M}
+		request := &larchpb.ReserveRequest{Key: key, Hold: id, Quantity: c.N, TtlMs: c.M}
+		return larchpb.Larch_Reserve_FullMethodName, request
 	case command.StockSet:
 		return larchpb.Larch_StockSet_FullMethodName, &larchpb.StockSetRequest{Key: key, Count: &c.N, Id: id}
 	case command.Extend:
