@@ -16,13 +16,21 @@ rebuilt meanwhile, so the last two rows of the first table include some of its g
 | | Bare frames | 60,000; 90,000; 120,000 | 15; 45; 18 | 71; 46; 37 |
 
 Most of that CPU is the cost of a round, whatever it carries. The port's own share, with its system calls, fell from 40 to 60 µs a
-call to about 4. Offered 250,000 a second, the last answered 210,000, and refused the excess after a median of 36 ms.
+call to about 4 with bare frames. On a later core, which held 130,000 a second in one trial of two, twice that was answered in full.
+Offered 390,000, it answered 254,000 and refused the excess after a median of 36 ms, and no attempt timed out.
+
+**Compare only rows with the same generator.** Bare frames come in fewer packets, which helps the library's server too. On three nodes of four cores:
+
+| Generator | The released build: p99 of writes, ms | On the reactor, with the new core |
+|---|---|---|
+| The library's client | 77 at 45,000/s; 37 at 60,000; 44 at 75,000 | 7 at 70,000; 206 at 100,000, with the generator on 6.5 of its 8 cores |
+| Bare frames | 16 at 75,000, on 81% of its cores | 11 at 200,000; 13 at 250,000; 39 at 500,000 |
 
 ## First, the library as far as it would go
 
 The patch keeps 256 goroutines with grown stacks, reads and flushes a connection once in a round, gathers a round's
 calls for the router, spares the copy of the headers, and refuses in the tap when input has waited 40 ms. At saturation
-system calls fell from 38% of the profile to 8%. It held no more than before.
+system calls were 8% of its profile. It held no more than before.
 
 - What is left is flat. A node made about 125 allocations of 11 KB for each call: a stream, two timers, five contexts,
   the headers' map, and the events of the stats handler, by which we held a large request back.
