@@ -50,6 +50,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [A restore is a recovery whose ranges come from a backup](restores.md) | The design gave each range a lone voter, and one clock to both halves of a split. |
 | [An undo adds the opposite of an import's events, by force](undo.md) | The design skipped keys that were oversold, which would have gone on selling. |
 | [An independent review of backups and undo](backups-checked.md) | We dated a stretch as if logical time ran through an outage, and ordered imports by when they began. |
+| [A backup is pruned without a lock](pruning-backups.md) | We first had a manifest that could be withdrawn, and one listing for both pins and bases. |
 
 ## Speed
 
@@ -76,6 +77,14 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [A busy node works in rounds](rounds.md) | None is recorded. |
 | [Clients and nodes share one call protocol, and one poller reads the clients' sockets](one-call.md) | We expected the poller to halve the CPU of light traffic. It saved 8%. |
 | [A hot key's ids are looked up by its one apply worker](hot-key.md) | We expected a second worker for the look-ups to raise the rate. It mostly cost more CPU, and the limit stayed where it was. |
+| [A blocking call is made cheap by its cache misses, not by its instructions](a-cheap-client.md) | We expected the router's redesign to be the gain. It gave 14%, and the cache misses on sleeping callers' stacks mattered more. |
+| [The fast paths replicate many ranges together, and a leader drops its RawNode](replication-by-rounds.md) | We thought that telling raft of entries in bulk was cheap, and that a leader's RawNode could not be made again without logging an entry. |
+| [Busy followers install their leader's saves](installing-saves.md) | We thought that followers could afford to look up each changed row. |
+| [A worker applies many ranges' entries together](applying-in-batches.md) | We took hand-overs and bookkeeping for most of a write's cost. |
+| [A leader keeps its pages in a buffer pool, and finds rows in batches](buffer-pool.md) | We thought that pages of ids could share one log with rows. They raised the misses by over half. |
+| [A node's front works by the batch, and a goroutine that is awake goes on working](front-in-batches.md) | We thought that few connections make a short task, and that handing off the processor during a sync would pay. |
+| [Rounds begin when CPU is short](rounds-by-cpu.md) | We thought that a finer ladder of periods would be gentler. |
+| [gRPC is served on the reactor, and not by its library's server](grpc-on-the-reactor.md) | We blamed packets and wake-ups. And the library's client gives out before the server does. |
 
 ## Overload and memory
 
@@ -136,6 +145,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [The main benchmark is Larchmont's shop, with more rows than memory](the-shop.md) | We expected checking to be the generator's main cost. It is the many clients' small messages. |
 | [The shop is measured on one quiet machine, not on small VMs](shop-on-vms.md) | We thought that a p99 on those VMs would measure Larch. A program with no store missed it there too. |
 | [The load generator keeps few pointers, so that its own pauses are not measured](generator-stalls.md) | We blamed its long garbage collections on its ledger of keys, which had no pointers. Its schedules of commands were one of three causes. |
+| [The generator's records grow in small steps outside the heap, and it reports its own lag](a-generator-that-lasts.md) | We blamed the doubling of its tables, which arithmetic clears. We never reproduced the stalls. |
 | [Power cuts, wrong clocks and failover are tested on separate machines](separate-machines.md) | We expected losing a node to be harder than getting it back. Losing it cost 2 s, and its return 13. |
 | [Earlier figures, and the builds behind them, are kept in the journal](earlier-figures.md) | None is recorded. |
 | [The performance page gives today's figures, and the earlier ones are kept here](earlier-performance.md) | None is recorded. |

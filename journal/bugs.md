@@ -28,12 +28,9 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 
 - [Open: a node that missed a chain of splits gets the children one at a time](bug-chain-of-splits-catches-up-slowly.md)
 - [Open: a full voter that has fallen behind a large range does not catch up](bug-full-voter-stays-behind.md)
-- [Nodes stay frozen after an interrupted recover](bug-interrupted-freeze-stays.md)
 - [Open: a journal that is larger than all the room left gives none of its garbage back](bug-journal-larger-than-room-left.md)
 - [Open: a Go client's lone large value stays on a narrow link](bug-lone-value-stays-on-narrow-link.md)
 - [Open: two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
-- [Two moved nodes wait for each other beside a disk that was put back](bug-moved-nodes-wait-for-each-other.md)
-- [Open: many gRPC calls with overlong keys close their connection](bug-overlong-key-closes-connection.md)
 - [Open: on full disks, a write in doubt bars its key on its Redis connection](bug-unknown-write-bars-key-on-full-disks.md)
 - [Open: a zone that fails while a replica moves within it stops that range](bug-zone-lost-during-move.md)
 
@@ -174,6 +171,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [`larch init` on a machine with a new disk founded a second cluster](bug-init-on-a-new-disk.md)
 - [`larch init` on a new disk founds a second cluster, if no seed has answered](bug-init-without-seeds.md)
 - [An inline command stored other bytes than it does in Redis](bug-inline-quotes-store-other-bytes.md)
+- [Nodes stayed frozen after an interrupted recover: the simulator's mistake](bug-interrupted-freeze-stays.md)
 - [The room kept for a rebuilt replica kept it from being sent again](bug-kept-room-bars-its-own-learner.md)
 - [A stranger stalled the cluster by asking TLS for new keys](bug-key-updates-stall-cluster.md)
 - [Clocks that were behind by little, or had not been heard, hid a suspension](bug-lag-hides-suspension.md)
@@ -212,6 +210,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [Another user could make a node overwrite any of its files](bug-marks-folder-of-another-user.md)
 - [A mark inside the data folder went back with it](bug-marks-inside-data.md)
 - [A write was trusted to one member of its range, which had slept with its sender](bug-member-slept-too.md)
+- [Two moved nodes seemed to wait for each other beside a disk that was put back](bug-moved-nodes-wait-for-each-other.md)
 - [Lost nodes that return ignore a survivor that has a new address, and serve their old counts](bug-moved-survivor-ignored.md)
 - [`ms_left` could promise more than a hold had](bug-ms-left-overstates.md)
 - [A named `ReserveCart` lost its deadline, and could still release part of a sale](bug-named-cart-loses-deadline.md)
@@ -236,6 +235,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [An old folder from when its node was a range's only voter served its old counts](bug-only-voter-trusts-its-mark.md)
 - [The loss of most nodes paged nobody](bug-outage-pages-nobody.md)
 - [Two exports to one file left it damaged, and the first succeeded](bug-overlapping-exports.md)
+- [Many gRPC calls with overlong keys closed their connection](bug-overlong-key-closes-connection.md)
 - [A small disk with one large range counted as full with half of it free](bug-overwrites-fill-small-disk.md)
 - [Nodes that were given up served for a moment while they doubted those that had rebooted since](bug-pair-doubts-rebooted-nodes.md)
 - [A node that had stood still broke its Redis connections, on which libraries repeat what was applied](bug-pause-breaks-connections.md)
@@ -378,6 +378,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A `ReserveCart` that fails can release lines from under a sale that has no claims](bug-unclaimed-sale-meets-release.md)
 - [An undo misses an import that ran beside the undone one and was cut short](bug-undo-misses-concurrent-import.md)
 - [A rebooted node led ranges for which it could accept no token](bug-uninformed-leader-blocks-range.md)
+- [A busy node took its own delay for a client's silence](bug-unnoticed-input-is-silence.md)
 - [Two nodes that had been unplugged took a survivor that had rebooted for a copy, and served before they heard it](bug-unplugged-pair-doubts-survivor.md)
 - [Two nodes that `larch recover` had given up served before they heard of it, if they had been unplugged](bug-unplugged-pair-serves-at-once.md)
 - [A short pipeline and the node waited for each other, until go-redis sent it again](bug-unread-replies-jam-pipeline.md)
@@ -385,6 +386,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A machine whose clocks had all stopped applied the writes of a revoked token](bug-unseen-suspension-applies-revoked-writes.md)
 - [A machine that woke with all its clocks stopped trusted its old tokens for five seconds](bug-unseen-suspension-trusts-token.md)
 - [A running Go client was refused the ranges of a leader that was unsure of its tokens](bug-unsure-leader-refuses-client.md)
+- [After an upgrade, the directory's replicas differed](bug-upgrade-divides-directory.md)
 - [A stored value could pass for a batch of the log](bug-value-poisons-log.md)
 - [The verbs believed a seed that was cut off or behind](bug-verbs-believe-first-seed.md)
 - [`larch verify` ran for minutes beyond its timeout](bug-verify-ignores-timeout.md)
