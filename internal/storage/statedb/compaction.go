@@ -21,8 +21,8 @@ import (
 // Where there is no room to merge all of a tree, a pass takes the place of that.
 
 const (
-	// A save merges no more than this, which takes about a millisecond.
-	smallBytes, smallPairs = 256 << 10, 24 << 10
+	// A save merges no more than this, which takes a millisecond or two.
+	smallBytes, smallPairs = 256 << 10, 12 << 10
 	// maxSaves is how many runs in the journal one in memory may stand for, since a restart reads them all.
 	maxSaves = 64
 	// baseShare of the oldest run of rows is how large the others may grow together. Those have filters in memory.
