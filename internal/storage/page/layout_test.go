@@ -24,7 +24,8 @@ func text(random *rand.Rand, alphabet string, n int) []byte {
 func nearlyFitting(random *rand.Rand, layout Layout) map[string][]byte {
 	oneOf := func(sizes ...int) int { return sizes[random.IntN(len(sizes))] }
 	anyText := func(n int) []byte {
-		return text(random, []string{"01", "0123456789", idAlphabet, idAlphabet, "09/:a\x00\x01\x08\xb9\xff"}[random.IntN(5)], n)
+		alphabets := []string{"01", "0123456789", idAlphabet, idAlphabet, "09/:a\x00\x01\x08\xb9\xff"}
+		return text(random, alphabets[random.IntN(len(alphabets))], n)
 	}
 	pairs, prefix := map[string][]byte{}, strings.Repeat("k", oneOf(0, 3, 30, 245))
 	stemBytes, stem, label := oneOf(0, 1, 7, 8, 9, 14, 15, 16, 17), []byte(nil), []byte(nil)
@@ -117,8 +118,10 @@ func TestARandomIDTakesLittleMoreThanItsEntropy(t *testing.T) {
 	for i := range count {
 		key, id := fmt.Sprintf("larchmont/store/0412/gtin/%014d", 4012345678901+i*249_871), text(random, idAlphabet, 22)
 		names[key+"\x00\x01"+string(id)] = text(random, idAlphabet, valueBytes)
-		body := fmt.Appendf(nil, "the body of a change, with %s and %s", text(random, idAlphabet, 3), text(random, idAlphabet, 3))
-		changes[key+string(binary.BigEndian.AppendUint64(nil, 1<<40+random.Uint64N(1<<24)))] = slices.Concat([]byte{22}, id, body)
+		body := fmt.Appendf(nil, "the body of a change, with %s and %s",
+			text(random, idAlphabet, 3), text(random, idAlphabet, 3))
+		time := binary.BigEndian.AppendUint64(nil, 1<<40+random.Uint64N(1<<24))
+		changes[key+string(time)] = slices.Concat([]byte{22}, id, body)
 	}
 	if size := len(build(&Builder{Layout: Names}, names)); size > count*(idBytes+valueBytes+8) {
 		t.Errorf("an id takes %d bytes", size/count)

@@ -61,8 +61,6 @@ func unpackEightDigits(w uint64) uint64 {
 	return (w|w<<4)&(0x0f*eachByte) | '0'*eachByte
 }
 
-func digitAt(packed []byte, i int) byte { return '0' + packed[i>>1]>>(i&1*4)&15 }
-
 // idAlphabet has the characters of the Go client's ids, and of UUIDs, ULIDs and most order numbers.
 // It is part of the disk format.
 const idAlphabet = "-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefghijklmnopqrstuvwxyz"

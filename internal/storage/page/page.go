@@ -154,8 +154,8 @@ type Stretch struct{ Pairs, LogicalBytes int }
 // Cursor over them. Its Value is then void. It stops after about so many bytes, and before any pair that is not plainly
 // below the key limit, which is no bound if it is empty. The limit must be above the Cursor's key.
 //
-// Most of a merge into the oldest run of rows is such stretches, so this rebuilds only the last key. A pair is below the
-// limit if it keeps the byte in which the Cursor's key is, or replaces that with a digit that is still too low.
+// Most of a merge into the oldest run of rows is such stretches, so this rebuilds only the last key. A pair is below
+// the limit if it keeps the byte in which the Cursor's key is, or replaces that with a digit that is still too low.
 func (b *Builder) CopyStretch(data []byte, c *Cursor, limit []byte, bytes int) (_ []byte, copied Stretch) {
 	if !b.ends.known || !c.ends.known {
 		return data, copied

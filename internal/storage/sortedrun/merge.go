@@ -253,7 +253,8 @@ func (m *Merge) Next() bool {
 	return true
 }
 
-// limit returns the key below which the current cursor has all of the Merge's pairs, or an empty one if it has them all.
+// limit returns the key below which the current cursor has all of the Merge's pairs, or an empty one if it has them
+// all.
 func (m *Merge) limit() []byte {
 	if len(m.waiting) == 0 {
 		return m.upper

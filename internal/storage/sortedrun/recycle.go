@@ -9,9 +9,10 @@ import (
 	"github.com/larchkv/larch/internal/base/invariants"
 )
 
-// Every save and every small merge makes a run in memory, which lives for seconds. Left to the garbage collector, their
-// bytes would bring on a collection every few seconds, and each takes one of a node's processors for a tenth of a second.
-// So new runs take the buffers of old ones. The buffers stay in Go's heap: one that is not recycled is only garbage.
+// Every save and every small merge makes a run in memory, which lives for seconds. Left to the garbage collector,
+// their bytes would bring on a collection every few seconds, and each takes one of a node's processors for a tenth of
+// a second. So new runs take the buffers of old ones. The buffers stay in Go's heap: one that is not recycled is only
+// garbage.
 
 const (
 	// Runs from minBufferBytes up to maxBufferBytes have buffers of a size class, of which a doubling has eight.
@@ -63,16 +64,18 @@ func (l *bufferLists) take(class int) (buffer []byte) {
 	return buffer
 }
 
-// put keeps a buffer. Beyond a limit, the longest list gives way, so sizes that are no longer wanted do not stay for good.
+// put keeps a buffer. Beyond a limit, the list with the most bytes gives way, so that sizes which are no longer wanted
+// do not stay for good.
 func (l *bufferLists) put(buffer []byte, limitBytes int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	class, _, _ := classOf(cap(buffer))
 	l.byClass[class] = append(l.byClass[class], buffer[:0])
 	for l.bytes += int64(cap(buffer)); l.bytes > limitBytes; l.take(class) {
+		most := 0
 		for other, list := range &l.byClass {
-			if len(list) > len(l.byClass[class]) {
-				class = other
+			if len(list) > 0 && len(list)*cap(list[0]) > most {
+				class, most = other, len(list)*cap(list[0])
 			}
 		}
 	}

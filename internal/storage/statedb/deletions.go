@@ -19,8 +19,8 @@ const (
 // pacedFS pauses after it has deleted a file, for as long as that file's size is worth.
 //
 // On a file system that discards what is deleted, the log's syncs wait behind the discards: for 14 to 18 ms each while
-// files of 64 MiB go one after another. Files of 4 MiB, 10 ms apart, cannot be seen in them. Only the goroutines that do
-// nothing but give space back delete whole files, so no command and no flush waits for these pauses.
+// files of 64 MiB go one after another. Files of 4 MiB, 10 ms apart, cannot be seen in them. Only the goroutines that
+// do nothing but give space back delete whole files, so no command and no flush waits for these pauses.
 type pacedFS struct {
 	vfs.FS
 	store   *Store

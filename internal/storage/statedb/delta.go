@@ -8,7 +8,8 @@ import (
 // A Delta is what has been put in a range's trees between two saves, packed as one run for each tree that has changed.
 //
 // Its encoding depends only on what was put, and not on the runs that the range already has. So two replicas that
-// apply the same entries to the same state pack the same bytes, and one replica can save a Delta that another has packed.
+// apply the same entries to the same state pack the same bytes, and one replica can save a Delta that another has
+// packed.
 type Delta struct {
 	layers [trees][]layer // at most one each, in memory
 

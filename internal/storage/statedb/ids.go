@@ -8,7 +8,7 @@ import (
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
 
-// The tree of IDs has a whole id window of records, a day's by default, and nearly all of them lie in its oldest run.
+// The tree of IDs has a whole id window of records, a day's by default, and half or more of them lie in its oldest run.
 // That run need not be in the page cache, nor its filter in memory. This file has the ways to use the tree without
 // waiting for the disk: a live hold is found without reading old pages.
 

@@ -39,7 +39,7 @@ const (
 	drainBytes = 64 << 10
 	// timeSamples is about how many times a layer's halfLife is the median of.
 	timeSamples = 16
-	// archivePairs is the size from which the oldest run of the IDs is an archive. It has nearly all of a window's
+	// archivePairs is the size from which the oldest run of the IDs is an archive. It has most of a window's
 	// ids, and nearly every look-up is for a new id or a recent hold.
 	archivePairs = 8 << 10
 )
@@ -141,7 +141,9 @@ func (o *output) spill(folder *sortedrun.Folder) (err error) {
 	if err == nil {
 		err = o.file.Drain()
 	}
-	if err == nil && o.fileBytes > 0 && (o.writer.Drained() >= o.fileBytes || o.fileBytes < drainBytes || o.keys > 0 && int64(o.added) > o.keys) {
+	filterIsFull := o.keys > 0 && int64(o.added) > o.keys
+	isFull := o.writer.Drained() >= o.fileBytes || o.fileBytes < drainBytes || filterIsFull
+	if err == nil && o.fileBytes > 0 && isFull {
 		err = o.endFile()
 	}
 	return err
@@ -156,7 +158,8 @@ func (o *output) endFile() error {
 	return err
 }
 
-// finish returns the output as layers, or as none if it is empty. Only one that has been spilled can fail, and must then be abandoned.
+// finish returns the output as layers, or as none if it is empty. Only one that has been spilled can fail, and must
+// then be abandoned.
 func (o *output) finish() (made []layer, err error) {
 	var l layer
 	writer, file := o.writer, o.file

@@ -171,7 +171,8 @@ func (a *aisle) apply(b *testing.B, now time.Duration, calls []*command.Call) {
 	const founded, age = 1_800_000_000_000, time.Hour
 	meta := a.machine.Meta()
 	header := entry.Header{
-		Elapsed: age + now - meta.Clock, Now: age + time.Minute + now, History: time.Hour, WallMillis: founded + now.Milliseconds(),
+		Elapsed: age + now - meta.Clock, Now: age + time.Minute + now,
+		History: time.Hour, WallMillis: founded + now.Milliseconds(),
 	}
 	id := raftlog.EntryID{Index: meta.Applied.Index + 1, Term: 6}
 	_, err := a.machine.Apply(raftlog.NewEntry(id, false, entry.AppendWrites(nil, header, calls)), nil)
@@ -180,11 +181,14 @@ func (a *aisle) apply(b *testing.B, now time.Duration, calls []*command.Call) {
 
 // reserve schedules a hold and its ending: seven in ten are extended and sold, one is released, and two expire.
 func (a *aisle) reserve(second int) {
-	hold := a.request(a.popularKey(), command.Command{Op: command.Reserve, N: 1 + a.random.Int64N(3), M: cartTTL.Milliseconds()})
+	hold := a.request(a.popularKey(), command.Command{
+		Op: command.Reserve, N: 1 + a.random.Int64N(3), M: cartTTL.Milliseconds(),
+	})
 	a.later[second] = append(a.later[second], hold)
 	then := func(seconds int, c command.Command) {
 		c.ID = hold.Commands[0].ID
-		a.later[second+seconds] = append(a.later[second+seconds], command.Request{Key: hold.Key, Commands: []command.Command{c}})
+		due := second + seconds
+		a.later[due] = append(a.later[due], command.Request{Key: hold.Key, Commands: []command.Command{c}})
 	}
 	switch ending, thinking := a.random.IntN(10), int(30*math.Pow(16, a.random.Float64())); {
 	case ending < 7:
