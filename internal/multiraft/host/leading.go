@@ -104,7 +104,8 @@ func (l *leading) receive(node keyspace.NodeID, message []byte) error {
 func (l *leading) acknowledge(from replica.Envelope, items []replica.Item) {
 	l.mu.Lock()
 	for _, item := range items {
-		if ack := (acknowledgement{Item: item, from: from}); ack.isOwn() || len(l.arrived.acks) < maxQueuedAcknowledgements {
+		ack := acknowledgement{Item: item, from: from}
+		if ack.isOwn() || len(l.arrived.acks) < maxQueuedAcknowledgements {
 			l.arrived.acks = append(l.arrived.acks, ack)
 		}
 	}

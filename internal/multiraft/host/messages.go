@@ -71,7 +71,8 @@ func (h *Host) deliver(m *replica.Message) {
 		g.needed.Store(needed)
 	}
 	weight := raftlog.Weight(m.Raft.GetEntries())
-	if weight > 0 && (h.appendPressure().drops(g) || h.shouldPutOff(g.desc.Load(), m) || h.disk.declines(g.desc.Load(), m)) {
+	desc := g.desc.Load()
+	if weight > 0 && (h.appendPressure().drops(g) || h.shouldPutOff(desc, m) || h.disk.declines(desc, m)) {
 		return
 	}
 	g.mu.Lock()

@@ -21,7 +21,8 @@ func (p *leaderFastPath) check() {
 	r := p.r
 	p.restoreRaft().WithProgress(func(id uint64, _ raft.ProgressType, rafts tracker.Progress) {
 		if f := r.leadership.follower(keyspace.ReplicaID(id)); f != nil && rafts.Match > f.match {
-			panic(fmt.Sprintf("%v: the fast path has a match of %d for n%d; raft has %d", r.desc, f.match, f.Node, rafts.Match))
+			panic(fmt.Sprintf("%v: the fast path has a match of %d for n%d; raft has %d",
+				r.desc, f.match, f.Node, rafts.Match))
 		}
 	})
 }

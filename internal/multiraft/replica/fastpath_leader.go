@@ -239,7 +239,8 @@ func (p *leaderFastPath) restoreRaft() *raft.RawNode {
 	}
 	s := node.BasicStatus()
 	if s.RaftState != raft.StateLeader || s.GetTerm() != r.log.Term || s.GetCommit() != r.log.Commit {
-		panic(fmt.Sprintf("%v: the fast path has %+v, from the matches %v; raft has %v", r.desc, r.log.State, matches, s))
+		panic(fmt.Sprintf("%v: the fast path has %+v, from the matches %v; raft has %v",
+			r.desc, r.log.State, matches, s))
 	}
 	return node
 }

@@ -95,7 +95,8 @@ func newGroup(t *testing.T, s Settings, voters, learners int) *group {
 		if err != nil || log.Start(func(uint64) {}) != nil {
 			t.Fatal("cannot start a log:", err)
 		}
-		g.nodes = append(g.nodes, &node{group: g, id: m.Node, disk: log, log: log.NewRange(desc.ID, m.Replica, statedb.InitialApplied, raftlog.Normal)})
+		own := log.NewRange(desc.ID, m.Replica, statedb.InitialApplied, raftlog.Normal)
+		g.nodes = append(g.nodes, &node{group: g, id: m.Node, disk: log, log: own})
 	}
 	for _, n := range g.nodes {
 		n.Replica = New(&g.settings, n, Start{Range: desc, Applied: statedb.InitialApplied, Log: n.log})

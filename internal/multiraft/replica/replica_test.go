@@ -188,8 +188,10 @@ func TestALeaderThatLeavesTheFastPathSendsAndWritesNothing(t *testing.T) {
 	leader.sent = nil
 	state, fast := leader.log.State, leader.leaderFast.active()
 	leader.rawNode()
-	if leader.processReady(); !fast || len(leader.sent) > 0 || leader.log.State != state || leader.disk.BacklogBytes() > 0 {
-		t.Errorf("on the fast path: %v; it sent %v, and went from %+v to %+v", fast, leader.sent, state, leader.log.State)
+	leader.processReady()
+	if !fast || len(leader.sent) > 0 || leader.log.State != state || leader.disk.BacklogBytes() > 0 {
+		t.Errorf("on the fast path: %v; it sent %v, and went from %+v to %+v",
+			fast, leader.sent, state, leader.log.State)
 	}
 	g.nodes[1].syncsHeld = false
 	g.expect(w, "once raft has heard of a second disk", command.Done)
@@ -220,7 +222,8 @@ func TestTheFastPathBoundsWhatAFollowerHasInFlight(t *testing.T) {
 		if g.run(5 * time.Millisecond); len(w.ends) == 0 {
 			t.Fatal("a write waited for the slow follower")
 		}
-		if fast, sent := leader.leaderFast.active(), slow.log.BytesAfter(from); fast != (sent-len(value) < maxUnacknowledgedBytes) {
+		fast, sent := leader.leaderFast.active(), slow.log.BytesAfter(from)
+		if fast != (sent-len(value) < maxUnacknowledgedBytes) {
 			t.Fatalf("with %d bytes in flight, the fast path is in use: %v", sent, fast)
 		}
 	}
