@@ -84,7 +84,10 @@ func (r *receiver) receive() error {
 	if *buffer, err = r.frames.readBody(size, *buffer); err != nil {
 		return err
 	}
-	if r.body = *buffer; lane == peer.Bulk {
+	// A reader that joins a busy pool does its tasks for a while. If it did so between frames that have already arrived,
+	// it would fall ever further behind, and the heartbeats among those would come too late.
+	isBehind := r.buffered.Buffered() > 0
+	if r.body = *buffer; lane == peer.Bulk || isBehind {
 		r.Run()
 	} else {
 		r.network.cfg.Join(r)

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/network/peer"
 )
 
@@ -43,5 +45,33 @@ func TestWhatASenderCannotWriteAtOnceFollowsWithoutIt(t *testing.T) {
 				t.Fatalf("message %d of %d is wrong", i, count)
 			}
 		}
+	}
+}
+
+// Otherwise a backed-up pool would hold up the heartbeats behind them, and peers would be taken for dead.
+func TestAReaderDoesNotJoinABusyPoolBetweenFramesThatHaveArrived(t *testing.T) {
+	t.Parallel()
+	const frames = 500
+	var joins atomic.Int64
+	allSent := make(chan struct{})
+	a, b := startNode(t, 1), startNode(t, 2, func(cfg *Config) {
+		cfg.Join = func(task sched.Task) {
+			joins.Add(1)
+			task.Run()
+			<-allSent
+		}
+	})
+	a.meet(b)
+	a.Send(2, peer.Replica, nil)
+	b.next(t)
+	for range frames {
+		a.Send(2, peer.Replica, nil)
+	}
+	close(allSent)
+	for range frames {
+		b.next(t)
+	}
+	if n := joins.Load(); n == 0 || n > frames/4 {
+		t.Errorf("it joined %d times for %d frames", n, frames)
 	}
 }
