@@ -67,3 +67,7 @@ Rolling reboots of 18 nodes, `roll.sh` and real volume snapshots were not run.
 | The simulator's seeds | Narrower in one way: no address changes after a recovery. The random stories have that. |
 | `chaos` and the audit | As strict: no more writes are excused. They shorten the silence to 1 s, which is harsher. |
 | Mutants of reforms and forks | Each rule that is left has a successor. This was read, and the mutants were not all run. |
+
+**A story that the simulator cannot finish.** One random story ended with "n3 came up as n6". A staging clone of n1 had come home while n3 was down, and brought the
+address of n3's clone. When n3 was later emptied, no member had its address on record, so it joined under a new id. That is what the directory should do with such an applicant,
+but the simulator's machines keep their ids, so it stopped there. Nothing had been lost up to that point. The twelve stories of `make test` change with the code, and may meet this again.
