@@ -250,3 +250,29 @@ func TestConnectionsShareASubmitAndKeepTheirOrder(t *testing.T) {
 		t.Error("the calls were submitted as", got)
 	}
 }
+
+// slow takes as long over a turn as a whole batch may last.
+type slow struct{ counted }
+
+func (s *slow) Read() error {
+	time.Sleep(time.Millisecond)
+	return s.counted.Read()
+}
+
+func TestSlowTurnsAreAheadOfRaftOnlyOneToATask(t *testing.T) {
+	const tasks = 3 // a short and a long one of the ordinary lane, and one of the busy lane
+	var workers queue
+	r, turns := newReactor(t, &workers), 0
+	synctest.Test(t, func(t *testing.T) {
+		var sockets []*socket
+		for range maxLongTurns {
+			sock := new(socket)
+			sock.arrived.WriteString("abc")
+			c := newConn(t.Context(), sock, r)
+			c.protocol, c.open = &slow{counted{greedy{conn: c}, &turns}}, true
+			c.Wake()
+			sockets = append(sockets, sock)
+		}
+		runAll(t, &workers, &turns, func() int { return tasks }, sockets)
+	})
+}
