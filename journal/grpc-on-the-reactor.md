@@ -53,9 +53,17 @@ each call a context of its own so as to stop a timer that the library leaked. It
 It has been used by grpc-go, by gRPC's C core from Python, by grpc-js and by grpcurl, with values of 1 MiB, 900 calls at once, and
 errors. Java's client has not been tried.
 
-**Costs.** Operators' calls now pass through the step workers, as all clients' do. A cancelled command is no longer withdrawn
-from the router, and may be retried until its deadline; its outcome was unknown before too. The server sends no keepalive
+**Costs.** Operators' calls now pass through the step workers, as all clients' do. The server sends no keepalive
 pings, and leaves a dead machine to TCP's.
+
+**What an independent review found.** Each now has a test that failed without its mend.
+
+- A call that was reset while its reply waited for a window stayed in the queue of replies, with its request, after its claims had
+  ended. One connection with no open call kept 17 MB that no budget counted, for as long as it liked. A call now leaves the queue as it closes.
+- A cancelled command was retried for up to 5 s. We had accepted that, since its outcome is unknown anyway. But a write that was
+  cancelled during an election was then nearly sure to be applied after it, perhaps over its caller's next. The router now asks the
+  caller before each retry, which costs a first copy nothing.
+- A connection whose last call was beyond its token's role forgot the token, so a revocation never closed it. The old server did the same.
 
 **Wrong guesses.** That packets and wake-ups were the cost, since they were the top of the profile. They shrink by themselves as
 a node gets busy, and what does not shrink sets the limit. And that the server was the limit at all: the library's client takes 70 to

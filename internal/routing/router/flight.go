@@ -69,6 +69,18 @@ type Owner interface {
 	Review(now time.Duration) (again bool)
 }
 
+// Withdrawer is a command.Caller that may lose interest in a call, and has no Ticket with which to Cancel it.
+type Withdrawer interface {
+	// Withdrawn is asked before a call is sent again, or after it has waited. If so, the call ends instead.
+	// The Router's lock is held, so it must neither block nor call the Router.
+	Withdrawn() bool
+}
+
+func (f *Flight) withdrawn() bool {
+	caller, ok := f.call.Caller.(Withdrawer)
+	return ok && caller.Withdrawn()
+}
+
 // departure is what is set in a Flight before the router's lock is taken.
 type departure struct {
 	call     *command.Call
@@ -475,7 +487,7 @@ func (r *Router) needsForwarding(w *work, a *attempt, to *target) bool {
 
 func (r *Router) retry(w *work, f *Flight, to *target) {
 	switch {
-	case r.now(w) >= f.deadline:
+	case r.now(w) >= f.deadline, f.withdrawn():
 		r.giveUp(w, f)
 	case f.tries < quickTries, f.hint != 0 && f.tries%2 == 1:
 		// After a pause, one redirect is followed at once.

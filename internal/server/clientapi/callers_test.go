@@ -82,3 +82,24 @@ func TestAReadThatWaitedForMemoryIsJudgedAgain(t *testing.T) {
 		t.Errorf("it ended with %v", err)
 	}
 }
+
+func TestARevokedTokenLosesAConnectionWhoseLastCallWasBeyondItsRole(t *testing.T) {
+	token, record, err := auth.Issue("till", auth.Grant{Role: auth.Write})
+	check(t, err)
+	var current atomic.Value
+	current.Store(record)
+	gate := &auth.Gate{Record: func(string) command.Record { return command.Record{Value: current.Load().(string)} }}
+	forbidAll := func(method string, caller *rpc.Caller) (auth.Session, error) {
+		session, err := gate.Login(nil, caller.Token)
+		if err != nil {
+			return refuseAll(method, caller)
+		}
+		return session, clientapi.Report(codes.PermissionDenied, "NOPERM", "not this method")
+	}
+	thief := newCaller(t, setup{node: newNode(t, nil), stallTimeout: time.Second, guard: forbidAll}.listen(t))
+	if thief.begin(1, token, 0); !thief.connected() {
+		t.Fatal("it was closed while its token was good")
+	}
+	current.Store("")
+	eventually(t, "the thief is closed", func() bool { return !thief.connected() })
+}

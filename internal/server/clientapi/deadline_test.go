@@ -2,6 +2,7 @@ package clientapi_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,4 +55,36 @@ func TestARefusedCallEndsNoOtherCall(t *testing.T) {
 	}
 	answer(call, command.Result{})
 	check(t, <-ended)
+}
+
+// Otherwise it would be applied when its range is back, perhaps over a write that its caller has made since.
+func TestACancelledWriteIsNotSentAgain(t *testing.T) {
+	var down, applied atomic.Bool
+	var copies atomic.Int64
+	down.Store(true)
+	api := serve(t, newNode(t, func(c *command.Call) {
+		if copies.Add(1); c.Writes() && down.Load() {
+			c.Finish(command.Unavailable)
+			return
+		}
+		applied.CompareAndSwap(false, c.Writes())
+		answer(c, command.Result{})
+	}), nil)
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() {
+		_, err := api.Set(ctx, &larchpb.SetRequest{Key: []byte("k")})
+		ended <- err
+	}()
+	eventually(t, "the write has been refused", func() bool { return copies.Load() > 0 })
+	cancel()
+	<-ended
+	_, err := api.Exists(t.Context(), largeKey) // which is read after the cancellation
+	check(t, err)
+	const longestPause = 300 * time.Millisecond // between a router's copies, with room to spare
+	time.Sleep(longestPause)                    // for one that was on its way
+	down.Store(false)
+	if time.Sleep(longestPause); applied.Load() {
+		t.Error("the write was applied after it had been cancelled")
+	}
 }

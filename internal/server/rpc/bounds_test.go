@@ -5,6 +5,8 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -137,5 +139,29 @@ func TestAFloodOfResetCallsEndsWhenItsSenderHasGone(t *testing.T) {
 	})
 	if n := read.Load(); n == 0 || n > 2*turnFrames {
 		t.Errorf("%d calls were read after the client had gone", n)
+	}
+}
+
+func TestACallThatIsResetWhileItsReplyWaitsLeavesNothingBehind(t *testing.T) {
+	const calls, requestBytes = 1000, 16_000
+	liveBytes := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	c := serve(t, nil).dial(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+	before := liveBytes()
+	for range calls {
+		c.call(echoCommand, strings.Repeat("v", requestBytes))
+	}
+	c.expectNothing()
+	c.expectNothing() // by now each reply has found its window shut
+	for i := range uint32(calls) {
+		c.WriteRSTStream(2*i+1, http2.ErrCodeCancel)
+	}
+	c.expectNothing()
+	if kept := liveBytes() - before; kept > calls*requestBytes/4 {
+		t.Errorf("a connection without calls keeps %d bytes, which no budget counts", kept)
 	}
 }

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -53,6 +54,7 @@ type Call struct {
 
 	routed     command.Call // a Command's; whoever serves the call has it meanwhile
 	unprepared error        // why that was never submitted, if so
+	withdrawn  atomic.Bool  // the stream was closed meanwhile; this needs no lock
 	oneCall    [1]*command.Call
 	oneCommand [1]command.Command
 	oneResult  [1]command.Result
@@ -89,10 +91,13 @@ func (k *Call) reset(code http2.ErrCode) {
 func (k *Call) close() {
 	delete(k.conn.calls, k.stream)
 	k.closed, k.received, k.unsent = true, nil, nil
+	k.stopWaiting()
 	if k.cancel != nil {
 		k.cancel()
 	}
-	if !k.serving {
+	if k.serving {
+		k.withdrawn.Store(true)
+	} else {
 		k.free()
 	}
 }

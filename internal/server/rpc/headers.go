@@ -198,11 +198,11 @@ func (c *conn) judge(method, token string) error {
 	}
 	session, err := cfg.Guard(method, &c.caller)
 	c.turnedAway, c.unknown = err != nil, status.Code(err) == codes.Unauthenticated
+	c.caller.Known = session // even if the call is refused, so that a revocation still ends the connection
 	if err != nil {
-		c.caller.Known = auth.Session{}
 		return err
 	}
-	c.caller.Known, c.in.unpaidFrames = session, 0
+	c.in.unpaidFrames = 0
 	// A spare place is only for an operator. One who has just a token can still be displaced from it, or a stolen
 	// token could keep out the certificate that would revoke it.
 	if c.spare != nil {

@@ -38,7 +38,7 @@ type output struct {
 
 	// The client allows window more bytes of data on the connection, and streamWindow on a stream that has had none.
 	window, streamWindow int
-	// waiting has the open calls whose replies found no room, in the order of their turns, and some that are closed.
+	// waiting has the open calls whose replies found no room, in the order of their turns.
 	waiting []*Call
 	stuck   bool // none of them can go on until the client opens a window
 
@@ -99,11 +99,16 @@ func (k *Call) send() {
 		k.writeFrame()
 	}
 	if k.hasOutput() {
-		if len(out.waiting) >= 2*maxCallsPerConnection {
-			out.waiting = slices.DeleteFunc(out.waiting, func(k *Call) bool { return k.closed })
-		}
 		k.waits, k.listed, out.stuck = true, true, false
 		out.waiting = append(out.waiting, k)
+	}
+}
+
+// stopWaiting takes a closed call out of the queue, where it would keep its request after its claims have ended.
+func (k *Call) stopWaiting() {
+	if out := &k.conn.out; k.waits {
+		place := slices.Index(out.waiting, k)
+		k.waits, out.waiting = false, slices.Delete(out.waiting, place, place+1)
 	}
 }
 
@@ -150,8 +155,8 @@ func (c *conn) writeWaiting() {
 	out := &c.out
 	for unmoved := 0; len(out.waiting) > 0 && !out.stuck && len(out.frames) < maxOutputBytes; {
 		k := out.waiting[0]
-		out.waiting[0], out.waiting = nil, out.waiting[1:]
-		if k.closed || k.writeFrame() {
+		out.waiting[0], out.waiting, k.waits = nil, out.waiting[1:], false
+		if k.writeFrame() {
 			unmoved = 0
 		} else {
 			unmoved++

@@ -53,10 +53,11 @@ func (k *Call) route(request []byte, submit func(command.Submitter, []*command.C
 	}
 }
 
-// routedCall is a Call as a command.BatchCaller and a reactor.Addressee.
+// routedCall is a Call as a command.BatchCaller, a reactor.Addressee and a router.Withdrawer.
 type routedCall Call
 
 func (k *routedCall) Inbox() *reactor.Inbox               { return &k.conn.Inbox }
+func (k *routedCall) Withdrawn() bool                     { return k.withdrawn.Load() }
 func (k *routedCall) Answer(c *command.Call)              { k.Inbox().PutRun(c) }
 func (k *routedCall) AnswerRun(calls []*command.Call) int { return k.Inbox().PutRun(calls...) }
 

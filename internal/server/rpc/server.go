@@ -35,11 +35,11 @@ import (
 type Caller struct {
 	TLS   *tls.ConnectionState
 	Token string
-	// Known is the session for which the connection's last call was admitted, if that had the same token.
+	// Known is the session of the connection's last call, if that had the same token.
 	Known auth.Session
 }
 
-// Guard judges a call at its headers, and returns who makes it. It must not wait.
+// Guard judges a call at its headers, and returns who makes it, if known, even with a refusal. It must not wait.
 type Guard func(method string, caller *Caller) (auth.Session, error)
 
 // Config is what a Server needs.
