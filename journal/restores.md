@@ -26,5 +26,12 @@ that changes without the history. It checks each range alone. That carts come ba
 Our first copy of a file took its index from the buffer after writing that. Pebble's files may change a buffer that they are given, and its test file system does so on purpose.
 Only a run with the `invariants` tag showed it.
 
+**What an independent review found.** It lost clusters of 200,000 rows under carts, splits and kills, and restored them by the manual. Every count equalled its ledger. Damage was handled less well.
+
+- A dry run read only what the latest time needs, and took the times covered from a listing. So it passed a backup whose earlier base or history had rotted. It now reads everything once.
+  A flag for that would have left the scheduled check weak by default. It prints the latest time's result first instead, so nobody waits for it in a disaster. It has not been timed on a large backup.
+- A damaged newest base refused a restore that the base before it could make in full, and the manual's only remedy needed the lost cluster. The error now names the manifest to move away.
+  We did not fall back unasked, since the nodes are half filled by then, and the earlier base may share the file.
+
 **Left open.** A restore does not resume, and starts over. It places replicas on consecutive nodes, so the rebalancer then moves some for zones and copysets.
 A caller's separate commands on two ranges, such as an import's rows and its record, are cut in order only as far as the leaders' cluster times agree.

@@ -64,7 +64,18 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 		return err
 	}
 	v := restoreView{fmt.Sprintf("%x", source.Cluster), moment.Time, len(backup.Spans), moment.Covered}
-	return c.print(v, func() { c.printView(v) })
+	if err := c.print(v, func() { c.printView(v) }); err != nil {
+		return err
+	}
+	// This can take much longer, so it follows the answer that an operator needs in a disaster.
+	if checksEveryTime := c.DryRun && c.To.at.IsZero(); checksEveryTime {
+		fmt.Fprintln(os.Stderr, "The latest time is verified. Verifying the earlier ones.")
+		if err := moment.VerifyOthers(ctx); err != nil {
+			return err
+		}
+		fmt.Fprintln(os.Stderr, "The whole backup is verified.")
+	}
+	return nil
 }
 
 func openArchive(ctx context.Context, location string) (*archive.Archive, error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sort"
 	"sync"
@@ -27,6 +28,7 @@ type Moment struct {
 	Covered []Period  // all the times that the archive has
 
 	archive *Archive
+	catalog catalog
 	base    entry
 	unpin   func() // nil if the archive may only be read
 	logical command.LogicalTime
@@ -45,9 +47,11 @@ func (a *Archive) At(ctx context.Context, to time.Time) (*Moment, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Moment{Time: reach(base, chain), Covered: c.periods(), archive: a, base: base, logical: last(chain).to}
+	m := &Moment{
+		Time: reach(base, chain), Covered: c.periods(), archive: a, catalog: c, base: base, logical: last(chain).to,
+	}
 	if m.pieces, err = a.readManifest(ctx, base); err != nil {
-		return nil, err
+		return nil, m.suggestEarlierBase(err)
 	}
 	// Any other failure most likely means keys that may not write. A restore must work with those too.
 	if m.unpin, err = a.pin(ctx, base, m.pieces, base); errors.Is(err, errPruned) {
@@ -64,6 +68,21 @@ func (a *Archive) At(ctx context.Context, to time.Time) (*Moment, error) {
 func (m *Moment) explain(ctx context.Context, err error) error {
 	if errors.Is(err, ErrDamaged) && m.unpin == nil {
 		return cmp.Or(m.archive.checkUnpruned(ctx, m.base), err)
+	}
+	return err
+}
+
+// suggestEarlierBase adds a remedy to a failure to read the moment's base, if the archive has one.
+func (m *Moment) suggestEarlierBase(err error) error {
+	place := slices.Index(m.catalog.bases, m.base)
+	if !errors.Is(err, ErrDamaged) || place < 1 {
+		return err
+	}
+	earlier := m.catalog.bases[place-1]
+	chain, gap := m.catalog.history(earlier)
+	if reachesMoment := gap == nil && earlier.timeline == m.base.timeline && last(chain).to >= m.logical; reachesMoment {
+		return fmt.Errorf("%w. An earlier base reaches the same time: to try it, move %s out of the backup",
+			err, m.base.name())
 	}
 	return err
 }
@@ -156,7 +175,7 @@ func (m *Moment) Backup(ctx context.Context, progress func(restored, ranges int)
 		for number := range m.pieces {
 			group.Go(func() error { return m.restorePiece(going, number, installAndCount) })
 		}
-		return m.explain(ctx, group.Wait())
+		return m.explain(ctx, m.suggestEarlierBase(group.Wait()))
 	}
 	return b
 }
