@@ -155,7 +155,7 @@ func (c *Cluster) start(nodes ...*Node) {
 	for _, n := range nodes {
 		cmd := exec.Command("unshare", append([]string{"--time", "--monotonic", fmt.Sprint(n.uptime), *program, "start", "--data", n.data, "--marks", n.data + ".marks",
 			"--listen", n.addr(0), "--resp", n.addr(1), "--http", n.addr(2), "--join", cmp.Or(n.join, c.addrs()), "--memory", fmt.Sprint(memoryMiB, "MiB"), "--cores", "2",
-			"--tune", "free-bytes-file=" + n.data + ".free"}, slices.Concat(c.flags, n.flags)...)...)
+			"--tune", "free-bytes-file=" + n.data + ".free"}, slices.Concat(c.flags, strings.Fields(*extra), n.flags)...)...)
 		if n.files > 0 {
 			cmd = exec.Command("prlimit", append([]string{fmt.Sprint("--nofile=", n.files)}, cmd.Args...)...)
 		}

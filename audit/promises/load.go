@@ -364,7 +364,7 @@ func (l *Load) split(r *rand.Rand) {
 }
 
 // start begins the traffic, which lasts until the context ends.
-func (l *Load) start(seed uint64, bulk int) {
+func (l *Load) start(seed uint64, bulk, rush int) {
 	seeds := rand.New(rand.NewPCG(seed, 1))
 	every := func(pause time.Duration, f func(*rand.Rand)) {
 		r := rand.New(rand.NewPCG(seeds.Uint64(), 0))
@@ -414,6 +414,17 @@ func (l *Load) start(seed uint64, bulk int) {
 	every(8*time.Second, detached(l.crowd))
 	for i := range bulk {
 		every(30*time.Millisecond, func(r *rand.Rand) { l.bulk(r, []string{"go", "redis"}[i%2]) })
+	}
+	if rush > 0 {
+		l.splitForRush()
+	}
+	for i := range rush {
+		every(time.Millisecond, func(r *rand.Rand) { l.rush(r, []string{"go", "redis", "go", "grpc"}[i%4]) })
+	}
+	for _, n := range l.all() {
+		if l.certs == "" {
+			l.wg.Go(func() { l.reportPaths(n) })
+		}
 	}
 	every(100*time.Millisecond, detached(l.idleHold))
 	every(500*time.Millisecond, l.split)

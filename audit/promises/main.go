@@ -31,6 +31,7 @@ var (
 	only       = flag.String("faults", "", "only these faults, separated by commas")
 	skip       = flag.String("skip", "", "all but these faults")
 	bulk       = flag.Int("bulk", 4, "callers that each add to about 2,500 tallies a second")
+	rush       = flag.Int("rush", 0, "callers that send batches as fast as they are answered")
 	trialNames = flag.String("trials", "all", "the trials that follow the faults, separated by commas, or all, or none")
 	// withTLS judges the ports as production has them: give it to some runs of each check. It is off since the trials of access
 	// use TLS anyway. Its gain was not measured, and the journal has no entry on it.
@@ -81,7 +82,6 @@ func underLoad(record *Record, dir string) (suspects []string) {
 	if parts[2] == "tiny" {
 		c.Window, c.flags = 10*time.Second, strings.Fields(tinyFlags)
 	}
-	c.flags = append(c.flags, strings.Fields(*extra)...)
 	say("the shape is %s", shape)
 	if *withTLS {
 		c.secure()
@@ -93,7 +93,7 @@ func underLoad(record *Record, dir string) (suspects []string) {
 
 	ctx, stop := context.WithCancel(context.Background())
 	load := &Load{Cluster: c, ctx: ctx}
-	load.start(*seed, *bulk)
+	load.start(*seed, *bulk, *rush)
 	r, whole := rand.New(rand.NewPCG(*seed, 0)), true
 	deck := shuffledFaults(r)
 	for round := 0; whole && now() < *duration; round++ {
@@ -104,6 +104,7 @@ func underLoad(record *Record, dir string) (suspects []string) {
 	load.readBack(whole)
 	c.end()
 
+	c.reportAnswers()
 	say("checking %d keys and %d tallies", len(c.Keys), len(c.Tallies))
 	suspects = c.check()
 	for _, p := range []string{"P2", "P10", "P16", "P20", "P21", "P26", "P28", "P29", "P53"} {

@@ -75,6 +75,8 @@ var trials = []struct {
 	{"recover-after-new-disk", "P62", (*Trial).afterNewDisk},
 	{"pipelines-without-majority", "P42", (*Trial).pipelinesWithoutMajority},
 	{"long-absences", "P39 P40", (*Trial).longAbsences},
+	{"full-pool-on-one", "P59", func(t *Trial) { t.fullPool(1, 512, 600, 128) }},
+	{"full-pool-on-three", "P59", func(t *Trial) { t.fullPool(3, 256, 400, 32) }},
 }
 
 // runTrials runs those that are asked for, two at a time.

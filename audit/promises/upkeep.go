@@ -6,8 +6,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -372,15 +370,4 @@ func (t *Trial) farBehind(ranges int, flags string) {
 	}
 	t.start(t.rest[1])
 	t.audit()
-}
-
-// events says how often the metrics of a node without TLS have counted one.
-func (n *Node) events(name string) (count int) {
-	if reply, err := http.Get("http://" + n.addr(2) + "/metrics"); err == nil {
-		defer reply.Body.Close()
-		page, _ := io.ReadAll(reply.Body)
-		_, rest, _ := strings.Cut(string(page), `larch_events_total{event="`+name+`"} `)
-		fmt.Sscan(rest, &count)
-	}
-	return count
 }
