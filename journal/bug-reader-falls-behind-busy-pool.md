@@ -11,11 +11,15 @@ This one lost touch 20 times, and answered 0 to 315 commands a second until it h
 a connection gave up at most 2,500 frames for each second of CPU that its reader got, however small they were. Heartbeats waited behind those frames.
 The peer was declared dead, and hundreds of elections kept the pool behind.
 
-**Fix.** A reader joins the pool only when it has nothing more in its buffer.
+**Fix.** A reader joins the pool only when it has nothing more in its buffer. Likewise, the log's writer joins it only when no batch is waiting.
 
-| Side by side on one core, for 35 s | Times that a node lost touch |
-|---|---|
-| With the fix, and without | 0 and 22 |
-| With the fix, and the build from before the rounds | 0 and 0 |
+| Side by side on one core | Offered a second | Lost touch | Answered a second |
+|---|--:|---|---|
+| With the fix, and without | 2,000 | 0 and 22 times | Both fell to none; other work shared that core too |
+| With the fix, and from before the rounds | 2,000 | Never | Both kept up |
+| The same, later | 2,000 | Never | They fell to 450 and 270 |
+| The same | 9,000 | Never | They fell to 2,800 and 1,100 |
 
-**Not mended.** In the first of those two runs, other work had much of the core too. The mended cluster kept its leaders, but its answers still fell to none.
+**Test.** `transport.TestAReaderDoesNotJoinABusyPoolBetweenFramesThatHaveArrived`. The writer's rule has none.
+
+**Not mended.** On a sixth of a core for each node, answers still fall as the backlog grows. They did so before the rounds too.
