@@ -37,11 +37,17 @@ func TestBatch(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a batch large enough to reach every rare event is slow under the race detector")
 	}
-	var seeds []uint64
-	for seed := range uint64(200) {
-		seeds = append(seeds, seed+1)
+	// The rarest events come in one seed of 75, and any change of the code draws every seed anew. So about one batch
+	// in ten would miss one by chance, and goes on instead.
+	const seedsAtATime, maxSeeds = 200, 600
+	batch := new(Batch)
+	for batch.Err() != nil && batch.Seeds < maxSeeds && !t.Failed() {
+		var seeds []uint64
+		for i := range seedsAtATime {
+			seeds = append(seeds, uint64(batch.Seeds+i+1))
+		}
+		runAll(t, batch, seeds)
 	}
-	batch := runAll(t, seeds)
 	batch.Print(t.Output())
 	if err := batch.Err(); err != nil {
 		t.Error(err)
@@ -70,11 +76,11 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 			seeds = append(seeds, seed)
 		}
 	}
-	runAll(t, seeds)
+	runAll(t, new(Batch), seeds)
 }
 
 // runAll counts the goroutines of the whole process, so a test that calls it must not be parallel.
-func runAll(t *testing.T, seeds []uint64) *Batch {
+func runAll(t *testing.T, batch *Batch, seeds []uint64) {
 	lanes := max(4, runtime.GOMAXPROCS(0)/2)
 	results, goroutines := make([]Result, len(seeds)), runtime.NumGoroutine()
 	var running sync.WaitGroup
@@ -86,7 +92,6 @@ func runAll(t *testing.T, seeds []uint64) *Batch {
 		})
 	}
 	running.Wait()
-	batch := new(Batch)
 	for _, r := range results {
 		batch.Add(r)
 		if r.Failure != "" {
@@ -96,7 +101,6 @@ func runAll(t *testing.T, seeds []uint64) *Batch {
 	if !t.Failed() {
 		awaitGoroutines(t, goroutines)
 	}
-	return batch
 }
 
 // awaitGoroutines fails if seeds have left any behind, since each would keep its whole world in memory.

@@ -6,11 +6,6 @@ type ring struct {
 	places map[*Run]int
 }
 
-func (g *ring) has(r *Run) bool {
-	_, found := g.places[r]
-	return found
-}
-
 func (g *ring) add(r *Run) {
 	if g.places == nil {
 		g.places = map[*Run]int{}
