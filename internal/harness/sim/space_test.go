@@ -300,7 +300,7 @@ func TestAWriteInDoubtIsSettledOnFullDisks(t *testing.T) {
 	if h := leader.Member().Host.Health(); !h.Full || h.ReserveExhausted {
 		t.Fatalf("the leader's disk should be full, with its reserve left: %+v", h)
 	}
-	expectLastingDoubt(t, w, command.Command{Op: command.Set, Value: "x"})
+	expectLastingDoubt(t, w, command.Command{Op: command.Set, Value: "x"}, command.Done)
 }
 
 // A range refuses a cart that has lines outside the token's prefix, and keeps no record of that either.
@@ -322,7 +322,7 @@ func TestAForbiddenCartWriteInDoubtIsSettled(t *testing.T) {
 			t.Fatalf("%+v ended %v", step, status)
 		}
 	}
-	expectLastingDoubt(t, w, release)
+	expectLastingDoubt(t, w, release, command.Forbidden)
 }
 
 // submitter returns a function that has a machine route the same call once more, and waits for its end.
@@ -339,7 +339,7 @@ func submitter(w *testCluster, via *cluster.Machine, key string, c command.Comma
 }
 
 // expectLastingDoubt has a write of the key "0" end in doubt, and submits it again to a healthy cluster.
-func expectLastingDoubt(t *testing.T, w *testCluster, write command.Command) {
+func expectLastingDoubt(t *testing.T, w *testCluster, write command.Command, settled command.Status) {
 	leader, _ := w.Leader(w.RangeOf("0").ID)
 	follower, other := w.Machines[leader.ID%3], w.Machines[(leader.ID+1)%3]
 	submit := submitter(w, follower, "0", write)
@@ -354,7 +354,7 @@ func expectLastingDoubt(t *testing.T, w *testCluster, write command.Command) {
 	var shown error
 	if status := submit(); status == command.Unknown {
 		shown = errors.New("with every node up, the write is still in doubt")
-	} else if status != command.Done && status != command.Forbidden {
+	} else if status != settled {
 		t.Fatalf("the write ended %v", status)
 	}
 	knownissue.Expect(t, "unknown-write-bars-key-on-full-disks", shown)
