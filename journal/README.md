@@ -85,6 +85,13 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [A node's front works by the batch, and a goroutine that is awake goes on working](front-in-batches.md) | We thought that few connections make a short task, and that handing off the processor during a sync would pay. |
 | [Rounds begin when CPU is short](rounds-by-cpu.md) | We thought that a finer ladder of periods would be gentler. |
 | [gRPC is served on the reactor, and not by its library's server](grpc-on-the-reactor.md) | We blamed packets and wake-ups. And the library's client gives out before the server does. |
+| [The Redis port keeps its pipeline, and pays by the round](the-redis-port-by-rounds.md) | We thought that refusing shortens the wait of a client with a full pipeline. |
+| [A page packs an id at six bits a character, and a change as its difference from the last of its shape](small-ids-and-changes.md) | We expected smaller pairs to save CPU by themselves. |
+| [Runs are merged four at once, sixteen on a follower, and the history is written once](wider-merges.md) | We thought that writing holds up the log's syncs. Deleting does. |
+| [New runs take the buffers of replaced ones](recycled-runs.md) | We thought that garbage without pointers could not matter. |
+| [The redesigned path, measured beside 950f4fe and Redis](three-times-the-rate.md) | We chose the long run's rate from short trials, which have few holds and rare collections. |
+| [An independent review of the new hot path](review-of-the-hot-path.md) | Reading passed over both faults, and running found them. |
+| [The promises, checked after the hot path was redesigned](promises-after-the-redesign.md) | The manual said that three crashes beside two old disks stop a range of five. One does. |
 
 ## Overload and memory
 

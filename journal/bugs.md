@@ -247,6 +247,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [After a power cut, ranges with two voters and a learner never elected a leader](bug-power-cut-strands-two-voters.md)
 - [A test's node could find its own port in use](bug-probe-keeps-its-port.md)
 - [If something else took the room that a range needed, deletes in it freed no space](bug-range-larger-than-room-left.md)
+- [A node that was short of CPU took its live peers for dead](bug-reader-falls-behind-busy-pool.md)
 - [`/readyz` passed on a node that has heard from nobody](bug-ready-while-cut-off.md)
 - [A reboot just after a new disk has been admitted leaves its ranges waiting](bug-reboot-after-disk-replaced.md)
 - [A reboot just after another node has lost its disk leaves their ranges waiting](bug-reboot-after-new-disk.md)

@@ -204,3 +204,18 @@ A second independent review read these changes. It did not run them against plan
 | `TestTheFirstNewEntryDropsWhatOnlyOldEntriesNeed…` | As strict for rows and ids. It checks the kind of the names that the tree of carts gains, but not which keys they list. |
 | The simulator's seeds, with a reader of the feed | The old failed seeds are now other runs, so they no longer show that their bugs stay mended. |
 | `TestRetailByGRPCAndUnderACheckoutsToken` | As strict for tokens. **But its new connections avoid [an open bug](bug-unknown-write-bars-key-on-full-disks.md)**, and that bug's test has only the way in by full disks. |
+
+## With the redesigned path
+
+Three independent reviews read these. [That of the hot path](review-of-the-hot-path.md#the-tests-that-were-changed) has the core's. Tests that are as strict as before are left out.
+
+| Test | Verdict |
+|---|---|
+| `TestFewBusyConnectionsAreAheadOfRaft` | It had been loosened, since nothing held the bound of 1 ms that replaced it. A new test does. Tried. |
+| `TestAFloodOfResetCalls…` | **Looser:** it allows 1,024 calls, where it allowed 256. |
+| `TestOnlyAConnectionThatNeverCalls…` | **Looser:** a connection idles for 3 s, and not 20 minutes. The server has no timer for idle connections. |
+| `TestIDsAreMerged…` | Looser, and only about speed. |
+| `TestAStoppingPortCloses…` | Looser only when the client has measured a pause of its own. Sound. |
+| `TestBatch` | It runs up to 600 seeds if the first 200 miss a rare event, so an event can become three times rarer unnoticed. Seeds 1 to 200 missed two at once, which chance hardly explains. 800 others reached `run-harmed` 18 times and `cart-step-too-old` 10. We did not compare those rates with the earlier build's. |
+| The two tests of a write in doubt | Each had come to accept the other's status. Mended. |
+| `TestARevocationIsConfirmed…`, `TestALookUpNeverGoesBack…`, the overlong key, and the feed on real processes | Stricter. |

@@ -40,7 +40,7 @@ This is one sitting on a quiet VM with 32 AMD EPYC cores, where a sync took 0.23
 | | | 20,000 | 1.9 / 3.7 | 4.6 / 8.6 | 194 | 1.0, 2.2, 1.0 |
 | | | **30,000** | 2.0 / 4.3 | 6.6 / 12.6 | 135 | 1.1, 2.3, 1.0 |
 
-![The p99 of reads and of writes against the rate offered](../docs/latency.svg)
+![The p99 of reads and of writes against the rate offered](earlier-three-nodes-latency.svg)
 
 - **Larch is the slowest at low rates**, above all for reads, since it works in [rounds](../docs/architecture.md#rounds) and confirms each read with a majority. Up to 225,000 a second, Redis has the shorter tail and costs about the same.
 - **Redis was limited by its tail.** At 300,000 it answered everything, and its busiest process used 0.6 of a core. Its 18 processes sync for themselves, and over four cores were waiting for the disk.

@@ -48,7 +48,7 @@ type startCmd struct {
 	Moved bool `help:"The node has moved here on a copy of its folder. Never start the original again." env:"-"`
 	policyFlags
 
-	// NoFastPath leaves all replication to the Raft library, which others have tested too. It is off since the fast paths save a fifth of the CPU: 22.7 to
+	// NoFastPath leaves all replication to the Raft library, which others have tested too. It is off since the fast paths save much CPU.7 to
 	// 25.2 µs a command against 28.7 to 31.8, at 225,000 a second. Turn it on to rule them out as the cause of a fault. See journal/without-raft.md.
 	NoFastPath bool `help:"Replicate through the Raft library alone. It costs CPU, and changes no answer."`
 

@@ -103,7 +103,7 @@ type Tuning struct {
 
 	Outliers liveness.Tuning
 
-	// NoFastPath replicates through raft alone. It is off since the fast paths save a fifth of the CPU.
+	// NoFastPath replicates through raft alone. It is off since the fast paths save much CPU.
 	// Turn it on to rule them out as the cause of a fault. See journal/without-raft.md.
 	NoFastPath bool
 	// CrossCheck asks raft whether it agrees with all that is done without it, so that a fast path's mistake is a panic. It is off since it does

@@ -1,0 +1,96 @@
+# The redesigned path, measured beside 950f4fe and Redis
+
+**The problem.** 950f4fe had just held the shop at 250,000 commands a second for 40 minutes, at 33 µs a command, and its profile was flat.
+The goal was three times that rate at 12 µs, and twice Redis's. So each stage was redesigned, and [the index](README.md#speed) has an entry for each.
+This page has the measurements of the whole.
+
+## Forty minutes: a miss
+
+643d885 was offered 500,000 commands a second, with 900 million rows a node, default settings and 19 cores for the generator.
+An earlier build had loaded the rows and 30 million ids. There was no ledger, so the first answer about each key was believed.
+
+| | The p99 of reads / writes, ms | CPU µs | Look-ups that missed the pool | Live holds | Cores that the host took |
+|---|---|--:|--:|--:|--:|
+| Seconds 30 to 50 | 11 / 15 | 15 | 2% | 1 million | 0.2 |
+| Minutes 1 to 15 | Often overloaded; 266,000 answers a second at worst | 18 to 35 | 2 to 19% | | 0.7 to 2.5 |
+| Minutes 16 to 25 | Writes mostly 23 to 50 | 18 | 7 to 10% | 10 million | under 0.1 |
+| **Minutes 25 to 40, which count** | **15.1 / 22.4** | 16.8 | 11.5% | 11.4 million | 0.05 |
+
+It checked 1,260 million answers and read back 107 million keys. None was wrong, and none of ten million expiries was late.
+The warm-up gave up 58 million commands, and the measured part none. So the run made a few percent fewer ids than it should have.
+The host's taking began and ended with other trials of ours on a second VM, which probably shared that host. For the first five measured minutes, a compiler also used the one spare core.
+
+**What we got wrong.** We chose the rate as a safe two thirds of what short trials held. But short trials have few holds, few runs and rare collections.
+
+**What to do next,** by profiles and a trace from the warm-up:
+
+- **Collections make the tail.** Each node collected every 11 s, and marked for 85 ms. So one of the three was marking for 2% of the time, which is more than a p99 allows.
+  In the trace, goroutines waited 11 to 24 ms for a processor during a marking, and hardly ever over 10 ms before it.
+- **A node made 57 MB of garbage a second.** Indexes of runs that were loaded were 18% of it, buffers for large frames 16%, Pebble's table builders 13%, and kept copies of messages 6%.
+- **Sockets, syncs and file reads are a quarter of the CPU.** Look-ups are a sixth, merges an eighth, and settling rows 4%.
+- **The generator and its clients cost 19 µs a command,** against 10 in short trials at twice the rate.
+
+Each node wrote 72 MB a second. One node's history fell from 5.1 GB to 4.7 in the last ten minutes, as the shared disk filled, and 14 GB stayed free.
+Two things were not traced. That node's `larch_history_window_seconds` read an hour both times. And it once logged "no space left on device",
+probably for a compaction of Pebble's that had no claim on room.
+
+## Short trials
+
+These ran on idle VMs with 32 AMD EPYC cores. Each sitting had a VM of its own, so compare only within a table or a row.
+The two builds took turns three times. Nothing was filled beforehand, and no answer was wrong. A cell has the three p99s of writes, in ms.
+
+### Beside Redis 8.8
+
+2363cd3, in `make compare`: 4 s of warm-up and 8 s measured, with 50 million rows for Larch and 5 million for Redis. The host took no CPU to speak of.
+
+| Offered/s | 950f4fe, Go client | Now, Go client | Now, Redis port | Redis | The floor |
+|--:|---|---|---|---|---|
+| 225,000 | | | | 7, 9, 7 | |
+| 300,000 | 13, 11, **71** | | | 8, 9, 9 | |
+| 375,000 | 12, 17, **59** | | | 15, 19, 18 | |
+| 450,000 | | | 18, **154**, **26** | 19, **24**, **21** | |
+| 600,000 | | **20.5**, **36**, 16 | 16, 14, 12 | | |
+| 750,000 | | 11, 10, 10 | **29**, **30**, **33** | | |
+| 900,000 | | 11, 15, 19 | | | |
+| 1,050,000 | | 17, 16, 17 | | | |
+| 1,200,000 | | | | | 6, 6, 6 |
+| CPU µs a command, at the last rate | 17 to 20 | 8.3 to 8.5 | 12 | 16 | 2 |
+| The generator's, with its clients | 19 to 24 | 10 | 3 | 5 | 2 |
+
+Neither Go client was offered enough to fail, so 2.8 is a ratio of two lower bounds. On another VM, with 120 million rows, 950f4fe held 300,000 three times and 375,000 once.
+Larch's first trial follows its load at once, and often missed. We suspect that the load's last files delay the log's syncs, and did not trace it.
+
+### The other ways in
+
+6366dfa: 2 s of warm-up and 5 s measured, on 10 million rows. Each build had its own generator.
+
+| | 950f4fe | Now |
+|---|---|---|
+| Redis, pipelined | 225,000: 17, 10, 10. 300,000: 24, 16, 16 | 450,000: 9, 27, 9. 600,000: 14, 13, 14 |
+| Redis, unpipelined | 80,000: 7, 7, 7. 110,000: 10, 9, 7 | 160,000: 12, 12, 13. 220,000: 19, 17, 47 |
+| gRPC, by its library | 45,000: 27, 9, 8. 70,000: 553, 11, 15 | 90,000: 6, 22, 6. 140,000: 21, 9, 9 |
+| One key at 200,000 | 25, 15, 18 | 25, 15, 21 |
+| Its answers a second, of 300,000 | 189,000, 230,000, 253,000 | 263,000, 244,000, 247,000 |
+| Medians at 30,000, read / write, ms | 3.9 / 4.5 | 0.7 / 1.4 |
+| CPU µs a command there | 81 | 152 |
+
+950f4fe was not at its limit without pipelining, so twice its rate is not shown there. The hot key has hardly gained, and the goal was 600,000.
+
+### Single changes
+
+Each commit beside its parent, on 60 to 120 million rows. A cell has CPU µs a command. The other changes were timed only on a busy machine, and their entries say how.
+
+| Change | Offered/s | Before | After |
+|---|--:|---|---|
+| Carts, ticks and the history, before any of this work | 300,000 | 25.2, 23.9, 25.3 | 27.8, 26.2, 25.8 |
+| [Followers install saves](installing-saves.md) | 225,000 | 29.6, 26.9, 28.7 | 27.8, 24.7, and 30.8 while the host took CPU. The p99.9 rose from 16 to 28 ms. |
+| [Replication by rounds](replication-by-rounds.md) | 225,000 | 26.4, 24.5, 22.1 | 20.9, 20.7, 19.8 |
+| [The buffer pool](buffer-pool.md) | 500,000 | 18.5, 18.3, 19.0 | 16.7, 16.7, 16.5 |
+| A profile-guided build | 750,000 | 10.0, 9.7, 10.6 | 9.6, 9.9, 10.2 |
+
+In the buffer pool's sitting the host was taking CPU, and three of six trials at 750,000 collapsed, on both builds. The generator was mended afterwards, and no later short trial did so.
+
+**The profile-guided build is not kept.** Its gain is within the noise, though the host took more CPU from its runs. A quarter of the profile is system calls,
+and much of the rest is cache misses, which inlining does not shorten.
+
+**A fifth processor on four cores did not help.** On 900 million rows at 750,000 a second, one trial of 40 s each, the p99 of writes was 28 ms at 11.8 µs with `--cores 4`, and 46 ms at 12.2 µs with `--cores 5`.
