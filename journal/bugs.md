@@ -27,6 +27,8 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 [Known issues](../docs/known-issues.md) says what to do about these.
 
 - [Open: a node that missed a chain of splits gets the children one at a time](bug-chain-of-splits-catches-up-slowly.md)
+- [Open: two of the directory's replicas stay recovering after reboots](bug-directory-stays-recovering.md)
+- [Open: a range's followers stay an entry behind, and its seed does not settle](bug-followers-stay-an-entry-behind.md)
 - [Open: a full voter that has fallen behind a large range does not catch up](bug-full-voter-stays-behind.md)
 - [Open: a journal that is larger than all the room left gives none of its garbage back](bug-journal-larger-than-room-left.md)
 - [Open: a Go client's lone large value stays on a narrow link](bug-lone-value-stays-on-narrow-link.md)
