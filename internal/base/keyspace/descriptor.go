@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/larchkv/larch/internal/base/wire"
 )
 
 // Member is one replica of a range. A node has at most one in each range.
@@ -180,39 +178,4 @@ func (d *Descriptor) String() string {
 		}
 	}
 	return fmt.Sprintf("r%d@%d %v {%s}", d.ID, d.Epoch, d.Span, strings.Join(members, " "))
-}
-
-// Append encodes s.
-func (s StoreID) Append(b []byte) []byte {
-	return wire.Fixed(wire.Fixed(b, s.Disk), uint64(s.Incarnation))
-}
-
-// ReadStoreID decodes a store id.
-func ReadStoreID(r *wire.Reader) StoreID {
-	return StoreID{Disk: r.Fixed(), Incarnation: Incarnation(r.Fixed())}
-}
-
-// Append encodes d.
-func (d *Descriptor) Append(b []byte) []byte {
-	b = wire.Uint(wire.Uint(b, d.ID), d.Epoch)
-	b = wire.Bytes(wire.Bytes(b, d.Start), d.End)
-	b = wire.Len(wire.Uint(b, d.NextReplica), len(d.Members))
-	for _, m := range d.Members {
-		b = wire.Uint(wire.Uint(b, m.Replica), m.Node)
-		b = wire.Bool(m.Store.Append(b), m.Learner)
-	}
-	return b
-}
-
-// ReadDescriptor decodes a descriptor, which shares no memory with the input.
-func ReadDescriptor(r *wire.Reader) *Descriptor {
-	d := &Descriptor{ID: RangeID(r.Uint()), Epoch: r.Uint()}
-	d.Start, d.End = strings.Clone(r.Text()), strings.Clone(r.Text())
-	d.NextReplica = ReplicaID(r.Uint())
-	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
-		d.Members = append(d.Members, Member{
-			Replica: ReplicaID(r.Uint()), Node: NodeID(r.Uint()), Store: ReadStoreID(r), Learner: r.Bool(),
-		})
-	}
-	return d
 }

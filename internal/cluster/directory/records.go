@@ -42,7 +42,7 @@ func (s Settings) Validate() error {
 }
 
 func (s Settings) record() command.Record {
-	value := wire.Int(wire.Int(nil, s.Replicas), s.IDWindow)
+	value := wire.Int(wire.Int(s.appendOptional(nil), s.Replicas), s.IDWindow)
 	if format8.IDWindow(s.IDWindow) != s.IDWindow {
 		value = append(value, 0) // lest it be taken for that format's default
 	}
@@ -51,11 +51,28 @@ func (s Settings) record() command.Record {
 
 func parseSettings(rec command.Record) Settings {
 	r := wire.ReadString(rec.Value)
-	s := Settings{Replicas: int(r.Int()), IDWindow: time.Duration(r.Int())}
+	var s Settings
+	s.readOptional(&r)
+	s.Replicas, s.IDWindow = int(r.Int()), time.Duration(r.Int())
 	if !r.More() {
 		s.IDWindow = format8.IDWindow(s.IDWindow)
 	}
 	return s
+}
+
+// appendOptional encodes the optional fields, which package wire explains.
+func (s Settings) appendOptional(b []byte) []byte {
+	b, start := wire.BeginOptional(b)
+	return wire.EndOptional(b, start)
+}
+
+func (s *Settings) readOptional(r *wire.Reader) {
+	for tag := r.FirstOptional(); tag != wire.EndTag; tag = r.Byte() {
+		switch tag {
+		default:
+			r.Fail()
+		}
+	}
 }
 
 // State is what an operator wants of a node. The numbers are part of the disk and wire formats.
@@ -91,7 +108,7 @@ func (n Node) InService() bool { return n.ID != 0 && n.State == Active && !n.Gon
 func nodeName(id keyspace.NodeID) string { return nodePrefix + strconv.FormatUint(uint64(id), 10) }
 
 func (n Node) record(epoch int64) command.Record {
-	b := wire.Bytes(wire.Bytes(wire.Uint(nil, n.ID), n.Addr), n.Zone)
+	b := wire.Bytes(wire.Bytes(wire.Uint(n.appendOptional(nil), n.ID), n.Addr), n.Zone)
 	b = wire.Bool(wire.Uint(n.Store.Append(b), n.State), n.Gone)
 	return command.Record{Name: nodeName(n.ID), Epoch: epoch, Value: string(b)}
 }
@@ -102,9 +119,26 @@ func ParseNode(rec command.Record) (Node, bool) {
 		return Node{}, false
 	}
 	r := wire.ReadString(rec.Value)
-	n := Node{ID: keyspace.NodeID(r.Uint()), Addr: r.Text(), Zone: r.Text(), Store: keyspace.ReadStoreID(&r)}
+	var n Node
+	n.readOptional(&r)
+	n.ID, n.Addr, n.Zone, n.Store = keyspace.NodeID(r.Uint()), r.Text(), r.Text(), keyspace.ReadStoreID(&r)
 	n.State, n.Gone = State(r.Uint()), r.Bool()
 	return n, r.Err() == nil && n.State <= Removed && rec.Name == nodeName(n.ID)
+}
+
+// appendOptional encodes the optional fields, which package wire explains.
+func (n Node) appendOptional(b []byte) []byte {
+	b, start := wire.BeginOptional(b)
+	return wire.EndOptional(b, start)
+}
+
+func (n *Node) readOptional(r *wire.Reader) {
+	for tag := r.FirstOptional(); tag != wire.EndTag; tag = r.Byte() {
+		switch tag {
+		default:
+			r.Fail()
+		}
+	}
 }
 
 func rangeName(id keyspace.RangeID) string { return rangePrefix + strconv.FormatUint(uint64(id), 10) }

@@ -144,13 +144,28 @@ func AppendWrites(b []byte, h Header, calls []*command.Call) []byte {
 
 // Append encodes an entry that holds c. A Change is then to be wrapped in raft's ConfChange, as its context.
 func (c *AdminCommand) Append(b []byte, h Header) []byte {
-	b = wire.Uint(wire.Bytes(wire.Uint(header(b, c.Kind, h), c.Epoch), c.Key), c.Child)
+	b = wire.Uint(wire.Bytes(wire.Uint(c.appendOptional(header(b, c.Kind, h)), c.Epoch), c.Key), c.Child)
 	b = c.Change.Store.Append(wire.Uint(wire.Uint(b, c.Change.Step), c.Change.Node))
 	b = wire.Bool(wire.Int(wire.Uint(b, c.Asker), c.Bytes), c.Awaited)
 	for _, store := range c.Stores {
 		b = store.Append(b)
 	}
 	return b
+}
+
+// appendOptional encodes the optional fields, which package wire explains.
+func (c *AdminCommand) appendOptional(b []byte) []byte {
+	b, start := wire.BeginOptional(b)
+	return wire.EndOptional(b, start)
+}
+
+func (c *AdminCommand) readOptional(r *wire.Reader) {
+	for tag := r.FirstOptional(); tag != wire.EndTag; tag = r.Byte() {
+		switch tag {
+		default:
+			r.Fail()
+		}
+	}
 }
 
 // MayChangeDescriptor reports, without decoding, whether e is a split or a change of members.
@@ -212,6 +227,7 @@ func Decode(e *pb.Entry) (Entry, error) {
 	case Writes:
 		out.Requests = r
 	case Split, Change, Checksum, Resize:
+		out.readOptional(&r)
 		out.Epoch, out.Key, out.Child = r.Uint(), r.Text(), keyspace.RangeID(r.Uint())
 		out.Change = keyspace.Change{Step: keyspace.Step(r.Uint()), Node: keyspace.NodeID(r.Uint()), Store: keyspace.ReadStoreID(&r)}
 		out.Asker, out.Bytes, out.Awaited = keyspace.ReplicaID(r.Uint()), r.Int(), r.Bool()

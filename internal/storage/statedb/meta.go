@@ -69,11 +69,10 @@ type Meta struct {
 }
 
 // A Meta is encoded as a zero, the fields that every range has, the optional fields, and another zero. (In disk format 8
-// it began with a range's id, which is never zero.) An optional field is its tag and its value, and is left out while
-// it is zero. So a new field changes no range's checksum until it is used. The numbers are part of the disk format.
+// it began with a range's id, which is never zero.) Package wire explains optional fields.
+// The numbers are part of the disk format.
 const (
-	endTag byte = iota
-	childTag
+	childTag byte = iota + 1
 	_
 	forgottenTag
 	ticksTag
@@ -91,44 +90,33 @@ const (
 	rowOffsetTag
 )
 
-func appendOptional[T ~int64 | ~uint64](b []byte, tag byte, value T) []byte {
-	if value == 0 {
-		return b
-	}
-	return wire.Uint(append(b, tag), uint64(value))
-}
-
 // Append encodes m.
 func (m *Meta) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(m.Range.Append(append(b, 0)), m.Applied.Index), m.Applied.Term)
 	b = m.Expiries.Append(wire.Int(wire.Int(b, m.Bytes), m.Clock))
 
-	b = appendOptional(b, childTag, m.Child)
-	b = appendOptional(b, forgottenTag, m.Forgotten)
+	b = wire.OptionalUint(b, childTag, m.Child)
+	b = wire.OptionalUint(b, forgottenTag, m.Forgotten)
 	if m.Ticks.Now != 0 {
 		b = m.Ticks.Append(append(b, ticksTag))
 	}
-	b = appendOptional(b, horizonTag, m.Horizon)
+	b = wire.OptionalUint(b, horizonTag, m.Horizon)
 	for _, mark := range m.Marks {
 		b = mark.Append(append(b, markTag))
 	}
-	b = appendOptional(b, lastTokenTag, m.LastToken)
-	b = appendOptional(b, logicalTag, m.Logical)
-	b = appendOptional(b, floorTag, m.Floor)
-	b = appendOptional(b, trimmedTag, m.Trimmed)
-	b = appendOptional(b, rowSumTag, m.RowSum)
-	b = appendOptional(b, confirmedTag, m.Confirmed)
+	b = wire.OptionalUint(b, lastTokenTag, m.LastToken)
+	b = wire.OptionalUint(b, logicalTag, m.Logical)
+	b = wire.OptionalUint(b, floorTag, m.Floor)
+	b = wire.OptionalUint(b, trimmedTag, m.Trimmed)
+	b = wire.OptionalUint(b, rowSumTag, m.RowSum)
+	b = wire.OptionalUint(b, confirmedTag, m.Confirmed)
 	if m.RowOffsetKnown {
 		b = wire.Uint(append(b, rowOffsetTag), m.RowOffset)
 	}
-	if m.Estimated {
-		b = append(b, estimatedTag)
-	}
-	b = appendOptional(b, versionTag, m.Version)
-	if m.Format8 != "" {
-		b = wire.Bytes(append(b, format8Tag), m.Format8)
-	}
-	return append(b, endTag)
+	b = wire.OptionalFlag(b, estimatedTag, m.Estimated)
+	b = wire.OptionalUint(b, versionTag, m.Version)
+	b = wire.OptionalBytes(b, format8Tag, m.Format8)
+	return append(b, wire.EndTag)
 }
 
 // ReadMeta decodes a Meta, which shares no memory with the input.
@@ -138,7 +126,7 @@ func ReadMeta(r *wire.Reader) Meta {
 	}
 	m := Meta{Range: keyspace.ReadDescriptor(r), Applied: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}}
 	m.Bytes, m.Clock, m.Expiries = r.Int(), time.Duration(r.Int()), calendar.Read(r)
-	for tag := r.Byte(); tag != endTag; tag = r.Byte() {
+	for tag := r.Byte(); tag != wire.EndTag; tag = r.Byte() {
 		m.readOptional(r, tag)
 	}
 	return m
