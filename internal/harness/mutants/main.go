@@ -4,7 +4,7 @@
 //
 // A bug reaches the compiler through an overlay: no source file changes, and the
 // production code has no switch. A catch counts only if the same scenario or
-// seed passes without the bug.
+// seed passes without the bug. What caught a bug last time is tried first.
 package main
 
 import (
@@ -20,7 +20,6 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,14 +28,18 @@ import (
 // patience bounds one command, on the slowest machine.
 const patience = 30 * time.Minute
 
-const scenarios = "./internal/harness/sim/scenario"
+const (
+	scenarios = "./internal/harness/sim/scenario"
+	simulator = "./internal/harness/sim/cmd/sim"
+)
 
 var (
 	seeds = flag.Int("seeds", 3000, "how many seeds a bug may survive")
-	// both shows which bugs the seeds would find by themselves. It is off since seeds take far longer than a scenario:
+	// seedsOnly shows which bugs the seeds would find by themselves. It is off since seeds take far longer than a scenario:
 	// turn it on after changing how they are drawn. The time was not measured. See journal/sharper-seeds.md.
-	both = flag.Bool("both", false, "try the seeds even on a bug that a scenario catches")
+	seedsOnly = flag.Bool("seeds-only", false, "try the seeds in place of the scenarios")
 
+	record = flag.Bool("record", false, "write what caught each bug to "+catchersFile)
 	atOnce = flag.Int("j", max(1, runtime.NumCPU()/4), "how many bugs to try side by side")
 	share  = flag.String("share", "0/1", "try only the Kth of every N bugs, given as K/N; K may be any number, such as the count of commits")
 
@@ -58,26 +61,33 @@ func run(names []string) error {
 	if err != nil {
 		return err
 	}
-	if out, err := command("go", "test", scenarios); err != nil {
-		return fmt.Errorf("the scenarios fail with no bug put back:\n%s", out)
+	known, err := readCatchers(catchersFile)
+	if err != nil {
+		return err
 	}
 	failures := make([]error, len(chosen))
 	var hunters errgroup.Group
 	hunters.SetLimit(*atOnce)
 	for i, b := range chosen {
 		hunters.Go(func() error {
-			catchers, err := b.hunt()
-			if err == nil && len(catchers) == 0 {
+			by, err := b.hunt(known.of(b))
+			if err == nil && by == "" {
 				err = errors.New("it survived")
 			}
 			if err != nil {
-				failures[i], catchers = fmt.Errorf("%s: %w", b.name, err), []string{"NOT CAUGHT"}
+				failures[i], by = fmt.Errorf("%s: %w", b.name, err), "NOT CAUGHT"
+			} else {
+				known.set(b, by)
 			}
-			_, err = fmt.Printf("%-30s %s\n", b.name, strings.Join(catchers, ", "))
+			_, err = fmt.Printf("%-40s %s\n", b.name, by)
 			return err
 		})
 	}
-	return errors.Join(hunters.Wait(), errors.Join(failures...))
+	err = hunters.Wait()
+	if *record {
+		err = errors.Join(err, known.write(catchersFile))
+	}
+	return errors.Join(err, errors.Join(failures...))
 }
 
 // choose returns the named bugs, or all if none is named, thinned out as -share says.
@@ -101,60 +111,73 @@ func choose(names []string) ([]bug, error) {
 	return chosen, nil
 }
 
-// hunt returns the scenarios, the seed or the tests that catch b.
-func (b bug) hunt() (catchers []string, err error) {
+// hunt returns what catches b, or nothing if b survives. It begins with likely, if there is one.
+func (b bug) hunt(likely catcher) (catcher, error) {
 	dir, err := os.MkdirTemp("", "larch-mutant")
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	defer os.RemoveAll(dir)
 	overlay, err := b.overlay(dir)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
+	seed, bySeed := likely.seed()
+	if *seedsOnly && b.unit == "" {
+		return failingSeed(overlay, "1", *seeds)
+	}
+	var by catcher
+	if bySeed {
+		by, err = failingSeed(overlay, seed, 1)
+	} else if likely != "" {
+		by, err = b.failingTest(overlay, likely.runFlag())
+	}
+	if by == "" && err == nil {
+		by, err = b.failingTest(overlay, "-failfast")
+	}
+	if by == "" && err == nil && b.unit == "" {
+		by, err = failingSeed(overlay, "1", *seeds)
+	}
+	return by, err
+}
+
+// failingTest returns the first of the tests for b that fails with it, and passes without it.
+// Any other failure, of the build above all, is an error.
+func (b bug) failingTest(overlay, flag string) (catcher, error) {
+	pkg, pattern := scenarios, failedScenario
 	if b.unit != "" {
-		if out, err := command("go", "test", "./internal/"+b.unit); err != nil {
-			return nil, fmt.Errorf("its tests fail without it:\n%s", out)
-		}
-		return failures(failedTest, overlay, "./internal/"+b.unit)
+		pkg, pattern = "./internal/"+b.unit, failedTest
 	}
-	if catchers, err = failures(failedScenario, overlay, scenarios); err != nil || len(catchers) > 0 && !*both {
-		return catchers, err
-	}
-	seed, err := failingSeed(overlay, filepath.Join(dir, "sim"))
-	if seed != "" {
-		catchers = append(catchers, "seed "+seed)
-	}
-	return catchers, err
-}
-
-// failures names the first of a package's tests that fail. Any other failure, of the build above all, is an error.
-func failures(pattern *regexp.Regexp, overlay, pkg string) (names []string, err error) {
-	out, err := command("go", "test", "-vet=off", "-failfast", overlay, pkg)
-	for _, match := range pattern.FindAllSubmatch(out, -1) {
-		names = append(names, string(match[1]))
-	}
-	if err != nil && names == nil {
-		return nil, fmt.Errorf("%w\n%s", err, out)
-	}
-	return names, nil
-}
-
-func failingSeed(overlay, binary string) (string, error) {
-	const sim = "./internal/harness/sim/cmd/sim"
-	if out, err := command("go", "build", overlay, "-o", binary, sim); err != nil {
-		return "", fmt.Errorf("%w\n%s", err, out)
-	}
-	out, _ := command(binary, "span", fmt.Sprint("--count=", *seeds), "--max-failures=1")
-	match := failedSeed.FindSubmatch(out)
-	if match == nil {
+	out, err := command("go", "test", "-vet=off", flag, overlay, pkg)
+	if err == nil {
 		return "", nil
 	}
+	match := pattern.FindSubmatch(out)
+	if match == nil {
+		return "", fmt.Errorf("%w\n%s", err, out)
+	}
+	by := catcher(match[1])
+	if out, err := command("go", "test", "-vet=off", by.runFlag(), pkg); err != nil {
+		return "", fmt.Errorf("%s fails without it too:\n%s", by, out)
+	}
+	return by, nil
+}
+
+// failingSeed returns a seed, of count from the first, that fails with the overlay and passes without it.
+func failingSeed(overlay, first string, count int) (catcher, error) {
+	out, err := command("go", "run", overlay, simulator, "span", "--from", first, "--count", fmt.Sprint(count), "--max-failures=1")
+	if err == nil {
+		return "", nil
+	}
+	match := failedSeed.FindSubmatch(out)
+	if match == nil {
+		return "", fmt.Errorf("%w\n%s", err, out)
+	}
 	seed := string(match[1])
-	if _, err := command("go", "run", sim, "seed", seed); err != nil {
+	if _, err := command("go", "run", simulator, "seed", seed); err != nil {
 		return "", fmt.Errorf("seed %s fails without it too", seed)
 	}
-	return seed, nil
+	return catcher("seed " + seed), nil
 }
 
 // apply returns the files that b changes, by path.
