@@ -21,8 +21,17 @@ type Descriptor struct {
 	ID          RangeID
 	Epoch       uint64
 	Span                 // meaningless for DirectoryRange
+	Freeze      Freeze   // zero unless the range IsFrozen
 	Members     []Member // in order of replica id
 	NextReplica ReplicaID
+
+	// Automatic says that the cluster chose Start by itself, and so may merge that boundary away again. It is false if
+	// an operator asked for the boundary, or if a build made it that did not record who asked.
+	Automatic bool
+	// MergedAt is the epoch that the last merge of any of these keys began, or zero. Both halves of a split keep it.
+	MergedAt uint64
+	// EndSince is the epoch that the split at End began. It is zero if no merge had come before that split.
+	EndSince uint64
 }
 
 // Initial returns the first descriptor of a range that covers every key.
@@ -77,7 +86,7 @@ func (d *Descriptor) Removed(id ReplicaID) bool {
 }
 
 // Reclaims reports whether d proves that another range is no more. A range keeps its first key for life, so a later
-// descriptor of a different range can have that key only if larch recover went on without the split.
+// descriptor of a different range can have that key only after a merge, or if larch recover went on without the split.
 func (d *Descriptor) Reclaims(other *Descriptor) bool {
 	bothHaveKeys := !d.IsDirectory() && !other.IsDirectory()
 	return bothHaveKeys && d.ID != other.ID && d.Epoch >= other.Epoch && d.Contains(other.Start)
@@ -103,7 +112,10 @@ func (d *Descriptor) Split(key string, child RangeID) (left, right *Descriptor) 
 	l.Epoch++
 	r := l
 	l.End = strings.Clone(key)
-	r.ID, r.Start = child, l.End
+	r.ID, r.Start, r.Automatic = child, l.End, false
+	if d.MergedAt != 0 {
+		l.EndSince = l.Epoch
+	}
 	return &l, &r
 }
 

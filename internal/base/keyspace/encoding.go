@@ -16,6 +16,12 @@ func ReadStoreID(r *wire.Reader) StoreID {
 	return StoreID{Disk: r.Fixed(), Incarnation: Incarnation(r.Fixed())}
 }
 
+// Append encodes f.
+func (f Freeze) Append(b []byte) []byte { return wire.Uint(wire.Uint(b, f.Left), f.Epoch) }
+
+// ReadFreeze decodes a Freeze.
+func ReadFreeze(r *wire.Reader) Freeze { return Freeze{Left: RangeID(r.Uint()), Epoch: r.Uint()} }
+
 // Append encodes d.
 func (d *Descriptor) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(d.appendOptional(b), d.ID), d.Epoch)
@@ -44,15 +50,37 @@ func ReadDescriptor(r *wire.Reader) *Descriptor {
 	return d
 }
 
+// The tags of a Descriptor's optional fields. The numbers are part of the disk and wire formats.
+const (
+	automaticTag byte = iota + 1
+	freezeTag
+	mergedAtTag
+	endSinceTag
+)
+
 // appendOptional encodes the optional fields, which package wire explains.
 func (d *Descriptor) appendOptional(b []byte) []byte {
 	b, start := wire.BeginOptional(b)
+	b = wire.OptionalFlag(b, automaticTag, d.Automatic)
+	if d.IsFrozen() {
+		b = d.Freeze.Append(append(b, freezeTag))
+	}
+	b = wire.OptionalUint(b, mergedAtTag, d.MergedAt)
+	b = wire.OptionalUint(b, endSinceTag, d.EndSince)
 	return wire.EndOptional(b, start)
 }
 
 func (d *Descriptor) readOptional(r *wire.Reader) {
 	for tag := r.FirstOptional(); tag != wire.EndTag; tag = r.Byte() {
 		switch tag {
+		case automaticTag:
+			d.Automatic = true
+		case freezeTag:
+			d.Freeze = ReadFreeze(r)
+		case mergedAtTag:
+			d.MergedAt = r.Uint()
+		case endSinceTag:
+			d.EndSince = r.Uint()
 		default:
 			r.Fail()
 		}

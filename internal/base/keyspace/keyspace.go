@@ -1,8 +1,8 @@
 // Package keyspace names the pieces of a cluster: nodes, stores, spans of
 // keys, and the descriptors that say which replicas hold a span.
 //
-// Descriptors are immutable once shared. Every split and every change of
-// members raises the epoch, and a split's child starts from its parent's, so
+// Descriptors are immutable once shared. Every change raises the epoch. A split's
+// child starts from its parent's, and a merge from the higher of the two, so
 // of two descriptors that share a key the one with the higher epoch is newer.
 package keyspace
 

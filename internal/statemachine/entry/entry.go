@@ -55,7 +55,7 @@ type Kind uint8
 // Each kind lists the fields of AdminCommand that it uses.
 const (
 	Writes   Kind = iota + 6 // none; with no requests, it only tells the time
-	Split                    // Epoch, Key, Child, Stores
+	Split                    // Epoch, Key, Child, Stores, Automatic
 	Change                   // Epoch, Change
 	Checksum                 // Asker, Awaited
 	Resize                   // Epoch, Bytes, and in Key any offset of the row sum
@@ -72,10 +72,14 @@ type AdminCommand struct {
 	Asker   keyspace.ReplicaID
 	Bytes   int64 // what to add to the estimated size of the range's rows
 	Awaited bool  // by an operator, and so not to be left until the node has time
+
+	Automatic bool // no operator has asked for the split
+	Freeze    keyspace.Freeze
+	Merge     *MergeTerms
 }
 
 // ChangesDescriptor reports whether the command changes the range's descriptor.
-func (c *AdminCommand) ChangesDescriptor() bool { return c.Kind == Split || c.Kind == Change }
+func (c *AdminCommand) ChangesDescriptor() bool { return c.Kind.changesDescriptor() }
 
 // Entry is a decoded entry.
 type Entry struct {
@@ -153,24 +157,44 @@ func (c *AdminCommand) Append(b []byte, h Header) []byte {
 	return b
 }
 
+// The tags of an AdminCommand's optional fields. The numbers are part of the disk format.
+const (
+	automaticTag byte = iota + 20
+	freezeTag
+	mergeTag
+)
+
 // appendOptional encodes the optional fields, which package wire explains.
 func (c *AdminCommand) appendOptional(b []byte) []byte {
 	b, start := wire.BeginOptional(b)
+	b = wire.OptionalFlag(b, automaticTag, c.Automatic)
+	if c.Kind == Freeze {
+		b = c.Freeze.Append(append(b, freezeTag))
+	}
+	if c.Kind == Merge {
+		b = c.Merge.append(append(b, mergeTag))
+	}
 	return wire.EndOptional(b, start)
 }
 
 func (c *AdminCommand) readOptional(r *wire.Reader) {
 	for tag := r.FirstOptional(); tag != wire.EndTag; tag = r.Byte() {
 		switch tag {
+		case automaticTag:
+			c.Automatic = true
+		case freezeTag:
+			c.Freeze = keyspace.ReadFreeze(r)
+		case mergeTag:
+			c.Merge = readMergeTerms(r)
 		default:
 			r.Fail()
 		}
 	}
 }
 
-// MayChangeDescriptor reports, without decoding, whether e is a split or a change of members.
+// MayChangeDescriptor reports, without decoding, whether e is a split, a step of a merge or a change of members.
 func MayChangeDescriptor(e *pb.Entry) bool {
-	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && kindOf(e.Data[0]) == Split
+	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && kindOf(e.Data[0]).changesDescriptor()
 }
 
 // IsAdmin reports, without decoding, whether e is an admin command.
@@ -226,7 +250,7 @@ func Decode(e *pb.Entry) (Entry, error) {
 	switch out.Kind {
 	case Writes:
 		out.Requests = r
-	case Split, Change, Checksum, Resize:
+	case Split, Change, Checksum, Resize, Freeze, Thaw, Merge, AbortMerge:
 		out.readOptional(&r)
 		out.Epoch, out.Key, out.Child = r.Uint(), r.Text(), keyspace.RangeID(r.Uint())
 		out.Change = keyspace.Change{Step: keyspace.Step(r.Uint()), Node: keyspace.NodeID(r.Uint()), Store: keyspace.ReadStoreID(&r)}
