@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/routing/call"
@@ -130,7 +131,7 @@ func (s *link) greet(ctx context.Context, addr string) (*stream.Reader, net.Conn
 		return nil, nil, err
 	}
 	s.outlet.Store(outlet)
-	if _, err := conn.Write(stream.Hello{Token: s.client.token}.Append(nil)); err != nil {
+	if _, err := conn.Write(stream.Hello{Token: s.client.token, Build: formats.ThisBuild}.Append(nil)); err != nil {
 		return nil, nil, err
 	}
 	in := stream.NewReader(conn)
@@ -221,10 +222,11 @@ func (s *link) write(ctx context.Context, conn net.Conn) {
 // end finishes the calls that are left, after run has returned err.
 func (s *link) end(err error) {
 	refuse := router.Unsent
-	if refusal, _ := errors.AsType[errRefused](err); refusal.Status == command.Unauthenticated {
+	refusal, _ := errors.AsType[errRefused](err)
+	if refusal.Status == command.Unauthenticated || refusal.Status == command.Forbidden { // for our token, or our build
 		refuse = func(c *command.Call) {
 			c.Reason = refusal.Reason
-			c.Finish(command.Unauthenticated)
+			c.Finish(refusal.Status)
 		}
 	}
 	interrupted := s.calls.Close(refuse)

@@ -7,6 +7,7 @@ package health
 import (
 	"time"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 )
@@ -32,6 +33,8 @@ type State struct {
 	SlowSync time.Duration
 	// HistoryRoom is for how long a history of its ranges its disk has room. It is zero while there is room for all.
 	HistoryRoom time.Duration
+	// Rehearsed is what formats.Rehearsal adds.
+	Rehearsed bool
 }
 
 // Slowness is why a node is slow. Its value is its name in metrics and logs, and is empty for a node that is not.
@@ -79,14 +82,36 @@ func (s State) Append(b []byte) []byte {
 	b = wire.Bool(wire.Bool(wire.Bool(b, s.Leaving), s.Stalled), s.Full)
 	b = wire.Bool(wire.Bytes(wire.Bool(wire.Bool(b, s.ReserveLow), s.ReserveExhausted), s.Slow), s.Starved)
 	b = wire.Bool(wire.Bool(b, s.DeadLink), s.Uninformed)
-	return wire.Int(wire.Int(wire.Uint(b, s.Awaits), s.SlowSync), s.HistoryRoom)
+	return wire.Int(wire.Int(wire.Uint(s.appendOptional(b), s.Awaits), s.SlowSync), s.HistoryRoom)
 }
 
 // Read decodes a State, which shares no memory with the input.
 func Read(r *wire.Reader) State {
-	return State{
+	s := State{
 		Leaving: r.Bool(), Stalled: r.Bool(), Full: r.Bool(), ReserveLow: r.Bool(), ReserveExhausted: r.Bool(),
 		Slow: Slowness(r.Bytes()), Starved: r.Bool(), DeadLink: r.Bool(), Uninformed: r.Bool(),
-		Awaits: keyspace.RangeID(r.Uint()), SlowSync: time.Duration(r.Int()), HistoryRoom: time.Duration(r.Int()),
+	}
+	s.readOptional(r)
+	s.Awaits, s.SlowSync, s.HistoryRoom = keyspace.RangeID(r.Uint()), time.Duration(r.Int()), time.Duration(r.Int())
+	return s
+}
+
+const rehearsedTag byte = 255
+
+// appendOptional encodes the optional fields, which package wire explains.
+func (s State) appendOptional(b []byte) []byte {
+	b, start := wire.BeginOptional(b)
+	b = wire.OptionalFlag(b, rehearsedTag, formats.Rehearsing && s.Rehearsed)
+	return wire.EndOptional(b, start)
+}
+
+func (s *State) readOptional(r *wire.Reader) {
+	for tag := r.FirstOptional(); tag != wire.EndTag; tag = r.Byte() {
+		switch {
+		case formats.Rehearsing && tag == rehearsedTag:
+			s.Rehearsed = true
+		default:
+			r.Fail()
+		}
 	}
 }

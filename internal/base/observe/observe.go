@@ -42,6 +42,12 @@ const (
 // CartStepTooOld says that a line would not take a write of a cart's step, which is therefore repeated at a later time.
 const CartStepTooOld Event = "cart-step-too-old"
 
+// An upgrade of the formats, in order.
+const (
+	FolderUpgraded Event = "folder-upgraded" // older builds refuse the folder, and the directory has yet to hear of that
+	RangeUpgraded  Event = "range-upgraded"  // in memory
+)
+
 // RowFetched comes after a row has been read from the store for a command, and before it is known to be current.
 const RowFetched Event = "row-fetched"
 

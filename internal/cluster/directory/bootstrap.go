@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 )
@@ -31,13 +32,18 @@ type Profile struct {
 	Prepared   *BootstrapPlan  // the plan for which it is prepared, if any
 	IDWindow   time.Duration   // that it would bootstrap a cluster with
 
-	// The rest is a member's, and shows what history it has had.
+	// The rest, but for the Build, is a member's, and shows what history it has had.
 	Addresses []command.Record // of the nodes that have moved, itself included
 	Past
 }
 
 // Listening returns the profile with which a member asks a node that is not its seed. That gives no address, and so teaches nothing.
 func (p Profile) Listening() Profile { return Profile{Cluster: p.Cluster, Node: p.Node} }
+
+// as returns the first entry in the directory of the node that p describes.
+func (p Profile) as(id keyspace.NodeID) Node {
+	return Node{ID: id, Addr: p.Addr, Zone: p.Zone, Store: p.Store, Build: p.Build}
+}
 
 // BootstrapPlan names a new cluster's first nodes. It is carried out in two phases. First every node named is prepared:
 // it durably accepts this plan, and will accept no other. Only then is any told to bootstrap. So of two inits that race
@@ -120,10 +126,10 @@ func Draft(profiles []Profile, settings Settings, random uint64) (plan Bootstrap
 	if i < 0 {
 		plan = BootstrapPlan{Cluster: random | 1, Settings: settings}
 		for i, p := range profiles {
-			plan.Nodes = append(plan.Nodes, Node{ID: keyspace.NodeID(i + 1), Addr: p.Addr, Zone: p.Zone, Store: p.Store})
+			plan.Nodes = append(plan.Nodes, p.as(keyspace.NodeID(i+1)))
 			plan.Settings.IDWindow = cmp.Or(settings.IDWindow, max(plan.Settings.IDWindow, p.IDWindow))
 		}
-		return plan, false, settings.Validate()
+		return plan, false, plan.validate()
 	}
 	first, unfinished := profiles[i], false
 	plan.Cluster = first.boundCluster()
@@ -150,6 +156,18 @@ func Draft(profiles []Profile, settings Settings, random uint64) (plan Bootstrap
 		return plan, true, ErrInitialized
 	}
 	return plan, true, nil
+}
+
+// validate says why no cluster can be founded by the plan, if none can.
+func (c BootstrapPlan) validate() error {
+	founding := c.Formats().Active
+	for _, n := range c.Nodes {
+		if !n.Build.Speaks(founding) {
+			return fmt.Errorf("%w: %s speaks %v, and another node nothing later than format %v; run one release on all",
+				formats.ErrWrongBuild, n.Addr, n.Build, founding)
+		}
+	}
+	return c.Settings.Validate()
 }
 
 // boundCluster returns the cluster that a node belongs to or is prepared for, or zero.
@@ -203,6 +221,9 @@ func (c BootstrapPlan) ranges() []*keyspace.Descriptor {
 // records returns the directory's first content. Every node of the plan publishes the same.
 func (c BootstrapPlan) records() []command.Record {
 	records := []command.Record{c.Settings.record()}
+	if f := c.Formats(); f != (Formats{}) {
+		records = append(records, command.Record{Name: formatsName, Epoch: 1, Value: f.encode()})
+	}
 	for _, n := range c.Nodes {
 		records = append(records, n.record(1))
 	}
@@ -234,7 +255,7 @@ func Prepare(files Files, self Profile, c BootstrapPlan) error {
 	if _, err := c.Place(self); err != nil {
 		return err
 	}
-	if err := c.Settings.Validate(); err != nil {
+	if err := cmp.Or(c.validate(), c.Formats().Admit(self.Build)); err != nil {
 		return err
 	}
 	return files.WriteFile(planFile, c.Append([]byte{fileFormat}))

@@ -25,11 +25,16 @@ func (d *Directory) catchUp(name string, done func(error)) {
 			done(fmt.Errorf("%w (%v)", ErrUnavailable, c.Status))
 			return
 		}
-		found := c.Results[0]
-		d.applyUnversioned(command.Record{Name: name, Epoch: found.N, Value: strings.Clone(found.Value)})
-		d.awaitVersion(uint64(found.Held), d.cfg.Runtime.Now()+catchUpTimeout, done)
+		d.learnLookedUp(c)
+		d.awaitVersion(uint64(c.Results[0].Held), d.cfg.Runtime.Now()+catchUpTimeout, done)
 	})
 	d.writer.router.Submit([]*command.Call{call})
+}
+
+// learnLookedUp takes the record with which a Lookup was answered.
+func (c *Cache) learnLookedUp(lookup *command.Call) {
+	found := lookup.Results[0]
+	c.applyUnversioned(command.Record{Name: lookup.Key, Epoch: found.N, Value: strings.Clone(found.Value)})
 }
 
 // Inform is a CatchUp that, if it succeeds, makes the node Informed.

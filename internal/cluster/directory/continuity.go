@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 )
@@ -36,12 +37,17 @@ type Past struct {
 	MovedIn keyspace.Incarnation
 	// Met is the latest incarnation that the folder knows of each node. A handshake has only the listener's.
 	Met fence.Incarnations
+
+	// Build is the one that runs on the folder, and Active the cluster's version as far as that has heard.
+	Build  formats.Build
+	Active formats.Version
 }
 
-// Append encodes p.
+// Append encodes p. Builds that do not yet know each other's versions exchange this, so it may never change.
 func (p Past) Append(b []byte) []byte {
 	b = p.History.Append(wire.Uint(b, p.Lineage))
-	return p.Met.Append(wire.Uint(wire.Uint(b, p.Recorded), p.MovedIn))
+	b = p.Met.Append(wire.Uint(wire.Uint(b, p.Recorded), p.MovedIn))
+	return wire.Uint(wire.Uint(b, p.Build), p.Active)
 }
 
 // ReadPast decodes a Past.
@@ -49,6 +55,7 @@ func ReadPast(r *wire.Reader) Past {
 	return Past{
 		Lineage: keyspace.Lineage(r.Uint()), History: fence.ReadHistory(r), Recorded: keyspace.Incarnation(r.Uint()),
 		MovedIn: keyspace.Incarnation(r.Uint()), Met: fence.ReadIncarnations(r),
+		Build: formats.Build(r.Uint()), Active: formats.Version(r.Uint()),
 	}
 }
 
@@ -65,14 +72,20 @@ func DecodePast(b []byte) (Past, error) {
 // Past returns what this node shows to a seed, whose id it may not know.
 func (d *Directory) Past() Past {
 	own, _ := d.Fleet().Node(d.cfg.Self.ID)
-	return Past{d.cfg.Lineage, d.cfg.History, own.Store.Incarnation, d.movedIn, d.Met(d.cfg.Fence.All())}
+	return d.past(own.Store.Incarnation, d.Met(d.cfg.Fence.All()))
 }
 
 // PastFor returns what this node shows when it connects to another. It leaves out what has been recorded since the
 // folder was opened. That would often be news to the listener, and a clone must restart to take its original's address.
 func (d *Directory) PastFor(listener keyspace.NodeID) Past {
-	met := fence.Incarnations{listener: d.known(listener)}
-	return Past{d.cfg.Lineage, d.cfg.History, d.recordedAtOpen, d.movedIn, met}
+	return d.past(d.recordedAtOpen, fence.Incarnations{listener: d.known(listener)})
+}
+
+func (d *Directory) past(recorded keyspace.Incarnation, met fence.Incarnations) Past {
+	return Past{
+		Lineage: d.cfg.Lineage, History: d.cfg.History, Recorded: recorded, MovedIn: d.movedIn, Met: met,
+		Build: d.cfg.Self.Build, Active: d.Formats().Active,
+	}
 }
 
 // known returns the latest incarnation that we know a node to have had.
@@ -114,6 +127,9 @@ func (d *Directory) judge(node keyspace.NodeID, p Past) error {
 		return d.otherLineage(node, p.Lineage)
 	}
 	if err := d.checkContinuity(node, p); err != nil {
+		return err
+	}
+	if err := d.negotiate(node, p); err != nil {
 		return err
 	}
 	return d.doubts.check(node, p)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/network/liveness"
@@ -37,7 +38,7 @@ type Config struct {
 	Cluster  uint64
 	Lineage  keyspace.Lineage
 	History  fence.History // of the node's folder
-	Self     Node          // ID, Addr, Zone and Store as they are now
+	Self     Node          // ID, Addr, Zone, Store and Build as they are now
 	Moved    bool          // the operator has said that addresses have changed
 	Runtime  sched.Runtime
 	Network  peer.Network
@@ -46,6 +47,8 @@ type Config struct {
 	Fence    *fence.Fence
 	Files    Files
 	Logger   *slog.Logger
+	// FolderFormat returns the version of the folder's label. It must not block.
+	FolderFormat func() formats.Version
 	// GivenUp is told, once, of a later lineage that has gone on without the node. The node must then freeze.
 	GivenUp func(by keyspace.Lineage)
 	// Replaced is told, once, that the cluster will never hear this folder again, and serves every range without it. The
@@ -166,6 +169,7 @@ func (d *Directory) announce(done func()) {
 	d.UpdateNode(self.ID, func(n *Node) {
 		if n.Store.Incarnation <= self.Store.Incarnation { // a node's recorded incarnation never goes back: see doubts
 			n.Zone, n.Store, n.Gone = self.Zone, self.Store, false
+			n.Build, n.Format = self.Build, d.cfg.FolderFormat()
 		}
 	}, func(error) { done() })
 }

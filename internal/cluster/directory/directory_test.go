@@ -12,6 +12,7 @@ import (
 	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/ticks"
@@ -151,7 +152,8 @@ func (c *testCluster) start(self Node, f files) *testNode {
 	tracker := liveness.New(liveness.Config{Runtime: n, Clock: clustertime.NewClock(n), Ticks: new(ticks.Heard), Network: n, Mux: n.mux, Fence: incarnations})
 	var err error
 	n.Directory, err = Open(Config{
-		Cluster: testClusterID, Self: self, Runtime: n, Network: n, Mux: n.mux, Liveness: tracker, Fence: incarnations, Files: f,
+		FolderFormat: func() formats.Version { return formats.V9 },
+		Cluster:      testClusterID, Self: self, Runtime: n, Network: n, Mux: n.mux, Liveness: tracker, Fence: incarnations, Files: f,
 		Logger: slog.New(slog.DiscardHandler), Lineage: c.lineage, History: f.historyWith(self.Store.Incarnation),
 		GivenUp: func(by keyspace.Lineage) { n.frozenBy = by }, Replaced: func(Welcome) { n.replaced = true },
 	})

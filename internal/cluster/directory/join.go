@@ -39,6 +39,9 @@ func (w Welcome) Save(files Files) error {
 // Fleet returns the cluster as the node that handled the join knew it. The node in it has the store that it had before, if any.
 func (w Welcome) Fleet() *Fleet { return Merge(w.Records).Fleet() }
 
+// Formats returns the cluster's, likewise.
+func (w Welcome) Formats() Formats { return Merge(w.Records).Formats() }
+
 // Predecessor returns the store that an admitted node's incarnation must come after.
 func (w Welcome) Predecessor() keyspace.StoreID {
 	n, _ := w.Fleet().Node(w.Node)
@@ -71,6 +74,8 @@ func (d *Directory) Admit(p Profile, done func(Welcome, error)) {
 	case p.Cluster != 0 && p.Cluster != d.cfg.Cluster:
 		done(Welcome{}, fmt.Errorf("%w: the data folder of %s is of cluster %x, but %s is of cluster %x; "+
 			"mend --join, or empty the folder to join this one", ErrOtherCluster, p.Addr, p.Cluster, d.cfg.Self.Addr, d.cfg.Cluster))
+	case p.Addr != "" && p.Lineage <= d.cfg.Lineage && p.Build.Newest() < d.Formats().Active:
+		done(Welcome{}, p.Build.Check("the cluster", d.Formats().Active))
 	case p.Cluster != 0:
 		d.readmit(p, done)
 	case ok:
@@ -105,7 +110,7 @@ func (d *Directory) answerMember(p Profile, objection error, done func(Welcome, 
 	default:
 		if _, known := d.Fleet().Node(p.Node); !known {
 			// It joined while we were away, and may be the only node left from which we can hear of that.
-			d.applyUnversioned(Node{ID: p.Node, Addr: p.Addr, Zone: p.Zone, Store: p.Store}.record(1))
+			d.applyUnversioned(p.as(p.Node).record(1))
 		}
 		d.addresses.hearFrom(p, func() { done(d.welcome(p.Node), nil) })
 	}
@@ -232,13 +237,25 @@ func (s *joinHandler) serve(p Profile) {
 			id++
 		}
 	}
-	// Won or lost, the claim leaves that id's entry in the cache.
-	s.d.writer.publish(Node{ID: id, Addr: p.Addr, Zone: p.Zone, Store: p.Store}.record(1), func(err error) {
+	guard, err := s.d.admissionGuard(p.Build)
+	if err != nil {
+		s.finish(Welcome{}, err)
+		return
+	}
+	lookAgain := func(err error) {
 		if err == nil || errors.Is(err, ErrConflict) {
 			s.serve(p)
 			return
 		}
 		s.finish(Welcome{}, err)
+	}
+	// Won or lost, the claim leaves that id's entry in the cache.
+	s.d.writer.publishIf(guard, p.as(id).record(1), func(err error) {
+		if errors.Is(err, ErrGuard) {
+			s.d.CatchUpOnFormats(lookAgain)
+			return
+		}
+		lookAgain(err)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/format8"
@@ -100,7 +101,17 @@ type Node struct {
 	// Gone is set by a neighbour that has missed the node for so long that its
 	// replicas are to be rebuilt elsewhere. The node clears it when it returns.
 	Gone bool
+	// Build is the one that the node last ran.
+	Build formats.Build
+	// Format is that of its folder's label, so no build from before that version can run on the folder.
+	Format formats.Version
 }
+
+// The tags of a Node's optional fields.
+const (
+	nodeBuildTag byte = iota + 32
+	nodeFormatTag
+)
 
 // InService reports whether n should hold replicas.
 func (n Node) InService() bool { return n.ID != 0 && n.State == Active && !n.Gone }
@@ -129,12 +140,18 @@ func ParseNode(rec command.Record) (Node, bool) {
 // appendOptional encodes the optional fields, which package wire explains.
 func (n Node) appendOptional(b []byte) []byte {
 	b, start := wire.BeginOptional(b)
+	b = wire.OptionalUint(b, nodeBuildTag, n.Build)
+	b = wire.OptionalUint(b, nodeFormatTag, n.Format)
 	return wire.EndOptional(b, start)
 }
 
 func (n *Node) readOptional(r *wire.Reader) {
 	for tag := r.FirstOptional(); tag != wire.EndTag; tag = r.Byte() {
 		switch tag {
+		case nodeBuildTag:
+			n.Build = formats.Build(r.Uint())
+		case nodeFormatTag:
+			n.Format = formats.Version(r.Uint())
 		default:
 			r.Fail()
 		}

@@ -133,7 +133,7 @@ func (d *Directory) silent(id keyspace.NodeID, lasting time.Duration) bool {
 
 // readsOf returns a read of the directory, and one of each range that a node is a member of. Only a leader with a majority answers one.
 func (d *Directory) readsOf(id keyspace.NodeID) []command.Request {
-	reads := []command.Request{{Key: nodeName(id), Commands: []command.Command{{Op: command.Lookup}}}}
+	reads := []command.Request{{Key: formatsName, Commands: []command.Command{{Op: command.Lookup}}}}
 	for _, r := range d.Ranges() {
 		if _, member := r.On(id); member && !r.IsDirectory() {
 			reads = append(reads, command.Request{
@@ -153,6 +153,9 @@ func (d *Directory) readAll(reads []command.Request, answered func()) {
 	calls := make([]*command.Call, min(len(reads), readsAtOnce))
 	var done atomic.Int64
 	count := command.CallerFunc(func(c *command.Call) {
+		if c.Status == command.Done && c.Commands[0].Op == command.Lookup {
+			d.learnLookedUp(c) // so that the welcome has the Formats by which the applicant must judge its build
+		}
 		if c.Status == command.Done && done.Add(1) == int64(len(calls)) {
 			d.readAll(reads[len(calls):], answered)
 		}

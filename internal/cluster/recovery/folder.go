@@ -41,6 +41,7 @@ func (f *Folder) Describe(r *Report) error {
 	r.Past = directory.Past{
 		Lineage: f.Store.Identity().Lineage, History: f.Store.History(),
 		Recorded: own.Store.Incarnation, Met: f.cache.Met(f.Store.Incarnations()),
+		Build: f.Store.Build(), Active: f.cache.Formats().Active,
 	}
 	r.Records, r.Holdings = f.cache.Records(""), f.holdings
 	p, err := f.Prepared()
@@ -179,11 +180,12 @@ func (f *Folder) Resume() error {
 }
 
 func (p *Plan) foundingsOn(node keyspace.NodeID, content []command.Record) (mine []dormant.Founding) {
+	active := directory.Merge(p.Records).Formats().Active
 	for _, f := range p.Founded {
 		if _, member := f.Range.On(node); !member {
 			continue
 		}
-		founding := dormant.Founding{Range: f.Range, From: f.From}
+		founding := dormant.Founding{Range: f.Range, From: f.From, Format: active}
 		if f.Range.IsDirectory() {
 			founding.Records = content
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -108,6 +109,9 @@ func (r *Run) freezeAndFill(before *census, lineage keyspace.Lineage, b Backup) 
 	}
 	plan := c.draftRestore(lineage, b)
 	err = b.Fill(func(span int, image *statedb.Image) error {
+		if err := c.checkFormat(image.Meta.Format); err != nil {
+			return err
+		}
 		d := plan.Founded[1+span].Range
 		var members []*Report
 		for _, m := range d.Members {
@@ -124,6 +128,21 @@ func (r *Run) freezeAndFill(before *census, lineage keyspace.Lineage, b Backup) 
 		return nil, err
 	}
 	return c.reports, r.sendInTurn(c.reports, Order{Step: Prepare, Plan: plan})
+}
+
+// checkFormat says why the cluster cannot take a range of a version. One of the version before is switched by its leader.
+func (c *census) checkFormat(v formats.Version) error {
+	if active := c.directory.Formats().Active; v > active {
+		return fmt.Errorf("the backup is of format %v, and the cluster of format %v: "+
+			"upgrade the cluster, and run larch upgrade finalize", v, active)
+	}
+	for _, r := range c.reports {
+		if !r.Past.Build.Speaks(v) {
+			return fmt.Errorf("the backup is of format %v, and n%d speaks only %v: "+
+				"restore into a cluster of the release that made the backup, and upgrade that", v, r.ID, r.Past.Build)
+		}
+	}
+	return nil
 }
 
 // draftRestore returns a plan that keeps no range. The cluster keeps its id, nodes, tokens and settings.

@@ -52,6 +52,7 @@ func Open(store *datadir.Store, rt sched.Runtime) (*Replicas, error) {
 		store: store, node: store.Identity().Node, tombstones: tombstones, logs: map[keyspace.RangeID]*raftlog.Range{},
 	}
 	r.env = apply.Env{
+		Build: store.Build(),
 		Store: store.State, Runtime: rt, Observer: observe.Nobody{},
 		OnRecords: func(records []command.Record, _ uint64) { r.records = append(r.records, records...) },
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -18,6 +19,8 @@ type Founding struct {
 	// From is the range whose replica here gives it its keys, with that replica's whole log applied.
 	// If it is zero, the range begins empty.
 	From keyspace.RangeID
+	// Format is the version of a range that begins empty.
+	Format formats.Version
 	// Records are the first content of the directory, if it is that.
 	Records []command.Record
 }
@@ -81,7 +84,7 @@ func (r *Replicas) dissolve(meta statedb.Meta, pieces []*keyspace.Descriptor) er
 }
 
 func (r *Replicas) begin(f Founding) error {
-	meta := statedb.Meta{Range: f.Range, Applied: statedb.InitialApplied}
+	meta := statedb.Meta{Range: f.Range, Applied: statedb.InitialApplied, Format: f.Format}
 	if err := r.store.State.Stage(meta).Install(); err != nil || len(f.Records) == 0 {
 		return err
 	}

@@ -54,6 +54,7 @@ type applier struct {
 	awaitingSave atomic.Int64 // entries that are held
 	shared       atomic.Pointer[apply.Shared]
 	estimated    atomic.Bool
+	format       rangeFormat
 	agenda       atomic.Pointer[dedup.Agenda]
 	// untrimmedFrom is the earliest logical time that the history may have, or zero if it has nothing.
 	untrimmedFrom atomic.Int64
@@ -493,6 +494,7 @@ func (a *applier) showProgress() {
 	a.child.Store(uint64(meta.Child))
 	a.bytes.Store(meta.Bytes)
 	a.estimated.Store(meta.Estimated)
+	a.showFormat(meta.Format)
 	a.holds.Store(int64(a.machine.Holds()))
 	if agenda, shown := a.machine.Agenda(), a.agenda.Load(); shown == nil || *shown != agenda {
 		a.agenda.Store(new(agenda))

@@ -9,6 +9,7 @@ import (
 	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -39,6 +40,7 @@ type Config struct {
 	Observer observe.Observer
 	Logger   *slog.Logger
 	Carts    CartDriver
+	Build    formats.Build
 	Tuning
 
 	// ReadTicks reads the directory's count linearizably. It must not block.
@@ -171,6 +173,9 @@ type Host struct {
 	memory     memory
 	health     localHealth
 	neighbours neighbourChanges
+
+	// mayHaveOldRanges is false only while every replica here has switched to the build's newest version.
+	mayHaveOldRanges atomic.Bool
 }
 
 // pools are a node's workers, apart from those that belong to one of its parts.
@@ -257,7 +262,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		},
 		env: apply.Env{
 			Store:   cfg.Store.State,
-			Runtime: rt, Observer: cfg.Observer, OnRecords: cfg.OnRecords,
+			Runtime: rt, Observer: cfg.Observer, OnRecords: cfg.OnRecords, Build: cfg.Build,
 		},
 		pools: newPools(&cfg),
 		wheel: sched.NewWheel(rt, 50*time.Millisecond),
@@ -283,7 +288,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	})
 	h.snapshots = snapshot.New(snapshot.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Store: cfg.Store.State, Receiver: (*snapshotReceiver)(h),
-		ChunkBytes: cfg.SnapshotChunkBytes, BytesPerSec: cfg.SnapshotBytesPerSec, Fatal: cfg.Store.Fail,
+		ChunkBytes: cfg.SnapshotChunkBytes, BytesPerSec: cfg.SnapshotBytesPerSec, Fatal: cfg.Store.Fail, Build: cfg.Build,
 	})
 	cfg.Mux.Handle(peer.Replica, h.receive)
 	cfg.Mux.Handle(peer.CatchUp, h.receive)

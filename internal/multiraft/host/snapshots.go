@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -201,7 +202,7 @@ func (g *group) restart(done func()) {
 // Bootstrap creates this node's replica of one of a cluster's first ranges, and returns
 // once that is durable. It does nothing if the replica has ever existed.
 // A member that never calls it is sent a snapshot instead.
-func (h *Host) Bootstrap(d *keyspace.Descriptor) error {
+func (h *Host) Bootstrap(d *keyspace.Descriptor, format formats.Version) error {
 	self, _ := d.On(h.self.Node)
 	reservation, _ := (*snapshotReceiver)(h).Reserve(d, self.Replica, snapshot.Size{})
 	if reservation == nil {
@@ -212,7 +213,7 @@ func (h *Host) Bootstrap(d *keyspace.Descriptor) error {
 	if in.group != nil {
 		return nil
 	}
-	empty := statedb.Meta{Range: d, Applied: statedb.InitialApplied, RowOffsetKnown: !d.IsDirectory()}
+	empty := statedb.Meta{Range: d, Applied: statedb.InitialApplied, Format: format, RowOffsetKnown: !d.IsDirectory()}
 	m, err := h.ingest(h.cfg.Store.State.Stage(empty))
 	if err := errors.Join(err, h.cfg.Store.State.Flush()); err != nil {
 		return err

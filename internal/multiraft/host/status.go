@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/multiraft/admission"
@@ -18,6 +19,7 @@ type Status struct {
 	SplitBytes int64 // of rows and live holds
 	Estimated  bool  // both are guesses, after a split, until Measure
 	Holds      int
+	Format     formats.Version
 	// AwaitingSave counts the committed entries that a follower is leaving to its leader's next save.
 	AwaitingSave int64
 
@@ -47,7 +49,7 @@ func (g *group) status() Status {
 	s := Status{
 		Bytes: a.size(), SplitBytes: a.splitSize(), Estimated: a.estimated.Load(), Holds: int(a.holds.Load()),
 		Reads: g.traffic.reads.Load(), Writes: g.traffic.writes.Load(),
-		AwaitingSave: a.awaitingSave.Load(),
+		AwaitingSave: a.awaitingSave.Load(), Format: g.Format(),
 	}
 	g.stepping.Lock()
 	defer g.stepping.Unlock()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
@@ -317,6 +318,8 @@ func (n *node) Published() *keyspace.Descriptor                        { return 
 func (n *node) Replicated() bool                                       { return false }
 func (n *node) LatestIncarnation(keyspace.NodeID) keyspace.Incarnation { return 0 }
 func (n *node) EntryCacheFull() bool                                   { return false }
+
+func (n *node) Format() formats.Version { return formats.Latest }
 
 func (n *node) HistoryWindow() time.Duration { return 0 }
 func (n *node) Reroute([]*command.Call)      {}

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/statemachine/entry"
@@ -232,6 +233,7 @@ func (p *proposer) header(at *moment) entry.Header {
 	if at.ticks.Now > r.leadership.toldTick {
 		h.Ticks = at.ticks
 	}
+	h.Rehearsed = formats.Rehearsing && r.host.Format() >= formats.Rehearsal
 	if window := r.host.HistoryWindow(); window != 0 {
 		h.History, h.WallMillis = window, at.wallMillis
 	}

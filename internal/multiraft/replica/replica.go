@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
@@ -37,6 +38,8 @@ type Host interface {
 	Health() health.State
 	// HistoryWindow is for how many whole seconds the range should keep its changes.
 	HistoryWindow() time.Duration
+	// Format is the version to which the replica's applied state has switched.
+	Format() formats.Version
 	// EntryCacheFull reports whether the node has too many entries in memory.
 	EntryCacheFull() bool
 

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/wire"
@@ -89,6 +90,7 @@ type Config struct {
 	Fence       *fence.Fence
 	Store       *statedb.Store
 	Receiver    Receiver
+	Build       formats.Build
 	ChunkBytes  int
 	BytesPerSec int64
 	Fatal       func(error) // the store cannot be read or written

@@ -11,8 +11,9 @@ package peer
 
 import "github.com/larchkv/larch/internal/base/keyspace"
 
-// Format is the version of everything that nodes say to each other.
-const Format = 10
+// Format is the version of the handshake, in which nodes learn each other's builds. Raising it would end rolling
+// upgrades. Package formats has the versions of all that they say afterwards.
+const Format = 11
 
 // MaxMessageBytes bounds one message.
 const MaxMessageBytes = 16 << 20

@@ -15,7 +15,7 @@ import (
 // sampleChecksums has the checksum of a sample conversation, for each name of the Go client's format. Programs keep
 // the client that they were built with, so the line of a name that has been released must never change.
 var sampleChecksums = map[string]string{
-	"stream5\n": "3ebfc555",
+	"stream5\n": "5bf52080",
 }
 
 // The test of formats in package layers sees only which fields a decoder reads. This one sees the bytes, and so also a

@@ -15,13 +15,15 @@ import (
 	"io"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/routing/call"
 )
 
 const (
-	// Magic begins with transport.StreamPrefix. Its number is the version of this format.
+	// Magic begins with transport.StreamPrefix. Its number is the version of the greetings, in which the two
+	// ends agree on a formats.Version for the rest. A greeting may gain fields at its end, which older builds ignore.
 	Magic = "stream5\n"
 
 	maxGreetingBytes = 4 << 10
@@ -32,7 +34,10 @@ const (
 var errTooLarge = errors.New("a message is larger than any of its kind can be")
 
 // Hello says who the client is.
-type Hello struct{ Token string }
+type Hello struct {
+	Token string
+	Build formats.Build
+}
 
 // Welcome says which node this is, since it may have taken another's address, and why the stream is refused if it is.
 type Welcome struct {
@@ -40,14 +45,18 @@ type Welcome struct {
 	Reason  string
 	Cluster uint64
 	Node    keyspace.NodeID
+	Format  formats.Version // of all further messages: the newest that both ends speak
 }
 
 // Append adds a Hello's message to b.
-func (m Hello) Append(b []byte) []byte { return Append(b, wire.Bytes(nil, m.Token)) }
+func (m Hello) Append(b []byte) []byte {
+	return Append(b, wire.Uint(wire.Bytes(nil, m.Token), m.Build))
+}
 
 // Append adds a Welcome's message to b.
 func (m Welcome) Append(b []byte) []byte {
-	return Append(b, wire.Uint(wire.Fixed(wire.Bytes(wire.Uint(nil, m.Status), m.Reason), m.Cluster), m.Node))
+	body := wire.Fixed(wire.Bytes(wire.Uint(nil, m.Status), m.Reason), m.Cluster)
+	return Append(b, wire.Uint(wire.Uint(body, m.Node), m.Format))
 }
 
 // Append adds a message to b.
@@ -71,6 +80,9 @@ func NewReader(r io.Reader) *Reader { return &Reader{in: bufio.NewReaderSize(r, 
 func (r *Reader) Hello() (Hello, error) {
 	body, err := r.greeting()
 	m := Hello{Token: body.Text()}
+	if body.More() { // the client of stream format 4 must still be told why it is refused
+		m.Build = formats.Build(body.Uint())
+	}
 	return m, cmp.Or(err, body.Err())
 }
 
@@ -79,6 +91,9 @@ func (r *Reader) Welcome() (m Welcome, _ error) {
 	body, err := r.greeting()
 	m.Status, m.Reason = command.Status(body.Uint()), body.Text()
 	m.Cluster, m.Node = body.Fixed(), keyspace.NodeID(body.Uint())
+	if body.More() {
+		m.Format = formats.Version(body.Uint())
+	}
 	return m, cmp.Or(err, body.Err())
 }
 

@@ -2,10 +2,12 @@ package clientapi
 
 import (
 	"crypto/tls"
+	"fmt"
 	"io"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/stream"
 	"github.com/larchkv/larch/internal/server/auth"
@@ -114,6 +116,12 @@ func (s *Streams) admit(state *tls.ConnectionState, hello stream.Hello) (a *Node
 	if a == nil { // a node that has not joined knows no tokens either
 		return a, nil, stream.Welcome{Status: command.Unavailable, Reason: notJoined}
 	}
+	format, agreed := formats.ThisBuild.Agree(hello.Build)
+	if !agreed {
+		reason := fmt.Sprintf("this program's Larch client speaks %v, and the node %v: rebuild the program with the "+
+			"version of github.com/larchkv/larch/client that the nodes run", hello.Build, formats.ThisBuild)
+		return a, nil, stream.Welcome{Status: command.Forbidden, Reason: reason, Cluster: a.Cluster, Node: a.ID}
+	}
 	if s.Authorize != nil {
 		var err error
 		standing, err = s.Authorize(state, hello.Token)
@@ -121,5 +129,5 @@ func (s *Streams) admit(state *tls.ConnectionState, hello stream.Hello) (a *Node
 			return a, nil, stream.Welcome{Status: auth.StatusOf(err), Reason: err.Error(), Cluster: a.Cluster, Node: a.ID}
 		}
 	}
-	return a, standing, stream.Welcome{Status: command.Done, Cluster: a.Cluster, Node: a.ID}
+	return a, standing, stream.Welcome{Status: command.Done, Cluster: a.Cluster, Node: a.ID, Format: format}
 }

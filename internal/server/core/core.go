@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -116,6 +117,9 @@ func (c *Core) resume() error {
 		if err := w.Save(c.store); err != nil {
 			return err
 		}
+		if err := c.enterFormats(w.Formats()); err != nil {
+			return err
+		}
 	}
 	if err := c.dormant.Resume(); err != nil {
 		return err
@@ -176,7 +180,7 @@ func (c *Core) profile() (directory.Profile, error) {
 	prepared, err := directory.PreparedPlan(c.store)
 	p := directory.Profile{Addr: c.cfg.Addr, Zone: c.cfg.Zone, Store: id.Store, Cluster: id.Cluster, Node: id.Node, Prepared: prepared}
 	p.IDWindow = c.cfg.Host.IDWindow
-	p.Lineage = id.Lineage
+	p.Lineage, p.Build = id.Lineage, c.cfg.Build
 	if m := c.Member(); m != nil {
 		p.Addresses, p.Past = m.Directory.Addresses(), m.Directory.Past()
 	}
@@ -211,6 +215,9 @@ func (c *Core) Bootstrap(cluster uint64) error {
 	if err != nil {
 		return err
 	}
+	if err := c.enterFormats(self.Prepared.Formats()); err != nil {
+		return err
+	}
 	return c.adopt(cluster, 0, id, keyspace.StoreID{}, self.Prepared.Settings)
 }
 
@@ -225,11 +232,28 @@ func (c *Core) Join(w directory.Welcome) error {
 		m.Directory.Greet(w)
 		return nil
 	}
+	if err := c.enterFormats(w.Formats()); err != nil {
+		return err
+	}
 	if err := w.Save(c.store); err != nil {
 		return err
 	}
 	return c.adopt(w.Cluster, w.Lineage, w.Node, w.Predecessor(), w.Fleet().Settings)
 }
+
+// enterFormats gives an empty folder the version of the cluster that it is about to join, which need not be the build's.
+func (c *Core) enterFormats(cluster directory.Formats) error {
+	if err := cluster.Admit(c.cfg.Build); err != nil {
+		return err
+	}
+	return c.store.RaiseFormat(cluster.Target)
+}
+
+// Build returns the one that the node runs. It does not wait.
+func (c *Core) Build() formats.Build { return c.cfg.Build }
+
+// FolderFormat returns the version of the folder's label. It does not wait.
+func (c *Core) FolderFormat() formats.Version { return c.store.Format() }
 
 func (c *Core) adopt(
 	cluster uint64, lineage keyspace.Lineage, id keyspace.NodeID, previous keyspace.StoreID, settings directory.Settings,

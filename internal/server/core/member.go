@@ -11,6 +11,7 @@ import (
 	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/ticks"
@@ -20,6 +21,7 @@ import (
 	"github.com/larchkv/larch/internal/cluster/readiness"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/cluster/ticker"
+	"github.com/larchkv/larch/internal/cluster/upgrade"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/pace"
@@ -51,6 +53,7 @@ type Member struct {
 	Host      *host.Host
 	Directory *directory.Directory
 	Readiness *readiness.Probe
+	Upgrader  *upgrade.Upgrader
 	Carts     *cartdriver.Driver
 	Keeper    *loan.Keeper   // has the marks that other nodes have lent to this one
 	Router    *router.Router // runs calls wherever their ranges are led
@@ -103,6 +106,10 @@ func assemble(c *Core) (*Member, error) {
 		Node: m.Node, Store: m.Store, Runtime: rt, Network: network, Mux: cfg.Mux,
 		Liveness: m.Liveness, Directory: m.Directory, Host: m.Host, Logger: cfg.Logger, Tuning: cfg.Rebalancer,
 	})
+	m.Upgrader = upgrade.New(upgrade.Config{
+		Runtime: rt, Labeller: c.labeller, Store: s, Directory: m.Directory, Host: m.Host,
+		Observer: cfg.Observer, Logger: cfg.Logger,
+	})
 	m.Keeper = loan.NewKeeper(m.acceptsTicket)
 	m.Readiness = readiness.Start(readiness.Config{
 		Node: m.Node, Runtime: rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Replicas: m.Host.Replicas,
@@ -119,6 +126,7 @@ func assemble(c *Core) (*Member, error) {
 		Report: m.report, Vitals: m.Host.Vitals, Syncing: s.Log.Stuck, Syncs: s.Syncs,
 	})
 	m.Directory.Start(m.Router)
+	m.Upgrader.Start()
 	m.rebalancer.Start()
 	m.Ticker.Start()
 	return m, nil
@@ -127,12 +135,15 @@ func assemble(c *Core) (*Member, error) {
 func (m *Member) openDirectory(c *Core, network peer.Network) (err error) {
 	cfg, s := c.cfg, c.store
 	m.Directory, err = directory.Open(directory.Config{
-		Cluster: m.Cluster, Self: directory.Node{ID: m.Node, Addr: cfg.Addr, Zone: cfg.Zone, Store: m.Store},
+		Cluster: m.Cluster, Self: directory.Node{ID: m.Node, Addr: cfg.Addr, Zone: cfg.Zone, Store: m.Store, Build: cfg.Build},
 		Runtime: m.rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence, Files: s, Logger: cfg.Logger,
 		Lineage: m.Lineage, History: s.History(), GivenUp: c.giveUp, Replaced: func(w directory.Welcome) { c.reopen(&w) },
-		Moved: cfg.Moved,
+		Moved: cfg.Moved, FolderFormat: s.Format,
 	})
-	return err
+	if err != nil || !m.Directory.Established() { // a folder that has lost its cache knows of no version
+		return err
+	}
+	return cfg.Build.Check("the cluster", m.Directory.Formats().Active)
 }
 
 // warnOfWindow tells an operator who has given the node an id window that the cluster has another.
@@ -152,14 +163,14 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch,
 		Abreast: m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
 		OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
-		Ticks: m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts,
+		Ticks: m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts, Build: cfg.Build,
 		HistoryWindow: func() time.Duration { return time.Duration(m.history.Load()) }, WallMillis: cfg.WallMillis,
 	})
 	if err != nil {
 		return err
 	}
 	for _, d := range m.Directory.InitialRanges() {
-		if err := m.Host.Bootstrap(d); err != nil {
+		if err := m.Host.Bootstrap(d, m.Directory.FoundingFormat()); err != nil {
 			return err
 		}
 	}
@@ -292,7 +303,9 @@ func (m *Member) logSilences(logger *slog.Logger) func(keyspace.NodeID) {
 }
 
 func (m *Member) report() liveness.Report {
-	return liveness.Report{Store: m.Store, State: m.Host.Health(), Directory: m.Directory.Version(), Load: m.rebalancer.Load()}
+	state := m.Host.Health()
+	state.Rehearsed = formats.Rehearsing && m.Upgrader.Active() >= formats.Rehearsal
+	return liveness.Report{Store: m.Store, State: state, Directory: m.Directory.Version(), Load: m.rebalancer.Load()}
 }
 
 // Ready reports whether the node can route commands: it has a map of a cluster

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/network/peer"
@@ -96,6 +97,9 @@ func run(parent context.Context, cfg Config, tenure *tenure, startAnew bool) err
 	ctx, end := context.WithCancelCause(parent)
 	defer end(nil)
 	n := &node{cfg: cfg, tenure: tenure, runtime: sched.NewSystem(), metrics: newMetrics(cfg.Version), limits: limits, budget: budget.New(cfg.Host.MemoryBytes - slackBytes)}
+	if err := n.folder().CheckFormat(formats.ThisBuild); err != nil { // before a lent mark is asked for
+		return err
+	}
 	if err := n.secure(); err != nil {
 		return err
 	}
@@ -175,7 +179,7 @@ func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 			FS: n.failpoints.disk(cfg.disk()), Dir: cfg.Dir, Addr: cfg.Advertise, Marks: datadir.MachineMarks(cfg.MarksDir),
 			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal, StartAnew: startAnew,
 			MemoryBytes: cfg.Host.MemoryBytes, BufferPool: cfg.BufferPool, SegmentBytes: cfg.SegmentBytes,
-			OpenFiles: n.limits.tables, Anchor: datadir.MachineAnchor, Moved: cfg.Moved,
+			OpenFiles: n.limits.tables, Anchor: datadir.MachineAnchor, Moved: cfg.Moved, Build: formats.ThisBuild,
 		},
 		Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Rebalancer: cfg.Rebalancer, Mux: mux, Budget: n.budget, CPUTime: cpuload.ProcessTime,
 		WallMillis: func() int64 { return time.Now().UnixMilli() },

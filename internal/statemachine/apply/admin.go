@@ -19,6 +19,8 @@ func (m *Machine) applyAdmin(cmd *entry.AdminCommand) (Effect, error) {
 	case cmd.Kind == entry.Checksum:
 		view, err := m.View()
 		return Effect{View: view, Asker: cmd.Asker}, err
+	case cmd.Kind == entry.Upgrade: // at any epoch
+		return m.upgrade(cmd.Format)
 	case outdated(cmd, d):
 	case splits(cmd, d):
 		return m.split(cmd)
@@ -150,6 +152,8 @@ func (m *Machine) ApplyTail(tail []*pb.Entry) error {
 		m.meta.Range = whole
 		switch cmd := &e.AdminCommand; {
 		case err != nil, e.Kind == entry.Writes:
+		case cmd.Kind == entry.Upgrade: // or the entries after it could not be applied
+			_, err = m.applyAdmin(cmd)
 		case cmd.Kind == entry.Resize && d == whole: // as a replica would that knew it to be committed
 			_, err = m.applyAdmin(cmd)
 		default:

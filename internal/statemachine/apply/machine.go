@@ -23,6 +23,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/invariants"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
@@ -39,6 +40,7 @@ type Env struct {
 	Store    *statedb.Store
 	Runtime  sched.Runtime
 	Observer observe.Observer
+	Build    formats.Build
 	// Requests counts the writes that machines have applied.
 	Requests atomic.Uint64
 	// OnRecords is fed every change of the directory range.
@@ -152,6 +154,11 @@ func (m *Machine) applyTimeAndWrites(e *entry.Entry, calls []*command.Call) erro
 	}
 	if err := m.listFormat8Holds(); err != nil {
 		return err
+	}
+	if formats.Rehearsing {
+		if err := m.rehearse(&e.Header); err != nil {
+			return err
+		}
 	}
 	m.advanceTime(e.Header)
 	return m.writeAll(&e.Requests, calls)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
@@ -35,6 +36,8 @@ type Header struct {
 	History time.Duration
 	// WallMillis is the leader's wall clock, with which those are labelled. It is zero unless History is set.
 	WallMillis int64
+	// Rehearsed is what formats.Rehearsal adds.
+	Rehearsed bool
 }
 
 // MaxHeaderBytes bounds the encoding of a Header, with the entry's Kind.
@@ -47,6 +50,8 @@ const (
 	hasMark
 	hasHistory
 	unknownFlags
+
+	isRehearsed = 1 << 7
 )
 
 // Kind says what an entry does. The numbers are part of the disk format. Disk format 8 used those up to 5.
@@ -61,6 +66,12 @@ const (
 	Resize                   // Epoch, Bytes, and in Key any offset of the row sum
 )
 
+// Upgrade switches the range to the command's Format.
+const Upgrade Kind = 32
+
+// formatTag is that of AdminCommand.Format.
+const formatTag byte = 32
+
 // AdminCommand is an entry about the range itself. One made for another Epoch is refused.
 type AdminCommand struct {
 	Kind    Kind
@@ -69,6 +80,7 @@ type AdminCommand struct {
 	Child   keyspace.RangeID
 	Stores  []keyspace.StoreID // the members' stores, as the leader last heard of them
 	Change  keyspace.Change
+	Format  formats.Version
 	Asker   keyspace.ReplicaID
 	Bytes   int64 // what to add to the estimated size of the range's rows
 	Awaited bool  // by an operator, and so not to be left until the node has time
@@ -104,6 +116,9 @@ func header(b []byte, kind Kind, h Header) []byte {
 	if h.Full {
 		b[flags] |= isFull
 	}
+	if formats.Rehearsing && h.Rehearsed {
+		b[flags] |= isRehearsed
+	}
 	if h.Ticks.Now != 0 {
 		b[flags] |= hasTicks
 		b = h.Ticks.Append(b)
@@ -122,6 +137,9 @@ func header(b []byte, kind Kind, h Header) []byte {
 func readHeader(r *wire.Reader) Header {
 	flags := r.Byte()
 	h := Header{Elapsed: time.Duration(r.Int()), Now: time.Duration(r.Int()), Full: flags&isFull != 0}
+	if formats.Rehearsing {
+		h.Rehearsed, flags = flags&isRehearsed != 0, flags&^isRehearsed
+	}
 	if flags&hasTicks != 0 {
 		h.Ticks = ticks.ReadReading(r)
 	}
@@ -174,12 +192,15 @@ func (c *AdminCommand) appendOptional(b []byte) []byte {
 	if c.Kind == Merge {
 		b = c.Merge.append(append(b, mergeTag))
 	}
+	b = wire.OptionalUint(b, formatTag, c.Format)
 	return wire.EndOptional(b, start)
 }
 
 func (c *AdminCommand) readOptional(r *wire.Reader) {
 	for tag := r.FirstOptional(); tag != wire.EndTag; tag = r.Byte() {
 		switch tag {
+		case formatTag:
+			c.Format = formats.Version(r.Uint())
 		case automaticTag:
 			c.Automatic = true
 		case freezeTag:
@@ -250,7 +271,7 @@ func Decode(e *pb.Entry) (Entry, error) {
 	switch out.Kind {
 	case Writes:
 		out.Requests = r
-	case Split, Change, Checksum, Resize, Freeze, Thaw, Merge, AbortMerge:
+	case Split, Change, Checksum, Resize, Upgrade, Freeze, Thaw, Merge, AbortMerge:
 		out.readOptional(&r)
 		out.Epoch, out.Key, out.Child = r.Uint(), r.Text(), keyspace.RangeID(r.Uint())
 		out.Change = keyspace.Change{Step: keyspace.Step(r.Uint()), Node: keyspace.NodeID(r.Uint()), Store: keyspace.ReadStoreID(&r)}

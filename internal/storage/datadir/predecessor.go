@@ -3,12 +3,13 @@ package datadir
 import (
 	"time"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// Predecessor is how to read the format before this build's. Open converts such a folder by writing its label, once it
+// Predecessor is how to read the format before formats.V9. Open converts such a folder by writing its label, once it
 // has read all of it and before it writes anything else. What the older build wrote stays until it is replaced.
 type Predecessor struct {
 	Format        int
@@ -21,13 +22,13 @@ type Predecessor struct {
 // convertLabel converts the label in memory, if it is of the predecessor's format.
 func (s *Store) convertLabel() {
 	if older := s.cfg.Predecessor; older.Format != 0 && s.label.Format == older.Format {
-		s.label.Format, s.label.IDWindow, s.converting = format, older.IDWindow(s.label.IDWindow), true
+		s.label.Format, s.label.IDWindow, s.converting = formats.V9.Number(), older.IDWindow(s.label.IDWindow), true
 	}
 }
 
 // finishConversion makes the older build refuse the folder from now on.
 func (s *Store) finishConversion() error {
 	s.cfg.Logger.Info("converting the data folder; older builds will refuse it",
-		"from", s.cfg.Predecessor.Format, "to", format)
+		"from", s.cfg.Predecessor.Format, "to", s.label.Format)
 	return s.writeLabel(s.label)
 }

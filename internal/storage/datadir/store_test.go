@@ -15,6 +15,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/wire"
@@ -274,10 +275,10 @@ func TestAStateThatIsBehindItsLogIsCorruptAndKeepsItsTables(t *testing.T) {
 
 func TestAnUnknownFormatIsRefusedAndLeftAlone(t *testing.T) {
 	m := newMachine(t)
-	must(t, m.writeLabel(label{Format: format + 1}))
+	must(t, m.writeLabel(label{Format: formats.Latest.Number() + 1}))
 	m.stop()
 	files := len(m.disk.Files())
-	if err := m.start(); err == nil || !strings.Contains(err.Error(), "run the version of Larch that wrote it") {
+	if err := m.start(); err == nil || !strings.Contains(err.Error(), "run the newer build") {
 		t.Errorf("got %v", err)
 	}
 	if len(m.disk.Files()) != files {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
@@ -20,6 +21,11 @@ var InitialApplied = raftlog.EntryID{Index: 10, Term: 5}
 type Meta struct {
 	Range   *keyspace.Descriptor
 	Applied raftlog.EntryID
+	// Format is the version of the range's entries, state and rules. Only an entry of its log raises it, so every replica
+	// switches at the same index, whichever build it runs. Both halves of a split begin with it.
+	Format formats.Version
+	// Rehearsed is what formats.Rehearsal adds.
+	Rehearsed uint64
 	// Child is the right half of the range's last split, until the descriptor changes again. Otherwise it is zero.
 	Child keyspace.RangeID
 
@@ -90,11 +96,18 @@ const (
 	rowOffsetTag
 )
 
+// formatTag is written first, so that a build which cannot read the rest can still say why.
+const formatTag, rehearsedTag byte = 32, 255
+
 // Append encodes m.
 func (m *Meta) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(m.Range.Append(append(b, 0)), m.Applied.Index), m.Applied.Term)
 	b = m.Expiries.Append(wire.Int(wire.Int(b, m.Bytes), m.Clock))
 
+	b = wire.OptionalUint(b, formatTag, m.Format)
+	if formats.Rehearsing {
+		b = wire.OptionalUint(b, rehearsedTag, m.Rehearsed)
+	}
 	b = wire.OptionalUint(b, childTag, m.Child)
 	b = wire.OptionalUint(b, forgottenTag, m.Forgotten)
 	if m.Ticks.Now != 0 {
@@ -133,7 +146,13 @@ func ReadMeta(r *wire.Reader) Meta {
 }
 
 func (m *Meta) readOptional(r *wire.Reader, tag byte) {
+	if formats.Rehearsing && tag == rehearsedTag {
+		m.Rehearsed = r.Uint()
+		return
+	}
 	switch tag {
+	case formatTag:
+		m.Format = formats.Version(r.Uint())
 	case childTag:
 		m.Child = keyspace.RangeID(r.Uint())
 	case forgottenTag:

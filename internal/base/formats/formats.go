@@ -1,0 +1,86 @@
+// Package formats numbers the versions of all that Larch stores and sends, and of the rules by which it applies entries.
+//
+// A build speaks its own version and the one before. What it writes never depends on which build it is:
+//
+//	a range's entries, state and rules   go by the version in the range's Meta, which only an entry of its log raises
+//	messages between nodes, and records  go by the cluster's active version, which the directory holds
+//	a node's own files, Pebble's too     go by the version in its folder's label
+//	a Go client's stream                 goes by the version that its two ends agreed on
+//
+// Whatever is new in a version must say so itself, by a tag, a flag or a kind of its own. Nodes hear of a new version at
+// different times, so a reader takes both of its versions at any time. Package upgrade raises the first three.
+package formats
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+)
+
+// A Version counts from V9, the first from which a cluster can be upgraded while it serves.
+// So whatever has no version in it is of that one.
+type Version uint32
+
+// The versions. CONTRIBUTING.md says how to add one.
+const (
+	V9 Version = iota
+
+	// Latest is the version of the release that this source is, or will be.
+	Latest = V9
+)
+
+const firstNumber = 9
+
+// Number is what operators, and a folder's label, call v.
+func (v Version) Number() int { return int(v) + firstNumber }
+
+// String shows v's Number.
+func (v Version) String() string { return strconv.Itoa(v.Number()) }
+
+// Numbered undoes Number. It reports false for a format from before V9.
+func Numbered(number int) (Version, bool) {
+	return Version(number - firstNumber), number >= firstNumber
+}
+
+// A Build is known to others only by the newest version that it speaks.
+type Build Version
+
+// Newest returns the version that b brings.
+func (b Build) Newest() Version { return Version(b) }
+
+// Oldest returns the version from which b can upgrade a cluster.
+func (b Build) Oldest() Version { return max(b.Newest(), V9+1) - 1 }
+
+// Speaks reports whether b can read and write a version.
+func (b Build) Speaks(v Version) bool { return b.Oldest() <= v && v <= b.Newest() }
+
+// Agree returns the newest version that two builds both speak, and reports whether there is one.
+func (b Build) Agree(other Build) (Version, bool) {
+	v := min(b, other).Newest()
+	return v, max(b, other).Speaks(v)
+}
+
+// String shows b as, for example, "formats 9 and 10".
+func (b Build) String() string {
+	if b.Oldest() == b.Newest() {
+		return fmt.Sprint("format ", b.Newest())
+	}
+	return fmt.Sprintf("formats %v and %v", b.Oldest(), b.Newest())
+}
+
+// ErrWrongBuild refuses a build that does not speak the version of a folder, a range or a cluster.
+var ErrWrongBuild = errors.New("wrong build of Larch")
+
+// Check says why b cannot work with something that is of a version, in words for an operator, or returns nil.
+func (b Build) Check(subject string, v Version) error {
+	switch {
+	case v > b.Newest():
+		return fmt.Errorf("%w: %s has been upgraded to format %v, and this build speaks only %v; "+
+			"run the newer build, since there is no way back from larch upgrade finalize", ErrWrongBuild, subject, v, b)
+	case v < b.Oldest():
+		return fmt.Errorf("%w: %s is still of format %v, and this build speaks only %v; "+
+			"first upgrade to the release that brought format %v, and run larch upgrade finalize",
+			ErrWrongBuild, subject, v, b, v+1)
+	}
+	return nil
+}

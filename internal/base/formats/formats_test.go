@@ -1,0 +1,28 @@
+package formats
+
+import (
+	"errors"
+	"strings"
+	"testing"
+)
+
+func TestABuildSpeaksItsOwnVersionAndTheOneBefore(t *testing.T) {
+	build := Build(V9 + 2)
+	for v, advice := range map[Version]string{V9: "brought format 10", V9 + 1: "", V9 + 2: "", V9 + 3: "run the newer build"} {
+		err := build.Check("it", v)
+		if errors.Is(err, ErrWrongBuild) != (advice != "") || err != nil && !strings.Contains(err.Error(), advice) {
+			t.Errorf("format %v: %v", v, err)
+		}
+	}
+}
+
+func TestOnlyAdjacentBuildsAgree(t *testing.T) {
+	for a := range Build(4) {
+		for b := range Build(4) {
+			v, agreed := a.Agree(b)
+			if adjacent := max(a, b)-min(a, b) <= 1; agreed != adjacent || agreed && !(a.Speaks(v) && b.Speaks(v)) {
+				t.Errorf("%v and %v: %v, %v", a, b, v, agreed)
+			}
+		}
+	}
+}

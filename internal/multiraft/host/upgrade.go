@@ -1,0 +1,54 @@
+package host
+
+import (
+	"sync/atomic"
+
+	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/statemachine/entry"
+)
+
+// upgradesAtOnce bounds the switches that one call of UpgradeRanges proposes. Each wakes an idle range on all its nodes.
+const upgradesAtOnce = 256
+
+// rangeFormat is what any goroutine may know of a replica's version.
+type rangeFormat struct {
+	applied   atomic.Uint32
+	switching atomic.Bool // an entry.Upgrade has been proposed here, and has not ended
+}
+
+// Format implements replica.Host.
+func (g *group) Format() formats.Version { return formats.Version(g.applier.format.applied.Load()) }
+
+// showFormat publishes the version of the machine's Meta. Every new leader comes here, since it applies an entry.
+func (a *applier) showFormat(v formats.Version) {
+	h := a.group.host
+	if v != a.group.Format() {
+		a.format.applied.Store(uint32(v))
+	}
+	if v < h.cfg.Build.Newest() && !h.mayHaveOldRanges.Load() {
+		h.mayHaveOldRanges.Store(true)
+	}
+}
+
+// UpgradeRanges has some of the ranges led here switch to a version, which must be the cluster's active one. It is to
+// be called again and again, since leaderships move and proposals fail, and is free once every replica here has switched.
+func (h *Host) UpgradeRanges(to formats.Version) {
+	if !h.mayHaveOldRanges.Swap(false) {
+		return
+	}
+	proposed := 0
+	for _, g := range h.ranges.all() {
+		if g.Format() >= to {
+			continue
+		}
+		h.mayHaveOldRanges.Store(true)
+		if proposed < upgradesAtOnce && g.leaderNode() == h.self.Node && !g.applier.format.switching.Swap(true) {
+			proposed++
+			done := func(error) { g.applier.format.switching.Store(false) }
+			within(g, done, func(r *replica.Replica) {
+				r.ProposeAdmin(entry.AdminCommand{Kind: entry.Upgrade, Epoch: r.Range().Epoch, Format: to}, done)
+			})
+		}
+	}
+}
