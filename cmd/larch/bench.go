@@ -20,6 +20,7 @@ func init() {
 
 type benchCmd struct {
 	benchClusterFlags
+	benchFaultFlags
 
 	Keys      int64  `group:"Catalogue" help:"Number of stock keys." default:"1000000"`
 	Ranges    int    `group:"Catalogue" help:"Split the keys into this many ranges before loading. By default 48, and for larchmont at least one for 500,000 keys."`
@@ -103,7 +104,7 @@ func (c *benchCmd) Validate() error {
 	case c.TimeScale < 1 || c.Shards < 1 || c.Clients < 0:
 		return errors.New("--time-scale, --shards and --clients must be at least 1")
 	}
-	return nil
+	return c.validateFaults()
 }
 
 func (c *benchCmd) larchmont() bool { return bench.Profile(c.Profile) == bench.Larchmont }
@@ -113,7 +114,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 		return c.merge()
 	}
 	c.IDWindow, c.Clients = cmp.Or(c.IDWindow, bench.ScaledIDWindow(c.TimeScale)), cmp.Or(c.Clients, bench.LarchmontClients)
-	cluster, err := c.open(ctx)
+	cluster, err := c.open(ctx, c.faults())
 	if err != nil {
 		return err
 	}
@@ -142,7 +143,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 		b.Describe(setting)
 	}
 	if !c.LoadOnly {
-		err = c.trade(ctx, b)
+		err = c.trade(ctx, cluster, b)
 	}
 	return errors.Join(err, c.conclude(b.Report()), cluster.crashed())
 }
@@ -178,13 +179,13 @@ func (c *benchCmd) standingTTL() time.Duration {
 }
 
 // trade runs the trials and the audit. Larchmont's holds last so long that they are released even after an interrupt.
-func (c *benchCmd) trade(ctx context.Context, b *bench.Bench) error {
+func (c *benchCmd) trade(ctx context.Context, cluster *benchCluster, b *bench.Bench) error {
 	if c.Ledger != "" {
 		if err := b.OpenLedger(c.Ledger); err != nil {
 			return err
 		}
 	}
-	err := c.offer(ctx, b)
+	err := c.offer(ctx, cluster, b)
 	if err == nil && c.AwaitExpiry {
 		err = b.AwaitExpiry(ctx)
 	}
@@ -241,7 +242,10 @@ func (c *benchCmd) load(ctx context.Context, cluster *benchCluster, b *bench.Ben
 	return b.Load(ctx)
 }
 
-func (c *benchCmd) offer(ctx context.Context, b *bench.Bench) error {
+func (c *benchCmd) offer(ctx context.Context, cluster *benchCluster, b *bench.Bench) error {
+	if len(c.Fault) > 0 {
+		return c.offerWithFaults(ctx, cluster.injector, b)
+	}
 	if len(c.Rate) == 0 {
 		return b.Search(ctx, bench.SearchPlan{
 			From: c.From, Warmup: c.Warmup, Probe: min(c.Probe, c.Duration), Duration: c.Duration, Precision: searchPrecision,

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchkv/larch/internal/harness/bench"
 	"github.com/larchkv/larch/internal/harness/bench/cores"
+	"github.com/larchkv/larch/internal/harness/bench/fault"
 	"github.com/larchkv/larch/internal/harness/bench/target"
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/server/adminclient"
@@ -39,10 +40,11 @@ type benchCluster struct {
 
 	local     *devcluster.Cluster // if it was started for this run
 	temporary string              // its folder, if that is to be removed
+	injector  *fault.Injector
 }
 
-func (f *benchClusterFlags) open(ctx context.Context) (*benchCluster, error) {
-	c := &benchCluster{flags: f.clusterFlags}
+func (f *benchClusterFlags) open(ctx context.Context, faults fault.Config) (*benchCluster, error) {
+	c := &benchCluster{flags: f.clusterFlags, injector: fault.New(faults)}
 	c.meter = c.meterByStatus
 	var err error
 	switch {
@@ -65,7 +67,8 @@ func (f *benchClusterFlags) open(ctx context.Context) (*benchCluster, error) {
 func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err error) {
 	cfg := devcluster.Config{
 		Dir: f.Dir, Certs: f.Certs.dir, Nodes: f.Nodes, MemoryBytes: int64(f.Memory),
-		Flags: append([]string{"--id-window", f.IDWindow.String()}, f.NodeFlag...),
+		Flags:     append([]string{"--id-window", f.IDWindow.String()}, f.NodeFlag...),
+		Customize: c.injector.Customize,
 	}
 	if cfg.Dir == "" {
 		cfg.Dir, err = os.MkdirTemp("", "larch-bench-")
@@ -79,10 +82,16 @@ func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err err
 		fmt.Fprintf(os.Stderr, "the nodes and the load share cores, which lowers the rate (%v)\n", unpinned)
 	} else {
 		fmt.Fprintf(os.Stderr, "nodes on cores %v, load on cores %v\n", plan.Servers, plan.Load)
-		cfg.Customize = func(i int, spec *devcluster.Spec) { spec.CPUs = plan.Servers[i%f.Nodes].String() }
+		cfg.Customize = func(i int, spec *devcluster.Spec) {
+			spec.CPUs = plan.Servers[i%f.Nodes].String()
+			c.injector.Customize(i, spec)
+		}
 	}
 	c.local, err = devcluster.Start(ctx, cfg)
 	if err != nil {
+		return err
+	}
+	if err := c.injector.Attach(c.local); err != nil {
 		return err
 	}
 	c.flags.Addr, c.flags.ClusterID = c.local.Addrs(), clusterID{}
@@ -192,6 +201,7 @@ func (c *benchCluster) close() {
 	if c.local != nil {
 		c.local.Close()
 	}
+	c.injector.Close()
 	if c.temporary != "" {
 		os.RemoveAll(c.temporary)
 	}

@@ -79,6 +79,12 @@ type pacer struct {
 	*lane
 	schedule          *schedule
 	due, end, meanGap float64 // in nanoseconds
+	saleExtra         float64 // see sale.extra
+}
+
+// drawNext moves on to the moment at which the next command falls due.
+func (p *pacer) drawNext() {
+	p.due += p.rng.ExpFloat64() * p.meanGap / (p.schedule.pace(time.Duration(p.due)) * (1 + p.saleExtra))
 }
 
 func newPacer(l *lane, s *schedule, rate float64) *pacer {
@@ -93,7 +99,7 @@ func (p *pacer) shed(limit int) {
 	if p.inFlight < limit && p.due+float64(Deadline) > float64(p.now) {
 		return
 	}
-	for ; p.due < until; p.due += p.rng.ExpFloat64() * p.meanGap {
+	for ; p.due < until; p.drawNext() {
 		p.tally.shed(time.Duration(p.due))
 	}
 }
@@ -106,10 +112,11 @@ func (p *pacer) step(tick time.Duration) time.Duration {
 		limit = maxCallers / p.cfg.Lanes
 		p.shed(limit)
 	}
+	p.followSale()
 	burst, firstDue := 0, time.Duration(p.due)
 	for ; p.due <= now && p.due < p.end && p.inFlight < limit && burst < maxBurst; burst++ {
 		p.shoppers.next(time.Duration(p.due), time.Duration(p.due)-s.start)
-		p.due += p.rng.ExpFloat64() * p.meanGap / s.pace(time.Duration(p.due))
+		p.drawNext()
 	}
 	p.tally.tookUp(burst, firstDue, p.now)
 

@@ -61,6 +61,7 @@ type aisle struct {
 	zipf       zipf
 	step, skip int64     // rank r is the aisle's product r*step+skip, modulo their number
 	storeSums  []float64 // running sums of the stores' sizes
+	sale       sale
 }
 
 // newAisle depends on nothing random, so that a later run with as many lanes finds the same products popular.
@@ -74,6 +75,7 @@ func newAisle(c Catalogue, lane, lanes int) aisle {
 		sum += math.Pow(largestStore, float64(store*step%c.Stores)/float64(max(1, c.Stores-1)))
 		a.storeSums = append(a.storeSums, sum)
 	}
+	a.sale = newSale(a.storeSums)
 	return a
 }
 
@@ -82,8 +84,11 @@ func (c Catalogue) ownerOf(key int64, lanes int) int {
 	return int(key % c.products() / shelfProducts % int64(lanes))
 }
 
-// store picks one by its size.
+// store picks one by its size, or the one that has a sale.
 func (a *aisle) store(rng *rand.Rand) int64 {
+	if a.sale.draws(rng) {
+		return a.sale.store
+	}
 	return int64(sort.SearchFloat64s(a.storeSums, rng.Float64()*a.storeSums[len(a.storeSums)-1]))
 }
 

@@ -79,6 +79,7 @@ func (c Cost) perCommand(format string) string {
 func (r *Report) Print(w io.Writer) {
 	if len(r.Trials) > 0 {
 		r.printTrials(w)
+		r.printStages(w)
 	}
 	if r.Shop != nil {
 		r.printShop(w)

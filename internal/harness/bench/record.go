@@ -13,6 +13,8 @@ import (
 type counts struct {
 	reads, writes       Histogram
 	carts               Histogram // those of the writes that were granted a whole cart
+	saleWrites          Histogram // during a sale, the writes to its store
+	otherWrites         Histogram // and to the other stores
 	refusals            Histogram // attempts that were turned away, from their sending
 	answers             Histogram // attempts that were answered, likewise
 	lag                 Histogram // from when commands were due until their lane took them up
@@ -27,6 +29,7 @@ type counts struct {
 func newCounts() *counts {
 	return &counts{
 		reads: NewHistogram(), writes: NewHistogram(), carts: NewHistogram(),
+		saleWrites: NewHistogram(), otherWrites: NewHistogram(),
 		refusals: NewHistogram(), answers: NewHistogram(), lag: NewHistogram(),
 	}
 }
@@ -35,6 +38,8 @@ func (c *counts) add(o *counts) {
 	c.reads.Merge(o.reads.Histogram)
 	c.writes.Merge(o.writes.Histogram)
 	c.carts.Merge(o.carts.Histogram)
+	c.saleWrites.Merge(o.saleWrites.Histogram)
+	c.otherWrites.Merge(o.otherWrites.Histogram)
 	c.refusals.Merge(o.refusals.Histogram)
 	c.answers.Merge(o.answers.Histogram)
 	c.lag.Merge(o.lag.Histogram)
@@ -51,6 +56,8 @@ func (c *counts) reset() {
 	c.reads.Reset()
 	c.writes.Reset()
 	c.carts.Reset()
+	c.saleWrites.Reset()
+	c.otherWrites.Reset()
 	c.refusals.Reset()
 	c.answers.Reset()
 	c.lag.Reset()
@@ -61,6 +68,7 @@ func (c *counts) summary(second int) Second {
 	return Second{
 		At: second, Reads: c.reads.latency(), Writes: c.writes.latency(), Refusals: c.refusals.latency(),
 		Answers: c.answers.latency(), Lag: c.lag.latency(), Unknown: c.unknown,
+		OnSale: c.saleWrites.latency(), NotOnSale: c.otherWrites.latency(),
 		Timeouts: c.timeouts, Prompt: c.prompt, Unanswered: c.unanswered, Unsent: c.unsent, Retries: c.retries, Backlog: c.backlog,
 	}
 }
@@ -70,7 +78,8 @@ type tally struct {
 	*counts
 	rec    *recorder
 	lane   int
-	second int // from the end of the warm-up
+	second int      // from the end of the warm-up
+	onSale slotSpan // empty unless there is a sale
 }
 
 // timed leaves out the warm-up's commands once the warm-up is over.
@@ -127,6 +136,7 @@ func (t *tally) finished(o *op) {
 		}
 		if o.command[0].Op.Writes() {
 			t.writes.Record(took)
+			t.countSale(o.want.slot, took)
 		} else {
 			t.reads.Record(took)
 		}

@@ -153,6 +153,7 @@ type Trial struct {
 	LateHolds int64   `json:"late_holds"` // see Ledger.ExpiredLate
 	Cost      Cost    `json:"cost"`
 
+	Stages           []Stage   `json:"stages,omitempty"` // of its Script
 	Timeline         []Second  `json:"timeline,omitempty"`
 	ReadHistogram    Histogram `json:"read_histogram"`
 	WriteHistogram   Histogram `json:"write_histogram"`
@@ -165,7 +166,9 @@ type Second struct {
 	Reads       Latency `json:"reads"`
 	Writes      Latency `json:"writes"`
 	Refusals    Latency `json:"refusals"`
-	Answers     Latency `json:"answers"` // of the attempts that were answered, each from its own sending
+	OnSale      Latency `json:"writes_on_sale,omitzero"`     // during a sale: to its store
+	NotOnSale   Latency `json:"writes_not_on_sale,omitzero"` // and to the others
+	Answers     Latency `json:"answers"`                     // of the attempts that were answered, each from its own sending
 	Lag         Latency `json:"generator_lag"`
 	Unknown     int64   `json:"unknown"` // attempts to write whose outcome was not learned
 	Timeouts    int64   `json:"timeouts"`

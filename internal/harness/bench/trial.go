@@ -23,17 +23,25 @@ type Plan struct {
 	// GiveUp ends it early once so many commands were slow that its p99 cannot recover.
 	GiveUp bool
 	Surge  Surge
+	Script Script // may be nil
 }
 
-// Surge is a stretch of a trial at another rate. The zero Surge is none.
+// Surge is a stretch of a trial with other traffic. The zero Surge is none.
 type Surge struct {
-	Rate    float64
-	At, For time.Duration // from the end of the warm-up
+	Rate float64 // replaces the plan's, unless it is zero
+	// SaleTimes makes one of Larchmont's stores so many times as busy, unless it is zero. The others keep their rates.
+	SaleTimes float64
+	At, For   time.Duration // from the end of the warm-up
+}
+
+func (s *schedule) surging(at time.Duration) bool {
+	since := at - s.begin - s.Surge.At
+	return since >= 0 && since < s.Surge.For
 }
 
 // pace returns the rate at a moment, as a multiple of the plan's own.
 func (s *schedule) pace(at time.Duration) float64 {
-	if since := at - s.begin - s.Surge.At; s.Surge.Rate > 0 && since >= 0 && since < s.Surge.For {
+	if s.Surge.Rate > 0 && s.surging(at) {
 		return s.Surge.Rate / s.Rate
 	}
 	return 1
@@ -53,6 +61,9 @@ func (s *schedule) cutShort() bool { return s.overrun.Load() || s.hopeless.Load(
 func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
 	if plan.Rate <= 0 || plan.Duration <= 0 {
 		return Trial{}, errors.New("a trial needs a rate and a duration above zero")
+	}
+	if plan.Surge.SaleTimes != 0 && b.cfg.Profile != Larchmont {
+		return Trial{}, errors.New("only the larchmont profile has stores, one of which can have a sale")
 	}
 	if err := b.stockHotProduct(ctx); err != nil {
 		return Trial{}, err
@@ -74,6 +85,7 @@ func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
 	rec := newRecorder(s, &b.cfg, meter)
 	rec.share = b.share()
 	var wg sync.WaitGroup
+	awaitScript := s.startScript(ctx)
 	crews := formCrews(b.lanes, s, rec)
 	for i, c := range crews {
 		wg.Go(func() { c.offer(ctx, partOf(b.target, i, len(crews))) })
@@ -89,7 +101,10 @@ func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
 	t.Cost = meter.stop()
 	after := b.Report().Ledger
 	t.Wrong, t.LateHolds = after.Wrong-before.Wrong, after.ExpiredLate-before.ExpiredLate
-	return b.conclude(ctx, t)
+	stages, scriptErr := awaitScript()
+	t.measureStages(stages)
+	t, err := b.conclude(ctx, t)
+	return t, errors.Join(err, scriptErr)
 }
 
 // share is this generator's part of the traffic.

@@ -11,12 +11,7 @@ import (
 	"github.com/larchkv/larch/internal/harness/devcluster"
 )
 
-// reboot is a power cut as far as a node can tell: the machine forgets how far
-// its disk was synced. Unsynced writes survive it, as they would not a real one.
-func reboot(m *member) error {
-	m.Kill()
-	return os.RemoveAll(m.marks())
-}
+func reboot(m *member) error { m.CutPower(); return nil }
 
 func wipe(m *member) error { return os.RemoveAll(m.Data) }
 

@@ -69,7 +69,6 @@ type member struct {
 }
 
 func (m *member) String() string { return fmt.Sprint("n", m.ID()) }
-func (m *member) marks() string  { return m.Data + ".marks" }
 func (m *member) backup() string { return m.Data + ".old" }
 
 func (m *member) tryClaim() bool {
@@ -124,7 +123,8 @@ func (l *lab) customize(_ int, spec *devcluster.Spec) {
 		l.abort(err)
 	}
 	spec.Advertise = proxy
-	spec.Flags = append(spec.Flags, "--marks", spec.Data+".marks", "--tune", "free-bytes-file="+freeBytesFile(spec.Data))
+	spec.KeepMarksApart()
+	spec.Flags = append(spec.Flags, "--tune", "free-bytes-file="+freeBytesFile(spec.Data))
 	if members := l.all(); len(members) > 0 {
 		spec.Join = addresses(members)
 	}

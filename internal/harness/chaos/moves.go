@@ -11,19 +11,19 @@ import (
 // To a node, a machine is a data folder and the marks beside it. The one that
 // it has left is kept under these names, and never reboots.
 func (m *member) leftData() string  { return m.Data + ".left" }
-func (m *member) leftMarks() string { return m.marks() + ".left" }
+func (m *member) leftMarks() string { return m.Marks() + ".left" }
 
 // leaveMachine kills a node, and gives it a clone of its folder on a machine with no marks.
 func leaveMachine(m *member) error {
 	m.Kill()
-	return errors.Join(cloneFolder(m.leftData(), m.Data), replace(m.leftMarks(), m.marks()))
+	return errors.Join(cloneFolder(m.leftData(), m.Data), replace(m.leftMarks(), m.Marks()))
 }
 
 // returnToMachine kills a node, and gives it back the marks that it left, with that folder or its present one.
 func returnToMachine(m *member, oldFolder bool) error {
 	m.Kill()
 	m.harmed.Store(true)
-	err := replace(m.marks(), m.leftMarks())
+	err := replace(m.Marks(), m.leftMarks())
 	if oldFolder {
 		return errors.Join(err, replace(m.Data, m.leftData()))
 	}

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/larchkv/larch/internal/harness/bench"
+	"github.com/larchkv/larch/internal/harness/bench/fault"
+)
+
+// benchFaultFlags measure what faults cost. They are off since they harm the cluster. See journal/faults-at-peak.md.
+type benchFaultFlags struct {
+	Fault    []string      `group:"Faults" help:"Run a trial with each of these, on a --local cluster: start, kill, freeze, cut-off, slow-cpu, slow-disk, power-cut, roll, sale, overload." placeholder:"NAME"`
+	FaultFor time.Duration `group:"Faults" help:"How long each lasts, from the end of the warm-up. The default is half of --duration."`
+	Cold     bool          `group:"Faults" help:"Take a node's files out of the page cache whenever a fault starts it."`
+}
+
+func (c *benchCmd) faults() fault.Config {
+	return fault.Config{Names: c.Fault, For: cmp.Or(c.FaultFor, c.Duration/2).Truncate(time.Second), Cold: c.Cold}
+}
+
+func (c *benchCmd) validateFaults() error {
+	switch faults := c.faults(); {
+	case len(c.Fault) == 0 && (c.Cold || c.FaultFor != 0):
+		return errors.New("--cold and --fault-for need a --fault")
+	case len(c.Fault) == 0:
+		return nil
+	case !c.Local || c.Nodes < 3:
+		return errors.New("--fault harms only a cluster of its own, of three nodes or more: add --local")
+	case len(c.Rate) != 1 || c.Surge != 0 || c.Shards > 1:
+		return errors.New("--fault needs one --rate, and neither --surge nor --shards")
+	case faults.For < time.Second || faults.For >= c.Duration:
+		return errors.New("a fault must last at least a second, and less than --duration")
+	default:
+		return faults.Validate()
+	}
+}
+
+func (c *benchCmd) offerWithFaults(ctx context.Context, injector *fault.Injector, b *bench.Bench) error {
+	for _, name := range c.Fault {
+		plan := bench.Plan{Rate: c.Rate[0], Warmup: c.Warmup, Duration: c.Duration}
+		if err := injector.Prepare(ctx, name, &plan); err != nil {
+			return err
+		}
+		if _, err := b.Run(ctx, plan); err != nil {
+			return err
+		}
+	}
+	return nil
+}
