@@ -5,7 +5,7 @@
 //
 // The memory is a log of segments. Pages are appended to the open segment, and space comes back a segment at a time:
 // by copying out the live pages of one that has enough dead ones, or else by evicting the oldest. A busy page that is
-// evicted is read again at once, so it costs one miss for each turn of the log, and readers need keep no statistics.
+// evicted is soon read again, so it costs a few misses for each turn of the log, and readers need keep no statistics.
 //
 // Each Class of pages has a log of its own, so that those which are seldom read twice cannot wash the others out.
 //
@@ -39,6 +39,8 @@ const (
 	reserveShare = 64
 	// A segment is cleaned, and not evicted, if one part in cleanShare of it is dead.
 	cleanShare = 8
+	// pagesPercent of a full pool is about what its pages take, without their headers and directories.
+	pagesPercent = 92
 	// spareSegments are kept free for the pages that cleaning moves.
 	spareSegments = 1
 )
@@ -68,7 +70,11 @@ type Pool struct {
 
 	residentBytes atomic.Int64
 	demandBytes   atomic.Int64
-	offered       atomic.Bool // a page has been offered since the last Maintain
+	offered       atomic.Bool          // a page has been offered since the last Maintain
+	crowded       [classes]atomic.Bool // a new page of the Class would evict another, as of the last Maintain
+
+	// missed has fingerprints of the latest pages that were not admitted. A new one overwrites whichever is in its place.
+	missed []atomic.Uint32
 
 	// upkeep is held by whoever cleans, evicts, populates or releases a segment. It is taken before mu.
 	upkeep sync.Mutex
@@ -95,6 +101,8 @@ func New(maxBytes int64) *Pool {
 	p := &Pool{segmentBytes: min(max(1<<bits.Len64(uint64(maxBytes/256)), minSegmentBytes), maxSegmentBytes)}
 	p.limit = int(maxBytes) / p.segmentBytes
 	p.memory = hugepages.Reserve(p, p.limit*p.segmentBytes, p.segmentBytes == maxSegmentBytes)
+	const leastMissed, bytesPerMissed = 256, 128 << 10
+	p.missed = make([]atomic.Uint32, leastMissed+maxBytes/bytesPerMissed)
 	p.segments = make([]segment, p.limit)
 	for i := range slices.Backward(p.segments) {
 		p.segments[i].start = i * p.segmentBytes
@@ -194,6 +202,20 @@ func (t *Table) Close() {
 // Takes reports whether a page of that size can be in the pool at all.
 func (p *Pool) Takes(pageBytes int) bool { return pageBytes <= min(maxPageBytes, p.segmentBytes/2) }
 
+// Admits is told that a page has been missed, and reports whether it is worth an Offer.
+//
+// Most pages that a crowded pool lacks are no busier than those that they would evict, and taking one in costs as much
+// again as reading it. So the pool then takes only a page that has lately been missed before.
+func (t *Table) Admits(page int) bool {
+	const odd = 0x9e3779b97f4a7c15
+	if !t.pool.crowded[t.class].Load() {
+		return true
+	}
+	hash := (uint64(t.id)<<24 + uint64(page)) * odd
+	place, _ := bits.Mul64(hash, uint64(len(t.pool.missed)))
+	return t.pool.missed[place].Swap(uint32(hash>>16)) == uint32(hash>>16)
+}
+
 // Offer copies a page into the pool, if that has room ready and is not busy. It never waits.
 // The page is given in two parts, to spare the caller a copy.
 func (t *Table) Offer(page int, head, body []byte) {
@@ -262,6 +284,9 @@ func (p *Pool) Maintain() {
 	if p.offered.Swap(false) {
 		p.upkeep.Lock()
 		reserve := max(1, p.limit/reserveShare)
+		isFull := p.residentSegments()+reserve > p.limit
+		p.crowded[Lasting].Store(isFull && p.demandBytes.Load() > int64(p.limit*p.segmentBytes)/100*pagesPercent)
+		p.crowded[Passing].Store(isFull)
 		p.upkeep.Unlock()
 		p.makeRoom(reserve, true)
 	}

@@ -287,7 +287,7 @@ func (f *Finder) readPage(s *search, wait bool) (data []byte, err error) {
 	if data, err = r.readPage(rd, number, f.buffer, wait); err != nil {
 		return nil, err
 	}
-	if table != nil && r.folder.pool.Takes(len(data)) {
+	if table != nil && table.Admits(number) && r.folder.pool.Takes(len(data)) {
 		table.Offer(number, f.indexer.Directory(data), data)
 	}
 	return data, nil
