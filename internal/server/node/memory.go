@@ -24,8 +24,9 @@ const (
 	// binaryBytes are resident besides the heap and the pool.
 	binaryBytes = 40 << 20
 
-	// A heap that lends keeps roomPercent of what is live, and at least one part in garbageShare of the memory beyond that.
-	roomPercent, garbageShare = 175, 8
+	// A heap that lends keeps limitPercent of the size at which it must be collected, and at least one part in
+	// garbageShare of the memory beyond what is live.
+	limitPercent, garbageShare = 117, 8
 	// The collector aims below the heap's limit, so only about filledPercent of that is resident.
 	filledPercent = 88
 )
@@ -43,7 +44,7 @@ func (m memoryBudget) leastPool() int64 {
 // divide returns the limits of a heap that has so many live bytes, and of a pool that could use demandBytes.
 func (m memoryBudget) divide(liveBytes, demandBytes int64) (heapBytes, poolBytes int64) {
 	shared := int64(m)/100*sharedPercent - slackBytes
-	heapNeeds := max(liveBytes/100*roomPercent, liveBytes+int64(m)/garbageShare)
+	heapNeeds := max((liveBytes+gcpace.LeastRoomBytes(liveBytes))/100*limitPercent, liveBytes+int64(m)/garbageShare)
 	poolBytes = min(demandBytes, shared-heapNeeds/100*filledPercent)
 	if lends := poolBytes > m.leastPool() && heapNeeds < m.mostHeap(); !lends {
 		return m.mostHeap(), m.leastPool()

@@ -1,6 +1,10 @@
 package node
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/larchkv/larch/internal/sys/gcpace"
+)
 
 func TestTheHeapLendsThePoolOnlyWhatItDoesNotNeed(t *testing.T) {
 	for _, budget := range []memoryBudget{MinMemoryBytes, 768 << 20, 4 << 30} {
@@ -9,7 +13,7 @@ func TestTheHeapLendsThePoolOnlyWhatItDoesNotNeed(t *testing.T) {
 			for demand := int64(0); demand < 2*memory; demand += memory / 10 {
 				heap, pool := budget.divide(live, demand)
 				fits := heap/100*filledPercent+pool <= memory && pool >= budget.leastPool()
-				if !fits || heap < min(live/100*roomPercent, budget.mostHeap()) {
+				if !fits || heap < min((live+gcpace.LeastRoomBytes(live))/100*limitPercent, budget.mostHeap()) {
 					t.Fatalf("of %d bytes, with %d live and %d wanted, the heap gets %d and the pool %d", memory, live, demand, heap, pool)
 				}
 			}

@@ -18,13 +18,22 @@ const (
 	tightLimitPercent = 125
 )
 
+// LeastRoomBytes is how much garbage a heap with so many live bytes should at least have room for.
+// Go's own rule makes that a share of what is live. But most of a large heap here is runs and indexes, which have no
+// pointers and cost nothing to mark, and the memory is worth more to the buffer pool.
+func LeastRoomBytes(liveBytes int64) int64 {
+	const ampleBytes = 448 << 20
+	return min(liveBytes/2, max(ampleBytes, liveBytes/4))
+}
+
 // Pace sets GOGC so as to aim each collection at four fifths of the heap's limit. Every
 // collection delays some commands, so they should be as rare as memory allows.
 // The limit alone would do that too, but a heap that lives at its limit keeps
 // returning pages to the kernel and faulting them in again.
 func Pace(limitBytes func() int64) {
 	for percent := int64(100); ; time.Sleep(time.Second) {
-		wanted := min(max(limitBytes()*80/(LiveBytes()+1)-100, 50), maxGCPercent)
+		live := LiveBytes() + 1
+		wanted := min(max(limitBytes()/5*4-live, LeastRoomBytes(live))*100/live, maxGCPercent)
 		if wanted > percent*9/8 || wanted < percent*15/16 { // setting it stops the world
 			percent = wanted
 			debug.SetGCPercent(int(percent))
