@@ -273,17 +273,18 @@ type Call struct {
 	// Forward asks a node that would redirect this copy to pass it on instead, since its sender cannot reach the leader.
 	Forward bool
 
-	// KeyInRoom says that Key lies in KeyRoom, and so lasts only until the call is finished. See KeepKey.
+	// KeyInRoom says that Key, and the ID of the only command, lie in KeyRoom, and so last only until the call is
+	// finished. Whoever applies a write must copy what it keeps of them. For a read, see KeepKey.
 	KeyInRoom bool
 	KeyRoom   *[KeyRoomBytes]byte // may be nil
 }
 
-// KeyRoomBytes is the longest key that can lie in its call.
-const KeyRoomBytes = 64
+// KeyRoomBytes is the most that a key and an id may have together, if they are to lie in their call.
+const KeyRoomBytes = 96
 
-// KeepKey gives c's key memory that outlasts the call. A host calls it before c goes to a range's workers.
+// KeepKey gives a read's key memory that outlasts the call. A host calls it before c goes to a range's workers.
 func (c *Call) KeepKey() {
-	if c.KeyInRoom {
+	if c.KeyInRoom && c.Commands[0].Op.Brief() {
 		c.Key, c.KeyInRoom = strings.Clone(c.Key), false
 	}
 }

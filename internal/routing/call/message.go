@@ -84,15 +84,17 @@ func readRequest(r *wire.Reader, c *command.Call) {
 	}
 }
 
-// moveToKeyRoom takes a call out of its message, if it is a brief read with a short key, as most are.
-// One that is to be forwarded is left alone, since a router keeps copies of a call after it has finished it.
+// moveToKeyRoom takes a call out of its message, if it is one brief read or one write of stock, and its key and id are
+// short. Most are. One that is to be forwarded is left alone, since a router keeps copies of a call after finishing it.
 func moveToKeyRoom(c *command.Call) {
-	if len(c.Commands) != 1 || len(c.Key) > command.KeyRoomBytes || c.Forward || c.Credential.Given() {
+	if len(c.Commands) != 1 || c.Forward || c.Credential.Given() {
 		return
 	}
 	only := &c.Commands[0]
-	if hasText := len(only.ID)+len(only.Value)+len(only.Expect)+len(only.End) > 0; only.Op.Brief() && !hasText {
-		c.Key, c.KeyInRoom = wire.View(append(c.KeyRoom[:0], c.Key...)), true
+	fits := len(c.Key)+len(only.ID) <= command.KeyRoomBytes && len(only.Value)+len(only.Expect)+len(only.End) == 0
+	if isUsual := only.Op.Brief() || only.Op.Stock() && !only.Op.Alone(); isUsual && fits {
+		both := wire.View(append(append(c.KeyRoom[:0], c.Key...), only.ID...))
+		c.Key, only.ID, c.KeyInRoom = both[:len(c.Key)], both[len(c.Key):], true
 	}
 }
 
