@@ -3,7 +3,7 @@ package main
 // These bugs are in how runs are merged, and in how their memory is used again.
 var _ = register([]bug{
 	{name: "run-recycled-under-view", edits: []edit{
-		{"storage/sortedrun/recycle.go", "r.refs.Load() != 0", "false"},
+		{"storage/sortedrun/recycle.go", "r.run.refs.Load() != 0", "false"},
 	}},
 	{name: "run-recycled-under-look-up", unit: "storage/statedb", edits: []edit{
 		{"storage/sortedrun/recycle.go", " && c.Readers.Passed(c.waiting[passed].at)", ""},

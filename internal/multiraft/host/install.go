@@ -226,6 +226,7 @@ func (a *applier) useSaves() error {
 			} else if err != nil {
 				return err
 			}
+			save.Discard()
 		}
 	}
 	return nil

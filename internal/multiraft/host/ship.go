@@ -74,6 +74,9 @@ func (h *Host) receiveSaveMessage(from keyspace.NodeID, data []byte) error {
 	g := h.ranges.group(id)
 	mayShip := g != nil && id != keyspace.DirectoryRange && !h.cfg.NoFastPath
 	if mayShip && h.cfg.Fence.Admit(from, stamp) && h.installs.hasRoomForMessage() {
+		if m.save != nil {
+			m.save.Keep() // the message is borrowed
+		}
 		h.installs.messageBytes.Add(m.weight())
 		g.applier.queue(job{message: m})
 	}

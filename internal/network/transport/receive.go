@@ -77,7 +77,8 @@ func (r *receiver) receive() error {
 		return err
 	}
 	lane, buffer := peer.Topic(first[0]).Lane(), &r.body
-	if r.reused = lane == peer.Consensus && size <= maxReusedBytes; r.reused {
+	isMostlyBorrowed := lane == peer.Consensus || peer.Topic(first[0]).Borrowed()
+	if r.reused = isMostlyBorrowed && size <= maxReusedBytes; r.reused {
 		buffer = spareBodies.Get().(*[]byte)
 		defer spareBodies.Put(buffer)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/larchkv/larch/internal/base/buffers"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/raftlog"
@@ -56,6 +57,16 @@ func ReadSave(r *wire.Reader) *Save {
 		From: r.Uint(), To: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}, Basis: r.Fixed(),
 		Load: Load{Writes: r.Int(), EntryBytes: r.Int()}, meta: r.Bytes(), delta: r.Bytes(),
 	}
+}
+
+// Keep moves a Save that has been read out of its input, and into memory of its own.
+func (s *Save) Keep() { s.meta, s.delta = buffers.Clone(s.meta), buffers.Clone(s.delta) }
+
+// Discard lets others have the memory of a Save that has been kept. It need not be called.
+func (s *Save) Discard() {
+	buffers.Put(s.meta)
+	buffers.Put(s.delta)
+	s.meta, s.delta = nil, nil
 }
 
 // savePoint is where a machine stood when it was last saved.

@@ -139,7 +139,8 @@ func (c Calendar) Append(b []byte) []byte {
 // Read decodes a Calendar.
 func Read(r *wire.Reader) (c Calendar) {
 	var end time.Duration
-	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
+	n := r.Len()
+	for c = slices.Grow(c, min(n, maxPeriods)); n > 0 && r.Err() == nil; n-- {
 		first := end + time.Duration(r.Int())*Grain
 		end = first + time.Duration(r.Int())*Grain
 		c = append(c, period{first, end, int32(r.Int()), r.Bool()})

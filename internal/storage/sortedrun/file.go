@@ -1,11 +1,11 @@
 package sortedrun
 
 import (
-	"bytes"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchkv/larch/internal/base/buffers"
 	"github.com/larchkv/larch/internal/storage/page"
 )
 
@@ -34,7 +34,7 @@ func (f *File) Drain() error { return f.writer.drain(f.file.Write) }
 // Finish makes the file and its name durable, and returns its run, with one reference.
 func (f *File) Finish() (*Run, error) {
 	defer f.writer.release()
-	encoded := bytes.Clone(f.writer.finish(true)) // a vfs.File may change what it writes
+	encoded := buffers.Clone(f.writer.finish(true)) // a vfs.File may change what it writes
 	if err := f.seal(f.Drain()); err != nil {
 		return nil, err
 	}

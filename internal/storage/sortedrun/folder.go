@@ -26,6 +26,8 @@ type Limits struct {
 	Files int
 	Bytes int64
 	Pool  *bufferpool.Pool // for the pages of the files that are served; may be nil
+	// Recycler, unless it is nil, takes the indexes that are evicted. Each Finder must then be in one of its Sections.
+	Recycler *Recycler
 }
 
 // Folder is a directory of runs, each in a numbered file. It does not know which of them matter: its
@@ -34,7 +36,10 @@ type Folder struct {
 	fs   vfs.FS
 	dir  string
 	pool *bufferpool.Pool
-	_    [64]byte // every look-up reads the above
+	// generation counts the calls of dropStacks. A Stack of an earlier one may have indexes that have been recycled.
+	generation atomic.Uint64
+	recycler   *Recycler
+	_          [64]byte // every look-up reads the above
 
 	pageReads  atomic.Uint64 // that look-ups have tried, since the pool lacked their pages
 	number     atomic.Uint64 // the highest in use
@@ -61,7 +66,8 @@ type Folder struct {
 // OpenFolder opens or creates a folder, and returns the named runs, each with one reference.
 // It fails if one of them is missing, and otherwise deletes all others.
 func OpenFolder(fs vfs.FS, dir string, limits Limits, named map[uint64]Summary) (*Folder, map[uint64]*Run, error) {
-	f, runs := &Folder{fs: fs, dir: dir, pool: limits.Pool, maxDescriptors: limits.Files}, map[uint64]*Run{}
+	f := &Folder{fs: fs, dir: dir, pool: limits.Pool, recycler: limits.Recycler, maxDescriptors: limits.Files}
+	runs := map[uint64]*Run{}
 	if f.indexes.limit = limits.Bytes; f.pool == nil {
 		f.pool = bufferpool.New(0)
 	}
@@ -182,6 +188,7 @@ func (f *Folder) closeFile(r *Run) {
 // keepIndex returns a reader for a run's index, and keeps it likewise. It replaces one that has lost its filter.
 func (f *Folder) keepIndex(r *Run, encoded []byte) *reader {
 	rd := newReader(encoded)
+	rd.encoded = encoded
 	if r.Extent() == nil && len(rd.last) > 0 {
 		r.extent.Store(&Extent{string(rd.first), string(rd.last)})
 	}
@@ -201,8 +208,14 @@ func (f *Folder) keepIndex(r *Run, encoded []byte) *reader {
 
 // dropStacks lets go of the indexes that only Stacks have. The folder must be locked.
 func (f *Folder) dropStacks() {
+	f.generation.Add(1)
 	f.stacks.empty()
-	f.indexes.evictedBytes = 0
+	for _, rd := range f.indexes.evicted {
+		if f.recycler != nil {
+			f.recycler.retire(retired{index: rd, buffer: rd.encoded})
+		}
+	}
+	f.indexes.evicted, f.indexes.evictedBytes = nil, 0
 }
 
 func (f *Folder) discard(r *Run) {
@@ -223,7 +236,7 @@ func (f *Folder) Sweep() (err error) {
 		f.indexes.set(r, nil)
 		closing = f.stopServing(r, closing)
 	}
-	const agingSweeps = 20 // about five seconds
+	const agingSweeps = 4 // about two seconds
 	if f.sweeps++; f.sweeps%agingSweeps == 0 {
 		f.indexes.age()
 		f.dropStacks() // making them again marks their indexes as used

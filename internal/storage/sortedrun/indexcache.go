@@ -10,7 +10,8 @@ import "slices"
 type indexCache struct {
 	limit          int64
 	served, others indexes
-	// evictedBytes have been evicted since the folder's Stacks were last dropped, and those may still hold them.
+	// evicted have left since the folder's Stacks were last dropped, and those may still hold them.
+	evicted      []*reader
 	evictedBytes int64
 }
 
@@ -61,7 +62,6 @@ func (r *Run) hasSpareFilter(rd *reader) bool { return r.archive.Load() && len(r
 
 // shrink evicts one filter or index of a kind, and reports whether there was any.
 func (c *indexCache) shrink(kind *indexes) bool {
-	before := kind.bytes
 	switch {
 	case len(kind.filtered.runs) > 0:
 		r := kind.filtered.runs[0]
@@ -71,7 +71,6 @@ func (c *indexCache) shrink(kind *indexes) bool {
 	default:
 		return false
 	}
-	c.evictedBytes += before - kind.bytes
 	return true
 }
 
@@ -88,7 +87,9 @@ func (c *indexCache) age() {
 // set replaces a run's reader. Either may be nil.
 func (c *indexCache) set(r *Run, rd *reader) {
 	c.kindOf(r).remove(r)
-	r.reader.Store(rd)
+	if old := r.reader.Swap(rd); old != nil {
+		c.evicted, c.evictedBytes = append(c.evicted, old), c.evictedBytes+old.bytes
+	}
 	c.kindOf(r).add(r)
 }
 

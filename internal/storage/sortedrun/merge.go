@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/buffers"
 	"github.com/larchkv/larch/internal/storage/page"
 )
 
@@ -16,6 +17,9 @@ const maxReadAhead, maxReadAheadBytes = 128, 128 << 10
 
 // maxMergeAheadBytes bounds what the cursors of a Merge read ahead all together. A history may have hundreds of runs.
 const maxMergeAheadBytes = 1 << 20
+
+// keptBufferBytes is the buffer that a cursor keeps for the next Merge. It is enough for most short scans.
+const keptBufferBytes = 8 << 10
 
 // cursor reads through one run.
 type cursor struct {
@@ -71,14 +75,15 @@ func (c *cursor) turnPage() (err error) {
 				break
 			}
 		}
+		if size := int(c.rd.offset(end) - start); c.run.InFile() && size > cap(c.buffer) {
+			buffers.Put(c.buffer)
+			c.buffer = buffers.Get(max(size, keptBufferBytes))
+		}
 		c.loaded, err = c.run.load(c.rd, c.page, end, c.buffer, true)
 		if err != nil {
 			return err
 		}
 		c.ahead = min(4*c.ahead, maxReadAhead)
-		if c.run.InFile() {
-			c.buffer = c.loaded
-		}
 	}
 	size := c.rd.offset(c.page+1) - start
 	if err := c.run.verify(c.rd, c.page, c.loaded[:size]); err != nil {
@@ -148,7 +153,7 @@ func NewMergeSince(runs []*Run, lower, upper []byte, since time.Duration) *Merge
 	for age, r := range runs {
 		c := &m.cursors[age]
 		c.run, c.age, c.ahead, c.most, c.since = r, int32(age), 1, most, since
-		if c.rd, m.err = r.open(true); m.err != nil {
+		if c.rd, m.err = r.openPinned(true); m.err != nil {
 			return m
 		}
 		if age == 0 {
@@ -286,7 +291,9 @@ func (m *Merge) Err() error { return m.err }
 func (m *Merge) Close() error {
 	for i := range m.cursors {
 		c := &m.cursors[i]
-		if c.Open(nil); int64(cap(c.buffer)) > 2*c.most {
+		c.rd.unpin()
+		if c.Open(nil); cap(c.buffer) > keptBufferBytes {
+			buffers.Put(c.buffer)
 			c.buffer = nil
 		}
 		*c = cursor{Cursor: c.Cursor, buffer: c.buffer}

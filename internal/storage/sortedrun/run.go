@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchkv/larch/internal/base/buffers"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/bufferpool"
 	"github.com/larchkv/larch/internal/storage/page"
@@ -92,6 +93,10 @@ type reader struct {
 	index
 	data    []byte                  // all of a run that has no file
 	locator atomic.Pointer[locator] // nil until a key is looked up
+
+	// encoded is the memory of a file's index, if a Recycler may take that. pins counts those who forbid it.
+	encoded []byte
+	pins    atomic.Int32
 
 	used            atomic.Bool // since the folder last asked
 	bytes           int64       // of the index, with its locator, and the filter if it has one
@@ -177,7 +182,7 @@ func (d *descriptor) release() {
 	}
 }
 
-// open returns the run's reader, which stays good after the folder has let go of it.
+// open returns the run's reader, which stays good until the caller leaves its Section of the folder's Recycler.
 func (r *Run) open(wait bool) (*reader, error) {
 	rd := r.reader.Load()
 	switch {
@@ -192,7 +197,7 @@ func (r *Run) open(wait bool) (*reader, error) {
 }
 
 func (r *Run) loadIndex() (*reader, error) {
-	encoded := make([]byte, r.indexBytes)
+	encoded := buffers.Get(int(r.indexBytes))[:r.indexBytes]
 	if err := r.read(encoded, r.Bytes-r.indexBytes, true); err != nil {
 		return nil, err
 	}
@@ -248,7 +253,8 @@ func (r *Run) read(p []byte, offset int64, wait bool) error {
 // BytesWithin returns the size of the pages that may have keys from lower up to upper, which is
 // no bound if it is empty. It may read the index, and leaves any error for a look-up to meet.
 func (r *Run) BytesWithin(lower, upper []byte) int64 {
-	rd, err := r.open(true)
+	rd, err := r.openPinned(true)
+	defer rd.unpin()
 	if err != nil {
 		return r.Bytes
 	}
@@ -281,7 +287,8 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 // Get passes a key's value, if the run has one, to use, which must not keep it. hash is the key's Hash.
 // It asks this run alone, and not the buffer pool. Commands use a Finder.
 func (r *Run) Get(key []byte, hash uint64, wait bool, use func(value []byte) error) (found bool, err error) {
-	rd, err := r.open(wait)
+	rd, err := r.openPinned(wait)
+	defer rd.unpin()
 	if err != nil || !rd.filter.MayHold(NewProbe(hash)) {
 		return false, err
 	}

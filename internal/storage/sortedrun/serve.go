@@ -55,10 +55,11 @@ func closeTables(tables []*bufferpool.Table) {
 // WarmIndex opens a served file, and loads its index. From then on the buffer pool takes its pages.
 func (r *Run) WarmIndex(class bufferpool.Class) {
 	f := r.folder
-	rd, err := r.open(true)
-	if err == nil && f.hasRoomForFilter(r, rd) {
-		rd, err = r.loadIndex()
+	if rd := r.reader.Load(); rd != nil && f.hasRoomForFilter(r, rd) {
+		_, _ = r.loadIndex()
 	}
+	rd, err := r.openPinned(true)
+	defer rd.unpin()
 	if err != nil {
 		return
 	}
@@ -104,9 +105,10 @@ func (r *Run) IsArchive() bool { return r.archive.Load() }
 // It reports whether there was room for them, without evicting any that are Lasting.
 func (w *Warmer) IntoPool(r *Run, offset int64) (hadRoom bool) {
 	rd, table := r.reader.Load(), r.table.Load()
-	if rd == nil || table == nil {
+	if rd == nil || table == nil || !rd.pin() {
 		return true
 	}
+	defer rd.unpin()
 	from, to := rd.firstPageFrom(offset), rd.firstPageFrom(offset+WarmBytes)
 	if from < to && !r.folder.pool.Takes(int(rd.offset(to)-rd.offset(to-1))) {
 		to-- // it may be a megabyte

@@ -10,12 +10,18 @@ import (
 // Stack is the runs of one tree, newest first, laid out for look-ups. It has their filters side by side, where
 // through the runs each would be three cache misses away. A Stack never changes, and holds no references.
 type Stack struct {
-	levels  []level
-	members []member
-	bounds  []byte // the first keys of the members that share a level
-	folder  *Folder
-	source  any         // identifies the list of runs
-	stale   atomic.Bool // a member has come into memory since the Stack was made
+	levels     []level
+	members    []member
+	bounds     []byte // the first keys of the members that share a level
+	folder     *Folder
+	source     any         // identifies the list of runs
+	stale      atomic.Bool // a member has come into memory since the Stack was made
+	generation uint64      // the folder's, from before any member's index was taken
+}
+
+// isCurrent reports whether a Stack may be used, and is worth using.
+func (s *Stack) isCurrent() bool {
+	return s.generation == s.folder.generation.Load() && !s.stale.Load()
 }
 
 // level is consecutive runs that have no key in common, each with its keys below those of the one before, as the
@@ -68,7 +74,7 @@ func (c *StackCache) Drop() { c.stack.Store(nil) }
 
 // Of returns the Stack that was made for a source, or nil if another must be made.
 func (c *StackCache) Of(source any) *Stack {
-	if s := c.stack.Load(); s != nil && s.source == source && !s.stale.Load() {
+	if s := c.stack.Load(); s != nil && s.source == source && s.isCurrent() {
 		return s
 	}
 	return nil
@@ -77,6 +83,7 @@ func (c *StackCache) Of(source any) *Stack {
 // NewStack makes a Stack of runs, newest first, and keeps it in c. The same source must always mean the same runs.
 func (f *Folder) NewStack(c *StackCache, source any, runs []*Run) *Stack {
 	s := &Stack{folder: f, source: source, members: make([]member, len(runs)), levels: make([]level, 0, len(runs))}
+	s.generation = f.generation.Load()
 	var above *Extent
 	for i, r := range runs {
 		m, extent := &s.members[i], r.Extent()

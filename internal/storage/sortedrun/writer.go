@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/buffers"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/page"
 )
@@ -201,5 +202,5 @@ func (w *Writer) InMemory() *Run {
 		return InMemory(w.summary, w.buffer) // it would not be used again, so a copy would only make garbage
 	}
 	defer w.release()
-	return InMemory(w.summary, append(NewBuffer(len(w.buffer)), w.buffer...))
+	return InMemory(w.summary, buffers.Clone(w.buffer))
 }

@@ -11,8 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchkv/larch/internal/base/buffers"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
-	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
 
 // churn is a range whose saves keep replacing its runs in memory, in a store that has the memory to recycle them.
@@ -76,7 +76,7 @@ func TestARowThatWasFoundStaysUntilTheFinderIsReset(t *testing.T) {
 	runBytes := int(c.trees[Rows].current()[0].Bytes)
 	c.save(40)
 	for range 1000 { // as later saves of that size would
-		clear(sortedrun.NewBuffer(runBytes)[:runBytes])
+		clear(buffers.Get(runBytes)[:runBytes])
 	}
 	if row, err := finder.Row(0); err != nil || string(row) != value {
 		t.Errorf("the row has become %q, %v", row, err)

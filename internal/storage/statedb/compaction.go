@@ -294,12 +294,13 @@ func (r *Range) needsFullCompaction(t Tree) bool {
 
 // markBusy marks a compaction's inputs, and returns where they begin. The range must be locked.
 func (r *Range) markBusy(t Tree, inputs []layer, busy bool) (from int) {
-	layers := slices.Clone(r.trees[t].current())
+	layers := r.trees[t].current()
 	from = slices.IndexFunc(layers, func(l layer) bool { return l.Run == inputs[0].Run })
-	for i := range inputs {
-		layers[from+i].busy = busy
+	marked := slices.Clone(layers[from : from+len(inputs)])
+	for i := range marked {
+		marked[i].busy = busy
 	}
-	r.trees[t].layers.Store(&layers)
+	r.trees[t].replace(from, from+len(marked), marked...)
 	return from
 }
 

@@ -1,6 +1,7 @@
 package statedb
 
 import (
+	"github.com/larchkv/larch/internal/base/buffers"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
@@ -59,7 +60,7 @@ func DecodeDelta(encoded []byte) (d Delta, err error) {
 		}
 		summary, l := readLayer(&in)
 		data := in.Bytes()
-		if l.Run, err = sortedrun.Parse(summary, append(sortedrun.NewBuffer(len(data)), data...)); err != nil {
+		if l.Run, err = sortedrun.Parse(summary, buffers.Clone(data)); err != nil {
 			return d, err
 		}
 		d.layers[t] = []layer{l}

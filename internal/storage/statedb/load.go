@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/larchkv/larch/internal/base/buffers"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
@@ -69,7 +70,7 @@ func (s *Store) loadJournal() error {
 		if data == nil {
 			summary, l = readLayer(&r)
 			l.firstSave = l.lastSave + 1 - pieces(summary.Bytes)
-			data = sortedrun.NewBuffer(int(min(max(summary.Bytes, 0), DefaultTreeBytes)))
+			data = buffers.Get(int(min(max(summary.Bytes, 0), DefaultTreeBytes)))
 		}
 		tree, err := s.treeOf(id, t)
 		if err := cmp.Or(err, r.Err()); err != nil {
@@ -134,7 +135,7 @@ func (s *Store) loadFiles() error {
 	limits := sortedrun.Limits{
 		Files: max(s.cfg.OpenFiles-pebbleFiles, leastFiles),
 		Bytes: cmp.Or(s.cfg.IndexBytes, max(s.cfg.MemoryBytes/indexShare, leastBytes)),
-		Pool:  s.cfg.BufferPool,
+		Pool:  s.cfg.BufferPool, Recycler: s.recycler,
 	}
 	folder, runs, err := sortedrun.OpenFolder(s.fs, s.cfg.FS.PathJoin(s.cfg.Dir, RunsDir), limits, summaries)
 	if err != nil {

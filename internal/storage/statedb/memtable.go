@@ -91,7 +91,7 @@ func (m *memtable) get(key []byte, hash uint64) (value []byte, found bool) {
 
 // put copies a pair, and returns its place in pairs.
 func (m *memtable) put(key, value []byte, hash uint64) uint32 {
-	if 2*len(m.pairs) >= len(m.slots) {
+	if m.makeRoom(); 2*len(m.pairs) >= len(m.slots) {
 		m.grow()
 	}
 	s := m.slot(key, uint32(hash))
@@ -110,10 +110,54 @@ func (m *memtable) put(key, value []byte, hash uint64) uint32 {
 
 // tail returns the buffer, for the caller to append a key and a value to, and then pass to extend.
 func (m *memtable) tail() []byte {
+	m.makeRoom()
+	return m.buffer
+}
+
+// A table from busyBytes up to maxKeptBytes is worth keeping when it is empty.
+const busyBytes, maxKeptBytes = 2 << 10, 512 << 10
+
+// spareMemtables are empty, and no tree has them. A follower that audits one save in dozens needs tables only then.
+var spareMemtables = make(chan memtable, 16)
+
+func (m *memtable) makeRoom() {
+	if cap(m.buffer)-len(m.buffer) < 2*tailBytes {
+		m.takeMemory()
+	}
+}
+
+// takeMemory gives the table its first buffer, or moves a busy one into a spare that is larger, if there is any.
+func (m *memtable) takeMemory() {
 	if m.buffer == nil {
 		m.buffer, m.pairs = make([]byte, 0, m.expectBytes), make([]pair, 0, m.expectPairs)
 	}
-	return m.buffer
+	if len(m.buffer) < busyBytes {
+		return
+	}
+	var spare memtable
+	select {
+	case spare = <-spareMemtables:
+	default:
+	}
+	if cap(spare.buffer) <= cap(m.buffer) {
+		return
+	}
+	m.buffer, m.pairs = append(spare.buffer, m.buffer...), append(spare.pairs, m.pairs...)
+	if len(spare.slots) > len(m.slots) {
+		clear(spare.slots)
+		m.rehash(spare.slots)
+	}
+}
+
+// giveUpMemory is for a table whose pairs are no longer needed.
+func (m *memtable) giveUpMemory() {
+	if busyBytes < cap(m.buffer) && cap(m.buffer) <= maxKeptBytes {
+		select {
+		case spareMemtables <- memtable{buffer: m.buffer[:0], pairs: m.pairs[:0], slots: m.slots}:
+		default:
+		}
+	}
+	m.buffer, m.pairs, m.slots = nil, nil, nil
 }
 
 // extend adds a pair whose key is new, and will never be looked up. Its value begins at an offset in the buffer.
@@ -159,13 +203,17 @@ func (m *memtable) mayHave(b Bounds) bool {
 }
 
 func (m *memtable) grow() {
-	m.buffer = m.tail()
 	size := 8
 	for size <= 2*max(len(m.pairs), m.expectPairs) {
 		size *= 2
 	}
+	m.rehash(make([]slot, size))
+}
+
+// rehash moves the table to other slots, which must be empty.
+func (m *memtable) rehash(slots []slot) {
 	old := m.slots
-	m.slots = make([]slot, size)
+	m.slots = slots
 	for _, s := range old {
 		if s.pair != 0 {
 			*m.slot(m.key(m.pairs[s.pair-1]), s.hash) = s
@@ -175,13 +223,12 @@ func (m *memtable) grow() {
 
 // reset empties the table. It keeps the memory of a busy one, within bounds.
 func (m *memtable) reset() {
-	const busyBytes, maxKeptBytes = 2 << 10, 512 << 10
 	m.spanned, m.lowest, m.highest = 0, 0, 0
 	// One small save says little: the clock may have called for it just after a full one.
 	m.expectBytes = max(min(len(m.buffer), maxKeptBytes)*9/8, m.expectBytes*3/4)
 	m.expectPairs = max(len(m.pairs)*9/8, m.expectPairs*3/4)
 	if m.expectBytes < busyBytes || cap(m.buffer) > min(4*m.expectBytes, maxKeptBytes) {
-		m.buffer, m.pairs, m.slots = nil, nil, nil
+		m.giveUpMemory()
 	} else {
 		m.buffer, m.pairs = m.buffer[:0], m.pairs[:0]
 		clear(m.slots)

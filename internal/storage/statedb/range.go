@@ -109,6 +109,7 @@ func (r *Range) Release() {
 	r.publisher.release()
 	for t := range trees {
 		if m := &r.trees[t].memtable; len(m.pairs) == 0 {
+			m.giveUpMemory()
 			*m = memtable{}
 		}
 	}
@@ -147,7 +148,9 @@ func (r *Range) Save(meta *Meta) error {
 
 // SaveDelta writes a Delta, which it uses up, and a Meta in one batch. The memtables must be empty.
 func (r *Range) SaveDelta(meta *Meta, d *Delta) error {
-	r.store.recycler.Recycle()
+	if r.store.recycler.Recycle(); d.foreign {
+		r.Release() // a replica that installs saves has no use for memtables
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.assertFollows(meta, meta.Range.Span)
@@ -184,7 +187,8 @@ func (r *Range) stageDelta(b *batch, meta *Meta, d *Delta) {
 		r.stageFiles(b)
 	}
 	r.noteMeta(meta)
-	b.set(rangeKey(metaPrefix, r.id), meta.Append(nil))
+	var buffer [1024]byte
+	b.set(rangeKey(metaPrefix, r.id), meta.Append(buffer[:0]))
 }
 
 // noteMeta keeps what the range needs to know of the Meta that the store has.
@@ -246,12 +250,14 @@ func (r *Range) drop(b *batch, t Tree, layers []layer) {
 
 // stageFiles names the range's files in a batch.
 func (r *Range) stageFiles(b *batch) {
-	var encoded []byte
+	encoded := make([]byte, 0, 8<<10) // a constant size keeps it on the stack
 	for t := range trees {
-		files := filesOf(r.trees[t].current())
-		encoded = wire.Len(wire.Int(wire.Int(encoded, r.trees[t].garbage), r.trees[t].splits), len(files))
-		for _, l := range files {
-			encoded = l.append(wire.Uint(encoded, l.Number))
+		layers := r.trees[t].current()
+		encoded = wire.Len(wire.Int(wire.Int(encoded, r.trees[t].garbage), r.trees[t].splits), sum(layers).files)
+		for i := range layers {
+			if l := &layers[i]; l.InFile() {
+				encoded = l.append(wire.Uint(encoded, l.Number))
+			}
 		}
 	}
 	b.set(rangeKey(filesPrefix, r.id), encoded)
@@ -349,6 +355,7 @@ func (r *Range) clear(b *batch) {
 	for t := range trees {
 		r.drop(b, t, r.trees[t].current())
 		r.trees[t].layers.Store(nil)
+		r.trees[t].headroom = nil
 	}
 	b.delete(rangeKey(filesPrefix, r.id))
 	b.delete(rangeKey(metaPrefix, r.id))

@@ -37,6 +37,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
+	"github.com/larchkv/larch/internal/base/buffers"
 	"github.com/larchkv/larch/internal/base/epoch"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
@@ -69,7 +70,7 @@ type Config struct {
 const (
 	journalShare  = 8   // beyond it the largest runs in memory go to files, and at twice that, writes are refused
 	indexShare    = 6   // beyond it the filters of the oldest ids are dropped, and then the indexes that are not in use
-	recycledShare = 64  // beyond it the memory of replaced runs is left to the garbage collector
+	recycledShare = 48  // beyond it the memory of old runs and indexes is left to the garbage collector
 	memtableShare = 128 // for each of Pebble's, of which there are mostly two
 )
 
@@ -117,6 +118,7 @@ func Open(cfg Config) (*Store, error) {
 		cfg.BufferPool = bufferpool.New(cfg.MemoryBytes / 4)
 	}
 	s := &Store{cfg: cfg, recycler: sortedrun.NewRecycler(cfg.MemoryBytes / recycledShare)}
+	buffers.SetLimit(cfg.MemoryBytes / recycledShare)
 	s.fs = &pacedFS{FS: cfg.FS, store: s}
 	s.SetPolicy(Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes})
 	options := newOptions(cfg, yieldingFS{s.fs, s})

@@ -36,6 +36,9 @@ type tree struct {
 	layers atomic.Pointer[[]layer] // it is replaced, never changed
 	stack  sortedrun.StackCache    // of those layers
 
+	// headroom is unused memory that lies just before the layers, in one array with them.
+	headroom []layer
+
 	pass pass
 	// passedBytes is the size of the runs at the end of the last pass, unless they have all been merged since.
 	passedBytes int64
@@ -109,8 +112,17 @@ func (t *tree) current() []layer {
 
 // replace puts some layers in the place of those from one up to another.
 func (t *tree) replace(from, to int, with ...layer) {
+	// A history has hundreds of layers, and most changes only add one at the front. That disturbs no reader of the others.
+	const maxHeadroom = unsearchedFanIn
 	old := t.current()
-	layers := slices.Concat(old[:from], with, old[to:])
+	if fitsInFront := to == 0 && len(with) <= len(t.headroom); !fitsInFront {
+		spare := min(len(old)/2, maxHeadroom)
+		array := make([]layer, spare, spare+len(old)-(to-from)+len(with))
+		t.headroom, with = append(append(append(array, old[:from]...), with...), old[to:]...)[:spare], nil
+	}
+	t.headroom = t.headroom[:len(t.headroom)-len(with)]
+	layers := t.headroom[len(t.headroom):cap(t.headroom)]
+	copy(layers, with)
 	t.layers.Store(&layers)
 	t.stack.Drop() // so as not to keep the old runs in memory
 	if invariants.Enabled {
