@@ -1,6 +1,7 @@
 // Package sys has the workarounds of Go's runtime that a real process needs to be prompt. No answer depends on them.
 //
 //   - netpoll yields to the network, and has timers that fire on time.
+//   - cadence has periodic chores share their wake-ups.
 //   - rawconn and pread make system calls without giving up a processor.
 //   - blocking makes the long ones, and gives it up at once.
 //   - hugepages spares the TLB, and prefetch lets cache misses overlap.

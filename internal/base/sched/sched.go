@@ -10,6 +10,8 @@ package sched
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/larchkv/larch/internal/sys/cadence"
 )
 
 // Runtime gives one node its clock, timers, randomness and workers.
@@ -78,9 +80,18 @@ func Every(rt Runtime, period time.Duration, f func()) {
 	var tick func()
 	tick = func() {
 		f()
-		rt.After(period, tick)
+		rt.After(UntilChore(rt, period), tick)
 	}
-	rt.After(period, tick)
+	rt.After(UntilChore(rt, period), tick)
+}
+
+// UntilChore returns how long a periodic chore waits for its next run, which is about its period.
+// In a real process chores fall together, to share their wake-ups: see package cadence.
+func UntilChore(rt Runtime, period time.Duration) time.Duration {
+	if _, isReal := rt.(*System); isReal {
+		return cadence.Until(period)
+	}
+	return period
 }
 
 // Jitter returns a duration between d and 2d.

@@ -2,6 +2,7 @@ package sched
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -9,7 +10,8 @@ import (
 // MachineTime reads a clock that no time daemon adjusts, and that all processes share until the machine reboots. It is zero if there is none.
 func MachineTime() time.Duration {
 	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &now)
+	// Nearly every wake-up makes this call, so it must not wake Go's monitor thread; see package rawconn.
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_MONOTONIC_RAW, uintptr(unsafe.Pointer(&now)), 0)
 	return time.Duration(now.Nano())
 }
 

@@ -28,9 +28,6 @@ const (
 	roundPeriodPerReplica = 25 * time.Microsecond
 	// hurryDelay is how soon an extra round follows the last reason for one, and the last round.
 	hurryDelay = 100 * time.Millisecond
-	// While nothing happens on the node, they are rarer still.
-	quietPeriodPerReplica = 400 * time.Microsecond
-	maxQuietPeriod        = 8 * time.Second
 
 	// maxUnread bounds the messages waiting for the worker. More are dropped, and their senders ask again.
 	maxUnread = 4096
@@ -98,6 +95,7 @@ type Rebalancer struct {
 
 	period     time.Duration // between rounds
 	lastRound  time.Duration
+	idle       sched.Lull
 	hurries    int // calls of hurry
 	lastStats  host.Stats
 	view       *placement.View
@@ -149,10 +147,12 @@ func (s *Rebalancer) now() time.Duration { return s.cfg.Runtime.Now() }
 func (s *Rebalancer) tick() {
 	stats := s.cfg.Host.Stats()
 	s.period = roundPeriod + time.Duration(stats.Replicas)*roundPeriodPerReplica
-	if !s.quiet(stats) || s.now()-s.lastRound > min(time.Duration(stats.Replicas)*quietPeriodPerReplica, maxQuietPeriod) {
-		s.lastRound, s.lastStats = s.now(), stats
-		s.round()
+	if !s.idle.Due(s.now(), !s.quiet(stats), stats.Replicas) {
+		s.after(sched.UntilChore(s.cfg.Runtime, roundPeriod), s.tick)
+		return
 	}
+	s.lastRound, s.lastStats = s.now(), stats
+	s.round()
 	// The jitter keeps neighbours from acting in step on the same stale figures.
 	wait := s.period*3/4 + time.Duration(s.cfg.Runtime.Random()%uint64(s.period/2))
 	if s.splitter.trying {

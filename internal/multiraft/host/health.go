@@ -24,7 +24,7 @@ const (
 	flushStallLimit = 2 * time.Second
 	// readStallLimit is how long one read of the state may take. It may hold up a range's applying.
 	readStallLimit = 2 * time.Second
-	healthPeriod   = hurtingStallLimit / 3
+	healthPeriod   = hurtingStallLimit / 4
 	// transferPeriod is how often an ailing node's leaders look for transferees, since one that found none quiesces again.
 	transferPeriod = 500 * time.Millisecond
 )

@@ -19,6 +19,7 @@ type janitor struct {
 	host *Host
 
 	logOverBudget atomic.Bool // the log is far beyond its budget
+	resting       atomic.Bool // the node is idle, and the last pass left its replicas alone
 
 	// These belong to the pass.
 	flushedAt   time.Duration
@@ -26,6 +27,14 @@ type janitor struct {
 	vacatedAt   uint64 // the count of flushes
 	watchedAt   time.Duration
 	commands    uint64
+	lull        sched.Lull
+	activity    activity // at the last pass
+}
+
+// activity changes whenever anything happens to a node's replicas.
+type activity struct {
+	syncs, commands, flushes uint64
+	stateBytes, leaders      int64
 }
 
 func (j *janitor) start(h *Host) {
@@ -38,7 +47,9 @@ func (j *janitor) start(h *Host) {
 		// These must not wait behind a pass that is itself waiting for the disk.
 		j.watchNeighbours()
 		h.early.age()
-		h.warmer.planner.Wake()
+		if !j.resting.Load() {
+			h.warmer.planner.Wake()
+		}
 		pass.Wake()
 	})
 }
@@ -57,13 +68,20 @@ func (j *janitor) watchNeighbours() {
 
 func (j *janitor) pass() {
 	budget := j.host.disk.check()
-	j.host.history.review()
+	resting := j.mayRest()
+	j.resting.Store(resting)
+	if !resting {
+		j.host.history.review()
+	}
 	j.reviewDeferredFlush()
 	j.host.shareMemory()
 	for _, d := range j.host.ranges.takePostponed() {
 		j.host.Learn(d)
 	}
 	j.host.excuses.removeMembers()
+	if resting {
+		return
+	}
 	j.host.compactor.pass()
 	h, log := j.host, j.host.cfg.Store.Log
 	now, head := h.cfg.Runtime.Now(), log.Head()
@@ -86,6 +104,16 @@ func (j *janitor) pass() {
 		j.vacatedAt = flushes
 		j.vacate(head, false)
 	}
+}
+
+// mayRest reports whether this pass may leave out the chores that visit every replica.
+func (j *janitor) mayRest() bool {
+	h, before := j.host, j.activity
+	j.activity = activity{
+		syncs: h.cfg.Store.Syncs(), commands: h.counts.commands(), flushes: h.flusher.flushes.Load(),
+		stateBytes: h.cfg.Store.State.Bytes(), leaders: h.counts.leaders.Load(),
+	}
+	return !j.lull.Due(h.cfg.Runtime.Now(), j.activity != before || h.disk.tight(), h.ranges.size())
 }
 
 func (j *janitor) reviewDeferredFlush() {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 )
@@ -24,7 +25,10 @@ type notedClock struct {
 	clock time.Duration
 }
 
-func (m *marker) awaitRound() { m.host.cfg.Runtime.After(markPeriod, m.round) }
+func (m *marker) awaitRound() {
+	rt := m.host.cfg.Runtime
+	rt.After(sched.UntilChore(rt, markPeriod), m.round)
+}
 
 func (m *marker) round() {
 	heard := m.host.cfg.Ticks.Reading()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/sys/cadence"
 	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
@@ -56,10 +57,8 @@ func (l *Listener) Follow(heard *ticks.Heard) {
 
 // run gives pulses until the listener and all its connections are closed.
 func (l *Listener) run() {
-	pulses := time.NewTicker(ticks.PulsePeriod)
-	defer pulses.Stop()
 	for open := 0; open > 0 || !l.closed.Load(); open = l.pulse() {
-		<-pulses.C
+		cadence.Sleep(ticks.PulsePeriod)
 	}
 }
 

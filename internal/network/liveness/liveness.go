@@ -253,6 +253,9 @@ func (t *Tracker) tick() {
 	t.publish()
 	t.mu.Unlock()
 	t.announce(died...)
+	if period == heartbeatPeriod { // probes keep their own time, by which a node tells that it is starved
+		period = sched.UntilChore(t.cfg.Runtime, period)
+	}
 	t.cfg.Runtime.After(min(period, due-now), t.tick)
 }
 

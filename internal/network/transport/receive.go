@@ -14,15 +14,16 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/sys/cadence"
 )
 
 const (
 	readBufferBytes = 32 << 10
 	// maxReusedBytes is the largest frame whose memory is used again.
 	maxReusedBytes = 2 * frameTargetBytes
-	// ackDelay is how long a receiver gathers bytes before it says that it has them.
-	ackDelay = 250 * time.Millisecond
-	ackBytes = 8
+	// ackPeriod is how often a receiver says what it has read. That shares a wake-up with every other heartbeat.
+	ackPeriod = 400 * time.Millisecond
+	ackBytes  = 8
 )
 
 // serve finishes the handshake, then delivers messages until the connection ends.
@@ -125,7 +126,7 @@ func (r *ackingReader) Read(b []byte) (int, error) {
 	n, err := r.conn.Read(b)
 	r.total.Add(uint64(n))
 	if n > 0 && r.due.CompareAndSwap(false, true) {
-		time.AfterFunc(ackDelay, r.send)
+		time.AfterFunc(cadence.Until(ackPeriod), r.send)
 	}
 	return n, err
 }

@@ -103,7 +103,10 @@ func New(cfg Config) *Network {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
-	n := &Network{tls: certs.NewServer(maxWaitingHandshakes), cfg: cfg, created: time.Now(), watchdog: watchdog.New(watchPeriod), started: make(chan struct{})}
+	n := &Network{
+		cfg: cfg, tls: certs.NewServer(maxWaitingHandshakes), watchdog: watchdog.NewOnNode(watchPeriod),
+		created: time.Now(), started: make(chan struct{}),
+	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	return n
 }

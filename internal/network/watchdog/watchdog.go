@@ -8,11 +8,14 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/larchkv/larch/internal/sys/cadence"
 )
 
 // Watchdog looks at connections once in each period. It has a goroutine only while it has any.
 type Watchdog struct {
 	period time.Duration
+	sleep  func(time.Duration)
 
 	mu      sync.Mutex
 	watches map[*watch]struct{}
@@ -28,7 +31,14 @@ type watch struct {
 
 // New returns a Watchdog with no connections.
 func New(period time.Duration) *Watchdog {
-	return &Watchdog{period: period, watches: map[*watch]struct{}{}}
+	return &Watchdog{period: period, sleep: time.Sleep, watches: map[*watch]struct{}{}}
+}
+
+// NewOnNode is New for a Watchdog that shares its wake-ups with a node's other chores.
+func NewOnNode(period time.Duration) *Watchdog {
+	d := New(period)
+	d.sleep = cadence.Sleep
+	return d
 }
 
 // Watch follows a connection until stop. look returns a number that changes whenever the connection makes progress, and for how
@@ -51,7 +61,7 @@ func (d *Watchdog) Watch(look func() (progress uint64, timeout time.Duration), e
 
 func (d *Watchdog) run() {
 	for running := true; running; {
-		time.Sleep(d.period)
+		d.sleep(d.period)
 		d.mu.Lock()
 		watches := slices.Collect(maps.Keys(d.watches))
 		running = len(watches) > 0

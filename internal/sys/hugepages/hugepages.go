@@ -14,6 +14,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/larchkv/larch/internal/sys/cadence"
 )
 
 // Bytes is the size of a huge page.
@@ -85,7 +87,7 @@ func (h Heap) PopulateAhead() {
 	samples := []metrics.Sample{
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/gc/heap/goal:bytes"},
 	}
-	for populated := int64(0); populated+Bytes <= h.bytes; time.Sleep(period) {
+	for populated := int64(0); populated+Bytes <= h.bytes; cadence.Sleep(period) {
 		metrics.Read(samples)
 		objects, gaps, goal := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
 		wanted := min(int64(min(objects+objects/aheadShare, goal)+gaps), h.bytes)

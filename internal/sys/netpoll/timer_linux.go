@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
 type descriptor struct {
@@ -25,7 +27,7 @@ func NewTimer(f func()) Timer {
 		var expiries [8]byte
 		// Read returns only when the file is closed.
 		_ = t.conn.Read(func(fd uintptr) bool {
-			if n, _ := unix.Read(int(fd), expiries[:]); n > 0 {
+			if n, _ := rawconn.Read(fd, expiries[:]); n > 0 {
 				f()
 			}
 			return false
