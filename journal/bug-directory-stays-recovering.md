@@ -1,8 +1,12 @@
-# Open: two of the directory's replicas stay recovering after reboots
+# A recovery waited for ever for a member that had answered
 
-**How it showed.** `make sim SEED=8101145`, one of 2,000 fresh seeds, does not settle. Its last faults are planned reboots in turn, a clone of n2, and a failed sync on n1.
-At the end, n2's replica of the directory waits for n3, and n3's for n1. Their logs end at 33 and n1's at 28, so n1 campaigns in vain. No wrong answer was reported up to then.
+**How it showed.** One simulated seed of 2,000 did not settle. n3's replica of the directory waited for n1, which was up, sound and answering twice a second.
 
-**Cause.** Not traced. We do not know why the simulator's operator does not end the wait, nor whether an operator could.
+**Cause.** Answers to a recovery request count only if their senders have met each other's present incarnations. n3 had been answered once by a run of n2 that n1 never met. That run stopped, and a clone of n2 in an earlier
+incarnation took its place. So each of n1's 80 answers was out of date. The directory spreads incarnations that only some nodes have met, but the directory was the range that waited. `status` named n1, which was not at fault.
 
-**Test.** `sim.TestSeedsThatDoNotSettle` expects it to fail.
+**Fix.** A recovery request carries what its sender knows of the members' incarnations, as votes and responses already did. n1 saves that before it answers, so its next answer counts. The range no longer needs the directory in order to recover.
+
+**Wrong guess.** That the simulator's operator had failed to step in. None was needed.
+
+**Test.** The scenario `answer-of-a-dead-clone`, which needs no seed. The seed, with the same faults up to their end, now settles.

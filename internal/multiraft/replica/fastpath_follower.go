@@ -135,6 +135,9 @@ func (p *followerFastPath) extend(in *pb.Message) uint64 {
 	r := p.r
 	if in.GetType() == pb.MsgHeartbeat {
 		r.log.Commit = max(r.log.Commit, in.GetCommit())
+		if r.log.Commit > r.dispatcher.last {
+			p.dispatchAt = r.now // a leader sends heartbeats when no entries are flowing, so the batch will not grow
+		}
 		r.host.Send(r.wrap(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), To: in.From, Term: in.Term}))
 		return 0
 	}

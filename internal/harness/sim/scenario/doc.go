@@ -21,6 +21,7 @@
 //	  ... door=n1                           with any of these: have that node route it, as for a Redis client
 //	  ... within=D                          with any of these, or converge: fail if it takes longer
 //	  ... known-issue=(NAME, OUTPUT)        with any line: it is expected to fail, by printing OUTPUT
+//	  ... or=OUTPUT                         with any line: that output is as right, and luck decides which comes
 //	keep-busy [until=save-installed]        write until the followers raise that event anew, and hold entries
 //	flood n1                                more writes at once than a node admits
 //	add-everywhere [repeat=N]               STOCK.ADD in every range at once

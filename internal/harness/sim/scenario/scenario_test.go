@@ -49,6 +49,9 @@ func TestScenarios(t *testing.T) {
 			if err := s.Failure(); err != nil {
 				d.Fatalf(t, "%v", err)
 			}
+			if l.HasArg("or") && out == arg(l, "or", "") {
+				return d.Expected
+			}
 			return l.excuse(cmp.Or(out, "ok"))
 		})
 		s.Close()
