@@ -123,6 +123,8 @@ func (g *group) start(flushed, fresh bool) {
 			g.enter(running)
 			if fresh {
 				g.replica.Campaign()
+			} else if madeBySplit := !flushed; madeBySplit {
+				g.replica.AskForMissed() // the split may be an old one
 			}
 			// Word of its removal may have come while there was no replica to take it, and does not come twice.
 			if published := h.cfg.RangeOf(g.id); published != nil && published.Removed(g.self) {

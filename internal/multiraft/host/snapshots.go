@@ -93,6 +93,9 @@ func (r *snapshotReceiver) Reserve(
 		in.group.post(in.group.remove) // a node has one replica of a range, so ours was removed before this one was added
 	case overlapping:
 		h.cfg.Observer.Event(observe.SnapshotOverlapped, d.ID)
+		for _, inTheWay := range h.ranges.overlapping(d.Span) {
+			inTheWay.do((*replica.Replica).AskForMissed)
+		}
 	}
 	return nil, refusal
 }

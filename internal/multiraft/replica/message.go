@@ -27,6 +27,8 @@ const (
 	Diverged                         // the recipient's state differs from the majority's
 	TailRequest                      // End, my last entry; Number, my commit index
 	Tail                             // Raft, an append of entries that no leader sends: see offerTail
+	MissedRequest                    // Number, my descriptor's epoch; End, whose Index is my commit index
+	Missed                           // Raft, an append of committed entries that no leader sends: see offerMissed
 )
 
 // Message goes from one replica of a range to another.
@@ -87,7 +89,7 @@ func (m *Message) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(append(b, byte(m.Kind)), m.Range), m.From), m.To)
 	b = wire.Uint(m.Incarnations.Append(m.Stamp.Append(b)), m.Number)
 	switch m.Kind {
-	case Raft, Tail:
+	case Raft, Tail, Missed:
 		b = appendRaft(wire.Int(wire.Uint(b, m.Boot), m.Needed), m.Raft)
 		if m.Raft.GetType() == pb.MsgVoteResp {
 			b = wire.Int(wire.Uint(wire.Uint(b, m.End.Index), m.End.Term), m.Age)
@@ -96,7 +98,7 @@ func (m *Message) Append(b []byte) []byte {
 		b = wire.List(b, m.Waived, func(id keyspace.ReplicaID, b []byte) []byte { return wire.Uint(b, id) })
 		b = wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 		return wire.Uint(wire.Int(wire.Bool(m.Descriptor.Append(b), m.Normal), m.Age), m.SeenAt)
-	case RecoveryRequest, TailRequest:
+	case RecoveryRequest, TailRequest, MissedRequest:
 		return wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 	case Checksum:
 		return wire.Uint(b, m.End.Index)
@@ -136,7 +138,7 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 	m.From, m.To = keyspace.ReplicaID(r.Uint()), keyspace.ReplicaID(r.Uint())
 	m.Stamp, m.Incarnations, m.Number = fence.ReadStamp(&r), fence.ReadIncarnations(&r), r.Uint()
 	switch m.Kind {
-	case Raft, Tail:
+	case Raft, Tail, Missed:
 		m.Boot, m.Needed = r.Uint(), health.Shortage(r.Int())
 		if d.readRaft(&r, len(data)); d.kind == pb.MsgVoteResp {
 			m.End.Index, m.End.Term, m.Age = r.Uint(), r.Uint(), time.Duration(r.Int())
@@ -145,7 +147,7 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 		m.Waived = readReplicas(&r)
 		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)
 		m.Normal, m.Age, m.SeenAt = r.Bool(), time.Duration(r.Int()), keyspace.NodeID(r.Uint())
-	case RecoveryRequest, TailRequest:
+	case RecoveryRequest, TailRequest, MissedRequest:
 		m.Term, m.End.Index, m.End.Term = r.Uint(), r.Uint(), r.Uint()
 	case Checksum:
 		m.End.Index = r.Uint()

@@ -38,6 +38,27 @@ func forgeCommit(informant keyspace.ReplicaID, term, commit uint64) *pb.Message 
 	return &pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(informant)), Term: &term, Commit: &commit}
 }
 
+// forgeAppend makes an append for a replica that does not lead to send. It has as many as fit in one message of the
+// entries from after up to last, and they may have yet to be fetched.
+func forgeAppend(log *raftlog.Range, term, after, last uint64) *pb.Message {
+	afterTerm, _ := log.TermAt(after)
+	return &pb.Message{
+		Type: pb.MsgApp.Enum(), Term: &term, Index: &after, LogTerm: &afterTerm, Commit: new(log.Commit),
+		Entries: log.Entries(after+1, last+1, maxMessageBytes),
+	}
+}
+
+// forgeAppendOfNobody makes raft take an append that no leader has sent, in the later of its sender's term and ours.
+// The caller must then have raft forget its leader.
+//
+// It relies on raft taking an append from itself, and on a follower ignoring the acknowledgement that it so gets.
+func forgeAppendOfNobody(m *pb.Message, self keyspace.ReplicaID, term uint64) *pb.Message {
+	return &pb.Message{
+		Type: pb.MsgApp.Enum(), From: new(uint64(self)), Term: new(max(term, m.GetTerm())),
+		Index: m.Index, LogTerm: m.LogTerm, Commit: m.Commit, Entries: m.Entries,
+	}
+}
+
 // forgedLeaderContext marks the heartbeat of forgeLeader. Real heartbeats have no context, since reads do without raft.
 var forgedLeaderContext = []byte{0}
 

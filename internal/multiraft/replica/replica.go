@@ -130,6 +130,8 @@ type Replica struct {
 	startedAt time.Duration
 	unlisted  []keyspace.Member // who have written to us, but are not in desc yet
 	published published
+
+	mayAskForMissedAt time.Duration // see AskForMissed
 }
 
 // published is what the host was last told.
@@ -219,6 +221,10 @@ func (r *Replica) Step(m *Message) {
 		r.offerTail(m)
 	case Tail:
 		r.takeTail(m)
+	case MissedRequest:
+		r.offerMissed(m)
+	case Missed:
+		r.takeMissed(m)
 	}
 }
 

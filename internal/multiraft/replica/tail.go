@@ -1,8 +1,6 @@
 package replica
 
 import (
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
@@ -37,13 +35,9 @@ func (r *Replica) offerTail(request *Message) {
 	if r.leader != 0 || !request.End.Before(last) || after >= last.Index {
 		return
 	}
-	term, _ := r.log.TermAt(after)
 	m := request.Reply(Tail)
 	m.Needed = health.NoReserve // no leader can be elected without these
-	m.Raft = &pb.Message{
-		Type: pb.MsgApp.Enum(), Term: &last.Term, Index: &after, LogTerm: &term, Commit: new(r.log.Commit),
-		Entries: r.log.Entries(after+1, last.Index+1, maxMessageBytes),
-	}
+	m.Raft = forgeAppend(r.log, last.Term, after, last.Index)
 	if raftlog.NeedFetch(m.Raft.Entries) {
 		r.host.CatchUp(m, r.log.Fetch(m.Raft.Entries), 0)
 	} else {
