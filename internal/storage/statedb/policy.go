@@ -43,10 +43,9 @@ type Policy struct {
 
 // planner is how a Store chooses its compactions.
 type planner struct {
-	policy atomic.Pointer[Policy]
-	quota  room.Quota
-	// pebbleClaim belongs to Pebble's compaction. It is nil if there is none, or no room for it.
-	pebbleClaim atomic.Pointer[room.Claim]
+	policy      atomic.Pointer[Policy]
+	quota       room.Quota
+	pebbleClaim pebbleClaim
 
 	journalBytes        atomic.Int64 // of all trees
 	historyJournalBytes atomic.Int64 // of the History alone

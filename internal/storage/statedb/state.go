@@ -124,9 +124,13 @@ func Open(cfg Config) (*Store, error) {
 	options := newOptions(cfg, yieldingFS{s.fs, s})
 	events := options.EventListener
 	events.FlushBegin, events.FlushEnd = s.flushes.begin, s.flushes.end
-	events.CompactionBegin = func(pebble.CompactionInfo) { s.pebbleClaim.Swap(s.claimForPebble()).Release() }
-	events.CompactionEnd = func(pebble.CompactionInfo) { s.pebbleClaim.Swap(nil).Release() }
+	events.CompactionBegin = func(pebble.CompactionInfo) { s.pebbleClaim.begin(s.claimForPebble) }
+	events.CompactionEnd = func(pebble.CompactionInfo) { s.pebbleClaim.end() }
 	events.BackgroundError = func(err error) {
+		if errors.Is(err, errPutOff) {
+			cfg.Logger.Debug(errPutOff.Error())
+			return
+		}
 		options.Logger.Errorf("background error: %v", err)
 		if Failed(err) {
 			cfg.Fatal(fmt.Errorf("state store: %w", err))

@@ -3,7 +3,6 @@ package statedb
 import (
 	"fmt"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,7 +44,7 @@ func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (f vfs.
 	var claim *room.Claim
 	if category == "pebble-compaction" {
 		if claim = fs.store.pebbleClaim.Load(); claim == nil {
-			return nil, pauseIfFull(syscall.ENOSPC)
+			return nil, pauseIfFull(errPutOff)
 		}
 	}
 	if err := create(); err != nil {

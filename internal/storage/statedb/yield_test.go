@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -32,5 +33,25 @@ func TestAFlushOnAFullDiskPausesBetweenTriesAndEndsWhenThereIsSpace(t *testing.T
 			t.Errorf("operation %d was tried %d times in %v", kind, tries.Load(), took)
 		}
 		must(t, s.Close())
+	}
+}
+
+func TestACompactionOfPebblesKeepsItsRoomWhenAnotherEnds(t *testing.T) {
+	var options *pebble.Options
+	cfg := config(vfs.NewMem())
+	cfg.Tune = func(o *pebble.Options) { options = o }
+	s := openWith(t, cfg)
+	create := func() error {
+		_, err := yieldingFS{s.fs, s}.Create("/state/output", "pebble-compaction")
+		return err
+	}
+	events := options.EventListener
+	events.CompactionBegin(pebble.CompactionInfo{})
+	events.CompactionBegin(pebble.CompactionInfo{})
+	events.CompactionEnd(pebble.CompactionInfo{})
+	must(t, create())
+	events.CompactionEnd(pebble.CompactionInfo{})
+	if err := create(); err == nil || room.Lacking(err) {
+		t.Errorf("without a claim, on a disk that has space, a compaction gets %v", err)
 	}
 }
