@@ -56,7 +56,7 @@ type link struct {
 	heardBefore uint64        // at the watchdog's last look
 
 	outlet         atomic.Pointer[outlet] // nil until it has connected
-	receiving      atomic.Bool            // a message has partly come
+	arrivingBytes  atomic.Int64           // the size of the message that has begun to arrive, or zero
 	moved, crawled atomic.Uint64          // bytes, when it was last asked whether it crawls, and the times that it did
 
 	guess budget.Guess // of the size of the node's values
@@ -117,7 +117,7 @@ func (s *link) crawls() bool {
 		return false
 	}
 	moved := rawconn.Moved(outlet.socket)
-	crawls := s.moved.Swap(moved) != moved && (s.receiving.Load() || rawconn.Unsent(outlet.socket) > 0)
+	crawls := s.moved.Swap(moved) != moved && (s.arrivingBytes.Load() > 0 || rawconn.Unsent(outlet.socket) > 0)
 	if crawls {
 		s.crawled.Add(1)
 	}
@@ -147,12 +147,13 @@ func (s *link) greet(ctx context.Context, addr string) (*stream.Reader, net.Conn
 }
 
 func (s *link) receive(in *stream.Reader, calls []*command.Call) ([]*command.Call, error) {
-	if _, err := in.Size(); err != nil {
+	size, err := in.Size()
+	if err != nil {
 		return nil, err
 	}
-	s.receiving.Store(true)
+	s.arrivingBytes.Store(int64(size))
 	message, err := in.Message()
-	s.receiving.Store(false)
+	s.arrivingBytes.Store(0)
 	if err != nil {
 		return nil, err
 	}

@@ -70,6 +70,14 @@ func (l *links) Crawls(node keyspace.NodeID) bool {
 	return s != nil && s.crawls()
 }
 
+// Progress implements router.Narrow. It is as of the last call of Crawls.
+func (l *links) Progress(node keyspace.NodeID) (movedBytes uint64, arrivingBytes int) {
+	if s := l.all()[node]; s != nil {
+		return s.moved.Load(), int(s.arrivingBytes.Load())
+	}
+	return 0, 0
+}
+
 // open returns the stream to a node, which may not have connected yet, or nil if there can be none.
 func (l *links) open(node keyspace.NodeID) *link {
 	l.mu.Lock()

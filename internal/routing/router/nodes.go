@@ -53,6 +53,7 @@ type node struct {
 	crawled, lookedAt time.Duration
 	// jammedUntil is set once a copy has waited cutOffAfter on its crawling link, and kept ahead for as long as that crawls.
 	jammedUntil time.Duration
+	jam         jam
 
 	window window
 }
@@ -227,7 +228,7 @@ func (r *Router) watch(w *work, f *Flight, excused bool) {
 	if crawled := r.crawled(n, now); crawled > 0 { // the copy or its answer may be on the way, and another would only queue behind it
 		a.waitsFrom, excused = min(a.waitsFrom+2*crawled, now+crawlGrace), true
 		if now-a.sent >= cutOffAfter && !n.jammed(now) {
-			n.jammedUntil, r.nodes.jammed = now+crawlGrace, append(r.nodes.jammed, n)
+			r.noteJam(n, now)
 		}
 	}
 	if excused {
@@ -240,7 +241,8 @@ func (r *Router) watch(w *work, f *Flight, excused bool) {
 	if now-max(since, n.heard) >= answerLimit {
 		n.avoided = true
 	}
-	if a.overdue(now, f.patience) || n.jammed(now) && a.cheap() && r.wayRound(w, f, a.target) != nil {
+	shouldGoRound := n.jammed(now) && (a.cheap() || r.cannotCrossInTime(f, now))
+	if a.overdue(now, f.patience) || shouldGoRound && r.wayRound(w, f, a.target) != nil {
 		if a.target != nil {
 			a.target.passOver(n.id)
 		}

@@ -1,7 +1,6 @@
 package router_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/multiraft/admission"
 	"github.com/larchkv/larch/internal/routing/router"
 )
@@ -111,6 +109,11 @@ func TestALateAnswerThatLeftNoTraceIsNotTaken(t *testing.T) {
 // Crawls implements router.Narrow.
 func (w *world) Crawls(node keyspace.NodeID) bool { return slices.Contains(w.narrow, node) }
 
+// Progress implements router.Narrow.
+func (w *world) Progress(keyspace.NodeID) (movedBytes uint64, arrivingBytes int) {
+	return uint64(w.now.Seconds() * w.narrowBytesPerSecond), w.arrivingBytes
+}
+
 // narrowTo is a world in which n1 leads, and nothing gets to the end of the links to some nodes, though their bytes move.
 func narrowTo(nodes ...keyspace.NodeID) (w *world) {
 	w = newWorld(router.Config{Timeout: time.Minute}, func(n keyspace.NodeID, c *command.Call) {
@@ -209,17 +212,32 @@ func TestALeaderBehindANarrowLinkIsReachedThroughAnotherNode(t *testing.T) {
 	}
 }
 
-// The narrow part is one that all links share, so a small call overtakes a value on whichever link it takes.
 func TestALoneValueGoesRoundANarrowLink(t *testing.T) {
 	w := narrowTo(1)
 	large := w.submitLarge()
-	var shown error
-	if w.pass(30 * time.Second); large.answers == 0 {
-		shown = errors.New("after 30 s it is still on the one narrow link")
-	}
-	knownissue.Expect(t, "lone-value-stays-on-narrow-link", shown)
+	w.pass(30 * time.Second)
+	large.want(t, command.Done)
 }
 
+func TestALoneValueGoesRoundOnlyIfItCannotCrossInTime(t *testing.T) {
+	for _, op := range []command.Op{command.Set, command.Get} {
+		for bytesPerSecond, wantCopies := range map[float64]int{1 << 10: 2, 2 << 10: 1} {
+			w := narrowTo(1, 2, 3)
+			w.narrowBytesPerSecond = bytesPerSecond
+			if op == command.Set {
+				w.submitLarge()
+			} else {
+				w.arrivingBytes = 100 << 10
+				w.submit("a", op)
+			}
+			if w.pass(59 * time.Second); len(w.copies) != wantCopies {
+				t.Errorf("at %v bytes a second, op %v was sent %d times", bytesPerSecond, op, len(w.copies))
+			}
+		}
+	}
+}
+
+// The narrow part is one that all links share, so a small call overtakes a value on whichever link it takes.
 func TestAValueGoesRoundANarrowLinkOnlyOnce(t *testing.T) {
 	w := narrowTo()
 	w.serve = func(n keyspace.NodeID, c *command.Call) {

@@ -47,6 +47,9 @@ type Links interface {
 type Narrow interface {
 	// Crawls reports whether bytes have crossed the link to a node since it was last asked, and more are waiting to. It must not call the Router.
 	Crawls(node keyspace.NodeID) bool
+	// Progress returns how many bytes have crossed the link, and the size of the message that is arriving, if any.
+	// It must not call the Router.
+	Progress(node keyspace.NodeID) (movedBytes uint64, arrivingBytes int)
 }
 
 // Unsent finishes a call that never left this process.

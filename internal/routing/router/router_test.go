@@ -28,6 +28,9 @@ type world struct {
 	serve  func(keyspace.NodeID, *command.Call) // may leave the call unanswered
 	copies []sent
 	narrow []keyspace.NodeID // whose links crawl
+
+	narrowBytesPerSecond float64
+	arrivingBytes        int // on a link that crawls
 }
 
 type timer struct {

@@ -1,0 +1,37 @@
+package router
+
+import "time"
+
+// A large value on a narrow link may be the very thing that jams it. A second copy by another node helps if only that
+// link is narrow. If the narrow part is one that all links share, it makes both copies twice as slow, and nothing
+// smaller than the value can tell the two cases apart. So a value goes round once it cannot cross its link by its
+// deadline anyway: the call then has nothing to lose.
+
+// jam is when a node's link became jammed, and how many bytes had crossed it by then.
+type jam struct {
+	since      time.Duration
+	movedBytes uint64
+}
+
+// noteJam has new copies go round a node's link, which has been found crawling.
+func (r *Router) noteJam(n *node, now time.Duration) {
+	moved, _ := r.cfg.Links.(Narrow).Progress(n.id)
+	n.jam, n.jammedUntil = jam{now, moved}, now+crawlGrace
+	r.nodes.jammed = append(r.nodes.jammed, n)
+}
+
+// cannotCrossInTime reports whether the copy that is out on a jammed link, or its answer, is too large for the rate of
+// that link. The link has a quarter of the call's time to recover, and a copy that has gone round does not go again.
+func (r *Router) cannotCrossInTime(f *Flight, now time.Duration) bool {
+	a, n := f.attempt, f.attempt.node
+	allowed, measured := f.deadline-a.sent, now-n.jam.since
+	if a.Forward || now-a.sent < allowed/4 || measured < answerLimit {
+		return false
+	}
+	moved, bytes := r.cfg.Links.(Narrow).Progress(n.id)
+	if a.Writes() {
+		bytes = a.large
+	}
+	bytesPerSecond := float64(moved-n.jam.movedBytes) / measured.Seconds()
+	return float64(bytes) > bytesPerSecond*allowed.Seconds()
+}
