@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -37,6 +38,8 @@ type historyBudget struct {
 	host  *Host
 	bytes atomic.Int64 // of all the node's histories
 	room  atomic.Int64 // see health.State.HistoryRoom
+	// leastRoom is the least of that and of the room in each range that is led here. Zero is room for all.
+	leastRoom atomic.Int64
 
 	// These belong to review.
 	largeBytes               int64
@@ -73,9 +76,12 @@ func (b *historyBudget) review() {
 	}
 	b.bytes.Store(space.Bytes)
 	b.room.Store(int64(room))
+	least := cmp.Or(room, unlimited)
 	for _, g := range h.ranges.all() {
 		g.reviewHistory(now)
+		least = min(least, cmp.Or(time.Duration(g.historyRoom.Load()), unlimited))
 	}
+	b.leastRoom.Store(int64(least))
 }
 
 // historyBudgetBytes returns how large a node's histories may be, given how large they are.
@@ -172,6 +178,12 @@ func (h *Host) windowWithin(room time.Duration) time.Duration {
 // History returns the disk space of the node's histories, and how much of the cluster's window it has room for.
 func (h *Host) History() (bytes int64, window time.Duration) {
 	return h.history.bytes.Load(), h.windowWithin(time.Duration(h.history.room.Load()))
+}
+
+// ShortestHistory returns the least window that the node, or any range that it leads, has room for. A range's is also
+// limited by its other members' disks, and by maxRangeHistoryBytes.
+func (h *Host) ShortestHistory() time.Duration {
+	return h.windowWithin(time.Duration(h.history.leastRoom.Load()))
 }
 
 // openHistory begins a read of the history that came at a local time. It reports whether another worker will finish
