@@ -171,8 +171,8 @@ const (
 	Done Status = iota
 	// Unknown means that this copy may have been applied, or may yet be.
 	Unknown
-	// Stale means that the request's stamp is below the range's horizon, so neither this
-	// copy nor any later one is applied. An earlier one may have been.
+	// Stale means that neither this copy nor any later one is applied. An earlier one may have been. Either the
+	// request's stamp is below the range's horizon, or the range has refused a copy that was Resent, and barred the rest.
 	Stale
 
 	// After any of the following, this copy was not applied and never will be.

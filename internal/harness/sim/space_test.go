@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -300,7 +299,14 @@ func TestAWriteInDoubtIsSettledOnFullDisks(t *testing.T) {
 	if h := leader.Member().Host.Health(); !h.Full || h.ReserveExhausted {
 		t.Fatalf("the leader's disk should be full, with its reserve left: %+v", h)
 	}
-	expectLastingDoubt(t, w, command.Command{Op: command.Set, Value: "x"}, command.Done)
+	late := requireDoubtSettled(t, w, command.Command{Op: command.Set, Value: "x"})
+	for _, m := range w.Machines {
+		m.Disk.Free = 1 << 30
+	}
+	w.Run(5 * time.Second)
+	if _, submit := submitter(w, w.Machines[0], late); submit() != command.Stale {
+		t.Error("a copy that came once there was space was not refused")
+	}
 }
 
 // A range refuses a cart that has lines outside the token's prefix, and keeps no record of that either.
@@ -318,19 +324,20 @@ func TestAForbiddenCartWriteInDoubtIsSettled(t *testing.T) {
 		{"0", command.Command{Op: command.CartReserve, N: 1, M: time.Hour.Milliseconds(), Value: lines}, command.Done},
 		{"0", release, command.Forbidden},
 	} {
-		if status := submitter(w, w.Machines[0], step.key, step.command)(); status != step.want {
+		_, submit := submitter(w, w.Machines[0], command.Request{Key: step.key, Commands: []command.Command{step.command}})
+		if status := submit(); status != step.want {
 			t.Fatalf("%+v ended %v", step, status)
 		}
 	}
-	expectLastingDoubt(t, w, release, command.Forbidden)
+	requireDoubtSettled(t, w, release)
 }
 
-// submitter returns a function that has a machine route the same call once more, and waits for its end.
-func submitter(w *testCluster, via *cluster.Machine, key string, c command.Command) func() command.Status {
+// submitter returns a call, and a function that has a machine route it once more, and waits for its end.
+func submitter(w *testCluster, via *cluster.Machine, q command.Request) (*command.Call, func() command.Status) {
 	var ended bool
 	call := &command.Call{Caller: command.CallerFunc(func(*command.Call) { ended = true })}
-	call.Key, call.Commands = key, []command.Command{c}
-	return func() command.Status {
+	call.Request = q
+	return call, func() command.Status {
 		ended = false
 		via.Do(func(m *core.Member) { m.Router.Submit([]*command.Call{call}) })
 		w.Require("the call ends", time.Minute, func() bool { return ended })
@@ -338,11 +345,12 @@ func submitter(w *testCluster, via *cluster.Machine, key string, c command.Comma
 	}
 }
 
-// expectLastingDoubt has a write of the key "0" end in doubt, and submits it again to a healthy cluster.
-func expectLastingDoubt(t *testing.T, w *testCluster, write command.Command, settled command.Status) {
+// requireDoubtSettled has a write of the key "0" end in doubt, and submits it again to a healthy cluster.
+// It returns the write's first copy.
+func requireDoubtSettled(t *testing.T, w *testCluster, write command.Command) (first command.Request) {
 	leader, _ := w.Leader(w.RangeOf("0").ID)
 	follower, other := w.Machines[leader.ID%3], w.Machines[(leader.ID+1)%3]
-	submit := submitter(w, follower, "0", write)
+	call, submit := submitter(w, follower, command.Request{Key: "0", Commands: []command.Command{write}})
 	leader.Process().Pause()
 	other.Process().Pause()
 	if status := submit(); status != command.Unknown {
@@ -351,13 +359,12 @@ func expectLastingDoubt(t *testing.T, w *testCluster, write command.Command, set
 	leader.Process().Resume()
 	other.Process().Resume()
 	w.Run(5 * time.Second)
-	var shown error
-	if status := submit(); status == command.Unknown {
-		shown = errors.New("with every node up, the write is still in doubt")
-	} else if status != settled {
-		t.Fatalf("the write ended %v", status)
+	first = call.Request
+	first.Resent = false
+	if status := submit(); status != command.Stale {
+		t.Fatalf("with every node up, the write ended %v", status)
 	}
-	knownissue.Expect(t, "unknown-write-bars-key-on-full-disks", shown)
+	return first
 }
 
 func TestAFullFollowerTakesASnapshotOnlyIfItsRangeNeedsIt(t *testing.T) {
@@ -457,4 +464,17 @@ func TestTheLastOfTheReserveIsKeptForTheEndsOfHolds(t *testing.T) {
 	expect(command.DiskFull, "kept", command.StockDel)
 	expect(command.Done, "sold", command.Commit)
 	expect(command.Done, "released", command.Release)
+}
+
+func TestALeaderReportsTheHistoryThatAnotherNodesDiskAllows(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	leader, _ := w.Leader(w.RangeOf("0").ID)
+	before := leader.Member().Host.ShortestHistory()
+	follower := w.Machines[leader.ID%3]
+	follower.Disk.Size, follower.Disk.Free = 1<<30, 200<<20
+	w.Run(3 * time.Second)
+	if after := leader.Member().Host.ShortestHistory(); before != time.Hour || after != 10*time.Second {
+		t.Errorf("it reports %v, and %v once the follower is full", before, after)
+	}
 }

@@ -38,12 +38,13 @@ const (
 // refused in any way. One that is in the log is dispatched with its entry, or redirected once another
 // entry has been committed in its place. Short of that it can only end Unknown, since a later leader may commit it.
 type proposer struct {
-	r         *Replica
-	writes    []*command.Call // not yet proposed
-	reads     []*command.Call // waiting for a ReadState
-	queuedAt  time.Duration   // since when neither has moved
-	deposedAt time.Duration
-	diskFull  bool // no majority had disk space for the last writes
+	r           *Replica
+	writes      []*command.Call // not yet proposed
+	reads       []*command.Call // waiting for a ReadState
+	queuedAt    time.Duration   // since when neither has moved
+	deposedAt   time.Duration
+	diskFull    bool // no majority had disk space for the last writes
+	roomForBars bool // see entry.Header
 
 	proposals []Proposal // in the log, not yet dispatched; ascending
 	admin     []adminProposal
@@ -150,8 +151,9 @@ func (p *proposer) refuseForSpace(l *leadership) {
 	var kept, refused []*command.Call
 	exhausted := own.ReserveExhausted || l.outOfSpace()
 	low := own.ReserveLow || l.dependsOn(false, func(f *follower) bool { return f.low })
+	p.roomForBars = !low
 	for _, c := range p.writes {
-		if exhausted || !c.MayFree() || low && slices.ContainsFunc(c.Commands, deletesStock) {
+		if exhausted || !isWorthReserve(c, low) {
 			refused = append(refused, c)
 		} else {
 			kept = append(kept, c)
@@ -159,6 +161,17 @@ func (p *proposer) refuseForSpace(l *leadership) {
 	}
 	p.writes = kept
 	p.r.host.Refuse(refused, command.DiskFull)
+}
+
+// isWorthReserve reports whether a write may have a place in the log of a range that is full. One that frees space
+// may. Unless the reserve is low, so may one that leaves only a small record: the id of a stock record's delete, or
+// the bar that settles a write in doubt.
+func isWorthReserve(c *command.Call, low bool) bool {
+	if low {
+		return c.MayFree() && !slices.ContainsFunc(c.Commands, deletesStock)
+	}
+	mayHoldUpItsKey := c.Resent && c.Commands[0].Op != command.StockLoad
+	return c.MayFree() || mayHoldUpItsKey
 }
 
 func deletesStock(c command.Command) bool { return c.Op == command.StockDel }
@@ -230,6 +243,7 @@ func (s *Settings) moment() moment { return moment{s.Clock.Now(), s.Ticks.Readin
 func (p *proposer) header(at *moment) entry.Header {
 	r := p.r
 	h := entry.Header{Elapsed: r.clock.age(r.now), Now: at.clusterTime, Full: p.diskFull, Mark: r.leadership.mark}
+	h.RoomForBars = p.diskFull && p.roomForBars
 	if at.ticks.Now > r.leadership.toldTick {
 		h.Ticks = at.ticks
 	}

@@ -365,7 +365,7 @@ func (r *Router) judge(w *work, f *Flight, a *attempt) {
 		f.call.Results = append(f.call.Results[:0], a.Results...)
 		r.complete(w, f, outcome{status: command.Done})
 	case command.Stale:
-		r.judgeStale(w, f)
+		r.judgeStale(w, f, a)
 	case command.Invalid:
 		r.complete(w, f, outcomeOf(a))
 	case command.Unauthenticated:
@@ -437,17 +437,18 @@ func (r *Router) secondOpinion(w *work, f *Flight, to *target) (next keyspace.No
 	return next
 }
 
-// judgeStale deals with a copy whose stamp was below the horizon, after which no copy can apply.
+// judgeStale deals with a copy that was below the horizon or was barred, after which no copy can apply.
 //
 // The call itself may be new, since a process that has been away stamps with an old tick. Its caller is then free to
 // retry, unless we have ourselves held the call for the id window. One that has resumed it only waits for this news.
-func (r *Router) judgeStale(w *work, f *Flight) {
+func (r *Router) judgeStale(w *work, f *Flight, a *attempt) {
 	heldForWindow := !f.call.Forward && r.now(w)-f.started >= r.cfg.Ticks.Reading().Window
 	if heldForWindow || f.resumed {
 		r.complete(w, f, outcome{status: command.Stale})
 		return
 	}
 	f.refusal = heldUp
+	f.refusal.reason = cmp.Or(a.Reason, heldUp.reason)
 	r.giveUp(w, f)
 }
 

@@ -123,11 +123,16 @@ func (m *Machine) writeCart(call *command.Call) error {
 	if err != nil {
 		return err
 	}
-	if forbids(call, r) || m.putsOff(call) {
+	if forbids(call, r) {
+		m.barIfInDoubt(call)
+		return nil
+	}
+	if m.putsOff(call) {
 		return nil
 	}
 	if m.diskFull && (r.State == command.NoCart || q.Op.Grows()) { // it would take space, and give none back
 		call.Status = command.DiskFull
+		m.barIfInDoubt(call)
 		return nil
 	}
 	r.Expire(m.moment())

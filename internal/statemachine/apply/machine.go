@@ -62,9 +62,10 @@ type Machine struct {
 	news    news
 	history recorder
 
-	diskFull bool          // as the entry being applied says
-	clockAt  time.Duration // the local time at which meta.Clock was last advanced
-	runsFrom time.Duration // and that from which it has run on since; see Backdate
+	diskFull       bool          // as the entry being applied says
+	hasRoomForBars bool          // likewise
+	clockAt        time.Duration // the local time at which meta.Clock was last advanced
+	runsFrom       time.Duration // and that from which it has run on since; see Backdate
 
 	name, payload []byte // scratch
 	lineName      []byte // likewise, for a name in the Carts while a command on a single hold is using name
@@ -175,6 +176,7 @@ func (m *Machine) advanceTime(h entry.Header) {
 		panic(fmt.Sprintf("r%d: entry %d turns the clock back by %v", m.meta.Range.ID, m.meta.Applied.Index, -h.Elapsed))
 	}
 	m.diskFull, m.meta.Clock, m.meta.Format8 = h.Full, m.meta.Clock+h.Elapsed, ""
+	m.hasRoomForBars = !h.Full || h.RoomForBars
 	m.meta.Expiries.Pass(m.meta.Clock)
 	m.showClock()
 	m.followHint(h.Now)

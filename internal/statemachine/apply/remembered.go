@@ -17,7 +17,9 @@ func (m *Machine) repeatIfAnswered(call *command.Call) (repeated bool, err error
 		return false, nil
 	}
 	answers, err := m.remembered(m.nameToken(call))
-	if answers != nil {
+	if isBar(answers) {
+		call.Status = command.Stale
+	} else if answers != nil {
 		m.event(observe.RepeatAnswered)
 		repeatAnswers(call, answers)
 	}

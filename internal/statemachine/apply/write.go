@@ -116,6 +116,7 @@ func (m *Machine) writeFirst(call *command.Call, row *rules.Row) error {
 	case err != nil:
 	case did == wastes:
 		call.Status, call.Results = command.DiskFull, nil
+		m.barIfInDoubt(call)
 	// A token takes space too. Without one, a first copy that freed nothing may as well be run again.
 	case !m.diskFull, did&frees != 0, call.Resent && did != repeats:
 		m.putToken(call)

@@ -6,6 +6,7 @@ package entry
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -28,6 +29,8 @@ type Header struct {
 	// Full says that no majority of the range has free disk space.
 	// Writes that would only leave a dedup record are then refused.
 	Full bool
+	// RoomForBars says that a range which is Full still has the room to record that it refused a write in doubt.
+	RoomForBars bool
 	// Ticks is the latest reading that the leader has heard, or zero if an earlier entry has had it.
 	Ticks ticks.Reading
 	// Mark is one for the range to keep, or zero.
@@ -49,6 +52,7 @@ const (
 	hasTicks
 	hasMark
 	hasHistory
+	hasRoomForBars
 	unknownFlags
 
 	isRehearsed = 1 << 7
@@ -119,6 +123,9 @@ func header(b []byte, kind Kind, h Header) []byte {
 	if formats.Rehearsing && h.Rehearsed {
 		b[flags] |= isRehearsed
 	}
+	if h.RoomForBars {
+		b[flags] |= hasRoomForBars
+	}
 	if h.Ticks.Now != 0 {
 		b[flags] |= hasTicks
 		b = h.Ticks.Append(b)
@@ -140,6 +147,7 @@ func readHeader(r *wire.Reader) Header {
 	if formats.Rehearsing {
 		h.Rehearsed, flags = flags&isRehearsed != 0, flags&^isRehearsed
 	}
+	h.RoomForBars = flags&hasRoomForBars != 0
 	if flags&hasTicks != 0 {
 		h.Ticks = ticks.ReadReading(r)
 	}
@@ -159,9 +167,24 @@ func readHeader(r *wire.Reader) Header {
 func AppendWrites(b []byte, h Header, calls []*command.Call) []byte {
 	b = header(b, Writes, h)
 	for _, c := range calls {
-		b = c.Request.Append(b)
+		if h.Full {
+			b = appendWithoutValues(b, c.Request)
+		} else {
+			b = c.Request.Append(b)
+		}
 	}
 	return b
+}
+
+// appendWithoutValues encodes a request for an entry that is Full. Such an entry refuses every Set, whatever its value.
+func appendWithoutValues(b []byte, q command.Request) []byte {
+	q.Commands = slices.Clone(q.Commands)
+	for i := range q.Commands {
+		if c := &q.Commands[i]; c.Op == command.Set {
+			c.Value, c.Expect = "", ""
+		}
+	}
+	return q.Append(b)
 }
 
 // Append encodes an entry that holds c. A Change is then to be wrapped in raft's ConfChange, as its context.
