@@ -35,6 +35,14 @@ type Finder struct {
 	small   [16]byte
 	buffer  []byte // for a page that is read from its file
 	indexer page.Indexer
+	// lastRead is the page that this Find has read last. Neighbouring keys, such as ids that count up, all miss it together.
+	lastRead readPage
+}
+
+type readPage struct {
+	run    *Run
+	number int
+	data   []byte
 }
 
 const (
@@ -93,6 +101,7 @@ func (f *Finder) Find(lookups []Lookup, wait bool) {
 		}
 		f.dropEnded()
 	}
+	f.lastRead = readPage{}
 }
 
 // begin starts as many look-ups as there is room for, prefetches their words of all filters, and returns the rest.
@@ -280,6 +289,10 @@ func (f *Finder) readPage(s *search, wait bool) (data []byte, err error) {
 	if isOldest := s.level == len(s.Stack.levels); isOldest && rd.allBefore(number, s.Since) {
 		return nil, nil
 	}
+	if f.lastRead.run == r && f.lastRead.number == number {
+		return f.lastRead.data, nil
+	}
+	f.lastRead = readPage{}
 	if f.buffer == nil {
 		f.buffer = make([]byte, 2*maxPageBytes)
 	}
@@ -287,6 +300,7 @@ func (f *Finder) readPage(s *search, wait bool) (data []byte, err error) {
 	if data, err = r.readPage(rd, number, f.buffer, wait); err != nil {
 		return nil, err
 	}
+	f.lastRead = readPage{r, number, data}
 	if table != nil && table.Admits(number) && r.folder.pool.Takes(len(data)) {
 		table.Offer(number, f.indexer.Directory(data), data)
 	}
