@@ -16,12 +16,14 @@ type Event string
 
 // Applying, in order. No lock that another range needs is held at these.
 const (
+	Scouted        Event = "scouted" // another worker has made the look-ups of many writes
 	ApplyStarting  Event = "apply-starting"
 	SplitStarting  Event = "split-starting"  // nothing is written yet
 	SplitStaged    Event = "split-staged"    // both Metas are made
 	SplitCommitted Event = "split-committed" // the batch is in the store; memory is as before
 	SplitPublished Event = "split-published" // the child exists in memory, but has no log yet
 	SplitReplayed  Event = "split-replayed"  // the child found its log already there
+	SaveSealed     Event = "save-sealed"     // another worker is about to write it
 	StateSaved     Event = "state-saved"
 	HoldExpired    Event = "hold-expired" // a command has found that some of its key's have
 	RepeatAnswered Event = "repeat-answered"

@@ -19,7 +19,7 @@ var _ = register([]bug{
 		{"storage/statedb/tree.go", "t.stack.Drop()", ""},
 	}},
 	{name: "lookahead-outlasts-save", unit: "storage/statedb", edits: []edit{
-		{"storage/statedb/lookahead.go", " && target.searched == r.trees[t].layers.Load()", ""},
+		{"storage/statedb/lookahead.go", "target.searched == r.trees[t].layers.Load()", "true"},
 	}},
 	{name: "directory-loses-first-block", edits: []edit{
 		{"storage/page/directory.go", "return Block{Pairs: data}", "return Block{}"},

@@ -28,6 +28,7 @@ var RareEvents = []observe.Event{
 	observe.RowFetched, observe.CompactionCommitted, observe.FoundSlow, cluster.JournalOverBudget, cluster.FilesOverLimit, RunHarmed,
 	observe.RunCut, observe.FileRewritten, observe.CartStepTooOld, cluster.MarkReclaimed, cluster.MarkForfeited,
 	observe.SaveInstalled, observe.SaveAudited, observe.SaveLate,
+	observe.Scouted, observe.SaveSealed,
 }
 
 // Batch sums up many seeds.

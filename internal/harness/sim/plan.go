@@ -78,6 +78,14 @@ func (p *plan) shipSaves(seed uint64) {
 	}
 }
 
+// pipelineApplying has the leaders of three seeds in seven apply a few writes as they would a hot key's thousands.
+// Like cutRuns, it draws nothing.
+func (p *plan) pipelineApplying(seed uint64) {
+	if commands := [7]int{0: 1, 2: 2, 4: 1}[seed%7]; commands > 0 {
+		p.Host.PipelineCommands = commands
+	}
+}
+
 // drawHost draws thresholds so small that saves, flushes, trims and snapshots collide all the time.
 func drawHost(w *world.World) host.Tuning {
 	t := host.DefaultTuning(world.Pick(w, 1, 2, 4), world.Pick[int64](w, 4<<10, 256<<10))

@@ -86,6 +86,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	r.plan.cutRuns(seed)
 	r.plan.sizePools(seed)
 	r.plan.shipSaves(seed)
+	r.plan.pipelineApplying(seed)
 	w.Logf("seed %d: %+v", seed, r.plan)
 	r.Cluster = cluster.Bootstrap(w, r.plan.Config)
 	r.load = workload.New(r.Cluster, r.plan.keys)

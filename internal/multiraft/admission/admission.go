@@ -52,10 +52,11 @@ const (
 
 // Config is what a Controller needs.
 type Config struct {
-	Runtime sched.Runtime
-	Cores   int
-	Main    sched.Pool   // whose tasks wait for nothing but a processor
-	Disk    []sched.Pool // whose tasks may wait for the disk
+	Runtime     sched.Runtime
+	Cores       int
+	MemoryBytes int64
+	Main        sched.Pool   // whose tasks wait for nothing but a processor
+	Disk        []sched.Pool // whose tasks may wait for the disk
 }
 
 // Controller admits a node's calls. Any goroutine may use it.
@@ -80,7 +81,7 @@ type Controller struct {
 func New(cfg Config) *Controller {
 	rt := cfg.Runtime
 	c := &Controller{rt: rt, sampled: rt.Now()}
-	c.maxBytes = int64(max(4, cfg.Cores)) * bytesPerCore
+	c.maxBytes = max(int64(max(4, cfg.Cores))*bytesPerCore, cfg.MemoryBytes/memoryShare)
 	c.probes[Routing] = []*probe{{rt: rt, pool: processors{rt}}, {rt: rt, pool: cfg.Main}}
 	for _, pool := range cfg.Disk {
 		c.probes[Serving] = append(c.probes[Serving], &probe{rt: rt, pool: pool})

@@ -8,8 +8,9 @@ import (
 
 const (
 	// bytesPerCore bounds the memory of the calls that wait in ranges, each counted as callBytes at least.
-	bytesPerCore = 2 << 20
-	callBytes    = 512
+	// They may have one part in memoryShare of the node's, if that is more. A hot key's calls then outlast a hiccup.
+	bytesPerCore, memoryShare = 2 << 20, 128
+	callBytes                 = 512
 	// A write of largeCallBytes must leave a quarter of that. It, and a read whose
 	// answer may be large, must also leave reserveBytes for stock commands.
 	largeCallBytes, reserveBytes = 32 << 10, 256 << 10

@@ -1,7 +1,10 @@
 package host
 
 import (
+	"sync"
+
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/admission"
 )
 
@@ -34,6 +37,22 @@ func (a *answers) add(g *group, calls []*command.Call) {
 	}
 }
 
+var spareAnswers = sync.Pool{New: func() any { return new(answers) }}
+
+// flushOn is flush by a worker of a pool.
+func (a *answers) flushOn(pool sched.Pool) {
+	task := spareAnswers.Get().(*answers)
+	*task, *a = *a, *task
+	sched.SubmitLong(pool, task)
+}
+
+// Run implements sched.Task.
+func (a *answers) Run() {
+	a.flush()
+	a.host = nil
+	spareAnswers.Put(a)
+}
+
 // flush hands back all that have been added.
 func (a *answers) flush() {
 	if a.host == nil {
@@ -41,5 +60,6 @@ func (a *answers) flush() {
 	}
 	a.host.admission.Settle(&a.released)
 	command.FinishAll(a.calls)
-	a.calls = emptied(a.calls)
+	const keptCalls = 1 << 13 // a node has few such lists
+	a.calls = emptiedWithin(a.calls, keptCalls)
 }

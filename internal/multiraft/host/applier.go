@@ -63,6 +63,7 @@ type applier struct {
 // job is one of: committed entries, a read that needs the machine, a task, a message about saves, or an alarm.
 type job struct {
 	work    *replica.Work
+	scout   *scout // of that, or nil
 	read    readindex.Read
 	began   time.Duration // of the read
 	task    func() error
@@ -76,6 +77,7 @@ type alarm uint8
 const (
 	saveByAge alarm = iota + 1
 	saveBySize
+	saveWritten // by another worker
 	lateSaveAlarm
 	leaderAlarm // the term or the leader has changed
 )
@@ -85,7 +87,7 @@ const (
 func (j *job) quickWrites() (writes int) {
 	const maxWeight = 32 << 10
 	w := j.work
-	if w == nil || !w.OnlyWrites || w.Weight > maxWeight {
+	if w == nil || !w.OnlyWrites || w.Weight > maxWeight || j.scout != nil {
 		return 0
 	}
 	for i := range w.Proposals {
@@ -104,7 +106,11 @@ func (a *applier) queueRead(read readindex.Read) {
 // take queues committed entries.
 func (a *applier) take(w *replica.Work) {
 	a.group.host.memory.applyBacklog.Add(w.Weight)
-	a.queue(job{work: w})
+	s := a.newScout(w)
+	a.queue(job{work: w, scout: s})
+	if s != nil {
+		sched.SubmitLong(a.group.host.pools.apply, s)
+	}
 }
 
 // leaderChanged is told that the group has published another term or another leader.
@@ -113,14 +119,19 @@ func (a *applier) leaderChanged() { a.queue(job{alarm: leaderAlarm}) }
 func (a *applier) queue(j job) {
 	a.mu.Lock()
 	a.jobs = append(a.jobs, j)
-	idle := !a.scheduled
-	if idle {
-		a.scheduled, a.firstJob = true, &a.jobs[0]
+	a.scheduleAndUnlock()
+}
+
+// scheduleAndUnlock schedules an applier that is with no worker, if its next job is ready.
+func (a *applier) scheduleAndUnlock() {
+	if a.scheduled || len(a.jobs) == 0 || !a.jobs[0].isReady() {
+		a.mu.Unlock()
+		return
 	}
+	next := a.jobs[0]
+	a.scheduled, a.firstJob = true, &a.jobs[0]
 	a.mu.Unlock()
-	if idle {
-		a.schedule(&j)
-	}
+	a.schedule(&next)
 }
 
 // schedule passes the applier to the workers that suit its next job.
@@ -134,6 +145,8 @@ func (a *applier) schedule(next *job) {
 		h.pools.applyLowPriority.Submit(a)
 	case next.alarm == saveByAge || next.alarm == saveBySize:
 		h.pools.save.Submit(a)
+	case next.scout != nil || next.alarm == saveWritten:
+		sched.SubmitLong(h.pools.apply, a)
 	default:
 		h.pools.apply.Submit(a)
 	}
@@ -145,16 +158,9 @@ func (a *applier) release() {
 		a.schedule(&a.claimed[0])
 		return
 	}
-	var next job
 	a.mu.Lock()
-	more := len(a.jobs) > 0
-	if a.scheduled = more; more {
-		next = a.jobs[0]
-	}
-	a.mu.Unlock()
-	if more {
-		a.schedule(&next)
-	}
+	a.scheduled = false
+	a.scheduleAndUnlock()
 }
 
 // lowPriority reports whether the replica's work should yield to the leaders'. Nobody is
@@ -180,12 +186,16 @@ func (a *applier) view(use func(*statedb.View)) {
 	})
 }
 
-// Run implements sched.Task. It runs all that is queued, on a worker that has no other range in hand.
+// Run implements sched.Task. It runs all that is ready, on a worker that has no other range in hand.
 func (a *applier) Run() {
 	w := spareApplyWorkers.Get().(*applyWorker)
 	defer spareApplyWorkers.Put(w)
 	a.mu.Lock()
-	a.claim(len(a.jobs))
+	ready := 0
+	for ready < len(a.jobs) && a.jobs[ready].isReady() {
+		ready++
+	}
+	a.claim(ready)
 	a.mu.Unlock()
 	a.runClaimed(w)
 	a.release()
@@ -241,6 +251,8 @@ func (a *applier) runClaimed(w *applyWorker) {
 
 func (a *applier) runJob(j *job) error {
 	switch {
+	case j.scout != nil:
+		return a.workScouted(j.scout)
 	case j.work != nil:
 		return a.work(j.work)
 	case j.message != nil:
@@ -272,6 +284,8 @@ func (a *applier) ring(which alarm) error {
 		return a.machine.Save()
 	case saveBySize:
 		return a.machine.Save()
+	case saveWritten:
+		return a.machine.EndWrittenSave()
 	case lateSaveAlarm:
 		a.installer.alarmSet = false
 	case leaderAlarm:
@@ -392,7 +406,7 @@ func (a *applier) work(w *replica.Work) error {
 func (a *applier) execute(w *replica.Work, entries []*pb.Entry) error {
 	a.beginCartWork(w, entries)
 	proposals, worker := w.Proposals, a.worker
-	if worker.inBatch {
+	if worker.inBatch || worker.scouted {
 		return a.applyEntries(w, entries, &proposals)
 	}
 	for len(entries) > 0 {
@@ -543,7 +557,11 @@ func (a *applier) isFull() bool {
 	if a.machine == nil {
 		return false
 	}
-	return int64(a.machine.UnsavedBytes()) >= h.memory.saveBytes.Load() || 2*a.shipping.weight >= h.cfg.ApplyBytes
+	limit := h.memory.saveBytes.Load()
+	if a.machine.AwaitsSave() { // which the next save would have to wait for
+		limit *= 4
+	}
+	return int64(a.machine.UnsavedBytes()) >= limit || 2*a.shipping.weight >= h.cfg.ApplyBytes
 }
 
 // tidy sets an alarm if the machine has gathered anything, and has the next flush report what has been saved.

@@ -27,6 +27,8 @@ type applyWorker struct {
 	writes    []pendingWrite // whose look-ups are about to be made
 	// inBatch says that the look-ups for the jobs in hand have been made.
 	inBatch bool
+	// scouted says the same of the one job that is being run.
+	scouted bool
 }
 
 type pendingWrite struct {

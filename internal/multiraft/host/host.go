@@ -90,6 +90,7 @@ type Tuning struct {
 	ApplyBytes          int64         // of one range's entries, dispatched to an apply worker and not yet applied
 	SaveBytes           int           // a range's changed rows are saved at this size
 	SavePeriod          time.Duration // or at this age
+	PipelineCommands    int           // that a range must commit together for several workers to share their applying
 	FlushPeriod         time.Duration
 	DeferFlushCommands  uint64 // a node that serves this many in half a second puts off flushes for moves, to share them
 	TreeBytes           int64  // see statedb.Policy
@@ -123,7 +124,7 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		BusyRate: pace.DefaultBusyRate, SaveBytes: 256 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, DeferFlushCommands: 500, TreeBytes: statedb.DefaultTreeBytes,
-		InstallRangeRate: 25, InstallNodeRate: 2000, AuditOneIn: 32,
+		InstallRangeRate: 25, InstallNodeRate: 2000, AuditOneIn: 32, PipelineCommands: lookaheadWrites,
 		SnapshotChunkBytes: 128 << 10, SnapshotBytesPerSec: 64 << 20, Outliers: liveness.DefaultTuning(),
 	}
 }
@@ -267,7 +268,10 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		pools: newPools(&cfg),
 		wheel: sched.NewWheel(rt, 50*time.Millisecond),
 	}
-	h.admission = admission.New(admission.Config{Runtime: rt, Cores: cfg.Cores, Main: h.pools.step, Disk: []sched.Pool{h.pools.apply, h.pools.fetch}})
+	h.admission = admission.New(admission.Config{
+		Runtime: rt, Cores: cfg.Cores, MemoryBytes: cfg.MemoryBytes,
+		Main: h.pools.step, Disk: []sched.Pool{h.pools.apply, h.pools.fetch},
+	})
 	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
 	h.applyQueue.host, h.installs.limitBytes = h, max(cfg.MemoryBytes/heldShare, leastHeldBytes)
 	h.excuses.host = h

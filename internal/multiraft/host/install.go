@@ -38,7 +38,8 @@ const (
 	// backoffPeriods is for how many ship periods a follower does without saves, after one has been late or wrong.
 	backoffPeriods = 10
 	// maxWaitingSaves bounds the saves that wait in one range for their entries. The oldest are dropped.
-	maxWaitingSaves = 16
+	// A hot key makes hundreds in a second, and a follower that has to execute its entries cannot keep up.
+	maxWaitingSaves = 1024
 	// Held entries have one part in heldShare of the node's memory, and so have saves that wait.
 	heldShare, leastHeldBytes = 32, 2 << 20
 )

@@ -24,7 +24,8 @@ type memory struct {
 	unstepped    atomic.Int64 // bytes of entries in the inboxes
 	applyBacklog atomic.Int64 // bytes of entries in the apply queues
 
-	saveBytes atomic.Int64 // SaveBytes, or less if all the ranges together could not have that much
+	saveBytes       atomic.Int64 // SaveBytes, or less if all the ranges together could not have that much
+	backgroundSaves atomic.Int64 // that have yet to be written
 }
 
 // noteUnstepped counts entries into the inboxes, or out. Most messages and steps have none, and leave the count's cache line alone.

@@ -5,6 +5,9 @@ import (
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
+// A backlog is cut into worksAtOnce, so that the look-ups of the later ones can be made while the first is executed.
+const worksAtOnce = 8
+
 // dispatcher gives the apply worker each committed entry once, in order. The entries need
 // not be on our own disk yet: a restart discards a log that ends before its state.
 type dispatcher struct {
@@ -17,15 +20,14 @@ type dispatcher struct {
 func (d *dispatcher) dispatchCommitted() {
 	r := d.r
 	d.dispatchPrepared()
-	if d.last == r.log.Commit || r.followerFast.holdsBack() || d.bytes >= r.ApplyBytes {
-		return
+	for d.last < r.log.Commit && !r.followerFast.holdsBack() && d.bytes < r.ApplyBytes {
+		w := d.next(r.log.Commit)
+		w.Proposals = r.proposer.takeCommitted(d.last)
+		if d.last == r.log.Commit {
+			r.followerFast.endBatch()
+		}
+		r.host.Apply(w)
 	}
-	w := d.next(r.log.Commit)
-	w.Proposals = r.proposer.takeCommitted(d.last)
-	if d.last == r.log.Commit {
-		r.followerFast.endBatch()
-	}
-	r.host.Apply(w)
 }
 
 // dispatchPrepared dispatches the next committed entries, for as long as those are Prepared.
@@ -56,7 +58,7 @@ func (d *dispatcher) dispatchAll(index uint64) {
 // next makes a Work of some of the entries up to an index. The log is not trimmed beyond them until it has come back.
 func (d *dispatcher) next(index uint64) *Work {
 	r := d.r
-	span := r.log.Span(d.last+1, index+1, uint64(r.ApplyBytes))
+	span := r.log.Span(d.last+1, index+1, uint64(max(r.ApplyBytes/worksAtOnce, 1)))
 	w := &Work{span: &span, OnlyWrites: d.last >= r.lastAdmin, Weight: span.Weight()}
 	if span.NeedsDisk() {
 		r.event(observe.LogFetched)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -51,8 +52,8 @@ func serialID(hold int) string {
 
 func benchKey(r, k int) string { return fmt.Sprintf("larchmont/store/%04d/gtin/%014d", r, k*249_871) }
 
-// BenchmarkApply is one worker's time for a command, with its saves. Compactions run beside it. The trees
-// grow as it goes on, so compare only runs of the same length, such as -benchtime 3000000x.
+// BenchmarkApply is a command's time in each stage, of which a hot key's apply worker has only the executing. Compactions
+// run beside it. The trees grow as it goes on, so compare only runs of the same length, such as -benchtime 3000000x.
 func BenchmarkApply(b *testing.B) {
 	hugepages.AdviseHeap(4 << 30)
 	b.Run("hot-key/random-ids", traffic{1, 1, 256, 256 << 10, randomID}.run)
@@ -78,16 +79,16 @@ func (t traffic) request(r, n int) command.Request {
 }
 
 // entry returns the nth of all, which go to the ranges in turn.
-func (t traffic) entry(n int) *pb.Entry {
+func (t traffic) entry(n int) (*pb.Entry, []*command.Call) {
 	gap := time.Duration(t.perEntry) * time.Second / 300_000
-	header := entry.Header{Elapsed: gap * time.Duration(t.ranges), Now: gap * time.Duration(n+t.ranges)}
+	header := entry.Header{Elapsed: gap * time.Duration(t.ranges), Now: gap * time.Duration(n+t.ranges), History: time.Hour}
 	calls := make([]*command.Call, t.perEntry)
 	for i := range calls {
 		calls[i] = &command.Call{Request: t.request(n%t.ranges, n/t.ranges*t.perEntry+i)}
-		calls[i].Stamp = ticks.First
+		calls[i].Stamp, calls[i].Results = ticks.First, make([]command.Result, 0, 1)
 	}
 	id := raftlog.EntryID{Index: statedb.InitialApplied.Index + 1 + uint64(n/t.ranges), Term: 6}
-	return raftlog.NewEntry(id, false, entry.AppendWrites(nil, header, calls))
+	return raftlog.NewEntry(id, false, entry.AppendWrites(nil, header, calls)), calls
 }
 
 func (t traffic) run(b *testing.B) {
@@ -113,11 +114,19 @@ func (t traffic) run(b *testing.B) {
 		}
 	})
 	var lookahead Lookahead
-	apply := func(n int, e *pb.Entry) {
+	var lookingUp, executing, saving time.Duration
+	apply := func(n int) {
 		m := machines[n%t.ranges]
-		m.LookAhead(&lookahead, []*pb.Entry{e}, 1)
-		_, err := m.Apply(e, nil)
+		e, calls := t.entry(n)
+		began := time.Now()
+		lap := func(total *time.Duration) { *total, began = *total+time.Since(began), time.Now() }
+		lookahead.Scout(m.Shared(), slices.Values([][]*command.Call{calls}))
+		lap(&lookingUp)
+		lookahead.Adopt(m)
+		_, err := m.Apply(e, calls)
 		lookahead.Reset()
+		lap(&executing)
+		defer lap(&saving)
 		if m.UnsavedBytes() >= t.saveBytes {
 			err = errors.Join(err, m.Save())
 			select {
@@ -131,17 +140,16 @@ func (t traffic) run(b *testing.B) {
 	}
 	first := (t.ranges*t.keys + liveHolds) / t.perEntry
 	for n := range first {
-		apply(n, t.entry(n))
+		apply(n)
 	}
-	entries := make([]*pb.Entry, b.N/t.perEntry)
-	for i := range entries {
-		entries[i] = t.entry(first + i)
+	lookingUp, executing, saving = 0, 0, 0
+	for i := range b.N / t.perEntry {
+		apply(first + i)
 	}
-	b.ResetTimer()
-	for i, e := range entries {
-		apply(first+i, e)
-	}
-	b.StopTimer()
+	b.ReportMetric(float64(lookingUp+executing+saving)/float64(b.N), "ns/op")
+	b.ReportMetric(float64(lookingUp)/float64(b.N), "look-up-ns/op")
+	b.ReportMetric(float64(executing)/float64(b.N), "execute-ns/op")
+	b.ReportMetric(float64(saving)/float64(b.N), "save-ns/op")
 	close(saved)
 	compactor.Wait()
 	holds := 0

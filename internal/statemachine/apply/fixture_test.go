@@ -32,6 +32,7 @@ type node struct {
 	env       *Env
 	poolBytes int64 // of its buffer pool. With none, its ranges are not served, as if it followed them.
 	onEvent   func(observe.Event)
+	scouted   func([]*command.Call) *Lookahead // if it is set, it returns the look-ups of each entry that has calls
 
 	machines []*Machine
 	logs     map[keyspace.RangeID][]*pb.Entry
@@ -113,8 +114,13 @@ func (n *node) catchUp(with *node) {
 
 func (n *node) apply(m *Machine, e *pb.Entry, calls []*command.Call) Effect {
 	m.Shared().SetServed(n.poolBytes > 0)
-	var lookahead Lookahead
-	m.LookAhead(&lookahead, []*pb.Entry{e}, 1)
+	lookahead := new(Lookahead)
+	if calls != nil && n.scouted != nil {
+		lookahead = n.scouted(calls)
+		lookahead.Adopt(m)
+	} else {
+		m.LookAhead(lookahead, []*pb.Entry{e}, 1)
+	}
 	defer lookahead.Reset()
 	effect, err := m.Apply(e, calls)
 	must(n.t, err)

@@ -1,7 +1,11 @@
 package apply
 
 import (
+	"iter"
+
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -15,15 +19,58 @@ type Lookahead struct {
 
 	scratch   scratch
 	borrowers []*Machine // of that, until the Reset
+
+	// scouted is the machine that Scout has searched, and scoutedAs its descriptor at that time.
+	scouted   *Shared
+	scoutedAs *keyspace.Descriptor
 }
 
 // Add notes what a write will look up. It keeps nothing of the call.
 func (a *Lookahead) Add(m *Machine, call *command.Call) {
 	if n := len(a.borrowers); n == 0 || a.borrowers[n-1] != m {
-		a.borrowers = append(a.borrowers, m)
-		m.borrow(&a.scratch)
+		a.lendScratch(m)
 		a.lastRow = a.lastRow[:0]
 	}
+	op := call.Commands[0].Op
+	if mayRelist := op == command.Reserve || op.OnHold(); mayRelist && call.Key != string(a.lastRow) {
+		a.name = statedb.ShortName(a.name, call.Key)
+		m.trees.PrefetchPut(statedb.Carts, a.name)
+		a.name = a.name[:0]
+	}
+	a.add(m.trees, m.meta.LastToken, call)
+}
+
+func (a *Lookahead) lendScratch(m *Machine) {
+	a.borrowers = append(a.borrowers, m)
+	m.borrow(&a.scratch)
+}
+
+// Scout takes the place of Add and Run, for the calls of some entries of one machine. Any goroutine may call it,
+// while the machine applies earlier entries. The machine's worker must then call Adopt.
+func (a *Lookahead) Scout(s *Shared, entries iter.Seq[[]*command.Call]) {
+	a.scouted, a.scoutedAs, a.lastRow = s, s.current.Load(), a.lastRow[:0]
+	trees, lastToken := s.trees, ticks.Tick(s.lastToken.Load())
+	for calls := range entries {
+		for i, call := range calls {
+			prefetchLaterCalls(calls[i:])
+			a.add(trees, lastToken, call)
+		}
+	}
+	a.trees.Scout()
+}
+
+// Adopt has a machine use what Scout has found, and reports whether it can. It cannot if it has replaced the machine
+// that was searched, or if its keys may have changed since.
+func (a *Lookahead) Adopt(m *Machine) bool {
+	if a.scouted != m.shared || a.scoutedAs != m.meta.Range {
+		return false
+	}
+	a.lendScratch(m)
+	a.trees.Adopt(m.trees)
+	return true
+}
+
+func (a *Lookahead) add(trees *statedb.Range, lastToken ticks.Tick, call *command.Call) {
 	key := call.Key
 	switch first := &call.Commands[0]; {
 	case OfOneRow(call), first.Op == command.StockSettle:
@@ -31,37 +78,32 @@ func (a *Lookahead) Add(m *Machine, call *command.Call) {
 			break
 		}
 		a.lastRow = append(a.lastRow[:0], key...)
-		a.trees.Add(m.trees, statedb.Rows, wire.ViewBytes(key))
-		if mayRelist := first.Op == command.Reserve || first.Op.OnHold(); mayRelist {
-			a.name = statedb.ShortName(a.name, key)
-			m.trees.PrefetchPut(statedb.Carts, a.name)
-			a.name = a.name[:0]
-		}
+		a.trees.Add(trees, statedb.Rows, wire.ViewBytes(key))
 	case first.Op == command.CartLine:
-		a.trees.Add(m.trees, statedb.Rows, wire.ViewBytes(key))
-		a.addName(m, statedb.Carts, statedb.LineName(a.name, key, first.ID))
+		a.trees.Add(trees, statedb.Rows, wire.ViewBytes(key))
+		a.addName(trees, statedb.Carts, statedb.LineName(a.name, key, first.ID))
 		if hold := command.HoldOf(first.ID); hold != "" {
-			a.addName(m, statedb.IDs, statedb.Name(a.name, key, hold))
+			a.addName(trees, statedb.IDs, statedb.Name(a.name, key, hold))
 		}
 	case first.Op.Cart(), first.Op == command.CartTend:
-		a.addName(m, statedb.Carts, statedb.CartName(a.name, key))
+		a.addName(trees, statedb.Carts, statedb.CartName(a.name, key))
 		if first.Op.Grows() { // a new name is looked for among the finished carts
-			a.addName(m, statedb.IDs, statedb.CartName(a.name, key))
+			a.addName(trees, statedb.IDs, statedb.CartName(a.name, key))
 		}
 	}
 	for i := range call.Commands {
 		if c := &call.Commands[i]; c.Op.Stock() && c.Op.Writes() {
-			a.addName(m, statedb.IDs, statedb.Name(a.name, key, c.ID))
+			a.addName(trees, statedb.IDs, statedb.Name(a.name, key, c.ID))
 		}
 	}
-	if mayHaveToken := call.Stamp <= m.meta.LastToken; mayHaveToken && call.Token != (command.Token{}) {
-		a.addName(m, statedb.IDs, statedb.TokenName(a.name, key, call.Token.Sender, call.Token.Serial))
+	if mayHaveToken := call.Stamp <= lastToken; mayHaveToken && call.Token != (command.Token{}) {
+		a.addName(trees, statedb.IDs, statedb.TokenName(a.name, key, call.Token.Sender, call.Token.Serial))
 	}
 }
 
 // addName takes a name that has been appended to the scratch.
-func (a *Lookahead) addName(m *Machine, t statedb.Tree, name []byte) {
-	a.trees.Add(m.trees, t, name)
+func (a *Lookahead) addName(trees *statedb.Range, t statedb.Tree, name []byte) {
+	a.trees.Add(trees, t, name)
 	a.name = name[:0]
 }
 
@@ -78,5 +120,5 @@ func (a *Lookahead) Reset() {
 		m.giveBack()
 	}
 	clear(a.borrowers)
-	a.borrowers = a.borrowers[:0]
+	a.borrowers, a.scouted, a.scoutedAs = a.borrowers[:0], nil, nil
 }

@@ -55,6 +55,8 @@ type Machine struct {
 	load   Load
 	onSave func(*Save)
 	shared *Shared
+	// background is nil unless another worker is writing a save.
+	background *BackgroundSave
 
 	trees   *statedb.Range
 	holds   holds.Index
@@ -91,13 +93,17 @@ func newMachine(env *Env, meta statedb.Meta, trees *statedb.Range) *Machine {
 	m.holds, m.dedup = holds.NewIndex(trees, &m.meta), dedup.NewTable(trees, &m.meta)
 	m.shared = &Shared{env: env, trees: trees}
 	m.shared.clock.Store(int64(meta.Clock))
+	m.shared.lastToken.Store(uint64(meta.LastToken))
 	m.shared.origin.Store(math.MaxInt64 / 2) // no read comes before the first Backdate
 	m.shared.current.Store(meta.Range)
 	return m
 }
 
 // Close must be called before the machine's state is replaced.
-func (m *Machine) Close() { m.shared.current.Store(nil) }
+func (m *Machine) Close() {
+	_ = m.endSave() // what it could not store is about to go
+	m.shared.current.Store(nil)
+}
 
 // Erase closes the machine and deletes its state. A replica id other than zero is left on a tombstone.
 func (m *Machine) Erase(tombstone keyspace.ReplicaID) error {
@@ -144,6 +150,9 @@ func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
 	}
 	if m.trees.Publish(); e.Kind == entry.Writes {
 		return Effect{}, nil
+	}
+	if err := m.endSave(); err != nil {
+		return Effect{}, err
 	}
 	return m.applyAdmin(&e.AdminCommand)
 }

@@ -3,6 +3,7 @@ package apply
 import (
 	"unsafe"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/sys/prefetch"
 )
@@ -25,6 +26,21 @@ func (m *Machine) Prefetch(step int) {
 		prefetch.Bytes(wire.ViewBytes(m.meta.Range.Start))
 		prefetch.Bytes(wire.ViewBytes(m.meta.Range.End))
 	}
+}
+
+// prefetchLaterCalls asks for the calls that come some way behind the first, one level of pointers at a time.
+// An entry of a hot key has thousands, far more than stay in the processor's cache.
+func prefetchLaterCalls(calls []*command.Call) {
+	const distance = 3
+	if len(calls) <= 3*distance {
+		return
+	}
+	near, middle, far := calls[distance], calls[2*distance], calls[3*distance]
+	prefetch.Write(far)
+	prefetch.Read(unsafe.SliceData(middle.Commands))
+	prefetch.Write(unsafe.SliceData(middle.Results))
+	prefetch.Bytes(wire.ViewBytes(middle.Key))
+	prefetch.Bytes(wire.ViewBytes(near.Commands[0].ID))
 }
 
 // scratch is memory in which a write puts its names and values together. No write leaves anything in it for the next.

@@ -96,8 +96,8 @@ func (m *Machine) OnSave(observer func(*Save)) { m.onSave = observer }
 
 // Save writes everything back to the store.
 func (m *Machine) Save() error {
-	if m.saved.index == m.meta.Applied.Index {
-		return nil
+	if err := m.endSave(); err != nil || m.saved.index == m.meta.Applied.Index {
+		return err
 	}
 	return m.save(m.onSave)
 }
@@ -113,15 +113,24 @@ func (m *Machine) pack(observer func(*Save)) statedb.Delta {
 	if observer == nil {
 		return delta
 	}
-	buffer := spareSaveBuffers.Get().(*[]byte)
-	defer spareSaveBuffers.Put(buffer)
-	meta := m.meta.Append((*buffer)[:0])
-	*buffer = delta.Append(meta)
-	observer(&Save{
-		From: m.saved.index, To: m.meta.Applied, Basis: m.saved.digest, Load: m.load.Minus(m.saved.load),
-		meta: (*buffer)[:len(meta)], delta: (*buffer)[len(meta):],
-	})
+	save := m.nextSave()
+	defer spareSaveBuffers.Put(save.encode(&m.meta, &delta))
+	observer(&save)
 	return delta
+}
+
+// nextSave returns the Save of all that is unsaved, which has yet to be encoded.
+func (m *Machine) nextSave() Save {
+	return Save{From: m.saved.index, To: m.meta.Applied, Basis: m.saved.digest, Load: m.load.Minus(m.saved.load)}
+}
+
+// encode gives s its contents. They lie in the buffer that it returns, which is one of the spareSaveBuffers.
+func (s *Save) encode(meta *statedb.Meta, delta *statedb.Delta) *[]byte {
+	buffer := spareSaveBuffers.Get().(*[]byte)
+	encodedMeta := meta.Append((*buffer)[:0])
+	*buffer = delta.Append(encodedMeta)
+	s.meta, s.delta = (*buffer)[:len(encodedMeta)], (*buffer)[len(encodedMeta):]
+	return buffer
 }
 
 var spareSaveBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -171,6 +180,9 @@ func (m *Machine) Install(s *Save) error {
 
 // Compare saves a machine that has executed the entries up to s.To, and returns ErrDiverged unless it agrees with s.
 func (m *Machine) Compare(s *Save) error {
+	if err := m.endSave(); err != nil {
+		return err
+	}
 	var difference error
 	err := m.save(func(own *Save) { difference = own.compare(s) })
 	return cmp.Or(err, difference)

@@ -152,6 +152,9 @@ func (r *Run) InFile() bool { return r.Number != 0 }
 // Data returns the bytes of a run that is in memory.
 func (r *Run) Data() []byte { return r.reader.Load().data }
 
+// Filter returns that of a run in memory. It lies in the run's Data.
+func (r *Run) Filter() Filter { return r.reader.Load().filter }
+
 // Ref keeps the run's file from being deleted, or its memory from being recycled, until Unref. The caller must be sure
 // that a file has another reference meanwhile, and that a run in memory has not been retired.
 func (r *Run) Ref() {

@@ -28,8 +28,9 @@ func (d *Delta) fanIn(t Tree) int64 {
 
 // Pack empties the memtables into a Delta. The trees are as they were last saved until SaveDelta is given it.
 func (r *Range) Pack() (d Delta) {
+	r.assertUnsealed()
 	for t := range trees {
-		d.layers[t] = r.unsaved(t, Bounds{})
+		d.layers[t] = r.trees[t].memtable.asLayer(t, Bounds{})
 		r.trees[t].memtable.reset()
 	}
 	d.freed, d.newIDBytes, r.freed, r.newIDBytes = r.freed, r.newIDBytes, 0, 0

@@ -72,11 +72,13 @@ func (r *Range) Changes(span keyspace.Span, from, after command.LogicalTime) *Ch
 	if r.LastChange() <= from {
 		return c
 	}
-	// The memtable is in order of time.
-	recent := r.trees[History].memtable
-	isLater := func(i int) bool { return timeOfChange(recent.key(recent.pairs[i])) > from }
-	recent.pairs = recent.pairs[sort.Search(len(recent.pairs), isLater):]
-	c.runs = runsOf(recent.asLayer(History, c.bounds))
+	// A memtable is in order of time. If the runs have the sealed changes too, the merge gives each once.
+	for _, m := range r.memtables(History) {
+		recent := *m
+		isLater := func(i int) bool { return timeOfChange(recent.key(recent.pairs[i])) > from }
+		recent.pairs = recent.pairs[sort.Search(len(recent.pairs), isLater):]
+		c.runs = append(c.runs, runsOf(recent.asLayer(History, c.bounds))...)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, l := range r.trees[History].current() {

@@ -11,30 +11,28 @@ import (
 )
 
 // Lookahead searches the saved runs for many keys together, on behalf of the owner of their ranges. Until the Reset,
-// Range.Get of one of those keys uses what was found, unless the memtable has the key or the runs have changed.
+// Range.Get of one of those keys uses what was found, unless a memtable has the key or it may have been saved since.
 // So no answer depends on it. The zero Lookahead is ready for use.
+//
+// Either the owner calls Run, or any goroutine calls Scout and the owner later calls Adopt.
 type Lookahead struct {
 	lookups
 	keys   []byte
 	places []uint32 // open addressing, by hash: a place among the look-ups plus one, or zero
 	cold   []*Range // those that need the disk
+	// One of these says whose Gets use the Lookahead: those of all its ranges, or those of one.
+	hasRun  bool
+	adopter *Range
 }
 
 // Add notes a key that will be looked up, and copies it.
 func (a *Lookahead) Add(r *Range, t Tree, key []byte) {
 	a.keys = append(a.keys, key...)
 	a.add(r, t, a.keys[len(a.keys)-len(key):], sortedrun.Hash(key))
-	prefetch.Read(&r.trees[t].memtable)
-	if t == Rows {
-		prefetch.Write(&r.publisher)
-	}
 }
 
 // Run makes the look-ups. It never waits for the disk, but has it begin to read what they lack.
 func (a *Lookahead) Run() {
-	size := 2 << bits.Len(uint(len(a.all)))
-	a.places = slices.Grow(a.places[:0], size)[:size]
-	clear(a.places)
 	for i := range a.targets {
 		t, l := &a.targets[i], &a.all[i]
 		t.prefetchStack()
@@ -42,26 +40,71 @@ func (a *Lookahead) Run() {
 		if t.tree == Rows {
 			prefetch.Read(t.publisher.table)
 		}
-		place := a.place(t.Range, t.tree, l.Key, l.Hash)
-		if t.answered = *place != 0; !t.answered { // a key that was added twice is looked up once
-			*place = uint32(i + 1)
-		}
 	}
+	a.fillPlaces()
 	for i := range a.targets {
 		if t, l := &a.targets[i], &a.all[i]; !t.answered {
-			_, t.answered = t.trees[t.tree].memtable.get(l.Key, l.Hash)
+			_, t.answered = t.unsavedValue(t.tree, l.Key, l.Hash)
 			t.lookahead = a
 			if t.tree == Rows {
 				t.publisher.prefetch(l.Hash)
 			}
 		}
 	}
+	a.hasRun = true
 	a.findSaved(false)
 	for i := range a.all {
 		// Whoever looks next meets any other error again, and may wait for the disk to report it.
 		if r := a.targets[i].Range; a.all[i].Err != nil && !a.NeedsDisk(r) {
 			a.cold = append(a.cold, r)
 		}
+	}
+}
+
+// Scout makes the look-ups, which must all be of one range, while its owner goes on changing and saving that.
+// Like Run, it never waits for the disk.
+func (a *Lookahead) Scout() {
+	a.fillPlaces()
+	for i := range a.targets {
+		t := &a.targets[i]
+		t.since = t.trees[t.tree].trailFromNow()
+	}
+	a.findSaved(false)
+}
+
+// Adopt has a range use what Scout has found in it. Only its owner may call this.
+func (a *Lookahead) Adopt(r *Range) {
+	r.lookahead, a.adopter = a, r
+	prefetch.Slice(a.places)
+}
+
+// fillPlaces enters the look-ups in places. A key that was added twice is looked up once.
+func (a *Lookahead) fillPlaces() {
+	size := 2 << bits.Len(uint(len(a.all)))
+	a.places = slices.Grow(a.places[:0], size)[:size]
+	clear(a.places)
+	for i := range a.targets {
+		t, l := &a.targets[i], &a.all[i]
+		place := a.place(t.Range, t.tree, l.Key, l.Hash)
+		if t.answered = *place != 0; !t.answered {
+			*place = uint32(i + 1)
+		}
+	}
+}
+
+// prefetchAfter asks for what the Gets of the next look-ups will touch. They come in the order in which they were
+// added, and a scout has left them in another core's cache.
+func (a *Lookahead) prefetchAfter(place int) {
+	const distance = 4
+	if far := place + 2*distance; far < len(a.all) {
+		prefetch.Read(&a.all[far])
+		prefetch.Read(&a.targets[far])
+	}
+	if near := place + distance; near < len(a.all) {
+		l, r, t := &a.all[near], a.adopter, a.targets[near].tree
+		prefetch.Bytes(l.Key)
+		prefetch.Read(unsafe.SliceData(l.Value))
+		r.trees[t].memtable.prefetch(l.Hash)
 	}
 }
 
@@ -88,18 +131,26 @@ func (a *Lookahead) found(r *Range, t Tree, key []byte, hash uint64) (value []by
 	if place == 0 {
 		return nil, false
 	}
+	if a.adopter != nil {
+		a.prefetchAfter(int(place - 1))
+	}
 	l, target := &a.all[place-1], &a.targets[place-1]
-	return l.Value, !target.answered && l.Err == nil && target.searched == r.trees[t].layers.Load()
+	isCurrent := target.searched == r.trees[t].layers.Load() || !target.since.mayHave(hash)
+	return l.Value, !target.answered && l.Err == nil && isCurrent
 }
 
 // NeedsDisk reports whether a Get of one of a range's keys would wait for the disk.
 func (a *Lookahead) NeedsDisk(r *Range) bool { return slices.Contains(a.cold, r) }
 
-// Reset forgets the keys. The caller must still own their ranges.
+// Reset forgets the keys. The caller must still own the ranges that use it.
 func (a *Lookahead) Reset() {
-	for i := range a.targets {
+	for i := 0; a.hasRun && i < len(a.targets); i++ {
 		a.targets[i].lookahead = nil
 	}
+	if a.adopter != nil {
+		a.adopter.lookahead = nil
+	}
+	a.hasRun, a.adopter = false, nil
 	a.reset()
 	clear(a.cold)
 	a.keys, a.cold = a.keys[:0], a.cold[:0]

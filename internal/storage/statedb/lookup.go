@@ -28,6 +28,8 @@ type target struct {
 	answered bool
 	// searched is the tree's layers, as they were searched.
 	searched *[]layer
+	// since is the tree's trail from before the search, or nil.
+	since *trail
 }
 
 func (b *lookups) add(r *Range, t Tree, key []byte, hash uint64) {
@@ -97,7 +99,7 @@ var spareLookups = sync.Pool{New: func() any { return new(lookups) }}
 
 func (r *Range) get(t Tree, key []byte, since time.Duration, use func(value []byte) error) error {
 	hash := sortedrun.Hash(key)
-	if value, found := r.trees[t].memtable.get(key, hash); found {
+	if value, found := r.unsavedValue(t, key, hash); found {
 		return use(value)
 	}
 	if value, found := r.lookahead.found(r, t, key, hash); found {

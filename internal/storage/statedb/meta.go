@@ -132,6 +132,14 @@ func (m *Meta) Append(b []byte) []byte {
 	return append(b, wire.EndTag)
 }
 
+// Clone returns a copy that shares only the descriptor, which never changes.
+func (m *Meta) Clone() Meta {
+	encoded := wire.Read(m.Append(nil))
+	clone := ReadMeta(&encoded)
+	clone.Range = m.Range
+	return clone
+}
+
 // ReadMeta decodes a Meta, which shares no memory with the input.
 func ReadMeta(r *wire.Reader) Meta {
 	if r.Byte() != 0 {

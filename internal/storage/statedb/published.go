@@ -14,7 +14,7 @@ import (
 // Any goroutine can search a range's saved runs, but its memtables are its owner's alone. So the owner of a range that
 // is served also publishes the rows that it has put since the last save, in a table that others read without a lock.
 //
-// Invariant: after a Publish, each row in the memtable is in the published table, or that table is withheld.
+// Invariant: after a Publish, each row in the memtables is in the published table, or that table is withheld.
 
 // readable is what any goroutine may read of a Range, beside its trees' layers. It fills a cache line, and seldom changes.
 type readable struct {
@@ -119,6 +119,7 @@ func (r *Range) noteRow(key, value []byte, hash uint64) {
 
 // add writes a record that no reader can find yet, and reports whether there was room for it.
 func (p *publisher) add(key, value []byte, hash uint64) bool {
+	p.dropLastIfOf(key, hash)
 	if p.keys >= len(p.table.slots)/2 || p.used+recordBytes(key, value) > len(p.table.records) {
 		return false
 	}
@@ -131,6 +132,18 @@ func (p *publisher) add(key, value []byte, hash uint64) bool {
 	p.used, p.keys = len(records), p.keys+1
 	p.pending = append(p.pending, hash<<32|uint64(p.used))
 	return true
+}
+
+// dropLastIfOf takes back the last record, if it is that key's and has yet to be published.
+// So a run of writes to one row leaves one record.
+func (p *publisher) dropLastIfOf(key []byte, hash uint64) {
+	last := len(p.pending) - 1
+	if last < 0 || uint32(p.pending[last]>>32) != uint32(hash) {
+		return
+	}
+	if other, value, _ := p.table.record(p.pending[last]); bytes.Equal(other, key) {
+		p.used, p.keys, p.pending = p.used-recordBytes(key, value), p.keys-1, p.pending[:last]
+	}
 }
 
 // prefetch asks for what the Put and the Publish of a row will write to.
@@ -179,17 +192,17 @@ func (r *Range) Publish() {
 // catchUp fills a new table from the memtable, with room for as much again, and reports whether it did.
 // If the range is not served, it withholds the rows instead.
 func (r *Range) catchUp() bool {
-	p, rows := &r.publisher, &r.trees[Rows].memtable
+	p := &r.publisher
 	if !r.served.Load() {
 		r.withdraw(withheld)
 		return false
 	}
 	p.used, p.keys = 0, 0
-	for key, value := range rows.all() {
+	for key, value := range r.unsavedRows {
 		p.used, p.keys = p.used+recordBytes(key, value), p.keys+1
 	}
 	r.beginTable(2 * p.neededSlots())
-	for key, value := range rows.all() {
+	for key, value := range r.unsavedRows {
 		if !p.add(key, value, sortedrun.Hash(key)) {
 			panic("a table of published rows is smaller than the memtable for which it was made")
 		}

@@ -33,6 +33,7 @@ type Range struct {
 
 	publisher publisher
 	lookahead *Lookahead // that has run for some of its keys, or nil
+	sealed    *Sealed    // nil unless another goroutine is saving the range
 
 	touched    []touch             // what has been put since the last Record
 	lastChange command.LogicalTime // see LastChange; zero until it is known
@@ -77,13 +78,14 @@ func (r *Range) hold(t Tree) []*sortedrun.Run {
 	return ref(runsOf(r.trees[t].current()))
 }
 
-// unsaved returns what a memtable has within b, as a layer if it has anything.
-func (r *Range) unsaved(t Tree, b Bounds) []layer {
-	m := &r.trees[t].memtable
-	if isScan := len(b.Lower) > 0; isScan && !m.mayHave(b) {
-		return nil
+// unsaved returns a layer for each of a tree's memtables that has anything within b, the newest first.
+func (r *Range) unsaved(t Tree, b Bounds) (layers []layer) {
+	for _, m := range r.memtables(t) {
+		if isScan := len(b.Lower) > 0; !isScan || m.mayHave(b) {
+			layers = append(layers, m.asLayer(t, b)...)
+		}
 	}
-	return m.asLayer(t, b)
+	return layers
 }
 
 // UnsavedBytes is roughly the memory that Save would free.
@@ -108,9 +110,10 @@ func (r *Range) Idle() bool {
 func (r *Range) Release() {
 	r.publisher.release()
 	for t := range trees {
-		if m := &r.trees[t].memtable; len(m.pairs) == 0 {
+		if m := &r.trees[t].memtable; len(m.pairs) == 0 && r.sealed == nil {
 			m.giveUpMemory()
 			*m = memtable{}
+			r.trees[t].endTrail()
 		}
 	}
 }
@@ -119,7 +122,10 @@ func (r *Range) Release() {
 func (r *Range) HasIDs() bool { return r.Has(IDs) }
 
 // Has reports whether a tree takes any space.
-func (r *Range) Has(t Tree) bool { return len(r.trees[t].memtable.pairs)+len(r.trees[t].current()) > 0 }
+func (r *Range) Has(t Tree) bool {
+	hasPairs := func(m *memtable) bool { return len(m.pairs) > 0 }
+	return slices.ContainsFunc(r.memtables(t), hasPairs) || len(r.trees[t].current()) > 0
+}
 
 // LogicalBytes estimates the size of a tree's saved keys and values, with those that are forgotten and still take space.
 // It never waits, since a save holds the lock for as long as Pebble cannot flush.
@@ -148,9 +154,22 @@ func (r *Range) Save(meta *Meta) error {
 
 // SaveDelta writes a Delta, which it uses up, and a Meta in one batch. The memtables must be empty.
 func (r *Range) SaveDelta(meta *Meta, d *Delta) error {
-	if r.store.recycler.Recycle(); d.foreign {
+	if r.assertUnsealed(); d.foreign {
 		r.Release() // a replica that installs saves has no use for memtables
 	}
+	defer r.noteAllSaved()
+	return r.storeDelta(meta, d)
+}
+
+// noteAllSaved must come after the trees have been given the runs that the memtables became.
+func (r *Range) noteAllSaved() {
+	r.noteRowsSaved()
+	r.lastChange = 0 // the runs say it now
+}
+
+// storeDelta is the part of SaveDelta that touches nothing of the owner's.
+func (r *Range) storeDelta(meta *Meta, d *Delta) error {
+	r.store.recycler.Recycle()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.assertFollows(meta, meta.Range.Span)
@@ -172,6 +191,7 @@ func (r *Range) SaveDelta(meta *Meta, d *Delta) error {
 func (r *Range) stage(b *batch, meta *Meta) {
 	d := r.Pack()
 	r.stageDelta(b, meta, &d)
+	r.noteAllSaved()
 }
 
 // stageDelta puts a Delta's runs on top of the trees, and into a batch with the Meta.
@@ -179,8 +199,6 @@ func (r *Range) stageDelta(b *batch, meta *Meta, d *Delta) {
 	for t := range trees {
 		r.push(b, t, d.layers[t])
 	}
-	r.noteRowsSaved()
-	r.lastChange = 0 // the runs say it now
 	r.store.newIDBytes.Add(d.newIDBytes)
 	if d.freed > 0 {
 		r.trees[Rows].garbage += d.freed
@@ -201,6 +219,7 @@ func (r *Range) push(b *batch, t Tree, layers []layer) {
 	if len(layers) > 0 {
 		r.number(b, t, layers)
 		r.trees[t].replace(0, 0, layers...)
+		r.trees[t].extendTrail(layers)
 		r.trees[t].passedAll = false
 	}
 }

@@ -21,7 +21,7 @@ import (
 type tree struct {
 	memtable memtable // belongs to the range's owner
 
-	// The range's lock guards the rest, but for layers and stack.
+	// The range's lock guards the rest, but for layers, stack and trail.
 
 	saves uint64 // the number of the last
 	// garbage is about how many logical bytes of the runs a merge of them all would drop, as far as is known
@@ -32,9 +32,10 @@ type tree struct {
 	// failures counts the compactions that have failed since one last succeeded.
 	failures int
 
-	// Any goroutine may read these two, so they lie a cache line away from any memtable.
+	// Any goroutine may read these three, so they lie a cache line away from any memtable.
 	layers atomic.Pointer[[]layer] // it is replaced, never changed
 	stack  sortedrun.StackCache    // of those layers
+	trail  atomic.Pointer[trail]   // its last link, or nil
 
 	// headroom is unused memory that lies just before the layers, in one array with them.
 	headroom []layer

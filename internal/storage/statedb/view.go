@@ -28,8 +28,7 @@ type View struct {
 
 // View captures a range that has just been saved with that Meta.
 func (r *Range) View(meta *Meta) *View {
-	encoded := wire.Read(meta.Append(nil))
-	v := &View{Meta: ReadMeta(&encoded)}
+	v := &View{Meta: meta.Clone()}
 	for t := range trees {
 		v.runs[t] = r.hold(t)
 	}

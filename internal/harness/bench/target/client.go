@@ -56,12 +56,33 @@ func (t Client) Close() {
 func (t Client) Submit(calls []*command.Call) { t[0].Submit(calls) }
 
 // Part implements bench.Divisible.
-func (t Client) Part(i, _ int) bench.Target { return t[i%len(t)] }
+func (t Client) Part(i, parts int) bench.Target {
+	if parts == 1 {
+		return &spread{clients: t}
+	}
+	return t[i%len(t)]
+}
+
+// spread is all the clients, for one goroutine to use. That is how a hot key is sent, since only one lane can keep its
+// ledger. Its callers would be many processes, and one client's lock gives out before a node does.
+type spread struct {
+	clients Client
+	next    int
+}
+
+// Submit implements bench.Target. Thin traffic stays on one client.
+func (s *spread) Submit(calls []*command.Call) {
+	if len(calls) >= manyCalls {
+		s.next = (s.next + 1) % len(s.clients)
+	}
+	s.clients[s.next].Submit(calls)
+}
+
+const manyCalls = 200
 
 // Submit implements bench.Target. Many calls are worth a goroutine, which spares the lane half of its work.
 // That matters for a hot key, whose commands all come from one lane.
 func (c single) Submit(calls []*command.Call) {
-	const manyCalls = 200
 	if len(calls) >= manyCalls {
 		go c.start(slices.Clone(calls))
 	} else {

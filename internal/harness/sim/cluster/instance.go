@@ -239,7 +239,7 @@ func (l *instance) Event(e observe.Event, id keyspace.RangeID) {
 	if !l.process.Alive() {
 		return
 	}
-	if l.cluster.Tracing() && e != observe.ApplyStarting && e != observe.RowFetched {
+	if l.cluster.Tracing() && e != observe.ApplyStarting && e != observe.Scouted && e != observe.RowFetched {
 		l.cluster.Logf("%v r%d %s", l.machine, id, e)
 	}
 	l.machine.Events[e]++

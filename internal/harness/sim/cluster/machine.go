@@ -230,7 +230,7 @@ const (
 // StallPoints are the events at which a task holds no lock that another needs.
 var StallPoints = []observe.Event{
 	observe.ApplyStarting, observe.SplitStarting, observe.SplitStaged, observe.SplitCommitted, observe.SplitPublished,
-	observe.StateSaved, observe.SnapshotIngested, observe.RowFetched,
+	observe.StateSaved, observe.SnapshotIngested, observe.RowFetched, observe.Scouted, observe.SaveSealed,
 	observe.CompactionWritten, observe.CompactionSynced, observe.CompactionCommitted, LogSync, LogSynced,
 }
 

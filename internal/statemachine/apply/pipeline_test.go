@@ -1,0 +1,74 @@
+package apply
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// Each write is scouted some writes before its turn, and other goroutines write the saves meanwhile.
+func TestScoutsAndBackgroundSavesChangeNoAnswer(t *testing.T) {
+	for seed := range uint64(6) {
+		var writes [][]*command.Call
+		plain, n, r := newNode(t, 1<<20), newNode(t, 1<<20), rand.New(rand.NewPCG(seed, 1))
+		plain.history, n.history = time.Hour, time.Hour
+		plain.scouted = func(calls []*command.Call) *Lookahead {
+			writes = append(writes, calls)
+			return new(Lookahead)
+		}
+		want := work(plain, seed, func() {})
+
+		var scouts []*Lookahead
+		n.scouted = func([]*command.Call) (next *Lookahead) {
+			for lead := 1 + r.IntN(40); len(scouts) < lead && len(writes) > 0; writes = writes[1:] {
+				scouts = append(scouts, new(Lookahead))
+				scouts[len(scouts)-1].Scout(n.owner(writes[0][0].Key).Shared(), slices.Values(writes[:1]))
+			}
+			next, scouts = scouts[0], scouts[1:]
+			return next
+		}
+		got := work(n, seed, func() {
+			disturbPipeline(n, r)
+			key := keys[r.IntN(len(keys))]
+			shown, outcome := n.readShared(n.owner(key).Shared(), key)
+			if own := n.send(n.request(key, counts)).Results[0].N; outcome == Found && shown != own {
+				t.Fatalf("seed %d: other goroutines see %q = %d, and not %d", seed, key, shown, own)
+			}
+		})
+		for i := range want {
+			if got[i] != want[i] {
+				t.Fatalf("seed %d, request %d:\n got %s\nwant %s", seed, i, got[i], want[i])
+			}
+		}
+		follower := newNode(t, 1<<20)
+		follower.logs = n.logs
+		follower.crash()
+		if got, want := n.checksums(), follower.checksums(); !maps.Equal(got, want) {
+			t.Errorf("seed %d: the checksums are %v, and %v on a replica that only read the logs", seed, got, want)
+		}
+	}
+}
+
+func disturbPipeline(n *node, r *rand.Rand) {
+	switch m, luck := n.machines[r.IntN(len(n.machines))], r.IntN(200); {
+	case luck < 20:
+		save, err := m.BeginSave()
+		if must(n.t, err); luck < 10 { // the others are left for the machine to write
+			go save.Write()
+		}
+	case luck < 30:
+		must(n.t, m.EndWrittenSave())
+	case luck < 35:
+		m.Release()
+	case luck < 40:
+		must(n.t, m.Save())
+		m.Release()
+		n.compact()
+	case luck == 40:
+		n.split(keys[r.IntN(len(keys))])
+	}
+}
