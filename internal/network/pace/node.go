@@ -13,10 +13,14 @@ import (
 const DefaultBusyRate = 0
 
 const (
-	// leastRate is the commands a second below which the shortest period is no use, however busy the processors are.
-	// Each period that is twice as long needs twice as many. Callers who each wait for their answer would
-	// otherwise be slowed, on a machine that is busy with something else.
-	leastRate = 16_000
+	// leastRate is the commands a second below which the shortest period gathers too few to be any use.
+	// Each period that is twice as long needs twice as many.
+	leastRate = 2000
+	// Below ampleRate, which doubles likewise, a period is only on trial. Such a rate may come from a few callers who each
+	// wait for their answer, on a machine that is busy with something else. Rounds would slow them, and the rate shows it.
+	ampleRate = 16_000
+	// retrialAfter is how long a node waits after a trial that has lowered its rate. A trial lasts for one review.
+	retrialAfter = 50 * reviewPeriod
 	// stickiness is the share of the rate at which a period began, below which it may end at once.
 	stickiness = 0.75
 	// dwell is how long it lasts otherwise. A longer period lowers the use of the processors, which is thus no proof
@@ -48,6 +52,9 @@ type Node struct {
 	rung      int
 	roseAt    time.Duration // when the rung last rose
 	roseRate  float64       // the commands a second then
+	lastRate  float64
+	trialRate float64 // that before the present period, if the next review is to judge it; otherwise zero
+	retrialAt time.Duration
 }
 
 // NewNode returns the Ticker of a node. Unless busyRate is zero, the node works in rounds from so many commands a
@@ -82,11 +89,32 @@ func (n *Node) review(now time.Duration, rate float64) {
 	} else if highest := n.rungForRate(rate / leastRate); highest > 0 && n.cpuShare != nil {
 		rung = min(highest, n.rungForCPU(now, rate))
 	}
+	if n.busyRate == 0 {
+		rung = n.try(rung, now, rate)
+	}
 	if rung > n.rung {
 		n.roseAt, n.roseRate = now, rate
 	}
 	n.rung = rung
 	n.period.Store(int64(rungs[rung].period))
+}
+
+// try returns the rung that is wanted, or a lower one if that has been seen to slow the callers.
+func (n *Node) try(wanted int, now time.Duration, rate float64) (rung int) {
+	before, steadyRate := n.trialRate, min(rate, n.lastRate)
+	n.trialRate, n.lastRate = 0, rate
+	if rate < stickiness*before {
+		n.retrialAt = now + retrialAfter
+		return min(wanted, n.rung-1)
+	}
+	if needsTrial := wanted > max(n.rung, n.rungForRate(rate/ampleRate)); !needsTrial {
+		return wanted
+	}
+	if now < n.retrialAt {
+		return n.rung
+	}
+	n.trialRate = steadyRate
+	return wanted
 }
 
 // rungForRate takes a rate as a multiple of that for the shortest period.

@@ -81,6 +81,33 @@ func TestThePeriodIsTheShortestThatLeavesTimeToSpareAndDoesNotFlap(t *testing.T)
 	}
 }
 
+func TestAThinLoadOnABusyMachineHasRounds(t *testing.T) {
+	b := newBench()
+	n := NewNode(b.rt, b.clock, DefaultBusyRate)
+	n.Follow(func() float64 { return 1 })
+	if got := b.offer(n, 10_000); got != LongestPeriod {
+		t.Errorf("the period is %v", got)
+	}
+}
+
+func TestRoundsDoNotSlowCallersWhoWaitForTheirAnswers(t *testing.T) {
+	const roundTrip, step, length = 300 * time.Microsecond, 10 * time.Millisecond, time.Minute
+	for _, callers := range []int{1, 2, 4} {
+		b, answered := newBench(), 0
+		n := NewNode(b.rt, b.clock, DefaultBusyRate)
+		n.Follow(func() float64 { return 1 })
+		for range length / step {
+			commands := callers * int(step/max(roundTrip, n.Period()))
+			n.Count(commands)
+			answered += commands
+			b.Run(step)
+		}
+		if most := callers * int(length/roundTrip); answered < most*95/100 {
+			t.Errorf("%d callers had %d answers, and would have %d without rounds", callers, answered, most)
+		}
+	}
+}
+
 func TestABriefBurstOfWorkBeginsNoRounds(t *testing.T) {
 	b, reviews := newBench(), 0
 	n := NewNode(b.rt, b.clock, DefaultBusyRate)
