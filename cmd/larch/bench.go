@@ -203,15 +203,18 @@ type closableTarget interface {
 }
 
 func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster) (closableTarget, error) {
+	as, err := cluster.application(ctx)
 	switch {
+	case err != nil:
+		return nil, err
 	case c.Via == "grpc":
-		return target.DialGRPC(cluster.flags.Addr, cmp.Or(c.Connections, grpcConnections), c.Certs.config, c.Token)
+		return target.DialGRPC(as.Addr, cmp.Or(c.Connections, grpcConnections), as.Certs.config, as.Token)
 	case c.Via == "grpc-frames":
-		return target.DialFrames(cluster.flags.Addr, cmp.Or(c.Connections, grpcConnections), c.Certs.config, c.Token)
+		return target.DialFrames(as.Addr, cmp.Or(c.Connections, grpcConnections), as.Certs.config, as.Token)
 	case c.Via == "client" && c.larchmont():
-		return target.DialCallers(ctx, cluster.flags.dial, (c.Clients+c.Shards-1)/c.Shards, cmp.Or(c.Deadline, bench.Deadline))
+		return target.DialCallers(ctx, as.dial, (c.Clients+c.Shards-1)/c.Shards, cmp.Or(c.Deadline, bench.Deadline))
 	case c.Via == "client":
-		return target.DialWith(ctx, cluster.flags.dial)
+		return target.DialWith(ctx, as.dial)
 	}
 	ports, err := cluster.redisPorts(ctx)
 	if err != nil {
@@ -224,7 +227,7 @@ func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster) (closableTar
 	if c.Connections > 0 {
 		connections = c.Connections
 	}
-	return target.RESP{TLS: c.Certs.config, Token: c.Token}.DialAll(ports, connections, depth), nil
+	return target.RESP{TLS: as.Certs.config, Token: as.Token}.DialAll(ports, connections, depth), nil
 }
 
 // load has every shard split, which is harmless to repeat, so that none loads into ranges that are not yet there.

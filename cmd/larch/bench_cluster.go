@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"math"
@@ -15,6 +16,7 @@ import (
 	"github.com/larchkv/larch/internal/harness/bench/target"
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/server/auth"
 )
 
 // benchClusterFlags choose the cluster that is measured: --addr, --cluster or --local.
@@ -62,6 +64,15 @@ func (f *benchClusterFlags) open(ctx context.Context, faults fault.Config) (*ben
 		return nil, err
 	}
 	return c, nil
+}
+
+// application returns the credentials for the traffic. On a secure cluster of its own, the bench makes itself a token.
+// That is what an application has, and it costs more than the nodes' certificate, for which no second node must vouch.
+func (c *benchCluster) application(ctx context.Context) (as clusterFlags, err error) {
+	if as = c.flags; c.local != nil && as.Certs.config != nil && as.Token == "" {
+		as.Token, _, err = c.admin.CreateToken(ctx, "bench-"+rand.Text(), auth.Grant{Role: auth.Write})
+	}
+	return as, err
 }
 
 func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err error) {
