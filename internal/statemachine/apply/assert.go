@@ -16,6 +16,13 @@ func (m *Machine) assertNext(id raftlog.EntryID) {
 	}
 }
 
+// assertIsRow checks that a row which has been kept in memory is what a look-up would give.
+func (m *Machine) assertIsRow(key string, kept rules.Row) {
+	if row, err := m.row(key); err == nil && row != kept {
+		panic(fmt.Sprintf("r%d: %q = %+v, but %+v has been kept", m.meta.Range.ID, key, row, kept))
+	}
+}
+
 // checkHold checks a stored hold against its settled row. Both may have come in a snapshot, so that is no matter for a panic.
 func (m *Machine) checkHold(key string, row rules.Row, h holds.Hold) error {
 	if n := h.Outcome.N; h.Outcome.Fate == rules.Live && (n <= 0 || n > row.Expiring()) {

@@ -69,8 +69,9 @@ type Machine struct {
 	clockAt        time.Duration // the local time at which meta.Clock was last advanced
 	runsFrom       time.Duration // and that from which it has run on since; see Backdate
 
-	name, payload []byte // scratch
-	lineName      []byte // likewise, for a name in the Carts while a command on a single hold is using name
+	name, payload []byte      // scratch
+	lineName      []byte      // likewise, for a name in the Carts while a command on a single hold is using name
+	lastStored    *lastStored // in a worker's scratch, or nil
 
 	// Most writes need none of the rest, which is not prefetched.
 	carts    cartScratch

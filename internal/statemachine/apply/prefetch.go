@@ -43,18 +43,20 @@ func prefetchLaterCalls(calls []*command.Call) {
 	prefetch.Bytes(wire.ViewBytes(near.Commands[0].ID))
 }
 
-// scratch is memory in which a write puts its names and values together. No write leaves anything in it for the next.
+// scratch is memory in which a write puts its names and values together. No entry leaves anything in it for the next.
 type scratch struct {
 	name, lineName, payload, found, value [1 << 10]byte
+
+	lastStored lastStored
 }
 
 // borrow has the machine use its worker's scratch, which is in the processor's cache, until giveBack.
 func (m *Machine) borrow(s *scratch) {
-	m.name, m.lineName, m.payload = s.name[:0], s.lineName[:0], s.payload[:0]
+	m.name, m.lineName, m.payload, m.lastStored = s.name[:0], s.lineName[:0], s.payload[:0], &s.lastStored
 	m.dedup.UseScratch(s.found[:0], s.value[:0])
 }
 
 func (m *Machine) giveBack() {
-	m.name, m.lineName, m.payload = nil, nil, nil
+	m.name, m.lineName, m.payload, m.lastStored = nil, nil, nil, nil
 	m.dedup.UseScratch(nil, nil)
 }

@@ -2,6 +2,7 @@ package apply
 
 import (
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/invariants"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/rules"
@@ -19,8 +20,27 @@ func (m *Machine) row(key string) (rules.Row, error) {
 	return m.settle(key, stored)
 }
 
+// lastStored is the row that the entry being applied has stored last, if key is not empty. That row is settled, since
+// the clock moves only between entries. So a run of writes to one key finds, decodes and settles its row once.
+type lastStored struct {
+	key string
+	row rules.Row
+}
+
+func (m *Machine) forgetLastStored() {
+	if m.lastStored != nil {
+		*m.lastStored = lastStored{}
+	}
+}
+
 // rowToWrite is row for a write.
 func (m *Machine) rowToWrite(key string) (rules.Row, error) {
+	if last := m.lastStored; last != nil && last.key == key {
+		if invariants.Enabled {
+			m.assertIsRow(key, last.row)
+		}
+		return last.row, nil
+	}
 	stored, err := m.storedRow(key)
 	if err != nil {
 		return stored, err
@@ -81,6 +101,9 @@ func (m *Machine) storeRow(key string, old, row rules.Row) rules.Row {
 	}
 	var small [64]byte
 	m.trees.Put(statedb.Rows, wire.ViewBytes(key), row.Append(small[:0]))
+	if last := m.lastStored; last != nil {
+		last.key, last.row = key, row
+	}
 	return row
 }
 

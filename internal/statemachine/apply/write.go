@@ -16,6 +16,8 @@ import (
 
 // writeAll applies an entry's requests. They are the calls if the entry was proposed here, and are otherwise decoded one at a time.
 func (m *Machine) writeAll(encoded *wire.Reader, calls []*command.Call) error {
+	m.forgetLastStored()
+	defer m.forgetLastStored()
 	for i, call := range calls {
 		prefetchLaterCalls(calls[i:])
 		if err := m.write(call); err != nil {
@@ -235,10 +237,7 @@ func (m *Machine) putToken(call *command.Call) {
 			m.payload = call.Results[i].Append(m.payload)
 		}
 		m.dedup.PutUntil(m.nameToken(call), m.payload, call.Stamp)
-		if call.Stamp > m.meta.LastToken {
-			m.meta.LastToken = call.Stamp
-			m.shared.lastToken.Store(uint64(call.Stamp))
-		}
+		m.noteToken(call.Stamp)
 	}
 }
 

@@ -105,6 +105,9 @@ func (a *Lookahead) prefetchAfter(place int) {
 		prefetch.Bytes(l.Key)
 		prefetch.Read(unsafe.SliceData(l.Value))
 		r.trees[t].memtable.prefetch(l.Hash)
+		if r.trees[History].memtable.prefetchTail(); r.sealed != nil {
+			r.sealed.memtables[t].prefetchSlot(l.Hash)
+		}
 	}
 }
 

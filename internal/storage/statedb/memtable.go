@@ -47,10 +47,14 @@ func (m *memtable) slot(key []byte, hash uint32) *slot {
 
 // prefetch has the processor fetch what a get or a put of the key with that hash will touch first.
 func (m *memtable) prefetch(hash uint64) {
+	m.prefetchSlot(hash)
+	m.prefetchTail()
+}
+
+func (m *memtable) prefetchSlot(hash uint64) {
 	if len(m.slots) > 0 {
 		prefetch.Write(&m.slots[int(uint32(hash))&(len(m.slots)-1)])
 	}
-	m.prefetchTail()
 }
 
 // prefetchTail has the processor fetch the memory to which the next pair will be appended.
