@@ -80,18 +80,19 @@ func Every(rt Runtime, period time.Duration, f func()) {
 	var tick func()
 	tick = func() {
 		f()
-		rt.After(UntilChore(rt, period), tick)
+		NextChore(rt, period, tick)
 	}
-	rt.After(UntilChore(rt, period), tick)
+	NextChore(rt, period, tick)
 }
 
-// UntilChore returns how long a periodic chore waits for its next run, which is about its period.
+// NextChore is Runtime.After for the next run of a periodic chore, which may come sooner than its period.
 // In a real process chores fall together, to share their wake-ups: see package cadence.
-func UntilChore(rt Runtime, period time.Duration) time.Duration {
-	if _, isReal := rt.(*System); isReal {
-		return cadence.Until(period)
+func NextChore(rt Runtime, period time.Duration, f func()) {
+	if system, isReal := rt.(*System); isReal {
+		cadence.After(period, func() { system.run(f) })
+	} else {
+		rt.After(period, f)
 	}
-	return period
 }
 
 // Jitter returns a duration between d and 2d.

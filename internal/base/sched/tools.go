@@ -47,7 +47,13 @@ type Wheel struct {
 	mu    sync.Mutex
 	next  int64 // the first slot that has not run
 	slots map[int64][]Waker
+	// The wheel turns at every slot until lastNear has run, and otherwise at one in restingSlots.
+	lastNear int64
+	hurrying bool
 }
+
+// An alarm that is set more than nearSlots ahead may be late by restingSlots. An idle node has no others.
+const nearSlots, restingSlots = 100, 4
 
 // Waker is something to be woken. Wake must not block.
 type Waker interface{ Wake() }
@@ -55,10 +61,10 @@ type Waker interface{ Wake() }
 // Wake calls f.
 func (f Func) Wake() { f() }
 
-// NewWheel starts a Wheel whose alarms are late by about one slot.
+// NewWheel starts a Wheel whose near alarms are late by about one slot.
 func NewWheel(rt Runtime, slot time.Duration) *Wheel {
 	w := &Wheel{rt: rt, slot: slot, next: int64(rt.Now() / slot), slots: map[int64][]Waker{}}
-	Every(rt, slot, w.turn)
+	Every(rt, restingSlots*slot, w.turn)
 	return w
 }
 
@@ -68,6 +74,25 @@ func (w *Wheel) At(t time.Duration, x Waker) {
 	defer w.mu.Unlock()
 	slot := max(w.next, int64((t+w.slot-1)/w.slot))
 	w.slots[slot] = append(w.slots[slot], x)
+	if slot <= w.next+nearSlots {
+		w.lastNear = max(w.lastNear, slot)
+		w.hurry()
+	}
+}
+
+// hurry sees to a turn within a slot, if a near alarm is waiting. It needs the lock.
+func (w *Wheel) hurry() {
+	if w.hurrying || w.lastNear < w.next {
+		return
+	}
+	w.hurrying = true
+	NextChore(w.rt, w.slot, func() {
+		w.turn()
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.hurrying = false
+		w.hurry()
+	})
 }
 
 func (w *Wheel) turn() {

@@ -148,7 +148,7 @@ func (s *Rebalancer) tick() {
 	stats := s.cfg.Host.Stats()
 	s.period = roundPeriod + time.Duration(stats.Replicas)*roundPeriodPerReplica
 	if !s.idle.Due(s.now(), !s.quiet(stats), stats.Replicas) {
-		s.after(sched.UntilChore(s.cfg.Runtime, roundPeriod), s.tick)
+		sched.NextChore(s.cfg.Runtime, roundPeriod, func() { s.post(s.tick) })
 		return
 	}
 	s.lastRound, s.lastStats = s.now(), stats

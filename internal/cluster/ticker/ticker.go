@@ -64,7 +64,7 @@ func (t *Ticker) poll() {
 	}
 	switch wait := t.knownAt + heard.Period() - rt.Now(); {
 	case !t.cfg.Leads():
-		rt.After(sched.UntilChore(rt, pollPeriod), t.poll)
+		sched.NextChore(rt, pollPeriod, t.poll)
 	case wait > 0:
 		rt.After(min(wait, pollPeriod), t.poll)
 	default:

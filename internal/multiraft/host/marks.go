@@ -25,10 +25,7 @@ type notedClock struct {
 	clock time.Duration
 }
 
-func (m *marker) awaitRound() {
-	rt := m.host.cfg.Runtime
-	rt.After(sched.UntilChore(rt, markPeriod), m.round)
-}
+func (m *marker) awaitRound() { sched.NextChore(m.host.cfg.Runtime, markPeriod, m.round) }
 
 func (m *marker) round() {
 	heard := m.host.cfg.Ticks.Reading()

@@ -253,10 +253,11 @@ func (t *Tracker) tick() {
 	t.publish()
 	t.mu.Unlock()
 	t.announce(died...)
-	if period == heartbeatPeriod { // probes keep their own time, by which a node tells that it is starved
-		period = sched.UntilChore(t.cfg.Runtime, period)
+	if wait := min(period, due-now); wait < heartbeatPeriod {
+		t.cfg.Runtime.After(wait, t.tick) // probes and deadlines keep their own time
+	} else {
+		sched.NextChore(t.cfg.Runtime, heartbeatPeriod, t.tick)
 	}
-	t.cfg.Runtime.After(min(period, due-now), t.tick)
 }
 
 // review gives up the neighbours whose time has run out, and returns them, and when to look again.

@@ -26,6 +26,8 @@ const (
 	briefSilence = 300 * time.Millisecond
 	// heardLasts is how long a neighbour's verdict counts, and its wish to be probed.
 	heardLasts = 1500 * time.Millisecond
+	// trafficLasts is how long a starved node goes on asking for probes, once it serves too little to call for them.
+	trafficLasts = 10 * time.Second
 
 	// A node is well again when it has not been found slow for its probation. That
 	// grows fourfold with each relapse, since some nodes are slow only while they lead.
@@ -77,10 +79,11 @@ func readProbe(r *wire.Reader) probe {
 // detector judges whether the neighbours are slow, and by their word whether this node is.
 type detector struct {
 	Tuning
-	self        vitals
-	probing     bool
-	wanting     bool
-	wantedUntil time.Duration // some neighbour wants to be probed
+	self         vitals
+	probing      bool
+	wanting      bool
+	wantedUntil  time.Duration // some neighbour wants to be probed
+	trafficUntil time.Duration // the node has lately served ProbeRate
 
 	slow      health.Slowness
 	syncedAt  time.Duration // when its syncs were last not found late
@@ -94,7 +97,12 @@ func (d *detector) starved() bool { return d.self.count > partProbes && d.self.s
 // tick takes the node's vitals. While the detector is probing, the next must come after probePeriod.
 func (d *detector) tick(now time.Duration, v Vitals, links []*link) {
 	number, was := d.self.note(reading{at: now, Vitals: v}), d.probing
-	d.wanting = d.SlowAfter > 0 && (d.slow != "" || d.starved() || d.self.rate() >= d.ProbeRate)
+	busy := d.self.rate() >= d.ProbeRate
+	if busy {
+		d.trafficUntil = now + trafficLasts
+	}
+	// Probes cost CPU. If being starved were reason enough for them, they would spread over a crowded machine and never end.
+	d.wanting = d.SlowAfter > 0 && (busy || d.slow != "" || d.starved() && now < d.trafficUntil)
 	d.probing = d.wanting || now < d.wantedUntil
 	if number%judgeEvery == 0 || d.probing != was {
 		d.chooseProbed(now, links)

@@ -126,7 +126,7 @@ func (r *ackingReader) Read(b []byte) (int, error) {
 	n, err := r.conn.Read(b)
 	r.total.Add(uint64(n))
 	if n > 0 && r.due.CompareAndSwap(false, true) {
-		time.AfterFunc(cadence.Until(ackPeriod), r.send)
+		cadence.After(ackPeriod, r.send)
 	}
 	return n, err
 }

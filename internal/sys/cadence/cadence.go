@@ -1,24 +1,60 @@
 // Package cadence has periodic chores share their wake-ups.
 //
-// Waking a Go process that sleeps takes three or four threads, and costs far more than most chores do. So a node does
-// them at the multiples of their periods by the wall clock. Its own chores then fall together, and its neighbours'
-// heartbeats come while it is awake.
+// Waking a Go process that sleeps costs far more than most chores do. So a node does them at the multiples of their
+// periods by the wall clock. Its own chores then fall together, and its neighbours' heartbeats come while it is awake.
+// The timers are package netpoll's: one of Go's would wake a thread twice, and the runtime's monitor thread as well.
 //
 // The wall clock gives only the phase. If it is wrong or is set, wake-ups are not shared, and one wait is shorter.
 // Clients must not use this package, since thousands of them would write to a node at the same moment.
 package cadence
 
-import "time"
+import (
+	"sync"
+	"time"
 
-// leastShare of a period lies between two runs of a chore, even if the first was late.
-const leastShare = 8
+	"github.com/larchkv/larch/internal/sys/netpoll"
+)
 
-// Until returns the wait for a chore's next run. It is more than an eighth of the period, and at most nine eighths.
-func Until(period time.Duration) time.Duration { return until(time.Now(), period) }
-
-func until(now time.Time, period time.Duration) time.Duration {
-	return now.Add(period / leastShare).Truncate(period).Add(period).Sub(now)
+// beat is the chores that wait for the next multiple of one period. If there are any, the timer is set.
+type beat struct {
+	timer   netpoll.Timer
+	waiting []func()
 }
 
-// Sleep waits for a chore's next run.
-func Sleep(period time.Duration) { time.Sleep(Until(period)) }
+var (
+	mu    sync.Mutex
+	beats = map[time.Duration]*beat{}
+)
+
+// After calls f on a goroutine of its own, at the next multiple of a period.
+// Each period takes a descriptor for as long as the process lives, so periods should be constants.
+func After(period time.Duration, f func()) {
+	mu.Lock()
+	defer mu.Unlock()
+	b := beats[period]
+	if b == nil {
+		b = new(beat)
+		b.timer, beats[period] = netpoll.NewTimer(b.fire), b
+	}
+	if b.waiting = append(b.waiting, f); len(b.waiting) == 1 {
+		now := time.Now()
+		b.timer.Set(now.Truncate(period).Add(period).Sub(now))
+	}
+}
+
+func (b *beat) fire() {
+	mu.Lock()
+	defer mu.Unlock()
+	for _, f := range b.waiting {
+		go f()
+	}
+	clear(b.waiting)
+	b.waiting = b.waiting[:0]
+}
+
+// Sleep waits for the next multiple of a period.
+func Sleep(period time.Duration) {
+	woken := make(chan struct{})
+	After(period, func() { close(woken) })
+	<-woken
+}

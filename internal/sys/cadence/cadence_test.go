@@ -5,14 +5,15 @@ import (
 	"time"
 )
 
-func TestChoresFallOnMultiplesWhateverTheClockShows(t *testing.T) {
-	const period = 200 * time.Millisecond
-	for _, second := range []time.Time{time.Unix(-1e6, 0), time.Unix(0, 0), time.Unix(18e8, 0)} {
-		for phase := time.Duration(0); phase < time.Second; phase += 2500 * time.Microsecond {
-			wait := until(second.Add(phase), period)
-			if (phase+wait)%period != 0 || wait <= period/8 || wait > period*9/8 {
-				t.Fatalf("%v after %v, the wait is %v", phase, second, wait)
-			}
+func TestChoresWaitForAMultipleAndNotForEachOther(t *testing.T) {
+	const period = 50 * time.Millisecond
+	for range 4 {
+		stuck, asked := make(chan struct{}), time.Now()
+		After(period, func() { <-stuck })
+		Sleep(period)
+		if early := time.Until(asked.Truncate(period).Add(period)); early > time.Millisecond {
+			t.Errorf("a chore ran %v before the multiple of its period", early)
 		}
+		stuck <- struct{}{}
 	}
 }
