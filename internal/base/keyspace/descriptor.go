@@ -1,7 +1,6 @@
 package keyspace
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,7 +11,11 @@ type Member struct {
 	Replica ReplicaID
 	Node    NodeID
 	Store   StoreID // as it was when the member was added, or its range was created
-	Learner bool    // receives the log, but is part of no majority
+
+	// At most one of these is set. A member with none is a voter that is neither on its way in nor out.
+	Learner bool // it receives the log, but is part of no majority
+	Joining bool // the range IsJoint, and this is one of the new voters only
+	Leaving bool // the range IsJoint, and this is one of the old voters only
 }
 
 // Descriptor is a range's bounds and members. The range's own log is the truth
@@ -65,7 +68,7 @@ func (d *Descriptor) find(match func(Member) bool) (Member, bool) {
 	return Member{}, false
 }
 
-// Voters counts the members that are not learners.
+// Voters counts the members that are not learners. It does not say how many can decide: see Quorum.
 func (d *Descriptor) Voters() int {
 	n := 0
 	for _, m := range d.Members {
@@ -75,9 +78,6 @@ func (d *Descriptor) Voters() int {
 	}
 	return n
 }
-
-// Majority is the number of voters that can decide.
-func (d *Descriptor) Majority() int { return d.Voters()/2 + 1 }
 
 // Removed reports whether d proves that a replica has left the range for good.
 func (d *Descriptor) Removed(id ReplicaID) bool {
@@ -133,60 +133,18 @@ func (d *Descriptor) CreatedOn(stores []StoreID) *Descriptor {
 	return &next
 }
 
-// Step is one move in a member's life, which runs through them in this order.
-type Step uint8
-
-const (
-	// AddLearner gives a node a replica under a new id.
-	AddLearner Step = iota + 1
-	// Promote makes a learner a voter.
-	Promote
-	// Demote makes a voter a learner. A voter leaves this way, because until a
-	// majority knows of the change they may still need its vote.
-	Demote
-	// RemoveLearner ends a learner's membership.
-	RemoveLearner
-)
-
-// Change alters one member.
-type Change struct {
-	Step  Step
-	Node  NodeID
-	Store StoreID // for AddLearner
-}
-
-// ErrBadChange reports a change that does not fit a range's present members.
-var ErrBadChange = errors.New("the change does not fit the range's members")
-
-// With returns d after a change.
-func (d *Descriptor) With(c Change) (*Descriptor, error) {
-	next := *d
-	next.Epoch++
-	next.Members = slices.Clone(d.Members)
-	i := slices.IndexFunc(d.Members, func(m Member) bool { return m.Node == c.Node })
-	switch {
-	case c.Step == AddLearner && i < 0:
-		next.Members = append(next.Members, Member{Replica: d.NextReplica, Node: c.Node, Store: c.Store, Learner: true})
-		next.NextReplica++
-	case c.Step == Promote && i >= 0 && d.Members[i].Learner:
-		next.Members[i].Learner = false
-	case c.Step == Demote && i >= 0 && !d.Members[i].Learner && d.Voters() > 1:
-		next.Members[i].Learner = true
-	case c.Step == RemoveLearner && i >= 0 && d.Members[i].Learner:
-		next.Members = slices.Delete(next.Members, i, i+1)
-	default:
-		return nil, ErrBadChange
-	}
-	return &next, nil
-}
-
-// String shows d as, for example, r7@3 ["a", "m") {n1/1 n2/2 n4/5L}.
+// String shows d as, for example, r7@3 ["a", "m") {n1/1 n2/2 n4/5L}. Joining voters have a +, and leaving ones a -.
 func (d *Descriptor) String() string {
 	members := make([]string, len(d.Members))
 	for i, m := range d.Members {
 		members[i] = fmt.Sprintf("n%d/%d", m.Node, m.Replica)
-		if m.Learner {
+		switch {
+		case m.Learner:
 			members[i] += "L"
+		case m.Joining:
+			members[i] += "+"
+		case m.Leaving:
+			members[i] += "-"
 		}
 	}
 	return fmt.Sprintf("r%d@%d %v {%s}", d.ID, d.Epoch, d.Span, strings.Join(members, " "))

@@ -87,15 +87,27 @@ func (d *Descriptor) readOptional(r *wire.Reader) {
 	}
 }
 
+// The tags of a Member's optional fields.
+const (
+	joiningTag byte = iota + 1
+	leavingTag
+)
+
 // appendOptional encodes the optional fields, which package wire explains.
 func (m Member) appendOptional(b []byte) []byte {
 	b, start := wire.BeginOptional(b)
+	b = wire.OptionalFlag(b, joiningTag, m.Joining)
+	b = wire.OptionalFlag(b, leavingTag, m.Leaving)
 	return wire.EndOptional(b, start)
 }
 
 func (m *Member) readOptional(r *wire.Reader) {
 	for tag := r.FirstOptional(); tag != wire.EndTag; tag = r.Byte() {
 		switch tag {
+		case joiningTag:
+			m.Joining = true
+		case leavingTag:
+			m.Leaving = true
 		default:
 			r.Fail()
 		}

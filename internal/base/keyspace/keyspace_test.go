@@ -73,15 +73,25 @@ func TestAMemberGoesThroughItsStepsInOrderAndNeverGetsItsIDBack(t *testing.T) {
 		Change
 		want string // empty if refused
 	}{
-		{Change{Step: Demote, Node: 1}, ""},
-		{Change{Step: Promote, Node: 2}, ""},
+		{Change{Step: format8Demote, Node: 1}, ""},
+		{Change{Step: format8Promote, Node: 2}, ""},
 		{Change{Step: AddLearner, Node: 2}, `r2@2 ["", end) {n1/1 n2/2L}`},
 		{Change{Step: AddLearner, Node: 2}, ""},
-		{Change{Step: Promote, Node: 2}, `r2@3 ["", end) {n1/1 n2/2}`},
+		{Change{Step: format8Promote, Node: 2}, `r2@3 ["", end) {n1/1 n2/2}`},
 		{Change{Step: RemoveLearner, Node: 2}, ""},
-		{Change{Step: Demote, Node: 2}, `r2@4 ["", end) {n1/1 n2/2L}`},
+		{Change{Step: format8Demote, Node: 2}, `r2@4 ["", end) {n1/1 n2/2L}`},
 		{Change{Step: RemoveLearner, Node: 2}, `r2@5 ["", end) {n1/1}`},
 		{Change{Step: AddLearner, Node: 2}, `r2@6 ["", end) {n1/1 n2/3L}`},
+		{Change{Step: LeaveJoint}, ""},
+		{Change{Step: EnterJoint}, ""},
+		{Change{Step: EnterJoint, Voters: []NodeID{1}}, ""},
+		{Change{Step: EnterJoint, Voters: []NodeID{2, 2}}, ""},
+		{Change{Step: EnterJoint, Voters: []NodeID{2, 3}}, ""},
+		{Change{Step: EnterJoint, Voters: []NodeID{2}}, `r2@7 ["", end) {n1/1- n2/3+}`},
+		{Change{Step: EnterJoint, Voters: []NodeID{1}}, ""},
+		{Change{Step: AddLearner, Node: 3}, ""},
+		{Change{Step: format8Demote, Node: 1}, ""},
+		{Change{Step: LeaveJoint}, `r2@8 ["", end) {n1/1L n2/3}`},
 	} {
 		before := d.String()
 		next, err := d.With(step.Change)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
@@ -145,7 +146,7 @@ func (c *claim) hear(keeper datadir.Keeper, answer error) {
 		return
 	}
 	keepers := len(c.loan.Keepers)
-	switch majority := keepers/2 + 1; {
+	switch majority := keyspace.MajorityOf(keepers).Lacks(); {
 	case c.returned >= majority:
 		c.finish(nil)
 	case keepers-c.refused < majority:

@@ -7,10 +7,13 @@ import (
 )
 
 // Home returns the copyset that a range which is not Settled should be on: the
-// one that it is nearest to. So a move that lost its leader is undone if the old
-// voters are all still there, and finished if they are not.
+// one that it is nearest to. So a move that lost its leader is undone if the new
+// voters have yet to be named, and finished if they have been.
 // If no copyset can take the range, its home is its present voters, and more if those are very few.
 func (v *View) Home(r *Range) Copyset {
+	if r.IsJoint() {
+		return r.unbroken(r.StayingVoters())
+	}
 	var best Copyset
 	var bestRank [3]float64
 	consider := func(sets []Copyset) {
@@ -32,12 +35,7 @@ func (v *View) Home(r *Range) Copyset {
 	if best != nil {
 		return best
 	}
-	for _, m := range r.Members {
-		if !m.Learner {
-			best = with(best, m.Node)
-		}
-	}
-	return v.widen(r, best)
+	return v.widen(r, r.StayingVoters())
 }
 
 // widen adds to a range's voters, if they are no majority of what it should have, as many
@@ -84,130 +82,33 @@ func (v *View) nearness(r *Range, set Copyset) (rank [3]float64, viable bool) {
 
 // Endangered reports whether r has fewer voters that work than it should.
 func (v *View) Endangered(r *Range) bool {
-	return v.workingVoters(r) < v.Fleet.Replicas
-}
-
-func (v *View) workingVoters(r *Range) (n int) {
-	for _, m := range r.Members {
-		if !m.Learner && v.works(r, m.Node) {
-			n++
-		}
-	}
-	return n
-}
-
-// Verb is the kind of an Action.
-type Verb uint8
-
-// The verbs.
-const (
-	Arrived        Verb = iota // the range is on the copyset
-	Change                     // apply Step to Node
-	TransferLeader             // give the leadership to Node, which finishes the move
-	Wait                       // Node is catching up
-	Stuck                      // Node is down
-)
-
-// Action is the next thing to do about a range.
-type Action struct {
-	Verb Verb
-	Step keyspace.Step
-	Node keyspace.NodeID
-}
-
-// Next returns the next step of a range's move to a copyset. It needs no memory
-// of the steps before. Newcomers all catch up at once, as learners, and all vote
-// before any working voter leaves; the leader leaves last.
-func (v *View) Next(r *Range, to Copyset) Action {
-	// A broken member is of no use to any majority, and its node can only have a new one once it is out.
-	for _, m := range r.Members {
-		broken := slices.Contains(r.Broken, m.Node)
-		if m.Learner && (broken || !slices.Contains(to, m.Node)) {
-			return Action{Change, keyspace.RemoveLearner, m.Node}
-		}
-		if broken && v.workingVoters(r) >= r.Majority() {
-			return Action{Change, keyspace.Demote, m.Node}
-		}
-	}
-	if a := v.enter(r, to); a.Verb != Arrived {
-		return a
-	}
-	return v.leave(r, to)
-}
-
-// enter makes every node of a copyset a voter.
-func (v *View) enter(r *Range, to Copyset) (pending Action) {
-	for _, id := range to {
-		switch m, member := r.On(id); {
-		case member && !m.Learner:
-		case v.down(id):
-			return Action{Verb: Stuck, Node: id}
-		case !member:
-			return Action{Change, keyspace.AddLearner, id}
-		case !v.works(r, id):
-			if pending.Verb == Arrived {
-				pending = Action{Verb: Wait, Node: id}
-			}
-		default:
-			pending = Action{Change, keyspace.Promote, id}
-		}
-	}
-	return pending
-}
-
-// leave takes out the voters that are not in a copyset, whose nodes all vote.
-func (v *View) leave(r *Range, to Copyset) Action {
-	var leaver keyspace.NodeID
-	for _, m := range r.Members {
-		switch {
-		case slices.Contains(to, m.Node):
-		case r.Voters() <= v.Fleet.Replicas && !v.removed(m.Node):
-			// The copyset is too small, perhaps only because this node has yet to hear of others.
-		case v.down(m.Node) && v.workingVoters(r) >= r.Majority():
-			return Action{Change, keyspace.Demote, m.Node}
-		case leaver == 0 || leaver == v.Self:
-			leaver = m.Node
-		}
-	}
-	if leaver == 0 {
-		return Action{Verb: Arrived}
-	}
-	for _, id := range to {
-		if v.down(id) {
-			return Action{Verb: Stuck, Node: id}
-		}
-		if !v.works(r, id) {
-			return Action{Verb: Wait, Node: id}
-		}
-	}
-	if leaver != v.Self {
-		return Action{Change, keyspace.Demote, leaver}
-	}
-	// The transferee is the newest member that will have it: of the copysets within these voters, it prefers its own.
-	for _, m := range slices.Backward(r.Members) {
-		if m.Node != v.Self && !v.refuses(m.Node) {
-			return Action{Verb: TransferLeader, Node: m.Node}
-		}
-	}
-	return Action{Verb: Stuck, Node: to[0]}
+	return len(v.working(r, r.StayingVoters())) < v.Fleet.Replicas
 }
 
 // Newcomers returns the nodes of a copyset that must be sent r.
 func Newcomers(r *Range, to Copyset) (nodes []keyspace.NodeID) {
 	for _, id := range to {
-		if _, member := r.On(id); !member || slices.Contains(r.Broken, id) {
+		if _, member := r.On(id); !member || r.isBroken(id) {
 			nodes = append(nodes, id)
 		}
 	}
 	return nodes
 }
 
-// Unbroken returns the nodes of r's members, without those that are broken.
-func Unbroken(r *Range) (nodes Copyset) {
+// Unbroken returns where r can go without any copying, once it is rid of its broken members.
+// Its learners are part of that only if it is short of voters.
+func (v *View) Unbroken(r *Range) Copyset {
+	nodes := r.unbroken(r.StayingVoters())
 	for _, m := range r.Members {
-		if !slices.Contains(r.Broken, m.Node) {
+		if m.Learner && !r.isBroken(m.Node) && len(nodes) < v.fewestVoters(r) {
 			nodes = with(nodes, m.Node)
 		}
 	}
 	return nodes
+}
+
+func (r *Range) isBroken(id keyspace.NodeID) bool { return slices.Contains(r.Broken, id) }
+
+func (r *Range) unbroken(nodes Copyset) Copyset {
+	return slices.DeleteFunc(slices.Clone(nodes), r.isBroken)
 }

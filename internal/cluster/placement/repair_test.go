@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 type ids = []keyspace.NodeID
@@ -23,7 +22,8 @@ func viewOf(down ids, sets ...Copyset) *View {
 	return v
 }
 
-// walk takes a range to a copyset, and tells the story: + adds a learner, ^ promotes, v demotes, - removes.
+// walk takes a range to a copyset, and tells the story: + adds a learner, - removes one, and
+// [1 2 3] names the new voters, who decide alone from the ! on.
 func walk(t *testing.T, v *View, r *Range, to Copyset) string {
 	var story []string
 	for {
@@ -39,16 +39,19 @@ func walk(t *testing.T, v *View, r *Range, to Copyset) string {
 			story, v.Self = append(story, fmt.Sprint("lead:", a.Node)), a.Node
 			to = v.Home(r)
 		case Change:
-			before := v.workingVoters(r)
-			next, err := r.With(keyspace.Change{Step: a.Step, Node: a.Node})
+			before := len(v.working(r, r.StayingVoters()))
+			next, err := r.With(a.Change)
 			if err != nil {
 				t.Fatalf("after %v: %v", story, err)
 			}
-			r.Descriptor, story = next, append(story, fmt.Sprintf("%c%d", " +^v-"[a.Step], a.Node))
+			r.Descriptor, story = next, append(story, map[keyspace.Step]string{
+				keyspace.AddLearner: fmt.Sprint("+", a.Node), keyspace.RemoveLearner: fmt.Sprint("-", a.Node),
+				keyspace.EnterJoint: fmt.Sprint(a.Voters), keyspace.LeaveJoint: "!",
+			}[a.Step])
 			if a.Step == keyspace.AddLearner {
 				r.Lagging, r.Broken = append(r.Lagging, a.Node), without(r.Broken, a.Node)
 			}
-			if v.workingVoters(r) < min(before, v.Fleet.Replicas) {
+			if len(v.working(r, r.StayingVoters())) < min(before, v.Fleet.Replicas) {
 				t.Fatalf("%v leaves too few voters", story)
 			}
 		}
@@ -63,17 +66,17 @@ func TestStepsOfAMove(t *testing.T) {
 		want                               string
 	}{
 		{name: "settled", voters: ids{1, 2, 3}, want: ""},
-		{name: "bootstrapped on one node", voters: ids{1}, want: "+2 +3 wait ^3 ^2"},
-		{name: "one replica", voters: ids{1, 2, 3}, to: ids{1, 2, 4}, want: "+4 wait ^4 v3 -3"},
-		{name: "the leader's replica", voters: ids{1, 2, 3}, to: ids{2, 3, 4}, want: "+4 wait ^4 lead:4 v1 -1"},
-		{name: "all three", voters: ids{1, 2, 3}, to: ids{4, 5, 6}, want: "+4 +5 +6 wait ^6 ^5 ^4 v2 -2 v3 -3 lead:6 v1 -1"},
-		{name: "an emptied disk is refilled", voters: ids{1, 2, 3}, broken: ids{3}, want: "v3 -3 +3 wait ^3"},
+		{name: "bootstrapped on one node", voters: ids{1}, want: "+2 +3 wait [1 2 3] !"},
+		{name: "one replica", voters: ids{1, 2, 3}, to: ids{1, 2, 4}, want: "+4 wait [1 2 4] ! -3"},
+		{name: "the leader's replica", voters: ids{1, 2, 3}, to: ids{2, 3, 4}, want: "+4 wait [2 3 4] lead:4 ! -1"},
+		{name: "all three", voters: ids{1, 2, 3}, to: ids{4, 5, 6}, want: "+4 +5 +6 wait [4 5 6] lead:6 ! -1 -2 -3"},
+		{name: "an emptied disk is refilled", voters: ids{1, 2, 3}, broken: ids{3}, want: "[1 2] ! -3 +3 wait [1 2 3] !"},
 		{name: "but not without a majority", voters: ids{1, 2, 3}, broken: ids{3}, down: ids{2}, want: ""},
 		{name: "an absent node is waited for", voters: ids{1, 2, 3}, down: ids{3}, want: ""},
-		{name: "one in no copyset is replaced", voters: ids{1, 2, 5}, down: ids{3, 5}, want: "+4 wait ^4 v5 -5"},
+		{name: "one in no copyset is replaced", voters: ids{1, 2, 5}, down: ids{3, 5}, want: "+4 wait [1 2 4] ! -5"},
 		{name: "a move just begun is undone", voters: ids{1, 2, 3}, learners: ids{4, 5}, want: "-4 -5"},
-		{name: "one nearly done is finished", voters: ids{1, 4, 5, 6}, want: "lead:6 v1 -1"},
-		{name: "a working voter stays while another is down", voters: ids{1, 2, 3}, down: ids{2}, to: ids{1, 2, 4}, want: "+4 wait ^4 stuck:2"},
+		{name: "one nearly done is finished", voters: ids{1, 4, 5, 6}, want: "[4 5 6] lead:6 ! -1"},
+		{name: "a working voter stays while another is down", voters: ids{1, 2, 3}, down: ids{2}, to: ids{1, 2, 4}, want: "+4 wait stuck:2"},
 		{name: "nothing is sent to a node that is down", voters: ids{1, 2, 3}, down: ids{4}, to: ids{1, 2, 4}, want: "stuck:4"},
 		{name: "a copyset that is too small", voters: ids{1, 2, 3}, to: ids{1, 2}, want: ""},
 	} {
@@ -128,19 +131,32 @@ func TestOneNewNodeRelievesFullOnes(t *testing.T) {
 }
 
 func TestAMovingRangeCanLoseAnyOneZone(t *testing.T) {
-	v, r, to := viewOf(nil), &Range{Descriptor: on(2, ids{1, 2, 3})}, Copyset{1, 2, 6}
-	v.Fleet = fleetOf(3, 2, 2, 2) // n3 and n6 share a zone
-	var shown error
-	for a := v.Next(r, to); a.Verb == Change; a = v.Next(r, to) {
-		r.Descriptor, _ = r.With(keyspace.Change{Step: a.Step, Node: a.Node})
-		voters := map[string]int{}
-		for _, m := range r.Members {
-			if n, _ := v.Fleet.Node(m.Node); !m.Learner {
-				if voters[n.Zone]++; r.Voters()-voters[n.Zone] < r.Majority() {
-					shown = fmt.Errorf("%v has no majority without zone %s", r.Descriptor, n.Zone)
+	for _, move := range []struct{ from, to ids }{
+		{ids{1, 2, 3}, ids{1, 2, 6}}, {ids{1, 2, 3}, ids{1, 5, 6}}, {ids{1, 2, 3}, ids{4, 5, 6}},
+		{ids{1, 2, 3}, ids{1, 2, 3, 4, 5}}, {ids{1, 2, 3, 4, 5}, ids{3, 4, 5}}, {ids{1, 2, 3, 4, 5}, ids{1, 2, 3, 4, 6}},
+	} {
+		v, r := viewOf(nil), &Range{Descriptor: on(2, move.from), Lagging: Newcomers(&Range{Descriptor: on(2, move.from)}, move.to)}
+		v.Fleet = fleetOf(len(move.to), 2, 2, 2) // n3 and n6 share a zone
+		for a := v.Next(r, move.to); a.Verb != Arrived; a = v.Next(r, move.to) {
+			switch a.Verb {
+			case Change:
+				r.Descriptor, _ = r.With(a.Change)
+			case TransferLeader:
+				v.Self = a.Node
+			case Wait:
+				r.Lagging = without(r.Lagging, a.Node) // the learners catch up one by one
+			default:
+				t.Fatalf("%v is stuck on its way to %v", r.Descriptor, move.to)
+			}
+			for _, lost := range v.Fleet.Nodes {
+				survives := func(m keyspace.Member) bool { n, _ := v.Fleet.Node(m.Node); return n.Zone != lost.Zone }
+				if !r.HasQuorum(survives) {
+					t.Errorf("%v has no quorum without zone %s", r.Descriptor, lost.Zone)
 				}
 			}
 		}
+		if !slices.Equal(r.StayingVoters(), move.to) || len(r.Members) != len(move.to) {
+			t.Errorf("%v has not arrived at %v", r.Descriptor, move.to)
+		}
 	}
-	knownissue.Expect(t, "zone-lost-during-move", shown)
 }

@@ -160,7 +160,7 @@ func (v *View) Settled(r *Range) bool {
 	}
 	var k setKey
 	for i, m := range r.Members {
-		if m.Learner {
+		if m.Vote() != keyspace.FullVote {
 			return false
 		}
 		k[i] = m.Node

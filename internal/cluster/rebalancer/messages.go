@@ -85,7 +85,7 @@ func (s *Rebalancer) handle(from keyspace.NodeID, m message) {
 		if m.yes {
 			s.splitter.expect(m.rangeID, m.weight[placement.Rate])
 		}
-		s.mover.inherit(m.rangeID, from, s.now()+restTime)
+		s.mover.inherit(m.rangeID, s.now()+restTime)
 	case missing:
 		s.registrar.suspect(m.node)
 	}

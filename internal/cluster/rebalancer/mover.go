@@ -56,9 +56,9 @@ func (v *mover) repair(led []*ledRange) {
 		switch next := v.view.Next(&w.Range, home); {
 		case next.Verb == placement.Arrived, next.Verb == placement.Stuck:
 			continue
-		case w.lost && slices.Contains(w.Broken, next.Node):
+		case w.lost && v.view.DropBroken(&w.Range).Verb == placement.Change:
 			// A lost member leaves without waiting for its turn to be copied. Until then, no member that reboots can complete its recovery.
-			home = placement.Unbroken(&w.Range)
+			home = v.view.Unbroken(&w.Range)
 		}
 		m, rank := newMove(w, home), 2
 		m.endangered = v.view.Endangered(&w.Range)
@@ -212,7 +212,7 @@ func (v *mover) advance(m *move) {
 		return
 	}
 	v.refresh(w, &status)
-	next := placement.Action{Verb: placement.TransferLeader, Node: m.transferee}
+	next := placement.TransferLeader.On(m.transferee)
 	if m.transferee == 0 {
 		next = v.view.Next(&w.Range, m.to)
 	}
@@ -233,13 +233,12 @@ func (v *mover) advance(m *move) {
 	case next.Step == keyspace.AddLearner:
 		v.change(m, keyspace.Change{Step: next.Step, Node: next.Node, Store: p.store})
 	case next.Verb == placement.Change:
-		v.change(m, keyspace.Change{Step: next.Step, Node: next.Node})
+		v.change(m, next.Change)
 	}
 }
 
-// inherit finishes another node's move, once that has transferred the leadership here. Home
-// would find a copyset among the voters too, but if there are two, perhaps not the one meant.
-func (v *mover) inherit(id keyspace.RangeID, from keyspace.NodeID, deadline time.Duration) {
+// inherit finishes another node's move, as soon as that has transferred the leadership here.
+func (v *mover) inherit(id keyspace.RangeID, deadline time.Duration) {
 	delete(v.inheriting, id)
 	status, ok := v.cfg.Host.Replica(id)
 	if !ok || v.now() > deadline {
@@ -247,17 +246,11 @@ func (v *mover) inherit(id keyspace.RangeID, from keyspace.NodeID, deadline time
 	}
 	if !status.Leading {
 		v.inheriting[id] = true
-		v.after(pollPeriod, func() { v.inherit(id, from, deadline) })
+		v.after(pollPeriod, func() { v.inherit(id, deadline) })
 		return
 	}
-	var to placement.Copyset
-	for _, m := range status.Range.Members {
-		if m.Node != from {
-			to = append(to, m.Node)
-		}
-	}
 	if w := v.trackRange(&status); !w.busy() {
-		v.begin(newMove(w, to))
+		v.begin(newMove(w, w.StayingVoters()))
 	}
 }
 

@@ -183,20 +183,10 @@ func (v *rangeView) mayVote(m keyspace.Member) bool {
 	return there && h.on.Running && !h.Waiting
 }
 
-func hasMajority(d *keyspace.Descriptor, counts func(keyspace.Member) bool) bool {
-	voters := 0
-	for _, m := range d.Members {
-		if !m.Learner && counts(m) {
-			voters++
-		}
-	}
-	return voters >= d.Majority()
-}
-
 // whole reports whether the best log is sure to have every write that the range has acknowledged. A change of members
 // at its end may have been committed, so that takes a majority both before and after the change.
 func (v *rangeView) whole() bool {
-	return hasMajority(v.desc, v.remembers) && hasMajority(v.best().Latest, v.remembers)
+	return v.desc.HasQuorum(v.remembers) && v.best().Latest.HasQuorum(v.remembers)
 }
 
 // current reports whether a member is there, with no doubt about its log.
@@ -208,7 +198,7 @@ func (v *rangeView) current(m keyspace.Member) bool {
 // loneVoterInDoubt reports whether the range has one voter, which has started without its mark. Nobody can vouch for
 // that.
 func (v *rangeView) loneVoterInDoubt() bool {
-	return v.desc.Voters() == 1 && !hasMajority(v.desc, v.current)
+	return v.desc.Voters() == 1 && !v.desc.HasQuorum(v.current)
 }
 
 // excuses returns one for each member that the others might otherwise wait for in vain.

@@ -203,9 +203,9 @@ func (c *census) assessRange(v *rangeView, n *needs) {
 	name := Name(v.desc)
 	willRemember := func(m keyspace.Member) bool { return v.remembers(m) || c.awaitsSplit(v, m) }
 	switch excuses := v.excuses(); {
-	case hasMajority(v.desc, v.mayVote):
+	case v.desc.HasQuorum(v.mayVote):
 		// Until a majority has caught up, a split in the log may yet bring to light a child that needs a remedy of its own.
-		if !slices.ContainsFunc(v.holdings, func(h held) bool { return h.Leading }) || !hasMajority(v.desc, v.current) {
+		if !slices.ContainsFunc(v.holdings, func(h held) bool { return h.Leading }) || !v.desc.HasQuorum(v.current) {
 			n.electing = append(n.electing, name)
 		}
 	case v.loneVoterInDoubt() && (c.directory.Fleet().Replicas != 1 || !v.whole()):
@@ -214,7 +214,7 @@ func (c *census) assessRange(v *rangeView, n *needs) {
 		n.excuses = append(n.excuses, excuses...)
 	case v.whole():
 		n.electing = append(n.electing, name)
-	case hasMajority(v.desc, willRemember):
+	case v.desc.HasQuorum(willRemember):
 		n.behind = append(n.behind, name)
 	default:
 		n.lost = append(n.lost, name)

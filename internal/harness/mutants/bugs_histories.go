@@ -41,7 +41,7 @@ var _ = register([]bug{
 	}},
 	{name: "excused-member-stays", edits: []edit{
 		{"multiraft/host/janitor.go", "j.host.excuses.removeMembers()", ""},
-		{"multiraft/host/excuses.go", "return due && (c.Step", "return due || due && (c.Step"},
+		{"multiraft/host/excuses.go", "return due && !isRemoval", "return due || due && !isRemoval"},
 	}},
 	{name: "forgotten-child-lives-on", edits: []edit{
 		{"multiraft/host/lifecycle.go", "if proof.IsDirectory() ||", "if true ||"},

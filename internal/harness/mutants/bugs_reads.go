@@ -3,7 +3,7 @@ package main
 // These bugs serve stale reads.
 var _ = register([]bug{
 	{name: "read-without-leadership-check", edits: []edit{
-		{"multiraft/readindex/readindex.go", "read.State.Need == 0", "true"},
+		{"multiraft/readindex/readindex.go", "read.State.Need.Reached()", "true"},
 	}},
 	{name: "read-ignores-pending-split", edits: []edit{ // trap 14
 		{"multiraft/replica/proposer.go", "l.raiseReadBarrier(id.Index)", ""},
@@ -16,6 +16,8 @@ var _ = register([]bug{
 	}},
 	{name: "learner-confirms-read", edits: []edit{
 		{"multiraft/replica/leadership.go", "if !f.Learner {\n\t\t\t\tl.reads.Voters", "if true {\nl.reads.Voters"},
+		{"multiraft/readindex/round.go", "ballot{position, voter.Vote()}), needAtBest.With(voter.Vote())",
+			"ballot{position, keyspace.FullVote}), needAtBest.With(keyspace.FullVote)"},
 	}},
 	{name: "recovering-replica-confirms-read", edits: []edit{
 		{"multiraft/replica/ready.go", "p.term = 0", ""},
@@ -27,6 +29,6 @@ var _ = register([]bug{
 		{"multiraft/host/applier.go", "if !g.stillReads(read.State) {", "if false {"},
 	}},
 	{name: "one-voter-confirms-read", edits: []edit{
-		{"multiraft/replica/leadership.go", "Need: r.desc.Majority() - 1}", "Need: min(1, r.desc.Majority()-1)}"},
+		{"multiraft/replica/leadership.go", "Need: l.need}", "Need: l.need}\nif l.need.Lacks() > 1 { l.reads.Need = keyspace.MajorityOf(1) }"},
 	}},
 })

@@ -42,7 +42,7 @@ var _ = register([]bug{
 			"if r.leaderFast.enteredAt == 0 { r.sendSnapshot(keyspace.ReplicaID(m.GetTo())) }"},
 	}},
 	{name: "fast-leader-counts-learners", edits: []edit{
-		{"multiraft/replica/fastpath_leader.go", "!f.Learner && f.match > log.Commit", "f.match > log.Commit"},
+		{"multiraft/replica/fastpath_leader.go", "need.With(f.Vote())", "need.With(keyspace.FullVote)"},
 	}},
 	{name: "fast-leader-counts-itself-unsynced", edits: []edit{
 		{"multiraft/replica/fastpath_leader.go", "if l.synced > log.Commit {", "if true {"},

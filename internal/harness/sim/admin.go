@@ -61,15 +61,21 @@ func (r *run) changeMember() {
 	r.atLeader(r.anyRange(), func(m *core.Member, d *keyspace.Descriptor) {
 		change := keyspace.Change{Step: keyspace.AddLearner, Node: to.Node, Store: to.Store}
 		switch member, ok := d.On(to.Node); {
-		case ok && member.Learner:
-			change.Step = world.Pick(r.World, keyspace.Promote, keyspace.RemoveLearner)
-		case ok && d.Voters() > r.Config.Replicas:
-			change.Step = keyspace.Demote
+		case d.IsJoint():
+			change = keyspace.Change{Step: keyspace.LeaveJoint}
+		case member.Learner && r.Chance(0.3):
+			change.Step = keyspace.RemoveLearner
 		case ok:
-			return
+			change = keyspace.Change{Step: keyspace.EnterJoint, Voters: r.anyVoters(d)}
 		}
-		m.Host.Change(d.ID, d.Epoch, change, r.traceOutcome("%v: step %d for n%d", d, change.Step, to.Node))
+		m.Host.Change(d.ID, d.Epoch, change, r.traceOutcome("%v: %+v", d, change))
 	})
+}
+
+// anyVoters draws some of a range's members: at least as many as it should have voters, if it has so many.
+func (r *run) anyVoters(d *keyspace.Descriptor) []keyspace.NodeID {
+	spare := max(len(d.Members)-r.Config.Replicas, 0)
+	return idsOf(r.shuffled(r.machinesOf(d))[world.Pick(r.World, spare, r.IntN(spare+1)):])
 }
 
 // drain empties a node for a while, if the others can take its replicas.

@@ -63,14 +63,14 @@ func (r *run) divide(id keyspace.RangeID, spared *cluster.Machine, then func(*pa
 
 // minority draws as many of a range's voters as can be outvoted, and all its learners. The leader is first in line.
 func (r *run) minority(d *keyspace.Descriptor, leader, spared *cluster.Machine) (minority []*cluster.Machine) {
-	votersLeft := d.Voters() - d.Majority()
+	rest := d.Tally(func(keyspace.Member) bool { return true })
 	for _, m := range append([]*cluster.Machine{leader}, r.shuffled(r.machinesOf(d))...) {
 		switch member, _ := d.On(m.ID); {
 		case m == spared || slices.Contains(minority, m):
 		case member.Learner:
 			minority = append(minority, m)
-		case votersLeft > 0:
-			minority, votersLeft = append(minority, m), votersLeft-1
+		case rest.Without(member.Vote()).Reached():
+			minority, rest = append(minority, m), rest.Without(member.Vote())
 		}
 	}
 	return minority

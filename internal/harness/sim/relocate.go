@@ -68,6 +68,10 @@ func (r *run) stepTowards(id keyspace.RangeID, to []*cluster.Machine) (arrived b
 		return false
 	}
 	d := s.Range
+	if d.IsJoint() {
+		r.leaveJoint(leader, d)
+		return false
+	}
 	for _, m := range to {
 		if _, ok := d.On(m.ID); !ok {
 			r.change(d, keyspace.AddLearner, m)
@@ -75,27 +79,31 @@ func (r *run) stepTowards(id keyspace.RangeID, to []*cluster.Machine) (arrived b
 		}
 	}
 	for _, m := range to {
-		if member, _ := d.On(m.ID); member.Learner {
-			if _, installed := m.Replica(id); installed {
-				r.change(d, keyspace.Promote, m)
-			}
+		member, _ := d.On(m.ID)
+		if _, installed := m.Replica(id); member.Learner && !installed {
 			return false
 		}
 	}
-	for _, m := range r.machinesOf(d) {
-		switch member, _ := d.On(m.ID); {
-		case slices.Contains(to, m):
-			continue
-		case m == leader:
-			leader.Do(func(m *core.Member) { m.Host.Transfer(id, to[0].ID) })
-		case member.Learner:
-			r.change(d, keyspace.RemoveLearner, m)
-		default:
-			r.change(d, keyspace.Demote, m)
-		}
-		return false
+	switch leavers := without(r.machinesOf(d), to); {
+	case !slices.Equal(d.StayingVoters(), idsOf(to)):
+		r.propose(d, keyspace.Change{Step: keyspace.EnterJoint, Voters: idsOf(to)})
+	case len(leavers) > 0:
+		r.change(d, keyspace.RemoveLearner, leavers[0])
+	default:
+		return true
 	}
-	return true
+	return false
+}
+
+// leaveJoint is in no hurry, so that faults find the range joint. A leader that is leaving may or may not hand over.
+func (r *run) leaveJoint(leader *cluster.Machine, d *keyspace.Descriptor) {
+	switch self, _ := d.On(leader.ID); {
+	case r.Chance(0.8):
+	case self.Leaving && r.Chance(0.7):
+		leader.Do(func(m *core.Member) { m.Host.Transfer(d.ID, d.StayingVoters()[0]) })
+	default:
+		r.propose(d, keyspace.Change{Step: keyspace.LeaveJoint})
+	}
 }
 
 // change asks for one step, which is refused if d is out of date. Only a running node can be added.
@@ -106,8 +114,12 @@ func (r *run) change(d *keyspace.Descriptor, step keyspace.Step, m *cluster.Mach
 	} else if step == keyspace.AddLearner {
 		return
 	}
+	r.propose(d, change)
+}
+
+func (r *run) propose(d *keyspace.Descriptor, change keyspace.Change) {
 	r.atLeader(d.ID, func(leader *core.Member, _ *keyspace.Descriptor) {
-		leader.Host.Change(d.ID, d.Epoch, change, r.traceOutcome("%v: step %d for %v", d, step, m))
+		leader.Host.Change(d.ID, d.Epoch, change, r.traceOutcome("%v: %+v", d, change))
 	})
 }
 
@@ -116,6 +128,14 @@ func (r *run) machinesOf(d *keyspace.Descriptor) (machines []*cluster.Machine) {
 		machines = append(machines, r.Machine(member.Node))
 	}
 	return machines
+}
+
+func idsOf(machines []*cluster.Machine) (ids []keyspace.NodeID) {
+	for _, m := range machines {
+		ids = append(ids, m.ID)
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 func (r *run) shuffled(machines []*cluster.Machine) []*cluster.Machine {

@@ -88,23 +88,31 @@ func (x *excuses) voidChecks(from keyspace.NodeID, checks []readindex.TermCheck)
 
 // nextRemoval returns the next step in removing the excused members of a range, if it has any.
 func (x *excuses) nextRemoval(d *keyspace.Descriptor) (keyspace.Change, bool) {
+	var excused []keyspace.NodeID
 	for _, e := range x.of(d.ID) {
-		if _, stillOurs := d.Member(e.GivenTo); !stillOurs {
-			continue
-		}
-		if m, member := d.Member(e.Replica); member && m.Learner {
-			return keyspace.Change{Step: keyspace.RemoveLearner, Node: m.Node}, true
-		} else if member {
-			return keyspace.Change{Step: keyspace.Demote, Node: m.Node}, true
+		_, stillOurs := d.Member(e.GivenTo)
+		if m, member := d.Member(e.Replica); member && stillOurs {
+			excused = append(excused, m.Node)
 		}
 	}
-	return keyspace.Change{}, false
+	if len(excused) == 0 {
+		return keyspace.Change{}, false
+	}
+	others := slices.DeleteFunc(d.StayingVoters(), func(n keyspace.NodeID) bool { return slices.Contains(excused, n) })
+	switch {
+	case d.IsJoint():
+		return keyspace.Change{Step: keyspace.LeaveJoint}, true
+	case len(others) < d.Voters():
+		return keyspace.Change{Step: keyspace.EnterJoint, Voters: others}, true
+	}
+	return keyspace.Change{Step: keyspace.RemoveLearner, Node: excused[0]}, true
 }
 
 // comeBefore reports whether a change must wait for excused members to be removed. A new member would still hear them.
 func (x *excuses) comeBefore(d *keyspace.Descriptor, c keyspace.Change) bool {
 	removal, due := x.nextRemoval(d)
-	return due && (c.Step != removal.Step || c.Node != removal.Node)
+	isRemoval := c.Step == removal.Step && c.Node == removal.Node && slices.Equal(c.Voters, removal.Voters)
+	return due && !isRemoval
 }
 
 // removeMembers takes the next step in each range that is led here. The janitor's next pass repeats any that fails.

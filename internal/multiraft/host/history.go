@@ -3,7 +3,6 @@ package host
 import (
 	"cmp"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -113,19 +112,20 @@ func (b *historyBudget) roomOn(node keyspace.NodeID) time.Duration {
 
 // roomIn returns for how long a history a range's members have room.
 func (b *historyBudget) roomIn(d *keyspace.Descriptor) time.Duration {
-	least, voters := unlimited, make([]time.Duration, 0, 8)
+	room := unlimited
 	for _, m := range d.Members {
-		room := b.roomOn(m.Node)
-		least = min(least, room)
-		if isUp := m.Node == b.host.self.Node || b.host.isLive(m.Node); isUp && !m.Learner {
-			voters = append(voters, room)
+		room = min(room, b.roomOn(m.Node))
+	}
+	for i := 0; i < len(d.Members) && room < minorityWindow; i++ {
+		window := min(b.roomOn(d.Members[i].Node), minorityWindow)
+		keepsWindow := func(m keyspace.Member) bool {
+			return (m.Node == b.host.self.Node || b.host.isLive(m.Node)) && b.roomOn(m.Node) >= window
+		}
+		if window > room && d.HasQuorum(keepsWindow) {
+			room = window
 		}
 	}
-	if least >= minorityWindow || len(voters) < d.Majority() {
-		return least
-	}
-	slices.Sort(voters)
-	return min(minorityWindow, voters[len(voters)-d.Majority()])
+	return room
 }
 
 // reviewHistory limits the range's window to the room that there is. Only an entry can trim, so it has an idle leader

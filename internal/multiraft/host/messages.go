@@ -114,13 +114,7 @@ func (h *Host) shouldPutOff(d *keyspace.Descriptor, m *replica.Message) bool {
 }
 
 func (h *Host) othersSuffice(d *keyspace.Descriptor) bool {
-	fit := 0
-	for _, m := range d.Members {
-		if !m.Learner && m.Node != h.self.Node && h.cfg.Liveness.Get(m.Node).Fit() {
-			fit++
-		}
-	}
-	return fit >= d.Majority()
+	return d.HasQuorum(func(m keyspace.Member) bool { return m.Node != h.self.Node && h.cfg.Liveness.Get(m.Node).Fit() })
 }
 
 func (a *applier) busy() bool {

@@ -117,25 +117,29 @@ func (g *group) conclude(index uint64) {
 		return
 	}
 	delete(g.verifications, index)
-	votes := map[uint64]int{}
+	carried, agreed := map[uint64]bool{}, false // by each sum that a voter has
 	for _, m := range v.Range.Members {
 		if sum, ok := v.Sums[m.Node]; ok && !m.Learner {
-			votes[sum]++
+			carried[sum] = v.quorumHas(sum)
+			agreed = agreed || carried[sum]
 		}
 	}
-	agreed := false
-	for _, n := range votes {
-		agreed = agreed || n >= v.Range.Majority()
-	}
 	for _, m := range v.Range.Members {
-		if sum, ok := v.Sums[m.Node]; ok && votes[sum] < v.Range.Majority() && (agreed || len(votes) > 1) {
+		if sum, ok := v.Sums[m.Node]; ok && !carried[sum] && (agreed || len(carried) > 1) {
 			g.reportMismatch(m, v, agreed)
 		}
 	}
-	if votes[v.Sums[g.host.self.Node]] >= v.Range.Majority() && !v.Range.IsDirectory() {
+	if carried[v.Sums[g.host.self.Node]] && !v.Range.IsDirectory() {
 		g.auditRows(v)
 	}
 	g.host.later(func(error) { v.done(v.Verdict, nil) })(nil)
+}
+
+func (v *verification) quorumHas(sum uint64) bool {
+	return v.Range.HasQuorum(func(m keyspace.Member) bool {
+		given, answered := v.Sums[m.Node]
+		return answered && given == sum
+	})
 }
 
 // auditRows checks the rows on which a majority agree against their RowSum. No replica could repair a difference.

@@ -71,7 +71,7 @@ func (h *Host) vouchers() *replica.ReadState {
 	slices.SortFunc(s.Voters, func(a, b keyspace.Member) int {
 		return cmp.Or(cmp.Compare(neighbours[b.Node].Boot, neighbours[a.Node].Boot), cmp.Compare(a.Node, b.Node))
 	})
-	s.Voters, s.Need = s.Voters[:min(len(s.Voters), maxVouchers)], 1
+	s.Voters, s.Need = s.Voters[:min(len(s.Voters), maxVouchers)], keyspace.MajorityOf(1)
 	if d := h.cfg.RangeOf(keyspace.DirectoryRange); d != nil && len(s.Voters) == 0 { // a node without replicas may have no neighbour
 		for _, m := range d.Members {
 			if m.Node != h.self.Node && !h.cfg.Removed(m.Node) {

@@ -135,7 +135,7 @@ func (s *Service) Confirm(reads []Read) {
 			}
 			read.State = vouchers
 		}
-		if read.State.Need == 0 {
+		if read.State.Need.Reached() {
 			read.Call.Finish(command.Done)
 		} else {
 			r.add(read)

@@ -56,7 +56,7 @@ func TestAReadEndsAsSoonAsItsVotersHaveDecided(t *testing.T) {
 			finished := 0
 			call := &command.Call{Caller: command.CallerFunc(func(*command.Call) { finished++ })}
 			voters := []keyspace.Member{{Node: 2}, {Node: 3}, {Node: 4}, {Node: 5}}
-			s.Confirm([]Read{{call, &replica.ReadState{Range: &keyspace.Descriptor{}, Voters: voters, Need: 2}}})
+			s.Confirm([]Read{{call, &replica.ReadState{Range: &keyspace.Descriptor{}, Voters: voters, Need: keyspace.MajorityOf(3)}}})
 
 			for _, a := range test.answers {
 				if finished > 0 {
@@ -83,7 +83,7 @@ func TestAReadWaitsForASlowVoterButNotForOneThatWasSilentAlready(t *testing.T) {
 		s.GiveUpOnSilent()
 		var finishedAt time.Duration
 		call := &command.Call{Caller: command.CallerFunc(func(*command.Call) { finishedAt = world.now })}
-		s.Confirm([]Read{{call, &replica.ReadState{Range: &keyspace.Descriptor{}, Voters: []keyspace.Member{{Node: 2}}, Need: 1}}})
+		s.Confirm([]Read{{call, &replica.ReadState{Range: &keyspace.Descriptor{}, Voters: []keyspace.Member{{Node: 2}}, Need: keyspace.MajorityOf(1)}}})
 		for world.now < 800*time.Millisecond {
 			world.now += expiryPeriod
 			s.expire()
@@ -104,7 +104,7 @@ func TestAnOldCopyOfAVoterConfirmsNoRead(t *testing.T) {
 		voter.cfg.Fence = fence.New(fence.Config{Runtime: world, Incarnation: incarnation})
 		confirmed := false
 		call := &command.Call{Caller: command.CallerFunc(func(*command.Call) { confirmed = true })}
-		state := &replica.ReadState{Range: &keyspace.Descriptor{}, Voters: []keyspace.Member{{Node: 2}}, Need: 1}
+		state := &replica.ReadState{Range: &keyspace.Descriptor{}, Voters: []keyspace.Member{{Node: 2}}, Need: keyspace.MajorityOf(1)}
 		leader.Confirm([]Read{{call, state}})
 		err := leader.receive(2, append(voter.header(nil, answer, 0), byte(Confirmed)))
 		if err != nil || confirmed != counts {
@@ -116,8 +116,8 @@ func TestAnOldCopyOfAVoterConfirmsNoRead(t *testing.T) {
 func TestReadsShareACheckOnlyWithTheSameStateAndCredential(t *testing.T) {
 	s := new(still).start()
 	voters := []keyspace.Member{{Node: 2}}
-	earlier := &replica.ReadState{Range: &keyspace.Descriptor{ID: 5}, Term: 1, Voters: voters, Need: 1}
-	later := &replica.ReadState{Range: earlier.Range, Term: 2, Voters: voters, Need: 1}
+	earlier := &replica.ReadState{Range: &keyspace.Descriptor{ID: 5}, Term: 1, Voters: voters, Need: keyspace.MajorityOf(1)}
+	later := &replica.ReadState{Range: earlier.Range, Term: 2, Voters: voters, Need: keyspace.MajorityOf(1)}
 	var reads []Read
 	for _, state := range []*replica.ReadState{earlier, earlier, later, later} {
 		reads = append(reads, Read{&command.Call{Caller: command.CallerFunc(func(*command.Call) {})}, state})

@@ -38,17 +38,24 @@ type pending struct {
 // poll is one term check to each of a range's other voters. The reads of a round that have the same leader's state
 // and the same credential share it, since all of them were made before it was sent.
 type poll struct {
-	state         *replica.ReadState
-	credential    command.Credential
-	need, unheard int32
-	decided       bool
-	verdict       command.Status
+	state      *replica.ReadState
+	credential command.Credential
+	need       keyspace.Quorum // beyond the voters that have confirmed
+	needAtBest keyspace.Quorum // if all that have yet to answer confirm too
+	decided    bool
+	verdict    command.Status
+}
+
+// ballot is the position of a poll, and what one node's answer counts for in it.
+type ballot struct {
+	poll int32
+	vote keyspace.Vote
 }
 
 // nodeQuery is a round's term checks for one node, and what its answer decided.
 type nodeQuery struct {
 	node    keyspace.NodeID
-	polls   []int32 // in the order of the checks
+	polls   []ballot // in the order of the checks
 	message []byte
 
 	// These are set once, by the node's answer.
@@ -96,20 +103,18 @@ func (p *poll) covers(read Read) bool {
 }
 
 func (r *round) addPoll(state *replica.ReadState, credential command.Credential) (position int32) {
-	position = int32(len(r.polls))
+	position, needAtBest := int32(len(r.polls)), state.Need
 	for i := range state.Voters {
 		voter := &state.Voters[i]
 		a := r.queryOf(voter.Node)
 		if a == nil {
 			a = r.begin(voter.Node)
 		}
-		a.polls = append(a.polls, position)
+		a.polls, needAtBest = append(a.polls, ballot{position, voter.Vote()}), needAtBest.With(voter.Vote())
 		a.message = wire.Uint(wire.Uint(wire.Uint(a.message, state.Range.ID), voter.Replica), state.Term)
 		a.message = credential.Append(a.message)
 	}
-	r.polls = append(r.polls, poll{
-		state: state, credential: credential, need: int32(state.Need), unheard: int32(len(state.Voters)),
-	})
+	r.polls = append(r.polls, poll{state: state, credential: credential, need: state.Need, needAtBest: needAtBest})
 	return position
 }
 
@@ -132,19 +137,21 @@ func (r *round) queryOf(node keyspace.NodeID) *nodeQuery {
 }
 
 // count takes one voter's result, and reports whether that has decided the poll.
-func (p *poll) count(result Result) (decides bool) {
+func (p *poll) count(vote keyspace.Vote, result Result) (decides bool) {
 	if p.decided {
 		return false
 	}
-	if p.unheard--; result == Confirmed {
-		p.need--
+	if result == Confirmed {
+		p.need = p.need.With(vote)
+	} else {
+		p.needAtBest = p.needAtBest.Without(vote)
 	}
 	switch {
-	case p.need == 0:
+	case p.need.Reached():
 		p.verdict = command.Done
 	case result == Revoked:
 		p.verdict = command.Unauthenticated
-	case p.need > p.unheard || result == Superseded:
+	case !p.needAtBest.Reached() || result == Superseded:
 		p.verdict = command.Unavailable
 	default:
 		return false
@@ -155,8 +162,8 @@ func (p *poll) count(result Result) (decides bool) {
 
 // decide counts a node's results, and moves the reads that they decide to a. It returns how many those are.
 func (r *round) decide(a *nodeQuery, results []byte) (decided int) {
-	for i, position := range a.polls {
-		if p := &r.polls[position]; p.count(Result(results[i])) && p.verdict == command.Unavailable {
+	for i, b := range a.polls {
+		if p := &r.polls[b.poll]; p.count(b.vote, Result(results[i])) && p.verdict == command.Unavailable {
 			a.denied = append(a.denied, p.state.Range.ID)
 		}
 	}

@@ -324,31 +324,23 @@ func (e *election) voteSynced() {
 
 // needsStallingDisk reports whether the voters in reach make a majority only with some that have stalled lately, or take as long over every sync.
 func (e *election) needsStallingDisk() bool {
-	r, steady := e.r, 0
-	for _, m := range r.desc.Members {
-		n := r.host.Neighbour(m.Node)
-		prompt := n.Fit() && r.now >= n.SteadyAt && n.SlowSync < time.Second
+	r := e.r
+	isPrompt := func(m keyspace.Member) bool {
 		if own := r.host.Health(); m.Replica == r.self {
-			prompt = !own.Stalled && own.SlowSync < time.Second
+			return !own.Stalled && own.SlowSync < time.Second
 		}
-		if prompt && !m.Learner {
-			steady++
-		}
+		n := r.host.Neighbour(m.Node)
+		return n.Fit() && r.now >= n.SteadyAt && n.SlowSync < time.Second
 	}
-	return steady < r.desc.Majority() && e.majorityInReach()
+	return !r.desc.HasQuorum(isPrompt) && e.majorityInReach()
 }
 
 // announceLeaderless sends a recovery request that asks for no response.
 func (e *election) announceLeaderless() { e.r.recovery.sendRequests(e.r.desc.Members, 0, 0) }
 
 func (e *election) majorityInReach() bool {
-	r, n := e.r, 0
-	for _, m := range r.desc.Members {
-		if !m.Learner && (m.Replica == r.self || r.host.Neighbour(m.Node).Live) {
-			n++
-		}
-	}
-	return n >= r.desc.Majority()
+	r := e.r
+	return r.desc.HasQuorum(func(m keyspace.Member) bool { return m.Replica == r.self || r.host.Neighbour(m.Node).Live })
 }
 
 // resetBackoff hastens the next campaign, since a member's node has come or gone.

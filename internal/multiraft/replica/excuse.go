@@ -49,15 +49,12 @@ func (c *recovery) sharesWaivers(response *Message) bool {
 	return true
 }
 
-// excusedTooMany reports whether we do without some members, and the voters that remember their logs are no majority.
+// excusedTooMany reports whether we do without some members, and the voters that remember their logs are no quorum.
 func (c *recovery) excusedTooMany() bool {
-	s, remembering := c.survey, 0
-	for _, m := range s.members.Members {
+	s := c.survey
+	remembers := func(m keyspace.Member) bool {
 		_, answered := s.answered[m.Replica]
-		intactSelf := m.Replica == c.r.self && c.r.log.Recovery != raftlog.Amnesiac
-		if !m.Learner && (answered || intactSelf) {
-			remembering++
-		}
+		return answered || m.Replica == c.r.self && c.r.log.Recovery != raftlog.Amnesiac
 	}
-	return len(c.waived(s.members)) > 0 && remembering < s.members.Majority()
+	return len(c.waived(s.members)) > 0 && !s.members.HasQuorum(remembers)
 }

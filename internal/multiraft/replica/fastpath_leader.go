@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/health"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
@@ -30,7 +31,7 @@ const (
 //     We are therefore a voter throughout: raft deposes a leader as soon as it applies its own demotion.
 //   - Every uncommitted entry is of our own term, since it is entered with nothing uncommitted.
 //     So Raft's rule against counting the replicas of an earlier term's entry never arises,
-//     and an entry is committed just when a majority of the voters have it on disk.
+//     and an entry is committed just when a quorum of the voters has it on disk.
 //   - Our own copy counts only once the log has synced it, and a learner's never does. A follower's match
 //     never falls within a term. One whose disk has gone back deposes us before it takes part again: see recovery.
 //   - It sends each entry after its predecessor, with the commit index, to the followers that are live. One
@@ -41,8 +42,8 @@ const (
 // restoreLeader), and must come to our commit index by its own count. If it does not, the node stops.
 type leaderFastPath struct {
 	r         *Replica
-	enteredAt uint64 // the last index, and the commit index, at that time
-	majority  int    // of the voters
+	enteredAt uint64          // the last index, and the commit index, at that time
+	quorum    keyspace.Quorum // of the range
 }
 
 func (p *leaderFastPath) active() bool { return p.r.raft == nil && p.r.leadership != nil }
@@ -136,7 +137,7 @@ func (p *leaderFastPath) append(round *Round, calls []*command.Call) bool {
 	}
 	r, l := p.r, p.r.leadership
 	if !p.active() {
-		r.raft, p.enteredAt, p.majority = nil, r.log.Commit, r.desc.Majority()
+		r.raft, p.enteredAt, p.quorum = nil, r.log.Commit, r.desc.Quorum()
 	}
 	if r.log.Last().Term != r.log.Term {
 		panic(fmt.Sprintf("%v: the leader of term %d follows on from entry %+v", r.desc, r.log.Term, r.log.Last()))
@@ -195,16 +196,16 @@ func (r *Replica) RoundSynced(id raftlog.EntryID) { r.LogSynced(&LogWrite{Replic
 func (p *leaderFastPath) commit() {
 	log, l := p.r.log, p.r.leadership
 	for ; log.Commit < log.Last().Index; log.Commit++ {
-		have := 0
-		if l.synced > log.Commit {
-			have++
+		need := l.need
+		if l.synced <= log.Commit {
+			need = p.quorum
 		}
 		for i := range l.followers {
-			if f := &l.followers[i]; !f.Learner && f.match > log.Commit {
-				have++
+			if f := &l.followers[i]; f.match > log.Commit {
+				need = need.With(f.Vote())
 			}
 		}
-		if have < p.majority {
+		if !need.Reached() {
 			return
 		}
 	}

@@ -29,7 +29,8 @@ type leadership struct {
 	r         *Replica
 	began     time.Duration
 	followers []follower
-	quorate   bool // a majority's nodes are live
+	need      keyspace.Quorum // of the followers, beyond our own vote
+	quorate   bool            // a majority's nodes are live
 
 	// readBarrier is the last entry that reads must wait for: the first of this
 	// term, or a later one that changes the descriptor.
@@ -113,6 +114,22 @@ func (l *leadership) syncFollowers() {
 		followers = append(followers, f)
 	}
 	l.followers, l.reads, l.probing = followers, nil, true
+	l.need = l.r.desc.Tally(func(m keyspace.Member) bool { return m.Replica == l.r.self })
+}
+
+// hasQuorum reports whether we and the followers that count can decide for the range.
+func (l *leadership) hasQuorum(counts func(*follower) bool) bool {
+	return l.followersReach(l.need, counts)
+}
+
+// followersReach reports whether the followers that count have the votes that are needed.
+func (l *leadership) followersReach(need keyspace.Quorum, counts func(*follower) bool) bool {
+	for i := range l.followers {
+		if f := &l.followers[i]; counts(f) {
+			need = need.With(f.Vote())
+		}
+	}
+	return need.Reached()
 }
 
 // follower returns nil for one that is no member, and for any if l is nil.
@@ -147,7 +164,7 @@ func (l *leadership) readState() *ReadState {
 		return nil
 	}
 	if r := l.r; l.reads == nil {
-		l.reads = &ReadState{Range: r.desc, Term: r.log.Term, Need: r.desc.Majority() - 1}
+		l.reads = &ReadState{Range: r.desc, Term: r.log.Term, Need: l.need}
 		for _, f := range l.followers {
 			if !f.Learner {
 				l.reads.Voters = append(l.reads.Voters, f.Member)
@@ -303,19 +320,19 @@ func (l *leadership) outOfSpace() bool {
 
 // dependsOn reports whether some members are short, and the others make no majority.
 func (l *leadership) dependsOn(selfShort bool, short func(*follower) bool) bool {
-	anyShort, withSpace := selfShort, 0
-	if !selfShort {
-		withSpace++
+	anyShort, need := selfShort, l.need
+	if selfShort {
+		need = l.r.desc.Quorum()
 	}
 	for i := range l.followers {
 		switch f := &l.followers[i]; {
 		case short(f):
 			anyShort = true
-		case !f.Learner && f.reachable() && !f.stalled && !l.r.snapshots[f.Replica]:
-			withSpace++
+		case f.reachable() && !f.stalled && !l.r.snapshots[f.Replica]:
+			need = need.With(f.Vote())
 		}
 	}
-	return anyShort && withSpace < l.r.desc.Majority()
+	return anyShort && !need.Reached()
 }
 
 // needs returns the worst shortage at which a follower should still take entries. l may be nil.
@@ -333,21 +350,17 @@ func (l *leadership) needs(id keyspace.ReplicaID) health.Shortage {
 
 // goesOnWithout reports whether a follower has missed entries, which a majority has taken that is still keeping up.
 func (l *leadership) goesOnWithout(f *follower) bool {
-	ahead := 1
-	for i := range l.followers {
-		other := &l.followers[i]
+	return f.match < l.r.log.Commit && l.hasQuorum(func(other *follower) bool {
 		declines := other.backoff.after == other.match && other.backoff.wait == maxFullBackoff
 		unheard := other != f && other.match == 0 && other.reachable() && l.r.now < l.began+quorumTicks*tick
-		if !other.Learner && (unheard || other.match > f.match && l.current(other) && !other.stalled && !declines) {
-			ahead++
-		}
-	}
-	return f.match < l.r.log.Commit && ahead >= l.r.desc.Majority()
+		keepsUp := l.current(other) && !other.stalled && !declines
+		return unheard || other.match > f.match && keepsUp
+	})
 }
 
 // reviewFollowers takes in what liveness says of the followers' nodes.
 func (l *leadership) reviewFollowers() {
-	r, liveVoters := l.r, 1
+	r := l.r
 	for i := range l.followers {
 		f := &l.followers[i]
 		n := r.host.Neighbour(f.Node)
@@ -363,11 +376,8 @@ func (l *leadership) reviewFollowers() {
 		}
 		f.live, f.stalled, f.boot = n.Live, n.Stalled, n.Boot
 		f.full, f.low, f.exhausted = n.Full, n.ReserveLow, n.ReserveExhausted
-		if f.live && !f.Learner {
-			liveVoters++
-		}
 	}
-	l.quorate = liveVoters >= r.desc.Majority()
+	l.quorate = l.hasQuorum(func(f *follower) bool { return f.live })
 }
 
 func (l *leadership) quiesced() bool { return l.tickAt == 0 }
@@ -378,16 +388,12 @@ func (l *leadership) mayQuiesce() bool {
 	if !l.quorate || l.transferring() || l.heartbeatSoon || l.r.applied.Index < last {
 		return false
 	}
-	voters := 1
 	for _, f := range l.followers {
 		if f.reachable() && (f.match < last || f.commit < last) {
 			return false
 		}
-		if f.reachable() && !f.Learner {
-			voters++
-		}
 	}
-	return voters >= l.r.desc.Majority() // or else raft must be ticked, to step down
+	return l.hasQuorum((*follower).reachable) // or else raft must be ticked, to step down
 }
 
 func (l *leadership) unquiesce() {

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -107,7 +108,7 @@ func restoreLeader(
 		return nil, err
 	}
 	err = node.Step(forgeCampaignNow(self))
-	for _, voter := range members.Voters {
+	for _, voter := range slices.Concat(members.Voters, members.LearnersNext) { // those are leaving, and still vote
 		err = cmp.Or(err, node.Step(forgeVote(voter, last.Term)))
 	}
 	if rest := last.Index - settled - 1; rest > 0 {

@@ -136,26 +136,22 @@ func TestBlankProposalsCommitOnlyByAcknowledgementsAndAreNeverSent(t *testing.T)
 	}
 }
 
-func TestRaftCommitsWithItsOffersUnansweredAndChangesMembersOnlyOnceToldWhatIsApplied(t *testing.T) {
+func TestRaftCommitsWithItsOffersUnansweredAndStandsOnlyOnceToldThatAChangeIsApplied(t *testing.T) {
 	b := newBareLeader(t)
-	// Raft logs an empty entry in place of a change that comes while another is pending.
-	changeIsTaken := func() bool {
-		b.must(b.ProposeConfChange(&pb.ConfChange{Type: pb.ConfChangeAddLearnerNode.Enum(), NodeId: new(uint64(4))}))
+	for index := uint64(12); index <= 13; index++ {
+		b.must(b.ProposeConfChange(&pb.ConfChange{}))
 		b.step(forgeFollowerAlive(2, 6))
-		last, _ := b.log.LastIndex()
-		if b.step(forgeAcknowledgement(2, 6, last)); b.BasicStatus().GetCommit() != last {
-			t.Fatalf("entry %d was not committed", last)
+		if b.step(forgeAcknowledgement(2, 6, index)); b.BasicStatus().GetCommit() != index {
+			t.Fatalf("entry %d was not committed", index)
 		}
-		entries, err := b.log.Entries(last, last+1, maxMessageBytes)
-		b.must(err)
-		return entries[0].GetType() == pb.EntryConfChange
 	}
-	first := changeIsTaken() // at 12
-	b.step(forgeApplied(11))
-	whilePending := changeIsTaken()
-	b.step(forgeApplied(13))
-	if afterwards := changeIsTaken(); !first || whilePending || !afterwards {
-		t.Errorf("a change is taken at first: %v; while one is pending: %v; afterwards: %v", first, whilePending, afterwards)
+	b.step(forgeLaterTerm(7))
+	for applied := uint64(11); applied <= 13; applied++ {
+		b.step(forgeApplied(applied))
+		b.step(forgeCampaignNow(1))
+		if stands := b.BasicStatus().RaftState == raft.StateCandidate; stands != (applied == 13) {
+			t.Errorf("with changes at 12 and 13, and %d applied, it stands: %v", applied, stands)
+		}
 	}
 }
 

@@ -57,6 +57,9 @@ func raftConfig(self keyspace.ReplicaID, applied uint64, log raft.Storage) *raft
 		MaxCommittedSizePerReady: maxOfferedBytes,
 		AsyncStorageWrites:       true, PreVote: true, CheckQuorum: true,
 		StepDownOnRemoval: true, DisableProposalForwarding: true,
+		// Raft cannot read our changes, so it cannot tell which of them leaves a joint configuration. proposeAdmin allows
+		// one at a time.
+		DisableConfChangeValidation: true,
 	}
 }
 

@@ -34,9 +34,12 @@ const recoveryRequestPeriod = 500 * time.Millisecond
 // The answers count only if their senders had met each other's present incarnations. Otherwise one
 // of them could go on committing with an earlier copy of another, after both had answered.
 //
+// The members are those of the newest descriptor that any answer shows, old voters and new alike. The range cannot have
+// acted on a descriptor two changes later, since a voter of ours would then know of the first.
+//
 // An operator can excuse a member that cannot answer: see excuse.go.
 //
-// Among five voters or more, it can do without some answers. Those who give them must then be
+// Among five voters or more, unless the range is joint, it can do without some answers. Those who give them must then be
 // normal, and a majority by themselves, so that every majority has one of them. The
 // others may still be counting what we forgot, and that is stopped in two ways:
 //
@@ -185,36 +188,32 @@ func (c *recovery) advance() {
 	}
 }
 
-// hopeless reports whether nothing can restore what may be lost: there is no answer, or there
-// are only learners and we were a majority by ourselves. That is for an operator to accept.
+// hopeless reports whether nothing can restore what may be lost: there is no answer, or we may
+// have been a quorum by ourselves. That is for an operator to accept.
 func (c *recovery) hopeless() bool {
-	unrestorable := len(c.survey.answered) == 0 || c.onlyVoterOf(c.survey.members)
+	unrestorable := len(c.survey.answered) == 0 || c.survey.members.IsSoleVoter(c.r.self)
 	return c.survey.alone || c.r.log.Recovery == raftlog.Amnesiac && unrestorable || c.excusedTooMany()
 }
 
-// othersSuffice reports whether a majority of the voters seem able to serve without us.
+// othersSuffice reports whether a quorum of the voters seems able to serve without us.
 func (c *recovery) othersSuffice() bool {
-	s, able := c.survey, 0
-	for _, m := range s.members.Members {
-		_, normal := s.normal[m.Replica]
-		if n := c.r.host.Neighbour(m.Node); normal && !m.Learner && (n.Fit() || n.Boot == 0) { // it may answer before its first heartbeat
-			able++
-		}
-	}
-	return able >= s.members.Majority()
+	return c.survey.members.HasQuorum(func(m keyspace.Member) bool {
+		_, normal := c.survey.normal[m.Replica]
+		n := c.r.host.Neighbour(m.Node)
+		return normal && (n.Fit() || n.Boot == 0) // it may answer before its first heartbeat
+	})
 }
 
 // majorityAnswered reports whether a majority of the voters, without us, have answered in this
 // round. They must agree on the members, and none may have begun another incarnation since.
 func (c *recovery) majorityAnswered() bool {
 	const fewestVoters = 5 // among fewer, a majority without us is all the others
-	s, answers := c.survey, 0
-	for _, m := range s.members.Members {
-		if a, ok := s.normal[m.Replica]; ok && !m.Learner && a.epoch == s.members.Epoch && a.term >= s.beyond && !a.superseded(c.r.host) {
-			answers++
-		}
+	s := c.survey
+	answeredThisRound := func(m keyspace.Member) bool {
+		a, ok := s.normal[m.Replica]
+		return ok && a.epoch == s.members.Epoch && a.term >= s.beyond && !a.superseded(c.r.host)
 	}
-	return s.members.Voters() >= fewestVoters && answers >= s.members.Majority()
+	return s.members.Voters() >= fewestVoters && !s.members.IsJoint() && s.members.HasQuorum(answeredThisRound)
 }
 
 // addressees adds to the members whoever has written to us since. Every member that we know of may have left.
@@ -309,8 +308,9 @@ func (c *recovery) endSurvey() {
 
 // conclude finds the best of the logs that could have made a majority with ours.
 //
-// A learner's does not count, since it cannot be elected. It may have been a voter lately, or be one by
-// now, but even then every majority had another of the voters in it, unless there are just two: see askForTail.
+// A learner's does not count, since it cannot be elected. It may have been a voter lately, or be one by now, but only
+// in a joint quorum, which has a majority of our voters too. A log of disk format 8 may instead have made it the third
+// of three voters in one step, so two voters do count their learner's: see askForTail.
 func (s *survey) conclude() *bound {
 	for _, m := range s.members.Members {
 		if end := s.answered[m.Replica]; s.end.Before(end) && (!m.Learner || s.members.Voters() == 2) {

@@ -85,12 +85,12 @@ type Settings struct {
 // ReadState describes a leader that may serve reads: it has applied an entry of its
 // own term, and has no split or change of members under way. Every write that
 // has been answered is then in its applied state, unless it has been deposed,
-// and Need of its Voters can tell it that it has not. A ReadState never changes.
+// and its Voters can tell it that it has not. A ReadState never changes.
 type ReadState struct {
 	Range  *keyspace.Descriptor
 	Term   uint64
 	Voters []keyspace.Member // the others
-	Need   int
+	Need   keyspace.Quorum   // beyond the leader's own vote
 }
 
 // Replica is one range's Raft. One goroutine at a time may use it.
@@ -344,24 +344,6 @@ func (r *Replica) Applied(w *Work) {
 func (r *Replica) AppliedUpTo(last raftlog.EntryID, due time.Duration) {
 	if last.Index > r.applied.Index {
 		r.Applied(&Work{Last: last, Due: due})
-	}
-}
-
-// adopt takes on a descriptor that has been applied.
-func (r *Replica) adopt(d *keyspace.Descriptor) {
-	if change := confChange(r.desc, d); change != nil {
-		r.rawNode().ApplyConfChange(change)
-		r.event(observe.MembersChanged)
-		if gone := keyspace.ReplicaID(change.GetNodeId()); d.Removed(gone) && r.leadership != nil {
-			m := r.message(Removed, gone)
-			m.Descriptor = d
-			r.host.Send(m)
-		}
-	}
-	r.desc = d
-	r.unlisted = slices.DeleteFunc(r.unlisted, func(m keyspace.Member) bool { return m.Replica < d.NextReplica })
-	if r.leadership != nil {
-		r.leadership.syncFollowers()
 	}
 }
 

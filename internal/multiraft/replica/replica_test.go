@@ -79,7 +79,7 @@ func TestReadsWaitUntilANewLeaderHasAppliedItsFirstEntry(t *testing.T) {
 		}
 		next.appliesHeld = false
 		g.run(10 * time.Millisecond)
-		if r := next.reads; r == nil || r.Term != next.term || r.Need != 1 || len(r.Voters) != 2 {
+		if r := next.reads; r == nil || r.Term != next.term || r.Need.Lacks() != 1 || len(r.Voters) != 2 {
 			g.Errorf("its read state is %+v", r)
 		}
 	})

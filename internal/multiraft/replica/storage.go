@@ -19,15 +19,8 @@ type storage struct {
 }
 
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	members := &pb.ConfState{}
-	for _, m := range s.members.Members {
-		if m.Learner {
-			members.Learners = append(members.Learners, uint64(m.Replica))
-		} else {
-			members.Voters = append(members.Voters, uint64(m.Replica))
-		}
-	}
-	return &pb.HardState{Term: new(s.log.Term), Vote: new(s.log.Vote), Commit: new(s.log.Commit)}, pb.EnsureConfState(members), nil
+	hard := &pb.HardState{Term: new(s.log.Term), Vote: new(s.log.Vote), Commit: new(s.log.Commit)}
+	return hard, confState(s.members), nil
 }
 
 func (s storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
@@ -83,22 +76,3 @@ var quietLogger = quiet{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
 
 func (quiet) Infof(string, ...any)    {}
 func (quiet) Warningf(string, ...any) {}
-
-// confChange is raft's word for the difference between two descriptors, or nil if their members agree.
-func confChange(before, after *keyspace.Descriptor) *pb.ConfChange {
-	for _, m := range after.Members {
-		if old, ok := before.Member(m.Replica); !ok || old.Learner != m.Learner {
-			kind := pb.ConfChangeAddNode
-			if m.Learner {
-				kind = pb.ConfChangeAddLearnerNode
-			}
-			return &pb.ConfChange{Type: &kind, NodeId: new(uint64(m.Replica))}
-		}
-	}
-	for _, m := range before.Members {
-		if after.Removed(m.Replica) {
-			return &pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(m.Replica))}
-		}
-	}
-	return nil
-}

@@ -45,7 +45,7 @@ func (l *leadership) eligible(f *follower) bool {
 	steady := r.now >= n.SteadyAt || r.host.Health().Leaving
 	own := r.host.Health()
 	noWorse := own.Unfit() || own.Uninformed && !n.Uninformed || l.compareDisk(f) >= 0
-	return !f.Learner && n.Fit() && steady && !n.Leaving && l.current(f) && abreast && noWorse
+	return f.Stays() && n.Fit() && steady && !n.Leaving && l.current(f) && abreast && noWorse
 }
 
 // compareDisk is positive if a follower is less short of disk space than we are.
@@ -137,13 +137,10 @@ func (l *leadership) holdsUpOthers() bool {
 
 // othersSuffice reports whether the other voters may make a majority. If we have a dead link, one that is silent may be so only to us.
 func (l *leadership) othersSuffice() bool {
-	fit, deadLink := 0, l.r.host.Health().DeadLink
-	for i := range l.followers {
-		if f := &l.followers[i]; !f.Learner && !f.lost && (l.r.host.Neighbour(f.Node).Fit() || deadLink && !f.live) {
-			fit++
-		}
-	}
-	return fit >= l.r.desc.Majority()
+	deadLink := l.r.host.Health().DeadLink
+	return l.followersReach(l.r.desc.Quorum(), func(f *follower) bool {
+		return !f.lost && (l.r.host.Neighbour(f.Node).Fit() || deadLink && !f.live)
+	})
 }
 
 // abdicate ends our term, and tells the followers, who would otherwise trust a live node for long.

@@ -101,12 +101,11 @@ func (r *roster) whyNeeded(v *view, stopping []uint32) string {
 	}
 	var able []uint32
 	var whys []string
-	voters := 0
-	for _, m := range v.Members {
-		if slices.Contains(stopping, m.Node) {
-			voters++ // even a learner, which may be promoted before it stops
-		} else if !m.Learner {
-			voters++
+	members := adminpb.DecodeMembers(v.Range)
+	for i, m := range v.Members {
+		if stops := slices.Contains(stopping, m.Node); stops && m.Learner {
+			members.Members[i].Learner, members.Members[i].Joining = false, true // as it may be by the time that it stops
+		} else if !stops && !m.Learner {
 			if why := r.whyCannotStandIn(v, m, stopping); why != "" {
 				whys = append(whys, fmt.Sprintf("n%d %s", m.Node, why))
 			} else {
@@ -114,11 +113,12 @@ func (r *roster) whyNeeded(v *view, stopping []uint32) string {
 			}
 		}
 	}
-	switch majority := voters/2 + 1; {
-	case len(able) < majority:
-		shortfall := fmt.Sprintf("it would have %d of the %d voters that it needs", len(able), majority)
+	isAble := func(m keyspace.Member) bool { return slices.Contains(able, uint32(m.Node)) }
+	switch lacking := members.Tally(isAble).Lacks(); {
+	case lacking > 0:
+		shortfall := fmt.Sprintf("it would have %d of the %d voters that it needs", len(able), len(able)+lacking)
 		return strings.Join(append(whys, shortfall), "; ")
-	case !r.inTouchWithEachOther(able, majority):
+	case !r.inTouchWithEachOther(able, members):
 		return names(able) + " do not hear each other"
 	case v.leader == nil:
 		return "it has no leader to say which replicas are current"
@@ -156,15 +156,14 @@ func (r *roster) leavesRelay(stopping []uint32) bool {
 	return false
 }
 
-// inTouchWithEachOther reports whether one of some present nodes could lead a majority of that size among them.
-func (r *roster) inTouchWithEachOther(nodes []uint32, majority int) bool {
+// inTouchWithEachOther reports whether one of some present nodes could lead a quorum of some members among them.
+func (r *roster) inTouchWithEachOther(nodes []uint32, members *keyspace.Descriptor) bool {
 	hears := func(a, b uint32) bool { return slices.Contains(r.present[a].InTouch, b) }
 	return slices.ContainsFunc(nodes, func(leader uint32) bool {
-		reached := 0
-		for _, other := range nodes {
-			reached += count(other == leader || hears(leader, other) && hears(other, leader))
-		}
-		return reached >= majority
+		return members.HasQuorum(func(m keyspace.Member) bool {
+			other := uint32(m.Node)
+			return other == leader || slices.Contains(nodes, other) && hears(leader, other) && hears(other, leader)
+		})
 	})
 }
 

@@ -254,15 +254,18 @@ func (v *view) isMember(r *adminpb.Replica) bool {
 // leaderHasMajority leaves out the followers that are waiting to recover. The leader counts them
 // for a second or two before it steps down, since their nodes are live.
 func (v *view) leaderHasMajority() bool {
-	voters, able := v.voters(), 0
-	for _, node := range voters {
+	return v.hasQuorum(func(node uint32) bool {
 		if r := v.on(node); r != nil {
-			able += count(len(r.Waiting) == 0)
-		} else { // the leader may reach it, though we do not
-			able += count(!slices.Contains(v.leader.Lagging, node) && !slices.Contains(v.leader.Lost, node))
+			return len(r.Waiting) == 0
 		}
-	}
-	return able > len(voters)/2
+		// The leader may reach that node, though we do not.
+		return !slices.Contains(v.leader.Lagging, node) && !slices.Contains(v.leader.Lost, node)
+	})
+}
+
+// hasQuorum reports whether the voters on the nodes that count can decide for the range.
+func (v *view) hasQuorum(counts func(node uint32) bool) bool {
+	return adminpb.DecodeMembers(v.Range).HasQuorum(func(m keyspace.Member) bool { return counts(uint32(m.Node)) })
 }
 
 func inKeyOrder(a, b *adminpb.Range) int {

@@ -197,17 +197,11 @@ const (
 )
 
 func conditionOf(v *view) condition {
-	voters, heard, free := v.voters(), 0, 0
-	for _, node := range voters {
-		if r := v.on(node); r != nil {
-			heard++
-			free += count(len(r.Waiting) == 0)
-		}
-	}
-	switch majority := len(voters)/2 + 1; {
-	case heard < majority:
+	isHeard := func(node uint32) bool { return v.on(node) != nil }
+	switch {
+	case !v.hasQuorum(isHeard):
 		return majorityLost
-	case free < majority:
+	case !v.hasQuorum(func(node uint32) bool { return isHeard(node) && len(v.on(node).Waiting) == 0 }):
 		return waiting
 	default:
 		return electing
@@ -251,15 +245,12 @@ func (r *roster) diagnose(v *view) Trouble {
 
 // outOfSpace returns the voters whose full disks keep them from catching up, if a range's leader has no majority without them.
 func (r *roster) outOfSpace(v *view) (nodes []uint32) {
-	voters, able := v.voters(), 0
-	for _, node := range voters {
+	for _, node := range v.voters() {
 		if r.present[node].GetFull() && slices.Contains(v.leader.GetLagging(), node) {
 			nodes = append(nodes, node)
-		} else if r.present[node] != nil {
-			able++
 		}
 	}
-	if able > len(voters)/2 {
+	if v.hasQuorum(func(node uint32) bool { return r.present[node] != nil && !slices.Contains(nodes, node) }) {
 		return nil
 	}
 	return nodes

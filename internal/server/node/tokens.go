@@ -168,13 +168,10 @@ func (t *tokens) listen(cache *directory.Cache, self keyspace.NodeID, echoes []l
 func (t *tokens) assureByLevel(cache *directory.Cache, self keyspace.NodeID) {
 	maps.DeleteFunc(t.level, func(_ keyspace.NodeID, at moment) bool { return at.own <= t.assured.Load().own })
 	enough := func(d *keyspace.Descriptor) bool {
-		voters := 0
-		for _, m := range d.Members {
-			if _, level := t.level[m.Node]; !m.Learner && (level || m.Node == self) {
-				voters++
-			}
-		}
-		return voters >= d.Majority()
+		return d.HasQuorum(func(m keyspace.Member) bool {
+			_, level := t.level[m.Node]
+			return level || m.Node == self
+		})
 	}
 	if len(t.level) > 0 && cache.AnyRange(enough) {
 		t.assure(slices.MinFunc(slices.Collect(maps.Values(t.level)), func(a, b moment) int { return cmp.Compare(a.own, b.own) }))

@@ -73,6 +73,9 @@ const (
 // Upgrade switches the range to the command's Format.
 const Upgrade Kind = 32
 
+// voterTag comes before each of a Change's Voters.
+const voterTag byte = 1
+
 // formatTag is that of AdminCommand.Format.
 const formatTag byte = 32
 
@@ -208,6 +211,9 @@ const (
 // appendOptional encodes the optional fields, which package wire explains.
 func (c *AdminCommand) appendOptional(b []byte) []byte {
 	b, start := wire.BeginOptional(b)
+	for _, node := range c.Change.Voters {
+		b = wire.Uint(append(b, voterTag), node)
+	}
 	b = wire.OptionalFlag(b, automaticTag, c.Automatic)
 	if c.Kind == Freeze {
 		b = c.Freeze.Append(append(b, freezeTag))
@@ -222,6 +228,8 @@ func (c *AdminCommand) appendOptional(b []byte) []byte {
 func (c *AdminCommand) readOptional(r *wire.Reader) {
 	for tag := r.FirstOptional(); tag != wire.EndTag; tag = r.Byte() {
 		switch tag {
+		case voterTag:
+			c.Change.Voters = append(c.Change.Voters, keyspace.NodeID(r.Uint()))
 		case formatTag:
 			c.Format = formats.Version(r.Uint())
 		case automaticTag:
@@ -297,7 +305,8 @@ func Decode(e *pb.Entry) (Entry, error) {
 	case Split, Change, Checksum, Resize, Upgrade, Freeze, Thaw, Merge, AbortMerge:
 		out.readOptional(&r)
 		out.Epoch, out.Key, out.Child = r.Uint(), r.Text(), keyspace.RangeID(r.Uint())
-		out.Change = keyspace.Change{Step: keyspace.Step(r.Uint()), Node: keyspace.NodeID(r.Uint()), Store: keyspace.ReadStoreID(&r)}
+		out.Change.Step, out.Change.Node = keyspace.Step(r.Uint()), keyspace.NodeID(r.Uint())
+		out.Change.Store = keyspace.ReadStoreID(&r)
 		out.Asker, out.Bytes, out.Awaited = keyspace.ReplicaID(r.Uint()), r.Int(), r.Bool()
 		for r.More() && r.Err() == nil {
 			out.Stores = append(out.Stores, keyspace.ReadStoreID(&r))

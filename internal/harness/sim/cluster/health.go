@@ -84,7 +84,7 @@ func (c *Cluster) NeedsRepair() error {
 		}
 	}
 	for _, d := range ranges {
-		if d.Voters() != c.Config.Replicas || len(d.Members) != d.Voters() {
+		if d.Voters() != c.Config.Replicas || len(d.Members) != len(d.StayingVoters()) {
 			return fmt.Errorf("%v should have %d voters and no learner", d, c.Config.Replicas)
 		}
 		for _, m := range c.Machines {

@@ -28,7 +28,10 @@
 //	answers [sorted]                        wait for what was sent in the background; sorted is for a fair race
 //	split KEY [background] | split-many N   divide a range, or N times
 //	lead n1 [background]                    transfer a range's leadership
-//	change n4 step=add|promote|demote|remove [background]
+//	change n4 step=add|remove [background]  a learner; the steps format8-promote and format8-demote are an old log's
+//	enter-joint n1... | leave-joint         name the new voters; let them decide alone; both take background
+//	change n4 step=promote|demote           both of those, for one voter
+//	members                                 the range's, as its newest descriptor has them
 //	grow [background]                       start one more machine, and wait until it has joined
 //	verify | remove-node n1                 as an operator would
 //	drain | activate n4 [via=n1]            likewise, but only ask, and only once

@@ -323,15 +323,19 @@ func (r *randomStory) splitRange(*cluster.Machine) {
 	}
 }
 
-// moveRange gives a range one more member. The rebalancer then promotes or removes it.
+// moveRange gives a range one more member. The rebalancer then finishes the move, or takes it back.
 func (r *randomStory) moveRange(m *cluster.Machine) {
 	key := world.Pick(r.World, r.tallies...).key
 	if leader, _ := r.Leader(r.RangeOf(key).ID); leader != nil && m.Member() != nil {
 		r.do("change %v step=add key=%s background", m, key)
 		r.do("run 200ms")
 	}
-	if leader, _ := r.Leader(r.RangeOf(key).ID); leader != nil && m.Member() != nil {
-		r.do("change %v step=promote key=%s background", m, key)
+	if leader, s := r.Leader(r.RangeOf(key).ID); leader != nil && m.Member() != nil {
+		voters, old := m.String(), s.Range.StayingVoters()
+		for _, id := range old[max(0, len(old)-r.Config.Replicas+int(m.ID%2)):] { // half of the nodes take another's place
+			voters += fmt.Sprint(" n", id)
+		}
+		r.do("enter-joint %s key=%s background", voters, key)
 	}
 }
 

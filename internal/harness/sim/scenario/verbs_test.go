@@ -287,32 +287,6 @@ func (s *story) lead(l line) string {
 	return ""
 }
 
-func (s *story) change(l line) string {
-	steps := []string{"add", "promote", "demote", "remove"}
-	node := s.machine(l, 0)
-	change := keyspace.Change{Step: keyspace.AddLearner + keyspace.Step(slices.Index(steps, arg(l, "step", ""))), Node: node.ID}
-	if node.Member() != nil {
-		change.Store = node.Member().Store
-	}
-	if leader, status := s.Leader(s.rangeID(l)); l.HasArg("background") {
-		refusal := ""
-		leader.Do(func(m *core.Member) {
-			m.Host.Change(status.Range.ID, status.Range.Epoch, change, func(err error) {
-				if err != nil {
-					refusal = err.Error()
-				}
-			})
-		})
-		s.Run(10 * time.Millisecond)
-		return refusal
-	}
-	s.insist(func() keyspace.RangeID { return s.rangeID(l) },
-		func(m *core.Member, d *keyspace.Descriptor, done func(error)) {
-			m.Host.Change(d.ID, d.Epoch, change, done)
-		})
-	return ""
-}
-
 func (s *story) grow(l line) string {
 	m := s.Add()
 	m.Start()

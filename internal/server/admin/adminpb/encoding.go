@@ -75,9 +75,23 @@ func DecodeRecords(encoded [][]byte) (records []command.Record, _ error) {
 func EncodeRange(d *keyspace.Descriptor) *Range {
 	r := &Range{Id: uint64(d.ID), Epoch: d.Epoch, Start: []byte(d.Start), End: []byte(d.End)}
 	for _, m := range d.Members {
-		r.Members = append(r.Members, &Member{Replica: uint64(m.Replica), Node: uint32(m.Node), Learner: m.Learner})
+		r.Members = append(r.Members, &Member{
+			Replica: uint64(m.Replica), Node: uint32(m.Node), Learner: m.Learner, Joining: m.Joining, Leaving: m.Leaving,
+		})
 	}
 	return r
+}
+
+// DecodeMembers returns a descriptor that has only a range's members, without their stores.
+func DecodeMembers(r *Range) *keyspace.Descriptor {
+	d := new(keyspace.Descriptor)
+	for _, m := range r.Members {
+		d.Members = append(d.Members, keyspace.Member{
+			Replica: keyspace.ReplicaID(m.Replica), Node: keyspace.NodeID(m.Node),
+			Learner: m.Learner, Joining: m.Joining, Leaving: m.Leaving,
+		})
+	}
+	return d
 }
 
 // DecodeBounds returns a range's descriptor, without its members, or nil if there is no range.
