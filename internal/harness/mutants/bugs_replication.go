@@ -32,7 +32,7 @@ var _ = register([]bug{
 			"if waiter != nil && !voted { defer waiter.Synced(); waiter = raftlog.WaiterFunc(func() {}) }"),
 	}},
 	{name: "fast-leader-commits-alone", edits: []edit{
-		{"multiraft/replica/fastpath_leader.go", "if have < p.majority {", "if have == 0 {"},
+		{"multiraft/replica/fastpath_leader.go", "if !need.Reached() {", "if need == p.quorum {"},
 	}},
 	{name: "fast-follower-takes-any-term", edits: []edit{
 		{"multiraft/replica/fastpath_follower.go", " && sender == p.r.leader && term == p.r.log.Term", ""},
@@ -45,7 +45,7 @@ var _ = register([]bug{
 		{"multiraft/replica/fastpath_leader.go", "need.With(f.Vote())", "need.With(keyspace.FullVote)"},
 	}},
 	{name: "fast-leader-counts-itself-unsynced", edits: []edit{
-		{"multiraft/replica/fastpath_leader.go", "if l.synced > log.Commit {", "if true {"},
+		{"multiraft/replica/fastpath_leader.go", "if l.synced <= log.Commit {", "if false {"},
 	}},
 	{name: "fast-leader-takes-any-term", edits: []edit{
 		before("multiraft/replica/replica.go", "r.leadership.observe(m)",
