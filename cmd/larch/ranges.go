@@ -32,16 +32,30 @@ func (c *rangesCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return c.print(ranges, func() {
-		t := newTable("RANGE", "START", "END", "SIZE", "LEADER", "REPLICAS (APPLIED/COMMIT)")
+		t := newTable("RANGE", "START", "END", "SIZE", "LEADER", "REPLICAS (APPLIED/COMMIT)", "BOUNDARY")
 		for _, r := range ranges {
 			start, end := bound(r.Start, "(first)"), bound(r.End, "(last)")
 			if r.ID == keyspace.DirectoryRange {
 				start, end = "(directory)", "-"
 			}
-			t.row(fmt.Sprintf("r%d", r.ID), start, end, byteSize(r.Bytes), nodeName(r.Leader), progress(r.Replicas))
+			t.row(fmt.Sprintf("r%d", r.ID), start, end, byteSize(r.Bytes), nodeName(r.Leader), progress(r.Replicas),
+				boundary(r))
 		}
 		t.flush()
 	})
+}
+
+// boundary says what may become of a range's start.
+func boundary(r adminclient.Range) string {
+	switch {
+	case r.Start == "":
+		return "-"
+	case r.Merging:
+		return "merging"
+	case r.Automatic:
+		return "automatic"
+	}
+	return "fixed"
 }
 
 func bound(key, none string) string {

@@ -157,6 +157,7 @@ func tune(cfg *node.Config, settings map[string]string) error {
 		"slow-after":           &cfg.Host.Outliers.SlowAfter,
 		"free-bytes-file":      &cfg.FreeBytesFile,
 		"split-rate":           &cfg.Rebalancer.SplitRate,
+		"merge-after":          &cfg.Rebalancer.MergeAfter,
 		"verify-bytes-per-sec": &cfg.Rebalancer.VerifyBytesPerSec,
 		"still":                &cfg.Rebalancer.Still,
 	}

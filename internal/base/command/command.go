@@ -75,6 +75,7 @@ const (
 	// Repeating it is harmless. If another value has that epoch or a later one,
 	// it is refused with Mismatch → N (epoch), Value. If ID names a record
 	// whose value is not Expect, it is refused with Conflict.
+	// With Force it deletes the record instead, and no cache is told.
 	Publish Op = 48
 )
 
@@ -184,7 +185,7 @@ func (c *Command) validateArguments(key string) error {
 	if c.If != Always && !takesConditions && !isGuardedAdd {
 		return errors.New("only a set or a stock-take can have a condition")
 	}
-	if c.Force && c.Op != StockAdd && c.Op != StockSet && c.Op != StockLoad {
+	if c.Force && c.Op != StockAdd && c.Op != StockSet && c.Op != StockLoad && c.Op != Publish {
 		return errors.New("only an add or a stock-take can be forced")
 	}
 	switch c.Op {

@@ -6,7 +6,7 @@ import (
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
-// Record is a row of the directory, as Publish leaves it. Records are never deleted.
+// Record is a row of the directory, as Publish leaves it. Only those of ended ranges are deleted.
 type Record struct {
 	Name  string
 	Epoch int64 // chosen by the publisher; a later epoch replaces an earlier one

@@ -67,3 +67,14 @@ func (m *Map[V]) Clear(s Span) {
 		}
 	}
 }
+
+// EndingAt returns the value whose span ends at key.
+func (m *Map[V]) EndingAt(key string) (value V, ok bool) {
+	m.byStart.Descend(key, func(start string, e mapped[V]) bool {
+		if start < key && e.end == key {
+			value, ok = e.value, true
+		}
+		return start == key
+	})
+	return value, ok
+}

@@ -31,6 +31,16 @@ const (
 	OutOfBounds    Event = "out-of-bounds" // proposed before a split, applied after it
 )
 
+// A merge, in order. No lock that another range needs is held at these, but for the last, which comes in a step.
+const (
+	RangeFrozen     Event = "range-frozen"
+	RangeThawed     Event = "range-thawed"     // the merge was aborted
+	MergeStarting   Event = "merge-starting"   // the right replica has stopped, and nothing is written yet
+	HoldsPostponed  Event = "holds-postponed"  // the slower range's clock has leapt
+	MergeCommitted  Event = "merge-committed"  // the batch is in the store; the right group still has its keys
+	ReplicaStranded Event = "replica-stranded" // it cannot apply a merge, and needs a snapshot
+)
+
 // What a follower does with its leader's saves.
 const (
 	SaveInstalled Event = "save-installed"
@@ -72,6 +82,7 @@ const (
 	SnapshotOverlapped  Event = "snapshot-overlapped" // refused: another replica here still covers its keys
 	SnapshotOverApplies Event = "snapshot-over-applies"
 	SnapshotNarrowed    Event = "snapshot-narrowed"  // it skipped a split
+	SnapshotSubsumed    Event = "snapshot-subsumed"  // it skipped a merge, and is about to erase the right replica
 	SnapshotIngested    Event = "snapshot-ingested"  // in the store; the log is as before
 	SnapshotInstalled   Event = "snapshot-installed" // the replica runs again
 )
@@ -110,10 +121,11 @@ const (
 	Confirm   Stage = "confirm"   // a round of leadership checks for reads
 	Sync      Stage = "sync"      // one write and sync of the log
 	Flush     Stage = "flush"     // one flush of the state store
+	Frozen    Stage = "frozen"    // a range's freeze to its merge
 )
 
 // Stages lists the stages.
-var Stages = []Stage{Queue, Replicate, Apply, Confirm, Sync, Flush}
+var Stages = []Stage{Queue, Replicate, Apply, Confirm, Sync, Flush, Frozen}
 
 // Observer watches one node. Its methods are called from many workers at once.
 type Observer interface {

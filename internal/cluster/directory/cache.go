@@ -25,6 +25,7 @@ type Cache struct {
 	mu         sync.RWMutex
 	essentials btree.Map[string, command.Record]
 	ranges     map[string]command.Record
+	bounds     bounds
 	byVersion  btree.Map[uint64, string]
 	listeners  []func([]command.Record)
 }
@@ -191,7 +192,7 @@ func (c *Cache) applyUnversioned(records ...command.Record) {
 func (c *Cache) put(rec command.Record) bool {
 	old := c.get(rec.Name)
 	order := cmp.Or(cmp.Compare(rec.Epoch, old.Epoch), cmp.Compare(rec.Version, old.Version))
-	if order <= 0 {
+	if order <= 0 || !essential(rec.Name) && !c.place(rec) {
 		return false
 	}
 	c.byVersion.Delete(old.Version)

@@ -199,7 +199,8 @@ func (c *testCluster) checkCurrent() {
 func manyRanges(n int) (ranges []*keyspace.Descriptor) {
 	for i := range n {
 		d := keyspace.Initial(keyspace.RangeID(10+i), []keyspace.Member{{Node: 1}})
-		d.Start = fmt.Sprintf("%0300d", i) // so that they fill several pages
+		d.Start, d.End = fmt.Sprintf("%0300d", i), fmt.Sprintf("%0300d", i+1) // so that they fill several pages
+		d.Epoch++                                                             // as a split of the first range leaves it
 		ranges = append(ranges, d)
 	}
 	return ranges

@@ -171,9 +171,9 @@ func (d *Directory) PublishCopysets(sets []Copyset, done func(error)) {
 	d.writer.publish(copysetsRecord(sets, d.Record(copysetsName).Epoch+1), done)
 }
 
-// Behind reports whether the directory is not known to have r, or a later descriptor of its range.
+// Behind reports whether the directory is not known to have r, or a later descriptor of its first key.
 func (d *Directory) Behind(r *keyspace.Descriptor) bool {
-	return d.Record(rangeName(r.ID)).Epoch < int64(r.Epoch)
+	return d.Record(rangeName(r.ID)).Epoch < int64(r.Epoch) && !d.hasEnded(r)
 }
 
 // PublishRanges publishes descriptors, and calls done when each has been tried

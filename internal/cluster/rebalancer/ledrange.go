@@ -21,6 +21,7 @@ type ledRange struct {
 	lost      bool // a member's disk or replica is known to be gone
 	meter     meter
 	trial     *trial
+	mergeState
 
 	seen         time.Duration // the round in which it was last led
 	changed      time.Duration // when it was first led, or its descriptor last changed
@@ -42,7 +43,7 @@ func (s *Rebalancer) trackLed(replicas []host.Status) (led []*ledRange) {
 		if !status.Leading {
 			continue
 		}
-		if was := s.ledRanges[status.Range.ID]; was != nil && was.End != status.Range.End {
+		if was := s.ledRanges[status.Range.ID]; was != nil && !status.Range.Covers(was.Span) {
 			splits++
 		}
 		w := s.trackRange(status)
@@ -84,7 +85,10 @@ func (s *Rebalancer) refresh(w *ledRange, status *host.Status) {
 	if w.Descriptor == nil || w.Epoch != status.Range.Epoch {
 		w.changed = s.now()
 	}
-	if w.Descriptor != nil && w.End != status.Range.End {
+	if w.Descriptor == nil {
+		w.disturb(s.now())
+	} else if hasSplit := !status.Range.Covers(w.Span); hasSplit {
+		w.disturb(s.now())
 		w.meter.halve()
 	}
 	w.Descriptor, w.estimated = status.Range, status.Estimated
@@ -114,6 +118,6 @@ func follower(status *host.Status, node keyspace.NodeID) replica.Follower {
 }
 
 // busy reports whether the rebalancer is doing something to w.
-func (w *ledRange) busy() bool { return w.move != nil || w.splitting }
+func (w *ledRange) busy() bool { return w.move != nil || w.splitting || w.merging }
 
 func (w *ledRange) bytes() float64 { return w.Weight[placement.Bytes] }

@@ -18,6 +18,9 @@ const (
 	withdraw                   // rangeID: the offer is off
 	finishMove                 // rangeID, weight, yes (scattered): you are about to lead it; finish its move by removing me
 	missing                    // node: to the directory's leader, of a neighbour long absent
+	askFigures                 // rangeID: from the leader of its left neighbour, which may want to merge
+	figures                    // rangeID, yes (it is willing), weight (as it counts for splits), load (all that it holds)
+	summons                    // rangeID: askFigures, and bring it to its left neighbour's copyset, for me to lead
 )
 
 // role is a node's part in a move or a transfer.
@@ -86,6 +89,10 @@ func (s *Rebalancer) handle(from keyspace.NodeID, m message) {
 			s.splitter.expect(m.rangeID, m.weight[placement.Rate])
 		}
 		s.mover.inherit(m.rangeID, s.now()+restTime)
+	case askFigures, summons:
+		s.merger.answer(from, m)
+	case figures:
+		s.merger.hearFigures(m)
 	case missing:
 		s.registrar.suspect(m.node)
 	}

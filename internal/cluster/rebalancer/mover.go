@@ -138,7 +138,7 @@ func (v *mover) balance(led []*ledRange) {
 func (v *mover) candidates(led []*ledRange) []*ledRange {
 	now, start := v.now(), v.cfg.Runtime.Random()%uint64(len(led))
 	free := slices.DeleteFunc(slices.Concat(led[start:], led[:start]), func(w *ledRange) bool {
-		unsettled := now < w.restUntil || w.meter.age == 0 || now < w.changed+v.period/2
+		unsettled := now < max(w.restUntil, w.summonedUntil) || w.meter.age == 0 || now < w.changed+v.period/2
 		return w.busy() || w.IsDirectory() || unsettled || !v.view.Settled(&w.Range)
 	})
 	// A few busy ranges can make all the difference, and would seldom be drawn.

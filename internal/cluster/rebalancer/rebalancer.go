@@ -1,5 +1,5 @@
-// Package rebalancer looks after the ranges that a node leads: it publishes, repairs, splits, moves and checks them, as
-// package placement decides. It does the work of CockroachDB's replicate, split and consistency queues.
+// Package rebalancer looks after the ranges that a node leads: it publishes, repairs, splits, merges, moves and checks
+// them, as package placement decides. It does the work of CockroachDB's replicate, split, merge and consistency queues.
 //
 // No node looks after another's ranges, and a rebalancer hears only from its neighbours and from a few nodes that it
 // asks, so its work does not grow with the cluster. It keeps nothing that matters: whoever leads a range next sees from
@@ -37,6 +37,7 @@ const (
 type Tuning struct {
 	SplitBytes   int64         // a larger range is halved; zero means never
 	SplitRate    float64       // commands a second below which no range is hot; zero means none ever is
+	MergeAfter   time.Duration // small neighbours that have been cold for this long merge; zero means never
 	ReplaceAfter time.Duration // a node absent for this long has its replicas rebuilt elsewhere; zero means never
 
 	// Each range's checksums are compared once a VerifyPeriod, or as often as
@@ -52,7 +53,7 @@ type Tuning struct {
 // DefaultTuning suits a server.
 func DefaultTuning() Tuning {
 	return Tuning{
-		SplitBytes: 128 << 20, SplitRate: 500, ReplaceAfter: 10 * time.Minute,
+		SplitBytes: 128 << 20, SplitRate: 500, MergeAfter: 2 * time.Minute, ReplaceAfter: 10 * time.Minute,
 		VerifyPeriod: 10 * time.Minute, VerifyBytesPerSec: 2 << 20,
 	}
 }
@@ -63,7 +64,8 @@ type Host interface {
 	Replica(keyspace.RangeID) (host.Status, bool)
 	Stats() host.Stats
 	Sample(keyspace.RangeID) []string
-	Split(key string, child keyspace.RangeID, done func(error))
+	Split(key string, child keyspace.RangeID, automatic bool, done func(error))
+	Merge(left, right *keyspace.Descriptor, done func(error))
 	Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done func(error))
 	Transfer(id keyspace.RangeID, to keyspace.NodeID)
 	Measure(id keyspace.RangeID, done func(middle string, err error))
@@ -107,6 +109,7 @@ type Rebalancer struct {
 	receiver  receiver
 	mover     mover
 	splitter  splitter
+	merger    merger
 	verifier  verifier
 	registrar registrar
 }
@@ -120,6 +123,7 @@ func New(cfg Config) *Rebalancer {
 	s.receiver = receiver{Rebalancer: s, promises: map[keyspace.RangeID]promise{}}
 	s.mover = mover{Rebalancer: s, refusedUntil: map[keyspace.NodeID]time.Duration{}, inheriting: map[keyspace.RangeID]bool{}}
 	s.splitter = splitter{Rebalancer: s, pieces: map[keyspace.RangeID]piece{}}
+	s.merger = merger{Rebalancer: s, pairs: map[keyspace.RangeID]*pair{}}
 	s.verifier = verifier{Rebalancer: s}
 	s.registrar = registrar{Rebalancer: s, suspects: map[keyspace.NodeID]suspicion{}}
 	cfg.Mux.Handle(peer.Placement, s.receive)
@@ -203,6 +207,7 @@ func (s *Rebalancer) round() {
 	s.mover.repair(led)
 	s.balancer = placement.NewBalancer(s.view)
 	s.splitter.round(led)
+	s.merger.round(led)
 	if !s.cfg.Still && !s.cfg.Host.Stats().Leaving {
 		s.mover.scatter(led)
 		if s.now() >= s.nodePool.calmAt && !s.nodePool.lull {

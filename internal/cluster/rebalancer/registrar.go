@@ -34,6 +34,7 @@ func (r *registrar) round() {
 	for _, id := range slices.Sorted(maps.Keys(r.suspects)) {
 		r.checkAbsence(id)
 	}
+	r.cfg.Directory.DeleteEnded()
 	if !r.writing && !r.view.Published() && r.view.Fleet == r.cfg.Directory.Fleet() {
 		r.writing = true
 		r.cfg.Directory.PublishCopysets(r.view.Sets, func(error) { r.post(func() { r.writing = false }) })

@@ -109,7 +109,7 @@ func (p *splitter) split(w *ledRange, key, cause string, then func(child keyspac
 			done(err)
 			return
 		}
-		p.cfg.Host.Split(key, child, done)
+		p.cfg.Host.Split(key, child, true, done)
 	})
 }
 

@@ -23,7 +23,8 @@ type census struct {
 // A held is a holding, and the node that has it.
 type held struct {
 	*Holding
-	on *Report
+	on       *Report
+	mergedAt uint64 // see rankByMerges
 }
 
 // A rangeView is all that the reports say of one range.
@@ -43,7 +44,7 @@ func takeCensus(reports []*Report, o Options) *census {
 	}
 	for _, r := range c.reports {
 		for i := range r.Holdings {
-			h := held{&r.Holdings[i], r}
+			h := held{Holding: &r.Holdings[i], on: r}
 			v := c.ranges[h.Range.ID]
 			if v == nil {
 				v = &rangeView{desc: h.Range, distrust: distrust}
@@ -60,6 +61,9 @@ func takeCensus(reports []*Report, o Options) *census {
 				v.refused = append(v.refused, e.Replica)
 			}
 		}
+	}
+	for _, v := range c.ranges {
+		v.rankByMerges()
 	}
 	c.mergeDirectories()
 	return c
@@ -228,11 +232,13 @@ func (v *rangeView) best() held { return slices.MaxFunc(v.holdings, byRecency) }
 
 // byRecency orders two holdings that share a key, by how late a state of that key they have.
 //
-// Of two ranges, the one that starts later was split from the other, and so has all that the other ever had of its
-// keys. Within a range the better log wins, as in an election.
+// The one that has come through a later merge is the later. Between two merges there are only splits: the range that
+// starts later was split from the other, and so has all that the other ever had of its keys. Within a range the better
+// log wins, as in an election.
 func byRecency(a, b held) int {
 	return cmp.Or(
 		cmp.Compare(keyspace.GenerationOf(a.Range.Epoch), keyspace.GenerationOf(b.Range.Epoch)),
+		cmp.Compare(a.mergedAt, b.mergedAt),
 		cmp.Compare(a.Range.Start, b.Range.Start),
 		cmp.Compare(a.End.Term, b.End.Term), cmp.Compare(a.End.Index, b.End.Index),
 		cmp.Compare(a.Range.Epoch, b.Range.Epoch),

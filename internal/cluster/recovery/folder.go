@@ -204,5 +204,8 @@ func (p *Plan) keeper() func(*keyspace.Descriptor) bool {
 	for _, f := range p.Founded[1:] {
 		founded.Put(f.Range.Span, true)
 	}
-	return func(d *keyspace.Descriptor) bool { return kept[d.ID] && !overlaps(&founded, d.Span) }
+	// A frozen replica of a range that has ended stays too, for its left neighbour here to absorb.
+	return func(d *keyspace.Descriptor) bool {
+		return (kept[d.ID] || kept[d.Freeze.Left]) && !overlaps(&founded, d.Span)
+	}
 }

@@ -120,6 +120,9 @@ func (t tile) staysWith(kept map[keyspace.RangeID]*rangeView) bool {
 func (c *census) keepable(tiles []tile) map[keyspace.RangeID]*rangeView {
 	kept := map[keyspace.RangeID]*rangeView{}
 	for id, v := range c.ranges {
+		if v.absorbed(tiles) || v.mayYetMerge() {
+			continue
+		}
 		if !v.desc.IsDirectory() && !v.loneVoterInDoubt() && !v.forgotSplit(tiles) {
 			kept[id] = &rangeView{v.desc, slices.Clone(v.holdings), v.refused, v.distrust}
 		}
@@ -173,6 +176,7 @@ func (c *census) found(t tile, lineage keyspace.Lineage, n int) Founded {
 	f := Founded{
 		Range: newRange(0, t.Span, lineage, members), From: t.Range.ID, Index: t.Holding.End.Index, Loss: LaterWrites,
 	}
+	f.Range.Automatic = t.Range.Automatic && t.Start == t.Range.Start
 	if c.hasEveryWrite(v) && v.desc.Covers(t.Span) {
 		f.Loss = NoLoss
 	}

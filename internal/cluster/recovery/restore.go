@@ -117,6 +117,7 @@ func (r *Run) freezeAndFill(before *census, lineage keyspace.Lineage, b Backup) 
 		for _, m := range d.Members {
 			members = append(members, c.report(m.Node))
 		}
+		d.Automatic = image.Meta.Range.Automatic
 		image.Meta.Range, image.Meta.Applied = d, statedb.InitialApplied
 		return image.Deliver(func(parcel []byte) error {
 			return r.Cluster.Send(members, func(to *Report) Order {

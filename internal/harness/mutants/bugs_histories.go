@@ -93,7 +93,7 @@ var _ = register([]bug{
 		{"multiraft/dormant/found.go", "m.Dissolve(tail,", "m.Dissolve(tail[:0],"},
 	}},
 	{name: "frozen-node-overlooks-unapplied-split", edits: []edit{
-		{"multiraft/dormant/dormant.go", "for done := false; !done; {", "for done := true; !done; {"},
+		{"multiraft/dormant/replay.go", "for !p.stranded[id] {", "for false {"},
 	}},
 	{name: "plan-is-not-flushed", edits: []edit{
 		{"multiraft/dormant/found.go", "if err := r.store.State.Flush(); err != nil {", "if false {"},

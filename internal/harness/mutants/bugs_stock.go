@@ -30,6 +30,6 @@ var _ = register([]bug{
 		{"statemachine/apply/rows.go", "|| row.Due == stored.Due", "|| true"},
 	}},
 	{name: "forgotten-id-shows", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/dedup/dedup.go", " && t.meta.Remembers(value)", ""},
+		{"statemachine/dedup/dedup.go", " && t.meta.Remembers(name, value)", ""},
 	}},
 })

@@ -87,6 +87,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	r.plan.sizePools(seed)
 	r.plan.shipSaves(seed)
 	r.plan.pipelineApplying(seed)
+	r.plan.mergeSoon(seed)
 	w.Logf("seed %d: %+v", seed, r.plan)
 	r.Cluster = cluster.Bootstrap(w, r.plan.Config)
 	r.load = workload.New(r.Cluster, r.plan.keys)
@@ -97,6 +98,9 @@ func Run(seed uint64, trace io.Writer) Result {
 		r.feed = followFeed(r.Cluster)
 	}
 
+	if mergesRanges(seed) {
+		r.planMerges()
+	}
 	r.runFaults()
 	if r.feed != nil {
 		r.feed.resting = true

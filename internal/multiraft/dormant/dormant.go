@@ -67,19 +67,21 @@ func Open(store *datadir.Store, rt sched.Runtime) (*Replicas, error) {
 //
 // No replica is the worse for it. But the store must be opened anew before any of them runs, or Survey is called again.
 func (r *Replicas) Survey() (holdings []Holding, records []command.Record, _ error) {
-	for metas := slices.Clone(r.store.Metas); len(metas) > 0; metas = metas[1:] {
-		m, err := apply.Open(&r.env, metas[0])
-		if err != nil {
-			return nil, nil, err
+	replayed, err := r.applyCommitted()
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, id := range replayed.order {
+		m := replayed.machines[id]
+		if m == nil {
+			continue
 		}
-		children, err := r.applyCommitted(m)
-		if err != nil {
-			return nil, nil, err
-		}
-		metas = append(metas, children...)
-
 		tail, err := r.entriesAfter(m.Meta(), math.MaxUint64)
-		holdings = append(holdings, r.holding(m.Meta(), tail))
+		h := r.holding(m.Meta(), tail)
+		if replayed.stranded[id] {
+			h.Recovery = raftlog.Amnesiac // its log has writes to keys that its state lacks
+		}
+		holdings = append(holdings, h)
 		if err == nil && m.Meta().Range.IsDirectory() {
 			err = m.ApplyTail(tail)
 		}
@@ -88,37 +90,6 @@ func (r *Replicas) Survey() (holdings []Holding, records []command.Record, _ err
 		}
 	}
 	return holdings, r.records, r.store.State.Flush()
-}
-
-// applyCommitted brings a machine up to its log's commit index, saves it, and returns the children of its splits.
-// That index is saved lazily, but a split is also known to be committed if its child has a log here.
-func (r *Replicas) applyCommitted(m *apply.Machine) (children []statedb.Meta, _ error) {
-	log := r.logOf(m.Meta())
-	if log == nil {
-		return nil, nil
-	}
-	for done := false; !done; {
-		entries, err := r.nextCommitted(m.Meta(), log)
-		if err != nil {
-			return nil, err
-		}
-		for _, e := range entries {
-			effect, err := m.Apply(e, nil)
-			switch {
-			case err != nil:
-				return nil, err
-			case effect.View != nil:
-				effect.View.Close()
-			case effect.Child != nil:
-				children = append(children, *effect.Child.Meta())
-			}
-		}
-		if err := m.Save(); err != nil {
-			return nil, err
-		}
-		done = len(entries) == 0
-	}
-	return children, nil
 }
 
 // nextCommitted returns some of the committed entries that a state lacks, or none if it lacks none.

@@ -73,14 +73,19 @@ func (r *Replicas) dissolve(meta statedb.Meta, pieces []*keyspace.Descriptor) er
 	if err != nil {
 		return err
 	}
-	tombstone := max(meta.Range.NextReplica-1, r.tombstones[meta.Range.ID])
-	if self, member := meta.Range.On(r.node); member {
-		tombstone = max(self.Replica, r.tombstones[meta.Range.ID])
+	return m.Dissolve(tail, pieces, r.lastReplica(meta.Range))
+}
+
+// lastReplica returns the id for the tombstone of a replica that has that descriptor.
+func (r *Replicas) lastReplica(d *keyspace.Descriptor) keyspace.ReplicaID {
+	last := d.NextReplica - 1
+	if self, member := d.On(r.node); member {
+		last = self.Replica
 	}
-	if log := r.logs[meta.Range.ID]; log != nil {
-		tombstone = max(tombstone, log.Replica)
+	if log := r.logs[d.ID]; log != nil {
+		last = max(last, log.Replica)
 	}
-	return m.Dissolve(tail, pieces, tombstone)
+	return max(last, r.tombstones[d.ID])
 }
 
 func (r *Replicas) begin(f Founding) error {

@@ -63,14 +63,18 @@ func (h *Host) established(id keyspace.RangeID, epoch uint64) bool {
 }
 
 // Split divides the range led here that holds key; child must be an unused id.
-// A key that already starts a range is a success.
-func (h *Host) Split(key string, child keyspace.RangeID, done func(error)) {
+// A key that already starts a range is a success. Unless the split is automatic, only an operator can undo it.
+func (h *Host) Split(key string, child keyspace.RangeID, automatic bool, done func(error)) {
 	done = h.later(done)
 	h.awaitChild(h.ranges.groupAt(key), done, func(r *replica.Replica) {
-		if d := r.Range(); d.Start == key {
+		if d := r.Range(); d.IsFrozen() {
+			done(replica.ErrBusy)
+		} else if d.Start == key && (automatic || !d.Automatic) {
 			done(nil)
 		} else {
-			r.ProposeAdmin(entry.AdminCommand{Kind: entry.Split, Epoch: d.Epoch, Key: key, Child: child, Stores: h.storesOf(d)}, done)
+			r.ProposeAdmin(entry.AdminCommand{
+				Kind: entry.Split, Epoch: d.Epoch, Key: key, Child: child, Stores: h.storesOf(d), Automatic: automatic,
+			}, done)
 		}
 	})
 }

@@ -40,6 +40,7 @@ type applier struct {
 	shipping    shipping
 	installer   installer
 	carts       cartDuty
+	absorption  absorption
 	read        []readindex.Read
 	overdue     []job         // reads that wait for an entry to expire a hold, or to reach the end of a sweep
 	rereadSet   bool          // an alarm will try those again
@@ -197,8 +198,9 @@ func (a *applier) Run() {
 	}
 	a.claim(ready)
 	a.mu.Unlock()
-	a.runClaimed(w)
-	a.release()
+	if a.runClaimed(w); !a.awaitsNeighbour() {
+		a.release()
+	}
 }
 
 // claimQuickJobs claims those at the front of the queue that are fit for a batch.
@@ -227,7 +229,10 @@ func (a *applier) runClaimed(w *applyWorker) {
 	for i := range a.claimed {
 		err := a.runJob(&a.claimed[i])
 		if !w.inBatch {
-			w.answers.flush()
+			if w.answers.flush(); err == errSuspended {
+				a.suspend(i)
+				return
+			}
 			if err == nil && a.isFull() {
 				err = a.machine.Save()
 			}
@@ -383,6 +388,9 @@ func (a *applier) work(w *replica.Work) error {
 	if err := a.applyHeld(); err != nil {
 		return err
 	}
+	if entries = a.unapplied(w, entries); len(entries) == 0 {
+		return nil
+	}
 	if err := a.execute(w, entries); err != nil {
 		return err
 	}
@@ -451,6 +459,9 @@ func (a *applier) lookAhead(entries []*pb.Entry, proposals []replica.Proposal, w
 func (a *applier) applyEntries(w *replica.Work, entries []*pb.Entry, proposals *[]replica.Proposal) error {
 	g, h := a.group, a.group.host
 	for _, e := range entries {
+		if frozen := a.machine.Needs(e); frozen != nil {
+			return a.fetchNeighbour(w, *proposals, frozen)
+		}
 		var calls []*command.Call
 		if next := *proposals; len(next) > 0 && next[0].Index == e.GetIndex() {
 			calls, *proposals = next[0].Calls, next[1:]
@@ -494,7 +505,7 @@ func (a *applier) carryOut(w *replica.Work, e *pb.Entry, effect apply.Effect) {
 		}
 		child.start(false, w.Leading)
 	default:
-		g.desc.Store(effect.Range)
+		a.occupy(effect.Range)
 	}
 	if effect.Range != nil {
 		w.Ranges = append(w.Ranges, effect.Range)

@@ -187,7 +187,7 @@ func (b *batch) sort(v *batchVisit, c *command.Call) {
 		b.rowReads = append(b.rowReads, apply.RowRead{Rows: v.state.rows, Call: c})
 		b.rowVisits = append(b.rowVisits, v)
 		return
-	case !b.charge(g, c):
+	case !b.charge(g, c), !mayRead && g.park(c):
 		return
 	case mayRead && !writes:
 		g.applier.queueRead(readindex.Read{Call: c, State: v.state.ReadState})

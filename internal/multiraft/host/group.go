@@ -65,6 +65,7 @@ type group struct {
 	verifications map[uint64]*verification
 
 	applier applier
+	parking parking
 }
 
 // readState is what a read needs to go ahead without visiting the step half.
@@ -280,7 +281,7 @@ func (g *group) vacate(before uint32, overBudget bool) {
 
 // Publish implements replica.Host.
 func (g *group) Publish(term uint64, leader keyspace.NodeID, r *replica.ReadState) {
-	if r == nil {
+	if r == nil || r.Range.IsFrozen() { // a frozen range's keys may be the left range's at any moment
 		g.reads.Store(nil)
 	} else {
 		g.reads.Store(&readState{r, g.rows})
@@ -297,6 +298,9 @@ func (g *group) Publish(term uint64, leader keyspace.NodeID, r *replica.ReadStat
 	}
 	if oldTerm != term || was != leader {
 		g.applier.leaderChanged()
+	}
+	if r != nil && r.Range.IsFrozen() {
+		g.host.merger.watch(g)
 	}
 }
 

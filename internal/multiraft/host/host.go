@@ -61,6 +61,8 @@ type Config struct {
 	Spared func() bool
 	// RangeOf returns a range as the directory has it, or nil. It must not block.
 	RangeOf func(keyspace.RangeID) *keyspace.Descriptor
+	// RangeBefore is that of the directory.Cache. It must not block.
+	RangeBefore func(*keyspace.Descriptor) *keyspace.Descriptor
 	// Removed reports whether the directory has it that a node has left. It must not block.
 	Removed func(keyspace.NodeID) bool
 	// Vouch judges a token for another node: Done, Unauthenticated if it is revoked, or Unavailable if this one cannot say. It must not block.
@@ -169,6 +171,7 @@ type Host struct {
 	warmer     warmer
 	janitor    janitor
 	marker     marker
+	merger     merger
 	disk       diskSpace
 	history    historyBudget
 	memory     memory
@@ -299,6 +302,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	cfg.Mux.Handle(peer.Saves, h.receiveSaveMessage)
 	cfg.Mux.Handle(peer.Round, h.receiveRound)
 	h.leading.start(h)
+	h.merger.start(h)
 	h.neighbours.host = h
 	cfg.Liveness.OnChange(func(node keyspace.NodeID) {
 		h.neighbours.add(node)

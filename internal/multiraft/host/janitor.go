@@ -58,6 +58,7 @@ func (j *janitor) watchNeighbours() {
 	h := j.host
 	if now := h.cfg.Runtime.Now(); now >= j.watchedAt+watchPeriod {
 		j.watchedAt = now
+		h.collectAbsorbed()
 		for _, node := range h.ranges.nodes() {
 			if node != h.self.Node {
 				h.cfg.Liveness.Watch(node)

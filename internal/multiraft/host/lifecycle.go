@@ -30,13 +30,15 @@ const (
 	opening   phase = iota // its state is in the store, and its first step has yet to run
 	running                // it has a replica
 	replacing              // its apply half is replacing the state, and will then start it again
+	stranded               // it cannot apply a merge, and awaits a snapshot; see absorb.go
 	erasing                // its apply half is deleting the state
 	gone
 )
 
 var nextPhases = map[phase][]phase{
 	opening:   {running, erasing},
-	running:   {replacing, erasing},
+	running:   {replacing, stranded, erasing},
+	stranded:  {replacing, erasing},
 	replacing: {running, erasing},
 	erasing:   {gone},
 }
@@ -71,6 +73,7 @@ func (h *Host) register(m *apply.Machine, self keyspace.ReplicaID, recovery raft
 	g := &group{host: h, id: meta.Range.ID, self: self}
 	g.stepper = sched.NewSerial(h.pools.step, g.step)
 	g.applier.group, g.applier.machine = g, m
+	g.applier.shared.Store(m.Shared()) // a neighbour that replays a merge may ask before this group has started
 	h.ranges.add(g, meta.Range, from, func(orphan *raftlog.Range) *raftlog.Range {
 		if orphan == nil || orphan.Replica < self {
 			return h.cfg.Store.Log.NewRange(g.id, self, meta.Applied, recovery)
@@ -137,10 +140,12 @@ func (g *group) start(flushed, fresh bool) {
 	}
 }
 
-// stop ends a running group's replica in the given way.
+// stop ends the group's replica in the given way, unless it is stranded and so has none.
 func (g *group) stop(end func(*replica.Replica)) {
-	g.replica, g.stopped = nil, g.replica
-	end(g.stopped)
+	if g.replica != nil {
+		g.replica, g.stopped = nil, g.replica
+		end(g.stopped)
+	}
 }
 
 // remove destroys a replica that has left its range.
@@ -148,7 +153,7 @@ func (g *group) remove() { g.retire("") }
 
 // retire is remove. If there is a reason to, it first keeps a copy of the state.
 func (g *group) retire(reasonToKeep string) {
-	if g.phase != running {
+	if !g.isAtRest() {
 		return
 	}
 	g.stop(func(r *replica.Replica) { r.Retire(0) })
@@ -160,11 +165,12 @@ func (g *group) retire(reasonToKeep string) {
 
 // leave destroys a replica that a descriptor proves removed.
 //
-// That descriptor is the later, so it has no key that ours lacks, unless we were excused beside a disk that had been
-// put back and the range has forgotten a split. The children of that split must then never serve, and what they and we
-// hold may be the last of some writes.
+// That descriptor is the later, so only a merge gives it a key that ours lacks, unless we were excused beside a disk
+// that had been put back and the range has forgotten a split. The children of that split must then never serve, and
+// what they and we hold may be the last of some writes.
 func (g *group) leave(proof *keyspace.Descriptor) {
-	if proof.IsDirectory() || g.desc.Load().Covers(proof.Span) || g.desc.Load().Removed(g.self) {
+	keysExplained := g.desc.Load().Covers(proof.Span) || proof.MergedAt > g.desc.Load().Epoch
+	if proof.IsDirectory() || keysExplained || g.desc.Load().Removed(g.self) {
 		g.remove()
 		return
 	}
@@ -193,22 +199,29 @@ func (g *group) erase(forGood bool) {
 	h.disk.rebuilds.noteErasure(g.id)
 	var tombstone keyspace.ReplicaID
 	if forGood {
-		// A state that has applied its own removal no longer says which replica it was. The log does.
-		tombstone = max(g.self, g.log.Replica, g.tombstone)
+		tombstone = g.lastReplica()
 	}
 	a.do(func() error {
 		if a.machine == nil {
 			return nil
 		}
-		m := a.machine
-		a.machine = nil
-		a.forgetSaves()
-		if err := m.Erase(tombstone); err != nil {
+		if err := a.takeMachine().Erase(tombstone); err != nil {
 			return err
 		}
 		h.flusher.shortly(func() { g.post(func() { g.unregister(tombstone) }) })
 		return nil
 	})
+}
+
+// lastReplica returns the id for the group's tombstone.
+// A state that has applied its own removal no longer says which replica it was. The log does.
+func (g *group) lastReplica() keyspace.ReplicaID { return max(g.self, g.log.Replica, g.tombstone) }
+
+// takeMachine leaves the applier without one, so that no later job does anything.
+func (a *applier) takeMachine() (m *apply.Machine) {
+	m, a.machine = a.machine, nil
+	a.forgetSaves()
+	return m
 }
 
 func (g *group) unregister(tombstone keyspace.ReplicaID) {

@@ -22,6 +22,7 @@ type marker struct {
 // notedClock is a clock that a range had applied before the tick was read.
 type notedClock struct {
 	group *group
+	epoch uint64 // the range's, no later than the clock was noted
 	clock time.Duration
 }
 
@@ -39,7 +40,7 @@ func (m *marker) round() {
 		if err == nil {
 			m.markedAt = heard.Now
 			for _, n := range noted {
-				n.group.do(func(r *replica.Replica) { r.ProposeMark(read.Mark(n.clock)) })
+				n.group.do(func(r *replica.Replica) { r.ProposeMark(read.Mark(n.clock), n.epoch) })
 			}
 		}
 		m.awaitRound()
@@ -54,7 +55,7 @@ func (m *marker) noteClocks(heard ticks.Reading) (noted []notedClock) {
 	for _, g := range m.host.ranges.all() {
 		a := &g.applier
 		if g.leaderNode() == m.host.self.Node && a.agenda.Load().Due(heard) {
-			noted = append(noted, notedClock{g, a.shared.Load().Clock()})
+			noted = append(noted, notedClock{g, g.desc.Load().Epoch, a.shared.Load().Clock()})
 		}
 	}
 	return noted

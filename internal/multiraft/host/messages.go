@@ -148,6 +148,8 @@ func (h *Host) deliverToMissing(m *replica.Message, g *group) {
 func (g *group) take(m *replica.Message) {
 	r := g.replica
 	switch {
+	case g.phase == stranded:
+		g.takeStranded(m)
 	case r == nil:
 	case !g.host.cfg.Fence.Admit(m.Node, m.Stamp): // here, so that nothing of an earlier incarnation comes after we answer a later one's recovery request
 	case m.Kind == replica.Removed:

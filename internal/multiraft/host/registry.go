@@ -201,10 +201,14 @@ func (r *registry) add(g *group, d *keyspace.Descriptor, from *split, logFor fun
 	r.byID.put(g.id, g) // last, since its readers take no lock
 }
 
-// resize gives a group the keys of a state that has replaced its own.
-func (r *registry) resize(g *group, d *keyspace.Descriptor) {
+// resize gives a group the keys of a state that has replaced its own. The groups that it has absorbed lose theirs.
+func (r *registry) resize(g *group, d *keyspace.Descriptor, absorbed ...*group) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for _, other := range absorbed {
+		r.freeKeys(other)
+		other.parking.keyless.Store(true)
+	}
 	r.occupy(g, d)
 }
 
@@ -224,7 +228,7 @@ func (r *registry) occupy(g *group, d *keyspace.Descriptor) {
 
 func (r *registry) freeKeys(g *group) {
 	r.keyIndex.Store(nil)
-	if d := g.desc.Load(); d != nil && !d.IsDirectory() {
+	if d := g.desc.Load(); d != nil && !d.IsDirectory() && !g.parking.keyless.Load() {
 		r.byKey.Clear(d.Span)
 	}
 }
@@ -279,12 +283,13 @@ func (r *registry) reserve(in *incomingSnapshot, fits func() bool) reservation {
 
 // overlaps reports whether another range has any of a snapshot's keys. Usually
 // that is its parent, which has yet to apply the split and may still write them.
+// A range that a merge has ended does not count, if the snapshot replaces a state: see applier.subsume.
 func (r *registry) overlaps(in *incomingSnapshot) bool {
 	if in.desc.IsDirectory() {
 		return false
 	}
 	for _, g := range r.byKey.Overlapping(in.desc.Span) {
-		if g != in.group {
+		if subsumed := in.group != nil && in.desc.Absorbs(g.desc.Load()); g != in.group && !subsumed {
 			return true
 		}
 	}

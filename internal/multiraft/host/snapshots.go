@@ -95,6 +95,7 @@ func (r *snapshotReceiver) Reserve(
 		h.cfg.Observer.Event(observe.SnapshotOverlapped, d.ID)
 		for _, inTheWay := range h.ranges.overlapping(d.Span) {
 			inTheWay.do((*replica.Replica).AskForMissed)
+			inTheWay.collectIfAbsorbed(d)
 		}
 	}
 	return nil, refusal
@@ -153,11 +154,15 @@ func (in *incomingSnapshot) startGroup(m *apply.Machine, fresh bool) {
 // replaceState runs in the group's step.
 func (g *group) replaceState(st *statedb.Staging, finish func(snapshot.Outcome)) {
 	h, a := g.host, &g.applier
-	if g.phase != running {
+	passesNoMerge := g.phase == stranded && st.Meta.Range.Epoch <= g.desc.Load().Epoch
+	if !g.isAtRest() || passesNoMerge {
 		finish(snapshot.Failed)
 		return
 	}
-	applied, dispatched, committed := g.replica.Backlog()
+	var applied, dispatched, committed uint64 // a stranded group's log takes it nowhere
+	if g.phase == running {
+		applied, dispatched, committed = g.replica.Backlog()
+	}
 	if st.Meta.Applied.Index <= committed {
 		finish(snapshot.Installed) // the log takes us as far
 		return
@@ -165,7 +170,7 @@ func (g *group) replaceState(st *statedb.Staging, finish func(snapshot.Outcome))
 	if max(applied, a.applied.Load()) < dispatched {
 		h.cfg.Observer.Event(observe.SnapshotOverApplies, g.id)
 	}
-	if st.Meta.Range.End == g.replica.Range().End {
+	if d := g.desc.Load(); st.Meta.Range.End == d.End && st.Meta.Range.MergedAt == d.MergedAt { // it skips no split
 		g.stop((*replica.Replica).Stop)
 	} else {
 		g.stop(func(r *replica.Replica) { r.Retire(st.Meta.Child) })
@@ -175,9 +180,12 @@ func (g *group) replaceState(st *statedb.Staging, finish func(snapshot.Outcome))
 		if a.machine == nil {
 			return nil
 		}
+		if err := a.subsume(st); err != nil {
+			return err
+		}
 		old := a.machine.Meta().Range
 		a.machine.Close()
-		if old.End != st.Meta.Range.End {
+		if !st.Meta.Range.Covers(old.Span) {
 			h.cfg.Observer.Event(observe.SnapshotNarrowed, g.id)
 		}
 		a.machine, err = h.ingest(st)
@@ -193,7 +201,7 @@ func (g *group) restart(done func()) {
 	g.host.flusher.soon(func() {
 		g.applier.do(func() error {
 			if g.applier.machine != nil {
-				g.host.ranges.resize(g, g.applier.machine.Meta().Range)
+				g.applier.occupy(g.applier.machine.Meta().Range)
 				g.start(true, false)
 				done()
 			}

@@ -43,7 +43,7 @@ func (g *group) redirect(c *command.Call) {
 func (h *Host) reroute(g *group, c *command.Call) {
 	calls, next := []*command.Call{c}, []*group{nil}
 	h.ranges.locate(calls, next)
-	if next[0] == g {
+	if next[0] == g && !g.desc.Load().IsFrozen() {
 		g.redirect(c) // g's state is being replaced or erased
 	} else {
 		h.Submit(calls)

@@ -294,8 +294,11 @@ func (l *leadership) mayTellTime() bool {
 }
 
 // ProposeMark has a leader log a mark, with the next writes or by itself. A mark may be lost, and a later one will do.
-func (r *Replica) ProposeMark(mark ticks.Mark) {
-	if r.leadership != nil {
+//
+// A mark says nothing of the keys that the range has gained since an epoch, at which its clock was noted. So it is
+// dropped if a merge has come since then, or may be on its way.
+func (r *Replica) ProposeMark(mark ticks.Mark, epoch uint64) {
+	if r.leadership != nil && r.leadership.pastReadBarrier() && r.desc.MergedAt <= epoch {
 		r.leadership.mark = mark
 	}
 }

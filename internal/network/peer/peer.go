@@ -39,6 +39,7 @@ const (
 	Round       // the next entries of many ranges, from their leader
 	RoundSynced // and the acknowledgements of those
 	Saves       // a leader's saves, which followers install in place of executing its entries
+	Merge       // the leader of two neighbours asks their replicas whether they can merge
 	topics
 )
 

@@ -280,31 +280,6 @@ func (s service) ReportTraffic(ctx context.Context, _ *adminpb.Empty) (*adminpb.
 	return s.Traffic(m.Host), nil
 }
 
-func (s service) Split(ctx context.Context, request *adminpb.SplitRequest) (*adminpb.SplitReply, error) {
-	m, err := member(ctx, s.Core)
-	if err != nil {
-		return nil, err
-	}
-	for _, key := range request.Keys {
-		if err := adminpb.ValidateSplitKey(string(key)); err != nil {
-			return nil, refusal(err)
-		}
-	}
-	reply := &adminpb.SplitReply{Errors: make([]string, len(request.Keys))}
-	err = awaitEach(ctx, len(request.Keys), func(i int, done func(error)) {
-		m.Split(string(request.Keys[i]), func(err error) {
-			if err != nil {
-				reply.Errors[i] = err.Error()
-			}
-			done(nil)
-		})
-	})
-	if err != nil {
-		return nil, err
-	}
-	return reply, nil
-}
-
 func (s service) Verify(ctx context.Context, request *adminpb.VerifyRequest) (*adminpb.VerifyReply, error) {
 	m, err := member(ctx, s.Core)
 	if err != nil {

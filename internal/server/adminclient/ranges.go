@@ -24,12 +24,15 @@ type Range struct {
 	StartBytes []byte `json:"start_base64,omitempty"`
 	EndBytes   []byte `json:"end_base64,omitempty"`
 
-	Epoch    uint64          `json:"epoch"`
-	Leader   keyspace.NodeID `json:"leader"` // zero if there is none
-	Term     uint64          `json:"term"`
-	Bytes    int64           `json:"bytes"`
-	Holds    int64           `json:"holds"`
-	Replicas []Replica       `json:"replicas"`
+	Epoch  uint64          `json:"epoch"`
+	Leader keyspace.NodeID `json:"leader"` // zero if there is none
+	Term   uint64          `json:"term"`
+	Bytes  int64           `json:"bytes"`
+	Holds  int64           `json:"holds"`
+	// Automatic says that the cluster chose Start, and may merge that boundary away. Merging says that it is doing so.
+	Automatic bool      `json:"automatic"`
+	Merging   bool      `json:"merging"`
+	Replicas  []Replica `json:"replicas"`
 }
 
 // Replica is a member of a Range, with its log marks in ascending order.
@@ -85,7 +88,7 @@ func (c *Client) AllRanges(ctx context.Context) ([]Range, error) {
 func describe(v *view) Range {
 	d := Range{
 		ID: keyspace.RangeID(v.Id), Start: string(v.Start), End: string(v.End), Epoch: v.Epoch,
-		StartBytes: unlessText(v.Start), EndBytes: unlessText(v.End),
+		StartBytes: unlessText(v.Start), EndBytes: unlessText(v.End), Automatic: v.Automatic, Merging: v.Frozen,
 		Leader: keyspace.NodeID(v.leader.GetNode()), Term: v.leader.GetTerm(), Bytes: v.leader.GetBytes(), Holds: v.leader.GetHolds(),
 	}
 	for _, m := range v.Members {

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
@@ -58,7 +60,7 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 			stops, progress = slices.DeleteFunc(stops, func(stop int) bool { return stop <= splitting }), time.Now()
 			continue
 		}
-		done, err := r.split(ctx, round)
+		done, err := r.atLeaders(ctx, adminpb.AdminClient.Split, round)
 		obstacle = cmp.Or(err, obstacle)
 		if errors.Is(err, ErrRefused) {
 			return err
@@ -104,6 +106,10 @@ func bisect(led []*view, sorted []string) (pending []string, round map[uint32][]
 			continue
 		}
 		from, found := slices.BinarySearch(sorted, string(v.Start))
+		if found && v.Automatic { // the split makes that boundary the operator's
+			round[v.leader.Node] = append(round[v.leader.Node], v.Start)
+			continue
+		}
 		if found {
 			done[from] = true
 			from++
@@ -124,12 +130,19 @@ func bisect(led []*view, sorted []string) (pending []string, round map[uint32][]
 	return pending, round
 }
 
-// split sends each node its keys. It returns how many splits were done, and a reason why another was not.
-func (r *roster) split(ctx context.Context, round map[uint32][][]byte) (done int, obstacle error) {
+// A boundaryCall splits or merges at some keys.
+type boundaryCall = func(
+	adminpb.AdminClient, context.Context, *adminpb.SplitRequest, ...grpc.CallOption,
+) (*adminpb.SplitReply, error)
+
+// atLeaders sends each node its keys. It returns at how many the call succeeded, and a reason why it failed at another.
+func (r *roster) atLeaders(
+	ctx context.Context, call boundaryCall, round map[uint32][][]byte,
+) (done int, obstacle error) {
 	var mu sync.Mutex
 	inParallel(round, func(node uint32, keys [][]byte) {
 		for batch := range slices.Chunk(keys, adminpb.MaxBatch) {
-			reply, err := ask(ctx, r, node, callTimeout, adminpb.AdminClient.Split, &adminpb.SplitRequest{Keys: batch})
+			reply, err := ask(ctx, r, node, callTimeout, call, &adminpb.SplitRequest{Keys: batch})
 			mu.Lock()
 			obstacle = cmp.Or(err, obstacle)
 			for _, why := range reply.GetErrors() {

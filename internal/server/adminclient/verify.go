@@ -185,12 +185,23 @@ func silent(r *adminpb.Range, answered func(node uint32) bool) (nodes []uint32) 
 	return nodes
 }
 
+// current returns the findings in key order, without the ranges that have since been merged away, unless they differed.
+func (all findings) current() []finding {
+	sorted := slices.SortedFunc(maps.Values(all), func(x, y finding) int { return inKeyOrder(x.Range, y.Range) })
+	exists := map[uint64]bool{}
+	bounds := func(f finding) *keyspace.Descriptor { return adminpb.DecodeBounds(f.Range) }
+	for _, f := range keyspace.WithoutReclaimed(sorted, bounds) {
+		exists[f.Id] = true
+	}
+	return slices.DeleteFunc(sorted, func(f finding) bool { return !exists[f.Id] && !f.differ })
+}
+
 // outcome sums up. settled counts the findings that another round would not change, and final says that all are such.
 func (all findings) outcome() (v *Verification, settled int, final bool) {
 	v = &Verification{Problems: []Trouble{}}
 	var bounds []*adminpb.Range
 	differing := 0
-	for _, f := range slices.SortedFunc(maps.Values(all), func(x, y finding) int { return inKeyOrder(x.Range, y.Range) }) {
+	for _, f := range all.current() {
 		bounds = append(bounds, f.Range)
 		if f.why != "" {
 			v.Problems = append(v.Problems, Trouble{Label: labelOf(f.Range), Why: f.why})

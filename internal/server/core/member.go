@@ -162,7 +162,7 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime, HasDeadLink: m.Relay.HasDeadLink, Uninformed: m.Directory.Uninformed,
 		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch,
 		Abreast: m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
-		OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
+		RangeBefore: m.Directory.RangeBefore, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
 		Ticks: m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts, Build: cfg.Build,
 		HistoryWindow: func() time.Duration { return time.Duration(m.history.Load()) }, WallMillis: cfg.WallMillis,
 	})
@@ -372,9 +372,12 @@ func (m *Member) Split(key string, done func(error)) {
 			done(err)
 			return
 		}
-		m.Host.Split(key, child, done)
+		m.Host.Split(key, child, false, done)
 	})
 }
+
+// Merge removes the boundary at key, if the range that ends there is led here; see rebalancer.Rebalancer.Merge.
+func (m *Member) Merge(key string, done func(error)) { m.rebalancer.Merge(key, done) }
 
 // SetState records an operator's wish that any node be drained, removed or active again.
 func (m *Member) SetState(node keyspace.NodeID, state directory.State, done func(error)) {

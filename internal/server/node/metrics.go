@@ -24,6 +24,7 @@ var earlyEvents = []observe.Event{
 	observe.Campaigned, observe.Elected, observe.SplitPublished, observe.SnapshotSent, observe.SnapshotInstalled,
 	observe.MembersChanged, observe.StaleRefused, observe.ChecksumMismatch,
 	observe.SaveInstalled, observe.SaveAudited, observe.SaveLate, observe.SaveDisputed,
+	observe.MergeCommitted, observe.RangeThawed, observe.ReplicaStranded,
 }
 
 // metrics is the observe.Observer that Prometheus reads. No series is per range.

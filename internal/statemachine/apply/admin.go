@@ -13,21 +13,22 @@ import (
 )
 
 // applyAdmin carries out an admin command, or refuses one that no longer fits the range.
-func (m *Machine) applyAdmin(cmd *entry.AdminCommand) (Effect, error) {
-	d := m.meta.Range
+func (m *Machine) applyAdmin(e *entry.Entry) (Effect, error) {
+	cmd, d := &e.AdminCommand, m.meta.Range
 	switch {
 	case cmd.Kind == entry.Checksum:
 		view, err := m.View()
 		return Effect{View: view, Asker: cmd.Asker}, err
-	case cmd.Kind == entry.Upgrade: // at any epoch
+	case cmd.Kind == entry.Upgrade && !d.IsFrozen(): // at any epoch
 		return m.upgrade(cmd.Format)
 	case outdated(cmd, d):
 	case splits(cmd, d):
 		return m.split(cmd)
-	case cmd.Kind == entry.Change:
-		if next, err := d.With(cmd.Change); err == nil {
-			m.meta.Range, m.meta.Child = next, 0
-			return Effect{Range: next}, m.Save()
+	case cmd.Kind == entry.Merge:
+		return m.merge(e.Header, cmd.Merge)
+	case cmd.ChangesDescriptor():
+		if next := following(d, cmd); next != d {
+			return Effect{Range: next}, m.changeDescriptor(next)
 		}
 	case cmd.Kind == entry.Resize:
 		return Effect{Refused: !m.correct(cmd)}, nil
@@ -35,8 +36,24 @@ func (m *Machine) applyAdmin(cmd *entry.AdminCommand) (Effect, error) {
 	return Effect{Refused: true}, nil
 }
 
+// changeDescriptor saves the range with another descriptor of the same keys.
+func (m *Machine) changeDescriptor(next *keyspace.Descriptor) error {
+	wasFrozen := m.meta.Range.IsFrozen()
+	m.meta.Range, m.meta.Child = next, 0
+	err := m.Save()
+	if next.IsFrozen() {
+		m.event(observe.RangeFrozen)
+	} else if wasFrozen {
+		m.event(observe.RangeThawed)
+	}
+	return err
+}
+
 // outdated reports whether the descriptor has changed since a command was proposed.
-func outdated(cmd *entry.AdminCommand, d *keyspace.Descriptor) bool { return cmd.Epoch != d.Epoch }
+// A frozen range takes nothing but a thaw, and no other range takes that.
+func outdated(cmd *entry.AdminCommand, d *keyspace.Descriptor) bool {
+	return cmd.Epoch != d.Epoch || d.IsFrozen() != (cmd.Kind == entry.Thaw)
+}
 
 func splits(cmd *entry.AdminCommand, d *keyspace.Descriptor) bool {
 	return cmd.Kind == entry.Split && !d.IsDirectory() && d.Contains(cmd.Key) && cmd.Key != d.Start
@@ -56,6 +73,7 @@ func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 	right := left
 	left.Range, right.Range = m.meta.Range.Split(cmd.Key, cmd.Child)
 	right.Range = right.Range.CreatedOn(cmd.Stores)
+	right.Range.Automatic = cmd.Automatic
 	left.Child, right.Child = cmd.Child, 0
 	right.Applied = statedb.InitialApplied
 	right.Bytes /= 2
@@ -129,6 +147,14 @@ func following(d *keyspace.Descriptor, cmd *entry.AdminCommand) *keyspace.Descri
 		if next, err := d.With(cmd.Change); err == nil {
 			d = next
 		}
+	case cmd.Kind == entry.Split && cmd.Key == d.Start && d.Automatic: // an operator adopts the boundary
+		d = d.Next()
+		d.Automatic = cmd.Automatic
+	case cmd.Kind == entry.Freeze, cmd.Kind == entry.Thaw, cmd.Kind == entry.AbortMerge:
+		d = d.Next()
+		d.Freeze = cmd.Freeze
+	case cmd.Kind == entry.Merge:
+		d = d.Merge(cmd.Merge.Right)
 	}
 	return d
 }
@@ -147,15 +173,18 @@ func (m *Machine) ApplyTail(tail []*pb.Entry) error {
 		if err != nil {
 			return m.unreadable(err)
 		}
-		m.meta.Range = d
+		if m.meta.Range = d; !whole.Covers(d.Span) { // the keys of a merge stay with the frozen neighbour
+			m.meta.Range = new(*d)
+			m.meta.Range.End = whole.End
+		}
 		err = m.applyTimeAndWrites(&e, nil)
 		m.meta.Range = whole
 		switch cmd := &e.AdminCommand; {
 		case err != nil, e.Kind == entry.Writes:
 		case cmd.Kind == entry.Upgrade: // or the entries after it could not be applied
-			_, err = m.applyAdmin(cmd)
+			_, err = m.applyAdmin(&e)
 		case cmd.Kind == entry.Resize && d == whole: // as a replica would that knew it to be committed
-			_, err = m.applyAdmin(cmd)
+			_, err = m.applyAdmin(&e)
 		default:
 			d = following(d, cmd)
 		}

@@ -34,6 +34,11 @@ func (m *Machine) publish(call *command.Call) error {
 	if err := errors.Join(err, malformed); err != nil {
 		return err
 	}
+	if c.Force {
+		m.changeRow(call.Key, old, rules.Row{})
+		call.Results = append(call.Results, command.Result{})
+		return nil
+	}
 	var guard, result command.Result
 	if c.ID != "" {
 		guard, err = m.lookUp(c.ID)

@@ -215,7 +215,7 @@ func TestTheChangesAddUpToEveryTree(t *testing.T) {
 			must(t, err)
 			must(t, change.Puts(func(tree statedb.Tree, name, value []byte) {
 				place := fmt.Sprintf("%d %q", tree, name)
-				isForgotten := tree == statedb.IDs && !n.owner(it.Key).Meta().Remembers(value)
+				isForgotten := tree == statedb.IDs && !n.owner(it.Key).Meta().Remembers(name, value)
 				if replayed[place] = string(value); len(value) == 0 || isForgotten {
 					delete(replayed, place)
 				}

@@ -76,6 +76,7 @@ type Machine struct {
 	// Most writes need none of the rest, which is not prefetched.
 	carts    cartScratch
 	replayed command.Call
+	right    absorbable // see Give
 }
 
 // Open returns the machine of a range whose Meta is in the store.
@@ -155,13 +156,19 @@ func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
 	if err := m.endSave(); err != nil {
 		return Effect{}, err
 	}
-	return m.applyAdmin(&e.AdminCommand)
+	return m.applyAdmin(&e)
 }
 
 // applyTimeAndWrites applies all of an entry but its admin command, if it has one.
 func (m *Machine) applyTimeAndWrites(e *entry.Entry, calls []*command.Call) error {
 	if e.Format8 != nil {
 		return m.replayFormat8(e)
+	}
+	if m.meta.Range.IsFrozen() {
+		for _, call := range calls {
+			call.Status, call.Results = command.Redirect, call.Results[:0]
+		}
+		return nil
 	}
 	if err := m.listFormat8Holds(); err != nil {
 		return err
@@ -195,6 +202,9 @@ func (m *Machine) advanceTime(h entry.Header) {
 		m.dedup.AddMark(h.Mark)
 	}
 	m.dedup.Advance(h.Ticks)
+	if len(m.meta.Sectors) > 0 {
+		m.meta.DropSpentSectors()
+	}
 }
 
 // showClock tells readers that the range's clock has just been advanced.
@@ -226,7 +236,7 @@ func (m *Machine) Due() time.Duration {
 	// Waiting a little lets one entry expire many holds, and a busy range needs none at all.
 	const slack = 200 * time.Millisecond
 	expiry, live := m.meta.Expiries.Next(m.meta.Clock)
-	if !live {
+	if !live || m.meta.Range.IsFrozen() {
 		return 0
 	}
 	expireAt := max(m.runsFrom+expiry-m.meta.Clock+slack, 1)

@@ -28,7 +28,7 @@ func (m *Machine) addUnlessRecounted(
 // mayBeRecounted reports whether a key may have had a stock-take, an import or a delete after a time.
 // All replicas agree on that, since each has every change after Meta.Trimmed.
 func (m *Machine) mayBeRecounted(key string, after command.LogicalTime) (recounted bool, _ error) {
-	if max(m.meta.Trimmed, m.meta.Confirmed) > after {
+	if max(m.meta.At(key).Trimmed, m.meta.Confirmed) > after {
 		return true, nil
 	}
 	var malformed error

@@ -42,15 +42,15 @@ func (m *Machine) OpenHistory(call *command.Call, now time.Duration, lineage uin
 	c := &call.Commands[0]
 	s, _ := command.DecodeSweep(c.Value) // it has been validated
 	if c.Op == command.StockHistory {
-		s.From, s.To, s.Key = max(s.After, m.meta.Trimmed), m.meta.Logical, call.Key
+		s.From, s.To, s.Key = max(s.After, m.meta.At(call.Key).Trimmed), m.meta.Logical, call.Key
 		return m.openPage(call, s, call.Key+"\x00"), 0
 	}
 	if s.To == 0 {
 		s = nextSweep(s, now, lineage)
 	}
-	isFirst := s.From == s.To
+	isFirst, trimmed := s.From == s.To, m.meta.Within(keyspace.Span{Start: call.Key, End: c.End}).Trimmed
 	switch {
-	case s.Lineage != lineage, m.meta.Trimmed > s.From && !isFirst:
+	case s.Lineage != lineage, trimmed > s.From && !isFirst:
 		call.Results = append(call.Results, command.Result{Code: command.Trimmed})
 	case s.To == 0:
 		call.Results = append(call.Results, command.Result{Value: s.Encode()})

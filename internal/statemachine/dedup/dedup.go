@@ -78,7 +78,7 @@ func Split(value []byte) (timestamp time.Duration, payload []byte) {
 func (t *Table) Find(name []byte) (r Record, err error) {
 	err = t.trees.Get(statedb.IDs, name, func(value []byte) error {
 		timestamp, payload := Split(value)
-		if len(payload) > 0 && t.meta.Remembers(value) {
+		if len(payload) > 0 && t.meta.Remembers(name, value) {
 			t.found = append(t.found[:0], payload...)
 			r = Record{Timestamp: timestamp, Payload: t.found}
 		}

@@ -3,6 +3,8 @@ package entry
 import (
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
@@ -36,4 +38,9 @@ func (t *MergeTerms) append(b []byte) []byte {
 
 func readMergeTerms(r *wire.Reader) *MergeTerms {
 	return &MergeTerms{keyspace.ReadDescriptor(r), time.Duration(r.Int()), ticks.ReadMark(r), ticks.ReadMark(r)}
+}
+
+// IsMerge reports, without decoding, whether e is of the kind Merge.
+func IsMerge(e *pb.Entry) bool {
+	return len(e.Data) > 0 && Kind(e.Data[0]) == Merge && e.GetType() == pb.EntryNormal
 }

@@ -123,7 +123,7 @@ func (n *node) hashOf(id keyspace.RangeID, trees ...statedb.Tree) uint32 {
 	h, meta := crc32.NewIEEE(), n.machines[id].Meta()
 	for _, tree := range trees {
 		must(n.t, n.env.Store.Range(id).Scan(tree, tree.Bounds(meta.Range.Span), func(key, value []byte) bool {
-			if tree != statedb.IDs || meta.Remembers(value) {
+			if tree != statedb.IDs || meta.Remembers(key, value) {
 				h.Write(wire.Bytes(wire.Bytes(nil, key), value))
 			}
 			return true

@@ -87,7 +87,7 @@ func (x *Index) Settle(key string, row rules.Row) (rules.Row, error) {
 		return settled, nil
 	}
 	// We take away what has expired, which is little. But if some of that has been forgotten, we add up the rest.
-	from, recount := row.Due, row.Due < x.meta.Forgotten
+	from, recount := row.Due, row.Due < x.meta.At(key).Forgotten
 	if recount {
 		from, row.Held = calendar.Round(clock), row.Pinned // the first expiry that has not passed
 	}

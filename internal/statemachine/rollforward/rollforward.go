@@ -74,7 +74,7 @@ func (r *Range) Finish() (*statedb.Image, error) {
 		Range: image.Meta.Range, Clock: r.clock, Forgotten: old.Forgotten, Horizon: old.Horizon, LastToken: old.LastToken,
 		Format: old.Format, // a leader switches the range again, if the changes were of a later version
 		// The floor can rise without a change. It was no higher than this, and to raise it is always safe.
-		Logical: r.to, Floor: r.to, Trimmed: r.to,
+		Logical: r.to, Floor: r.to, Trimmed: r.to, Sectors: old.Sectors,
 		Bytes: max(old.Bytes, changedBytes), Estimated: old.Estimated || len(r.rowBytes) > 0 || r.span != old.Range.Span,
 	}
 	if err := addHolds(image); err != nil {

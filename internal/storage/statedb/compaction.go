@@ -215,11 +215,15 @@ func (t *tree) noteMerged(m *merge, made []layer) {
 // A crash at any moment therefore leaves either the inputs or the output named, and whole.
 //
 // Saves meanwhile add runs above the inputs. A split gives the child references of its own to them,
-// and it merges them itself. If the range is erased or replaced, the output is thrown away.
+// and it merges them itself. If the range is erased, replaced or merged, the output is thrown away.
 type Compaction struct {
 	*merge
-	owner *Range
+	owner       *Range
+	absorptions int // the owner's, when it began
 }
+
+// isVoid reports whether the inputs are no longer the owner's layers. The range must be locked.
+func (c *Compaction) isVoid() bool { return c.owner.closed || c.owner.absorptions != c.absorptions }
 
 // compact begins the Compaction that a tree is due, if any. evict says that its runs in memory must go to a file.
 func (r *Range) compact(t Tree, evict bool) *Compaction {
@@ -262,7 +266,7 @@ func (r *Range) begin(m *merge, claim *room.Claim) *Compaction {
 	m.claim = claim
 	ref(m.runs())
 	r.markBusy(m.tree, m.inputs, true)
-	return &Compaction{merge: m, owner: r}
+	return &Compaction{merge: m, owner: r, absorptions: r.absorptions}
 }
 
 // runs returns all that the merge reads.
@@ -349,7 +353,7 @@ func (c *Compaction) giveUp() {
 	r := c.owner
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.closed {
+	if !c.isVoid() {
 		r.markBusy(c.tree, c.inputs, false)
 		r.trees[c.tree].failures++
 	}
@@ -359,7 +363,7 @@ func (c *Compaction) commit(made []layer) error {
 	r := c.owner
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.closed {
+	if c.isVoid() {
 		unref(runsOf(made))
 		return nil
 	}

@@ -125,7 +125,7 @@ func (o *Overlay) Put(t Tree, name, value []byte) {
 // With returns the part of a loaded image that lies in a span, with an overlay as its newest runs.
 func (im *Image) With(span keyspace.Span, o *Overlay) *Image {
 	narrowed := *im.Meta.Range
-	narrowed.Span = span
+	narrowed.Span, narrowed.Automatic = span, narrowed.Automatic || span.Start != narrowed.Start
 	changed := &Image{Meta: im.Meta}
 	changed.Meta.Range = &narrowed
 	for _, t := range imageTrees {
@@ -159,7 +159,7 @@ func (im *Image) Each(t Tree, since time.Duration, visit func(name, value []byte
 	runs, b, forgotten := sortedRunsOf(im.runsOf(t)), t.Bounds(im.Meta.Range.Span), im.Meta.forgotten()[t]
 	m := sortedrun.NewMergeSince(runs, b.Lower, b.Upper, since)
 	for m.Next() {
-		if !t.counts(m.Key, m.Value, max(forgotten, since), im.Meta.Horizon) {
+		if !t.counts(m.Key, m.Value, max(forgotten, since), im.Meta.Horizon) || im.Meta.sectorHides(t, m.Key, m.Value) {
 			continue
 		}
 		var hidden bool // by a pair in a page that the merge has passed over

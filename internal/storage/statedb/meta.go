@@ -58,6 +58,8 @@ type Meta struct {
 	// Confirmed is the logical time of the last load that found a count right. Such rows may have no events.
 	// Both halves of a split begin with it.
 	Confirmed command.LogicalTime
+	// Sectors are the keys for which Forgotten or Trimmed is higher, since a merge. The slice is replaced, never changed.
+	Sectors []Sector
 
 	Bytes     int64  // of the rows
 	Estimated bool   // a split has halved that blindly
@@ -94,6 +96,7 @@ const (
 	rowSumTag
 	confirmedTag
 	rowOffsetTag
+	sectorTag // once for each
 )
 
 // formatTag is written first, so that a build which cannot read the rest can still say why.
@@ -125,6 +128,9 @@ func (m *Meta) Append(b []byte) []byte {
 	b = wire.OptionalUint(b, confirmedTag, m.Confirmed)
 	if m.RowOffsetKnown {
 		b = wire.Uint(append(b, rowOffsetTag), m.RowOffset)
+	}
+	for _, s := range m.Sectors {
+		b = s.append(append(b, sectorTag))
 	}
 	b = wire.OptionalFlag(b, estimatedTag, m.Estimated)
 	b = wire.OptionalUint(b, versionTag, m.Version)
@@ -185,6 +191,8 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 		m.Confirmed = command.LogicalTime(r.Uint())
 	case rowOffsetTag:
 		m.RowOffset, m.RowOffsetKnown = r.Uint(), true
+	case sectorTag:
+		m.Sectors = append(m.Sectors, readSector(r))
 	case estimatedTag:
 		m.Estimated = true
 	case versionTag:

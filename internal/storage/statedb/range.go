@@ -47,6 +47,8 @@ type Range struct {
 	forgotten [trees]time.Duration // likewise
 	horizon   ticks.Tick           // likewise
 	closed    bool                 // it has been erased or replaced
+	// absorptions counts the merges of ranges, each of which voids the compactions that are under way.
+	absorptions int
 }
 
 // Put sets a key's value, and copies both. An empty value deletes the key.
@@ -383,11 +385,11 @@ func (r *Range) clear(b *batch) {
 // Erase deletes the range. A replica id other than zero is left on a tombstone.
 func (r *Range) Erase(tombstone keyspace.ReplicaID) error {
 	b := r.store.newBatch()
-	r.clear(b)
 	if tombstone == 0 {
+		r.clear(b)
 		return b.commit()
 	}
-	b.set(rangeKey(tombstonePrefix, r.id), wire.Uint(nil, tombstone))
+	r.bury(b, tombstone)
 	return r.store.erasures.commit(b)
 }
 

@@ -20,6 +20,8 @@ type Staging struct {
 	made    [trees][]layer
 	last    [trees][]byte // key
 	garbage [trees]int64  // other ranges' pairs, which only the files of an Intake have
+
+	subsumed []subsumed
 }
 
 // Stage prepares to receive a range.
@@ -90,7 +92,7 @@ func (st *Staging) Install() error {
 	r.stage(b, &st.Meta)
 	r.stageFiles(b)
 	defer s.add(r)
-	return b.commit()
+	return st.commit(b)
 }
 
 // Discard gives up the staging's files, unless they have been installed.

@@ -217,4 +217,6 @@ func (t Tree) counts(key, value []byte, forgotten time.Duration, horizon ticks.T
 }
 
 // Remembers reports whether a value of the IDs is neither a deletion nor forgotten.
-func (m *Meta) Remembers(value []byte) bool { return IDs.counts(nil, value, m.Forgotten, m.Horizon) }
+func (m *Meta) Remembers(name, value []byte) bool {
+	return IDs.counts(nil, value, m.Forgotten, m.Horizon) && !m.sectorHides(IDs, name, value)
+}

@@ -59,6 +59,9 @@ func (v *View) read(visit func(t Tree, key, value []byte) bool) (ended bool, err
 		}
 		forgotten := v.Meta.forgotten()[v.tree]
 		for in := v.reader; in.Next(); {
+			if v.Meta.sectorHides(v.tree, in.Key, in.Value) {
+				continue
+			}
 			if v.tree.counts(in.Key, in.Value, forgotten, v.Meta.Horizon) && !visit(v.tree, in.Key, in.Value) {
 				return false, nil
 			}

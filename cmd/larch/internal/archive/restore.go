@@ -94,11 +94,19 @@ func (m *Moment) readHistory(ctx context.Context, to time.Time, c catalog, chain
 		}
 	}
 	m.changes = spool{bins: make([]bin, len(m.pieces)), limit: spoolBytes}
+	var leaps []string // the bounds of the keys whose clocks have leapt in merges
 	splits, err := m.archive.replay(ctx, chain, m.base.from, func(item command.Item) error {
+		change, err := statedb.DecodeChange(item)
+		span, leapt, malformed := change.Leap()
+		if err := cmp.Or(err, malformed); err != nil {
+			return err
+		} else if leapt {
+			leaps = append(leaps, span.Start, span.End)
+		}
 		next := sort.Search(len(m.pieces), func(i int) bool { return m.pieces[i].Start > item.Key })
 		return m.changes.add(next-1, item)
 	})
-	m.cut(splits)
+	m.cut(append(splits, leaps...))
 	return err
 }
 

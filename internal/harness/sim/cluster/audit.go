@@ -74,7 +74,8 @@ func (a *audit) event(m *Machine, e observe.Event, id keyspace.RangeID) {
 		if !a.c.Tampered {
 			a.c.Failf("replicas of r%d differ at one applied index, as seen on %v", id, m)
 		}
-	case observe.Elected, observe.SplitPublished, observe.SnapshotInstalled, observe.MembersChanged:
+	case observe.Elected, observe.SplitPublished, observe.SnapshotInstalled, observe.MembersChanged,
+		observe.RangeFrozen, observe.RangeThawed, observe.MergeCommitted:
 		if !a.due[m] {
 			a.due[m] = true
 			a.c.After(0, func() { a.machine(m) }) // the event may have been raised under a lock
@@ -110,7 +111,7 @@ func agrees[V comparable](seen map[numbered]V, key numbered, value V) bool {
 }
 
 // descriptor checks that splits and changes form one history: an epoch means the
-// same everywhere, a range only ever gives up its end, and no key has two owners at one epoch.
+// same everywhere, only a merge widens a range, and no key has two owners at one epoch.
 func (a *audit) descriptor(m *Machine, d *keyspace.Descriptor) {
 	key := numberIn(d, d.Epoch)
 	if first := a.descriptors[key]; first != nil {
@@ -134,6 +135,7 @@ func (a *audit) descriptor(m *Machine, d *keyspace.Descriptor) {
 	if newest := a.newest[d.ID]; newest == nil || newest.Epoch < d.Epoch {
 		a.newest[d.ID] = d
 	}
+	a.checkMerges(m)
 }
 
 // descends reports whether newer is either apart from older or came of it. A reform may take back keys.
@@ -145,7 +147,7 @@ func descends(newer, older *keyspace.Descriptor) bool {
 		return true
 	}
 	within := newer.Start >= older.Start && (older.End == "" || newer.End != "" && newer.End <= older.End)
-	return !newer.Overlaps(older.Span) || within && newer.Epoch > older.Epoch
+	return !newer.Overlaps(older.Span) || within && newer.Epoch > older.Epoch || newer.MergedAt > older.Epoch
 }
 
 // Leader returns the machine that leads a range at the highest term of its latest generation, or nil.

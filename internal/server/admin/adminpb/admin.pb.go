@@ -1222,6 +1222,8 @@ type Range struct {
 	Start         []byte                 `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
 	End           []byte                 `protobuf:"bytes,4,opt,name=end,proto3" json:"end,omitempty"` // empty for no bound
 	Members       []*Member              `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
+	Automatic     bool                   `protobuf:"varint,10,opt,name=automatic,proto3" json:"automatic,omitempty"` // the cluster chose its start, and may merge that away
+	Frozen        bool                   `protobuf:"varint,11,opt,name=frozen,proto3" json:"frozen,omitempty"`       // for a merge into its left neighbour
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1289,6 +1291,20 @@ func (x *Range) GetMembers() []*Member {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *Range) GetAutomatic() bool {
+	if x != nil {
+		return x.Automatic
+	}
+	return false
+}
+
+func (x *Range) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
 }
 
 type Member struct {
@@ -3404,13 +3420,16 @@ const file_admin_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\tR\x05state\"\x87\x01\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\"\xbd\x01\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x120\n" +
-	"\amembers\x18\x05 \x03(\v2\x16.larch.admin.v1.MemberR\amembers\"\x84\x01\n" +
+	"\amembers\x18\x05 \x03(\v2\x16.larch.admin.v1.MemberR\amembers\x12\x1c\n" +
+	"\tautomatic\x18\n" +
+	" \x01(\bR\tautomatic\x12\x16\n" +
+	"\x06frozen\x18\v \x01(\bR\x06frozen\"\x84\x01\n" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
@@ -3575,7 +3594,7 @@ const file_admin_proto_rawDesc = "" +
 	"removed_at\x18\x04 \x03(\v2,.larch.admin.v1.PutTokenReply.RemovedAtEntryR\tremovedAt\x1a<\n" +
 	"\x0eRemovedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xe1\r\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xa4\x0e\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
 	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
@@ -3584,7 +3603,8 @@ const file_admin_proto_rawDesc = "" +
 	"\tSummarize\x12\x15.larch.admin.v1.Empty\x1a\x17.larch.admin.v1.Summary\x12J\n" +
 	"\fListReplicas\x12\x1d.larch.admin.v1.ReplicaFilter\x1a\x1b.larch.admin.v1.ReplicaList\x12E\n" +
 	"\rReportTraffic\x12\x15.larch.admin.v1.Empty\x1a\x1d.larch.admin.v1.TrafficReport\x12A\n" +
-	"\x05Split\x12\x1c.larch.admin.v1.SplitRequest\x1a\x1a.larch.admin.v1.SplitReply\x12D\n" +
+	"\x05Split\x12\x1c.larch.admin.v1.SplitRequest\x1a\x1a.larch.admin.v1.SplitReply\x12A\n" +
+	"\x05Merge\x12\x1c.larch.admin.v1.SplitRequest\x1a\x1a.larch.admin.v1.SplitReply\x12D\n" +
 	"\x06Verify\x12\x1d.larch.admin.v1.VerifyRequest\x1a\x1b.larch.admin.v1.VerifyReply\x12N\n" +
 	"\n" +
 	"AuditCarts\x12 .larch.admin.v1.CartAuditRequest\x1a\x1e.larch.admin.v1.CartAuditReply\x12C\n" +
@@ -3710,54 +3730,56 @@ var file_admin_proto_depIdxs = []int32{
 	23, // 27: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
 	2,  // 28: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
 	29, // 29: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	35, // 30: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	31, // 31: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
-	33, // 32: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
-	2,  // 33: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.Empty
-	39, // 34: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
-	39, // 35: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
-	3,  // 36: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
-	3,  // 37: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
-	5,  // 38: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
-	5,  // 39: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
-	7,  // 40: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
-	9,  // 41: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
-	40, // 42: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	42, // 43: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
-	45, // 44: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
-	2,  // 45: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	48, // 46: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	10, // 47: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	0,  // 48: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	11, // 49: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	2,  // 50: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	2,  // 51: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	16, // 52: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	20, // 53: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	24, // 54: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	26, // 55: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	30, // 56: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	36, // 57: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	32, // 58: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
-	2,  // 59: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
-	38, // 60: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
-	2,  // 61: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
-	2,  // 62: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	3,  // 63: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
-	4,  // 64: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
-	6,  // 65: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
-	2,  // 66: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
-	8,  // 67: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
-	2,  // 68: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
-	41, // 69: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	43, // 70: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
-	44, // 71: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
-	46, // 72: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	49, // 73: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	14, // 74: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	1,  // 75: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	49, // [49:76] is the sub-list for method output_type
-	22, // [22:49] is the sub-list for method input_type
+	29, // 30: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
+	35, // 31: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	31, // 32: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
+	33, // 33: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
+	2,  // 34: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.Empty
+	39, // 35: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
+	39, // 36: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
+	3,  // 37: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
+	3,  // 38: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
+	5,  // 39: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
+	5,  // 40: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
+	7,  // 41: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
+	9,  // 42: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
+	40, // 43: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	42, // 44: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
+	45, // 45: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
+	2,  // 46: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	48, // 47: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	10, // 48: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	0,  // 49: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	11, // 50: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	2,  // 51: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	2,  // 52: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	16, // 53: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	20, // 54: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	24, // 55: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	26, // 56: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	30, // 57: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	30, // 58: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
+	36, // 59: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	32, // 60: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	2,  // 61: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
+	38, // 62: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
+	2,  // 63: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
+	2,  // 64: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	3,  // 65: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
+	4,  // 66: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
+	6,  // 67: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
+	2,  // 68: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
+	8,  // 69: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
+	2,  // 70: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
+	41, // 71: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	43, // 72: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
+	44, // 73: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
+	46, // 74: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	49, // 75: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	14, // 76: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	1,  // 77: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	50, // [50:78] is the sub-list for method output_type
+	22, // [22:50] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name

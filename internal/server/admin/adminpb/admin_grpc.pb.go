@@ -27,6 +27,7 @@ const (
 	Admin_ListReplicas_FullMethodName  = "/larch.admin.v1.Admin/ListReplicas"
 	Admin_ReportTraffic_FullMethodName = "/larch.admin.v1.Admin/ReportTraffic"
 	Admin_Split_FullMethodName         = "/larch.admin.v1.Admin/Split"
+	Admin_Merge_FullMethodName         = "/larch.admin.v1.Admin/Merge"
 	Admin_Verify_FullMethodName        = "/larch.admin.v1.Admin/Verify"
 	Admin_AuditCarts_FullMethodName    = "/larch.admin.v1.Admin/AuditCarts"
 	Admin_MendCarts_FullMethodName     = "/larch.admin.v1.Admin/MendCarts"
@@ -67,8 +68,9 @@ type AdminClient interface {
 	ListReplicas(ctx context.Context, in *ReplicaFilter, opts ...grpc.CallOption) (*ReplicaList, error)
 	// ReportTraffic measures the node's traffic since it was last asked.
 	ReportTraffic(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TrafficReport, error)
-	// Split and Verify act on ranges that the node leads, all at once.
+	// Split, Merge and Verify act on ranges that the node leads, all at once.
 	Split(ctx context.Context, in *SplitRequest, opts ...grpc.CallOption) (*SplitReply, error)
+	Merge(ctx context.Context, in *SplitRequest, opts ...grpc.CallOption) (*SplitReply, error)
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyReply, error)
 	// AuditCarts compares one page of records and lines with their other sides, in whichever ranges those lie.
 	AuditCarts(ctx context.Context, in *CartAuditRequest, opts ...grpc.CallOption) (*CartAuditReply, error)
@@ -182,6 +184,16 @@ func (c *adminClient) Split(ctx context.Context, in *SplitRequest, opts ...grpc.
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SplitReply)
 	err := c.cc.Invoke(ctx, Admin_Split_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Merge(ctx context.Context, in *SplitRequest, opts ...grpc.CallOption) (*SplitReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SplitReply)
+	err := c.cc.Invoke(ctx, Admin_Merge_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -379,8 +391,9 @@ type AdminServer interface {
 	ListReplicas(context.Context, *ReplicaFilter) (*ReplicaList, error)
 	// ReportTraffic measures the node's traffic since it was last asked.
 	ReportTraffic(context.Context, *Empty) (*TrafficReport, error)
-	// Split and Verify act on ranges that the node leads, all at once.
+	// Split, Merge and Verify act on ranges that the node leads, all at once.
 	Split(context.Context, *SplitRequest) (*SplitReply, error)
+	Merge(context.Context, *SplitRequest) (*SplitReply, error)
 	Verify(context.Context, *VerifyRequest) (*VerifyReply, error)
 	// AuditCarts compares one page of records and lines with their other sides, in whichever ranges those lie.
 	AuditCarts(context.Context, *CartAuditRequest) (*CartAuditReply, error)
@@ -443,6 +456,9 @@ func (UnimplementedAdminServer) ReportTraffic(context.Context, *Empty) (*Traffic
 }
 func (UnimplementedAdminServer) Split(context.Context, *SplitRequest) (*SplitReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Split not implemented")
+}
+func (UnimplementedAdminServer) Merge(context.Context, *SplitRequest) (*SplitReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method Merge not implemented")
 }
 func (UnimplementedAdminServer) Verify(context.Context, *VerifyRequest) (*VerifyReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
@@ -656,6 +672,24 @@ func _Admin_Split_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).Split(ctx, req.(*SplitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Merge_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SplitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Merge(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Merge_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Merge(ctx, req.(*SplitRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1004,6 +1038,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Split",
 			Handler:    _Admin_Split_Handler,
+		},
+		{
+			MethodName: "Merge",
+			Handler:    _Admin_Merge_Handler,
 		},
 		{
 			MethodName: "Verify",

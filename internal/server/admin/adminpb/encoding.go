@@ -74,6 +74,7 @@ func DecodeRecords(encoded [][]byte) (records []command.Record, _ error) {
 // EncodeRange converts a descriptor.
 func EncodeRange(d *keyspace.Descriptor) *Range {
 	r := &Range{Id: uint64(d.ID), Epoch: d.Epoch, Start: []byte(d.Start), End: []byte(d.End)}
+	r.Automatic, r.Frozen = d.Automatic, d.IsFrozen()
 	for _, m := range d.Members {
 		r.Members = append(r.Members, &Member{
 			Replica: uint64(m.Replica), Node: uint32(m.Node), Learner: m.Learner, Joining: m.Joining, Leaving: m.Leaving,

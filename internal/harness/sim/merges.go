@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/harness/sim/cluster"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/server/core"
+)
+
+// mergesRanges reports whether a seed's ranges merge: four in seven do, and half of those by themselves too.
+func mergesRanges(seed uint64) bool { return seed%7 < 4 }
+
+// mergeSoon lets ranges that have split by themselves merge within the run. Like cutRuns, it draws nothing.
+func (p *plan) mergeSoon(seed uint64) {
+	if p.Rebalancer.MergeAfter = 0; seed%7 < 2 {
+		p.Rebalancer.MergeAfter = time.Second
+	}
+}
+
+// planMerges has the operators undo splits throughout the fault phase, and often split at the same key again.
+func (r *run) planMerges() {
+	r.repeat(world.Pick(r.World, 150*time.Millisecond, 400*time.Millisecond, time.Second), func() {
+		ranges := r.Ranges()[1:]
+		if len(ranges) < 2 || r.Chance(0.2) {
+			r.split()
+			return
+		}
+		left := world.Pick(r.World, ranges[:len(ranges)-1]...)
+		splitsAgain, trace := r.Chance(0.3), r.traceOutcome("merge at %s", left.End)
+		r.atLeader(left.ID, func(m *core.Member, _ *keyspace.Descriptor) {
+			m.Merge(left.End, func(err error) {
+				if trace(err); err == nil && splitsAgain {
+					r.later(0, func() { r.splitAt(left.End) })
+				}
+			})
+		})
+	})
+	// A merge needs every replica, so faults at random moments mostly keep it from beginning. These come within one.
+	for range 1 + r.IntN(6) {
+		r.later(r.Between(0, r.plan.length), r.faultWithinMerge)
+	}
+}
+
+func (r *run) faultWithinMerge() {
+	event := world.Pick(r.World, observe.RangeFrozen, observe.RangeFrozen, observe.MergeStarting, observe.MergeCommitted)
+	r.trap(event, 0, func(trapped *cluster.Machine) error {
+		r.later(r.Spread(20*time.Microsecond, 30*time.Millisecond), func() {
+			r.trapped = trapped
+			world.Pick(r.World, r.plan.faultKinds...)(r)
+		})
+		if r.CanStall() && r.Chance(0.3) { // so that the others go on without this replica
+			r.Wait(func(wake func()) { r.fault(wake, "%v stalls at %s", trapped, event) })
+		}
+		return nil
+	})
+}

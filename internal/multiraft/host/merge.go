@@ -1,0 +1,268 @@
+package host
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/statemachine/entry"
+	"github.com/larchkv/larch/internal/storage/calendar"
+)
+
+// This file is the leader's part in a merge; absorb.go is each replica's. One node leads both ranges, and has them
+// take these steps:
+//
+//  1. Every member confirms that its two replicas are at the present epochs, that their files keep to their own sides,
+//     and that this is flushed. Both ranges serve meanwhile.
+//  2. The right range freezes. Every member confirms that it has applied the freeze, and that its log durably says so.
+//     It can then come to the frozen state again by itself, when the right range has no other replica left.
+//  3. The left range commits the merge.
+//
+// Nothing here is needed for safety, and nothing here is durable. Whoever leads a frozen range outside such an attempt
+// has the left range abort, and thaws on the proof of that.
+
+// ErrUnmergeable refuses a merge that would not succeed if it were tried again soon.
+var ErrUnmergeable = errors.New("the ranges cannot be merged")
+
+var (
+	errNotAligned  = errors.New("the two ranges are not yet neighbours on the same nodes")
+	errUnconfirmed = errors.New("a replica is down, is behind, or is still compacting after a split; see larch status")
+	errManyHolds   = fmt.Errorf("%w: their clocks differ, and too many holds are live to be moved quickly; "+
+		"try again when fewer are", ErrUnmergeable)
+	errManySectors = fmt.Errorf("%w: they have lately been made of too many others; try again in an id window",
+		ErrUnmergeable)
+)
+
+const (
+	// Members are asked again after each period, and the attempt ends if one has not confirmed within the patience.
+	readyPeriod, readyPatience   = 250 * time.Millisecond, 5 * time.Second
+	frozenPeriod, frozenPatience = 5 * time.Millisecond, 100 * time.Millisecond
+	// frozenCommits times what the freeze itself took replaces frozenPatience on slow links and disks.
+	frozenCommits = 4
+	// maxSectors bounds those of a merged range, all of which are in its Meta.
+	maxSectors = 256
+	// closeClocks is the difference up to which a merge is timed so that neither range has to leap.
+	closeClocks = calendar.Grain / 2
+)
+
+// merger has the node's attempts. All its state belongs to its queue.
+type merger struct {
+	host     *Host
+	queue    *sched.Queue
+	attempts map[keyspace.RangeID]*mergeAttempt // by the left range
+	watched  map[*group]bool                    // frozen, and led here
+}
+
+type mergeAttempt struct {
+	left, right *group
+	asked       mergeMessage      // the present step's question
+	awaited     []keyspace.NodeID // the members that have yet to confirm it
+	terms       entry.MergeTerms
+	frozenAt    time.Duration // by when the freeze had been proposed
+	done        func(error)
+}
+
+func (m *merger) start(h *Host) {
+	m.host, m.queue = h, sched.NewQueue(h.pools.step)
+	m.attempts, m.watched = map[keyspace.RangeID]*mergeAttempt{}, map[*group]bool{}
+	h.cfg.Mux.Handle(peer.Merge, m.receive)
+}
+
+// Merge makes one range of two neighbours, if they still have those descriptors. Both must be led here, and be aligned.
+func (h *Host) Merge(left, right *keyspace.Descriptor, done func(error)) {
+	m := &h.merger
+	t := &mergeAttempt{left: h.ranges.group(left.ID), right: h.ranges.group(right.ID), done: h.later(done)}
+	t.asked = mergeMessage{askReady, keyspace.Freeze{Left: left.ID, Epoch: left.Epoch}, right.ID, right.Epoch}
+	m.queue.Do(func() {
+		switch {
+		case t.left == nil || t.right == nil:
+			t.done(ErrNoReplica)
+		case !left.Borders(right) || !left.AlignedWith(right):
+			t.done(errNotAligned)
+		case left.IsFrozen() || right.IsFrozen() || m.attempts[left.ID] != nil:
+			t.done(replica.ErrBusy)
+		default:
+			m.attempts[left.ID] = t
+			inspect := m.then(t, m.inspect)
+			h.awaitChild(t.left, inspect, func(*replica.Replica) { inspect(nil) })
+		}
+	})
+}
+
+// then returns a callback that takes an attempt on to a step, or ends it with an error. Any worker may call that.
+func (m *merger) then(t *mergeAttempt, step func(*mergeAttempt)) func(error) {
+	return func(err error) {
+		m.queue.Do(func() {
+			if err != nil {
+				m.end(t, err)
+			} else {
+				step(t)
+			}
+		})
+	}
+}
+
+func (m *merger) end(t *mergeAttempt, err error) {
+	delete(m.attempts, t.left.id)
+	t.awaited = nil
+	t.done(err)
+}
+
+func (m *merger) after(d time.Duration, f func()) {
+	m.host.cfg.Runtime.After(d, func() { m.queue.Do(f) })
+}
+
+// inspect asks both machines for their marks, and whether the merge would be quick.
+func (m *merger) inspect(t *mergeAttempt) {
+	now, next := m.host.cfg.Runtime.Now(), m.then(t, func(t *mergeAttempt) { m.poll(t, readyPeriod, readyPatience) })
+	leftAhead := t.left.applier.shared.Load().ClockAt(now) - t.right.applier.shared.Load().ClockAt(now)
+	t.left.inspect(&t.terms.LeftMark, -leftAhead > closeClocks, func(err error) {
+		t.right.inspect(&t.terms.RightMark, leftAhead > closeClocks, func(other error) { next(cmp.Or(err, other)) })
+	})
+}
+
+func (g *group) inspect(mark *ticks.Mark, mustLeap bool, done func(error)) {
+	g.applier.do(func() (err error) {
+		machine, isQuick := g.applier.machine, true
+		if machine != nil && mustLeap {
+			isQuick, err = machine.CanLeap()
+		}
+		switch {
+		case machine == nil || err != nil:
+			done(ErrNoReplica)
+		case !isQuick:
+			done(errManyHolds)
+		case len(machine.Meta().Sectors) >= maxSectors/2:
+			done(errManySectors)
+		default:
+			*mark = machine.StretchedMark()
+			done(nil)
+		}
+		return err
+	})
+}
+
+// poll asks the members the attempt's question, until all have confirmed it.
+func (m *merger) poll(t *mergeAttempt, period, patience time.Duration) {
+	h, question := m.host, t.asked
+	deadline := h.cfg.Runtime.Now() + patience
+	for _, member := range t.left.desc.Load().Members {
+		t.awaited = append(t.awaited, member.Node)
+	}
+	var ask func()
+	ask = func() {
+		switch {
+		case t.asked != question || len(t.awaited) == 0:
+		case !question.describes(t.left, t.right):
+			m.end(t, replica.ErrChanged)
+		case !h.Leads(t.left.id):
+			m.end(t, replica.ErrNotLeader)
+		case h.cfg.Runtime.Now() > deadline:
+			m.end(t, errUnconfirmed)
+		default:
+			for _, node := range t.awaited {
+				m.send(node, question)
+			}
+			m.after(period, ask)
+		}
+	}
+	ask()
+}
+
+// noteConfirmed takes a member's answer, and after the last goes on to the next step.
+func (m *merger) noteConfirmed(from keyspace.NodeID, answer mergeMessage) {
+	t := m.attempts[answer.Left]
+	if t == nil || answer != t.asked.confirmation() || !slices.Contains(t.awaited, from) {
+		return
+	}
+	t.awaited = slices.DeleteFunc(t.awaited, func(node keyspace.NodeID) bool { return node == from })
+	switch {
+	case len(t.awaited) > 0:
+	case t.asked.kind == askReady:
+		m.freeze(t)
+	default:
+		m.after(m.untilClocksShareGrain(t), func() { m.commit(t) })
+	}
+}
+
+func (m *merger) freeze(t *mergeAttempt) {
+	rt := m.host.cfg.Runtime
+	cmd := entry.AdminCommand{Kind: entry.Freeze, Epoch: t.asked.rightEpoch, Freeze: t.asked.Freeze}
+	t.asked.kind, t.asked.rightEpoch = askFrozen, t.asked.rightEpoch+1
+	frozen := m.then(t, func(t *mergeAttempt) {
+		t.terms.Right = t.right.desc.Load()
+		m.poll(t, frozenPeriod, max(frozenPatience, frozenCommits*(rt.Now()-t.frozenAt)))
+	})
+	m.host.awaitChild(t.right, frozen, func(r *replica.Replica) {
+		t.frozenAt = rt.Now() // the entry is dated by the beginning of this step
+		r.ProposeAdmin(cmd, frozen)
+	})
+}
+
+// untilClocksShareGrain returns how long a merge should wait, so that two close clocks need no leap.
+func (m *merger) untilClocksShareGrain(t *mergeAttempt) time.Duration {
+	const proposalTime = 5 * time.Millisecond
+	now := m.host.cfg.Runtime.Now()
+	left, right := t.left.applier.shared.Load().ClockAt(now), t.right.applier.shared.Load().Clock()+now-t.frozenAt
+	slower, faster := min(left, right), max(left, right)
+	if faster-slower > closeClocks+proposalTime || faster+proposalTime <= calendar.Round(slower) {
+		return 0
+	}
+	return calendar.Round(slower) - slower + time.Millisecond
+}
+
+func (m *merger) commit(t *mergeAttempt) {
+	done := m.then(t, func(t *mergeAttempt) {
+		m.host.cfg.Observer.Took(observe.Frozen, m.host.cfg.Runtime.Now()-t.frozenAt)
+		m.end(t, nil)
+	})
+	within(t.left, done, func(r *replica.Replica) {
+		t.terms.FrozenFor = m.host.cfg.Runtime.Now() - t.frozenAt
+		r.ProposeAdmin(entry.AdminCommand{Kind: entry.Merge, Epoch: t.asked.Epoch, Merge: &t.terms}, done)
+	})
+}
+
+// mayCommit reports whether an attempt here has yet to settle a freeze.
+func (m *merger) mayCommit(f keyspace.Freeze) bool {
+	t := m.attempts[f.Left]
+	return t != nil && t.asked.kind == askFrozen && t.asked.Freeze == f
+}
+
+// watch is told of a frozen range that is led here, and looks after it for as long as both are so.
+func (m *merger) watch(g *group) {
+	m.queue.Do(func() {
+		if !m.watched[g] {
+			m.watched[g] = true
+			m.seekThaw(g, frozenPeriod)
+		}
+	})
+}
+
+func (m *merger) seekThaw(g *group, wait time.Duration) {
+	h, d := m.host, g.desc.Load()
+	proves := func(left *keyspace.Descriptor) bool { return left != nil && left.Thaws(d) }
+	switch {
+	case !d.IsFrozen() || g.leaderNode() != h.self.Node:
+		delete(m.watched, g)
+		return
+	case m.mayCommit(d.Freeze):
+		wait = frozenPeriod
+	case proves(h.ranges.before(d.Start)) || proves(h.cfg.RangeBefore(d)):
+		g.do(func(r *replica.Replica) {
+			r.ProposeAdmin(entry.AdminCommand{Kind: entry.Thaw, Epoch: d.Epoch}, func(error) {})
+		})
+	default:
+		for _, member := range d.Members { // the left range has the same nodes, until it has decided
+			m.send(member.Node, mergeMessage{kind: askAbort, Freeze: d.Freeze})
+		}
+	}
+	m.after(wait, func() { m.seekThaw(g, min(wait*3/2, readyPeriod)) })
+}
