@@ -70,6 +70,9 @@ const (
 	CompactionCommitted Event = "compaction-committed" // a batch names it, which has yet to be flushed
 )
 
+// TreeRejournalled says that a small tree's saves have moved from segments into Pebble.
+const TreeRejournalled Event = "tree-rejournalled"
+
 // One of these comes just before CompactionCommitted, if it is so.
 const (
 	RunCut        Event = "run-cut"        // the compaction has made several files

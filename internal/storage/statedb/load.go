@@ -30,8 +30,8 @@ func (s *Store) load() error {
 		return err
 	}
 	s.pebbleBytes.Store(int64(s.db.Metrics().DiskSpaceUsage()))
-	s.deletedBytes.Store(max(0, s.pebbleBytes.Load()-s.journalBytes.Load()))
-	return nil
+	s.deletedBytes.Store(max(0, s.pebbleBytes.Load()-s.journalBytesInPebble()))
+	return s.segments.deleteStrays()
 }
 
 func (s *Store) treeOf(id keyspace.RangeID, t Tree) (*tree, error) {
@@ -65,9 +65,14 @@ func (s *Store) loadJournal() error {
 			of.saves, saves = saves[0].lastSave, saves[:0]
 		}
 	}
-	err := s.each(journalPrefix, func(key, value []byte) error {
+	separated, err := s.loadSeparated()
+	if err != nil {
+		return err
+	}
+	err = s.each(journalPrefix, func(key, value []byte) error {
 		r, id, t := wire.Read(value), rangeOfKey(key), treeOfJournalKey(key)
-		if data == nil {
+		loaded, isSeparated := separated[string(key)]
+		if data == nil && !isSeparated {
 			summary, l = readLayer(&r)
 			l.firstSave = l.lastSave + 1 - pieces(summary.Bytes)
 			data = buffers.Get(int(min(max(summary.Bytes, 0), DefaultTreeBytes)))
@@ -79,6 +84,11 @@ func (s *Store) loadJournal() error {
 		if tree != of {
 			endTree()
 			of = tree
+		}
+		if isSeparated && data == nil {
+			s.countJournal(t, loaded.journalBytes)
+			saves = append(saves, loaded)
+			return nil
 		}
 		number := l.firstSave + pieces(int64(len(data)))
 		data = append(data, r.Rest()...)

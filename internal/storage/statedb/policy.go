@@ -3,6 +3,7 @@ package statedb
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -62,6 +63,7 @@ type candidate struct {
 	tree         Tree
 	journalBytes int64
 	evict        bool
+	keepsSegment bool   // that is overdue
 	file         uint64 // to be rewritten in a pass, or zero
 	needed       int64  // for that, or for a wasteful tree
 
@@ -170,6 +172,9 @@ func (c candidate) start() *Compaction {
 	if c.file != 0 {
 		return c.rewrite(c.tree, c.file, c.needed)
 	}
+	if c.keepsSegment {
+		return c.leaveSegments(c.tree)
+	}
 	return c.compact(c.tree, c.evict)
 }
 
@@ -185,7 +190,7 @@ func (s *Store) candidates() []candidate {
 	if s.journalBytes.Load() > s.journalBudget() {
 		smallest = s.journalBytes.Load() / int64(len(ranges)*int(trees)+1)
 	}
-	quota := s.mergeQuota()
+	quota, overdue := s.mergeQuota(), s.overdueSegment()
 	var mayPass []candidate
 	for _, r := range ranges {
 		r.mu.Lock()
@@ -207,7 +212,7 @@ func (s *Store) candidates() []candidate {
 					c.needed = sum(layers).bytes
 				}
 				wasteful = append(wasteful, c)
-			} else if r.crowded(t) {
+			} else if c.keepsSegment = r.trees[t].keepsSegment(overdue); c.keepsSegment || r.crowded(t) {
 				c.evict, excess = true, excess-c.journalBytes
 				crowded = append(crowded, c)
 			} else if c.journalBytes >= min(smallest, treeBytes) {
@@ -222,8 +227,11 @@ func (s *Store) candidates() []candidate {
 		if c.gainsByPass(c.tree) {
 			c.beginPass(c.tree)
 		}
+		c.keepsSegment = c.trees[c.tree].keepsSegment(overdue)
 		c.mu.Unlock()
-		if c.journalBytes >= min(smallest, treeBytes) {
+		if c.keepsSegment {
+			crowded = append(crowded, c)
+		} else if c.journalBytes >= min(smallest, treeBytes) {
 			inMemory = append(inMemory, c)
 		}
 	}
@@ -293,16 +301,18 @@ func (c candidate) family() uint64 {
 }
 
 // Bytes returns the store's size on disk, with Pebble's part as of the last Reclaim.
-func (s *Store) Bytes() int64 { return s.pebbleBytes.Load() + s.folder.Bytes() }
+func (s *Store) Bytes() int64 {
+	return s.pebbleBytes.Load() + s.segments.fileBytes.Load() + s.folder.Bytes()
+}
 
 // Sweep deletes the files that nothing needs. Unlike Reclaim it never waits for Pebble, which may be waiting for their space.
-func (s *Store) Sweep() error { return s.folder.Sweep() }
+func (s *Store) Sweep() error { return errors.Join(s.folder.Sweep(), s.segments.sweep()) }
 
 // Reclaim sweeps, and gives back the space of the journal's deleted runs if they are many.
 // It may take seconds. It should be called about twice a second, and calls must not overlap.
 func (s *Store) Reclaim() error {
 	err := s.Sweep()
-	live, deleted := s.journalBytes.Load(), s.deletedBytes.Load()
+	live, deleted := s.journalBytesInPebble(), s.deletedBytes.Load()
 	// All that is live must be copied. With room to spare, that waits until it adds only a third to what was written.
 	const ampleShare = 8
 	p := s.policy.Load()

@@ -180,6 +180,7 @@ func (r *Range) storeDelta(meta *Meta, d *Delta) error {
 		bytes += sum(d.layers[t]).bytes
 	}
 	b := r.store.newBatchFor(int(bytes))
+	b.maySeparate = true
 	r.stageDelta(b, meta, d)
 	r.dropTrimmed(b)
 	for t := range trees {
@@ -246,12 +247,14 @@ func (r *Range) number(b *batch, t Tree, layers []layer) {
 // journal has a batch write a layer under the numbers from its firstSave on, one for each piece.
 func (r *Range) journal(b *batch, t Tree, l *layer) {
 	l.lastSave, l.journalBytes = l.firstSave+pieces(l.Bytes)-1, l.Bytes+journalKeyBytes
+	if r.store.countJournal(t, l.journalBytes); r.separate(b, t, l) {
+		return
+	}
 	number, header := l.firstSave, l.append(nil)
 	for piece := range slices.Chunk(l.Data(), pieceBytes) {
 		b.set(journalKey(r.id, t, number), header, piece)
 		number, header = number+1, nil
 	}
-	r.store.countJournal(t, l.journalBytes)
 }
 
 // drop has a batch delete layers from the journal, and give up their files once it is durable.
@@ -265,7 +268,7 @@ func (r *Range) drop(b *batch, t Tree, layers []layer) {
 			b.delete(journalKey(r.id, t, number))
 		}
 		r.store.countJournal(t, -l.journalBytes)
-		r.store.deletedBytes.Add(l.journalBytes)
+		r.store.deletedBytes.Add(l.journalBytes - r.dropSeparated(b, t, &l))
 	}
 }
 

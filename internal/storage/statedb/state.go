@@ -14,6 +14,8 @@
 //   - A file and its name in the folder are synced before a batch names it.
 //   - A file is deleted only after the batch that gave it up has been flushed.
 //
+// The bytes of most runs in a busy node's journal lie beside Pebble, in segments: see separation.go.
+//
 // Replicas of a range merge their runs at different times. Their snapshots and checksums are of pairs, and so agree.
 package statedb
 
@@ -87,6 +89,7 @@ type Store struct {
 
 	erasures erasures
 	flushes  flushes
+	segments segments
 	warmUp   warmUp
 	planner
 
@@ -94,9 +97,10 @@ type Store struct {
 
 	newIDBytes atomic.Int64 // see Range.NoteNewID
 
-	mu      sync.Mutex
-	ranges  []*Range         // in order of id
-	retired []*sortedrun.Run // files that committed batches have given up, since the last Flush began
+	mu              sync.Mutex
+	ranges          []*Range         // in order of id
+	retired         []*sortedrun.Run // files that committed batches have given up, since the last Flush began
+	retiredSegments []*segment       // likewise, once for each save
 }
 
 // Corrupt reports whether err is the finding that the store's files are not what it wrote.
@@ -122,6 +126,7 @@ func Open(cfg Config) (*Store, error) {
 	s.fs = &pacedFS{FS: cfg.FS, store: s}
 	s.SetPolicy(Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes})
 	options := newOptions(cfg, yieldingFS{s.fs, s})
+	s.segments.fs, s.segments.dir, s.segments.flushBytes = s.fs, cfg.Dir, int64(options.MemTableSize/2)
 	events := options.EventListener
 	events.FlushBegin, events.FlushEnd = s.flushes.begin, s.flushes.end
 	events.CompactionBegin = func(pebble.CompactionInfo) { s.pebbleClaim.begin(s.claimForPebble) }
@@ -308,14 +313,15 @@ func (s *Store) Flush() error {
 		<-*ends
 	}
 	s.mu.Lock()
-	erased, retired := s.erasures.committed.Load(), s.retired
-	s.retired = nil
+	erased, retired, retiredSegments := s.erasures.committed.Load(), s.retired, s.retiredSegments
+	s.retired, s.retiredSegments = nil, nil
 	s.mu.Unlock()
 	if err := s.db.Flush(); err != nil {
 		return err
 	}
 	s.erasures.noteFlushed(erased)
 	unref(retired)
+	s.segments.unref(retiredSegments)
 	return nil
 }
 
@@ -423,6 +429,10 @@ type batch struct {
 	batch   *pebble.Batch
 	retired []*sortedrun.Run // the files that it gives up
 	err     error
+
+	maySeparate     bool       // its saves may go to segments
+	separatedBytes  int64      // of those that have
+	retiredSegments []*segment // one for each separated save that it drops
 }
 
 func (s *Store) newBatch() *batch { return &batch{store: s, batch: s.db.NewBatch()} }
@@ -458,13 +468,17 @@ func (b *batch) delete(key []byte) { b.note(b.batch.Delete(key, nil)) }
 func (b *batch) commit() error {
 	s := b.store
 	if b.err == nil {
-		s.flushes.unflushed.Add(int64(b.batch.Len()))
+		s.flushes.unflushed.Add(int64(b.batch.Len()) + b.separatedBytes)
 		b.err = b.batch.Commit(pebble.NoSync)
 	}
-	if b.err == nil && len(b.retired) > 0 {
+	if b.err == nil && len(b.retired)+len(b.retiredSegments) > 0 {
 		s.mu.Lock()
+		s.retiredSegments = append(s.retiredSegments, b.retiredSegments...)
 		s.retired = append(s.retired, b.retired...)
 		s.mu.Unlock()
+	}
+	if b.err == nil && b.separatedBytes > 0 && s.segments.claimFlush() {
+		_, b.err = s.db.AsyncFlush()
 	}
 	return errors.Join(b.err, b.batch.Close())
 }

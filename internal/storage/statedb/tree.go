@@ -40,6 +40,9 @@ type tree struct {
 	// headroom is unused memory that lies just before the layers, in one array with them.
 	headroom []layer
 
+	// separated has those of the saves in the journal whose bytes are in segments, the oldest first.
+	separated []separatedSave
+
 	pass pass
 	// passedBytes is the size of the runs at the end of the last pass, unless they have all been merged since.
 	passedBytes int64

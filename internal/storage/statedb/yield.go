@@ -41,6 +41,11 @@ func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (f vfs.
 		}
 		return manifestFile{f}, nil
 	}
+	if category == "pebble-memtable-flush" { // the table may point to any save that has been committed
+		if err := fs.store.segments.writeOut(fs); err != nil {
+			return nil, err
+		}
+	}
 	var claim *room.Claim
 	if category == "pebble-compaction" {
 		if claim = fs.store.pebbleClaim.Load(); claim == nil {

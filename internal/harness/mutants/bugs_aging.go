@@ -1,0 +1,24 @@
+package main
+
+// These bugs are in what keeps a busy node cheap as it ages: recycled memory, and the journal's segments.
+var _ = register([]bug{
+	{name: "index-recycled-under-merge", unit: "storage/sortedrun", edits: []edit{
+		{"storage/sortedrun/recycle.go", "r.index.pins.CompareAndSwap(0, recycled)", "true"},
+	}},
+	{name: "stack-outlasts-its-indexes", unit: "storage/sortedrun", edits: []edit{
+		{"storage/sortedrun/stack.go", "s.generation == s.folder.generation.Load() && ", ""},
+	}},
+	{name: "segment-follows-its-flush", edits: []edit{
+		{"storage/statedb/yield.go", `category == "pebble-memtable-flush"`, `category == "pebble-compaction"`},
+	}},
+	{name: "segment-deleted-before-flush", edits: []edit{
+		{"storage/statedb/segments.go", "isUnused = s.refs == 0", "isUnused = s.liveBytes == 0"},
+	}},
+	{name: "segment-not-synced", edits: []edit{
+		{"storage/statedb/segments.go", "file = vfs.NewSyncingFile(file,", "_ = vfs.NewSyncingFile(file,"},
+		{"storage/statedb/segments.go", "err, file.Sync(), ", "err, "},
+	}},
+	{name: "quiet-tree-keeps-segment", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/separation.go", "segment.number <= upTo", "segment.number == 0"},
+	}},
+})
