@@ -35,9 +35,14 @@ var spares lists
 
 type lists struct {
 	mu                sync.Mutex
-	byClass           [sizeClasses][][]byte
-	bytesByClass      [sizeClasses]int64
+	byClass           [sizeClasses][]spare // each with the oldest first
+	puts              uint64
 	bytes, limitBytes int64
+}
+
+type spare struct {
+	buffer []byte
+	put    uint64 // the number of the Put that brought it
 }
 
 // SetLimit bounds the memory of the spare buffers, from the next Put on. Until it is called, none is kept.
@@ -52,9 +57,9 @@ func Get(bytes int) []byte {
 	class, bufferBytes, hasClass := classOf(bytes)
 	if hasClass {
 		spares.mu.Lock()
-		spare := spares.take(class)
-		if spares.mu.Unlock(); spare != nil {
-			return spare
+		buffer := spares.take(class)
+		if spares.mu.Unlock(); buffer != nil {
+			return buffer
 		}
 	}
 	return make([]byte, 0, bufferBytes)
@@ -69,8 +74,8 @@ func Recyclable(buffer []byte) bool {
 	return hasClass && bufferBytes == cap(buffer)
 }
 
-// Put takes a buffer, up to its capacity, that nobody will use again. Beyond the limit, the class with the most bytes
-// gives way, so that sizes which are no longer wanted do not stay for good.
+// Put takes a buffer, up to its capacity, that nobody will use again. Beyond the limit, the oldest spares give way, so
+// that sizes which are no longer wanted do not stay for good.
 func Put(buffer []byte) {
 	if !Recyclable(buffer) {
 		return
@@ -82,27 +87,31 @@ func Put(buffer []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	class, _, _ := classOf(cap(buffer))
-	l.byClass[class] = append(l.byClass[class], buffer[:0])
-	for l.count(class, cap(buffer)); l.bytes > l.limitBytes; l.take(class) {
-		for other, bytes := range &l.bytesByClass {
-			if bytes > l.bytesByClass[class] {
-				class = other
-			}
-		}
+	l.puts, l.bytes = l.puts+1, l.bytes+int64(cap(buffer))
+	l.byClass[class] = append(l.byClass[class], spare{buffer[:0], l.puts})
+	for l.bytes > l.limitBytes {
+		l.dropOldest()
 	}
 }
 
-// take returns a buffer of a class, or nil. The lists must be locked.
+// take returns the newest buffer of a class, or nil. The lists must be locked.
 func (l *lists) take(class int) (buffer []byte) {
 	if list := l.byClass[class]; len(list) > 0 {
 		last := len(list) - 1
-		buffer, list[last], l.byClass[class] = list[last], nil, list[:last]
-		l.count(class, -cap(buffer))
+		buffer, list[last], l.byClass[class] = list[last].buffer, spare{}, list[:last]
+		l.bytes -= int64(cap(buffer))
 	}
 	return buffer
 }
 
-func (l *lists) count(class, bytes int) {
-	l.bytesByClass[class] += int64(bytes)
-	l.bytes += int64(bytes)
+// dropOldest leaves one buffer to the garbage collector. The lists must be locked, and not empty.
+func (l *lists) dropOldest() {
+	var oldest *[]spare
+	for class := range l.byClass {
+		if list := &l.byClass[class]; len(*list) > 0 && (oldest == nil || (*list)[0].put < (*oldest)[0].put) {
+			oldest = list
+		}
+	}
+	l.bytes -= int64(cap((*oldest)[0].buffer))
+	(*oldest)[0], *oldest = spare{}, (*oldest)[1:]
 }

@@ -11,7 +11,7 @@ func TestABufferHasRoomAndWastesAtMostAnEighth(t *testing.T) {
 }
 
 func TestSizesThatAreNoLongerWantedGiveWay(t *testing.T) {
-	const limitBytes, oldBytes, newBytes = 1 << 20, 64 << 10, 1000
+	const limitBytes, oldBytes, newBytes = 1 << 20, 64 << 10, 600 << 10
 	SetLimit(limitBytes)
 	for range 100 {
 		Put(make([]byte, oldBytes))

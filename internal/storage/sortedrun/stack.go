@@ -36,11 +36,11 @@ type member struct {
 	filter             Filter
 	boundFrom, boundTo int32
 	locator
-	frames bufferpool.Frames // of the table
-	table  *bufferpool.Table // nil if the buffer pool does not take its pages
-	run    *Run
-	rd     *reader
-	inFile bool
+	frames             bufferpool.Frames // of the table
+	table              *bufferpool.Table // nil if the buffer pool does not take its pages
+	run                *Run
+	rd                 *reader
+	inFile, hasLocator bool
 }
 
 // memberFor returns the only member of a level that can have a key.
@@ -89,7 +89,11 @@ func (f *Folder) NewStack(c *StackCache, source any, runs []*Run) *Stack {
 		m, extent := &s.members[i], r.Extent()
 		m.run, m.inFile = r, r.InFile()
 		if rd, err := r.open(false); err == nil && rd.pages() > 0 {
-			m.rd, m.filter, m.locator = rd, rd.filter, *rd.locatorOfPages()
+			m.rd, m.filter = rd, rd.filter
+			// A follower's audit has an index for only a few hundred look-ups, which would not repay a locator.
+			if m.hasLocator = !m.inFile || r.IsServed(); m.hasLocator {
+				m.locator = *rd.locatorOfPages()
+			}
 		}
 		if table := r.table.Load(); table != nil {
 			m.table, m.frames = table, table.Frames

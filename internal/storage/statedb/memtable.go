@@ -153,6 +153,10 @@ func (m *memtable) takeMemory() {
 	}
 }
 
+// isInUse reports whether the table has pairs, or may have kept a busy one's memory. The answer decides what the node
+// does next, so it must not depend on which spares the process happened to have: a simulated seed would not replay.
+func (m *memtable) isInUse() bool { return len(m.pairs) > 0 || m.expectBytes >= busyBytes }
+
 // giveUpMemory is for a table whose pairs are no longer needed.
 func (m *memtable) giveUpMemory() {
 	if busyBytes < cap(m.buffer) && cap(m.buffer) <= maxKeptBytes {

@@ -101,7 +101,7 @@ func (r *Range) UnsavedBytes() (bytes int) {
 // Idle reports whether the range has nothing to save, and nothing to Release.
 func (r *Range) Idle() bool {
 	for t := range trees {
-		if r.trees[t].memtable.buffer != nil {
+		if r.trees[t].memtable.isInUse() {
 			return false
 		}
 	}

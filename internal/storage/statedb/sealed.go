@@ -25,6 +25,7 @@ func (r *Range) Seal() *Sealed {
 	s := spareSealed.Get().(*Sealed)
 	for t := range trees {
 		s.memtables[t], r.trees[t].memtable = r.trees[t].memtable, s.memtables[t]
+		r.trees[t].memtable.expectBytes = max(len(s.memtables[t].buffer), busyBytes) // see isInUse
 	}
 	s.freed, s.newIDBytes, r.freed, r.newIDBytes = r.freed, r.newIDBytes, 0, 0
 	s.owner, r.sealed = r, s
