@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/harness/bench"
@@ -12,7 +13,7 @@ import (
 
 // benchFaultFlags measure what faults cost. They are off since they harm the cluster. See journal/faults-at-peak.md.
 type benchFaultFlags struct {
-	Fault    []string      `group:"Faults" help:"Run a trial with each of these, on a --local cluster: start, kill, freeze, cut-off, slow-cpu, slow-disk, power-cut, roll, sale, overload." placeholder:"NAME"`
+	Fault    []string      `group:"Faults" help:"Run a trial with each of these, on a --local cluster: start, kill, freeze, cut-off, slow-cpu, slow-disk, power-cut, roll, sale, overload. A sale alone works on any cluster." placeholder:"NAME"`
 	FaultFor time.Duration `group:"Faults" help:"How long each lasts, from the end of the warm-up. The default is half of --duration."`
 	Cold     bool          `group:"Faults" help:"Take a node's files out of the page cache whenever a fault starts it."`
 }
@@ -22,15 +23,16 @@ func (c *benchCmd) faults() fault.Config {
 }
 
 func (c *benchCmd) validateFaults() error {
+	harmsNodes := !slices.Equal(c.Fault, []string{"sale"})
 	switch faults := c.faults(); {
 	case len(c.Fault) == 0 && (c.Cold || c.FaultFor != 0):
 		return errors.New("--cold and --fault-for need a --fault")
 	case len(c.Fault) == 0:
 		return nil
-	case !c.Local || c.Nodes < 3:
+	case harmsNodes && (!c.Local || c.Nodes < 3):
 		return errors.New("--fault harms only a cluster of its own, of three nodes or more: add --local")
-	case len(c.Rate) != 1 || c.Surge != 0 || c.Shards > 1:
-		return errors.New("--fault needs one --rate, and neither --surge nor --shards")
+	case len(c.Rate) != 1 || c.Surge != 0 || harmsNodes && c.Shards > 1:
+		return errors.New("--fault needs one --rate, and no --surge; only a sale can have --shards")
 	case faults.For < time.Second || faults.For >= c.Duration:
 		return errors.New("a fault must last at least a second, and less than --duration")
 	default:
@@ -41,6 +43,9 @@ func (c *benchCmd) validateFaults() error {
 func (c *benchCmd) offerWithFaults(ctx context.Context, injector *fault.Injector, b *bench.Bench) error {
 	for _, name := range c.Fault {
 		plan := bench.Plan{Rate: c.Rate[0], Warmup: c.Warmup, Duration: c.Duration}
+		if c.StartAt != 0 {
+			plan.Start = time.Unix(c.StartAt, 0)
+		}
 		if err := injector.Prepare(ctx, name, &plan); err != nil {
 			return err
 		}

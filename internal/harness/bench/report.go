@@ -324,6 +324,7 @@ func (t *Trial) merge(o *Trial) error {
 		}
 		sum := &t.Timeline[i]
 		sum.Reads, sum.Writes = sum.Reads.worst(s.Reads), sum.Writes.worst(s.Writes)
+		sum.OnSale, sum.NotOnSale = sum.OnSale.worst(s.OnSale), sum.NotOnSale.worst(s.NotOnSale)
 		sum.Retries, sum.Backlog = sum.Retries+s.Retries, sum.Backlog+s.Backlog
 		sum.Refusals, sum.Timeouts = sum.Refusals.worst(s.Refusals), sum.Timeouts+s.Timeouts
 		sum.Answers, sum.Unknown = sum.Answers.worst(s.Answers), sum.Unknown+s.Unknown

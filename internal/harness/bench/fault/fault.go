@@ -123,7 +123,11 @@ func (in *Injector) Prepare(ctx context.Context, name string, plan *bench.Plan) 
 }
 
 func (in *Injector) awaitRest(ctx context.Context) error {
-	admin := in.cluster.Load().Admin()
+	cluster := in.cluster.Load()
+	if cluster == nil { // a sale on a cluster that others run
+		return nil
+	}
+	admin := cluster.Admin()
 	defer admin.Close()
 	if err := admin.AwaitWhole(ctx); err != nil {
 		return err
