@@ -88,7 +88,7 @@ func TestBisectingTakesLogarithmicRounds(t *testing.T) {
 }
 
 func TestNoNodeStartsWithThousandsOfRanges(t *testing.T) {
-	for nodes, want := range map[int][]int{3: nil, 12: {72}, 120: {720}, 1000: {512, 6000}} {
+	for nodes, want := range map[int][]int{3: nil, 12: {72}, 120: {24, 192, 720}, 1000: {24, 192, 1536, 6000}} {
 		if got := stopsFor(nodes, 3); !slices.Equal(got, want) {
 			t.Errorf("%d nodes: stops at %v, want %v", nodes, got, want)
 		}

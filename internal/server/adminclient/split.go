@@ -14,13 +14,6 @@ import (
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
-const (
-	// firstStopRanges is as many as the few nodes that hold a new range can give away in some seconds.
-	firstStopRanges = 512
-	rangesPerNode   = 6
-	spreadTimeout   = 30 * time.Second
-)
-
 // Split makes each key the start of a range, and returns once all those ranges
 // have leaders. A key that starts one already is no mistake, so it can be run again.
 //
@@ -54,9 +47,7 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 			return fmt.Errorf("%d splits are not done, the first at %q: %w", len(pending), pending[0], obstacle)
 		}
 		if splitting := size(round); len(stops) > 0 && splitting >= stops[0] && len(pending) >= 3*splitting {
-			spreading, cancel := context.WithTimeout(ctx, spreadTimeout)
-			_ = c.AwaitSpread(spreading) // it only saves moves later
-			cancel()
+			c.stopToSpread(ctx, len(stops) == 1)
 			stops, progress = slices.DeleteFunc(stops, func(stop int) bool { return stop <= splitting }), time.Now()
 			continue
 		}
@@ -74,19 +65,6 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 				return err
 			}
 		}
-	}
-}
-
-// stopsFor returns the numbers of ranges at which Split stops to let them spread. The last stop is at a few for
-// each node. In a large cluster so many would overload the nodes where they begin, so an earlier stop comes first.
-func stopsFor(nodes, replicas int) []int {
-	switch last := rangesPerNode * nodes; {
-	case nodes <= replicas:
-		return nil
-	case last <= 2*firstStopRanges:
-		return []int{last}
-	default:
-		return []int{firstStopRanges, last}
 	}
 }
 
