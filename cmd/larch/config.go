@@ -45,8 +45,8 @@ func (c *configGetCmd) Run(ctx context.Context) error {
 
 type configSetCmd struct {
 	clusterFlags
-	Name  string `arg:"" help:"The setting: id-window or history."`
-	Value string `arg:"" help:"Its new value, such as 90m, 12h or 7d."`
+	Name  string `arg:"" help:"The setting: id-window, history or replicas."`
+	Value string `arg:"" help:"Its new value, such as 90m, 12h or 7d; for replicas, 3 or 5."`
 }
 
 func (c *configSetCmd) Run(ctx context.Context) error {

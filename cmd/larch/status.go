@@ -56,6 +56,10 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		printNodes(s.Nodes)
 		fmt.Fprintf(stdout, "\n%d of %s live. %s: %d unavailable, %d under-replicated.\n",
 			s.Live(), plural(len(s.Nodes), "node"), plural(s.Ranges, "range"), s.Unavailable, s.UnderReplicated)
+		if s.Resizing > 0 {
+			fmt.Fprintf(stdout, "Each range is to have %s: done for %d, with %d to go.\n",
+				plural(s.Replicas, "replica"), s.Ranges-s.Resizing, s.Resizing)
+		}
 		for _, problem := range s.Problems {
 			fmt.Fprintf(stdout, "PROBLEM: %s\n", problem)
 		}

@@ -31,7 +31,7 @@ func Copysets(f *directory.Fleet) []Copyset {
 	if d.size == 0 {
 		return nil
 	}
-	d.adopt(f.Copysets)
+	d.adopt(d.divide(f.Copysets, f.Replicas))
 	if lacking := slices.DeleteFunc(slices.Clone(d.pool), func(id keyspace.NodeID) bool { return len(d.of[id]) > 0 }); len(lacking) == 1 {
 		d.addTwins(lacking[0])
 	}

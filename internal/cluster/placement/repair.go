@@ -80,9 +80,9 @@ func (v *View) nearness(r *Range, set Copyset) (rank [3]float64, viable bool) {
 	return rank, true
 }
 
-// Endangered reports whether r has fewer voters that work than it should.
+// Endangered reports whether r has fewer voters that work than it should. One that is only waiting to grow is not.
 func (v *View) Endangered(r *Range) bool {
-	return len(v.working(r, r.StayingVoters())) < v.Fleet.Replicas
+	return len(v.working(r, r.StayingVoters())) < v.fewestVoters(r)
 }
 
 // Newcomers returns the nodes of a copyset that must be sent r.

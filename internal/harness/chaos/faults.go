@@ -45,6 +45,7 @@ var briefFaults = []fault{
 	{"sale", (*injection).sale},
 	{"surge", (*injection).surge},
 	{"during-split", (*injection).duringSplit},
+	{"change-replicas", (*injection).changeReplicas},
 	{"during-snapshot", (*injection).duringSnapshot},
 	{"flood", (*injection).flood},
 }
@@ -332,7 +333,7 @@ func (s *injection) addNode() error {
 }
 
 func (s *injection) removeNode() error {
-	if len(s.all()) < max(s.Nodes, 4, s.Replicas+1) {
+	if len(s.all()) < max(s.Nodes, 4, s.mostReplicas()+1) {
 		return s.addNode()
 	}
 	m := s.aimed()[0]

@@ -49,7 +49,8 @@ type lab struct {
 	endSupervision context.CancelFunc
 	supervisor     sync.WaitGroup
 	// resizes are joinings and removals, which may outlast the faults of their round.
-	resizes sync.WaitGroup
+	resizes     sync.WaitGroup
+	replication replication
 
 	mu      sync.Mutex
 	members []*member

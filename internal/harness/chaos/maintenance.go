@@ -41,7 +41,7 @@ func (s *injection) newAddresses() error {
 }
 
 // rollingReboot crashes every machine in turn. With five replicas, one of the nodes is away throughout.
-func (s *injection) rollingReboot() error { return s.roll(reboot, s.Replicas == 5) }
+func (s *injection) rollingReboot() error { return s.roll(reboot, s.fewestReplicas() == 5) }
 
 // plannedReboots has each node lend its mark over its reboot. Half of the time, one of the nodes is away throughout.
 func (s *injection) plannedReboots() error {

@@ -68,7 +68,7 @@ func (s *injection) startAndAwait(members ...*member) {
 // forgottenMount starts nodes on empty folders, and later on their own again. It spares less than a majority
 // of any range. Otherwise the empty folders would rightly be admitted, and several disks would then come back old.
 func (s *injection) forgottenMount() (err error) {
-	victims := s.shuffled()[s.Replicas/2:]
+	victims := s.shuffled()[s.fewestReplicas()/2:]
 	if !s.claim(victims...) {
 		return nil
 	}
@@ -96,7 +96,8 @@ func (s *injection) recover() error {
 	if !s.claim(members...) {
 		return nil
 	}
-	absent, rebooted := members[:s.Replicas/2], members[s.Replicas/2]
+	minority := s.fewestReplicas() / 2
+	absent, rebooted := members[:minority], members[minority]
 	s.begin(members[:len(absent)+1]...)
 	for _, m := range absent {
 		m.Kill()

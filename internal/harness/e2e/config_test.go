@@ -31,7 +31,8 @@ func TestTheIDWindowIsGivenToInitAndChangedWhileTheClusterServes(t *testing.T) {
 	for line, why := range map[string]string{
 		"set id-window 0s": "at least 1s", "set id-window 0d": "at least 1s", "set id-window 31d": "at most 720h",
 		"set id-window 3600": "with its unit", "set id-window 99999999d": "with its unit",
-		"set replicas 5": "fixed by larch init", "set window 1h": "there are id-window", "get window": "no setting",
+		"set replicas 5": "only 4 are in service", "set replicas 1": "3 or 5", "set replicas many": "3 or 5",
+		"set window 1h": "there are id-window", "get window": "no setting",
 	} {
 		c.verb("config " + line).fails(why)
 	}

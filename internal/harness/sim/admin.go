@@ -74,13 +74,13 @@ func (r *run) changeMember() {
 
 // anyVoters draws some of a range's members: at least as many as it should have voters, if it has so many.
 func (r *run) anyVoters(d *keyspace.Descriptor) []keyspace.NodeID {
-	spare := max(len(d.Members)-r.Config.Replicas, 0)
+	spare := max(len(d.Members)-r.Replicas(), 0)
 	return idsOf(r.shuffled(r.machinesOf(d))[world.Pick(r.World, spare, r.IntN(spare+1)):])
 }
 
 // drain empties a node for a while, if the others can take its replicas.
 func (r *run) drain() {
-	if len(r.Machines) == r.Config.Replicas || r.drained {
+	if len(r.Machines) == r.plan.fewestReplicas || r.drained {
 		return
 	}
 	r.drained = true

@@ -27,6 +27,7 @@ var RareEvents = []observe.Event{
 	observe.MembersChanged, observe.ContactedEarly, observe.ReplicaRemoved, observe.ReplicaRecovered,
 	observe.RowFetched, observe.CompactionCommitted, observe.FoundSlow, cluster.JournalOverBudget, cluster.FilesOverLimit, RunHarmed,
 	observe.TreeRejournalled,
+	ReplicasChanged,
 	observe.RunCut, observe.FileRewritten, observe.CartStepTooOld, cluster.MarkReclaimed, cluster.MarkForfeited,
 	observe.SaveInstalled, observe.SaveAudited, observe.SaveLate,
 	observe.Scouted, observe.SaveSealed,

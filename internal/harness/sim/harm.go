@@ -17,7 +17,7 @@ import (
 func (r *run) planHarm() {
 	m := r.Any()
 	r.harmed = m
-	if len(r.Machines) > r.Config.Replicas && r.Chance(0.25) {
+	if len(r.Machines) > r.plan.mostReplicas && r.Chance(0.25) {
 		r.drained = true // or the rest might be too few
 		r.After(r.Between(0, r.plan.length-time.Millisecond), func() { r.scrap(m) })
 		return

@@ -30,7 +30,7 @@ func (r *run) stage() {
 // forgetMounts starts machines on empty folders, and later on their own again. It spares less than a majority
 // of any range. Otherwise the empty folders would rightly be admitted, and several disks would then come back old.
 func (r *run) forgetMounts() {
-	victims := r.shuffled(r.Machines)[r.Config.Replicas/2:]
+	victims := r.shuffled(r.Machines)[r.plan.fewestReplicas/2:]
 	// An empty folder at an address that some seed has not heard of would be a new node. So would one of a machine that has yet to join.
 	unknown := func(m *cluster.Machine) bool { return m.Readdressed || !m.Joined }
 	if r.harmed != nil || r.unmounted != nil || r.recovered || slices.ContainsFunc(victims, unknown) {

@@ -42,7 +42,7 @@ func (r *run) relocate() {
 
 func (r *run) moveAway(d *keyspace.Descriptor) {
 	old := r.machinesOf(d)
-	to := append(r.shuffled(without(r.Machines, old)), r.shuffled(old)...)[:r.Config.Replicas]
+	to := append(r.shuffled(without(r.Machines, old)), r.shuffled(old)...)[:r.Replicas()]
 	r.Logf("admin: move r%d to %v", d.ID, to)
 	unstall := func() {}
 	if r.Chance(0.7) {

@@ -85,6 +85,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	r.plan.Host.NoFastPath = seed%10 == 6 // raft alone must keep every promise too
 	r.plan.cutRuns(seed)
 	r.plan.sizePools(seed)
+	r.plan.allowResizing(seed)
 	r.plan.shipSaves(seed)
 	r.plan.pipelineApplying(seed)
 	r.plan.mergeSoon(seed)

@@ -93,7 +93,8 @@ func toStatus(err error) error {
 		return nil
 	case errors.Is(err, directory.ErrOtherCluster), errors.Is(err, directory.ErrRemoved), errors.Is(err, directory.ErrNoNode), errors.Is(err, directory.ErrOutrun),
 		errors.Is(err, errTooFewNodes), errors.Is(err, errTokenExists), errors.Is(err, errNoSuchToken), errors.Is(err, auth.ErrBadToken),
-		errors.Is(err, ticker.ErrWindowChanged), errors.Is(err, directory.ErrHistoryWindowChanged):
+		errors.Is(err, ticker.ErrWindowChanged), errors.Is(err, directory.ErrHistoryWindowChanged),
+		errors.Is(err, directory.ErrReplicasChanged):
 		return refusal(err)
 	default:
 		return status.Error(codes.Unavailable, err.Error())
@@ -238,8 +239,8 @@ func troubled(r host.Status, wanted int) bool {
 	if !r.Leading {
 		return r.Leader == 0 || r.Recovering
 	}
-	voters := r.Range.Voters()
-	return voters < wanted || voters < len(r.Range.Members) ||
+	voters := len(r.Range.StayingVoters())
+	return voters != wanted || voters < len(r.Range.Members) ||
 		slices.ContainsFunc(r.Followers, func(f replica.Follower) bool { return !f.Current || f.Lost })
 }
 

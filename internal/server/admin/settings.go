@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -61,11 +60,24 @@ var settings = []setting{{
 }, {
 	name:    "replicas",
 	meaning: "how many copies each range has",
-	read: func(_ context.Context, m *core.Member) (string, uint64, error) {
-		return strconv.Itoa(m.Directory.Fleet().Replicas), 0, nil
+	effect:  "The ranges follow a few at a time, while they serve. larch status shows how far they are.",
+	read: func(ctx context.Context, m *core.Member) (string, uint64, error) {
+		err := await(ctx, m.Directory.CatchUp)
+		replicas, version := m.Directory.Replicas()
+		return strconv.Itoa(replicas), uint64(version), err
 	},
-	change: func(context.Context, *core.Member, string, uint64) error {
-		return refusal(errors.New("the number of replicas is fixed by larch init"))
+	change: func(ctx context.Context, m *core.Member, value string, version uint64) error {
+		replicas, err := strconv.Atoi(value)
+		if err != nil {
+			return refusal(fmt.Errorf("the replicas can be changed to 3 or 5, not to %.40q", value))
+		}
+		if err := await(ctx, m.Directory.CatchUp); err != nil {
+			return err
+		}
+		if err := m.Directory.Fleet().CheckReplicas(replicas); err != nil {
+			return refusal(err)
+		}
+		return await(ctx, func(done func(error)) { m.Directory.SetReplicas(int64(version), replicas, done) })
 	},
 }}
 

@@ -14,6 +14,10 @@ func TestWhyARangeNeedsANode(t *testing.T) {
 		want   string // of the reason for which n1 cannot stop; empty if it can
 	}{
 		{3, func(*roster, *view) {}, ""},
+		{5, func(r *roster, v *view) {
+			v.Members[1].Leaving, v.Members[2].Leaving, v.Members[3].Joining, v.Members[4].Joining = true, true, true, true
+			delete(r.present, 4)
+		}, "n4 is down; it would have 3 of the 4"},
 		{1, func(*roster, *view) {}, "0 of the 1 voters"},
 		{3, func(r *roster, _ *view) { delete(r.present, 2) }, "n2 is down"},
 		{4, func(r *roster, _ *view) { delete(r.present, 2) }, "2 of the 3 voters"},

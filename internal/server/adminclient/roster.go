@@ -290,6 +290,8 @@ func (v *view) voters() (nodes []uint32) {
 	return nodes
 }
 
+func (v *view) stayingVoters() int { return len(adminpb.DecodeMembers(v.Range).StayingVoters()) }
+
 func isDirectory(r *adminpb.Range) bool { return r.Id == uint64(keyspace.DirectoryRange) }
 
 func spanOf(r *adminpb.Range) keyspace.Span {

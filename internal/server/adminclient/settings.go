@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
@@ -25,6 +26,11 @@ func (c *Client) ChangeSetting(ctx context.Context, name, value string) (before,
 	}
 	if len(settings) != 1 {
 		return nil, nil, errors.New("name one setting; larch config get lists them")
+	}
+	if replicas, _ := strconv.Atoi(value); name == "replicas" {
+		if err := c.checkGrowth(ctx, replicas); err != nil {
+			return nil, nil, err
+		}
 	}
 	change := &adminpb.SettingChange{Name: name, Value: value, Version: settings[0].Version}
 	after, err = callAny(ctx, c, callTimeout, adminpb.AdminClient.ChangeSetting, change)

@@ -22,6 +22,8 @@ type Status struct {
 	IDWindow        time.Duration `json:"id_window_ns"`
 	Nodes           []NodeStatus  `json:"nodes"`
 	Ranges          int           `json:"ranges"`
+	Replicas        int           `json:"replicas"` // that each range should have
+	Resizing        int           `json:"resizing"` // the ranges that have more voters than that, or fewer
 	Unavailable     int           `json:"unavailable"`
 	UnderReplicated int           `json:"under_replicated"` // unavailable ones may be among them
 	Troubled        []Trouble     `json:"troubled"`         // the directory range too
@@ -143,7 +145,7 @@ func (r *roster) status(leaders map[uint64]uint32, views []*view) *Status {
 		s.Nodes = append(s.Nodes, r.nodeStatus(id))
 	}
 	delete(leaders, uint64(keyspace.DirectoryRange))
-	s.Ranges = len(leaders)
+	s.Ranges, s.Replicas = len(leaders), r.wanted
 	for _, v := range views {
 		t := r.diagnose(v)
 		if t.Why != "" {
@@ -151,6 +153,7 @@ func (r *roster) status(leaders map[uint64]uint32, views []*view) *Status {
 		}
 		if !isDirectory(v.Range) {
 			s.Ranges += count(leaders[v.Id] == 0)
+			s.Resizing += count(v.stayingVoters() != r.wanted)
 			s.Unavailable += count(t.Unavailable)
 			s.UnderReplicated += count(t.UnderReplicated)
 		}
@@ -211,7 +214,7 @@ func conditionOf(v *view) condition {
 // diagnose says what is wrong with a range. Why is empty if nothing is.
 func (r *roster) diagnose(v *view) Trouble {
 	var whys []string
-	voters, well := v.voters(), 0
+	voters, well := v.stayingVoters(), 0
 	for _, m := range v.Members {
 		if why := r.memberTrouble(v, m); why != "" {
 			whys = append(whys, fmt.Sprintf("n%d %s", m.Node, why))
@@ -219,8 +222,13 @@ func (r *roster) diagnose(v *view) Trouble {
 			well++
 		}
 	}
-	if len(voters) < r.wanted {
-		whys = append(whys, fmt.Sprintf("it has %d of the %d voters that it should", len(voters), r.wanted))
+	switch {
+	case adminpb.DecodeMembers(v.Range).IsJoint():
+		whys = append(whys, "it is changing its voters, and needs a majority of both the old and the new")
+	case voters < r.wanted:
+		whys = append(whys, fmt.Sprintf("it has %d of the %d voters that it should", voters, r.wanted))
+	case voters > r.wanted:
+		whys = append(whys, fmt.Sprintf("it still has %d voters, and is to have %d", voters, r.wanted))
 	}
 	t := Trouble{Label: labelOf(v.Range), Unavailable: v.leader == nil, UnderReplicated: well < r.wanted}
 	if len(r.outOfSpace(v)) > 0 {

@@ -70,6 +70,20 @@ func (c *Cluster) Lagging() error {
 	return nil
 }
 
+// Replicas returns how many voters a range should have, by the latest setting that any running node has heard of.
+func (c *Cluster) Replicas() int {
+	replicas, latest := c.Config.Replicas, int64(0)
+	for _, m := range c.Machines {
+		if m.Member() == nil {
+			continue
+		}
+		if heard, version := m.Member().Directory.Replicas(); version > latest {
+			replicas, latest = heard, version
+		}
+	}
+	return replicas
+}
+
 // NeedsRepair says what is left for a current cluster to put right, or returns nil.
 func (c *Cluster) NeedsRepair() error {
 	if err := c.Lagging(); err != nil {
@@ -84,8 +98,8 @@ func (c *Cluster) NeedsRepair() error {
 		}
 	}
 	for _, d := range ranges {
-		if d.Voters() != c.Config.Replicas || len(d.Members) != len(d.StayingVoters()) {
-			return fmt.Errorf("%v should have %d voters and no learner", d, c.Config.Replicas)
+		if d.Voters() != c.Replicas() || len(d.Members) != len(d.StayingVoters()) {
+			return fmt.Errorf("%v should have %d voters and no learner", d, c.Replicas())
 		}
 		for _, m := range c.Machines {
 			_, member := d.On(m.ID)

@@ -31,6 +31,7 @@
 //	change n4 step=add|remove [background]  a learner; the steps format8-promote and format8-demote are an old log's
 //	enter-joint n1... | leave-joint         name the new voters; let them decide alone; both take background
 //	change n4 step=promote|demote           both of those, for one voter
+//	set-replicas N                          larch config set replicas
 //	members                                 the range's, as its newest descriptor has them
 //	grow [background]                       start one more machine, and wait until it has joined
 //	verify | remove-node n1                 as an operator would

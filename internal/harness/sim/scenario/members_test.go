@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 func init() {
 	verbs["enter-joint"] = (*story).enterJoint
 	verbs["leave-joint"] = (*story).leaveJoint
+	verbs["set-replicas"] = (*story).setReplicas
 	verbs["members"] = (*story).members
 }
 
@@ -76,6 +78,16 @@ func (s *story) propose(l line, change keyspace.Change) (refusal string) {
 	})
 	s.Run(10 * time.Millisecond)
 	return refusal
+}
+
+func (s *story) setReplicas(l line) string {
+	replicas, _ := strconv.Atoi(l.word(0))
+	s.insist(func() keyspace.RangeID { return keyspace.DirectoryRange },
+		func(m *core.Member, _ *keyspace.Descriptor, done func(error)) {
+			_, version := m.Directory.Replicas()
+			m.Directory.SetReplicas(version, replicas, done)
+		})
+	return ""
 }
 
 // newest returns the latest descriptor that any replica of a line's range has had.
