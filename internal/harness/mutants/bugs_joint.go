@@ -21,6 +21,9 @@ var _ = register([]bug{
 	{name: "old-voter-vouches-for-sole-new-one", edits: []edit{
 		{"base/keyspace/quorum.go", "q.old == 0 || q.new == 0", "q.old == 0 && q.new == 0"},
 	}},
+	{name: "recovery-ignores-leaving-leader", unit: "multiraft/replica", edits: []edit{
+		{"multiraft/replica/recovery.go", " || s.voted[m.Replica]", ""},
+	}},
 	{name: "excuse-stays-joint", edits: []edit{
 		{"multiraft/host/excuses.go", "case d.IsJoint():", "case false:"},
 	}},

@@ -71,6 +71,7 @@ type survey struct {
 	members  *keyspace.Descriptor                      // the newest that anyone has shown us
 	answered map[keyspace.ReplicaID]raftlog.EntryID    // where their logs end
 	passedOn map[keyspace.ReplicaID]keyspace.NodeID    // whose log that is, or zero if it is their own
+	voted    map[keyspace.ReplicaID]bool               // they were voters, as far as they knew, when they answered
 	lost     map[keyspace.ReplicaID]bool               // their nodes say that they are gone for good
 	met      map[keyspace.ReplicaID]fence.Incarnations // what each last knew of the members, itself included
 	askAt    time.Duration
@@ -115,7 +116,8 @@ func (c *recovery) beginSurvey() {
 		nonce: r.Runtime.Random() | 1, members: r.desc, askAt: r.now,
 		answered: map[keyspace.ReplicaID]raftlog.EntryID{}, lost: map[keyspace.ReplicaID]bool{},
 		met: map[keyspace.ReplicaID]fence.Incarnations{}, passedOn: map[keyspace.ReplicaID]keyspace.NodeID{},
-		normal: map[keyspace.ReplicaID]response{}, awaitAllUntil: r.now + recoveryRequestPeriod,
+		normal: map[keyspace.ReplicaID]response{}, voted: map[keyspace.ReplicaID]bool{},
+		awaitAllUntil: r.now + recoveryRequestPeriod,
 	}
 }
 
@@ -289,6 +291,9 @@ func (c *recovery) takeResponse(m *Message) {
 		return
 	}
 	s.met[m.From] = m.Incarnations
+	if sender, member := m.Descriptor.Member(m.From); member && !sender.Learner {
+		s.voted[m.From] = true
+	}
 	c.r.hearAge(m) // a machine that has not rebooted knows for how long we were away
 	s.term = max(s.term, m.Term)
 	if s.answered[m.From].Before(m.End) {
@@ -306,18 +311,26 @@ func (c *recovery) endSurvey() {
 	c.r.election.rejoin()
 }
 
-// conclude finds the best of the logs that could have made a majority with ours.
-//
-// A learner's does not count, since it cannot be elected. It may have been a voter lately, or be one by now, but only
-// in a joint quorum, which has a majority of our voters too. A log of disk format 8 may instead have made it the third
-// of three voters in one step, so two voters do count their learner's: see askForTail.
+// conclude finds the best of the logs that could have made a quorum with ours.
 func (s *survey) conclude() *bound {
 	for _, m := range s.members.Members {
-		if end := s.answered[m.Replica]; s.end.Before(end) && (!m.Learner || s.members.Voters() == 2) {
+		if end := s.answered[m.Replica]; s.end.Before(end) && s.logCounts(m) {
 			s.end, s.at, s.seenAt = end, m.Node, cmp.Or(s.passedOn[m.Replica], m.Node)
 		}
 	}
 	return &s.bound
+}
+
+// logCounts reports whether we must hold out for a member's log.
+//
+// A learner's seldom counts, since it cannot be elected. It may have been a voter lately, or be one by now, but only in
+// a joint quorum, which has a majority of our voters too. There are two exceptions, for which see askForTail:
+//
+//   - One that answered as a voter may still be leading, until it applies its demotion. It could then commit an entry
+//     that no other had when it answered, by an acknowledgement that we have forgotten.
+//   - A log of disk format 8 may have made the learner of two voters a third in one step, with no joint quorum.
+func (s *survey) logCounts(m keyspace.Member) bool {
+	return !m.Learner || s.voted[m.Replica] || s.members.Voters() == 2
 }
 
 // stranded reports whether we have long been without a leader, while holding out

@@ -5,8 +5,8 @@ import (
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
-// Two voters that recover hold out for their learner's log too (see survey.conclude). After a power cut it may be the
-// best of the three, and the learner cannot be elected. So a voter copies the end of that log, with no leader to send it.
+// A voter that recovers may hold out for a learner's log too (see survey.logCounts). After a power cut that may be the
+// best of all, and the learner cannot be elected. So a voter copies the end of that log, with no leader to send it.
 //
 // That is what a late append of some earlier leader's could have done, but for the acknowledgement, which nobody counts. It is safe
 // because the voter's log only becomes more up to date: by Raft's own argument, such a log has every entry of ours that is committed, or ever will be.
