@@ -121,6 +121,10 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 	if p.Plan == nil && mayExcuse {
 		p.Excuses = n.excuses
 	}
+	if len(p.Excuses) > 0 && len(n.lost) == 0 {
+		// The other ranges may be waiting only for their parents, or for the directory. The next round will tell.
+		p.Obstacle = nil
+	}
 	return p, nil
 }
 

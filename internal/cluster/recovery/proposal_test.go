@@ -173,7 +173,7 @@ func TestProposals(t *testing.T) {
 			},
 		},
 		"a child waits for its parent's excuse": {present: []keyspace.NodeID{1, 2},
-			want: "excuses [{2 3 3}]; no majority is left of r3", build: func(f fleet) {
+			want: "excuses [{2 3 3}]; <nil>", build: func(f fleet) {
 				f.hold(1, left, 1, 9)
 				f.hold(1, right, 1, 9)
 				f.hold(2, whole, 1, 5).waits(raftlog.Unverified)
