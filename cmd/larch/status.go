@@ -52,7 +52,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return c.print(s, func() {
-		fmt.Fprintf(stdout, "Cluster %s, with an id window of %v.\n\n", s.Cluster, s.IDWindow)
+		fmt.Fprintf(stdout, "Cluster %s, with an id window of %v. Its format is %d.\n\n", s.Cluster, s.IDWindow, s.Format)
 		printNodes(s.Nodes)
 		fmt.Fprintf(stdout, "\n%d of %s live. %s: %d unavailable, %d under-replicated.\n",
 			s.Live(), plural(len(s.Nodes), "node"), plural(s.Ranges, "range"), s.Unavailable, s.UnderReplicated)
@@ -74,14 +74,14 @@ func (c *statusCmd) Run(ctx context.Context) error {
 }
 
 func printNodes(nodes []adminclient.NodeStatus) {
-	t := newTable("NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "LOG", "DATA", "MEMORY")
+	t := newTable("NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "LOG", "DATA", "MEMORY", "FORMAT", "BUILD")
 	for _, n := range nodes {
 		if !n.Live {
-			t.row(nodeName(n.ID), n.Addr, cmp.Or(n.Zone, "-"), "DOWN", "-", "-", "-", "-", "-")
+			t.row(nodeName(n.ID), n.Addr, cmp.Or(n.Zone, "-"), "DOWN", "-", "-", "-", "-", "-", "-", "-")
 			continue
 		}
 		t.row(nodeName(n.ID), n.Addr, cmp.Or(n.Zone, "-"), n.State, n.Replicas, n.Leaders,
-			byteSize(n.LogBytes), byteSize(n.StateBytes), byteSize(n.MemoryBytes))
+			byteSize(n.LogBytes), byteSize(n.StateBytes), byteSize(n.MemoryBytes), n.Format, n.Build)
 	}
 	t.flush()
 	for _, n := range nodes {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+
+	"github.com/larchkv/larch/internal/base/formats"
 )
 
 func init() { register(operating, "version", "Print the version of this binary.", &versionCmd{}) }
@@ -15,8 +17,11 @@ func (c *versionCmd) Run() error {
 		Version  string `json:"version"`
 		Go       string `json:"go"`
 		Platform string `json:"platform"`
-	}{version(), runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}
-	return c.print(v, func() { fmt.Fprintf(stdout, "larch %s (%s, %s)\n", v.Version, v.Go, v.Platform) })
+		Format   int    `json:"format"`
+	}{version(), runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH, formats.ThisBuild.Newest().Number()}
+	return c.print(v, func() {
+		fmt.Fprintf(stdout, "larch %s (%s, %s, %v)\n", v.Version, v.Go, v.Platform, formats.ThisBuild)
+	})
 }
 
 // release is set by the linker, if make dist is given a VERSION.

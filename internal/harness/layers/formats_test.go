@@ -56,7 +56,7 @@ func TestNoFormatChangesUnnoticed(t *testing.T) {
 		t.Errorf("a decoder now reads this: %s", line)
 	}
 	if t.Failed() {
-		t.Log("If an older build would misread it, raise the format in package peer or datadir. Then run this test with -rewrite.")
+		t.Log(`If a released build would misread it, see "Add a format" in CONTRIBUTING.md. Then run this with -rewrite.`)
 	}
 }
 

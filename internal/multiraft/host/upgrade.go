@@ -52,3 +52,16 @@ func (h *Host) UpgradeRanges(to formats.Version) {
 		}
 	}
 }
+
+// ReplicasBefore counts the replicas here that have yet to switch to a version.
+func (h *Host) ReplicasBefore(v formats.Version) (count int) {
+	if v <= h.cfg.Build.Oldest() {
+		return 0
+	}
+	for _, g := range h.ranges.all() {
+		if g.Format() < v {
+			count++
+		}
+	}
+	return count
+}

@@ -43,7 +43,7 @@ func TestTheClientsFormatChangesOnlyWithItsName(t *testing.T) {
 		Boot: 8, Local: 9, Clock: 10, Ticks: ticks.Founding(time.Hour), Period: 11, Entries: refusal.Append(reply.Append(nil)),
 	}.Encode())
 	if got, want := fmt.Sprintf("%08x", crc32.ChecksumIEEE(sample)), sampleChecksums[stream.Magic]; got != want {
-		t.Errorf("the sample of %q has the checksum %s, not %s. If that name has been released, raise stream.Magic "+
-			"and peer.Format, and add a line for the new name", stream.Magic, got, want)
+		t.Errorf("the sample of %q has the checksum %s, not %s. If that name has been released, leave these bytes "+
+			"as they are: see \"Add a format\" in CONTRIBUTING.md", stream.Magic, got, want)
 	}
 }

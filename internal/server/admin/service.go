@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/ticker"
@@ -35,6 +36,7 @@ import (
 type Node struct {
 	Core       *core.Core
 	Resp, HTTP string    // its other addresses
+	Version    string    // of its binary
 	Began      time.Time // the process
 	MovedFrom  string    // where its folder had last run, if that was at another address
 	Ready      func() bool
@@ -94,7 +96,7 @@ func toStatus(err error) error {
 	case errors.Is(err, directory.ErrOtherCluster), errors.Is(err, directory.ErrRemoved), errors.Is(err, directory.ErrNoNode), errors.Is(err, directory.ErrOutrun),
 		errors.Is(err, errTooFewNodes), errors.Is(err, errTokenExists), errors.Is(err, errNoSuchToken), errors.Is(err, auth.ErrBadToken),
 		errors.Is(err, ticker.ErrWindowChanged), errors.Is(err, directory.ErrHistoryWindowChanged),
-		errors.Is(err, directory.ErrReplicasChanged):
+		errors.Is(err, directory.ErrReplicasChanged), errors.Is(err, formats.ErrWrongBuild):
 		return refusal(err)
 	default:
 		return status.Error(codes.Unavailable, err.Error())
@@ -197,6 +199,7 @@ func (s service) Summarize(ctx context.Context, _ *adminpb.Empty) (*adminpb.Summ
 		Version: m.Directory.Version(), DeadLink: m.Relay.HasDeadLink(),
 	}
 	reply.CpuSeconds, reply.MemoryBytes = usage()
+	reply.Build = s.describeBuild(m)
 	ids := s.IDs.Latest()
 	if reply.IdBytes = ids.StoredBytes; ids.Outgrows {
 		reply.IdsOutgrowDisk = &adminpb.IDForecast{FullInNs: int64(ids.FullIn), AdvisedWindowNs: int64(ids.AdvisedWindow)}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
@@ -20,6 +21,7 @@ const furtherLooks = 4
 type Status struct {
 	Cluster         string        `json:"cluster"`
 	IDWindow        time.Duration `json:"id_window_ns"`
+	Format          int           `json:"format"` // which larch upgrade finalize raises
 	Nodes           []NodeStatus  `json:"nodes"`
 	Ranges          int           `json:"ranges"`
 	Replicas        int           `json:"replicas"` // that each range should have
@@ -42,6 +44,8 @@ type NodeStatus struct {
 	Live  bool            `json:"live"`
 	Note  string          `json:"note,omitempty"` // what is wrong with it
 
+	Build         string  `json:"build"`  // as larch version prints it
+	Format        int     `json:"format"` // the newest that the build speaks
 	Resp          string  `json:"resp"`
 	HTTP          string  `json:"http"`
 	Replicas      int     `json:"replicas"`
@@ -140,7 +144,8 @@ func (r *roster) lookAgain(ctx context.Context, views []*view, times int) []*vie
 
 func (r *roster) status(leaders map[uint64]uint32, views []*view) *Status {
 	s := &Status{Cluster: fmt.Sprintf("%x", r.cluster), IDWindow: r.window, Troubled: []Trouble{}, Problems: r.problems(views)}
-	s.Warnings = r.warnings()
+	upgrade := r.upgrade()
+	s.Format, s.Warnings = upgrade.active.Number(), append(r.warnings(), upgrade.warnings()...)
 	for _, id := range slices.Sorted(maps.Keys(r.nodes)) {
 		s.Nodes = append(s.Nodes, r.nodeStatus(id))
 	}
@@ -176,6 +181,7 @@ func (r *roster) nodeStatus(id uint32) NodeStatus {
 		return n
 	}
 	n.Live, n.Resp, n.HTTP, n.Replicas = true, summary.Resp, summary.Http, int(summary.Replicas)
+	n.Build, n.Format = summary.GetBuild().GetName(), formats.Version(summary.GetBuild().GetNewest()).Number()
 	n.Leaders = len(summary.Led) - count(slices.Contains(summary.Led, uint64(keyspace.DirectoryRange)))
 	n.LogBytes, n.StateBytes, n.DiskFreeBytes = summary.LogBytes, summary.StateBytes, summary.DiskFreeBytes
 	n.CPUSeconds, n.MemoryBytes, n.IDBytes = summary.CpuSeconds, summary.MemoryBytes, summary.IdBytes

@@ -19,6 +19,7 @@ import (
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/ticks"
@@ -44,10 +45,10 @@ type noTimers struct{ sched.Runtime }
 func (noTimers) After(time.Duration, func()) {}
 
 func openStream(t *testing.T, address, token string) *streamer {
-	return openStreamAs(t, stream.Magic, address, token)
+	return openStreamAs(t, stream.Magic, address, stream.Hello{Token: token, Build: formats.ThisBuild})
 }
 
-func openStreamAs(t *testing.T, magic, address, token string) *streamer {
+func openStreamAs(t *testing.T, magic, address string, hello stream.Hello) *streamer {
 	conn, err := net.Dial("tcp", address)
 	check(t, err)
 	t.Cleanup(func() { conn.Close() })
@@ -58,7 +59,7 @@ func openStreamAs(t *testing.T, magic, address, token string) *streamer {
 	clock := clustertime.NewClock(rt)
 	// Its timers never run, so that it waits for every answer.
 	s.calls = call.NewClient(call.ClientConfig{Runtime: noTimers{rt}, Rounds: &pace.NewClient(rt, clock).Ticker, Wake: pace.NewAlarm()})
-	_, err = conn.Write(stream.Hello{Token: token}.Append([]byte(magic)))
+	_, err = conn.Write(hello.Append([]byte(magic)))
 	check(t, err)
 	s.welcome, err = s.in.Welcome()
 	check(t, err)
@@ -314,12 +315,24 @@ func TestAStreamWhoseTokenIsRevokedIsClosed(t *testing.T) {
 
 func TestAnOldClientIsToldToBeRebuiltWhetherItDialsOrWasRunning(t *testing.T) {
 	node := newNode(t, nil)
-	running := openStreamAs(t, "stream4\n", setup{node: node, login: login}.listen(t), "token")
+	running := openStreamAs(t, "stream4\n", setup{node: node, login: login}.listen(t), stream.Hello{Token: "token"})
 	if w := running.welcome; w.Status != 9 || !strings.Contains(w.Reason, "rebuild the program") {
 		t.Errorf("its stream got %+v", w)
 	}
 	_, err := serve(t, node, nil).Topology(t.Context(), &larchpb.TopologyRequest{Since: math.MaxInt64})
 	if status.Code(err) != codes.Unauthenticated || !strings.Contains(err.Error(), "rebuild the program") {
 		t.Errorf("its dial got %v", err)
+	}
+}
+
+func TestAStreamAgreesOnAFormatOnlyWithAnAdjacentBuild(t *testing.T) {
+	address := setup{node: newNode(t, nil)}.listen(t)
+	next := openStreamAs(t, stream.Magic, address, stream.Hello{Build: formats.ThisBuild + 1}).welcome
+	if next.Status != command.Done || next.Format != formats.ThisBuild.Newest() {
+		t.Errorf("the next build's client got %+v", next)
+	}
+	later := openStreamAs(t, stream.Magic, address, stream.Hello{Build: formats.ThisBuild + 2}).welcome
+	if later.Status != command.Forbidden || !strings.Contains(later.Reason, "rebuild the program") {
+		t.Errorf("a later build's client got %+v", later)
 	}
 }

@@ -36,6 +36,7 @@ func (g gauges) Collect(series chan<- prometheus.Metric) {
 	g.replicas(out)
 	g.carts(out)
 	g.backup(out)
+	g.formats(out)
 	g.refusedWrites(out)
 	g.neighbours(out)
 }

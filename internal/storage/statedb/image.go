@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
@@ -83,10 +84,13 @@ func (im *Image) Part(part int) (data []byte, _ error) {
 	return data, nil
 }
 
-// MetaOfOutline decodes only the Meta of an image.
+// MetaOfOutline decodes only the Meta of an image. It refuses one of a later version than this build's.
 func MetaOfOutline(outline []byte) (Meta, error) {
 	in := wire.Read(outline)
 	meta := ReadMeta(&in)
+	if meta.Format > formats.ThisBuild.Newest() {
+		return meta, formats.ThisBuild.Check("a range", meta.Format)
+	}
 	return meta, in.Err()
 }
 

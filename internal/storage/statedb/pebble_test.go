@@ -20,6 +20,13 @@ func TestTheFlushSplitDoesNotOverflowInsidePebble(t *testing.T) {
 	}
 }
 
+// Pebble raises a store's format as it opens it, and the build before could then not be put back.
+func TestPebblesFormatIsStillThatOfV9(t *testing.T) {
+	if got := newOptions(config(nil), nil).FormatMajorVersion; got != 24 {
+		t.Errorf("it is %d: raise it only for a folder whose label is of a later version; see package formats", got)
+	}
+}
+
 // Without its own log, Pebble promises nothing about a crash. The store needs what is left to be a prefix of whole
 // batches that reaches the last flush. So this holds every version of Pebble to that, through memtables that fill
 // up by themselves, batches that are larger than a memtable, and a compaction.

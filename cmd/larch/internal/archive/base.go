@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
@@ -37,10 +38,6 @@ func (p *piece) append(b []byte) []byte {
 func readPiece(in *wire.Reader) *piece {
 	p := &piece{Span: keyspace.Span{Start: in.Text(), End: in.Text()}, outline: in.Bytes()}
 	p.parts = wire.ReadList(in, readFile)
-	var err error
-	if p.meta, err = statedb.MetaOfOutline(p.outline); err != nil {
-		in.Fail()
-	}
 	return p
 }
 
@@ -67,6 +64,14 @@ func (a *Archive) readManifest(ctx context.Context, base entry) ([]*piece, error
 		return nil, err
 	}
 	pieces := wire.ReadList(in, readPiece)
+	for _, p := range pieces {
+		if p.meta, err = statedb.MetaOfOutline(p.outline); errors.Is(err, formats.ErrWrongBuild) {
+			return nil, fmt.Errorf("%w: %s is of format %v, and this build speaks only %v; use the larch command that wrote it",
+				ErrForeign, base.name(), p.meta.Format, formats.ThisBuild)
+		} else if err != nil {
+			in.Fail()
+		}
+	}
 	if in.Err() != nil || !tile(pieces) {
 		return nil, fmt.Errorf("%w: %s does not list every key", ErrDamaged, base.name())
 	}

@@ -1405,6 +1405,7 @@ type Summary struct {
 	Disputed       []uint32               `protobuf:"varint,21,rep,packed,name=disputed,proto3" json:"disputed,omitempty"`                             // the nodes that it cannot talk to, since their histories differ
 	IdBytes        int64                  `protobuf:"varint,30,opt,name=id_bytes,json=idBytes,proto3" json:"id_bytes,omitempty"`                       // of state_bytes
 	IdsOutgrowDisk *IDForecast            `protobuf:"bytes,31,opt,name=ids_outgrow_disk,json=idsOutgrowDisk,proto3" json:"ids_outgrow_disk,omitempty"` // absent unless they will
+	Build          *Build                 `protobuf:"bytes,50,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1579,6 +1580,142 @@ func (x *Summary) GetIdsOutgrowDisk() *IDForecast {
 	return nil
 }
 
+func (x *Summary) GetBuild() *Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
+}
+
+// Build is what a node runs, and how far it has come with an upgrade. The versions are package formats's.
+type Build struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`      // as larch version prints it
+	Newest           uint32                 `protobuf:"varint,2,opt,name=newest,proto3" json:"newest,omitempty"` // that it speaks
+	Folder           uint32                 `protobuf:"varint,3,opt,name=folder,proto3" json:"folder,omitempty"`
+	Active           uint32                 `protobuf:"varint,4,opt,name=active,proto3" json:"active,omitempty"`                                               // the cluster's, as far as the node has heard
+	Target           uint32                 `protobuf:"varint,5,opt,name=target,proto3" json:"target,omitempty"`                                               // likewise
+	ReplicasToSwitch uint32                 `protobuf:"varint,6,opt,name=replicas_to_switch,json=replicasToSwitch,proto3" json:"replicas_to_switch,omitempty"` // of a version before the active one
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Build) Reset() {
+	*x = Build{}
+	mi := &file_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Build) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Build) ProtoMessage() {}
+
+func (x *Build) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Build.ProtoReflect.Descriptor instead.
+func (*Build) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Build) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Build) GetNewest() uint32 {
+	if x != nil {
+		return x.Newest
+	}
+	return 0
+}
+
+func (x *Build) GetFolder() uint32 {
+	if x != nil {
+		return x.Folder
+	}
+	return 0
+}
+
+func (x *Build) GetActive() uint32 {
+	if x != nil {
+		return x.Active
+	}
+	return 0
+}
+
+func (x *Build) GetTarget() uint32 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *Build) GetReplicasToSwitch() uint32 {
+	if x != nil {
+		return x.ReplicasToSwitch
+	}
+	return 0
+}
+
+type FinalizeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeRequest) Reset() {
+	*x = FinalizeRequest{}
+	mi := &file_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeRequest) ProtoMessage() {}
+
+func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *FinalizeRequest) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // IDForecast is a warning of package forecast.
 type IDForecast struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1590,7 +1727,7 @@ type IDForecast struct {
 
 func (x *IDForecast) Reset() {
 	*x = IDForecast{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1739,7 @@ func (x *IDForecast) String() string {
 func (*IDForecast) ProtoMessage() {}
 
 func (x *IDForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1752,7 @@ func (x *IDForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDForecast.ProtoReflect.Descriptor instead.
 func (*IDForecast) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *IDForecast) GetFullInNs() int64 {
@@ -1643,7 +1780,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1792,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1805,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Problem) GetWhy() string {
@@ -1698,7 +1835,7 @@ type ReplicaFilter struct {
 
 func (x *ReplicaFilter) Reset() {
 	*x = ReplicaFilter{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1847,7 @@ func (x *ReplicaFilter) String() string {
 func (*ReplicaFilter) ProtoMessage() {}
 
 func (x *ReplicaFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1860,7 @@ func (x *ReplicaFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFilter.ProtoReflect.Descriptor instead.
 func (*ReplicaFilter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaFilter) GetAll() bool {
@@ -1763,7 +1900,7 @@ type ReplicaList struct {
 
 func (x *ReplicaList) Reset() {
 	*x = ReplicaList{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1912,7 @@ func (x *ReplicaList) String() string {
 func (*ReplicaList) ProtoMessage() {}
 
 func (x *ReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1925,7 @@ func (x *ReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaList.ProtoReflect.Descriptor instead.
 func (*ReplicaList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplicaList) GetReplicas() []*Replica {
@@ -1823,7 +1960,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1972,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1985,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Replica) GetRange() *Range {
@@ -1986,7 +2123,7 @@ type TrafficReport struct {
 
 func (x *TrafficReport) Reset() {
 	*x = TrafficReport{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2135,7 @@ func (x *TrafficReport) String() string {
 func (*TrafficReport) ProtoMessage() {}
 
 func (x *TrafficReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2148,7 @@ func (x *TrafficReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
 func (*TrafficReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TrafficReport) GetRefused() float32 {
@@ -2067,7 +2204,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2216,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2229,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HotKey) GetKey() []byte {
@@ -2128,7 +2265,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2277,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2290,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Bucket) GetStage() string {
@@ -2186,7 +2323,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2198,7 +2335,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2211,7 +2348,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SplitRequest) GetKeys() [][]byte {
@@ -2230,7 +2367,7 @@ type SplitReply struct {
 
 func (x *SplitReply) Reset() {
 	*x = SplitReply{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2379,7 @@ func (x *SplitReply) String() string {
 func (*SplitReply) ProtoMessage() {}
 
 func (x *SplitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2392,7 @@ func (x *SplitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReply.ProtoReflect.Descriptor instead.
 func (*SplitReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SplitReply) GetErrors() []string {
@@ -2276,7 +2413,7 @@ type CartAuditRequest struct {
 
 func (x *CartAuditRequest) Reset() {
 	*x = CartAuditRequest{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2425,7 @@ func (x *CartAuditRequest) String() string {
 func (*CartAuditRequest) ProtoMessage() {}
 
 func (x *CartAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2438,7 @@ func (x *CartAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartAuditRequest.ProtoReflect.Descriptor instead.
 func (*CartAuditRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CartAuditRequest) GetStart() []byte {
@@ -2336,7 +2473,7 @@ type CartAuditReply struct {
 
 func (x *CartAuditReply) Reset() {
 	*x = CartAuditReply{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2485,7 @@ func (x *CartAuditReply) String() string {
 func (*CartAuditReply) ProtoMessage() {}
 
 func (x *CartAuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2498,7 @@ func (x *CartAuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartAuditReply.ProtoReflect.Descriptor instead.
 func (*CartAuditReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CartAuditReply) GetLines() int64 {
@@ -2394,7 +2531,7 @@ type CartMendRequest struct {
 
 func (x *CartMendRequest) Reset() {
 	*x = CartMendRequest{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2543,7 @@ func (x *CartMendRequest) String() string {
 func (*CartMendRequest) ProtoMessage() {}
 
 func (x *CartMendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2556,7 @@ func (x *CartMendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartMendRequest.ProtoReflect.Descriptor instead.
 func (*CartMendRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CartMendRequest) GetDifferences() []*CartDifference {
@@ -2442,7 +2579,7 @@ type CartDifference struct {
 
 func (x *CartDifference) Reset() {
 	*x = CartDifference{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2454,7 +2591,7 @@ func (x *CartDifference) String() string {
 func (*CartDifference) ProtoMessage() {}
 
 func (x *CartDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2467,7 +2604,7 @@ func (x *CartDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartDifference.ProtoReflect.Descriptor instead.
 func (*CartDifference) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CartDifference) GetCart() []byte {
@@ -2507,7 +2644,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2656,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2669,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *VerifyRequest) GetRanges() []uint64 {
@@ -2551,7 +2688,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2700,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2713,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *VerifyReply) GetVerdicts() []*Verdict {
@@ -2599,7 +2736,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2748,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2761,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Verdict) GetError() string {
@@ -2671,7 +2808,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2820,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2833,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RecoveryReport) GetReport() []byte {
@@ -2715,7 +2852,7 @@ type RecoveryOrder struct {
 
 func (x *RecoveryOrder) Reset() {
 	*x = RecoveryOrder{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2864,7 @@ func (x *RecoveryOrder) String() string {
 func (*RecoveryOrder) ProtoMessage() {}
 
 func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2877,7 @@ func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryOrder.ProtoReflect.Descriptor instead.
 func (*RecoveryOrder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RecoveryOrder) GetOrder() []byte {
@@ -2761,7 +2898,7 @@ type NodeStateRequest struct {
 
 func (x *NodeStateRequest) Reset() {
 	*x = NodeStateRequest{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2910,7 @@ func (x *NodeStateRequest) String() string {
 func (*NodeStateRequest) ProtoMessage() {}
 
 func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2923,7 @@ func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateRequest.ProtoReflect.Descriptor instead.
 func (*NodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NodeStateRequest) GetNode() uint32 {
@@ -2819,7 +2956,7 @@ type NodeStateReply struct {
 
 func (x *NodeStateReply) Reset() {
 	*x = NodeStateReply{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +2968,7 @@ func (x *NodeStateReply) String() string {
 func (*NodeStateReply) ProtoMessage() {}
 
 func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +2981,7 @@ func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateReply.ProtoReflect.Descriptor instead.
 func (*NodeStateReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NodeStateReply) GetNextTurn() int64 {
@@ -2863,7 +3000,7 @@ type SettingFilter struct {
 
 func (x *SettingFilter) Reset() {
 	*x = SettingFilter{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +3012,7 @@ func (x *SettingFilter) String() string {
 func (*SettingFilter) ProtoMessage() {}
 
 func (x *SettingFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +3025,7 @@ func (x *SettingFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingFilter.ProtoReflect.Descriptor instead.
 func (*SettingFilter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SettingFilter) GetName() string {
@@ -2907,7 +3044,7 @@ type SettingList struct {
 
 func (x *SettingList) Reset() {
 	*x = SettingList{}
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3056,7 @@ func (x *SettingList) String() string {
 func (*SettingList) ProtoMessage() {}
 
 func (x *SettingList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3069,7 @@ func (x *SettingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingList.ProtoReflect.Descriptor instead.
 func (*SettingList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{43}
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SettingList) GetSettings() []*Setting {
@@ -2956,7 +3093,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3105,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3118,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{44}
+	return file_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Setting) GetName() string {
@@ -3030,7 +3167,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3042,7 +3179,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3055,7 +3192,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{45}
+	return file_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SettingChange) GetName() string {
@@ -3090,7 +3227,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3239,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3252,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{46}
+	return file_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -3150,7 +3287,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3162,7 +3299,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3175,7 +3312,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{47}
+	return file_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Token) GetName() string {
@@ -3209,7 +3346,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3221,7 +3358,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3234,7 +3371,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{48}
+	return file_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -3264,7 +3401,7 @@ type PutTokenReply struct {
 
 func (x *PutTokenReply) Reset() {
 	*x = PutTokenReply{}
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3413,7 @@ func (x *PutTokenReply) String() string {
 func (*PutTokenReply) ProtoMessage() {}
 
 func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3426,7 @@ func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenReply.ProtoReflect.Descriptor instead.
 func (*PutTokenReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{49}
+	return file_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PutTokenReply) GetVersion() uint64 {
@@ -3435,7 +3572,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
 	"\alearner\x18\x03 \x01(\bR\alearner\x12\x18\n" +
 	"\ajoining\x18\x04 \x01(\bR\ajoining\x12\x18\n" +
-	"\aleaving\x18\x05 \x01(\bR\aleaving\"\x88\x05\n" +
+	"\aleaving\x18\x05 \x01(\bR\aleaving\"\xb5\x05\n" +
 	"\aSummary\x12\x12\n" +
 	"\x04resp\x18\x01 \x01(\tR\x04resp\x12\x12\n" +
 	"\x04http\x18\x02 \x01(\tR\x04http\x12\x1a\n" +
@@ -3459,7 +3596,17 @@ const file_admin_proto_rawDesc = "" +
 	"\tdead_link\x18\x14 \x01(\bR\bdeadLink\x12\x1a\n" +
 	"\bdisputed\x18\x15 \x03(\rR\bdisputed\x12\x19\n" +
 	"\bid_bytes\x18\x1e \x01(\x03R\aidBytes\x12D\n" +
-	"\x10ids_outgrow_disk\x18\x1f \x01(\v2\x1a.larch.admin.v1.IDForecastR\x0eidsOutgrowDisk\"V\n" +
+	"\x10ids_outgrow_disk\x18\x1f \x01(\v2\x1a.larch.admin.v1.IDForecastR\x0eidsOutgrowDisk\x12+\n" +
+	"\x05build\x182 \x01(\v2\x15.larch.admin.v1.BuildR\x05build\"\xa9\x01\n" +
+	"\x05Build\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06newest\x18\x02 \x01(\rR\x06newest\x12\x16\n" +
+	"\x06folder\x18\x03 \x01(\rR\x06folder\x12\x16\n" +
+	"\x06active\x18\x04 \x01(\rR\x06active\x12\x16\n" +
+	"\x06target\x18\x05 \x01(\rR\x06target\x12,\n" +
+	"\x12replicas_to_switch\x18\x06 \x01(\rR\x10replicasToSwitch\"+\n" +
+	"\x0fFinalizeRequest\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\"V\n" +
 	"\n" +
 	"IDForecast\x12\x1c\n" +
 	"\n" +
@@ -3594,7 +3741,7 @@ const file_admin_proto_rawDesc = "" +
 	"removed_at\x18\x04 \x03(\v2,.larch.admin.v1.PutTokenReply.RemovedAtEntryR\tremovedAt\x1a<\n" +
 	"\x0eRemovedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xa4\x0e\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xef\x0e\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
 	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
@@ -3622,7 +3769,8 @@ const file_admin_proto_rawDesc = "" +
 	"NoteBackup\x12\x1a.larch.admin.v1.BackupNote\x1a\x15.larch.admin.v1.Empty\x12P\n" +
 	"\fSetNodeState\x12 .larch.admin.v1.NodeStateRequest\x1a\x1e.larch.admin.v1.NodeStateReply\x12J\n" +
 	"\fListSettings\x12\x1d.larch.admin.v1.SettingFilter\x1a\x1b.larch.admin.v1.SettingList\x12G\n" +
-	"\rChangeSetting\x12\x1d.larch.admin.v1.SettingChange\x1a\x17.larch.admin.v1.Setting\x12>\n" +
+	"\rChangeSetting\x12\x1d.larch.admin.v1.SettingChange\x1a\x17.larch.admin.v1.Setting\x12I\n" +
+	"\x0fFinalizeUpgrade\x12\x1f.larch.admin.v1.FinalizeRequest\x1a\x15.larch.admin.v1.Empty\x12>\n" +
 	"\n" +
 	"ListTokens\x12\x15.larch.admin.v1.Empty\x1a\x19.larch.admin.v1.TokenList\x12J\n" +
 	"\bPutToken\x12\x1f.larch.admin.v1.PutTokenRequest\x1a\x1d.larch.admin.v1.PutTokenReply2\x86\x01\n" +
@@ -3643,7 +3791,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_admin_proto_goTypes = []any{
 	(*LoanRequest)(nil),      // 0: larch.admin.v1.LoanRequest
 	(*LoanReply)(nil),        // 1: larch.admin.v1.LoanReply
@@ -3666,38 +3814,40 @@ var file_admin_proto_goTypes = []any{
 	(*Range)(nil),            // 18: larch.admin.v1.Range
 	(*Member)(nil),           // 19: larch.admin.v1.Member
 	(*Summary)(nil),          // 20: larch.admin.v1.Summary
-	(*IDForecast)(nil),       // 21: larch.admin.v1.IDForecast
-	(*Problem)(nil),          // 22: larch.admin.v1.Problem
-	(*ReplicaFilter)(nil),    // 23: larch.admin.v1.ReplicaFilter
-	(*ReplicaList)(nil),      // 24: larch.admin.v1.ReplicaList
-	(*Replica)(nil),          // 25: larch.admin.v1.Replica
-	(*TrafficReport)(nil),    // 26: larch.admin.v1.TrafficReport
-	(*HotKey)(nil),           // 27: larch.admin.v1.HotKey
-	(*Bucket)(nil),           // 28: larch.admin.v1.Bucket
-	(*SplitRequest)(nil),     // 29: larch.admin.v1.SplitRequest
-	(*SplitReply)(nil),       // 30: larch.admin.v1.SplitReply
-	(*CartAuditRequest)(nil), // 31: larch.admin.v1.CartAuditRequest
-	(*CartAuditReply)(nil),   // 32: larch.admin.v1.CartAuditReply
-	(*CartMendRequest)(nil),  // 33: larch.admin.v1.CartMendRequest
-	(*CartDifference)(nil),   // 34: larch.admin.v1.CartDifference
-	(*VerifyRequest)(nil),    // 35: larch.admin.v1.VerifyRequest
-	(*VerifyReply)(nil),      // 36: larch.admin.v1.VerifyReply
-	(*Verdict)(nil),          // 37: larch.admin.v1.Verdict
-	(*RecoveryReport)(nil),   // 38: larch.admin.v1.RecoveryReport
-	(*RecoveryOrder)(nil),    // 39: larch.admin.v1.RecoveryOrder
-	(*NodeStateRequest)(nil), // 40: larch.admin.v1.NodeStateRequest
-	(*NodeStateReply)(nil),   // 41: larch.admin.v1.NodeStateReply
-	(*SettingFilter)(nil),    // 42: larch.admin.v1.SettingFilter
-	(*SettingList)(nil),      // 43: larch.admin.v1.SettingList
-	(*Setting)(nil),          // 44: larch.admin.v1.Setting
-	(*SettingChange)(nil),    // 45: larch.admin.v1.SettingChange
-	(*TokenList)(nil),        // 46: larch.admin.v1.TokenList
-	(*Token)(nil),            // 47: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),  // 48: larch.admin.v1.PutTokenRequest
-	(*PutTokenReply)(nil),    // 49: larch.admin.v1.PutTokenReply
-	nil,                      // 50: larch.admin.v1.Verdict.SumsEntry
-	nil,                      // 51: larch.admin.v1.TokenList.HeardEntry
-	nil,                      // 52: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	(*Build)(nil),            // 21: larch.admin.v1.Build
+	(*FinalizeRequest)(nil),  // 22: larch.admin.v1.FinalizeRequest
+	(*IDForecast)(nil),       // 23: larch.admin.v1.IDForecast
+	(*Problem)(nil),          // 24: larch.admin.v1.Problem
+	(*ReplicaFilter)(nil),    // 25: larch.admin.v1.ReplicaFilter
+	(*ReplicaList)(nil),      // 26: larch.admin.v1.ReplicaList
+	(*Replica)(nil),          // 27: larch.admin.v1.Replica
+	(*TrafficReport)(nil),    // 28: larch.admin.v1.TrafficReport
+	(*HotKey)(nil),           // 29: larch.admin.v1.HotKey
+	(*Bucket)(nil),           // 30: larch.admin.v1.Bucket
+	(*SplitRequest)(nil),     // 31: larch.admin.v1.SplitRequest
+	(*SplitReply)(nil),       // 32: larch.admin.v1.SplitReply
+	(*CartAuditRequest)(nil), // 33: larch.admin.v1.CartAuditRequest
+	(*CartAuditReply)(nil),   // 34: larch.admin.v1.CartAuditReply
+	(*CartMendRequest)(nil),  // 35: larch.admin.v1.CartMendRequest
+	(*CartDifference)(nil),   // 36: larch.admin.v1.CartDifference
+	(*VerifyRequest)(nil),    // 37: larch.admin.v1.VerifyRequest
+	(*VerifyReply)(nil),      // 38: larch.admin.v1.VerifyReply
+	(*Verdict)(nil),          // 39: larch.admin.v1.Verdict
+	(*RecoveryReport)(nil),   // 40: larch.admin.v1.RecoveryReport
+	(*RecoveryOrder)(nil),    // 41: larch.admin.v1.RecoveryOrder
+	(*NodeStateRequest)(nil), // 42: larch.admin.v1.NodeStateRequest
+	(*NodeStateReply)(nil),   // 43: larch.admin.v1.NodeStateReply
+	(*SettingFilter)(nil),    // 44: larch.admin.v1.SettingFilter
+	(*SettingList)(nil),      // 45: larch.admin.v1.SettingList
+	(*Setting)(nil),          // 46: larch.admin.v1.Setting
+	(*SettingChange)(nil),    // 47: larch.admin.v1.SettingChange
+	(*TokenList)(nil),        // 48: larch.admin.v1.TokenList
+	(*Token)(nil),            // 49: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),  // 50: larch.admin.v1.PutTokenRequest
+	(*PutTokenReply)(nil),    // 51: larch.admin.v1.PutTokenReply
+	nil,                      // 52: larch.admin.v1.Verdict.SumsEntry
+	nil,                      // 53: larch.admin.v1.TokenList.HeardEntry
+	nil,                      // 54: larch.admin.v1.PutTokenReply.RemovedAtEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	10, // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
@@ -3705,84 +3855,87 @@ var file_admin_proto_depIdxs = []int32{
 	18, // 2: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
 	19, // 3: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
 	18, // 4: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
-	22, // 5: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
-	21, // 6: larch.admin.v1.Summary.ids_outgrow_disk:type_name -> larch.admin.v1.IDForecast
-	25, // 7: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
-	18, // 8: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
-	27, // 9: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
-	28, // 10: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
-	34, // 11: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
-	31, // 12: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
-	34, // 13: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
-	37, // 14: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	18, // 15: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	50, // 16: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	44, // 17: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
-	47, // 18: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	51, // 19: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	17, // 20: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	52, // 21: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	2,  // 22: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	12, // 23: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	13, // 24: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	15, // 25: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	2,  // 26: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	23, // 27: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	2,  // 28: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	29, // 29: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	29, // 30: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
-	35, // 31: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	31, // 32: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
-	33, // 33: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
-	2,  // 34: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.Empty
-	39, // 35: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
-	39, // 36: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
-	3,  // 37: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
-	3,  // 38: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
-	5,  // 39: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
-	5,  // 40: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
-	7,  // 41: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
-	9,  // 42: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
-	40, // 43: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	42, // 44: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
-	45, // 45: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
-	2,  // 46: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	48, // 47: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	10, // 48: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	0,  // 49: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	11, // 50: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	2,  // 51: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	2,  // 52: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	16, // 53: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	20, // 54: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	24, // 55: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	26, // 56: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	30, // 57: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	30, // 58: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
-	36, // 59: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	32, // 60: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
-	2,  // 61: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
-	38, // 62: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
-	2,  // 63: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
-	2,  // 64: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	3,  // 65: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
-	4,  // 66: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
-	6,  // 67: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
-	2,  // 68: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
-	8,  // 69: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
-	2,  // 70: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
-	41, // 71: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	43, // 72: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
-	44, // 73: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
-	46, // 74: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	49, // 75: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	14, // 76: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	1,  // 77: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	50, // [50:78] is the sub-list for method output_type
-	22, // [22:50] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	24, // 5: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
+	23, // 6: larch.admin.v1.Summary.ids_outgrow_disk:type_name -> larch.admin.v1.IDForecast
+	21, // 7: larch.admin.v1.Summary.build:type_name -> larch.admin.v1.Build
+	27, // 8: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
+	18, // 9: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
+	29, // 10: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
+	30, // 11: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
+	36, // 12: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
+	33, // 13: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
+	36, // 14: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
+	39, // 15: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	18, // 16: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	52, // 17: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	46, // 18: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
+	49, // 19: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	53, // 20: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	17, // 21: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	54, // 22: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	2,  // 23: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	12, // 24: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	13, // 25: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	15, // 26: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	2,  // 27: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
+	25, // 28: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	2,  // 29: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	31, // 30: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	31, // 31: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
+	37, // 32: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	33, // 33: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
+	35, // 34: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
+	2,  // 35: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.Empty
+	41, // 36: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
+	41, // 37: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
+	3,  // 38: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
+	3,  // 39: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
+	5,  // 40: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
+	5,  // 41: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
+	7,  // 42: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
+	9,  // 43: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
+	42, // 44: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	44, // 45: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
+	47, // 46: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
+	22, // 47: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
+	2,  // 48: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	50, // 49: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	10, // 50: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	0,  // 51: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	11, // 52: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	2,  // 53: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	2,  // 54: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	16, // 55: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	20, // 56: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	26, // 57: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	28, // 58: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	32, // 59: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	32, // 60: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
+	38, // 61: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	34, // 62: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	2,  // 63: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
+	40, // 64: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
+	2,  // 65: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
+	2,  // 66: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	3,  // 67: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
+	4,  // 68: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
+	6,  // 69: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
+	2,  // 70: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
+	8,  // 71: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
+	2,  // 72: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
+	43, // 73: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	45, // 74: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
+	46, // 75: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
+	2,  // 76: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
+	48, // 77: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	51, // 78: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	14, // 79: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	1,  // 80: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	52, // [52:81] is the sub-list for method output_type
+	23, // [23:52] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -3796,7 +3949,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   53,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

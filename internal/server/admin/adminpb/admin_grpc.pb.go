@@ -19,32 +19,33 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Identify_FullMethodName      = "/larch.admin.v1.Admin/Identify"
-	Admin_Prepare_FullMethodName       = "/larch.admin.v1.Admin/Prepare"
-	Admin_Bootstrap_FullMethodName     = "/larch.admin.v1.Admin/Bootstrap"
-	Admin_Directory_FullMethodName     = "/larch.admin.v1.Admin/Directory"
-	Admin_Summarize_FullMethodName     = "/larch.admin.v1.Admin/Summarize"
-	Admin_ListReplicas_FullMethodName  = "/larch.admin.v1.Admin/ListReplicas"
-	Admin_ReportTraffic_FullMethodName = "/larch.admin.v1.Admin/ReportTraffic"
-	Admin_Split_FullMethodName         = "/larch.admin.v1.Admin/Split"
-	Admin_Merge_FullMethodName         = "/larch.admin.v1.Admin/Merge"
-	Admin_Verify_FullMethodName        = "/larch.admin.v1.Admin/Verify"
-	Admin_AuditCarts_FullMethodName    = "/larch.admin.v1.Admin/AuditCarts"
-	Admin_MendCarts_FullMethodName     = "/larch.admin.v1.Admin/MendCarts"
-	Admin_Report_FullMethodName        = "/larch.admin.v1.Admin/Report"
-	Admin_Excuse_FullMethodName        = "/larch.admin.v1.Admin/Excuse"
-	Admin_Recover_FullMethodName       = "/larch.admin.v1.Admin/Recover"
-	Admin_ConfirmRange_FullMethodName  = "/larch.admin.v1.Admin/ConfirmRange"
-	Admin_OpenImage_FullMethodName     = "/larch.admin.v1.Admin/OpenImage"
-	Admin_ReadImage_FullMethodName     = "/larch.admin.v1.Admin/ReadImage"
-	Admin_CloseImage_FullMethodName    = "/larch.admin.v1.Admin/CloseImage"
-	Admin_Sweep_FullMethodName         = "/larch.admin.v1.Admin/Sweep"
-	Admin_NoteBackup_FullMethodName    = "/larch.admin.v1.Admin/NoteBackup"
-	Admin_SetNodeState_FullMethodName  = "/larch.admin.v1.Admin/SetNodeState"
-	Admin_ListSettings_FullMethodName  = "/larch.admin.v1.Admin/ListSettings"
-	Admin_ChangeSetting_FullMethodName = "/larch.admin.v1.Admin/ChangeSetting"
-	Admin_ListTokens_FullMethodName    = "/larch.admin.v1.Admin/ListTokens"
-	Admin_PutToken_FullMethodName      = "/larch.admin.v1.Admin/PutToken"
+	Admin_Identify_FullMethodName        = "/larch.admin.v1.Admin/Identify"
+	Admin_Prepare_FullMethodName         = "/larch.admin.v1.Admin/Prepare"
+	Admin_Bootstrap_FullMethodName       = "/larch.admin.v1.Admin/Bootstrap"
+	Admin_Directory_FullMethodName       = "/larch.admin.v1.Admin/Directory"
+	Admin_Summarize_FullMethodName       = "/larch.admin.v1.Admin/Summarize"
+	Admin_ListReplicas_FullMethodName    = "/larch.admin.v1.Admin/ListReplicas"
+	Admin_ReportTraffic_FullMethodName   = "/larch.admin.v1.Admin/ReportTraffic"
+	Admin_Split_FullMethodName           = "/larch.admin.v1.Admin/Split"
+	Admin_Merge_FullMethodName           = "/larch.admin.v1.Admin/Merge"
+	Admin_Verify_FullMethodName          = "/larch.admin.v1.Admin/Verify"
+	Admin_AuditCarts_FullMethodName      = "/larch.admin.v1.Admin/AuditCarts"
+	Admin_MendCarts_FullMethodName       = "/larch.admin.v1.Admin/MendCarts"
+	Admin_Report_FullMethodName          = "/larch.admin.v1.Admin/Report"
+	Admin_Excuse_FullMethodName          = "/larch.admin.v1.Admin/Excuse"
+	Admin_Recover_FullMethodName         = "/larch.admin.v1.Admin/Recover"
+	Admin_ConfirmRange_FullMethodName    = "/larch.admin.v1.Admin/ConfirmRange"
+	Admin_OpenImage_FullMethodName       = "/larch.admin.v1.Admin/OpenImage"
+	Admin_ReadImage_FullMethodName       = "/larch.admin.v1.Admin/ReadImage"
+	Admin_CloseImage_FullMethodName      = "/larch.admin.v1.Admin/CloseImage"
+	Admin_Sweep_FullMethodName           = "/larch.admin.v1.Admin/Sweep"
+	Admin_NoteBackup_FullMethodName      = "/larch.admin.v1.Admin/NoteBackup"
+	Admin_SetNodeState_FullMethodName    = "/larch.admin.v1.Admin/SetNodeState"
+	Admin_ListSettings_FullMethodName    = "/larch.admin.v1.Admin/ListSettings"
+	Admin_ChangeSetting_FullMethodName   = "/larch.admin.v1.Admin/ChangeSetting"
+	Admin_FinalizeUpgrade_FullMethodName = "/larch.admin.v1.Admin/FinalizeUpgrade"
+	Admin_ListTokens_FullMethodName      = "/larch.admin.v1.Admin/ListTokens"
+	Admin_PutToken_FullMethodName        = "/larch.admin.v1.Admin/PutToken"
 )
 
 // AdminClient is the client API for Admin service.
@@ -96,6 +97,8 @@ type AdminClient interface {
 	// ListSettings asks the directory. ChangeSetting is safe to repeat, and does nothing once another change has been made.
 	ListSettings(ctx context.Context, in *SettingFilter, opts ...grpc.CallOption) (*SettingList, error)
 	ChangeSetting(ctx context.Context, in *SettingChange, opts ...grpc.CallOption) (*Setting, error)
+	// FinalizeUpgrade begins what the cluster then finishes by itself: see package upgrade. It is safe to repeat.
+	FinalizeUpgrade(ctx context.Context, in *FinalizeRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ListTokens reads the node's copy, and so says which tokens this node accepts.
 	ListTokens(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TokenList, error)
 	// PutToken is safe to repeat. It never replaces one token by another.
@@ -350,6 +353,16 @@ func (c *adminClient) ChangeSetting(ctx context.Context, in *SettingChange, opts
 	return out, nil
 }
 
+func (c *adminClient) FinalizeUpgrade(ctx context.Context, in *FinalizeRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Admin_FinalizeUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ListTokens(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TokenList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TokenList)
@@ -419,6 +432,8 @@ type AdminServer interface {
 	// ListSettings asks the directory. ChangeSetting is safe to repeat, and does nothing once another change has been made.
 	ListSettings(context.Context, *SettingFilter) (*SettingList, error)
 	ChangeSetting(context.Context, *SettingChange) (*Setting, error)
+	// FinalizeUpgrade begins what the cluster then finishes by itself: see package upgrade. It is safe to repeat.
+	FinalizeUpgrade(context.Context, *FinalizeRequest) (*Empty, error)
 	// ListTokens reads the node's copy, and so says which tokens this node accepts.
 	ListTokens(context.Context, *Empty) (*TokenList, error)
 	// PutToken is safe to repeat. It never replaces one token by another.
@@ -504,6 +519,9 @@ func (UnimplementedAdminServer) ListSettings(context.Context, *SettingFilter) (*
 }
 func (UnimplementedAdminServer) ChangeSetting(context.Context, *SettingChange) (*Setting, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeSetting not implemented")
+}
+func (UnimplementedAdminServer) FinalizeUpgrade(context.Context, *FinalizeRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
 }
 func (UnimplementedAdminServer) ListTokens(context.Context, *Empty) (*TokenList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
@@ -964,6 +982,24 @@ func _Admin_ChangeSetting_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinalizeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FinalizeUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FinalizeUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FinalizeUpgrade(ctx, req.(*FinalizeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ListTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
@@ -1102,6 +1138,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeSetting",
 			Handler:    _Admin_ChangeSetting_Handler,
+		},
+		{
+			MethodName: "FinalizeUpgrade",
+			Handler:    _Admin_FinalizeUpgrade_Handler,
 		},
 		{
 			MethodName: "ListTokens",

@@ -123,14 +123,15 @@ function showNodes({health, traffic, cores}) {
   const served = n => (traffic?.[n.id]?.reads ?? 0) + (traffic?.[n.id]?.writes ?? 0);
   const nodes = (health.nodes ?? []).toSorted((a, b) => !a.note - !b.note || a.id - b.id), most = Math.max(...nodes.map(served));
   const figures = n => [
+    h("td.text", {}, `${n.build} (format ${n.format})`),
     whole(n.replicas), whole(n.leaders), [whole(served(n)), bar(served(n), most)], cores[n.id]?.toFixed(2) ?? "–",
     ...[n.memory_bytes, n.log_bytes, n.state_bytes, n.disk_free_bytes].map(bytes),
   ];
-  fill($("nodes"), ["Node", ...["Address", "Zone", "State"].map(textHeading), "Replicas", "Leads", "Commands a second", "Cores busy", "Memory", "Log", "Data", "Disk free"],
+  fill($("nodes"), ["Node", ...["Address", "Zone", "State", "Build"].map(textHeading), "Replicas", "Leads", "Commands a second", "Cores busy", "Memory", "Log", "Data", "Disk free"],
     nodes.map(n => [
       `n${n.id}`, h("td.text", {}, n.addr), h("td.text", {}, n.zone || "–"),
       h(`td.text.${!n.live ? "bad" : n.note ? "warn" : "good"}`, {}, n.live ? n.note ?? n.state : "down"),
-      ...n.live ? figures(n) : [h("td.dim", {colSpan: 8}, n.note)],
+      ...n.live ? figures(n) : [h("td.dim", {colSpan: 9}, n.note)],
     ]), "Looking…");
 }
 
