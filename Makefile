@@ -2,10 +2,13 @@
 
 GO ?= go
 
-.PHONY: build dist fuzz demo sim test lint test-unit test-processes test-racing-nodes full-size mutants soak power-loss promises compare clean
+.PHONY: build build-next dist fuzz demo sim test lint test-unit test-processes test-racing-nodes full-size mutants soak power-loss promises compare clean
 
 build: ## Build bin/larch, one static binary
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/larch ./cmd/larch
+
+build-next: ## Build bin/larch-next, which stands in for the next release in tests of upgrades
+	CGO_ENABLED=0 $(GO) build -tags nextformat -trimpath -o bin/larch-next ./cmd/larch
 
 # Go takes the version from git: the commit's tag, or else its date and hash. VERSION=v0.1.0 overrides that.
 DIST_BUILD = CGO_ENABLED=0 $(GO) build -trimpath -buildvcs=auto -ldflags '-X main.release=$(VERSION)'
@@ -80,9 +83,9 @@ fuzz: ## Run every fuzzer for FUZZTIME; the tests run only their seeds
 		done; \
 	done
 
-soak: build ## An hour of faults on real processes; see docs/testing.md
+soak: build build-next ## An hour of faults on real processes; see docs/testing.md
 	rm -rf out/soak
-	bin/larch chaos --dir out/soak --duration 1h --splits 1.3 --min-faults 500 --min-splits 2000 --min-snapshots 200
+	bin/larch chaos --dir out/soak --next-binary bin/larch-next --duration 1h --splits 1.3 --min-faults 500 --min-splits 2000 --min-snapshots 200
 
 promises: build ## As root: record clients under faults, and judge every promise; see audit/promises
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/promises ./audit/promises

@@ -1,12 +1,13 @@
 #!/bin/sh
-# Reboots machines in turn, and leaves no range unavailable. See docs/operations.md.
+# Reboots machines in turn, or gives their nodes another binary in turn, and leaves no range unavailable. See docs/operations.md.
 #
 #   LARCH_CERTS=ann LARCH_ADDR=a.example.com:7400,b.example.com:7400 deploy/roll.sh a.example.com b.example.com c.example.com
+#   LARCH_CERTS=ann LARCH_ADDR=... deploy/roll.sh --install ./larch a.example.com b.example.com c.example.com
 #
 # Name each machine by the host in its node's address. If ssh knows it by another name, write NODE=HOST, as in n4=d.example.com.
 # A dead machine is skipped. The roll ends with an error as soon as a step has taken longer than PATIENCE seconds.
 set -eu
-: "${PATIENCE:=1800}" "${HTTP_PORT:=7402}"
+: "${PATIENCE:=1800}" "${HTTP_PORT:=7402}" "${INSTALL_PATH:=/usr/local/bin/larch}"
 
 fail() { echo "roll.sh: $*" >&2; exit 1; }
 remote() { ssh -o ConnectTimeout=5 "root@$host" "$@"; }
@@ -28,7 +29,26 @@ await() {
 	done
 }
 
-[ $# -gt 0 ] || fail "name the machines to reboot"
+reboot_machine() {
+	remote systemctl reboot || true # the connection may end first
+	await rebooted has_rebooted     # until then it is the old process that answers
+}
+
+# The installed binary is replaced only by one that has arrived whole, and that runs on the machine.
+install_binary() {
+	remote install -m 755 /dev/stdin "$INSTALL_PATH.new" <"$binary"
+	remote "$INSTALL_PATH.new" version || fail "$binary does not run on $host"
+	remote mv "$INSTALL_PATH.new" "$INSTALL_PATH"
+	remote systemctl restart larch
+}
+
+step=reboot_machine stepped=rebooted
+if [ "${1:-}" = --install ]; then
+	binary=${2:-} step=install_binary stepped="given the binary"
+	[ -f "$binary" ] || fail "--install needs a larch binary"
+	shift 2
+fi
+[ $# -gt 0 ] || fail "name the machines"
 skipped=
 for machine in "$@"; do
 	node=${machine%%=*} host=${machine#*=}
@@ -39,9 +59,9 @@ for machine in "$@"; do
 	fi
 	# Beside a dead machine, this waits until the replicas that the two shared have been rebuilt elsewhere.
 	larch node can-stop "$node" --wait "${PATIENCE}s"
-	remote systemctl reboot || true # the connection may end first
-	await rebooted has_rebooted    # until then it is the old process that answers
+	$step
 	await ready probe /readyz
 	echo "$host is back."
 done
-[ -z "$skipped" ] || echo "Down, and so not rebooted:$skipped"
+[ -z "$skipped" ] || echo "Down, and so not $stepped:$skipped"
+[ $step = reboot_machine ] || echo "Once you will not go back, run larch upgrade finalize."

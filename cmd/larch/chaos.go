@@ -27,6 +27,8 @@ type chaosCmd struct {
 	Replicas int           `help:"Replicas of each range: 3 or 5." default:"3" enum:"3,5"`
 	Faults   []string      `help:"Inject only these faults, which the help lists." placeholder:"NAME"`
 
+	NextBinary string `help:"Mix this larch of the next release with this one, and finalize the upgrade half way." type:"existingfile" placeholder:"FILE"`
+
 	// A stray LARCH_ADDR must not turn a local run on somebody's cluster.
 	Addr      addresses     `help:"Attach to this cluster and inject no faults. Its own must have ended by --duration." placeholder:"HOST:PORT" env:"LARCH_CHAOS_ADDR"`
 	ClusterID clusterID     `help:"With --addr: refuse any cluster but this one." name:"cluster-id" placeholder:"ID"`
@@ -66,6 +68,7 @@ func (c *chaosCmd) Run(ctx context.Context) (err error) {
 		Dir: c.Dir, Seed: c.Seed, Duration: c.Duration, Round: c.Round, Rate: c.Rate, Splits: c.Splits, IDWindow: c.IDWindow,
 		AtLeast: chaos.Counts{Faults: c.MinFaults, Splits: c.MinSplits, Snapshots: c.MinSnapshots},
 		Addrs:   c.Addr, Nodes: c.Nodes, Replicas: c.Replicas, Faults: c.Faults, Progress: os.Stderr,
+		NextBinary: c.NextBinary,
 	}
 	if len(c.Addr) > 0 {
 		cfg.TLS, cfg.Token, cfg.Cluster = c.Certs.config, c.Token, c.ClusterID.id

@@ -52,10 +52,12 @@ type Config struct {
 
 	// Without Addrs, the run starts a cluster and injects the faults itself.
 
-	Binary   string   `json:"-"` // by default, this program
-	Nodes    int      `json:"nodes"`
-	Replicas int      `json:"replicas"`
-	Faults   []string `json:"faults,omitempty"` // by default, all of FaultNames
+	Binary string `json:"-"` // by default, this program
+	// NextBinary, if set, is of the next release, to which the cluster is upgraded in the course of the run.
+	NextBinary string   `json:"next_binary,omitempty"`
+	Nodes      int      `json:"nodes"`
+	Replicas   int      `json:"replicas"`
+	Faults     []string `json:"faults,omitempty"` // by default, all of FaultNames
 
 	Progress io.Writer `json:"-"`
 }
@@ -175,6 +177,9 @@ func (r *run) round(ctx context.Context, number int) (last bool, err error) {
 	healed := r.lab != nil || last
 	if healed {
 		r.judgeRecovery(ctx)
+	}
+	if r.lab != nil && r.ledger.passing() {
+		r.lab.judgeUpgrade(ctx, last)
 	}
 	healthyAt := time.Now()
 	load.Stop()

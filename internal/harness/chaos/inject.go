@@ -53,6 +53,9 @@ func (l *lab) runFaults(ctx context.Context, load *traffic.Round) {
 			}
 		})
 	}
+	if l.upgradeIsDue() {
+		launch(&deck{faults: []fault{{"upgrade", (*injection).upgrade}}}, between(l.random, 0, l.Round/3))
+	}
 	if len(l.grave.faults) > 0 {
 		launch(&l.grave, between(l.random, 0, l.Round/3))
 	}

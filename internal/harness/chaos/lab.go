@@ -44,6 +44,7 @@ type lab struct {
 	network *links.Network
 
 	brief, grave deck
+	rollout      rollout
 	flipped      atomic.Bool // bits have been, in this round
 
 	endSupervision context.CancelFunc
@@ -89,6 +90,11 @@ func openLab(ctx context.Context, r *run, abort context.CancelCauseFunc) (_ *lab
 	if err != nil {
 		return nil, err
 	}
+	if r.Binary == "" {
+		if r.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
 	dir := filepath.Join(r.Dir, "cluster")
 	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds an earlier run's cluster: remove it, or choose another folder", dir)
@@ -123,7 +129,7 @@ func (l *lab) customize(_ int, spec *devcluster.Spec) {
 	if err != nil {
 		l.abort(err)
 	}
-	spec.Advertise = proxy
+	spec.Advertise, spec.Binary = proxy, l.binary()
 	spec.KeepMarksApart()
 	spec.Flags = append(spec.Flags, "--tune", "free-bytes-file="+freeBytesFile(spec.Data))
 	if members := l.all(); len(members) > 0 {
@@ -218,6 +224,7 @@ func (l *lab) start(m *member) {
 		return
 	}
 	m.Join = addresses(l.all()) // those that it first joined through may have been removed
+	m.Binary = l.binary()
 	if err := m.Spawn(); err != nil {
 		l.abort(err)
 	}

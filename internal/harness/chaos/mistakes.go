@@ -38,7 +38,7 @@ func (s *injection) stagingCopy() error {
 		s.startAndAwait(members...)
 	}
 	staging, err := devcluster.Launch(devcluster.Config{
-		Dir: dir, Binary: s.Binary, Nodes: len(members), MemoryBytes: nodeMemoryBytes, Cores: nodeCores,
+		Dir: dir, Binary: s.binary(), Nodes: len(members), MemoryBytes: nodeMemoryBytes, Cores: nodeCores,
 		Flags:     []string{"--id-window", s.IDWindow.String(), "--marks", filepath.Join(dir, "marks")},
 		Customize: func(i int, spec *devcluster.Spec) { spec.Data = copyOf(members[i]) },
 	})

@@ -156,15 +156,17 @@ func TestCanStop(t *testing.T) {
 }
 
 // roll runs deploy/roll.sh on machines named n1, n2 and so on. Stand-ins for ssh and curl lead to the cluster's nodes.
-func (c *cluster) roll(patience time.Duration) run {
+func (c *cluster) roll(patience time.Duration, flags ...string) run {
 	curl, err := exec.LookPath("curl")
 	if err != nil {
 		c.t.Skip("needs curl")
 	}
 	machines := http.NewServeMux()
-	var names []string
+	names := flags
 	for _, n := range c.Nodes() {
 		name := fmt.Sprint("n", n.ID())
+		home := filepath.Join(c.Dir(), "root@"+name)
+		must(c.t, os.MkdirAll(home, 0o755))
 		names = append(names, name)
 		machines.HandleFunc("/root@"+name+"/cat", func(w http.ResponseWriter, _ *http.Request) {
 			if !n.Running() {
@@ -172,7 +174,14 @@ func (c *cluster) roll(patience time.Duration) run {
 			}
 			fmt.Fprintln(w, n.PID()) // which does for the id of a boot
 		})
-		machines.HandleFunc("/root@"+name+"/systemctl", func(http.ResponseWriter, *http.Request) {
+		machines.HandleFunc("/root@"+name+"/restart", func(http.ResponseWriter, *http.Request) {
+			n.Stop()
+			n.Binary = filepath.Join(home, "larch")
+			if err := n.Spawn(); err != nil {
+				c.t.Errorf("restarting %s: %v", name, err)
+			}
+		})
+		machines.HandleFunc("/root@"+name+"/reboot", func(http.ResponseWriter, *http.Request) {
 			if err := c.rebootUnneeded(n); err != nil {
 				c.t.Errorf("rebooting %s: %v", name, err)
 			}
@@ -185,7 +194,8 @@ func (c *cluster) roll(patience time.Duration) run {
 	defer server.Close()
 	bin, get := c.t.TempDir(), curl+" --fail --silent --location --noproxy '*' "+server.URL
 	for name, script := range map[string]string{
-		"ssh":  get + `/"$3/$4"`,
+		"ssh": `case $4 in cat) ` + get + `/"$3/cat";; systemctl) ` + get + `/"$3/$5";; ` +
+			`*) cd "` + c.Dir() + `/$3" && shift 3 && "$@";; esac`,
 		"curl": "for url; do :; done; " + get + `/"${url#http://}"`,
 	} {
 		must(c.t, os.WriteFile(filepath.Join(bin, name), []byte("#!/bin/sh\n"+script+"\n"), 0o755))
@@ -194,6 +204,7 @@ func (c *cluster) roll(patience time.Duration) run {
 	script.Env = []string{
 		"PATH=" + bin + ":" + filepath.Dir(devtest.Binary(c.t)) + ":" + os.Getenv("PATH"),
 		"LARCH_ADDR=" + strings.Join(c.Addrs(), ","), fmt.Sprint("PATIENCE=", patience.Seconds()),
+		"INSTALL_PATH=./larch",
 	}
 	out, err := script.CombinedOutput()
 	return run{t: c.t, args: script.Args, stdout: string(out), err: err}

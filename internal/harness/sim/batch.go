@@ -29,6 +29,7 @@ var RareEvents = []observe.Event{
 	observe.TreeRejournalled,
 	ReplicasChanged,
 	observe.RunCut, observe.FileRewritten, observe.CartStepTooOld, cluster.MarkReclaimed, cluster.MarkForfeited,
+	observe.RangeUpgraded, cluster.BuildRefused,
 	observe.SaveInstalled, observe.SaveAudited, observe.SaveLate,
 	observe.Scouted, observe.SaveSealed,
 	observe.MergeCommitted, observe.RangeThawed, observe.HoldsPostponed, observe.SnapshotSubsumed,

@@ -102,6 +102,9 @@ func Run(seed uint64, trace io.Writer) Result {
 	if mergesRanges(seed) {
 		r.planMerges()
 	}
+	if upgrades(seed) {
+		r.planUpgrade()
+	}
 	r.runFaults()
 	if r.feed != nil {
 		r.feed.resting = true
@@ -109,6 +112,9 @@ func Run(seed uint64, trace io.Writer) Result {
 	r.recover()
 	recovery := r.Now() - r.healedAt
 	r.Settle(r.Now()+repairLimit, r.NeedsRepair)
+	if upgrades(seed) {
+		r.finishUpgrade()
+	}
 	r.Require("every node is ready", repairLimit, r.AllReady)
 	if r.Config.Replicas > 1 && r.Chance(0.3) {
 		r.endure()

@@ -87,6 +87,7 @@ func (a *audit) machine(m *Machine) {
 	if a.due[m] = false; slices.Contains(a.forgiven, m) || m.box == stagingBox && m.Superseded == 0 {
 		return
 	}
+	a.auditFormats(m)
 	for _, s := range m.Replicas() {
 		if s.Truncated > s.Durable || s.Durable > s.Applied || s.Applied > s.Committed || s.Committed > s.Last {
 			a.c.Failf("log marks out of order: %s", describe(m, s))

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/cluster/directory"
@@ -22,6 +23,7 @@ import (
 // Config describes a cluster and its machines.
 type Config struct {
 	Nodes, Replicas, Zones int
+	Build                  formats.Build // that is installed on each new machine
 
 	Host         host.Tuning
 	Rebalancer   rebalancer.Tuning
@@ -50,11 +52,14 @@ type Cluster struct {
 	Tampered bool
 	// HoldUp is for how long each request that a client now sends is held up on its way.
 	HoldUp time.Duration
+	// OnRefusal, if set, is the operator who finds that a machine's process has ended because of its build.
+	OnRefusal func(*Machine)
 
-	audit         audit
-	readdressed   int  // the addresses that Readdress has given out
-	staged        int  // the copies that Stage has made
-	bootstrapping bool // the disks are being used from outside any process
+	audit          audit
+	readdressed    int  // the addresses that Readdress has given out
+	staged         int  // the copies that Stage has made
+	mayBeFinalized bool // the cluster may be of the NewBuild's version
+	bootstrapping  bool // the disks are being used from outside any process
 }
 
 // Bootstrap starts cfg.Nodes machines, makes a cluster of them, and waits until all can serve.
@@ -62,6 +67,8 @@ func Bootstrap(w *world.World, cfg Config) *Cluster {
 	cfg.Host.CrossCheck = true
 	c := &Cluster{World: w, Config: cfg, Net: network.New(w, cfg.Conditions)}
 	c.Net.Addr = func(id keyspace.NodeID) string { return c.Machine(id).Addr }
+	c.Config.Build = max(cfg.Build, OldBuild)
+	c.mayBeFinalized = c.Config.Build > OldBuild
 	c.audit.start(c)
 	for range cfg.Nodes {
 		c.Add().Start()
@@ -93,7 +100,7 @@ func (c *Cluster) init() {
 // Add makes a machine with an empty disk. Once started, it asks to join. It must have before the next is added.
 func (c *Cluster) Add() *Machine {
 	m := &Machine{
-		ID: keyspace.NodeID(len(c.Machines) + 1), Disk: disk.New(),
+		ID: keyspace.NodeID(len(c.Machines) + 1), Disk: disk.New(), Build: c.Config.Build,
 		Events: map[observe.Event]int{}, DirectoryEvents: map[observe.Event]int{},
 		cluster: c, zone: fmt.Sprint("zone", len(c.Machines)%c.Config.Zones), marks: marks{},
 		box: FirstBox, left: map[string]box{},

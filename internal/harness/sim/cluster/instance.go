@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -84,7 +85,7 @@ func (l *instance) open() {
 		Config: datadir.Config{
 			FS: l.fs, Dir: dataDir, Addr: m.Addr, Marks: l, Runtime: l.process, Observer: l, Logger: l.logger(),
 			StartAnew: m.Damaged, Fatal: l.fatal, MemoryBytes: storeMemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
-			RecentLogBytes: c.Config.RecentLogBytes, BufferPool: bufferpool.New(c.Config.PoolBytes),
+			Build: m.Build, RecentLogBytes: c.Config.RecentLogBytes, BufferPool: bufferpool.New(c.Config.PoolBytes),
 			OpenFiles: c.Config.OpenFiles, FileBytes: c.Config.FileBytes, Anchor: l.fs.Anchor, Moved: !m.cloned && (m.Moved || m.staged()),
 		},
 		Zone: m.zone, Host: c.Config.Host, Rebalancer: c.Config.Rebalancer, Mux: mux, CPUTime: l.cpuTime,
@@ -162,6 +163,9 @@ func (l *instance) askToJoin() {
 }
 
 func (l *instance) onAdmitted(w directory.Welcome, err error) {
+	if errors.Is(err, formats.ErrWrongBuild) && !l.welcomed {
+		l.process.After(0, func() { l.exitIfRefused(err) })
+	}
 	if errors.Is(err, directory.ErrOutrun) && !l.welcomed {
 		l.process.After(0, l.machine.Kill) // a real process exits
 	}
@@ -207,7 +211,7 @@ func (l *instance) ask(seed *Machine, profile directory.Profile) {
 
 // fatal stops the process, which something restarts after a while, as a service manager would.
 func (l *instance) fatal(err error) {
-	if !l.process.Alive() {
+	if !l.process.Alive() || l.exitIfRefused(err) {
 		return
 	}
 	c, m := l.cluster, l.machine

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/cluster/recovery"
@@ -27,6 +28,9 @@ type Machine struct {
 	// Damaged excuses the process for stopping over what it finds on the disk, until it has begun a new store.
 	Damaged bool
 	store   uint64 // the disk id of the store that was last opened, or zero if that failed
+	// Build is the binary that is installed. Refusal is why a process last ended because of its build.
+	Build   formats.Build
+	Refusal error
 	// Joined means that one of its processes has been a member.
 	Joined bool
 	// Scrapped means that the machine will never start again.

@@ -118,6 +118,7 @@ func newStory(l line) *story {
 	c := cluster.Bootstrap(world.New(arg[uint64](l, "seed", 1), trace), cluster.Config{
 		Nodes: arg(l, "nodes", 3), Replicas: arg(l, "replicas", 3), Zones: 1, Host: host, Rebalancer: balancing,
 		SegmentBytes: arg[int64](l, "segment-bytes", 64<<10), Conditions: network.Conditions{Delay: time.Millisecond},
+		Build:          builds[arg(l, "build", "old")],
 		RecentLogBytes: arg(l, "recent-log-bytes", 0),
 		Latency:        50 * time.Microsecond, SyncTime: time.Millisecond,
 	})
