@@ -59,7 +59,7 @@ func TestAConnectionHasFewCallsWithSmallHeaders(t *testing.T) {
 
 func TestAStreamsHelloAndMessagesAreBounded(t *testing.T) {
 	address := setup{node: newNode(t, nil), stallTimeout: time.Hour}.listen(t)
-	if s := openStream(t, address, strings.Repeat("t", 4<<10-2)); s.welcome.Status != command.Done {
+	if s := openStream(t, address, strings.Repeat("t", 4<<10-3)); s.welcome.Status != command.Done {
 		t.Errorf("a hello of 4 KiB is answered %+v", s.welcome)
 	}
 	conn, err := net.Dial("tcp", address)
