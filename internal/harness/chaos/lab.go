@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -134,6 +135,7 @@ func (l *lab) customize(_ int, spec *devcluster.Spec) {
 	spec.Flags = append(spec.Flags, "--tune", "free-bytes-file="+freeBytesFile(spec.Data))
 	if members := l.all(); len(members) > 0 {
 		spec.Join = addresses(members)
+		spec.Binary = cmp.Or(l.NextBinary, l.Binary) // the upgrade may be finalized before it has joined
 	}
 }
 

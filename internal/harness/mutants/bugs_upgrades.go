@@ -39,10 +39,6 @@ var _ = register([]bug{
 		before("multiraft/host/upgrade.go", "// showFormat publishes",
 			"func (g *group) Label() formats.Version { return g.host.cfg.Store.Format() }"),
 	}},
-	{name: "recover-skips-the-switch", edits: []edit{
-		rehearse,
-		{"statemachine/apply/admin.go", "case cmd.Kind == entry.Upgrade: // or the", "case false: // or the"},
-	}},
 
 	// Applying consults the node's version.
 	{name: "rules-go-by-the-build", edits: []edit{

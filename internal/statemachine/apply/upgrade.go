@@ -23,7 +23,7 @@ func (m *Machine) upgrade(to formats.Version) (Effect, error) {
 	m.meta.Format = to
 	// Each version's migration of the range's state goes here.
 	if formats.Rehearsing && to == formats.Rehearsal {
-		m.meta.Rehearsed = m.meta.Applied.Index
+		m.meta.Rehearsed += m.meta.Applied.Index
 	}
 	m.event(observe.RangeUpgraded)
 	return Effect{}, nil

@@ -20,7 +20,7 @@ func (s *story) keepBusy(l line) string {
 	}
 	s.forgetEvents()
 	for began := s.Now(); slices.ContainsFunc(s.Machines, isAwaited); s.Run(50 * time.Millisecond) {
-		if s.Now() > began+10*time.Second {
+		if s.Now() > began+10*time.Second || s.Failure() != nil { // time stands still after a failure
 			return fmt.Sprint("no ", event)
 		}
 		s.ids++
