@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/formats"
-	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
@@ -27,8 +26,6 @@ type State struct {
 	DeadLink bool
 	// Uninformed means that it can vouch for no token yet, so that a range which it led would refuse them.
 	Uninformed bool
-	// Awaits is a range for which it keeps room, and of which it takes a replica even if it is Full. Zero is none.
-	Awaits keyspace.RangeID
 	// SlowSync is about how long the last sync of its log took, if that was a good part of a second. Otherwise it is zero.
 	SlowSync time.Duration
 	// HistoryRoom is for how long a history of its ranges its disk has room. It is zero while there is room for all.
@@ -82,7 +79,7 @@ func (s State) Append(b []byte) []byte {
 	b = wire.Bool(wire.Bool(wire.Bool(b, s.Leaving), s.Stalled), s.Full)
 	b = wire.Bool(wire.Bytes(wire.Bool(wire.Bool(b, s.ReserveLow), s.ReserveExhausted), s.Slow), s.Starved)
 	b = wire.Bool(wire.Bool(b, s.DeadLink), s.Uninformed)
-	return wire.Int(wire.Int(wire.Uint(s.appendOptional(b), s.Awaits), s.SlowSync), s.HistoryRoom)
+	return wire.Int(wire.Int(s.appendOptional(b), s.SlowSync), s.HistoryRoom)
 }
 
 // Read decodes a State, which shares no memory with the input.
@@ -92,7 +89,7 @@ func Read(r *wire.Reader) State {
 		Slow: Slowness(r.Bytes()), Starved: r.Bool(), DeadLink: r.Bool(), Uninformed: r.Bool(),
 	}
 	s.readOptional(r)
-	s.Awaits, s.SlowSync, s.HistoryRoom = keyspace.RangeID(r.Uint()), time.Duration(r.Int()), time.Duration(r.Int())
+	s.SlowSync, s.HistoryRoom = time.Duration(r.Int()), time.Duration(r.Int())
 	return s
 }
 

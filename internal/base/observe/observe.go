@@ -84,10 +84,12 @@ const (
 	SnapshotSent        Event = "snapshot-sent"
 	SnapshotOverlapped  Event = "snapshot-overlapped" // refused: another replica here still covers its keys
 	SnapshotOverApplies Event = "snapshot-over-applies"
-	SnapshotNarrowed    Event = "snapshot-narrowed"  // it skipped a split
-	SnapshotSubsumed    Event = "snapshot-subsumed"  // it skipped a merge, and is about to erase the right replica
-	SnapshotIngested    Event = "snapshot-ingested"  // in the store; the log is as before
-	SnapshotInstalled   Event = "snapshot-installed" // the replica runs again
+	SnapshotNarrowed    Event = "snapshot-narrowed"    // it skipped a split
+	SnapshotSubsumed    Event = "snapshot-subsumed"    // it skipped a merge, and is about to erase the right replica
+	SnapshotIngested    Event = "snapshot-ingested"    // in the store; the log is as before
+	SnapshotInstalled   Event = "snapshot-installed"   // the replica runs again
+	ErasedForSnapshot   Event = "erased-for-snapshot"  // a replica erased its state, to make room
+	MissedEntriesTaken  Event = "missed-entries-taken" // from a member, while there was no leader
 )
 
 // The log.

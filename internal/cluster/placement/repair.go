@@ -45,7 +45,7 @@ func (v *View) widen(r *Range, voters Copyset) Copyset {
 	for _, set := range v.Of(v.Self) {
 		wider := slices.Clone(voters)
 		for _, id := range set {
-			if _, member := r.On(id); !slices.Contains(wider, id) && len(wider) < v.Fleet.Replicas && !v.down(id) && (member || !v.refusesRange(id, r)) {
+			if _, member := r.On(id); !slices.Contains(wider, id) && len(wider) < v.Fleet.Replicas && !v.down(id) && (member || !v.refuses(id)) {
 				wider = with(wider, id)
 			}
 		}
@@ -65,7 +65,7 @@ func (v *View) nearness(r *Range, set Copyset) (rank [3]float64, viable bool) {
 			rank[0] += 4
 		case member && !m.Learner:
 			rank[0] += 3
-		case v.down(id) || !member && v.refusesRange(id, r):
+		case v.down(id) || !member && v.refuses(id):
 			return rank, false
 		case member:
 			rank[0] += 0.5

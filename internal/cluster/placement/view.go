@@ -100,8 +100,6 @@ type Node struct {
 	Down   bool // silent, or its disk is
 	Closed bool // up, but to be given nothing just now: full, leaving or only just back
 	Slow   bool // to be given nothing for the sake of balance; a repair may have no other choice
-	// Awaits is a range that it takes even if it is Closed, having kept room for it.
-	Awaits keyspace.RangeID
 	Load
 }
 
@@ -124,11 +122,6 @@ func (v *View) removed(id keyspace.NodeID) bool {
 func (v *View) refuses(id keyspace.NodeID) bool {
 	n := v.Nodes[id]
 	return n != nil && (n.Down || n.Closed)
-}
-
-// refusesRange is refuses, for a replica of r.
-func (v *View) refusesRange(id keyspace.NodeID, r *Range) bool {
-	return v.down(id) || v.refuses(id) && v.Nodes[id].Awaits != r.ID
 }
 
 // inOrder reports whether a node is known to be able to keep what it has, and is meant to.

@@ -73,7 +73,7 @@ func (l *nodePool) buildView() *placement.View {
 		}
 		if load, ok := readLoad(n.Load); ok || !n.Fit() {
 			slow := n.Hampered() || n.SlowSync > 0 && own.SlowSync > 0 // among such disks, an election costs a range seconds
-			v.Nodes[id] = &placement.Node{Down: !n.Fit(), Closed: n.Leaving || n.Full || l.justBack(id), Slow: slow, Awaits: n.Awaits, Load: load}
+			v.Nodes[id] = &placement.Node{Down: !n.Fit(), Closed: n.Leaving || n.Full || l.justBack(id), Slow: slow, Load: load}
 		}
 	}
 	if upsets > 1 {

@@ -140,8 +140,7 @@ func (r *receiver) consider(o message) message {
 	answer.load = placement.Load{Held: r.current.Held, Led: r.current.Led}
 	bytes := o.weight[placement.Bytes]
 	h := r.cfg.Host.Stats()
-	awaited := h.Awaits == o.rangeID && !h.Unfit()
-	if o.role == take && (!r.open() && !awaited || !r.fitsBudget(bytes, o.yes)) {
+	if o.role == take && (!r.open() || !r.fitsBudget(bytes, o.yes)) {
 		return answer
 	}
 	if o.role == lead && (!r.open() || h.Hampered() || h.ApplyBacklogBytes > behindBytes) {

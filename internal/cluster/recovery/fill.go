@@ -7,6 +7,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/multiraft/dormant"
+	"github.com/larchkv/larch/internal/storage/datadir"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -40,7 +41,7 @@ func (f *Folder) Fill(o Order) error {
 		}
 		f.filling = filling{o.Lineage, map[keyspace.RangeID]*statedb.Intake{}, map[keyspace.RangeID]bool{}}
 	}
-	if space, err := f.Store.CheckSpace(); err == nil && space.Free < 2*space.Reserve {
+	if space, err := f.Store.CheckSpace(); err == nil && space.RoomFor(datadir.Keeping) < 0 {
 		return errors.New("this node's disk is too small for its share of the backup")
 	}
 	intake := f.filling.arriving[o.Range]

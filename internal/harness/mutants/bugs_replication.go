@@ -38,8 +38,8 @@ var _ = register([]bug{
 		{"multiraft/replica/fastpath_follower.go", " && sender == p.r.leader && term == p.r.log.Term", ""},
 	}},
 	{name: "fast-leader-drops-snapshot", unit: "multiraft/replica", edits: []edit{
-		{"multiraft/replica/ready.go", "r.sendSnapshot(keyspace.ReplicaID(m.GetTo()))",
-			"if r.leaderFast.enteredAt == 0 { r.sendSnapshot(keyspace.ReplicaID(m.GetTo())) }"},
+		{"multiraft/replica/ready.go", "r.snapshotWanted(keyspace.ReplicaID(m.GetTo()))",
+			"if r.leaderFast.enteredAt == 0 { r.snapshotWanted(keyspace.ReplicaID(m.GetTo())) }"},
 	}},
 	{name: "fast-leader-counts-learners", edits: []edit{
 		{"multiraft/replica/fastpath_leader.go", "need.With(f.Vote())", "need.With(keyspace.FullVote)"},

@@ -50,7 +50,7 @@ var _ = register([]bug{
 		{"multiraft/replica/leadership.go", "if f.backoff.wait == maxFullBackoff {", "if false {"},
 	}},
 	{name: "full-follower-rebuilt-for-nothing", unit: "harness/sim", edits: []edit{
-		{"multiraft/host/disk.go", "bytes < old-old/8", "bytes < old"},
+		{"multiraft/host/vacancy.go", "s.RoomFor(datadir.Following)", "s.RoomFor(datadir.Recording)"},
 	}},
 	{name: "rows-in-one-file", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/output.go", "err = o.endFile()", "_ = o.endFile"},
@@ -65,7 +65,7 @@ var _ = register([]bug{
 		{"multiraft/host/disk.go", "if !s.full.Load() { // merges", "if false { // merges"},
 	}},
 	{name: "aside-takes-room-to-rebuild", unit: "multiraft/host", edits: []edit{
-		{"multiraft/host/disk.go", "bytes+s.stateBytes-state+", "bytes+"},
+		{"multiraft/host/disk.go", "bytes+s.stateBytes-state <=", "bytes <="},
 	}},
 	{name: "unwritten-page-charged", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/output.go", "o.writer.Drainable()", "o.writer.Buffered()"},

@@ -33,6 +33,7 @@ var RareEvents = []observe.Event{
 	observe.SaveInstalled, observe.SaveAudited, observe.SaveLate,
 	observe.Scouted, observe.SaveSealed,
 	observe.MergeCommitted, observe.RangeThawed, observe.HoldsPostponed, observe.SnapshotSubsumed,
+	observe.ErasedForSnapshot, observe.MissedEntriesTaken,
 }
 
 // Batch sums up many seeds.

@@ -58,7 +58,8 @@ func drawPlan(w *world.World) plan {
 	return p
 }
 
-// cutRuns gives two seeds in ten files of a few rows each, and one of them no room to merge many. It draws nothing, so that a seed keeps its settings.
+// cutRuns gives two seeds in ten files of a few rows each, and one of them no room to merge many.
+// Two in seven often have no room for a snapshot. It draws nothing, so that a seed keeps its settings.
 func (p *plan) cutRuns(seed uint64) {
 	switch fileBytes := []int64{1, 30, 200}[seed/10%3]; seed % 10 {
 	case 3:
@@ -66,6 +67,7 @@ func (p *plan) cutRuns(seed uint64) {
 	case 7:
 		p.FileBytes, p.Host.MergeBytes = fileBytes, []int64{300, 900}[seed/30%2]
 	}
+	p.Host.FeignNoRoom = seed%7 < 2
 }
 
 // sizePools gives a third of the seeds no buffer pool, so that reads wait for the disk, and a third one that is always

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,10 +10,10 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/server/core"
 )
 
@@ -61,7 +62,7 @@ func (w *smallDisk) writeUnder(prefix string, op command.Op, from, to int) {
 
 // run lets time pass, in which the small disk's free space follows what is on it.
 func (w *smallDisk) run(d time.Duration) {
-	for end := w.Now() + d; w.Now() < end; w.Run(100 * time.Millisecond) {
+	for end := w.Now() + d; w.Now() < end && w.Failure() == nil; w.Run(100 * time.Millisecond) {
 		if w.small.Disk.Size < 1<<30 {
 			first, _ := w.small.Replica(w.RangeOf("0").ID)
 			second, _ := w.small.Replica(w.RangeOf("1").ID)
@@ -78,10 +79,12 @@ func (w *smallDisk) fill(deleted int) {
 	w.write(command.Del, 0, deleted)
 }
 
-func (w *smallDisk) requireReplica(same bool) {
+// requireErasures holds the follower to its first replica, and to having erased its state just so many times.
+func (w *smallDisk) requireErasures(want int) {
 	w.t.Helper()
-	if now, _ := w.RangeOf("0").On(w.small.ID); (now.Replica == w.first.Replica) != same {
-		w.t.Errorf("it had replica %d, and has %d", w.first.Replica, now.Replica)
+	now, _ := w.RangeOf("0").On(w.small.ID)
+	if erasures := w.small.Events[observe.ErasedForSnapshot]; now.Replica != w.first.Replica || erasures != want {
+		w.t.Errorf("it had replica %d, and has %d after %d erasures", w.first.Replica, now.Replica, erasures)
 	}
 }
 
@@ -100,7 +103,7 @@ func TestAFullFollowerCatchesUpWithTheDeletesThatItHasMissed(t *testing.T) {
 				w.fill(deleted)
 				w.run(time.Minute)
 				w.requireWhole()
-				w.requireReplica(deleted == 95)
+				w.requireErasures(map[int]int{40: 1, 95: 0}[deleted])
 			})
 		}
 	}
@@ -118,27 +121,42 @@ func TestAFollowerCatchesUpThoughItsRangeIsLargerThanTheRoomLeft(t *testing.T) {
 	w.requireWhole()
 }
 
-func TestAFullFollowerKeepsItsStateIfLittleWouldBeGained(t *testing.T) {
+func TestAFullFollowerKeepsItsStateIfItCouldNotKeepUpAfterwards(t *testing.T) {
+	t.Parallel()
+	w := newSmallDisk(t, false)
+	w.fill(0)
+	w.run(time.Minute)
+	w.requireErasures(0)
+}
+
+func TestAFullFollowerThatGainsLittleErasesItsStateOnlyOnce(t *testing.T) {
 	t.Parallel()
 	w := newSmallDisk(t, false)
 	w.fill(5)
 	w.run(time.Minute)
-	w.requireReplica(true)
+	for i := range 30 {
+		w.write(command.Set, 30+i, 31+i)
+		w.run(2 * time.Second)
+	}
+	w.requireWhole()
+	w.requireErasures(1)
 }
 
+// votes reports whether the follower is a voter of the first range, and has the state without which it cannot vote.
 func (w *smallDisk) votes() bool {
-	m, ok := w.RangeOf("0").On(w.small.ID)
-	return ok && !m.Learner
+	m, isMember := w.RangeOf("0").On(w.small.ID)
+	_, hasState := w.small.Replica(w.RangeOf("0").ID)
+	return isMember && !m.Learner && hasState
 }
 
-func (w *smallDisk) holdsFirst() bool { return !w.RangeOf("0").Removed(w.first.Replica) }
-
-func (w *smallDisk) awaitRemoval() {
-	for end := w.Now() + time.Minute; w.holdsFirst(); w.run(100 * time.Millisecond) {
+// awaitErasure returns once the follower has erased its state. It gets no snapshot of that range until release.
+func (w *smallDisk) awaitErasure() (release func()) {
+	for end := w.Now() + time.Minute; w.votes(); w.run(100 * time.Millisecond) {
 		if w.Now() > end {
-			w.t.Fatal("it was never replaced")
+			w.t.Fatal("it never erased its state")
 		}
 	}
+	return w.dropOffersOf(w.RangeOf("0"))
 }
 
 func TestAFollowerThatIsReplacedKeepsTheRoomThatItHasFreed(t *testing.T) {
@@ -148,12 +166,11 @@ func TestAFollowerThatIsReplacedKeepsTheRoomThatItHasFreed(t *testing.T) {
 			w := scaledSmallDisk(t, keepsLog, 8)
 			w.fill(40)
 			w.writeUnder("1/", command.Set, 0, 70)
-			w.awaitRemoval()
-			release := w.StallRebalancers() // the other range has a head start
+			release := w.awaitErasure() // the other range has a head start
 			w.run(20 * time.Second)
 			release()
 			w.run(time.Minute)
-			w.requireReplica(false)
+			w.requireErasures(1)
 			if !w.votes() {
 				t.Errorf("%v cannot lose another node", w.RangeOf("0"))
 			}
@@ -166,8 +183,7 @@ func TestRoomIsNotKeptForEverForAReplicaThatDoesNotCome(t *testing.T) {
 	w := scaledSmallDisk(t, true, 8)
 	w.fill(40)
 	w.writeUnder("1/", command.Set, 0, 70)
-	w.awaitRemoval()
-	defer w.StallRebalancers()()
+	defer w.awaitErasure()()
 	w.run(90 * time.Second)
 	if s, _ := w.small.Replica(w.RangeOf("1").ID); w.votes() || s.Bytes < 70*w.rowBytes {
 		t.Errorf("the first range is %v, and the second has %d bytes here", w.RangeOf("0"), s.Bytes)
@@ -177,11 +193,14 @@ func TestRoomIsNotKeptForEverForAReplicaThatDoesNotCome(t *testing.T) {
 func TestAFullFollowerKeepsItsStateWhileNoMajorityWorksWithoutIt(t *testing.T) {
 	t.Parallel()
 	w := newSmallDisk(t, false)
+	release := w.dropOffersOf(w.RangeOf("0"))
 	w.fill(40)
 	w.run(3 * time.Second)
 	w.other.Kill()
+	w.run(5 * time.Second) // the offers that were made before that are given up
+	release()
 	w.run(time.Minute)
-	w.requireReplica(true)
+	w.requireErasures(0)
 
 	w.rowsThatFit = 200
 	w.run(15 * time.Second)
@@ -247,44 +266,75 @@ func TestWhatIsNotYetSavedCountsAgainstTheDisk(t *testing.T) {
 	}
 }
 
-func TestARebuiltReplicaThatFallsBehindBeforeItVotesIsSentAgain(t *testing.T) {
+func TestAFullReplicaThatFallsBehindJustAfterItsSnapshotIsSentAnother(t *testing.T) {
 	t.Parallel()
-	w := newSmallDisk(t, false)
-	w.fill(40)
-	w.awaitRemoval()
-	w.rowsThatFit = 100
-	w.small.Disk.Free = uint64(w.rowsThatFit * w.rowBytes)
-	before := w.small.Events[observe.SnapshotIngested]
-	for end := w.Now() + time.Minute; w.small.Events[observe.SnapshotIngested] == before && w.Now() < end; {
-		w.Run(100 * time.Microsecond)
+	for _, rowsThatFit := range []int64{100, 84} { // with the second, its 60 rows only just leave half of the reserve
+		t.Run(fmt.Sprint(rowsThatFit), func(t *testing.T) {
+			w := newSmallDisk(t, false)
+			w.fill(40)
+			w.awaitErasure()()
+			w.rowsThatFit = 100
+			w.small.Disk.Free = uint64(w.rowsThatFit * w.rowBytes)
+			before := w.small.Events[observe.SnapshotIngested]
+			for end := w.Now() + time.Minute; w.small.Events[observe.SnapshotIngested] == before && w.Now() < end; {
+				w.Run(100 * time.Microsecond)
+			}
+			mend := w.Isolate(w.small)
+			w.write(command.Set, 40, 45)
+			w.rowsThatFit = rowsThatFit
+			w.run(10 * time.Second)
+			if w.Lagging() == nil || !w.small.Member().Host.Health().Full {
+				t.Fatal("it should be behind, and full")
+			}
+			mend()
+			w.run(32 * time.Second)
+			w.requireWhole()
+		})
 	}
-	mend, release := w.Isolate(w.small), w.StallRebalancers()
-	w.write(command.Set, 40, 45)
-	w.run(10 * time.Second)
-	if m, _ := w.RangeOf("0").On(w.small.ID); !m.Learner || !w.small.Member().Host.Health().Full {
-		t.Fatalf("it should be a learner of %v, and full", w.RangeOf("0"))
-	}
-	mend()
-	w.run(2 * time.Second)
-	release()
-	w.run(30 * time.Second)
-	w.requireWhole()
 }
 
-func TestAFullNodeIsOfferedTheRangeThatItKeepsRoomFor(t *testing.T) {
+func TestAFullNodeTakesTheRangeThatItHasMadeRoomFor(t *testing.T) {
 	t.Parallel()
-	w := newSmallDisk(t, false)
-	w.fill(40)
-	w.awaitRemoval()
-	release := w.StallRebalancers()
-	w.rowsThatFit = 100
-	w.run(20 * time.Second)
-	if _, member := w.RangeOf("0").On(w.small.ID); member || !w.small.Member().Host.Health().Full {
-		t.Fatalf("it should be full, and no member of %v", w.RangeOf("0"))
+	for _, meanwhile := range []string{"nothing", "a kill", "a power cut"} {
+		t.Run(meanwhile, func(t *testing.T) {
+			w := newSmallDisk(t, false)
+			w.fill(40)
+			release := w.awaitErasure()
+			w.rowsThatFit = 100
+			w.run(20 * time.Second)
+			if w.votes() || !w.small.Member().Host.Health().Full {
+				t.Fatalf("it should be full, and without its state of %v", w.RangeOf("0"))
+			}
+			if stop := map[string]func(){"a kill": w.small.Kill, "a power cut": w.small.LosePower}[meanwhile]; stop != nil {
+				stop()
+				w.small.Start()
+			}
+			release()
+			w.run(20 * time.Second)
+			w.requireWhole()
+		})
 	}
-	release()
-	w.run(20 * time.Second)
-	w.requireWhole()
+}
+
+func TestARangeSurvivesTheLossOfANodeWhileAFullFollowerHasNoState(t *testing.T) {
+	t.Parallel()
+	for _, leaderDies := range []bool{false, true} {
+		t.Run(fmt.Sprint(leaderDies), func(t *testing.T) {
+			w := newSmallDisk(t, false)
+			w.fill(40)
+			release, lost := w.awaitErasure(), w.other
+			if leaderDies {
+				lost, _ = w.Leader(w.RangeOf("0").ID)
+			}
+			lost.Kill()
+			w.run(5 * time.Second)
+			release()
+			w.run(15 * time.Second)
+			if refused := w.refusals(w.small, command.StockAdd); refused > 0 {
+				t.Errorf("%d ranges refuse a write", refused)
+			}
+		})
+	}
 }
 
 // A Redis connection submits such a write again and again, and refuses its key until it ends Done or Stale.
@@ -404,32 +454,9 @@ func TestAFullVoterCatchesUpWithARangeThatHasNotShrunk(t *testing.T) {
 	w.run(10 * time.Second)
 	mend()
 	w.run(2 * time.Minute)
-	knownissue.Expect(t, "full-voter-stays-behind", w.Lagging())
-}
-
-func TestTheRoomKeptForALearnerDoesNotCountAgainstIt(t *testing.T) {
-	t.Parallel()
-	w := newSmallDisk(t, false)
-	w.fill(40)
-	w.awaitRemoval()
-	w.rowsThatFit = 100
-	w.small.Disk.Free = uint64(w.rowsThatFit * w.rowBytes)
-	before := w.small.Events[observe.SnapshotIngested]
-	for end := w.Now() + time.Minute; w.small.Events[observe.SnapshotIngested] == before && w.Now() < end; {
-		w.Run(100 * time.Microsecond)
+	if err := w.Lagging(); err != nil {
+		t.Error(err)
 	}
-	mend, release := w.Isolate(w.small), w.StallRebalancers()
-	w.write(command.Set, 40, 45)
-	w.rowsThatFit = 84 // its 60 rows leave half of the reserve, but not an eighth of them besides
-	w.run(10 * time.Second)
-	if w.votes() {
-		t.Fatalf("it should be a learner of %v", w.RangeOf("0"))
-	}
-	mend()
-	w.run(2 * time.Second)
-	release()
-	w.run(30 * time.Second)
-	w.requireWhole()
 }
 
 // The id of a delete keeps its room for a day. If deletes could take all of the reserve, sales would wait that long.
@@ -476,5 +503,36 @@ func TestALeaderReportsTheHistoryThatAnotherNodesDiskAllows(t *testing.T) {
 	w.Run(3 * time.Second)
 	if after := leader.Member().Host.ShortestHistory(); before != time.Hour || after != 10*time.Second {
 		t.Errorf("it reports %v, and %v once the follower is full", before, after)
+	}
+}
+
+// dropOffersOf loses the offers of a range's snapshots, until release.
+func (w *smallDisk) dropOffersOf(d *keyspace.Descriptor) (release func()) {
+	offerEnd := d.Append(nil)
+	w.Net.Lose = func(topic peer.Topic, message []byte) bool {
+		return topic == peer.Snapshot && bytes.HasSuffix(message, offerEnd)
+	}
+	return func() { w.Net.Lose = nil }
+}
+
+func TestBarsLeaveTheLastOfTheReserveForTheEndsOfHolds(t *testing.T) {
+	t.Parallel()
+	w := newTimeWarp(0)
+	defer w.Close()
+	for serial, step := range []struct {
+		freeBytes uint64
+		want      command.Status
+	}{{1 << 20, command.Stale}, {216 << 10, command.Unknown}} {
+		for _, m := range w.Machines {
+			m.Disk.Free = step.freeBytes
+		}
+		w.Run(2 * time.Second)
+		deleteOfNothing := command.Request{
+			Key: "missing", Commands: []command.Command{{Op: command.Del}}, Resent: true,
+			Token: command.Token{Sender: 1, Serial: uint64(serial)}, Stamp: w.Machines[0].Member().Ticks.Reading().Now,
+		}
+		if got := w.ask(w.clients[0], deleteOfNothing); got.Status != step.want {
+			t.Errorf("with %d bytes free, a write in doubt ended %v", step.freeBytes, got.Status)
+		}
 	}
 }

@@ -19,14 +19,14 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// diskSpace is what a node does as its disk fills; datadir.Space has the thresholds.
+// diskSpace is what a node does as its disk fills; datadir.Use has the rule.
 //
 // A full node transfers its leaderships, and goes on as a follower for as long as it
 // safely can. A range refuses writes only once no majority of it has space, and even then
 // takes those that free space or end a hold. Half of the reserve is kept for those.
 type diskSpace struct {
-	host     *Host
-	rebuilds rebuilds
+	host    *Host
+	vacancy vacancy
 
 	latest           atomic.Pointer[datadir.Space] // nil if the file system cannot say
 	full, reclaiming atomic.Bool
@@ -45,30 +45,26 @@ func (s *diskSpace) get() datadir.Space {
 	return datadir.Space{}
 }
 
-// spare estimates the bytes that would be free if all that has been logged were flushed.
-func (s *diskSpace) spare() int64 { return 2 * (s.lastsUntil.Load() - s.host.cfg.Store.Log.Written()) }
-
-func (s *diskSpace) isFull() bool {
+// roomFor is Space.RoomFor, but counts what has been logged since the last check, which is then stored as well.
+// There is room for anything if the file system cannot say.
+func (s *diskSpace) roomFor(use datadir.Use) int64 {
 	latest := s.latest.Load()
-	return latest != nil && (s.full.Load() || s.spare()-latest.Kept < latest.Reserve)
+	if latest == nil {
+		return math.MaxInt64
+	}
+	return 2*(s.lastsUntil.Load()-s.host.cfg.Store.Log.Written()) - latest.Headroom(use)
 }
 
-// exhausted is like Space.ReserveExhausted, but counts what has been logged since the last check.
-func (s *diskSpace) exhausted() bool {
-	latest := s.latest.Load()
-	return latest != nil && s.spare() < latest.Exhaustion()
-}
+func (s *diskSpace) lacksRoomFor(use datadir.Use) bool { return s.roomFor(use) < 0 }
 
-// low is like exhausted, for Space.Low.
-func (s *diskSpace) low() bool {
-	latest := s.latest.Load()
-	return latest != nil && s.spare() < latest.Low()
-}
+func (s *diskSpace) isFull() bool { return s.full.Load() || s.lacksRoomFor(datadir.Growing) }
 
-// tight reports whether the disk could soon be full.
+func (s *diskSpace) exhausted() bool { return s.lacksRoomFor(datadir.Freeing) }
+
+// tight reports whether the disk is within a reserve of stopping some use.
 func (s *diskSpace) tight() bool {
 	now := s.get()
-	return now.Free-now.Promised-now.Kept < 3*now.Reserve
+	return now.RoomFor(datadir.Keeping) < now.Reserve
 }
 
 // check measures the disk, and returns how large the log may be.
@@ -77,17 +73,17 @@ func (s *diskSpace) check() (logBytes int64) {
 	now, err := cfg.Store.CheckSpace()
 	if err != nil {
 		s.latest.Store(nil)
+		s.full.Store(false)
 		return cfg.LogBytes
 	}
 	if s.tight() {
 		now.Promised += s.host.unsavedBytes()
 	}
-	now.Kept += s.rebuilds.review(now.Free - now.Promised - now.Exhaustion())
+	now.Kept += s.keptForVacancy()
 	s.lastsUntil.Store(cfg.Store.Log.Written() + (now.Free-now.Promised)/2) // what is logged is then stored as well
 	s.latest.Store(&now)
-	// A disk stays full until it is well clear, or leaderships would come and go with every flush.
-	was, free := s.full.Load(), now.Free-now.Promised-now.Kept
-	full := free < now.Reserve || was && free < now.Reserve*5/4
+	was := s.full.Load()
+	full := now.RoomFor(datadir.Growing) < 0 || was && now.RoomFor(datadir.Tidying) < 0
 	s.full.Store(full)
 	switch {
 	case full && !was:
@@ -95,33 +91,45 @@ func (s *diskSpace) check() (logBytes int64) {
 	case was && !full:
 		cfg.Logger.Info("the disk has space again", "free_bytes", now.Free)
 	}
-	plenty := free - 2*now.Reserve
+	plenty := now.RoomFor(datadir.Keeping)
 	// A store that has only just ceased to be full goes on, or it would be full again at once.
 	s.reclaiming.Store(full || plenty < 0 && s.reclaiming.Load())
 	cfg.Store.Log.KeepSpares(plenty > cfg.LogBytes)
-	cfg.Store.Log.MakeSpares(free > now.Reserve)
+	cfg.Store.Log.MakeSpares(now.RoomFor(datadir.Growing) > 0)
 	return min(cfg.LogBytes, now.Total/4, max(0, cfg.Store.Log.Bytes()+plenty))
 }
 
 // policy tells the store how much of the disk its compactions and snapshots may take.
 func (s *diskSpace) policy() statedb.Policy {
 	t := &s.host.cfg.Tuning
-	p := statedb.Policy{QuotaBytes: math.MaxInt64, Scarce: s.reclaiming.Load(), TreeBytes: t.TreeBytes, JournalBytes: t.JournalBytes, MergeBytes: t.MergeBytes}
-	if now := s.latest.Load(); now != nil {
-		p.QuotaBytes, p.JournalOverdraftBytes = now.Free-now.Promised-2*now.Floor, 2*now.Floor-now.Floor/4
-		p.Exhausted = now.ReserveExhausted()
-		if now.Exhaustion() == 3*now.Floor { // or else it is the journal that must shrink, and it will have the room to
-			p.LastBytes = now.Floor
-		}
-		if !s.full.Load() { // merges leave it well clear of that, except for small ones
-			p.ReservedBytes = max(0, min(wellClear(*now), p.QuotaBytes-now.Reserve/8))
-		}
+	p := statedb.Policy{
+		QuotaBytes: math.MaxInt64, Scarce: s.reclaiming.Load(),
+		TreeBytes: t.TreeBytes, JournalBytes: t.JournalBytes, MergeBytes: t.MergeBytes,
+	}
+	now := s.latest.Load()
+	if now == nil {
+		return p
+	}
+	p.QuotaBytes, p.JournalOverdraftBytes = now.RoomFor(datadir.Reclaiming), -quotaKeptFrom(*now, datadir.CopyingJournal)
+	p.Exhausted = now.RoomFor(datadir.Freeing) < 0
+	if now.ToReclaim() == now.Floor { // or else it is the journal that must shrink, and it will have the room to
+		p.LastBytes = now.Floor
+	}
+	if !s.full.Load() { // merges leave it well clear of that, except for small ones
+		p.ReservedBytes = max(0, min(quotaKeptFrom(*now, datadir.Tidying), p.QuotaBytes-now.Reserve/8))
 	}
 	return p
 }
 
-// wellClear is the quota of a disk that has only just ceased to count as full.
-func wellClear(s datadir.Space) int64 { return s.Kept + s.Reserve*5/4 - 2*s.Floor }
+// quotaKeptFrom returns how much of the store's quota a use must leave. That quota is the room for Reclaiming.
+func quotaKeptFrom(s datadir.Space, use datadir.Use) int64 {
+	return s.Headroom(use) - s.Headroom(datadir.Reclaiming)
+}
+
+// unclaimedFor returns the room for a use that no compaction or snapshot has claimed.
+func (s *diskSpace) unclaimedFor(use datadir.Use) int64 {
+	return s.host.cfg.Store.State.Quota().Unclaimed() - quotaKeptFrom(s.get(), use)
+}
 
 // keepAside writes a copy of about that size, and returns its path. It leaves the room to rebuild the replicas that have been erased.
 func (s *diskSpace) keepAside(name string, bytes int64, fill func(io.Writer) error) (string, error) {
@@ -130,7 +138,7 @@ func (s *diskSpace) keepAside(name string, bytes int64, fill func(io.Writer) err
 	state, quota := store.State.Bytes(), store.State.Quota()
 	s.stateBytes = max(s.stateBytes, state)
 	var claim *room.Claim
-	if bytes+s.stateBytes-state+wellClear(s.get()) <= quota.Unclaimed() {
+	if bytes+s.stateBytes-state <= s.unclaimedFor(datadir.Tidying) {
 		claim = quota.Claim(bytes)
 	}
 	s.mu.Unlock()
@@ -147,54 +155,40 @@ func (s *diskSpace) declines(d *keyspace.Descriptor, m *replica.Message) bool {
 	if !s.isFull() || !slices.ContainsFunc(m.Raft.Entries, func(e *pb.Entry) bool { return !entry.TellsOnlyTime(e) }) {
 		return false
 	}
-	now, spare := s.get(), s.spare()
 	switch {
-	case spare < now.Floor:
-		return true
-	case d.IsDirectory():
-		return false
-	case s.exhausted():
-		return m.Needed < health.NoReserve
+	case d.IsDirectory() || m.Needed == health.NoReserve:
+		return s.lacksRoomFor(datadir.Logging)
+	case m.Needed == health.OnlyReserve:
+		return s.lacksRoomFor(datadir.Freeing)
 	}
-	return spare-now.Kept < now.Reserve/2 && m.Needed < health.OnlyReserve && !s.rebuilds.underWay(d.ID)
+	return s.lacksRoomFor(datadir.Following)
 }
 
-// claim sets aside the space for a range's snapshot of that size, in place of a group's state if g is not nil, or returns nil.
-// One that is smaller than what it replaces may draw on the reserve: the node may have missed the very deletions that would save it.
-// So may one whose replica has been erased to make room for it, and one for a voter that is needed, if the whole of it leaves room for deletes and the ends of holds.
-func (s *diskSpace) claim(id keyspace.RangeID, bytes int64, g *group) *room.Claim {
-	quota, growth, now := s.host.cfg.Store.State.Quota(), bytes, s.get()
+// claim sets aside the space for a snapshot of that size, in place of a group's state if g is not nil, or returns nil.
+// All of it must fit beside that state, and what it adds to the disk must be room that some use may take.
+func (s *diskSpace) claim(bytes int64, g *group) *room.Claim {
+	growth := bytes
 	if g != nil {
 		growth -= g.applier.packedSize()
 	}
-	full, left := s.full.Load(), now.Kept+now.Reserve/2
-	if s.rebuilds.underWay(id) {
-		full, left = false, now.Exhaustion()
-	}
-	needed := g != nil && g.isNeededVoter() && bytes+keptFromNeeded(now, bytes)-2*now.Floor <= quota.Unclaimed()
-	if growth >= 0 && !needed && (full || growth+left-2*now.Floor > quota.Unclaimed()) {
+	switch {
+	case growth < 0: // the node may have missed the very deletions that would save it
+	case g == nil && s.full.Load():
+		return nil
+	case growth <= s.unclaimedFor(datadir.Following):
+	case g != nil && g.isNeededVoter() && bytes+keptFromNeeded(s.get(), bytes) <= s.unclaimedFor(datadir.Freeing):
+	default:
 		return nil
 	}
-	return quota.Claim(bytes)
+	return s.host.cfg.Store.State.Quota().Claim(bytes)
 }
 
-// keptFromNeeded returns the free space that a needed voter's snapshot of that size must leave. Its other ranges need
-// the reserve too, and many snapshots come at once. So they get half of what a full follower has, and only tiny ones more.
-// A Floor is always left, which on a small disk is all that it has.
+// keptFromNeeded returns how much of the room for Freeing a needed voter's snapshot of that size must leave. Its other
+// ranges need that room too, and many snapshots come at once. So they get half of what a node has when it stops
+// Following, and only tiny ones more. A Floor is always left, which on a small disk is all that it has.
 func keptFromNeeded(s datadir.Space, bytes int64) int64 {
 	if bytes <= s.Floor/256 {
-		return s.Exhaustion() + s.Floor
+		return s.Floor
 	}
-	forEnds := s.Kept + s.Reserve/2 - s.Exhaustion()
-	return s.Exhaustion() + max(s.Floor, forEnds/2)
-}
-
-// fitsOnlyInstead reports whether a snapshot of that size has no room beside a state of the old size, but would have in its place.
-// A full node must gain an eighth by it, or it would fall behind again at once, and be rebuilt for ever. A learner need not: it is of no use until it has caught up.
-// And it must be full no longer without that state, or it would not be given the replica again.
-func (s *diskSpace) fitsOnlyInstead(id keyspace.RangeID, bytes, old int64, learner bool) bool {
-	now := s.get()
-	now.Kept = max(0, now.Kept-s.rebuilds.keptFor(id)) // that room is this range's own
-	free := now.Free - now.Promised
-	return bytes > free-2*now.Floor && free-now.Kept+old-bytes >= now.Reserve/2 && (!s.full.Load() || (learner || bytes < old-old/8) && free-now.Kept+old >= now.Reserve*5/4)
+	return max(s.Floor, (s.Headroom(datadir.Following)-s.Headroom(datadir.Freeing))/2)
 }

@@ -42,12 +42,12 @@ func hostOn(t *testing.T, fs vfs.FS, space datadir.Space) *Host {
 
 func TestSnapshotsLeaveHalfOfTheReserve(t *testing.T) {
 	h := hostOn(t, vfs.NewMem(), datadir.Space{Free: 150, Reserve: 100, Floor: 10})
-	first := h.disk.claim(2, 60, nil)
-	if first == nil || h.disk.claim(2, 60, nil) != nil {
+	first := h.disk.claim(60, nil)
+	if first == nil || h.disk.claim(60, nil) != nil {
 		t.Fatal("one snapshot of 60 bytes should fit, and two should not")
 	}
 	first.Release()
-	if h.disk.claim(2, 101, nil) != nil || h.disk.claim(2, 100, nil) == nil {
+	if h.disk.claim(101, nil) != nil || h.disk.claim(100, nil) == nil {
 		t.Error("the largest snapshot should be of 100 bytes")
 	}
 }
@@ -56,6 +56,34 @@ func TestSnapshotsLeaveHalfOfTheReserve(t *testing.T) {
 type measuredFS struct {
 	vfs.FS
 	vfs.DiskUsage
+	ballastBytes  uint64 // which deleting the ballast adds to that, if ballastCounts
+	ballastCounts bool
+}
+
+// ballast is a file that tells its file system how much it has been allocated.
+type ballast struct {
+	vfs.File
+	fs *measuredFS
+}
+
+func (b ballast) Preallocate(_, bytes int64) error {
+	b.fs.ballastBytes = uint64(bytes)
+	return nil
+}
+
+func (fs *measuredFS) OpenReadWrite(name string, c vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.FS.OpenReadWrite(name, c, opts...)
+	if fs.ballastCounts && fs.PathBase(name) == "ballast" {
+		f = ballast{f, fs}
+	}
+	return f, err
+}
+
+func (fs *measuredFS) Remove(name string) error {
+	if fs.PathBase(name) == "ballast" {
+		fs.AvailBytes, fs.ballastBytes = fs.AvailBytes+fs.ballastBytes, 0
+	}
+	return fs.FS.Remove(name)
 }
 
 func (fs *measuredFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return fs.DiskUsage, nil }
@@ -65,7 +93,8 @@ func measuredHost(t *testing.T, total, free uint64) (*Host, *measuredFS) {
 }
 
 func measuredHostIn(t *testing.T, w *world.World, total, free uint64) (*Host, *measuredFS) {
-	fs, logger := &measuredFS{vfs.NewMem(), vfs.DiskUsage{TotalBytes: total, AvailBytes: free}}, slog.New(slog.DiscardHandler)
+	fs := &measuredFS{FS: vfs.NewMem(), DiskUsage: vfs.DiskUsage{TotalBytes: total, AvailBytes: free}}
+	logger := slog.New(slog.DiscardHandler)
 	store, err := datadir.Open(datadir.Config{
 		FS: fs, Dir: "/data", Marks: datadir.MachineMarks(t.TempDir()), Runtime: w.Spawn(0),
 		Observer: observe.Nobody{}, Logger: logger, SegmentBytes: 4 << 10,
@@ -285,14 +314,21 @@ func TestDeletesStopWhileThereIsRoomToCompactThem(t *testing.T) {
 	}
 }
 
-func TestAFullFollowerIsReplacedOnlyIfItCanBeAddedAgain(t *testing.T) {
+func TestAFullFollowerErasesItsStateOnlyIfItCanBeSentAgain(t *testing.T) {
 	const mib = 1 << 20
-	var s diskSpace
-	s.latest.Store(&datadir.Space{Free: 36 * mib, Reserve: 80 * mib, Floor: 10 * mib})
-	s.full.Store(true)
-	for old, want := range map[int64]bool{45 * mib: false, 115 * mib: true} {
-		if got := s.fitsOnlyInstead(2, old*3/4, old, false); got != want {
-			t.Errorf("with a state of %d MiB: %v", old/mib, got)
+	space := datadir.Space{Free: 36 * mib, Reserve: 80 * mib, Floor: 10 * mib}
+	for _, c := range []struct {
+		old, new int64
+		erases   bool
+	}{{45, 33, true}, {115, 86, true}, {45, 15, false}, {115, 112, false}} {
+		if got := fitsOnlyInstead(space, c.new*mib, c.old*mib); got != c.erases {
+			t.Errorf("%+v: %v", c, got)
+		}
+		after := space
+		after.Free, after.Kept = space.Free+c.old*mib, c.new*mib
+		h := hostOn(t, vfs.NewMem(), after)
+		if h.disk.full.Store(true); c.erases && h.disk.claimForOrphan(c.new*mib) == nil {
+			t.Errorf("%+v: the snapshot is refused once the state has gone", c)
 		}
 	}
 }
@@ -320,7 +356,7 @@ func TestAnExhaustedDiskCompactsHoweverLittleWasDeleted(t *testing.T) {
 	r.Put(statedb.Rows, []byte("0"), nil)
 	r.Free(4)
 	h.cfg.TreeBytes, err = 1<<20, errors.Join(err, r.Save(&meta), state.Flush())
-	end := h.disk.get().Exhaustion()
+	end := h.disk.get().Headroom(datadir.Freeing)
 	if before, after := compacts(2*end), compacts(end-1); before || !after || err != nil {
 		t.Errorf("it compacts before its reserve is exhausted: %v; and after: %v (%v)", before, after, err)
 	}
@@ -363,11 +399,45 @@ func TestDeletesStopWhileThereIsRoomToCopyTheJournal(t *testing.T) {
 
 func TestTheJournalIsCopiedInTheLastOfTheDisk(t *testing.T) {
 	h, fs := journalled(t)
-	state := h.cfg.Store.State
 	h.disk.check()
 	now := h.disk.get()
 	fs.AvailBytes = uint64(now.Journal + now.Floor*7/4)
+	requireJournalCopied(t, h)
+}
+
+func TestAJournalThatIsLargerThanTheRoomLeftGivesSpaceBack(t *testing.T) {
+	for _, leftBytes := range []uint64{0, 128 << 10} { // by another program; the second is half of the journal
+		h, fs := journalled(t)
+		fs.ballastCounts = true
+		h.disk.check()
+		h.disk.check()
+		fs.AvailBytes = leftBytes
+		requireJournalCopied(t, h)
+		if h.disk.lacksRoomFor(datadir.Recording) {
+			t.Errorf("with %d bytes left, deletes are refused", leftBytes)
+		}
+	}
+}
+
+func TestTheBallastShrinksWithTheJournalOnceRoomIsShort(t *testing.T) {
+	h, fs := journalled(t)
+	fs.ballastCounts = true
 	h.disk.check()
+	h.disk.check()
+	before := fs.ballastBytes
+	if err := h.cfg.Store.State.Range(1).Erase(0); err != nil {
+		t.Fatal(err)
+	}
+	fs.AvailBytes = uint64(h.disk.get().Reserve)
+	if h.disk.check(); fs.ballastBytes == 0 || fs.ballastBytes > before/8 {
+		t.Errorf("it has gone from %d bytes to %d", before, fs.ballastBytes)
+	}
+}
+
+// requireJournalCopied checks the disk, and waits for the journal to give back its garbage.
+func requireJournalCopied(t *testing.T, h *Host) {
+	h.disk.check()
+	state, now := h.cfg.Store.State, h.disk.get()
 	state.SetPolicy(h.disk.policy())
 	if err := state.Reclaim(); err != nil {
 		t.Fatal(err)
@@ -407,7 +477,7 @@ func TestNeededSnapshotsLeaveRoomForTheEndsOfHolds(t *testing.T) {
 		space       datadir.Space
 		bytes, want int64
 	}{{small, 1 << 10, 40 * mib}, {small, mib, 40 * mib}, {large, 1 << 10, 48 * mib}, {large, mib, 68 * mib}} {
-		if got := keptFromNeeded(c.space, c.bytes); got != c.want {
+		if got := c.space.Headroom(datadir.Freeing) + keptFromNeeded(c.space, c.bytes); got != c.want {
 			t.Errorf("with a reserve of %d MiB, %d bytes must leave %d MiB", c.space.Reserve/mib, c.bytes, got/mib)
 		}
 	}

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/health"
-	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/network/liveness"
+	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
 const (
@@ -33,9 +33,8 @@ const (
 func (h *Host) Health() health.State {
 	s := h.cfg.Liveness.Health()
 	s.Leaving, s.Stalled, s.Full = h.health.leaving.Load(), h.health.stalled.Load(), h.disk.isFull()
-	s.ReserveLow, s.ReserveExhausted = h.disk.low(), h.disk.exhausted()
+	s.ReserveLow, s.ReserveExhausted = h.disk.lacksRoomFor(datadir.Recording), h.disk.exhausted()
 	s.DeadLink, s.Uninformed = h.health.deadLink.Load(), h.cfg.Uninformed()
-	s.Awaits = keyspace.RangeID(h.disk.rebuilds.awaited.Load())
 	s.SlowSync = time.Duration(h.health.slowSync.Load())
 	s.HistoryRoom = time.Duration(h.history.room.Load())
 	return s
@@ -74,7 +73,7 @@ func (l *localHealth) flushStalled() bool {
 	if !pending || progress != l.flushProgress {
 		l.flushProgress, l.flushStuck = progress, 0
 	}
-	return l.flushStuck > flushStallLimit+flushSyncs*l.usual && !l.host.disk.get().ReserveExhausted()
+	return l.flushStuck > flushStallLimit+flushSyncs*l.usual && l.host.disk.get().RoomFor(datadir.Freeing) >= 0
 }
 
 // readStalled reports whether a read of the state hangs, as one of a bad sector can while writes go on.

@@ -88,7 +88,7 @@ func (b *historyBudget) review() {
 // Nodes that share a disk know nothing of each other, and each takes the others' histories for data that must stay.
 // They still settle at equal sizes, which for three nodes come to half of what nothing else needs.
 func historyBudgetBytes(disk *datadir.Space, bytes int64) int64 {
-	spare := disk.Free - disk.Promised - disk.Kept - 2*disk.Reserve
+	spare := disk.RoomFor(datadir.Keeping)
 	if spare <= 0 {
 		return 0
 	}

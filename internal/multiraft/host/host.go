@@ -100,6 +100,9 @@ type Tuning struct {
 	MergeBytes          int64  // likewise
 	SnapshotChunkBytes  int
 	SnapshotBytesPerSec int64 // and, separately, for followers catching up from the log
+	// FeignNoRoom treats half of all snapshots as if they fitted only in place of the old state. It gains nothing, and is
+	// for the simulator, whose ranges are too small to need that: see journal/headroom.md.
+	FeignNoRoom bool
 
 	// A follower installs its leader's saves while its range has InstallRangeRate writes a second, and all its node's
 	// followers together have InstallNodeRate. It still executes the entries of one save in AuditOneIn, and compares.
@@ -283,7 +286,6 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	h.compactor.start(h)
 	h.warmer.start(h)
 	h.disk.host, h.health.host, h.history.host = h, h, h
-	h.disk.rebuilds.host, h.disk.rebuilds.all = h, map[keyspace.RangeID]rebuild{}
 	h.catchUp = catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
 	h.readIndex = readindex.New(readindex.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,

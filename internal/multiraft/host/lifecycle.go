@@ -196,7 +196,7 @@ func (g *group) keepAside(view *statedb.View, why string) {
 func (g *group) erase(forGood bool) {
 	g.enter(erasing)
 	h, a := g.host, &g.applier
-	h.disk.rebuilds.noteErasure(g.id)
+	logBase := g.log.Base().Index
 	var tombstone keyspace.ReplicaID
 	if forGood {
 		tombstone = g.lastReplica()
@@ -204,6 +204,11 @@ func (g *group) erase(forGood bool) {
 	a.do(func() error {
 		if a.machine == nil {
 			return nil
+		}
+		if !forGood {
+			if err := h.cfg.Store.State.NoteVacated(g.id, logBase); err != nil {
+				return err
+			}
 		}
 		if err := a.takeMachine().Erase(tombstone); err != nil {
 			return err

@@ -129,6 +129,9 @@ func (h *Host) deliverToMissing(m *replica.Message, g *group) {
 		return
 	}
 	missing := m.Reply(replica.Missing) // once m is kept, a replica may take it and use its memory again
+	if h.disk.vacancy.isFor(m.Range) {
+		missing.Number = 1
+	}
 	if g == nil {
 		h.cfg.Observer.Event(observe.ContactedEarly, m.Range)
 		h.early.keep(m)

@@ -266,7 +266,7 @@ func (r *registry) reserve(in *incomingSnapshot, fits func() bool) reservation {
 	defer r.mu.Unlock()
 	id, replica := in.desc.ID, in.self.Replica
 	g, orphan := r.groups[id], r.orphans[id]
-	in.group = g
+	in.group, in.hasLog = g, orphan != nil && orphan.Replica == replica
 	switch {
 	case replica <= r.tombstones[id] || g != nil && replica < g.self || orphan != nil && replica < orphan.Replica:
 		return tooOld

@@ -19,7 +19,9 @@ func (g *group) SendSnapshot(to keyspace.Member) {
 	sender := g.replica
 	g.host.snapshots.Send(snapshot.Transfer{
 		Range: g.desc.Load(), To: to, Capture: g.applier.view,
-		Size: snapshot.Size{Bytes: g.applier.packedSize(), HistoryBytes: g.applier.historySize()},
+		Size: snapshot.Size{
+			Bytes: g.applier.packedSize(), HistoryBytes: g.applier.historySize(), OthersHave: sender.OthersHave(to.Replica),
+		},
 		Done: func(outcome snapshot.Outcome) {
 			if outcome == snapshot.Installed {
 				g.host.cfg.Observer.Event(observe.SnapshotSent, g.id)
@@ -30,7 +32,6 @@ func (g *group) SendSnapshot(to keyspace.Member) {
 			g.do(func(r *replica.Replica) {
 				if r == sender {
 					r.SnapshotEnded(to.Replica, outcome == snapshot.Installed, outcome == snapshot.Lost)
-					r.NoteRoom(to.Replica, outcome == snapshot.NoRoomForBoth)
 				}
 			})
 		},
@@ -52,6 +53,8 @@ type incomingSnapshot struct {
 	self  keyspace.Member
 	room  *room.Claim
 	group *group // whose state it replaces; nil for a new replica
+	// hasLog says that the replica is not new after all: its log is here as an orphan.
+	hasLog bool
 }
 
 // Reserve implements snapshot.Receiver.
@@ -68,16 +71,15 @@ func (r *snapshotReceiver) Reserve(
 		return nil, snapshot.Lost
 	}
 	in, refusal := &incomingSnapshot{host: h, desc: d, self: self}, snapshot.Failed
+	lacksRoom := false
 	fits := func() bool {
-		in.room = h.disk.claim(d.ID, bytes, in.group)
-		if in.room == nil && in.group != nil && h.snapshots.Receiving() == 0 { // other snapshots give their room back
-			if old := in.group.applier.packedSize(); h.disk.fitsOnlyInstead(d.ID, bytes, old, self.Learner) && h.disk.rebuilds.ask(d, self, bytes, bytes > old) {
-				refusal = snapshot.NoRoomForBoth
-			}
+		if in.group == nil || !h.feignsNoRoom() {
+			in.claim(bytes)
 		}
+		lacksRoom = in.room == nil
 		if in.room != nil && size.HistoryBytes > 0 { // whether a replica can be had does not depend on that
 			in.room.Release()
-			if in.room = h.disk.claim(d.ID, bytes+size.HistoryBytes, in.group); in.room == nil {
+			if in.claim(bytes + size.HistoryBytes); in.room == nil {
 				refusal = snapshot.NoRoomForHistory
 			}
 		}
@@ -85,8 +87,12 @@ func (r *snapshotReceiver) Reserve(
 	}
 	switch h.ranges.reserve(in, fits) {
 	case reserved:
-		h.disk.rebuilds.noteSnapshot(d.ID, bytes)
+		h.disk.vacancy.keepUntil(d.ID, unlimited)
 		return in, snapshot.Installed
+	case notNow:
+		if lacksRoom && in.group != nil {
+			in.group.makeRoomFor(bytes, size.OthersHave)
+		}
 	case tooOld:
 		return nil, snapshot.Lost
 	case supersedes:
@@ -101,9 +107,19 @@ func (r *snapshotReceiver) Reserve(
 	return nil, refusal
 }
 
+// claim sets aside so many bytes of the disk as the snapshot's room, which is nil if there are too few.
+func (in *incomingSnapshot) claim(bytes int64) {
+	if in.hasLog {
+		in.room = in.host.disk.claimForOrphan(bytes)
+	} else {
+		in.room = in.host.disk.claim(bytes, in.group)
+	}
+}
+
 // Cancel implements snapshot.Reservation.
 func (in *incomingSnapshot) Cancel() {
 	in.room.Release()
+	in.host.disk.vacancy.keepUntil(in.desc.ID, in.host.cfg.Runtime.Now()+vacancyTime)
 	in.host.ranges.cancel(in)
 }
 
@@ -119,6 +135,7 @@ func (in *incomingSnapshot) Install(st *statedb.Staging, done func(snapshot.Outc
 	finish := func(outcome snapshot.Outcome) {
 		in.Cancel()
 		if outcome == snapshot.Installed {
+			h.disk.vacancy.keepUntil(in.desc.ID, 0)
 			h.cfg.Observer.Event(observe.SnapshotInstalled, in.desc.ID)
 		}
 		done(outcome)

@@ -3,6 +3,7 @@ package host
 import (
 	"math"
 
+	"github.com/larchkv/larch/internal/storage/datadir"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -18,5 +19,5 @@ func (h *Host) RoomBytes() int64 {
 	if space == nil {
 		return math.MaxInt64
 	}
-	return space.Free - space.Promised - space.Kept - space.Reserve
+	return space.RoomFor(datadir.Growing)
 }

@@ -68,7 +68,7 @@ type follower struct {
 	silentSince    time.Duration // of the oldest heartbeat unanswered; zero if none
 	acked          bool          // since the last tick
 	lost           bool          // it can never work again; see Follower.Lost
-	noRoom         refusals      // of snapshots, since it last took anything; see NoteRoom
+	vacant         bool          // it has erased its state, and keeps the room for its snapshot
 
 	catchUp catchUp
 	backoff fullBackoff
@@ -178,7 +178,7 @@ func (l *leadership) noteSynced(index uint64) { l.synced, l.fleeingAt = max(l.sy
 
 // noteMatch hears that a follower has more of the log than it had.
 func (l *leadership) noteMatch(f *follower, index uint64) {
-	f.match, f.acked, f.silentSince, f.noRoom, l.idleTicks = index, true, 0, refusals{}, 0
+	f.match, f.acked, f.silentSince, l.idleTicks = index, true, 0, 0
 }
 
 func (l *leadership) noteProposal(h *entry.Header) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
@@ -72,6 +73,7 @@ func (r *Replica) takeMissed(m *Message) {
 	r.step(forgeAppendOfNobody(m.Raft, r.self, r.log.Term))
 	r.election.forgetLeader()
 	if r.log.Commit > commit {
+		r.event(observe.MissedEntriesTaken)
 		r.requestMissed(m.From)
 	}
 }

@@ -131,7 +131,7 @@ func (r *Replica) handleReady(rd raft.Ready) {
 		case pb.MsgVote, pb.MsgStorageAppend:
 		case pb.MsgStorageApply: // the dispatcher applies its entries, and reportApplied answers; see maxOfferedBytes
 		case pb.MsgSnap:
-			r.sendSnapshot(keyspace.ReplicaID(m.GetTo()))
+			r.snapshotWanted(keyspace.ReplicaID(m.GetTo()))
 		case pb.MsgApp:
 			r.leadership.sendAppend(m)
 		default:

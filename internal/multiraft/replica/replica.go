@@ -209,6 +209,7 @@ func (r *Replica) Step(m *Message) {
 	case Raft:
 		r.stepRaft(m)
 	case Missing:
+		r.noteVacant(m.From, m.Number != 0)
 		r.stepMissing(m.From)
 	case RecoveryRequest:
 		r.election.learnCommit(m)

@@ -20,6 +20,27 @@ func (r *Replica) stepMissing(id keyspace.ReplicaID) {
 	}
 }
 
+// noteVacant hears whether a member without state has erased that to make room for its snapshot.
+func (r *Replica) noteVacant(id keyspace.ReplicaID, vacant bool) {
+	if f := r.leadership.follower(id); f != nil {
+		f.vacant = vacant
+	}
+}
+
+// snapshotWanted hears from raft that a follower needs entries which have been trimmed.
+//
+// Raft takes a snapshot to end where the log began when it asked for one. The real one is later, so raft asks again if
+// the log has been trimmed meanwhile. The follower's own commit index shows whether it needs another.
+func (r *Replica) snapshotWanted(id keyspace.ReplicaID) {
+	f := r.leadership.follower(id)
+	if logReachesIt := f != nil && f.commit >= r.log.Base().Index; logReachesIt && !f.lost && !r.snapshots[id] {
+		r.leadership.snapshotEnded(f, true, false)
+		f.commit = 0 // until it says so again
+		return
+	}
+	r.sendSnapshot(id)
+}
+
 func (r *Replica) sendSnapshot(to keyspace.ReplicaID) {
 	m, ok := r.desc.Member(to)
 	if f := r.leadership.follower(to); !ok || r.snapshots[to] || f != nil && f.lost {
@@ -48,29 +69,27 @@ func (l *leadership) snapshotEnded(f *follower, installed, lost bool) {
 	if installed {
 		status, l.heartbeatSoon, l.retell, l.idleTicks, f.silentSince = raft.SnapshotFinish, true, true, 0, 0
 	}
-	f.lost = lost
+	f.lost, f.vacant = lost, f.vacant && !installed
 	l.r.rawNode().ReportSnapshot(uint64(f.Replica), status)
 }
 
-// NoteRoom reports whether a snapshot was refused only for want of room beside the member's old state. The member may not drop that,
-// since it votes. So if this lasts it counts as Lost: the range removes it, if a majority works without it, and may then add it anew.
-func (r *Replica) NoteRoom(to keyspace.ReplicaID, lacking bool) {
-	const patience = 5 * time.Second // a compaction may be about to end
-	switch f := r.leadership.follower(to); {
-	case f == nil:
-	case !lacking:
-		f.noRoom = refusals{}
-	case f.noRoom.since == 0:
-		f.noRoom.since = r.now
-	default:
-		f.noRoom.lasting = r.now >= f.noRoom.since+patience
+// OthersHave returns the last committed entry that a majority of the voters has synced, counting neither one member
+// nor any that is out of reach. It is zero if there is none, or if this replica does not lead.
+func (r *Replica) OthersHave(without keyspace.ReplicaID) (index uint64) {
+	l := r.leadership
+	if l == nil {
+		return 0
 	}
-}
-
-// refusals is an unbroken series of them.
-type refusals struct {
-	since   time.Duration
-	lasting bool
+	for i := range l.followers {
+		candidate := min(l.followers[i].match, l.synced, r.log.Commit)
+		hasIt := func(f *follower) bool {
+			return f.Replica != without && f.reachable() && !r.snapshots[f.Replica] && f.match >= candidate
+		}
+		if candidate > index && l.hasQuorum(hasIt) {
+			index = candidate
+		}
+	}
+	return index
 }
 
 func (l *leadership) sendingSnapshot() bool {

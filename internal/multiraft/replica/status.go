@@ -31,8 +31,8 @@ type Follower struct {
 	Node    keyspace.NodeID
 	Current bool          // it is keeping up through the log
 	Silent  time.Duration // for how long it has left the leader's messages unanswered
-	// Lost means that this replica will never work again: its disk was replaced, its state was set aside,
-	// or that state takes the room of the snapshot that it needs. The member must be removed; the node may get another.
+	// Lost means that this replica will never work again: its disk was replaced, or its state was set aside.
+	// The member must be removed; the node may get another.
 	Lost bool
 }
 
@@ -51,8 +51,8 @@ func (r *Replica) Status() Status {
 	s.Leading = l.quorate
 	for i := range l.followers {
 		f := &l.followers[i]
-		view := Follower{Node: f.Node, Current: l.current(f), Lost: f.lost || f.noRoom.lasting}
-		if f.silentSince != 0 && !r.snapshots[f.Replica] {
+		view := Follower{Node: f.Node, Current: l.current(f), Lost: f.lost}
+		if f.silentSince != 0 && !r.snapshots[f.Replica] && !f.vacant {
 			view.Silent = r.Runtime.Now() - f.silentSince
 		}
 		s.Followers = append(s.Followers, view)

@@ -55,16 +55,16 @@ const (
 	Installed
 	// Lost means that the member can never take a snapshot: its disk or its replica is gone.
 	Lost
-	// NoRoomForBoth is like Failed, but the snapshot would fit if the state that it is to replace were gone.
-	NoRoomForBoth
 	// NoRoomForHistory is like Failed, but the snapshot would fit if its range gave up its history.
 	NoRoomForHistory
 )
 
-// Size is about what a snapshot takes on disk.
+// Size is about what a snapshot takes on disk, and what its receiver may erase to make room.
 type Size struct {
 	Bytes        int64 // without the history
 	HistoryBytes int64
+	// OthersHave is the last entry that a majority of the voters has synced without the receiver, or zero if unknown.
+	OthersHave uint64
 }
 
 // Receiver is the node at the receiving end.

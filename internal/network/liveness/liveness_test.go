@@ -121,7 +121,7 @@ func TestPausesProlongNoEcho(t *testing.T) {
 
 func TestHeartbeatsCarryReportsAndClusterTime(t *testing.T) {
 	p := newPair(t)
-	p.nodes[2].says = Report{State: health.State{Stalled: true, Slow: health.Disk, Awaits: 3}, Directory: 7, Load: "load"}
+	p.nodes[2].says = Report{State: health.State{Stalled: true, Slow: health.Disk, HistoryRoom: 3}, Directory: 7, Load: "load"}
 	p.nodes[2].cfg.Clock.Observe(time.Hour)
 	p.expect(2*heartbeatPeriod, true, true)
 	if n := p.nodes[1]; n.Get(2).Report != p.nodes[2].says || n.Get(2).Fit() || n.changes != 1 || n.cfg.Clock.Now() < time.Hour {

@@ -8,7 +8,7 @@ func TestTheBallastHasRoomForDeletesOfStock(t *testing.T) {
 	space, err := m.CheckSpace()
 	must(t, err)
 	space.Journal = 0 // which is large beside the tiny segments of a test
-	if ballast := ballastSegments * m.cfg.SegmentBytes; space.Low() >= ballast {
-		t.Errorf("deletes are refused below %d bytes, and the ballast frees only %d", space.Low(), ballast)
+	if ballast := ballastSegments * m.cfg.SegmentBytes; space.Headroom(Recording) >= ballast {
+		t.Errorf("deletes are refused below %d bytes, and the ballast frees only %d", space.Headroom(Recording), ballast)
 	}
 }

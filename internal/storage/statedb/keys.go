@@ -17,6 +17,7 @@ import (
 //	j range tree number   a run that is in memory: the journal
 //	m range               a range's Meta
 //	t range               the newest replica that was removed from here
+//	v range               how far the log was trimmed, of a range whose state was erased to await a snapshot
 const (
 	erasuresPrefix  = 'e'
 	filesPrefix     = 'f'
@@ -24,6 +25,7 @@ const (
 	metaPrefix      = 'm'
 	probePrefix     = 'p' // only ever deleted; see checkSequence
 	tombstonePrefix = 't'
+	vacatedPrefix   = 'v'
 )
 
 func rangeKey(prefix byte, id keyspace.RangeID) []byte {

@@ -98,6 +98,9 @@ func (s *Store) RoomNeeded() int64 {
 	return s.journalBytes.Load()
 }
 
+// JournalBytes returns what RoomNeeded would be if no copy of the journal were under way.
+func (s *Store) JournalBytes() int64 { return s.journalBytes.Load() }
+
 // claimForPebble sets aside the room for a copy of the journal, or returns nil.
 func (s *Store) claimForPebble() *room.Claim {
 	return s.quota.Overdraw(s.journalBytes.Load(), s.policy.Load().JournalOverdraftBytes)

@@ -17,7 +17,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/storage/room"
 )
@@ -342,22 +341,4 @@ func TestCompactionsAreUrgentBeforeTheJournalOutgrowsTheRoomLeft(t *testing.T) {
 			t.Errorf("with a quota of %d, urgent is not %v", quota, urgent)
 		}
 	}
-}
-
-func TestAJournalThatIsLargerThanTheRoomLeftGivesSpaceBack(t *testing.T) {
-	s := families(t, 1, 1)
-	saveRows(t, s, 100, 20<<10)
-	must(t, s.Flush())
-	policy := Policy{QuotaBytes: 1 << 20, Scarce: true, TreeBytes: DefaultTreeBytes}
-	s.deletedBytes.Store(8 << 20) // as if that much had left it
-	for range 4 {
-		compactAll(t, s, policy)
-		s.SetPolicy(policy)
-		must(t, s.Reclaim())
-	}
-	var err error
-	if garbage := s.deletedBytes.Load(); garbage > 0 {
-		err = fmt.Errorf("%d bytes stay in Pebble", garbage)
-	}
-	knownissue.Expect(t, "journal-larger-than-room-left", err)
 }

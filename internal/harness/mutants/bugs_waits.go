@@ -1,0 +1,26 @@
+package main
+
+// These bugs bring back waits for a full disk or for missed splits, or end them in ways that are not safe.
+var _ = register([]bug{
+	{name: "missed-splits-await-elections", unit: "harness/sim", edits: []edit{
+		{"multiraft/replica/missed.go", "if r.leader != 0 || r.now < r.mayAskForMissedAt {", "if true {"},
+	}},
+	{name: "missed-entries-are-not-committed", unit: "multiraft/replica", edits: []edit{
+		{"multiraft/replica/missed.go", "r.log.Term, after, r.applied.Index)", "r.log.Term, after, r.log.Last().Index)"},
+	}},
+	{name: "last-copy-erased-for-room", unit: "harness/sim", edits: []edit{
+		{"multiraft/host/vacancy.go", "committed < othersHave", "committed > 0"},
+	}},
+	{name: "vacancy-keeps-no-room", unit: "harness/sim", edits: []edit{
+		{"multiraft/host/vacancy.go", "return v.bytes + v.bytes/8", "return 0"},
+	}},
+	{name: "bar-is-not-stored", unit: "harness/sim", edits: []edit{
+		{"statemachine/apply/bar.go", "m.dedup.PutUntil(m.nameToken(call), barRecord, call.Stamp)", ""},
+	}},
+	{name: "bars-take-room-for-sales", unit: "harness/sim", edits: []edit{
+		{"multiraft/replica/proposer.go", "p.roomForBars = !low", "p.roomForBars = true"},
+	}},
+	{name: "ballast-ignores-journal", unit: "multiraft/host", edits: []edit{
+		{"storage/datadir/ballast.go", "s.ballastFor(space, s.State.JournalBytes())", "s.ballastFor(space, 0)"},
+	}},
+})
