@@ -25,11 +25,19 @@ const (
 // Entries that are merely slow are not sent again, which would only lengthen the queue that they are in. An empty append
 // that follows on from them goes the same way instead. If the follower rejects that, they were lost.
 type catchUp struct {
+	// streamed is the last entry that has been sent the ordinary way, by raft or by the fast path.
+	streamed uint64
+	// broken says that the follower may have missed some of those: it has acknowledged none since it last rejected one.
+	broken     bool
+	leftBehind bool // see leaderFastPath; it has a meaning only while that is active
+
 	fetching bool // the host has a message to send
-	out      bool // entries have been given to it, and nothing is known of their fate
-	after    uint64
-	last     raftlog.EntryID // they are those from after to here
-	end      uint64          // of the log, when they were given
+	// misplaced says that the last entries which were sent this way did not follow on from the follower's log.
+	misplaced bool
+	out       bool // entries have been given to it, and nothing is known of their fate
+	after     uint64
+	last      raftlog.EntryID // they are those from after to here
+	end       uint64          // of the log, when they were given
 
 	awaitUntil time.Duration
 	askedAt    time.Duration // when the first empty append was sent after them; zero if none was
@@ -41,12 +49,22 @@ type catchUp struct {
 
 func (c *catchUp) busy(now time.Duration) bool { return c.fetching || c.out && now < c.awaitUntil }
 
+// goesOnAlone reports whether the follower is being caught up, and raft need remember nothing meanwhile.
+// It must while it is searching backwards for the place at which the two logs match.
+func (c *catchUp) goesOnAlone(now time.Duration) bool { return c.busy(now) && !c.misplaced }
+
+// streamedTo reports whether the follower can be expected to acknowledge the log up to an index, with no more help.
+func (c *catchUp) streamedTo(index uint64) bool {
+	return c.streamed == index && !c.broken && !c.out && !c.fetching
+}
+
 // takes sees each append that is to be sent, and reports whether it must go this way.
 func (c *catchUp) takes(m *pb.Message) bool {
 	if c.out || raftlog.NeedFetch(m.Entries) {
 		return true
 	}
 	if raftlog.Weight(m.Entries) < bulkyBytes {
+		c.streamed = m.GetIndex() + uint64(len(m.Entries))
 		return false
 	}
 	repeat := m.GetIndex() == c.bulkyAfter
@@ -56,25 +74,43 @@ func (c *catchUp) takes(m *pb.Message) bool {
 
 // send sends an append, or the empty one in its place.
 func (c *catchUp) send(r *Replica, m *pb.Message) {
-	var gain []*pb.Entry
+	fetch, gainBytes := r.log.Fetch(nil), int64(0)
 	if c.out {
 		m = &pb.Message{Type: m.Type, To: m.To, Term: m.Term, Commit: m.Commit, Index: new(c.last.Index), LogTerm: new(c.last.Term)}
 		if c.askedAt == 0 {
 			c.askedAt = r.now
 		}
 	} else {
+		var last raftlog.EntryID
+		fetch, last, gainBytes = r.fetchFor(m)
 		// Only the ground that the follower gains is paced, or writes as fast as the pace would keep it behind for ever.
-		end, last := r.log.Last().Index, m.Entries[len(m.Entries)-1]
-		if gain = m.Entries; c.end != 0 && m.GetIndex() == c.last.Index {
-			gain = gain[min(end-c.end, uint64(len(gain))):]
+		end, entries := r.log.Last().Index, last.Index-m.GetIndex()
+		if c.end != 0 && m.GetIndex() == c.last.Index {
+			gainBytes -= gainBytes * int64(min(end-c.end, entries)) / int64(entries)
 		}
-		c.out, c.after, c.last, c.end, c.askedAt = true, m.GetIndex(), raftlog.EntryID{Index: last.GetIndex(), Term: last.GetTerm()}, end, 0
-	}
-	if raftlog.NeedFetch(m.Entries) {
-		r.event(observe.LogFetched)
+		c.out, c.after, c.last, c.end, c.askedAt = true, m.GetIndex(), last, end, 0
 	}
 	c.fetching = true
-	r.host.CatchUp(r.wrap(m), r.log.Fetch(m.Entries), int(raftlog.Weight(gain)))
+	r.host.CatchUp(r.wrap(m), fetch, int(gainBytes))
+}
+
+// fetchFor returns the entries that an append is to carry, the last of them, and their weight.
+//
+// Of those that are only on disk raft is shown just the first (see storage.Entries), so the rest of a full message is
+// added here. An append may carry any stretch of its leader's log.
+func (r *Replica) fetchFor(m *pb.Message) (_ *raftlog.Fetch, last raftlog.EntryID, weight int64) {
+	end := m.GetIndex() + uint64(len(m.Entries))
+	if !raftlog.NeedFetch(m.Entries) {
+		last = raftlog.EntryID{Index: end, Term: m.Entries[len(m.Entries)-1].GetTerm()}
+		return r.log.Fetch(m.Entries), last, raftlog.Weight(m.Entries)
+	}
+	f := r.leadership.follower(keyspace.ReplicaID(m.GetTo()))
+	if cutDown := f.full && f.backoff.wait != 0; !cutDown {
+		end = r.log.Last().Index
+	}
+	r.event(observe.LogFetched)
+	span := r.log.Span(m.GetIndex()+1, end+1, maxMessageBytes)
+	return r.log.FetchSpan(span), span.Last(), span.Weight()
 }
 
 // CaughtUp reports that the host is sending what CatchUp was given.
@@ -89,16 +125,17 @@ func (r *Replica) CaughtUp(to keyspace.ReplicaID) {
 // acknowledged hears that the follower has the log up to an index, and reports whether that ends the wait.
 func (c *catchUp) acknowledged(index uint64) bool {
 	ends := c.out && index > c.after // or else it answers an earlier message
-	c.out = c.out && !ends
+	c.out, c.misplaced, c.broken = c.out && !ends, c.misplaced && !ends, false
 	return ends
 }
 
 // rejected hears that the follower lacks the entry at an index, on which an append followed.
 func (c *catchUp) rejected(index uint64, now time.Duration) {
+	c.broken, c.streamed = true, 0
 	switch {
 	case !c.out:
 	case index == c.after:
-		c.out = false
+		c.out, c.misplaced = false, true
 	case index == c.last.Index && c.askedAt != 0:
 		c.out, c.lag = false, min(now-c.askedAt, quiescedHeartbeatPeriod)
 	}
@@ -127,4 +164,6 @@ func (b *fullBackoff) allows(m *pb.Message, shortage, needed health.Shortage, no
 }
 
 // doubt stops waiting, since the follower's node has fallen silent or come back. Unless it has restarted, the link may only be full.
-func (c *catchUp) doubt(restarted bool) { c.out, c.awaitUntil = c.out && !restarted, 0 }
+func (c *catchUp) doubt(restarted bool) {
+	c.out, c.awaitUntil, c.broken, c.streamed = c.out && !restarted, 0, true, 0
+}

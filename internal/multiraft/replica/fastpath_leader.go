@@ -36,28 +36,67 @@ const (
 //     never falls within a term. One whose disk has gone back deposes us before it takes part again: see recovery.
 //   - It sends each entry after its predecessor, with the commit index, to the followers that are live. One
 //     that has missed an entry rejects the next, which ends the fast path, and raft then repairs its log.
+//   - A follower that is being caught up by other means is left behind, as an absent one is: it is sent nothing, and
+//     whatever it says goes to raft. So a node that returns, or is slow, does not slow the others down.
 //
 // Nothing is lost with the RawNode but its guesses about followers that are out of reach. A leader's state in Raft is
 // its log, its term and who has what, and the replica keeps all three. The new RawNode is told only those facts (see
 // restoreLeader), and must come to our commit index by its own count. If it does not, the node stops.
 type leaderFastPath struct {
-	r         *Replica
-	enteredAt uint64          // the last index, and the commit index, at that time
-	quorum    keyspace.Quorum // of the range
+	r *Replica
+	// settled is a committed entry of our term. When the fast path was entered, every follower that it carries had it.
+	settled uint64
+	quorum  keyspace.Quorum // of the range
 }
 
 func (p *leaderFastPath) active() bool { return p.r.raft == nil && p.r.leadership != nil }
 
-// mayEnter reports whether raft has nothing under way: every entry is committed, and is on every disk in reach.
+// mayEnter reports whether raft has nothing under way: every entry is committed, and is on its way to every
+// follower that the fast path would carry.
 func (p *leaderFastPath) mayEnter() bool {
 	r, l, last := p.r, p.r.leadership, p.r.log.Last().Index
 	if l == nil || r.NoFastPath || r.mayBeReady {
 		return false
 	}
-	behind := func(f follower) bool { return f.reachable() && (f.match < last || f.catchUp.fetching) }
-	replicated := r.log.Commit == last && l.synced == last && !slices.ContainsFunc(l.followers, behind)
+	behind := func(f follower) bool {
+		inStep := f.match == last || f.match >= l.readBarrier && f.catchUp.streamedTo(last)
+		return p.carries(&f) && !inStep
+	}
+	replicated := r.log.Commit == last && l.synced >= l.readBarrier && !slices.ContainsFunc(l.followers, behind)
 	settled := l.quorate && !l.transferring() && l.pastReadBarrier()
-	return replicated && settled && !r.proposer.hasProposals()
+	return replicated && settled && !r.proposer.hasProposals() && p.quorumHas(last)
+}
+
+// quorumHas reports whether the present voters have an entry on disk. A new RawNode must find the entry committed by
+// their count, though it may be the voters from before a change of members that committed it.
+func (p *leaderFastPath) quorumHas(index uint64) bool {
+	l, need := p.r.leadership, p.r.leadership.need
+	if l.synced < index {
+		need = p.r.desc.Quorum()
+	}
+	return l.followersReach(need, func(f *follower) bool { return f.match >= index })
+}
+
+// carries reports whether the fast path sends a follower its entries, or would if it were entered now.
+func (p *leaderFastPath) carries(f *follower) bool {
+	if p.active() {
+		return f.reachable() && !f.catchUp.leftBehind
+	}
+	awaitsBulk := f.catchUp.goesOnAlone(p.r.now) || p.r.snapshots[f.Replica]
+	return f.reachable() && !awaitsBulk
+}
+
+// enter lets go of raft.
+func (p *leaderFastPath) enter() {
+	r := p.r
+	p.settled, p.quorum = r.log.Commit, r.desc.Quorum()
+	for i := range r.leadership.followers {
+		f := &r.leadership.followers[i]
+		if f.catchUp.leftBehind = !p.carries(f); !f.catchUp.leftBehind {
+			p.settled = min(p.settled, f.match)
+		}
+	}
+	r.raft = nil
 }
 
 // suits reports whether the range's next entry, of these calls, can do without raft.
@@ -73,7 +112,7 @@ func (p *leaderFastPath) suits(calls []*command.Call) bool {
 		}
 	}
 	for i := range p.r.leadership.followers {
-		if f := &p.r.leadership.followers[i]; f.reachable() && (f.shortOfSpace() || p.outruns(f)) {
+		if f := &p.r.leadership.followers[i]; f.reachable() && f.shortOfSpace() || p.carries(f) && p.outruns(f) {
 			return false
 		}
 	}
@@ -137,7 +176,7 @@ func (p *leaderFastPath) append(round *Round, calls []*command.Call) bool {
 	}
 	r, l := p.r, p.r.leadership
 	if !p.active() {
-		r.raft, p.enteredAt, p.quorum = nil, r.log.Commit, r.desc.Quorum()
+		p.enter()
 	}
 	if r.log.Last().Term != r.log.Term {
 		panic(fmt.Sprintf("%v: the leader of term %d follows on from entry %+v", r.desc, r.log.Term, r.log.Last()))
@@ -154,9 +193,9 @@ func (p *leaderFastPath) append(round *Round, calls []*command.Call) bool {
 	round.add(r.log, data, own)
 	next := NextEntry{Item: own, Commit: r.log.Commit, Floor: r.trimmer.floor, Data: data}
 	for i := range l.followers {
-		if f := &l.followers[i]; f.reachable() {
+		if f := &l.followers[i]; p.carries(f) {
 			out := round.outbox(f.Node, r.host)
-			next.To = f.Replica
+			next.To, f.catchUp.streamed = f.Replica, id.Index
 			out.Items = next.Append(out.Items)
 		}
 	}
@@ -217,14 +256,14 @@ func (p *leaderFastPath) leave() {
 	p.r.reportApplied()
 }
 
-// restoreRaft returns a RawNode that has been told of every entry which a follower in reach has yet to acknowledge,
+// restoreRaft returns a RawNode that has been told of every entry which a carried follower has yet to acknowledge,
 // and of the last in any case. It must therefore find for itself which of those are committed.
 func (p *leaderFastPath) restoreRaft() *raft.RawNode {
 	r, l := p.r, p.r.leadership
 	settled := min(r.log.Commit, r.log.Last().Index-1)
 	for i := range l.followers {
-		if f := &l.followers[i]; f.reachable() {
-			settled = min(settled, max(f.match, p.enteredAt))
+		if f := &l.followers[i]; p.carries(f) {
+			settled = min(settled, max(f.match, p.settled))
 		}
 	}
 	matches := []match{{r.self, l.synced}}

@@ -23,11 +23,13 @@ func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return hard, confState(s.members), nil
 }
 
+// Entries returns just one, if that is only on disk. When a node returns, raft asks at once for all that it has missed,
+// in every range and again at each heartbeat. To make so many stand-ins would stop the leaders for seconds.
 func (s storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	if lo <= s.log.Base().Index {
 		return nil, raft.ErrCompacted
 	}
-	return s.log.Entries(lo, hi, maxBytes), nil
+	return s.log.Entries(lo, s.log.CutAtDisk(lo, hi), maxBytes), nil
 }
 
 func (s storage) Term(index uint64) (uint64, error) {

@@ -60,6 +60,22 @@ func (r *Range) Entries(lo, hi, maxBytes uint64) []*pb.Entry {
 	return append(entries, span.cached...)
 }
 
+// CutAtDisk looks at the first entry with any data, from lo up to hi. If that would be a stand-in it returns the index
+// after it, and otherwise hi.
+func (r *Range) CutAtDisk(lo, hi uint64) uint64 {
+	firstCached := r.Last().Index + 1 - uint64(len(r.cached))
+	for index := lo; index < min(hi, firstCached); index++ {
+		switch s := r.slots[index-r.base.Index-1]; {
+		case s.length() == 0:
+		case r.log.inMemory(s):
+			return hi
+		default:
+			return index + 1
+		}
+	}
+	return hi
+}
+
 // NeedFetch reports whether any of the entries is a stand-in.
 func NeedFetch(entries []*pb.Entry) bool { return slices.ContainsFunc(entries, standIn) }
 
@@ -164,8 +180,11 @@ func (r *Range) Fetch(entries []*pb.Entry) *Fetch {
 // FetchAll prepares to read every entry that the range holds.
 func (r *Range) FetchAll() *Fetch { return r.fetch(r.base.Index+1, r.Last().Index+1) }
 
-func (r *Range) fetch(lo, hi uint64) *Fetch {
-	f := &Fetch{span: r.Span(lo, hi, math.MaxUint64)}
+func (r *Range) fetch(lo, hi uint64) *Fetch { return r.FetchSpan(r.Span(lo, hi, math.MaxUint64)) }
+
+// FetchSpan prepares to read a Span that has just been made.
+func (r *Range) FetchSpan(span Span) *Fetch {
+	f := &Fetch{span: span}
 	if len(f.span.slots) > 0 {
 		// Segments are recycled oldest first, so the first keeps the rest.
 		f.from = f.span.slots[0].at.segment()
