@@ -31,9 +31,11 @@ const (
 	heartbeatPeriod = 200 * time.Millisecond
 	// echoLimit is how old an echo may be. A healthy one is up to two periods and a round trip old.
 	echoLimit = 1300 * time.Millisecond
-	// gapLimit is the longest wait for a neighbour's next heartbeat. It is overdue a little sooner.
-	gapLimit     = 3 * heartbeatPeriod
-	overdueAfter = gapLimit - heartbeatPeriod/2
+	// gapLimit is the longest wait for a neighbour's next heartbeat. It is overdue for the last overdueFor of that.
+	gapLimit, overdueFor = 3 * heartbeatPeriod, heartbeatPeriod / 2
+	// probedGapLimit replaces gapLimit under traffic, when callers are waiting and fifteen probes have been missed.
+	// It outlasts one repeat of a lost packet by TCP, and leaves a new leader half a second to answer within one.
+	probedGapLimit = 350 * time.Millisecond
 	// interestLasts is how long one Watch, by either side, keeps heartbeats flowing.
 	interestLasts = 15 * time.Second
 	// steadyAfter is how long a disk must go without a stall to count as steady.
@@ -233,7 +235,7 @@ func (t *Tracker) tick() {
 	t.mu.Lock()
 	now, period := t.cfg.Runtime.Now(), heartbeatPeriod
 	links := slices.SortedFunc(maps.Values(t.links), func(a, b *link) int { return cmp.Compare(a.node, b.node) })
-	paused := now-t.lastTick > heartbeatPeriod*3/2
+	paused := now-t.lastTick > heartbeatPeriod*3/2 || t.detector.probing && now-t.lastTick > probedGapLimit/2
 	died, due := review(links, now, paused)
 	t.lastTick = now
 	t.detector.tick(now, vitals, links)
@@ -260,6 +262,14 @@ func (t *Tracker) tick() {
 	}
 }
 
+// gapLimit is the shorter one if each end of the link was probing the other when it was last heard from.
+func (l *link) gapLimit() time.Duration {
+	if l.history != nil && l.heardAt < l.opinionUntil {
+		return probedGapLimit
+	}
+	return gapLimit
+}
+
 // review gives up the neighbours whose time has run out, and returns them, and when to look again.
 func review(links []*link, now time.Duration, paused bool) (died []keyspace.NodeID, next time.Duration) {
 	next = now + heartbeatPeriod
@@ -270,10 +280,10 @@ func review(links []*link, now time.Duration, paused bool) (died []keyspace.Node
 		if paused { // the silence is not the neighbour's fault
 			l.liveUntil, l.heardAt = max(l.liveUntil, now+echoLimit/2), max(l.heardAt, now)
 		}
-		due := l.heardAt + overdueAfter
+		due := l.heardAt + l.gapLimit() - overdueFor
 		l.Overdue = now >= due
 		if l.Overdue {
-			due = l.heardAt + gapLimit
+			due += overdueFor
 		}
 		if now >= due || now > l.liveUntil {
 			l.Live, l.Since = false, now

@@ -139,3 +139,20 @@ func TestNodesThatAreMostlyStoppedKnowItThoughNoneIsAnOutlier(t *testing.T) {
 		t.Error("a node that runs again is still starved")
 	}
 }
+
+func TestUnderTrafficASilentNodeIsMissedSoonerAndAPausedOneBlamesNobody(t *testing.T) {
+	c := newTrio()
+	blamed := 0
+	c.nodes[3].OnChange(func(keyspace.NodeID) { blamed++ })
+	c.nodes[3].process.Pause()
+	if c.Run(290 * time.Millisecond); !c.nodes[1].Get(3).Live {
+		t.Error("a node was given up sooner than TCP repeats a lost packet")
+	}
+	if c.Run(80 * time.Millisecond); c.nodes[1].Get(3).Live || c.nodes[2].Get(3).Live {
+		t.Error("a node that has been silent for 370 ms still counts as live")
+	}
+	c.nodes[3].process.Resume()
+	if c.Run(time.Second); blamed > 0 || !c.nodes[1].Get(3).Live {
+		t.Errorf("after its pause, it saw %d changes in its neighbours", blamed)
+	}
+}
