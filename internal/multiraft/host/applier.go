@@ -29,6 +29,8 @@ type applier struct {
 	jobs []job
 	// scheduled says that the applier is with a worker, or waits for one. Whoever sets it must call schedule.
 	scheduled bool
+	// waitsLow says that it waits for a worker of low priority. Whoever clears it must run or submit the applier.
+	waitsLow atomic.Bool
 
 	// These belong to the worker.
 	machine     *apply.Machine // nil once erased, or after a failure
@@ -46,6 +48,8 @@ type applier struct {
 	rereadSet   bool          // an alarm will try those again
 	saveAt      time.Duration // when an alarm will save the machine, or zero
 	announced   uint64        // the saved index that the flusher knows of
+
+	yieldSparingly func() // see makeWay
 
 	// Any goroutine may read these.
 	applied      atomic.Uint64
@@ -115,7 +119,10 @@ func (a *applier) take(w *replica.Work) {
 }
 
 // leaderChanged is told that the group has published another term or another leader.
-func (a *applier) leaderChanged() { a.queue(job{alarm: leaderAlarm}) }
+func (a *applier) leaderChanged() {
+	a.queue(job{alarm: leaderAlarm})
+	a.promote()
+}
 
 func (a *applier) queue(j job) {
 	a.mu.Lock()
@@ -143,7 +150,7 @@ func (a *applier) schedule(next *job) {
 	case a.quickWrites > 0 && len(a.claimed) == 0:
 		h.applyQueue.add(a)
 	case a.lowPriority():
-		h.pools.applyLowPriority.Submit(a)
+		a.scheduleLowPriority()
 	case next.alarm == saveByAge || next.alarm == saveBySize:
 		h.pools.save.Submit(a)
 	case next.scout != nil || next.alarm == saveWritten:
@@ -162,14 +169,6 @@ func (a *applier) release() {
 	a.mu.Lock()
 	a.scheduled = false
 	a.scheduleAndUnlock()
-}
-
-// lowPriority reports whether the replica's work should yield to the leaders'. Nobody is
-// waiting for a follower, unless it has only just transferred its leadership and still has callers.
-// But it must not fall so far behind that it would be slow to take over.
-func (a *applier) lowPriority() bool {
-	const farBytes = 4 << 20
-	return a.group.follows() && a.group.share.Idle() && a.group.host.memory.applyBacklog.Load() <= farBytes
 }
 
 // do runs f behind all that is queued. An error stops the node.
@@ -261,7 +260,9 @@ func (a *applier) runJob(j *job) error {
 	case j.work != nil:
 		return a.work(j.work)
 	case j.message != nil:
-		a.takeMessage(j.message)
+		if err := a.takeMessage(j.message); err != nil {
+			return err
+		}
 		return a.advanceHeld()
 	case j.alarm != 0:
 		return a.ring(j.alarm)
@@ -292,8 +293,9 @@ func (a *applier) ring(which alarm) error {
 	case saveWritten:
 		return a.machine.EndWrittenSave()
 	case lateSaveAlarm:
-		a.installer.alarmSet = false
+		a.installer.heardAllBefore, a.installer.alarmAt = a.installer.alarmAt, 0
 	case leaderAlarm:
+		a.askNewLeader()
 		a.stopShipping()
 	}
 	return a.advanceHeld()
@@ -418,13 +420,7 @@ func (a *applier) execute(w *replica.Work, entries []*pb.Entry) error {
 		return a.applyEntries(w, entries, &proposals)
 	}
 	for len(entries) > 0 {
-		// A follower may have a whole save's entries to execute, which must not keep a processor from the leaders.
-		writes := lookaheadWrites
-		if a.lowPriority() {
-			writes = lowPriorityWrites
-			a.group.host.cfg.Runtime.Yield()
-		}
-		n := a.lookAhead(entries, proposals, writes)
+		n := a.lookAhead(entries, proposals, a.makeWay())
 		err := a.applyEntries(w, entries[:n], &proposals)
 		worker.lookahead.Reset()
 		worker.answers.flush()

@@ -296,7 +296,9 @@ func (g *group) Publish(term uint64, leader keyspace.NodeID, r *replica.ReadStat
 		g.noteLeading(false)
 		g.applier.deposed()
 	}
-	if oldTerm != term || was != leader {
+	// A follower that has lost its leader goes on holding its entries, so that those who are elected execute theirs first.
+	awaitsElection := leader == 0 && was != g.host.self.Node
+	if (oldTerm != term || was != leader) && !awaitsElection {
 		g.applier.leaderChanged()
 	}
 	if r != nil && r.Range.IsFrozen() {

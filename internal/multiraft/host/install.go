@@ -26,7 +26,7 @@ import (
 //   - A save is installed only on the state at which it begins, and only if the entries that are held, which are
 //     committed, include its last by index and term. By Raft's log matching, the leader executed those very entries.
 //   - An admin command is never held, so every replica carries it out itself.
-//   - Held entries are executed as soon as anything needs the state: a task, a new term or a lost leader. They are also
+//   - Held entries are executed as soon as anything needs the state: a task, or a new leader. They are also
 //     executed if the save is late, or if they take too much memory. The follower rejoins at the end of the next save.
 //
 // A leader that has diverged must not pass its state off as everybody's. So a follower executes one save in
@@ -49,6 +49,7 @@ type installs struct {
 	limitBytes   int64
 	heldBytes    atomic.Int64 // of entries
 	messageBytes atomic.Int64 // of saveMessages that are queued or waiting
+	behind       behindPool
 
 	mu        sync.Mutex
 	since     time.Duration
@@ -87,7 +88,10 @@ type installer struct {
 	promised bool
 
 	backoffUntil time.Duration // no save is asked for or taken before this
-	alarmSet     bool          // an alarm will look whether the save is late
+	alarmAt      time.Duration // when an alarm will look whether the save is late, or zero
+	// heardAllBefore is the time of the last such alarm, which came through the queue behind every earlier message.
+	// Lateness is judged by that, or a follower that is behind would give up saves which are already in its queue.
+	heardAllBefore time.Duration
 
 	reviewedAt   time.Duration // see reviewLoad
 	reviewedLoad apply.Load
@@ -181,7 +185,7 @@ func (a *applier) advanceHeld() error {
 		return nil
 	}
 	lateAt := in.held[0].Committed + 2*h.cfg.shipPeriod() + savePatience
-	if in.promised && h.cfg.Runtime.Now() >= lateAt {
+	if in.promised && in.heardAllBefore >= lateAt {
 		h.cfg.Observer.Event(observe.SaveLate, a.group.id)
 		a.backOff()
 	}
@@ -189,8 +193,8 @@ func (a *applier) advanceHeld() error {
 	if !in.promised || !hasRoom {
 		return a.executeHeld(in.lastHeld())
 	}
-	if !in.alarmSet {
-		in.alarmSet = true
+	if in.alarmAt == 0 {
+		in.alarmAt = lateAt
 		h.wheel.At(lateAt, sched.Func(func() { a.queue(job{alarm: lateSaveAlarm}) }))
 	}
 	return nil
@@ -316,6 +320,14 @@ func (a *applier) dispute(why error) {
 	g.host.cfg.Observer.Event(observe.SaveDisputed, g.id)
 	g.sendSaveMessage(in.leader, saveDisputed, in.term, nil)
 	a.backOff()
+}
+
+// askNewLeader asks for saves at once, if the range was busy enough for them under its last leader.
+func (a *applier) askNewLeader() {
+	g, in := a.group, &a.installer
+	if wasBusy := in.promised || a.shipping.active(); wasBusy && g.follows() {
+		g.sendSaveMessage(g.leaderNode(), savesWanted, g.term.Load(), nil)
+	}
 }
 
 // reviewLoad asks the leader for its saves, if they would save this node enough. A save has a fixed cost, so the range

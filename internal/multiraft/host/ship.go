@@ -84,7 +84,7 @@ func (h *Host) receiveSaveMessage(from keyspace.NodeID, data []byte) error {
 }
 
 // takeMessage runs on the apply worker.
-func (a *applier) takeMessage(m *saveMessage) {
+func (a *applier) takeMessage(m *saveMessage) error {
 	g, h := a.group, a.group.host
 	defer h.installs.messageBytes.Add(-m.weight())
 	fromFollower := m.kind == savesWanted || m.kind == saveDisputed
@@ -94,10 +94,11 @@ func (a *applier) takeMessage(m *saveMessage) {
 		a.hearFromLeader(m)
 	case g.leaderNode() != h.self.Node:
 	case m.kind == savesWanted:
-		a.subscribe(m)
+		return a.subscribe(m)
 	case m.kind == saveDisputed:
 		a.settleDispute()
 	}
+	return nil
 }
 
 const (
@@ -139,10 +140,11 @@ type subscriber struct {
 
 func (s *shipping) active() bool { return len(s.subscribers) > 0 }
 
-func (a *applier) subscribe(m *saveMessage) {
+// subscribe saves at once for a new subscriber, which executes every entry until it has come to the end of some save.
+func (a *applier) subscribe(m *saveMessage) error {
 	s, cfg := &a.shipping, &a.group.host.cfg
 	if _, isMember := a.machine.Meta().Range.On(m.node); !isMember {
-		return
+		return nil
 	}
 	if s.term != m.term {
 		a.stopShipping()
@@ -150,11 +152,16 @@ func (a *applier) subscribe(m *saveMessage) {
 	if !s.active() {
 		a.saveAt = 0 // the alarm that is set may be too late
 	}
+	before := len(s.subscribers)
 	s.subscribers = slices.DeleteFunc(s.subscribers, func(old subscriber) bool { return old.node == m.node })
 	until := cfg.Runtime.Now() + leasePeriods*cfg.shipPeriod() + savePatience
 	s.subscribers = append(s.subscribers, subscriber{m.node, until})
 	s.term = m.term
 	a.machine.OnSave(a.ship)
+	if isNew := len(s.subscribers) > before; isNew {
+		return a.machine.Save()
+	}
+	return nil
 }
 
 func (a *applier) stopShipping() {
