@@ -1,47 +1,134 @@
 package host
 
 import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
 
-// indexReaders make enough small reads at once to keep a disk busy.
-const indexReaders = 4
+const (
+	// indexReaders make enough small reads at once to keep a disk busy.
+	indexReaders = 4
 
-// warmer brings the files of the ranges that the node leads into memory; see statedb.Store.PlanWarmUp.
-// Pages have one reader, which takes at most a core. It has no low priority, since a busy node needs it most:
-// a page that it loads costs a fifth of the CPU of a look-up that misses.
+	// Loading the buffer pool may take one part in so many of a node's cores, and never more than one core. It is needed
+	// just when they are scarce, as after another node's death, and takes some seconds to repay its cost.
+	loadingShare, pressedLoadingShare = 4, 32
+	// A node is pressed while its tasks wait for longer than this.
+	pressedDelay = 2 * time.Millisecond
+	// The loader works ahead of its share by up to loadingCredit, so as to need few timers. It rests for maxRest at most,
+	// since work that took so long was waiting for something else than a processor.
+	loadingCredit, maxRest = 2 * time.Millisecond, 500 * time.Millisecond
+
+	// expectationLasts is for how long one PrepareToLead keeps a range warm.
+	expectationLasts = 5 * time.Second
+)
+
+// warmer brings the files of the ranges that the node leads, or is about to, into memory; see statedb.Store.PlanWarmUp.
 type warmer struct {
-	planner *sched.Serial
-	indexes [indexReaders]*sched.Serial
-	pages   *sched.Serial
+	host         *Host
+	planner      *sched.Serial
+	indexes      [indexReaders]*sched.Serial
+	kernel, pool *sched.Serial
+	poolMemory   sortedrun.Warmer
+	resting      atomic.Bool // a timer will wake the pool's loader
+
+	mu sync.Mutex
+	// paidAt is when the time that has gone into the buffer pool will be within its share.
+	paidAt        time.Duration
+	expectedUntil map[keyspace.RangeID]time.Duration
 }
 
 func (w *warmer) start(h *Host) {
 	store, rt := h.cfg.Store.State, h.cfg.Runtime
-	var memory sortedrun.Warmer
-	w.pages = sched.NewSerial(rt.Pool("warm-pages", 1), func() {
-		if store.WarmPages(&memory) {
-			w.pages.Wake()
+	w.host, w.expectedUntil = h, map[keyspace.RangeID]time.Duration{}
+	w.pool = sched.NewSerial(rt.Pool("warm-pages", 1), w.loadPool)
+
+	disk := rt.DiskPool("warm-up", indexReaders+2)
+	var kernelMemory sortedrun.Warmer
+	w.kernel = sched.NewSerial(disk, func() {
+		if store.WarmKernel(&kernelMemory) {
+			w.kernel.Wake()
+			w.pool.Wake()
 		}
 	})
-	pool := rt.DiskPool("warm-up", indexReaders+1)
 	for i := range w.indexes {
-		w.indexes[i] = sched.NewSerial(pool, func() {
+		w.indexes[i] = sched.NewSerial(disk, func() {
 			if store.WarmIndex() {
 				w.indexes[i].Wake()
 			} else {
-				w.pages.Wake()
+				w.kernel.Wake()
 			}
 		})
 	}
-	w.planner = sched.NewSerial(pool, func() {
-		if hasWork := store.PlanWarmUp(); hasWork {
-			for _, reader := range w.indexes {
-				reader.Wake()
-			}
+	w.planner = sched.NewSerial(disk, w.plan)
+}
+
+func (w *warmer) plan() {
+	began := w.host.cfg.Runtime.Now()
+	w.mu.Lock()
+	maps.DeleteFunc(w.expectedUntil, func(_ keyspace.RangeID, until time.Duration) bool { return began > until })
+	expected := slices.Sorted(maps.Keys(w.expectedUntil))
+	w.mu.Unlock()
+	if hasWork := w.host.cfg.Store.State.PlanWarmUp(expected...); hasWork {
+		for _, reader := range w.indexes {
+			reader.Wake()
 		}
-	})
+	}
+	w.charge(began) // planning also makes the room that the loader will use
+}
+
+func (w *warmer) loadPool() {
+	rt := w.host.cfg.Runtime
+	if began := rt.Now(); !w.resting.Load() && w.host.cfg.Store.State.WarmPool(&w.poolMemory) {
+		rest := w.charge(began)
+		if rest <= loadingCredit {
+			w.pool.Wake()
+			return
+		}
+		w.resting.Store(true)
+		rt.After(rest, func() {
+			w.resting.Store(false)
+			w.pool.Wake()
+		})
+	}
+}
+
+// charge counts work on the buffer pool that began at a time and has just ended. It returns how long the loader must rest.
+func (w *warmer) charge(began time.Duration) (rest time.Duration) {
+	h, share := w.host, time.Duration(loadingShare)
+	if h.admission.Delay() > pressedDelay {
+		share = pressedLoadingShare
+	}
+	now := h.cfg.Runtime.Now()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.paidAt = min(max(w.paidAt, began)+(now-began)*share/time.Duration(max(1, h.cfg.Cores)), now+maxRest)
+	return w.paidAt - now
+}
+
+// PrepareToLead brings a range's files into memory, and reports whether they are there. The caller asks again until then.
+func (h *Host) PrepareToLead(id keyspace.RangeID) (ready bool) {
+	g, w := h.ranges.group(id), &h.warmer
+	if g == nil {
+		return true
+	}
+	if rows := g.applier.shared.Load(); rows == nil || !rows.HasFiles() {
+		return true
+	}
+	w.mu.Lock()
+	_, wasExpected := w.expectedUntil[id]
+	w.expectedUntil[id] = h.cfg.Runtime.Now() + expectationLasts
+	w.mu.Unlock()
+	if !wasExpected {
+		w.planner.Wake()
+	}
+	return h.cfg.Store.State.IsWarm(id)
 }
 
 // noteLeading tells the store whether the group's rows will be read here.

@@ -78,8 +78,9 @@ func (n *node) open() {
 
 // warm brings the files of the ranges that are served into the buffer pool.
 func (n *node) warm() {
-	n.env.Store.PlanWarmUp()
-	for warmer := new(sortedrun.Warmer); n.env.Store.WarmIndex() || n.env.Store.WarmPages(warmer); {
+	store := n.env.Store
+	store.PlanWarmUp()
+	for warmer := new(sortedrun.Warmer); store.WarmIndex() || store.WarmKernel(warmer) || store.WarmPool(warmer); {
 	}
 }
 

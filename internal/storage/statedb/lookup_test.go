@@ -28,7 +28,7 @@ func findRow(r *Range, key []byte, use func(value []byte) error) error {
 
 func warm(s *Store) {
 	s.PlanWarmUp()
-	for warmer := new(sortedrun.Warmer); s.WarmIndex() || s.WarmPages(warmer); {
+	for warmer := new(sortedrun.Warmer); s.WarmIndex() || s.WarmKernel(warmer) || s.WarmPool(warmer); {
 	}
 }
 

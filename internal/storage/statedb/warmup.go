@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/storage/bufferpool"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
@@ -12,25 +13,32 @@ import (
 // The warm-up reads the files of the ranges that are served from end to end: after a start, after an election, and
 // after each compaction. Look-ups would bring the same pages into memory, but one at a time and for minutes.
 //
-// Indexes come first, since a look-up must wait for all of one. Then rows go to the buffer pool, the smallest runs first,
-// since those have the busiest rows. They take only the room that is free, so each file is tried just once.
-// What finds none is left in the kernel's page cache, and so are carts and recent ids, whose pages are seldom read twice.
+// A file goes through three stages, the smallest runs first, since those have the busiest rows:
+//
+//   - Its index is loaded, since a look-up must wait for all of one.
+//   - Its pages go to the kernel's page cache. That costs little CPU, and spares each look-up a wait for the disk.
+//   - Its rows go to the buffer pool. That costs much CPU, and spares each look-up only a system call, so the caller
+//     paces it. They take only the room that is free, so each file is tried just once. Carts and ids stay with the
+//     kernel, since their pages are seldom read twice.
 
 // warmStage is what a file needs next.
 type warmStage int
 
 const (
 	warmIndex warmStage = iota
-	warmPool
 	warmKernel
+	warmPool
 	warmStages
 )
 
 type warmUp struct {
 	mu     sync.Mutex
 	queues [warmStages][]warmJob
-	// kernelBytes is how much more the kernel may be asked to cache, until all the queues have been empty.
+	// kernelBytes is how much more the kernel may be asked to cache, until its stage has run out of files.
 	kernelBytes int64
+
+	// expected is the ranges that the last plan took for served, though they are not yet.
+	expected []keyspace.RangeID
 
 	planned []warmJob        // scratch of PlanWarmUp
 	runs    []*sortedrun.Run // likewise
@@ -39,18 +47,20 @@ type warmUp struct {
 // warmJob is what is left to do for one file.
 type warmJob struct {
 	run      *sortedrun.Run
+	owner    keyspace.RangeID
 	tree     Tree
 	runBytes int64 // of all the files of its run
 	offset   int64
 }
 
-// PlanWarmUp notes which files are served, and queues the new ones for WarmIndex and WarmPages.
+// PlanWarmUp notes which files are served, and queues the new ones for WarmIndex, WarmKernel and WarmPool.
+// The ranges that are expected to be served, which must be in order, count as if they were.
 // It should be called about twice a second, and when a range with files begins to be served. Calls must not overlap.
-func (s *Store) PlanWarmUp() (queued bool) {
+func (s *Store) PlanWarmUp(expected ...keyspace.RangeID) (queued bool) {
 	w := &s.warmUp
 	s.mu.Lock()
 	for _, r := range s.ranges {
-		if r.served.Load() {
+		if _, isExpected := slices.BinarySearch(expected, r.id); isExpected || r.served.Load() {
 			w.planned = r.appendWarmJobs(w.planned)
 		}
 	}
@@ -68,11 +78,26 @@ func (s *Store) PlanWarmUp() (queued bool) {
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.queues[warmPool])+len(w.queues[warmKernel]) == 0 {
+	if len(w.queues[warmIndex])+len(w.queues[warmKernel]) == 0 {
 		w.kernelBytes = 2 * s.cfg.MemoryBytes // the page cache is seldom larger
 	}
 	w.queues[warmIndex] = append(w.queues[warmIndex], added...)
+	w.expected = expected
 	return len(added) > 0
+}
+
+// IsWarm reports whether the warm-up is through with a range that it has been told to expect.
+func (s *Store) IsWarm(id keyspace.RangeID) bool {
+	w := &s.warmUp
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, queue := range w.queues {
+		if slices.ContainsFunc(queue, func(job warmJob) bool { return job.owner == id }) {
+			return false
+		}
+	}
+	_, wasPlanned := slices.BinarySearch(w.expected, id)
+	return wasPlanned
 }
 
 // appendWarmJobs appends one for each file in which keys are looked up. The history is only ever scanned.
@@ -82,7 +107,7 @@ func (r *Range) appendWarmJobs(jobs []warmJob) []warmJob {
 			if run := layers[:runLength(layers)]; run[0].InFile() {
 				runBytes := sum(run).bytes
 				for i := range run {
-					jobs = append(jobs, warmJob{run: run[i].Run, tree: t, runBytes: runBytes})
+					jobs = append(jobs, warmJob{run: run[i].Run, owner: r.id, tree: t, runBytes: runBytes})
 				}
 			}
 		}
@@ -102,50 +127,65 @@ func (s *Store) WarmIndex() (more bool) {
 	}
 	if job.tree == Rows {
 		job.run.WarmIndex(bufferpool.Lasting)
-		w.add(warmPool, job)
-		return true
+	} else {
+		job.run.WarmIndex(bufferpool.Passing)
 	}
-	job.run.WarmIndex(bufferpool.Passing)
-	if !job.run.IsArchive() { // its pages would crowd out those that are read more
+	if job.tree == Rows || !job.run.IsArchive() { // its pages would crowd out those that are read more
 		w.add(warmKernel, job)
 	}
 	return true
 }
 
-// WarmPages makes one read of pages, and reports whether any was due.
-func (s *Store) WarmPages(warmer *sortedrun.Warmer) (more bool) {
+// WarmKernel has the kernel cache some pages, and reports whether any were due.
+func (s *Store) WarmKernel(warmer *sortedrun.Warmer) (more bool) {
 	w := &s.warmUp
-	if job, due := w.next(warmPool); due {
-		if hadRoom := warmer.IntoPool(job.run, job.offset); !hadRoom {
-			w.leaveToKernel(job)
-		}
-		return true
-	}
 	job, due := w.next(warmKernel)
-	if due {
+	if !due {
+		return false
+	}
+	if w.kernelTakes(min(sortedrun.WarmBytes, job.run.PageBytes()-job.offset)) {
 		warmer.IntoKernel(job.run, job.offset)
+	}
+	if job.tree == Rows && job.isLastRead() {
+		job.offset = 0
+		w.add(warmPool, job)
+	}
+	return true
+}
+
+func (w *warmUp) kernelTakes(bytes int64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.kernelBytes -= bytes
+	return w.kernelBytes >= 0
+}
+
+// WarmPool loads some pages into the buffer pool, and reports whether any were due.
+func (s *Store) WarmPool(warmer *sortedrun.Warmer) (more bool) {
+	w := &s.warmUp
+	job, due := w.next(warmPool)
+	if due && !warmer.IntoPool(job.run, job.offset) {
+		w.mu.Lock()
+		w.queues[warmPool] = nil // the pool is full
+		w.mu.Unlock()
 	}
 	return due
 }
+
+func (job *warmJob) isLastRead() bool { return job.offset+sortedrun.WarmBytes >= job.run.PageBytes() }
 
 // next takes the first read out of a stage's queue.
 func (w *warmUp) next(stage warmStage) (job warmJob, due bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.kernelBytes <= 0 {
-		w.queues[warmKernel] = nil
-	}
 	if len(w.queues[stage]) == 0 {
 		return job, false
 	}
 	first := &w.queues[stage][0]
 	job = *first
 	first.offset += sortedrun.WarmBytes
-	if stage == warmIndex || first.offset >= job.run.PageBytes() || !job.run.IsServed() {
+	if stage == warmIndex || job.isLastRead() || !job.run.IsServed() {
 		*first, w.queues[stage] = warmJob{}, w.queues[stage][1:]
-	}
-	if stage == warmKernel {
-		w.kernelBytes -= min(sortedrun.WarmBytes, job.run.PageBytes()-job.offset)
 	}
 	return job, true
 }
@@ -154,12 +194,4 @@ func (w *warmUp) add(stage warmStage, job warmJob) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.queues[stage] = append(w.queues[stage], job)
-}
-
-// leaveToKernel gives up loading the pool, which had no room for a job.
-func (w *warmUp) leaveToKernel(refused warmJob) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.queues[warmKernel] = append(append(w.queues[warmKernel], refused), w.queues[warmPool]...)
-	w.queues[warmPool] = nil
 }
