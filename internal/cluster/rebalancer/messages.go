@@ -21,6 +21,8 @@ const (
 	askFigures                 // rangeID: from the leader of its left neighbour, which may want to merge
 	figures                    // rangeID, yes (it is willing), weight (as it counts for splits), load (all that it holds)
 	summons                    // rangeID: askFigures, and bring it to its left neighbour's copyset, for me to lead
+
+	preparing // rangeID: I will consent to lead it once its files are in memory, so ask again
 )
 
 // role is a node's part in a move or a transfer.
@@ -79,7 +81,9 @@ func (s *Rebalancer) handle(from keyspace.NodeID, m message) {
 	case loadReport:
 		s.nodePool.hear(from, placement.Node{Closed: !m.yes, Load: m.load})
 	case offer:
-		s.send(from, s.receiver.consider(m))
+		s.send(from, s.receiver.answerOffer(m))
+	case preparing:
+		s.mover.hearPreparing(from, m.rangeID)
 	case consent:
 		s.mover.answered(from, m)
 	case withdraw:

@@ -29,7 +29,8 @@ type move struct {
 	agreed     bool
 
 	began, offered, stepped time.Duration
-	changing                bool // a change of members awaits its outcome
+	waited                  time.Duration // before began, for its transferee to prepare
+	changing                bool          // a change of members awaits its outcome
 }
 
 // party is a node whose load a move changes.
@@ -117,6 +118,7 @@ func (v *mover) answered(from keyspace.NodeID, answer message) {
 	}
 	if !answer.yes {
 		v.abandon(m)
+		v.noteDeclined(m, from)
 		v.refusedUntil[from] = v.now() + refusalPause
 		return
 	}

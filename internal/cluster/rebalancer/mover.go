@@ -40,6 +40,8 @@ type mover struct {
 	polling      bool
 	refusedUntil map[keyspace.NodeID]time.Duration // until when a node that refused an offer is not asked again
 	inheriting   map[keyspace.RangeID]bool
+
+	decliningUntil map[keyspace.NodeID]time.Duration // see declineLasts
 }
 
 // repair plans a move for each range that is not as it should be: first those
@@ -108,6 +110,7 @@ func (v *mover) balance(led []*ledRange) {
 	if v.receiver.current.Led[placement.Rate] >= busyRate {
 		plans, transfers = 1, 1+len(led)/busyShare
 	}
+	v.spareDeclining()
 	candidates := v.candidates(led)
 	for _, w := range candidates[:min(len(candidates), maxFruitless)] {
 		if v.view.Sound(&w.Range) {

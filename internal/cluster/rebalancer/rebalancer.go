@@ -68,6 +68,7 @@ type Host interface {
 	Merge(left, right *keyspace.Descriptor, done func(error))
 	Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done func(error))
 	Transfer(id keyspace.RangeID, to keyspace.NodeID)
+	PrepareToLead(keyspace.RangeID) (ready bool)
 	Measure(id keyspace.RangeID, done func(middle string, err error))
 	Verify(id keyspace.RangeID, awaited bool, done func(host.Verdict, error))
 }

@@ -76,6 +76,7 @@ type Stats struct {
 	// Calls are under way. New ones are refused if too many are while tasks wait for longer than they should.
 	Calls      int64
 	QueueDelay time.Duration
+	Shedding   bool // some have been refused for that in the last second
 
 	Replicas, Leaders        int
 	LogBytes, StateBytes     int64
@@ -101,7 +102,7 @@ func (h *Host) Stats() Stats {
 		State: own, Overdue: own.Stalled || h.cfg.Store.Log.Stuck() > stallLimit,
 		ApplyBehind: behind || full, LogBehind: h.janitor.logOverBudget.Load() || h.logBacklogged(),
 		CompactionBehind: h.cfg.Store.State.CompactionBehind(),
-		Calls:            h.underWay(), QueueDelay: h.admission.Delay(),
+		Calls:            h.underWay(), QueueDelay: h.admission.Delay(), Shedding: h.admission.Shedding(),
 		Replicas: h.ranges.size(), Leaders: int(h.counts.leaders.Load()),
 		LogBytes: h.cfg.Store.Log.Bytes(), StateBytes: h.cfg.Store.State.Bytes(),
 		DiskFreeBytes: disk.Free, DiskBytes: disk.Total,

@@ -1,0 +1,82 @@
+package rebalancer
+
+import (
+	"maps"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/placement"
+)
+
+// This file decides when a node takes over a range that has callers, for the sake of balance.
+//
+// It first brings the range's files into memory, and answers each repeat of the offer that it is preparing. So a node
+// that comes back with cold caches gets its leaderships just as fast as it can warm them, and no caller waits for that.
+
+const (
+	// servedRate is the commands a second from which a range's next leader prepares for it.
+	servedRate = 10
+	// maxPreparation is how long a range's leader waits for that. The range can be neither split nor moved meanwhile.
+	maxPreparation = 10 * time.Second
+	// declineLasts is how long a node that has declined such a range is offered none. Otherwise one that is catching up,
+	// and leads nothing, would draw every offer, and the others would never even out their loads.
+	declineLasts = time.Second
+)
+
+// answerOffer is consider, with those further conditions. The pieces of a hot range cannot wait for them.
+func (r *receiver) answerOffer(o message) message {
+	if o.role != lead || o.yes || o.weight[placement.Rate] < servedRate {
+		return r.consider(o)
+	}
+	answer := message{kind: consent, rangeID: o.rangeID, role: lead}
+	switch p, isRepeat := r.promises[o.rangeID]; {
+	case r.cfg.Host.Stats().Shedding: // its load counts only what it admits, so it seems to have the least
+		r.forget(o.rangeID)
+	case isRepeat && p.role == lead:
+		p.until = r.now() + restTime
+		r.promises[o.rangeID], answer.yes = p, true
+		answer.load = placement.Load{Held: r.current.Held, Led: r.current.Led.Plus(-1, p.weight.Leading())}
+	default:
+		answer = r.consider(o)
+	}
+	if answer.yes && !r.cfg.Host.PrepareToLead(o.rangeID) {
+		answer.kind = preparing
+	}
+	return answer
+}
+
+// hearPreparing gives a transferee more time.
+func (v *mover) hearPreparing(from keyspace.NodeID, id keyspace.RangeID) {
+	w := v.ledRanges[id]
+	if w == nil || w.move == nil || w.move.transferee != from || w.move.agreed {
+		return
+	}
+	m := w.move
+	if m.waited += v.now() - m.began; m.waited > maxPreparation {
+		v.abandon(m)
+		return
+	}
+	m.began = v.now()
+	m.party(v.cfg.Node).answered = false // so that our own promise is renewed, and our load is as fresh as theirs
+}
+
+// noteDeclined hears that a party has refused a move.
+func (v *mover) noteDeclined(m *move, by keyspace.NodeID) {
+	if by != m.transferee || m.weight[placement.Rate] < servedRate {
+		return
+	}
+	if v.decliningUntil == nil {
+		v.decliningUntil = map[keyspace.NodeID]time.Duration{}
+	}
+	v.decliningUntil[by] = v.now() + declineLasts
+}
+
+// spareDeclining keeps this round's balancing from the nodes that have lately declined a leadership.
+func (v *mover) spareDeclining() {
+	maps.DeleteFunc(v.decliningUntil, func(_ keyspace.NodeID, until time.Duration) bool { return v.now() >= until })
+	for id := range v.decliningUntil {
+		if n := v.view.Nodes[id]; n != nil {
+			n.Slow = true
+		}
+	}
+}
