@@ -53,6 +53,11 @@ func (c *catchUp) busy(now time.Duration) bool { return c.fetching || c.out && n
 // It must while it is searching backwards for the place at which the two logs match.
 func (c *catchUp) goesOnAlone(now time.Duration) bool { return c.busy(now) && !c.misplaced }
 
+// expectsRejection reports whether it is no news that the follower lacks the entry at an index.
+func (c *catchUp) expectsRejection(index uint64, now time.Duration) bool {
+	return c.busy(now) && c.broken && index != c.after && index != c.last.Index
+}
+
 // streamedTo reports whether the follower can be expected to acknowledge the log up to an index, with no more help.
 func (c *catchUp) streamedTo(index uint64) bool {
 	return c.streamed == index && !c.broken && !c.out && !c.fetching

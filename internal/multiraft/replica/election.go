@@ -41,6 +41,7 @@ type election struct {
 	campaignAt   time.Duration // without one
 	backoff      time.Duration
 	leaderlessAt time.Duration
+	leaveAt      time.Duration // our turn to give up the leadership, once the node is stopping
 	// Raft ignores a leader's MsgTimeoutNow while a change of members is
 	// still to be applied, so we repeat it for as long as that leader waits.
 	transferTerm  uint64
@@ -170,9 +171,23 @@ func (e *election) observe(m *Message) bool {
 		}
 		if !end.Before(r.log.Last()) { // it can have our vote, so give it time to win
 			e.campaignAt = max(e.campaignAt, r.now+sched.Jitter(r.Runtime, campaignGap))
+		} else if e.isOnlyOneToWin() {
+			e.campaignAt = r.now
 		}
 	}
 	return true
+}
+
+// isOnlyOneToWin is for when a candidate's log has proved worse than ours. It reports whether the two of us are all the
+// voters in reach, and we are merely waiting for our first turn.
+func (e *election) isOnlyOneToWin() bool {
+	r, others := e.r, 0
+	for _, m := range r.desc.Members {
+		if n := r.host.Neighbour(m.Node); !m.Learner && m.Replica != r.self && n.Live && !n.Overdue {
+			others++
+		}
+	}
+	return others == 1 && r.leader == 0 && e.backoff == campaignGap && r.now < e.leaderlessAt+campaignGap
 }
 
 // hearLeader notes an append or a heartbeat from a process that leads, and the floor for trimming that it gave.

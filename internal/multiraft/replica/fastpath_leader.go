@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/health"
@@ -197,6 +198,8 @@ func (p *leaderFastPath) append(round *Round, calls []*command.Call) bool {
 			out := round.outbox(f.Node, r.host)
 			next.To, f.catchUp.streamed = f.Replica, id.Index
 			out.Items = next.Append(out.Items)
+		} else if f.catchUp.busy(r.now) {
+			f.acked = true // it needs no heartbeat, which would end the fast path, until its catch-up is overdue
 		}
 	}
 	return true
@@ -226,6 +229,14 @@ func (r *Replica) Acknowledge(round *Round, ack *Item) bool {
 		r.dispatcher.dispatchCommitted()
 	}
 	return true
+}
+
+// ignores reports whether a message only repeats that a follower which has been left behind lacks entries. It rejects
+// each that was on its way, and raft would have to be restored for each. Any message may be lost, so this is safe.
+func (p *leaderFastPath) ignores(m *Message) bool {
+	f, in := p.r.leadership.follower(m.From), m.Raft
+	isRejection := in.GetType() == pb.MsgAppResp && in.GetReject() && in.GetTerm() == p.r.log.Term
+	return isRejection && p.active() && f != nil && f.catchUp.expectsRejection(in.GetIndex(), p.r.now)
 }
 
 // RoundSynced tells a leader, in a step, that an entry which it made in a round is on its disk.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -174,9 +173,7 @@ func (c *recovery) advance() {
 	}
 	heardAll := len(c.unheard()) == 0 && !c.hopeless()
 	if heardAll && s.rejoinAt == 0 {
-		// Multiples of the golden ratio spread any run of ids evenly, where random times would bunch.
-		delay, _ := bits.Mul64(uint64(r.desc.ID)*0x9e3779b97f4a7c15, uint64(r.RejoinSpread))
-		s.rejoinAt = r.now + time.Duration(delay)
+		s.rejoinAt = r.now + r.turnWithin(max(r.RejoinSpread, r.busySpread(maxRejoinSpread)))
 	}
 	switch {
 	case heardAll && r.now < s.rejoinAt && c.othersSuffice():

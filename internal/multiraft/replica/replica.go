@@ -234,6 +234,9 @@ func (r *Replica) stepRaft(m *Message) {
 	case recovering:
 		return // we do not know what we may have promised
 	case leading:
+		if r.leaderFast.ignores(m) {
+			return
+		}
 		r.leadership.observe(m)
 	case following:
 		if !r.election.observe(m) {

@@ -68,7 +68,7 @@ func (l *leadership) beginTransfer(f *follower) {
 // so leaderships cannot go round.
 func (l *leadership) seekTransferee() {
 	r, own := l.r, l.r.host.Health()
-	if !own.Ailing() {
+	if !own.Ailing() || own.Leaving && !own.Stalled && l.awaitsTurnToLeave() {
 		return
 	}
 	for i := range l.followers {
@@ -81,6 +81,13 @@ func (l *leadership) seekTransferee() {
 			return
 		}
 	}
+}
+
+// awaitsTurnToLeave reports whether a leader whose node is stopping should lead a little longer. An idle one never does.
+func (l *leadership) awaitsTurnToLeave() bool {
+	r := l.r
+	r.election.leaveAt = cmp.Or(r.election.leaveAt, r.now+r.turnWithin(r.busySpread(maxLeaveSpread)))
+	return r.now < r.election.leaveAt && !l.quiesced()
 }
 
 // advanceTransfer carries a transfer forward, and starts one if this node should not lead.

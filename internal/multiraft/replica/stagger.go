@@ -1,0 +1,29 @@
+package replica
+
+import (
+	"math/bits"
+	"time"
+)
+
+// At an election, each replica of a busy range executes the entries that it was holding for a save, and the range's
+// callers wait. Hundreds of elections at once overload the nodes. So those that a node causes by choice take turns.
+
+const (
+	// busyElectionCost is how many times as long as Settings.RejoinSpread allows an election needs in a busy range.
+	busyElectionCost = 8
+	// A node that has rebooted spreads its elections over maxRejoinSpread for that reason, and one that is stopping over
+	// maxLeaveSpread. The latter leaves the last transfers half of the time that the node waits for them.
+	maxRejoinSpread, maxLeaveSpread = 4 * time.Second, 1500 * time.Millisecond
+)
+
+// busySpread returns the time that elections in all of the node's ranges need if those are busy, up to a limit.
+func (r *Replica) busySpread(limit time.Duration) time.Duration {
+	return min(busyElectionCost*r.RejoinSpread, limit)
+}
+
+// turnWithin returns this range's turn, in a time that all of the node's ranges share.
+func (r *Replica) turnWithin(spread time.Duration) time.Duration {
+	// Multiples of the golden ratio spread any run of ids evenly, where random times would bunch.
+	turn, _ := bits.Mul64(uint64(r.desc.ID)*0x9e3779b97f4a7c15, uint64(spread))
+	return time.Duration(turn)
+}
