@@ -29,12 +29,15 @@ type janitor struct {
 	commands    uint64
 	lull        sched.Lull
 	activity    activity // at the last pass
+	syncs       uint64   // likewise
 }
 
-// activity changes whenever anything happens to a node's replicas.
+// activity changes whenever a node's replicas have done enough to need looking after.
 type activity struct {
-	syncs, commands, flushes uint64
-	stateBytes, leaders      int64
+	commands          uint64
+	replicas          int
+	leaders, stateMiB int64
+	head              uint32 // of the log
 }
 
 func (j *janitor) start(h *Host) {
@@ -109,12 +112,14 @@ func (j *janitor) pass() {
 
 // mayRest reports whether this pass may leave out the chores that visit every replica.
 func (j *janitor) mayRest() bool {
-	h, before := j.host, j.activity
-	j.activity = activity{
-		syncs: h.cfg.Store.Syncs(), commands: h.counts.commands(), flushes: h.flusher.flushes.Load(),
-		stateBytes: h.cfg.Store.State.Bytes(), leaders: h.counts.leaders.Load(),
+	const routineSyncs = 4 // between two passes, for checksums and marks
+	h, before, syncsBefore := j.host, j.activity, j.syncs
+	j.syncs, j.activity = h.cfg.Store.Syncs(), activity{
+		commands: h.counts.commands(), replicas: h.ranges.size(), leaders: h.counts.leaders.Load(),
+		stateMiB: h.cfg.Store.State.Bytes() >> 20, head: h.cfg.Store.Log.Head(),
 	}
-	return !j.lull.Due(h.cfg.Runtime.Now(), j.activity != before || h.disk.tight(), h.ranges.size())
+	active := j.activity != before || j.syncs > syncsBefore+routineSyncs || h.disk.tight()
+	return !j.lull.Due(h.cfg.Runtime.Now(), active, j.activity.replicas)
 }
 
 func (j *janitor) reviewDeferredFlush() {

@@ -79,6 +79,8 @@ type Network struct {
 	cfg        Config
 	neighbours Neighbours
 	routes     sync.Map // keyspace.NodeID to *route
+	// detoursEnd is when the latest detour lapses. After that, DeadLinks need not visit a route to every node.
+	detoursEnd atomic.Int64
 }
 
 // route is how we deal with one node. A way is the node in between, or zero for the direct link.
@@ -252,6 +254,9 @@ func (n *Network) take(from, way keyspace.NodeID, k kind, body []byte) error {
 		if in.Fixed() == n.neighbours.Boot() {
 			r.hear(way, k, n.cfg.Runtime)
 		}
+		if way != 0 {
+			n.detoursEnd.Store(int64(n.cfg.Runtime.Now() + detourLasts))
+		}
 	case other:
 		run, topic := in.Fixed(), peer.Topic(in.Byte())
 		if run != 0 && run == r.vetted.Load() && in.Err() == nil && !slices.Contains(topics[:], topic) {
@@ -363,6 +368,9 @@ func (r *route) detoured(now time.Duration) bool {
 // DeadLinks returns the nodes that answer only through another, in order.
 func (n *Network) DeadLinks() (nodes []keyspace.NodeID) {
 	now := n.cfg.Runtime.Now()
+	if int64(now) >= n.detoursEnd.Load() {
+		return nil
+	}
 	for _, r := range n.routes.Range {
 		if r := r.(*route); r.detoured(now) {
 			nodes = append(nodes, r.node)

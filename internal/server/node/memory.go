@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/storage/bufferpool"
+	"github.com/larchkv/larch/internal/sys/cadence"
 	"github.com/larchkv/larch/internal/sys/gcpace"
 	"github.com/larchkv/larch/internal/sys/resident"
 )
@@ -76,7 +77,7 @@ func (d *memoryDivider) run() {
 		fadeTime = 2 * time.Minute
 	)
 	var peakLiveBytes int64
-	for period := idlePeriod; ; time.Sleep(period) {
+	for period := idlePeriod; ; cadence.Sleep(period) {
 		peakLiveBytes = max(gcpace.LiveBytes(), peakLiveBytes-peakLiveBytes/int64(fadeTime/period))
 		heapBytes, poolBytes := d.budget.divide(peakLiveBytes, d.pool.DemandBytes())
 		if period = idlePeriod; poolBytes > d.budget.leastPool() {

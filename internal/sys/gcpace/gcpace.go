@@ -7,6 +7,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"github.com/larchkv/larch/internal/sys/cadence"
 )
 
 const (
@@ -31,7 +33,7 @@ func LeastRoomBytes(liveBytes int64) int64 {
 // The limit alone would do that too, but a heap that lives at its limit keeps
 // returning pages to the kernel and faulting them in again.
 func Pace(limitBytes func() int64) {
-	for percent := int64(100); ; time.Sleep(time.Second) {
+	for percent := int64(100); ; cadence.Sleep(time.Second) {
 		live := LiveBytes() + 1
 		wanted := min(max(limitBytes()/5*4-live, LeastRoomBytes(live))*100/live, maxGCPercent)
 		if wanted > percent*9/8 || wanted < percent*15/16 { // setting it stops the world
@@ -48,7 +50,7 @@ func Pace(limitBytes func() int64) {
 // The limit stops at ceilingBytes for as long as that leaves tightLimitPercent of the live heap.
 // warn is called each time that the limit rises past warnBytes.
 func AdjustLimit(limitBytes func() int64, ceilingBytes, warnBytes int64, warn func(liveBytes int64)) {
-	for limit := limitBytes(); ; time.Sleep(time.Second) {
+	for limit := limitBytes(); ; cadence.Sleep(time.Second) {
 		live := LiveBytes()
 		wanted := live * ampleLimitPercent / 100
 		if live*tightLimitPercent/100 <= ceilingBytes {
