@@ -12,8 +12,8 @@ import (
 
 // This file is an operator who upgrades the cluster in the midst of all the other faults, and waits for nothing.
 
-// upgrades says which seeds do: two in seven, so that they meet every other setting that goes by the seed.
-func upgrades(seed uint64) bool { return seed%7 < 2 }
+// upgrades says which seeds do: two in seven, of which one also merges ranges.
+func upgrades(seed uint64) bool { return seed%7 == 3 || seed%7 == 4 }
 
 // planUpgrade adds that to the fault phase. Nodes first go back and forth between the builds, and then forward.
 func (r *run) planUpgrade() {
@@ -83,9 +83,10 @@ func (r *run) finishUpgrade() {
 	for _, m := range r.Machines {
 		r.install(m, cluster.NewBuild)
 	}
+	hasUpgradedFolder := func(m *cluster.Machine) bool { return m.Events[observe.FolderUpgraded] > 0 }
 	r.Settle(r.Now()+recoveryLimit, func() error {
-		if !slices.ContainsFunc(r.Machines, func(m *cluster.Machine) bool { return m.Events[observe.FolderUpgraded] > 0 }) ||
-			r.recovered { // which may have lost the beginning
+		// What has begun must end without the operator, unless larch recover has lost the beginning.
+		if hasBegun := slices.ContainsFunc(r.Machines, hasUpgradedFolder); !hasBegun || r.recovered {
 			r.finalize()
 		}
 		return r.Unfinalized()
