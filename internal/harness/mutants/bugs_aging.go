@@ -1,6 +1,6 @@
 package main
 
-// These bugs are in what keeps a busy node cheap as it ages: recycled memory, and the journal's segments.
+// These bugs are in what keeps a busy node cheap as it ages: recycled memory, the journal's segments, and settling.
 var _ = register([]bug{
 	{name: "index-recycled-under-merge", unit: "storage/sortedrun", edits: []edit{
 		{"storage/sortedrun/recycle.go", "r.index.pins.CompareAndSwap(0, recycled)", "true"},
@@ -17,6 +17,15 @@ var _ = register([]bug{
 	{name: "segment-not-synced", edits: []edit{
 		{"storage/statedb/segments.go", "file = vfs.NewSyncingFile(file,", "_ = vfs.NewSyncingFile(file,"},
 		{"storage/statedb/segments.go", "err, file.Sync(), ", "err, "},
+	}},
+	{name: "settling-not-looked-ahead", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/followup.go", "if row.Indexed && row.Due <", "if false && row.Due <"},
+	}},
+	{name: "expiries-not-looked-ahead", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/followup.go", "a.trees.RunFollowUps()", ""},
+	}},
+	{name: "skip-passes-the-key-itself", edits: []edit{
+		{"storage/page/skip.go", "key[keep:]) >= 0", "key[keep:]) > 0"},
 	}},
 	{name: "quiet-tree-keeps-segment", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/separation.go", "segment.number <= upTo", "segment.number == 0"},

@@ -17,6 +17,8 @@ type Lookahead struct {
 	name    []byte // scratch
 	lastRow []byte // the key of the last that was added for the present machine
 
+	stockWrites []stockWrite // until the Run
+
 	scratch   scratch
 	borrowers []*Machine // of that, until the Reset
 
@@ -25,7 +27,7 @@ type Lookahead struct {
 	scoutedAs *keyspace.Descriptor
 }
 
-// Add notes what a write will look up. It keeps nothing of the call.
+// Add notes what a write will look up. The call's strings must last until the Run.
 func (a *Lookahead) Add(m *Machine, call *command.Call) {
 	if n := len(a.borrowers); n == 0 || a.borrowers[n-1] != m {
 		a.lendScratch(m)
@@ -38,6 +40,7 @@ func (a *Lookahead) Add(m *Machine, call *command.Call) {
 		a.name = a.name[:0]
 	}
 	a.add(m.trees, m.meta.LastToken, call)
+	a.noteStockWrite(m, call)
 }
 
 func (a *Lookahead) lendScratch(m *Machine) {
@@ -108,7 +111,10 @@ func (a *Lookahead) addName(trees *statedb.Range, t statedb.Tree, name []byte) {
 }
 
 // Run makes the look-ups. It never waits for the disk.
-func (a *Lookahead) Run() { a.trees.Run() }
+func (a *Lookahead) Run() {
+	a.trees.Run()
+	a.followUp()
+}
 
 // NeedsDisk reports whether a machine's writes would wait for the disk, which has begun to read what they lack.
 func (a *Lookahead) NeedsDisk(m *Machine) bool { return a.trees.NeedsDisk(m.trees) }

@@ -28,8 +28,9 @@ type cursor struct {
 	rd  *reader
 	age int32 // its place in the Merge: the higher, the older the run
 
-	since time.Duration // pages that have only earlier timestamps are passed over
-	end   int           // the page before which it stops
+	fetched *Fetched      // may be nil
+	since   time.Duration // pages that have only earlier timestamps are passed over
+	end     int           // the page before which it stops
 
 	page   int    // the next to be opened
 	loaded []byte // it, and any that follow
@@ -68,6 +69,9 @@ func (c *cursor) next() (more bool, err error) {
 
 func (c *cursor) turnPage() (err error) {
 	start := c.rd.offset(c.page)
+	if len(c.loaded) == 0 && c.run.InFile() {
+		c.loaded = c.fetched.page(c.run, c.page)
+	}
 	if len(c.loaded) == 0 {
 		end := c.page + 1
 		for ; end < min(c.page+c.ahead, c.end); end++ {
@@ -105,6 +109,12 @@ func (c *cursor) seek(key, upper []byte) (more bool, err error) {
 		return true, nil
 	default:
 		c.page, _ = c.rd.locate(key)
+	}
+	if c.since > 0 && c.page < c.end && !c.rd.allBefore(c.page, c.since) {
+		if err := c.turnPage(); err != nil {
+			return false, err
+		}
+		c.SkipBelow(key)
 	}
 	for more, err = c.next(); more && bytes.Compare(c.Key, key) < 0; {
 		more, err = c.next()
@@ -146,13 +156,18 @@ func NewMerge(runs []*Run, lower, upper []byte) *Merge { return NewMergeSince(ru
 // NewMergeSince is like NewMerge, but does not read the pages of files whose timestamps are all before since.
 // So it may give a pair that is hidden by one in such a page, which the caller can tell by asking the newer files.
 func NewMergeSince(runs []*Run, lower, upper []byte, since time.Duration) *Merge {
+	return (*Fetched)(nil).NewMergeSince(runs, lower, upper, since)
+}
+
+// NewMergeSince is the function of that name, with a Merge that uses the pages of f, which may be nil.
+func (f *Fetched) NewMergeSince(runs []*Run, lower, upper []byte, since time.Duration) *Merge {
 	m := spareMerges.Get().(*Merge)
 	m.cursors, m.upper = slices.Grow(m.cursors, len(runs))[:len(runs)], upper
 	most := int64(min(maxReadAheadBytes, maxMergeAheadBytes/max(len(runs), 1)))
 	var common []byte
 	for age, r := range runs {
 		c := &m.cursors[age]
-		c.run, c.age, c.ahead, c.most, c.since = r, int32(age), 1, most, since
+		c.run, c.age, c.ahead, c.most, c.since, c.fetched = r, int32(age), 1, most, since, f
 		if c.rd, m.err = r.openPinned(true); m.err != nil {
 			return m
 		}

@@ -24,7 +24,7 @@ func (r *Range) ScanSince(b Bounds, since time.Duration, visit func(name, value 
 	runs := append(runsOf(r.unsaved(IDs, b)), r.hold(IDs)...)
 	defer unref(runs)
 	firstFile := slices.IndexFunc(runs, (*sortedrun.Run).InFile)
-	m := sortedrun.NewMergeSince(runs, b.Lower, b.Upper, since)
+	m := r.lookahead.fetchedPages().NewMergeSince(runs, b.Lower, b.Upper, since)
 	for m.Next() {
 		if len(m.Value) == 0 {
 			continue

@@ -2,6 +2,7 @@ package statedb
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 	"time"
 
@@ -173,5 +174,6 @@ func IDBounds(key, after string) Bounds {
 
 // ExpiryBounds covers a key's ExpiryNames from a whole millisecond on.
 func ExpiryBounds(key string, from time.Duration) Bounds {
-	return Bounds{ExpiryName(nil, key, from), beginName(nil, key, expiryName+1)}
+	lower := ExpiryName(make([]byte, 0, 2*len(key)+16), key, from) // with room for both
+	return Bounds{slices.Clip(lower), beginName(lower[len(lower):], key, expiryName+1)}
 }

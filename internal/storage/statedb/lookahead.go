@@ -17,9 +17,10 @@ import (
 // Either the owner calls Run, or any goroutine calls Scout and the owner later calls Adopt.
 type Lookahead struct {
 	lookups
-	keys   []byte
-	places []uint32 // open addressing, by hash: a place among the look-ups plus one, or zero
-	cold   []*Range // those that need the disk
+	keys      []byte
+	places    []uint32 // open addressing, by hash: a place among the look-ups plus one, or zero
+	cold      []*Range // those that need the disk
+	followUps followUps
 	// One of these says whose Gets use the Lookahead: those of all its ranges, or those of one.
 	hasRun  bool
 	adopter *Range
@@ -52,12 +53,22 @@ func (a *Lookahead) Run() {
 		}
 	}
 	a.hasRun = true
-	a.findSaved(false)
-	for i := range a.all {
+	a.findOrNoteCold(&a.lookups)
+}
+
+func (a *Lookahead) findOrNoteCold(b *lookups) {
+	b.findSaved(false)
+	for i := range b.all {
 		// Whoever looks next meets any other error again, and may wait for the disk to report it.
-		if r := a.targets[i].Range; a.all[i].Err != nil && !a.NeedsDisk(r) {
-			a.cold = append(a.cold, r)
+		if b.all[i].Err != nil {
+			a.noteCold(b.targets[i].Range)
 		}
+	}
+}
+
+func (a *Lookahead) noteCold(r *Range) {
+	if !a.NeedsDisk(r) {
+		a.cold = append(a.cold, r)
 	}
 }
 
@@ -132,7 +143,7 @@ func (a *Lookahead) found(r *Range, t Tree, key []byte, hash uint64) (value []by
 	}
 	place := *a.place(r, t, key, hash)
 	if place == 0 {
-		return nil, false
+		return a.followUps.found(r, t, key, hash)
 	}
 	if a.adopter != nil {
 		a.prefetchAfter(int(place - 1))
@@ -155,6 +166,7 @@ func (a *Lookahead) Reset() {
 	}
 	a.hasRun, a.adopter = false, nil
 	a.reset()
+	a.followUps.reset()
 	clear(a.cold)
 	a.keys, a.cold = a.keys[:0], a.cold[:0]
 }

@@ -1,0 +1,74 @@
+package statedb
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/storage/sortedrun"
+)
+
+// followUps are the reads of the IDs that a Lookahead makes after its Run, since they depend on what that has found.
+type followUps struct {
+	gets    *Lookahead // nil until there has been one
+	fetched sortedrun.Fetched
+}
+
+// FollowWithGet notes a GetSince of a range for which the Lookahead has Run. It copies the name. A plain Get of that
+// name must not follow.
+func (a *Lookahead) FollowWithGet(r *Range, name []byte, since time.Duration) {
+	if a.followUps.gets == nil {
+		a.followUps.gets = new(Lookahead)
+	}
+	gets := a.followUps.gets
+	gets.Add(r, IDs, name)
+	added := &gets.all[len(gets.all)-1]
+	added.Since = since
+	r.trees[IDs].memtable.prefetch(added.Hash)
+}
+
+// FollowWithScan reads the pages with which a ScanSince of such a range will begin.
+func (a *Lookahead) FollowWithScan(r *Range, b Bounds, since time.Duration) {
+	layers := r.trees[IDs].current()
+	for i := range layers {
+		if a.followUps.fetched.Fetch(layers[i].Run, b.Lower, b.Upper, since) != nil {
+			a.noteCold(r)
+		}
+	}
+}
+
+// RunFollowUps is Run for what FollowWithGet has noted.
+func (a *Lookahead) RunFollowUps() {
+	gets := a.followUps.gets
+	if gets == nil || len(gets.all) == 0 {
+		return
+	}
+	gets.fillPlaces()
+	for i := range gets.targets {
+		if t, l := &gets.targets[i], &gets.all[i]; !t.answered {
+			_, t.answered = t.unsavedValue(IDs, l.Key, l.Hash)
+		}
+	}
+	gets.hasRun = true
+	a.findOrNoteCold(&gets.lookups)
+}
+
+// found is Lookahead.found for the follow-ups.
+func (f *followUps) found(r *Range, t Tree, key []byte, hash uint64) (value []byte, known bool) {
+	if f.gets == nil || !f.gets.hasRun {
+		return nil, false
+	}
+	return f.gets.found(r, t, key, hash)
+}
+
+// fetchedPages returns those of a Lookahead, which may be nil.
+func (a *Lookahead) fetchedPages() *sortedrun.Fetched {
+	if a == nil {
+		return nil
+	}
+	return &a.followUps.fetched
+}
+
+func (f *followUps) reset() {
+	if f.fetched.Reset(); f.gets != nil {
+		f.gets.Reset()
+	}
+}
