@@ -31,6 +31,8 @@ const (
 	// searchedFanIn is for the trees in which keys are looked up, and unsearchedFanIn for runs in memory that few ask
 	// about: those of the History, and all of a replica that saves another's Deltas. Most then reach a file unmerged.
 	searchedFanIn, unsearchedFanIn = 4, 16
+	// servedFanIn is for a leader's rows, and for its ids in memory. Each run costs every look-up a miss of the TLB.
+	servedFanIn = 2
 	// tinyRunBytes is the size below which runs are merged in twos, whatever the fan-in.
 	// A run takes about a quarter of that in memory besides its bytes, and a node may have 80,000 trees.
 	tinyRunBytes = 2 << 10
@@ -249,7 +251,11 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 			in := sum(layers[:last+1])
 			return in.bytes > quota || t == History && !worthMergingHistory(in, all)
 		})
-		n = max(n, t.bySize(layers, free, searchedFanIn))
+		fanIn := int64(searchedFanIn)
+		if t == Rows && r.served.Load() {
+			fanIn = servedFanIn
+		}
+		n = max(n, t.bySize(layers, free, fanIn))
 		needed = sum(layers[:n]).bytes
 	default:
 		return nil

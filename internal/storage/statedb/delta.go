@@ -19,9 +19,12 @@ type Delta struct {
 }
 
 // fanIn returns that of the merges in memory that follow the Delta's save.
-func (d *Delta) fanIn(t Tree) int64 {
-	if d.foreign || t == History {
+func (d *Delta) fanIn(t Tree, served bool) int64 {
+	switch {
+	case d.foreign || t == History:
 		return unsearchedFanIn
+	case served && t != Carts:
+		return servedFanIn
 	}
 	return searchedFanIn
 }

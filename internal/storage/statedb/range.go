@@ -184,7 +184,7 @@ func (r *Range) storeDelta(meta *Meta, d *Delta) error {
 	r.stageDelta(b, meta, d)
 	r.dropTrimmed(b)
 	for t := range trees {
-		b.note(r.mergeInMemory(b, t, d.fanIn(t)))
+		b.note(r.mergeInMemory(b, t, d.fanIn(t, r.served.Load())))
 		r.store.noteGrowth(sum(r.trees[t].current()).journalBytes)
 	}
 	return b.commit()

@@ -63,6 +63,7 @@ func BenchmarkFortyMinutes(b *testing.B) {
 		var err error
 		a.machine, err = apply.Open(env, meta)
 		check(b, err)
+		a.machine.Shared().SetServed(true)
 		aisles = append(aisles, a)
 	}
 	b.ReportMetric(float64(leader.cpu)/float64(rowsPerRange*len(aisles)), "load-ns/row")

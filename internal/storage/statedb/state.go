@@ -72,7 +72,7 @@ type Config struct {
 const (
 	journalShare  = 8   // beyond it the largest runs in memory go to files, and at twice that, writes are refused
 	indexShare    = 6   // beyond it the filters of the oldest ids are dropped, and then the indexes that are not in use
-	recycledShare = 48  // beyond it the memory of old runs and indexes is left to the garbage collector
+	recycledShare = 40  // beyond it the memory of old runs and indexes is left to the garbage collector
 	memtableShare = 128 // for each of Pebble's, of which there are mostly two
 )
 
