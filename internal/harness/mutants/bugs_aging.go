@@ -24,8 +24,11 @@ var _ = register([]bug{
 	{name: "expiries-not-looked-ahead", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/followup.go", "a.trees.RunFollowUps()", ""},
 	}},
-	{name: "skip-passes-the-key-itself", edits: []edit{
+	{name: "skip-passes-the-key-itself", unit: "storage/page", edits: []edit{
 		{"storage/page/skip.go", "key[keep:]) >= 0", "key[keep:]) > 0"},
+	}},
+	{name: "level-ignores-tie", unit: "storage/sortedrun", edits: []edit{
+		{"storage/sortedrun/stack.go", " && s.members[l.from+middle].run.Extent().First <= string(key)", ""},
 	}},
 	{name: "quiet-tree-keeps-segment", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/separation.go", "segment.number <= upTo", "segment.number == 0"},

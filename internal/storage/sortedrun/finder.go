@@ -50,6 +50,8 @@ const (
 	together = 32
 	// maxPrefetchBytes bounds what is prefetched of anything that may be large.
 	maxPrefetchBytes = 1024
+	// maxPrefetchParts of a Stack are enough for a tree of the shop.
+	maxPrefetchParts = 8
 	// maxKeptValueBytes bounds the buffer that a Finder keeps for values.
 	maxKeptValueBytes = 256 << 10
 )
@@ -114,7 +116,7 @@ func (f *Finder) begin(lookups []Lookup) (rest []Lookup) {
 			s := f.active[len(f.active)-1]
 			s.Lookup, s.probe, s.level = l, NewProbe(l.Hash), 0
 			prefetch.Slice(l.Stack.levels)
-			prefetch.Bytes(l.Stack.bounds[:min(len(l.Stack.bounds), 128)])
+			prefetch.Slice(l.Stack.parts[:min(len(l.Stack.parts), maxPrefetchParts)])
 		}
 	}
 	for _, s := range f.active[old:] {
@@ -128,10 +130,10 @@ func (f *Finder) begin(lookups []Lookup) (rest []Lookup) {
 }
 
 func (s *search) filterOf(l *level) Filter {
-	if l.to-l.from == 1 {
+	if !l.hasFilters {
 		return l.filter
 	}
-	return s.Stack.memberFor(l, s.Key).filter
+	return s.Stack.parts[l.firstPart+s.Stack.placeIn(l, s.Key)].filter
 }
 
 // dropEnded takes the searches that have ended out of the active ones. They keep no pointer to any run.
@@ -159,7 +161,8 @@ func (f *Finder) chooseRuns() {
 			s.Lookup = nil
 			continue
 		}
-		s.member = s.Stack.memberFor(&levels[s.level], s.Key)
+		l := &levels[s.level]
+		s.member = &s.Stack.members[l.from+s.Stack.placeIn(l, s.Key)]
 		s.level++
 		prefetch.Read(s.member)
 	}

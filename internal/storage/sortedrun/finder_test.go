@@ -99,3 +99,22 @@ func TestADamagedPageNeverEntersThePool(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyIsFoundAmongFilesWhoseFirstKeysBeginAlike(t *testing.T) {
+	f := newFolder(t, roomy)
+	var runs []*Run
+	var lookups []Lookup
+	for _, first := range []string{"b", "a-long-stem-3", "a-long-stem-2", "a-long-stem-1", "a\x00", "a"} {
+		runs = append(runs, write(t, f, map[string]string{first: first}))
+		lookups = append(lookups, Lookup{Key: []byte(first), Hash: Hash([]byte(first))})
+	}
+	for i := range lookups {
+		lookups[i].Stack = f.NewStack(new(StackCache), nil, runs)
+	}
+	new(Finder).Find(lookups, true)
+	for _, l := range lookups {
+		if string(l.Value) != string(l.Key) || len(l.Stack.levels) != 1 {
+			t.Errorf("%q is %q, %v, in a Stack of %d levels", l.Key, l.Value, l.Err, len(l.Stack.levels))
+		}
+	}
+}

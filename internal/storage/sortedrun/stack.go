@@ -1,10 +1,14 @@
 package sortedrun
 
 import (
+	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/bufferpool"
+	"github.com/larchkv/larch/internal/storage/page"
 )
 
 // Stack is the runs of one tree, newest first, laid out for look-ups. It has their filters side by side, where
@@ -12,7 +16,7 @@ import (
 type Stack struct {
 	levels     []level
 	members    []member
-	bounds     []byte // the first keys of the members that share a level
+	parts      []part // one for each of the members that share a level
 	folder     *Folder
 	source     any         // identifies the list of runs
 	stale      atomic.Bool // a member has come into memory since the Stack was made
@@ -29,12 +33,21 @@ func (s *Stack) isCurrent() bool {
 type level struct {
 	filter   Filter // of the only member, if there is just one
 	from, to int32  // among the members
+	// These are for a level of several members.
+	firstPart  int32
+	skip       uint16 // how many bytes all its keys share
+	hasFilters bool
+}
+
+// part is what it takes to choose a member of a level, and to test its filter.
+type part struct {
+	head   uint64 // the eight bytes of its first key that follow the level's skip
+	filter Filter
 }
 
 // member is a run, with what it had in memory when the Stack was made. If rd is nil, it had nothing.
 type member struct {
-	filter             Filter
-	boundFrom, boundTo int32
+	filter Filter
 	locator
 	frames             bufferpool.Frames // of the table
 	table              *bufferpool.Table // nil if the buffer pool does not take its pages
@@ -43,18 +56,37 @@ type member struct {
 	inFile, hasLocator bool
 }
 
-// memberFor returns the only member of a level that can have a key.
-func (s *Stack) memberFor(l *level, key []byte) *member {
-	low, high := l.from, l.to-1
+// placeIn returns the place, within a level, of the only member that can have a key.
+func (s *Stack) placeIn(l *level, key []byte) int32 {
+	low, high := int32(0), l.to-l.from-1
+	if low == high {
+		return 0
+	}
+	head := wordAt(key, int(l.skip)) // if the key differs sooner, no member has it
 	for low < high {
 		middle := (low + high) / 2
-		if m := &s.members[middle]; string(s.bounds[m.boundFrom:m.boundTo]) <= string(key) {
+		first := s.parts[l.firstPart+middle].head
+		if first < head || first == head && s.members[l.from+middle].run.Extent().First <= string(key) {
 			high = middle
 		} else {
 			low = middle + 1
 		}
 	}
-	return &s.members[low]
+	return low
+}
+
+// addParts completes a level of several members.
+func (s *Stack) addParts(l *level) {
+	members := s.members[l.from:l.to]
+	lowest, highest := members[len(members)-1].run.Extent().First, members[0].run.Extent().Last
+	skip := min(page.Shared(wire.ViewBytes(lowest), wire.ViewBytes(highest)), math.MaxUint16)
+	l.firstPart, l.skip = int32(len(s.parts)), uint16(skip)
+	s.parts = slices.Grow(s.parts, len(members))
+	for i := range members {
+		m := &members[i]
+		s.parts = append(s.parts, part{wordAt(wire.ViewBytes(m.run.Extent().First), skip), m.filter})
+		l.hasFilters = l.hasFilters || len(m.filter) > 0
+	}
 }
 
 // StackCache keeps a tree's Stack from one look-up to the next. The zero StackCache is empty.
@@ -99,14 +131,17 @@ func (f *Folder) NewStack(c *StackCache, source any, runs []*Run) *Stack {
 			m.table, m.frames = table, table.Frames
 		}
 		if continuesLevel := above != nil && extent != nil && extent.Last < above.First; continuesLevel {
-			before, l := &s.members[i-1], &s.levels[len(s.levels)-1]
-			before.boundFrom, before.boundTo = int32(len(s.bounds)), int32(len(s.bounds)+len(above.First))
-			s.bounds = append(s.bounds, above.First...)
+			l := &s.levels[len(s.levels)-1]
 			l.filter, l.to = nil, l.to+1
 		} else {
-			s.levels = append(s.levels, level{m.filter, int32(i), int32(i + 1)})
+			s.levels = append(s.levels, level{filter: m.filter, from: int32(i), to: int32(i + 1)})
 		}
 		above = extent
+	}
+	for i := range s.levels {
+		if l := &s.levels[i]; l.to-l.from > 1 {
+			s.addParts(l)
+		}
 	}
 	if c.stack.Store(s); !c.listed.Swap(true) {
 		f.stacks.add(c)
