@@ -17,6 +17,7 @@
 package readindex
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -183,8 +184,14 @@ func (s *Service) receive(from keyspace.NodeID, message []byte) error {
 	}
 	x := spareExchanges.Get().(*exchange)
 	defer spareExchanges.Put(x)
+	var kept string // a copy of the last credential's record, since the message is borrowed
 	for x.checks = x.checks[:0]; in.More(); {
 		x.checks = append(x.checks, TermCheck{keyspace.RangeID(in.Uint()), keyspace.ReplicaID(in.Uint()), in.Uint(), command.ReadCredential(&in)})
+		record := &x.checks[len(x.checks)-1].Credential.Record
+		if *record != kept {
+			kept = strings.Clone(*record)
+		}
+		*record = kept
 	}
 	if in.Err() == nil {
 		x.reply = s.cfg.Check(s.header(x.reply[:0], answer, number), from, x.checks)

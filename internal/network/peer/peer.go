@@ -67,7 +67,7 @@ func (t Topic) Lane() Lane {
 }
 
 // Borrowed reports whether the memory of a message on t is used again once its Handler has returned.
-func (t Topic) Borrowed() bool { return t == Round || t == RoundSynced || t == Saves }
+func (t Topic) Borrowed() bool { return t == Round || t == RoundSynced || t == ReadIndex || t == Saves }
 
 // Network sends messages to other nodes.
 type Network interface {

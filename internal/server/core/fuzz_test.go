@@ -58,7 +58,7 @@ func FuzzPeerMessages(f *testing.F) {
 		f.Add(byte(topic), e.Member().Directory.Records("")[0].Append([]byte{2, 0, 99, 99, 1}))
 	}
 	f.Fuzz(func(_ *testing.T, topic byte, message []byte) {
-		if t := peer.Topic(topic); t != peer.Replica && t != peer.CatchUp && !t.Borrowed() {
+		if t := peer.Topic(topic); t != peer.Replica && t != peer.CatchUp && t != peer.Round && t != peer.RoundSynced {
 			mux.Deliver(2, t, append([]byte(nil), message...)) // a handler may keep it
 		}
 	})

@@ -185,6 +185,7 @@ func (m *Machine) Compare(s *Save) error {
 	}
 	var difference error
 	err := m.save(func(own *Save) { difference = own.compare(s) })
+	m.trees.Release() // the next saves will be installed, and another range's audit can use the memory
 	return cmp.Or(err, difference)
 }
 
