@@ -19,6 +19,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/client"
@@ -76,8 +77,11 @@ type run struct {
 	earlier *inventory      // what earlier rounds left behind
 	shops   []*traffic.Shop // that have yet to be judged
 
-	mu    sync.Mutex
-	split []string // the keys of acknowledged splits
+	mu     sync.Mutex
+	split  []string // the keys of acknowledged splits
+	merged []string // and of acknowledged merges
+
+	boundaries atomic.Int64 // counts those that were made to be merged away
 }
 
 // Run returns a report, which it also keeps up to date in cfg.Dir, or an error if it could not begin.
@@ -206,7 +210,7 @@ func (r *run) round(ctx context.Context, number int) (last bool, err error) {
 	return last, err
 }
 
-// runFaults splits ranges and injects faults for the length of a round, and returns when the last fault has ended.
+// runFaults splits and merges ranges and injects faults for a round, and returns when the last fault has ended.
 func (r *run) runFaults(ctx context.Context, load *traffic.Round, shop *traffic.Shop) {
 	splitting, endSplits := context.WithCancel(ctx)
 	var splits sync.WaitGroup
@@ -216,6 +220,9 @@ func (r *run) runFaults(ctx context.Context, load *traffic.Round, shop *traffic.
 			key := load.SplitKey(random.IntN(traffic.Slots))
 			splits.Go(func() { r.splitAt(splitting, key) })
 			splits.Go(func() { _ = r.admin.Split(splitting, []string{shop.SplitKey()}) }) // these are not counted
+			beside, apart := load.SplitKey(random.IntN(traffic.Slots)), between(random, time.Millisecond, 10*time.Second)
+			splits.Go(func() { r.splitAndMerge(splitting, beside, apart) })
+			splits.Go(func() { _, _ = r.admin.Merge(splitting, []string{shop.SplitKey()}) })
 			sleep(splitting, time.Duration(float64(time.Second)/r.Splits))
 		}
 	})

@@ -46,6 +46,7 @@ var briefFaults = []fault{
 	{"surge", (*injection).surge},
 	{"during-split", (*injection).duringSplit},
 	{"change-replicas", (*injection).changeReplicas},
+	{"during-merge", (*injection).duringMerge},
 	{"during-snapshot", (*injection).duringSnapshot},
 	{"flood", (*injection).flood},
 }

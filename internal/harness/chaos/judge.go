@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -20,7 +21,7 @@ import (
 // The promises that are judged by looking at the cluster. Package check has the rest.
 const (
 	Durable        check.Promise = "what earlier rounds wrote is still there"
-	SplitsExact    check.Promise = "splits lose and double no key"
+	SplitsExact    check.Promise = "splits and merges lose and double no key"
 	ChecksumsEqual check.Promise = "replicas have equal checksums"
 	CaughtUp       check.Promise = "replicas catch up within 60 s of healing"
 	Rebuilt        check.Promise = "harmed disks are rebuilt, and nodes join and leave"
@@ -280,7 +281,7 @@ func (r *run) findSplits(ctx context.Context) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return missingSplits(ranges, r.split)
+	return errors.Join(missingSplits(ranges, r.split), undoneMerges(ranges, r.merged))
 }
 
 func missingSplits(ranges []adminclient.Range, keys []string) error {

@@ -33,6 +33,7 @@ var eagerFlags = []string{
 	"--tune", "flush-period=1s",
 	"--tune", "install-node-rate=0",
 	"--tune", "tree-bytes=2000",
+	"--tune", "merge-after=3s",
 	"--tune", "snapshot-chunk-bytes=4096",
 	"--tune", "segment-bytes=2097152",
 }

@@ -49,6 +49,7 @@ type Counts struct {
 	Unknown         int `json:"unknown"`
 	Faults          int `json:"faults"`
 	Splits          int `json:"splits"`           // asked for and acknowledged
+	Merges          int `json:"merges"`           // likewise
 	Snapshots       int `json:"snapshots"`        // installed
 	SnapshotsStruck int `json:"snapshots_struck"` // faults that came in the middle of some
 	FeedsTrimmed    int `json:"feeds_trimmed"`    // times that a reader of the feed had to start again
@@ -92,8 +93,10 @@ func verdictWord(v *check.Verdict) string {
 
 func (r *Report) summary() string {
 	c := r.Counts
-	return fmt.Sprintf("%v, %d commands answered, %d refused, %d unknown; %d faults, %d splits, %d snapshots; slowest catch-up %.1f s",
-		time.Duration(r.Seconds)*time.Second, c.Answered, c.Refused, c.Unknown, c.Faults, c.Splits, c.Snapshots, r.SlowestCatchUp)
+	return fmt.Sprintf("%v, %d commands answered, %d refused, %d unknown; "+
+		"%d faults, %d splits, %d merges, %d snapshots; slowest catch-up %.1f s",
+		time.Duration(r.Seconds)*time.Second, c.Answered, c.Refused, c.Unknown,
+		c.Faults, c.Splits, c.Merges, c.Snapshots, r.SlowestCatchUp)
 }
 
 // ledger is a Report while many goroutines are adding to it.

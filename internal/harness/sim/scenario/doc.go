@@ -27,6 +27,9 @@
 //	add-everywhere [repeat=N]               STOCK.ADD in every range at once
 //	answers [sorted]                        wait for what was sent in the background; sorted is for a fair race
 //	split KEY [background] | split-many N   divide a range, or N times
+//	merge KEY [background]                  remove that boundary; in the background, return at the freeze
+//	ranges [n1|count]                       the ranges' spans, those of one node's replicas, or their number
+//	browse rate=N for=D                     read many keys evenly
 //	lead n1 [background]                    transfer a range's leadership
 //	change n4 step=add|remove [background]  a learner; the steps format8-promote and format8-demote are an old log's
 //	enter-joint n1... | leave-joint         name the new voters; let them decide alone; both take background

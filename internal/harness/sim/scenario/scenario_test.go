@@ -111,7 +111,9 @@ func newStory(l line) *story {
 	host.FlushPeriod = l.duration("flush-period", host.FlushPeriod)
 	host.IDWindow = l.duration("id-window", host.IDWindow)
 	balancing := rebalancer.DefaultTuning()
-	balancing.Still, balancing.SplitRate, balancing.VerifyPeriod = true, 0, l.duration("verify-period", 0)
+	balancing.Still, balancing.VerifyPeriod = true, l.duration("verify-period", 0)
+	balancing.SplitRate = float64(arg(l, "split-rate", 0))
+	balancing.MergeAfter = l.duration("merge-after", 0)
 	balancing.SplitBytes = arg(l, "split-bytes", balancing.SplitBytes)
 	balancing.ReplaceAfter = l.duration("replace-after", balancing.ReplaceAfter)
 

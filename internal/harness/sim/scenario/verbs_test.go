@@ -23,6 +23,7 @@ var verbs = map[string]func(*story, line) string{
 	"add":     (*story).add, "reserve": (*story).reserve, "get": (*story).get, "answers": (*story).answers,
 	"commit": onHold(command.Commit), "release-hold": onHold(command.Release), "extend": onHold(command.Extend), "del": (*story).del,
 	"add-everywhere": (*story).addEverywhere, "flood": (*story).flood, "holds": (*story).listHolds,
+	"merge": (*story).merge, "ranges": (*story).listRanges, "browse": (*story).browse,
 	"split": (*story).split, "split-many": (*story).splitMany, "lead": (*story).lead, "change": (*story).change,
 
 	"verify":  func(s *story, l line) string { s.Verify(s.rangeID(l), func(bool) {}); return "" },
