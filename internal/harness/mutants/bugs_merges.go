@@ -66,6 +66,9 @@ var _ = register([]bug{
 	{name: "merge-takes-slower-clock", unit: "statemachine/apply", edits: []edit{
 		{"storage/calendar/merge.go", "min(left+leftLeap, right+rightLeap), leftLeap, rightLeap", "min(left, right), 0, 0"},
 	}},
+	{name: "merge-turns-clock-past-forgotten", unit: "statemachine/apply", edits: []edit{
+		{applyMerge, "if clock < forgotten {", "if false && clock < forgotten {"},
+	}},
 	{name: "merge-keeps-left-marks", unit: "statemachine/apply", edits: []edit{
 		{applyMerge, "merged.Marks = ticks.Meet(", "_ = ticks.Meet("},
 	}},

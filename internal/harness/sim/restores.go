@@ -133,10 +133,11 @@ func compareRestored(restored *rollforward.Range, held statedb.Image) error {
 		return err
 	}
 	endsHoldsEarly := got.Meta.Clock > held.Meta.Clock+time.Millisecond
-	if endsHoldsEarly || got.Meta.Floor < held.Meta.Floor || got.Meta.Forgotten > held.Meta.Forgotten {
+	if endsHoldsEarly || got.Meta.Floor < held.Meta.Floor || forgetsMore(&got.Meta, &held.Meta) {
 		return fmt.Errorf("it gets %+v, and had %+v", got.Meta, held.Meta)
 	}
 	got.Meta.Forgotten, got.Meta.Horizon, held.Meta.Floor = held.Meta.Forgotten, held.Meta.Horizon, got.Meta.Floor
+	got.Meta.Sectors = held.Meta.Sectors
 	for _, tree := range []statedb.Tree{statedb.Rows, statedb.IDs, statedb.Carts} {
 		values := map[string][2]string{}
 		for side, image := range []*statedb.Image{got, &held} {
@@ -155,4 +156,15 @@ func compareRestored(restored *rollforward.Range, held statedb.Image) error {
 		}
 	}
 	return err
+}
+
+// forgetsMore reports whether a restored range has forgotten more than the real one, for any key.
+func forgetsMore(got, held *statedb.Meta) bool {
+	keys := []string{held.Range.Start} // at which either may change
+	for _, s := range slices.Concat(got.Sectors, held.Sectors) {
+		keys = append(keys, s.Start, s.End)
+	}
+	return slices.ContainsFunc(keys, func(key string) bool {
+		return held.Range.Contains(key) && got.At(key).Forgotten > held.At(key).Forgotten
+	})
 }

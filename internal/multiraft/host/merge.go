@@ -213,7 +213,8 @@ func (m *merger) untilClocksShareGrain(t *mergeAttempt) time.Duration {
 	now := m.host.cfg.Runtime.Now()
 	left, right := t.left.applier.shared.Load().ClockAt(now), t.right.applier.shared.Load().Clock()+now-t.frozenAt
 	slower, faster := min(left, right), max(left, right)
-	if faster-slower > closeClocks+proposalTime || faster+proposalTime <= calendar.Round(slower) {
+	hasHolds := t.left.applier.holds.Load()+t.right.applier.holds.Load() > 0
+	if !hasHolds || faster-slower > closeClocks+proposalTime || faster+proposalTime <= calendar.Round(slower) {
 		return 0
 	}
 	return calendar.Round(slower) - slower + time.Millisecond

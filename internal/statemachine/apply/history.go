@@ -29,6 +29,11 @@ func (m *Machine) followWindow(h entry.Header) {
 	m.meta.Trimmed = max(m.meta.Trimmed, m.meta.Logical-command.LogicalTimeOf(h.History))
 	m.history.on = h.History > 0
 	m.history.change.WallMillis = h.WallMillis
+	m.dateChanges()
+}
+
+// dateChanges gives the changes that follow the range's present clock.
+func (m *Machine) dateChanges() {
 	m.history.change.Clock = (m.meta.Clock + time.Millisecond - 1).Truncate(time.Millisecond)
 }
 

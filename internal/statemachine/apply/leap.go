@@ -21,7 +21,7 @@ import (
 
 const (
 	// maxLeapPairs is what a leap can rewrite well within the time that a merge may take.
-	maxLeapPairs = 20_000
+	maxLeapPairs = 10_000
 	// maxLeapPairsOfKey keeps the change of one key within a page of the history.
 	maxLeapPairsOfKey = 4096
 	// cartBytesPerPair is how much of a cart's record costs as much as one pair.
@@ -102,6 +102,7 @@ func (m *Machine) leap(by, clock time.Duration) error {
 	}
 
 	m.meta.Clock, m.meta.Expiries = clock, m.meta.Expiries.Postponed(by)
+	m.dateChanges()
 	if key := m.trees.NoteLeap(m.meta.Range.Span); len(keys) == 0 || key != keys[0] {
 		m.record(key)
 	}

@@ -73,12 +73,15 @@ func (m *Machine) merge(header entry.Header, terms *entry.MergeTerms) (Effect, e
 	right.Close()
 	header.Elapsed, header.Mark = terms.FrozenFor, ticks.Mark{} // those two were about the left range's clock
 	right.advanceTime(header)
-	m.shareTicks(right.Machine, terms)
+	forgotten := m.shareTicks(right.Machine, terms)
 	if err := cmp.Or(m.upgradeTo(right.meta.Format), right.upgradeTo(m.meta.Format)); err != nil {
 		return Effect{}, err
 	}
 
 	clock, leftLeap, rightLeap := calendar.Align(m.meta.Clock, right.meta.Clock)
+	if clock < forgotten { // a new id would be forgotten as it was stored; only a clock that has stood still is so close
+		clock, leftLeap, rightLeap = clock+calendar.Grain, leftLeap+calendar.Grain, rightLeap+calendar.Grain
+	}
 	if err := cmp.Or(m.leap(leftLeap, clock), right.leap(rightLeap, clock)); err != nil {
 		return Effect{}, err
 	}
@@ -103,12 +106,14 @@ func (m *Machine) upgradeTo(format formats.Version) (err error) {
 }
 
 // shareTicks brings the dedup tables of two ranges to the same tick, and gives each its mark.
-func (m *Machine) shareTicks(right *Machine, terms *entry.MergeTerms) {
+// It returns the highest Forgotten among their keys.
+func (m *Machine) shareTicks(right *Machine, terms *entry.MergeTerms) time.Duration {
 	m.dedup.Advance(right.meta.Ticks)
 	right.dedup.Advance(m.meta.Ticks)
 	forgotten := max(m.meta.Within(keyspace.Span{}).Forgotten, right.meta.Within(keyspace.Span{}).Forgotten)
 	m.dedup.Stretch(terms.LeftMark, forgotten)
 	right.dedup.Stretch(terms.RightMark, forgotten)
+	return forgotten
 }
 
 // mergedMeta joins the Metas of two ranges that have come to one clock and one tick.

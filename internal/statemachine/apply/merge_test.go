@@ -3,6 +3,7 @@ package apply
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,9 +11,11 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/calendar"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // This file is the model of time across merges. Real machines split and merge at random, while their clocks lose time
@@ -48,20 +51,25 @@ type trackedID struct {
 	forgotten bool
 }
 
+func newTimeModel(t *testing.T, seed uint64) *timeModel {
+	w := &timeModel{
+		Rand: rand.New(rand.NewPCG(seed, 0)), t: t, replicas: [2]*node{newNode(t, 0), newNode(t, 0)},
+		now: time.Second, lastEntry: map[keyspace.RangeID]time.Duration{}, keys: map[string]*trackedKey{},
+	}
+	for _, key := range trackedKeys {
+		w.keys[key] = new(trackedKey)
+	}
+	for _, key := range trackedKeys {
+		w.deliver(key)
+	}
+	return w
+}
+
 func TestTimeAcrossSplitsAndMerges(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := &timeModel{
-				Rand: rand.New(rand.NewPCG(seed, 0)), t: t, replicas: [2]*node{newNode(t, 0), newNode(t, 0)},
-				now: time.Second, lastEntry: map[keyspace.RangeID]time.Duration{}, keys: map[string]*trackedKey{},
-			}
-			for _, key := range trackedKeys {
-				w.keys[key] = new(trackedKey)
-			}
-			for _, key := range trackedKeys {
-				w.deliver(key)
-			}
+			w := newTimeModel(t, seed)
 			for range 500 {
 				w.step(trackedKeys[w.IntN(len(trackedKeys))])
 			}
@@ -187,6 +195,10 @@ func (w *timeModel) split(key string) {
 
 // merge has the range of a key absorb its right neighbour.
 func (w *timeModel) merge(key string) {
+	w.mergeWithin(key, time.Duration(w.Int64N(int64(time.Second/5))))
+}
+
+func (w *timeModel) mergeWithin(key string, frozenFor time.Duration) {
 	left := w.rangeOf(key)
 	if left.End == "" {
 		return
@@ -197,7 +209,7 @@ func (w *timeModel) merge(key string) {
 	freeze := entry.AdminCommand{Kind: entry.Freeze, Epoch: w.rangeOf(left.End).Epoch}
 	freeze.Freeze = keyspace.Freeze{Left: left.ID, Epoch: left.Epoch}
 	w.commit(left.End, freeze.Append(nil, w.header(left.End)))
-	terms.Right, terms.FrozenFor = w.rangeOf(left.End), time.Duration(w.Int64N(int64(time.Second/5)))
+	terms.Right, terms.FrozenFor = w.rangeOf(left.End), frozenFor
 	w.now += terms.FrozenFor
 	if w.IntN(2) == 0 {
 		w.deliver(key)
@@ -292,4 +304,77 @@ func (w *timeModel) deliveriesInHistory(key string) (deliveries int64) {
 		}
 	}
 	return deliveries
+}
+
+// bothSides returns a model of two ranges, with the keys a and c.
+func bothSides(t *testing.T) *timeModel {
+	w := newTimeModel(t, 0)
+	w.split("c")
+	return w
+}
+
+// The right range's clock has stood still from a mark until that ripened, so it has forgotten right up to its clock.
+func TestAMergeNeverTurnsTheClockBackPastWhatIsForgotten(t *testing.T) {
+	w := bothSides(t)
+	for _, pause := range []time.Duration{80 * time.Millisecond, time.Second, time.Second, 5 * modelWindow} {
+		w.now += pause
+		if w.lastEntry[w.rangeOf("a").ID] = w.now; pause >= time.Second {
+			w.lastEntry[w.rangeOf("c").ID] = w.now
+		}
+		w.check("c")
+	}
+	w.mergeWithin("a", 0)
+	w.deliver("c")
+	w.check("c")
+}
+
+func TestAMergeAdoptsFilesAndRewritesOnlyLiveHolds(t *testing.T) {
+	const ids, holds = 50_000, maxLeapPairs - 100
+	w := bothSides(t)
+	for _, side := range []string{"a", "c"} {
+		var calls []*command.Call
+		for i := range ids {
+			key := fmt.Sprint(side, i%holds)
+			calls = append(calls, &command.Call{Request: w.replicas[0].request(key, add(fmt.Sprint(i), 1))})
+			if reserve := (command.Command{Op: command.Reserve, ID: "h", N: 1, M: 60_000}); i < holds {
+				calls = append(calls, &command.Call{Request: w.replicas[0].request(key, reserve)})
+			}
+		}
+		w.commit(side, entry.AppendWrites(nil, w.header(side), calls))
+	}
+	w.now += time.Second
+	w.lastEntry[w.rangeOf("a").ID] = w.now
+	for _, n := range w.replicas {
+		n.checksums()
+		n.compact()
+	}
+	n := w.replicas[0]
+	store := n.env.Store
+
+	// A compaction of the left range is under way, and ends after the merge.
+	w.deliver("a")
+	n.checksums()
+	store.SetPolicy(statedb.Policy{QuotaBytes: math.MaxInt64, TreeBytes: 1})
+	compaction := store.NextCompaction()
+	must(t, store.Flush())
+	stored, began, postponed := store.Bytes(), time.Time{}, false
+	n.onEvent = func(e observe.Event) {
+		switch postponed = postponed || e == observe.HoldsPostponed; e {
+		case observe.MergeStarting:
+			began = time.Now()
+		case observe.MergeCommitted:
+			t.Logf("with %d holds, it took %v and journalled %d bytes", holds, time.Since(began), store.Unflushed())
+		}
+	}
+	w.mergeWithin("a", 0)
+	if !postponed || store.Bytes() != stored {
+		t.Errorf("the files went from %d bytes to %d; holds were postponed: %v", stored, store.Bytes(), postponed)
+	}
+	for ended, err := false, error(nil); !ended; must(t, err) {
+		ended, err = compaction.Step()
+	}
+	must(t, store.Flush())
+	if n.crash(); !maps.Equal(n.checksums(), w.replicas[1].checksums()) {
+		t.Error("the replicas differ after a restart")
+	}
 }
