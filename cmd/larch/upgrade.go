@@ -11,7 +11,7 @@ func init() {
 }
 
 type upgradeCmd struct {
-	Finalize finalizeCmd `cmd:"" help:"Turn on the new formats, once every node runs the new build. There is no way back."`
+	Finalize finalizeCmd `cmd:"" help:"Turn on the new formats for good, once every node runs the new build."`
 }
 
 type finalizeCmd struct {
@@ -37,6 +37,6 @@ func (c *finalizeCmd) Run(ctx context.Context) error {
 			fmt.Fprintf(stdout, "The cluster is of format %v already, and its nodes speak nothing newer.\n", to)
 			return
 		}
-		fmt.Fprintf(stdout, "The cluster is now of format %v, and was of format %v. Older builds are refused.\n", to, from)
+		fmt.Fprintf(stdout, "The cluster is now of format %v. Older builds are refused.\n", to)
 	})
 }

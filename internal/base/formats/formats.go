@@ -1,4 +1,4 @@
-// Package formats numbers the versions of all that Larch stores and sends, and of the rules by which it applies entries.
+// Package formats numbers the versions of all that Larch stores and sends, and of its rules for applying entries.
 //
 // A build speaks its own version and the one before. What it writes never depends on which build it is:
 //
@@ -7,7 +7,7 @@
 //	a node's own files, Pebble's too     go by the version in its folder's label
 //	a Go client's stream                 goes by the version that its two ends agreed on
 //
-// Whatever is new in a version must say so itself, by a tag, a flag or a kind of its own. Nodes hear of a new version at
+// Whatever is new in a version must say so itself, by a tag, a flag or a kind of its own. Nodes hear of a version at
 // different times, so a reader takes both of its versions at any time. Package upgrade raises the first three.
 package formats
 

@@ -8,7 +8,8 @@ import (
 
 func TestABuildSpeaksItsOwnVersionAndTheOneBefore(t *testing.T) {
 	build := Build(V9 + 2)
-	for v, advice := range map[Version]string{V9: "brought format 10", V9 + 1: "", V9 + 2: "", V9 + 3: "run the newer build"} {
+	refusals := map[Version]string{V9: "brought format 10", V9 + 1: "", V9 + 2: "", V9 + 3: "run the newer build"}
+	for v, advice := range refusals {
 		err := build.Check("it", v)
 		if errors.Is(err, ErrWrongBuild) != (advice != "") || err != nil && !strings.Contains(err.Error(), advice) {
 			t.Errorf("format %v: %v", v, err)

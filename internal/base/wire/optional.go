@@ -16,7 +16,7 @@ package wire
 //		}
 //	}
 //
-// A group of such fields begins with a marker and ends with EndTag, and an empty group takes no bytes at all. The marker
+// A group of such fields begins with a marker and ends with EndTag, and an empty group takes no bytes. The marker
 // is the number zero spelt in two bytes, with which nothing that Uint, Int, Len or Bytes writes can begin. So a group
 // must come directly before one of those, or at the very end of its input.
 const optionalMarker = "\x80\x00"

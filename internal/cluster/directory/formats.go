@@ -62,7 +62,7 @@ func (c *Cache) admissionGuard(build formats.Build) (Guard, error) {
 	return Guard{formatsName, value}, parseFormats(value).Admit(build)
 }
 
-// negotiate is the part of a handshake that compares builds. Two nodes talk only if each can read what the other writes.
+// negotiate is the part of a handshake that compares builds. Each node must be able to read what the other writes.
 //
 // A link has no version of its own. A message may be queued before its link exists, or be relayed, and the node at the
 // other end may have gone back to an older build meanwhile. So every message is written in the active version.

@@ -55,7 +55,8 @@ var _ = register([]bug{
 	// A snapshot undoes or skips a migration.
 	{name: "snapshot-takes-the-nodes-format", edits: []edit{
 		rehearse,
-		before("multiraft/snapshot/receiver.go", "r.cfg.Fence.LearnAll(incarnations)", "meta.Format = r.cfg.Build.Newest()"),
+		before("multiraft/snapshot/receiver.go", "r.cfg.Fence.LearnAll(incarnations)",
+			"meta.Format = r.cfg.Build.Newest()"),
 	}},
 	{name: "snapshot-loses-its-format", edits: []edit{
 		rehearse,

@@ -8,7 +8,7 @@ import (
 	"github.com/larchkv/larch/internal/statemachine/entry"
 )
 
-// upgradesAtOnce bounds the switches that one call of UpgradeRanges proposes. Each wakes an idle range on all its nodes.
+// upgradesAtOnce bounds the switches that one call of UpgradeRanges proposes. Each may wake an idle range.
 const upgradesAtOnce = 256
 
 // rangeFormat is what any goroutine may know of a replica's version.
@@ -32,7 +32,7 @@ func (a *applier) showFormat(v formats.Version) {
 }
 
 // UpgradeRanges has some of the ranges led here switch to a version, which must be the cluster's active one. It is to
-// be called again and again, since leaderships move and proposals fail, and is free once every replica here has switched.
+// be called again and again, since leaderships move and proposals fail, and is free once all here have switched.
 func (h *Host) UpgradeRanges(to formats.Version) {
 	if !h.mayHaveOldRanges.Swap(false) {
 		return

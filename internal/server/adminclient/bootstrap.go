@@ -110,13 +110,20 @@ func (n remoteNode) Prepare(plan directory.BootstrapPlan) error {
 			*n.leastNodes = 0
 			return nil
 		}
-		if deadline, limited := n.ctx.Deadline(); objection == nil || !limited || time.Now().Before(deadline) {
+		if objection == nil || hasTimeLeft(n.ctx) {
 			objection = err
 		}
 		if errors.Is(err, ErrRefused) || pause(n.ctx) != nil {
 			return objection
 		}
 	}
+}
+
+// hasTimeLeft reports whether a call that has just failed was not cut short by ctx. gRPC can notice a deadline
+// a moment before the context does.
+func hasTimeLeft(ctx context.Context) bool {
+	deadline, limited := ctx.Deadline()
+	return ctx.Err() == nil && (!limited || time.Now().Before(deadline))
 }
 
 func (n remoteNode) Bootstrap(cluster uint64) error {

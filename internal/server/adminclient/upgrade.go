@@ -38,7 +38,8 @@ func (u upgrade) nodesWhose(matches func(*adminpb.Build) bool) []uint32 {
 // obstacle says what an operator must do before the cluster can reach a version, or returns nil.
 func (u upgrade) obstacle(to formats.Version) error {
 	if older := u.nodesWhose(func(b *adminpb.Build) bool { return b.GetNewest() < uint32(to) }); len(older) > 0 {
-		return fmt.Errorf("format %v is not spoken by the build on %s: restart each with the new one", to, someNames(older))
+		return fmt.Errorf("format %v is not spoken by the build on %s: restart each with the new one",
+			to, someNames(older))
 	}
 	if absent := slices.Sorted(maps.Keys(u.absent)); len(absent) > 0 {
 		return fmt.Errorf("there is no answer from %s: start each with the new build, or use larch node remove",
@@ -68,8 +69,8 @@ func (u upgrade) warnings() []string {
 		return []string{fmt.Sprintf("The upgrade to format %v is being finalized, but %v.", u.target, err)}
 	}
 	if u.newest > u.target {
-		return []string{fmt.Sprintf("The upgrade to format %v is not finalized, so the older build can still be put back. "+
-			"Once every node runs the new one, run `larch upgrade finalize`.", u.newest)}
+		return []string{fmt.Sprintf("The upgrade to format %v is not finalized, so the older build can still be "+
+			"put back. Once every node runs the new one, run `larch upgrade finalize`.", u.newest)}
 	}
 	return nil
 }
@@ -92,7 +93,7 @@ func (c *Client) FinalizeUpgrade(ctx context.Context) (from, to formats.Version,
 		if err == nil || errors.Is(err, ErrRefused) {
 			return from, to, err
 		}
-		if objection == nil || ctx.Err() == nil {
+		if objection == nil || hasTimeLeft(ctx) {
 			objection = err
 		}
 		if pause(ctx) != nil {

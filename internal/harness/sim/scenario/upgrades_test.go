@@ -12,7 +12,8 @@ import (
 
 func init() {
 	verbs["install"], verbs["finalize"], verbs["formats"] = (*story).install, (*story).finalize, (*story).formats
-	verbs["await-refusal"], verbs["hold-gossip"], verbs["heard"] = (*story).awaitRefusal, (*story).holdGossip, (*story).heard
+	verbs["await-refusal"] = (*story).awaitRefusal
+	verbs["hold-gossip"], verbs["heard"] = (*story).holdGossip, (*story).heard
 	verbs["await-finalized"] = func(s *story, _ line) string { s.Settle(s.Now()+limit, s.Unfinalized); return "" }
 }
 
