@@ -6,6 +6,7 @@
 //
 //	checkouts -splits | larch split -
 //	checkouts -rates 2000,4000,8000 [-hot]
+//	checkouts -crowd 400000 -duration 20s
 package main
 
 import (
@@ -39,6 +40,7 @@ var (
 	rates    = flag.String("rates", "1000", "carts a second, for each trial in turn")
 	duration = flag.Duration("duration", 10*time.Second, "of a trial")
 	hot      = flag.Bool("hot", false, "make one line of every cart the same product")
+	crowd    = flag.Int64("crowd", 0, "in place of the trials, have so many carts expire together after -duration")
 	splits   = flag.Bool("splits", false, "only print the keys at which to split the cluster")
 )
 
@@ -58,12 +60,16 @@ func main() {
 		s.clients = append(s.clients, c)
 	}
 	s.load(ctx)
+	defer s.audit(ctx)
+	if *crowd > 0 {
+		s.timeCrowd(ctx, *crowd)
+		return
+	}
 	for rate := range strings.SplitSeq(*rates, ",") {
 		if !s.trial(ctx, must(strconv.ParseFloat(rate, 64))) {
 			break
 		}
 	}
-	s.audit(ctx)
 }
 
 type shop struct {
@@ -87,15 +93,18 @@ func (s *shop) load(ctx context.Context) {
 	}
 }
 
-// drawCart picks products by a Zipf law with exponent 0.9, scattered over the ranges.
+// productOfRank scatters the popular products over the ranges.
+func productOfRank(rank int) int { return rank * 618_031 % products }
+
+// drawCart picks products by a Zipf law with exponent 0.9.
 func drawCart() (lines []client.Line) {
-	const exponent, scatter = 0.9, 618_031
+	const exponent = 0.9
 	if *hot {
 		lines = append(lines, client.Line{Key: key(products / 2), Quantity: 1})
 	}
 	for count := 1 + rand.IntN(6); len(lines) < count; {
 		rank := int(math.Pow(1+rand.Float64()*(math.Pow(products, 1-exponent)-1), 1/(1-exponent)))
-		line := client.Line{Key: key(rank * scatter % products), Quantity: 1 + rand.Int64N(3)}
+		line := client.Line{Key: key(productOfRank(rank)), Quantity: 1 + rand.Int64N(3)}
 		if !slices.ContainsFunc(lines, func(l client.Line) bool { return l.Key == line.Key }) {
 			lines = append(lines, line)
 		}
