@@ -60,7 +60,7 @@ type benchCmd struct {
 	Deadline time.Duration `group:"The larchmont profile" help:"How long a caller of the Go client waits for each attempt. The default is 250ms, which the report counts by in any case."`
 	Note     string        `group:"The larchmont profile" help:"Text for the report, about what the nodes cannot tell."`
 
-	Via         string        `group:"Generator" help:"The Go client, gRPC calls by its library or as bare frames, or the Redis port with or without pipelining: ${enum}." enum:"client,grpc,grpc-frames,redis,redis-unpipelined" default:"client"`
+	Via         string        `group:"Generator" help:"The Go client, gRPC calls by its library or as bare frames, or the Redis port in pipelines, in a stream or one by one: ${enum}." enum:"client,grpc,grpc-frames,redis,redis-streamed,redis-unpipelined" default:"client"`
 	Connections int           `group:"Generator" help:"Connections for gRPC or Redis. The default is 48 for gRPC, 16 a node for Redis, or 2,000 in all unpipelined."`
 	Lanes       int           `group:"Generator" help:"Goroutines that make and check traffic. The default is one for two cores."`
 	Tick        time.Duration `group:"Generator" help:"How long due commands may gather, which counts as latency. By default it grows with the rate, from 100us to 1ms."`
@@ -221,13 +221,14 @@ func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster) (closableTar
 		return nil, err
 	}
 	connections, depth := unpipelinedConnections, 1
-	if c.Via == "redis" {
+	if c.Via != "redis-unpipelined" {
 		connections, depth = target.PipelinesPerNode*len(ports), target.PipelineDepth
 	}
 	if c.Connections > 0 {
 		connections = c.Connections
 	}
-	return target.RESP{TLS: as.Certs.config, Token: as.Token}.DialAll(ports, connections, depth), nil
+	server := target.RESP{TLS: as.Certs.config, Token: as.Token, Streamed: c.Via == "redis-streamed"}
+	return server.DialAll(ports, connections, depth), nil
 }
 
 // load has every shard split, which is harmless to repeat, so that none loads into ranges that are not yet there.

@@ -37,6 +37,8 @@ type RESP struct {
 	// Barrier, if set, is an encoded command that follows each batch. Unless it
 	// answers with a number above zero, the batch's outcome is unknown.
 	Barrier []byte
+	// Streamed has connections send without waiting for replies. It takes no Barrier.
+	Streamed bool
 }
 
 // DialAll returns a target with that many connections, spread over servers that are like s
@@ -54,6 +56,11 @@ func (s RESP) DialAll(addrs []string, connections, depth int) *Queue {
 func (s RESP) Serve(q *Queue, depth int) {
 	if s.Append == nil {
 		s.Append = appendStock
+	}
+	if s.Streamed {
+		c := &streamed{connection: connection{RESP: s}}
+		q.Work(depth, c.serve, c.close)
+		return
 	}
 	c := &connection{RESP: s}
 	q.Work(depth, c.serve, c.close)
@@ -86,13 +93,20 @@ func (c *connection) connect() error {
 	return err
 }
 
-func (c *connection) serve(batch []*command.Call) {
+// isConnectedFor connects if need be. If it cannot, it refuses the batch.
+func (c *connection) isConnectedFor(batch []*command.Call) bool {
 	if c.conn == nil {
 		if err := c.connect(); err != nil {
 			Fail(batch, command.Unavailable, err.Error())
 			time.Sleep(redialDelay) // and leave the work to connections that have a server
-			return
 		}
+	}
+	return c.conn != nil
+}
+
+func (c *connection) serve(batch []*command.Call) {
+	if !c.isConnectedFor(batch) {
+		return
 	}
 	if finished, err := c.exchange(batch); err != nil {
 		c.close()
@@ -100,8 +114,8 @@ func (c *connection) serve(batch []*command.Call) {
 	}
 }
 
-// exchange sends a batch and finishes its calls in order, as far as it gets.
-func (c *connection) exchange(batch []*command.Call) (finished int, err error) {
+// encode puts a batch in out, and allows the time for its replies.
+func (c *connection) encode(batch []*command.Call) {
 	c.out = c.out[:0]
 	for _, call := range batch {
 		c.out = c.Append(c.out, call)
@@ -111,6 +125,11 @@ func (c *connection) exchange(batch []*command.Call) (finished int, err error) {
 		c.renewAt = now.Add(replyTimeout / 10)
 		_ = c.conn.SetDeadline(c.renewAt.Add(replyTimeout)) // if it is closed, Write says so
 	}
+}
+
+// exchange sends a batch and finishes its calls in order, as far as it gets.
+func (c *connection) exchange(batch []*command.Call) (finished int, err error) {
+	c.encode(batch)
 	if _, err := c.conn.Write(c.out); err != nil {
 		return 0, err
 	}
