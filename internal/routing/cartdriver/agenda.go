@@ -23,7 +23,7 @@ const (
 	appointmentBytes = 160
 )
 
-// appointment is a subject that will be sent a command when it is due, or else its range's next survey.
+// appointment is a subject that will be sent a command when it is due, or else its range's next survey, or its docket's turn.
 // It stays in its ledRange until the subject's next Update, so that no survey makes a second one meanwhile.
 type appointment struct {
 	carts.Appointment
@@ -70,6 +70,8 @@ func (a *agenda) next() (due time.Duration, ok bool) {
 	return a.heap[0].Due, true
 }
 
+func (a *agenda) add(x *appointment) { heap.Push(a, x) }
+
 func (a *agenda) remove(x *appointment) {
 	if x.place != unscheduled {
 		heap.Remove(a, x.place)
@@ -81,6 +83,7 @@ func (d *Driver) reschedule(led *ledRange, wanted carts.Appointment) {
 	if old := led.appointments[wanted.Subject]; old != nil {
 		d.cancel(old)
 	}
+	led.docket.withdraw(wanted.Subject)
 	// What is not yet due may take only half of the room, or it could keep out what is overdue.
 	room := d.cfg.MaxBytes
 	if wanted.Due > d.now+surveyLead {
@@ -91,12 +94,17 @@ func (d *Driver) reschedule(led *ledRange, wanted carts.Appointment) {
 	case wanted.Key == "" || wanted.Due > d.now+lookahead || d.agenda.bytes >= room:
 		d.surveyBefore(led, wanted.Due)
 	default:
-		wanted.Key = strings.Clone(wanted.Key) // or it would keep its record in memory
-		added := &appointment{Appointment: wanted, led: led}
-		led.appointments[added.Subject] = added
-		d.agenda.bytes += appointmentBytes + int64(len(added.Key))
-		heap.Push(&d.agenda, added)
+		d.agenda.add(d.appoint(led, wanted))
 	}
+}
+
+// appoint gives a subject that has none an appointment, which is not yet on the agenda.
+func (d *Driver) appoint(led *ledRange, wanted carts.Appointment) *appointment {
+	wanted.Key = strings.Clone(wanted.Key) // or it would keep its record or its docket in memory
+	added := &appointment{Appointment: wanted, led: led, place: unscheduled}
+	led.appointments[added.Subject] = added
+	d.agenda.bytes += appointmentBytes + int64(len(added.Key))
+	return added
 }
 
 func (d *Driver) cancel(a *appointment) {
@@ -109,6 +117,7 @@ func (d *Driver) cancel(a *appointment) {
 // cancelAll goes through the heap before the map, since the order of removals shapes the heap.
 func (d *Driver) cancelAll(led *ledRange) {
 	d.agenda.remove(&led.survey)
+	d.clearDocket(led)
 	if len(led.appointments) == 0 {
 		return
 	}
@@ -128,7 +137,7 @@ func (d *Driver) surveyBefore(led *ledRange, due time.Duration) {
 	if survey.place == unscheduled || at < survey.Due {
 		d.agenda.remove(survey)
 		survey.Due = at
-		heap.Push(&d.agenda, survey)
+		d.agenda.add(survey)
 	}
 }
 
@@ -138,9 +147,12 @@ func (d *Driver) keepAppointments() {
 		if due, ok := d.agenda.next(); !ok || due > d.tickedAt || d.bytes.Load() > d.cfg.MaxBytes/2 {
 			return
 		}
-		if a := heap.Pop(&d.agenda).(*appointment); a == &a.led.survey {
+		switch a := heap.Pop(&d.agenda).(*appointment); a {
+		case &a.led.survey:
 			d.beginSurvey(a.led)
-		} else {
+		case &a.led.docket.turn:
+			d.takeFromDocket(a.led)
+		default:
 			d.sender.add(errand{appointment: a})
 		}
 	}
@@ -180,11 +192,7 @@ func (d *Driver) endSurvey(led *ledRange, s carts.Survey) {
 		led.sweepFrom = cmp.Or(led.sweepFrom, rest) // unless another sweep has been asked for meanwhile
 		d.surveyBefore(led, d.now)
 	}
-	for _, found := range s.Soon {
-		if led.appointments[found.Subject] == nil {
-			d.reschedule(led, found)
-		}
-	}
+	d.fillDocket(led, s.Soon)
 	if s.Later != 0 {
 		d.surveyBefore(led, s.Later)
 	}

@@ -39,7 +39,7 @@ type Config struct {
 	Workers sched.Pool
 	Router  Router
 	// MaxBytes is the memory of unsettled carts at which new ones are refused. Expiries wait at half of it.
-	// Endings are refused at twice as much. Stalled carts and appointments may each take as much again.
+	// Endings are refused at twice as much. Stalled carts, appointments and dockets may each take as much again.
 	MaxBytes int64
 }
 
@@ -58,17 +58,18 @@ type Driver struct {
 	bytes, owedLines, openCarts, shortKeys atomic.Int64
 
 	// These belong to the worker.
-	now      time.Duration
-	spare    inbox
-	ranges   map[keyspace.RangeID]*ledRange
-	awaited  []*cart // those that have waiters
-	answers  []*command.Call
-	agenda   agenda
-	sender   sender
-	stalls   stalls
-	tickAt   time.Duration // when the timer is next due, or zero
-	tickedAt time.Duration
-	ahead    carts.Record // scratch: a record as its note will leave it
+	now         time.Duration
+	spare       inbox
+	ranges      map[keyspace.RangeID]*ledRange
+	awaited     []*cart // those that have waiters
+	answers     []*command.Call
+	agenda      agenda
+	docketBytes int64 // of all the ranges
+	sender      sender
+	stalls      stalls
+	tickAt      time.Duration // when the timer is next due, or zero
+	tickedAt    time.Duration
+	ahead       carts.Record // scratch: a record as its note will leave it
 }
 
 // inbox is what the worker has yet to see.
@@ -93,6 +94,7 @@ type ledRange struct {
 	scan         carts.SurveyFunc
 	survey       appointment // the next, if it is on the agenda
 	surveying    bool
+	docket       docket
 	// sweepFrom, unless it is empty, is the name from which there may be unsettled records that the driver lacks.
 	sweepFrom   string
 	stalled     bool        // the range itself does not answer, so its surveys wait
@@ -114,7 +116,7 @@ func (d *Driver) Lead(id keyspace.RangeID, scan carts.SurveyFunc) {
 		d.resign(id)
 		led := &ledRange{id: id, carts: map[string]*cart{}, appointments: map[carts.Subject]*appointment{}}
 		led.scan, led.survey, led.sweepFrom = scan, appointment{led: led, place: unscheduled}, firstName
-		d.ranges[id] = led
+		led.docket, d.ranges[id] = emptyDocket(led), led
 		d.beginSurvey(led)
 	})
 }
