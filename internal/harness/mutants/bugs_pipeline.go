@@ -2,7 +2,7 @@ package main
 
 // These are the mutants of a hot range's scouts and background saves.
 var _ = register([]bug{
-	{name: "scout-misses-save", edits: []edit{
+	{name: "scout-misses-save", unit: "statemachine/apply", edits: []edit{
 		{"storage/statedb/range.go", "r.trees[t].extendTrail(layers)", ""},
 	}},
 	{name: "scout-outlasts-trail", unit: "statemachine/apply", edits: []edit{
@@ -20,7 +20,7 @@ var _ = register([]bug{
 	{name: "background-save-withdraws-later-rows", edits: []edit{
 		{"storage/statedb/sealed.go", "len(r.trees[Rows].memtable.pairs) == 0", "true"},
 	}},
-	{name: "background-save-claims-later-entries", edits: []edit{
+	{name: "background-save-claims-later-entries", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/background.go", "m.noteSaved(&s.meta)", "m.noteSaved(&m.meta)"},
 	}},
 })

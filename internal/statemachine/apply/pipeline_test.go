@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
 // Each write is scouted some writes before its turn, and other goroutines write the saves meanwhile.
@@ -59,6 +61,7 @@ func disturbPipeline(n *node, r *rand.Rand) {
 		save, err := m.BeginSave()
 		if must(n.t, err); luck < 10 { // the others are left for the machine to write
 			go save.Write()
+			n.t.Cleanup(save.Write) // which waits for that, before the store is closed
 		}
 	case luck < 30:
 		must(n.t, m.EndWrittenSave())
@@ -70,5 +73,39 @@ func disturbPipeline(n *node, r *rand.Rand) {
 		n.compact()
 	case luck == 40:
 		n.split(keys[r.IntN(len(keys))])
+	}
+}
+
+func TestEveryReaderSeesWhatIsSealedAndNotYetStored(t *testing.T) {
+	n := newNode(t, 1<<20)
+	m := n.machines[0]
+	n.history = time.Hour
+	n.expect(n.request("k", add("restock", 5)), "5")
+	n.expect(n.request("k", reserve), "3")
+	sealedAt := m.Meta().Applied.Index
+	save, err := m.BeginSave()
+	must(t, err)
+	for i := range 100 { // so that the published rows outgrow their table
+		n.expect(n.request(fmt.Sprint("other", i), add("restock", 1)), "1")
+	}
+	for _, when := range []string{"before the save is written", "after that"} {
+		if onHand, outcome := n.readShared(m.Shared(), "k"); onHand != 5 || outcome != Found {
+			t.Errorf("%s, another goroutine reads %d, %v", when, onHand, outcome)
+		}
+		if holds := n.send(n.request("k", command.Command{Op: command.Holds, N: 9})).Results[0].Items; len(holds) != 1 {
+			t.Errorf("%s, the holds are %+v", when, holds)
+		}
+		changes := 0
+		must(t, m.trees.Changes(keyspace.Span{Start: "k", End: "l"}, 0, 0).Read(func(command.Item) bool {
+			changes++
+			return true
+		}))
+		if changes != 2 {
+			t.Errorf("%s, the history has %d changes", when, changes)
+		}
+		save.Write()
+	}
+	if must(t, m.EndWrittenSave()); m.Saved() != sealedAt {
+		t.Errorf("the save of entry %d counts as that of entry %d", sealedAt, m.Saved())
 	}
 }

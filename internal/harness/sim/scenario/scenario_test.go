@@ -103,6 +103,7 @@ func newStory(l line) *story {
 	if l.HasArg("install-saves") { // however few the writes; and audit-one-in=1 executes every one
 		host.InstallRangeRate, host.InstallNodeRate, host.AuditOneIn = 0, 0, arg(l, "audit-one-in", math.MaxInt32)
 	}
+	host.PipelineCommands = arg(l, "pipeline-commands", host.PipelineCommands)
 	host.TreeBytes = arg(l, "tree-bytes", host.TreeBytes)
 	host.ApplyBytes = arg(l, "apply-bytes", host.ApplyBytes)
 	host.SnapshotChunkBytes = arg(l, "chunk-bytes", host.SnapshotChunkBytes)
