@@ -86,7 +86,7 @@ func TestCompletion(t *testing.T) {
 		"start --data d --ins":    "--insecure",
 		"start --data ":           "",
 		"start --tu":              "",
-		"bench --json --via redi": "redis redis-unpipelined",
+		"bench --json --via redi": "redis redis-streamed redis-unpipelined",
 		"completion ":             "bash zsh fish",
 	} {
 		if got := strings.Join(complete(newParser().Model.Node, strings.Split(line, " ")), " "); got != want {

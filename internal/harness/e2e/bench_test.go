@@ -20,7 +20,7 @@ func TestBenchChecksEveryAPI(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.verb("bench --catalogue shop --keys 5000 --ranges 6 --load-only").prints("5,000 answers checked")
-	for _, via := range []string{"client", "redis", "redis-unpipelined"} {
+	for _, via := range []string{"client", "redis", "redis-streamed", "redis-unpipelined"} {
 		var r bench.Report
 		c.verb("bench --catalogue shop --reuse --connections 30 --via " + via + shortTrial).decode(&r)
 		if g, trial := r.Ledger, r.Trials[0]; !g.Audited || g.Sold == 0 || trial.Cost.Servers != 3 {

@@ -1,0 +1,69 @@
+package cartdriver
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/statemachine/carts"
+)
+
+// listedKeys is a range whose keys wait to be settled, and the router that takes commands to it.
+type listedKeys struct {
+	driver           *Driver
+	waiting          []carts.Appointment
+	surveys, settles int
+}
+
+func (r *listedKeys) Locate(*command.Request) *keyspace.Descriptor { return nil }
+
+func (r *listedKeys) Submit(calls []*command.Call) {
+	for _, c := range calls {
+		r.settles++
+		r.driver.cfg.Runtime.After(20*time.Millisecond, func() {
+			r.settle(c.Key)
+			c.Finish(command.Done)
+		})
+	}
+}
+
+func (r *listedKeys) settle(key string) {
+	var update carts.Update
+	update.Subject = carts.Subject{Key: key, Row: true}
+	r.waiting = slices.DeleteFunc(r.waiting, func(a carts.Appointment) bool { return a.Key == key })
+	r.driver.Update(1, []carts.Update{update}, carts.Tally{})
+}
+
+func (r *listedKeys) survey(_ carts.Scope, done func(carts.Survey)) {
+	r.surveys++
+	done(carts.Survey{Soon: slices.Clone(r.waiting)})
+}
+
+func TestACrowdBeyondItsDocketIsSettledOnceAndSeldomSurveyed(t *testing.T) {
+	const crowd, fitting, withdrawn, keyBytes = 4000, 1500, 100, 4
+	const maxBytes = 2 * fitting * (docketItemBytes + keyBytes)
+	w := world.New(1, nil)
+	rt, r := w.Spawn(0), new(listedKeys)
+	r.driver = New(Config{Runtime: rt, Workers: rt.Pool("driver", 1), Router: r, MaxBytes: maxBytes})
+	for i := range crowd {
+		subject := carts.Subject{Key: fmt.Sprintf("%0*d", keyBytes, i), Row: true}
+		r.waiting = append(r.waiting, carts.Appointment{Subject: subject, Due: rt.Now() + 5*time.Second})
+	}
+	r.driver.Lead(1, r.survey)
+	w.Run(4 * time.Second)
+	for range withdrawn { // as their own writes would
+		r.settle(r.waiting[0].Key)
+	}
+	if r.settles != 0 {
+		t.Errorf("%d keys were settled before they were due", r.settles)
+	}
+	w.Run(6 * time.Second)
+	if len(r.waiting) != 0 || r.settles != crowd-withdrawn || r.surveys > 2*crowd/fitting+1 || r.driver.docketBytes != 0 {
+		t.Errorf("after %d commands and %d surveys, %d keys wait, and the docket has %d bytes",
+			r.settles, r.surveys, len(r.waiting), r.driver.docketBytes)
+	}
+}
