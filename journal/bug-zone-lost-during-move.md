@@ -1,4 +1,4 @@
-# Open: a zone that fails while a replica moves within it stops that range
+# A zone that fails while a replica moves within it stops that range
 
 **How it shows.** Six nodes in three zones had 1,000 ranges. A node was added to one zone, or drained from it, and that zone was killed meanwhile. From 11 to 60 ranges refused everything until it came back.
 With no move under way, none did. No answer is wrong.
@@ -14,3 +14,5 @@ The cure is Raft's joint consensus, which was weighed and not attempted. It chan
 **What to do.** Bring back either of the zone's two nodes. If the zone is lost for good, run `larch recover`: that was tried, and every range then served.
 
 **Test.** `TestAMovingRangeCanLoseAnyOneZone`, which is expected to fail.
+
+**Closed** by [joint consensus](joint-consensus.md). That test now passes for six kinds of move, and so does the scenario `zone-lost-during-move`.

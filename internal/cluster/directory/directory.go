@@ -168,7 +168,7 @@ func (d *Directory) announce(done func()) {
 	self := d.cfg.Self
 	d.UpdateNode(self.ID, func(n *Node) {
 		if n.Store.Incarnation <= self.Store.Incarnation { // a node's recorded incarnation never goes back: see doubts
-			n.Zone, n.Store, n.Gone = self.Zone, self.Store, false
+			n.Zone, n.Store, n.Mount, n.Gone = self.Zone, self.Store, self.Mount, false
 			n.Build, n.Format = self.Build, d.cfg.FolderFormat()
 		}
 	}, func(error) { done() })

@@ -97,6 +97,7 @@ type Node struct {
 	Addr  string // where peers and clients reach it; in its record, where it joined
 	Zone  string
 	Store keyspace.StoreID
+	Mount string // where the file system of its folder is mounted; empty if that is not known
 	State State
 	// Gone is set by a neighbour that has missed the node for so long that its
 	// replicas are to be rebuilt elsewhere. The node clears it when it returns.
@@ -111,6 +112,8 @@ type Node struct {
 const (
 	nodeBuildTag byte = iota + 32
 	nodeFormatTag
+
+	nodeMountTag byte = 1
 )
 
 // InService reports whether n should hold replicas.
@@ -140,6 +143,7 @@ func ParseNode(rec command.Record) (Node, bool) {
 // appendOptional encodes the optional fields, which package wire explains.
 func (n Node) appendOptional(b []byte) []byte {
 	b, start := wire.BeginOptional(b)
+	b = wire.OptionalBytes(b, nodeMountTag, n.Mount)
 	b = wire.OptionalUint(b, nodeBuildTag, n.Build)
 	b = wire.OptionalUint(b, nodeFormatTag, n.Format)
 	return wire.EndOptional(b, start)
@@ -148,6 +152,8 @@ func (n Node) appendOptional(b []byte) []byte {
 func (n *Node) readOptional(r *wire.Reader) {
 	for tag := r.FirstOptional(); tag != wire.EndTag; tag = r.Byte() {
 		switch tag {
+		case nodeMountTag:
+			n.Mount = r.Text()
 		case nodeBuildTag:
 			n.Build = formats.Build(r.Uint())
 		case nodeFormatTag:

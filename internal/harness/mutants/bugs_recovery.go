@@ -47,6 +47,9 @@ var _ = register([]bug{
 	{name: "voters-wait-for-a-learner", edits: []edit{
 		{"multiraft/replica/election.go", "r.askForTail()", ""},
 	}},
+	{name: "node-is-rebuilt-under-its-mount", edits: []edit{
+		{"server/core/core.go", "err != nil && !c.cfg.Moved", "err != nil && false"},
+	}},
 	{name: "empty-folder-succeeds-at-once", edits: []edit{
 		{"cluster/directory/succession.go", "d.readAll(d.readsOf(n.ID),", "d.readAll(nil,"},
 	}},

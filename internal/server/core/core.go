@@ -40,6 +40,9 @@ type Config struct {
 	Host       host.Tuning
 	Rebalancer rebalancer.Tuning
 
+	// Locate finds the folder's mount: see datadir.MachineLocation. If it is nil, no disk is ever missed.
+	Locate func(dir string) datadir.Location
+
 	CPUTime func() time.Duration // that the process has used; nil if that is not known
 	// WallMillis reads the wall clock, only to label events. If it is nil, they are labelled with local time.
 	WallMillis func() int64
@@ -232,6 +235,10 @@ func (c *Core) Join(w directory.Welcome) error {
 		m.Directory.Greet(w)
 		return nil
 	}
+	predecessor, _ := w.Fleet().Node(w.Node)
+	if err := c.cfg.location().CheckMounted(predecessor.Mount); err != nil && !c.cfg.Moved {
+		return err
+	}
 	if err := c.enterFormats(w.Formats()); err != nil {
 		return err
 	}
@@ -275,4 +282,11 @@ func (c *Core) start() error {
 		c.cfg.OnMember(m)
 	}
 	return nil
+}
+
+func (c *Config) location() datadir.Location {
+	if c.Locate == nil {
+		return datadir.Location{}
+	}
+	return c.Locate(c.Dir)
 }

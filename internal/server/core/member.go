@@ -135,7 +135,9 @@ func assemble(c *Core) (*Member, error) {
 func (m *Member) openDirectory(c *Core, network peer.Network) (err error) {
 	cfg, s := c.cfg, c.store
 	m.Directory, err = directory.Open(directory.Config{
-		Cluster: m.Cluster, Self: directory.Node{ID: m.Node, Addr: cfg.Addr, Zone: cfg.Zone, Store: m.Store, Build: cfg.Build},
+		Cluster: m.Cluster, Self: directory.Node{
+			ID: m.Node, Addr: cfg.Addr, Zone: cfg.Zone, Store: m.Store, Mount: cfg.location().Mount, Build: cfg.Build,
+		},
 		Runtime: m.rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence, Files: s, Logger: cfg.Logger,
 		Lineage: m.Lineage, History: s.History(), GivenUp: c.giveUp, Replaced: func(w directory.Welcome) { c.reopen(&w) },
 		Moved: cfg.Moved, FolderFormat: s.Format,

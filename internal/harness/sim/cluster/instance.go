@@ -89,6 +89,7 @@ func (l *instance) open() {
 			OpenFiles: c.Config.OpenFiles, FileBytes: c.Config.FileBytes, Anchor: l.fs.Anchor, Moved: !m.cloned && (m.Moved || m.staged()),
 		},
 		Zone: m.zone, Host: c.Config.Host, Rebalancer: c.Config.Rebalancer, Mux: mux, CPUTime: l.cpuTime,
+		Locate: m.locate,
 		Connect: func(self datadir.Identity, nodes peer.Registry) peer.Network {
 			if self.Node != m.ID {
 				c.Failf("%v came up as n%d", m, self.Node)
@@ -216,7 +217,7 @@ func (l *instance) fatal(err error) {
 	}
 	c, m := l.cluster, l.machine
 	switch {
-	case errors.Is(err, ErrSync):
+	case errors.Is(err, ErrSync), errors.Is(err, datadir.ErrNotMounted) && m.Disk.UnderMount:
 	case !m.Damaged:
 		c.Failf("%v stopped on a sound disk: %w", m, err)
 	case !errors.Is(err, datadir.ErrCorrupt) && !pebble.IsCorruptionError(err) && !strings.Contains(err.Error(), "empty the folder"):

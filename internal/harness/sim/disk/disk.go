@@ -22,6 +22,8 @@ import (
 type Disk struct {
 	// Size and Free are what the disk says of itself. They are set, not measured.
 	Size, Free uint64
+	// UnderMount says that this is not the data disk, but what lies at its mount point while it is not mounted.
+	UnderMount bool
 
 	root    *inode
 	mounted *FS

@@ -72,6 +72,14 @@ func (s *story) twin(l line) string {
 	return ""
 }
 
+func init() { verbs["unmount"] = each((*story).unmount) }
+
+// unmount keeps the disk for restore-disk.
+func (s *story) unmount(m *cluster.Machine) {
+	s.copies[m], m.Disk = m.Disk, disk.New()
+	m.Disk.UnderMount = true
+}
+
 func (s *story) restoreFiles(m *cluster.Machine) { m.Disk = s.Duplicate(s.copies[m], cluster.FileCopy) }
 
 func (s *story) heal(line) string {
