@@ -33,7 +33,7 @@ func (h *Host) send(m *replica.Message) {
 
 func (h *Host) encode(b []byte, m *replica.Message) []byte {
 	m.Stamp = h.cfg.Fence.Stamp(m.Node)
-	if m.Kind != replica.RecoveryResponse {
+	if m.Kind != replica.RecoveryRequest && m.Kind != replica.RecoveryResponse {
 		m.Incarnations = nil
 	}
 	switch {

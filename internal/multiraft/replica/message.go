@@ -72,11 +72,8 @@ func (m *Message) ExpectsReply() bool {
 }
 
 // TellsIncarnations reports whether the host must add what it knows of the members' incarnations: see package fence.
-// A recovery response has them too, but as they were when the replica made it. Responses count only if they agree on
-// those, so a request passes on what the others have said.
-func (m *Message) TellsIncarnations() bool {
-	return m.Raft.GetType() == pb.MsgVoteResp || m.Kind == RecoveryRequest && m.Number != 0
-}
+// The messages of a recovery may have them too, but as the replica gave them.
+func (m *Message) TellsIncarnations() bool { return m.Raft.GetType() == pb.MsgVoteResp }
 
 // ChangesMembers reports whether m carries a change of members, with which incarnations go too.
 func (m *Message) ChangesMembers() bool {

@@ -156,6 +156,23 @@ func (s *survey) outdated(answerer keyspace.Member) bool {
 	return false
 }
 
+// newsFor returns the incarnations that a member must learn of before its answer can count, or nil. s may be nil.
+//
+// The directory would spread them too, but it may be the range that waits. Other members are not told: to learn of a
+// later incarnation is to forget the earlier one, by which they may rightly be refusing a folder.
+func (s *survey) newsFor(m keyspace.Member) fence.Incarnations {
+	if s == nil || !s.outdated(m) {
+		return nil
+	}
+	latest := fence.Incarnations{}
+	for _, met := range s.met {
+		for node, incarnation := range met {
+			latest[node] = max(latest[node], incarnation)
+		}
+	}
+	return latest
+}
+
 func (c *recovery) advance() {
 	r, s := c.r, c.survey
 	if r.desc.Epoch > s.members.Epoch {
@@ -230,7 +247,10 @@ func (c *recovery) sendRequests(to []keyspace.Member, nonce, term uint64) {
 	r := c.r
 	for _, m := range to {
 		if m.Replica != r.self {
-			r.host.Send(Message{Kind: RecoveryRequest, Range: r.desc.ID, From: r.self, To: m.Replica, Node: m.Node, Number: nonce, Term: term, End: r.applied})
+			r.host.Send(Message{
+				Kind: RecoveryRequest, Range: r.desc.ID, From: r.self, To: m.Replica, Node: m.Node,
+				Number: nonce, Term: term, End: r.applied, Incarnations: c.survey.newsFor(m),
+			})
 		}
 	}
 }
