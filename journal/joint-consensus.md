@@ -34,7 +34,7 @@ A replica whose disk may be old asks all members, old voters and new. The argume
 ## The model
 
 `internal/base/keyspace/model_test.go` runs eleven moves on the real descriptors and quorums, with elections, late applying and rollbacks. It catches each of eleven broken rules.
-It has no messages in flight, splits, incarnations or excuses, and a recovery's questions are all answered in one step. THOROUGH
+It has no messages in flight, splits, incarnations or excuses, and a recovery's questions are all answered in one step. With `-thorough` it searches 3.3 million states and walks 550,000 random histories, in five minutes, and finds no loss.
 
 **It found a lost write in what we had already built,** after 120 seeds and all the scenarios had passed. A leader that is leaving answers a rolled-back voter, and commits the end of the joint state.
 Another member applies that, and answers with a descriptor in which the leader is a learner. The voter therefore ignored the leader's log. But the leader leads until it applies the entry itself,

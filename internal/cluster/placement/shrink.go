@@ -18,7 +18,8 @@ func (d *draft) divide(old []Copyset, replicas int) (others []Copyset) {
 		nodes := slices.DeleteFunc(slices.Clone(large), func(id keyspace.NodeID) bool { return int(id) >= len(d.zone) })
 		slices.SortStableFunc(nodes, func(a, b keyspace.NodeID) int { return cmp.Compare(len(d.of[a]), len(d.of[b])) })
 		first := d.insertPart(nodes)
-		unplaced := slices.DeleteFunc(slices.Clone(nodes), func(id keyspace.NodeID) bool { return slices.Contains(first, id) })
+		isPlaced := func(id keyspace.NodeID) bool { return slices.Contains(first, id) }
+		unplaced := slices.DeleteFunc(slices.Clone(nodes), isPlaced)
 		d.insertPart(append(unplaced, nodes...))
 	}
 	return others

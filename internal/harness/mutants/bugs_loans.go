@@ -9,7 +9,7 @@ var _ = register([]bug{
 		{"cluster/loan/keeper.go", "returnedToAnother := ", "returnedToAnother := false && "},
 	}},
 	{name: "one-keeper-is-enough", edits: []edit{
-		{"cluster/loan/lender.go", "majority := keyspace.MajorityOf(keepers).Lacks();", "majority := 1;"},
+		{"cluster/loan/lender.go", "majority := keyspace.MajorityOf(keepers).Lacks();", "majority := keyspace.MajorityOf(1).Lacks();"},
 	}},
 	{name: "any-ticket-will-do", edits: []edit{
 		{"cluster/loan/keeper.go", "|| kept.Ticket != q.Ticket ", ""},

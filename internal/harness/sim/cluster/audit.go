@@ -84,7 +84,7 @@ func (a *audit) event(m *Machine, e observe.Event, id keyspace.RangeID) {
 }
 
 func (a *audit) machine(m *Machine) {
-	if a.due[m] = false; slices.Contains(a.forgiven, m) || m.box == stagingBox && m.Superseded == 0 {
+	if a.due[m] = false; slices.Contains(a.forgiven, m) || m.hasStagingsFolder() {
 		return
 	}
 	a.auditFormats(m)

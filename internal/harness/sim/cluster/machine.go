@@ -66,6 +66,8 @@ type Machine struct {
 	orders   []recovery.Order // that larch recover has sent it
 
 	poweredOff bool // so a call to it is not even refused
+
+	supersededAtHome int // what Superseded was when a staged copy came home
 }
 
 func (m *Machine) String() string {

@@ -127,13 +127,17 @@ func (c *Cluster) Misjoin(id keyspace.NodeID, seeds ...*Machine) {
 // replaced.
 const stagingBox = "staging"
 
+func (m *Machine) hasStagingsFolder() bool {
+	return m.box == stagingBox && m.Superseded == m.supersededAtHome
+}
+
 // ComeHome stops a node and its staged copy, and gives the node's address to the copy's box, which keeps its marks.
 func (m *Machine) ComeHome() {
 	for _, staged := range m.cluster.Staged {
 		if staged.ID == m.ID {
 			m.EndClone(staged, stagingBox)
 			m.FallBackTo(stagingBox)
-			m.Moved = true
+			m.Moved, m.supersededAtHome = true, m.Superseded
 		}
 	}
 }
