@@ -58,8 +58,8 @@ func (d *dispatcher) dispatchAll(index uint64) {
 // next makes a Work of some of the entries up to an index. The log is not trimmed beyond them until it has come back.
 func (d *dispatcher) next(index uint64) *Work {
 	r := d.r
-	span := r.log.Span(d.last+1, index+1, uint64(max(r.ApplyBytes/worksAtOnce, 1)))
-	w := &Work{span: &span, OnlyWrites: d.last >= r.lastAdmin, Weight: span.Weight()}
+	span := r.log.NewSpan(d.last+1, index+1, uint64(max(r.ApplyBytes/worksAtOnce, 1)))
+	w := &Work{span: span, OnlyWrites: d.last >= r.lastAdmin, Weight: span.Weight()}
 	if span.NeedsDisk() {
 		r.event(observe.LogFetched)
 	}
@@ -81,4 +81,9 @@ func (d *dispatcher) advance(w *Work, last raftlog.EntryID) {
 	w.Committed, w.Clock, w.RunsFrom = r.now, r.handover, r.clock.dispatch(last.Index)
 }
 
-func (d *dispatcher) finished(w *Work) { d.bytes -= w.Weight }
+func (d *dispatcher) finished(w *Work) {
+	if d.bytes -= w.Weight; w.span != nil {
+		w.span.Recycle()
+		w.span = nil
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"math"
 	"slices"
+	"sync"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -90,7 +91,31 @@ type Span struct {
 }
 
 // Span is like Entries, but touches none of their data.
-func (r *Range) Span(lo, hi, maxBytes uint64) Span {
+func (r *Range) Span(lo, hi, maxBytes uint64) (span Span) {
+	r.fillSpan(&span, lo, hi, maxBytes)
+	return span
+}
+
+// spareSpans are for followers, which make one for each range several times a second.
+var spareSpans = sync.Pool{New: func() any { return new(Span) }}
+
+// NewSpan is Span for a caller that will Recycle the result.
+func (r *Range) NewSpan(lo, hi, maxBytes uint64) *Span {
+	span := spareSpans.Get().(*Span)
+	r.fillSpan(span, lo, hi, maxBytes)
+	return span
+}
+
+// Recycle lets a later NewSpan have the memory of one that will not be used again. What it has loaded stays good.
+func (s *Span) Recycle() {
+	const maxKeptSlots = 256
+	if *s = (Span{terms: s.terms[:0], slots: s.slots[:0]}); cap(s.slots) <= maxKeptSlots {
+		spareSpans.Put(s)
+	}
+}
+
+// fillSpan fills an empty span.
+func (r *Range) fillSpan(span *Span, lo, hi, maxBytes uint64) {
 	// framingBytes is at least what raft counts for an entry beyond its data.
 	const framingBytes = 32
 	slots := r.slots[lo-r.base.Index-1 : hi-r.base.Index-1]
@@ -99,12 +124,11 @@ func (r *Range) Span(lo, hi, maxBytes uint64) Span {
 			slots, hi = slots[:i], lo+uint64(i)
 		}
 	}
-	span := Span{log: r.log, first: lo, terms: slices.Clone(r.terms)}
+	span.log, span.first, span.terms = r.log, lo, append(span.terms, r.terms...)
 	if firstCached := r.Last().Index + 1 - uint64(len(r.cached)); hi > firstCached {
 		span.cached = slices.Clone(r.cached[max(lo, firstCached)-firstCached : hi-firstCached])
 	}
-	span.slots = slices.Clone(slots[:len(slots)-len(span.cached)])
-	return span
+	span.slots = append(span.slots, slots[:len(slots)-len(span.cached)]...)
 }
 
 // Last returns the last entry of a span that is not empty.
