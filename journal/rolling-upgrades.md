@@ -42,5 +42,6 @@ These were settled by argument and by mutants. None was built twice, since none 
 ## Figures
 
 Three nodes were rolled forward, back and forward, and one was killed during finalizing, while twelve callers used the Go client, Redis and gRPC.
-All 34,574 answers were right, none was an error, and the slowest took 66 ms. That is one run at a light load, on shared cores.
+All 34,574 answers were right, none was an error, and the slowest took 66 ms. That is a light load, on shared cores.
+Seven more runs on a crowded machine had no error either, and their slowest answer took 348 ms.
 In the released build, the rehearsal's branches are constants that the compiler removes, and no timer runs until finalizing begins.
