@@ -378,7 +378,9 @@ func (r *Router) judge(w *work, f *Flight, a *attempt) {
 		if a.Cause == command.NodeLoad {
 			a.node.window.noteOverloaded(r.now(w))
 		}
-		if a.Status == command.Overloaded && f.call.WaitOnOverload || a.node.window.mayRetry(f) {
+		// A cart that has been accepted is finished in any case. To stop asking would save nothing, and leave it in doubt.
+		awaitsCart := f.inDoubt && f.call.Commands[0].Op.Cart()
+		if a.Status == command.Overloaded && (f.call.WaitOnOverload || awaitsCart) || a.node.window.mayRetry(f) {
 			r.pause(w, f)
 		} else {
 			r.giveUp(w, f)

@@ -33,3 +33,21 @@ func TestCartsThatWaitForALineShowThatTheirRangeHasALeader(t *testing.T) {
 		other.want(t, command.Done)
 	}
 }
+
+func TestACartThatHasBeenAcceptedIsAwaitedThroughAnOverload(t *testing.T) {
+	const refusals = 5
+	copies := 0
+	w := newWorld(router.Config{}, func(_ keyspace.NodeID, c *command.Call) {
+		switch copies++; {
+		case copies == 1:
+			c.Fail(command.Unknown, command.Unsettled)
+		case copies <= 1+refusals:
+			c.Fail(command.Overloaded, command.NodeLoad)
+		default:
+			done(c)
+		}
+	})
+	release := w.submit("cart", command.CartRelease)
+	w.pass(time.Second)
+	release.want(t, command.Done)
+}
