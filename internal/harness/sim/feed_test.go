@@ -18,6 +18,7 @@ func TestAnUntouchedHoldsExpiryReachesTheFeedInTime(t *testing.T) {
 			t.Run(fmt.Sprint(ttl, failsOver), func(t *testing.T) {
 				w := newTestCluster(t, 1)
 				f := followFeed(w.Cluster)
+				w.Run(5 * time.Second) // or the new leader's first survey would find the holds
 				for i, key := range []string{"0/a", "0/b"} {
 					f.ask(command.Request{Key: key, Commands: []command.Command{
 						{Op: command.StockAdd, ID: "delivery", N: 5},
