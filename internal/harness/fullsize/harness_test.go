@@ -39,7 +39,8 @@ type cluster struct {
 func start(t *testing.T, tuning ...string) *cluster {
 	t.Parallel()
 	flags := []string{"--id-window=2h", "--replace-after=2h", "--split-size=100GiB", "--tune=still=true", "--tune=split-rate=0"}
-	for _, setting := range tuning {
+	// At a shop's peak followers install their leaders' saves, so here they do however light the load is.
+	for _, setting := range append([]string{"install-node-rate=0", "install-range-rate=0"}, tuning...) {
 		flags = append(flags, "--tune="+setting)
 	}
 	c := &cluster{t: t}
@@ -90,7 +91,9 @@ func replicaOn(n *devcluster.Node, r adminclient.Range) adminclient.Replica {
 // converge requires that every replica is soon current, that checksums match, and that ranges start at just these keys.
 func (c *cluster) converge(starts []string) {
 	c.t.Helper()
+	began := time.Now()
 	c.must(c.admin.AwaitHealthy(c.bounded()))
+	c.t.Logf("every replica was current after %v", time.Since(began).Round(time.Millisecond))
 	verification, err := c.admin.Verify(c.t.Context())
 	c.must(err)
 	c.must(verification.Err())
@@ -101,6 +104,18 @@ func (c *cluster) converge(starts []string) {
 	if !slices.Equal(got, slices.Sorted(slices.Values(starts))) {
 		c.t.Fatalf("%d splits made %d ranges, or made them at other keys", len(starts), len(got)+1)
 	}
+}
+
+// awaitInstalling waits until a node installs a save, so that what comes next meets followers that hold their entries.
+func (c *cluster) awaitInstalling(nodes ...*devcluster.Node) {
+	c.t.Helper()
+	var installs []failpoint
+	for _, n := range nodes {
+		installs = append(installs, c.set(n, observe.SaveInstalled, when{}))
+	}
+	c.await("a follower installs a save", func() bool {
+		return slices.ContainsFunc(installs, func(p failpoint) bool { return p.hits() > 0 })
+	})
 }
 
 // when mirrors the node's failpoint.

@@ -84,7 +84,9 @@ func (p *leaderFastPath) carries(f *follower) bool {
 		return f.reachable() && !f.catchUp.leftBehind
 	}
 	awaitsBulk := f.catchUp.goesOnAlone(p.r.now) || p.r.snapshots[f.Replica]
-	return f.reachable() && !awaitsBulk
+	// A replica that has come back without its mark answers nothing until its turn to rejoin.
+	ignoresUs := f.catchUp.broken && !f.catchUp.misplaced && f.silentSince != 0 && p.r.now >= f.silentSince+2*tick
+	return f.reachable() && !awaitsBulk && !ignoresUs
 }
 
 // enter lets go of raft.

@@ -53,3 +53,44 @@ func TestAFollowerThatCatchesUpDoesNotKeepTheLeaderOffItsFastPath(t *testing.T) 
 	laggard.catchUpTime = 0
 	g.requireCaughtUp(laggard)
 }
+
+func TestAFollowerThatAwaitsItsTurnToRejoinDoesNotKeepTheLeaderOffItsFastPath(t *testing.T) {
+	g := newGroup(t, Settings{CrossCheck: true, RejoinSpread: 10 * time.Second}, 3, 0)
+	laggard := g.nodes[2]
+	laggard.cutOff = true
+	g.fastShare(200 * time.Millisecond)
+	laggard.cutOff = false
+	laggard.reboot()
+	if share := g.fastShare(2 * time.Second); share < 0.8 || laggard.role() != recovering {
+		t.Errorf("%.0f%% of the writes took the fast path, beside a follower in the role %v", 100*share, laggard.role())
+	}
+	g.requireCaughtUp(laggard)
+}
+
+func TestAStoppingLeaderAwaitsItsTurnOnlyWhileItIsBusy(t *testing.T) {
+	busy, idle := newGroup(t, Settings{}, 3, 0), newGroup(t, Settings{}, 3, 0)
+	idle.nodes[0].leaving = true
+	if idle.run(50 * time.Millisecond); idle.nodes[0].leadership != nil {
+		t.Error("an idle leader stayed")
+	}
+	leader := busy.nodes[0]
+	busy.fastShare(100 * time.Millisecond)
+	leader.leaving = true
+	busy.fastShare(leader.turnWithin(leaveSpread) - 20*time.Millisecond) // which requires that it serves
+	leader.submitWrite()
+	if busy.run(70 * time.Millisecond); leader.leadership != nil {
+		t.Error("a busy leader stayed beyond its turn")
+	}
+}
+
+func TestTheFollowerWithTheBetterLogIsElectedWithoutAwaitingItsTurn(t *testing.T) {
+	for _, behind := range []int{1, 2} {
+		g := newGroup(t, Settings{}, 3, 0)
+		g.nodes[behind].losesEntries = true
+		g.expect(g.nodes[0].submitWrite(), "with one follower", command.Done)
+		g.nodes[0].cutOff = true
+		if g.run(campaignGap / 3); g.nodes[3-behind].leadership == nil {
+			t.Errorf("with n%d behind, the other does not lead yet", behind+1)
+		}
+	}
+}

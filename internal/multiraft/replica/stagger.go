@@ -11,9 +11,10 @@ import (
 const (
 	// busyElectionCost is how many times as long as Settings.RejoinSpread allows an election needs in a busy range.
 	busyElectionCost = 8
-	// A node that has rebooted spreads its elections over maxRejoinSpread for that reason, and one that is stopping over
-	// maxLeaveSpread. The latter leaves the last transfers half of the time that the node waits for them.
-	maxRejoinSpread, maxLeaveSpread = 4 * time.Second, 1500 * time.Millisecond
+	// maxRejoinSpread is the longest that a node which has rebooted takes for that reason.
+	maxRejoinSpread = 4 * time.Second
+	// leaveSpread is the time that a stopping node takes. It is half of the time that the node waits for its transfers.
+	leaveSpread = 1500 * time.Millisecond
 )
 
 // busySpread returns the time that elections in all of the node's ranges need if those are busy, up to a limit.

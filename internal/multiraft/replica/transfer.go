@@ -86,7 +86,7 @@ func (l *leadership) seekTransferee() {
 // awaitsTurnToLeave reports whether a leader whose node is stopping should lead a little longer. An idle one never does.
 func (l *leadership) awaitsTurnToLeave() bool {
 	r := l.r
-	r.election.leaveAt = cmp.Or(r.election.leaveAt, r.now+r.turnWithin(r.busySpread(maxLeaveSpread)))
+	r.election.leaveAt = cmp.Or(r.election.leaveAt, r.now+r.turnWithin(leaveSpread))
 	return r.now < r.election.leaveAt && !l.quiesced()
 }
 
