@@ -9,7 +9,7 @@ import (
 
 func TestANodeThatReturnsLeadsABusyRangeOnlyOnceItHasWarmedIt(t *testing.T) {
 	s := &shop{ranges: 9, fleet: newFleet(t, 3, 1, func(c *cluster.Config) {
-		c.Rebalancer.SplitRate, c.Host.TreeBytes = 0, 1
+		c.Rebalancer.SplitRate, c.Host.TreeBytes, c.Host.FlushPeriod = 0, 1, time.Second
 	})}
 	s.split(s.ranges)
 	s.serve()

@@ -260,9 +260,7 @@ func (a *applier) runJob(j *job) error {
 	case j.work != nil:
 		return a.work(j.work)
 	case j.message != nil:
-		if err := a.takeMessage(j.message); err != nil {
-			return err
-		}
+		a.takeMessage(j.message)
 		return a.advanceHeld()
 	case j.alarm != 0:
 		return a.ring(j.alarm)
@@ -586,7 +584,13 @@ func (a *applier) tidy() {
 		if a.shipping.active() {
 			period = h.cfg.shipPeriod()
 		}
-		a.saveAt = h.cfg.Runtime.Now() + sched.Jitter(h.cfg.Runtime, period)
-		h.wheel.At(a.saveAt, sched.Func(func() { a.queue(job{alarm: saveByAge}) }))
+		a.saveIn(sched.Jitter(h.cfg.Runtime, period))
 	}
+}
+
+// saveIn sets the alarm for the next save, in place of any other.
+func (a *applier) saveIn(d time.Duration) {
+	h := a.group.host
+	a.saveAt = h.cfg.Runtime.Now() + d
+	h.wheel.At(a.saveAt, sched.Func(func() { a.queue(job{alarm: saveByAge}) }))
 }

@@ -93,6 +93,7 @@ type installer struct {
 	// Lateness is judged by that, or a follower that is behind would give up saves which are already in its queue.
 	heardAllBefore time.Duration
 
+	busyUntil    time.Duration // see noteBusy
 	reviewedAt   time.Duration // see reviewLoad
 	reviewedLoad apply.Load
 }
@@ -142,6 +143,7 @@ func (a *applier) hearFromLeader(m *saveMessage) {
 	if m.save == nil {
 		return
 	}
+	a.noteBusy()
 	place, _ := slices.BinarySearchFunc(in.saves, m, func(x, y *saveMessage) int {
 		return cmp.Compare(x.save.To.Index, y.save.To.Index)
 	})
@@ -322,10 +324,16 @@ func (a *applier) dispute(why error) {
 	a.backOff()
 }
 
+// noteBusy remembers that the range's saves are being shipped, by this replica or to it, until the next is overdue.
+func (a *applier) noteBusy() {
+	cfg := &a.group.host.cfg
+	a.installer.busyUntil = cfg.Runtime.Now() + 2*cfg.shipPeriod() + savePatience
+}
+
 // askNewLeader asks for saves at once, if the range was busy enough for them under its last leader.
 func (a *applier) askNewLeader() {
 	g, in := a.group, &a.installer
-	if wasBusy := in.promised || a.shipping.active(); wasBusy && g.follows() {
+	if wasBusy := g.host.cfg.Runtime.Now() < in.busyUntil; wasBusy && g.follows() {
 		g.sendSaveMessage(g.leaderNode(), savesWanted, g.term.Load(), nil)
 	}
 }

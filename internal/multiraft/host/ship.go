@@ -84,7 +84,7 @@ func (h *Host) receiveSaveMessage(from keyspace.NodeID, data []byte) error {
 }
 
 // takeMessage runs on the apply worker.
-func (a *applier) takeMessage(m *saveMessage) error {
+func (a *applier) takeMessage(m *saveMessage) {
 	g, h := a.group, a.group.host
 	defer h.installs.messageBytes.Add(-m.weight())
 	fromFollower := m.kind == savesWanted || m.kind == saveDisputed
@@ -94,11 +94,10 @@ func (a *applier) takeMessage(m *saveMessage) error {
 		a.hearFromLeader(m)
 	case g.leaderNode() != h.self.Node:
 	case m.kind == savesWanted:
-		return a.subscribe(m)
+		a.subscribe(m)
 	case m.kind == saveDisputed:
 		a.settleDispute()
 	}
-	return nil
 }
 
 const (
@@ -140,11 +139,11 @@ type subscriber struct {
 
 func (s *shipping) active() bool { return len(s.subscribers) > 0 }
 
-// subscribe saves at once for a new subscriber, which executes every entry until it has come to the end of some save.
-func (a *applier) subscribe(m *saveMessage) error {
+// subscribe saves soon for a new subscriber, which executes every entry until it has come to the end of some save.
+func (a *applier) subscribe(m *saveMessage) {
 	s, cfg := &a.shipping, &a.group.host.cfg
 	if _, isMember := a.machine.Meta().Range.On(m.node); !isMember {
-		return nil
+		return
 	}
 	if s.term != m.term {
 		a.stopShipping()
@@ -157,11 +156,12 @@ func (a *applier) subscribe(m *saveMessage) error {
 	until := cfg.Runtime.Now() + leasePeriods*cfg.shipPeriod() + savePatience
 	s.subscribers = append(s.subscribers, subscriber{m.node, until})
 	s.term = m.term
+	a.noteBusy()
 	a.machine.OnSave(a.ship)
 	if isNew := len(s.subscribers) > before; isNew {
-		return a.machine.Save()
+		const forOthers = 20 * time.Millisecond // followers that ask a new leader together share that save
+		a.saveIn(forOthers)
 	}
-	return nil
 }
 
 func (a *applier) stopShipping() {

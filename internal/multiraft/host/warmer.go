@@ -27,6 +27,8 @@ const (
 
 	// expectationLasts is for how long one PrepareToLead keeps a range warm.
 	expectationLasts = 5 * time.Second
+	// poolPatience is how long a leadership waits for the buffer pool. Its present node may need the relief.
+	poolPatience = 900 * time.Millisecond
 )
 
 // warmer brings the files of the ranges that the node leads, or is about to, into memory; see statedb.Store.PlanWarmUp.
@@ -40,13 +42,16 @@ type warmer struct {
 
 	mu sync.Mutex
 	// paidAt is when the time that has gone into the buffer pool will be within its share.
-	paidAt        time.Duration
-	expectedUntil map[keyspace.RangeID]time.Duration
+	paidAt   time.Duration
+	expected map[keyspace.RangeID]expectation
 }
+
+// expectation is when PrepareToLead was first and last called for a range.
+type expectation struct{ first, last time.Duration }
 
 func (w *warmer) start(h *Host) {
 	store, rt := h.cfg.Store.State, h.cfg.Runtime
-	w.host, w.expectedUntil = h, map[keyspace.RangeID]time.Duration{}
+	w.host, w.expected = h, map[keyspace.RangeID]expectation{}
 	w.pool = sched.NewSerial(rt.Pool("warm-pages", 1), w.loadPool)
 
 	disk := rt.DiskPool("warm-up", indexReaders+2)
@@ -72,8 +77,8 @@ func (w *warmer) start(h *Host) {
 func (w *warmer) plan() {
 	began := w.host.cfg.Runtime.Now()
 	w.mu.Lock()
-	maps.DeleteFunc(w.expectedUntil, func(_ keyspace.RangeID, until time.Duration) bool { return began > until })
-	expected := slices.Sorted(maps.Keys(w.expectedUntil))
+	maps.DeleteFunc(w.expected, func(_ keyspace.RangeID, e expectation) bool { return began > e.last+expectationLasts })
+	expected := slices.Sorted(maps.Keys(w.expected))
 	w.mu.Unlock()
 	if hasWork := w.host.cfg.Store.State.PlanWarmUp(expected...); hasWork {
 		for _, reader := range w.indexes {
@@ -99,7 +104,8 @@ func (w *warmer) loadPool() {
 	}
 }
 
-// charge counts work on the buffer pool that began at a time and has just ended. It returns how long the loader must rest.
+// charge counts work on the buffer pool that began at a time and has just ended.
+// It returns how long the loader must rest.
 func (w *warmer) charge(began time.Duration) (rest time.Duration) {
 	h, share := w.host, time.Duration(loadingShare)
 	if h.admission.Delay() > pressedDelay {
@@ -112,7 +118,8 @@ func (w *warmer) charge(began time.Duration) (rest time.Duration) {
 	return w.paidAt - now
 }
 
-// PrepareToLead brings a range's files into memory, and reports whether they are there. The caller asks again until then.
+// PrepareToLead brings a range's files into memory, and reports whether they are there.
+// The caller asks again until then.
 func (h *Host) PrepareToLead(id keyspace.RangeID) (ready bool) {
 	g, w := h.ranges.group(id), &h.warmer
 	if g == nil {
@@ -121,14 +128,19 @@ func (h *Host) PrepareToLead(id keyspace.RangeID) (ready bool) {
 	if rows := g.applier.shared.Load(); rows == nil || !rows.HasFiles() {
 		return true
 	}
+	now := h.cfg.Runtime.Now()
 	w.mu.Lock()
-	_, wasExpected := w.expectedUntil[id]
-	w.expectedUntil[id] = h.cfg.Runtime.Now() + expectationLasts
+	e, wasExpected := w.expected[id]
+	if e.last = now; !wasExpected {
+		e.first = now
+	}
+	w.expected[id] = e
 	w.mu.Unlock()
 	if !wasExpected {
 		w.planner.Wake()
 	}
-	return h.cfg.Store.State.IsWarm(id)
+	cached, pooled := h.cfg.Store.State.Warmth(id)
+	return pooled || cached && now >= e.first+poolPatience
 }
 
 // noteLeading tells the store whether the group's rows will be read here.

@@ -86,18 +86,18 @@ func (s *Store) PlanWarmUp(expected ...keyspace.RangeID) (queued bool) {
 	return len(added) > 0
 }
 
-// IsWarm reports whether the warm-up is through with a range that it has been told to expect.
-func (s *Store) IsWarm(id keyspace.RangeID) bool {
+// Warmth says how far the warm-up is with a range that it has been told to expect: whether no look-up need wait for
+// the disk, and whether the buffer pool has all the rows that it will take.
+func (s *Store) Warmth(id keyspace.RangeID) (cached, pooled bool) {
 	w := &s.warmUp
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, queue := range w.queues {
-		if slices.ContainsFunc(queue, func(job warmJob) bool { return job.owner == id }) {
-			return false
-		}
+	awaits := func(stage warmStage) bool {
+		return slices.ContainsFunc(w.queues[stage], func(job warmJob) bool { return job.owner == id })
 	}
 	_, wasPlanned := slices.BinarySearch(w.expected, id)
-	return wasPlanned
+	cached = wasPlanned && !awaits(warmIndex) && !awaits(warmKernel)
+	return cached, cached && !awaits(warmPool)
 }
 
 // appendWarmJobs appends one for each file in which keys are looked up. The history is only ever scanned.
