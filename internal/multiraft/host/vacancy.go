@@ -86,9 +86,13 @@ func fitsOnlyInstead(s datadir.Space, bytes, oldBytes int64) bool {
 // othersHave is snapshot.Size's. The leader will offer the snapshot again.
 func (g *group) makeRoomFor(bytes int64, othersHave uint64) {
 	h := g.host
-	g.do(func(r *replica.Replica) {
-		_, _, committed := r.Backlog()
-		isSafe := committed < othersHave
+	g.post(func() {
+		if !g.isAtRest() {
+			return
+		}
+		// A running replica that is not behind the others has no need of the snapshot. A stranded one has.
+		committed := g.log.Commit
+		isSafe := committed < othersHave || g.phase == stranded && committed == othersHave
 		roomMayComeBack := h.snapshots.Receiving() > 0
 		helps := !roomMayComeBack && fitsOnlyInstead(h.disk.get(), bytes, g.applier.packedSize()) || h.cfg.FeignNoRoom
 		if isSafe && helps && h.disk.vacancy.open(g.id, bytes, h.cfg.Runtime.Now()) {
