@@ -92,6 +92,9 @@ const (
 	MissedEntriesTaken  Event = "missed-entries-taken" // from a member, while there was no leader
 )
 
+// HistoryShortened is raised whenever a node finds that it has no room for the whole of the cluster's window.
+const HistoryShortened Event = "history-shortened"
+
 // The log.
 const (
 	LogTrimmed     Event = "log-trimmed"

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/harness/check"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
@@ -45,6 +46,8 @@ func (f *feedReader) watchRoom() {
 
 func (f *feedReader) noteRoom() {
 	for _, m := range f.Machines {
+		// A process can lack the room, trim, and die between two looks.
+		f.mayBeTrimmed = f.mayBeTrimmed || m.Events[observe.HistoryShortened] > 0
 		if m.Member() != nil {
 			_, window := m.Member().Host.History()
 			f.mayBeTrimmed = f.mayBeTrimmed || window < directory.DefaultHistoryWindow

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/multiraft/replica"
@@ -75,6 +76,9 @@ func (b *historyBudget) review() {
 	}
 	b.bytes.Store(space.Bytes)
 	b.room.Store(int64(room))
+	if h.windowWithin(room) < h.cfg.HistoryWindow() {
+		h.cfg.Observer.Event(observe.HistoryShortened, 0)
+	}
 	least := cmp.Or(room, unlimited)
 	for _, g := range h.ranges.all() {
 		g.reviewHistory(now)
