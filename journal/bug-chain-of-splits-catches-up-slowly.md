@@ -1,4 +1,4 @@
-# Open: a node that missed a chain of splits gets the children one at a time
+# A node that missed a chain of splits gets the children one at a time
 
 **How it shows.** One node of three was down while a range split again and again at its right end, as it does for ascending keys. The node returned from a reboot, 3 s after another had rebooted.
 With every node up, 70 to 90 of 200 children still refused reads and writes after 100 s. When it returned as another node died, 1,000 children took over 100 s.
@@ -18,3 +18,5 @@ With large ranges that would lengthen a far commoner outage. Three scenarios fai
 **What to do.** Wait. After a node has been away, reboot nothing until `larch status --wait` succeeds.
 
 **Test.** `TestANodeThatMissedAChainOfSplitsIsSoonOfUseToEveryChild`, which is expected to fail.
+
+**Closed.** A replica without a leader now [fetches committed entries from any member](missed-splits.md). The test passes.

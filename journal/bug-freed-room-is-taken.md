@@ -22,3 +22,5 @@ The room is kept only from the node's own ranges, and not from entries that one 
 If the room goes in one of those ways, or to another program, the disk is too small for the replica, and the range has a voter fewer until that is mended.
 
 **Tried and failed.** On paper, declining other ranges' entries without counting as full. Their leaders would not know, and a range that needed this node would wait.
+
+**Since then** such a follower is no longer removed: it [erases its state in place](headroom.md), and the tests have changed with that.

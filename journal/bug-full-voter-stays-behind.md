@@ -1,4 +1,4 @@
-# Open: a full voter that has fallen behind a large range does not catch up
+# A full voter that has fallen behind a large range does not catch up
 
 **How it shows.** Holds took over half of three equal disks of 300 MiB. One node was paused for 4 s, and the others trimmed their logs. It had 57 to 71 MiB free, and was still behind after 290 quiet seconds.
 `larch status` says that it is behind. The range serves, but takes no write if it loses another node. No answer is wrong.
@@ -16,3 +16,5 @@ If one of those is then lost for good, it takes `larch recover`, where a stale v
 **What to do.** Give the node space, or add a node.
 
 **Test.** `TestAFullVoterCatchesUpWithARangeThatHasNotShrunk`, which is expected to fail.
+
+**Closed.** The voter [erases its state and stays a member](headroom.md#a-full-voter-erases-its-state-and-stays-a-member). The test passes.

@@ -1,4 +1,4 @@
-# Open: a journal that is larger than all the room left gives none of its garbage back
+# A journal that is larger than all the room left gives none of its garbage back
 
 **How it shows.** Only in a staged store, so far. Another program takes so much of a disk, and so suddenly, that less is free than lives in the journal, even once the ballast has gone.
 Deletes are taken until the reserve is exhausted. If they free less than their deletions and ids take, the range then refuses even deletes. No answer is wrong.
@@ -13,3 +13,5 @@ Refusing deletes at once would refuse the ends of holds, and the deletes of larg
 **What to do.** Free some space on the disks.
 
 **Test.** `TestAJournalThatIsLargerThanTheRoomLeftGivesSpaceBack` is expected to fail.
+
+**Closed.** [The ballast grows with the journal](headroom.md#the-ballast-holds-the-journals-room). The test has moved to `host`, where there is a ballast, and passes. A program that goes on writing still takes that room too.

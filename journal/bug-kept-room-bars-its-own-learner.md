@@ -13,3 +13,5 @@ So the snapshot did not fit until the rebuild was given up.
 **Test.** `TestTheRoomKeptForALearnerDoesNotCountAgainstIt` fails without the fix.
 
 **Cost.** None that is new. [A full voter can still stay behind](bug-full-voter-stays-behind.md).
+
+**Since then** such a follower is no longer removed: it [erases its state in place](headroom.md), and the tests have changed with that.

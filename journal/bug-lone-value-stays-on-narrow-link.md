@@ -1,4 +1,4 @@
-# Open: a Go client's lone large value stays on a narrow link
+# A Go client's lone large value stays on a narrow link
 
 **How it shows.** A large write, or a read that is behind no large write, is on a link that crawls. It is not sent round by another node unless its range has a later call, and so takes as long as that link needs. No answer is wrong.
 
@@ -10,3 +10,5 @@
 A probe that is large enough to measure the other link has not been tried.
 
 **Test.** `TestALoneValueGoesRoundANarrowLink`, which is expected to fail.
+
+**Closed.** It [goes round once it cannot cross in time](lone-values.md). The test passes.

@@ -24,3 +24,5 @@ The answer is a new outcome of a snapshot, in wire format 8. A sender that does 
 
 **Tried and failed.** At first a follower was removed even if it stayed full without its replica. An independent attack showed that it was then never added again, so that one more stopped node ended reads and sales
 (`TestAFullFollowerIsReplacedOnlyIfItCanBeAddedAgain`). On paper, letting the follower drop its state by itself. It cannot know that the others still have what it acknowledged; a change of members proves that.
+
+**Since then** such a follower is no longer removed: it [erases its state in place](headroom.md), and the tests have changed with that.

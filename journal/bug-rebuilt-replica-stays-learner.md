@@ -12,3 +12,5 @@ After a quiet minute the range still had two voters, and with one of those stopp
 **Test.** `TestARebuiltReplicaThatFallsBehindBeforeItVotesIsSentAgain`. On real processes, with the follower paused for 12 s to bring it about, the range had three voters 15 s after the writes ended, in two runs of two. Without the fix it had two after a minute, in both.
 
 **Cost.** For as long as writes outrun it, such a replica is sent again and again, and its range has a voter fewer.
+
+**Since then** such a follower is no longer removed: it [erases its state in place](headroom.md), and the tests have changed with that.

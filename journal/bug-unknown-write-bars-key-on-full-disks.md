@@ -1,4 +1,4 @@
-# Open: on full disks, a write in doubt bars its key on its Redis connection
+# On full disks, a write in doubt bars its key on its Redis connection
 
 **How it shows.** Every disk was full, and a leader was paused for a second. A `STOCK.RESERVE` and a `SET` that were sent meanwhile ended `UNKNOWN`.
 Seventy seconds later, their connection still answered `TRYAGAIN` to a read, a `STOCK.COMMIT` and a `DEL` of those keys. A new connection served all three. No answer is wrong.
@@ -22,3 +22,5 @@ Taking the refusal as final, or closing the connection, would let a later comman
 **A second way in.** A write to a cart that has lines outside its token's prefix is refused by the range, and that refusal binds no other copy either.
 So if the write first timed out, its connection answers `TRYAGAIN` for that cart, and not `NOPERM`, until the write's stamp is past the horizon.
 A test met this on a machine with ten times more work than cores. `TestAForbiddenCartWriteInDoubtIsSettled` stages it, and is expected to fail.
+
+**Closed.** The range [bars the other copies](headroom.md#a-refused-write-in-doubt-is-barred), unless it is down to the room for the ends of holds. Both tests pass.
