@@ -30,8 +30,9 @@ var _ = register([]bug{
 		before(applyMerge, "	right := m.right\n", "m.right.meta.Range = terms.Right"),
 	}},
 	{name: "clocks-aligned-before-elapsed", edits: []edit{
-		{applyMerge, "calendar.Align(m.meta.Clock,", "calendar.Align(m.meta.Clock-header.Elapsed,"},
-		before(applyMerge, "	if err := m.trees.Absorb(", "merged.Clock += header.Elapsed"),
+		before(applyMerge, "	right.Close()", "elapsed := header.Elapsed"),
+		{applyMerge, "calendar.Align(m.meta.Clock,", "calendar.Align(m.meta.Clock-elapsed,"},
+		before(applyMerge, "	if err := m.trees.Absorb(", "merged.Clock += elapsed"),
 	}},
 	{name: "merge-forgets-by-faster-clock", edits: []edit{
 		{applyMerge, "min(left.Forgotten, right.Forgotten)", "max(left.Forgotten, right.Forgotten)"},

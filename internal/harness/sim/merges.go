@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -42,6 +43,7 @@ func (r *run) planMerges() {
 	for range 1 + r.IntN(6) {
 		r.later(r.Between(0, r.plan.length), r.faultWithinMerge)
 	}
+	r.later(r.Between(0, r.plan.length/2), r.missMerge)
 }
 
 func (r *run) faultWithinMerge() {
@@ -56,4 +58,23 @@ func (r *run) faultWithinMerge() {
 		}
 		return nil
 	})
+}
+
+// missMerge cuts a follower off once it has confirmed a freeze, often for so long that a snapshot must take it past the
+// merge. Another follower is stalled until then, so that the merge cannot reach it first.
+func (r *run) missMerge() {
+	const confirmationTime = 60 * time.Millisecond
+	pair := r.shuffled(slices.Clone(r.Machines))
+	r.undoLater(pair[0].Set(&cluster.Trap{Event: observe.RangeFrozen, Spring: func() error {
+		if !r.CanStall() {
+			return nil
+		}
+		r.later(confirmationTime, func() {
+			r.faults++
+			r.Logf("FAULT: %v is cut off within a merge", pair[1])
+			r.After(r.Between(2*time.Second, 8*time.Second), r.undoLater(r.Isolate(pair[1])))
+		})
+		r.Wait(func(wake func()) { r.After(confirmationTime, wake) })
+		return nil
+	}}))
 }
