@@ -250,8 +250,10 @@ func (m *merger) watch(g *group) {
 func (m *merger) seekThaw(g *group, wait time.Duration) {
 	h, d := m.host, g.desc.Load()
 	proves := func(left *keyspace.Descriptor) bool { return left != nil && left.Thaws(d) }
+	isOurs := d.IsFrozen() && g.leaderNode() == h.self.Node
+	g.parking.overdue.Store(isOurs && wait == readyPeriod)
 	switch {
-	case !d.IsFrozen() || g.leaderNode() != h.self.Node:
+	case !isOurs:
 		delete(m.watched, g)
 		return
 	case m.mayCommit(d.Freeze):

@@ -16,6 +16,7 @@ type parking struct {
 	calls []*command.Call // guarded by the group's mu
 	// keyless says that another group has taken this one's keys. It is set with the registry locked.
 	keyless atomic.Bool
+	overdue atomic.Bool // see Status.StaysFrozen
 }
 
 // park takes a call that has been charged to the group, if the range is frozen.

@@ -22,6 +22,8 @@ type Status struct {
 	Format     formats.Version
 	// AwaitingSave counts the committed entries that a follower is leaving to its leader's next save.
 	AwaitingSave int64
+	// StaysFrozen says that the range is led here, and has been frozen for longer than a merge or its abort takes.
+	StaysFrozen bool
 
 	Reads, Writes uint64 // commands served here since the process started
 }
@@ -49,7 +51,7 @@ func (g *group) status() Status {
 	s := Status{
 		Bytes: a.size(), SplitBytes: a.splitSize(), Estimated: a.estimated.Load(), Holds: int(a.holds.Load()),
 		Reads: g.traffic.reads.Load(), Writes: g.traffic.writes.Load(),
-		AwaitingSave: a.awaitingSave.Load(), Format: g.Format(),
+		AwaitingSave: a.awaitingSave.Load(), StaysFrozen: g.parking.overdue.Load(), Format: g.Format(),
 	}
 	g.stepping.Lock()
 	defer g.stepping.Unlock()

@@ -240,6 +240,9 @@ func (r *roster) diagnose(v *view) Trouble {
 	if len(r.outOfSpace(v)) > 0 {
 		t.Unavailable, t.Advice = true, adviceOnSpace
 		whys = slices.Insert(whys, 0, "no majority can take a write, for want of disk space")
+	} else if v.leader.GetStaysFrozen() {
+		t.Unavailable = true
+		whys = slices.Insert(whys, 0, "it is frozen until the range before it has decided their merge")
 	} else if t.Unavailable {
 		why := "no leader"
 		switch conditionOf(v) {
