@@ -39,4 +39,5 @@ The test of that found a bug: the leap's changes had the old clock, so a restore
 
 `calendar.TestAlignEndsNoHoldEarlyAndBringsNoneBack` tries every pair of clocks within half a second. `apply.TestTimeAcrossSplitsAndMerges` splits and merges real machines
 whose clocks lose time, on two replicas that compact and restart apart, and judges every answer by real time. The rules were worked out on paper first, and the model was run only
-after the code. It found no fault in them, and missed both consequences above. It has no carts, and delays no mark.
+after the code. It found no fault in them, and missed both consequences above. It also let a mutant live that kept only the left range's marks. That, and the clock's going back past what is forgotten, have tests of their own.
+The model has no carts, and no test delays a mark across a merge.

@@ -323,9 +323,28 @@ func TestAMergeNeverTurnsTheClockBackPastWhatIsForgotten(t *testing.T) {
 		}
 		w.check("c")
 	}
+	w.now += 10 * time.Millisecond // so that the left clock is early in the same Grain
 	w.mergeWithin("a", 0)
 	w.deliver("c")
 	w.check("c")
+}
+
+// The left range's mark is about to ripen, and its clock is beyond the date of the right range's newest id.
+func TestOneSidesMarkDoesNotForgetTheOthersIDs(t *testing.T) {
+	w := bothSides(t)
+	w.now += 3 * modelWindow
+	w.deliver("a")
+	for range 24 {
+		w.now += time.Second
+		w.check("a")
+	}
+	w.lastEntry[w.rangeOf("c").ID] = w.now
+	w.deliver("c")
+	w.mergeWithin("a", 0)
+	for range 9 {
+		w.now += time.Second
+		w.check("c")
+	}
 }
 
 func TestAMergeAdoptsFilesAndRewritesOnlyLiveHolds(t *testing.T) {
