@@ -71,18 +71,24 @@ func TestSavesCrashesAndSplitsChangeNoAnswer(t *testing.T) {
 				n.split(keys[r.IntN(len(keys))])
 			}
 		})
-		for i := range want {
-			if got[i] != want[i] {
-				t.Fatalf("seed %d, request %d:\n got %s\nwant %s", seed, i, got[i], want[i])
-			}
-		}
+		n.expectUndisturbed(seed, got, want)
+	}
+}
 
-		follower := newNode(t, 1<<20)
-		follower.logs = n.logs
-		follower.crash()
-		if got, want := n.checksums(), follower.checksums(); !maps.Equal(got, want) {
-			t.Errorf("seed %d: the checksums are %v, and %v on a replica that only read the logs", seed, got, want)
+// expectUndisturbed compares the answers that n got in some work, and then its state with that of its logs.
+func (n *node) expectUndisturbed(seed uint64, got, want []string) {
+	t := n.t
+	for i := range want {
+		if got[i] != want[i] {
+			t.Fatalf("seed %d, request %d:\n got %s\nwant %s", seed, i, got[i], want[i])
 		}
+	}
+
+	follower := newNode(t, 1<<20)
+	follower.logs = n.logs
+	follower.crash()
+	if got, want := n.checksums(), follower.checksums(); !maps.Equal(got, want) {
+		t.Errorf("seed %d: the checksums are %v, and %v on a replica that only read the logs", seed, got, want)
 	}
 }
 

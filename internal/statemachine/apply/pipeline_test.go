@@ -2,9 +2,10 @@ package apply
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,17 +42,7 @@ func TestScoutsAndBackgroundSavesChangeNoAnswer(t *testing.T) {
 				t.Fatalf("seed %d: other goroutines see %q = %d, and not %d", seed, key, shown, own)
 			}
 		})
-		for i := range want {
-			if got[i] != want[i] {
-				t.Fatalf("seed %d, request %d:\n got %s\nwant %s", seed, i, got[i], want[i])
-			}
-		}
-		follower := newNode(t, 1<<20)
-		follower.logs = n.logs
-		follower.crash()
-		if got, want := n.checksums(), follower.checksums(); !maps.Equal(got, want) {
-			t.Errorf("seed %d: the checksums are %v, and %v on a replica that only read the logs", seed, got, want)
-		}
+		n.expectUndisturbed(seed, got, want)
 	}
 }
 
@@ -107,5 +98,27 @@ func TestEveryReaderSeesWhatIsSealedAndNotYetStored(t *testing.T) {
 	}
 	if must(t, m.EndWrittenSave()); m.Saved() != sealedAt {
 		t.Errorf("the save of entry %d counts as that of entry %d", sealedAt, m.Saved())
+	}
+}
+
+func TestAScoutDoesNotCopyAllTheValuesThatAnEntryDeletes(t *testing.T) {
+	const values, valueBytes = 300, 15 << 10
+	n := newNode(t, 1<<20)
+	var deletes []*command.Call
+	for i := range values {
+		n.send(n.request(fmt.Sprint(i), command.Command{Op: command.Set, Value: strings.Repeat("v", valueBytes)}))
+		deletes = append(deletes, &command.Call{Request: n.request(fmt.Sprint(i), command.Command{Op: command.Del})})
+	}
+	must(t, n.machines[0].Save())
+	n.compact()
+
+	var lookahead Lookahead
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	lookahead.Scout(n.machines[0].Shared(), slices.Values([][]*command.Call{deletes}))
+	runtime.ReadMemStats(&after)
+	lookahead.Reset()
+	if bytes := after.TotalAlloc - before.TotalAlloc; bytes > values*valueBytes/2 {
+		t.Errorf("the scout allocated %d bytes", bytes)
 	}
 }

@@ -27,6 +27,9 @@ type Lookup struct {
 // A look-up is a chain of about ten reads of memory, nearly all of which miss the processor's caches. So a Finder takes
 // many look-ups through each link together, and prefetches the next link of each, so that they wait at the same time.
 type Finder struct {
+	// MaxCopiedBytes, unless it is zero, bounds the values that one Find copies. Further ones end with ErrWouldWait.
+	MaxCopiedBytes int
+
 	searches [together]search
 	active   []*search // those that are under way, and then, up to its capacity, the others
 	reader   epoch.Reader
@@ -255,7 +258,11 @@ func (f *Finder) searchBlocks() {
 
 // end gives a search its value. pageLasts says that the page is in memory that stays as it is until the next Find.
 func (f *Finder) end(s *search, value []byte, pageLasts bool) {
-	if mayBeInScratch := len(value) <= len(f.small); mayBeInScratch || !pageLasts {
+	switch mayBeInScratch := len(value) <= len(f.small); {
+	case pageLasts && !mayBeInScratch:
+	case f.MaxCopiedBytes > 0 && len(f.values) >= f.MaxCopiedBytes:
+		value, s.Err = nil, ErrWouldWait
+	default:
 		f.values = append(f.values, value...)
 		value = f.values[len(f.values)-len(value) : len(f.values) : len(f.values)]
 	}

@@ -75,6 +75,9 @@ func (a *Lookahead) noteCold(r *Range) {
 // Scout makes the look-ups, which must all be of one range, while its owner goes on changing and saving that.
 // Like Run, it never waits for the disk.
 func (a *Lookahead) Scout() {
+	// An entry may delete thousands of large values. The owner looks up the rest of those one at a time.
+	const maxCopiedBytes = 192 << 10
+	a.finder.MaxCopiedBytes = maxCopiedBytes
 	a.fillPlaces()
 	for i := range a.targets {
 		t := &a.targets[i]
