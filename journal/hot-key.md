@@ -24,3 +24,5 @@ Either way the nodes keep up with about 300,000 a second and no more, so **the g
 It was also one more mechanism on the path of every id, where a mistake applies a write twice, so we removed it. We would next profile the apply worker at that limit.
 
 **Wrong guess.** That the look-ups were enough of that worker's time for moving them to raise the rate.
+
+[A later design](hot-key-pipeline.md) moved the look-ups after all, with the saves and the answers.

@@ -86,3 +86,34 @@ The command line's 36 ms are the start of the process, which `larch version` tak
 
 At 10,000 commands a second, or 750 carts, the Go client, Redis, gRPC and the hot product each had about 675,000 answers checked, most of them from filling and
 auditing, and none wrong. Five doctored stores are caught.
+
+## After the redesign
+
+Three nodes of two cores, beside twelve busy ones. `checkouts` ran once for each build, in trials of 2 s, and once more for the new one, in trials of 5 s. Cells are the p99s of reserve and commit, in ms.
+
+| Carts/s | 950f4fe | Now, just after a crowd had expired | Now, on a new cluster |
+|--:|---|---|---|
+| 2,000 | 15, 25 | 42, 14 | |
+| 4,000 | 22, 48 | 25, 25 | 54, 41 |
+| 8,000 | 37, 97 | 52, 48 | |
+| 10,000 | | | 27, 25 |
+| 12,000 | 40, 89 | 279, 251 | |
+
+The noise is larger than the difference, so this neither confirms the quiet result nor overturns it. In the shop, `--carts` took 40 µs a command at 120,000 a second,
+and plain holds 24 µs at 150,000. The profile is flat: the driver is 7%, and the rest is what any Raft write costs, of which the shop then makes three times as many.
+
+One run began at 10,000 a second, and ended with `UNKNOWN` although its callers would have waited for a minute. A call whose cart is unsettled goes back to its router every 200 ms,
+and the router gave up after two refusals for the load. That saved nothing, since the cluster finishes the cart anyway. It now asks until the deadline.
+
+## A crowd of expiries
+
+`checkouts -crowd 200000 -duration 14s` has all its carts fall due at one moment. No bystander's write was refused, and their p99 was about 40 ms.
+
+| | Reserving, s | Expiring, s |
+|---|--:|--:|
+| An appointment for each cart | 10.6; 9.6 | 8.8; 6.2 |
+| A docket for each range | 9.1 | 7.4 |
+
+So a crowd now expires faster than it can be reserved, which the cheaper writes brought about. **It is still late:** each cart needs its n + 2 writes.
+The docket gained nothing here. We kept it for the collector: appointments were 40% of the objects that it marked in a long run, and a docket has no pointers.
+It also ends the surveys that a range made four times a second while its crowd did not fit.
