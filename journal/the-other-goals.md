@@ -50,4 +50,4 @@ A forerunner gave the first, with four million rows on two-core nodes.
 
 We watched 20 s of the shop straight after loading 20 million rows. For five seconds the median write took 11 to 13 ms, and afterwards 7 to 9. The load's compactions were over: they had 0.2% of the CPU.
 But a sync took 1.55 ms, against 1.0 later. Every follower also executed its entries until its first save came, and 26 leaderships came to two of the nodes in four seconds.
-`make compare` warms up for four seconds, so its first trial begins inside that. We did not separate the three causes.
+The trials that missed had four seconds of warm-up or less, and so began inside that. We did not separate the three causes.

@@ -3,9 +3,7 @@ package apply
 import (
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -98,27 +96,5 @@ func TestEveryReaderSeesWhatIsSealedAndNotYetStored(t *testing.T) {
 	}
 	if must(t, m.EndWrittenSave()); m.Saved() != sealedAt {
 		t.Errorf("the save of entry %d counts as that of entry %d", sealedAt, m.Saved())
-	}
-}
-
-func TestAScoutDoesNotCopyAllTheValuesThatAnEntryDeletes(t *testing.T) {
-	const values, valueBytes = 300, 15 << 10
-	n := newNode(t, 1<<20)
-	var deletes []*command.Call
-	for i := range values {
-		n.send(n.request(fmt.Sprint(i), command.Command{Op: command.Set, Value: strings.Repeat("v", valueBytes)}))
-		deletes = append(deletes, &command.Call{Request: n.request(fmt.Sprint(i), command.Command{Op: command.Del})})
-	}
-	must(t, n.machines[0].Save())
-	n.compact()
-
-	var lookahead Lookahead
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	lookahead.Scout(n.machines[0].Shared(), slices.Values([][]*command.Call{deletes}))
-	runtime.ReadMemStats(&after)
-	lookahead.Reset()
-	if bytes := after.TotalAlloc - before.TotalAlloc; bytes > values*valueBytes/2 {
-		t.Errorf("the scout allocated %d bytes", bytes)
 	}
 }

@@ -118,3 +118,19 @@ func TestAKeyIsFoundAmongFilesWhoseFirstKeysBeginAlike(t *testing.T) {
 		}
 	}
 }
+
+func TestAFinderCopiesNoMoreValuesThanItMay(t *testing.T) {
+	const valueBytes, fitting = 1000, 10
+	f, pairs := newFolder(t, roomy), map[string]string{}
+	for i := range 100 {
+		pairs[fmt.Sprint(i)] = strings.Repeat("v", valueBytes)
+	}
+	lookups := findAll(f, []*Run{write(t, f, pairs)}, slices.Collect(maps.Keys(pairs)))
+	(&Finder{MaxCopiedBytes: fitting * valueBytes}).Find(lookups, true)
+	for i, l := range lookups {
+		found, leftOut := len(l.Value) == valueBytes && l.Err == nil, l.Value == nil && l.Err == ErrWouldWait
+		if i < fitting && !found || i >= fitting && !leftOut {
+			t.Fatalf("look-up %d has %d bytes, and the error %v", i, len(l.Value), l.Err)
+		}
+	}
+}
