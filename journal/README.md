@@ -27,6 +27,9 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [Two histories do not talk](two-histories.md) | We expected the code to shrink, and two phases to be enough for a recovery. |
 | [A node lends its mark over a planned reboot](lent-marks.md) | We had proved that no fix was possible, by assuming that the node did nothing before it went down. |
 | [An independent review of copies, clones, rollbacks and recoveries](histories-checked.md) | One clone could make a sound node set its data aside, and our stated assumptions were too few. |
+| [A replica fetches the splits that it has missed, with or without a leader](missed-splits.md) | We blamed the ranges' coming one at a time. The fault was the cost of each step. |
+| [Each use of a disk leaves the room of the uses that matter more](headroom.md) | We expected to delete the levels, and had rejected erasing in place on paper. |
+| [A range changes its voters by joint consensus](joint-consensus.md) | We thought that a learner's log never matters. The model found a lost write after the seeds had passed. |
 
 ## Carts and the shop floor
 
@@ -118,6 +121,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [The node that serves the console gathers the rates and keeps their history](console.md) | We left a late node out of a second's totals, which looked like a fall in traffic. |
 | [The Redis port hurries a connection for what it has sent, and not for its library](one-deadline-rule.md) | We thought that it mattered which library had sent a command. |
 | [A file's head decides its layout, and whatever could mean two things is refused](import-files.md) | We expected abbreviated keys to speed up the sort. They slowed it. |
+| [A large value goes round a narrow link once it cannot cross in time](lone-values.md) | We thought that the other link had to be measured. |
 
 ## The cluster
 
@@ -138,6 +142,9 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [A roll asks whether one node can stop, and not whether the cluster is whole](can-stop.md) | We took starting a cluster one node at a time for a requirement. |
 | [A stopping node waits for the balancers that it has seen, and refuses nothing](planned-stop.md) | We thought that writes had to be refused for connections to become quiet. |
 | [A misspelt setting is an error only where it would change what the verb does](unknown-settings.md) | None is recorded. |
+| [Close every folder to the old build before anything new is written](rolling-upgrades.md) | We took a folder's label for proof that finalizing had begun. Two kinds of folder would have finalized a cluster unasked. |
+| [The number of replicas changes while the cluster serves](changing-replicas.md) | We expected the fewest copies, and no more copysets than before. |
+| [Two old copies and a crash, among five, wait for the operator](two-copies-and-a-crash.md) | We thought that catching up in 60 s could be promised there. |
 
 ## Testing and measuring
 
