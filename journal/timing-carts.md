@@ -102,6 +102,15 @@ Three nodes of two cores, beside twelve busy ones. `checkouts` ran once for each
 The noise is larger than the difference, so this neither confirms the quiet result nor overturns it. In the shop, `--carts` took 40 µs a command at 120,000 a second,
 and plain holds 24 µs at 150,000. The profile is flat: the driver is 7%, and the rest is what any Raft write costs, of which the shop then makes three times as many.
 
+At 60,000 commands a second, of which 4,500 were new carts, no interface stayed within 20 ms on those small nodes. No answer was wrong.
+
+| A reserve, ms | Go client | With the hot product | Redis pipelines | gRPC frames |
+|---|--:|--:|--:|--:|
+| Median | 17 | 16 | 26 | 15 |
+| p99 | 58 | 43 | 70 | 89 |
+
+In a Redis pipeline, the reads behind a cart wait for both its rounds: their median was 23 ms, against 7.
+
 One run began at 10,000 a second, and ended with `UNKNOWN` although its callers would have waited for a minute. A call whose cart is unsettled goes back to its router every 200 ms,
 and the router gave up after two refusals for the load. That saved nothing, since the cluster finishes the cart anyway. It now asks until the deadline.
 
