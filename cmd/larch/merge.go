@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 func init() {
@@ -17,19 +19,14 @@ type mergeCmd struct {
 }
 
 func (c *mergeCmd) Run(ctx context.Context) error {
-	keys, err := expandKeys(c.Keys)
+	var merged int
+	keys, took, err := c.atKeys(c.Keys, c.Timeout, func(cluster *adminclient.Client, keys []string) (err error) {
+		merged, err = cluster.Merge(ctx, keys)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	cluster := c.admin()
-	defer cluster.Close()
-	cluster.ProgressTimeout = c.Timeout
-	began := time.Now()
-	merged, err := cluster.Merge(ctx, keys)
-	if err != nil {
-		return err
-	}
-	took := time.Since(began).Round(time.Millisecond)
 	return c.print(map[string]any{"keys": len(keys), "merged": merged, "seconds": took.Seconds()}, func() {
 		fmt.Fprintf(stdout, "Merged at %s in %v.\n", plural(merged, "key"), took)
 		if merged < len(keys) {

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 func init() { register(operating, "split", "Split ranges, so that each key starts one.", &splitCmd{}) }
@@ -17,21 +19,30 @@ type splitCmd struct {
 }
 
 func (c *splitCmd) Run(ctx context.Context) error {
-	keys, err := expandKeys(c.Keys)
+	keys, took, err := c.atKeys(c.Keys, c.Timeout, func(cluster *adminclient.Client, keys []string) error {
+		return cluster.Split(ctx, keys)
+	})
 	if err != nil {
 		return err
 	}
-	cluster := c.admin()
-	defer cluster.Close()
-	cluster.ProgressTimeout = c.Timeout
-	began := time.Now()
-	if err := cluster.Split(ctx, keys); err != nil {
-		return err
-	}
-	took := time.Since(began).Round(time.Millisecond)
 	return c.print(map[string]any{"keys": len(keys), "seconds": took.Seconds()}, func() {
 		fmt.Fprintf(stdout, "Split at %s in %v.\n", plural(len(keys), "key"), took)
 	})
+}
+
+// atKeys splits or merges at the keys that some arguments name, and returns those and the time that it took.
+func (c *clusterFlags) atKeys(
+	args []string, patience time.Duration, act func(*adminclient.Client, []string) error,
+) (keys []string, took time.Duration, err error) {
+	if keys, err = expandKeys(args); err != nil {
+		return nil, 0, err
+	}
+	cluster := c.admin()
+	defer cluster.Close()
+	cluster.ProgressTimeout = patience
+	began := time.Now()
+	err = act(cluster, keys)
+	return keys, time.Since(began).Round(time.Millisecond), err
 }
 
 // expandKeys replaces "-" by the lines of standard input that are not empty.

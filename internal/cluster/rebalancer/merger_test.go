@@ -64,3 +64,24 @@ func (f *fleet) storedRangeRecords() (records int) {
 	f.Run(time.Second)
 	return records
 }
+
+func TestAnOperatorCanAdoptAnAutomaticBoundary(t *testing.T) {
+	f := newFleet(t, 3, 1, func(c *cluster.Config) {
+		c.Rebalancer.SplitRate, c.Rebalancer.MergeAfter = 200, 2*time.Second
+	})
+	f.splitEvery(2, 5000)
+	first, width := 0, 1000
+	f.read(func(int) int { return first + f.IntN(width) })
+	f.Run(6 * time.Second)
+	adopted := f.Ranges()[3]
+	if !adopted.Automatic {
+		t.Fatalf("the sale has left %v", f.Ranges())
+	}
+	leader, _ := f.Leader(adopted.ID)
+	leader.Do(func(m *core.Member) { m.Split(adopted.Start, func(error) {}) })
+	first, width = 9000, 1
+	f.Run(30 * time.Second)
+	if ranges := f.Ranges()[1:]; len(ranges) != 3 || ranges[1].Start != adopted.Start {
+		t.Errorf("with a boundary at %s, the ranges are %v", adopted.Start, ranges)
+	}
+}
