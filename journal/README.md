@@ -95,6 +95,8 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [The redesigned path, measured beside 950f4fe and Redis](three-times-the-rate.md) | We chose the long run's rate from short trials, which have few holds and rare collections. |
 | [An independent review of the new hot path](review-of-the-hot-path.md) | Reading passed over both faults, and running found them. |
 | [The promises, checked after the hot path was redesigned](promises-after-the-redesign.md) | The manual said that three crashes beside two old disks stop a range of five. One does. |
+| [A hot key's apply worker only executes](hot-key-pipeline.md) | We took the row for most of the executing. The limit is now the leader's four cores. |
+| [TLS, thin connections and chores, measured on a busy machine](the-other-goals.md) | We blamed TLS's records, and a load's compactions. |
 
 ## Overload and memory
 
@@ -106,6 +108,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [Requests and replies claim memory from one budget](memory-budget.md) | We thought that bounding requests and replies would bound a flood. Followers and gRPC held memory outside the budget. |
 | [A slow follower drops the entries that it has no memory for](slow-node.md) | We blamed large values for a node that outgrew its memory. We could repeat that only with a node that was slower than the rest. |
 | [Scans read several ranges at once, and `larch verify` does not wait for a quiet moment](scans-and-verify.md) | None is recorded. |
+| [The Redis port leaves refusing to the router](refusing-redis-streams.md) | We expected a refusal in the port to cost next to nothing. |
 
 ## Clients and APIs
 

@@ -236,7 +236,7 @@ func TestTopologyComesInPages(t *testing.T) {
 	records := []command.Record{{Name: "tokens", Epoch: 1, Version: 1, Value: "secret"}}
 	for id := range keyspace.RangeID(ranges + 1) {
 		d := keyspace.Initial(keyspace.DirectoryRange+id, []keyspace.Member{{Node: 1}})
-		d.Start = strings.Repeat("k", 1000)
+		d.Start, d.End = fmt.Sprintf("%01000d", id), fmt.Sprintf("%01000d", id+1)
 		records = append(records, command.Record{
 			Name: fmt.Sprint("range/", d.ID), Epoch: 1, Version: uint64(len(records) + 1), Value: string(d.Append(nil)),
 		})
