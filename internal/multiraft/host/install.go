@@ -121,7 +121,7 @@ func (a *applier) mayHold(w *replica.Work) bool {
 	}
 	// A replica that has only just ceased to lead may have callers, and one that recovers waits for its applied index.
 	nobodyWaits := !w.Leading && len(w.Proposals) == 0 && w.Recovery == raftlog.Normal
-	return nobodyWaits && w.OnlyWrites && a.machine != nil
+	return nobodyWaits && w.OnlyWrites && a.machine != nil && !a.absorption.stranded
 }
 
 func (a *applier) hold(w *replica.Work) {
