@@ -17,7 +17,12 @@ import (
 
 // HasStraysIn reports whether any of the range's files may have a key in a span that is not the range's own. If so, it
 // has that tree compacted. Any goroutine may call it. It may wait for the disk.
+//
+// The files of a compaction that is under way count too, so the answer never turns from false to true.
 func (r *Range) HasStraysIn(span keyspace.Span) (found bool) {
+	r.mu.Lock()
+	found = slices.ContainsFunc(r.compacting, span.Overlaps)
+	r.mu.Unlock()
 	for t := range trees {
 		runs, b := r.hold(t), t.Bounds(span)
 		if slices.ContainsFunc(runs, func(run *sortedrun.Run) bool { return run.InFile() && reaches(run, b) }) {

@@ -221,7 +221,8 @@ func (t *tree) noteMerged(m *merge, made []layer) {
 type Compaction struct {
 	*merge
 	owner       *Range
-	absorptions int // the owner's, when it began
+	absorptions int           // the owner's, when it began
+	span        keyspace.Span // likewise
 }
 
 // isVoid reports whether the inputs are no longer the owner's layers. The range must be locked.
@@ -272,7 +273,14 @@ func (r *Range) begin(m *merge, claim *room.Claim) *Compaction {
 	m.claim = claim
 	ref(m.runs())
 	r.markBusy(m.tree, m.inputs, true)
-	return &Compaction{merge: m, owner: r, absorptions: r.absorptions}
+	r.compacting = append(r.compacting, r.span)
+	return &Compaction{merge: m, owner: r, absorptions: r.absorptions, span: r.span}
+}
+
+// noteEnded must come as the compaction is committed or given up. The range must be locked.
+func (c *Compaction) noteEnded() {
+	i := slices.Index(c.owner.compacting, c.span)
+	c.owner.compacting = slices.Delete(c.owner.compacting, i, i+1)
 }
 
 // runs returns all that the merge reads.
@@ -359,6 +367,7 @@ func (c *Compaction) giveUp() {
 	r := c.owner
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	c.noteEnded()
 	if !c.isVoid() {
 		r.markBusy(c.tree, c.inputs, false)
 		r.trees[c.tree].failures++
@@ -369,6 +378,7 @@ func (c *Compaction) commit(made []layer) error {
 	r := c.owner
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	c.noteEnded()
 	if c.isVoid() {
 		unref(runsOf(made))
 		return nil

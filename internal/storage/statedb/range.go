@@ -49,6 +49,8 @@ type Range struct {
 	closed    bool                 // it has been erased or replaced
 	// absorptions counts the merges of ranges, each of which voids the compactions that are under way.
 	absorptions int
+	// compacting has the span with which each of those began. A split does not narrow what it writes.
+	compacting []keyspace.Span
 }
 
 // Put sets a key's value, and copies both. An empty value deletes the key.
