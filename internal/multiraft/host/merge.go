@@ -35,6 +35,7 @@ var ErrUnmergeable = errors.New("the ranges cannot be merged")
 var (
 	errNotAligned  = errors.New("the two ranges are not yet neighbours on the same nodes")
 	errUnconfirmed = errors.New("a replica is down, is behind, or is still compacting after a split; see larch status")
+	errLongLeap    = errors.New("the clocks did not meet, and too many holds are live to be moved quickly")
 	errManyHolds   = fmt.Errorf("%w: their clocks differ, and too many holds are live to be moved quickly; "+
 		"try again when fewer are", ErrUnmergeable)
 	errManySectors = fmt.Errorf("%w: they have lately been made of too many others; try again in an id window",
@@ -66,7 +67,8 @@ type mergeAttempt struct {
 	asked       mergeMessage      // the present step's question
 	awaited     []keyspace.NodeID // the members that have yet to confirm it
 	terms       entry.MergeTerms
-	frozenAt    time.Duration // by when the freeze had been proposed
+	frozenAt    time.Duration // the local time by which the freeze is dated
+	mayLeap     *group        // has been found, since the freeze, to have few enough holds for a leap
 	done        func(error)
 }
 
@@ -202,7 +204,7 @@ func (m *merger) freeze(t *mergeAttempt) {
 		m.poll(t, frozenPeriod, max(frozenPatience, frozenCommits*(rt.Now()-t.frozenAt)))
 	})
 	m.host.awaitChild(t.right, frozen, func(r *replica.Replica) {
-		t.frozenAt = rt.Now() // the entry is dated by the beginning of this step
+		t.frozenAt = r.Now()
 		r.ProposeAdmin(cmd, frozen)
 	})
 }
@@ -210,8 +212,7 @@ func (m *merger) freeze(t *mergeAttempt) {
 // untilClocksShareGrain returns how long a merge should wait, so that two close clocks need no leap.
 func (m *merger) untilClocksShareGrain(t *mergeAttempt) time.Duration {
 	const proposalTime = 5 * time.Millisecond
-	now := m.host.cfg.Runtime.Now()
-	left, right := t.left.applier.shared.Load().ClockAt(now), t.right.applier.shared.Load().Clock()+now-t.frozenAt
+	left, right := t.clocksAt(m.host.cfg.Runtime.Now())
 	slower, faster := min(left, right), max(left, right)
 	hasHolds := t.left.applier.holds.Load()+t.right.applier.holds.Load() > 0
 	if !hasHolds || faster-slower > closeClocks+proposalTime || faster+proposalTime <= calendar.Round(slower) {
@@ -226,8 +227,44 @@ func (m *merger) commit(t *mergeAttempt) {
 		m.end(t, nil)
 	})
 	within(t.left, done, func(r *replica.Replica) {
-		t.terms.FrozenFor = m.host.cfg.Runtime.Now() - t.frozenAt
+		t.terms.FrozenFor = r.Now() - t.frozenAt // the left range's next entry adds the time after that
+		if leaper := t.leaperAt(r.Now()); leaper != nil && leaper != t.mayLeap {
+			m.inspectLeaper(t, leaper)
+			return
+		}
 		r.ProposeAdmin(entry.AdminCommand{Kind: entry.Merge, Epoch: t.asked.Epoch, Merge: &t.terms}, done)
+	})
+}
+
+// leaperAt returns the range that would have to leap in a merge that is dated by a local time, or nil.
+func (t *mergeAttempt) leaperAt(now time.Duration) *group {
+	left, right := t.clocksAt(now)
+	switch _, leftLeap, rightLeap := calendar.Align(left, right); {
+	case leftLeap > 0:
+		return t.left
+	case rightLeap > 0:
+		return t.right
+	}
+	return nil
+}
+
+// clocksAt returns what the ranges' clocks would read in such a merge. The right range must have frozen.
+func (t *mergeAttempt) clocksAt(now time.Duration) (left, right time.Duration) {
+	return t.left.applier.shared.Load().ClockAt(now), t.right.applier.shared.Load().Clock() + now - t.frozenAt
+}
+
+// inspectLeaper commits a merge only if its leap would be quick. The first inspection does not ensure that: holds may
+// have come since, and it passes over close clocks, which still need a leap if the proposal is a little late.
+func (m *merger) inspectLeaper(t *mergeAttempt, leaper *group) {
+	next := m.then(t, func(t *mergeAttempt) {
+		t.mayLeap = leaper
+		m.commit(t)
+	})
+	leaper.inspect(new(ticks.Mark), true, func(err error) {
+		if errors.Is(err, errManyHolds) {
+			err = errLongLeap // the next attempt may need no leap
+		}
+		next(err)
 	})
 }
 

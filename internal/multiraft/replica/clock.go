@@ -44,6 +44,9 @@ func (c *rangeClock) dispatch(index uint64) time.Duration {
 	return c.since
 }
 
+// Now returns the local time by which an entry that is proposed in this step is dated. The runtime's may be far later.
+func (r *Replica) Now() time.Duration { return r.now }
+
 // startClock takes the age of the log's entries from a split's parent, or from an earlier process on this machine.
 func (r *Replica) startClock(parent Handover) {
 	r.clock.since, r.handover = r.now, Handover{r.now}

@@ -12,7 +12,7 @@
 //	cluster [nodes=3] [trim-entries=N] ...  bootstrap one; see newStory for the settings
 //	  ... install-saves                     have followers install their leaders' saves, however few the writes
 //	add delta=N [id=X] [repeat=N] [via=n1]  STOCK.ADD, one at a time; via asks only that node's Host
-//	reserve id=X qty=N ttl=D                STOCK.RESERVE
+//	reserve id=X qty=N ttl=D [repeat=N]     STOCK.RESERVE; each further hold has a number after its id
 //	extend | commit | release-hold id=X     the rest of a hold's life
 //	del                                     STOCK.DEL
 //	get [via=n1]                            STOCK.GET

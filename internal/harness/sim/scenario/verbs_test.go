@@ -137,10 +137,15 @@ func (s *story) flood(l line) string {
 		answers[command.Done] == writes-refused, s.get(l) == fmt.Sprint("on_hand=", answers[command.Done]))
 }
 
-func (s *story) reserve(l line) string {
-	return s.send(l, command.Command{
-		Op: command.Reserve, ID: arg(l, "id", "hold"), N: arg[int64](l, "qty", 1), M: l.duration("ttl", time.Hour).Milliseconds(),
-	})
+func (s *story) reserve(l line) (answer string) {
+	c := command.Command{Op: command.Reserve, N: arg[int64](l, "qty", 1), M: l.duration("ttl", time.Hour).Milliseconds()}
+	for i := range arg(l, "repeat", 1) {
+		if c.ID = arg(l, "id", "hold"); i > 0 {
+			c.ID += strconv.Itoa(i)
+		}
+		answer = s.send(l, c)
+	}
+	return answer
 }
 
 func onHold(op command.Op) func(*story, line) string {

@@ -13,6 +13,9 @@ type Process struct {
 	Latency time.Duration
 	// Lag, if set, says how much longer a task of the named pool waits just now.
 	Lag func(pool string) time.Duration
+	// Preempted, if set, says for how long the process has been kept off its processor, just before it reads its clock.
+	// Only that clock shows the time, so this suits a world with one node.
+	Preempted func() time.Duration
 
 	world  *World
 	clock  clock
@@ -37,6 +40,9 @@ func (w *World) Spawn(drift float64) *Process {
 
 // Now implements sched.Runtime.
 func (p *Process) Now() time.Duration {
+	if p.Preempted != nil {
+		p.clock.reading += p.Preempted()
+	}
 	if p.clock.frozen {
 		return p.clock.reading
 	}
