@@ -148,5 +148,5 @@ func (r *Report) printStages(w io.Writer) {
 			Grouped(s.Refused), Grouped(s.TimedOut), Grouped(s.GivenUp), Grouped(s.Unsent), s.Name)
 	}
 	_ = table.Flush() // as with Fprintf, there is nobody to tell
-	fmt.Fprintf(w, "A second is slow if its p99 is over %d ms. A caller tries again after a refusal or a timeout.\n\n", MaxP99Millis)
+	fmt.Fprintf(w, "A second is slow if its p99 is over %d ms. Callers retry after a refusal or a timeout.\n\n", MaxP99Millis)
 }
