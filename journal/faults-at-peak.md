@@ -1,0 +1,72 @@
+# Recovery takes turns, and stays out of the callers' way
+
+**The problem.** The hot path had been [redesigned](three-times-the-rate.md), and no fault had been timed since. The goals were for 60% of the held rate, taken as 450,000
+commands a second: no command over 1 s when a node dies, a p99 within 20 ms five seconds after any fault, and no command failed by a planned stop.
+`larch bench --fault` now makes each fault a trial. **The goals are not met at that rate.** [Faults](../docs/faults.md#what-faults-cost) has today's figures.
+
+We expected a death to be the trouble. The first trial showed that the return was far worse: when the dead node came back, the other two fell from 450,000 answers a second
+to 27,000, and had not recovered ten seconds later.
+
+## What was wrong, and what replaced it
+
+| Found | Now | Gain by itself |
+|---|---|---|
+| For a follower that returned, raft built a stand-in for each missed entry: thousands in each of 260 ranges, and again at each heartbeat. | Raft is shown one, and the catch-up adds the rest from their positions. | Not seen: its one trial met a very busy host (run 4). |
+| The leader's fast path waited until every live follower had everything. | It is enough to have sent everything. A follower that is caught up apart, or awaits its turn to rejoin, is left behind. | During a catch-up, 99% of a test's writes take the fast path, against none. |
+| Beyond 4 MiB of backlog, followers executed on the leaders' workers without yielding. Admission took that queue for an overload. | They have a pool of their own, and an elected replica leaves it at once. | Not timed apart. |
+| A follower that was behind called a save late while that lay in its own queue, and then executed everything for 10 s. | Lateness is judged by an alarm that passes through the queue. | Not timed apart. |
+| After an election, followers executed until their next periodic request was answered. | They ask the new leader at once, and it saves at once. | They hold entries again within 350 ms, in the simulator. |
+| The warm-up took a core just when cores were scarce. | The page cache is filled first. The pool gets a quarter of the cores, or a thirty-second while tasks wait. | Not timed apart. |
+| A node's load counts what it admits, so an overloaded one was given more: 305 leaderships against 221. | A node that is refusing commands declines them. Any other first warms the range. | Not timed apart. |
+| Silence was noticed after 600 ms. | After 350, under traffic. | 250 ms, by construction. |
+| A rebooted node deposed 500 leaders in half a second. A stopping one transferred 170 at once. | They take 4 s and 1.5 s. | **None shown.** See below. |
+| Eight seconds of entries were sent within one. | A leader with callers begins at a quarter of the pace. | 430,000 commands given up at a return, and then none (runs 11 and 12). |
+
+## What failed
+
+- **One yielding worker for followers that are behind** (run 5). It got a sixth of a core, the backlog grew to 28 MB, and after the kill the elected replicas waited in that
+  queue: 2,000 answers a second for three seconds. A follower's work can be put off, but is owed in full at the worst moment.
+- **Leaderships that wait for the whole buffer pool** (run 10). A node that had started last led 89 ranges of 526 after 20 s. They now wait a second for it.
+- **Spreading a reboot's elections, by itself,** did not help: 121,000 given up (run 9), against 62,000 and 151,000. A replica that awaits its turn ignores its leader, which kept
+  the range on raft's path for eight times as long. It helped only once such a follower was left behind.
+- **The planned stop's turns** first went by the number of replicas at the node's start, which is zero in a new cluster. We keep them since two of five stops at 150,000
+  had refusals without them (runs 7 and 8). But at 100,000 the old build failed no command either, and at 450,000 the new one fails many.
+- **Handing over sooner from a slow disk** was not built. A leader whose own sync is late now keeps its fast path, and its callers noticed little.
+- A test of the catch-up set its delay on the wrong node. Its mutant survived, which is how we knew.
+
+## The runs
+
+All ran on one 32-core VM, on cores of their own, while the other cores compiled and tested. The host took up to 22% of the CPU. Fresh memory came at about 75 MB a second
+for each node, so a buffer pool took 20 to 40 s to fill. Without a fault, a second's p99 was mostly 15 to 30 ms. So these are single trials on a changing machine, and only
+runs 15 and 16 followed each other with the same flags. No answer was wrong in any.
+
+| | Build | Cores, rows, rate | The slowest command in seconds / commands given up |
+|--:|---|---|---|
+| 1 | before | 2, 900M, 150,000 to 400,000 | No fault. No rate held. |
+| 2 | before | 2, 900M, 120,000 | Kill 5.1 / 21,000. Return 10.5 / 427,000. |
+| 3 | before | 4, 900M, 450,000 | Kill 9.8 / 708,000. Return 10.4 / 1,851,000. Two million more were never sent. |
+| 4 | the fast path alone | 2, 900M, 120,000 | Overloaded before the kill. Kill 9.8 / 598,000. Return 26 / 992,000. |
+| 5 | one yielding worker | the same | Kill 9.9 / 797,000. Return 26 / 504,000. |
+| 6 | without turns | 2, 30M, 150,000 | Kill 0.14, return 0.18, freeze 0.7, slow processor 0.23, slow disk 0.19, all / 0. Boot 3.9 / 62,000. |
+| 7 | the same | the same | Stops 0.18 / 0, 0.16 / 0, 1.3 / 12,000. Cut off 1.5 / 3,400, with the generator short of CPU. |
+| 8 | the same | the same | Boot 4.6 / 151,000. Stops 0.16 / 0, 0.8 / 1,200. A sale on 900M rows at 80,000: 0.12 / 0. |
+| 9 | 549707a2 | 2, 10M, 150,000 | Boot 5.7 / 121,000. Stops 0.5 / 23, 0.3 / 0, and with turns 0.18 / 0. |
+| 10 | awaiting the pool | 4, 900M, 300,000 | Start 6.8 / 374,000. Sale 0.18 / 0. Kill 2.7 / 85,000. Return 3.5 / 113,000. Freeze 1.4 / 292. Slow processor 0.37 / 0. Power cut 0.45 / 0. Boot 0.84 / 0. |
+| 11 | at the full pace | 4, 900M, 450,000 | Slow disk 0.08 / 0. Kill 1.4 / 3,000. Return 8.1 / 430,000. Freeze 1.5 / 185. |
+| 12 | 7e10cca8 | the same | Slow disk 0.1 / 0. Slow processor 0.7 / 285. Kill 2.4 / 39,000. Return 0.4 / 0. Power cut 2.3 / 9,000. Boot 8.0 / 409,000. |
+| 13 | 7e10cca8 | the same, pools half full | Stops 6.1 / 421,000, 5.0 / 428,000, 3.1 / 95,000. |
+| 14 | 7e10cca8 | 2, 10M, 100,000 | Cut off 0.66 / 0. Freeze 0.92 / 9. On one core, a minute at 300,000: 3.9 million given up, and answers fell from 300,000 a second to 128,000. |
+| 15 | 7e10cca8 | 2, 10M, 100,000 | Stops 0.12 / 0. Kill 0.15 / 0. **Return 0.13 / 0. Boot 0.25 / 0.** |
+| 16 | before | the same | Stops 0.13 / 0. Kill 0.22 / 0. **Return 7.0 / 85,000. Boot 4.5 / 54,000.** |
+
+`make full-size` now has followers install saves, and passed on ten cores of its own. An earlier run, at low priority on overloaded cores, left each node an eighth of a core.
+Writes then waited over a minute during the last check of 5,000 ranges, which fails the test, and we stopped that run.
+
+## What is left
+
+- **Two survivors have no room at 450,000.** They use 85 to 90% of their cores, so whatever else happens ends in refusals. A refused checkout then backs off for up to 1.6 s
+  at a time, which is where the slowest commands come from.
+- **A new leader owes up to two seconds of entries.** At that rate about 45,000 attempts timed out at each death. A leader could ship a save just before a planned transfer,
+  and followers need not execute when the same leader is elected again after a reboot. Neither is built.
+- **Admission's limit shrinks the batches,** so a node that refuses does less. We did not trace why answers fell during the minute of overload.
+- Not tried: a cold page cache, an absence of minutes, and any fault with the holds and ids of a long run.
