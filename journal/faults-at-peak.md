@@ -29,8 +29,8 @@ to 27,000, and had not recovered ten seconds later.
 - **Leaderships that wait for the whole buffer pool** (run 10). A node that had started last led 89 ranges of 526 after 20 s. They now wait a second for it.
 - **Spreading a reboot's elections, by itself,** did not help: 121,000 given up (run 9), against 62,000 and 151,000. A replica that awaits its turn ignores its leader, which kept
   the range on raft's path for eight times as long. It helped only once such a follower was left behind.
-- **The planned stop's turns** first went by the number of replicas at the node's start, which is zero in a new cluster. We keep them since two of five stops at 150,000
-  had refusals without them (runs 7 and 8). But at 100,000 the old build failed no command either, and at 450,000 the new one fails many.
+- **The planned stop's turns** first went by the number of replicas at the node's start, which is zero in a new cluster. We keep them since four of seven stops at 150,000
+  had refusals without them (runs 7 to 9). But at 100,000 the old build failed no command either, and at 450,000 the new one fails many.
 - **Handing over sooner from a slow disk** was not built. A leader whose own sync is late now keeps its fast path, and its callers noticed little.
 - A test of the catch-up set its delay on the wrong node. Its mutant survived, which is how we knew.
 
@@ -58,6 +58,7 @@ runs 15 and 16 followed each other with the same flags. No answer was wrong in a
 | 14 | 7e10cca8 | 2, 10M, 100,000 | Cut off 0.66 / 0. Freeze 0.92 / 9. On one core, a minute at 300,000: 3.9 million given up, and answers fell from 300,000 a second to 128,000. |
 | 15 | 7e10cca8 | 2, 10M, 100,000 | Stops 0.12 / 0. Kill 0.15 / 0. **Return 0.13 / 0. Boot 0.25 / 0.** |
 | 16 | before | the same | Stops 0.13 / 0. Kill 0.22 / 0. **Return 7.0 / 85,000. Boot 4.5 / 54,000.** |
+| 17 | 7e10cca8 | 4, 900M, 375,000 | Start 4.2 / 174,000, and no second under 26 ms in 42. Stops 0.23 / 0, 4.3 / 94,000, 13.3 / 757,000. |
 
 `make full-size` now has followers install saves, and passed on ten cores of its own. An earlier run, at low priority on overloaded cores, left each node an eighth of a core.
 Writes then waited over a minute during the last check of 5,000 ranges, which fails the test, and we stopped that run.
