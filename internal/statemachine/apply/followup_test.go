@@ -62,7 +62,8 @@ func TestAWriteToARowWithManyHoldsReadsNoFileAfterItsLookahead(t *testing.T) {
 	} {
 		n, dir := newNode(t, 1), t.TempDir()
 		store, err := statedb.Open(statedb.Config{
-			FS: vfs.Default, Dir: dir, MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler), BufferPool: bufferpool.New(0),
+			FS: vfs.Default, Dir: dir, MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler),
+			BufferPool: bufferpool.New(0),
 		})
 		must(t, err)
 		must(t, n.env.Store.Close())

@@ -73,7 +73,7 @@ type Pool struct {
 	offered       atomic.Bool          // a page has been offered since the last Maintain
 	crowded       [classes]atomic.Bool // a new page of the Class would evict another, as of the last Maintain
 
-	// missed has fingerprints of the latest pages that were not admitted. A new one overwrites whichever is in its place.
+	// missed has fingerprints of the latest pages that were not admitted. Each has one place, by its hash.
 	missed []atomic.Uint32
 
 	// upkeep is held by whoever cleans, evicts, populates or releases a segment. It is taken before mu.

@@ -9,7 +9,8 @@ import (
 func TestSkippingLeadsToTheFirstPairThatIsNotBelowAKey(t *testing.T) {
 	var names []string
 	for _, key := range []string{"", "s/1", "s/10", "s/109", "s/2", "s/\x00\xff", "t/a-long-stem-that-is-not-digits"} {
-		for _, rest := range []string{"\x01a", "\x01a!", "\x01abc", "\x03", "\x03\x00\x07", "\x01" + fmt.Sprintf("%080d", 1)} {
+		long := fmt.Sprintf("\x01%080d", 1)
+		for _, rest := range []string{"\x01a", "\x01a!", "\x01abc", "\x03", "\x03\x00\x07", long} {
 			names = append(names, key+"\x00"+rest)
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Fetched is pages of files that have been read ahead for some short scans, by a caller that must not wait for the disk.
+// Fetched is pages of files that have been read ahead for short scans, by a caller that must not wait for the disk.
 // No answer depends on it. One goroutine at a time may use it, and the zero Fetched is empty.
 type Fetched struct {
 	pages []fetchedPage
@@ -44,7 +44,8 @@ func (f *Fetched) Fetch(r *Run, lower, upper []byte, since time.Duration) error 
 		if _, err := r.load(rd, number, number+1, f.data[start:], false); err != nil {
 			return err
 		}
-		f.data, f.pages, left = f.data[:start+size], append(f.pages, fetchedPage{r, number, start, start + size}), left-1
+		f.data, f.pages = f.data[:start+size], append(f.pages, fetchedPage{r, number, start, start + size})
+		left--
 	}
 	return nil
 }

@@ -182,7 +182,8 @@ func (f *Finder) locatePages() {
 		}
 		if !m.inFile {
 			prefetch.Read(m.rd)
-		} else if m.rd != nil && !m.hasLocator {
+		}
+		if m.rd != nil && !m.hasLocator {
 			page, _ := m.rd.locate(s.Key)
 			s.page = min(page, m.rd.pages()-1)
 		}

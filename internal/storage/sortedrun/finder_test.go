@@ -27,7 +27,7 @@ func serve(f *Folder, runs []*Run, warm bool) {
 }
 
 func findAll(f *Folder, runs []*Run, keys []string) []Lookup {
-	stack, lookups := f.NewStack(new(StackCache), nil, runs), make([]Lookup, len(keys))
+	stack, lookups := f.NewStack(new(StackCache), nil, runs, len(runs)%2 == 1), make([]Lookup, len(keys))
 	for i, key := range keys {
 		lookups[i] = Lookup{Stack: stack, Key: []byte(key), Hash: Hash([]byte(key))}
 	}
@@ -109,7 +109,7 @@ func TestAKeyIsFoundAmongFilesWhoseFirstKeysBeginAlike(t *testing.T) {
 		lookups = append(lookups, Lookup{Key: []byte(first), Hash: Hash([]byte(first))})
 	}
 	for i := range lookups {
-		lookups[i].Stack = f.NewStack(new(StackCache), nil, runs)
+		lookups[i].Stack = f.NewStack(new(StackCache), nil, runs, true)
 	}
 	new(Finder).Find(lookups, true)
 	for _, l := range lookups {

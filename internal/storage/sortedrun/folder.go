@@ -190,7 +190,8 @@ func (f *Folder) keepIndex(r *Run, encoded []byte) *reader {
 	rd := newReader(encoded)
 	rd.encoded = encoded
 	if r.Extent() == nil && len(rd.last) > 0 {
-		r.extent.Store(&Extent{string(rd.first), string(rd.last)})
+		both := string(rd.first) + string(rd.last) // one object for the collector to mark
+		r.extent.Store(&Extent{both[:len(rd.first)], both[len(rd.first):]})
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -113,7 +113,8 @@ func (c *StackCache) Of(source any) *Stack {
 }
 
 // NewStack makes a Stack of runs, newest first, and keeps it in c. The same source must always mean the same runs.
-func (f *Folder) NewStack(c *StackCache, source any, runs []*Run) *Stack {
+// Only a tree that is served has locators made. A follower's audit has too few look-ups to repay them.
+func (f *Folder) NewStack(c *StackCache, source any, runs []*Run, served bool) *Stack {
 	s := &Stack{folder: f, source: source, members: make([]member, len(runs)), levels: make([]level, 0, len(runs))}
 	s.generation = f.generation.Load()
 	var above *Extent
@@ -122,8 +123,7 @@ func (f *Folder) NewStack(c *StackCache, source any, runs []*Run) *Stack {
 		m.run, m.inFile = r, r.InFile()
 		if rd, err := r.open(false); err == nil && rd.pages() > 0 {
 			m.rd, m.filter = rd, rd.filter
-			// A follower's audit has an index for only a few hundred look-ups, which would not repay a locator.
-			if m.hasLocator = !m.inFile || r.IsServed(); m.hasLocator {
+			if m.hasLocator = served || rd.locator.Load() != nil; m.hasLocator {
 				m.locator = *rd.locatorOfPages()
 			}
 		}

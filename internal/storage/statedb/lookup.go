@@ -87,7 +87,7 @@ func (r *Range) stackOf(t Tree, layers *[]layer) *sortedrun.Stack {
 	if stack := r.trees[t].stack.Of(layers); stack != nil {
 		return stack
 	}
-	return r.store.folder.NewStack(&r.trees[t].stack, layers, runsOf(*layers))
+	return r.store.folder.NewStack(&r.trees[t].stack, layers, runsOf(*layers), r.served.Load())
 }
 
 // Get passes a key's value, which is empty if it has none, to use, which must not keep it.

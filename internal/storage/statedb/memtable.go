@@ -122,7 +122,7 @@ func (m *memtable) tail() []byte {
 const busyBytes, maxKeptBytes = 2 << 10, 512 << 10
 
 // spareMemtables are empty, and no tree has them. A follower that audits one save in dozens needs tables only then.
-var spareMemtables = make(chan memtable, 16)
+var spareMemtables = make(chan memtable, 8)
 
 func (m *memtable) makeRoom() {
 	if cap(m.buffer)-len(m.buffer) < 2*tailBytes {

@@ -227,7 +227,8 @@ func (g *segments) deleteStrays() error {
 	for _, name := range names {
 		digits, ours := strings.CutSuffix(name, SegmentSuffix)
 		number, malformed := strconv.ParseUint(digits, 10, 64)
-		if ours && malformed == nil && !slices.ContainsFunc(g.all, func(s *segment) bool { return s.number == number }) {
+		isNeeded := slices.ContainsFunc(g.all, func(s *segment) bool { return s.number == number })
+		if ours && malformed == nil && !isNeeded {
 			err = errors.Join(err, g.fs.Remove(g.path(number)))
 		}
 	}

@@ -61,7 +61,8 @@ func (r *Range) separate(b *batch, t Tree, l *layer) bool {
 		return false
 	}
 	var buffer [128]byte
-	b.set(journalKey(r.id, t, l.lastSave), wire.Int(wire.Uint(l.append(append(buffer[:0], separatedMark...)), in.number), offset))
+	header := l.append(append(buffer[:0], separatedMark...))
+	b.set(journalKey(r.id, t, l.lastSave), wire.Int(wire.Uint(header, in.number), offset))
 	b.separatedBytes += l.Bytes
 	r.trees[t].separated = append(r.trees[t].separated, separatedSave{l.lastSave, l.Bytes, in})
 	return true
@@ -115,7 +116,8 @@ func (r *Range) rejournal(t Tree) bool {
 	tree, p := &r.trees[t], r.store.policy.Load()
 	layers := slices.Clone(tree.current()[:leading(tree.current(), false)])
 	mostBytes := min(maxRejournalledBytes, p.TreeBytes/2, r.store.quota.Unclaimed()-p.LastBytes)
-	hasOldestSave := len(layers) > 0 && len(tree.separated) > 0 && layers[len(layers)-1].firstSave <= tree.separated[0].number
+	hasOldestSave := len(layers) > 0 && len(tree.separated) > 0 &&
+		layers[len(layers)-1].firstSave <= tree.separated[0].number
 	if !hasOldestSave || sum(layers).bytes > mostBytes {
 		return false
 	}

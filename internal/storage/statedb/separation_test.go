@@ -45,7 +45,8 @@ func TestSavesGoToSegmentsOnlyWhileTheDiskHasRoom(t *testing.T) {
 		s.SetPolicy(policy)
 		saveMany(t, s, 50)
 		want := everything(t, s)
-		if inPebble := s.pebbleBytes.Load(); (inPebble < s.journalBytes.Load()/10) != separates || s.Bytes() < 50*8<<10 {
+		inPebble := s.pebbleBytes.Load()
+		if (inPebble < s.journalBytes.Load()/10) != separates || s.Bytes() < 50*8<<10 {
 			t.Errorf("under %+v, Pebble has %d of the store's %d bytes", policy, inPebble, s.Bytes())
 		}
 		if !slices.Equal(everything(t, open(t, d.Copy())), want) {

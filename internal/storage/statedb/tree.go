@@ -116,7 +116,7 @@ func (t *tree) current() []layer {
 
 // replace puts some layers in the place of those from one up to another.
 func (t *tree) replace(from, to int, with ...layer) {
-	// A history has hundreds of layers, and most changes only add one at the front. That disturbs no reader of the others.
+	// A history has hundreds of layers, and most changes only add one at the front, which disturbs no reader.
 	const maxHeadroom = unsearchedFanIn
 	old := t.current()
 	if fitsInFront := to == 0 && len(with) <= len(t.headroom); !fitsInFront {
