@@ -30,6 +30,8 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [A replica fetches the splits that it has missed, with or without a leader](missed-splits.md) | We blamed the ranges' coming one at a time. The fault was the cost of each step. |
 | [Each use of a disk leaves the room of the uses that matter more](headroom.md) | We expected to delete the levels, and had rejected erasing in place on paper. |
 | [A range changes its voters by joint consensus](joint-consensus.md) | We thought that a learner's log never matters. The model found a lost write after the seeds had passed. |
+| [The right range freezes, and only the left one's log decides a merge](merges.md) | We took a wider descriptor, or an unchanged end, for proof about splits. A merge fools both. |
+| [In a merge the slower clock leaps, and each side keeps what it has forgotten](time-across-merges.md) | We meant to take the higher of each pair of times, which loses ids and events. |
 
 ## Carts and the shop floor
 
