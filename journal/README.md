@@ -150,6 +150,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [Close every folder to the old build before anything new is written](rolling-upgrades.md) | We took a folder's label for proof that finalizing had begun. Two kinds of folder would have finalized a cluster unasked. |
 | [The number of replicas changes while the cluster serves](changing-replicas.md) | We expected the fewest copies, and no more copysets than before. |
 | [Two old copies and a crash, among five, wait for the operator](two-copies-and-a-crash.md) | We thought that catching up in 60 s could be promised there. |
+| [Recovery takes turns, and stays out of the callers' way](faults-at-peak.md) | We expected a death to be the trouble, and the return was far worse. |
 
 ## Testing and measuring
 
