@@ -11,7 +11,7 @@ const (
 	// deletionBytesPerSecond is over five times what a node of the shop deletes at its highest rate.
 	deletionBytesPerSecond = 400 << 20
 	// ampleQuotaBytes is the room from which nothing is waiting for the space of deleted files.
-	ampleQuotaBytes = 4 << 30
+	ampleQuotaBytes = 1 << 30
 	// maxDeletionPause follows a file that is far larger than this build makes them.
 	maxDeletionPause = 50 * time.Millisecond
 )
