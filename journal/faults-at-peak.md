@@ -71,3 +71,45 @@ Writes then waited over a minute during the last check of 5,000 ranges, which fa
   and followers need not execute when the same leader is elected again after a reboot. Neither is built.
 - **Admission's limit shrinks the batches,** so a node that refuses does less. We did not trace why answers fell during the minute of overload.
 - Not tried: a cold page cache, an absence of minutes, and any fault with the holds and ids of a long run.
+
+## The trials behind the manual
+
+`larch bench --fault` runs one trial for each fault, checks every answer, and prints a line for the fault and one for its end.
+
+```sh
+go build -tags failpoints -o bin/larch ./cmd/larch   # only slow-disk needs the tag
+shop="bin/larch bench --local --dir out/shop --memory 4GiB --profile larchmont --keys 900000000 --ranges 500 --id-window 24h"
+$shop --load-only
+$shop --reuse --time-scale 60 --fill none --rate 450000 --warmup 5s --duration 24s --fault-for 8s \
+      --fault start,slow-disk,slow-cpu,kill,freeze,power-cut,sale,overload
+```
+
+Give `roll` a `--duration` of 42s. Run `cut-off` by itself, since it puts the nodes behind proxies that take the generator's CPU.
+`--cold` also empties the page cache of a node that starts; no run below used it.
+
+The large shop has three four-core nodes and 900 million rows, at 450,000 commands a second. The small one has two-core nodes and 10 million rows, at 100,000.
+Each cell is one trial on a 32-core VM whose other cores were busy. **Without any fault a second's p99 there was mostly 15 to 30 ms, so no row shows a return to 20 ms.**
+"Then" is the worst p99 of any second after the fifth. A caller waits 250 ms for each attempt, and most give up after three.
+No answer was wrong.
+
+| Fault | Large: slowest command | Then | Given up | Small: slowest | Then | Given up |
+|---|--:|--:|--:|--:|--:|--:|
+| A node is killed | 2.4 s | 92 ms | 39,000 | 0.15 s | 37 ms | 0 |
+| It restarts 8 or 9 s later | 0.4 s | 218 ms | 0 | 0.13 s | 34 ms | 0 |
+| It boots after a power cut | 8.0 s | 266 ms | 409,000 | 0.25 s | 27 ms | 0 |
+| A node is frozen | 1.5 s | 214 ms | 185 | 0.92 s | 25 ms | 9 |
+| A node is cut off from its peers | | | | 0.66 s | 23 ms | 0 |
+| A node stops for 50 ms in every 100 | 0.7 s | 29 ms | 285 | | | |
+| Each of a node's syncs takes 50 ms | 0.1 s | 27 ms | 0 | | | |
+| Three planned reboots | 6.1 s | 586 ms | 943,000 | 0.12 s | 34 ms | 0 |
+
+While the large shop's node was frozen, the generator fell behind and left 85,000 commands unsent.
+
+| Other trials | |
+|---|---|
+| A sale: an average store is ten times as busy, in the large shop at 300,000 | Nothing was refused. That store and the others fared alike: a p99 of 42 to 114 ms, against 31 to 84 before. |
+| A minute at three times 100,000, on one-core nodes | They answered 231,000 a second. Refusals ended 4 s after the overload, and the p99 was 30 ms in the sixth second. |
+| All nodes of the large shop start, under 375,000 | Commands were refused for 4 s, and 174,000 given up. The p99 first fell below 30 ms after 22 s. |
+| `make full-size`, with followers that install saves | All four tests pass. Every replica was current within 0.1 s of being awaited, and the slowest write took 1.3 s. |
+
+At 450,000 two survivors use 85 to 90% of their cores. To lose or reboot one of three nodes without refusals, leave more room than that.

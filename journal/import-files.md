@@ -128,3 +128,6 @@ took 75 ms more, at any size: the search for a header tried tabs, with which eac
 | 30,000 | 17.5, 18.1 (19.3, 19.2 in 151 runs) | 22.5, 19.2 |
 | 100,000 | 43, 37 | 45, 38 |
 | 300,000 | 130, 98 | 143, 93 |
+
+Ten million rows are read and sorted in 1 s, or in 3 s if shuffled, on four cores of a busy AMD EPYC. To measure that, run
+`go test ./cmd/larch/internal/bulk -run '^$' -bench Check`.

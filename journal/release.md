@@ -48,3 +48,12 @@ and can still pass the budget. Counting the workers' memory would be the full cu
   node which is cut off.
 
 [The manual](../docs/install.md#what-has-been-run) says what was run. A replaced pod was ready in 1.8 to 3.4 s, and in 5 to 6 s beside a dead node.
+
+## How each part was tried
+
+| Part | How |
+|---|---|
+| Archives | amd64 ran the demo outside the checkout. arm64 has only served a write and a read as one node, under QEMU. |
+| `larch.yml` | Kubernetes 1.34's API server and controllers, with no kubelet, admitted three pods at once under the `restricted` policy. The budget allowed one eviction, and refused a second. |
+| The pods | Three nodes ran with the manifest's settings, as non-root first processes in read-only roots. Volumes and secrets were laid out as a kubelet would. They took a renewed certificate, and were replaced in turn on new addresses, also with one node dead. |
+| `Containerfile`, `certificates.yml` | Not run. The trial's certificates came from OpenSSL. |

@@ -3,7 +3,7 @@
 **Problem.** An independent audit found that on an overloaded cluster a `RANGE` over 300 ranges took 25 s, and `larch verify` over three minutes.
 
 **A scan paid a round trip for each range**, and under overload a round trip takes 50 to 100 ms. The Go client's scans failed outright, at the first
-page that was refused. `route.Listing` now [reads ahead](../docs/architecture.md#one-scan) for every door and for the client, and all pages but the first wait out an overload.
+page that was refused. `route.Listing` now [reads ahead](../internal/routing/doc.go) for every door and for the client, and all pages but the first wait out an overload.
 
 Asking every range at once would make a `LIMIT 10` read from thousands, so the window begins at one and widens. Fixed rounds would make a scan wait for
 pages beyond its limit, one of which may be on a range that is down, so pages are used as they come and the rest cancelled.

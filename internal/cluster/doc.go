@@ -9,4 +9,25 @@
 //   - loan has other nodes keep a node's mark over a planned reboot.
 //
 // A range's own log is the truth about its bounds and members. The map may lag it, which costs a redirection and never an answer.
+//
+// # Addresses
+//
+// A node's address is the one record that counts before the directory has it, since the directory's own replicas may be
+// the ones that have moved. Only the node writes it, and it tells only its seeds, which believe it once the old address
+// is silent. Every connection checks who has answered, and that the dialler has the address on record, so a copy of a
+// folder is not heard beside its original. Before a node believes another's addresses, it checks that they share one
+// history.
+//
+// # Nodes that were given up
+//
+// Given-up machines that were off have lost their marks, so a range that they shared with a survivor needs its answer,
+// which never comes. In case they were not off, a node that has started, or has been paused or alone for 20 s, waits up
+// to two seconds for its neighbours' news before it serves (directory/absence.go).
+//
+// # Moves and merges
+//
+// A node refuses a replica if it is full, stalled or leaving, or already has 256 MiB on its way (1 GiB for repairs).
+// Each move for balance must lower the sum of the squared loads by a margin. Since copies are costly, a range moves
+// only for a node that is a tenth off its share, or if it has a fortieth of a node's traffic. Two ranges that merge may
+// have eight times the split size with their ids.
 package cluster

@@ -14,4 +14,32 @@
 // Both record every attempt, and have check search for an order that explains the answers. Bench
 // sends at a fixed rate whatever has been answered, and far too much to record or search.
 // So it gives each key one writer, and holds each answer against running bounds.
+//
+// # What larch chaos checks
+//
+//   - Keys: Porcupine finds each key's history linearizable. TRYAGAIN had no effect. Scans and pipelines kept their
+//     order.
+//   - Stock: every count is conserved, and a repeated id got its first answer. No hold expired early, and an untouched
+//     one expires within 2 s.
+//   - Carts: each changed its keys whole and once, and none stays held.
+//   - The feed: each event began where its key's last one ended, and together they add up to the counts.
+//   - Replicas: they catch up within 60 s, with equal checksums. Harmed disks are rebuilt within five minutes. Earlier
+//     rounds' writes are still there.
+//   - Nodes: none crashed, passed --memory by over a tenth, or called a sound disk damaged.
+//
+// A run also fails if it met too few cases of a promise, or if a search ran out of steps. A round has only one grave
+// fault, since two could destroy every copy of a write. The checks are themselves tested with doctored histories.
+//
+// # What the simulator checks
+//
+//   - Throughout: no term is won twice, and no key has two owners. Log marks are in order, and checksums agree. etcd's
+//     raft agrees with the fast paths.
+//   - After the faults: within 60 s every range takes a write and every replica applies it. Within three more minutes
+//     every range has all its voters.
+//   - With a lasting fault: in a quarter of the seeds a disk stays hung or slow, or a link dead. Every range must
+//     answer within 15 s.
+//   - At the end: the history passes the same checks as in larch chaos, and every hold and cart has ended in time.
+//
+// The simulator plays the operator in two cases: a replica waits for the machine whose disk was harmed, or a half-done
+// larch recover must be finished. Any other wait fails the seed. At most one node's disk is damaged in a seed.
 package harness

@@ -7,4 +7,42 @@
 //   - room shares out the free space, and waits for it when there is none.
 //
 // Only the log is synced before an answer. The state is flushed later, always with its applied index, and the log is kept until then.
+//
+// # Merging runs
+//
+// A tree's newest runs are in memory, so a small range never needs a file. They go to one when they reach 1 MiB, or
+// when all the ranges together have more than their share of memory.
+//
+// Runs are merged as follows:
+//
+//   - Of like size: four at once; two for a leader's rows and its ids in memory; sixteen in the memory of a follower
+//     that installs its leader's saves.
+//   - The oldest of the rows: when the others have reached a quarter of it.
+//   - The oldest of the ids, or of the carts: when the others are as large.
+//   - Files of the history: only if they are small and many. Most are written once, and deleted whole.
+//
+// The oldest run of the dedup table has most of a day's ids, in pages of 4 KB. Indexes and filters share a sixth of
+// --memory, and that run's filters are dropped first: a new id then reads one page. The index has each page's latest
+// timestamp, so live holds are found without reading old pages.
+//
+// A large run is cut into files of 4 MiB, whose indexes have their first and last keys. If there is no room to merge
+// all of a tree, a pass rewrites each file by itself, without the pairs that a newer run hides or another range owns.
+// So deletes, overwrites, extensions and the ends of holds give their space back in a range of any size.
+//
+// # A disk that fills
+//
+// Each use of the disk leaves the room that the more important ones need. So a node gives way in steps, as its free
+// space falls:
+//
+//   - Too little for a compaction or snapshot: it puts it off, and rewrites rows and ids a file at a time, which needs
+//     4 MiB.
+//   - Twice the reserve: it shrinks its log.
+//   - The reserve: it counts as full: it transfers its leaderships, and compacts away what was deleted.
+//   - Half the reserve: it takes entries only if no majority can do without it.
+//   - Up to 64 MiB more than the store's journal: it deletes its ballast file, which frees as much again.
+//   - Up to 42 MiB: it keeps the rest for the ends of holds: ranges that need it refuse STOCK.DEL.
+//   - Up to 36 MiB: it has used up its reserve: ranges that need it refuse even deletes, until compactions have made
+//     room.
+//   - Up to 12 MiB: it takes only the entries that tell the time, by which ids are forgotten. It waits, and does not
+//     exit.
 package storage

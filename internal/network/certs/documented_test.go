@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// The tests of each bound go by its constant. This holds the constants to docs/security.md.
+// The tests of each bound go by its constant. This holds the constants to internal/server/README.md.
 func TestTheBoundsAreAsDocumented(t *testing.T) {
 	for bound, holds := range map[string]bool{
 		"16 records a minute may bring no data":             maxEmptyRecords == 16 && emptyPeriod == time.Minute,

@@ -24,7 +24,7 @@ import (
 	larchpb "github.com/larchkv/larch/proto"
 )
 
-// These tests spell out the numbers of docs/security.md.
+// These tests spell out the numbers of internal/server/README.md.
 
 func TestAConnectionHasFewCallsWithSmallHeaders(t *testing.T) {
 	const most, excess = 1024, 16

@@ -6,7 +6,7 @@ import (
 	"github.com/larchkv/larch/internal/server/slowclient"
 )
 
-// The tests of each bound go by its constant. This holds the constants to docs/security.md.
+// The tests of each bound go by its constant. This holds the constants to internal/server/README.md.
 func TestTheBoundsAreAsDocumented(t *testing.T) {
 	for bound, holds := range map[string]bool{
 		"a silent stream or an idle call lasts 60 looks": slowclient.MaxIdleLooks == 60,

@@ -2,7 +2,7 @@ package reactor
 
 import "testing"
 
-// The tests of each bound go by its constant. This holds the constants to docs/security.md.
+// The tests of each bound go by its constant. This holds the constants to internal/server/README.md.
 func TestTheBoundsAreAsDocumented(t *testing.T) {
 	for bound, holds := range map[string]bool{
 		"a turn reads 64 KiB":                             readBytes == 64<<10,

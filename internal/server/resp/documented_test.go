@@ -2,7 +2,7 @@ package resp
 
 import "testing"
 
-// The tests of each bound go by its constant. This holds the constants to docs/security.md.
+// The tests of each bound go by its constant. This holds the constants to internal/server/README.md.
 func TestTheBoundsAreAsDocumented(t *testing.T) {
 	for bound, holds := range map[string]bool{
 		"a command has 4 MiB and 16,384 arguments": maxCommandBytes == 4<<20 && maxArguments == 16_384,

@@ -19,7 +19,7 @@ import (
 	"github.com/larchkv/larch/internal/server/auth"
 )
 
-// The tests of each bound go by its constant. This holds the constants to docs/security.md.
+// The tests of each bound go by its constant. This holds the constants to internal/server/README.md.
 func TestTheBoundsOfGRPCAreAsDocumented(t *testing.T) {
 	for bound, holds := range map[string]bool{
 		"a turn has 512 frames":                   turnFrames == 512,

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// The tests of each bound go by its constant. This holds the constants to docs/security.md.
+// The tests of each bound go by its constant. This holds the constants to internal/server/README.md.
 func TestTheBoundsAreAsDocumented(t *testing.T) {
 	for bound, holds := range map[string]bool{
 		"a client must move 32 KiB in 30 s": stepBytes == 32<<10 && DefaultTimeout == 30*time.Second,
