@@ -43,7 +43,7 @@ majority, one for those that wait to hear from another member after a reboot, an
 |---|---|
 | `disk-full` | The disk is down to its reserve. |
 | `disk-stalled` | A sync of the log is overdue, or a flush or a read of the state has got nowhere for two seconds. |
-| `dead-link` | For two seconds, a neighbour has answered only [through another](../docs/operations.md#a-dead-link). |
+| `dead-link` | For two seconds, a neighbour has answered only [through another](../docs/faults.md#a-dead-link). |
 | `cut-off` | For three seconds, the node has not heard most of its neighbours. |
 | `tokens-unsure` | For five seconds, the node has [refused every token](../docs/security.md#what-a-revocation-promises) for want of word from the directory. |
 | `slow-cpu`, `slow-network`, `slow-disk` | The node has been [found slow](#when-a-node-is-slow), and is not yet well again. |
@@ -75,7 +75,7 @@ slow if most of its neighbours say so, and at least two. All this decides only w
 
 **Coming back.** When it has not been found slow for three seconds, balancing gives it leaderships again. In ten runs they were even 6 to 14 s
 after the fault had ended, where the goal is 20 s. If it relapses within a minute, it waits four times as long, up to five minutes.
-[Operations](../docs/operations.md#a-slow-node) says what to do meanwhile, and [the journal](outliers.md) has the reasons for each limit.
+[Faults](../docs/faults.md#when-a-node-is-slow) says what to do meanwhile, and [the journal](outliers.md) has the reasons for each limit.
 
 **Measured.** Each fault lasted 12 s. The figures are the p99 of reads or of writes, whichever was higher, from the fault's fourth second on.
 The goal is 20 ms, or one and a half times the healthy figure.
