@@ -24,3 +24,25 @@ answer would be slowed on a machine that is busy with something else.
 **The price.** A node at 10,000 commands a second now burns nearly two cores. Its CPU says little about its headroom, so the period is a metric.
 
 **Wrong guess.** That a finer ladder would be gentler. The first had five rungs, from 0.5 ms. After a cold start it stayed on that rung, because the use of CPU there was the same as without rounds.
+
+## Thin traffic
+
+A node of the fleet serves 10,000 commands a second, and shares four cores with another. That was below the floor of 16,000, so it had no rounds however short of CPU it was.
+The floor is now 2,000. Up to the old one a period is on trial: if the rate falls by a quarter in the next 200 ms, the callers must be waiting for their answers, and the node
+does without for ten seconds. In a model that costs such callers under 5%.
+
+Three nodes on six cores between them, with 48 clients, 30,000 commands a second, and their folders in memory:
+
+| Period | Cores a node | Packets a command, with TCP's acknowledgements | Median write, ms |
+|---|--:|--:|--:|
+| None, as before | 1.40, 1.52 | 4.2 | 1.0 |
+| 1.5 ms | 0.92 to 1.01 | 2.2 | 2.5 to 2.8 |
+| 3 ms | 0.74 | 1.8 | 4.1 |
+| As the nodes now choose | 0.95 to 1.07 | 2.4 | 2.4 to 2.6 |
+
+The p99 was 3.3 ms without rounds. With them it was 6 ms in one sitting and 14 to 15 in two; where we looked, the generator itself had lagged by 11.5. We did not find out why.
+A node that has four cores to itself still spends one and a half at this rate, since that buys the lower median and nobody else wants them.
+
+**Tried, and left out.** Nodes send on one connection and receive on another, so TCP acknowledges their frames in packets of its own. In a test of two sockets
+that made 2.0 packets a frame, but 1.59 with our own occasional acknowledgement, and 1.51 with `TCP_QUICKACK` off. Only one connection for both ways would save the rest.
+A node would then send to whoever had dialled it, and not to the address on record, on which the rules for copies of a folder rely.
