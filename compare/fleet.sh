@@ -7,6 +7,7 @@
 #   crash [SLOT]               on servers: kill them
 #   init                       on one machine: found the cluster, and make and spread its ranges
 #   load                       on generators
+#   open                       on one machine, once all have loaded: turn the history on, and wait for the replicas
 #   shop NAME TIME FLAGS...    on generators: offer traffic from a Unix time, with these flags of larch bench
 #   floor-node SECONDS         on servers: run the floor's nodes for so long
 #   floor NAME RATE            on generators: offer the floor that rate between them
@@ -17,9 +18,9 @@
 set -euo pipefail
 read -ra servers <<<"$SERVERS"
 read -ra generators <<<"$GENERATORS"
-: "${PER_MACHINE:=2}" "${MEMORY:=4GiB}" "${CLIENTS:=48}" "${ID_WINDOW:=24h}" "${START_FLAGS:=}"
+: "${PER_MACHINE:=2}" "${MEMORY:=4GiB}" "${CLIENTS:=48}" "${ID_WINDOW:=24h}" "${HISTORY:=1h}" "${START_FLAGS:=}"
 nodes=$((${#servers[@]} * PER_MACHINE))
-: "${KEYS:=$((nodes * 300000000))}" "${RANGES:=$((nodes * 500 / 3))}"
+: "${KEYS:=$((nodes * 300000000))}" "${RANGES:=$((nodes * 500 / 3 / 16 * 16))}"
 : "${BIN:=bin}" "${SECRETS:=out/secrets}" "${DIR:=/var/tmp/larch}" "${RESULTS:=out/fleet}"
 mkdir -p "$DIR" "$RESULTS"
 
@@ -91,13 +92,26 @@ start) for slot in $(slots "$@"); do start "$slot"; done ;;
 crash) for slot in $(slots "$@"); do kill -KILL "$(<"$DIR/slot$slot.pid")" && rm "$DIR/slot$slot.pid"; done ;;
 init)
 	"$BIN/larch" init --certs "$SECRETS/${servers[0]}" --addr "$(addresses 7400)" --id-window "$ID_WINDOW" --timeout 2m
-	# One shard among so many makes all the ranges, and loads next to nothing.
-	admin bench "${catalogue[@]}" --load-only --quiet --ranges "$RANGES" --shards 10000 --lanes 1
+	admin config set history 0s # or every loader but the first would find keys, and record an event for each row
+	# One shard among so many makes the ranges, and loads next to nothing. Small nodes need the pauses.
+	for part in 16 4 2 1; do
+		admin bench "${catalogue[@]}" --load-only --quiet --ranges $((RANGES / part)) --shards $((KEYS / 1000)) --lanes 1 >/dev/null
+		sleep $part
+	done
 	;;
 load)
 	admin token create "$HOST" --role admin >"$DIR/token"
-	shard --load-only --ranges 1
+	# A loader writes to four ranges at a time, so it takes about one for each node to keep them all busy.
+	each=$(((nodes + ${#generators[@]} - 1) / ${#generators[@]})) number=$(place "${generators[@]}") loaders=()
+	rm -f "$DIR/ledger"
+	for ((i = 0; i < each; i++)); do
+		admin bench "${catalogue[@]}" --load-only --ranges 1 --lanes 1 --shards $((each * ${#generators[@]})) \
+			--shard $((number * each + i)) >"$RESULTS/load$i.log" 2>&1 &
+		loaders+=($!)
+	done
+	for loader in "${loaders[@]}"; do wait "$loader"; done
 	;;
+open) admin config set history "$HISTORY" && admin status --wait 2m ;;
 shop) shard --reuse --clients "$CLIENTS" --start-at "$2" --json "${@:3}" >"$RESULTS/$1.json" 2>"$RESULTS/$1.log" ;;
 floor-node)
 	IFS=, read -ra all <<<"$(addresses 7500)"
