@@ -275,7 +275,7 @@ func (l *instance) notePressure() {
 	if l.member != nil && l.member.Host.Stats().CompactionBehind {
 		l.machine.Events[JournalOverBudget]++
 	}
-	if names, _ := l.fs.List(RunsDir); l.cluster.Config.OpenFiles != 0 && len(names) > 2*leastOpenFiles {
+	if l.cluster.Config.OpenFiles != 0 && l.fs.Count(RunsDir) > 2*leastOpenFiles {
 		l.machine.Events[FilesOverLimit]++
 	}
 }

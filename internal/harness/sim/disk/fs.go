@@ -220,6 +220,16 @@ func (f *FS) List(name string) ([]string, error) {
 	return slices.Sorted(maps.Keys(dir.entries)), nil
 }
 
+// Count returns how many names List would, without the cost of sorting them.
+func (f *FS) Count(name string) int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if dir := f.root.lookup(name); dir != nil {
+		return len(dir.entries)
+	}
+	return 0
+}
+
 // Stat implements vfs.FS.
 func (f *FS) Stat(name string) (vfs.FileInfo, error) {
 	file, err := f.Open(name)
