@@ -30,6 +30,7 @@ That last case did not show the bug at all, perhaps since small disks trim their
 
 - We had taken "one at a time" for the fault, and looked for ways to get all the children at once. The fault was the cost of a step.
 - We expected no snapshot at all where the logs reach. One or two in a hundred still come, presumably offered for a missing child just before its split.
+  That was [not as harmless as we thought](bug-late-snapshot-skips-a-chain.md).
 
 ## What is left
 

@@ -93,7 +93,6 @@ func TestAChainOfSplitsIsReplayedWhateverTheOtherNodesDo(t *testing.T) {
 					})
 				}
 				took, snapshots := w.Now()-began, away.Events[observe.SnapshotInstalled]
-				// A snapshot that was offered for a missing child is still taken if it comes just after the split.
 				copiedMany := snapshots > splits/10 && !trims
 				if t.Logf("%v, and %d snapshots", took, snapshots); took > limit || copiedMany {
 					t.Errorf("it should take %v at most, and few snapshots where the log will do", limit)

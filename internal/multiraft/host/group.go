@@ -46,6 +46,7 @@ type group struct {
 	_      [64]byte // every read looks at the above, so it gets cache lines that writes leave alone
 
 	durable          atomic.Uint64
+	isStranded       atomic.Bool // mirrors the phase
 	share            admission.Share
 	traffic          traffic
 	shedHistoryUntil atomic.Int64 // a local time; see shedHistory

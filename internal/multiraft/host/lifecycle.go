@@ -48,6 +48,7 @@ func (g *group) enter(next phase) {
 		panic(fmt.Sprintf("%v: cannot go from phase %d to %d; it has a replica: %v", g.desc.Load(), g.phase, next, g.replica != nil))
 	}
 	g.phase = next
+	g.isStranded.Store(next == stranded)
 }
 
 // A group begins when its state enters the store: at a restart, by a split, or
@@ -73,7 +74,9 @@ func (h *Host) register(m *apply.Machine, self keyspace.ReplicaID, recovery raft
 	g := &group{host: h, id: meta.Range.ID, self: self}
 	g.stepper = sched.NewSerial(h.pools.step, g.step)
 	g.applier.group, g.applier.machine = g, m
-	g.applier.shared.Store(m.Shared()) // a neighbour that replays a merge may ask before this group has started
+	// A neighbour that replays a merge, or an offer of a snapshot, may ask for these before this group has started.
+	g.applier.shared.Store(m.Shared())
+	g.applier.applied.Store(meta.Applied.Index)
 	h.ranges.add(g, meta.Range, from, func(orphan *raftlog.Range) *raftlog.Range {
 		if orphan == nil || orphan.Replica < self {
 			return h.cfg.Store.Log.NewRange(g.id, self, meta.Applied, recovery)

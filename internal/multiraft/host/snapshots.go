@@ -15,12 +15,13 @@ import (
 )
 
 // SendSnapshot implements replica.Host.
-func (g *group) SendSnapshot(to keyspace.Member) {
+func (g *group) SendSnapshot(to keyspace.Member, needlessFrom uint64) {
 	sender := g.replica
 	g.host.snapshots.Send(snapshot.Transfer{
 		Range: g.desc.Load(), To: to, Capture: g.applier.view,
 		Size: snapshot.Size{
-			Bytes: g.applier.packedSize(), HistoryBytes: g.applier.historySize(), OthersHave: sender.OthersHave(to.Replica),
+			Bytes: g.applier.packedSize(), HistoryBytes: g.applier.historySize(),
+			OthersHave: sender.OthersHave(to.Replica), NeedlessFrom: needlessFrom,
 		},
 		Done: func(outcome snapshot.Outcome) {
 			if outcome == snapshot.Installed {
@@ -41,6 +42,14 @@ func (g *group) SendSnapshot(to keyspace.Member) {
 func (g *group) isNeededVoter() bool {
 	self, _ := g.desc.Load().Member(g.self)
 	return g.needed.Load() && !self.Learner
+}
+
+// canReplayFrom reports whether a log that begins after an index can bring the group up to date.
+//
+// A snapshot would then copy the range for nothing. Worse, it would skip the splits in that log, and so every range
+// that descends from them would need a snapshot too.
+func (g *group) canReplayFrom(index uint64) bool {
+	return index != 0 && g.applier.applied.Load() >= index && !g.isStranded.Load()
 }
 
 // snapshotReceiver is the Host as a snapshot.Receiver.
@@ -73,6 +82,9 @@ func (r *snapshotReceiver) Reserve(
 	in, refusal := &incomingSnapshot{host: h, desc: d, self: self}, snapshot.Failed
 	lacksRoom := false
 	fits := func() bool {
+		if in.group != nil && in.group.canReplayFrom(size.NeedlessFrom) {
+			return false
+		}
 		if in.group == nil || !h.feignsNoRoom() {
 			in.claim(bytes)
 		}

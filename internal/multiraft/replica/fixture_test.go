@@ -290,7 +290,7 @@ func (n *node) Synced(w *LogWrite) {
 
 // SendSnapshot allows only the offer to a full follower whose entries are still in the log, or to one that needsSnapshot.
 // It is refused, as one that saves no room is.
-func (n *node) SendSnapshot(to keyspace.Member) {
+func (n *node) SendSnapshot(to keyspace.Member, _ uint64) {
 	if f := n.group.nodes[to.Node-1]; !f.needsSnapshot && (!f.full || f.log.Last().Index < n.log.Base().Index) {
 		n.group.Error("a snapshot was needed")
 	}

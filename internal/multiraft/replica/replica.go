@@ -53,7 +53,8 @@ type Host interface {
 	// CatchUp sends an append whose entries must first be fetched, and calls CaughtUp. Only pacedBytes count against its rate.
 	CatchUp(m Message, fetch *raftlog.Fetch, pacedBytes int)
 	// SendSnapshot sends the applied state to a member, and then calls SnapshotEnded.
-	SendSnapshot(keyspace.Member)
+	// If needlessFrom is not zero, a member that has applied that entry by then declines, since the log will do.
+	SendSnapshot(to keyspace.Member, needlessFrom uint64)
 	// Synced runs on the log's writer. It sends w.Messages, and passes w to LogSynced if it is Awaited.
 	Synced(w *LogWrite)
 	// Apply applies w's entries on another worker, and then passes w to Applied.

@@ -16,7 +16,7 @@ func (r *Replica) stepMissing(id keyspace.ReplicaID) {
 	const splitSpread = time.Second
 	m, ok := r.desc.Member(id)
 	if ok && (m.Learner || r.now > r.startedAt+splitSpread) && (r.leadership != nil || r.leader == 0) {
-		r.sendSnapshot(id)
+		r.offerSnapshot(id, r.log.Base().Index)
 	}
 }
 
@@ -41,7 +41,10 @@ func (r *Replica) snapshotWanted(id keyspace.ReplicaID) {
 	r.sendSnapshot(id)
 }
 
-func (r *Replica) sendSnapshot(to keyspace.ReplicaID) {
+func (r *Replica) sendSnapshot(to keyspace.ReplicaID) { r.offerSnapshot(to, 0) }
+
+// offerSnapshot begins a transfer, unless the member has one. See Host.SendSnapshot for needlessFrom.
+func (r *Replica) offerSnapshot(to keyspace.ReplicaID, needlessFrom uint64) {
 	m, ok := r.desc.Member(to)
 	if f := r.leadership.follower(to); !ok || r.snapshots[to] || f != nil && f.lost {
 		return
@@ -50,7 +53,7 @@ func (r *Replica) sendSnapshot(to keyspace.ReplicaID) {
 		r.snapshots = map[keyspace.ReplicaID]bool{}
 	}
 	r.snapshots[to] = true
-	r.host.SendSnapshot(m)
+	r.host.SendSnapshot(m, needlessFrom)
 }
 
 // SnapshotEnded reports how SendSnapshot went. lost means that the member can never take one.

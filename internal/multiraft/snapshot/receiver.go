@@ -55,7 +55,7 @@ func (r *receiver) handle(from keyspace.NodeID, k kind, id, number uint64, body 
 
 func (r *receiver) handleOffer(in *incoming, body *wire.Reader) {
 	outcome := Failed
-	size := Size{Bytes: body.Int(), HistoryBytes: body.Int(), OthersHave: body.Uint()}
+	size := Size{Bytes: body.Int(), HistoryBytes: body.Int(), OthersHave: body.Uint(), NeedlessFrom: body.Uint()}
 	in.offered = keyspace.ReadDescriptor(body)
 	if body.Err() == nil && r.count.Load() < maxTransfers {
 		in.reservation, outcome = r.cfg.Receiver.Reserve(in.offered, in.replica, size)

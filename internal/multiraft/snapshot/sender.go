@@ -72,7 +72,7 @@ func (s *sender) startQueued() {
 			s.active[o.id] = o
 			l.active++
 			sized := wire.Int(wire.Int(header(offer, o.id, uint64(o.To.Replica)), o.Bytes), o.HistoryBytes)
-			s.transmit(o, o.Range.Append(wire.Uint(sized, o.OthersHave)))
+			s.transmit(o, o.Range.Append(wire.Uint(wire.Uint(sized, o.OthersHave), o.NeedlessFrom)))
 			s.watch(o)
 		}
 	}

@@ -59,12 +59,15 @@ const (
 	NoRoomForHistory
 )
 
-// Size is about what a snapshot takes on disk, and what its receiver may erase to make room.
+// Size is about what a snapshot takes on disk, what its receiver may erase to make room, and whether it is needed.
 type Size struct {
 	Bytes        int64 // without the history
 	HistoryBytes int64
 	// OthersHave is the last entry that a majority of the voters has synced without the receiver, or zero if unknown.
 	OthersHave uint64
+	// NeedlessFrom is where the sender's log begins, if the receiver had no state that the log reaches when it was last
+	// heard. A split may have given it one since. It is zero for a snapshot that is sent for another reason.
+	NeedlessFrom uint64
 }
 
 // Receiver is the node at the receiving end.
