@@ -78,3 +78,51 @@ func (r *run) missMerge() {
 		return nil
 	}}))
 }
+
+// trimsSoon reports whether a few seconds of traffic take a range's log out of an absent follower's reach.
+func (p *plan) trimsSoon() bool {
+	return p.Host.TrimEntries <= 30 && max(p.Host.FlushPeriod, p.Host.FollowerPatience) < 6*time.Second
+}
+
+// skipMerge has a healthy cluster merge two ranges, and kills a follower before it hears that the merge is committed.
+// The follower stays down until the log has been trimmed, so a snapshot must take it past the merge. The fault phase
+// seldom gets so far, since it keeps most merges from beginning and ends most absences too soon.
+func (r *run) skipMerge() {
+	const period, patience = 200 * time.Millisecond, 10 * time.Second
+	if slices.ContainsFunc(r.Machines, func(m *cluster.Machine) bool { return m.Damaged }) {
+		return // damage that has yet to be read would be a second fault
+	}
+	r.split()
+	r.Run(time.Second)
+	ranges := r.Ranges()[1:]
+	if len(ranges) < 2 {
+		return
+	}
+	left := world.Pick(r.World, ranges[:len(ranges)-1]...)
+	leader, _ := r.Leader(left.ID)
+	if leader == nil {
+		return
+	}
+	followers := slices.DeleteFunc(r.machinesOf(left), func(m *cluster.Machine) bool { return m == leader })
+	absent, ended := world.Pick(r.World, followers...), false
+	removeTrap := leader.Set(&cluster.Trap{Event: observe.MergeStarting, Range: left.ID, Spring: func() error {
+		r.faults++
+		r.Logf("FAULT that lasts: %v is killed as a merge commits", absent)
+		absent.Kill()
+		return nil
+	}})
+	leader.Do(func(m *core.Member) { m.Merge(left.End, func(error) { ended = true }) })
+	r.Await(period, patience, func() bool { return ended })
+	removeTrap()
+
+	merged, _ := leader.Replica(left.ID)
+	r.Await(period, patience, func() bool {
+		r.load.Burst(8)
+		now, _ := leader.Replica(left.ID)
+		return absent.Process() != nil || now.Truncated > merged.Last
+	})
+	r.Logf("the fault ends")
+	absent.Start()
+	r.Settle(r.Now()+recoveryLimit, r.Lagging)
+	r.Settle(r.Now()+repairLimit, r.NeedsRepair)
+}

@@ -119,6 +119,9 @@ func Run(seed uint64, trace io.Writer) Result {
 	if r.Config.Replicas > 1 && r.Chance(0.3) {
 		r.endure()
 	}
+	if r.Config.Replicas > 1 && mergesRanges(seed) && r.plan.trimsSoon() {
+		r.skipMerge()
+	}
 	r.inspect()
 	r.Require("larch recover ends", repairLimit, func() bool { return !r.recovering })
 	r.requireNoneDisplaced()
