@@ -21,7 +21,7 @@ var _ = register([]bug{
 		{feedSweep, "command.LogicalTime(item.N-1)", "command.LogicalTime(item.N)"},
 	}},
 	{name: "feed-ignores-trimming", unit: "statemachine/apply", edits: []edit{
-		{feedSweep, "trimmed > s.From && !isFirst", "isFirst && !isFirst"},
+		{feedSweep, "trimmed > s.From && !isFirst", "trimmed > s.From && isFirst && !isFirst"},
 	}},
 	{name: "feed-ignores-lineage", unit: "statemachine/apply", edits: []edit{
 		{feedSweep, "s.Lineage != lineage, ", ""},

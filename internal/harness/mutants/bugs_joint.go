@@ -24,6 +24,9 @@ var _ = register([]bug{
 	{name: "recovery-ignores-leaving-leader", unit: "multiraft/replica", edits: []edit{
 		{"multiraft/replica/recovery.go", " || s.voted[m.Replica]", ""},
 	}},
+	{name: "two-changes-at-once", edits: []edit{
+		{"multiraft/replica/proposer.go", " || c.ChangesDescriptor() && !l.pastReadBarrier()", ""},
+	}},
 	{name: "excuse-stays-joint", edits: []edit{
 		{"multiraft/host/excuses.go", "case d.IsJoint():", "case false:"},
 	}},

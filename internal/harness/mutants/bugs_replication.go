@@ -39,7 +39,7 @@ var _ = register([]bug{
 	}},
 	{name: "fast-leader-drops-snapshot", unit: "multiraft/replica", edits: []edit{
 		{"multiraft/replica/ready.go", "r.snapshotWanted(keyspace.ReplicaID(m.GetTo()))",
-			"if r.leaderFast.enteredAt == 0 { r.snapshotWanted(keyspace.ReplicaID(m.GetTo())) }"},
+			"if r.leaderFast.settled == 0 { r.snapshotWanted(keyspace.ReplicaID(m.GetTo())) }"},
 	}},
 	{name: "fast-leader-counts-learners", edits: []edit{
 		{"multiraft/replica/fastpath_leader.go", "need.With(f.Vote())", "need.With(keyspace.FullVote)"},
