@@ -219,3 +219,19 @@ Three independent reviews read these. [That of the hot path](review-of-the-hot-p
 | `TestBatch` | It runs up to 600 seeds if the first 200 miss a rare event, so an event can become three times rarer unnoticed. Seeds 1 to 200 missed two at once, which chance hardly explains. 800 others reached `run-harmed` 18 times and `cart-step-too-old` 10. We did not compare those rates with the earlier build's. |
 | The two tests of a write in doubt | Each had come to accept the other's status. Mended. |
 | `TestARevocationIsConfirmed…`, `TestALookUpNeverGoesBack…`, the overlong key, and the feed on real processes | Stricter. |
+
+## With joint consensus, merges and upgrades
+
+An independent review read the diff of every test, scenario, check and mutant that these changed. Those that are as strict as before are left out.
+
+| Test | Verdict |
+|---|---|
+| Two mutants | They [did not compile](bug-mutants-that-did-not-compile.md). Mended. |
+| `recover-at-once` | The loser's error is luck, but any failure had come to count as "carried out no plan". The survivors must now also share one lineage. On 1 seed of 30 the second operator won, with a plan that gave up a node which the first had just restarted. It said so, and lost nothing. |
+| `TestAnUntouchedHoldsExpiryReachesTheFeedInTime` | Holds made after the first survey had replaced those made before it. It now has both. |
+| The test of raft's own check on changes of members | That check is off, and no mutant showed that ours is tested. `two-changes-at-once` does. |
+| `joint-needs-both-majorities`, and `or=` in `cart-waits-for-silent-line` | The old ones were wrong: each refused a right answer. Seven of their mutants were tried, and are still caught. |
+| The feed reader's excuse for `TRIMMED`; the audit's for a staging clone | The same conditions, now seen whenever they hold. Sound. |
+| `TestAFullFollowerKeepsItsStateWhileNoMajorityWorksWithoutIt` | **Looser:** it drops the offers from before the other follower died. Such an offer can still have a state erased, which the leader then restores. |
+| `rebuilt-disks-taken-away` | **Asks less** than the known issue did: nodes that cannot see their mounts must wait. Its twin shows why. |
+| The four of `fullsize` | Their followers now always install saves. Followers that only execute meet those failures in the scenarios alone. |

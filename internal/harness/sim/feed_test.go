@@ -14,11 +14,13 @@ import (
 func TestAnUntouchedHoldsExpiryReachesTheFeedInTime(t *testing.T) {
 	t.Parallel()
 	for _, ttl := range []time.Duration{5 * time.Second, 100 * time.Second} { // only the first has an appointment
-		for _, failsOver := range []bool{false, true} {
-			t.Run(fmt.Sprint(ttl, failsOver), func(t *testing.T) {
+		for _, c := range []struct{ surveyed, failsOver bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
+			t.Run(fmt.Sprint(ttl, c), func(t *testing.T) {
 				w := newTestCluster(t, 1)
 				f := followFeed(w.Cluster)
-				w.Run(5 * time.Second) // or the new leader's first survey would find the holds
+				if c.surveyed { // or else it is the new leader's first survey that finds the holds
+					w.Run(5 * time.Second)
+				}
 				for i, key := range []string{"0/a", "0/b"} {
 					f.ask(command.Request{Key: key, Commands: []command.Command{
 						{Op: command.StockAdd, ID: "delivery", N: 5},
@@ -27,7 +29,7 @@ func TestAnUntouchedHoldsExpiryReachesTheFeedInTime(t *testing.T) {
 				}
 				began := w.Now()
 				w.Require("the feed has the writes", feedLagLimit, func() bool { return f.counts.Count == 4 })
-				if leader, _ := w.Leader(w.RangeOf("0").ID); failsOver {
+				if leader, _ := w.Leader(w.RangeOf("0").ID); c.failsOver {
 					leader.Kill()
 				}
 				for expired := 1; expired <= 2; expired++ {
