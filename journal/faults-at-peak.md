@@ -63,12 +63,42 @@ runs 15 and 16 followed each other with the same flags. No answer was wrong in a
 `make full-size` now has followers install saves, and passed on ten cores of its own. An earlier run, at low priority on overloaded cores, left each node an eighth of a core.
 Writes then waited over a minute during the last check of 5,000 ranges, which fails the test, and we stopped that run.
 
+## Saves outlast a term
+
+At every change of term, both followers executed the entries that they were holding. But a save is checked against the follower's own committed log, so its term never mattered to safety.
+Now a leader ships a save when it begins a transfer and when its term ends, and followers take those late. One that is not elected goes on holding: the new leader has installed
+the same saves, so its first usually begins just where that follower stands. The transfer does not wait for the save, which travels during the election's syncs.
+
+These are single runs on two-core nodes with 10 million rows and 500 ranges, in trials of 21 s. No answer was wrong. The three parts were not timed apart.
+
+| | Build | Rate | The slowest command in seconds / commands given up |
+|--:|---|--:|---|
+| 18 | before | 190,000 | Three stops 0.19 / 0. Power cut 0.34 / 0. Boot 6.2 / 346,000, and 30,000 never sent. |
+| 19 | after | 190,000 | Three stops 0.21 / 0. Power cut 0.34 / 0. Boot, while profiled, 3.8 / 186,000. |
+| 20 | before | 240,000 | Six stops 0.74 / 299, with 15,300 attempts refused and 5,300 timed out. The first five: 0.74 / 4, with 2,500 and 5,000. |
+| 21 | after, with the patch below | 190,000 | Three stops 0.18 / 0. Power cut 0.33 / 0. Boot, while profiled, 5.4 / 181,000. |
+| 22 | after | 240,000 | Five stops 0.35 / 0, with 617 attempts refused and none timed out. The trial ended before the sixth. |
+
+**We guessed that this debt was why a boot costs more than a restart. Without it, a boot still fails commands.** In three seconds of run 19's boot, the two other nodes used 10.3 CPU-seconds:
+
+| CPU-seconds | For |
+|--:|---|
+| 2.2 | Fresh memory. Each heap grew by 100 MB a second, and this VM supplies pages slowly. Both nodes had been rebooted within the last minute, so older ones may not pay this. |
+| 1.2 | Raft's steps, of which 0.55 went into leaving the leader's fast path. |
+| 0.35 | Catching the booted node up. |
+| 0.11 | Executing held entries, audits included. |
+
+The booted node spent a third of its own time clearing fresh memory.
+
+A rebooted replica keeps off its fast path until it has applied all that it missed. Meanwhile it acknowledges each entry through raft, and its leader makes a new `RawNode` each time.
+[A patch](fast-path-takes-rafts-acknowledgements.patch) has the leader's fast path count those. That cut the 0.55 to 0.30, but callers saw no gain (run 21), so we left the commit path alone.
+
 ## What is left
 
 - **Two survivors have no room at 450,000.** They use 85 to 90% of their cores, so whatever else happens ends in refusals. A refused checkout then backs off for up to 1.6 s
   at a time, which is where the slowest commands come from.
-- **A new leader owes up to two seconds of entries.** At that rate about 45,000 attempts timed out at each death. A leader could ship a save just before a planned transfer,
-  and followers need not execute when the same leader is elected again after a reboot. Neither is built.
+- **A dead leader's successor owes up to two seconds of entries.** At that rate about 45,000 attempts timed out at each death.
+- **A boot after a power cut still fails commands,** and planned stops have not been timed at 450,000 since saves began to outlast a term. Try a boot beside nodes whose heaps have stopped growing.
 - **Admission's limit shrinks the batches,** so a node that refuses does less. We did not trace why answers fell during the minute of overload.
 - Not tried: a cold page cache, an absence of minutes, and any fault with the holds and ids of a long run.
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/core"
@@ -88,5 +89,45 @@ func TestFollowersAwaitANewLeadersSavesAtOnce(t *testing.T) {
 		}
 		b.Run(2300 * time.Millisecond)
 		from, to = to, from
+	}
+}
+
+// installsDuring reports, for each machine, whether it installs a save within a time after an action.
+func (b *busyRange) installsDuring(d time.Duration, action func()) map[*cluster.Machine]bool {
+	for _, m := range b.Machines {
+		clear(m.Events)
+	}
+	action()
+	b.Run(d)
+	installed := map[*cluster.Machine]bool{}
+	for _, m := range b.Machines {
+		installed[m] = m.Events[observe.SaveInstalled] > 0
+	}
+	return installed
+}
+
+func TestATransfereeInstallsWhatItWasHolding(t *testing.T) {
+	b := newBusyRange(t)
+	from, to, id := b.leader, b.followers[0], b.RangeOf("0").ID
+	for range 5 { // since a periodic save may happen to come in time
+		installed := b.installsDuring(100*time.Millisecond, func() {
+			from.Do(func(m *core.Member) { m.Host.Transfer(id, to.ID) })
+		})
+		if leader, _ := b.Leader(id); leader != to || !installed[to] || !installed[b.followers[1]] {
+			t.Fatalf("after a transfer to %v, %v leads, and these have installed a save: %v", to, leader, installed)
+		}
+		b.Run(2300 * time.Millisecond)
+		from, to = to, from
+	}
+}
+
+func TestAFollowerInstallsTheFirstSaveOfADeadLeadersSuccessor(t *testing.T) {
+	b := newBusyRange(t)
+	installed := b.installsDuring(700*time.Millisecond, b.leader.Kill) // too short for a second save
+	successor, _ := b.Leader(b.RangeOf("0").ID)
+	for _, m := range b.followers {
+		if m != successor && !installed[m] {
+			t.Errorf("%v has executed the entries that it was holding", m)
+		}
 	}
 }

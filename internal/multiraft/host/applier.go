@@ -84,7 +84,8 @@ const (
 	saveBySize
 	saveWritten // by another worker
 	lateSaveAlarm
-	leaderAlarm // the term or the leader has changed
+	leaderAlarm   // the term or the leader has changed
+	transferAlarm // this leader has begun a transfer
 )
 
 // quickWrites returns the number of writes in a job that is fit for the applyQueue, and otherwise zero.
@@ -292,8 +293,13 @@ func (a *applier) ring(which alarm) error {
 		return a.machine.EndWrittenSave()
 	case lateSaveAlarm:
 		a.installer.heardAllBefore, a.installer.alarmAt = a.installer.alarmAt, 0
+	case transferAlarm:
+		return a.shipNow()
 	case leaderAlarm:
 		a.askNewLeader()
+		if err := a.shipNow(); err != nil {
+			return err
+		}
 		a.stopShipping()
 	}
 	return a.advanceHeld()

@@ -26,8 +26,10 @@ import (
 //   - A save is installed only on the state at which it begins, and only if the entries that are held, which are
 //     committed, include its last by index and term. By Raft's log matching, the leader executed those very entries.
 //   - An admin command is never held, so every replica carries it out itself.
-//   - Held entries are executed as soon as anything needs the state: a task, or a new leader. They are also
+//   - Held entries are executed as soon as anything needs the state: a task, or this replica's election. They are also
 //     executed if the save is late, or if they take too much memory. The follower rejoins at the end of the next save.
+//
+// None of that depends on who leads, so a save outlasts the term in which it was made.
 //
 // A leader that has diverged must not pass its state off as everybody's. So a follower executes one save in
 // Tuning.AuditOneIn, and disputes it if the results differ. What slips through is found by statedb.Meta.RowSum.
@@ -84,7 +86,7 @@ type installer struct {
 	saves  []*saveMessage
 	term   uint64
 	leader keyspace.NodeID
-	// promised says that this leader will send its next save.
+	// promised says that this leader will send its next save, or that its successor is expected to.
 	promised bool
 
 	backoffUntil time.Duration // no save is asked for or taken before this
@@ -129,6 +131,11 @@ func (a *applier) hold(w *replica.Work) {
 	in.held, in.heldWeight = append(in.held, heldWork{Work: w}), in.heldWeight+w.Weight
 	a.group.host.installs.heldBytes.Add(w.Weight)
 	a.awaitingSave.Add(int64(w.Last.Index + 1 - w.First))
+}
+
+// lastHeardFrom reports whether the latest word about saves came from that node, as the leader of that term.
+func (in *installer) lastHeardFrom(leader keyspace.NodeID, term uint64) bool {
+	return leader == in.leader && term == in.term
 }
 
 func (a *applier) hearFromLeader(m *saveMessage) {
@@ -180,7 +187,9 @@ func (a *applier) advanceHeld() error {
 	if err := a.useSaves(); err != nil || a.machine == nil {
 		return err
 	}
-	if sameLeader := a.group.term.Load() == in.term && a.group.leaderNode() == in.leader; !sameLeader {
+	// A successor has installed the same saves as we have, so its first is likely to begin where we stand.
+	sameLeader := in.lastHeardFrom(a.group.leaderNode(), a.group.term.Load())
+	if successorMayShip := !a.leads() && a.wasBusy(); !sameLeader && !successorMayShip {
 		a.forgetSaves()
 	}
 	if len(in.held) == 0 {
@@ -330,10 +339,11 @@ func (a *applier) noteBusy() {
 	a.installer.busyUntil = cfg.Runtime.Now() + 2*cfg.shipPeriod() + savePatience
 }
 
+func (a *applier) wasBusy() bool { return a.group.host.cfg.Runtime.Now() < a.installer.busyUntil }
+
 // askNewLeader asks for saves at once, if the range was busy enough for them under its last leader.
 func (a *applier) askNewLeader() {
-	g, in := a.group, &a.installer
-	if wasBusy := g.host.cfg.Runtime.Now() < in.busyUntil; wasBusy && g.follows() {
+	if g := a.group; a.wasBusy() && g.follows() {
 		g.sendSaveMessage(g.leaderNode(), savesWanted, g.term.Load(), nil)
 	}
 }

@@ -89,7 +89,10 @@ func (a *applier) takeMessage(m *saveMessage) {
 	defer h.installs.messageBytes.Add(-m.weight())
 	fromFollower := m.kind == savesWanted || m.kind == saveDisputed
 	switch {
-	case a.machine == nil || m.term != g.term.Load():
+	case a.machine == nil:
+	case !fromFollower && a.installer.lastHeardFrom(m.node, m.term): // though that term may be over
+		a.hearFromLeader(m)
+	case m.term != g.term.Load():
 	case !fromFollower && g.leaderNode() == m.node:
 		a.hearFromLeader(m)
 	case g.leaderNode() != h.self.Node:
@@ -162,6 +165,17 @@ func (a *applier) subscribe(m *saveMessage) {
 		const forOthers = 20 * time.Millisecond // followers that ask a new leader together share that save
 		a.saveIn(forOthers)
 	}
+}
+
+// Transferring implements replica.Host. The save travels while the transfer and its election wait for their syncs.
+func (g *group) Transferring() { g.applier.queue(job{alarm: transferAlarm}) }
+
+// shipNow sends the subscribers all that is unsaved, so that whichever of them leads next need not execute it.
+func (a *applier) shipNow() error {
+	if !a.shipping.active() {
+		return nil
+	}
+	return a.machine.Save()
 }
 
 func (a *applier) stopShipping() {

@@ -313,6 +313,7 @@ func (n *node) Publish(term uint64, _ keyspace.NodeID, reads *ReadState) {
 }
 func (n *node) Apply(w *Work)                                          { n.work = append(n.work, w) }
 func (n *node) SavedIncarnation(keyspace.NodeID) keyspace.Incarnation  { return 0 }
+func (n *node) Transferring()                                          {}
 func (n *node) Waived(keyspace.ReplicaID) bool                         { return false }
 func (n *node) Published() *keyspace.Descriptor                        { return nil }
 func (n *node) Replicated() bool                                       { return false }

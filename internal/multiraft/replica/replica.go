@@ -59,6 +59,8 @@ type Host interface {
 	Synced(w *LogWrite)
 	// Apply applies w's entries on another worker, and then passes w to Applied.
 	Apply(w *Work)
+	// Transferring is told that the leader has begun to pass its leadership on.
+	Transferring()
 
 	// Refuse ends calls without a result. With any status but Unknown, they will never be applied.
 	Refuse(calls []*command.Call, why command.Status)

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// At an election, each replica of a busy range executes the entries that it was holding for a save, and the range's
+// At an election, a busy range goes through raft, its new leader executes any entries that it still holds, and its
 // callers wait. Hundreds of elections at once overload the nodes. So those that a node causes by choice take turns.
 
 const (

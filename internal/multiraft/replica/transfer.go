@@ -57,6 +57,7 @@ func (l *leadership) beginTransfer(f *follower) {
 	// A last entry flushes the queue, and gives the transferee a fresh reading of the range's clock.
 	if l.r.proposer.proposeWrites() {
 		l.transfer = transfer{to: f.Replica, since: l.r.now, stalled: l.r.host.Health().Stalled}
+		l.r.host.Transferring()
 		if l.transfer.stalled {
 			l.fleeingAt = cmp.Or(l.fleeingAt, l.r.now)
 		}
