@@ -99,6 +99,8 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [The promises, checked after the hot path was redesigned](promises-after-the-redesign.md) | The manual said that three crashes beside two old disks stop a range of five. One does. |
 | [A hot key's apply worker only executes](hot-key-pipeline.md) | We took the row for most of the executing. The limit is now the leader's four cores. |
 | [TLS, thin connections and chores, measured on a busy machine](the-other-goals.md) | We blamed TLS's records, and a load's compactions. |
+| [A busy node's saves go to segments, and Pebble only points to them](journal-segments.md) | We took Pebble's copying of the journal for rare. |
+| [An aged node makes a quarter of the garbage, and looks in fewer runs](the-fortieth-minute.md) | We thought that a run costs a look-up 25 ns, and that the generator grows dearer with age. |
 
 ## Overload and memory
 
@@ -151,6 +153,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [The number of replicas changes while the cluster serves](changing-replicas.md) | We expected the fewest copies, and no more copysets than before. |
 | [Two old copies and a crash, among five, wait for the operator](two-copies-and-a-crash.md) | We thought that catching up in 60 s could be promised there. |
 | [Recovery takes turns, and stays out of the callers' way](faults-at-peak.md) | We expected a death to be the trouble, and the return was far worse. |
+| [An idle node pays for waking, not for working](idle-nodes.md) | We thought that probes cost only under traffic, and that an idle node syncs nothing. |
 
 ## Testing and measuring
 
@@ -170,6 +173,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [Earlier figures, and the builds behind them, are kept in the journal](earlier-figures.md) | None is recorded. |
 | [The performance page gives today's figures, and the earlier ones are kept here](earlier-performance.md) | None is recorded. |
 | The manual's earlier pages on [three nodes](earlier-three-nodes.md), [scale](earlier-scale.md) and [faults](earlier-faults.md) are kept whole | None is recorded. |
+| [Each accident of another Multi-Raft store has a rule against it](traps.md) | These were other stores' mistakes. |
 
 ## The code
 

@@ -26,15 +26,6 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 
 [Known issues](../docs/known-issues.md) says what to do about these.
 
-- [Open: a node that missed a chain of splits gets the children one at a time](bug-chain-of-splits-catches-up-slowly.md)
-- [Open: two of the directory's replicas stay recovering after reboots](bug-directory-stays-recovering.md)
-- [Open: a range's followers stay an entry behind, and its seed does not settle](bug-followers-stay-an-entry-behind.md)
-- [Open: a full voter that has fallen behind a large range does not catch up](bug-full-voter-stays-behind.md)
-- [Open: a journal that is larger than all the room left gives none of its garbage back](bug-journal-larger-than-room-left.md)
-- [Open: a Go client's lone large value stays on a narrow link](bug-lone-value-stays-on-narrow-link.md)
-- [Open: two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
-- [Open: on full disks, a write in doubt bars its key on its Redis connection](bug-unknown-write-bars-key-on-full-disks.md)
-- [Open: a zone that fails while a replica moves within it stops that range](bug-zone-lost-during-move.md)
 
 ## Not mended, but stated
 
@@ -74,6 +65,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [In a rush, a cart that had failed left its lines held](bug-cart-under-rush.md)
 - [A carving that needed an id kept `larch recover` from every other range, if the directory was lost](bug-carving-blocks-recover.md)
 - [A follower behind a narrow link was sent the same entries again and again](bug-catch-up-floods-its-link.md)
+- [A node that missed a chain of splits gets the children one at a time](bug-chain-of-splits-catches-up-slowly.md)
 - [A repeat of a sold cart succeeded with quantities that nobody had checked](bug-changed-repeat-succeeds.md)
 - [Several checks excused what they should have caught](bug-checks-that-could-not-fail.md)
 - [The command line read a number with a leading zero as octal](bug-cli-reads-octal.md)
@@ -103,6 +95,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [`Dial` never ended on a narrow link to a large cluster](bug-dial-on-narrow-link.md)
 - [`larch recover --range 1` can have a replica erased that a later run would go on from](bug-directory-alone-erases-replica.md)
 - [`larch recover` had the replicas erased that its plan went on from](bug-directory-first-erases-kept-keys.md)
+- [A recovery waited for ever for a member that had answered](bug-directory-stays-recovering.md)
 - [A disk error in a flush, a compaction or a snapshot did not stop the node](bug-disk-error-does-not-stop-node.md)
 - [In a large cluster, a suspension of distant nodes could hide another](bug-distant-nodes-sleep-in-turn.md)
 - [Reads of a range that was down starved those of healthy ranges, over gRPC](bug-down-range-starves-grpc-reads.md)
@@ -124,6 +117,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [The flood test failed on busy cores, and passed a crowd that was wholly refused](bug-flood-test-fails-on-busy-cores.md)
 - [A node panicked if its disk failed just as the store synced its folder](bug-folder-sync-panics.md)
 - [Under large writes a follower took minutes to catch up](bug-follower-never-gains.md)
+- [Followers of a range with a trickle of entries were behind more than half of the time](bug-followers-stay-an-entry-behind.md)
 - [A client with a good token was turned away if it showed another authority's certificate](bug-foreign-certificate-bars-token.md)
 - [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](bug-fork-at-own-address.md)
 - [A recovered copy is believed by a node that has no majority, and has not seen the original go further](bug-fork-meets-lone-seed.md)
@@ -138,6 +132,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A full leader handed its ranges to nodes that could accept no token](bug-full-leader-yields-to-uninformed.md)
 - [What ioredis kept while a full node with tokens turned it away counted twice](bug-full-node-holds-repeat.md)
 - [A shared Redis connection whose socket was always full was refused every few seconds](bug-full-shared-connection-refused.md)
+- [A full voter that has fallen behind a large range does not catch up](bug-full-voter-stays-behind.md)
 - [`larch get` let a value drive the terminal](bug-get-prints-escapes.md)
 - [GETs of a key that was down held up their pipeline for 30 s](bug-gets-stall-pipeline.md)
 - [Two nodes that `larch recover` had given up served before they heard of it, with no cut](bug-given-up-pair-serves-at-once.md)
@@ -174,6 +169,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [`larch init` on a new disk founds a second cluster, if no seed has answered](bug-init-without-seeds.md)
 - [An inline command stored other bytes than it does in Redis](bug-inline-quotes-store-other-bytes.md)
 - [Nodes stayed frozen after an interrupted recover: the simulator's mistake](bug-interrupted-freeze-stays.md)
+- [A journal that is larger than all the room left gives none of its garbage back](bug-journal-larger-than-room-left.md)
 - [The room kept for a rebuilt replica kept it from being sent again](bug-kept-room-bars-its-own-learner.md)
 - [A stranger stalled the cluster by asking TLS for new keys](bug-key-updates-stall-cluster.md)
 - [Clocks that were behind by little, or had not been heard, hid a suspension](bug-lag-hides-suspension.md)
@@ -182,10 +178,12 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [The simulator expected a range to serve with two replicas of three out](bug-lasting-fault-meets-damage.md)
 - [A command whose answer took half a second was never answered](bug-late-answers.md)
 - [A write that committed long after it was stamped had its id forgotten at once, and its hold cut short](bug-late-commit-forgets-id.md)
+- [A compaction from before a split could strand every replica at a merge](bug-late-compaction-strands-merge.md)
 - [A command that came with a late handshake was refused as too old](bug-late-handshake-refuses-command.md)
 - [An import that was resumed or woken late undid sales, or left rows unset and succeeded](bug-late-import-restocks.md)
 - [A killed import, run again after half the id window, left rows unset and succeeded](bug-late-import-skips-rows.md)
 - [Nodes that had joined while the survivor was down never accepted `larch recover`, and served their old counts for good](bug-late-joiners-ignore-recover.md)
+- [One late snapshot had a node copy the rest of a chain of splits](bug-late-snapshot-skips-a-chain.md)
 - [A Go client heard of its nodes too seldom, and its clock leapt for nothing](bug-late-survey-makes-client-leap.md)
 - [At a restore of all nodes, those with the later backups were taken for copies](bug-later-backups-disowned.md)
 - [An idle leader whose followers had both lost their replicas went on looking well, and `larch recover` passed it over](bug-leader-of-lost-replicas.md)
@@ -196,6 +194,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [What ioredis kept counted twice if its node was paused, or if it had a certificate](bug-lockout-forgets-pause.md)
 - [A backup from when a node was alone serves its old counts, if it has no `--join` and nobody dials it](bug-lone-backup-without-seeds.md)
 - [A lone replica with a damaged log served nothing, and there was "nothing to recover"](bug-lone-replica-wedged.md)
+- [A Go client's lone large value stays on a narrow link](bug-lone-value-stays-on-narrow-link.md)
 - [Holds that ended freed no space, if their range's ids were larger than the room left](bug-long-holds-wedge-full-disks.md)
 - [A disk that was nine tenths free refused a snapshot of 33 MiB](bug-long-key-blocks-snapshot.md)
 - [After a pause of an id window, a connection that brings batches is refused for two minutes](bug-long-pause-refuses-batches.md)
@@ -212,9 +211,12 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [Another user could make a node overwrite any of its files](bug-marks-folder-of-another-user.md)
 - [A mark inside the data folder went back with it](bug-marks-inside-data.md)
 - [A write was trusted to one member of its range, which had slept with its sender](bug-member-slept-too.md)
+- [A merge could postpone any number of holds](bug-merge-leaps-without-bound.md)
+- [Two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
 - [Two moved nodes seemed to wait for each other beside a disk that was put back](bug-moved-nodes-wait-for-each-other.md)
 - [Lost nodes that return ignore a survivor that has a new address, and serve their old counts](bug-moved-survivor-ignored.md)
 - [`ms_left` could promise more than a hold had](bug-ms-left-overstates.md)
+- [Two mutants no longer compiled, and every test passed](bug-mutants-that-did-not-compile.md)
 - [A named `ReserveCart` lost its deadline, and could still release part of a sale](bug-named-cart-loses-deadline.md)
 - [Behind a narrow link, the Go client never finished what gRPC did](bug-narrow-link-starves-client.md)
 - [A follower put off catching up though its range could not commit without it](bug-needed-follower-puts-off-entries.md)
@@ -242,6 +244,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [Nodes that were given up served for a moment while they doubted those that had rebooted since](bug-pair-doubts-rebooted-nodes.md)
 - [A node that had stood still broke its Redis connections, on which libraries repeat what was applied](bug-pause-breaks-connections.md)
 - [A pause in a pipeline hid its write, and go-redis sent it again](bug-pause-hides-write.md)
+- [A pause of the leader in a merge ended the right range's holds early](bug-pause-in-merge-ends-holds-early.md)
 - [A pause in a jammed pipeline left it and the node waiting for each other](bug-pause-jams-pipeline.md)
 - [Holds were late by a pause of the followers, if their leader died meanwhile](bug-paused-followers-lose-time.md)
 - [`larch recover` dropped an acknowledged write that the survivor had in its log](bug-pieces-drop-log-tail.md)
@@ -322,6 +325,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [Of two runs of `larch recover` at once, the slower halted the replica that the other had just reformed](bug-second-recover-halts-survivor.md)
 - [One seed could give two runs of the simulator](bug-seed-gives-two-traces.md)
 - [A seed failed for want of answers to commands that it had never sent](bug-seed-sends-nothing.md)
+- [Seeds with a file for each row seemed to hang](bug-seeds-with-many-files-seem-to-hang.md)
 - [A write in doubt was taken for settled while its range could still apply it](bug-settled-before-its-range.md)
 - [A Redis connection that many callers shared was refused every few seconds](bug-shared-connection-refused.md)
 - [A table of Pebble's that was cut short made a node exit at every start](bug-short-table-not-rebuilt.md)
@@ -357,6 +361,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [The new planned stop cut pipelines in half, which libraries send again](bug-stop-cuts-pipeline-again.md)
 - [A node that was told to stop cut off a pipeline that was still coming, and it counted twice](bug-stop-cuts-pipeline.md)
 - [A node that was told to stop left writes unanswered, which libraries send again](bug-stop-leaves-writes-unanswered.md)
+- [A stranded follower that installed saves crashed its node](bug-stranded-follower-holds-entries.md)
 - [Another cluster was believed when the right seeds were slow](bug-stranger-answers-first.md)
 - [Lines of spaces from a stranger stopped every write](bug-stranger-stalls-cluster.md)
 - [Strangers took the memory with which clients work ahead](bug-strangers-take-shared-memory.md)
@@ -381,6 +386,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A `ReserveCart` that fails can release lines from under a sale that has no claims](bug-unclaimed-sale-meets-release.md)
 - [An undo misses an import that ran beside the undone one and was cut short](bug-undo-misses-concurrent-import.md)
 - [A rebooted node led ranges for which it could accept no token](bug-uninformed-leader-blocks-range.md)
+- [On full disks, a write in doubt bars its key on its Redis connection](bug-unknown-write-bars-key-on-full-disks.md)
 - [A busy node took its own delay for a client's silence](bug-unnoticed-input-is-silence.md)
 - [Two nodes that had been unplugged took a survivor that had rebooted for a copy, and served before they heard it](bug-unplugged-pair-doubts-survivor.md)
 - [Two nodes that `larch recover` had given up served before they heard of it, if they had been unplugged](bug-unplugged-pair-serves-at-once.md)
@@ -396,3 +402,4 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [`larch verify` ran for five minutes in silence if a range could take no entry](bug-verify-waits-on-full-disks.md)
 - [A suspended import that woke after another run had finished undid sales](bug-woken-import-undoes-sales.md)
 - [A delivery that was refused for the wrong type, or for overflow, applied when a late copy came](bug-wrongtype-forgotten.md)
+- [A zone that fails while a replica moves within it stops that range](bug-zone-lost-during-move.md)

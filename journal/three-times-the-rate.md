@@ -94,3 +94,20 @@ In the buffer pool's sitting the host was taking CPU, and three of six trials at
 and much of the rest is cache misses, which inlining does not shorten.
 
 **A fifth processor on four cores did not help.** On 900 million rows at 750,000 a second, one trial of 40 s each, the p99 of writes was 28 ms at 11.8 µs with `--cores 4`, and 46 ms at 12.2 µs with `--cores 5`.
+
+### With merges, joint consensus and the hot key's pipeline
+
+4e36fb5 and 7934896 took turns on 40 million rows, for 8 s at each rate, and then on one key for 3 s. Our other VM was running tests on the same host,
+so only the last run was quiet, and the pairs do not compare the shop's speed. A cell has the p99 of writes in ms, or in bold the answers a second if they fell behind.
+
+| Build | Cores that the host took | The shop at 750,000 | At 1,050,000 | One key at 200,000 | At 400,000 | At 600,000 |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 5.0 | **564,000** | 57 | 262 | **159,000** | **131,000** |
+| After | 6.2 | **318,000** | **221,000** | 7 | 17 | **395,000** |
+| Before | 4.4 | 111 | **384,000** | 198 | **179,000** | **154,000** |
+| After | 2.1 | 31 | **410,000** | 13 | 35 | **339,000** |
+| Before | 2.2 | 38 | 37 | 18 | **247,000** | **246,000** |
+| After | 0 | 16 | 15 | 6 | 11 | 31 |
+
+The last run cost 8.1 µs a command at 1,050,000. No answer was wrong. When either build fell behind, it answered far less than it had held.
+We did not trace how much of that was the host, and how much the callers' repeats.
