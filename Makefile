@@ -87,7 +87,7 @@ soak: build build-next ## An hour of faults on real processes; see docs/testing.
 	rm -rf out/soak
 	bin/larch chaos --dir out/soak --next-binary bin/larch-next --duration 1h --splits 1.3 --min-faults 500 --min-splits 2000 --min-snapshots 200
 
-promises: build ## As root: record clients under faults, and judge every promise; see audit/promises
+promises: build build-next ## As root: record clients under faults, and judge every promise; see audit/promises
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/promises ./audit/promises
 	bin/promises $(FLAGS)
 

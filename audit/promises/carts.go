@@ -34,7 +34,7 @@ const (
 
 // cartFaults are those of faults.go that a shop meets, besides its own.
 const cartFaults = "kill-all,kill-majority,pause-all,stutter,wake-deposed,one-link,storm,full-disk,empty-disk," +
-	"add-and-drain,cut-go-client,reset-links"
+	"add-and-drain,cut-go-client,reset-links,upgrade,resize"
 
 func (t *Trial) carts(nodes int) {
 	t.found(nodes)
@@ -55,7 +55,11 @@ func (t *Trial) carts(nodes int) {
 			}
 		})
 	}
+	finishMerges := t.keepMerging(func(r *rand.Rand) string {
+		return pick(r, s.fresh(r), s.fresh(r), product(r.IntN(products)), hotProduct)
+	})
 	s.meetFaults()
+	finishMerges()
 	s.shut.Store(true)
 	t.kill(t.all()...) // so that the last carts are left to leaders that never saw them
 	t.start(t.all()...)

@@ -257,6 +257,7 @@ type Range struct {
 	Start, End   string
 	Bytes, Holds int64
 	Replicas     []Replica
+	Automatic    bool
 }
 
 type Replica struct{ Node, Commit, Applied int }

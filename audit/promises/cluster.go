@@ -35,6 +35,7 @@ type Node struct {
 	join           string       // its seeds, if they are not its cluster's nodes
 	uptime         int          // how far its machine's monotonic clock is ahead, in seconds
 	flags          []string     // beyond its cluster's
+	binary         string       // if it is not its cluster's
 	sleeper        *Sleeper     // if its machine can be suspended
 	logRead        int
 	process        *os.Process
@@ -92,6 +93,8 @@ type Cluster struct {
 	mu             sync.Mutex
 	nodes, ever    []*Node
 	splits         []string
+	boundaries     Boundaries
+	binary         atomic.Pointer[string] // if it is not that of --binary
 }
 
 func newCluster(record *Record, dir string, port, replicas int) *Cluster {
@@ -153,7 +156,8 @@ func (c *Cluster) newNode() *Node {
 
 func (c *Cluster) start(nodes ...*Node) {
 	for _, n := range nodes {
-		cmd := exec.Command("unshare", append([]string{"--time", "--monotonic", fmt.Sprint(n.uptime), *program, "start", "--data", n.data, "--marks", n.data + ".marks",
+		cmd := exec.Command("unshare", append([]string{"--time", "--monotonic", fmt.Sprint(n.uptime),
+			cmp.Or(n.binary, c.build()), "start", "--data", n.data, "--marks", n.data + ".marks",
 			"--listen", n.addr(0), "--resp", n.addr(1), "--http", n.addr(2), "--join", cmp.Or(n.join, c.addrs()), "--memory", fmt.Sprint(memoryMiB, "MiB"), "--cores", "2",
 			"--tune", "free-bytes-file=" + n.data + ".free"}, slices.Concat(c.flags, strings.Fields(*extra), n.flags)...)...)
 		if n.files > 0 {
@@ -236,15 +240,17 @@ func (c *Cluster) drop(from, to []*Node) {
 func (c *Cluster) cut(some, others []*Node) { c.drop(some, others); c.drop(others, some) }
 func (c *Cluster) mend()                    { shell(fmt.Sprint("nft flush chain ip check arriving", c.port)) }
 
-func bare(args ...string) *exec.Cmd {
-	cmd := exec.Command(*program, args...)
+func bare(args ...string) *exec.Cmd { return verbOf(*program, args...) }
+
+func verbOf(binary string, args ...string) *exec.Cmd {
+	cmd := exec.Command(binary, args...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return cmd
 }
 
 // command is a verb for this cluster: for all its nodes, unless it names some.
 func (c *Cluster) command(args ...string) *exec.Cmd {
-	cmd := bare(args...)
+	cmd := verbOf(c.build(), args...)
 	cmd.Env = append(c.env(), "LARCH_ADDR="+c.addrs())
 	return cmd
 }
@@ -374,7 +380,9 @@ func (c *Cluster) verify() {
 	out, ok := c.larch("verify", "--timeout", "60s")
 	c.judge("P4", "verify", ok, "at %v: %s", now(), out)
 	for try := 0; try < 20; try++ { // a listing is not of one moment, and ranges are splitting
-		if ok = tiles(c.ranges(), splits); ok {
+		ranges := c.ranges()
+		if ok = tiles(ranges, c.boundaries.lasting(splits)); ok {
+			c.boundaries.observe(ranges)
 			break
 		}
 		time.Sleep(200 * time.Millisecond)

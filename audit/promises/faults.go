@@ -394,6 +394,11 @@ var faults = []Fault{
 		s.wait(0, 3)
 		s.start(some...)
 	}},
+	{"mid-merge", "P68 P40", Stage.midMerge},
+	{"sale", "P40", Stage.sale},
+	{"mixed-builds", "P69 P40", Stage.mixedBuilds},
+	{"upgrade", "P69 P40", Stage.upgrade},
+	{"resize", "P60", Stage.resize},
 }
 
 // imports kills an import part-way, sells from the rows that have arrived, some of them to the last unit, and runs it again.

@@ -41,17 +41,26 @@ func (s Stage) mixedPaths() {
 	restart()
 }
 
-// zones takes away each of three zones in turn, with both its nodes. No range may have had its majority there.
-func (t *Trial) zones() {
+// openInZones opens a cluster with two nodes in each of three zones.
+func (t *Trial) openInZones() {
 	for i := range 6 {
 		t.newNode().flags = []string{"--zone", fmt.Sprint("z", i%3)}
 	}
 	t.open(0)
+}
+
+func (t *Trial) zone(zone int) (within, others []*Node) {
 	nodes := t.all()
+	return []*Node{nodes[zone], nodes[zone+3]}, slices.Concat(nodes[:zone], nodes[zone+1:zone+3], nodes[zone+4:])
+}
+
+// zones takes away each of three zones in turn, with both its nodes. No range may have had its majority there.
+func (t *Trial) zones() {
+	t.openInZones()
 	for zone := range 3 {
 		t.wait(12, 14) // for the ranges to spread, and then to lie still
 		t.settle()
-		lost, left := []*Node{nodes[zone], nodes[zone+3]}, slices.Concat(nodes[:zone], nodes[zone+1:zone+3], nodes[zone+4:])
+		lost, left := t.zone(zone)
 		end := t.mend
 		if zone == 1 {
 			t.cut(lost, left)

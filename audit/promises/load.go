@@ -37,6 +37,8 @@ type Load struct {
 	made   [lanes]int
 	serial atomic.Int64
 	calm   atomic.Bool
+
+	hotWrites atomic.Int64
 }
 
 func keyName(lane, i int) string { return fmt.Sprintf("%c/%06d", 'a'+lane, i) }
@@ -428,4 +430,14 @@ func (l *Load) start(seed uint64, bulk, rush int) {
 	}
 	every(100*time.Millisecond, detached(l.idleHold))
 	every(500*time.Millisecond, l.split)
+	if *withMerges {
+		every(300*time.Millisecond, l.mergeBusy)
+		every(time.Second, l.mergeOld)
+	}
+	if *withMerges && rush > 0 {
+		every(2*time.Second, l.mergeRush)
+	}
+	if *hot > 0 {
+		every(time.Millisecond, func(r *rand.Rand) { l.hotKey(r, *hot) })
+	}
 }

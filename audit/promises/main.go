@@ -24,15 +24,19 @@ const tinyFlags = "--id-window 10s --split-size 4MiB --replace-after 20s --tune 
 	"--tune save-period=200ms --tune segment-bytes=4194304 --tune snapshot-chunk-bytes=16384 --tune tree-bytes=16384"
 
 var (
-	program    = flag.String("binary", "bin/larch", "the binary to judge")
-	seed       = flag.Uint64("seed", 1, "fixes the shape of the cluster, and the faults")
-	duration   = flag.Duration("duration", 10*time.Minute, "no fault begins after this; with 0 there are only the trials")
-	shape      = flag.String("shape", "", "nodes/replicas/settings, such as 3/3/tiny or 5/5/default; by default the seed picks one")
-	only       = flag.String("faults", "", "only these faults, separated by commas")
-	skip       = flag.String("skip", "", "all but these faults")
-	bulk       = flag.Int("bulk", 4, "callers that each add to about 2,500 tallies a second")
-	rush       = flag.Int("rush", 0, "callers that send batches as fast as they are answered")
-	trialNames = flag.String("trials", "all", "the trials that follow the faults, separated by commas, or all, or none")
+	program     = flag.String("binary", "bin/larch", "the binary to judge")
+	seed        = flag.Uint64("seed", 1, "fixes the shape of the cluster, and the faults")
+	duration    = flag.Duration("duration", 10*time.Minute, "no fault begins after this; with 0 there are only the trials")
+	shape       = flag.String("shape", "", "nodes/replicas/settings, such as 3/3/tiny or 5/5/default; by default the seed picks one")
+	only        = flag.String("faults", "", "only these faults, separated by commas")
+	skip        = flag.String("skip", "", "all but these faults")
+	bulk        = flag.Int("bulk", 4, "callers that each add to about 2,500 tallies a second")
+	rush        = flag.Int("rush", 0, "callers that send batches as fast as they are answered")
+	hot         = flag.Int("hot", 0, "callers that each keep 500 writes under way on the same key")
+	withMerges  = flag.Bool("merges", true, "merge ranges throughout the load, and in the trials of carts and restores")
+	nextProgram = flag.String("next-binary", "bin/larch-next", "the binary to upgrade to, from make build-next")
+	lastProgram = flag.String("last-binary", "", "the last release's binary, for the trial last-release")
+	trialNames  = flag.String("trials", "all", "the trials that follow the faults, separated by commas, or all, or none")
 	// withTLS judges the ports as production has them: give it to some runs of each check. It is off since the trials of access
 	// use TLS anyway. Its gain was not measured, and the journal has no entry on it.
 	withTLS = flag.Bool("tls", false, "put the load and the faults on a cluster with TLS and tokens")
@@ -105,6 +109,10 @@ func underLoad(record *Record, dir string) (suspects []string) {
 	c.end()
 
 	c.reportAnswers()
+	say("hot keys took %d deliveries and reserves", load.hotWrites.Load())
+	if *withMerges {
+		c.reportMerges()
+	}
 	say("checking %d keys and %d tallies", len(c.Keys), len(c.Tallies))
 	suspects = c.check()
 	for _, p := range []string{"P2", "P10", "P16", "P20", "P21", "P26", "P28", "P29", "P53"} {

@@ -5,6 +5,7 @@ package main
 import (
 	"bufio"
 	"net/http"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"time"
@@ -34,9 +35,13 @@ func eventMetric(event string) string { return `larch_events_total{event="` + ev
 // events says how often a node has counted an event since it started.
 func (n *Node) events(name string) int { return int(n.metrics()[eventMetric(name)]) }
 
+var reportedEvents = []string{
+	"save-installed", "save-audited", "save-late", "save-disputed", "merge-committed", "range-thawed",
+}
+
 // reportPaths reads a node's metrics until the load ends, and then says how much it used the paths for busy nodes.
 func (l *Load) reportPaths(n *Node) {
-	var samples, withPeriod int
+	var samples, withPeriod, withSegments int
 	totals, previous := map[string]int{}, map[string]int{}
 	for ; l.ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
 		metrics := n.metrics()
@@ -47,7 +52,10 @@ func (l *Load) reportPaths(n *Node) {
 		if metrics["larch_round_period_seconds"] > 0 {
 			withPeriod++
 		}
-		for _, event := range []string{"save-installed", "save-audited", "save-late", "save-disputed"} {
+		if files, _ := filepath.Glob(n.data + "/state/*.saves"); files != nil {
+			withSegments++
+		}
+		for _, event := range reportedEvents {
 			count := int(metrics[eventMetric(event)])
 			if hasRestarted := count < previous[event]; hasRestarted {
 				previous[event] = 0
@@ -56,7 +64,8 @@ func (l *Load) reportPaths(n *Node) {
 			previous[event] = count
 		}
 	}
-	say("%s had a period in %d of %d samples, and counted %v", n.name, withPeriod, samples, totals)
+	say("%s had a period in %d of %d samples, and saves in segments in %d; it counted %v",
+		n.name, withPeriod, samples, withSegments, totals)
 }
 
 // reportAnswers says how many definite answers the history has from each interface, and how many the tallies have.

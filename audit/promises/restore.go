@@ -88,6 +88,7 @@ func (t *Trial) lostCluster() {
 	t.found(3)
 	t.do("stock", "add", hotProduct, fmt.Sprint(hotStock), "first")
 	finish, archive := t.takeOrders(), t.dir+"/archive"
+	finishMerges := t.keepMerging(earlyKey)
 	var backupBegan time.Duration
 	for i, victim := range t.all() { // each backup meets a split and the death of a node
 		t.wait(3, 6)
@@ -102,6 +103,7 @@ func (t *Trial) lostCluster() {
 	}
 	t.kill(t.all()...)
 	orders := finish()
+	finishMerges()
 	for _, n := range t.all() {
 		os.RemoveAll(n.data)
 	}

@@ -38,10 +38,12 @@ type Product struct {
 	repeated *Question // an earlier addition, which is sent again now and then
 }
 
+func rushBoundary(i int) string { return fmt.Sprintf("rush/%02d", i) }
+
 func (l *Load) splitForRush() {
 	verb := []string{"split"}
 	for i := range rushRanges {
-		verb = append(verb, fmt.Sprintf("rush/%02d", i))
+		verb = append(verb, rushBoundary(i))
 	}
 	out, ok := l.larch(verb...)
 	must(ok, out)

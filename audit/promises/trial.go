@@ -77,6 +77,10 @@ var trials = []struct {
 	{"long-absences", "P39 P40", (*Trial).longAbsences},
 	{"full-pool-on-one", "P59", func(t *Trial) { t.fullPool(1, 512, 600, 128) }},
 	{"full-pool-on-three", "P59", func(t *Trial) { t.fullPool(3, 256, 400, 32) }},
+	{"rolling-upgrade", "P69 P39", (*Trial).rollingUpgrade},
+	{"last-release", "P69", (*Trial).lastRelease},
+	{"five-and-back", "P60 P39", (*Trial).fiveAndBack},
+	{"zones-during-moves", "P39 P60", (*Trial).zonesDuringMoves},
 }
 
 // runTrials runs those that are asked for, two at a time.
