@@ -193,3 +193,41 @@ func (s Stage) sale() {
 	}
 	shoppers.Wait()
 }
+
+// deathsAmongMerges kills or cuts off a node while the probes' ranges are frozen for merges, which wait for every
+// replica. The other two must serve as soon as after any death.
+func (t *Trial) deathsAmongMerges() {
+	w := t.watch(3)
+	defer w.finish()
+	for round := range 8 {
+		victim := pick(t.r, t.all()...)
+		others, end := except(t.all(), victim), t.mend
+		var mergers sync.WaitGroup
+		faultAt := now() + between(t.r, time.Second, 2*time.Second)
+		for lane := range lanes {
+			mergers.Go(func() {
+				for i := 0; now() < faultAt; i++ {
+					t.splitAndMerge(fmt.Sprintf("%s!%d.%d", keyName(lane, 0), round, i), 0)
+				}
+			})
+		}
+		w.servingFor("merges", t.all(), faultAt-now()-100*time.Millisecond)
+		if round%2 == 0 {
+			t.kill(victim)
+			end = func() { t.start(victim) }
+		} else {
+			t.cut([]*Node{victim}, others)
+		}
+		time.Sleep(failover)
+		from := now() // serving would wait for the probes of a node that is cut off
+		t.wait(2, 3)
+		w.duties = append(w.duties, Duty{Span: Span{from, now()}, name: "one-away", nodes: names(others)})
+		t.expect("still-frozen", t.servedBy(others[0], time.Second))
+		end()
+		w.admit(victim)
+		mergers.Wait()
+		t.settle()
+	}
+	t.reportMerges()
+	w.serving("calm", t.all(), t.audit)
+}

@@ -145,12 +145,17 @@ func (w *Watch) finish() {
 	w.probing.Wait()
 	w.client.Close()
 	text := fmt.Appendln(nil, w.duties)
+	slowest := &Op{}
 	for _, ops := range w.probes {
 		w.checkProbe(w.promises, w.name, ops, w.duties)
 		for _, o := range ops {
 			text = fmt.Appendln(text, o)
+			if o.Via == "go" && o.Ret-o.Call > slowest.Ret-slowest.Call {
+				slowest = o
+			}
 		}
 	}
+	say("%s: the Go client's slowest probe was %v", w.name, slowest)
 	os.WriteFile(w.dir+"/probes.txt", text, 0o644)
 }
 

@@ -81,6 +81,7 @@ var trials = []struct {
 	{"last-release", "P69", (*Trial).lastRelease},
 	{"five-and-back", "P60 P39", (*Trial).fiveAndBack},
 	{"zones-during-moves", "P39 P60", (*Trial).zonesDuringMoves},
+	{"deaths-among-merges", "P39 P68", (*Trial).deathsAmongMerges},
 }
 
 // runTrials runs those that are asked for, two at a time.
