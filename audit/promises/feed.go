@@ -75,6 +75,7 @@ func (s *Shop) followFeed() (finish func() []Stretch) {
 				cursor, events = page[0], eventsOf(page[1])
 			} else if strings.HasPrefix(err.Error(), "TRIMMED") {
 				s.judge("P66", "feed/trimmed-with-room", s.diskWasFull.Load(), "at %v through %s: %v", now(), n.name, err)
+				say("   the feed was trimmed")
 				start()
 			}
 			kept := stretches[len(stretches)-1].events

@@ -131,8 +131,12 @@ func (l *Load) library(r *rand.Rand, n *Node, library *redis.Client, each int) {
 			pipe.Incr(context.Background(), key)
 		}
 	}
+	sent := now()
 	commands, _ := pipe.Exec(context.Background())
 	undisturbed := n.undisturbed(harms)
+	if took := now() - sent; undisturbed && each > 1 && took > library.Options().ReadTimeout { // it excuses nothing
+		say("   go-redis waited %v for %s, and so may have repeated %s", took, n.name, commands[0].Args()[1])
+	}
 	for _, c := range commands {
 		l.tally(c.Args()[1].(string), func(t *Tally) {
 			if c.Err() == nil {
