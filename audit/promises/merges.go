@@ -211,9 +211,12 @@ func (t *Trial) deathsAmongMerges() {
 				}
 			})
 		}
-		w.servingFor("merges", t.all(), faultAt-now()-100*time.Millisecond)
+		w.servingFor("merges", t.all(), faultAt-now()-500*time.Millisecond)
+		t.cut([]*Node{victim}, others[:1]) // a freeze is otherwise over too soon for a death to meet it
+		time.Sleep(faultAt - now())
 		if round%2 == 0 {
 			t.kill(victim)
+			t.mend()
 			end = func() { t.start(victim) }
 		} else {
 			t.cut([]*Node{victim}, others)
@@ -230,4 +233,68 @@ func (t *Trial) deathsAmongMerges() {
 	}
 	t.reportMerges()
 	w.serving("calm", t.all(), t.audit)
+}
+
+// holdsAcrossMerges makes some ranges lose time that their neighbours keep, grants holds and carts in all of them,
+// and merges them. Each must end when it would have without the merge.
+func (t *Trial) holdsAcrossMerges() {
+	const ttl, allowance = 15 * time.Second, 2 * time.Second
+	var keys []string
+	for i := range 40 {
+		keys = append(keys, fmt.Sprintf("x/%02d", i))
+	}
+	t.open(5)
+	t.do(append([]string{"split"}, keys...)...)
+	t.wait(10, 11) // for the ranges to spread
+	via := t.few[0]
+	insist := func(format string, args ...any) (o *Op) {
+		t.need("unanswered", soon(20*time.Second, func() bool {
+			if ops := via.redisCarts(strings.Fields(fmt.Sprintf(format, args...))); ops != nil {
+				o = ops[0]
+			}
+			return o != nil && o.answered()
+		}), format, args)
+		return o
+	}
+	for _, key := range keys {
+		insist("STOCK.ADD %s 9 delivery", key)
+		insist("STOCK.RESERVE %s lasting 4 3600000", key)
+	}
+
+	// The ranges that keep a majority count this time. The others lose it with their survivors' clocks.
+	t.kill(t.rest[:2]...)
+	t.wait(7, 8)
+	var writes sync.WaitGroup
+	for _, key := range keys {
+		writes.Go(func() { via.ask("STOCK.EXTEND", key, "lasting", "3600000") })
+	}
+	writes.Wait()
+	t.kill(t.all()...)
+	t.reboot(t.all()...)
+	t.start(t.all()...)
+	t.settle()
+
+	sent := now()
+	for _, key := range keys {
+		insist("STOCK.RESERVE %s brief 1 %d", key, ttl.Milliseconds())
+		insist("CART.RESERVE %s/cart 1 %d %[1]s 2", key, ttl.Milliseconds())
+	}
+	granted := now()
+	t.do(append([]string{"merge"}, keys[1:]...)...)
+	say("%s: the ranges had merged %v after the first hold", t.name, now()-sent)
+	for ; now() < granted+ttl+allowance+time.Second; time.Sleep(100 * time.Millisecond) {
+		for _, key := range keys {
+			if o := insist("STOCK.GET %s", key); o.Ret < sent+ttl {
+				t.judge("P68 P20", "ended-early", o.Reply == "[9 7]", "%v; it was sent after %v", o, sent)
+			} else if o.Call > granted+ttl+allowance {
+				t.judge("P68 P21", "ended-late", o.Reply == "[9 4]", "%v; it was granted by %v", o, granted)
+			}
+		}
+	}
+	for _, key := range keys {
+		delivery := insist("STOCK.ADD %s 9 delivery", key)
+		hold := insist("STOCK.RESERVE %s brief 1 %d", key, ttl.Milliseconds())
+		t.judge("P68 P16", "wrong-repeat", delivery.Reply == ":9" && hold.Reply == "EXPIRED", "%v, %v", delivery, hold)
+	}
+	t.audit()
 }

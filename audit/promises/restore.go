@@ -83,7 +83,8 @@ func (t *Trial) takeOrders() (finish func() []*Order) {
 	return func() []*Order { lost.Store(true); callers.Wait(); return orders }
 }
 
-func (t *Trial) lostCluster() {
+// lostCluster restores into a cluster of the given build.
+func (t *Trial) lostCluster(binary *string) {
 	const hotStock = 1_000_000
 	t.found(3)
 	t.do("stock", "add", hotProduct, fmt.Sprint(hotStock), "first")
@@ -109,6 +110,7 @@ func (t *Trial) lostCluster() {
 	}
 
 	c := t.another("restored", 3)
+	c.binary.Store(binary)
 	for range pick(t.r, 3, 4, 5) {
 		c.newNode()
 	}

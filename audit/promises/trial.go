@@ -71,7 +71,7 @@ var trials = []struct {
 	{"replaced-machines", "P39 P60", (*Trial).replacedMachines},
 	{"reboots-beside-dead", "P71", func(t *Trial) { t.rebootsBesideDead(3) }},
 	{"reboots-beside-dead-of-five", "P71", func(t *Trial) { t.rebootsBesideDead(5) }},
-	{"lost-cluster", "P67", (*Trial).lostCluster},
+	{"lost-cluster", "P67", func(t *Trial) { t.lostCluster(program) }},
 	{"recover-after-new-disk", "P62", (*Trial).afterNewDisk},
 	{"pipelines-without-majority", "P42", (*Trial).pipelinesWithoutMajority},
 	{"long-absences", "P39 P40", (*Trial).longAbsences},
@@ -82,6 +82,8 @@ var trials = []struct {
 	{"five-and-back", "P60 P39", (*Trial).fiveAndBack},
 	{"zones-during-moves", "P39 P60", (*Trial).zonesDuringMoves},
 	{"deaths-among-merges", "P39 P68", (*Trial).deathsAmongMerges},
+	{"restore-into-next-build", "P67 P69", func(t *Trial) { t.lostCluster(nextProgram) }},
+	{"holds-across-merges", "P68", (*Trial).holdsAcrossMerges},
 }
 
 // runTrials runs those that are asked for, two at a time.

@@ -171,6 +171,7 @@ func (t *Trial) fullDisks() {
 		defer syscall.Unmount(t.dir+name, syscall.MNT_DETACH)
 	}
 	t.open(3)
+	defer t.keepMerging(earlyKey)()
 	fill := func(nodes ...*Node) {
 		for _, n := range nodes {
 			shell(fmt.Sprintf("cat /dev/zero >> %s/filler || true", n.data))
