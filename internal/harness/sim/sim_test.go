@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"runtime"
 	"runtime/pprof"
@@ -10,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/larchkv/larch/internal/base/formats"
 )
 
 func TestOneSeedGivesOneTrace(t *testing.T) {
@@ -95,12 +98,21 @@ func runAll(t *testing.T, batch *Batch, seeds []uint64) {
 	for _, r := range results {
 		batch.Add(r)
 		if r.Failure != "" {
-			t.Errorf("make sim SEED=%d fails %s", r.Seed, r.Failure)
+			t.Errorf("%s fails %s", replayCommand(r.Seed), r.Failure)
 		}
 	}
 	if !t.Failed() {
 		awaitGoroutines(t, goroutines)
 	}
+}
+
+// replayCommand returns what runs a seed as this build does. make sim has the invariants, with which an upgrade changes
+// what the nodes write, and so the run.
+func replayCommand(seed uint64) string {
+	if upgrades(seed) && !formats.Rehearsing {
+		return fmt.Sprint("go run ./internal/harness/sim/cmd/sim seed ", seed)
+	}
+	return fmt.Sprint("make sim SEED=", seed)
 }
 
 // awaitGoroutines fails if seeds have left any behind, since each would keep its whole world in memory.
