@@ -49,7 +49,10 @@ addresses() {
 
 slots() { seq "${1:-0}" "${1:-$((PER_MACHINE - 1))}"; }
 admin() { LARCH_CERTS=$SECRETS/admin "$BIN/larch" "$@"; }
-LARCH_ADDR=$(addresses 7400 | cut -d, -f1-3)
+
+# seeds lists three nodes, from the Nth on. A client fetches the whole map from its seed, so clients take different ones.
+seeds() { echo "$(addresses 7400),$(addresses 7400)" | cut -d, -f$(($1 % nodes + 1))-$(($1 % nodes + 3)); }
+LARCH_ADDR=$(seeds 0)
 export LARCH_ADDR
 catalogue=(--profile larchmont --keys "$KEYS")
 
@@ -69,7 +72,17 @@ shard() {
 	local number
 	number=$(place "${generators[@]}")
 	LARCH_CERTS=$SECRETS/client LARCH_TOKEN=$(<"$DIR/token") "$BIN/larch" bench "${catalogue[@]}" \
-		--shards ${#generators[@]} --shard "$number" --ledger "$DIR/ledger" "$@"
+		--addr "$(seeds $((3 * number)))" --shards ${#generators[@]} --shard "$number" --ledger "$DIR/ledger" "$@"
+}
+
+# load runs the Nth of so many loaders. They begin in turn, since each first asks every node how it is.
+load() {
+	local try
+	sleep $(($1 / 4))
+	for try in 0 1 2; do
+		admin bench "${catalogue[@]}" --load-only --ranges 1 --lanes 1 --shard "$1" --shards "$2" \
+			--addr "$(seeds $(($1 + 3 * try)))" && return
+	done
 }
 
 # counters prints ticks (busy, taken by the host, and used by Larch), and TCP segments in and out.
@@ -105,11 +118,12 @@ load)
 	each=$(((nodes + ${#generators[@]} - 1) / ${#generators[@]})) number=$(place "${generators[@]}") loaders=()
 	rm -f "$DIR/ledger"
 	for ((i = 0; i < each; i++)); do
-		admin bench "${catalogue[@]}" --load-only --ranges 1 --lanes 1 --shards $((each * ${#generators[@]})) \
-			--shard $((number * each + i)) >"$RESULTS/load$i.log" 2>&1 &
+		load $((number * each + i)) $((each * ${#generators[@]})) >"$RESULTS/load$i.log" 2>&1 &
 		loaders+=($!)
 	done
-	for loader in "${loaders[@]}"; do wait "$loader"; done
+	for loader in "${loaders[@]}"; do
+		wait "$loader" || { echo "rows are missing, so offer no traffic: see $RESULTS/load*.log" >&2 && exit 1; }
+	done
 	;;
 open) admin config set history "$HISTORY" && admin status --wait 2m ;;
 shop) shard --reuse --clients "$CLIENTS" --start-at "$2" --json "${@:3}" >"$RESULTS/$1.json" 2>"$RESULTS/$1.log" ;;

@@ -10,3 +10,5 @@ loopback's, its disks cannot lose power, and 120 nodes saturate its cores while 
 3. Is any answer wrong after real losses of power?
 4. What do 2 ms between zones cost?
 5. So how few machines does the whole of Larchmont need, and for how long?
+
+A second borrowing asked why the loaders of 120 nodes had failed, and whether that explains the rows that were then missing.
