@@ -51,7 +51,7 @@ bounds a follower's trust in its leader, and we left them.
 - **That an idle node syncs nothing.** The first rule for rest asked for no sync between two passes. Background checksums make one every
   second or two, so no node rested.
 - **That more nodes would fit.** 120 nodes with 20,000 ranges now idle on 2.3 cores. But making those ranges takes several times that,
-  and they fill 27 GB at `--memory 320MiB`. We ran no more than 120.
+  and they fill 27 GB at `--memory 320MiB`. We ran no more than 120, and none of them under real traffic.
 
 ## Making 20,000 ranges
 
