@@ -17,7 +17,7 @@ Nine four-core VMs were the servers, and three of eight cores the generators. It
 ## The network sets the limit
 
 These VMs' packets go through a tunnel on their own cores. At 180,000 commands a second, a machine with two nodes took in 60,000 packets a second and sent as many.
-Larch used 1.7 cores, and the rest of the machine 1.3. At three times the rate Larch used 1.8, since batches grew. The floor, which has no store, was no quicker.
+Larch used 1.7 cores, and the rest of the machine 1.3. At three times the rate Larch used 1.8, since batches grew. The floor, which has no store, was no quicker at 180,000. With one node a machine, at 270,000, its p99 was under half of ours.
 The bare round trip was 2 to 3 ms, so we added none between zones, and cannot say what it costs by itself.
 
 | Period, forced | A machine's packets in, at 180,000/s | One generator's p99 of writes there, ms | The same at 360,000/s |
