@@ -154,7 +154,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [Two old copies and a crash, among five, wait for the operator](two-copies-and-a-crash.md) | We thought that catching up in 60 s could be promised there. |
 | [Recovery takes turns, and stays out of the callers' way](faults-at-peak.md) | We expected a death to be the trouble, and the return was far worse. |
 | [An idle node pays for waking, not for working](idle-nodes.md) | We thought that probes cost only under traffic, and that an idle node syncs nothing. |
-| [Rehearsing the fleet on twelve machines](fleet-rehearsal.md) | We expected two nodes to fit on four cores at the fleet's highest rate. |
+| [Rehearsing the fleet on twelve machines](fleet-rehearsal.md) | We expected longer rounds to halve the packets, and took the load for a first load. |
 
 ## Testing and measuring
 

@@ -158,13 +158,16 @@ func double(f *fake, key string, c command.Command) command.Result {
 	return f.apply(key, c)
 }
 
-// tradeUntilWrong allows a slow machine more trials to reach the misbehaviour.
+// tradeUntilWrong goes on for as many commands as ten trials offer. A starved machine sends few of each trial's.
 func tradeUntilWrong(t *testing.T, b *Bench) error {
-	for range 10 {
-		if err := trade(t, b, Plan{Rate: 8000, Duration: 400 * time.Millisecond}).Ledger.Err(); err != nil {
+	for answered := int64(0); answered < 30_000; {
+		report := trade(t, b, Plan{Rate: 8000, Duration: 400 * time.Millisecond})
+		if err := report.Ledger.Err(); err != nil {
 			t.Log(err)
 			return err
 		}
+		trial := report.Trials[len(report.Trials)-1]
+		answered += max(trial.Reads.Count+trial.Writes.Count, 300)
 	}
 	return nil
 }
