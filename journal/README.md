@@ -97,6 +97,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [The redesigned path, measured beside 950f4fe and Redis](three-times-the-rate.md) | We chose the long run's rate from short trials, which have few holds and rare collections. |
 | [An independent review of the new hot path](review-of-the-hot-path.md) | Reading passed over both faults, and running found them. |
 | [The promises, checked after the hot path was redesigned](promises-after-the-redesign.md) | The manual said that three crashes beside two old disks stop a range of five. One does. |
+| [The promises, checked across merges and upgrades](promises-across-merges.md) | Merges beside kills did not test the merging of clocks, since all ranges lost the same time. |
 | [A hot key's apply worker only executes](hot-key-pipeline.md) | We took the row for most of the executing. The limit is now the leader's four cores. |
 | [TLS, thin connections and chores, measured on a busy machine](the-other-goals.md) | We blamed TLS's records, and a load's compactions. |
 | [A busy node's saves go to segments, and Pebble only points to them](journal-segments.md) | We took Pebble's copying of the journal for rare. |
