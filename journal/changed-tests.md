@@ -235,3 +235,6 @@ An independent review read the diff of every test, scenario, check and mutant th
 | `TestAFullFollowerKeepsItsStateWhileNoMajorityWorksWithoutIt` | **Looser:** it drops the offers from before the other follower died. Such an offer can still have a state erased, which the leader then restores. |
 | `rebuilt-disks-taken-away` | **Asks less** than the known issue did: nodes that cannot see their mounts must wait. Its twin shows why. |
 | The four of `fullsize` | Their followers now always install saves. Followers that only execute meet those failures in the scenarios alone. |
+
+These came after that review. `round-of-an-old-incarnation` had stopped catching its mutant, and is now told on a second seed as well. Two of the bench's own tests failed on a
+starved machine: one is now bounded by its commands and not its trials, and the other no longer needs its script to begin within 50 ms.

@@ -35,8 +35,8 @@ func TestASaleMultipliesOneStoresTrafficAndLeavesTheOthers(t *testing.T) {
 	failure := errors.New("the script's own")
 	trial, err := b.Run(t.Context(), Plan{
 		Rate: rate, Duration: time.Second, Surge: Surge{SaleTimes: times, For: time.Second},
-		Script: func(ctx context.Context, stages *Stages) error {
-			stages.Begin(ctx, 0, "sale")
+		Script: func(_ context.Context, stages *Stages) error {
+			stages.all = []Stage{{Name: "sale"}} // if the script were 50 ms late, Begin would miss the only second
 			return failure
 		},
 	})

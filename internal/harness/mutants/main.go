@@ -166,10 +166,11 @@ func (b bug) failingTest(overlay, flag string) (catcher, error) {
 // failingSeed returns a seed, of count from the first, that fails with the overlay and passes without it.
 func failingSeed(overlay, first string, count int) (catcher, error) {
 	out, err := command("go", "run", overlay, simulator, "span", "--from", first, "--count", fmt.Sprint(count), "--max-failures=1")
-	if err == nil {
+	match := failedSeed.FindSubmatch(out)
+	onlyLacksRareEvent := match == nil && bytes.Contains(out, []byte("no seed reached"))
+	if err == nil || onlyLacksRareEvent {
 		return "", nil
 	}
-	match := failedSeed.FindSubmatch(out)
 	if match == nil {
 		return "", fmt.Errorf("%w\n%s", err, out)
 	}
