@@ -8,7 +8,7 @@ var _ = register([]bug{
 	{name: "missed-entries-are-not-committed", unit: "multiraft/replica", edits: []edit{
 		{"multiraft/replica/missed.go", "r.log.Term, after, r.applied.Index)", "r.log.Term, after, r.log.Last().Index)"},
 	}},
-	{name: "snapshot-taken-where-log-reaches", unit: "harness/sim", edits: []edit{
+	{name: "snapshot-taken-where-log-reaches", edits: []edit{
 		{"multiraft/host/snapshots.go", "return index != 0 && g.applier", "return false && g.applier"},
 	}},
 	{name: "last-copy-erased-for-room", unit: "harness/sim", edits: []edit{
