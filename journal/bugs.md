@@ -26,6 +26,7 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 
 [Known issues](../docs/known-issues.md) says what to do about these.
 
+- [In two seeds a replica stays recovering](bug-two-seeds-stay-recovering.md)
 
 ## Not mended, but stated
 

@@ -238,3 +238,5 @@ An independent review read the diff of every test, scenario, check and mutant th
 
 These came after that review. `round-of-an-old-incarnation` had stopped catching its mutant, and is now told on a second seed as well. Two of the bench's own tests failed on a
 starved machine: one is now bounded by its commands and not its trials, and the other no longer needs its script to begin within 50 ms.
+
+An independent review found those two slightly **looser**. So are the mutants `holds-lost-in-split` and `held-recount`: 300 seeds no longer met them, so unit tests now catch them. They should be aimed back at the simulator.
