@@ -25,8 +25,12 @@ type Version uint32
 const (
 	V9 Version = iota
 
+	// V10 mends rules that gave wrong answers, and adds the records and messages that keep recoveries and restores from
+	// losing data. CHANGELOG.md says which fixes wait for it.
+	V10
+
 	// Latest is the version of the release that this source is, or will be.
-	Latest = V9
+	Latest = V10
 )
 
 const firstNumber = 9
