@@ -409,8 +409,11 @@ def check_carts(calls, verdicts):
 
     for call in calls[1:]:
         verb, _, name, *rest = *call.command, None
-        if call.code and (call.code != "EXPIRED" or verb not in ("STOCK.COMMIT", "STOCK.EXTEND")):
+        if call.code and (call.code != "EXPIRED" or verb not in ("STOCK.RESERVE", "STOCK.COMMIT", "STOCK.EXTEND")):
             good = False
+        elif verb == "STOCK.RESERVE" and call.code:  # An earlier copy was granted, and must have had its whole ttl.
+            good = call.sent + int(rest[1]) / 1000 <= call.answered
+            expired.add(name)
         elif verb == "STOCK.RESERVE":
             live[name], good = (int(rest[0]), call.sent + int(rest[1]) / 1000), 0 <= call.reply < on_hand
         elif verb == "STOCK.HOLDS":
@@ -423,7 +426,7 @@ def check_carts(calls, verdicts):
         elif verb == "STOCK.GET":
             good = call.reply[0] == on_hand and total(lasting(call)) <= call.reply[1] <= total(live)
         elif call.code:
-            good = name in expired or live.pop(name)[1] <= call.answered
+            good = name in expired or name in live and live.pop(name)[1] <= call.answered
             expired.add(name)
         elif verb == "STOCK.EXTEND":
             good = name in live

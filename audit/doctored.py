@@ -77,6 +77,10 @@ CARTS = {
     "counts": (7, 8, 11, "STOCK.GET h", [96, 2]),
     "late": (9, 10, 11, "STOCK.COMMIT h b", Error("EXPIRED .")),
     "later": (9, 10, 11, "STOCK.EXTEND h b 1000", Error("EXPIRED .")),
+    "resent": (11, 13, 11, "STOCK.RESERVE h r 16 1000", Error("EXPIRED .")),
+    "not held": (14, 15, 11, "STOCK.GET h", [96, 2]),
+    "not sold": (14, 15, 11, "STOCK.COMMIT h r", Error("EXPIRED .")),
+    "resent in time": (16, 18, 11, "STOCK.RESERVE h t 32 2001", 62),
 }
 WATCH = {
     "absent": (1, 2, 12, "STOCK.GET i", [0, 0]),
@@ -149,6 +153,10 @@ DOCTORED = [
     ("many-holds", {"late": Error("NOHOLD .")}, {}),
     ("many-holds", {"kept on": [100, 6]}, {}),
     ("many-holds", {"later": OK}, {}),
+    ("many-holds", {"resent": Error("RELEASED .")}, {}),
+    ("many-holds", {"not held": [96, 18]}, {}),
+    ("many-holds", {"not sold": OK}, {}),
+    ("many-holds", {"resent in time": Error("EXPIRED .")}, {}),
     ("stays-expired", {"still two": [["m", [4, 3]]]}, {}),
     ("stays-expired", {"still two": []}, {}),
     ("stays-expired", {"revive": OK}, {}),

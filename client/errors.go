@@ -82,10 +82,9 @@ type Error struct {
 	// Shortages, with ErrInsufficient, has each key of which there was too little.
 	Shortages []Shortage
 
-	advice   string // takes the place of a refusal's usual words
-	detail   string
-	cause    error
-	diskFull bool
+	advice string // takes the place of a refusal's usual words
+	detail string
+	cause  error
 }
 
 // Shortage is how much a command could have had of a key. For a cart, that includes what the cart holds already.
@@ -149,7 +148,7 @@ func (c *Client) failure(call *command.Call, cause error) error {
 		return nil
 	}
 	cmd := &call.Commands[0]
-	e := &Error{Op: opNames[cmd.Op], Key: call.Key, ID: cmd.ID, detail: call.Reason, diskFull: call.Status == command.DiskFull}
+	e := &Error{Op: opNames[cmd.Op], Key: call.Key, ID: cmd.ID, detail: call.Reason}
 	switch call.Status {
 	case command.Done:
 		e.Err, e.advice, e.Shortages = refusal(call.Results[0].Code), call.Results[0].Explain(cmd), shortagesOf(call)

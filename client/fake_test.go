@@ -90,12 +90,11 @@ func newFakeWithWindow(t testing.TB, window time.Duration, script func(keyspace.
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		check(t, err)
 		addr := listener.Addr().String()
-		entry := m.Store.Append(wire.Bytes(wire.Bytes(wire.Uint(nil, m.Node), addr), "zone"))
-		f.publish(fmt.Sprint("node/", m.Node), wire.Bool(wire.Uint(entry, directory.Active), false))
+		f.publishNode(m, addr)
 
 		clock := clustertime.NewClock(rt)
 		node := &clientapi.Node{
-			ID: m.Node, Runtime: f.time, Rounds: pace.NewNode(rt, clock, pace.DefaultBusyRate),
+			ID: m.Node, Cluster: 1, Runtime: f.time, Rounds: pace.NewNode(rt, clock, pace.DefaultBusyRate),
 			Host: fakeHost{f, m.Node}, Directory: cache, Router: router.New(router.Config{Runtime: rt, Ticks: f.ticks}),
 			Time: call.Time{Boot: 1, Clock: clock, Ticks: f.ticks}, HasNews: func() bool { return true },
 		}
@@ -114,6 +113,25 @@ func newFakeWithWindow(t testing.TB, window time.Duration, script func(keyspace.
 		f.addrs, f.ports = append(f.addrs, addr), append(f.ports, port)
 	}
 	return f
+}
+
+func (f *fake) publishNode(m keyspace.Member, addr string) {
+	f.publishNodeAs(directory.Active, m, addr)
+}
+
+func (f *fake) publishNodeAs(state directory.State, m keyspace.Member, addr string) {
+	entry := m.Store.Append(wire.Bytes(wire.Bytes(wire.Uint(nil, m.Node), addr), "zone"))
+	f.publish(fmt.Sprint("node/", m.Node), wire.Bool(wire.Uint(entry, state), false))
+}
+
+// publishRanges makes the map large.
+func (f *fake) publishRanges(ranges, keyBytes int) {
+	for i := range ranges {
+		d := keyspace.Initial(keyspace.RangeID(3+i), []keyspace.Member{{Node: 1}})
+		d.Start, d.End = fmt.Sprintf("%0*d", keyBytes, i), fmt.Sprintf("%0*d", keyBytes, i+1)
+		d.Epoch++ // or the first range, which overlaps it, would keep it out of the directory
+		f.publish(fmt.Sprint("range/", d.ID), d.Append(nil))
+	}
 }
 
 func authorize(_ string, caller *rpc.Caller) (auth.Session, error) {

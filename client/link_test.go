@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"runtime"
 	"strings"
@@ -66,11 +65,7 @@ func narrow(t *testing.T, address string) string {
 func TestDialCrossesANarrowLinkToALargeCluster(t *testing.T) {
 	t.Parallel()
 	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) { answer(c, command.Result{}) })
-	for i := range 250 {
-		d := keyspace.Initial(keyspace.RangeID(3+i), []keyspace.Member{{Node: 1}})
-		d.Start, d.End = fmt.Sprintf("%01000d", i), fmt.Sprintf("%01000d", i+1)
-		f.publish(fmt.Sprint("range/", d.ID), d.Append(nil))
-	}
+	f.publishRanges(250, 1000)
 	c, err := client.Dial(t.Context(), []string{narrow(t, f.addrs[0])}, client.WithToken(fakeToken), client.WithTimeout(30*time.Second))
 	check(t, err)
 	defer c.Close()

@@ -32,6 +32,8 @@ const (
 	refreshGap    = 200 * time.Millisecond
 	// A node is given up after pageTimeout of silence. On a narrow link a page may keep coming for longestPage.
 	pageTimeout, longestPage = 2 * time.Second, time.Minute
+	// candidateTimeout is the most that a Dial loses to nodes that are out of reach, when a seed has answered.
+	candidateTimeout = 500 * time.Millisecond
 )
 
 // topology keeps a Client's nodes and ranges up to date.
@@ -56,7 +58,7 @@ func (t *topology) first(ctx context.Context) error {
 		seed, err := seeds.Find(ctx, c.seeds, c.cluster, c.clusterAt)
 		if err == nil {
 			c.cluster = seed.Cluster
-			err = t.fetch(ctx, seed.Addr)
+			err = t.fetchFirst(ctx, seed)
 		}
 		switch {
 		case err == nil && len(t.nodes) > 0:
@@ -69,6 +71,35 @@ func (t *topology) first(ctx context.Context) error {
 		sleep(ctx, refreshGap)
 	}
 	return &dialError{addrs: c.seeds, last: last, cause: ctx.Err()}
+}
+
+// fetchFirst takes in the whole map. The seed has the last word, since another node may have been left behind.
+func (t *topology) fetchFirst(ctx context.Context, seed seeds.Seed) error {
+	if source := t.firstSource(ctx, seed); source != seed.Addr {
+		if err := t.fetch(ctx, source); err != nil {
+			return err
+		}
+	}
+	return t.fetch(ctx, seed.Addr)
+}
+
+// firstSource returns whom to ask for the whole map. Clients that start together tend to have the same seeds, and
+// would overload them. So in a large cluster it is the quickest of a few random nodes, or the seed if none answers.
+func (t *topology) firstSource(ctx context.Context, seed seeds.Seed) string {
+	const candidates = 3
+	isRemoved := func(addr string) bool { return slices.Contains(seed.Removed, addr) }
+	nodes := slices.DeleteFunc(slices.Clone(seed.Nodes), isRemoved)
+	if len(nodes) <= candidates {
+		return seed.Addr
+	}
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	ctx, cancel := context.WithTimeout(ctx, candidateTimeout)
+	defer cancel()
+	quickest, err := seeds.Find(ctx, nodes[:candidates], seed.Cluster, t.client.clusterAt)
+	if err != nil {
+		return seed.Addr
+	}
+	return quickest.Addr
 }
 
 var errNoAnswer = errors.New("no answer")
@@ -84,6 +115,9 @@ func (c *Client) clusterAt(ctx context.Context, addr string) (seeds.Seed, error)
 	seed := seeds.Seed{Cluster: page.GetCluster()}
 	for _, n := range page.GetNodes() {
 		seed.Nodes = append(seed.Nodes, n.GetAddress())
+		if n.GetRemoved() {
+			seed.Removed = append(seed.Removed, n.GetAddress())
+		}
 	}
 	return seed, err
 }

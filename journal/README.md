@@ -102,6 +102,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [TLS, thin connections and chores, measured on a busy machine](the-other-goals.md) | We blamed TLS's records, and a load's compactions. |
 | [A busy node's saves go to segments, and Pebble only points to them](journal-segments.md) | We took Pebble's copying of the journal for rare. |
 | [An aged node makes a quarter of the garbage, and looks in fewer runs](the-fortieth-minute.md) | We thought that a run costs a look-up 25 ns, and that the generator grows dearer with age. |
+| [An aged node's tail comes from collections and bursts of expiries](the-aged-tail.md) | We thought that a sync which keeps its processor wastes it, and that a marking takes only a quarter of a node. |
 
 ## Overload and memory
 
@@ -114,6 +115,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [A slow follower drops the entries that it has no memory for](slow-node.md) | We blamed large values for a node that outgrew its memory. We could repeat that only with a node that was slower than the rest. |
 | [Scans read several ranges at once, and `larch verify` does not wait for a quiet moment](scans-and-verify.md) | None is recorded. |
 | [The Redis port leaves refusing to the router](refusing-redis-streams.md) | We expected a refusal in the port to cost next to nothing. |
+| [A node refuses only while it has other work, and a busy range returns to its fast path](refusing-without-idling.md) | We steered two queues with one limit, by a wait that refusing does not shorten. |
 
 ## Clients and APIs
 
@@ -156,6 +158,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [Recovery takes turns, and stays out of the callers' way](faults-at-peak.md) | We expected a death to be the trouble, and the return was far worse. |
 | [An idle node pays for waking, not for working](idle-nodes.md) | We thought that probes cost only under traffic, and that an idle node syncs nothing. |
 | [Rehearsing the fleet on twelve machines](fleet-rehearsal.md) | We expected longer rounds to halve the packets, and took the load for a first load. |
+| [The whole of Larchmont, once](whole-fleet.md) | We thought that two full nodes could share four cores, and that catching up made healing slow. |
 
 ## Testing and measuring
 
@@ -176,6 +179,10 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [The performance page gives today's figures, and the earlier ones are kept here](earlier-performance.md) | None is recorded. |
 | The manual's earlier pages on [three nodes](earlier-three-nodes.md), [scale](earlier-scale.md) and [faults](earlier-faults.md) are kept whole | None is recorded. |
 | [Each accident of another Multi-Raft store has a rule against it](traps.md) | These were other stores' mistakes. |
+| [Making a seed cheaper](cheaper-seeds.md) | We expected the simulator's own machinery to be the cost, and it was the product. |
+| [An independent review before the release](review-before-release.md) | We suspected saves, resends and merges. The one bug was a token's prefix, on a read of the feed that waits. |
+| [Trying release 0.1 as a buyer would](tried-as-a-buyer.md) | We guarded against `FORCE` as an id only in the Redis parser, so the command line lost sales. |
+| [The promises, checked on the code that is released](promises-at-release.md) | The judge of late answers assumes that a gRPC call has reached its node. |
 
 ## The code
 

@@ -2,6 +2,30 @@
 
 [The audits](../audit) judge [the promises](../docs/guarantees.md). This entry has their runs, the latest first.
 
+## The Python audit and power cuts, on `92bb1ede`
+
+An independent review ran 11 of the audit's 19 scenarios, once each, with seed 1 and folders in memory. **It found no loss and no wrong count** in 1.29 million
+linearizable answers. **But only five scenarios passed**: `contract`, `identity`, `clocks`, `churn` and `spills`. Five failed, and one was stopped.
+Each ran under `--only`, so the least numbers of cases were not judged.
+
+Three ran at a time, on 7 to 12 cores that other work kept at a load of 35 to 231. At the worst a node had under a tenth of a core,
+and its threads waited about 30 s for each second that they ran.
+
+| What failed | Load | Whose fault, and how we know |
+|---|--:|---|
+| `processes`: after an emptied disk, a long `RANGE` got only `TRYAGAIN` for 60 s | 170 | Probably the machine's. The cluster of `disks` stalled in the same minutes, and both recovered together. Later scans took about a second or less. |
+| `disks`: catching up took 61 s, after all nodes had been paused | 175 | Probably the machine's. The cluster of `lapses`, between two faults, slowed down in the same minute. |
+| `lapses` ended after 9 of its 12 faults: `larch verify` compared only 142 of 432 ranges in 180 s | to 231 | Probably the machine's. This and the next two rows fell in the worst minutes. |
+| `upheavals` ended after 2 of its 9 faults: a `RANGE` had no answer for 60 s, and then the cluster was not whole in 60 s | to 231 | Probably the machine's. `larch status` said that three nodes were kept from running, and the fourth did not answer it. |
+| `files`: 128 replies had a code that the audit does not allow | 180 | 127 were `ERR max number of clients reached`, within 19 s. These nodes have the [documented](../docs/operations.md#file-descriptors) limit of 147 clients, and the audit opens a new connection whenever a reply takes 1.5 s. The last is probably the same reply in a deep pipeline, whose calls are not saved. The check is unchanged. |
+| `upheavals`: 93 violations of `many-holds` | | **The audit's**, in the 20 that it printed; the others were not saved. A `RESERVE` with a ttl under 4 s was sent again for 57 s, and rightly got `EXPIRED`. The check now allows that once the whole ttl has passed, and the hold must stay gone. It catches four new doctored records. |
+
+`full-disks` was stopped for want of time, during the last of its eight faults, with no violation until then. Like `lapses` and `upheavals`, it had no final reading of every key.
+**Not run:** `network`, `imports`, `crowds`, `holds`, `laggards`, `shuffled-imports`, `shelves` and `outgrown-disks`.
+No failed scenario was run again, so the blame on the machine is not proven.
+
+**`make power-loss` passed**, at a load of 140 to 180. One node had 16 cuts and 32,000 right answers. Three nodes had 21 cuts and 107,335.
+
 ## After time, recovery and carts were rebuilt
 
 An independent review ran the recorder on builds from `fb78fa7a` to `aa0a0ab3`: all 43 trials, and all 63 faults in 80 rounds, with 3.1 million
@@ -155,7 +179,7 @@ These were all on `7c40c94`. Nothing failed or was run again, but for one seed o
 | `make mutants` | 33 known bugs put back | All caught |
 | `make full-size` | Four tests | Passed |
 
-The independent audit ran all but the last three, whose counts are the developers'.
+The independent audit ran all but the last three, whose counts are from our own runs.
 
 In seed 8054669 a hold expired 3.2 s late. A node that had been told to stop during the faults did so 3 s after they had ended,
 and it had the range's only replica; the simulator timed the hold as if the cluster had been healthy. It now counts the same limit from

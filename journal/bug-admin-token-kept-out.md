@@ -2,7 +2,7 @@
 
 **How it showed.** A token's holder opened as many gRPC connections as a node has places. An admin's token was then turned away like any other.
 
-**Found by.** Its developer, while mending [the same for an admin's certificate](bug-token-keeps-admin-out.md).
+**Found by.** Mending [the same for an admin's certificate](bug-token-keeps-admin-out.md).
 
 **Cause.** A token shows only in a call. By then a client has taken the connection for a good one, and would not try another node, so a full node closed all but certificates at their handshake.
 

@@ -3,7 +3,7 @@
 **How it showed.** Three disks were half full. Two nodes were given up, and returned on their old folders. Their copies took the last byte, 14 ranges of 20 refused writes,
 and 6 stayed on one replica, until somebody emptied `aside/`.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** Each copy was compared with the quota alone, and claimed none of it. The room that an erased replica left counted as free, though its successor needs it. A copy that failed stayed, half written.
 The copy of a replica that had diverged asked for no room at all.

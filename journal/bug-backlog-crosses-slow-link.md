@@ -4,7 +4,7 @@
 to come, as 4 MiB do at 280 kbit/s, or ten times as long as the standstill. Or its link must all but stop for a second on the way.
 After [a standstill of under four fifths of the window](bug-brief-pause-refuses-batches.md), a backlog is known only at 2 Mbit/s or more. Its link must then use up the rest of the window.
 
-**Found by.** Its developer, while mending that.
+**Found by.** Mending that.
 
 **Why no node can close it.** Take a backlog that comes at some pace, and a client that begins to send the same commands at that pace once the node has woken. The node gets the same packets at the same times, and Redis's protocol has no way to ask
 a client when it sent something. So whenever the node begins to serve the second, it applies the first. To go on doubting would refuse a modest client's writes for hours.

@@ -3,7 +3,7 @@
 **How it showed.** As in [the faster case](bug-backlog-outlasts-doubt.md): a repeat waited on its caller's machine while a node stood still for an id window, and then counted twice. At 1.5 Mbit/s, 20 of 20 did.
 So they could at 8 Mbit/s, if the connection had been made during the standstill.
 
-**Found by.** Its developer, while mending that. An independent attack showed it on real processes.
+**Found by.** Mending that. An independent attack showed it on real processes.
 
 **Cause.** Only its rate told a backlog from new commands. And a connection that had awaited accept was never looked at for one.
 

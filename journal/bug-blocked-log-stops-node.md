@@ -2,7 +2,7 @@
 
 **How it showed.** A node's standard error was a pipe that nobody read. Its disk filled and was freed, and later stalled for a few seconds. It went on counting as both full and stalled, and led nothing.
 
-**Found by.** It had been [suspected](suspected.md), and a developer reproduced it.
+**Found by.** It had been [suspected](suspected.md), and was then reproduced.
 
 **Cause.** Whoever logged waited for the write. The checks of space and of health each log a change, and so ended at their first. Any other worker that logs could be held likewise, and a log on the disk that has stalled blocks too.
 

@@ -3,7 +3,7 @@
 **How it showed.** Two of six nodes came back. Neither had the directory, and one had keys whose ranges nobody had heard of. The plan had no remedy for the directory, and yet offered to carve those keys.
 That failed, blaming the node's disk, and no other range was recovered, however often it was run.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** Only the directory gave ids, and the plan did not ask whether there would be one. Reforms wait for carvings, since they have the carved replicas erased.
 

@@ -4,7 +4,7 @@
 With every node up, 70 to 90 of 200 children still refused reads and writes after 100 s. When it returned as another node died, 1,000 children took over 100 s.
 The same splits in no order took 1 to 10 s. It ends by itself, and no answer is wrong.
 
-**Found by.** An independent tester of the core.
+**Found by.** An independent review of the core.
 
 **Cause.** The node's replica of the first range still covers all the later keys, so it refuses each descendant's snapshot as overlapping. It gets the next child only once this one has a leader and has sent it the split.
 The children cannot have leaders without it, so each generation waits for an election of its own.

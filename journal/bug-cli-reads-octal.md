@@ -2,7 +2,7 @@
 
 **How it showed.** `larch stock set k 0100` stored 64 and succeeded, `stock add k 012` added 10, and a reservation of `010` held 8. `larch import` stores 100 for the same text.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** The library that parses the flags reads integers as Go's source does.
 

@@ -4,7 +4,7 @@
 When the client woke its clock agreed with theirs, and the write counted twice. It did so too if only the range's majority had slept, while the client heard from the third node.
 And among five nodes, the write of one that slept with two others counted twice, after the remaining two had lost a window.
 
-**Found by.** Its developer, while mending [the same for nodes](bug-suspended-in-turn.md).
+**Found by.** Mending [the same for nodes](bug-suspended-in-turn.md).
 
 **Cause.** A client expected no word from the nodes, so their silence meant nothing to it, and it allowed for one lead over them all. A node took a majority of its neighbours for witnesses enough, though the rest could serve a range.
 
@@ -20,7 +20,7 @@ After a client has been cut off for about a window, or a range has been without 
 A client that was itself stopped for over a quarter of a window leaps by up to a few times that, since old replies in its sockets look like clocks that have lost time. Writes that it begins on waking can then be refused too.
 
 **Tried and failed.** With a lead for each node, the delays of single readings would add up in the clock, which also times a client's rounds. So a lead counts only in whole steps of 120 ms.
-At first a client that had been stopped leapt once for each node, and refused writes that were begun after it woke; an independent tester found that. One leap now covers the nodes that were silent
+At first a client that had been stopped leapt once for each node, and refused writes that were begun after it woke; an independent review found that. One leap now covers the nodes that were silent
 as long and whose clocks agree (`TestAClientLeapsOnceForASilenceOfAllNodesUnlessTheirClocksDiffer`).
 
 **What was left.** [Nodes that are not each other's neighbours](bug-distant-nodes-sleep-in-turn.md), which has since been mended.

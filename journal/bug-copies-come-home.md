@@ -9,7 +9,7 @@
 
 The verbs can be misled too. `larch recover` [goes on from a copy that no node has met yet](bug-recover-goes-on-from-copy.md), and `larch node remove` [believes some copies](bug-remove-believes-copy.md). `TestTheVerbsAskNoCopiesThatHearEachOther` shows the second, and is expected to fail. No test shows the first.
 
-**Found by.** An independent attack on the fix for [a copy that had moved](bug-unreformed-copy-after-recover.md), and the developer of the fix above.
+**Found by.** An independent attack on the fix for [a copy that had moved](bug-unreformed-copy-after-recover.md), and the work on the fix above.
 
 **Why they are open.** Each has a twin that must be served.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Another program left three disks of 400 MiB with 33 to 36 MiB each, and a client deleted keys of 400 bytes as fast as it could. Some disks stayed where their ranges refuse even deletes. One went down to no byte at all. No answer was wrong.
 
-**Found by.** Its developer, while mending [the deletes that took the last byte](bug-deletes-take-last-byte.md). The causes come of watching such stores twice a second.
+**Found by.** Mending [the deletes that took the last byte](bug-deletes-take-last-byte.md). The causes come of watching such stores twice a second.
 
 **Cause.** The disk that reached zero had a journal of 27 MiB, which Pebble had no room to copy, and so could never shrink. Four things had let it come to that, and a fifth kept others from recovering.
 

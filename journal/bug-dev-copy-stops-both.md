@@ -2,7 +2,7 @@
 
 **How it showed.** A stopped cluster's folder was copied, and the copy was run. The original then never became ready, and after that attempt neither did the copy.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** Both used the machine's default marks. By those, each in turn was an old disk on every node, and waited.
 

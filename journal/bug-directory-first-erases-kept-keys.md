@@ -4,7 +4,7 @@
 The node heard from that of its removal, and erased those replicas, with no copy in `aside/`. The next round created their ranges empty, and they read 0.
 It took `--range 1` first, a command that stood still for two seconds, or a restart of that node.
 
-**Found by.** An independent tester, on real nodes.
+**Found by.** An independent review, on real nodes.
 
 **Cause.** The directory has every replica erased that it knows to be removed, and the other remedies only raced it. [An earlier fix](bug-recover-needs-two-runs.md) had given it a head start, since pieces need ids.
 

@@ -3,7 +3,7 @@
 **How it showed.** Among fifteen nodes, a range's majority lost an id window, and went on cut off from every neighbour that could tell it so.
 A node that was not their neighbour, or a Go client, was then suspended for a window with a write in hand, its clock stopped. It woke, and reached them before it had heard from anybody else. The write counted twice.
 
-**Found by.** Its developer, while mending [the same among neighbours](bug-client-sleeps-in-turn.md).
+**Found by.** Mending [the same among neighbours](bug-client-sleeps-in-turn.md).
 
 **Cause.** The sleeper saw just what it would if it had not slept, and were sending its first write in a while to a healthy range. Only to have heard that range's silence *before* the write began tells the two apart.
 A node heard only its neighbours, and a client only what some node had heard.

@@ -2,7 +2,7 @@
 
 **How it showed.** With two of five nodes killed, a connection sent 40 `Get`s for a range that had lost its majority. Three were refused every 5 s, and a `Get` for a healthy range had no answer in 30 s. No answer was wrong.
 
-**Found by.** An independent tester of the clients.
+**Found by.** An independent review of the clients.
 
 **Cause.** A read that may have a large reply first claims memory for it. It kept that claim for all the 5 s in which its router looked for a leader, and the connection's other reads queued behind it.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With each sync taking 1.3 s on all four nodes, the cluster mostly served, but a drain had moved nothing after two minutes. At 0.9 s it ended.
 
-**Found by.** Its developer, as what was left of [the transfers on slow disks](bug-drain-on-slow-disks.md).
+**Found by.** Our own work, as what was left of [the transfers on slow disks](bug-drain-on-slow-disks.md).
 
 **Cause.** A disk whose sync took a second counted as stalled, and no replica or leadership goes to one. A transfer also gave up after a second.
 

@@ -3,7 +3,7 @@
 **How it showed.** In the simulator, with `--replicas 1`. A leader was paused just after a node had agreed to take a range. That node was then drained, and held nothing, so it could have been removed and wiped.
 The leader woke and finished its move, and for a moment the drained node had the only copy.
 
-**Found by.** Its developer, who staged [a suspicion](suspected.md).
+**Found by.** Staging [a suspicion](suspected.md).
 
 **Cause.** Only the leader looked at the node's state, and only as it planned the move.
 

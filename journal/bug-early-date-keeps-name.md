@@ -3,7 +3,7 @@
 **How it shows.** With a window of 20 s, one of three nodes was paused for 8. New deliveries were then sent on connections that had been open, under names that were 8 to 13 s past their window.
 All 6 got the old answer, and were not counted. New connections were not affected.
 
-**Found by.** An independent tester.
+**Found by.** An independent review.
 
 **Cause.** A node knows only the earliest that a command can have been sent, and a range judges names as of then. After a pause, the first command on a connection may have been sent during it, and so is dated from its start.
 A leap of cluster time, or [a lead over the range's clocks](bug-lag-hides-suspension.md), dates a command early too.

@@ -8,6 +8,6 @@
 
 **Fix.** A run also keeps the earliest of its sixteen sampled times. On a disk that is short of room, an eighth of the run counts as garbage once that is forgotten.
 
-**Test.** `TestHoldsThatExpireAmongLongOnesGiveTheirRoomBack`. In the tester's case, on real processes, 53 MiB came back to each disk within three id windows, and writes were taken again.
+**Test.** `TestHoldsThatExpireAmongLongOnesGiveTheirRoomBack`. In the review's case, on real processes, 53 MiB came back to each disk within three id windows, and writes were taken again.
 
 **Cost.** Up to eight bytes for each run, in disk format 8. A full disk rewrites its ids more often. Less than about a sixteenth of a range's holds may still keep their space, and up to half while the disk has plenty.

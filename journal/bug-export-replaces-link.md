@@ -2,7 +2,7 @@
 
 **How it showed.** Given a link to a file on a backup volume, it succeeded and left that file's old counts. As root, given `/dev/stdout`, it would have replaced that and sent nothing down the pipe.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** It writes another file and renames that, whatever has the name.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Growth by an eighth begins a pass for the ids too, if there is no room to merge them. An exhausted node makes a pass over any ids that it has saved to since the last.
 
-**Test.** `TestExtendedHoldsGiveBackTheRoomOfTheirOldRecords`. In the tester's case, on real processes, each of 1.1 million holds was extended three times and then released.
+**Test.** `TestExtendedHoldsGiveBackTheRoomOfTheirOldRecords`. In the review's case, on real processes, each of 1.1 million holds was extended three times and then released.
 
 **Cost.** A node that is short of room rewrites its larger trees of ids more often, and an exhausted one may do so for nothing.

@@ -3,7 +3,7 @@
 **How it showed.** Two nodes were down, and another program had filled the survivor's disk. `larch recover` failed, for want of an answer. The two came back, reached every node, and served.
 When space was freed the reform was completed, and 120 acknowledged sales were lost.
 
-**Found by.** An independent tester of operations.
+**Found by.** An independent review of operations.
 
 **Cause.** [Nothing may hear of a reform until it is flushed](bug-half-a-reform.md), and that had no bound. Meanwhile the survivor dropped the old members' messages, so they took it for a node that was down.
 

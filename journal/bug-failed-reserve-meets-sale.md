@@ -3,7 +3,7 @@
 **How it showed.** A named `ReserveCart` failed, and began to release its lines. A repeat under that name succeeded meanwhile, and `CommitCart` extended every line. A release then landed before its line's commit.
 The other lines were sold, and `CommitCart` reported `ErrPartlySold`. A repeat that came once the sale had begun did the same, if the sold lines were out of its reach, or not among its own. The counts stayed right.
 
-**Found by.** Its developer, while mending [the other ways to this](bug-repeated-cart-releases-part.md).
+**Found by.** Mending [the other ways to this](bug-repeated-cart-releases-part.md).
 
 **Cause.** A hold does not know that its cart's sale has begun, so an extension does not stop a release.
 

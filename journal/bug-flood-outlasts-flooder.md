@@ -3,11 +3,11 @@
 **How it shows.** With a token for one prefix, 345 connections opened and reset calls for 5 s, and were closed. A node of 256 MiB went on reading what they had left in its sockets, and took no new gRPC connection for 127 s.
 Its memory and Raft held.
 
-**Found by.** An independent tester of the ports.
+**Found by.** An independent review of the ports.
 
 **Cause.** The end of a connection comes behind all its input, so only a write shows that a client has gone. A call that is reset draws no answer, and nor do several other frames, so the node wrote nothing. And after a failed write gRPC leaves the closing to its reader.
 
-**Fix.** A connection that has been read for a whole turn with nothing written is sent a ping. The client's kernel answers that with a reset, and the next write closes the connection. The tester's script now finds the port open within a second.
+**Fix.** A connection that has been read for a whole turn with nothing written is sent a ping. The client's kernel answers that with a reset, and the next write closes the connection. The review's script now finds the port open within a second.
 A flooder that stays keeps its places until its token is [revoked](bug-token-keeps-admin-out.md).
 
 **Test.** `TestAFloodOfResetCallsEndsWhenItsSenderHasGone`. The test that was expected to fail had required that a client be closed for its resets though it was still there, which is the remedy below.

@@ -2,7 +2,7 @@
 
 **How it showed.** One client wrote 55 MiB a second. A follower that had been cut off for 15 s was 331 MiB behind a minute after the cut had healed, on a network that could carry far more.
 
-**Found by.** An independent tester of the core.
+**Found by.** An independent review of the core.
 
 **Cause.** While a follower was behind, all that it was sent counted against a pace of 64 MiB a second, new entries too. It gained only the difference, and at that rate of writes nothing.
 

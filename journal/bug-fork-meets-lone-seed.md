@@ -16,7 +16,7 @@ To refuse in both would shut out every node that returns alone to a survivor tha
 
 **Test.** The scenario `known-issue-fork-meets-lone-seed` is expected to fail. The twin is the last story of `forked-copy-reformed`.
 
-**Found by.** Its developer, while mending other bugs.
+**Found by.** Mending other bugs.
 
 **Closed** by [keeping two histories apart](two-histories.md). A copy or a clone that is recovered at a new address gets another
 cluster id. Scenario: `fork-meets-lone-seed`.

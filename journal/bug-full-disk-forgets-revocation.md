@@ -6,7 +6,7 @@
 
 **Cause.** A node confirmed a revocation from memory, but after a restart it vouches by what it has saved.
 
-**Fix.** It confirms only once all its records of tokens are saved. That goes for the version in `ListTokens`, and for the refusal of that call, which is the confirmation to a caller that has revoked its own token. In the tester's case `revoke` now fails, and names both nodes.
+**Fix.** It confirms only once all its records of tokens are saved. That goes for the version in `ListTokens`, and for the refusal of that call, which is the confirmation to a caller that has revoked its own token. In the review's case `revoke` now fails, and names both nodes.
 
 **Test.** `TestARevocationIsConfirmedOnlyOnceItIsSaved`.
 

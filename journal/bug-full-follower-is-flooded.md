@@ -2,7 +2,7 @@
 
 **How it showed.** One disk of three was deep into its reserve, and had missed 30 MiB of writes. With no client connected, the nodes sent each other 6.7 MB a second, for as long as it stayed so.
 
-**Found by.** It had been [suspected](suspected.md), and a developer reproduced it.
+**Found by.** It had been [suspected](suspected.md), and was then reproduced.
 
 **Cause.** Such a follower drops entries, and its leader took them for lost on the way. Each range sent up to 1 MiB again every second or two.
 

@@ -3,7 +3,7 @@
 **How it showed.** One disk of three had 75 MiB free of 1000, so its node declined entries, and the others trimmed their logs. Then another node died, or came back on an empty disk.
 None of eight held carts could be sold until space was freed, and half of their ranges refused reads. The ranges were a few KB each. No answer was wrong.
 
-**Found by.** An independent tester of the core.
+**Found by.** An independent review of the core.
 
 **Cause.** A full follower takes entries if their leader says that no majority can do without it. But it refused every snapshot that was no smaller than its state, whatever the leader said.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** As in [the case without tokens](bug-turned-away-holds-repeat.md), but over TLS. With a window of 10 s and a node that was full for 35, from 1 to 120 of 120 counts were too high in 5 runs of 5.
 
-**Found by.** Its developer, while mending that.
+**Found by.** Mending that.
 
 **Cause.** The node closes the connection before its handshake, so it cannot know whom it keeps out. It noted no refusal, lest a stranger cause a lockout.
 

@@ -3,7 +3,7 @@
 **How it showed.** Sixteen callers on one connection each sent `STOCK.HOLDS` and a `SET` of 4 kB, and awaited the replies. With no fault, a fifth of the commands got `TRYAGAIN`. No answer was wrong.
 It took a library that gives no name, or none that Larch knows, with about 32 KiB always unread, and fewer than about 6,500 commands served in a second.
 
-**Found by.** Its developer, while mending [the common case](bug-shared-connection-refused.md).
+**Found by.** Mending [the common case](bug-shared-connection-refused.md).
 
 **Cause.** The node saw just what it would of one long pipeline, whose rest waits on the client's machine. That must be refused after 2.5 s, or its library sends it again.
 

@@ -3,7 +3,7 @@
 **How it shows.** Holds took over half of three equal disks of 300 MiB. One node was paused for 4 s, and the others trimmed their logs. It had 57 to 71 MiB free, and was still behind after 290 quiet seconds.
 `larch status` says that it is behind. The range serves, but takes no write if it loses another node. No answer is wrong.
 
-**Found by.** An independent tester of the core.
+**Found by.** An independent review of the core.
 
 **Cause.** The snapshot has no room beside the old state. A voter on a full disk [is removed and added anew](bug-no-room-for-snapshot.md) only if its range has shrunk by an eighth, and this one has not.
 

@@ -3,7 +3,7 @@
 **How it showed.** They returned together, on a whole network. If they had been frozen, one still led, and they gave old counts at once. With the survivor drained since, up to 128 acknowledged writes were lost.
 If they restarted while the survivor stood still for 1.2 s, up to 30 were, though three other nodes knew of the reform.
 
-**Found by.** An independent tester of operations.
+**Found by.** An independent review of operations.
 
 **Cause.** The two were a majority, and nothing made them wait for the news that was on its way.
 
@@ -11,7 +11,7 @@ If they restarted while the survivor stood still for 1.2 s, up to 30 were, thoug
 And the node must have as much of the directory as they do, which holds the descriptors that remove its replicas. It votes and follows meanwhile.
 
 **Test.** The scenario `recover-then-pair-returns`, with the mutants `returning-pair-serves-at-once` and `thawed-pair-serves-at-once`, and `TestANodeThatWasAwayIsAbreastOnlyOnceItHasItsNeighboursNews`.
-The tester's three cases then gave no old count and lost nothing, in two runs each.
+The review's three cases then gave no old count and lost nothing, in two runs each.
 
 **Cost.** While any neighbour is silent, a range whose leader has just started or thawed waits for up to two seconds. Otherwise it waits for a heartbeat and a pull of the directory. Each batch of calls reads the clock once more.
 

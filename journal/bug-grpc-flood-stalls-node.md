@@ -3,7 +3,7 @@
 **How it showed.** On 400 connections, each made one good call and then sent HTTP/2 frames that ask for nothing. Other clients' writes through that node took up to 12 s, and three or four got through in all that time.
 Calls that were reset at once, or were too many for their connection, did about as much.
 
-**Found by.** An independent review suspected it, and its developer staged it.
+**Found by.** An independent review suspected it, and it was then staged.
 
 **Cause.** Each connection has a goroutine that reads it, and Go gives each busy one 10 ms before Raft's next step. Only [strangers](bug-key-updates-stall-cluster.md) were held back.
 

@@ -3,7 +3,7 @@
 **How it showed.** 200 deliveries were each repeated at once, with no deadline, on one connection to a node that stood still for longer than the id window. The 72 that the library held back, for the node's limit of 128 calls,
 went out on a new connection when the node woke, and counted twice.
 
-**Found by.** An independent tester of the clients.
+**Found by.** An independent review of the clients.
 
 **Cause.** A plain gRPC call does not say when it was made, and the node had asked its client to queue calls where it could not see them.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** 500 ioredis clients connected to a node that stood still for 25 s, with an id window of 10. Each kept a timely repeat until its `INFO` had been answered. From 239 to all of them counted twice.
 
-**Found by.** An independent tester of the clients.
+**Found by.** An independent review of the clients.
 
 **Cause.** A connection that had awaited accept kept its old date only until the next look at its socket, and one that was open only until [its first bytes](bug-suspended-node-reads-late.md). In a crowd the handshakes outlast both.
 
@@ -13,6 +13,6 @@
 
 **Cost.** After a pause of a whole window, a connection that was made meanwhile has its first writes refused with `TRYAGAIN`, if they come within two minutes.
 
-**Tried and failed.** At first the main port still closed the connections that had awaited accept, and a gRPC call that waits for its channel went on a new one; an independent tester found that.
+**Tried and failed.** At first the main port still closed the connections that had awaited accept, and a gRPC call that waits for its channel went on a new one; an independent review found that.
 They are now accepted, and closed only if they are not gRPC's (`TestGRPCCallsBehindAFullSocketAreNotAppliedAfterAPause`). A library that has no connection when the node wakes, as such a channel between two attempts,
 and keeps a command until it has, delays that in its own process, where no node can see it.

@@ -11,7 +11,10 @@ A replica that had been read earlier had the row settled in its cache, and did n
 every build, both when a row is written and when settling changes it. A node stops before it shows or stores a `held` outside zero to `on_hand`.
 
 **Test.** `TestARecountWithinAMillisecondOfAnExpiryKeepsEveryLiveHold`, `TestImpossibleCountsStopTheNodeInEveryBuild`, and [the model test](bug-replicas-agree-with-a-model.md). Each failed without the fix.
-The mutant is `held-recount`, which the simulator now catches too: see [the gap in the tests](bug-replicas-agree-with-a-model.md).
+The mutant is `held-recount`. The simulator's seeds caught it for a while: see [the gap in the tests](bug-replicas-agree-with-a-model.md).
+Then leaders began to settle untouched rows, so that expiries reach the feed. No row of a quiet spell is left unsettled for long enough any more, and 300 seeds missed the mutant.
+Our first scenario missed it for the same reason, though it wrote every half millisecond. `recount-beside-an-expiry` also stalls the leaders' surveys, and catches it on seven seeds of seven,
+each time in 4 to 8 of its 600 products.
 
 **Cost.** A few comparisons for each row that is written. If another bug ever breaks the counts, it stops every replica that meets it, where it used to give a wrong answer.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Under a busy range the disks hung for 0.45 s in every 2 s. Nothing was refused, and `status` had no problem, but a hold of 60 s ended 9.7 s late.
 
-**Found by.** An independent tester, and the promise check under slow disks.
+**Found by.** An independent review, and the promise check under slow disks.
 
 **Cause.** The fix of [late-commit-forgets-id](bug-late-commit-forgets-id.md). The range's one clock stopped for an entry that waited, and every other hold and id lost that time for good.
 

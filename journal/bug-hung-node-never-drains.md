@@ -2,7 +2,7 @@
 
 **How it showed.** Every range had left the node, and the command still said that it had nine replicas.
 
-**Found by.** An independent tester of the core.
+**Found by.** An independent review of the core.
 
 **Cause.** The node could not erase its replicas, and went on reporting them. The directory's later descriptors would have overruled those, but only the ones that still named the node were considered.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** One node's reads of its runs never returned. The 7 ranges of 20 that it led took no write for over a minute, and `larch status` listed nothing.
 
-**Found by.** An independent tester of the core.
+**Found by.** An independent review of the core.
 
 **Cause.** A disk counted as stalled only for a write of the log or a flush. Reads were timed when they ended, so one that never did was never counted.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** `larch import --again` hung, and the operator finished it from another terminal. The first run woke, failed, and said to run the same command again. That began afresh, and a count of 40 went back to 100.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** The advice assumed that only this run could have finished the import.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** `larch export | larch import -`, with the export killed, can end within a row. `quinces,12` was then imported for `quinces,123`.
 
-**Found by.** An independent tester of the operator's tools, by reading. A test then showed it.
+**Found by.** An independent review of the operator's tools, by reading. A test then showed it.
 
 **Cause.** CSV lets the last row go without a line end.
 

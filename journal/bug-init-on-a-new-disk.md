@@ -2,7 +2,7 @@
 
 **How it showed.** A disk was replaced, and provisioning ran `larch init` on that machine before it had been readmitted. For some seconds it showed a stock of 50 as 0, and acknowledged 326 deliveries that were lost.
 
-**Found by.** An independent tester of operations.
+**Found by.** An independent review of operations.
 
 **Cause.** `init` looked only at the nodes that it was given. The node's own `--join` had led to a running cluster, and nobody asked.
 

@@ -3,7 +3,7 @@
 **How it shows.** Only in a staged store, so far. Another program takes so much of a disk, and so suddenly, that less is free than lives in the journal, even once the ballast has gone.
 Deletes are taken until the reserve is exhausted. If they free less than their deletions and ids take, the range then refuses even deletes. No answer is wrong.
 
-**Found by.** Its developer. It is what is left of [the deletes on disks that were nearly full](bug-deletes-wedge-squeezed-disk.md). A node no longer gets there by itself.
+**Found by.** Our own work. It is what is left of [the deletes on disks that were nearly full](bug-deletes-wedge-squeezed-disk.md). A node no longer gets there by itself.
 
 **Cause.** Pebble gives space back only by copying all that lives in it, and a run that leaves it takes as much room as it spares that copy.
 

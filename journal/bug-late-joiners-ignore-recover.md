@@ -2,7 +2,7 @@
 
 **How it showed.** n4 and n5 joined while n3 was down. All four others were lost, and n3 was recovered. n4 and n5 came back, reached n3, and were turned away as a cluster of copies. A minute later 9 keys of 20 were still stale on them.
 
-**Found by.** An independent tester of the operator's verbs.
+**Found by.** An independent review of the operator's verbs.
 
 **Cause.** A node id that the directory never gave out was taken for [a trace of another history](bug-staging-folder-rewrites-production.md), before the generations were compared.
 

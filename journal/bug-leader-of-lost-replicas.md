@@ -11,4 +11,4 @@ that could commit nothing, and `status --wait` failed.
 
 **Cost.** None.
 
-**Found by.** Its developer, while mending other bugs.
+**Found by.** Mending other bugs.

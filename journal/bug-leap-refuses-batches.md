@@ -3,7 +3,7 @@
 **How it shows.** One of five nodes was cut off for 35 s, with a window of 60. Another had no fault, and served every write meanwhile. When the cut healed, it refused every write on a gRPC connection with 64 callers for 107 s,
 and on a Redis connection with pipelines of 100 for 75 s. A new connection was served, and `larch status` named no problem. No answer is wrong.
 
-**Found by.** An independent tester.
+**Found by.** An independent review.
 
 **Cause.** A node that returns [leaps by the silence](bug-suspended-node-after-outage.md), and every other takes its time. A later time from a neighbour is also the only way in which a suspended machine learns that it slept.
 So each node's `pauseguard` takes the leap for a standstill of its own, and [doubts a connection that keeps bringing batches](bug-backlog-on-narrower-link.md), as [after a real pause](bug-long-pause-refuses-batches.md).

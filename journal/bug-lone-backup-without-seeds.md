@@ -2,7 +2,7 @@
 
 **How it showed.** The founder of a cluster is restored from a backup of before the others joined. It has no `--join`, and they are down, cut off, or have long since replaced it. After 3 s it leads every range, and later takes them for a cluster of copies.
 
-**Found by.** Its developer, while mending [the case in which it can hear of them](bug-old-disk-of-only-member.md).
+**Found by.** Mending [the case in which it can hear of them](bug-old-disk-of-only-member.md).
 
 **Why no fix is possible.** In the twin, nobody ever joined, and the node has only rebooted. It has the same folder and the same flags, and hears nothing in both.
 

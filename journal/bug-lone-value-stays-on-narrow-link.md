@@ -2,7 +2,7 @@
 
 **How it shows.** A large write, or a read that is behind no large write, is on a link that crawls. It is not sent round by another node unless its range has a later call, and so takes as long as that link needs. No answer is wrong.
 
-**Found by.** Its developer, while mending [the same for small commands](bug-client-stays-on-narrow-link.md).
+**Found by.** Mending [the same for small commands](bug-client-stays-on-narrow-link.md).
 
 **Why it is open.** Only a later call shows that another link is wider. If the narrow part is the client's own, a second copy makes the first twice as slow.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With no fault, go-redis at its defaults sent 105,000 commands in one pipeline. It gave up after 5 s and sent them again, three times, and an `INCR` among them left its count at 4.
 
-**Found by.** Its developer, by reading. It was then staged on real processes.
+**Found by.** Reading the code. It was then staged on real processes.
 
 **Cause.** [The deadline](bug-refusal-outlasts-library-timeout.md) of a pipeline of over 16,000 commands began again with each reply, for the sake of `redis-cli --pipe`. The two were thought to look alike.
 

@@ -7,7 +7,7 @@
 - One of over 16,000 commands or 16 MiB, or a shorter one with [a pause between its writes and many reads](bug-pause-hides-write.md), from go-redis 8, if it spells its plain writes in capitals through `Do`, or has asked for `INFO` on that connection first. It is slowed like a bulk load.
 - One with `AUTH`, `HELLO` or `MULTI` in its middle, [behind more replies than there is room for](bug-unread-replies-jam-pipeline.md). No library puts them there by itself.
 
-**Found by.** Its developer, by reading.
+**Found by.** Reading the code.
 
 **Why no node can close it.** Take a caller whose pipeline is an `INCR`, and then more than it can send within its timeout, be that for length or for a stall of its own. Take another who sends only the `INCR`, and waits.
 Until the rest comes the node sees the same, and it must serve the second. The first then repeats its `INCR` on a new connection, perhaps to another node, which sees just what it would of a third caller's new one.

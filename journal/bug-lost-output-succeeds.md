@@ -2,7 +2,7 @@
 
 **How it showed.** With standard output on a full disk, `larch token create > larch.token`, `get` and `scan` ended with status 0. The token cannot be shown again.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** Only `export` and `--json` looked at the outcome of a write.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** `larch recover` was interrupted while the survivor's disk was full. The other two came back. The survivor was restarted, and given space. The ranges stayed down until a second `recover`.
 
-**Found by.** An independent tester, attacking [the warning of an unsaved reform](bug-failed-recover-strikes-later.md).
+**Found by.** An independent review, attacking [the warning of an unsaved reform](bug-failed-recover-strikes-later.md).
 
 **Cause.** Replicas that are warned become amnesiac, as the halted one is. Such replicas do not answer each other's recovery requests.
 

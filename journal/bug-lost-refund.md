@@ -3,7 +3,7 @@
 **How it showed.** A range's entries took over a quarter of a second, so a new hold was lent [a long margin](bug-slow-spell-lengthens-holds.md). Before the next entry had refunded it,
 the hold was extended or went to a child, or a leader was elected that had just restarted. The hold was late by up to twice what the range's entries had been taking, and at most 10 s.
 
-**Found by.** Its developer, while mending that bug.
+**Found by.** Mending that bug.
 
 **Cause.** Only the processes that had applied the entry remembered the loan. And a refund named one entry, so any other that had timed the hold made it void.
 

@@ -20,7 +20,7 @@ To put the look after its first acknowledged write would leave two histories, as
 
 **Test.** The scenarios `known-issue-majority-behind-a-cut` and `known-issue-survivor-pauses-after-deciding` are expected to fail.
 
-**Found by.** Its developer, while mending other bugs.
+**Found by.** Mending other bugs.
 
 **Closed as [an assumption](../docs/recovery.md#what-larch-assumes-of-you)**, since [no design can mend it](two-histories.md).
 `larch recover` asks for the word that they are off, and a machine that was off can never serve those ranges again. If they did

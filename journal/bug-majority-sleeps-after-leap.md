@@ -3,7 +3,7 @@
 **How it showed.** In the simulator, with a window of 8 s. Two of a range's three voters were cut off from the third, and their cluster time was made to leap. Within half a second, one took a repeat that was sent in the last
 sixteenth of the window, and both were suspended for 1.75 s. They woke, the cut healed, and the delivery counted twice, in 4 of 16 seeds. It has not shown with suspensions of 3 or 6 s, and has not been tried on real processes.
 
-**Found by.** Its developer, while attacking [the fix for a small lag](bug-lag-hides-suspension.md).
+**Found by.** Attacking [the fix for a small lag](bug-lag-hides-suspension.md).
 
 **Cause.** The two were in step with each other, so the copy kept its timestamp. A leap does no harm once a stamp has taken it into the range's log. But they slept before they could make one,
 and the third's clock made up for the leap just by running. So the repeat looked later by as long as they had slept.

@@ -18,7 +18,7 @@ That left the other without a majority, so it believed the next staging node, an
 
 **Test.** The scenario `known-issue-moved-survivor-ignored` is expected to fail. The twin is in `forked-copy-reformed`.
 
-**Found by.** Its developer, while mending other bugs.
+**Found by.** Mending other bugs.
 
 **Closed** by [keeping two histories apart](two-histories.md). Lost nodes that were off cannot serve without the survivor, and any
 others freeze once a seed links them to it. Scenario: `moved-survivor-is-heard`.

@@ -3,7 +3,7 @@
 **How it showed.** A follower whose compactions were behind had missed more than one message of entries, and then the other follower died. The range took no write for as long as the
 compactions stayed behind, which the writes of other ranges can make them do.
 
-**Found by.** An independent attack on [the fix for a small follower's memory](bug-slow-follower-overruns-memory.md) suspected it, and its developer staged it.
+**Found by.** An independent attack on [the fix for a small follower's memory](bug-slow-follower-overruns-memory.md) suspected it, and it was then staged.
 
 **Cause.** That fix puts off entries that are already committed, since nobody waits for them. But the next entry does, once this follower is part of the only majority.
 

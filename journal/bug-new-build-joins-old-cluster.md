@@ -2,7 +2,7 @@
 
 **How it showed.** A new build on an empty folder joined a cluster of `3ab6a5b`. It served nothing, `status --wait` succeeded, and once it was stopped it had to be removed.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** Only the nodes' own connections checked the wire format. Joining and `larch init` go through gRPC.
 

@@ -3,7 +3,7 @@
 **How it showed.** Three nodes were filled until writes were refused, and a fourth was added, as `larch status` advises. After 90 s it had no replica, and writes were still refused. Three at once worked.
 Likewise when one of four nodes was away until its replicas had been rebuilt on the others, and had filled them: it came back empty, and stayed so.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** A range moved only to a copyset whose nodes all had room, even those that held it already and would be sent nothing.
 

@@ -3,7 +3,7 @@
 **How it showed.** A cluster was founded on one node, whose disk was copied. Two more joined, and the stock was sold. The first machine was restored from the copy while the others ran.
 It showed 10 for 20 products that were sold out, reserved them, and turned the others away as a cluster of copies. A backup of the survivor of `larch recover` did the same, and so did a fall-back to the machine that the founder had left, whose mark was still valid.
 
-**Found by.** An independent tester of the core.
+**Found by.** An independent review of the core.
 
 **Cause.** A replica whose disk is unverified asks all the other members. By its old descriptor there were none, so it had heard from all at once. Nor was there any to tell it of a later incarnation.
 

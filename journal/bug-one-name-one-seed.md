@@ -3,7 +3,7 @@
 **How it showed.** In three ways. A founder that was restored from a backup of when it was alone reached itself through the name, took that for every seed's answer, and served 20 of 20 sold-out counts.
 When one of the name's addresses had passed to another cluster, that acknowledged 12 deliveries of 12, and a member exited at 4 restarts of 10. And with one host off, a Go client could not dial, nor could a third of the operator's verbs.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** Every defence that asks all the seeds asked one host of each name.
 

@@ -2,7 +2,7 @@
 
 **How it shows.** The survivor of `larch recover`, or a founder that others have yet to join, is restarted on an intact disk while a node in its `--join` is down. Its ranges wait.
 
-**Found by.** Its developer, as the cost of [a fix](bug-only-voter-trusts-its-mark.md).
+**Found by.** Our own work, as the cost of [a fix](bug-only-voter-trusts-its-mark.md).
 
 **Why no fix is possible.** In the twin the node had moved to another machine, the range has grown, and the folder that it left behind is started again while the others are away. That has the same folder, a valid mark and the same silence. To serve there is to serve old counts.
 

@@ -3,7 +3,7 @@
 **How it showed.** In two ways, both in the simulator. A founder was put back to a folder from when it had a learner and no other voter, and committed entries of its own beside the cluster's.
 And a folder that a range's only member had left on another machine, with a valid mark, did the same if its seeds were silent.
 
-**Found by.** Its developer, who staged [a suspicion](suspected.md), and looked again at [a bug that was called impossible](bug-lone-backup-without-seeds.md).
+**Found by.** Staging [a suspicion](suspected.md), and looking again at [a bug that was called impossible](bug-lone-backup-without-seeds.md).
 
 **Cause.** [The check of an only member](bug-old-disk-of-only-member.md) counted members, though a learner is no part of a majority. And it excused a folder with a mark from waiting for silent seeds, for the sake of its twin:
 the survivor of `larch recover`, whose process restarts while its seeds are gone. But a mark says nothing of what has run elsewhere.

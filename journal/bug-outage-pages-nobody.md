@@ -2,7 +2,7 @@
 
 **How it showed.** In the documented set-up, with TLS and a token for Prometheus, two nodes of three were killed. The survivor's `/metrics` answered 503, so no rule that pages had any data. With every node down it is the same.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** Every such rule went by the nodes' own metrics, and a node without a majority rightly refuses tokens. `TestMetricsFeedTheAlerts` had passed only by reading in the five seconds before that.
 

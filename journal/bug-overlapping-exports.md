@@ -2,7 +2,7 @@
 
 **How it showed.** A second `larch export FILE` began before the first had ended, and was interrupted. The first said "Exported 1,000,000 rows", and had replaced the last good file by one with 390,000 rows and 8 MB of zeros.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** Both wrote to `FILE.partial`, and the second truncated it.
 

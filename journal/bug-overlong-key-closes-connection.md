@@ -2,7 +2,7 @@
 
 **How it shows.** 450 callers on one connection sent keys of 60,000 bytes to a node with 512 MiB, and 50 sent valid increments. Most calls ended `Unavailable`, the valid ones too, which were then in doubt.
 
-**Found by.** An independent tester of the clients, with keys of 3,000 bytes.
+**Found by.** An independent review of the clients, with keys of 3,000 bytes.
 
 **Cause.** A call is admitted with the memory that any valid request needs. One that sends more must claim more, and if there is none the reader, which cannot wait, closes the connection.
 

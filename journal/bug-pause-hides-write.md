@@ -2,7 +2,7 @@
 
 **How it showed.** A pipeline of an `INCR` and 6,500 `GET`s paused for 50 ms on its way, just between two commands. The `INCR` applied four times.
 
-**Found by.** An independent tester of the ports.
+**Found by.** An independent review of the ports.
 
 **Cause.** All that came before the pause had been answered, so the rest was taken for a new pipeline that only reads, and was slowed past the library's timeout.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Both followers were paused for 30 s, with a write to another key in their sockets. The leader died, and they woke. Every hold in the range was 30 s late, and a reserve got `INSUFFICIENT` from a whole cluster.
 
-**Found by.** An independent tester.
+**Found by.** An independent review.
 
 **Cause.** A follower dated an entry by when it read it, and forgot when the one before had come.
 
@@ -11,7 +11,7 @@ and counts if the candidate's log leads on from the voter's. The gap may lie any
 [pending](bug-lost-refund.md), and can be postponed. To keep that so on a busy range, a stamp calls an entry effective only once a majority has heard that it is.
 
 **Test.** Scenario `paused-followers-keep-time`, which catches the mutants `gap-not-regained`, `voter-keeps-time-to-itself` and `gap-regained-past-a-hold`.
-`TestHoldsAndIDsCountFromTheLastReadThatMissedThem` now also pauses, suspends and kills. The tester's case passes on real processes.
+`TestHoldsAndIDsCountFromTheLastReadThatMissedThem` now also pauses, suspends and kills. The review's case passes on real processes.
 
 **Cost.** A few bytes in each vote, in wire format 9. Entries are pending for one round longer.
 

@@ -3,7 +3,7 @@
 **How it showed.** A delivery was a quiet range's last write, 7 s before the node was killed. The node missed some splits, and was all that was left of their keys.
 `recover` made pieces of those, and their counts read 0. The plan gave the index up to which they kept the log, but no operator could tell what that meant.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** The commit index is saved lazily, so after a restart a replica does not know that its last entries were committed. A reformed range takes over the log, and commits them.
 A piece begins with no log, and had only what was applied.

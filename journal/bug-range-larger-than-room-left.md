@@ -2,7 +2,7 @@
 
 **How it showed.** Half of a range's rows were deleted while the room left was less than the other half, and the files stayed as they were. Another program could take that room, and so could a large snapshot.
 
-**Found by.** Its developer, as what was left of [the disks that one range filled](bug-one-range-wedges-full-disks.md). An independent tester showed the snapshot.
+**Found by.** Our own work, as what was left of [the disks that one range filled](bug-one-range-wedges-full-disks.md). An independent review showed the snapshot.
 
 **Cause.** A deleted row's space came back only when all its range's runs were merged, which needs room for all the rows that remain.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Another program kept one disk of three full, and the cluster served on. Then a second machine rebooted. No range took a write for as long as that disk stayed full, with all three nodes live.
 
-**Found by.** An independent tester of the core.
+**Found by.** An independent review of the core.
 
 **Cause.** A rebooted node needs every other member's answer, and a member answers only once it has saved the asker's new incarnation in its label. That took a new file.
 

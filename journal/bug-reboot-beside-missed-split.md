@@ -2,7 +2,7 @@
 
 **How it shows.** One node of three is nearly full, and stays up. Ranges split, and then another machine reboots. About half of the children have no leader until the full node is given space.
 
-**Found by.** An independent tester of the core.
+**Found by.** An independent review of the core.
 
 **Cause.** A full follower declines entries while its range can commit without it, so it has no replica of the child. A node without the replica cannot answer a recovery request, and the rebooted one needs both answers. No answer is wrong.
 

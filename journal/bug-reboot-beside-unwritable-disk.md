@@ -3,7 +3,7 @@
 **How it showed.** In the simulator, with one node's log held up. Then a second machine reboots. Their ranges refuse commands until the first can write again, though all three nodes are up.
 A disk is in that state if it has no free byte and its file system copies on write, or its log has used up its last segment. Neither was staged on a real disk.
 
-**Found by.** Its developer, as what is left of [the reboot beside a full disk](bug-reboot-beside-full-disk.md).
+**Found by.** Our own work, as what is left of [the reboot beside a full disk](bug-reboot-beside-full-disk.md).
 
 **Cause.** A rebooted node needs every other member's answer. A member answers only once it has saved the asker's new incarnation, and has logged a record that moves its machine's mark on.
 Otherwise it could restart, forget its answer, and count the vote of an older copy of the asker. So a node that can write nothing is as good as [away](bug-reboot-while-one-away.md).

@@ -3,7 +3,7 @@
 **How it showed.** The survivor had missed two splits. The first child had a replica elsewhere, and the second had none. The plan gave the second no remedy and no loss, since its parent still had its keys.
 `recover` then cut the parent back to the first child, and in a second round created the second anew: 50 counts of 50 read 0. With `--json`, that round was not even printed.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** A range is one span of keys, so a reformed parent gave up everything from the first child that lived.
 

@@ -4,7 +4,7 @@
 The next round reformed its ranges from a staler node, in a later generation, and so gave up writes that the first plan had kept. With `--yes` nobody was asked.
 On five real nodes, with the survivor killed as the first round ended, 15 counts of 20 lost their last delivery, and `recover` reported success.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** Each round judged afresh who was gone, though the operator had consented to the loss of only those in the first.
 

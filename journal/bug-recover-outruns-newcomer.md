@@ -2,7 +2,7 @@
 
 **How it showed.** As in [the bug before it](bug-recover-ignores-new-node.md), n4 had taken n3's place, and n1 and n2 were lost. The operator started n3 and ran `recover` at once. n4 had yet to ask n3 for news, and a sale was undone.
 
-**Found by.** An independent attack on the fixes of `larch recover`, and then an independent tester of the operator's verbs.
+**Found by.** An independent attack on the fixes of `larch recover`, and then an independent review of the operator's verbs.
 
 **Cause.** A node hears of one that joined in its absence only when that one asks it, which may take ten seconds. And a node told nothing of itself to one that its `--join` left out, lest it be in a cluster of copies.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A node missed two splits. The parent kept a later replica elsewhere, and the children lost all of theirs. The node came back with their keys, but `recover` created one child empty, and failed on the other.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** Only the best log of a range could take back keys. One that was behind was discarded by the reform, and one that had been removed was left out of the plan.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** A node was removed and left running. Two others were lost, and `--addr` named all four.
 
-**Found by.** An independent tester of operations.
+**Found by.** An independent review of operations.
 
 **Cause.** The ranges were read from the node with the latest directory. That was the removed one, which is on no roster.
 

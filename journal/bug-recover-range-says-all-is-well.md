@@ -2,7 +2,7 @@
 
 **How it showed.** With a majority down, `larch recover --range 999` printed that there was nothing to recover.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** It judged by the plan after that had been narrowed.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** n3 was removed while it was down, and later `larch recover` went on from it. When the others returned, they erased their replicas for n3's, and told n3 that it was removed. It exited, and 746 ranges of 1,000 had no replica left.
 
-**Found by.** An independent tester of the operator's verbs.
+**Found by.** An independent review of the operator's verbs.
 
 **Cause.** A reform overruled the ranges of the abandoned history, but not its decisions about nodes. Those had the higher epochs, and won in every cache that held or heard them.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With `--replicas 1` and the directory down, a range split and a child moved. The parent's node then lost its disk. `recover` created the parent anew, and the child's keys read as missing.
 
-**Found by.** An independent tester of the operator's verbs.
+**Found by.** An independent review of the operator's verbs.
 
 **Cause.** [A range with no replica](bug-lost-range-blocks-new-disk.md) was given the bounds that the directory had, which had missed the splits. The new generation then reclaimed the children.
 

@@ -3,7 +3,7 @@
 **How it showed.** Two nodes were down, and the survivor's disk stalled during the halt. The two came back, reached it, and served for ten seconds.
 Then the disk moved, and the command succeeded. All 5,467 acknowledged writes were lost.
 
-**Found by.** An independent tester, attacking [the fix for a stall one step later](bug-failed-recover-strikes-later.md).
+**Found by.** An independent review, attacking [the fix for a stall one step later](bug-failed-recover-strikes-later.md).
 
 **Cause.** Only the halt looked for members that the operator had not heard, and it looked before it waited for the disk. A range that was recreated had no such check at all.
 

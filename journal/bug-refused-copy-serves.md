@@ -3,7 +3,7 @@
 **How it showed.** The scenario `fork-is-outrun` failed for 8 of 151 shifts of its random draws. The copy was in its original's place, and a client that tried that node first read 1 and not 11.
 A real copy is told to exit, but only by a majority.
 
-**Found by.** Another developer, whose change had shifted the draws.
+**Found by.** Another change, which had shifted the draws.
 
 **Cause.** The copy is its ranges' only voter, and so [waits for its seeds](bug-only-voter-trusts-its-mark.md). But it asked only for their versions, which were of an earlier generation, and so never ahead.
 

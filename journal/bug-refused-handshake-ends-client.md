@@ -2,7 +2,7 @@
 
 **How it showed.** With tokens, Bun 1.5's own client answered "Connection has failed" for ever after its node had been restarted, in 5 of 5 runs. No answer was wrong.
 
-**Found by.** An independent tester of the clients.
+**Found by.** An independent review of the clients.
 
 **Cause.** It connected while the node was unsure of its tokens, and its `HELLO` got `TRYAGAIN` and a tab. It takes that for a wrong password, though not `TRYAGAIN` and a space.
 And by reading: a node that had yet to join refused a token but kept the connection, on which a library that does not send its token again would get `NOAUTH` for good.

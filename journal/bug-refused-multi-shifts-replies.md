@@ -3,7 +3,7 @@
 **How it showed.** With no fault, a transaction was refused. The next plain pipeline on that connection got its leftover errors, and then each reply three places late, with no error.
 That happened 50 times of 50 with go-redis 9.7 to 9.23, whenever the refusals left in more than one packet.
 
-**Found by.** An independent tester of the clients.
+**Found by.** An independent review of the clients.
 
 **Cause.** Those versions read no further after an error to `MULTI`, and put the connection back in their pool. Redis hardly ever refuses `MULTI`, and Larch always did.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** After `larch recover` on n3, new nodes were added, and n1, n2 and n3 were removed. n1 and n2 came back on their old folders, with the new nodes in their `--join`, and went on as a cluster of two.
 
-**Found by.** An independent tester of the operator's verbs.
+**Found by.** An independent review of the operator's verbs.
 
 **Cause.** The new nodes answered only that they had been removed. That is final only if no other seed admits the node, and each admitted the other.
 

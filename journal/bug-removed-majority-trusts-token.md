@@ -3,7 +3,7 @@
 **How it shows.** Two nodes that hold a range's majority are cut off. The operator gives them up with `larch recover`, removes them, and revokes a token, which succeeds. They go on accepting it, for their old copy of that range
 and for their own metrics and console. The members refuse whatever comes through them. The same can happen if a range moved away from them so shortly before the cut that their map does not show it.
 
-**Found by.** Its developer, while mending [the case without `recover`](bug-removed-nodes-trust-each-other.md).
+**Found by.** Mending [the case without `recover`](bug-removed-nodes-trust-each-other.md).
 
 **Why it is open.** No fix is possible, on either side. The two see just what they would if all the others were down, and must then serve their range, with the tokens that they know. They [vouch](bug-unseen-suspension-trusts-token.md) for each other as they would then.
 To the others they look just like two machines that were thrown away. If `revoke` waited for those it would never succeed again, unless an operator swore that they were down, which is what the confirmation of `larch recover` already is.

@@ -3,7 +3,7 @@
 **How it showed.** One line's range was away for a few seconds. `ReserveCart` failed with `ErrTryAgain` and released the other line. Called again under the same name, it succeeded, with that line not held.
 And a repeat of a call that had succeeded released one line and left the other held, without a word.
 
-**Found by.** An independent tester of the clients.
+**Found by.** An independent review of the clients.
 
 **Cause.** It took a reserve's answer for the hold's present state, but a repeat gets its first answer even if the hold has ended. And it took "not applied" to mean "not held", though an earlier call may have made the hold.
 

@@ -3,7 +3,7 @@
 **How it showed.** One node of three was dead. The other two stood still for 2.1 s in every 4, and acknowledged no write in between.
 It is enough that one of them stands still, for 1.8 s in every 3.8: under 50 writes were acknowledged in each spell. And each time that their link dropped for 2 s, they refused calls for 2 to 3 s more.
 
-**Found by.** An independent tester, attacking [the wait for news](bug-given-up-pair-serves-at-once.md).
+**Found by.** An independent review, attacking [the wait for news](bug-given-up-pair-serves-at-once.md).
 
 **Cause.** Each standstill of over two seconds begins that wait again. So does [about as long a time of hearing nobody](bug-unplugged-pair-serves-at-once.md), which is how a node sees the standstill of its only living neighbour. The dead node is given two seconds each time.
 

@@ -8,6 +8,7 @@ while time moves to within a nanosecond or a millisecond of each expiry and each
 
 A quarter of the simulator's seeds now end with a quiet spell (`workload.Quiet`). New products get holds of mixed ttls, lie idle for more than two windows while a node may restart,
 and are visited at and beside the ends of their ttls and windows. A customer cannot know the range's clock to the millisecond, so the visits are many, and fall anywhere in a tenth of a second.
+Those spells [no longer meet the recount](bug-held-recount.md), which now has a scenario.
 
 **Cost.** About 30 s of processor time in the tests. A seed is about three simulated seconds longer, on average.
 

@@ -3,7 +3,7 @@
 **How it showed.** By reading: from version 5, redis-rb waits for one second and then sends a command again, so a plain write that met an election could apply twice. That library itself has not been run.
 And a node that had yet to join refused `CLIENT SETINFO`. Libraries ignore that, so their connections stayed nameless, and [were slowed past their timeouts](bug-long-pipeline-counts-four-times.md).
 
-**Found by.** An independent tester of the clients.
+**Found by.** An independent review of the clients.
 
 **Cause.** The deadline of 2.5 s was chosen for go-redis and redis-py. A name counted only if its command was carried out.
 

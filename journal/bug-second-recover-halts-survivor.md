@@ -2,7 +2,7 @@
 
 **How it showed.** The range then waited for a third run. Nothing was lost.
 
-**Found by.** An independent tester of the operator's verbs.
+**Found by.** An independent review of the operator's verbs.
 
 **Cause.** `recover` checked that the replica was the one that it had seen only after halting it. A reformed replica refuses once it leads, but not before.
 

@@ -10,3 +10,5 @@ That was a third of the time. Much of the rest is the store's own work: each com
 **Fix.** The harness counts without sorting. We left the store alone, since a real range has tens of files and not a thousand.
 
 **What is left.** Such a seed can still take 18 s of CPU, and the watchdog goes by the wall clock. So it fires if the seed gets less than about a seventh of a core.
+
+**Closed.** The watchdog [now goes by processor time](cheaper-seeds.md), and by whether any goroutine can run.

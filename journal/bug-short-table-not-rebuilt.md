@@ -2,7 +2,7 @@
 
 **How it showed.** The node complained of a size that differed from the manifest's, and was never rebuilt, though the others were well.
 
-**Found by.** An independent tester of the core.
+**Found by.** An independent review of the core.
 
 **Cause.** Pebble does not call that corruption.
 

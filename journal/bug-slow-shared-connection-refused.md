@@ -2,7 +2,7 @@
 
 **How it shows.** Callers share a connection whose library gives no name, and keep 32 KiB waiting in it. If their commands in hand take over 0.6 s to serve, or have over 1 MiB of replies, some get `TRYAGAIN` every few seconds. No answer is wrong.
 
-**Found by.** Its developer, while mending [the quicker case](bug-full-shared-connection-refused.md).
+**Found by.** Mending [the quicker case](bug-full-shared-connection-refused.md).
 
 **Why it is open.** The node tells such callers from one long pipeline by withholding replies until they have run dry. To withhold them for longer would take a real pipeline past its library's timeout, and that would send its writes again.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With no fault, one `larch split` at 2,500 keys of a range of 0.9 MB took the 396 MiB that were free. Every range then refused writes and deletes, even after a restart.
 
-**Found by.** An independent tester of the core.
+**Found by.** An independent review of the core.
 
 **Cause.** Each child wrote all of its parent's runs in memory to the journal again, up to 1 MiB a tree. Splits came faster than compactions, and flushes are outside the quota.
 

@@ -3,7 +3,7 @@
 **How it showed.** Two nodes of five were cut off from the others, but not from clients. A token was then made. For as long as the cut lasted, a Go client with that token got
 `ErrUnauthenticated` for ranges that had a majority and a leader among the other three. Older tokens worked, and so did the Redis port.
 
-**Found by.** An independent tester of the clients.
+**Found by.** An independent review of the clients.
 
 **Cause.** Two nodes that hear each other go by the tokens that they last heard of, so they called the new one wrong. The router took one node's word as final.
 It also kept that node as its guess at the leader, so every later call went the same way.

@@ -2,12 +2,12 @@
 
 **How it showed.** With six nodes and the directory down, a node restarted. It rightly refused every token, while the others served 18 of 20 ranges. `larch status` showed it as active, with no sentence for it.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** `/servingz` asked whether the node was sure of its tokens, but its list of problems did not.
 
 **Fix.** It is the problem `tokens-unsure`.
 
-**Test.** `TestStatusNamesANodeThatRefusesEveryToken`, which failed before. The tester's case passes.
+**Test.** `TestStatusNamesANodeThatRefusesEveryToken`, which failed before. The review's case passes.
 
 **Cost.** None. **Tried and failed.** Nothing.

@@ -2,7 +2,7 @@
 
 **How it showed.** go-redis, at its defaults, was still sending a pipeline of `INCR`s when its node got SIGTERM. It sent them all again to another node. Of 20,000 on a link of 10 Mbit/s, some 12,000 counted twice, in 3 runs of 3.
 
-**Found by.** An independent tester of the clients.
+**Found by.** An independent review of the clients.
 
 **Cause.** The node [waited](bug-stop-leaves-writes-unanswered.md) only for commands that lacked an answer. The later ones were refused at once, so the connection looked quiet, and was closed after 0.1 s.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** 32 connections each sent one `INCR` after another to a node that got SIGTERM. Up to 32 were applied and never answered. go-redis, redis-py, ioredis and Lettuce all repeat those, so a rolling restart would count them twice.
 
-**Found by.** An independent tester of the clients, by reading.
+**Found by.** An independent review of the clients, by reading.
 
 **Cause.** The node waited for answers in flight, but went on taking writes until it closed its connections.
 

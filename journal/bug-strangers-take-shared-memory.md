@@ -2,7 +2,7 @@
 
 **How it showed.** With no token, 600 connections to each Redis port sent nonsense and read no reply. The Go client fell from 90,000 writes a second to 13,000.
 
-**Found by.** An independent tester of the clients.
+**Found by.** An independent review of the clients.
 
 **Cause.** A stranger's unread refusals were claimed from the pool that all connections share, like anybody's replies.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Two nodes were suspended for three id windows. The third took a delivery, and was suspended as they woke. The caller repeated it through them, and it counted twice once the third had woken.
 
-**Found by.** Its developer, while mending [suspended-together](bug-suspended-together.md).
+**Found by.** Mending [suspended-together](bug-suspended-together.md).
 
 **Cause.** Only a restart put a node's timestamps in doubt. A neighbour that has slept has lost time too, and is the same run as before.
 

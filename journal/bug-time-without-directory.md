@@ -2,7 +2,7 @@
 
 **How it showed.** For three id windows the directory had no majority, and the other range was only read. Every machine restarted while a Go client slept with a delivery in hand. It was repeated meanwhile, and counted twice.
 
-**Found by.** Its developer, while mending [suspended-node-after-outage](bug-suspended-node-after-outage.md).
+**Found by.** Mending [suspended-node-after-outage](bug-suspended-node-after-outage.md).
 
 **Cause.** A sleeper allows for the others' silence, and for a quarter of a window more. That relied on the directory's entries, which need a majority, and which other nodes may not hear after a restart.
 

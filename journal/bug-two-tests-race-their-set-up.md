@@ -2,7 +2,7 @@
 
 **How it showed.** Both failed in one run of the suite, of three. In one, a token that revoked itself was not confirmed by two nodes. In the other, a write got `ErrTryAgain` where `ErrStale` was expected.
 
-**Found by.** Its developer, by repeating the suite.
+**Found by.** Repeating the suite.
 
 **Cause.** The first revoked a token before every node had heard of it, and a refusal rightly confirms nothing from such a node. On busy cores it failed 8 runs of 84.
 In the second, the client's clock reached the window some microseconds before its own timer did, probably because a reading had moved it. A write is then rightly not called stale. An independent review saw that in 2 runs of 200.

@@ -3,7 +3,7 @@
 **How it shows.** A named `ReserveCart` fails, for a fault or a refusal, while a sale under that name is unfinished. It sees no line sold, and releases its lines. The cart ends partly sold, and the seller is told `RELEASED`. The counts stay right.
 It needs a sale that was made by hand or through the Redis port, or that began on full disks, or that has stood unfinished for an id window.
 
-**Found by.** The developer of [the claims](bug-failed-reserve-meets-sale.md), and an independent attack on them. That killed a seller on full disks, and then repeated its carts with other lines.
+**Found by.** The work on [the claims](bug-failed-reserve-meets-sale.md), and an independent attack on them. That killed a seller on full disks, and then repeated its carts with other lines.
 
 **Cause.** A hold does not know that its cart's sale has begun. A claim says so, but it is an id: only `CommitCart` makes one, a full disk records none, and it is forgotten after the window.
 

@@ -3,7 +3,7 @@
 **How it shows.** Every disk was full, and a leader was paused for a second. A `STOCK.RESERVE` and a `SET` that were sent meanwhile ended `UNKNOWN`.
 Seventy seconds later, their connection still answered `TRYAGAIN` to a read, a `STOCK.COMMIT` and a `DEL` of those keys. A new connection served all three. No answer is wrong.
 
-**Found by.** An independent tester of the clients.
+**Found by.** An independent review of the clients.
 
 **Cause.** A connection refuses a key until its write in doubt is settled, so that nothing overtakes that write. Only an answer that binds every copy settles it.
 A full range refuses a write that would free nothing, and keeps no record of that. The refusal so speaks for one copy, and another could still apply once there is space.

@@ -3,7 +3,7 @@
 **How it showed.** Two nodes of three were unplugged, and `larch recover` gave them up. Others joined, and the survivor rebooted and was later restarted.
 The two came back on a whole network, gave up to 1,833 old counts, and acknowledged up to 1,544 writes that were then erased.
 
-**Found by.** An independent tester, attacking [the wait of a pair that was unplugged](bug-unplugged-pair-serves-at-once.md), who also wrote this fix.
+**Found by.** An independent review, attacking [the wait of a pair that was unplugged](bug-unplugged-pair-serves-at-once.md), who also wrote this fix.
 
 **Cause.** A node that is just back does not doubt a later generation's stay, if it knows nothing against it. But one that heard nobody was not taken to be just back, since it may serve what needs nobody.
 So it kept the survivor out until its wait for news had ended. The wait for proof against a copy had just been lengthened by two seconds, and before that one run lost 8 writes.

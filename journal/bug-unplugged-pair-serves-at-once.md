@@ -2,7 +2,7 @@
 
 **How it showed.** Each ran on alone, or was started three seconds before its network was back. They returned together, gave up to 723 old counts, and acknowledged up to 633 writes that were then erased.
 
-**Found by.** An independent tester, attacking [the wait for news](bug-given-up-pair-serves-at-once.md).
+**Found by.** An independent review, attacking [the wait for news](bug-given-up-pair-serves-at-once.md).
 
 **Cause.** That wait began only after a start or a standstill. And its two seconds ran out even while the node heard nobody.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** With no fault, go-redis at its defaults sent an `INCR`, 40 `GET`s and 8 `SET`s of 1 MB in one pipeline. The count rose by up to four, once with no error.
 
-**Found by.** An independent tester of the clients.
+**Found by.** An independent review of the clients.
 
 **Cause.** The library reads no reply until it has sent everything, and the node read no further until its replies had been taken. [The deadline](bug-refusal-outlasts-library-timeout.md) did not run
 through that wait, and a refusal needed memory like any other reply.

@@ -13,6 +13,6 @@
 **Cost.** With tokens, a forwarded call carries its token's name.
 
 **Tried and failed.** At first a call carried the cluster time at which its node's trust ended, and cluster time was a third clock by which a node became unsure. That left out the ranges that the sleeper led, and [refused good tokens after a leap](bug-leap-refuses-tokens.md).
-Setting that time only in the router: an independent tester had writes applied through a stream, which passes calls on without one.
+Setting that time only in the router: an independent review had writes applied through a stream, which passes calls on without one.
 
 **Thought through, and dropped.** The third clock alone: commands in the socket are read before any other node is heard.

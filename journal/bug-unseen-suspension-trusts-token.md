@@ -1,7 +1,7 @@
 # A machine that woke with all its clocks stopped trusted its old tokens for five seconds
 
 **How it showed.** Until it heard another node, it accepted a token that was revoked while it slept. That got `AUTH`, the map, the HTTP port, an admin's calls, and ranges that had their only replica there.
-It also got the ranges that the sleeper still led, because the others could elect nobody meanwhile. An independent tester staged that with a follower that had rebooted, and 10 writes of 10 were committed.
+It also got the ranges that the sleeper still led, because the others could elect nobody meanwhile. An independent review staged that with a follower that had rebooted, and 10 writes of 10 were committed.
 
 **Found by.** An independent review.
 
@@ -10,7 +10,7 @@ That was wrong: a command that came before such a round trip was already running
 
 **Fix.** A revocation succeeds only when all members but one have it, so any second member will do. A request names its token's record and epoch (`command.Credential`), and runs only when a second node has vouched that it knows no later epoch.
 For a forwarded call that is the leader. For a read it is the voter that answers the term check. A write that came straight to its leader waits for a term check before it is proposed. What involves no other voter, such as `AUTH`, asks up to three neighbours in the same way.
-No clock is involved, so [the end of trust in cluster time](bug-unseen-suspension-applies-revoked-writes.md) is gone. None of the tester's 10 writes is applied.
+No clock is involved, so [the end of trust in cluster time](bug-unseen-suspension-applies-revoked-writes.md) is gone. None of the review's 10 writes is applied.
 
 **Test.** `TestALeaderThatSleptThroughARevocationRunsNothingForTheToken`, `TestAForwardedCallIsVouchedForByItsLeader`, `TestNothingIsAnsweredOnOneNodesWordForAToken`, `TestASecondNodeVouchesForAuthAndIsAskedOfEachCommand`.
 

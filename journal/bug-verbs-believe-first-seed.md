@@ -3,7 +3,7 @@
 **How it showed.** The first node of `--addr` was cut off from its peers, and a replacement was added. `larch status` left the new node out and called seven served ranges unavailable, an import failed, and `larch node remove` said to add a node first.
 With no fault at all, `larch node drain` was refused in the same words just after `larch node activate`, 6 times in 8.
 
-**Found by.** An independent tester of the operator's tools, and an independent check of the promises.
+**Found by.** An independent review of the operator's tools, and an independent check of the promises.
 
 **Cause.** Every verb but `recover` took the nodes and ranges from the first seed to answer.
 

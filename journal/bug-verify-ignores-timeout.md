@@ -2,7 +2,7 @@
 
 **How it showed.** A node was paused just after `larch verify --timeout 5s` had begun. It was still running after 90 s.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** A checksum may rightly take minutes, so a call to a leader had five, and the timeout was looked at only between rounds.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Another program had filled two disks of three to the last byte. `larch verify --timeout 5s` printed nothing for 300 s.
 
-**Found by.** An independent tester of the operator's tools.
+**Found by.** An independent review of the operator's tools.
 
 **Cause.** A checksum begins with an entry, which could not commit. The leader waited for that without a limit, and the command [gives up early only on a node that is silent](bug-verify-ignores-timeout.md).
 

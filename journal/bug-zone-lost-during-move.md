@@ -3,7 +3,7 @@
 **How it shows.** Six nodes in three zones had 1,000 ranges. A node was added to one zone, or drained from it, and that zone was killed meanwhile. From 11 to 60 ranges refused everything until it came back.
 With no move under way, none did. No answer is wrong.
 
-**Found by.** An independent tester of the core.
+**Found by.** An independent review of the core.
 
 **Cause.** A range changes one member at a time, and the newcomer votes before the leaver stops. For that moment it has four voters, two of them in one zone, and needs three.
 

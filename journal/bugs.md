@@ -26,7 +26,9 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 
 [Known issues](../docs/known-issues.md) says what to do about these.
 
-- [In two seeds a replica stays recovering](bug-two-seeds-stay-recovering.md)
+- [Ranges wait when both survivors lose power during `larch recover`](bug-survivors-lose-power-in-recover.md)
+- [In two more seeds the cluster does not settle](bug-two-seeds-do-not-settle.md)
+- [In two seeds a replica stayed recovering](bug-two-seeds-stay-recovering.md)
 
 ## Not mended, but stated
 
@@ -125,6 +127,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A recovered copy is believed by nodes that are just back, and have not seen the original go further](bug-fork-meets-seeds-just-back.md)
 - [Fixes changed both formats, and left their numbers as they were](bug-formats-changed-unannounced.md)
 - [A replica that was removed to make room for itself did not always get that room](bug-freed-room-is-taken.md)
+- [With the survivors frozen, `recover` gave up a node that was only restarting](bug-frozen-survivor-vouches-at-once.md)
 - [A full disk beside a dead link refused writes, though two nodes had space](bug-full-disk-beside-dead-link.md)
 - [A node with a full disk confirmed a revocation, and forgot it](bug-full-disk-forgets-revocation.md)
 - [A full follower left the entries to a member that was lost](bug-full-follower-counts-lost-member.md)
@@ -270,6 +273,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [`larch recover --yes` could give up its own survivor, if that restarted between rounds](bug-recover-gives-up-restarting-survivor.md)
 - [`larch recover` went on from a copy that the cluster had turned away](bug-recover-goes-on-from-copy.md)
 - [`larch recover` went on from a stale node, though a running one had every write](bug-recover-ignores-new-node.md)
+- [`recover` kept a frozen range that a merge had already absorbed](bug-recover-keeps-absorbed-range.md)
 - [A child that the survivor had never seen stayed in the directory after `larch recover`](bug-recover-leaves-ghost-range.md)
 - [`larch recover` could have to be run twice, if a piece needed an id](bug-recover-needs-two-runs.md)
 - [`larch recover` went on from a stale node that had just started, before a newer member had found it](bug-recover-outruns-newcomer.md)
@@ -363,6 +367,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A node that was told to stop cut off a pipeline that was still coming, and it counted twice](bug-stop-cuts-pipeline.md)
 - [A node that was told to stop left writes unanswered, which libraries send again](bug-stop-leaves-writes-unanswered.md)
 - [A stranded follower that installed saves crashed its node](bug-stranded-follower-holds-entries.md)
+- [A stranded replica kept the only live copy of its merge to itself](bug-stranded-replica-keeps-merge.md)
 - [Another cluster was believed when the right seeds were slow](bug-stranger-answers-first.md)
 - [Lines of spaces from a stranger stopped every write](bug-stranger-stalls-cluster.md)
 - [Strangers took the memory with which clients work ahead](bug-strangers-take-shared-memory.md)

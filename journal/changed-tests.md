@@ -179,7 +179,7 @@ An independent review checked each test that the deadline rule, the planned stop
 | `TestOneDeadlineRunsThroughEveryQueue` | As strict; a renewed deadline was caught. But its unchanged case "after a slowed read" passes with `wouldOutstay` turned off. | New: `TestAnIncrementIsNotBegunBehindAReadThatHasLonger`; caught |
 | `TestAStoppingPortWaitsForThePipelineThatIsStillComing` | Ignoring half a command was caught. **But its `TRYAGAIN` was what made a cut harmless, and nothing replaced that, so a double had returned.** Mended. | New: `TestAStoppingPortClosesBetweenTwoPipelines`; two bugs caught |
 | `TestAStoppingPortWaitsForALongPipeline…` | As strict for `INCR`. Pipelines of `SET`s or stock commands are no longer waited for through a pause. | The same |
-| `TestGoRedisIsAnsweredInTime…` (two; not on the author's list) | The same 16,384 commands, by another constant. | The same |
+| `TestGoRedisIsAnsweredInTime…` (two; not on the list of changes) | The same 16,384 commands, by another constant. | The same |
 | `TestAPipelineIsReadToItsEnd…` | As strict: it still finds a jam, and now needs the last `ECHO` in every case. | The same |
 | `TestAPipelineThatOnlyReads…`, `TestAnOldWriteDoesNotHurry…` | Their waits grew from 0.1 to 0.5 s, and from 1.5 to 5 s. That is a real cost: slow reads soon after an answered `INCR` are refused. The manual says so. | The same |
 | `TestAPipelineThatMayBeIorediss…`, `TestASharedConnectionWhoseCallers…` | Stricter, since they were expected to fail. | `TestAPipelineThatIsSafeToRepeat…`; the same |
@@ -239,4 +239,36 @@ An independent review read the diff of every test, scenario, check and mutant th
 These came after that review. `round-of-an-old-incarnation` had stopped catching its mutant, and is now told on a second seed as well. Two of the bench's own tests failed on a
 starved machine: one is now bounded by its commands and not its trials, and the other no longer needs its script to begin within 50 ms.
 
-An independent review found those two slightly **looser**. So are the mutants `holds-lost-in-split` and `held-recount`: 300 seeds no longer met them, so unit tests now catch them. They should be aimed back at the simulator.
+An independent review found those two tests of the bench slightly **looser**. It said the same of the mutants `holds-lost-in-split` and `held-recount`,
+which had been handed to unit tests when 300 seeds no longer met them. All four were then mended, and so was one more.
+
+| Test | What had been lost | Now |
+|---|---|---|
+| The bench's doctored stores | On a starved machine the ledger got up to 100 audits, where it had ten. | Ten audits, with 3,000 commands before each, however many trials those take. |
+| `TestASaleMultiplies…` | Its script no longer called `Stages.Begin`, which nothing else tested. | It calls it, and is excused only if it has measured that it was late. `TestAStageBeginsAtAWholeSecondOfItsTrial` tests `Begin` in virtual time. |
+| `holds-lost-in-split` | No whole cluster had to show it. | Scenario `holds-of-an-idle-child`: after a power cut, the hold outlasts its ttl. Seven seeds of seven catch it. A hold of 3 s did not. |
+| `held-recount` | Likewise. | Scenario [`recount-beside-an-expiry`](bug-held-recount.md). |
+| `stop-cuts-busy-pipeline` | It once escaped under load. Its test excuses a client that the machine has paused. | That test stays, and a second one holds the clock. |
+
+## Before the release
+
+An independent review read each change from `d5ea168d` to `4c7d79fe`, and ran nothing. Tests that are new, or only gained cases, are left out.
+
+| Test | Verdict |
+|---|---|
+| The simulator's watchdog | **Looser:** a seed gets five minutes of processor time, where it had two by the wall clock. One that is stuck in a system call is never stopped. Loops still fail, and deadlocks fail sooner. |
+| The simulator's operator | **Looser:** it ends [one more kind of wait](bug-two-seeds-stay-recovering.md), and seed 1969 passed only by that. |
+| `TestSeedsThatStayRecovering`, deleted | Two scenarios hold what was mended. **Looser** for the wait that remains, which no test now expects to fail. |
+| The audit's `many-holds` | **Looser, rightly:** the old check refused an answer that a repeated reserve may get. `EXPIRED` passes only after the whole ttl, and the hold must stay gone. It does not ask whether there was a repeat. |
+| Scenario `stranded-replica-passes-merge-on` | **Looser** than its first version: the write after the heal had 3 s, and now has the usual minute, after a wait for a leader. A stalled snapshot makes the story itself surer. |
+| Mutants `restore-ignores-leaps` and `leap-is-not-recorded` | They went with their code. Two that hide splits replace them, and are as strict. |
+| `TestEveryKeyIsRestoredAsItWasAcrossMerges` | Stricter: the restore is no longer handed the boundaries. |
+| `TestDialCrossesANarrowLink…` | Stricter: its ranges now reach the client. |
+| The search for a mutant's catcher | A catcher must still fail with the bug and pass without it. But a seed that fails without any mutant is now only a warning, and some mutants get 100 more random histories. |
+| `TestOnlyAFolderThatIsOutnumbered…`, `fall-back-outvotes-its-witness`, and the mutants whose code moved | As strict. |
+| The five mends in the table above | As they say. |
+
+Afterwards the stranded replica's story got its three seconds back, and `fall-back-leads-the-directory` a line that is expected to fail while the wait remains.
+
+`TestAnIncrementCountsTwiceOnlyIf…` then failed on a loaded machine, with a count of 1,256 for 1,000 confirmed. Its wiretap looked for `UNKNOWN` without the leading minus, and so had counted none.
+With that mended, the same count came twice in 24 runs, each time with exactly 256 replies of `UNKNOWN`.

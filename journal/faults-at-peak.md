@@ -99,12 +99,12 @@ A rebooted replica keeps off its fast path until it has applied all that it miss
   at a time, which is where the slowest commands come from.
 - **A dead leader's successor owes up to two seconds of entries.** At that rate about 45,000 attempts timed out at each death.
 - **A boot after a power cut still fails commands,** and planned stops have not been timed at 450,000 since saves began to outlast a term. Try a boot beside nodes whose heaps have stopped growing.
-- **Admission's limit shrinks the batches,** so a node that refuses does less. We did not trace why answers fell during the minute of overload.
+- **Admission's limit shrinks the batches,** so a node that refuses does less. [A later entry](refusing-without-idling.md) traces that, and replaces the limit.
 - Not tried: a cold page cache, an absence of minutes, and any fault with the holds and ids of a long run.
 
 ## The trials behind the manual
 
-`larch bench --fault` runs one trial for each fault, checks every answer, and prints a line for the fault and one for its end.
+The manual now has [later ones](three-times-the-rate.md#the-other-goals-before-the-release). `larch bench --fault` runs one trial for each fault, checks every answer, and prints a line for the fault and one for its end.
 
 ```sh
 go build -tags failpoints -o bin/larch ./cmd/larch   # only slow-disk needs the tag

@@ -12,7 +12,7 @@ loopback's, its disks cannot lose power, and 120 nodes saturate its cores while 
 5. So how few machines does the whole of Larchmont need, and for how long?
 
 Nine four-core VMs were the servers, and three of eight cores the generators. It all took 44 core-hours. Every figure is from one short trial, with
-48 clients and a time scale of 20. [The manual](../docs/scale.md) has the tables.
+48 clients and a time scale of 20. The tables are [at the end](#the-figures).
 
 ## The network sets the limit
 
@@ -70,3 +70,43 @@ Its zone had only two other nodes, and the copysets gave one of them 390 of the 
 | With different seeds, four a second | All ended, in 74 s. Twelve loaders had already loaded every row by then. None of 286,000 answers was wrong. |
 
 The same would happen to real clients that all start together with one list of seeds. The client does not yet spread that fetch over the nodes.
+
+## The figures
+
+The servers were nine AMD EPYC VMs with four cores and 16 GiB, in three zones, with TLS and tokens. Each node had `--memory 4GiB` and 500 replicas.
+The traffic was [the shop's](../docs/performance.md), from 48 clients at a time scale of 20. Each figure is from one trial of 15 or 30 s, run by
+[`compare/fleet.sh`](../compare/fleet.sh), and no answer in these trials was wrong.
+
+Their network is a tunnel that takes over a core of each machine, with a round trip of 2 to 3 ms. No rate held a p99 of 20 ms there, even for
+[the floor](../compare/README.md), which sends a store's packets and keeps no data.
+
+| Nodes | Offered/s | Answered in the end | p99 of writes, ms | The floor's | CPU µs a command |
+|---|--:|--:|--:|--:|--:|
+| 9, with 900 million rows each | 90,000 | all | 54 | 73 to 92 | 135 |
+| | 270,000 | all | 77 | 26 to 38 | 49 |
+| | 450,000 | 98% | 158 | | 34 |
+| | 630,000 | 96% | 197 | | 29 |
+| 18, with 30 million rows each | 180,000 | all | 116 | 90 to 139 | 80 |
+| | 360,000 | 97% | 522 | | 47 |
+| | 540,000 | 88% | 696 | | 38 |
+
+| With 900 million rows a node | |
+|---|---|
+| Loading them | 12.4 minutes, or 400,000 rows a second for each machine |
+| On disk | 5.5 GiB a node; its log reached 3.6 GB during the load |
+| Rebuilding a dead node on two others, under traffic | 136 s |
+| `larch verify` | 85 s |
+
+| With 120 nodes and 20,000 nearly empty ranges | |
+|---|---|
+| Founding the cluster and making the ranges, on twelve VMs | 82 s |
+| `larch status`; `larch verify` | 0.3 s; 7 s |
+| An idle node, with all on one machine | 0.02 of a core, 22 connections, 100 messages a second |
+
+An idle node with 20,000 replicas takes 0.07 of a core.
+Three two-core nodes answered 10,000 commands a second from 10,000 Redis connections, at a p99 of 21 ms from cold caches.
+
+## Afterwards
+
+[The full run](whole-fleet.md) mended the client's fetch and explained the slow heal. It also showed that two full nodes are too many for one of these machines,
+and that the packet counts above include the tunnel's own.

@@ -1,6 +1,6 @@
 # An independent review of copies, clones, rollbacks and recoveries
 
-The reviewer wrote none of [the mechanism](two-histories.md), and went by the code and the manual. It looked for a lost write,
+This review had no part in writing [the mechanism](two-histories.md), and went by the code and the manual. It looked for a lost write,
 a stale answer, erased data or a revoked token that is trusted, within [what Larch assumes](../docs/recovery.md#what-larch-assumes-of-you).
 
 As first built, the mechanism did not pass. Some faults were then mended in the code, and for others the assumptions were widened.

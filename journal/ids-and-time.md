@@ -55,7 +55,7 @@ the simulator found that in six seeds. The router now believes "stale" only once
 No clock is ever set back now, and a write's date never changes at its sender, so the change took a rule away. It costs
 one more round trip for the first write that a node forwards to another after a quarter of a window of silence.
 
-A reviewer then attacked it with whole clusters whose clocks nearly always disagree: long quiet spells, outages with and
+An independent review then attacked it with whole clusters whose clocks nearly always disagree: long quiet spells, outages with and
 without a survivor, and copies held up for up to twelve windows (`TestNoWriteAppliesTwiceWhileClocksDisagree`). The code
 before the cure applied a write twice in 14 of its 40 seeds, and the code after it in none. Nor did 1,000 longer seeds, or
 500 that stopped machines' clocks instead of restarting them. Of 500 that did both, one applied a write twice: a node

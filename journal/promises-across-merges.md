@@ -21,6 +21,7 @@ expiries), P40 (85 s to be whole), and P10 and P29: seven tallies were wrong. On
 were such, and the two that the report showed were too high. That library repeats a pipeline that times out, which is the likely cause, but is not proven.
 The same binary and seed passed on quiet cores. Three attempts to starve a run again, down to one core, broke nothing.
 The recorder now says when go-redis has waited that long. No judge was changed.
+[A later review](review-before-release.md#the-seven-wrong-tallies) reproduced the symptom, and counted the library's resends at a proxy.
 
 ## Wrong guesses
 

@@ -18,7 +18,7 @@ that changes without the history. It checks each range alone. That carts come ba
 **Traps that we met while designing it.**
 
 - The halves of a split have clocks of their own. One clock for both would end the slower half's holds early, and the lower of the two would revive holds that their rows
-  no longer count. So the history names new boundaries every 15 s, and a restore cuts there. Halves that split and drifted within the last 15 s still share the later clock.
+  no longer count. So each split is in the history, and a restore cuts there.
 - A node cannot tell the ranges of an abandoned restore by their generation alone, since a folder of the previous format may have later ones than its lineage. It writes the lineage in a file first.
 - Erasing them leaves tombstones. Restored ranges therefore get ids above 100 million, which a cluster that goes on empty will not reach.
 - The floor can rise without a change, on a full disk. It is set to the time of the restore.
@@ -33,5 +33,34 @@ Only a run with the `invariants` tag showed it.
 - A damaged newest base refused a restore that the base before it could make in full, and the manual's only remedy needed the lost cluster. The error now names the manifest to move away.
   We did not fall back unasked, since the nodes are half filled by then, and the earlier base may share the file.
 
+**Where ranges have split.** At first the backup listed the ranges every 15 s, and named new boundaries in its history. An independent review saw that the halves of a later split
+still shared a clock. `TestTheHalvesOfASplitAreRestoredWithTheirOwnClocks` showed it: after an outage of 10 s in one half, a hold with 3,600 s left was restored with 3,590.
+We hoped to mend that without touching the nodes. The first three options were only argued.
+
+| Option | Verdict |
+|---|---|
+| List the ranges for every stretch | It asks every node each 2 s. A listing can fail or be stale in just such an outage, and misses a boundary that has been merged away since. |
+| Infer the boundaries from the changes' clocks | A half with a slow clock and an early change looks just like one that has been idle since. |
+| Give each key the clock of its own last change | No hold would be early, but in every restore a quiet key's holds would be late by up to their whole ttl. |
+| **A split records a change at its key** | Chosen. It precedes every change of either half, so no history has those without it. It costs a write nothing, and the backup's listing is gone. |
+
+That change has no pairs, which no other lacks. The marker that leaps had would have served too, but it left a deletion among the carts, and a leader surveys any range that has something there.
+We had not foreseen that leaps would then need no marker, since each of their bounds is a piece's or a recorded split's. The mutant that ignored them was no longer caught, which told us.
+The mutants are `split-is-not-recorded` and `restore-ignores-splits`.
+
 **Left open.** A restore does not resume, and starts over. It places replicas on consecutive nodes, so the rebalancer then moves some for zones and copysets.
+The history does not say who asked for a split, so an operator's boundary since the base can be restored as an automatic one.
 A caller's separate commands on two ranges, such as an import's rows and its record, are cut in order only as far as the leaders' cluster times agree.
+
+## At the shop's full size
+
+These are single trials of f97c767, on the store that [the forty minutes](three-times-the-rate.md) left: 900 million rows and 170 million ids. Other cores were compiling,
+and the traffic had a time scale of 60, so few holds were live.
+
+| | Goal | Result |
+|---|---|---|
+| A backup of 13 GiB to a folder in memory, under 250,000 commands a second | 5 minutes | 147 s, which is its default rate |
+| The p99 of reads and writes meanwhile | 20 ms | 19.8 and **27.9 ms**. Five seconds before it, 12 and 15. |
+| Restoring it into three nodes, while the test suite ran | 5 minutes | 214 s. We did not compare its contents, since the source had traded on. |
+| The feed's lag at 500,000 a second, with six readers | 3 s | 0.9 s at the median, and 1.8 at most |
+| With one reader | 3 s | **It fell behind**, taking 57,000 events a second of 92,000. `larch feed follow --json` took 28,000. |

@@ -48,7 +48,7 @@ and missed the directory's way through it. Both faults were found by running. A 
 
 Their differences were read, and ten of the rewritten mutants were hunted.
 
-- `fast-leader-takes-any-term` and `fast-follower-ignores-previous-term` survived the scenarios that were said to catch them. Their developer had found
+- `fast-leader-takes-any-term` and `fast-follower-ignores-previous-term` survived the scenarios that were said to catch them. We had found
   the same, and sharpened one mutant and one scenario. We read that, and did not hunt them again. The other eight are caught, two of them only by seeds.
 - `TestALookUpThatFinishesLateLeavesNoTrace` now lets a read that began before a write return the earlier row. That is linearizable, and the next read must show the write.
 - The model of `apply` now pays off a shortfall before a load, as the contract requires of any write. That corrects the model.

@@ -28,6 +28,21 @@ A first attempt at that comparison reported millions of wrong answers, through a
 
 **Two bugs came to light**, and are mended. A copy of a node that had been superseded did not ask its seeds (`8971f23`). And `larch recover` and `larch status` trusted a leader whose majority needed a replica that was still waiting, which failed about one run in 400 of a test (`23f14d2`).
 
+## After the redesign
+
+Most packages were then rewritten, so we went through the tree again before the release. Twelve seeds gave the same digests before and after.
+
+**We guessed** that the replaced mechanisms had left dead code and second copies behind. A search by types for whatever is never read or never set found one dead field,
+and a search for runs of eight like lines found only imports, flags and tables. What had decayed was the map. Eleven packages were missing from their groups' lists,
+which a test now prevents. Package `host` named six of its 46 files, and `core/member.go` had four jobs.
+
+**Two aims were missed.**
+
+| Aim | Where it stands | Why |
+|---|---|---|
+| State invariants and assert them as densely as etcd's raft, which has 8.9 assertions in 1,000 lines | `internal`, without the harness, has 0.6 calls of `panic` in 1,000 lines: 1.6 in `statemachine`, 1.4 in `storage`, 0.8 in `multiraft`, and next to none in `cluster`, `network` and `server` | A wrong assertion stops a node, and new ones would have shipped with little testing. |
+| One fault runner, and one launcher of clusters | There are three runners: `larch chaos`, [the recorder](../audit/promises) and [the Python audit](../audit). Each starts its own clusters, and so does `make power-loss` | Only the Python audit has some of its scenarios, such as imports that are cut short under faults, and exchanged files of runs under load. Nobody has ported those, so deleting it would lose tests. |
+
 ## Old and new names
 
 The other entries are history, and keep the names of their time.

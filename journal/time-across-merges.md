@@ -31,8 +31,8 @@ a window, so the leader stretches its last one. A mark that was noted before a m
 
 ## Backups
 
-A leap is in the history, as one change for each key, all at one logical time. A restore cuts its ranges at the splits that the backup noticed, and it looks only every 15 s.
-That was harmless while clocks only drifted. So a leap also records its span, and the restore cuts there.
+A leap is in the history, as one change for each key, all at one logical time. A restore then cut its ranges at the splits that the backup had noticed, and it looked only every 15 s.
+So a leap also recorded its span, and the restore cut there. We took mere drift for harmless, wrongly: [every split is now recorded instead](restores.md).
 The test of that found a bug: the leap's changes had the old clock, so a restore made those holds late by the whole leap.
 
 ## The model

@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,6 +50,7 @@ type demoCmd struct {
 // demo is one run of the demonstration.
 type demo struct {
 	*demoCmd
+	out     *demoOutput
 	cluster *devcluster.Cluster
 	admin   *adminclient.Client
 	bench   *bench.Bench
@@ -57,19 +60,44 @@ func (c *demoCmd) Run(ctx context.Context) error {
 	if c.Rate == 0 {
 		c.Rate = float64(min(demoRatePerCore*runtime.GOMAXPROCS(0), demoMaxRate))
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	outliveReader()
 	dir, err := os.MkdirTemp("", "larch-demo-")
 	if err != nil {
 		return err
 	}
-	if err := c.runIn(ctx, dir); err != nil && ctx.Err() == nil {
+	d := &demo{demoCmd: c, out: &demoOutput{stop: stop}}
+	if err := d.runIn(ctx, dir); err != nil && ctx.Err() == nil {
 		return fmt.Errorf("FAIL: %w\nThe nodes' data and logs are kept in %s", err, dir)
 	}
-	return errors.Join(ctx.Err(), os.RemoveAll(dir))
+	return errors.Join(cmp.Or(d.out.failure(), ctx.Err()), os.RemoveAll(dir))
 }
 
-func (c *demoCmd) runIn(ctx context.Context, dir string) (err error) {
-	d := &demo{demoCmd: c}
-	announce("Starting three nodes in %s", dir)
+// demoOutput is standard output. When it fails, as in larch demo | head, the demo stops as if it had been interrupted.
+type demoOutput struct {
+	stop context.CancelFunc
+	err  atomic.Pointer[error]
+}
+
+func (o *demoOutput) Write(text []byte) (int, error) {
+	n, err := os.Stdout.Write(text)
+	if err != nil {
+		o.err.Store(&err)
+		o.stop()
+	}
+	return n, err
+}
+
+func (o *demoOutput) failure() error {
+	if err := o.err.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+func (d *demo) runIn(ctx context.Context, dir string) (err error) {
+	d.announce("Starting three nodes in %s", dir)
 	d.cluster, err = startLocal(ctx, devcluster.Config{Dir: dir, MemoryBytes: demoMemoryBytes})
 	if err != nil {
 		return err
@@ -88,9 +116,9 @@ func (c *demoCmd) runIn(ctx context.Context, dir string) (err error) {
 	}
 	defer shop.Close()
 	d.bench, err = bench.New(shop, bench.Config{
-		Catalogue: bench.LarchmontCatalogue("", c.Keys), Profile: bench.Larchmont, Carts: true,
+		Catalogue: bench.LarchmontCatalogue("", d.Keys), Profile: bench.Larchmont, Carts: true,
 		TimeScale: demoTimeScale, Fill: bench.FillNone, IDWindow: bench.LarchmontIDWindow,
-		Watcher: demoPrinter{bench.Printer{To: os.Stdout}},
+		Watcher: demoPrinter{bench.Printer{To: d.out}},
 	})
 	if err != nil {
 		return err
@@ -112,10 +140,12 @@ type demoPrinter struct{ bench.Printer }
 
 func (demoPrinter) Trial(bench.Trial) {}
 
-func announce(format string, args ...any) { fmt.Printf("\n==> "+format+"\n", args...) }
+func (d *demo) announce(format string, args ...any) {
+	fmt.Fprintf(d.out, "\n==> "+format+"\n", args...)
+}
 
 func (d *demo) load(ctx context.Context) error {
-	announce("Loading a catalogue of %s into %d ranges",
+	d.announce("Loading a catalogue of %s into %d ranges",
 		plural(int(d.bench.Catalogue().Keys), "stock record"), demoRanges)
 	if err := d.admin.Split(ctx, d.bench.Catalogue().SplitKeys(demoRanges)); err != nil {
 		return err
@@ -124,7 +154,7 @@ func (d *demo) load(ctx context.Context) error {
 }
 
 func (d *demo) trade(ctx context.Context) error {
-	announce("Checkout traffic for %v: reads, restocks, and carts sold, released or abandoned; every answer is checked",
+	d.announce("Checkout traffic for %v: reads, restocks, and carts sold, released or abandoned; every answer is checked",
 		d.Duration)
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error {
@@ -139,7 +169,7 @@ func (d *demo) trade(ctx context.Context) error {
 func (d *demo) disturb(ctx context.Context) error {
 	var victim *devcluster.Node
 	split := func(ranges int) error {
-		announce("Splitting into %d ranges", ranges)
+		d.announce("Splitting into %d ranges", ranges)
 		return d.admin.Split(ctx, d.bench.Catalogue().SplitKeys(ranges))
 	}
 	steps := []func() error{
@@ -147,7 +177,7 @@ func (d *demo) disturb(ctx context.Context) error {
 		func() (err error) { victim, err = d.killBusiest(ctx); return err },
 		func() error { return split(demoRanges * demoCuts) },
 		func() error {
-			announce("Starting n%d again; it has writes and splits to catch up on", victim.ID())
+			d.announce("Starting n%d again; it has writes and splits to catch up on", victim.ID())
 			return victim.Start(ctx)
 		},
 	}
@@ -173,13 +203,13 @@ func (d *demo) killBusiest(ctx context.Context) (*devcluster.Node, error) {
 	busiest := slices.MaxFunc(s.Nodes, func(a, b adminclient.NodeStatus) int { return a.Leaders - b.Leaders })
 	nodes := d.cluster.Nodes()
 	victim := nodes[slices.IndexFunc(nodes, func(n *devcluster.Node) bool { return n.ID() == busiest.ID })]
-	announce("Killing n%d with SIGKILL; it leads %d of the %d ranges", busiest.ID, busiest.Leaders, s.Ranges)
+	d.announce("Killing n%d with SIGKILL; it leads %d of the %d ranges", busiest.ID, busiest.Leaders, s.Ranges)
 	victim.Kill()
 	return victim, nil
 }
 
 func (d *demo) judge(ctx context.Context) error {
-	announce("Reading the counts back, and comparing the replicas")
+	d.announce("Reading the counts back, and comparing the replicas")
 	if err := d.bench.Audit(ctx, bench.AllKeys); err != nil {
 		return err
 	}

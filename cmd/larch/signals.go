@@ -9,10 +9,9 @@ import (
 // outliveTerminal keeps a process that serves from ending when the reader of its output goes away, or on SIGHUP, which
 // operators and log rotators send in order to have a server reload. onHangUp is called for each.
 //
-// Go ends a process that writes to a broken standard output or error, unless SIGPIPE is caught. The signals are caught,
-// and not ignored, since child processes would inherit that.
+// The signals are caught, and not ignored, since child processes would inherit that.
 func outliveTerminal(onHangUp func()) {
-	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	outliveReader()
 	hangUps := make(chan os.Signal, 1)
 	signal.Notify(hangUps, syscall.SIGHUP)
 	go func() {
@@ -21,3 +20,6 @@ func outliveTerminal(onHangUp func()) {
 		}
 	}()
 }
+
+// outliveReader has a write to a broken standard output or error fail. Unless SIGPIPE is caught, Go ends the process.
+func outliveReader() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }

@@ -48,8 +48,9 @@ type startCmd struct {
 	Moved bool `help:"The node has moved here on a copy of its folder, or has left its mounted disk. Never start the original again." env:"-"`
 	policyFlags
 
-	// NoFastPath leaves all replication to the Raft library, which others have tested too. It is off since the fast paths save much CPU.7 to
-	// 25.2 µs a command against 28.7 to 31.8, at 225,000 a second. Turn it on to rule them out as the cause of a fault. See journal/without-raft.md.
+	// NoFastPath leaves all replication to the Raft library, which others have tested too. It is off since the fast
+	// paths save CPU: a fifth, even before they served many ranges together. Turn it on to rule them out as the cause
+	// of a fault. See journal/without-raft.md.
 	NoFastPath bool `help:"Replicate through the Raft library alone. It costs CPU, and changes no answer."`
 
 	LogLevel slog.Level `help:"Least level to log: debug, info, warn or error." default:"info"`

@@ -10,6 +10,7 @@ import redis
 host, port = (sys.argv[1] if len(sys.argv) > 1 else "127.0.0.1:7401").rsplit(":", 1)
 ca = os.environ.get("LARCH_CA_FILE")
 larch = redis.Redis(host, int(port), ssl=bool(ca), ssl_ca_certs=ca, password=os.environ.get("LARCH_TOKEN"))
+larch.ping()  # so that a wrong address or token is not retried
 
 copy = sqlite3.connect(sys.argv[2] if len(sys.argv) > 2 else "counts.db")
 copy.execute("CREATE TABLE IF NOT EXISTS counts (key TEXT PRIMARY KEY, on_hand INTEGER, held INTEGER)")

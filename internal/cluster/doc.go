@@ -3,12 +3,15 @@
 //   - directory is the cluster's map: a replicated range, of which every node keeps a copy. It also bootstraps a
 //     cluster and lets nodes join.
 //   - ticker counts the ticks by which ids are remembered, in the directory.
-//   - placement makes the decisions, as pure functions, and rebalancer carries them out for the ranges that a node leads.
+//   - placement decides where ranges and leaders belong, as pure functions.
+//   - rebalancer carries those decisions out, for the ranges that a node leads.
 //   - readiness tells when a restarted node can stand in for another.
 //   - upgrade takes the cluster to the next version of the formats.
 //   - loan has other nodes keep a node's mark over a planned reboot.
+//   - recovery is larch recover, with which an operator brings back the ranges that cannot come back by themselves.
 //
-// A range's own log is the truth about its bounds and members. The map may lag it, which costs a redirection and never an answer.
+// A range's own log is the truth about its bounds and members. The map may lag it, which costs a redirection and
+// never an answer.
 //
 // # Addresses
 //
@@ -20,9 +23,12 @@
 //
 // # Nodes that were given up
 //
-// Given-up machines that were off have lost their marks, so a range that they shared with a survivor needs its answer,
-// which never comes. In case they were not off, a node that has started, or has been paused or alone for 20 s, waits up
-// to two seconds for its neighbours' news before it serves (directory/absence.go).
+// larch recover goes on without the nodes that the operator says are switched off. Such a machine has lost its mark. If
+// it returns, its replicas must hear from the other members of their ranges before they vote, and the survivors never
+// answer them.
+//
+// The operator may be wrong, and the machine only paused or unreachable. So a node that has started, or has been paused
+// or alone for 20 s, waits up to two seconds for its neighbours' news before it serves (directory/absence.go).
 //
 // # Moves and merges
 //

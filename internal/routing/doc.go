@@ -1,9 +1,11 @@
 // Package routing takes a call to the node that leads its range, from a Go client or from another node.
 //
 //   - router finds the leader, and retries until it has an answer.
-//   - call batches calls into messages and matches the replies. stream carries those for the Go client, and forward between nodes.
-//   - relay takes what is forwarded round a dead link.
+//   - call batches calls into messages and matches the replies.
+//   - stream carries those messages for the Go client, and forward between nodes.
+//   - relay takes nodes' messages round a dead link.
 //   - seeds finds which cluster some addresses lead to.
+//   - cartdriver sends the writes that carts owe their lines, and cartaudit checks that carts and lines agree.
 //
 // A write is given a token and a stamp before it is first sent. Every retry repeats both, so it applies at most once.
 //

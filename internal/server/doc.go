@@ -5,6 +5,7 @@
 //   - reactor gives all their connections turns.
 //   - admin is each node's service for operators, and adminclient puts all the nodes' answers together.
 //   - console is the live page, and problem lists the reasons why a node refuses or slows commands.
+//   - forecast warns if the ids that a node remembers will outgrow its disk.
 //   - auth says who a caller is, and slowclient which callers hold memory and make no progress.
 //
 // Every API turns a request into a command.Call, and claims memory for it first. None decides an answer itself.

@@ -2,6 +2,8 @@
 //
 //   - entry is the format of the log's entries, and apply runs them.
 //   - rules is the meaning of each command, holds expires reservations, and dedup makes a repeated request apply once.
+//   - carts is the two-phase commit by which a cart changes keys in several ranges.
+//   - rollforward makes a range's state from a backup, and format8 opens what the last release stored.
 //
 // The state is a function of the log alone. Time too comes only through entries, so replicas never differ.
 //

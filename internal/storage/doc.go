@@ -2,11 +2,14 @@
 //
 //   - datadir opens the data folder, and decides how far it can be trusted.
 //   - raftlog is the one log that all of the node's ranges share.
-//   - statedb has each range's rows and ids, in trees of sortedrun, which are made of page. calendar is saved with them.
+//   - statedb has each range's rows, ids, carts and history, in four log-structured merge trees.
+//   - sortedrun is the immutable runs that those trees are made of, and page the encoding of a run's pairs.
+//   - calendar remembers when a range's holds fall due.
 //   - bufferpool keeps in memory the pages in which keys are looked up.
 //   - room shares out the free space, and waits for it when there is none.
 //
-// Only the log is synced before an answer. The state is flushed later, always with its applied index, and the log is kept until then.
+// Only the log is synced before an answer. The state is flushed later, always with its applied index, and the log is
+// kept until then.
 //
 // # Merging runs
 //

@@ -1,5 +1,11 @@
-// Package health is what a node thinks of itself: one value, from which it decides what to lead and to store,
-// which it tells its neighbours in every heartbeat, and which larch status explains.
+// Package health is what a node thinks of itself: one value, from which it decides what to lead and to store, which it
+// tells its neighbours in every heartbeat, and which larch status explains.
+//
+// Three words sum a State up:
+//
+//	Unfit     the node is leaving or stalled, and should lead nothing
+//	Hampered  it stores as well as any other, but would lead worse
+//	Ailing    it is unfit, hampered or full, and should lead only what no healthier node can
 //
 // All of it is a hint. It decides who had better lead, never who may.
 package health
@@ -16,15 +22,17 @@ type State struct {
 	Leaving          bool // it is shutting down
 	Stalled          bool // its disk has stopped answering
 	Full             bool // its disk is down to its reserve
-	ReserveLow       bool // what is left of that is kept for the ends of holds
-	ReserveExhausted bool // and even that is used up
+	ReserveLow       bool // what is left of the reserve is kept for the ends of holds
+	ReserveExhausted bool // there is no room even for those
 	// Slow is why its neighbours find it slower than the others, if they do.
 	Slow Slowness
 	// Starved means that it is kept from running for much of the time, whether or not the others are too.
 	Starved bool
-	// DeadLink means that some neighbour answers it only through another. Raft's messages take that detour only after some seconds.
+	// DeadLink means that some neighbour answers the node only through a third. Raft's messages take that detour only
+	// after some seconds; see package relay.
 	DeadLink bool
-	// Uninformed means that it can vouch for no token yet, so that a range which it led would refuse them.
+	// Uninformed means that the node has yet to catch up with the directory, and may have missed a revocation. It can
+	// vouch for no access token, so a range that it led would refuse them all.
 	Uninformed bool
 	// SlowSync is about how long the last sync of its log took, if that was a good part of a second. Otherwise it is zero.
 	SlowSync time.Duration
@@ -63,7 +71,7 @@ const (
 	NoReserve            // its ReserveExhausted
 )
 
-// Shortage returns the node's.
+// Shortage returns how short the node is of free disk space.
 func (s State) Shortage() Shortage {
 	switch {
 	case s.ReserveExhausted:

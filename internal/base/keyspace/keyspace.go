@@ -8,7 +8,7 @@ package keyspace
 
 import "fmt"
 
-// NodeID names a node for as long as it keeps its address. Zero is no node.
+// NodeID names a node, which keeps it through a change of address or of disk. Zero is no node.
 type NodeID uint32
 
 // RangeID names a range. Ids are never reused.

@@ -18,13 +18,13 @@ const (
 	newsPoll = 20 * time.Millisecond
 )
 
-// absence has a node listen for news before it serves, after a start, a long pause or a long time out of everybody's
-// reach.
+// absence has a node listen to its neighbours before it serves: after a start, a long pause or a long network
+// partition.
 //
-// larch recover may have given the node up meanwhile, with others that return at the same moment. If their machines
-// have kept their marks, they are a majority of their old ranges, and need nobody else to serve them. Any survivor that
-// they meet freezes them, and this wait gives that time to happen. It only limits the harm when the operator was wrong
-// to say that they were switched off. Nothing else rests on it.
+// larch recover may have given the node up meanwhile, together with others that return at the same moment. If their
+// machines have kept their marks, they are a majority of their old ranges, and could serve those without anybody else.
+// Any survivor that they meet freezes them, and this wait gives that time to happen. It only limits the harm when the
+// operator was wrong to say that they were switched off. Nothing else rests on it.
 type absence struct {
 	d *Directory
 

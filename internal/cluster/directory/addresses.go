@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -97,20 +96,15 @@ func (a *addresses) tick() {
 	if own.Epoch != 0 && own.Version == 0 {
 		a.publishing.run(func(done func()) { a.d.writer.publish(own, func(error) { done() }) })
 	}
-	var live []keyspace.NodeID
-	neighbours := a.d.cfg.Liveness.All()
-	for _, id := range slices.Sorted(maps.Keys(neighbours)) {
-		if n := neighbours[id]; n.Live && n.Boot != 0 {
-			live = append(live, id)
-		}
-	}
 	unpublished := slices.DeleteFunc(a.d.Addresses(), func(rec command.Record) bool {
 		moved, _ := parseAddress(rec)
 		n, _ := a.d.Fleet().Node(moved.node)
 		return rec.Version != 0 || n.State == Removed
 	})
-	if len(unpublished) > 0 && len(live) > 0 {
-		to := live[a.d.cfg.Runtime.Random()%uint64(len(live))]
+	if len(unpublished) == 0 {
+		return
+	}
+	if to := a.d.anyHeardNeighbour(); to != 0 {
 		a.d.cfg.Network.Send(to, peer.Directory, appendRecords([]byte{addressMessage, 0}, unpublished))
 	}
 }
@@ -139,7 +133,8 @@ func (d *Directory) awaitSilence(node keyspace.NodeID, wait time.Duration, done 
 	d.cfg.Runtime.After(movePoll, func() { d.awaitSilence(node, wait-movePoll, done) })
 }
 
-// movesLive returns a node of which records bring a new address, though it is this one or we hear it where it is. One node is excepted.
+// movesLive returns a node to which the records give a new address, though it is this node or is still heard at its old
+// address. It passes over the node except, and returns zero if there is no other.
 func (a *addresses) movesLive(records []command.Record, except keyspace.NodeID) keyspace.NodeID {
 	for _, rec := range records {
 		told, ok := parseAddress(rec)
@@ -167,7 +162,8 @@ func (a *addresses) hear(records []command.Record) {
 	a.d.applyUnversioned(news...)
 }
 
-// Addresses returns the record of each node that has ever moved. That of one which has since been removed may be all that gives a cluster of copies away.
+// Addresses returns the record of each node that has ever moved. It includes removed nodes, since such a record may be
+// the only sign that a cluster is made of copies.
 func (c *Cache) Addresses() []command.Record { return c.Records(addressPrefix) }
 
 // Address returns where a node is, with an epoch that is greater for each later address.

@@ -227,6 +227,16 @@ func (d *Directory) Disputes() []keyspace.NodeID {
 // Outnumbered reports whether more nodes dispute this one's history than it hears. It then serves nothing.
 func (d *Directory) Outnumbered() bool { return d.disputes.outnumbered.Load() }
 
+// anyHeardNeighbour draws one of the nodes that we hear, or returns zero.
+func (d *Directory) anyHeardNeighbour() keyspace.NodeID {
+	neighbours := slices.Sorted(maps.Keys(d.cfg.Liveness.All()))
+	heard := slices.DeleteFunc(neighbours, func(id keyspace.NodeID) bool { return !d.hears(id) })
+	if len(heard) == 0 {
+		return 0
+	}
+	return heard[d.cfg.Runtime.Random()%uint64(len(heard))]
+}
+
 // hears reports whether heartbeats come from a node.
 func (d *Directory) hears(id keyspace.NodeID) bool {
 	n := d.cfg.Liveness.Get(id)

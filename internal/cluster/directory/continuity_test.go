@@ -133,11 +133,12 @@ func TestABackupIsHeardOnlyIfItIsFromTheLatestIncarnation(t *testing.T) {
 }
 
 func TestOnlyAFolderThatIsOutnumberedAndCanBeDoneWithoutIsReplaced(t *testing.T) {
-	for name, is := range map[string]struct{ elsewhere, needed, heard, replaced bool }{
+	for name, is := range map[string]struct{ elsewhere, needed, heard, oneRefusal, replaced bool }{
 		"at its original's address": {replaced: true},
 		"at another address":        {elsewhere: true},
 		"while a range needs it":    {needed: true},
 		"while it has a neighbour":  {heard: true},
+		"on one node's word":        {oneRefusal: true},
 	} {
 		c, staging := withStaging(t, 1, 3)
 		clone := staging.nodes[1]
@@ -148,6 +149,9 @@ func TestOnlyAFolderThatIsOutnumberedAndCanBeDoneWithoutIsReplaced(t *testing.T)
 		clone.cfg.Liveness.Watch(2)
 		staging.run(3 * time.Second)
 		c.run(3 * time.Second)
+		if !is.oneRefusal {
+			clone.Greet(Welcome{Seed: 2, Refusal: ErrOtherHistory.Error()})
+		}
 		if err := c.ask(clone, c.nodes[3]); err == nil || clone.replaced != is.replaced {
 			t.Errorf("%s, the answer is %v, and it is replaced: %v", name, err, clone.replaced)
 		}

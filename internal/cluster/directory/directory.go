@@ -49,6 +49,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// FolderFormat returns the version of the folder's label. It must not block.
 	FolderFormat func() formats.Version
+	// AwaitsAnswerFrom reports whether a replica here cannot recover without a node. It must not block.
+	AwaitsAnswerFrom func(keyspace.NodeID) bool
 	// GivenUp is told, once, of a later lineage that has gone on without the node. The node must then freeze.
 	GivenUp func(by keyspace.Lineage)
 	// Replaced is told, once, that the cluster will never hear this folder again, and serves every range without it. The
@@ -62,13 +64,13 @@ type Directory struct {
 	*Cache
 	cfg Config
 
-	writer         writer
-	gossip         gossip
-	saver          saver
-	blocks         blocks
-	joins          joinHandler
-	addresses      addresses
-	absence        absence
+	writer         writer      // sends writes to the directory's range
+	gossip         gossip      // passes changes between neighbours
+	saver          saver       // keeps the cache on disk
+	blocks         blocks      // hands out ids for new ranges
+	joins          joinHandler // admits new nodes
+	addresses      addresses   // follows nodes that move
+	absence        absence     // keeps the node from serving just after it was away
 	disputes       disputes
 	doubts         doubts
 	incarnations   incarnations

@@ -156,6 +156,7 @@ func (c *testCluster) start(self Node, f files) *testNode {
 		Cluster:      testClusterID, Self: self, Runtime: n, Network: n, Mux: n.mux, Liveness: tracker, Fence: incarnations, Files: f,
 		Logger: slog.New(slog.DiscardHandler), Lineage: c.lineage, History: f.historyWith(self.Store.Incarnation),
 		GivenUp: func(by keyspace.Lineage) { n.frozenBy = by }, Replaced: func(Welcome) { n.replaced = true },
+		AwaitsAnswerFrom: func(keyspace.NodeID) bool { return false },
 	})
 	if err != nil {
 		c.t.Fatal(err)

@@ -24,15 +24,18 @@ const (
 var errDoubted = errors.New("its folder has run in an incarnation that this node has not heard of; " +
 	"that passes if this node has been away, but not if the folder has run in a cluster of clones")
 
-// doubts keeps out a clone that has run apart with others, at a node that was not cloned with them.
+// doubts keeps out a clone that has run in a separate cluster of clones, when it meets a node that was not cloned.
 //
-// The clones' directory has recorded their incarnations, and ours has not. So a node is doubted while its own copy of
-// the directory has it in a later incarnation than we know of. We then read the directory. If that lacks the
-// incarnation too, there are two directories, and we record the proof for a day when ours cannot be read.
+// The clones' directory has recorded their new incarnations, and this cluster's has not. So a peer is doubted if it
+// claims to be on record in a later incarnation than this node knows of. This node then reads its own directory. If
+// that lacks the incarnation too, there are two directories. The peer is refused, and the proof is recorded for a day
+// when the directory cannot be read.
 //
-// If the directory does not answer, it is most likely we who have been away, and we must believe the node in order to
-// find the cluster again. The exception is a folder that we have seen its node leave behind.
-// Another is a folder that has run at another address, unknown to us, and has restarted since.
+// If the directory does not answer, it is most likely this node that has been away, and it must believe the peer in
+// order to find the cluster again. Two kinds of folder are not believed even then:
+//
+//   - one that this node has seen the peer leave behind;
+//   - one that has run at another address, unknown to this node, and has restarted since.
 type doubts struct {
 	d *Directory
 

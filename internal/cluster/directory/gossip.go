@@ -23,9 +23,10 @@ const (
 
 // The kinds of message on peer.Directory.
 const (
-	pullMessage    byte = iota + 1 // since
-	pageMessage                    // since, through, the sender's version, records
-	addressMessage                 // zero, records; see addresses
+	pullMessage        byte = iota + 1 // since
+	pageMessage                        // since, through, the sender's version, records
+	addressMessage                     // zero, records; see addresses
+	incarnationMessage                 // an incarnation, and the node that was met in it; see incarnations
 )
 
 // gossip pulls changes from whichever neighbour's heartbeat shows the latest version.
@@ -110,6 +111,10 @@ func (g *gossip) receive(from keyspace.NodeID, message []byte) error {
 		records := readRecords(&r)
 		if r.Err() == nil && g.d.addresses.movesLive(records, from) == 0 {
 			g.d.addresses.hear(records)
+		}
+	case kind == incarnationMessage:
+		if node := keyspace.NodeID(r.Uint()); r.Err() == nil {
+			g.d.incarnations.publish(node, keyspace.Incarnation(since), func(error) {})
 		}
 	case kind == pageMessage:
 		through, latest, records := r.Uint(), r.Uint(), readRecords(&r)

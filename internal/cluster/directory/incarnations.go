@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strconv"
@@ -8,7 +9,10 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/network/peer"
 )
 
 const (
@@ -24,6 +28,8 @@ const (
 // would then refuse the original for ever, while the others heard it. So a node publishes any incarnation that it has
 // met and the directory lacks. Either everybody then hears the folder that is running, or nobody does and it is
 // replaced.
+//
+// The folder that the neighbour refuses may be the directory's leader, so another node may have to publish for it.
 type incarnations struct {
 	d *Directory
 
@@ -60,11 +66,32 @@ func (s *incarnations) tick() {
 	// The fence is told only of nodes that it knows already. It saves them all, and sends them with each change of
 	// members.
 	for _, node := range slices.Sorted(maps.Keys(d.cfg.Fence.All())) {
-		recorded := d.recorded(node)
-		d.cfg.Fence.Learn(node, recorded)
-		if met := s.earlier[node]; met > recorded && node != d.cfg.Self.ID {
-			d.writer.publish(command.Record{Name: incarnationName(node), Epoch: int64(met)}, func(error) {})
-		}
+		d.cfg.Fence.Learn(node, d.recorded(node))
+		met := s.earlier[node]
+		s.publish(node, met, func(err error) {
+			if errors.Is(err, ErrUnavailable) {
+				d.cfg.Runtime.After(0, func() { s.askNeighbourToPublish(node, met) })
+			}
+		})
 	}
 	s.lookedAt, s.earlier = now, d.cfg.Fence.All()
+}
+
+// publish records that another node has been met in an incarnation. If that is no news, it never calls done.
+func (s *incarnations) publish(node keyspace.NodeID, met keyspace.Incarnation, done func(error)) {
+	if d := s.d; met > d.recorded(node) && node != d.cfg.Self.ID {
+		d.writer.publish(command.Record{Name: incarnationName(node), Epoch: int64(met)}, done)
+	}
+}
+
+// askNeighbourToPublish does nothing while a replica of ours needs that node's answer in order to recover. Its range
+// may be serving with the folder that we refuse, and without that it would have no majority until an operator came.
+func (s *incarnations) askNeighbourToPublish(node keyspace.NodeID, met keyspace.Incarnation) {
+	d := s.d
+	if d.Formats().Active < formats.V10 {
+		return // the neighbour may not know the message
+	}
+	if neighbour := d.anyHeardNeighbour(); neighbour != 0 && !d.cfg.AwaitsAnswerFrom(node) {
+		d.cfg.Network.Send(neighbour, peer.Directory, wire.Uint(wire.Uint([]byte{incarnationMessage}, met), node))
+	}
 }

@@ -139,8 +139,9 @@ func (d *Directory) UpdateNodeIf(guard Guard, id keyspace.NodeID, change func(*N
 	}, done)
 }
 
-// A Turn puts operators' changes of nodes' states in one order. Each takes the next turn, and writes under that turn's guard.
-// So once a turn has been taken, every earlier change has either happened or never will, however late a copy of it comes.
+// A Turn puts operators' changes of nodes' states in one order. Each change takes the next turn, and writes under that
+// turn's guard. So once a turn has been taken, every earlier change has either happened or never will, however late a
+// copy of it comes.
 type Turn struct {
 	Number int64
 	Node   keyspace.NodeID
@@ -152,7 +153,8 @@ func (t Turn) Guard() Guard {
 	return Guard{turnName, fmt.Sprintf("%d: n%d is to be %v", t.Number, t.Node, t.State)}
 }
 
-// TakeTurn is safe to repeat. It fails with ErrConflict if another change has had that turn. Otherwise the cache then has all earlier changes.
+// TakeTurn claims a turn, or fails with ErrConflict if another change has had it. Once it succeeds, the cache has all
+// earlier changes. It is safe to repeat.
 func (d *Directory) TakeTurn(t Turn, done func(error)) {
 	d.writer.publish(command.Record{Name: turnName, Epoch: t.Number, Value: t.Guard().Value}, func(err error) {
 		if err != nil {

@@ -83,6 +83,11 @@ func (d *Directory) isOddOneOut(offer Welcome) bool {
 	if offer.History.Present() == d.known(offer.Seed) {
 		return true // no clone runs in its original's incarnation
 	}
+	// The seed's folder may be from before the run that we have met, or we may have met its clone. That is one node's word
+	// against another's, so we give way only if a second node refuses us too.
+	if seedMayBeOld := offer.History.Omits(d.known(offer.Seed)); seedMayBeOld && len(d.Disputes()) < 2 {
+		return false
+	}
 	theirs := Merge(offer.Records).Fleet()
 	if listed, _ := theirs.Node(self.ID); listed.Addr != self.Addr || d.outran(offer.Seed, offer.Past) {
 		return false

@@ -26,8 +26,12 @@ func (v *rangeView) absorbed(tiles []tile) bool {
 	return first.Holding != nil && first.Range.Absorbs(v.desc)
 }
 
-// mayYetMerge reports whether some log of the range ends with a merge that no survivor has applied. Such a range is
-// founded anew, which aborts the merge: its neighbour may not go on, and the merge could then never be applied.
+// mayYetMerge reports whether the range is frozen, or some log of it ends with a merge that no survivor has applied.
+// Such a range is founded anew, which aborts the merge.
+//
+// The left range cannot go on as it is, since its neighbour may not, and the merge could then never be applied. Nor can
+// the right one, since clients may have heard of the merged range, and would ignore any earlier epoch of its keys.
 func (v *rangeView) mayYetMerge() bool {
-	return slices.ContainsFunc(v.holdings, func(h held) bool { return h.Latest.MergedAt > v.desc.MergedAt })
+	endsWithMerge := func(h held) bool { return h.Latest.MergedAt > v.desc.MergedAt }
+	return v.desc.IsFrozen() || slices.ContainsFunc(v.holdings, endsWithMerge)
 }

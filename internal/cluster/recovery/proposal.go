@@ -307,17 +307,20 @@ func (c *census) nextLineage(drawn keyspace.Lineage) keyspace.Lineage {
 // silenceOf returns for how long no running survivor has heard any of some nodes. One that has just started cannot
 // vouch for longer. Nor has it heard yet from the nodes that joined while it was away, and those may have all the
 // writes.
+//
+// A survivor that has just frozen cannot vouch for longer either. The run that froze it has restarted the other
+// survivors too, and they must have time to come back.
 func (c *census) silenceOf(nodes []keyspace.NodeID) time.Duration {
 	silence := time.Duration(math.MaxInt64)
 	for _, r := range c.reports {
-		if r.Running {
+		if r.Running || r.Frozen() {
 			silence = min(silence, r.SilenceOf(nodes))
 		}
 	}
 	return silence
 }
 
-// SilenceOf returns for how long a running node is sure not to have heard any of some others.
+// SilenceOf returns for how long a node is sure not to have heard any of some others.
 func (r *Report) SilenceOf(nodes []keyspace.NodeID) time.Duration {
 	silence := r.Uptime
 	for _, h := range r.Heard {

@@ -25,7 +25,7 @@ type Report struct {
 	// Prepared is the head of the plan that a frozen node has saved. Its Lineage is zero if there is none.
 	Prepared Head
 
-	// Uptime and Heard are a running node's. Heard has those of its neighbours that this process has heard.
+	// Uptime is for how long the node has been running, or frozen. Heard has the neighbours that it has heard meanwhile.
 	Uptime time.Duration
 	Heard  []Hearing
 

@@ -158,16 +158,22 @@ func double(f *fake, key string, c command.Command) command.Result {
 	return f.apply(key, c)
 }
 
-// tradeUntilWrong goes on for as many commands as ten trials offer. A starved machine sends few of each trial's.
+// tradeUntilWrong gives the ledger ten audits, each after as many commands as one trial offers. A starved machine sends
+// few of a trial's commands, and so runs more trials between two audits.
 func tradeUntilWrong(t *testing.T, b *Bench) error {
-	for answered := int64(0); answered < 30_000; {
-		report := trade(t, b, Plan{Rate: 8000, Duration: 400 * time.Millisecond})
-		if err := report.Ledger.Err(); err != nil {
+	const audits, commandsPerAudit = 10, 3000
+	var answered int64
+	for audit := int64(1); audit <= audits; audit++ {
+		for answered < audit*commandsPerAudit && b.Report().Ledger.Wrong == 0 {
+			trial, err := b.Run(t.Context(), Plan{Rate: 8000, Duration: 400 * time.Millisecond})
+			must(t, err)
+			answered += max(trial.Reads.Count+trial.Writes.Count, commandsPerAudit/10)
+		}
+		must(t, b.Audit(t.Context(), AllKeys))
+		if err := b.Report().Ledger.Err(); err != nil {
 			t.Log(err)
 			return err
 		}
-		trial := report.Trials[len(report.Trials)-1]
-		answered += max(trial.Reads.Count+trial.Writes.Count, 300)
 	}
 	return nil
 }

@@ -11,6 +11,9 @@ import (
 // settleSeconds is how long after a fault, or after its end, the p99 should be back within its limit.
 const settleSeconds = 5
 
+// beginSlack is for how long a second may have been under way, and still begin a stage.
+const beginSlack = 50 * time.Millisecond
+
 // Script is what happens to a cluster during a trial. It is called when the warm-up ends.
 // Its context ends with the trial's traffic, and it must then undo whatever it has left undone.
 type Script func(context.Context, *Stages) error
@@ -46,8 +49,7 @@ type Stage struct {
 // Begin starts a stage at the first whole second of the trial that is no earlier than a time, nor past.
 // It waits until then, and reports false if the trial ends first.
 func (s *Stages) Begin(ctx context.Context, notBefore time.Duration, name string) bool {
-	const slack = 50 * time.Millisecond // by which a second may have begun already
-	earliest := max(notBefore, clock()-s.schedule.begin-slack)
+	earliest := max(notBefore, clock()-s.schedule.begin-beginSlack)
 	at := (earliest + time.Second - 1).Truncate(time.Second)
 	if at >= s.schedule.Duration || !sleepUntil(ctx, s.schedule.begin+at) {
 		return false

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -29,14 +31,51 @@ func TestAStageIsBackOnlyAfterItsLastSlowSecond(t *testing.T) {
 	}
 }
 
+func TestAStageBeginsAtAWholeSecondOfItsTrial(t *testing.T) {
+	const never, ms = -1, time.Millisecond
+	for name, c := range map[string]struct {
+		calledAt, notBefore, cancelledAt time.Duration
+		wantSecond                       int
+		wantReturnAt                     time.Duration
+	}{
+		"at once":                      {0, 0, time.Hour, 0, 0},
+		"a little late":                {beginSlack, 0, time.Hour, 0, beginSlack},
+		"too late for its second":      {beginSlack + 1, 0, time.Hour, 1, 1000 * ms},
+		"at the second asked for":      {0, 2000 * ms, time.Hour, 2, 2000 * ms},
+		"between two seconds":          {0, 2001 * ms, time.Hour, 3, 3000 * ms},
+		"after the time asked for":     {3500 * ms, 1000 * ms, time.Hour, 4, 4000 * ms},
+		"in the trial's last second":   {4500 * ms, 0, time.Hour, never, 4500 * ms},
+		"in a trial that is cut short": {0, 3000 * ms, 1500 * ms, never, 1500 * ms},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			stages := Stages{schedule: &schedule{Plan: Plan{Duration: 5 * time.Second}, begin: clock()}}
+			ctx, cancel := context.WithTimeout(t.Context(), c.cancelledAt)
+			defer cancel()
+			time.Sleep(c.calledAt)
+			begun := stages.Begin(ctx, c.notBefore, name)
+			var want []Stage
+			if c.wantSecond != never {
+				want = []Stage{{Name: name, At: c.wantSecond}}
+			}
+			returnedAt := clock() - stages.schedule.begin
+			if begun != (want != nil) || !slices.Equal(stages.all, want) || returnedAt != c.wantReturnAt {
+				t.Errorf("%s: Begin returned %v at %v, with the stages %+v", name, begun, returnedAt, stages.all)
+			}
+		})
+	}
+}
+
 func TestASaleMultipliesOneStoresTrafficAndLeavesTheOthers(t *testing.T) {
 	const rate, times = 3000, 10
 	b := loadedShop(t, newFake(t), Config{})
 	failure := errors.New("the script's own")
 	trial, err := b.Run(t.Context(), Plan{
 		Rate: rate, Duration: time.Second, Surge: Surge{SaleTimes: times, For: time.Second},
-		Script: func(_ context.Context, stages *Stages) error {
-			stages.all = []Stage{{Name: "sale"}} // if the script were 50 ms late, Begin would miss the only second
+		Script: func(ctx context.Context, stages *Stages) error {
+			begun := stages.Begin(ctx, 0, "sale")
+			if missedTheOnlySecond := clock()-stages.schedule.begin > beginSlack; !begun && missedTheOnlySecond {
+				stages.all = []Stage{{Name: "sale"}}
+			}
 			return failure
 		},
 	})

@@ -1,7 +1,9 @@
 package layers
 
 import (
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -35,6 +37,28 @@ func TestImportsRunDownwards(t *testing.T) {
 		for _, imported := range paths[1:] {
 			if strings.HasPrefix(imported, module) && depth(imported) < depth(importer) {
 				t.Errorf("%s imports %s, which is above it", importer, imported)
+			}
+		}
+	}
+}
+
+// A group's comment is its readers' map, so it must not fall behind the tree.
+func TestEachGroupsCommentListsItsPackages(t *testing.T) {
+	comments, _ := filepath.Glob("../../*/doc.go") // the pattern is well formed
+	if len(comments) == 0 {
+		t.Fatal("no group has a comment")
+	}
+	for _, comment := range comments {
+		text, err := os.ReadFile(comment)
+		entries, unlisted := os.ReadDir(filepath.Dir(comment))
+		if err != nil || unlisted != nil {
+			t.Fatal(err, unlisted)
+		}
+		list, _, _ := strings.Cut(string(text), "// # ")
+		words := strings.Fields(strings.ReplaceAll(list, ",", " "))
+		for _, entry := range entries {
+			if entry.IsDir() && !slices.Contains(words, entry.Name()) {
+				t.Errorf("%s does not list package %s", comment, entry.Name())
 			}
 		}
 	}

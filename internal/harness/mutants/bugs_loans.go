@@ -15,11 +15,10 @@ var _ = register([]bug{
 		{"cluster/loan/keeper.go", "|| kept.Ticket != q.Ticket ", ""},
 	}},
 	{name: "tickets-outlive-recover", edits: []edit{
-		{"server/core/member.go", "m.Keeper = loan.NewKeeper(m.acceptsTicket)", "m.Keeper = lastingKeeper(m)"},
+		{"server/core/assemble.go", "loan.NewKeeper(m.acceptsTicket)", "lastingKeeper(m, loan.NewKeeper(m.acceptsTicket))"},
 		{"server/core/keepers.go", `"slices"`, `"slices"; "sync"`},
 		before("server/core/keepers.go", "// acceptsTicket is", `var lastingKeepers sync.Map
-func lastingKeeper(m *Member) *loan.Keeper {
-	keeper := loan.NewKeeper(m.acceptsTicket)
+func lastingKeeper(m *Member, keeper *loan.Keeper) *loan.Keeper {
 	if old, ok := lastingKeepers.Swap([2]uint64{m.Cluster, uint64(m.Node)}, keeper); ok && m.Lineage != 0 {
 		return old.(*loan.Keeper)
 	}

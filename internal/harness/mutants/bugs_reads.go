@@ -26,7 +26,7 @@ var _ = register([]bug{
 		{"multiraft/host/fetcher.go", " && c.group.stillReads(c.state.ReadState)", ""},
 	}},
 	{name: "queued-read-outlasts-read-state", edits: []edit{
-		{"multiraft/host/applier.go", "if !g.stillReads(read.State) {", "if false {"},
+		{"multiraft/host/applier_reads.go", "if !g.stillReads(read.State) {", "if false {"},
 	}},
 	{name: "one-voter-confirms-read", edits: []edit{
 		{"multiraft/replica/leadership.go", "Need: l.need}", "Need: l.need}\nif l.need.Lacks() > 1 { l.reads.Need = keyspace.MajorityOf(1) }"},

@@ -17,7 +17,7 @@ var _ = register([]bug{
 	}},
 	{name: "network-reader-purges", edits: []edit{
 		before("storage/raftlog/log.go", "// Close closes", "func (l *Log) Purge() { _ = l.segments.recycle() }"),
-		{"multiraft/host/messages.go", "appendPressure() appendPressure {", "appendPressure() appendPressure {\nh.cfg.Store.Log.Purge()"},
+		{"multiraft/host/backpressure.go", "appendPressure() appendPressure {", "appendPressure() appendPressure {\nh.cfg.Store.Log.Purge()"},
 	}},
 	{name: "index-saved-before-split", edits: []edit{
 		before("statemachine/apply/admin.go", "m.event(observe.SplitStarting)", "_ = m.Save()"),
@@ -71,7 +71,7 @@ var _ = register([]bug{
 		{"multiraft/replica/recovery.go", "if r.log.HasChange(", "if false && r.log.HasChange("},
 	}},
 	{name: "trim-to-undurable-index", edits: []edit{
-		before("multiraft/host/applier.go", "a.announced = saved", "g.durable.Store(saved)"),
+		before("multiraft/host/applier_entries.go", "a.announced = saved", "g.durable.Store(saved)"),
 	}},
 	{name: "log-judged-by-its-length", edits: []edit{ // trap 5
 		{"multiraft/replica/replica.go", "if !r.logHas(s.Applied) {", "if r.log.Last().Index < s.Applied.Index {"},

@@ -18,7 +18,7 @@ var _ = register([]bug{
 		before("storage/statedb/published.go", "// catchUp fills", "func (r *Range) Unpublish() { r.publisher.pending = nil }"),
 		{"statemachine/apply/load.go", "\tm.putLoaded(c, rows)", "\tm.putLoaded(c, rows); m.trees.Unpublish()"},
 	}},
-	{name: "holds-lost-in-split", unit: "statemachine/apply", edits: []edit{
+	{name: "holds-lost-in-split", edits: []edit{
 		{"statemachine/apply/admin.go", "right.Applied = statedb.InitialApplied", "right.Applied, right.Expiries = statedb.InitialApplied, nil"},
 	}},
 	{name: "size-omits-holds", edits: []edit{

@@ -20,7 +20,7 @@ var _ = register([]bug{
 	{name: "indexed-hold-never-expires", edits: []edit{
 		{"statemachine/holds/holds.go", "row.Held -= quantity", ""},
 	}},
-	{name: "held-recount", unit: "statemachine/apply", edits: []edit{
+	{name: "held-recount", edits: []edit{
 		{"statemachine/holds/holds.go", "= calendar.Round(clock), row", "= clock, row"},
 	}},
 	{name: "clock-read-after-row", unit: "statemachine/apply", edits: []edit{

@@ -86,7 +86,7 @@ var _ = register([]bug{
 		{"statemachine/apply/read.go", "if overdue && err == nil {", "if overdue && false {"},
 	}},
 	{name: "child-clock-starts-anew", edits: []edit{
-		{"multiraft/host/applier.go", "child.handover = w.Clock", ""},
+		{"multiraft/host/applier_entries.go", "child.handover = w.Clock", ""},
 	}},
 	{name: "voter-keeps-time-to-itself", edits: []edit{
 		{"multiraft/replica/election.go", "r.hearAge(m)", ""},

@@ -69,7 +69,7 @@ var _ = register([]bug{
 	}},
 	{name: "messages-go-by-the-build", edits: []edit{
 		rehearse,
-		{"server/core/member.go", "m.Upgrader.Active() >=", "m.Directory.Past().Build.Newest() >="},
+		{"server/core/neighbours.go", "m.Upgrader.Active() >=", "m.Directory.Past().Build.Newest() >="},
 	}},
 	{name: "new-build-migrates-as-it-opens", edits: []edit{
 		rehearse,

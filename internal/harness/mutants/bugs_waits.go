@@ -6,7 +6,7 @@ var _ = register([]bug{
 		{"multiraft/replica/missed.go", "if r.leader != 0 || r.now < r.mayAskForMissedAt {", "if true {"},
 	}},
 	{name: "missed-entries-are-not-committed", unit: "multiraft/replica", edits: []edit{
-		{"multiraft/replica/missed.go", "r.log.Term, after, r.applied.Index)", "r.log.Term, after, r.log.Last().Index)"},
+		{"multiraft/replica/missed.go", "request, after, r.applied.Index)", "request, after, r.log.Last().Index)"},
 	}},
 	{name: "snapshot-taken-where-log-reaches", edits: []edit{
 		{"multiraft/host/snapshots.go", "return index != 0 && g.applier", "return false && g.applier"},

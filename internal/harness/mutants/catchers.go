@@ -6,6 +6,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 )
@@ -17,18 +18,31 @@ const catchersFile = "internal/harness/mutants/catchers.txt"
 type catcher string
 
 // seed returns the seed that c names, if it names one.
-func (c catcher) seed() (string, bool) { return strings.CutPrefix(string(c), "seed ") }
+func (c catcher) seed() (int, bool) { return c.numberAfter("seed ") }
 
-// runFlag returns the flag with which go test runs c alone.
-func (c catcher) runFlag() string {
+// history returns the random history that c names, if it names one.
+func (c catcher) history() (int, bool) { return c.numberAfter("Histories/") }
+
+func (c catcher) numberAfter(prefix string) (int, bool) {
+	rest, hasPrefix := strings.CutPrefix(string(c), prefix)
+	number, err := strconv.Atoi(rest)
+	return number, hasPrefix && err == nil
+}
+
+// testFlags returns the flags with which go test runs c alone.
+func (c catcher) testFlags() []string {
+	if history, ok := c.history(); ok {
+		return historyFlags(history, 1)
+	}
 	name := regexp.QuoteMeta(string(c))
-	if history, ok := strings.CutPrefix(name, "Histories/"); ok {
-		return "-run=^TestRandomHistories$/^" + history + "$"
-	}
 	if strings.HasPrefix(name, "Test") {
-		return "-run=^" + name + "$"
+		return []string{"-run=^" + name + "$"}
 	}
-	return "-run=^TestScenarios$/^" + name + "$"
+	return []string{"-run=^TestScenarios$/^" + name + "$"}
+}
+
+func historyFlags(first, count int) []string {
+	return []string{"-run=^TestRandomHistories$", fmt.Sprint("-first-story=", first), fmt.Sprint("-stories=", count)}
 }
 
 // catchers remembers what caught each bug. It only decides what is tried first, so a stale line costs time and no more.

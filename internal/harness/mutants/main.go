@@ -8,29 +8,14 @@
 package main
 
 import (
-	"bytes"
-	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
-	"regexp"
 	"runtime"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
-)
-
-// patience bounds one command, on the slowest machine.
-const patience = 30 * time.Minute
-
-const (
-	scenarios = "./internal/harness/sim/scenario"
-	simulator = "./internal/harness/sim/cmd/sim"
 )
 
 var (
@@ -41,11 +26,8 @@ var (
 
 	record = flag.Bool("record", false, "write what caught each bug to "+catchersFile)
 	atOnce = flag.Int("j", max(1, runtime.NumCPU()/4), "how many bugs to try side by side")
-	share  = flag.String("share", "0/1", "try only the Kth of every N bugs, given as K/N; K may be any number, such as the count of commits")
-
-	failedScenario = regexp.MustCompile(`--- FAIL: (?:TestScenarios/|TestRandom)(Histories/\d+|[a-z\d][\w-]*)`)
-	failedTest     = regexp.MustCompile(`(?m)^--- FAIL: (\w+)`)
-	failedSeed     = regexp.MustCompile(`(?m)^seed (\d+) failed`)
+	share  = flag.String("share", "0/1", "try only the Kth of every N bugs, given as K/N; K may be any number")
+	steady = flag.Bool("steady", false, "leave out the bugs whose tests use real time, threads or unseeded dice")
 )
 
 func main() {
@@ -65,12 +47,23 @@ func run(names []string) error {
 	if err != nil {
 		return err
 	}
+	var cache buildCache
+	if len(chosen) > maxBugsInUsualCache {
+		dir, err := os.MkdirTemp("", "larch-mutants-cache")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(dir)
+		if cache, err = newBuildCache(dir, chosen); err != nil {
+			return err
+		}
+	}
 	failures := make([]error, len(chosen))
 	var hunters errgroup.Group
 	hunters.SetLimit(*atOnce)
 	for i, b := range chosen {
 		hunters.Go(func() error {
-			by, err := b.hunt(known.of(b))
+			by, err := b.findCatcher(known.of(b), cache)
 			if err == nil && by == "" {
 				err = errors.New("it survived")
 			}
@@ -102,122 +95,16 @@ func choose(names []string) ([]bug, error) {
 		}
 	}
 	var chosen []bug
-	for i, b := range bugs {
+	var eligible uint
+	for _, b := range bugs {
 		named := len(names) == 0 || slices.Contains(names, b.name)
-		if named && uint(i)%n == k%n {
+		if !named || *steady && !b.isSteady() {
+			continue
+		}
+		if eligible%n == k%n {
 			chosen = append(chosen, b)
 		}
+		eligible++
 	}
 	return chosen, nil
-}
-
-// hunt returns what catches b, or nothing if b survives. It begins with likely, if there is one.
-func (b bug) hunt(likely catcher) (catcher, error) {
-	dir, err := os.MkdirTemp("", "larch-mutant")
-	if err != nil {
-		return "", err
-	}
-	defer os.RemoveAll(dir)
-	overlay, err := b.overlay(dir)
-	if err != nil {
-		return "", err
-	}
-	seed, bySeed := likely.seed()
-	if *seedsOnly && b.unit == "" {
-		return failingSeed(overlay, "1", *seeds)
-	}
-	var by catcher
-	if bySeed {
-		by, err = failingSeed(overlay, seed, 1)
-	} else if likely != "" {
-		by, err = b.failingTest(overlay, likely.runFlag())
-	}
-	if by == "" && err == nil {
-		by, err = b.failingTest(overlay, "-failfast")
-	}
-	if by == "" && err == nil && b.unit == "" {
-		by, err = failingSeed(overlay, "1", *seeds)
-	}
-	return by, err
-}
-
-// failingTest returns the first of the tests for b that fails with it, and passes without it.
-// Any other failure, of the build above all, is an error.
-func (b bug) failingTest(overlay, flag string) (catcher, error) {
-	pkg, pattern := scenarios, failedScenario
-	if b.unit != "" {
-		pkg, pattern = "./internal/"+b.unit, failedTest
-	}
-	out, err := command("go", "test", "-vet=off", flag, overlay, pkg)
-	if err == nil {
-		return "", nil
-	}
-	match := pattern.FindSubmatch(out)
-	if match == nil {
-		return "", fmt.Errorf("%w\n%s", err, out)
-	}
-	by := catcher(match[1])
-	if out, err := command("go", "test", "-vet=off", by.runFlag(), pkg); err != nil {
-		return "", fmt.Errorf("%s fails without it too:\n%s", by, out)
-	}
-	return by, nil
-}
-
-// failingSeed returns a seed, of count from the first, that fails with the overlay and passes without it.
-func failingSeed(overlay, first string, count int) (catcher, error) {
-	out, err := command("go", "run", overlay, simulator, "span", "--from", first, "--count", fmt.Sprint(count), "--max-failures=1")
-	match := failedSeed.FindSubmatch(out)
-	onlyLacksRareEvent := match == nil && bytes.Contains(out, []byte("no seed reached"))
-	if err == nil || onlyLacksRareEvent {
-		return "", nil
-	}
-	if match == nil {
-		return "", fmt.Errorf("%w\n%s", err, out)
-	}
-	seed := string(match[1])
-	if _, err := command("go", "run", simulator, "seed", seed); err != nil {
-		return "", fmt.Errorf("seed %s fails without it too", seed)
-	}
-	return catcher("seed " + seed), nil
-}
-
-// apply returns the files that b changes, by path.
-func (b bug) apply(internal string) (map[string][]byte, error) {
-	files := map[string][]byte{}
-	for _, e := range b.edits {
-		path := filepath.Join(internal, e.file)
-		text, ok := files[path]
-		if !ok {
-			var err error
-			if text, err = os.ReadFile(path); err != nil {
-				return nil, err
-			}
-		}
-		if n := bytes.Count(text, []byte(e.old)); n != 1 {
-			return nil, fmt.Errorf("%s has %q %d times; bring the mutant up to date", e.file, e.old, n)
-		}
-		files[path] = bytes.Replace(text, []byte(e.old), []byte(e.new), 1)
-	}
-	return files, nil
-}
-
-// overlay writes the changed files to dir, and returns the flag that makes the compiler read them.
-func (b bug) overlay(dir string) (string, error) {
-	files, err := b.apply("internal")
-	replace := map[string]string{}
-	for path, text := range files {
-		replace[path] = filepath.Join(dir, fmt.Sprint(len(replace), ".go"))
-		err = errors.Join(err, os.WriteFile(replace[path], text, 0o600))
-	}
-	index, _ := json.Marshal(map[string]any{"Replace": replace}) // strings cannot fail
-	path := filepath.Join(dir, "overlay.json")
-	return "-overlay=" + path, errors.Join(err, os.WriteFile(path, index, 0o600))
-}
-
-func command(name string, args ...string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	cmd := exec.CommandContext(ctx, name, args...)
-	cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
-	return cmd.CombinedOutput()
 }

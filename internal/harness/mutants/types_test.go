@@ -42,7 +42,8 @@ type checker struct {
 }
 
 func newChecker(t *testing.T) *checker {
-	list, err := exec.Command("go", "list", "-export", "-deps", "-f={{.ImportPath}} {{.Export}}", "../../...").Output()
+	list, err := exec.Command("go", "list", "-export", "-deps", "-f={{.ImportPath}} {{.Export}}",
+		"../../...", "../../../cmd/larch/internal/...").Output()
 	if err != nil {
 		t.Fatal(err)
 	}

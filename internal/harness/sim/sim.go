@@ -123,6 +123,7 @@ func Run(seed uint64, trace io.Writer) Result {
 		r.skipMerge()
 	}
 	r.inspect()
+	r.restoreWholeRun()
 	r.Require("larch recover ends", repairLimit, func() bool { return !r.recovering })
 	r.requireNoneDisplaced()
 

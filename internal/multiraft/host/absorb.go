@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/multiraft/replica"
@@ -23,7 +24,8 @@ import (
 //   - It is collected, once it is proven absorbed and no group here precedes it.
 //
 // A left range that comes to a merge and lacks its frozen neighbour, as on an old disk, is stranded. It keeps its state
-// and its log, and answers as a missing replica would, until a snapshot takes it past the merge.
+// and its log, and asks for a snapshot that takes it past the merge. Meanwhile it sends its committed entries to any
+// member without a leader, since that one may have the frozen range and lack the merge.
 
 // errSuspended ends a job that must wait for another group. The job runs again, before any other, once that is over.
 var errSuspended = errors.New("the job waits for a neighbour")
@@ -191,10 +193,16 @@ func (a *applier) strand() {
 
 // takeStranded is take, for a group that is stranded.
 func (g *group) takeStranded(m *replica.Message) {
-	if m.Kind == replica.Removed && g.host.cfg.Fence.Admit(m.Node, m.Stamp) {
-		g.leave(m.Descriptor)
-	} else if m.ExpectsReply() {
+	switch {
+	case m.ExpectsReply() && g.Format() < formats.V10:
 		g.Send(m.Reply(replica.Missing))
+	case m.ExpectsReply():
+		g.Send(m.Reply(replica.Stranded))
+	case !g.host.cfg.Fence.Admit(m.Node, m.Stamp):
+	case m.Kind == replica.Removed:
+		g.leave(m.Descriptor)
+	case m.Kind == replica.MissedRequest && !g.host.excuses.refuses(g.id, g.self, m.From):
+		g.stopped.OfferCommitted(m)
 	}
 }
 

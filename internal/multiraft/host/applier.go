@@ -1,22 +1,16 @@
 package host
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/statemachine/dedup"
-	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -103,10 +97,6 @@ func (j *job) quickWrites() (writes int) {
 		return max(writes, 1)
 	}
 	return writes
-}
-
-func (a *applier) queueRead(read readindex.Read) {
-	a.queue(job{read: read, began: a.group.host.cfg.Runtime.Now()})
 }
 
 // take queues committed entries.
@@ -214,7 +204,7 @@ func (a *applier) claimQuickJobs() {
 	a.claim(n)
 }
 
-// claim needs the lock.
+// claim moves the first n jobs from the queue to the worker. The caller holds a.mu.
 func (a *applier) claim(n int) {
 	a.claimed = append(a.claimed, a.jobs[:n]...)
 	if a.jobs = slices.Delete(a.jobs, 0, n); len(a.jobs) == 0 {
@@ -275,6 +265,7 @@ func (a *applier) runJob(j *job) error {
 	return a.answer(*j)
 }
 
+// ring runs the job of an alarm.
 func (a *applier) ring(which alarm) error {
 	if a.machine == nil {
 		return nil
@@ -305,214 +296,7 @@ func (a *applier) ring(which alarm) error {
 	return a.advanceHeld()
 }
 
-func (a *applier) answer(j job) error {
-	g, read, call := a.group, j.read, j.read.Call
-	if !g.stillReads(read.State) { // only this worker changes the state, so it can ask beforehand
-		g.Reroute([]*command.Call{call})
-		return nil
-	}
-	call.Status = command.Redirect
-	switch {
-	case a.machine == nil:
-	case call.Commands[0].Op.ReadsHistory():
-		if a.openHistory(read, j.began) {
-			return nil
-		}
-	default:
-		if err := a.machine.Read(call, j.began); err != nil {
-			return err
-		}
-	}
-	if a.waitsForCart(call) {
-		g.release(call)
-		a.updateDriver()
-		return nil
-	}
-	if call.Status == command.Unavailable {
-		a.awaitExpiry(j)
-		return nil
-	}
-	g.release(call)
-	switch call.Status {
-	case command.Done:
-		a.read = append(a.read, read)
-	case command.Forbidden:
-		call.Finish(call.Status)
-	default:
-		g.host.reroute(g, call)
-	}
-	return nil
-}
-
-// awaitExpiry keeps a read until the next entries have been applied, or refuses it. A new
-// copy would begin later, and on a slow range a busy key always has some hold that is overdue.
-func (a *applier) awaitExpiry(j job) {
-	const limit, period = 3 * time.Second, 250 * time.Millisecond
-	h := a.group.host
-	now := h.cfg.Runtime.Now()
-	if now > j.began+limit || j.read.Call.PastDeadline(h.cfg.Runtime) {
-		a.group.Refuse([]*command.Call{j.read.Call}, command.Unavailable)
-		return
-	}
-	a.overdue = append(a.overdue, j)
-	if !a.rereadSet {
-		a.rereadSet = true
-		h.wheel.At(now+period, sched.Func(func() {
-			a.do(func() error {
-				a.rereadSet = false
-				return a.reread()
-			})
-		}))
-	}
-}
-
-func (a *applier) reread() (err error) {
-	jobs := a.overdue
-	a.overdue = nil
-	for _, j := range jobs {
-		err = cmp.Or(err, a.answer(j))
-	}
-	return err
-}
-
-// work applies committed entries, or holds them for the leader's save, if there is still a machine to apply them to.
-func (a *applier) work(w *replica.Work) error {
-	g, h := a.group, a.group.host
-	defer h.memory.applyBacklog.Add(-w.Weight)
-	h.cfg.Observer.Event(observe.ApplyStarting, g.id)
-	if !w.Leading {
-		defer a.reviewLoad()
-	}
-	if a.mayHold(w) {
-		a.hold(w)
-		return a.advanceHeld()
-	}
-	entries, err := w.Load()
-	if err != nil || a.machine == nil {
-		return err
-	}
-	if err := a.applyHeld(); err != nil {
-		return err
-	}
-	if entries = a.unapplied(w, entries); len(entries) == 0 {
-		return nil
-	}
-	if err := a.execute(w, entries); err != nil {
-		return err
-	}
-	if a.shipping.active() {
-		a.shipping.weight += w.Weight
-	}
-	// The rest of a busy range's progress can wait for its next save, which comes within two ship periods.
-	if a.shipping.active() && w.OnlyWrites {
-		if a.holds.Load() == 0 { // any other count is an estimate, but zero says that there is none
-			a.holds.Store(int64(a.machine.Holds()))
-		}
-		a.applied.Store(w.Last.Index)
-	} else {
-		a.showProgress()
-	}
-	a.handBack(w)
-	return a.reread()
-}
-
-// execute runs some of a Work's entries through the machine. If the Work has proposals, they must be all of them.
-func (a *applier) execute(w *replica.Work, entries []*pb.Entry) error {
-	a.beginCartWork(w, entries)
-	proposals, worker := w.Proposals, a.worker
-	if worker.inBatch || worker.scouted {
-		return a.applyEntries(w, entries, &proposals)
-	}
-	for len(entries) > 0 {
-		n := a.lookAhead(entries, proposals, a.makeWay())
-		err := a.applyEntries(w, entries[:n], &proposals)
-		worker.lookahead.Reset()
-		worker.answers.flush()
-		if err != nil {
-			return err
-		}
-		entries = entries[n:]
-	}
-	return nil
-}
-
-// lookAhead makes the look-ups of about so many writes, and returns how many entries that covers. Those that were
-// proposed here need no decoding.
-func (a *applier) lookAhead(entries []*pb.Entry, proposals []replica.Proposal, writes int) (covered int) {
-	w := a.worker
-	for covered < min(len(entries), len(proposals)) && len(w.writes) < writes {
-		p := &proposals[covered]
-		if p.Index != entries[covered].GetIndex() || len(p.Calls) == 0 {
-			break
-		}
-		w.expect(a.machine, p.Calls)
-		covered++
-	}
-	if covered == 0 {
-		return a.machine.LookAhead(&w.lookahead, entries, writes)
-	}
-	w.lookAhead()
-	return covered
-}
-
-// applyEntries applies entries, and uses up the proposals that they are.
-func (a *applier) applyEntries(w *replica.Work, entries []*pb.Entry, proposals *[]replica.Proposal) error {
-	g, h := a.group, a.group.host
-	for _, e := range entries {
-		if frozen := a.machine.Needs(e); frozen != nil {
-			return a.fetchNeighbour(w, *proposals, frozen)
-		}
-		var calls []*command.Call
-		if next := *proposals; len(next) > 0 && next[0].Index == e.GetIndex() {
-			calls, *proposals = next[0].Calls, next[1:]
-		}
-		effect, err := a.machine.Apply(e, calls)
-		if err != nil {
-			return err
-		}
-		if effect != (apply.Effect{}) {
-			a.carryOut(w, e, effect)
-		}
-		a.worker.answers.add(g, calls)
-		a.updateDriver()
-		if calls != nil && replica.Sampled(e.GetIndex()) {
-			h.cfg.Observer.Took(observe.Apply, h.cfg.Runtime.Now()-w.Committed)
-		}
-	}
-	return nil
-}
-
-// handBack returns a Work whose entries have all been applied. The replica may use its memory again at once.
-func (a *applier) handBack(w *replica.Work) {
-	a.machine.Backdate(w.RunsFrom)
-	a.endCartWork()
-	w.Due, w.Proposals = a.machine.Due(), nil
-	a.group.applied(w)
-}
-
-func (a *applier) carryOut(w *replica.Work, e *pb.Entry, effect apply.Effect) {
-	g := a.group
-	switch {
-	case effect.Refused:
-		w.Refused = append(w.Refused, e.GetIndex())
-	case effect.View != nil:
-		g.checksum(effect.View, effect.Asker, entry.IsAwaited(e))
-	case effect.Child != nil:
-		child := g.host.register(effect.Child, g.self, w.Recovery, &split{g, effect.Range})
-		g.host.cfg.Observer.Event(observe.SplitPublished, g.id)
-		if !child.adopted { // or its log may have later entries
-			child.handover = w.Clock
-		}
-		child.start(false, w.Leading)
-	default:
-		a.occupy(effect.Range)
-	}
-	if effect.Range != nil {
-		w.Ranges = append(w.Ranges, effect.Range)
-		g.host.announce(effect.Range)
-	}
-}
-
+// showProgress copies the machine's applied index and sizes to the fields that any goroutine may read.
 func (a *applier) showProgress() {
 	meta := a.machine.Meta()
 	a.applied.Store(meta.Applied.Index)
@@ -560,43 +344,4 @@ func (a *applier) packedSize() int64 {
 		return shared.Packed(a.bytes.Load())
 	}
 	return 0
-}
-
-// isFull reports whether the machine has gathered enough to be saved.
-func (a *applier) isFull() bool {
-	h := a.group.host
-	if a.machine == nil {
-		return false
-	}
-	limit := h.memory.saveBytes.Load()
-	if a.machine.AwaitsSave() { // which the next save would have to wait for
-		limit *= 4
-	}
-	return int64(a.machine.UnsavedBytes()) >= limit || 2*a.shipping.weight >= h.cfg.ApplyBytes
-}
-
-// tidy sets an alarm if the machine has gathered anything, and has the next flush report what has been saved.
-func (a *applier) tidy() {
-	g, h, m := a.group, a.group.host, a.machine
-	a.unsaved.Store(int64(m.UnsavedBytes()) + a.installer.heldWeight)
-	if saved := m.Saved(); saved > a.announced {
-		a.announced = saved
-		h.flusher.eventually(func() { g.durable.Store(saved) })
-		h.compactor.wake()
-		a.showProgress()
-	}
-	if a.saveAt == 0 && !m.Idle() {
-		period := h.cfg.SavePeriod / 2
-		if a.shipping.active() {
-			period = h.cfg.shipPeriod()
-		}
-		a.saveIn(sched.Jitter(h.cfg.Runtime, period))
-	}
-}
-
-// saveIn sets the alarm for the next save, in place of any other.
-func (a *applier) saveIn(d time.Duration) {
-	h := a.group.host
-	a.saveAt = h.cfg.Runtime.Now() + d
-	h.wheel.At(a.saveAt, sched.Func(func() { a.queue(job{alarm: saveByAge}) }))
 }

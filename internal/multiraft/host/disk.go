@@ -34,7 +34,8 @@ type diskSpace struct {
 	lastsUntil atomic.Int64
 
 	mu sync.Mutex
-	// stateBytes is the most that the state has been when a copy was to be kept aside. It will be so again, once the replicas are rebuilt.
+	// stateBytes is the largest size that the state has had when a copy was to be kept aside. The state will grow back
+	// to that size as its erased replicas are rebuilt.
 	stateBytes int64
 }
 
@@ -131,7 +132,8 @@ func (s *diskSpace) unclaimedFor(use datadir.Use) int64 {
 	return s.host.cfg.Store.State.Quota().Unclaimed() - quotaKeptFrom(s.get(), use)
 }
 
-// keepAside writes a copy of about that size, and returns its path. It leaves the room to rebuild the replicas that have been erased.
+// keepAside writes a copy of about that size, and returns its path. It leaves the room to rebuild the replicas that
+// have been erased.
 func (s *diskSpace) keepAside(name string, bytes int64, fill func(io.Writer) error) (string, error) {
 	store := s.host.cfg.Store
 	s.mu.Lock()
@@ -183,9 +185,12 @@ func (s *diskSpace) claim(bytes int64, g *group) *room.Claim {
 	return s.host.cfg.Store.State.Quota().Claim(bytes)
 }
 
-// keptFromNeeded returns how much of the room for Freeing a needed voter's snapshot of that size must leave. Its other
-// ranges need that room too, and many snapshots come at once. So they get half of what a node has when it stops
-// Following, and only tiny ones more. A Floor is always left, which on a small disk is all that it has.
+// keptFromNeeded returns how much of the room for Freeing must be left by a snapshot of that size, for a voter without
+// which its range has no majority with space.
+//
+// The node's other ranges need that room too, and many snapshots come at once. So snapshots may take only half of the
+// room that a node has when it stops Following. Tiny ones may take more. A Floor is always left, which on a small disk
+// is all the room that there is.
 func keptFromNeeded(s datadir.Space, bytes int64) int64 {
 	if bytes <= s.Floor/256 {
 		return s.Floor

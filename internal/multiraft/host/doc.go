@@ -16,6 +16,23 @@
 // right. What cannot be taken on is refused at Submit, or dropped on arrival
 // for Raft to send again.
 //
-// Admission is in submit.go, the two halves in group.go and applier.go, and a
-// group's life cycle in lifecycle.go. The registry says which group has which keys.
+// # Who may touch what
+//
+// A group's Replica belongs to whoever holds group.stepping. A step waits for that lock, and a round only tries it.
+// Its Machine belongs to the one worker that is running its applier. Any other goroutine either reads the atomic fields
+// that the halves publish, or queues a function: group.post for the step half, and applier.do for the apply half.
+//
+// # The files
+//
+//	the node       host; registry, which says which group has which keys; status, usage, traffic
+//	calls          submit, batch; vouch, for access tokens; fetcher, for reads that need the disk
+//	messages       messages, backpressure; catchup, for followers that are behind
+//	the step half  group, lifecycle; leading, following and fastpath, for rounds
+//	the applier    applier*, applyworker, answers, priority, carts; pipeline, for a hot key
+//	saves          ship on the leader, and install on its followers
+//	snapshots      snapshots; vacancy, for one that fits only in place of the old state
+//	merges         merge on the leader, and absorb on every replica; mergemessages, parking
+//	operations     admin, for splits and changes of members; verify, upgrade, excuses; image, for backups
+//	chores         janitor, flusher, compactor, warmer, marks, neighbours
+//	resources      memory, disk, history, health
 package host

@@ -18,7 +18,7 @@ import (
 // group is one replica, under one replica id, for as long as it is on this node.
 // This file is its step half.
 type group struct {
-	// The fields as far as adopted are those that every round uses: see heldGroups.
+	// Every round uses the fields before adopted, so they lie together: see group.prefetch.
 	host *Host
 	id   keyspace.RangeID
 	self keyspace.ReplicaID
@@ -31,9 +31,9 @@ type group struct {
 	historyRoom atomic.Int64
 	visit       int32 // belongs to leading: one more than the group's place in the present run, or zero
 
-	// adopted says that the log was here before the state.
+	// adopted says that the group took over an orphan log: one that was on this node before the state came.
 	adopted bool
-	// handover is for the first replica of a child.
+	// handover is how the parent's clock stood at the split that made this group. Only its first replica takes it.
 	handover replica.Handover
 	// tombstone is the range's tombstone when the group was made. A split can bring back a replica that has one.
 	tombstone keyspace.ReplicaID
@@ -59,7 +59,7 @@ type group struct {
 
 	// stepping guards the rest.
 	phase         phase
-	stopped       *replica.Replica // the last one, meanwhile
+	stopped       *replica.Replica // the last replica, from its stop until another starts
 	rows          *apply.Shared
 	spare         inbox
 	alarmAt       time.Duration
@@ -75,13 +75,16 @@ type readState struct {
 	rows *apply.Shared
 }
 
-// stillReads reports whether r is still the group's. A read must ask this once it has its value. After r, the replica or its child may follow
-// another node, and apply a write before that leader does. A read that showed it could be followed by one that did not.
+// stillReads reports whether r is still the group's read state. A read must ask this once it has its value.
+//
+// Once r is withdrawn, the replica or its child may follow another node, and apply a write before that leader does. A
+// read here that showed the write could then be followed by a read at the leader that did not.
 func (g *group) stillReads(r *replica.ReadState) bool {
 	present := g.reads.Load()
 	return present != nil && present.ReadState == r
 }
 
+// inbox is all that has come for a group since its last step began. The next step takes the whole of it.
 type inbox struct {
 	synced   []*replica.LogWrite
 	applied  []*replica.Work

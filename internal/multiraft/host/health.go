@@ -18,7 +18,7 @@ const (
 	leastSlowSync, maxUsualSync = 500 * time.Millisecond, 4 * time.Second
 	// flushSyncs is about how many syncs a flush takes, in which it shows no progress.
 	flushSyncs = 4
-	// hurtingStallLimit replaces it if the workers are held up as well, as they are by reads from the same disk.
+	// hurtingStallLimit replaces stallLimit if the workers are held up as well, as by reads from the same disk.
 	hurtingStallLimit = 400 * time.Millisecond
 	// flushStallLimit is how long a flush of the state may get nowhere. Commands do not wait for it at first.
 	flushStallLimit = 2 * time.Second
@@ -29,7 +29,7 @@ const (
 	transferPeriod = 500 * time.Millisecond
 )
 
-// Health returns the node's. It is cheap.
+// Health returns the node's opinion of itself. It is cheap.
 func (h *Host) Health() health.State {
 	s := h.cfg.Liveness.Health()
 	s.Leaving, s.Stalled, s.Full = h.health.leaving.Load(), h.health.stalled.Load(), h.disk.isFull()
@@ -66,7 +66,8 @@ type localHealth struct {
 	readStuck     time.Duration
 }
 
-// flushStalled reports whether the state cannot be saved. A disk that is known to be out of space is ranked by that instead.
+// flushStalled reports whether the state cannot be saved. A disk that is known to be out of space counts as full
+// instead of stalled.
 func (l *localHealth) flushStalled() bool {
 	progress, pending := l.host.cfg.Store.State.Flushing()
 	l.flushStuck += healthPeriod
@@ -83,6 +84,14 @@ func (l *localHealth) readStalled() bool {
 		l.readRound, l.readStuck = round, 0
 	}
 	return l.readStuck > readStallLimit
+}
+
+// syncStalled reports whether the log's present sync, which is so much later than usual, counts as a stall.
+func (l *localHealth) syncStalled(late time.Duration) bool {
+	if late <= hurtingStallLimit {
+		return false
+	}
+	return late > stallLimit || l.was.Stalled || l.host.admission.Delay() > hurtingStallLimit
 }
 
 // usualSync returns how long a sync takes both here and at most of the live neighbours, or zero if that is not long.
@@ -117,7 +126,7 @@ func (l *localHealth) look() {
 	l.usual = l.usualSync()
 	stuck, now := h.cfg.Store.Log.Stuck()-l.usual, h.cfg.Runtime.Now()
 	flush, read := l.flushStalled(), l.readStalled()
-	l.stalled.Store(flush || read || stuck > stallLimit || stuck > hurtingStallLimit && (l.was.Stalled || h.admission.Delay() > hurtingStallLimit))
+	l.stalled.Store(flush || read || l.syncStalled(stuck))
 	l.deadLink.Store(h.cfg.HasDeadLink())
 	is := h.Health()
 	l.report(is)

@@ -53,7 +53,7 @@ type Config struct {
 	CPUTime func() time.Duration
 	// HasDeadLink reports whether some neighbour answers only through another. It must not block.
 	HasDeadLink func() bool
-	// Uninformed is for health.State. It must be cheap.
+	// Uninformed reports whether the node cannot yet vouch for access tokens; see health.State. It must be cheap.
 	Uninformed func() bool
 	// StoreOf returns a node's store as the directory has it. It must not block.
 	StoreOf func(keyspace.NodeID) keyspace.StoreID
@@ -65,12 +65,13 @@ type Config struct {
 	RangeBefore func(*keyspace.Descriptor) *keyspace.Descriptor
 	// Removed reports whether the directory has it that a node has left. It must not block.
 	Removed func(keyspace.NodeID) bool
-	// Vouch judges a token for another node: Done, Unauthenticated if it is revoked, or Unavailable if this one cannot say. It must not block.
+	// Vouch judges an access token for another node: Done, Unauthenticated if the token is revoked, or Unavailable if
+	// this node cannot say. It must not block.
 	Vouch func(command.Credential) command.Status
 	// Replicated reports whether ranges are meant to have more than one replica. It must not block.
 	Replicated func() bool
-	// Abreast reports whether the node would have heard by now, had larch recover given it up while it was away. It must be cheap.
-	// byItself asks for a range that has no other voter.
+	// Abreast reports whether the node may serve, having listened long enough to know that larch recover did not give
+	// it up while it was away. byItself asks on behalf of a range that has no other voter. It must be cheap.
 	Abreast func(byItself bool) bool
 	// OnRange is told the descriptor of a local replica whenever one opens or changes.
 	OnRange func(*keyspace.Descriptor)
@@ -114,8 +115,9 @@ type Tuning struct {
 	// NoFastPath replicates through raft alone. It is off since the fast paths save much CPU.
 	// Turn it on to rule them out as the cause of a fault. See journal/without-raft.md.
 	NoFastPath bool
-	// CrossCheck asks raft whether it agrees with all that is done without it, so that a fast path's mistake is a panic. It is off since it does
-	// the work that they save; neither its cost nor its gain was measured. Turn it on in tests, as the simulator does. journal/without-raft.md is on what it checks.
+	// CrossCheck asks raft whether it agrees with all that the fast paths do, so that a mistake of theirs is a panic.
+	// It is off since it does the work that they save; neither its cost nor its gain was measured. Turn it on in tests,
+	// as the simulator does. See journal/without-raft.md.
 	CrossCheck bool
 	// ContendOneIn has a round treat one group in so many as if it were being stepped. It is zero since it only costs
 	// time. The simulator sets it, since its tasks never overlap. See journal/replication-by-rounds.md.
@@ -169,12 +171,12 @@ type Host struct {
 	snapshots *snapshot.Service
 
 	// Beside those:
-	flusher    flusher
-	compactor  compactor
-	warmer     warmer
-	janitor    janitor
-	marker     marker
-	merger     merger
+	flusher    flusher   // makes saves durable
+	compactor  compactor // merges the trees' runs
+	warmer     warmer    // loads leaders' files into the buffer pool
+	janitor    janitor   // runs the periodic chores
+	marker     marker    // lets ranges forget old ids
+	merger     merger    // leads the merges of neighbouring ranges
 	disk       diskSpace
 	history    historyBudget
 	memory     memory

@@ -87,6 +87,11 @@ func (j *janitor) pass() {
 		return
 	}
 	j.host.compactor.pass()
+	j.keepLogWithin(budget)
+}
+
+// keepLogWithin asks for the flushes and trims that free the log's old segments, given how many bytes it may take.
+func (j *janitor) keepLogWithin(budget int64) {
 	h, log := j.host, j.host.cfg.Store.Log
 	now, head := h.cfg.Runtime.Now(), log.Head()
 	overBudget := log.Bytes() > budget
@@ -95,7 +100,9 @@ func (j *janitor) pass() {
 	// Segments are freed some at a time: every idle range that is in the way must be rewritten.
 	stride := max(2, log.Segments(budget/16))
 	fillsDisk := h.disk.full.Load() && head > log.Tail()+1 // writes may be refused for want of these segments
-	if fillsDisk || now >= j.flushedAt+h.cfg.FlushPeriod || head >= j.flushedHead+stride || overBudget && now >= j.flushedAt+h.cfg.SavePeriod/2 {
+	routine := now >= j.flushedAt+h.cfg.FlushPeriod || head >= j.flushedHead+stride
+	hastened := overBudget && now >= j.flushedAt+h.cfg.SavePeriod/2
+	if fillsDisk || routine || hastened {
 		j.flushedAt, j.flushedHead = now, head
 		h.flusher.serial.Wake()
 	}

@@ -22,6 +22,8 @@ import (
 //	                                 ▼
 //	                               gone                     it leaves a tombstone, or an orphan log
 //
+// A running group may also become stranded, from which it goes on to replacing or to erasing.
+//
 // A group has a replica only while it is running. In the other phases it redirects calls and drops
 // messages, but it keeps its keys, so nothing else can take them until its erasure is durable.
 type phase uint8
@@ -166,11 +168,12 @@ func (g *group) retire(reasonToKeep string) {
 	g.erase(true)
 }
 
-// leave destroys a replica that a descriptor proves removed.
+// leave destroys a replica that a later descriptor proves removed.
 //
-// That descriptor is the later, so only a merge gives it a key that ours lacks, unless we were excused beside a disk
-// that had been put back and the range has forgotten a split. The children of that split must then never serve, and
-// what they and we hold may be the last of some writes.
+// Splits only narrow a range, so a later descriptor normally has a key that ours lacks only after a merge. There is one
+// other cause: this replica was excused beside a disk that had been put back, and the range has forgotten a split that
+// this replica applied. The children of that split must then never serve. They and this replica may hold the last copy
+// of some writes, so their states are kept aside.
 func (g *group) leave(proof *keyspace.Descriptor) {
 	keysExplained := g.desc.Load().Covers(proof.Span) || proof.MergedAt > g.desc.Load().Epoch
 	if proof.IsDirectory() || keysExplained || g.desc.Load().Removed(g.self) {
@@ -182,7 +185,8 @@ func (g *group) leave(proof *keyspace.Descriptor) {
 	}
 }
 
-// keepAside writes out a state that is about to be discarded, for people to study, if there is room. It closes the view of it.
+// keepAside writes out a state that is about to be discarded, for people to study, if there is room.
+// It closes the view.
 func (g *group) keepAside(view *statedb.View, why string) {
 	if view == nil {
 		return

@@ -28,7 +28,8 @@ type memory struct {
 	backgroundSaves atomic.Int64 // that have yet to be written
 }
 
-// noteUnstepped counts entries into the inboxes, or out. Most messages and steps have none, and leave the count's cache line alone.
+// noteUnstepped counts entries into the inboxes, or out. Most messages and steps have none, and leave the count's cache
+// line alone.
 func (m *memory) noteUnstepped(bytes int64) {
 	if bytes != 0 {
 		m.unstepped.Add(bytes)
@@ -50,8 +51,8 @@ func (h *Host) unsavedBytes() int64 {
 	return bytes
 }
 
-// backlogged reports whether the apply queues have half their share, and whether they or the inboxes have all of theirs.
-// What each replica may have waiting is bounded too, but a node has thousands.
+// backlogged reports whether the apply queues have used half their share of memory, and whether they or the inboxes
+// have used all of theirs. What each replica may have waiting is bounded too, but a node has thousands.
 func (h *Host) backlogged() (behind, full bool) {
 	backlog, limit := h.memory.applyBacklog.Load(), max(h.cfg.MemoryBytes/backlogShare, 2*leastShareBytes)
 	outrun := h.memory.unstepped.Load() > max(h.cfg.MemoryBytes/arrivedShare, leastShareBytes)

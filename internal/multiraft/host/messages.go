@@ -2,14 +2,12 @@ package host
 
 import (
 	"sync"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
-	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/storage/raftlog"
@@ -55,13 +53,16 @@ func (h *Host) receive(from keyspace.NodeID, data []byte) error {
 	case m.Kind != replica.RecoveryRequest && m.Incarnations == nil:
 		h.deliver(m)
 	case f.Admit(from, m.Stamp):
-		// Nobody acts on these while a restart could let an earlier incarnation back in. One that cannot wait is lost, as on the network.
+		// The message is delivered only once the incarnations that it tells of are on disk, or a restart could let an
+		// earlier incarnation back in. If there is no room for it to wait, it is lost, as on the network.
 		f.LearnAll(m.Incarnations)
 		f.WhenSaved(len(data), func() { h.deliver(m) })
 	}
 	return err
 }
 
+// deliver queues a message for its group's next step. It never waits: what the node has no room for is dropped, and
+// Raft sends it again.
 func (h *Host) deliver(m *replica.Message) {
 	g := h.ranges.group(m.Range)
 	if g == nil || g.self != m.To {
@@ -84,44 +85,6 @@ func (h *Host) deliver(m *replica.Message) {
 	}
 	g.mu.Unlock()
 	g.stepper.Wake()
-}
-
-// appendPressure says which of a node's followers should take no more entries for now. Their
-// leaders then go on with the others, and send the entries again later.
-type appendPressure struct {
-	onAll bool
-	// The others bear only on a follower that has entries to apply.
-	applyBehind   bool
-	logOverBudget bool
-}
-
-func (h *Host) appendPressure() appendPressure {
-	behind, full := h.backlogged()
-	storeStalled := h.writeStalled() && !h.disk.isFull()
-	return appendPressure{full || storeStalled || h.logBacklogged(), behind, h.janitor.logOverBudget.Load()}
-}
-
-func (p appendPressure) drops(g *group) bool {
-	// Only a range that is far behind with applying can keep the log from being trimmed to its budget.
-	pinsLog := p.logOverBudget && g.log.Pin() <= g.host.cfg.Store.Log.Tail()
-	return p.onAll || (p.applyBehind || pinsLog) && g.applier.busy()
-}
-
-// shouldPutOff reports whether an append had better come again later. Catching up is work in bulk: it comes as fast as it is
-// taken, and would keep the store's memory at its utmost. Nobody waits for it, so long as the others make a majority.
-func (h *Host) shouldPutOff(d *keyspace.Descriptor, m *replica.Message) bool {
-	committed := m.Raft.GetIndex()+uint64(len(m.Raft.Entries)) <= m.Raft.GetCommit()
-	return committed && h.cfg.Store.State.CompactionBehind() && !h.disk.isFull() && h.othersSuffice(d)
-}
-
-func (h *Host) othersSuffice(d *keyspace.Descriptor) bool {
-	return d.HasQuorum(func(m keyspace.Member) bool { return m.Node != h.self.Node && h.cfg.Liveness.Get(m.Node).Fit() })
-}
-
-func (a *applier) busy() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return len(a.jobs) > 0
 }
 
 // deliverToMissing deals with a message for a replica that is not here. g is the one that is, if any.
@@ -155,7 +118,9 @@ func (g *group) take(m *replica.Message) {
 	case g.phase == stranded:
 		g.takeStranded(m)
 	case r == nil:
-	case !g.host.cfg.Fence.Admit(m.Node, m.Stamp): // here, so that nothing of an earlier incarnation comes after we answer a later one's recovery request
+	case !g.host.cfg.Fence.Admit(m.Node, m.Stamp):
+		// The fence is asked here, in the step, so that no message of an earlier incarnation is taken after the
+		// replica has answered the recovery request of a later one.
 	case m.Kind == replica.Removed:
 		g.leave(m.Descriptor)
 	case r.Range().Removed(m.From):
@@ -206,55 +171,4 @@ func (e *earlyMessages) age() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.old, e.now = e.now, nil
-}
-
-// catchUp reads old entries from the log and sends them, at a bounded rate.
-// Each follower has at most one message in its queue.
-type catchUp struct {
-	host  *Host
-	line  *sched.Queue
-	pacer sched.Pacer
-	// The present spell of catching up began at one time, and last paced a message for the other.
-	began, busyUntil time.Duration
-}
-
-// delay returns how long a message must wait for its turn.
-//
-// When a node returns, its leaders are still carrying its share, and the full pace would overload them. So a node that
-// has callers goes slower, which is enough after a short absence. It does not keep that up, since a follower must be
-// current within a minute however long it was away.
-func (c *catchUp) delay(bytes int) time.Duration {
-	const slowFor, slowTimes, spellGap = 12 * time.Second, 4, 5 * time.Second
-	now := c.host.cfg.Runtime.Now()
-	if c.busyUntil == 0 || now > c.busyUntil+spellGap {
-		c.began = now
-	}
-	if max(now, c.busyUntil) < c.began+slowFor && c.host.flusher.deferring.Load() {
-		bytes *= slowTimes
-	}
-	delay := c.pacer.Delay(now, bytes)
-	c.busyUntil = now + delay
-	return delay
-}
-
-// CatchUp implements replica.Host.
-func (g *group) CatchUp(m replica.Message, fetch *raftlog.Fetch, pacedBytes int) {
-	c, rt, sender := &g.host.catchUp, g.host.cfg.Runtime, g.replica
-	send := func() {
-		entries, err := fetch.Load()
-		if c.host.failed(err) {
-			return
-		}
-		m.Raft.Entries = entries
-		// The replica must hear of this before it can hear the answer.
-		g.do(func(r *replica.Replica) {
-			if r == sender {
-				r.CaughtUp(m.To)
-			}
-		})
-		c.host.cfg.Network.Send(m.Node, peer.CatchUp, c.host.encode(nil, &m))
-	}
-	c.line.Do(func() {
-		rt.After(c.delay(pacedBytes), func() { c.line.Do(send) })
-	})
 }

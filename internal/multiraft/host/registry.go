@@ -18,8 +18,13 @@ import (
 
 // registry is what this node has of each range: a group, an incoming snapshot, an orphan log or a tombstone.
 //
-// No two groups ever share a key, and a snapshot is accepted only for keys that no other group or snapshot has.
-// A range has a group or an orphan log, never both. Nothing is called back while the registry is locked, unless it says so.
+// Its invariants are:
+//
+//   - No two groups share a key.
+//   - A snapshot is accepted only for keys that no other group or snapshot has.
+//   - A range has a group or an orphan log, never both.
+//
+// No callback runs while the registry is locked, unless its method says so.
 type registry struct {
 	mu         sync.RWMutex
 	groups     map[keyspace.RangeID]*group

@@ -15,8 +15,8 @@ import (
 type Status struct {
 	replica.Status
 
-	Bytes      int64 // of rows, holds and ids
-	SplitBytes int64 // of rows and live holds
+	Bytes      int64 // of rows, holds, carts and ids
+	SplitBytes int64 // of rows, live holds and carts
 	Estimated  bool  // both are guesses, after a split, until Measure
 	Holds      int
 	Format     formats.Version

@@ -91,6 +91,7 @@ func (g *group) makeRoomFor(bytes int64, othersHave uint64) {
 			return
 		}
 		// A running replica that is not behind the others has no need of the snapshot. A stranded one has.
+		// Entries beyond the commit index do not matter: the state has none of them, and the log stays.
 		committed := g.log.Commit
 		isSafe := committed < othersHave || g.phase == stranded && committed == othersHave
 		roomMayComeBack := h.snapshots.Receiving() > 0

@@ -45,14 +45,16 @@ func (w *unvouchedWrite) AnswerRun(calls []*command.Call) (taken int) {
 	return taken
 }
 
-// Vouch asks other nodes about a token, for what this one would answer by itself. It reports whether one knew of no revocation.
+// Vouch asks other nodes about an access token, for a request that this node would otherwise answer by itself. It tells
+// done whether one of them knew of no revocation. See command.Credential for why a second node is needed.
 func (h *Host) Vouch(token command.Credential, done func(vouched bool)) {
 	c := &command.Call{Caller: command.CallerFunc(func(c *command.Call) { done(c.Status == command.Done) })}
 	c.Credential = token
 	h.readIndex.Confirm([]readindex.Read{{Call: c, State: new(replica.ReadState)}})
 }
 
-// vouchers returns a few members that are likely to answer. The directory's only voter needs none, since no token is revoked without it.
+// vouchers returns a few nodes that are likely to answer Vouch. The directory's only voter needs none, since no token
+// is revoked without it.
 func (h *Host) vouchers() *replica.ReadState {
 	s := &replica.ReadState{Range: new(keyspace.Descriptor)}
 	if g := h.ranges.group(keyspace.DirectoryRange); g != nil {

@@ -29,6 +29,7 @@ const (
 	Tail                             // Raft, an append of entries that no leader sends: see offerTail
 	MissedRequest                    // Number, my descriptor's epoch; End, whose Index is my commit index
 	Missed                           // Raft, an append of committed entries that no leader sends: see offerMissed
+	Stranded                         // like Missing, but the sender has a merge in its log: see OfferCommitted
 )
 
 // Message goes from one replica of a range to another.
@@ -150,7 +151,7 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 		m.End.Index = r.Uint()
 	case Removed:
 		m.Descriptor = keyspace.ReadDescriptor(&r)
-	case Missing, Diverged:
+	case Missing, Diverged, Stranded:
 	default:
 		r.Fail()
 	}

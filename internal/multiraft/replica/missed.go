@@ -53,8 +53,23 @@ func (r *Replica) offerMissed(request *Message) {
 		r.stepMissing(request.From) // a snapshot frees the keys of all the descendants at once
 		return
 	}
+	r.sendMissed(request, after, r.applied.Index)
+}
+
+// OfferCommitted answers a MissedRequest for a replica that has been stopped at a merge which it cannot apply. Its log
+// must not have passed to another replica.
+//
+// Only a member that has applied the merge can send it a snapshot, and it may be the only live one with that entry.
+func (r *Replica) OfferCommitted(request *Message) {
+	if after := request.End.Index; r.log.Base().Index <= after && after < r.log.Commit {
+		r.sendMissed(request, after, r.log.Commit)
+	}
+}
+
+// sendMissed sends the first of the committed entries that come after one index, up to another.
+func (r *Replica) sendMissed(request *Message, after, last uint64) {
 	reply := request.Reply(Missed)
-	reply.Raft = forgeAppend(r.log, r.log.Term, after, r.applied.Index)
+	reply.Raft = forgeAppend(r.log, r.log.Term, after, last)
 	if entries := reply.Raft.Entries; raftlog.NeedFetch(entries) {
 		r.host.CatchUp(reply, r.log.Fetch(entries), int(raftlog.Weight(entries)))
 	} else {

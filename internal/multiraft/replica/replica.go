@@ -214,6 +214,9 @@ func (r *Replica) Step(m *Message) {
 	case Missing:
 		r.noteVacant(m.From, m.Number != 0)
 		r.stepMissing(m.From)
+	case Stranded:
+		r.AskForMissed()
+		r.stepMissing(m.From)
 	case RecoveryRequest:
 		r.election.learnCommit(m)
 		r.RequestHeartbeat()

@@ -60,7 +60,8 @@ type Neighbour struct {
 	Overdue bool
 	// Since is the local time at which Live last changed, or we began to watch.
 	Since time.Duration
-	// SteadyAt is the local time from which its last stall is no longer held against it. A disk that is very slow stalls on and off.
+	// SteadyAt is the local time from which the node's last stall is no longer held against it. A disk that is very
+	// slow stalls on and off.
 	SteadyAt time.Duration
 	// Boot differs for each run of the node's process. Zero means never heard from.
 	Boot uint64
@@ -106,6 +107,7 @@ type Tracker struct {
 	seen     map[keyspace.NodeID]fence.Position
 }
 
+// link is the exchange of heartbeats with one neighbour. Tracker.mu guards it.
 type link struct {
 	Neighbour
 	node        keyspace.NodeID
@@ -123,6 +125,8 @@ type link struct {
 	opinionUntil time.Duration
 }
 
+// heartbeat is the one message that Trackers exchange. Its stamp is the sender's local time. Its echo is the stamp of
+// the last heartbeat that the sender had from the recipient, so each end compares only readings of its own clock.
 type heartbeat struct {
 	Report
 	incarnations   fence.Stamp
@@ -181,7 +185,8 @@ func (t *Tracker) Get(node keyspace.NodeID) Neighbour { return (*t.known.Load())
 // All returns every neighbour. The map must not be changed.
 func (t *Tracker) All() map[keyspace.NodeID]Neighbour { return *t.known.Load() }
 
-// Seen returns the furthest that this process has known a node's folder to have come. That too is no hint.
+// Seen returns the latest incarnation and count of syncs that this process has heard from a node. Unlike Live it is no
+// hint: the node's folder has certainly come that far.
 func (t *Tracker) Seen(node keyspace.NodeID) fence.Position {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -1,9 +1,9 @@
-// Package forward carries calls from the node that was asked to the node that leads, over the peers' network.
-// See package call, of which each pair of nodes has a Client and a Server in each direction.
+// Package forward carries calls from the node that was asked to the node that leads, over the peers' network. Each pair
+// of nodes has a call.Client and a call.Server in each direction.
 //
-// Calls wait for no round here, since their clients' sockets were read at the beginning of one. They are flushed by a task
-// behind the round's others, and so share a message, which reaches their leader within its own round.
-// Nor do replies wait, since they share the frames that go to their node anyway, and then wait at their connection.
+// Nothing here waits for a round to begin (package pace). The calls were read from their clients' sockets at the
+// beginning of one. A task that is queued behind the round's others sends them in one message, which reaches the leader
+// within the same round. Replies share the frames that go to their node anyway, and wait at their client's connection.
 package forward
 
 import (
@@ -39,9 +39,11 @@ type Config struct {
 	Locate func(*command.Request) *keyspace.Descriptor
 	// Router is the node's, for a client's call that must be passed on to a range of which Host knows nothing.
 	Router func([]*command.Call)
-	// Removed reports a node that has left the cluster. Nobody waits for such a node to hear of a revocation, so its clients' calls are refused.
+	// Removed reports whether a node has left the cluster. The calls that such a node forwards are refused, since it
+	// may not have heard that their access tokens are revoked.
 	Removed func(keyspace.NodeID) bool
-	// Vouch judges a token for another node: Done, Unauthenticated if it is revoked, or Unavailable if this one cannot say.
+	// Vouch judges an access token for another node: Done, Unauthenticated if the token is revoked, or Unavailable if
+	// this node cannot say.
 	Vouch func(command.Credential) command.Status
 }
 
@@ -79,8 +81,9 @@ func (l *Links) Send(node keyspace.NodeID, calls []*command.Call) {
 	}
 }
 
-// Submit serves the Go client's calls from the ranges led here. One that has Forward goes on to its leader: once and as it is,
-// or through the router if the range has no replica here. Either way, what becomes of it is still the fate of one copy.
+// Submit serves the Go client's calls from the ranges led here. A call that has Forward set is passed on instead of
+// being redirected: straight to its leader, or through the router if the range has no replica here. Either way, its
+// reply still tells the fate of one copy.
 func (l *Links) Submit(calls []*command.Call) {
 	for _, c := range calls {
 		if c.Forward {

@@ -1,15 +1,16 @@
-// Package relay takes messages round a dead link, one hop through a node that reaches both ends.
+// Package relay takes messages round a dead link, by a detour of one hop through a node that reaches both ends.
 //
-// It lies beneath all that nodes say to each other, and passes on whole messages without reading them. So the two ends deal with each
-// other as over a link of their own: a write keeps its token, and its age is counted as ever, however long the detour takes.
-// A message takes one way only, and is never repeated.
+// It lies beneath all that nodes say to each other, and passes on whole messages without reading them. So the two ends
+// deal with each other as over a link of their own, and a write keeps its token and its stamp. A message takes one way
+// only, and is never repeated.
 //
-// When a node seems silent, it is pinged both directly and through a neighbour. Requests take the detour only while
-// that answers and the direct link does not, so a node that is simply dead is refused as promptly as without it.
-// Replies go back the way that the last request came.
+// When a node seems silent, it is pinged both directly and through a neighbour. Forwarded requests take the detour only
+// while the detour answers and the direct link does not, so a node that is simply dead is refused as promptly as it
+// would be without a relay. Replies go back the way that the last request came.
 //
-// All else, heartbeats and Raft's messages included, follows once the link has been dead for severedAfter. It must not get round the checks of
-// a connection's handshake. So each ping repeats that handshake, and those messages are taken only from the run whose ping has passed it.
+// All other messages, heartbeats and Raft's included, take the detour once the link has been dead for severedAfter.
+// They must not escape the checks that a connection's handshake makes of its sender. So each ping repeats that
+// handshake, and those messages are taken only from the process whose ping has passed it.
 package relay
 
 import (
@@ -33,15 +34,17 @@ const (
 	doubtAfter, detourLasts = 3 * pingPeriod, 2 * time.Second
 	// severedAfter leaves time for a link to mend, and for leaderships to leave its ends, which is all that most ranges need.
 	severedAfter = 10 * time.Second
+	// reconnectTime is how long the links to a node may take to come back after a partition. Each waits for its own dial.
+	reconnectTime = 2 * time.Second
 )
 
-// topics has the one that is used in each lane.
+// topics has the topic on which each lane's messages are relayed.
 var topics = [peer.Lanes]peer.Topic{peer.Consensus: peer.RelayConsensus, peer.Bulk: peer.RelayBulk, peer.Forward: peer.Relay}
 
-// A message on those is a leg, a node, a kind and a body.
+// A relayed message is a leg, a node, a kind and a body. These are the two legs of a detour.
 const (
-	onward  byte = iota + 1 // the node is the one that it is for
-	arrived                 // the node is the one that it is from
+	onward  byte = iota + 1 // to the node in between; the message names its recipient
+	arrived                 // to the recipient; the message names its sender
 )
 
 type kind byte
@@ -71,9 +74,10 @@ type Config struct {
 	Registry peer.Registry
 }
 
-// Network is a peer.Network.
+// Network is a peer.Network that wraps another, and adds the detours.
 type Network struct {
-	// Mux gets the topics Request, Reply and Heartbeat, by either way, and only the resets of links that are in use. Other topics go to the Config's.
+	// Mux gets the topics Request, Reply and Heartbeat, whichever way they came. It hears of a connection's reset only
+	// if calls were using that connection. Other topics go to Config.Mux.
 	Mux peer.Mux
 
 	cfg        Config
@@ -114,7 +118,7 @@ func (d *debt) incur(now time.Duration) {
 
 func (d debt) overdue(now time.Duration) bool { return d.owed && now >= d.since+pingPeriod }
 
-// way returns the one that requests take.
+// way returns the node through which requests go, or zero if they take the direct link.
 func (r *route) way(now time.Duration) keyspace.NodeID {
 	if now >= r.provenAt+detourLasts {
 		return 0
@@ -172,7 +176,8 @@ func (n *Network) Send(to keyspace.NodeID, topic peer.Topic, message []byte) boo
 	return n.send(to, way, k, message)
 }
 
-// sendOther leaves the pings to watch. They ask the Registry, and its callers may hold locks of the node's.
+// sendOther sends a message that is neither a request nor a reply. It leaves pinging to watch, since a ping asks the
+// Registry, and the sender may be holding the node's locks.
 func (n *Network) sendOther(r *route, topic peer.Topic, message []byte) bool {
 	var way keyspace.NodeID
 	if r.severed.Load() {
@@ -328,7 +333,7 @@ func (n *Network) anyNeighbour(but keyspace.NodeID) keyspace.NodeID {
 	return live[n.cfg.Runtime.Random()%uint64(len(live))]
 }
 
-// neighbourChanged begins to ping a neighbour that has fallen silent, so that a dead link is found before a call needs it.
+// neighbourChanged begins to ping a neighbour that has fallen silent, to find a dead link before a call needs it.
 func (n *Network) neighbourChanged(node keyspace.NodeID) {
 	r := n.route(node)
 	r.mu.Lock()
@@ -365,6 +370,14 @@ func (r *route) detoured(now time.Duration) bool {
 	return r.way(now) != 0
 }
 
+// reconnecting reports whether the node has only just answered, after a time in which no way reached it.
+func (r *route) reconnecting(now time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	wasAway := r.foundAt >= r.pinged.since+detourLasts
+	return wasAway && now < r.foundAt+reconnectTime
+}
+
 // DeadLinks returns the nodes that answer only through another, in order.
 func (n *Network) DeadLinks() (nodes []keyspace.NodeID) {
 	now := n.cfg.Runtime.Now()
@@ -381,8 +394,10 @@ func (n *Network) DeadLinks() (nodes []keyspace.NodeID) {
 }
 
 // HasDeadLink leaves out the links that are only crowded. Those may have a detour too, but they still carry heartbeats.
+// It also leaves out those that are reconnecting, or the end of a partition would make every leader step down.
 func (n *Network) HasDeadLink() bool {
 	return slices.ContainsFunc(n.DeadLinks(), func(node keyspace.NodeID) bool {
-		return n.route(node).severed.Load() || !n.neighbours.All()[node].Live
+		r := n.route(node)
+		return r.severed.Load() || !n.neighbours.All()[node].Live && !r.reconnecting(n.cfg.Runtime.Now())
 	})
 }

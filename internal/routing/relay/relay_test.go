@@ -19,6 +19,7 @@ type trio struct {
 	muxes   [4]peer.Mux
 	address string // of the first, as the others have it
 	refusal error  // of its past
+	cutOff  bool   // nothing reaches the third
 }
 
 func (w *trio) Now() time.Duration                    { return w.now }
@@ -38,6 +39,9 @@ type port struct {
 }
 
 func (p port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
+	if p.cutOff && to == 3 {
+		return false
+	}
 	return (p.node == 2 || to == 2) && p.muxes[to].Deliver(p.node, topic, message) == nil
 }
 
@@ -72,6 +76,32 @@ func TestRaftsMessagesTakeNoDetourRoundAHandshake(t *testing.T) {
 		}
 		if refuse(w); talk(time.Minute) > 0 {
 			t.Errorf("it is heard though %s", name)
+		}
+	}
+}
+
+// A node with a dead link gives up all its leaderships, so the end of a partition must not look like one.
+func TestANodeThatReturnsHasTimeToReconnect(t *testing.T) {
+	for _, away := range []time.Duration{0, time.Minute} {
+		w := &trio{address: "here", cutOff: true}
+		first := w.start(1)
+		w.start(2)
+		w.start(3)
+		deadWithin := func(d time.Duration) (dead bool) {
+			for range d / pingPeriod {
+				w.now += pingPeriod
+				first.Send(3, peer.Request, nil)
+				dead = dead || first.HasDeadLink()
+			}
+			return dead
+		}
+		deadWithin(away)
+		w.cutOff = false
+		if dead, want := deadWithin(time.Second), away == 0; dead != want {
+			t.Errorf("after %v away, the link was dead within a second: %v, want %v", away, dead, want)
+		}
+		if !deadWithin(reconnectTime) {
+			t.Errorf("after %v away, a link that stayed dead was not found", away)
 		}
 	}
 }

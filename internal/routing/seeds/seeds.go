@@ -37,6 +37,7 @@ type Seed struct {
 	Addr    string
 	Cluster uint64
 	Nodes   []string // the addresses of the cluster's nodes, be they dead or removed
+	Removed []string // those of the removed ones, for a caller that needs them
 	New     bool     // it has yet to join a cluster, and counts as no seed
 	Expects bool     // the asker is a node, and its own address is among those: that counts as one more seed of the cluster's
 }

@@ -1,6 +1,6 @@
 // Package admin is the gRPC service through which operators and joining nodes reach one node.
 //
-// A node answers only for itself, and asks no other node on a caller's behalf, but about carts and the history.
+// A node answers only for itself, and asks no other node on a caller's behalf, except about carts and the history.
 // Package adminclient asks them all, and puts the answers together. A call can name the cluster or the node that
 // it is meant for, and is then turned down by any other that has come to have the same address.
 package admin

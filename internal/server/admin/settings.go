@@ -44,7 +44,8 @@ var settings = []setting{{
 }, {
 	name:    "history",
 	meaning: "how long changes are kept for the feed and for backups, if there is room; 0 for not at all",
-	effect:  "Older changes go at once, and for good. A reader of the feed that still needs them is told TRIMMED.",
+	effect: "After a shortening, older changes go at once and for good, " +
+		"and a reader of the feed that still needs them is told TRIMMED.",
 	read: func(ctx context.Context, m *core.Member) (string, uint64, error) {
 		err := await(ctx, m.Directory.CatchUp)
 		window, version := m.Directory.HistoryWindow()

@@ -33,7 +33,9 @@ const maxNamed = 8
 
 // problems returns a sentence for each reason why commands are being refused or slowed, the gravest first.
 func (r *roster) problems(views []*view) []string {
-	return append([]string{}, slices.Concat(r.outages(views), r.spaceOutages(views), r.corruptions(), r.nodeProblems())...) // [] in JSON, not null
+	all := slices.Concat(
+		r.upgrade().problems(), r.outages(views), r.spaceOutages(views), r.corruptions(), r.nodeProblems())
+	return append([]string{}, all...) // [] in JSON, not null
 }
 
 // outage is the ranges that are unavailable for one reason, and the nodes that they need.

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
@@ -181,7 +180,7 @@ func (r *roster) nodeStatus(id uint32) NodeStatus {
 		return n
 	}
 	n.Live, n.Resp, n.HTTP, n.Replicas = true, summary.Resp, summary.Http, int(summary.Replicas)
-	n.Build, n.Format = summary.GetBuild().GetName(), formats.Version(summary.GetBuild().GetNewest()).Number()
+	n.Build, n.Format = summary.GetBuild().GetName(), formatOf(summary.GetBuild())
 	n.Leaders = len(summary.Led) - count(slices.Contains(summary.Led, uint64(keyspace.DirectoryRange)))
 	n.LogBytes, n.StateBytes, n.DiskFreeBytes = summary.LogBytes, summary.StateBytes, summary.DiskFreeBytes
 	n.CPUSeconds, n.MemoryBytes, n.IDBytes = summary.CpuSeconds, summary.MemoryBytes, summary.IdBytes

@@ -63,6 +63,27 @@ func (u upgrade) remaining(to formats.Version) error {
 	return nil
 }
 
+// formatWithoutBuild is that of a node which describes no build. It answers verbs, but no node of a later format.
+const formatWithoutBuild = 8
+
+// formatOf returns the number of the newest format that a node speaks.
+func formatOf(build *adminpb.Build) int {
+	if build == nil {
+		return formatWithoutBuild
+	}
+	return formats.Version(build.Newest).Number()
+}
+
+// problems has a sentence if only some nodes have left formatWithoutBuild. To the nodes that looks like a partition.
+func (u upgrade) problems() []string {
+	leftOut := u.nodesWhose(func(b *adminpb.Build) bool { return formatOf(b) == formatWithoutBuild })
+	if len(leftOut) == 0 || len(leftOut) == len(u.present) {
+		return nil
+	}
+	return []string{fmt.Sprintf("On %s, the build is of format %d, and cannot talk to the other nodes: "+
+		"restart each with the new build.", someNames(leftOut), formatWithoutBuild)}
+}
+
 // warnings has a sentence if an upgrade has been begun and not finished.
 func (u upgrade) warnings() []string {
 	if err := u.remaining(u.target); u.target > u.active && err != nil {

@@ -75,6 +75,7 @@ type Core struct {
 	waiting   error
 	dormant   recovery.Folder // the store, for as long as that is so
 	labeller  sched.Pool      // writes the label on behalf of a running member
+	openedAt  time.Duration
 	reopening atomic.Bool
 
 	mu sync.Mutex // orders the two phases of a bootstrap, joining, and the steps of a recovery
@@ -106,7 +107,7 @@ func Open(cfg Config) (*Core, error) {
 	}
 	c := &Core{
 		cfg: cfg, store: s, dormant: recovery.Folder{Store: s, Runtime: cfg.Runtime},
-		labeller: cfg.Runtime.Pool("label", 1),
+		labeller: cfg.Runtime.Pool("label", 1), openedAt: cfg.Runtime.Now(),
 	}
 	if s.Identity().Cluster == 0 {
 		return c, nil

@@ -37,6 +37,12 @@ func frozen(s *datadir.Store) error {
 		"run that again, or larch recover --cancel")
 }
 
+// FrozenByOperator reports whether larch recover or larch restore has frozen the node, and not a later lineage.
+func (c *Core) FrozenByOperator() bool {
+	f, isFrozen := c.store.Frozen()
+	return isFrozen && f.By == 0
+}
+
 // reopen has the caller stop the node and open its folder again. Until then the Core takes no further step.
 func (c *Core) reopen(replace *directory.Welcome) {
 	c.reopening.Store(true)
@@ -60,6 +66,7 @@ func (c *Core) Report() (*recovery.Report, error) {
 		m.describe(r)
 		return r, nil
 	}
+	r.Uptime = c.cfg.Runtime.Now() - c.openedAt
 	return r, c.dormant.Describe(r)
 }
 

@@ -22,9 +22,10 @@ const (
 
 // tenure is what decides between two processes that run as one node. It outlasts a reopening of the folder.
 type tenure struct {
-	began     time.Time
-	movedFrom string // where the folder had last run, if the process began at another address
-	reopening        // that ended the last run, if one did
+	began       time.Time
+	movedFrom   string // where the folder had last run, if the process began at another address
+	reopening          // that ended the last run, if one did
+	hasReopened bool
 }
 
 // reopening ends a run, after which the folder is opened again at once.

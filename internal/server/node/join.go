@@ -37,6 +37,12 @@ const (
 // ends. A member asks too, while it serves: that tells the cluster of a new
 // address, and tells the member if it was removed or pointed at the wrong cluster.
 func (n *node) join(ctx context.Context) error {
+	// A process that is frozen from its start has missed the end of that command, which is an error.
+	if isObeying := n.tenure.hasReopened && n.core.FrozenByOperator(); isObeying {
+		n.cfg.Logger.Info("frozen until larch recover or larch restore ends; " +
+			"if that is interrupted, run it again, or larch recover --cancel")
+		return nil
+	}
 	if why := n.core.Waiting(); why != nil {
 		n.cfg.Logger.Error("waiting", "reason", why)
 		return nil

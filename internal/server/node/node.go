@@ -48,6 +48,8 @@ const (
 	stopTimeout = 15 * time.Second
 )
 
+// node is all that runs on one opening of the data folder. A process that must open its folder again, as for larch
+// recover, stops its node and makes another. Only the tenure passes from one to the next.
 type node struct {
 	cfg      Config
 	runtime  *sched.System

@@ -41,7 +41,7 @@ func Run(ctx context.Context, cfg Config) error {
 	for startAnew := false; ctx.Err() == nil; {
 		switch err := run(ctx, cfg, tenure, startAnew); {
 		case errors.As(err, &tenure.reopening):
-			startAnew = false
+			startAnew, tenure.hasReopened = false, true
 		case errors.Is(err, datadir.ErrCorrupt) && !startAnew:
 			if err := awaitServedByOthers(ctx, cfg, err); err != nil {
 				return err

@@ -161,3 +161,22 @@ func TestAStoppingPortClosesBetweenTwoPipelines(t *testing.T) {
 		})
 	}
 }
+
+// The test over a socket must excuse a client that a busy machine has paused. This one holds the clock, and need not.
+func TestAStoppingPortAwaitsAPauseWhileItKeepsTheLastReplies(t *testing.T) {
+	began := time.Now()
+	lastInput := began.Add(DefaultTimeout)
+	for silent, wantQuit := range map[time.Duration]bool{0: false, shortPause - 1: false, shortPause: true} {
+		c := &conn{drainingSince: began, out: []byte(":1\r\n")}
+		p := &c.pipeline
+		p.timeout, p.hurried, p.now = timeout(DefaultTimeout), true, lastInput.Add(silent)
+		p.backlog = backlog{since: began, dryAt: lastInput}
+		p.silence = silence{since: lastInput, until: p.now}
+		if !c.keepsLastReplies() {
+			t.Fatal("a connection that has been busy for a whole timeout of draining is sent its replies")
+		}
+		if quit := c.silentUntil(c.expectsInputUntil()); quit != wantQuit {
+			t.Errorf("after a silence of %v, the pipeline counts as ended: %v", silent, quit)
+		}
+	}
+}

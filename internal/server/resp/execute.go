@@ -102,7 +102,7 @@ func (c *conn) prepare(t *task, v *verb, name string, args []string) (problem st
 		if err := p.command.Validate(p.key); err != nil {
 			return "ERR " + err.Error()
 		}
-		if err := c.grant.Permit(p.key, &p.command); err != nil {
+		if err := c.grant.Permit(t.lowestKey(p), &p.command); err != nil {
 			return "NOPERM " + err.Error()
 		}
 		cmd := &p.command

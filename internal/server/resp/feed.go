@@ -65,6 +65,15 @@ func (t *task) addFeedRead(read feedRead, limit int64) {
 	t.add(q.Key, q.Commands[0])
 }
 
+// lowestKey returns the first key that one of the task's parts may reach, by which a token must be judged. A read of
+// the feed begins where its cursor stands, but if it waits, its next sweep goes back to the start of the cursor's span.
+func (t *task) lowestKey(p *part) string {
+	if t.feed != nil {
+		return t.feed.cursor.Start
+	}
+	return p.key
+}
+
 // allowForWait keeps the time that a read of the feed may wait from counting against it, or against the commands behind
 // it. On a hurried connection it does not wait, or the client might time out and send a write again.
 func (p *pipeline) allowForWait(q *keyQueue) {

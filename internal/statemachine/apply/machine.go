@@ -47,14 +47,14 @@ type Env struct {
 	OnRecords func(records []command.Record, version uint64)
 }
 
-// Machine is one replica's state.
+// Machine is one replica's state: what the store has as of its last save, and the changes of the entries since.
 type Machine struct {
 	env    *Env
-	meta   statedb.Meta
-	saved  savePoint
+	meta   statedb.Meta // as of the last entry applied
+	saved  savePoint    // the last save; its index is never beyond meta.Applied
 	load   Load
 	onSave func(*Save)
-	shared *Shared
+	shared *Shared // what other workers may read
 	// background is nil unless another worker is writing a save.
 	background *BackgroundSave
 

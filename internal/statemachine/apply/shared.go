@@ -58,10 +58,12 @@ func (s *Shared) Packed(rowBytes int64) int64 {
 		s.trees.Packed(statedb.Carts, s.CartBytes())
 }
 
-// expiryGrace is for how long past its expiry a read may show a hold. The entry that expires it normally takes half as long.
+// expiryGrace is for how long past a hold's expiry a read may still show the hold. The entry that expires it normally
+// comes in half that time.
 const expiryGrace = 400 * time.Millisecond
 
-// overdue returns the time, by the range's clock, before which a read that began at a local time must show no hold to expire.
+// overdue takes the local time at which a read began, and returns a time by the range's clock. The read must not show a
+// hold that was due to expire before then.
 func (s *Shared) overdue(began time.Duration) time.Duration {
 	return began - expiryGrace - time.Duration(s.origin.Load())
 }

@@ -14,7 +14,8 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// writeAll applies an entry's requests. They are the calls if the entry was proposed here, and are otherwise decoded one at a time.
+// writeAll applies an entry's requests. If the entry was proposed here, calls has them already. Otherwise they are
+// decoded one at a time.
 func (m *Machine) writeAll(encoded *wire.Reader, calls []*command.Call) error {
 	m.forgetLastStored()
 	defer m.forgetLastStored()
@@ -96,6 +97,10 @@ func (m *Machine) owns(call *command.Call) bool {
 }
 
 // writeOnce runs a request's writes, unless another copy of it has, and then its reads.
+//
+// Two kinds of record in the dedup table keep a write from applying twice. The request's token catches the copies that
+// a router sends, and is looked up here. A stock command's id catches its caller's own repeats, which come under new
+// tokens, and is looked up in writeStock. Both are saved in one batch with the row.
 func (m *Machine) writeOnce(call *command.Call) error {
 	row, err := m.rowToWrite(call.Key)
 	if err != nil {
@@ -227,9 +232,9 @@ func (m *Machine) writeRow(key string, c *command.Command, row *rules.Row) (resu
 
 // putToken stores the answers of a request's writes under its token, if another copy of it would need them.
 func (m *Machine) putToken(call *command.Call) {
-	// The first copy of a lone stock command needs no token: if it did anything,
-	// its id says so, and if it did nothing, a later copy may as well try again.
-	// So may that of an extension, which counts from whenever it applies.
+	// The first copy of a lone stock command needs no token. If the command did anything, the record of its id says so,
+	// and if it did nothing, a later copy may as well try again. An extension leaves no record of its own, but may run
+	// again too, since its ttl counts from whenever it applies.
 	lone := len(call.Results) == 1 && !call.AnswerBinds()
 	if !lone && call.Token != (command.Token{}) {
 		m.payload = m.payload[:0]

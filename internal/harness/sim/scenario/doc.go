@@ -25,6 +25,7 @@
 //	keep-busy [until=save-installed]        write until the followers raise that event anew, and hold entries
 //	flood n1                                more writes at once than a node admits
 //	add-everywhere [repeat=N]               STOCK.ADD in every range at once
+//	visit-quiet-products count=N            leave that many idle, and write to each just as its holds lapse
 //	answers [sorted]                        wait for what was sent in the background; sorted is for a fair race
 //	split KEY [background] | split-many N   divide a range, or N times
 //	merge KEY [background]                  remove that boundary; in the background, return at the freeze
@@ -43,6 +44,7 @@
 //	  ... excuse | cancel | restored        with those flags; also new-cluster and empty-lost-keys
 //	  ... stop-before=(STEP, n1)            interrupted before it tells that node to freeze, prepare, commit or excuse
 //	  ... stall-before=(STEP, n1)           that node's disk stalls instead, with the order in hand, until unstall
+//	freeze n1...                            as a larch recover would that was then interrupted
 //	forgive                                 let the ranges contradict what the audit has seen so far
 //	rebuild n1...                           kill them, and start them on empty folders
 //
@@ -106,6 +108,7 @@
 //	superseded n1                           how often it has heard of a later copy of itself
 //	leads n1                                whether it believes that it does
 //	ready n1 | await-ready n1 [within=D]    what /readyz says
+//	needs-answer n1 n2                      whether n1 cannot recover without n2
 //	in-files n1 TEXT                        whether any file of its runs has that in it
 //	show [tail|uncommitted]                 each replica's standing
 //	converge [repaired]                     require that all are current within 60 s, with equal checksums;

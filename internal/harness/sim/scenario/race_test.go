@@ -13,6 +13,7 @@ import (
 func init() {
 	verbs["winners"] = (*story).winners
 	verbs["lineages"] = (*story).lineages
+	verbs["freeze"] = each(func(_ *story, m *cluster.Machine) { m.Freeze() })
 }
 
 // winners is answers for operators who race. It only counts the losers: whether one fails, and where, or finds nothing

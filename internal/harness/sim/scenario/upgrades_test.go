@@ -21,6 +21,7 @@ var builds = map[string]formats.Build{"old": cluster.OldBuild, "new": cluster.Ne
 
 // versionNames keep the stories true when a release adds a version.
 var versionNames = strings.NewReplacer(
+	cluster.OldBuild.String(), "format old",
 	(formats.Latest + 2).String(), "newer", (formats.Latest + 1).String(), "new", formats.Latest.String(), "old")
 
 func (s *story) install(l line) string {

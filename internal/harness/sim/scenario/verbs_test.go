@@ -85,6 +85,9 @@ var verbs = map[string]func(*story, line) string{
 		s.Require("the node is ready", l.duration("within", limit), s.machine(l, 0).Ready)
 		return ""
 	},
+	"needs-answer": func(s *story, l line) string {
+		return fmt.Sprint(s.machine(l, 0).Member().AwaitsAnswerFrom(s.machine(l, 1).ID))
+	},
 	"leads": (*story).leads,
 	"show":  (*story).show, "converge": (*story).converge,
 }

@@ -1,0 +1,23 @@
+package main
+
+// These bugs keep a cluster from settling after its faults, or have it give up a sound node.
+var _ = register([]bug{
+	{name: "old-folder-replaces-its-witness", edits: []edit{
+		{"cluster/directory/succession.go", "len(d.Disputes()) < 2", "false"},
+	}},
+	{name: "witness-cannot-publish", edits: []edit{
+		{"cluster/directory/incarnations.go", "neighbour != 0 &&", "false &&"},
+	}},
+	{name: "recovering-witness-stops-the-range", edits: []edit{
+		{"cluster/directory/incarnations.go", " && !d.cfg.AwaitsAnswerFrom(node)", ""},
+	}},
+	{name: "frozen-node-vouches-at-once", edits: []edit{
+		{"cluster/recovery/proposal.go", "r.Running || r.Frozen()", "r.Running"},
+	}},
+	{name: "recover-keeps-frozen-range", edits: []edit{
+		{"cluster/recovery/merges.go", "v.desc.IsFrozen() || ", ""},
+	}},
+	{name: "stranded-replica-keeps-the-merge", edits: []edit{
+		{"multiraft/host/absorb.go", "g.stopped.OfferCommitted(m)", ""},
+	}},
+})

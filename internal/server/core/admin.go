@@ -1,0 +1,40 @@
+package core
+
+import (
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
+)
+
+// Split divides the range that holds key, if it is led here; see host.Host.Split.
+func (m *Member) Split(key string, done func(error)) {
+	m.Directory.NewRangeID(func(child keyspace.RangeID, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		m.Host.Split(key, child, false, done)
+	})
+}
+
+// Merge removes the boundary at key, if the range that ends there is led here; see rebalancer.Rebalancer.Merge.
+func (m *Member) Merge(key string, done func(error)) { m.rebalancer.Merge(key, done) }
+
+// SetState records an operator's wish that any node be drained, removed or active again.
+func (m *Member) SetState(node keyspace.NodeID, state directory.State, done func(error)) {
+	m.SetStateIf(directory.Guard{}, node, state, done)
+}
+
+// SetStateIf is SetState under a guard.
+func (m *Member) SetStateIf(guard directory.Guard, node keyspace.NodeID, state directory.State, done func(error)) {
+	// A stale cache could show the node in that state already, and nothing would be written.
+	m.Directory.CatchUp(func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		m.Directory.UpdateNodeIf(guard, node, func(n *directory.Node) { n.State = state }, done)
+	})
+}
+
+// Leave transfers the node's leaderships, ahead of a shutdown.
+func (m *Member) Leave(done func()) { m.Host.Leave(done) }

@@ -1,0 +1,94 @@
+package core
+
+import (
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/placement"
+)
+
+// learn passes the directory's changed records on to the parts that go by them.
+func (m *Member) learn(records []command.Record) {
+	m.learnNodes()
+	m.learnHistoryWindow()
+	for _, rec := range records {
+		m.Ticker.Learn(rec)
+		if d, ok := directory.ParseRange(rec); ok {
+			m.learnRange(d)
+		}
+	}
+}
+
+func (m *Member) learnHistoryWindow() {
+	m.mu.Lock() // or an earlier reading could be stored last
+	defer m.mu.Unlock()
+	window, _ := m.Directory.HistoryWindow()
+	m.history.Store(int64(window))
+}
+
+func (m *Member) learnRange(d *keyspace.Descriptor) {
+	m.Router.Learn(d)
+	m.Host.Learn(d)
+}
+
+func (m *Member) learnNodes() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	fleet := m.Directory.Fleet()
+	if fleet == m.routed {
+		return
+	}
+	m.routed = fleet
+	var ids []keyspace.NodeID
+	for _, n := range fleet.Nodes {
+		if n.State != directory.Removed {
+			ids = append(ids, n.ID)
+		}
+	}
+	m.Router.SetNodes(ids)
+}
+
+// address is known of a removed node too, which may be the one that is waiting to hear of its removal.
+func (m *Member) address(id keyspace.NodeID) string {
+	n, _ := m.Directory.Fleet().Node(id)
+	return n.Addr
+}
+
+// Removed reports whether a node is known to have left the cluster.
+func (m *Member) Removed(id keyspace.NodeID) bool {
+	n, _ := m.Directory.Fleet().Node(id)
+	return n.State == directory.Removed
+}
+
+// vouch judges an access token that another node has accepted: Done, Unauthenticated if the token is revoked, or
+// Unavailable if this node cannot say. See command.Credential.
+func (m *Member) vouch(c command.Credential) command.Status {
+	switch {
+	case !c.Given():
+	case !m.Directory.Informed(): // first, so that a record from before is never believed
+		return command.Unavailable
+	case m.Directory.Record(c.Record).Epoch > c.Epoch:
+		return command.Unauthenticated
+	}
+	return command.Done
+}
+
+// belongs reports whether a node is in the cluster, as far as we know.
+func (m *Member) belongs(id keyspace.NodeID) bool {
+	n, known := m.Directory.Fleet().Node(id)
+	return known && n.State != directory.Removed
+}
+
+// spared reports whether this node is to refuse the snapshot of a new replica. That is so only if ranges have one
+// replica each. Among several, a learner must take its snapshot, so that it can answer the members that recover.
+func (m *Member) spared() bool {
+	fleet := m.Directory.Fleet()
+	return fleet.Replicas == 1 && placement.Spares(fleet, m.Node)
+}
+
+func (m *Member) storeOf(id keyspace.NodeID) keyspace.StoreID {
+	n, _ := m.Directory.Fleet().Node(id)
+	return n.Store
+}
+
+func (m *Member) leadsDirectory() bool { return m.Host.Leads(keyspace.DirectoryRange) }

@@ -1,0 +1,75 @@
+package core
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/network/liveness"
+)
+
+// notableSilence is longer than a neighbour's restart takes.
+const notableSilence = 3 * time.Second
+
+// logSilences returns a listener that writes one line when a neighbour stays silent, and one when it is back.
+func (m *Member) logSilences(logger *slog.Logger) func(keyspace.NodeID) {
+	var logged sync.Map
+	return func(id keyspace.NodeID) {
+		was := m.Liveness.Get(id)
+		if was.Live {
+			if _, ok := logged.LoadAndDelete(id); ok {
+				logger.Info("back in touch with a node", "peer", id)
+			}
+			return
+		}
+		m.rt.After(notableSilence, func() {
+			if is := m.Liveness.Get(id); !is.Live && is.Since == was.Since && m.belongs(id) {
+				logged.Store(id, true)
+				logger.Warn("lost touch with a node", "peer", id, "addr", m.address(id))
+			}
+		})
+	}
+}
+
+func (m *Member) report() liveness.Report {
+	state := m.Host.Health()
+	state.Rehearsed = formats.Rehearsing && m.Upgrader.Active() >= formats.Rehearsal
+	return liveness.Report{Store: m.Store, State: state, Directory: m.Directory.Version(), Load: m.rebalancer.Load()}
+}
+
+// Silent returns the neighbours that this node cannot hear, in order. They may be down, or they and this node may have
+// lost each other's addresses.
+func (m *Member) Silent() (nodes []keyspace.NodeID) {
+	for id, n := range m.Liveness.All() {
+		if (!n.Live || n.Boot == 0) && m.belongs(id) {
+			nodes = append(nodes, id)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
+// AwaitsAnswerFrom reports whether any of this node's replicas cannot recover without another node.
+func (m *Member) AwaitsAnswerFrom(node keyspace.NodeID) bool {
+	return slices.ContainsFunc(m.Host.Replicas(), func(s host.Status) bool { return slices.Contains(s.Waiting, node) })
+}
+
+// CutOff reports whether this node and the neighbours that it hears are no majority among them all.
+// Those that the cluster has given up do not count.
+func (m *Member) CutOff() bool {
+	heard := 0
+	for id, n := range m.Liveness.All() {
+		if n.Live && n.Boot != 0 && m.belongs(id) {
+			heard++
+		}
+	}
+	awaited := slices.DeleteFunc(m.Silent(), func(id keyspace.NodeID) bool {
+		n, _ := m.Directory.Fleet().Node(id)
+		return n.Gone
+	})
+	return len(awaited) > heard
+}
