@@ -143,7 +143,8 @@ func TestWaitingCommandsKeepNoMoreThanTheyHaveClaimed(t *testing.T) {
 				}
 				return true
 			}
-			c := serve(t, f, Config{Budget: memory}).dial(t)
+			// The commands must be waiting when the heap is measured, so none may run out of time.
+			c := serve(t, f, Config{Budget: memory, Timeout: time.Hour}).dial(t)
 			c.send("INCR first", "INCR stuck")
 			calls := []*command.Call{next(t, held), next(t, held)}
 			before := heap()
