@@ -91,6 +91,30 @@ func (c *Cluster) freePort() (string, error) {
 	return "", errors.New("found no free port on loopback")
 }
 
+// ClaimPorts keeps other local clusters off some consecutive free ports until release is called, and returns the first.
+// It is for a cluster that is stopped and resumed, since a cluster's own claims end with its process.
+func ClaimPorts(count int) (first int, release func(), err error) {
+	var c Cluster
+	release = func() {
+		for _, claim := range c.held {
+			claim.Close()
+		}
+		c.held = nil
+	}
+	for range portDraws {
+		first = firstFreePort + rand.IntN(lastFreePort-firstFreePort-count)
+		port := first
+		for port < first+count && c.claim(loopback(port)) && unused(loopback(port)) {
+			port++
+		}
+		if port == first+count {
+			return first, release, nil
+		}
+		release()
+	}
+	return 0, nil, errors.New("found no free ports on loopback")
+}
+
 // claim keeps other local clusters off a TCP port, even while its node is
 // down, by holding the UDP port of the same number.
 func (c *Cluster) claim(addr string) bool {

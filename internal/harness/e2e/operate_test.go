@@ -257,7 +257,14 @@ func interrupt(t *testing.T, cmd *exec.Cmd) {
 // startDev runs larch dev in a folder, and returns once its cluster is ready.
 func startDev(t *testing.T, dir string, flags ...string) (cmd *exec.Cmd, manifest clusterJSON) {
 	t.Helper()
-	os.Remove(filepath.Join(dir, "cluster.json"))
+	if isNew := os.Remove(filepath.Join(dir, "cluster.json")) != nil; isNew && !slices.Contains(flags, "--base-port") {
+		// Between two runs of larch dev, another test's cluster could otherwise take one of its ports.
+		const mostNodes, portsOfANode = 5, 3
+		first, release, err := devcluster.ClaimPorts(mostNodes * portsOfANode)
+		must(t, err)
+		t.Cleanup(release)
+		flags = append(flags, "--base-port", fmt.Sprint(first))
+	}
 	cmd = background(t, append([]string{devtest.Binary(t), "dev", "--dir", dir, "--memory", "256MiB", "--cores", "2"}, flags...)...)
 	eventually(t, func() error {
 		text, err := os.ReadFile(filepath.Join(dir, "cluster.json"))

@@ -155,7 +155,7 @@ func TestWaitingCommandsKeepNoMoreThanTheyHaveClaimed(t *testing.T) {
 				}
 			}
 			c.send("INCR last")
-			calls = append(calls, next(t, held))
+			calls = append(calls, <-held) // however long this machine takes to read the input
 			if kept := heap() - before; kept > memory.Used()+1<<20 {
 				t.Errorf("%d KiB are kept, and %d claimed", kept>>10, memory.Used()>>10)
 			}
