@@ -133,13 +133,14 @@ func (c *recoverCmd) cancel(run *recovery.Run) error {
 
 // proposalView is a recovery.Proposal, for people and for --json.
 type proposalView struct {
-	Action   string            `json:"action"` // excuse, lineage, finish or none
-	Nodes    []keyspace.NodeID `json:"nodes"`  // that are excused, that go on, or that have yet to finish
-	Ranges   int               `json:"ranges"` // whose waits end, or that are kept as they are
-	Cluster  string            `json:"new_cluster,omitempty"`
-	GivenUp  []givenUpView     `json:"given_up,omitempty"`
-	Founded  []foundedView     `json:"founded,omitempty"`
-	Obstacle string            `json:"obstacle,omitempty"`
+	Action    string            `json:"action"` // excuse, lineage, finish or none
+	Nodes     []keyspace.NodeID `json:"nodes"`  // that are excused, that go on, or that have yet to finish
+	Ranges    int               `json:"ranges"` // whose waits end, or that are kept as they are
+	Cluster   string            `json:"new_cluster,omitempty"`
+	GivenUp   []givenUpView     `json:"given_up,omitempty"`
+	Founded   []foundedView     `json:"founded,omitempty"`
+	Obstacle  string            `json:"obstacle,omitempty"`
+	MayRemain string            `json:"may_remain,omitempty"`
 
 	cluster uint64 // its id afterwards
 }
@@ -164,6 +165,9 @@ func viewOf(p *recovery.Proposal) proposalView {
 	v := proposalView{Action: "none", Nodes: []keyspace.NodeID{}, cluster: p.Cluster}
 	if p.Obstacle != nil {
 		v.Obstacle = p.Obstacle.Error()
+	}
+	if p.MayRemain != nil {
+		v.MayRemain = p.MayRemain.Error()
 	}
 	switch {
 	case len(p.Unfinished) > 0:
@@ -218,6 +222,9 @@ func (v proposalView) print(out io.Writer) {
 			nodes, plural(v.Ranges, "range"))
 	case "lineage":
 		v.printPlan(out)
+	}
+	if v.MayRemain != "" {
+		fmt.Fprintln(out, "Other ranges have no majority yet. The excuse may bring them back; if not, the next round says so.")
 	}
 	if v.Obstacle != "" {
 		fmt.Fprintf(out, "This cannot be mended now: %s.\n", v.Obstacle)

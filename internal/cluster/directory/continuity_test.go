@@ -149,6 +149,7 @@ func TestOnlyAFolderThatIsOutnumberedAndCanBeDoneWithoutIsReplaced(t *testing.T)
 		clone.cfg.Liveness.Watch(2)
 		staging.run(3 * time.Second)
 		c.run(3 * time.Second)
+		clone.movedAtOpen = true // as a clone does that has changed its address
 		if !is.oneRefusal {
 			clone.Greet(Welcome{Seed: 2, Refusal: ErrOtherHistory.Error()})
 		}

@@ -80,6 +80,10 @@ func (d *Directory) acceptReplacement(w Welcome, seed Profile) {
 // A clone at a dead node's address makes the same offer, on behalf of its own cluster. If in doubt, we wait.
 func (d *Directory) isOddOneOut(offer Welcome) bool {
 	self := d.cfg.Self
+	// A folder that has just come from another address is taken for a clone, and judged below.
+	if !d.movedAtOpen && d.remembersMoreThan(offer) {
+		return false
+	}
 	if offer.History.Present() == d.known(offer.Seed) {
 		return true // no clone runs in its original's incarnation
 	}
@@ -98,6 +102,20 @@ func (d *Directory) isOddOneOut(offer Welcome) bool {
 	})
 	ranHereSince := d.cfg.History.Omits(offer.Met[self.ID])
 	return !livesElsewhere || ranHereSince || d.movedAtOpen
+}
+
+// remembersMoreThan reports whether our folder has met a run of another node that a seed's side knows nothing of. We
+// may have confirmed writes with that run, and be all that is left of them, however many nodes have since gone back in
+// time. Clones that have run apart look the same, so only an operator may end such a history.
+//
+// The incarnations that we have met are on disk, so a restart does not change the answer.
+func (d *Directory) remembersMoreThan(offer Welcome) bool {
+	for node, met := range d.Met(d.cfg.Fence.All()) {
+		if node != d.cfg.Self.ID && met > offer.Met[node] {
+			return true
+		}
+	}
+	return offer.History.Omits(d.known(offer.Seed))
 }
 
 // doWithout welcomes an applicant in a node's place, if that node is silent and its ranges are served without it.

@@ -28,7 +28,7 @@ type Options struct {
 	NewCluster bool
 	// Clones lets NewCluster take folders that look like originals, as clones of volumes do once they have run together.
 	Clones bool
-	// EmptyLostKeys allows keys that no survivor has to begin again empty, though a node that may have them is absent.
+	// EmptyLostKeys allows keys that no survivor has to begin again empty.
 	EmptyLostKeys bool
 	// Silence is for how long no survivor may have heard a node that is given up: see directory.GiveUpAfter.
 	Silence time.Duration
@@ -37,7 +37,13 @@ type Options struct {
 // A Survey is what came of asking every node that any node knows of.
 type Survey struct {
 	Reports []*Report
-	Emptied []string // addresses at which a node answers that belongs to no cluster
+	// Unready says why each node of the cluster that answers gives no report, as when it is about to restart.
+	Unready []error
+	// Unanswered is the addresses that the operator has named, and at which no member answers. One may be that of a
+	// node which joined after the folders that answer were copied.
+	Unanswered []string
+
+	watched time.Duration // see watch
 }
 
 // A Proposal is what one round of larch recover would do. At most one of Excuses, Plan and Unfinished is set.
@@ -55,13 +61,16 @@ type Proposal struct {
 	Unfinished []keyspace.NodeID
 	// Obstacle says why some keys are not served, and will not be after this round either. It is nil if there are none.
 	Obstacle error
+	// MayRemain is what would be the Obstacle, were it not that the Excuses may remove it too.
+	MayRemain error
 
 	census *census
 	// patience is for how long what is wrong should be given to pass by itself.
 	patience time.Duration
 	// wait is for how much longer the nodes that are given up must stay silent.
-	wait   time.Duration
-	silent []keyspace.NodeID // those nodes, unless they answer
+	wait       time.Duration
+	waitReason string
+	silent     []keyspace.NodeID // the nodes that are given up, unless they answer
 }
 
 // Idle reports whether there is nothing to do, or nothing that can be done.
@@ -121,8 +130,12 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 	if p.Plan == nil && mayExcuse {
 		p.Excuses = n.excuses
 	}
-	if len(p.Excuses) > 0 && len(n.lost) == 0 {
-		// The other ranges may be waiting only for their parents, or for the directory. The next round will tell.
+	if len(p.Excuses) > 0 {
+		// The other ranges may be waiting only for their parents, or for the directory, even those that now seem lost.
+		// The next round will tell.
+		if len(n.lost) > 0 {
+			p.MayRemain = p.Obstacle
+		}
 		p.Obstacle = nil
 	}
 	return p, nil
@@ -140,7 +153,7 @@ func (s Survey) latestLineage() (current []*Report, unfinished []keyspace.NodeID
 		switch {
 		case r.Lineage == latest.Lineage && len(current) > 0 && current[len(current)-1].ID == r.ID:
 			return nil, nil, fmt.Errorf("n%d answers both at %s and at %s: stop the one that runs on a copy of its folder",
-				r.ID, current[len(current)-1].Addr, r.Addr)
+				r.ID, current[len(current)-1].AnsweredAt, r.AnsweredAt)
 		case r.Lineage == latest.Lineage:
 			current = append(current, r)
 		case r.Prepared.Lineage == latest.Lineage:
@@ -261,15 +274,19 @@ func (p *Proposal) planLineage(s Survey, o Options, drawn Head) {
 	}
 	plan := c.draft(cluster, c.nextLineage(drawn.Lineage), o)
 
-	// An absent node cannot be serving if an empty folder answers in its place, or if it answers as frozen in another
-	// lineage.
-	missing := slices.DeleteFunc(c.absent(), func(n directory.Node) bool { return slices.Contains(s.Emptied, n.Addr) })
-	silent := slices.DeleteFunc(slices.Clone(missing), func(n directory.Node) bool {
+	// A node that answers as frozen in another lineage has been given up already. An empty folder that answers in a
+	// node's place proves nothing, since that node's disk may only be waiting to be mounted.
+	silent := slices.DeleteFunc(c.absent(), func(n directory.Node) bool {
 		return slices.ContainsFunc(s.Reports, func(r *Report) bool { return r.ID == n.ID })
 	})
-	if len(silent) > 0 && !o.NewCluster {
+	switch {
+	case len(silent) > 0 && !o.NewCluster:
 		p.silent = idsOf(silent)
-		p.wait = o.Silence - c.silenceOf(p.silent)
+		p.wait = o.Silence - min(c.silenceOf(p.silent), s.watched)
+		p.waitReason = fmt.Sprintf("to see that %s stay silent", Names(p.silent))
+	case len(s.Unanswered) > 0:
+		p.wait = o.Silence - s.watched
+		p.waitReason = "to see that no member answers at " + some(s.Unanswered)
 	}
 
 	var gone []string
@@ -282,11 +299,11 @@ func (p *Proposal) planLineage(s Survey, o Options, drawn Head) {
 	case c.directory.Fleet().Replicas == 0:
 		p.Obstacle = errors.New("no node that answers has the cluster's settings: " +
 			"start one that has been a member for longer")
-	case len(gone) > 0 && len(missing) > 0 && !o.EmptyLostKeys:
-		// From behind a network partition, a range that is well looks just so.
+	case len(gone) > 0 && !o.EmptyLostKeys:
+		// From behind a network partition, or with its disks unmounted, a range that is well looks just so.
 		p.Obstacle = fmt.Errorf("no node that answers has %s, and a node that is given up cannot bring any keys back later. "+
-			"Start %s; or if those disks are gone for good, start them on empty folders or add --empty-lost-keys",
-			some(gone), Names(idsOf(missing)))
+			"Start %s with the disks mounted; or if those disks are gone for good, add --empty-lost-keys",
+			some(gone), cmp.Or(Names(idsOf(c.absent())), "the nodes that had those keys"))
 	default:
 		p.Cluster, p.Plan, p.GivenUp, p.Obstacle = cluster, plan, c.absent(), nil
 	}

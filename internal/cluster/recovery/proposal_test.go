@@ -73,12 +73,12 @@ func (f fleet) Survey() (s Survey, _ error) {
 	return s, nil
 }
 
-func (f fleet) propose(o Options, emptied ...string) (*Proposal, error) {
+func (f fleet) propose(o Options) (*Proposal, error) {
 	s, err := f.Survey()
 	if err != nil {
 		return nil, err
 	}
-	s.Emptied = emptied
+	s.watched = time.Hour
 	return propose(s, o, Head{Cluster: 99, Lineage: keyspace.NewLineage(1, 0)})
 }
 
@@ -111,7 +111,6 @@ func TestProposals(t *testing.T) {
 		present []keyspace.NodeID
 		build   func(fleet)
 		options Options
-		emptied []string
 		want    string // the beginning of the summary
 	}{
 		"a majority serves": {
@@ -181,10 +180,7 @@ func TestProposals(t *testing.T) {
 		"keys that nobody has may be behind a partition": {present: []keyspace.NodeID{1, 2},
 			build: func(f fleet) { f.serve(left) },
 			want:  `excuses []; no node that answers has keys ["m", end)`},
-		"unless empty folders answer": {present: []keyspace.NodeID{1, 2}, build: func(f fleet) { f.serve(left) },
-			emptied: []string{"n3", "n4", "n5"},
-			want:    `keeps r2; empties ["m", end) from r0 on [2 1].`},
-		"or the operator says so": {present: []keyspace.NodeID{1, 2}, build: func(f fleet) { f.serve(left) },
+		"unless the operator says so": {present: []keyspace.NodeID{1, 2}, build: func(f fleet) { f.serve(left) },
 			options: Options{EmptyLostKeys: true},
 			want:    `keeps r2; empties ["m", end)`},
 		"a node runs out of the operator's reach": {present: []keyspace.NodeID{1},
@@ -206,7 +202,7 @@ func TestProposals(t *testing.T) {
 	} {
 		f := newFleet(c.present...)
 		c.build(f)
-		if got := summarize(f.propose(c.options, c.emptied...)); !strings.HasPrefix(got, c.want) {
+		if got := summarize(f.propose(c.options)); !strings.HasPrefix(got, c.want) {
 			t.Errorf("%s:\n got %s\nwant %s", name, got, c.want)
 		}
 	}

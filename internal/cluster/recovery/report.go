@@ -18,6 +18,9 @@ type Report struct {
 	directory.Node // its ID, Addr, Zone and Store
 	directory.Past
 	Provenance datadir.Provenance
+	// AnsweredAt is where the survey found the node, and so where orders go. It is not encoded. Addr is only what the
+	// node advertises, and a copy may advertise its original's.
+	AnsweredAt string
 
 	// Running says that its replicas are. Otherwise the node is frozen, or is a copy that waits.
 	Running bool

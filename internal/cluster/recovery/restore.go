@@ -36,7 +36,7 @@ type Backup struct {
 
 // Restore fills an empty cluster, all of whose nodes must answer. If it is interrupted, it can be run again.
 func (r *Run) Restore(b Backup) error {
-	s, err := r.Cluster.Survey()
+	s, err := r.survey()
 	if err != nil {
 		return err
 	}

@@ -16,6 +16,8 @@ const (
 	electionPatience = 7 * time.Second
 	// snapshotPatience allows a member that has missed a split to be sent the child.
 	snapshotPatience = 30 * time.Second
+	// reportPatience outlasts the stop of a node that is about to open its folder again.
+	reportPatience = 30 * time.Second
 	// restartLimit is how long the nodes have to stop and open their folders again, or to apply a plan.
 	restartLimit = 5 * time.Minute
 	// maxRounds is far more than a chain of splits needs. Each round brings back at least one link of it.
@@ -48,6 +50,7 @@ type Run struct {
 	// Say tells the operator of progress.
 	Say func(string)
 
+	watch watch
 	drawn Head // the ids for a new cluster and a new lineage, so that the ones that are shown are the ones that count
 }
 
@@ -93,7 +96,7 @@ func (r *Run) Propose() (*Proposal, error) {
 			return p, nil
 		case p.wait > 0 && !said:
 			said = true
-			r.Say(fmt.Sprintf("Waiting %v more, to see that %s stay silent.", p.wait.Round(time.Second), Names(p.silent)))
+			r.Say(fmt.Sprintf("Waiting %v more, %s.", p.wait.Round(time.Second), p.waitReason))
 		}
 		if err := r.Cluster.Sleep(max(pollPeriod, min(p.wait, time.Second))); err != nil {
 			return nil, err
@@ -108,7 +111,7 @@ func (r *Run) look() (*Proposal, error) {
 			Lineage: keyspace.NewLineage(generationAt(r.Cluster.Now()), r.Cluster.Random()),
 		}
 	}
-	s, err := r.Cluster.Survey()
+	s, err := r.survey()
 	if err != nil {
 		return nil, err
 	}
@@ -214,7 +217,7 @@ func (r *Run) abandon(p *Proposal, cause error) error {
 
 // thaw thaws the nodes that have frozen since a census, and gives up the lineage that they were to begin.
 func (r *Run) thaw(c *census, lineage keyspace.Lineage) (thawed int, _ error) {
-	s, err := r.Cluster.Survey()
+	s, err := r.survey()
 	ours := slices.DeleteFunc(s.Reports, func(now *Report) bool {
 		before := c.report(now.ID)
 		return before == nil || before.Frozen() || !now.Frozen()
@@ -227,7 +230,7 @@ func (r *Run) thaw(c *census, lineage keyspace.Lineage) (thawed int, _ error) {
 
 // finish has the nodes that are prepared for a lineage enter it.
 func (r *Run) finish(lineage keyspace.Lineage) error {
-	s, err := r.Cluster.Survey()
+	s, err := r.survey()
 	if err != nil {
 		return err
 	}
@@ -268,7 +271,7 @@ func (r *Run) await(nodes []keyspace.NodeID, ready func(*Report) bool) (Survey, 
 // Cancel thaws the frozen nodes, and returns them. A node that has saved a plan is thawed only if that plan is sure
 // never to have been carried out, and can no longer be.
 func (r *Run) Cancel() (thawed []keyspace.NodeID, _ error) {
-	s, err := r.Cluster.Survey()
+	s, err := r.survey()
 	if err != nil {
 		return nil, err
 	}

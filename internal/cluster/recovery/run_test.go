@@ -46,3 +46,13 @@ func TestALaterRoundGivesUpNoNodeThatTheFirstHeard(t *testing.T) {
 		t.Errorf("the run ended with %v", err)
 	}
 }
+
+func TestARunWatchesForItselfBeforeItGivesANodeUp(t *testing.T) {
+	f := newFleet(1)
+	f.hold(1, describe(2, 1, "", "", 1, 2, 3), 1, 5)
+	cluster := &scripted{fleet: f}
+	run := Run{Cluster: cluster, Options: Options{Silence: time.Minute}, Say: func(string) {}}
+	if _, err := run.Propose(); err != nil || cluster.now.Sub(time.Time{}) < run.Silence {
+		t.Errorf("it proposed at %v (%v)", cluster.now, err)
+	}
+}

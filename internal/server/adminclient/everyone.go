@@ -60,6 +60,7 @@ func (e *everyone) Survey() (s recovery.Survey, _ error) {
 	if err := e.findCluster(); err != nil {
 		return s, err
 	}
+	s.Unanswered = slices.Clone(e.client.seeds)
 	var all sync.WaitGroup
 	asked := map[string]bool{}
 	var visit func(addr string) // with e.mu locked
@@ -70,10 +71,16 @@ func (e *everyone) Survey() (s recovery.Survey, _ error) {
 		asked[addr] = true
 		timeout := cmp.Or(e.known[addr], seedTimeout)
 		all.Go(func() {
-			report, emptied, _ := e.client.report(e.ctx, addr, timeout) // whatever the reason, the node is absent
+			report, who, err := e.client.report(e.ctx, addr, timeout)
 			e.mu.Lock()
 			defer e.mu.Unlock()
-			for _, next := range e.take(&s, addr, report, emptied) {
+			if err != nil && slices.Contains(e.clusters, who.Cluster) {
+				s.Unready = append(s.Unready, err)
+			}
+			if given, _ := seeds.Split(addr); who.Cluster != 0 {
+				s.Unanswered = slices.DeleteFunc(s.Unanswered, func(named string) bool { return named == given })
+			}
+			for _, next := range e.take(&s, addr, report) {
 				visit(next.Addr)
 			}
 		})
@@ -85,17 +92,29 @@ func (e *everyone) Survey() (s recovery.Survey, _ error) {
 	}
 	e.mu.Unlock()
 	all.Wait()
-	return s, e.ctx.Err()
+	return s, cmp.Or(e.ctx.Err(), e.checkAdvertised(s))
+}
+
+// checkAdvertised refuses copies that advertise the addresses of other processes. As a cluster of their own they
+// could not reach each other. A survey of every node finds both processes by itself.
+func (e *everyone) checkAdvertised(s recovery.Survey) error {
+	for _, r := range s.Reports {
+		if !e.onlySeeds || r.Addr == r.AnsweredAt || r.Frozen() {
+			continue
+		}
+		if there, err := e.client.Identify(e.ctx, r.Addr); err == nil && there.Store != r.Store {
+			return fmt.Errorf("n%d at %s advertises %s, where another process runs: "+
+				"start it again with an --advertise of its own", r.ID, r.AnsweredAt, r.Addr)
+		}
+	}
+	return nil
 }
 
 // take adds an address's answer to a survey, and returns the nodes to ask next. e.mu must be locked.
-func (e *everyone) take(s *recovery.Survey, addr string, report *recovery.Report, emptied bool) []directory.Node {
+func (e *everyone) take(s *recovery.Survey, addr string, report *recovery.Report) []directory.Node {
 	// Taking a slow node for a dead one is dear, but so is waiting for the dead in full at every survey.
 	if e.known[addr] = seedTimeout; report == nil {
 		e.known[addr] = rosterTimeout
-	}
-	if emptied {
-		s.Emptied = append(s.Emptied, addr)
 	}
 	if report == nil ||
 		!slices.Contains(e.clusters, report.Cluster) && !slices.Contains(e.clusters, report.Prepared.Cluster) {
@@ -149,25 +168,26 @@ func (e *everyone) findCluster() error {
 }
 
 // report asks a node for its report. That can take long, so the node must first show, within timeout, that it is there.
-// emptied says that it belongs to no cluster.
+// Who it said that it is, if it did, is returned even with an error.
 func (c *Client) report(
 	ctx context.Context, addr string, timeout time.Duration,
-) (_ *recovery.Report, emptied bool, _ error) {
+) (_ *recovery.Report, _ Identity, _ error) {
 	brief, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	who, err := c.Identify(brief, addr)
 	if err != nil {
-		return nil, false, err
+		return nil, who, err
 	}
 	reply, err := call(ctx, c, addr, reportTimeout, adminpb.AdminClient.Report, &adminpb.Empty{})
 	if err != nil {
-		return nil, who.Cluster == 0, err
+		return nil, who, err
 	}
 	report, err := recovery.DecodeReport(reply.Report)
 	if err != nil {
-		return nil, false, fmt.Errorf("%s: %w", addr, adminpb.ErrOtherFormat)
+		return nil, who, fmt.Errorf("%s: %w", addr, adminpb.ErrOtherFormat)
 	}
-	return report, false, nil
+	report.AnsweredAt = addr
+	return report, who, nil
 }
 
 func (e *everyone) Send(to []*recovery.Report, order func(*recovery.Report) recovery.Order) error {
@@ -182,7 +202,7 @@ func (e *everyone) Send(to []*recovery.Report, order func(*recovery.Report) reco
 		}
 		all.Go(func() {
 			ctx := metadata.AppendToOutgoingContext(e.ctx, adminpb.AddresseeKey, adminpb.Addressee(node.Cluster, node.ID))
-			_, failures[i] = call(ctx, e.client, node.Addr, callTimeout, m, &adminpb.RecoveryOrder{Order: o.Append(nil)})
+			_, failures[i] = call(ctx, e.client, node.AnsweredAt, callTimeout, m, &adminpb.RecoveryOrder{Order: o.Append(nil)})
 		})
 	}
 	all.Wait()

@@ -21,7 +21,8 @@ import (
 // A Core never turns a running Member into anything else. Each step that must stop or start the replicas is made
 // durable in the label, and the caller then opens the folder anew: see Config.Reopen.
 
-var errReopening = errors.New("this node is restarting")
+// ErrReopening is the answer of a node that is about to open its folder again.
+var ErrReopening = errors.New("this node is restarting")
 
 // frozen says why the folder's replicas may not run, if it is frozen.
 func frozen(s *datadir.Store) error {
@@ -73,7 +74,7 @@ func (c *Core) Report() (*recovery.Report, error) {
 func (c *Core) mayRecover() error {
 	switch {
 	case c.reopening.Load():
-		return errReopening
+		return ErrReopening
 	case c.store.Identity().Cluster == 0:
 		return ErrNotMember
 	}

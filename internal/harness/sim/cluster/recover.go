@@ -75,13 +75,14 @@ func (o *Operator) Survey() (s recovery.Survey, _ error) {
 		return err
 	})
 	for i, m := range machines {
-		if errors.Is(failures[i], core.ErrNotMember) {
-			s.Emptied = append(s.Emptied, m.Addr)
+		if errors.Is(failures[i], core.ErrReopening) {
+			s.Unready = append(s.Unready, failures[i])
 		} else if failures[i] == nil {
 			report, err := recovery.DecodeReport(reports[i].Append(nil))
 			if err != nil {
 				o.cluster.Failf("the report of %v cannot be read: %w", m, err)
 			}
+			report.AnsweredAt = m.Addr
 			s.Reports, o.reporters[report] = append(s.Reports, report), m
 		}
 	}
