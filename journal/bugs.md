@@ -28,6 +28,7 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 
 - [Ranges wait when both survivors lose power during `larch recover`](bug-survivors-lose-power-in-recover.md)
 - [In two more seeds the cluster does not settle](bug-two-seeds-do-not-settle.md)
+- [Later finds, most of them in carts and the Go client](later-finds.md)
 - [In two seeds a replica stayed recovering](bug-two-seeds-stay-recovering.md)
 
 ## Not mended, but stated

@@ -272,3 +272,13 @@ Afterwards the stranded replica's story got its three seconds back, and `fall-ba
 
 `TestAnIncrementCountsTwiceOnlyIf…` then failed on a loaded machine, with a count of 1,256 for 1,000 confirmed. Its wiretap looked for `UNKNOWN` without the leading minus, and so had counted none.
 With that mended, the same count came twice in 24 runs, each time with exactly 256 replies of `UNKNOWN`.
+
+## With format 10
+
+Of the changes before the release, the simulator's looser watchdog and operator did not land.
+
+| Test | Change |
+|---|---|
+| Scenario `old-disk-new-members` | It stalls the rebalancers, one of which took back the learner that the story adds by hand. |
+| Scenario `upgrade-leader-has-not-switched` | It sends two writes 20 ms apart, since it asks for their order. |
+| Two tests that failed on starved cores | [See their page](bug-two-tests-fail-on-starved-cores.md). |

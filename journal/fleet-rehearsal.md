@@ -1,5 +1,7 @@
 # Rehearsing the fleet on twelve machines
 
+> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](unlanded-speed-work.patch).
+
 ## The questions
 
 They were written down before the machines were borrowed. One machine cannot answer them, since its packets are

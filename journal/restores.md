@@ -1,5 +1,7 @@
 # A restore is a recovery whose ranges come from a backup
 
+> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](unlanded-speed-work.patch).
+
 **Problem.** A restore replaces every range of a running cluster, and needs ticks of a later generation. If it is interrupted, the cluster must not serve half of the
 stock as if the rest were sold out.
 

@@ -1,5 +1,7 @@
 # An aged node's tail comes from collections and bursts of expiries
 
+> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](unlanded-speed-work.patch).
+
 ## The problem
 
 Short trials held a million commands a second, and [the long run](three-times-the-rate.md) missed half of that. So we offered the shop 650,000 a second for 17 minutes,

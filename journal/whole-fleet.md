@@ -1,5 +1,7 @@
 # The whole of Larchmont, once
 
+> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](unlanded-speed-work.patch).
+
 ## The questions
 
 They were written down before the machines were borrowed. No smaller cluster holds 36 billion rows:

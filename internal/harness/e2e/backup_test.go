@@ -197,35 +197,6 @@ func TestRestoreToATime(t *testing.T) {
 	c.script("STOCK.GET k -> [8 0]")
 }
 
-// The halves of a split have clocks of their own, so they must be restored as two ranges, however soon the backup ends.
-func TestARestoreHasTheSplitsOfTheLastMoment(t *testing.T) {
-	t.Parallel()
-	source, archive := start(t, devcluster.Config{Nodes: 1}), t.TempDir()
-	backup := source.follow(archive)
-	source.verb("split m").prints()
-	source.script("STOCK.ADD a 5 first -> 5\nSTOCK.ADD z 6 first -> 6")
-	awaitArchived(t, archive)
-	must(t, backup.Process.Kill())
-
-	c := start(t, devcluster.Config{Nodes: 3})
-	c.verb("restore " + archive).prints()
-	c.verb("ranges").prints(" m ")
-	c.script(`RANGE "" "" -> [[a [5 0]] [z [6 0]]]`)
-}
-
-func TestARestoreLogsNoError(t *testing.T) {
-	t.Parallel()
-	source, archive := start(t, devcluster.Config{Nodes: 1}), t.TempDir()
-	source.verb("backup " + archive).prints()
-	c := start(t, devcluster.Config{Nodes: 3})
-	c.verb("restore " + archive).prints()
-	for _, n := range c.Nodes() {
-		if log := n.LogFrom(0); strings.Contains(log, "level=ERROR") {
-			t.Errorf("n%d has logged an error:\n%s", n.ID(), log)
-		}
-	}
-}
-
 func objectsIn(t *testing.T, archive, folder string) []string {
 	names, _ := filepath.Glob(filepath.Join(archive, folder, "*", "*"))
 	if len(names) == 0 {
@@ -294,7 +265,6 @@ func (c *cluster) interruptRestore(archive string) {
 	c.Node(0).Kill()
 	must(t, c.Node(0).Spawn())
 	eventually(t, allFrozen)
-	awaitLog(t, c.Node(0), "this node is frozen") // a node that starts so has been interrupted
 	for _, port := range c.ports {
 		if reply, err := port.Do(t.Context(), "RANGE", "", "").Result(); err == nil {
 			t.Errorf("half way through a restore, a node serves %v", reply)

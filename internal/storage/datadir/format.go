@@ -35,7 +35,12 @@ func (s *Store) RaiseFormat(to formats.Version) error {
 // CheckFormat refuses a folder that a build does not speak, and changes nothing. Open finds all else that is wrong.
 func (d Folder) CheckFormat(build formats.Build) error {
 	var saved struct{ Format int } // all that every version's label is sure to have
-	if data, _ := d.ReadFile(labelFile); json.Unmarshal(data, &saved) != nil {
+	data, _ := d.ReadFile(labelFile)
+	if json.Unmarshal(data, &saved) != nil {
+		return nil
+	}
+	var whole label
+	if json.Unmarshal(data, &whole) == nil && whole.isBlankFromBefore(build) {
 		return nil
 	}
 	if v, known := formats.Numbered(saved.Format); known {
@@ -44,8 +49,18 @@ func (d Folder) CheckFormat(build formats.Build) error {
 	return nil
 }
 
+// isBlankFromBefore reports whether the folder is too old for a build only in name. It has joined no cluster, so it
+// holds nothing to upgrade, and no finalizing would ever raise its version.
+func (l label) isBlankFromBefore(build formats.Build) bool {
+	v, known := formats.Numbered(l.Format)
+	return known && v < build.Oldest() && !l.adopted()
+}
+
 // checkLabelFormat is CheckFormat for a label that has been read, and converted if it is the Predecessor's.
 func (s *Store) checkLabelFormat() error {
+	if s.label.isBlankFromBefore(s.cfg.Build) {
+		s.label.Format = s.cfg.Build.Oldest().Number()
+	}
 	v, known := formats.Numbered(s.label.Format)
 	if !known {
 		return fmt.Errorf("its format is %d, and this build speaks only %v; run the version of Larch that wrote it",

@@ -1,0 +1,307 @@
+# Open bugs that independent reviews found in d5ea168d
+
+Each was repeated on real processes. [A patch](later-finds.patch) keeps their scripts. Only `feed-wait-escapes-prefix` is mended.
+
+## cli-empty-id-counts-each-repeat
+
+WRONG ANSWER (bad input is accepted, and a delivery counts three times)
+
+**Promises:** P180, P76, P16. This was in shop/LEADS.md, without a script.
+
+**It takes** `larch stock add KEY 5 "$ID"` with an unset variable, repeated. No fault.
+
+**What shows:** each run succeeds, and 15 are on hand. The Redis port refuses an empty id. 3 of 3; the control, with an id, has 5.
+
+**Cause:** `idArg` cannot tell an empty id from none, and the client makes one up (cmd/larch/stock.go:125). By reading, so do `stock set`, `stock del`, and `stock reserve`, whose hold is not optional.
+
+## cut-off-undo-takes-back-twice
+
+LOSS (wrong counts). P10, P113, P114.
+
+**Takes:** one `larch undo` is cut off from the cluster for 30 s, with an id window of 2s. No second run. The default window is safe. This is the untried lead of open/backup/LEADS.md.
+
+**Shows:** it exits 0 with "Reversed 40,000 keys". 1,024 keys, as many as it has in flight, were taken back twice: 400 where 500 is right.
+
+**How often:** 2 of 2. Control (the same cut, the default window): none.
+
+**Cause (by reading):** `persist` (cmd/larch/internal/bulk/import.go:241, called at undo.go:271) resends after `ErrUnknown` for a minute, each time with a fresh stamp. `mayBeRecounted` (internal/statemachine/apply/recount.go:38) ignores the undo's own event. That gap is shared with the known `woken-undo-takes-back-twice`; a fix that only fences a second run would miss this one.
+
+## cut-undo-takes-back-twice
+
+LOSS (wrong counts)
+
+**Promises:** P114, P113, P10. This was lead 4 of shop/LEADS.md.
+
+**It takes** one run of `larch undo`, whose link is cut for 49 s, with an id window of 12 s. By reading, the window must exceed the client's timeout of 10 s, and ids must be forgotten within the minute of retries. With a window of 2 s it ended safely with `STALE`.
+
+**What shows:** 1,024 of 40,000 keys are taken back twice, and it exits 0. 2 of 2. The control, with the default window, has none.
+
+**Cause:** `persist` calls `Do` again after `ErrUnknown`, each time with a fresh stamp, whatever the window (cmd/larch/internal/bulk/import.go:241). Only the id stops a second application, as in the known `woken-undo-takes-back-twice`.
+
+## ended-cart-shows-ungranted-version
+
+WRONG ANSWER (no count is wrong)
+
+**Promise:** P89. This was lead 2 of shop/LEADS.md.
+
+**It takes** a `CART.RELEASE` that races a change of the cart. No fault.
+
+**What shows:** `CART.GET` gives `[RELEASED, 2, 2, …]`, with version 2 in force, though that asked for 1,000 of a key with 10. 100 of 100 carts in each of 3 runs. The control, which awaits the change, shows version 1.
+
+**Cause:** `end` spends an undecided change as `OK` (internal/statemachine/carts/record.go:115-116).
+
+## feed-wait-escapes-prefix
+
+WRONG ANSWER (a token reads outside its prefix)
+
+**Promises:** P57, P156.
+
+**It takes** `FEED.READ cursor WAIT n` on the Redis port, with a cursor whose span begins before the token's prefix and whose sweep has come into it. The script makes one from the token's own cursor, which has only a CRC. No fault.
+
+**What shows:** a read token for `s17/` gets the event of `s16/kettle`, with its id and counts. 3 of 3. Without `WAIT` (the control) it gets `NOPERM`.
+
+**Cause:** only the first request is checked (internal/server/resp/execute.go:105), and its key is `max(Start, Key)` (internal/base/command/feed.go:126). The next poll begins at `Start`, unchecked (internal/server/resp/feed.go:93). By reading, gRPC and the Go stream check each poll.
+
+## go-changed-cart-cannot-be-sold
+
+WRONG ANSWER (a false refusal, and a missing one)
+
+**Promise:** P171.
+
+**It takes** a cart from `ReserveCart` that is changed by `CartReserve`, to which `ReserveCart`'s comment points. No fault.
+
+**What shows:** `CommitCart` with its `Hold` and exactly its lines is `MISMATCH`. `ReleaseCart` of the original `Cart` succeeds, though it leaves a line out. 2 of 2; the control, with no change, passes.
+
+**Cause:** client/cart.go:127 always commits version 1, which only an unexported comment says. Line 139 skips its check if the number of lines is as reserved.
+
+## go-commit-by-keys-sells-one
+
+LOSS (a confirmed sale takes one unit in place of all)
+
+**Promises:** P171, P53, P10.
+
+**It takes** a `CommitCart` by `Hold` and keys, without quantities, that races its cart's `ReserveCart`. No fault.
+
+**What shows:** both return nil, but one unit of five is sold and four are released: 326, 313 and 322 of 500 orders in 3 runs. The control, which awaits the reserve, has none.
+
+**Cause:** client/cart.go:124 gives a line the quantity 1 if `CartGet` found no cart, expecting a refusal. The cart arrives before the commit, which is then a valid part commit.
+
+## go-early-release-cart-bars-nothing
+
+WRONG ANSWER
+
+**Promises:** P171, P86, P17.
+
+**It takes** a `ReleaseCart` that overtakes its `ReserveCart`, and names one of its two keys. No fault.
+
+**What shows:** the release succeeds, and the hold is then granted on that key: 7 of 20 holds, in 2 of 2 runs. The others are barred. The control, with both keys, has none.
+
+**Cause:** the release is recorded only under a name drawn from the keys given (client/cart.go:236, :253), and not on the keys. The reserve may draw another name.
+
+## go-feed-read-ignores-timeout
+
+OTHER (minor)
+
+**Promise:** P42. This was in clients/LEADS.md.
+
+**It takes** `WithTimeout(300ms)`, and a `FeedRead` while its range has no majority.
+
+**What shows:** it returns after 5.0 s. 2 of 2. The control, `StockGet`, takes 0.3 s.
+
+**Cause:** `Gather` always uses `DefaultTimeout` (internal/routing/router/pages.go:195).
+
+## go-hold-with-cart-mark
+
+WRONG ANSWER (false refusals; minor)
+
+**Promises:** P76, P17, P170. The first half was in clients/LEADS.md.
+
+**It takes** a caller's hold that contains `#cart=`. No fault.
+
+**What shows:** `Reserve` grants it, and `Release` is `ErrInvalid`. A `ReserveCart` whose hold is new to its keys is `CONFLICT`. 2 of 2; the control passes.
+
+**Cause:** `isMadeUp` (client/cart.go:176) takes any such hold for a cart's name (:204, :226).
+
+## go-long-hold-sells-twice
+
+LOSS (one hold sells twice on a key)
+
+**Promises:** P16, P17, P10. It has K22's root, but K22 lists only a release that frees nothing.
+
+**It takes** a hold of over 40 bytes, such as `order-` and a UUID, used by `ReserveCart` and by a single hold's commands on one key. No fault.
+
+**What shows:** after the cart is sold, `Reserve` and `Commit` with that hold sell again: 10 units for a hold of 5. And a `Release` that came first does not bar `ReserveCart`. 2 of 2. With 36 bytes (the control) both are `CONFLICT`.
+
+**Cause:** the key knows only a digest of the hold (client/cart.go:179, :229). The client's check at :188 covers only a cart that follows a held or sold single hold.
+
+## go-reserve-cart-repeat-conflicts
+
+WRONG ANSWER (a false refusal)
+
+**Promise:** P170: "a repeat with the same hold and lines succeeds while the cart is open". This was in both LEADS.md files.
+
+**It takes** a repeat of `ReserveCart` whose ttl is `time.Until(deadline)`. No fault.
+
+**What shows:** `ErrConflict`, while the cart holds its units. The comment tells the caller to try again under another hold, which holds them twice. 3 of 3; the control, with a constant ttl, passes.
+
+**Cause:** the digest has the ttl (internal/statemachine/carts/commands.go:28), and client/cart.go does not compare the lines after `ErrConflict`.
+
+## go-reserve-cart-restamps-stale-repeat
+
+LOSS (a sale is applied twice)
+
+**Promises:** P19, P54, P10, P170.
+
+**It takes** a timely repeat of a named `ReserveCart`, whose link is cut for longer than the id window (3 s here, cut for 14 s).
+
+**What shows:** the repeat returns nil with a new cart, and its `CommitCart` sells the order again: 4 on hand where 7 is right. 3 of 3. The control, `CartReserve` under the same cut, gets `ErrStale`.
+
+**Cause:** client/cart.go:58-61 takes `ErrStale` for doubt, and sends the reserve again with a fresh stamp. By reading, its resend after `ErrUnknown` has a fresh stamp too, and the release at :67 does.
+
+## granted-cart-told-mismatch
+
+WRONG ANSWER
+
+**Promises:** P83, P82, P11. This was lead 1 of shop/LEADS.md.
+
+**It takes** a pause of 2 s of the leader of a line's range, while one connection has sent `CART.RESERVE` version 1 and another sends version 2. Each is sent once.
+
+**What shows:** version 1 gets `MISMATCH`, a definite refusal, though it was granted: `CART.SELL` version 2 sold one of its units, and two stay held. 9 and 20 of 30 carts in two rounds, none in a third; the script makes up to five rounds. The control, with no pause, passes.
+
+**Cause:** an accepted call stores no token (internal/statemachine/apply/carts.go, `writeCart`), and is handed back after 200 ms (internal/routing/cartdriver/cart.go:15). The router's copy then comes after version 2, and `repeat` knows only `Tried` and `InForce` (internal/statemachine/carts/commands.go:111-120).
+
+## grpc-errors-unlike-schema
+
+OTHER (two minor ones)
+
+**Promises:** P82, P27; P164.
+
+**It takes**, by gRPC, a cart with 200 short lines; or a `Set` of 3.5 MB. No fault.
+
+**What shows:** 134 lines are named, "and more". The `Set` gets `RESOURCE_EXHAUSTED` without `ERR`. 2 of 2; the control (100 lines, 2 MB) passes.
+
+**Causes:** `abridge` (internal/server/clientapi/errors.go), on purpose, for the size of trailers; internal/server/rpc/request.go:137.
+
+Seen once besides: gzip is refused without `grpc-accept-encoding`, as design.md suspected.
+
+## incr-waits-behind-feed-read
+
+OTHER (a late answer, and a refusal on a healthy cluster)
+
+**Promises:** P162, P42.
+
+**It takes** an `INCR` behind a `FEED.READ … WAIT 10000` of a quiet feed, on one connection, as libraries that share a connection send them. No fault.
+
+**What shows:** the `INCR` is answered after 10.0 s and not within 0.83, and then with `TRYAGAIN`. 3 of 3. With the `INCR` first (the control) both are answered at once.
+
+**Cause:** the wait is dropped only if the connection was hurried before the read began (internal/server/resp/feed.go:73). A later write waits outside the pipeline (quota.go:127), does not end the wait, and is late when its turn comes.
+
+## interrupted-recover-leaves-carts
+
+OTHER (stock stays held). P150, P53, P86.
+
+**Takes:** `larch recover` loses a cart's record, whose line is in a surviving range. It gets Ctrl-C after the nodes have taken the plan, and is run again, as the manual says.
+
+**Shows:** the first run ends with only "context canceled". The second exits 0: "There is nothing to recover". Over a minute after a cart of 20 s, 7 of 10 units are still held, `CART.GET` is null, and `CART.RELEASE` says `OK` and frees nothing. Neither run mentions carts. By reading, `verify` would report it and `verify --mend-carts` would mend it; neither was run.
+
+**How often:** 2 of 2. Control (not interrupted): nothing is held.
+
+**Cause (by reading):** `mendAfter` (cmd/larch/recover.go:94) mends only if this process carried out a round itself. Nothing durable says that a mend is owed.
+
+## kill-resends-set
+
+WRONG ANSWER: P2, P11, P25. The same cause as the known `kill-doubles-incr`; a fix of that must cover `SET` and `SET NX` too.
+
+**Takes** go-redis at its defaults, single `SET`s (no pipeline, no timeout), and `kill -9` of its node with a prompt restart.
+
+**Shows** in five kills: 70 confirmed writes of another caller undone by a resent `SET`, and 75 `SET NX` on new keys answered null although they stored their value.
+Control, the same kills with `MaxRetries: -1`: none. This fits the two registers without an order in record/LEADS.md; their record was not re-examined.
+
+**Cause** The reply dies with the node, go-redis sends the command again, and each copy gets a new token (internal/server/resp/pipeline.go:279).
+
+A new storm counted go-redis's copies. It had one register without an order: it had a resent write, and had an order once each copy counted as a write of its own.
+
+## late-token-copy-undoes-rotation
+
+WRONG ANSWER (a revoked token writes again), and LOSS (of a confirmed token). P34, P57, P13.
+
+**Takes:** a token is rotated under one name, while the first seed's write to the directory is delayed by a second or two. Staged with TLS, on links that lose large packets (P142's fault). The script's 1,000-byte prefix makes that write large.
+
+**Shows:** `revoke a; create a` both succeed, and the new token is then revoked. `create b; revoke b; create b; revoke b` all succeed, and the first token then comes back and writes a key.
+
+**How often:** both cases in 2 of 2 with TLS, and in 3 of 3 without it (by `token list`). Control (no loss): neither.
+
+**Cause (by reading):** `callAny` hedges `PutToken` to the next seed after 100 ms (internal/server/adminclient/tokens.go, `putToken`), and the request names no version, unlike `config set` and node states. The slow seed's write meets a conflict, and is judged again against the newer record (internal/cluster/directory/publish.go:112). `replaceToken` (internal/server/admin/tokens.go:84) then revokes whatever has the name, and recognises only the last revoked hash.
+
+## redis-takes-force-for-id
+
+LOSS (confirmed commands do nothing)
+
+**Promise:** P80. The known `cli-takes-force-for-id` is in other code.
+
+**It takes** `STOCK.DEL key FORCE`, or `STOCK.SET key 5 FORCE IFEQ 3`, twice on one key within the id window. No fault.
+
+**What shows:** the second delete says `OK` and leaves 10; the second stock-take says `OK` and leaves 3. 3 of 3. The control, with ids, passes. P80's words cover only the delete, where `FORCE` is the last word.
+
+**Cause:** `STOCK.DEL` is parsed by `keyAndID`, without `cutForce`, which itself looks only at the last word (internal/server/resp/verbs.go:183).
+
+## refused-load-row-shows-applied
+
+WRONG ANSWER (no count is wrong)
+
+**Promise:** P74.
+
+**It takes** a `StockLoad` whose first row, here its only one, is refused. No fault.
+
+**What shows:** `StockStatus` of that key and id is `APPLIED`, though nothing was set. 2 of 2. The control, a `StockSet`, shows `REFUSED`.
+
+**Cause:** `writeLoad` (internal/statemachine/apply/load.go) stores an outcome whose code is always `OK`, and `status` (status.go there) ignores the rows' codes behind it.
+
+## release-of-sold-line-says-ok
+
+WRONG ANSWER
+
+**Promises:** P91, P74, P17. This was in shop/LEADS.md, without a script.
+
+**It takes** `STOCK.RELEASE key name`, with the name that `STOCK.HOLDS` listed, just after that cart is sold. No fault.
+
+**What shows:** `OK`, and `STOCK.STATUS` goes from `HELD` to `RELEASED`, though the units are sold. 3 of 3. While the cart is open (the control) it is `CONFLICT`.
+
+**Cause:** internal/statemachine/apply/write.go:251 knows a line only while it holds units, and then records the release of an unknown hold. By reading, it also skips the check once the name has any record, so after such a release a line that a later version adds is "released" with `OK` and stays held.
+
+## transfer-expires-with-keys-in-reach
+
+OTHER (a refusal for a cause that did not occur; counts were not checked)
+
+**Promise:** P92: `EXPIRED` only if a key was out of reach for a minute. This was in shop/LEADS.md.
+
+**It takes** five nodes, and a pause of 66 s of both followers of the range that has the transfers' names.
+
+**What shows:** 1,536 and 2,878 transfers end `EXPIRED`, in 2 of 2 runs, though both keys took writes throughout. The control, a pause of 20 s, has none.
+
+**Cause:** the minute runs by the clock of the name's range, also while that range is itself unable to commit (internal/statemachine/carts/commands.go:138, :153).
+
+## tryagain-cart-spends-hold-name
+
+WRONG ANSWER: P30 (`TRYAGAIN` has no effect), P74. No count is wrong.
+
+**Takes** a cart named `…#hold=h`, as the Go client's `ReserveCart` names them, with one line on a range that has no disk space and another on a range that has.
+The script uses two nodes and one replica, so that only some ranges are full.
+
+**Shows** `CART.RESERVE` says `TRYAGAIN` and `CART.GET` null. Yet on the other key, `STOCK.STATUS h` says `RELEASED`, and `STOCK.RESERVE h` is `CONFLICT`.
+Control, without the cart: null, and the hold is granted.
+
+**Cause** The record withdraws its change without a trace (`Withdrawn`, in `refuse` of internal/statemachine/carts). But the line that was granted and taken back stores the hold as released
+for the id window: internal/statemachine/apply/cartholds.go:57.
+
+## verify-fails-among-merges
+
+OTHER: P37. `larch verify` fails on a sound cluster. It probably explains the slow verify of K75.
+
+**Takes** no fault: merges while it runs.
+
+**Shows** `r1475: no checksum from n2, n3` after 31 s; it passes at rest. Runs take about 1, 11, 21 or 31 s.
+It failed in the script's one run at this size (on cores shared with a storm), and once in a storm's calm. With 600 ranges and four mergers it only stalled. **The control has not been run.**
+
+**Cause**, by reading. A range is merged away before its followers' checksums are collected, so its leader waits out `verifyTimeout`, 10 s (internal/multiraft/host/verify.go:17).
+The client counts as progress only a rise in the settled ranges, which merges lower. So after 15 s it gives up (internal/server/adminclient/verify.go:57-60), with the last round's finding about a range that has gone.
