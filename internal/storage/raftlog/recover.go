@@ -95,13 +95,15 @@ func (rec *recovery) openSegments() error {
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		n, err := strconv.ParseUint(strings.TrimSuffix(name, ".log"), 10, 32)
-		if err != nil {
-			// A spare that was being made. It may share its file with a segment.
-			if err := s.cfg.FS.Remove(s.cfg.FS.PathJoin(s.cfg.Dir, name)); err != nil {
+		path := s.cfg.FS.PathJoin(s.cfg.Dir, name)
+		if path == s.sparePath() { // it was being made, and may share its file with a segment
+			if err := s.cfg.FS.Remove(path); err != nil {
 				return err
 			}
-			continue
+		}
+		n, err := strconv.ParseUint(strings.TrimSuffix(name, ".log"), 10, 32)
+		if isSegment := err == nil && path == s.path(uint32(n)); !isSegment {
+			continue // any other file is somebody else's, and is left alone
 		}
 		if len(s.files) == 0 {
 			s.first = uint32(n)
