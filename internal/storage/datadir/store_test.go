@@ -36,6 +36,7 @@ type machine struct {
 	anew    bool
 	moved   bool
 	replace *Replacement
+	hook    disk.Hook
 }
 
 func must(t *testing.T, err error) {
@@ -60,7 +61,7 @@ func newMachine(t *testing.T) *machine {
 }
 
 func (m *machine) start() (err error) {
-	fs := m.disk.Mount(nil)
+	fs := m.disk.Mount(m.hook)
 	m.Store, err = Open(Config{
 		Anchor: fs.Anchor, Moved: m.moved, Replace: m.replace,
 		FS: fs, Dir: "/data", Addr: m.addr, Marks: m.marks, Runtime: m.Spawn(0), Observer: observe.Nobody{},
