@@ -55,7 +55,7 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	if c.Rate < leastRate {
 		return fmt.Errorf("--rate must be at least %v", leastRate)
 	}
-	store, err := objects.Open(c.URL)
+	store, err := objects.Open(c.URL, c.Timeout)
 	if err != nil {
 		return err
 	}

@@ -79,7 +79,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 }
 
 func openArchive(ctx context.Context, location string) (*archive.Archive, error) {
-	store, err := objects.Open(location)
+	store, err := objects.Open(location, objects.DefaultPatience)
 	if err != nil {
 		return nil, err
 	}

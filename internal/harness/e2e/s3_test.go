@@ -13,12 +13,14 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/harness/fakes3"
 )
 
 // startBucket runs MinIO on loopback, gives the test's environment its keys, and returns the URL of a new bucket.
+// Where minio is not installed (conda-forge has it as minio-server), a bucket in memory stands in.
 func startBucket(t *testing.T) string {
 	if _, err := exec.LookPath("minio"); err != nil {
-		t.Skip("this needs minio, which conda-forge has as minio-server")
+		return fakes3.Start(t).URL
 	}
 	const user, password, region = "larch-test", "not-a-secret", "us-east-1"
 	free, err := net.Listen("tcp", "127.0.0.1:0")

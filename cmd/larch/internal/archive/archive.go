@@ -74,30 +74,51 @@ func Open(ctx context.Context, store objects.Store) (*Archive, error) {
 	return &Archive{cluster, store}, nil
 }
 
-// Create returns a cluster's archive, which it begins if the store is empty.
+// Create returns a cluster's archive, which it begins if the store is empty. Of two clusters that begin one at the same
+// time, one is refused.
 func Create(ctx context.Context, store objects.Store, cluster uint64) (*Archive, error) {
-	a, err := Open(ctx, store)
-	if err == nil && a.Cluster != cluster {
-		return nil, fmt.Errorf("%w: it is of cluster %x, so give cluster %x a folder or prefix of its own",
-			ErrForeign, a.Cluster, cluster)
-	}
-	if !errors.Is(err, fs.ErrNotExist) {
-		return a, err
-	}
+	a := &Archive{cluster, store}
+	// The listing comes first. Whatever it finds of an archive was written after the label, which is thus found too.
 	var other string
-	err = store.List(ctx, "", func(name string, _ int64) bool {
+	err := store.List(ctx, "", "", func(name string, _ int64) bool {
 		other = name
 		return false
 	})
+	if err == nil && other == "" {
+		data, _ := json.Marshal(label{format, fmt.Sprintf("%x", cluster)}) // it has nothing that could fail
+		err = store.Claim(ctx, labelName, append(data, '\n'))
+	}
 	if err != nil {
 		return nil, err
 	}
-	if other != "" {
+	if err = a.checkLabel(ctx); errors.Is(err, errGone) && other != "" {
 		return nil, fmt.Errorf("there is no backup here, but there are other files, such as %q: "+
 			"name a new or empty folder or prefix", other)
 	}
-	data, _ := json.Marshal(label{format, fmt.Sprintf("%x", cluster)}) // it has nothing that could fail
-	return &Archive{cluster, store}, store.Put(ctx, labelName, append(data, '\n'))
+	return a, err
+}
+
+var errGone = errors.New("the backup has gone: " + labelName + " is missing. " +
+	"Has its folder been moved or emptied, or its volume unmounted?")
+
+// checkLabel fails unless the store still has an archive of the cluster.
+func (a *Archive) checkLabel(ctx context.Context) error {
+	found, err := Open(ctx, a.store)
+	if errors.Is(err, fs.ErrNotExist) {
+		return errGone
+	} else if err == nil && found.Cluster != a.Cluster {
+		return fmt.Errorf("%w: it is of cluster %x, so give cluster %x a folder or prefix of its own",
+			ErrForeign, found.Cluster, a.Cluster)
+	}
+	return err
+}
+
+// put adds an object, unless the archive has gone. Without its label the object would be of no use.
+func (a *Archive) put(ctx context.Context, name string, data []byte) error {
+	if err := a.checkLabel(ctx); err != nil {
+		return err
+	}
+	return a.store.Put(ctx, name, data)
 }
 
 type hash = [sha256.Size]byte
@@ -127,7 +148,7 @@ func readFile(in *wire.Reader) (f file) {
 
 // listFiles passes over any object that is not named as a file.
 func (a *Archive) listFiles(ctx context.Context, visit func(f file, size int64)) error {
-	return a.store.List(ctx, filesFolder, func(name string, size int64) bool {
+	return a.store.List(ctx, filesFolder, "", func(name string, size int64) bool {
 		var f file
 		var sum []byte
 		_, err := fmt.Sscanf(name, fileLayout, new(byte), &sum, &f.sent.lineage, &f.sent.time)
@@ -169,7 +190,7 @@ func checksum(name string, content []byte) []byte {
 
 func (a *Archive) putRecord(ctx context.Context, name string, record []byte) error {
 	content := append(wire.Fixed(nil, a.Cluster), record...)
-	return a.store.Put(ctx, name, append(checksum(name, content), content...))
+	return a.put(ctx, name, append(checksum(name, content), content...))
 }
 
 func (a *Archive) getRecord(ctx context.Context, name string) (*wire.Reader, error) {

@@ -62,7 +62,7 @@ func TestChoosingABaseAndItsHistory(t *testing.T) {
 
 // Two backups that ran at once have written stretches that overlap, and some take more than one batch.
 func TestReplayGivesEachChangeOnce(t *testing.T) {
-	store, err := objects.Open(t.TempDir())
+	store, err := objects.Open(t.TempDir(), objects.DefaultPatience)
 	must(t, err)
 	a, err := Create(t.Context(), store, 7)
 	must(t, err)

@@ -218,7 +218,7 @@ func (c *baseCopy) copyPart(ctx context.Context, image *adminclient.Image, numbe
 	if sha256.Sum256(part.Data) != f.hash {
 		return f, errors.New("a file was damaged on its way from a node")
 	}
-	if err := c.Archive.store.Put(ctx, f.name(), part.Data); err != nil {
+	if err := c.Archive.put(ctx, f.name(), part.Data); err != nil {
 		return f, finalError{err}
 	}
 	c.sent.Add(part.Size)

@@ -64,7 +64,7 @@ func (a *Archive) catalog(ctx context.Context) (c catalog, err error) {
 }
 
 func (a *Archive) list(ctx context.Context, folder string) (entries []entry, _ error) {
-	err := a.store.List(ctx, folder, func(name string, _ int64) bool {
+	err := a.store.List(ctx, folder, "", func(name string, _ int64) bool {
 		e := entry{folder: folder}
 		_, err := fmt.Sscanf(name, folder+entryLayout, &e.lineage, &e.feed, &e.to, &e.from, &e.start, &e.wallMs)
 		if err == nil && e.name() == name {

@@ -46,6 +46,10 @@ func (s *haltingStore) Put(_ context.Context, name string, data []byte) error {
 	return nil
 }
 
+func (s *haltingStore) Claim(ctx context.Context, name string, data []byte) error {
+	return s.Put(ctx, name, data)
+}
+
 func (s *haltingStore) Get(_ context.Context, name string) ([]byte, error) {
 	defer s.enter()()
 	if data, found := s.objects[name]; found {
@@ -54,10 +58,10 @@ func (s *haltingStore) Get(_ context.Context, name string) ([]byte, error) {
 	return nil, fs.ErrNotExist
 }
 
-func (s *haltingStore) List(_ context.Context, folder string, visit func(string, int64) bool) error {
+func (s *haltingStore) List(_ context.Context, folder, after string, visit func(string, int64) bool) error {
 	defer s.enter()()
 	for _, name := range slices.Sorted(maps.Keys(s.objects)) {
-		if strings.HasPrefix(name, folder) && !visit(name, int64(len(s.objects[name]))) {
+		if strings.HasPrefix(name, folder) && name > after && !visit(name, int64(len(s.objects[name]))) {
 			break
 		}
 	}
@@ -124,7 +128,8 @@ func TestPruningSpoilsNoBackupOrRestoreThatRunsBesideIt(t *testing.T) {
 	for seed := range uint64(60) {
 		synctest.Test(t, func(t *testing.T) {
 			store := &haltingStore{objects: map[string][]byte{}, random: rand.New(rand.NewPCG(seed, 0))}
-			a := &Archive{7, store}
+			a, err := Create(t.Context(), store, 7)
+			must(t, err)
 			var operators sync.WaitGroup
 			for operator := range 4 {
 				operators.Go(func() {
@@ -141,7 +146,7 @@ func TestPruningSpoilsNoBackupOrRestoreThatRunsBesideIt(t *testing.T) {
 				})
 			}
 			operators.Wait()
-			_, err := a.Prune(t.Context(), 0)
+			_, err = a.Prune(t.Context(), 0)
 			must(t, err)
 			if readOldest(t, a); t.Failed() {
 				t.Fatalf("seed %d", seed)
@@ -153,8 +158,10 @@ func TestPruningSpoilsNoBackupOrRestoreThatRunsBesideIt(t *testing.T) {
 func TestPruningKeepsJustWhatItsPeriodNeeds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const day = 24 * time.Hour
-		store := &haltingStore{objects: map[string][]byte{filesFolder + "/notes.txt": nil}}
-		a := &Archive{7, store}
+		store := &haltingStore{objects: map[string][]byte{}}
+		a, err := Create(t.Context(), store, 7)
+		must(t, err)
+		store.objects[filesFolder+"/notes.txt"] = nil
 		for night := range 6 {
 			time.Sleep(day)
 			must(t, takeBase(t, a, "lasting", fmt.Sprint(night)))
@@ -163,7 +170,8 @@ func TestPruningKeepsJustWhatItsPeriodNeeds(t *testing.T) {
 			t.Helper()
 			_, err := a.Prune(t.Context(), keep)
 			// Each night has a manifest, a stretch and a file of its own.
-			if must(t, err); len(store.objects) != 3*nights+2 {
+			// The rest are the label, the lasting file and the notes.
+			if must(t, err); len(store.objects) != 3*nights+3 {
 				t.Errorf("%v should leave %d nights, and left %q", keep, nights, slices.Sorted(maps.Keys(store.objects)))
 			}
 		}
@@ -173,7 +181,7 @@ func TestPruningKeepsJustWhatItsPeriodNeeds(t *testing.T) {
 
 		bases, _ := a.list(t.Context(), basesFolder)
 		pieces, _ := a.readManifest(t.Context(), bases[1])
-		_, err := a.pin(t.Context(), bases[1], pieces, bases[1]) // by a restore that is killed
+		_, err = a.pin(t.Context(), bases[1], pieces, bases[1]) // by a restore that is killed
 		must(t, err)
 		expectNights(0, 2)
 		time.Sleep(pinLife)

@@ -14,7 +14,7 @@ import (
 // The cluster was down from 25 to 1025 by the wall clock, while logical time stood at 25. The stretch that ends at 20
 // was sealed afterwards, so its name dates it after the outage.
 func TestATimeInAnOutageHasTheLastWritesBeforeIt(t *testing.T) {
-	store, err := objects.Open(t.TempDir())
+	store, err := objects.Open(t.TempDir(), objects.DefaultPatience)
 	must(t, err)
 	a, err := Create(t.Context(), store, 7)
 	must(t, err)

@@ -53,7 +53,7 @@ func (w *stretchWriter) add(ctx context.Context, reached position, changes []byt
 	data := w.endBatch(nil)
 	f := file{sha256.Sum256(data), reached}
 	w.earlier = append(w.earlier, f)
-	return w.archive.store.Put(ctx, f.name(), data)
+	return w.archive.put(ctx, f.name(), data)
 }
 
 func (w *stretchWriter) endBatch(b []byte) []byte {

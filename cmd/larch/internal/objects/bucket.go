@@ -8,26 +8,23 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// objectTimeout bounds the transfer of one object, which has a few megabytes, with the library's retries.
-const objectTimeout = 5 * time.Minute
-
-// bucket is a Store beneath a prefix of an S3 bucket.
+// bucket is the medium beneath a prefix of an S3 bucket.
 type bucket struct {
 	client       *minio.Client
 	name, prefix string
 }
 
 // openBucket guesses no host, and asks no machine's metadata service. The operator names an endpoint or a region.
-func openBucket(u *url.URL) (Store, error) {
+func openBucket(u *url.URL) (medium, error) {
 	query := u.Query()
 	for option := range query {
 		if option != "endpoint" && option != "region" {
@@ -46,6 +43,10 @@ func openBucket(u *url.URL) (Store, error) {
 	if err != nil || server.Host == "" || server.Scheme != "http" && server.Scheme != "https" {
 		return nil, errors.New("write the S3 endpoint as https://HOST[:PORT]")
 	}
+	if strings.Trim(server.Path, "/") != "" || server.RawQuery != "" || server.User != nil {
+		return nil, errors.New("write the S3 endpoint as https://HOST[:PORT], with nothing after that: " +
+			"the bucket and the prefix belong in s3://BUCKET/PREFIX")
+	}
 	keys := credentials.NewChainCredentials([]credentials.Provider{
 		&credentials.EnvAWS{}, &credentials.FileAWSCredentials{},
 	})
@@ -54,6 +55,7 @@ func openBucket(u *url.URL) (Store, error) {
 	}
 	client, err := minio.New(server.Host, &minio.Options{
 		Creds: keys, Secure: server.Scheme == "https", Region: cmp.Or(region, "us-east-1"),
+		MaxRetries: 1, // which is one attempt: the library would retry only what fails before a reply's body
 	})
 	return &bucket{client, u.Host, asPrefix(u.Path)}, err
 }
@@ -61,51 +63,73 @@ func openBucket(u *url.URL) (Store, error) {
 // asPrefix returns what the names of the objects beneath a folder begin with.
 func asPrefix(folder string) string { return strings.TrimPrefix(strings.Trim(folder, "/")+"/", "/") }
 
-func (b *bucket) Put(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
-	defer cancel()
-	options := minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true, DisableContentSha256: true}
-	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
-	return b.explain(name, err)
+func (b *bucket) put(ctx context.Context, name string, data []byte, progress func()) error {
+	return b.upload(ctx, name, data, minio.PutObjectOptions{Progress: &meter{progress: progress}})
 }
 
-func (b *bucket) Get(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
-	defer cancel()
+func (b *bucket) upload(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
+	options.SendContentMd5, options.DisableMultipart, options.DisableContentSha256 = true, true, true
+	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+	return err
+}
+
+func (b *bucket) claim(ctx context.Context, name string, data []byte) error {
+	var ifAbsent minio.PutObjectOptions
+	ifAbsent.SetMatchETagExcept("*")
+	switch err := b.upload(ctx, name, data, ifAbsent); minio.ToErrorResponse(err).StatusCode {
+	case http.StatusPreconditionFailed:
+		return nil
+	case http.StatusNotImplemented: // the last writer then wins, which the others see when they next read the object
+		return b.upload(ctx, name, data, minio.PutObjectOptions{})
+	default:
+		return err
+	}
+}
+
+func (b *bucket) get(ctx context.Context, name string, progress func()) ([]byte, error) {
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
-	if err != nil {
-		return nil, b.explain(name, err)
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return nil, fs.ErrNotExist
+	} else if err != nil {
+		return nil, err
 	}
 	defer body.Close()
-	data, err := io.ReadAll(body)
-	return data, b.explain(name, err)
+	return io.ReadAll(io.TeeReader(body, &meter{progress: progress}))
 }
 
-func (b *bucket) List(ctx context.Context, folder string, visit func(name string, size int64) bool) error {
+func (b *bucket) list(ctx context.Context, folder, after string, _ func(), visit visitor) error {
 	options := minio.ListObjectsOptions{Prefix: b.prefix + asPrefix(folder), Recursive: true}
+	if after != "" {
+		options.StartAfter = b.prefix + after
+	}
 	for object := range b.client.ListObjectsIter(ctx, b.name, options) {
 		if strings.HasSuffix(object.Key, "/") { // a console makes these to show empty folders
 			continue
 		}
 		if object.Err != nil || !visit(strings.TrimPrefix(object.Key, b.prefix), object.Size) {
-			return b.explain(folder, object.Err)
+			return object.Err
 		}
 	}
 	return ctx.Err()
 }
 
-func (b *bucket) Delete(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, objectTimeout)
-	defer cancel()
-	return b.explain(name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
+func (b *bucket) delete(ctx context.Context, name string) error {
+	return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
 }
 
-func (b *bucket) explain(name string, err error) error {
-	if err == nil {
-		return nil
+// mayPass is false only if the server has understood a whole request, and refused it.
+func (b *bucket) mayPass(err error) bool {
+	var reply minio.ErrorResponse
+	if !errors.As(err, &reply) {
+		return true
 	}
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		err = fs.ErrNotExist
+	switch reply.Code {
+	case "RequestTimeout", "IncompleteBody", "BadDigest", "ConditionalRequestConflict", "OperationAborted",
+		"Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled", "ExpiredToken":
+		return true
 	}
-	return fmt.Errorf("s3://%s/%s: %w", b.name, b.prefix+name, err)
+	isBusy := reply.StatusCode == http.StatusRequestTimeout || reply.StatusCode == http.StatusTooManyRequests
+	return isBusy || reply.StatusCode >= http.StatusInternalServerError
 }
+
+func (b *bucket) locate(name string) string { return "s3://" + b.name + "/" + b.prefix + name }
