@@ -6,6 +6,7 @@
 //   - shoppers draws the carts that sim and chaos send.
 //   - redisconn connects bench and chaos to the Redis port.
 //   - translate puts commands into the form of the public APIs, for bench and chaos.
+//   - fakes3 is a bucket in memory, whose replies can be cut or stalled.
 //   - knownissue marks the tests of open bugs as expected to fail.
 //   - layers tests that imports run downwards.
 //
