@@ -45,3 +45,17 @@ func TestDamageToOneOfTwoBases(t *testing.T) {
 	c.verb("restore " + archive).prints("Restored")
 	c.script("STOCK.GET k -> [7 0]")
 }
+
+func TestABackupSendsARottenFileAgain(t *testing.T) {
+	t.Parallel()
+	source, archive := start(t, devcluster.Config{Nodes: 1}), t.TempDir()
+	source.script("STOCK.ADD k 5 first -> 5")
+	source.verb("backup " + archive).prints()
+	for _, name := range objectsIn(t, archive, "files") {
+		info, err := os.Stat(name)
+		must(t, err)
+		must(t, os.WriteFile(name, make([]byte, info.Size()), 0o600))
+	}
+	source.verb("backup --keep latest " + archive).prints()
+	source.verb("restore --dry-run " + archive).prints("It covers")
+}

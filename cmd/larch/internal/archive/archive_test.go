@@ -60,6 +60,16 @@ func TestChoosingABaseAndItsHistory(t *testing.T) {
 	}
 }
 
+func TestABaseWithoutItsHistoryNamesATimeThatWorks(t *testing.T) {
+	c := catalog{[]entry{between(10, 10, 15), between(10, 50, 55)}, []entry{between(10, 10, 20)}}
+	named := time.UnixMilli(20).UTC()
+	if _, _, err := c.choose(time.Time{}); !strings.Contains(fmt.Sprint(err), "--to "+named.Format(TimeLayout)) {
+		t.Errorf("got %v", err)
+	}
+	_, _, err := c.choose(named)
+	must(t, err)
+}
+
 // Two backups that ran at once have written stretches that overlap, and some take more than one batch.
 func TestReplayGivesEachChangeOnce(t *testing.T) {
 	store, err := objects.Open(t.TempDir(), objects.DefaultPatience)

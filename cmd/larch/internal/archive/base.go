@@ -207,8 +207,11 @@ func (c *baseCopy) copyPart(ctx context.Context, image *adminclient.Image, numbe
 	}
 	copy(f.hash[:], part.Sha256)
 	if stored, found := c.reusable[contents{f.hash, part.Size}]; found {
-		c.reused.Add(part.Size)
-		return stored, nil
+		// A file that has rotted, or has gone to cold storage, keeps its name and size. Only reading it tells.
+		if _, err := c.Archive.getFile(ctx, stored); err == nil {
+			c.reused.Add(part.Size)
+			return stored, nil
+		}
 	}
 	if mayHaveIt {
 		if part, err = c.readPart(ctx, image, number, false); err != nil {

@@ -158,7 +158,7 @@ func (c catalog) choose(to time.Time) (entry, []entry, error) {
 		}
 		chain, err := c.history(base)
 		if err != nil {
-			return base, nil, err
+			return base, nil, c.suggestEarlierTime(base, err)
 		}
 		if to.IsZero() {
 			return base, chain, c.checkEnd(last(chain))
@@ -176,6 +176,17 @@ func (c catalog) choose(to time.Time) (entry, []entry, error) {
 	const shown = 10
 	covered = covered[max(0, len(covered)-shown):]
 	return entry{}, nil, fmt.Errorf("%w; it has %s", ErrNotCovered, strings.Join(covered, ", "))
+}
+
+// suggestEarlierTime adds to a base's failure the latest time that the bases before it can restore, if there is one.
+func (c catalog) suggestEarlierTime(failed entry, err error) error {
+	for _, p := range slices.Backward(c.periods()) {
+		if p.From.Before(failed.wall()) {
+			latest := time.UnixMilli(min(p.To.UnixMilli(), failed.wallMs-1)).UTC()
+			return fmt.Errorf("%w; --to %s can restore an earlier time", err, latest.Format(TimeLayout))
+		}
+	}
+	return err
 }
 
 // checkEnd fails if a chain ends with a stretch only because the next has been lost.
