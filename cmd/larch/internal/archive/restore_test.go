@@ -8,6 +8,7 @@ import (
 	"github.com/larchkv/larch/cmd/larch/internal/objects"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
@@ -51,4 +52,26 @@ func TestAnOutageIsNotCoveredUntilTheHistoryHasPassedIt(t *testing.T) {
 	c.stretches = append(c.stretches, next)
 	_, _, err := c.choose(inOutage)
 	must(t, err)
+}
+
+// Nodes that returned early from an outage gave a late write a lower logical time than a write from before it.
+func TestATimeBeforeAnOutageHasEveryEarlierWrite(t *testing.T) {
+	store, err := objects.Open(t.TempDir(), objects.DefaultPatience)
+	must(t, err)
+	a, err := Create(t.Context(), store, 7)
+	must(t, err)
+	w, stretch := stretchWriter{archive: a}, between(10, 10, 30)
+	for key, c := range map[string]struct{ at, wallMs int64 }{"busy": {24, 24}, "quiet": {15, 1015}} {
+		value := wire.Int(wire.Int(append(wire.Bytes(nil, ""), byte(command.NoEvent)), c.wallMs), int64(0))
+		change := adminpb.AppendChange(nil, command.Item{Key: key, N: c.at, Value: string(value)})
+		must(t, w.add(t.Context(), stretch.begins(), change))
+	}
+	stretch.wallMs += 1000
+	must(t, w.seal(t.Context(), stretch, nil))
+	m, c := &Moment{archive: a}, catalog{[]entry{between(10, 10, 12)}, []entry{stretch}}
+	_, err = m.stopAt(t.Context(), time.UnixMilli(25), c, c.bases[0], c.stretches)
+	if must(t, err); m.logical < 24 {
+		err = errors.New("a restore to the wall time 25 lacks the write that was made at 24")
+	}
+	knownissue.Expect(t, "restore-to-stops-too-early", err)
 }
