@@ -8,4 +8,4 @@ The ranges that the plan kept still list n2, and wait for its answer.
 **Cause.** Traced only in part. A second `larch recover` proposes to give up n2 again, and the simulator's operator declines, since it confirms only plans that risk nothing.
 We have not seen that confirming ends the wait, nor asked whether that plan warns of a loss that cannot happen.
 
-**Test.** `TestSeedsThatDoNotSettle`, which is expected to fail. It rests on the seed, and should become a scenario.
+**Test.** None yet. The seeds were of code that did not land, so it needs a scenario.

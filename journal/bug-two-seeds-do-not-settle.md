@@ -6,4 +6,4 @@
 
 **Cause.** Not traced. The replica that is named need not be the one at fault.
 
-**Test.** `TestSeedsThatDoNotSettle`, which is expected to fail.
+**Test.** None yet. The seeds were of code that did not land, so it needs a scenario.

@@ -410,3 +410,21 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A suspended import that woke after another run had finished undid sales](bug-woken-import-undoes-sales.md)
 - [A delivery that was refused for the wrong type, or for overflow, applied when a late copy came](bug-wrongtype-forgotten.md)
 - [A zone that fails while a replica moves within it stops that range](bug-zone-lost-during-move.md)
+
+## Mended since d5ea168d
+
+- [A backup reused a file that had rotted, and could not be restored](bug-backup-trusts-rotten-file.md)
+- [Two clusters claimed one prefix](bug-backup-two-clusters-one-prefix.md)
+- [A folder that had joined no cluster was too old for the next build](bug-blank-folder-too-old.md)
+- [A backup followed into a folder that had gone](bug-follow-outlives-its-archive.md)
+- [With the survivors frozen, `recover` gave up a node that was only restarting](bug-frozen-survivor-vouches-at-once.md)
+- [The remedy for damaged history named no time](bug-history-remedy-names-no-time.md)
+- [A kill made a node forget that its log was damaged](bug-kill-forgets-damaged-log.md)
+- [`recover` kept a frozen range that a merge had already absorbed](bug-recover-keeps-absorbed-range.md)
+- [One broken body ended a restore](bug-s3-cut-body-ends-restore.md)
+- [One stalled listing held a backup](bug-s3-listing-hangs-backup.md)
+- [A start deleted an operator's files in the log's folder](bug-start-deletes-files-in-log.md)
+- [A stranded replica kept the only live copy of its merge to itself](bug-stranded-replica-keeps-merge.md)
+- [Two tests failed on starved cores](bug-two-tests-fail-on-starved-cores.md)
+
+The patches named `unlanded-*-fixes` have further fixes, which have yet to be reviewed and to pass CI.
