@@ -54,18 +54,18 @@ func (c *undoCmd) Run(ctx context.Context) error {
 		return err
 	}
 
-	plan, earlier := undo.Plan()
-	view := viewOfUndo(undo.PastImport, plan, earlier)
+	view := viewOfUndo(undo.PastImport, undo.Plan())
 	if c.DryRun {
 		return c.print(view, func() { view.printPlan(stdout) })
 	}
 	if view.printPlan(os.Stderr); !c.Yes && !confirmWord(ctx, "undo") {
 		return errors.New("not confirmed, so nothing changed; --yes confirms without asking")
 	}
-	if plan, earlier, err = undo.Apply(ctx); err != nil {
+	outcome, err := undo.Apply(ctx)
+	if err != nil {
 		return fmt.Errorf("%w; run larch undo --id %s to go on", err, undo.ID)
 	}
-	view = viewOfUndo(undo.PastImport, plan, earlier)
+	view = viewOfUndo(undo.PastImport, outcome)
 	return c.print(view, func() { view.printOutcome(stdout, "Reversed") })
 }
 
@@ -142,12 +142,14 @@ type undoView struct {
 	Short    []bulk.Reversal `json:"short"`
 }
 
-func viewOfUndo(past bulk.PastImport, plan []bulk.Reversal, earlier int) undoView {
+func viewOfUndo(past bulk.PastImport, plan []bulk.Reversal) undoView {
 	const shownChanges = 20
 	none := []bulk.Reversal{}
-	v := undoView{PastImport: past, Earlier: earlier, Changes: none, Skipped: none, Short: none}
+	v := undoView{PastImport: past, Changes: none, Skipped: none, Short: none}
 	for _, r := range plan {
-		if r.Skipped != "" {
+		if r.Earlier {
+			v.Earlier++
+		} else if r.Skipped != "" {
 			v.Skipped = append(v.Skipped, r)
 		} else if v.Reversed++; v.Reversed <= shownChanges {
 			v.Changes = append(v.Changes, r)

@@ -28,7 +28,7 @@ func beginUndo(t *testing.T, s shop, id string) *Undo {
 
 func undoImport(t *testing.T, s shop, id string) {
 	t.Helper()
-	_, _, err := beginUndo(t, s, id).Apply(t.Context())
+	_, err := beginUndo(t, s, id).Apply(t.Context())
 	s.must(err)
 }
 
@@ -158,7 +158,7 @@ func TestUndoLeavesWhatIsCountedAfterItsPlan(t *testing.T) {
 	s.importAll(take(t, "bad", "a,50\nb,50\nc,50\nd,50\ne,50\nf,50\n"), false)
 	undo := beginUndo(t, s, "bad")
 	s.must(undo.CatchUp(t.Context()))
-	plan, _ := undo.Plan()
+	plan := undo.Plan()
 	for _, op := range []client.Op{
 		client.StockSet("a", 70, "x"), client.StockDelete("b", "x"), client.StockAdd("c", 2, "x"),
 	} {
@@ -198,4 +198,32 @@ func TestAnAbandonedImportBarsAnUndoOnlyIfItHasLoadedSince(t *testing.T) {
 	s.must((&importer{cluster: s.Client, source: abandoned, record: rec, answered: map[int][]stretch{}}).send(0, false))
 	undoImport(t, s, "bad again")
 	wantRows(t, s, "a,1\nb,50\n")
+}
+
+func TestUndoReportsWhatHappenedAndNotItsPlan(t *testing.T) {
+	t.Parallel()
+	s := openShop(t)
+	s.importAll(take(t, "first", "delivered,0\nsold,0\n"), false)
+	s.importAll(take(t, "bad", "delivered,100\nsold,100\n"), false)
+	add := func(key string, units int64) {
+		_, err := s.Do(t.Context(), client.StockAdd(key, units, ""))
+		s.must(err)
+	}
+	add("delivered", -3)
+	undo := beginUndo(t, s, "bad")
+	s.must(undo.CatchUp(t.Context()))
+	plan := undo.Plan()
+	add("delivered", 10)
+	add("sold", -3)
+	s.must(undo.carryOut(t.Context(), plan))
+	want := []Reversal{{Key: "delivered", Delta: -100, Count: 7}, {Key: "sold", Delta: -100, Count: -3, Short: true}}
+	if !slices.Equal(plan, want) {
+		t.Errorf("the outcome is %+v", plan)
+	}
+
+	// The first run may have been killed before it could say so.
+	want[0].Earlier, want[1].Earlier = true, true
+	if again, err := beginUndo(t, s, "bad").Apply(t.Context()); !slices.Equal(again, want) {
+		t.Errorf("a second run gave %+v, %v", again, err)
+	}
 }
