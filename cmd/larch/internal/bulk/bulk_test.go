@@ -144,6 +144,7 @@ func TestRowsAreSortedAndRepeatsFound(t *testing.T) {
 type shop struct {
 	*testing.T
 	*client.Client
+	addrs []string
 }
 
 const idWindow = 4 * time.Second
@@ -158,7 +159,7 @@ func dialShop(t *testing.T, cluster *devcluster.Cluster) shop {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { c.Close() })
-	return shop{t, c}
+	return shop{t, c, cluster.Addrs()}
 }
 
 func (s shop) must(err error) {

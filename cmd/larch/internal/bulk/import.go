@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/larchkv/larch/client"
 )
@@ -18,10 +17,7 @@ const (
 	// claimBlocks are entered in the record of progress at a time.
 	claimBlocks = 64
 	// maxListed bounds an Outcome's Problems.
-	maxListed  = 20
-	retryDelay = 50 * time.Millisecond
-	// maxRetryTime is how long a load is retried.
-	maxRetryTime = time.Minute
+	maxListed = 20
 )
 
 // Options adjust an import.
@@ -116,7 +112,10 @@ func (m *importer) recall() error {
 func (m *importer) run(ctx context.Context) error {
 	rec := m.record
 	if rec.unsent {
-		rec.Origin = newOrigin(ctx, m.cluster, m.source)
+		var err error
+		if rec.Origin, err = newOrigin(ctx, m.cluster, m.source); err != nil {
+			return err
+		}
 	}
 	rec.noteActivity(ctx)
 	// From here on, whoever runs the import goes on with this stock-take. And an
@@ -235,16 +234,6 @@ func (m *importer) load(rows []row) (client.Result, error) {
 		err = fmt.Errorf("the cluster took %d of %d rows", res.N, len(rows))
 	}
 	return res, err
-}
-
-// persist repeats a command that has an id, until it is answered or maxRetryTime has passed.
-func persist(ctx context.Context, cluster *client.Client, op client.Op) (client.Result, error) {
-	for began := time.Now(); ; time.Sleep(retryDelay) {
-		res, err := cluster.Do(ctx, op)
-		if !retryable(err) || time.Since(began) > maxRetryTime {
-			return res, err
-		}
-	}
 }
 
 // appendProblems adds the rows that a load refused or left short. The load began at a place in a block.

@@ -22,7 +22,7 @@ type origin struct {
 	First []byte    `json:"first"` // of its keys
 	Last  []byte    `json:"last"`
 	// Cursor is a place in the feed of those keys that precedes all of the import's events. Whoever reads on from it
-	// gets every one, or is told that the history is incomplete. It is empty if the feed could not be started.
+	// gets every one, or is told that the history is incomplete. An earlier build's record may have none.
 	Cursor string `json:"cursor,omitempty"`
 }
 
@@ -40,15 +40,18 @@ func (o *origin) compare(other *origin) int {
 	return cmp.Compare(ours.From, theirs.From)
 }
 
-// newOrigin describes an import that is about to begin. An import needs no history, so this cannot fail.
-func newOrigin(ctx context.Context, cluster *client.Client, s *Source) *origin {
+// newOrigin describes an import that is about to begin. If it fails, the import must not begin, since nothing
+// could undo it.
+func newOrigin(ctx context.Context, cluster feedStarter, s *Source) (_ *origin, err error) {
 	first, last := s.blocks[0].first, s.blocks[0].last
 	for _, b := range s.blocks {
 		first, last = min(first, b.first), max(last, b.last)
 	}
 	o := &origin{File: s.File, Name: s.ID, Began: time.Now().UTC(), Rows: s.Rows, First: []byte(first), Last: []byte(last)}
-	o.Cursor, _ = cluster.FeedStart(ctx, o.span().Start, o.span().End)
-	return o
+	if o.Cursor, err = startFeed(ctx, cluster, o.span()); err != nil {
+		return nil, fmt.Errorf("noting the import's place in the history, for an undo: %w", err)
+	}
+	return o, nil
 }
 
 // An activity is the latest time at which an import is known to have been running. It is a time of the feed, since

@@ -228,7 +228,3 @@ func overtakenBy(value []byte) error {
 	}
 	return errors.New("another import of the same file is running")
 }
-
-func retryable(err error) bool {
-	return errors.Is(err, client.ErrTryAgain) || errors.Is(err, client.ErrUnknown)
-}

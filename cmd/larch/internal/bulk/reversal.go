@@ -85,8 +85,8 @@ func (u *Undo) confirmers() (confirmers []PastImport) {
 		standing := other.record.standing()
 		changed, hasEvents := u.changedRows[standing.Import]
 		// Every load that sets or confirms a count has an event, though not always among the keys that we read.
-		mayHaveLoaded := hasEvents || other.record.Origin.span().Start < u.Cursor.Start
-		ranSince := standing.follows(began, u.Began) || other.record.mayBeRunning() && mayHaveLoaded
+		mayRunUnseen := other.record.mayBeRunning() && other.record.Origin.span().Start < u.Cursor.Start
+		ranSince := hasEvents || mayRunUnseen || standing.follows(began, u.Began)
 		if ranSince && changed < other.Rows {
 			other.ID = standing.Import
 			confirmers = append(confirmers, other)

@@ -54,7 +54,8 @@ func NewUndo(all []PastImport, chosen int) (*Undo, error) {
 	}
 	u.noteImports(all)
 	for _, other := range u.others {
-		if !other.Finished { // the only event of one of its loads may be at a key before ours
+		// If its record cannot say when it last ran, its events must. A load's only one may be at a key before ours.
+		if standing := other.record.standing(); !other.Finished || standing.Import != "" && standing.Time == 0 {
 			u.Cursor.Start = min(u.Cursor.Start, other.record.Origin.span().Start)
 		}
 	}
@@ -75,29 +76,33 @@ func (u *Undo) CatchUp(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	all, err := PastImports(ctx, u.record.cluster)
+	all, err := retry(ctx, func() ([]PastImport, error) { return PastImports(ctx, u.record.cluster) })
 	u.noteImports(all)
 	return err
 }
 
 func (u *Undo) readFeed(ctx context.Context) error {
-	cluster := u.record.cluster
-	started, err := cluster.FeedStart(ctx, u.Cursor.Start, u.Cursor.End)
+	started, err := startFeed(ctx, u.record.cluster, u.Cursor.Span)
 	if err != nil {
 		return err
 	}
 	now, err := command.ParseCursor(started)
 	for err == nil && (u.Cursor.From < now.From || u.Cursor.Lineage != now.Lineage) {
-		next, events, failure := cluster.FeedRead(ctx, u.Cursor.String(), feedEvents, 100*time.Millisecond)
-		if failure != nil {
-			return failure
-		}
-		for _, e := range events {
-			u.Note(e)
-		}
-		u.Cursor, err = command.ParseCursor(next)
+		u.Cursor, err = retry(ctx, func() (command.Cursor, error) { return u.readPage(ctx) })
 	}
 	return err
+}
+
+// readPage notes some events, and returns the cursor that follows them.
+func (u *Undo) readPage(ctx context.Context) (command.Cursor, error) {
+	next, events, err := u.record.cluster.FeedRead(ctx, u.Cursor.String(), feedEvents, 100*time.Millisecond)
+	if err != nil {
+		return u.Cursor, err
+	}
+	for _, e := range events {
+		u.Note(e)
+	}
+	return command.ParseCursor(next)
 }
 
 // Apply reverses the import, and returns what has become of each key that the import changed. It is safe to repeat.

@@ -227,3 +227,37 @@ func TestUndoReportsWhatHappenedAndNotItsPlan(t *testing.T) {
 		t.Errorf("a second run gave %+v, %v", again, err)
 	}
 }
+
+// feedInOutage refuses to start so many times.
+type feedInOutage struct{ refusals int }
+
+func (f *feedInOutage) FeedStart(context.Context, string, string) (string, error) {
+	if f.refusals--; f.refusals >= 0 {
+		return "", client.ErrTryAgain
+	}
+	return "cursor", nil
+}
+
+func TestAnImportWaitsForItsPlaceInTheHistory(t *testing.T) {
+	if o, err := newOrigin(t.Context(), &feedInOutage{3}, checked(t, "a,1\n")); err != nil || o.Cursor != "cursor" {
+		t.Errorf("the import would begin as %+v, with %v", o, err)
+	}
+}
+
+func TestAnImportThatFoundNoPlaceInTheHistoryHasNotBegun(t *testing.T) {
+	t.Parallel()
+	s, bad := openShop(t), take(t, "bad", "a,50\n")
+	s.importAll(take(t, "first", "a,1\n"), false)
+	rec, err := openRecord(t.Context(), s.Client, bad, false)
+	s.must(err)
+	closed, err := client.Dial(t.Context(), s.addrs)
+	s.must(err)
+	closed.Close()
+	cutOff := importer{cluster: closed, source: bad, record: rec, answered: map[int][]stretch{}}
+	if err := cutOff.run(t.Context()); err == nil {
+		t.Fatal("the import ran without its rows' range")
+	}
+	s.importAll(bad, false)
+	undoImport(t, s, "bad")
+	wantRows(t, s, "a,1\n")
+}
