@@ -1,9 +1,7 @@
 package bulk
 
 import (
-	"bytes"
 	"encoding/csv"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -208,12 +206,9 @@ func TestADoubtfulFileIsRefusedWithItsLineAndCause(t *testing.T) {
 		{shopifyFile + "pot,Pot,POT-3,north,7,8", shopify, 4, "found 6"},
 		{shopifyFile + "Total,,,north,1200,1250,\n", shopify, 4, `nothing under "SKU"`},
 		{shopifyFile, Format{Key: "SKU", Count: "On hand (new)"}, 2, "another --count"},
-		{"key\ton_hand\ttitle\na\t1\t\"Best\" pan\nb\t2\tPot\n", Format{}, 2, "no partner"},
+		{"key\ton_hand\ttitle\na\t1\t\"Best pan\nb\t2\tPot 8\"\n", Format{}, 2, "no partner"},
 	} {
-		got, err := read(t, c.text, c.format, testPieceBytes)
-		if e, ok := errors.AsType[LineError](err); !ok || e.Line != c.line || !strings.Contains(e.Why, c.cause) {
-			t.Errorf("%q with %+v: got %q, %v", c.text, c.format, got, err)
-		}
+		wantRefusal(t, c.text, c.format, c.line, c.cause)
 	}
 }
 
@@ -380,36 +375,4 @@ func TestARowOutOfOrderMayComeAnywhereInAPiece(t *testing.T) {
 			t.Errorf("a repeat at %d was taken", place)
 		}
 	}
-}
-
-func FuzzPlainRowsAreReadAsPackageCSVReadsThem(f *testing.F) {
-	for _, text := range []string{
-		"a,1\r\n\r\n b ,2,\n\nc,3\r", "a,1\r\r\n\r", "a,1\nb\n", ",\n--,-\na,x", "a\r,1",
-		"\"a,b\",\"1\"\n\n\"c\"\"\",2\nd,3", "a,1\n\"b\nc\",2", "a\"b,1", "\"a\"b,1", "\n\"'=1\",1,\"\"",
-	} {
-		f.Add(text, true, false)
-		f.Add(text, false, true)
-		f.Add(text, false, false)
-	}
-	f.Fuzz(func(t *testing.T, rows string, exact, tabs bool) {
-		text := []byte("sku,qty\n" + rows)
-		if hasSpacedQuote(text) {
-			t.Skip()
-		}
-		if tabs {
-			text = bytes.ReplaceAll(text, []byte(","), []byte("\t"))
-		}
-		l, err := findLayout(text, Format{ExactKeys: exact})
-		if err != nil {
-			t.Fatal(err)
-		}
-		outcome := func(read func(*parser, []byte, int) error) string {
-			p := parser{layout: l, rows: new(sorter)}
-			err := read(&p, text, 0)
-			return fmt.Sprint(*p.rows, p.notes, p.plain, err)
-		}
-		if got, want := outcome((*parser).readPlain), outcome((*parser).readCSV); got != want {
-			t.Errorf("got %s, not %s", got, want)
-		}
-	})
 }

@@ -262,10 +262,8 @@ func unguard(cell string) (key string, escaped bool) {
 			return rest, false
 		}
 	}
-	if rest, ok := strings.CutPrefix(cell, `="`); ok {
-		if text, after, closed := strings.Cut(rest, `"`); closed && after == "" {
-			return strings.TrimSpace(text), false
-		}
+	if text, isFormula := cutTextFormula(cell); isFormula {
+		return strings.TrimSpace(text), false
 	}
 	return cell, false
 }

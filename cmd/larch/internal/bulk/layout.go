@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/larchkv/larch/internal/base/wire"
 )
 
 const (
@@ -103,11 +105,11 @@ func readingsOf(text []byte, line int) (readings []reading) {
 	text = text[:min(len(text), headerBytes)]
 	first, _, _ := bytes.Cut(text, newline)
 	for _, separator := range separators {
-		// A separator that the text lacks would give just one cell. With a tab and a quote, that could be all the text.
+		// A separator that the text lacks would give just one cell.
 		if separator != rune(separators[0]) && !bytes.ContainsRune(text, separator) {
 			continue
 		}
-		if cells, err := newCSVReader(text, separator).Read(); err == nil {
+		if cells, _, err := cutRow(nil, wire.View(text), byte(separator)); err == nil {
 			readings = append(readings, reading{line, separator, trimCells(cells), len(cells)})
 		}
 	}
@@ -122,7 +124,7 @@ func readingsOf(text []byte, line int) (readings []reading) {
 func trimCells(cells []string) []string {
 	trimmed, filled := make([]string, len(cells)), 0
 	for i, cell := range cells {
-		if trimmed[i] = strings.TrimSpace(strings.TrimPrefix(cell, byteOrderMark)); trimmed[i] != "" {
+		if trimmed[i] = strings.Clone(strings.TrimSpace(strings.TrimPrefix(cell, byteOrderMark))); trimmed[i] != "" {
 			filled = i + 1
 		}
 	}

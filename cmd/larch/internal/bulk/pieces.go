@@ -4,12 +4,12 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/sha256"
-	"encoding/csv"
 	"errors"
 	"hash"
 	"io"
 	"iter"
 	"os"
+	"slices"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -99,6 +99,21 @@ func (c *cutter) next() (piece, error) {
 	return p, nil
 }
 
+// endAtRow gives back the end of the piece that next has just returned, if that is only a part of a row. The first
+// piece is cut before its separator is known.
+func (c *cutter) endAtRow(p piece, separator rune) piece {
+	if p.last {
+		return p
+	}
+	if rows := beforeOpenQuote(p.text, separator); len(rows) > 0 && len(rows) < len(p.text) {
+		partial := p.text[len(rows):]
+		lines := bytes.Count(partial, newline)
+		c.rest, c.lines, c.passed = slices.Concat(partial, c.rest), c.lines-lines, c.passed-len(partial)
+		p.text, p.lines = rows, p.lines-lines
+	}
+	return p
+}
+
 // fill returns the rest and what follows it, up to the size of a piece. A small file gets a small buffer.
 func (c *cutter) fill() (buffer []byte, last bool, err error) {
 	const growth = 12
@@ -116,10 +131,10 @@ func (c *cutter) fill() (buffer []byte, last bool, err error) {
 }
 
 // parts cuts a piece into smaller ones, of about partBytes.
-func (p piece) parts() iter.Seq[piece] {
+func (p piece) parts(separator rune) iter.Seq[piece] {
 	return func(yield func(piece) bool) {
 		for rest, above := p.text, p.above; len(rest) > 0; {
-			text := wholeRows(rest[:min(len(rest), partBytes)])
+			text := beforeOpenQuote(wholeRows(rest[:min(len(rest), partBytes)]), separator)
 			if len(text) == 0 {
 				text = rest
 			}
@@ -172,11 +187,18 @@ func wholeRows(text []byte) []byte {
 	}
 }
 
-// newCSVReader returns a reader of rows of any width. Each row that it returns overwrites the one before.
-func newCSVReader(text []byte, separator rune) *csv.Reader {
-	in := csv.NewReader(bytes.NewReader(text))
-	in.Comma, in.ReuseRecord, in.FieldsPerRecord = separator, true, -1
-	in.LazyQuotes = separator == '\t'       // feeds with tabs quote nothing, not even a title such as: 12" pan
-	in.TrimLeadingSpace = separator != '\t' // it would take an empty cell's tab for a space
-	return in
+// beforeOpenQuote shortens what wholeRows has returned, so that it does not end within a quoted cell. Only with tabs
+// can it do so, since their files may have quotes that are text, and those spoil the count.
+func beforeOpenQuote(text []byte, separator rune) []byte {
+	if separator != tab || !bytes.Contains(text, quote) {
+		return text
+	}
+	// With one more quote, a cell that is open is read to the very end.
+	var cells []string
+	for rest := string(text) + `"`; ; {
+		rowStart := len(text) + 1 - len(rest)
+		if cells, rest, _ = cutRow(cells[:0], rest, tab); rest == "" {
+			return text[:rowStart]
+		}
+	}
 }

@@ -2,10 +2,7 @@ package bulk
 
 import (
 	"bytes"
-	"encoding/csv"
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -25,7 +22,7 @@ type parser struct {
 
 	// These describe the row that is being parsed.
 	line int
-	text []byte // with any empty lines above it
+	text string
 }
 
 // sort writes a piece's rows in key order.
@@ -36,7 +33,7 @@ func (l *layout) sort(whole piece, w *runWriter) (Notes, error) {
 	var notes Notes
 	// Rows go straight to w for as long as they come in order. After that, all the piece's rows go to unsorted.
 	var unsorted *sorter
-	for part := range whole.parts() {
+	for part := range whole.parts(l.separator) {
 		rows := partSorters.get(part)
 		noted, err := l.parse(part, rows)
 		if err == nil && unsorted == nil && !rows.follows(w.previous.Key) {
@@ -70,11 +67,7 @@ func (l *layout) parse(from piece, rows *sorter) (Notes, error) {
 		text = bytes.TrimPrefix(text, []byte(byteOrderMark))
 		text = bytes.ReplaceAll(text, []byte("\n"+byteOrderMark), newline)
 	}
-	read := p.readPlain
-	if hasSpacedQuote(text) || l.separator == 0 {
-		read = p.readCSV
-	}
-	if err := read(text, from.above); err != nil {
+	if err := p.read(wire.View(text), from.above); err != nil {
 		return Notes{}, err
 	}
 	p.notes.tidyStart.extend(p.plain)
@@ -82,83 +75,54 @@ func (l *layout) parse(from piece, rows *sorter) (Notes, error) {
 	return p.notes, nil
 }
 
-// readCSV takes the rows of any text, which has so many lines above it.
-func (p *parser) readCSV(text []byte, above int) error {
-	in := newCSVReader(text, p.separator)
-	// Only a quote needs the reader to drop the space before it. Other cells are trimmed below, where that is noted.
-	in.TrimLeadingSpace = in.TrimLeadingSpace && !p.ExactKeys && hasSpacedQuote(text)
-	for {
-		start := in.InputOffset()
-		cells, err := in.Read()
-		if err == io.EOF {
-			return nil
-		} else if err != nil {
-			if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-				err = LineError{above + bad.StartLine, bad.Err.Error()}
-			}
-			return err
-		}
-		line, _ := in.FieldPos(0)
-		if err := p.take(cells, above+line, text[start:in.InputOffset()]); err != nil {
-			return err
-		}
-	}
-}
-
-func hasSpacedQuote(text []byte) bool {
-	return bytes.Contains(text, quote) && bytes.Contains(text, []byte(` "`)) // the first search is far faster
-}
-
-// readPlain is readCSV for as long as the rows are plain. Package csv would copy each of them twice.
-func (p *parser) readPlain(text []byte, line int) error {
+// read takes each row of some text, which has so many lines above it.
+func (p *parser) read(text string, above int) error {
 	var cells []string
-	unread := text
-	for written := range bytes.Lines(text) {
-		if row := strings.TrimSuffix(strings.TrimSuffix(wire.View(written), "\n"), "\r"); row != "" {
-			if cells = splitPlain(cells[:0], row, byte(p.separator)); cells == nil {
-				return p.readCSV(unread, line)
-			}
-			if err := p.take(cells, line+1, written); err != nil {
-				return err
-			}
+	for p.line = above + 1; text != ""; {
+		var rest string
+		var err error
+		if cells, rest, err = cutRow(cells[:0], text, byte(p.separator)); err != nil {
+			return LineError{p.line, err.Error()}
 		}
-		unread, line = unread[len(written):], line+1
+		p.text, text = text[:len(text)-len(rest)], rest
+		lastLine := p.line + strings.Count(p.text[:len(p.text)-1], "\n")
+		if lastLine > p.line && p.maySwallowRows(cells) {
+			const why = "a quote here has no partner before line %d, so the lines between may be one cell or several " +
+				"rows: delete the stray quotes, or else the cell's line breaks"
+			return LineError{p.line, fmt.Sprintf(why, lastLine)}
+		}
+		if err := p.take(cells); err != nil {
+			return err
+		}
+		p.line = lastLine + 1
 	}
 	return nil
 }
 
-// splitPlain appends the cells of a line, or returns nil if it has quotes other than around whole cells.
-func splitPlain(cells []string, row string, separator byte) []string {
-	for {
-		end := 0
-		if inside, quoted := strings.CutPrefix(row, `"`); quoted {
-			length := strings.IndexByte(inside, '"')
-			if length < 0 {
-				return nil
-			}
-			cells, end = append(cells, inside[:length]), length+len(`""`)
-		} else {
-			for end < len(row) && row[end] != separator && row[end] != '"' {
-				end++
-			}
-			cells = append(cells, row[:end])
-		}
-		if end == len(row) {
-			return cells
-		} else if row[end] != separator {
-			return nil
-		}
-		row = row[end+1:]
+// maySwallowRows reports whether a row of several lines could as well be more rows than it is taken for.
+func (p *parser) maySwallowRows(cells []string) bool {
+	if p.ExactKeys && p.quotesAreExact() { // an export that escaped nothing, whose keys may hold anything
+		return false
 	}
+	takenFor := 1
+	if p.line == p.headerLine {
+		takenFor = 0
+	}
+	for i, cell := range cells {
+		if strings.Contains(cell, "\n") && p.rowsWithoutQuotes(cells, i) > takenFor {
+			return true
+		}
+	}
+	return false
 }
 
 // take adds a row, unless it is the header or a filler.
-func (p *parser) take(cells []string, line int, text []byte) error {
-	if p.line, p.text = line, text; line == p.headerLine {
+func (p *parser) take(cells []string) error {
+	if isEmpty := len(cells) == 1 && cells[0] == ""; isEmpty || p.line == p.headerLine {
 		return nil
 	}
 	if err := p.add(cells); err != nil && !p.isFiller(cells) {
-		return LineError{line, err.Error()}
+		return LineError{p.line, err.Error()}
 	}
 	return nil
 }
@@ -225,20 +189,18 @@ func (p *parser) checkShape(cells []string) error {
 		}
 		return fmt.Errorf("expected %d cells with %q between them, but found %d", expected, p.separator, len(cells))
 	}
-	if p.separator == '\t' && slices.ContainsFunc(cells, holdsRows) { // quotes are lazy there, so one can run on
-		return errors.New("a quote at the start of a cell has no partner")
-	}
 	return nil
 }
 
-func isFilled(cell string) bool { return strings.TrimSpace(cell) != "" }
-
-func holdsRows(cell string) bool { return strings.Contains(cell, "\n") && strings.Contains(cell, "\t") }
+// mayBeCount reports whether a trimmed cell is one that a row could have under its count.
+func (l *layout) mayBeCount(cell string) bool {
+	return numberLike.MatchString(cell) || l.saysNoCount(cell)
+}
 
 // saysNoCount knows how shops list a product whose stock they do not count. A file of only keys and counts has
 // no reason to leave one empty, and that is how an export ends if it is cut short.
-func (p *parser) saysNoCount(cell string) bool {
-	return cell == "" && p.wide() || cell == "not stocked" || cell == "parent"
+func (l *layout) saysNoCount(cell string) bool {
+	return cell == "" && l.wide() || cell == "not stocked" || cell == "parent"
 }
 
 // keyCell returns what a cell adds to its row's key, and whether the cell is untidy, even if it is taken as it is.
@@ -251,8 +213,7 @@ func (p *parser) keyCell(cells []string, column int) (key string, untidy bool, e
 	case escaped && !padded && p.beginsWithQuote():
 		return key, false, nil
 	case p.ExactKeys:
-		key, err = p.exactCell(cell, column)
-		return key, padded || guarded || strings.HasPrefix(cell, byteOrderMark), err
+		return cell, padded || guarded || strings.HasPrefix(cell, byteOrderMark), nil
 	case padded && p.quotesAreExact() && p.beginsWithQuote():
 		why = "has space around it, inside its quotes: delete the space"
 	case padded && p.likeExport && strings.Trim(cell, " ") != trimmed:
@@ -262,6 +223,8 @@ func (p *parser) keyCell(cells []string, column int) (key string, untidy bool, e
 	case escaped, key == "":
 	case p.separator == ',' && !p.wide() && splitsCount(key, cells[p.count]) && !p.beginsWithQuote():
 		why = "may be a key and a count with a decimal comma: use one separator throughout, or quote the key"
+	case p.separator == tab && key[0] == '"' && strings.Count(key, `"`) == 1:
+		why = "begins with a quote that has no partner: delete that"
 	default:
 		why = doubt(key)
 	}
@@ -297,7 +260,7 @@ func spelling(key string) []byte {
 // its spaces. Shops' programs quote any cell that has a space, even a stray one.
 func (p *parser) quotesAreExact() bool { return p.separator == ',' && slices.Equal(p.columns, header) }
 
-func (p *parser) beginsWithQuote() bool { return bytes.HasPrefix(bytes.TrimSpace(p.text), quote) }
+func (p *parser) beginsWithQuote() bool { return strings.HasPrefix(strings.TrimSpace(p.text), `"`) }
 
 // splitsCount reports whether the comma between a key and a count may lie within the true count. The key then ends
 // with a number, after a semicolon or a column's padding, as in KET-2;12,50. Zeros such as 00 are seldom a count by
@@ -316,18 +279,6 @@ func splitsCount(key, count string) bool {
 		end--
 	}
 	return end < len(key) && strings.HasSuffix(key[:end], "  ")
-}
-
-// exactCell restores the line ends within a cell, since package csv turns CR LF into LF even between quotes.
-func (p *parser) exactCell(cell string, column int) (string, error) {
-	if !strings.Contains(cell, "\n") {
-		return cell, nil
-	} else if column > 0 {
-		return "", errors.New("a key with a line break must be in the first column")
-	}
-	quotes := 2 + 2*strings.Count(cell, `"`) // that the cell has as it is written
-	between := bytes.SplitN(p.text, quote, quotes+1)
-	return strings.ReplaceAll(string(bytes.Join(between[1:len(between)-1], quote)), `""`, `"`), nil
 }
 
 // noteUntidy takes a row whose key depends on whether keys are tidied.

@@ -104,7 +104,7 @@ func (s *Source) sortPieces(ctx context.Context, file *cutter) ([][]block, error
 	var readErr error
 	runs, err := s.spool.perform(ctx, func(yield func(job) bool) {
 		for p := first; readErr == nil; p, readErr = file.next() {
-			noted := new(Notes)
+			p, noted := file.endAtRow(p, layout.separator), new(Notes)
 			notes = append(notes, noted)
 			wanted := yield(func(w *runWriter) (err error) {
 				*noted, err = layout.sort(p, w)
