@@ -61,6 +61,9 @@ func printPreview(p bulk.Preview) {
 }
 
 func printNotes(n bulk.Notes) {
+	for _, title := range n.Titles {
+		fmt.Fprintf(stdout, "Left out line %d as a title: %q\n", title.Line, title.Text)
+	}
 	if t := n.Uncounted; t.Rows > 0 {
 		fmt.Fprintf(stdout, "Left out %s without a count, the first on line %d.\n",
 			plural(int(t.Rows), "row"), t.FirstLine)

@@ -18,7 +18,9 @@ var (
 		`material|article|artikel|produkt|produit|art[íi]culo|r[ée]f([ée]rence)?)` +
 		`(sku|id|code|name|no|nr|number|nummer|s)?$`)
 	skuNames   = regexp.MustCompile(`sku$`)
-	placeNames = regexp.MustCompile(`^(location|store|source|warehouse|branch)(code|id|name)?$`)
+	placeNames = regexp.MustCompile(`^(location|store|source|warehouse|branch|shop|site|filiale|lager|standort|` +
+		`magasin|tienda|negozio|winkel)(code|id|name|no|nr|number|nummer)?$`)
+	periodNames = regexp.MustCompile(`^(date|datum|stand|asof|day|week|kw|month|year|jahr|period)$`)
 )
 
 // fold makes "On Hand" and "on_hand" the same name.

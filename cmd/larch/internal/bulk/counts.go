@@ -19,6 +19,8 @@ var notations = [...]notation{
 }
 
 var (
+	// numberLike matches what is meant as a number, whether or not it is a valid count.
+	numberLike = regexp.MustCompile(`^[-+]?\d[\d.,'’\pZ]*([eE][-+]?\d+)?$`)
 	// grouped matches digits in threes, or in India's twos and a three.
 	grouped = regexp.MustCompile(`^[1-9](\d{0,2}(_\d{3})+|\d?(_\d\d)+_\d{3})$`)
 	// oddZero matches zero as SQL Server writes it, or as a small negative number is rounded.

@@ -243,6 +243,7 @@ func TestAnExportEscapesOnlyWhatItMust(t *testing.T) {
 // FuzzExportedKey checks the exports of this build, and those of builds that wrote each key as package csv does.
 func FuzzExportedKey(f *testing.F) {
 	seeds := []string{"=1+1", "'=1+1", "'=a,b", "'%20a", "'007", `="7"`, "'", "''", "Total", "1E+12", "a;1", "\u00a0a"}
+	seeds = append(seeds, "Bolt M8  40", "KEY", "a;b;1")
 	for _, key := range append(seeds, awkwardKeys()...) {
 		f.Add(key)
 	}
@@ -267,7 +268,7 @@ func FuzzExportedKey(f *testing.F) {
 		}
 		if got, err := read(t, earlier.String(), Format{}, pieceBytes); err == nil && got != want {
 			// Such a file is byte for byte what a person saves with a stray space, so the user is told instead.
-			lostSpaceAtEnd := got == strings.TrimRight(key, " ")+"=7"
+			lostSpaceAtEnd := got == strings.TrimSpace(key)+"=7" && strings.HasPrefix(key, strings.TrimSpace(key))
 			if !lostSpaceAtEnd || checked(t, earlier.String()).Tidied.Rows != 1 {
 				t.Errorf("%q silently gave %q", &earlier, got)
 			}

@@ -13,6 +13,8 @@ const maxUntidy = 1000
 
 // Notes count the rows of a file that were not taken as they stand, so that the user can be told.
 type Notes struct {
+	// Titles are the lines above the header. They are left out.
+	Titles []Title `json:"titles,omitempty"`
 	// Uncounted rows list a product without a count. They are left out.
 	Uncounted Tally `json:"uncounted"`
 	// Tidied rows had space or a spreadsheet's guard around their keys.
@@ -22,6 +24,12 @@ type Notes struct {
 
 	// These are of the keys when tidied and of the keys as written, whichever of the two are imported.
 	tidyStart, exactStart sharedStart
+}
+
+// A Title is a line above a file's header, or the start of a long one.
+type Title struct {
+	Line int    `json:"line"`
+	Text string `json:"text"`
 }
 
 // sharedStart is what some keys all begin with.

@@ -121,10 +121,21 @@ func (p *parser) take(cells []string) error {
 	if isEmpty := len(cells) == 1 && cells[0] == ""; isEmpty || p.line == p.headerLine {
 		return nil
 	}
-	if err := p.add(cells); err != nil && !p.isFiller(cells) {
+	switch err := p.add(cells); {
+	case err == nil || p.isFiller(cells):
+		return nil
+	case p.isAnotherHeader():
+		return LineError{p.line, "this is the header of another table: import each table by itself"}
+	default:
 		return LineError{p.line, err.Error()}
 	}
-	return nil
+}
+
+// isAnotherHeader reports whether the row, under any separator, names a product's column and a count's.
+func (p *parser) isAnotherHeader() bool {
+	return slices.ContainsFunc(readingsOf([]byte(p.text), p.line), func(r reading) bool {
+		return slices.ContainsFunc(r.cells, namesProducts) && len(columnsLike(r.cells, countNames)) > 0
+	})
 }
 
 // isFiller reports whether a row is empty, is a rule of dashes, or repeats the header as joined files do.
@@ -216,12 +227,12 @@ func (p *parser) keyCell(cells []string, column int) (key string, untidy bool, e
 		return cell, padded || guarded || strings.HasPrefix(cell, byteOrderMark), nil
 	case padded && p.quotesAreExact() && p.beginsWithQuote():
 		why = "has space around it, inside its quotes: delete the space"
-	case padded && p.likeExport && strings.Trim(cell, " ") != trimmed:
-		why = "has a tab or an unusual space around it: delete that"
 	case guarded && p.likeExport:
 		why = fmt.Sprintf("may stand for %.100q: if so, write it as %s", key, spelling(key))
 	case escaped, key == "":
-	case p.separator == ',' && !p.wide() && splitsCount(key, cells[p.count]) && !p.beginsWithQuote():
+	case strings.EqualFold(key, p.columns[column]) && !p.quotesAreExact():
+		why = "is its column's name, so this may be the header of another table: import each table by itself"
+	case p.separator == ',' && !p.wide() && p.splitsCount(key, cells[p.count]) && !p.beginsWithQuote():
 		why = "may be a key and a count with a decimal comma: use one separator throughout, or quote the key"
 	case p.separator == tab && key[0] == '"' && strings.Count(key, `"`) == 1:
 		why = "begins with a quote that has no partner: delete that"
@@ -262,16 +273,20 @@ func (p *parser) quotesAreExact() bool { return p.separator == ',' && slices.Equ
 
 func (p *parser) beginsWithQuote() bool { return strings.HasPrefix(strings.TrimSpace(p.text), `"`) }
 
-// splitsCount reports whether the comma between a key and a count may lie within the true count. The key then ends
-// with a number, after a semicolon or a column's padding, as in KET-2;12,50. Zeros such as 00 are seldom a count by
-// themselves, so before those one space or a colon is enough.
-func splitsCount(key, count string) bool {
+// splitsCount reports whether the comma between a key and a count may lie within a number, in a row that has another
+// separator than the file. The key then has a number after a semicolon, as in KET-2;Kettle;12,50, or ends
+// with one after a column's padding. Zeros such as 00 are seldom a count by themselves, so before those one space or
+// a colon is enough.
+func (l *layout) splitsCount(key, count string) bool {
 	if i := strings.IndexByte(key, ';'); i >= 0 {
-		return numberLike.MatchString(strings.TrimSpace(key[i+1:]))
+		return hasNumber(trimCells(strings.Split(key[i+1:], ";")))
 	}
 	if count == "00" || count == "000" || count == "0000" {
 		i := strings.LastIndexAny(key, " :|")
 		return i >= 0 && numberLike.MatchString(key[i+1:])
+	}
+	if !l.headerless { // a report of padded columns would have had no comma in its header
+		return false
 	}
 	const mostDigits = 4 // a longer number would have had a mark of its own
 	end := len(key)

@@ -1,9 +1,10 @@
 // Package bulk moves stock counts between CSV files and a cluster.
 //
 // A file has a row for each key, with its count on hand. Reading one follows a single rule: what can mean only one
-// thing is taken, and what can mean two is refused with its line, before anything changes. The text is cut into pieces
-// (pieces.go), the first of which decides the layout (layout.go, columns.go). The pieces are then parsed in parallel
-// (rows.go, keys.go, counts.go), sorted, and merged on disk.
+// thing is taken, and what can mean two is refused with its line, before anything changes. Every line is a row, a
+// header, an empty one or a rule of dashes, or else is in the Notes as left out. The text is cut into pieces
+// (pieces.go), the first of which decides the layout (head.go, layout.go, columns.go). The pieces are then parsed in
+// parallel (cells.go, rows.go, keys.go, counts.go), sorted, and merged on disk.
 //
 // An import sorts the rows, and sends them a block at a time, as loads. What is
 // in each block depends only on the file's contents.
@@ -96,10 +97,11 @@ func (s *Source) sortPieces(ctx context.Context, file *cutter) ([][]block, error
 	if err != nil {
 		return nil, err
 	}
-	layout, err := findLayout(first.text, file.format)
+	layout, titles, err := findLayout(first.text, file.format)
 	if err != nil {
 		return nil, err
 	}
+	s.Titles = titles
 	var notes []*Notes
 	var readErr error
 	runs, err := s.spool.perform(ctx, func(yield func(job) bool) {

@@ -1,0 +1,63 @@
+package bulk
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestNoRowIsTakenForATitle(t *testing.T) {
+	for above, line := range map[string]int{
+		"A;5\nB;6\n":                      1,
+		"5,A\n":                           1,
+		"Handle,SKU,On hand\ncup,A,3\n":   2,
+		"North\n\nA\t12\" pan\t-1,50\n":   3,
+		"sku,title,stock\nA,12\" pan,3\n": 2,
+	} {
+		wantRefusal(t, above+cleanFile, Format{}, line, "above the header")
+	}
+}
+
+func TestEveryTitleIsNamed(t *testing.T) {
+	const text = "sep=;\nBestand;Filiale Nord\n\nAs of January 8, 2027\nStand;08.01.2027\nStore:;417\n" +
+		"Artikel;Menge\n10023;5\n"
+	wantRead(t, text, Format{}, "10023=5")
+	want := []Title{{2, "Bestand;Filiale Nord"}, {4, "As of January 8, 2027"}, {5, "Stand;08.01.2027"}, {6, "Store:;417"}}
+	if got := checked(t, text).Titles; !slices.Equal(got, want) {
+		t.Errorf("the titles are %+v", got)
+	}
+}
+
+func TestALineThatMayBeATitleOrAHeaderIsRefusedIfThatMatters(t *testing.T) {
+	wantRefusal(t, "Bestand;Filiale Nord\n10023;5\n", Format{}, 1, "--count 'Bestand'")
+	wantRefusal(t, "Stock,North\n---,---\nKET-2,5\n", Format{}, 1, "may be a title")
+	wantRefusal(t, "Store,417\nKET-2,5\n", Format{}, 1, "may be a title")
+	wantRead(t, "Bestand;Filiale Nord\n5;10023\n", Format{Count: "Bestand"}, "10023=5")
+	wantRead(t, "Filiale Nord;Bestand\n10023;5\n", Format{}, "10023=5")
+	wantRead(t, "Menge;Artikel\n5;10023\n", Format{}, "10023=5")
+	wantRead(t, "Menge;Bezeichnung\n5;Tasse\n6;10023\n", Format{}, "10023=6 Tasse=5")
+}
+
+func TestAFileThatIsATableUnderTwoSeparatorsIsRefused(t *testing.T) {
+	for _, text := range []string{
+		"KET-2;Wasserkocher;12,00\n", "KET-2|Wasserkocher|12,5\n", "KET-2;12;19,99\n", "KET-2;12;Tasse 0,5\n",
+		"KET-2;;Tasse 0,5\nCUP-1;3;Tasse 0,2\n", "KET-2,12,shelf|4\n", "KET-2\tKettle\t12,00\n",
+	} {
+		wantRefusal(t, text, Format{}, 1, "may be separated by")
+		wantRefusal(t, text, Format{ExactKeys: true}, 1, "may be separated by")
+	}
+	wantRefusal(t, "CUP-1,5\nKET-2;Wasserkocher;12,50\n", Format{}, 2, "decimal comma")
+	wantRead(t, "sep=;\nKET-2;12,00\n", Format{}, "KET-2=12")
+	wantRead(t, "Tasse, weiss;5\n", Format{}, "Tasse, weiss=5")
+}
+
+func TestTheHeaderOfASecondTableIsNoRow(t *testing.T) {
+	for _, second := range []string{"SKU,418\n", "qty,sku\n", "Artikel;Menge\n"} {
+		wantRefusal(t, "sku,qty\n10023,5\n"+second+"7,10024\n", Format{}, 3, "another table")
+	}
+}
+
+func TestSpacesOfAnyKindAroundAKeyAreSpaces(t *testing.T) {
+	for _, space := range []string{" ", "\t", "\u00a0", "\u2003", "\u2009", "\u202f", "\u3000"} {
+		wantRead(t, saved("CUP-1", space+"CUP-1", "KET-2", "KET-2"+space), Format{}, cleanRows)
+	}
+}
