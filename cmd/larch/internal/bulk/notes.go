@@ -21,6 +21,8 @@ type Notes struct {
 	Tidied Tally `json:"tidied"`
 
 	untidy []row // the first tidied rows, with their keys as they were written
+	// guardedCodes says that a guard was taken off a mixed code, which earlier builds left on and so sorted elsewhere.
+	guardedCodes bool
 
 	// These are of the keys when tidied and of the keys as written, whichever of the two are imported.
 	tidyStart, exactStart sharedStart
@@ -69,6 +71,7 @@ func (t *Tally) extend(later Tally) {
 func (n *Notes) extend(later Notes) {
 	n.Uncounted.extend(later.Uncounted)
 	n.Tidied.extend(later.Tidied)
+	n.guardedCodes = n.guardedCodes || later.guardedCodes
 	n.tidyStart.extend(later.tidyStart)
 	n.exactStart.extend(later.exactStart)
 	n.untidy = append(n.untidy, later.untidy[:min(len(later.untidy), maxUntidy-len(n.untidy))]...)

@@ -123,6 +123,9 @@ func manner(format Format, notes Notes) string {
 	if notes.Tidied.Rows > 0 {
 		ways = append(ways, "tidied keys")
 	}
+	if notes.guardedCodes {
+		ways = append(ways, "unguarded codes")
+	}
 	return strings.Join(ways, " and ")
 }
 

@@ -181,7 +181,7 @@ func (p *parser) add(cells []string) error {
 		return fmt.Errorf("a key must be 1 to %d bytes long, not %d", command.MaxKeyBytes, len(key))
 	}
 	if untidy {
-		p.noteUntidy(cells)
+		p.noteUntidy(cells, wire.View(key))
 	} else {
 		p.plain.add(wire.View(key))
 	}
@@ -297,13 +297,13 @@ func (l *layout) splitsCount(key, count string) bool {
 }
 
 // noteUntidy takes a row whose key depends on whether keys are tidied.
-func (p *parser) noteUntidy(cells []string) {
+func (p *parser) noteUntidy(cells []string, key string) {
 	var exact, tidy string
 	for _, part := range p.key {
 		written, tidied := part.text, part.text
 		if part.text == "" {
 			written = cells[part.column]
-			tidied, _ = unguard(strings.TrimSpace(strings.TrimPrefix(written, byteOrderMark)))
+			tidied = asInRecordName(written)
 		}
 		exact, tidy = exact+written, tidy+tidied
 	}
@@ -313,6 +313,7 @@ func (p *parser) noteUntidy(cells []string) {
 		return
 	}
 	p.notes.Tidied.add(p.line)
+	p.notes.guardedCodes = p.notes.guardedCodes || key != tidy
 	if len(p.notes.untidy) < maxUntidy {
 		written := row{line: p.line}
 		written.Key = strings.Clone(exact) // which may lie in the piece

@@ -3,6 +3,7 @@ package bulk
 import (
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // totalWords are what spreadsheets and reports call a sum, in lower case and with nothing but letters.
@@ -62,7 +63,37 @@ func isTotal(text string) bool {
 	return rest.endsWord
 }
 
+// namesTotal reports whether a word for a sum is all of a key, or its first or last word. The word may be written as
+// two, and a remark may follow, as in Grand Total (2 items).
+func namesTotal(key string) bool {
+	if isTotalAsWritten(key) || isTotalAsWritten(key[strings.LastIndexByte(key, ' ')+1:]) {
+		return true
+	}
+	for i := range len(key) {
+		if endsWord := key[i] == ' ' || key[i] == '('; endsWord && isTotalAsWritten(key[:i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// isTotalAsWritten is isTotal, but for names such as SoMa. A capital within a total begins another, as in SubTotal.
+func isTotalAsWritten(text string) bool {
+	if !isTotal(text) {
+		return false
+	}
+	afterSmall := false
+	for i, r := range text {
+		if afterSmall && unicode.IsUpper(r) {
+			return isTotal(text[i:])
+		}
+		afterSmall = unicode.IsLower(r)
+	}
+	return true
+}
+
+// beginsOrEndsWithTotal ignores case, unlike namesTotal.
 func beginsOrEndsWithTotal(key string) bool {
 	first, _, _ := strings.Cut(key, " ")
-	return isTotal(first) || isTotal(key[strings.LastIndexByte(key, ' ')+1:])
+	return isTotal(key) || isTotal(first) || isTotal(key[strings.LastIndexByte(key, ' ')+1:])
 }

@@ -1,0 +1,78 @@
+package bulk
+
+import (
+	"regexp"
+	"strings"
+)
+
+// This file knows the dates that a spreadsheet makes of codes such as MAR2, 3-2 and 1-2-3.
+
+var (
+	// plainMonths are as spreadsheets shorten them in English, German, French, Spanish, Italian, Dutch and Portuguese,
+	// but for those that are also words in codes. Beside any short number, they make a date.
+	plainMonths = wordSet(`Jan Feb Mar Apr May Jun Jul Aug Sep Sept Oct Nov Dec Mrz Mär Mai Okt Dez
+		janv févr mars avr mai juin juil août sept oct nov déc ene feb mar abr may jun jul ago sep dic
+		apr giu ott jan mrt mei aug okt dec fev dez`)
+	// otherMonths are the rest of those languages', and then those of Austria, the Nordic countries, Poland, Hungary,
+	// Romania, Turkey, Indonesia, Russia, Ukraine and Greece. They make a date only in a spreadsheet's exact forms.
+	otherMonths = wordSet(`gen mag lug set out Jän maj des tammi helmi maalis huhti touko kesä heinä elo syys loka
+		marras joulu sty lut kwi cze lip sie wrz paź lis gru febr márc ápr máj jún júl szept ian iun iul noi
+		Oca Şub Nis Haz Tem Ağu Eyl Eki Kas Ara Mei Agu Des янв фев мар апр май июн июл авг сен окт ноя дек
+		січ лют бер кві тра чер лип сер вер жов лис гру Ιαν Φεβ Μαρ Απρ Μαϊ Ιουν Ιουλ Αυγ Σεπ Οκτ Νοε Δεκ`)
+)
+
+const (
+	dayPattern  = `(?:0?[1-9]|[12]\d|3[01])`
+	yearPattern = `(?:19|20)\d\d`
+)
+
+var (
+	// spelledDate matches 2-set, 2-Mar-24 and set-02, with any word for the month.
+	spelledDate = regexp.MustCompile(`^(?:` + dayPattern + `(?:-|\. ?)(\pL+)\.?(?:[-. ](?:\d\d|` + yearPattern + `))?` +
+		`|(\pL+)\.?[-.]\d\d)$`)
+	// numericDate matches 1/2/2003, 2003-01-02 and 3月2日. With a short year, as in 01-02-03, a shelf is likelier.
+	numericDate = regexp.MustCompile(`^(?:` + dayPattern + `[-./]` + dayPattern + `[-./]` + yearPattern +
+		`|` + yearPattern + `[-./]` + dayPattern + `[-./]` + dayPattern + `|\d\d?[月월] ?\d\d?[日일])$`)
+)
+
+func wordSet(words string) map[string]bool {
+	set := map[string]bool{}
+	for word := range strings.FieldsSeq(words) {
+		set[word] = true
+	}
+	return set
+}
+
+func isDate(key string) bool {
+	beginsWithDigit := byteKinds[key[0]] == digitByte
+	switch {
+	case len(key) > len("02. Ιουλ. 2024") || allDigits(key):
+		return false
+	case isMonthAndNumber(key), beginsWithDigit && numericDate.MatchString(key):
+		return true
+	case !beginsWithDigit && strings.LastIndexAny(key, "-.") != len(key)-len("-02"): // spares most keys the search
+		return false
+	}
+	match := spelledDate.FindStringSubmatch(key)
+	return match != nil && (plainMonths[match[1]+match[2]] || otherMonths[match[1]+match[2]])
+}
+
+// isMonthAndNumber matches 2-Mar, Mar-02 and 02. Mrz.
+func isMonthAndNumber(key string) bool {
+	const mostDigits = 2
+	if len(key) > len("02. févr.") {
+		return false
+	}
+	from, to := 0, len(key)
+	for from < to && byteKinds[key[from]] == digitByte {
+		from++
+	}
+	for from == 0 && to > 0 && byteKinds[key[to-1]] == digitByte {
+		to--
+	}
+	if digits := len(key) - (to - from); digits == 0 || digits > mostDigits {
+		return false
+	}
+	month := strings.Trim(key[from:to], "-. ")
+	return len(month) < to-from && plainMonths[month]
+}
