@@ -6,6 +6,6 @@ var _ = register([]bug{
 		{"statemachine/apply/recount.go", "change.Kind.Recounts()", "false"},
 	}},
 	{name: "undo-overlooks-confirmed-row", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/apply/recount.go", "max(m.meta.At(key).Trimmed, m.meta.Confirmed)", "m.meta.At(key).Trimmed"},
+		{"statemachine/apply/recount.go", "m.meta.Confirmed > after", "false"},
 	}},
 })

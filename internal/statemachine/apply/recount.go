@@ -4,7 +4,9 @@ import (
 	"cmp"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -13,30 +15,62 @@ import (
 //
 // Its refusal needs no record, since mayBeRecounted never turns from true to false: a delayed copy is refused too.
 // The caller may therefore try again with a later time under the same id, and all its attempts apply at most once.
+//
+// The caller's time may be older than the id window. From format 10, an add whose id has been forgotten is therefore
+// also answered from its own event, if that is later than the time. If the event may be trimmed, the add is refused.
 func (m *Machine) addUnlessRecounted(
 	key string, add command.Command, row *rules.Row, remembered rules.Outcome,
 ) (command.Result, error) {
-	if isFirst := remembered.Op == 0; isFirst {
-		if recounted, err := m.mayBeRecounted(key, command.LogicalTime(add.M)); recounted || err != nil {
-			return command.Result{Code: command.Mismatch}, err
-		}
-	}
+	after := command.LogicalTime(add.M)
 	add.If, add.M = command.Always, 0
+	if remembered.Op != 0 {
+		return m.writeStock(key, &add, row)
+	}
+	since, err := m.changesSince(key, after, add.ID)
+	switch {
+	case err != nil:
+		return command.Result{}, err
+	case since.sameID != nil:
+		m.event(observe.RepeatAnswered)
+		return repeatOfAdd(add, since.sameID), nil
+	case since.mayBeRecounted:
+		return command.Result{Code: command.Mismatch}, nil
+	}
 	return m.writeStock(key, &add, row)
 }
 
-// mayBeRecounted reports whether a key may have had a stock-take, an import or a delete after a time.
-// All replicas agree on that, since each has every change after Meta.Trimmed.
-func (m *Machine) mayBeRecounted(key string, after command.LogicalTime) (recounted bool, _ error) {
-	if max(m.meta.At(key).Trimmed, m.meta.Confirmed) > after {
-		return true, nil
+// repeatOfAdd answers an add as the record of its id would have.
+func repeatOfAdd(add command.Command, first *command.Event) command.Result {
+	if first.OnHandDelta-first.ShortfallDelta != add.N {
+		return command.Result{Code: command.Conflict}
 	}
+	return command.Result{N: first.OnHand}
+}
+
+// laterChanges is what a key's history has after some time, as far as a guarded add depends on it.
+type laterChanges struct {
+	mayBeRecounted bool           // by a stock-take, an import or a delete
+	sameID         *command.Event // of an add with the guarded add's id; only its counts may be used
+}
+
+// changesSince reads a key's history. All replicas agree on the outcome, since each has every change after Meta.Trimmed.
+func (m *Machine) changesSince(key string, after command.LogicalTime, id string) (laterChanges, error) {
+	if m.meta.At(key).Trimmed > after {
+		return laterChanges{mayBeRecounted: true}, nil
+	}
+	since := laterChanges{mayBeRecounted: m.meta.Confirmed > after}
 	var malformed error
 	err := m.trees.Changes(keyspace.Span{Start: key, End: key + "\x00"}, after, after).Read(func(item command.Item) bool {
 		var change statedb.Change
-		change, malformed = statedb.DecodeChange(item)
-		recounted = change.Time > after && change.Kind.Recounts()
-		return !recounted && malformed == nil
+		switch change, malformed = statedb.DecodeChange(item); {
+		case malformed != nil || change.Time <= after:
+		case change.Kind.Recounts():
+			since.mayBeRecounted = true
+		case change.Kind == command.EventAdd && change.ID == id && m.meta.Format >= formats.V10:
+			since.sameID = new(command.Event)
+			*since.sameID, malformed = EventOf(&change)
+		}
+		return since.sameID == nil && malformed == nil
 	})
-	return recounted, cmp.Or(err, malformed)
+	return since, cmp.Or(err, malformed)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 )
 
 func TestAGuardedAddIsRefusedAfterAnyRecount(t *testing.T) {
@@ -47,5 +48,34 @@ func TestAGuardedAddIsRefusedAfterAnyRecount(t *testing.T) {
 				t.Errorf("two attempts under one id left %d and %d", first, second)
 			}
 		})
+	}
+}
+
+// recordingNodeOf returns a node whose one range is of a format. It must not crash, since no entry says so.
+func recordingNodeOf(t *testing.T, format formats.Version) *node {
+	n := newRecordingNode(t)
+	n.machines[0].meta.Format = format
+	return n
+}
+
+func TestAGuardedAddAppliesOnceAfterItsIDIsForgotten(t *testing.T) {
+	for format, want := range map[formats.Version]string{formats.V9: "405", formats.V10: "505"} {
+		n := recordingNodeOf(t, format)
+		n.run("k", loadOf("bad", 600, "k"))
+		planned := int64(n.owner("k").meta.Logical)
+		undo := command.Command{Op: command.StockAdd, ID: "undo", N: -100, If: command.IfNotRecounted, M: planned}
+		n.expect(n.request("k", undo), "500")
+		n.run("k", add("delivery", 5))
+		for range 10 {
+			n.pass(window)
+		}
+		if format >= formats.V10 {
+			n.expect(n.request("k", undo), "500")
+			other := undo
+			other.N = -1
+			n.expect(n.request("k", other), "CONFLICT")
+		}
+		n.run("k", undo)
+		n.expect(n.request("k", counts), want) // a log of format 9 must replay as it was applied
 	}
 }

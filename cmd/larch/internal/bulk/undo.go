@@ -15,6 +15,7 @@ import (
 
 // An undo adds to each key the opposite of what an import's event there did. Unlike setting the old count, that keeps
 // every sale and delivery since. Each addition has an id that is made from the import's, so it applies once.
+// After the id window, the key's range finds that id in its history instead.
 //
 // A key that has been counted again must be left alone. The undo judges that up to its cursor, and each addition has
 // the key's range judge the rest of the time. The undo then reads on, and learns from the feed what has happened.
