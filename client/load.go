@@ -54,9 +54,15 @@ func StockLoadUntil(counts []Count, id string, deadline Deadline) Op {
 
 // FirstLoad marks a StockLoad as one of those that fill an empty cluster. If all its keys are new, it records no events,
 // and any reader of the feed of their range gets ErrTrimmed. A token with a prefix does not allow it.
-func (op Op) FirstLoad() Op {
+func (op Op) FirstLoad() Op { return op.loadMarked(command.FirstLoad) }
+
+// QuietLoad is for larch import, whose files are mostly of counts that are right already. Of those, only the first in
+// each such StockLoad has an event. So larch undo cannot tell which keys another program's QuietLoad has counted.
+func (op Op) QuietLoad() Op { return op.loadMarked(command.QuietLoad) }
+
+func (op Op) loadMarked(mark int64) Op {
 	if op.command.Op == command.StockLoad {
-		op.command.N = command.FirstLoad
+		op.command.N = mark
 	}
 	return op
 }

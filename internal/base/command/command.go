@@ -65,7 +65,7 @@ const (
 	// It takes the rows up to the end of that key's range.
 	// ID, If, M, Force → N (rows taken), Value (see RowCode and RowShort).
 	// With IfInTime, M is a deadline, which is a tick. The id is remembered until then, and later the load is Expired.
-	// N is FirstLoad or zero.
+	// N is FirstLoad, QuietLoad or zero.
 	StockLoad Op = 37
 
 	Extend   Op = 38 // ID (hold), M (ttl in ms)

@@ -14,6 +14,10 @@ const MaxLoadRows = 1024
 // FirstLoad marks a StockLoad that fills an empty cluster. If all its rows are new, they get no events.
 const FirstLoad = 1
 
+// QuietLoad marks a StockLoad whose keys an undo can learn from an import's record. Of the rows whose counts it finds
+// right, only the first gets an event. In format 9 every load is so, and the mark is ignored.
+const QuietLoad = 2
+
 // AppendLoadRow adds a row to the Value of a StockLoad.
 func AppendLoadRow(b []byte, key string, count int64) []byte {
 	return wire.Int(wire.Bytes(b, key), count)

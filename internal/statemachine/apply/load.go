@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/ticks"
@@ -86,20 +87,23 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 // putLoaded stores the rows that a load has changed, all at one logical time. The first row comes last, since its
 // change goes on to take in the load's id.
 //
-// Of the rows whose counts it only confirms, the first is stored too. Its event tells an undo that this import was
-// running, whatever became of the importer. Events for the rest would let each nightly file flood the history.
+// A row whose count the load only confirms has the event of a stock-take, so that an undo leaves it alone. A quiet load
+// has an event only for the first such row, or each nightly file would flood the history. That event tells an undo that
+// the import was running, whatever became of the importer, and the import's record says which keys it may have had.
 func (m *Machine) putLoaded(c *command.Command, rows []loadRow) {
 	isFirstLoad := c.N == command.FirstLoad
 	for i := range rows {
 		isFirstLoad = isFirstLoad && rows[i].old.Kind == rules.Missing
 	}
 	firstConfirmed := slices.IndexFunc(rows, func(r loadRow) bool { return r.confirmed })
-	if firstConfirmed >= 0 {
+	isQuiet := c.N == command.QuietLoad || m.meta.Format < formats.V10
+	if isQuiet && firstConfirmed >= 0 {
 		m.meta.Confirmed = m.meta.Logical
 	}
 	for i := range slices.Backward(rows) {
 		r := &rows[i]
-		if r.new == r.old && i != firstConfirmed {
+		isNews := r.confirmed && (!isQuiet || i == firstConfirmed)
+		if r.new == r.old && !isNews {
 			continue
 		}
 		m.changeRow(r.key, r.old, r.new)
@@ -107,7 +111,11 @@ func (m *Machine) putLoaded(c *command.Command, rows []loadRow) {
 			m.skipRecord()
 			continue
 		}
-		if m.noteEvent(command.EventImport, c.ID, &r.old, &r.new); i > 0 {
+		kind := command.EventImport
+		if !isQuiet && r.new.Count == r.old.Count { // so an import's event that changes no count is always of a quiet load
+			kind = command.EventSet
+		}
+		if m.noteEvent(kind, c.ID, &r.old, &r.new); i > 0 {
 			m.record(r.key)
 		}
 	}

@@ -14,7 +14,7 @@ func TestAGuardedAddIsRefusedAfterAnyRecount(t *testing.T) {
 		"a confirmation": func(n *node) { n.run("k", command.Command{Op: command.StockSet, ID: "x", N: 8}) },
 		"a delete":       func(n *node) { n.run("k", command.Command{Op: command.StockDel, ID: "x"}) },
 		"an import":      func(n *node) { n.run("k", loadOf("x", 3, "k")) },
-		"a silent row":   func(n *node) { n.run("j", loadOf("x", 8, "j", "k")) },
+		"a silent row":   func(n *node) { n.run("j", quiet(loadOf("x", 8, "j", "k"))) },
 		"a lost history": func(n *node) { n.history = 0; n.run("j", add("x", 1)); n.history = time.Hour },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -77,5 +77,27 @@ func TestAGuardedAddAppliesOnceAfterItsIDIsForgotten(t *testing.T) {
 		}
 		n.run("k", undo)
 		n.expect(n.request("k", counts), want) // a log of format 9 must replay as it was applied
+	}
+}
+
+func quiet(load command.Command) command.Command {
+	load.N = command.QuietLoad
+	return load
+}
+
+func TestEachCountThatALoadConfirmsHasAnEventUnlessTheLoadIsQuiet(t *testing.T) {
+	for _, format := range []formats.Version{formats.V9, formats.V10} {
+		n := recordingNodeOf(t, format)
+		n.run("a", loadOf("bad", 5, "a", "b"))
+		n.pass(time.Second)
+		r := n.startReader(command.FeedSweep, 0)
+		n.run("a", quiet(loadOf("file", 5, "a", "b")))
+		r.expectEvents("a import(file) 5+0 0+0 0+0")
+		n.run("a", loadOf("count", 5, "a", "b", "c"))
+		if format == formats.V9 {
+			r.expectEvents("a import(count) 5+0 0+0 0+0", "c import(count) 0+5 0+0 0+0")
+		} else {
+			r.expectEvents("a set(count) 5+0 0+0 0+0", "b set(count) 5+0 0+0 0+0", "c import(count) 0+5 0+0 0+0")
+		}
 	}
 }

@@ -225,7 +225,7 @@ func (m *importer) load(rows []row) (client.Result, error) {
 	for i, r := range rows {
 		counts[i] = r.Count
 	}
-	op := client.StockLoadUntil(counts, m.record.ID, m.record.Until).Force()
+	op := client.StockLoadUntil(counts, m.record.ID, m.record.Until).Force().QuietLoad()
 	if m.record.First {
 		op = op.FirstLoad()
 	}

@@ -20,6 +20,8 @@ const (
 	resumeLimit = 30 * 24 * time.Hour
 	// maxStretches keeps a record within the size of a value.
 	maxStretches = 10_000
+	// maxEarlierIDs does too. An undo skips more keys than it need, if it meets the events of an id that was dropped.
+	maxEarlierIDs = 100
 )
 
 // progress is how far an import has come, in blocks. Those before Done have all
@@ -57,6 +59,8 @@ type progress struct {
 	// stock-take that stood when Options.Again began this one under the same key.
 	Active   activity `json:"active,omitzero"`
 	Replaced activity `json:"replaced,omitzero"`
+	// EarlierIDs are those of the latest stock-takes that were made under the same key before this one.
+	EarlierIDs []string `json:"earlier,omitempty"`
 }
 
 // stretch is neighbouring rows of a block that have the same problem.
@@ -77,6 +81,14 @@ func (s stretch) unset() int64 {
 
 // finished reports whether there were blocks to send, and all have been answered.
 func (p *progress) finished() bool { return p.Blocks > 0 && p.Done == p.Blocks }
+
+// latestIDs returns the ids of the stock-takes under the record's key, this one's last.
+func (p *progress) latestIDs() []string {
+	if p.ID == "" {
+		return nil
+	}
+	return slices.Concat(p.EarlierIDs[max(0, len(p.EarlierIDs)-maxEarlierIDs):], []string{p.ID})
+}
 
 // fits reports whether p can be the progress of these blocks.
 func (p *progress) fits(blocks []block) bool {
@@ -156,7 +168,10 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 	unreadable := json.Unmarshal(res.Value, &r.progress) != nil || r.Done < 0 || r.ID == "" || r.Run == ""
 	switch {
 	case !res.Found, again && !unreadable && (r.Done >= r.Blocks || r.Undone):
-		r.progress = progress{ID: client.NewID(), Blocks: len(source.blocks), Manner: source.manner, Replaced: r.standing()}
+		r.progress = progress{
+			ID: client.NewID(), Blocks: len(source.blocks), Manner: source.manner,
+			Replaced: r.standing(), EarlierIDs: r.latestIDs(),
+		}
 		r.unsent, r.First = true, isEmpty(ctx, cluster)
 	case r.Undone:
 		return nil, fmt.Errorf("%w, which has been undone: to set every count afresh, add --again or give a new --id",

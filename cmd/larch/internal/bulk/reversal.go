@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
 // This file judges, from the events since an import, what its undo must do to each key. It asks the cluster nothing.
@@ -44,6 +45,9 @@ func (u *Undo) Note(e client.Event) {
 		u.changedRows[e.ID]++
 	default: // the first row that a load has confirmed, which is judged like the rest of those
 		u.changedRows[e.ID] += 0
+		if first, isKnown := u.firstConfirmed[e.ID]; !isKnown || e.Key < first {
+			u.firstConfirmed[e.ID] = e.Key
+		}
 		return
 	}
 	t := u.keys[e.Key]
@@ -77,9 +81,15 @@ func (u *Undo) Plan() (plan []Reversal) {
 	return plan
 }
 
+// A confirmer is an import that may have found the count of any key within a span right, without an event.
+type confirmer struct {
+	id string
+	keyspace.Span
+}
+
 // confirmers returns the imports that stand, have run since this one began, and have left some of their rows unchanged.
 // Most such rows have no event, so any key within those imports' bounds may have had its count confirmed.
-func (u *Undo) confirmers() (confirmers []PastImport) {
+func (u *Undo) confirmers() (confirmers []confirmer) {
 	began, _ := command.ParseCursor(u.record.Origin.Cursor) // as NewUndo has
 	for _, other := range u.others {
 		standing := other.record.standing()
@@ -88,15 +98,20 @@ func (u *Undo) confirmers() (confirmers []PastImport) {
 		mayRunUnseen := other.record.mayBeRunning() && other.record.Origin.span().Start < u.Cursor.Start
 		ranSince := hasEvents || mayRunUnseen || standing.follows(began, u.Began)
 		if ranSince && changed < other.Rows {
-			other.ID = standing.Import
-			confirmers = append(confirmers, other)
+			confirmers = append(confirmers, confirmer{standing.Import, other.record.Origin.span()})
+		}
+	}
+	// An import's record may have been deleted, and in format 9 a program's own loads are quiet too.
+	for _, id := range slices.Sorted(maps.Keys(u.firstConfirmed)) {
+		if !u.recordedIDs[id] {
+			confirmers = append(confirmers, confirmer{id, keyspace.Span{Start: u.firstConfirmed[id]}})
 		}
 	}
 	return confirmers
 }
 
 // reversal returns what the undo has done to a key, if the feed has told of that, and otherwise what it would do now.
-func (t *trace) reversal(key string, confirmers []PastImport) Reversal {
+func (t *trace) reversal(key string, confirmers []confirmer) Reversal {
 	if after := t.reversed; after != nil {
 		return Reversal{Key: key, Delta: -t.delta, Count: counted(*after), Short: after.Shortfall > 0}
 	}
@@ -108,7 +123,7 @@ func (t *trace) reversal(key string, confirmers []PastImport) Reversal {
 }
 
 // whySkipped says why a key's count no longer rests on the import, if it may not.
-func (t *trace) whySkipped(key string, confirmers []PastImport) string {
+func (t *trace) whySkipped(key string, confirmers []confirmer) string {
 	switch {
 	case t.recounted:
 		return "has been counted or deleted since"
@@ -116,8 +131,8 @@ func (t *trace) whySkipped(key string, confirmers []PastImport) string {
 		return "has been imported again since"
 	}
 	for _, other := range confirmers {
-		if other.record.Origin.span().Contains(key) {
-			return fmt.Sprintf("may have had its count confirmed by the later import %q", other.ID)
+		if other.Contains(key) {
+			return fmt.Sprintf("may have had its count confirmed by the later import %q", other.id)
 		}
 	}
 	return ""

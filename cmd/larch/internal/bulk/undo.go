@@ -43,12 +43,18 @@ type Undo struct {
 	others []PastImport // that may have some of the same keys
 	// changedRows has an entry for each other import that has had an event, and counts the rows that it has changed.
 	changedRows map[string]int64
-	keys        map[string]*trace
+	// firstConfirmed has, for the id of each quiet load, the least key at which one has found a count right.
+	firstConfirmed map[string]string
+	recordedIDs    map[string]bool // of all the imports that the cluster has records of
+	keys           map[string]*trace
 }
 
 // NewUndo begins to undo one of the imports that PastImports has listed.
 func NewUndo(all []PastImport, chosen int) (*Undo, error) {
-	u := &Undo{PastImport: all[chosen], changedRows: map[string]int64{}, keys: map[string]*trace{}}
+	u := &Undo{
+		PastImport: all[chosen], keys: map[string]*trace{},
+		changedRows: map[string]int64{}, firstConfirmed: map[string]string{},
+	}
 	var err error
 	if u.Cursor, err = command.ParseCursor(u.record.Origin.Cursor); err != nil {
 		return nil, ErrIncomplete
@@ -64,6 +70,12 @@ func NewUndo(all []PastImport, chosen int) (*Undo, error) {
 }
 
 func (u *Undo) noteImports(all []PastImport) {
+	u.recordedIDs = map[string]bool{}
+	for _, past := range all {
+		for _, id := range past.record.latestIDs() {
+			u.recordedIDs[id] = true
+		}
+	}
 	u.others = slices.DeleteFunc(slices.Clone(all), func(other PastImport) bool {
 		return other.ID == u.ID || !other.record.Origin.span().Overlaps(u.record.Origin.span())
 	})

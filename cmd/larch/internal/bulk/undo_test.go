@@ -261,3 +261,19 @@ func TestAnImportThatFoundNoPlaceInTheHistoryHasNotBegun(t *testing.T) {
 	undoImport(t, s, "bad")
 	wantRows(t, s, "a,1\n")
 }
+
+func TestUndoLeavesWhatAProgramsLoadHasCounted(t *testing.T) {
+	t.Parallel()
+	s := openShop(t)
+	s.importAll(take(t, "first", "a,50\nb,1\nc,1\nd,1\ne,1\nf,1\n"), false)
+	s.importAll(take(t, "bad", "b,50\nc,50\nd,50\ne,50\nf,50\n"), false)
+	confirm := func(first, second string) client.Op {
+		return client.StockLoad([]client.Count{{Key: first, OnHand: 50}, {Key: second, OnHand: 50}}, "")
+	}
+	for _, load := range []client.Op{confirm("a", "c"), confirm("e", "f").QuietLoad()} {
+		_, err := s.Do(t.Context(), load)
+		s.must(err)
+	}
+	undoImport(t, s, "bad")
+	wantRows(t, s, "a,50\nb,1\nc,50\nd,1\ne,50\nf,50\n")
+}
