@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -88,7 +89,8 @@ func (c *undoCmd) prepare(ctx context.Context, imports []bulk.PastImport) (*bulk
 // choose returns the place of the latest import that the flags describe.
 func (c *undoCmd) choose(imports []bulk.PastImport) (int, error) {
 	for i, past := range slices.Backward(imports) {
-		named := c.Import == "" || slices.Contains([]string{past.ID, past.File, past.Name}, c.Import)
+		sameFile := past.File != "" && filepath.Clean(past.File) == filepath.Clean(c.Import)
+		named := sameFile || slices.Contains([]string{"", past.ID, past.Name}, c.Import)
 		if named && (c.ID == "" || c.ID == past.Name || c.ID == past.ID) {
 			return i, nil
 		}

@@ -77,7 +77,7 @@ type importer struct {
 func Import(ctx context.Context, cluster *client.Client, source *Source, opts Options) (Outcome, error) {
 	rec, err := openRecord(ctx, cluster, source, opts.Again)
 	if err != nil {
-		return Outcome{}, err
+		return Outcome{Rows: source.Rows}, err
 	}
 	m := &importer{cluster: cluster, source: source, record: rec, Options: opts, answered: map[int][]stretch{}}
 	err = m.recall()

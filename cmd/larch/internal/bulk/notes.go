@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strings"
 
@@ -79,8 +80,8 @@ func (n *Notes) extend(later Notes) {
 
 // CheckTidied refuses a file in which a key was tidied although the cluster has stock under it as it was written.
 // Such a row may mean either key.
-func (n *Notes) CheckTidied(cluster *client.Client) error {
-	for i, found := range lookUp(cluster, n.untidy) {
+func (n *Notes) CheckTidied(ctx context.Context, cluster *client.Client) error {
+	for i, found := range lookUp(ctx, cluster, n.untidy) {
 		if found.unknown() {
 			return found.err
 		}

@@ -64,7 +64,7 @@ func DryRun(ctx context.Context, cluster *client.Client, source *Source, again b
 			if err != nil {
 				return err
 			}
-			found := lookUp(cluster, rows)
+			found := lookUp(going, cluster, rows)
 			mu.Lock()
 			defer mu.Unlock()
 			return p.add(rows, found)
@@ -121,12 +121,12 @@ func (l lookup) unknown() bool {
 }
 
 // lookUp reads each row's key. A scan would also read whatever lies between them, which may be most of the cluster.
-func lookUp(cluster *client.Client, rows []row) []lookup {
+func lookUp(ctx context.Context, cluster *client.Client, rows []row) []lookup {
 	ops, found := make([]client.Op, len(rows)), make([]lookup, len(rows))
 	for i, r := range rows {
 		ops[i] = client.StockGet(r.Key)
 	}
-	doAll(cluster, ops, func(i int, res client.Result, err error) {
+	readAll(ctx, cluster, ops, func(i int, res client.Result, err error) {
 		found[i] = lookup{exists: err == nil, stock: res.Stock, err: err}
 	})
 
@@ -138,18 +138,30 @@ func lookUp(cluster *client.Client, rows []row) []lookup {
 			empty, ops = append(empty, i), append(ops, client.Exists(rows[i].Key))
 		}
 	}
-	doAll(cluster, ops, func(i int, res client.Result, err error) {
+	readAll(ctx, cluster, ops, func(i int, res client.Result, err error) {
 		found[empty[i]] = lookup{exists: res.Found, err: err}
 	})
 	return found
 }
 
-func doAll(cluster *client.Client, ops []client.Op, done func(i int, res client.Result, err error)) {
+// readAll sends some reads together, and reports each one's outcome. So many at once can overload a small node,
+// so it repeats the refused ones singly, until one of those fails for good.
+func readAll(ctx context.Context, cluster *client.Client, reads []client.Op, done func(int, client.Result, error)) {
+	results, failures := make([]client.Result, len(reads)), make([]error, len(reads))
 	var answered sync.WaitGroup
-	answered.Add(len(ops))
-	cluster.GoAll(ops, func(i int, res client.Result, err error) {
-		done(i, res, err)
+	answered.Add(len(reads))
+	cluster.GoAll(reads, func(i int, res client.Result, err error) {
+		results[i], failures[i] = res, err
 		answered.Done()
 	})
 	answered.Wait()
+
+	gaveUp := false
+	for i, read := range reads {
+		if retryable(failures[i]) && !gaveUp {
+			results[i], failures[i] = persist(ctx, cluster, read)
+			gaveUp = retryable(failures[i])
+		}
+		done(i, results[i], failures[i])
+	}
 }
