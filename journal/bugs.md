@@ -413,6 +413,17 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 
 ## Mended since d5ea168d
 
+- [An import took the rows above a header for titles, and said nothing](bug-import-drops-rows-above-header.md)
+- [An import that began in an outage could never be undone](bug-import-in-outage-cannot-be-undone.md)
+- [An import left a spreadsheet's guard on a code with letters](bug-import-keeps-guard-on-mixed-sku.md)
+- [An import took spoiled keys for new products](bug-import-misreads-keys.md)
+- [An import refused sound files with tabs, and let stray quotes swallow rows in others](bug-import-refuses-ordinary-tab-files.md)
+- [An import refused an export](bug-import-refuses-own-export.md)
+- [An import cut rows at their decimal commas](bug-import-splits-at-decimal-comma.md)
+- [An import took a title for a header, and swapped keys and counts](bug-import-swaps-key-and-count.md)
+- [An undo left keys short, and said that none was](bug-undo-hides-short-keys.md)
+- [An undo reversed keys that the Go client had counted since](bug-undo-overrides-go-stock-take.md)
+- [An undo that woke after the id window took its keys back twice](bug-woken-undo-takes-back-twice.md)
 - [A backup reused a file that had rotted, and could not be restored](bug-backup-trusts-rotten-file.md)
 - [Two clusters claimed one prefix](bug-backup-two-clusters-one-prefix.md)
 - [A folder that had joined no cluster was too old for the next build](bug-blank-folder-too-old.md)
