@@ -81,23 +81,26 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	err := run.Recover()
 	if errors.Is(err, recovery.ErrNotConfirmed) && len(rounds) == 0 {
 		return errors.New("not confirmed, so nothing changed; --yes confirms without asking")
+	} else if errors.Is(err, context.Canceled) && len(rounds) > 0 {
+		return fmt.Errorf("%w. The recovery is not finished until larch recover succeeds", err)
 	} else if err != nil {
 		return err
 	}
-	if err := c.mendAfter(ctx, rounds); err != nil {
+	if err := c.mendAfter(ctx, run.Outcome); err != nil {
 		return err
 	}
 	return c.print(append([]proposalView{}, rounds...), func() { printOutcome(rounds) })
 }
 
-// mendAfter compares the records of carts with their lines, if any round may have lost writes.
-func (c *recoverCmd) mendAfter(ctx context.Context, rounds []proposalView) error {
-	if !slices.ContainsFunc(rounds, func(v proposalView) bool { return v.Action != "excuse" }) {
+// mendAfter compares the records of carts with their lines, if any recovery may have lost writes. That need not be
+// this run's, since an earlier one may have been interrupted before it came here. Sound carts are left alone.
+func (c *recoverCmd) mendAfter(ctx context.Context, outcome recovery.Head) error {
+	if c.Excuse || outcome.Lineage == 0 {
 		return nil
 	}
 	cluster := c.admin()
 	defer cluster.Close()
-	cluster.Pin(rounds[len(rounds)-1].cluster)
+	cluster.Pin(outcome.Cluster)
 	return mendCarts(ctx, cluster, c.commentary())
 }
 
@@ -141,8 +144,6 @@ type proposalView struct {
 	Founded   []foundedView     `json:"founded,omitempty"`
 	Obstacle  string            `json:"obstacle,omitempty"`
 	MayRemain string            `json:"may_remain,omitempty"`
-
-	cluster uint64 // its id afterwards
 }
 
 type givenUpView struct {
@@ -162,7 +163,7 @@ type foundedView struct {
 const noLoss, laterWrites, everything = "none", "later writes", "everything"
 
 func viewOf(p *recovery.Proposal) proposalView {
-	v := proposalView{Action: "none", Nodes: []keyspace.NodeID{}, cluster: p.Cluster}
+	v := proposalView{Action: "none", Nodes: []keyspace.NodeID{}}
 	if p.Obstacle != nil {
 		v.Obstacle = p.Obstacle.Error()
 	}

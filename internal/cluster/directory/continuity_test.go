@@ -149,12 +149,40 @@ func TestOnlyAFolderThatIsOutnumberedAndCanBeDoneWithoutIsReplaced(t *testing.T)
 		clone.cfg.Liveness.Watch(2)
 		staging.run(3 * time.Second)
 		c.run(3 * time.Second)
-		clone.movedAtOpen = true // as a clone does that has changed its address
 		if !is.oneRefusal {
 			clone.Greet(Welcome{Seed: 2, Refusal: ErrOtherHistory.Error()})
 		}
 		if err := c.ask(clone, c.nodes[3]); err == nil || clone.replaced != is.replaced {
 			t.Errorf("%s, the answer is %v, and it is replaced: %v", name, err, clone.replaced)
+		}
+	}
+}
+
+// The second cluster is the real one here. Its n2 and n3 have fallen back to the folders that they have in the first.
+func TestTheLastWitnessOfAHistoryDoesNotGiveWay(t *testing.T) {
+	for name, is := range map[string]struct{ rebooted, moved, outrun bool }{
+		"after a restart":              {},
+		"after a reboot":               {rebooted: true},
+		"after a move":                 {rebooted: true, moved: true},
+		"if its node ran on elsewhere": {rebooted: true, moved: true, outrun: true},
+	} {
+		old, current := withStaging(t, 2, 3)
+		witness := current.nodes[1]
+		if is.rebooted {
+			witness = current.reboot(witness)
+		}
+		current.run(3 * time.Second)
+		current.nodes[2].dead, current.nodes[3].dead = true, true
+		witness = current.restart(witness)
+		witness.movedAtOpen = is.moved
+		if is.outrun {
+			witness.cfg.History = leftBehind(witness.Past()).History
+		}
+		current.run(3 * time.Second)
+		old.run(3 * time.Second)
+		witness.Greet(Welcome{Seed: 2, Refusal: ErrOtherHistory.Error()})
+		if err := old.ask(witness, old.nodes[3]); err == nil || witness.replaced != is.outrun {
+			t.Errorf("%s, the answer is %v, and it is replaced: %v", name, err, witness.replaced)
 		}
 	}
 }

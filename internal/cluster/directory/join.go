@@ -27,7 +27,8 @@ type Welcome struct {
 	Refusal string
 	// Replace says that the member's ranges are all served without it, so that it may begin again on an empty store.
 	Replace bool
-	// Outrun says that the member is of a later lineage, but on a folder that the seed does not take for a survivor.
+	// Outrun says that the member is on a folder which its node has left behind. It comes with Replace, or in answer to a
+	// member of a later lineage.
 	Outrun bool
 }
 

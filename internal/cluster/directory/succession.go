@@ -46,7 +46,7 @@ func (d *Directory) offerReplacement(p Profile, why error, done func(Welcome, er
 		return
 	}
 	d.doWithout(n, p, func(w Welcome, err error) {
-		refusal.Records, refusal.Replace = w.Records, err == nil
+		refusal.Records, refusal.Replace, refusal.Outrun = w.Records, err == nil, d.outran(p.Node, p.Past)
 		done(refusal, nil)
 	})
 }
@@ -80,8 +80,7 @@ func (d *Directory) acceptReplacement(w Welcome, seed Profile) {
 // A clone at a dead node's address makes the same offer, on behalf of its own cluster. If in doubt, we wait.
 func (d *Directory) isOddOneOut(offer Welcome) bool {
 	self := d.cfg.Self
-	// A folder that has just come from another address is taken for a clone, and judged below.
-	if !d.movedAtOpen && d.remembersMoreThan(offer) {
+	if d.mayBeLastWitness(offer) {
 		return false
 	}
 	if offer.History.Present() == d.known(offer.Seed) {
@@ -104,18 +103,27 @@ func (d *Directory) isOddOneOut(offer Welcome) bool {
 	return !livesElsewhere || ranHereSince || d.movedAtOpen
 }
 
-// remembersMoreThan reports whether our folder has met a run of another node that a seed's side knows nothing of. We
-// may have confirmed writes with that run, and be all that is left of them, however many nodes have since gone back in
-// time. Clones that have run apart look the same, so only an operator may end such a history.
+// mayBeLastWitness reports whether our folder has met runs of other nodes that a seed's side knows nothing of. We may
+// have confirmed writes with those runs, and be all that is left of them, now that those nodes have gone back in time.
+// Clones that have run apart look the same, so without further evidence only an operator may end such a history.
 //
-// The incarnations that we have met are on disk, so a restart does not change the answer.
-func (d *Directory) remembersMoreThan(offer Welcome) bool {
+// All that speaks for our folder is on its disk, so a restart, a reboot or a move does not weaken its case.
+func (d *Directory) mayBeLastWitness(offer Welcome) bool {
+	self := d.cfg.Self.ID
+	if offer.Outrun || d.cfg.History.Omits(offer.Met[self]) {
+		return false // the seed's side has gone on with another folder of our own node
+	}
+	forgotten := map[keyspace.NodeID]bool{}
 	for node, met := range d.Met(d.cfg.Fence.All()) {
-		if node != d.cfg.Self.ID && met > offer.Met[node] {
-			return true
+		if node == offer.Seed && offer.History.Omits(met) || node != self && met > offer.Met[node] {
+			forgotten[node] = true
 		}
 	}
-	return offer.History.Omits(d.known(offer.Seed))
+	// A node that has not gone back can bear witness too. If it refuses us, nobody hears us, and our own run is as
+	// unknown as those that we remember, then all those runs were of clones.
+	refusedByBystander := slices.ContainsFunc(d.Disputes(), func(node keyspace.NodeID) bool { return !forgotten[node] })
+	ranAmongClones := refusedByBystander && d.recordedAtOpen > offer.Met[self] && d.anyHeardNeighbour() == 0
+	return len(forgotten) > 0 && !ranAmongClones
 }
 
 // doWithout welcomes an applicant in a node's place, if that node is silent and its ranges are served without it.

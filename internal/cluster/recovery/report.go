@@ -21,6 +21,9 @@ type Report struct {
 	// AnsweredAt is where the survey found the node, and so where orders go. It is not encoded. Addr is only what the
 	// node advertises, and a copy may advertise its original's.
 	AnsweredAt string
+	// Process is the one that answered, and no other takes an order that rests on this report. It is not encoded either.
+	// A node of a build that knows only format 9 gives none.
+	Process uint64
 
 	// Running says that its replicas are. Otherwise the node is frozen, or is a copy that waits.
 	Running bool

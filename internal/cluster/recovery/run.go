@@ -49,6 +49,8 @@ type Run struct {
 	Confirm func(*Proposal) bool
 	// Say tells the operator of progress.
 	Say func(string)
+	// Outcome has the cluster and the lineage that serve, once Recover has succeeded.
+	Outcome Head
 
 	watch watch
 	drawn Head // the ids for a new cluster and a new lineage, so that the ones that are shown are the ones that count
@@ -64,6 +66,7 @@ func (r *Run) Recover() error {
 			return err
 		}
 		if p.Idle() {
+			r.Outcome = Head{Cluster: p.Cluster, Lineage: p.census.reports[0].Lineage}
 			return p.Obstacle
 		}
 		for _, earlier := range heard {
@@ -139,7 +142,11 @@ func (r *Run) carryOut(confirmed *Proposal) error {
 	case p.Plan != nil && confirmed.Plan != nil && p.wait <= 0 && p.Plan.risksNoMoreThan(confirmed.Plan):
 		return r.beginLineage(p)
 	}
-	still := slices.DeleteFunc(p.Excuses, func(e keyspace.Excuse) bool { return !slices.Contains(confirmed.Excuses, e) })
+	agreed := map[keyspace.Excuse]bool{}
+	for _, e := range confirmed.Excuses {
+		agreed[e] = true
+	}
+	still := slices.DeleteFunc(p.Excuses, func(e keyspace.Excuse) bool { return !agreed[e] })
 	if len(still) == 0 {
 		return nil
 	}

@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +15,16 @@ type scripted struct {
 	fleet
 	now  time.Time
 	obey func(Order)
+	// amend, if set, changes each survey.
+	amend func(*Survey)
+}
+
+func (c *scripted) Survey() (Survey, error) {
+	s, err := c.fleet.Survey()
+	if c.amend != nil {
+		c.amend(&s)
+	}
+	return s, err
 }
 
 func (c *scripted) Send(to []*Report, order func(*Report) Order) error {
@@ -54,5 +66,48 @@ func TestARunWatchesForItselfBeforeItGivesANodeUp(t *testing.T) {
 	run := Run{Cluster: cluster, Options: Options{Silence: time.Minute}, Say: func(string) {}}
 	if _, err := run.Propose(); err != nil || cluster.now.Sub(time.Time{}) < run.Silence {
 		t.Errorf("it proposed at %v (%v)", cluster.now, err)
+	}
+}
+
+func TestANodeThatIsRestartingOrLateIsNotGivenUp(t *testing.T) {
+	for name, away := range map[string]struct {
+		lasts   time.Duration
+		unready []error
+	}{
+		"restarting": {20 * time.Second, []error{errors.New("this node is restarting")}},
+		"late":       {lasts: 3 * time.Second},
+	} {
+		f, whole := newFleet(1, 2), describe(2, 1, "", "", 1, 2, 3)
+		f.hold(1, whole, 1, 5)
+		f.hold(2, whole, 1, 9)
+		f[1].Running, f[2].Running = false, false
+		cluster := &scripted{fleet: f}
+		cluster.amend = func(s *Survey) {
+			if cluster.now.Sub(time.Time{}) < away.lasts {
+				s.Reports, s.Unready = slices.DeleteFunc(s.Reports, func(r *Report) bool { return r.ID == 2 }), away.unready
+			}
+		}
+		run := Run{Cluster: cluster, Options: Options{Silence: 10 * time.Second}, Say: func(string) {}}
+		if p, err := run.Propose(); err != nil || !p.Plan.Includes(2) {
+			t.Errorf("with n2 %s, the plan %s", name, summarize(p, err))
+		}
+	}
+}
+
+func TestKeysAreNotEmptiedUnaskedThoughEveryNodeAnswers(t *testing.T) {
+	f := newFleet(1, 2, 3, 4, 5)
+	f.serve(describe(2, 1, "", "m", 1, 2, 3))
+	if got := summarize(f.propose(Options{})); !strings.Contains(got, "add --empty-lost-keys") {
+		t.Errorf("the plan %s", got)
+	}
+}
+
+func TestNothingIsCalledBeyondMendingWhileExcusesMayHelp(t *testing.T) {
+	f, left := newFleet(1, 2), describe(2, 2, "", "m", 1, 2, 3)
+	f.hold(1, left, 1, 5)
+	f.hold(2, left, 1, 5).waits(raftlog.Unverified)
+	f.hold(1, describe(3, 2, "m", "", 1, 3, 4), 1, 5)
+	if p, err := f.propose(Options{OnlyExcuse: true}); err != nil || len(p.Excuses) == 0 || p.Obstacle != nil {
+		t.Errorf("it %s", summarize(p, err))
 	}
 }

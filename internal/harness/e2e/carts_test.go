@@ -44,8 +44,12 @@ func TestRecoverReleasesStrayLinesAndNamesBrokenCarts(t *testing.T) {
 	lost.Data = t.TempDir()
 	spawn(t, lost)
 	awaitLog(t, lost, "started")
-	c.verb("recover --yes").prints("begin again empty", "has a stray line of 1", "is broken: it should hold 1")
+	c.verb("recover --yes --empty-lost-keys "+briefSilence).
+		prints("begin again empty", "has a stray line of 1", "is broken: it should hold 1")
 	must(t, lost.AwaitReady(bounded(t)))
+
+	// A run that finds the ranges recovered cannot know that the last one came as far as the carts.
+	c.verb("recover").prints("nothing to recover", "is broken: it should hold 1")
 
 	// The lost keys have no stock to reserve again, until it has been counted.
 	c.verb("verify").fails("is broken", "--mend-carts")

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -51,7 +52,9 @@ type Node struct {
 
 // Register adds the Admin and Membership services to a server.
 func Register(server grpc.ServiceRegistrar, n Node) {
-	adminpb.RegisterAdminServer(server, service{Node: n, images: new(openImages)})
+	adminpb.RegisterAdminServer(server, service{
+		Node: n, images: new(openImages), transfers: new(transfers), process: rand.Uint64() | 1,
+	})
 	adminpb.RegisterMembershipServer(server, membership{core: n.Core})
 }
 
@@ -61,7 +64,10 @@ var ErrCorruptStore = status.Error(codes.DataLoss, adminpb.ErrCorrupt.Error())
 type service struct {
 	adminpb.UnimplementedAdminServer
 	Node
-	images *openImages
+	images    *openImages
+	transfers *transfers
+	// process tells this opening of the folder from any other, and from a copy that shares its cluster and node.
+	process uint64
 }
 
 // member returns the running node, if it is one and the call is meant for it.

@@ -11,12 +11,9 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/metadata"
-
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/routing/seeds"
-	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
 const (
@@ -178,32 +175,25 @@ func (c *Client) report(
 	if err != nil {
 		return nil, who, err
 	}
-	reply, err := call(ctx, c, addr, reportTimeout, adminpb.AdminClient.Report, &adminpb.Empty{})
-	if err != nil {
-		return nil, who, err
-	}
-	report, err := recovery.DecodeReport(reply.Report)
-	if err != nil {
-		return nil, who, fmt.Errorf("%s: %w", addr, adminpb.ErrOtherFormat)
-	}
-	report.AnsweredAt = addr
-	return report, who, nil
+	report, err := c.readReport(ctx, addr)
+	return report, who, err
 }
 
 func (e *everyone) Send(to []*recovery.Report, order func(*recovery.Report) recovery.Order) error {
 	failures := make([]error, len(to))
 	var all sync.WaitGroup
+	var plan *recovery.Plan
+	var encoded []byte
 	for i, node := range to {
-		o, m := order(node), adminpb.AdminClient.Recover
-		if o.Step == recovery.Excuse {
-			m = adminpb.AdminClient.Excuse
-		} else if o.Step == recovery.Prepare {
+		o := order(node)
+		if o.Step == recovery.Prepare {
 			e.accept(o.Plan.Cluster)
 		}
-		all.Go(func() {
-			ctx := metadata.AppendToOutgoingContext(e.ctx, adminpb.AddresseeKey, adminpb.Addressee(node.Cluster, node.ID))
-			_, failures[i] = call(ctx, e.client, node.AnsweredAt, callTimeout, m, &adminpb.RecoveryOrder{Order: o.Append(nil)})
-		})
+		if o.Plan == nil || o.Plan != plan { // a plan is large, and the same for all
+			plan, encoded = o.Plan, o.Append(nil)
+		}
+		whole := encoded
+		all.Go(func() { failures[i] = e.client.sendOrder(e.ctx, node, o.Step, whole) })
 	}
 	all.Wait()
 	return cmp.Or(failures...)

@@ -29,7 +29,7 @@ type laggard struct {
 	fleet []*adminpb.Node
 }
 
-func (n laggard) Report(context.Context, *adminpb.Empty) (*adminpb.RecoveryReport, error) {
+func (n laggard) Report(context.Context, *adminpb.ReportRequest) (*adminpb.RecoveryReport, error) {
 	var known []directory.Node
 	for _, other := range n.fleet[:min(int(n.id)+1, len(n.fleet))] {
 		known = append(known, directory.Node{ID: keyspace.NodeID(other.Id), Addr: other.Addr})

@@ -63,9 +63,13 @@ func (s *Store) Excuses() []Excuse { return s.currentLabel().Excuses }
 // SaveExcuses durably adds excuses, as given in the present incarnation, and forgets those that are spent. taker
 // returns the replica here that an excuse concerns, or zero.
 func (s *Store) SaveExcuses(given []keyspace.Excuse, taker func(keyspace.Excuse) keyspace.ReplicaID) error {
+	renewed := map[keyspace.Excuse]bool{}
+	for _, e := range given {
+		renewed[e] = true
+	}
 	return s.updateLabel(func(l *label) {
 		l.Excuses = slices.DeleteFunc(slices.Clone(l.Excuses), func(e Excuse) bool {
-			return taker(e.Excuse) != e.GivenTo || slices.Contains(given, e.Excuse)
+			return taker(e.Excuse) != e.GivenTo || renewed[e.Excuse]
 		})
 		for _, e := range given {
 			if to := taker(e); to != 0 {

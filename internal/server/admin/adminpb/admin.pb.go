@@ -897,7 +897,7 @@ type Welcome struct {
 	Addr          string                 `protobuf:"bytes,6,opt,name=addr,proto3" json:"addr,omitempty"`        // likewise
 	Refusal       string                 `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`  // why it does not hear a member, if it does not
 	Replace       bool                   `protobuf:"varint,8,opt,name=replace,proto3" json:"replace,omitempty"` // that member may begin again on an empty store
-	Outrun        bool                   `protobuf:"varint,9,opt,name=outrun,proto3" json:"outrun,omitempty"`   // that member is of a later lineage, but on a folder that its node was seen to leave behind
+	Outrun        bool                   `protobuf:"varint,9,opt,name=outrun,proto3" json:"outrun,omitempty"`   // that member is on a folder that its node was seen to leave behind
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2807,16 +2807,131 @@ func (x *Verdict) GetUnbalanced() bool {
 	return false
 }
 
+// Part places some bytes in a report or an order, since those grow with the cluster. Without one, the bytes are whole.
+type Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Whole         uint64                 `protobuf:"fixed64,1,opt,name=whole,proto3" json:"whole,omitempty"` // drawn by the sender
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Total         uint64                 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_admin_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Part) GetWhole() uint64 {
+	if x != nil {
+		return x.Whole
+	}
+	return 0
+}
+
+func (x *Part) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Part) GetTotal() uint64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
+type ReportRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	InParts       bool                   `protobuf:"varint,1,opt,name=in_parts,json=inParts,proto3" json:"in_parts,omitempty"` // the caller can take parts
+	Next          *Part                  `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`                       // of a report that has been begun
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportRequest) Reset() {
+	*x = ReportRequest{}
+	mi := &file_admin_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRequest) ProtoMessage() {}
+
+func (x *ReportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
+func (*ReportRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *ReportRequest) GetInParts() bool {
+	if x != nil {
+		return x.InParts
+	}
+	return false
+}
+
+func (x *ReportRequest) GetNext() *Part {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 type RecoveryReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Report        []byte                 `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"` // in package recovery's encoding
+	Part          *Part                  `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
+	Process       uint64                 `protobuf:"fixed64,3,opt,name=process,proto3" json:"process,omitempty"` // drawn when the node opened its folder
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2943,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +2956,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RecoveryReport) GetReport() []byte {
@@ -2851,16 +2966,32 @@ func (x *RecoveryReport) GetReport() []byte {
 	return nil
 }
 
+func (x *RecoveryReport) GetPart() *Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *RecoveryReport) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
 type RecoveryOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Order         []byte                 `protobuf:"bytes,8,opt,name=order,proto3" json:"order,omitempty"` // in package recovery's encoding
+	Part          *Part                  `protobuf:"bytes,9,opt,name=part,proto3" json:"part,omitempty"`
+	Process       uint64                 `protobuf:"fixed64,10,opt,name=process,proto3" json:"process,omitempty"` // from the report on which the order rests, if that had one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryOrder) Reset() {
 	*x = RecoveryOrder{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +3003,7 @@ func (x *RecoveryOrder) String() string {
 func (*RecoveryOrder) ProtoMessage() {}
 
 func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +3016,7 @@ func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryOrder.ProtoReflect.Descriptor instead.
 func (*RecoveryOrder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RecoveryOrder) GetOrder() []byte {
@@ -2893,6 +3024,20 @@ func (x *RecoveryOrder) GetOrder() []byte {
 		return x.Order
 	}
 	return nil
+}
+
+func (x *RecoveryOrder) GetPart() *Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *RecoveryOrder) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
 }
 
 type NodeStateRequest struct {
@@ -2906,7 +3051,7 @@ type NodeStateRequest struct {
 
 func (x *NodeStateRequest) Reset() {
 	*x = NodeStateRequest{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2918,7 +3063,7 @@ func (x *NodeStateRequest) String() string {
 func (*NodeStateRequest) ProtoMessage() {}
 
 func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2931,7 +3076,7 @@ func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateRequest.ProtoReflect.Descriptor instead.
 func (*NodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NodeStateRequest) GetNode() uint32 {
@@ -2964,7 +3109,7 @@ type NodeStateReply struct {
 
 func (x *NodeStateReply) Reset() {
 	*x = NodeStateReply{}
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3121,7 @@ func (x *NodeStateReply) String() string {
 func (*NodeStateReply) ProtoMessage() {}
 
 func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3134,7 @@ func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateReply.ProtoReflect.Descriptor instead.
 func (*NodeStateReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{43}
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NodeStateReply) GetNextTurn() int64 {
@@ -3008,7 +3153,7 @@ type SettingFilter struct {
 
 func (x *SettingFilter) Reset() {
 	*x = SettingFilter{}
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3165,7 @@ func (x *SettingFilter) String() string {
 func (*SettingFilter) ProtoMessage() {}
 
 func (x *SettingFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3178,7 @@ func (x *SettingFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingFilter.ProtoReflect.Descriptor instead.
 func (*SettingFilter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{44}
+	return file_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SettingFilter) GetName() string {
@@ -3052,7 +3197,7 @@ type SettingList struct {
 
 func (x *SettingList) Reset() {
 	*x = SettingList{}
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3209,7 @@ func (x *SettingList) String() string {
 func (*SettingList) ProtoMessage() {}
 
 func (x *SettingList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3222,7 @@ func (x *SettingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingList.ProtoReflect.Descriptor instead.
 func (*SettingList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{45}
+	return file_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SettingList) GetSettings() []*Setting {
@@ -3101,7 +3246,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3258,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3271,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{46}
+	return file_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Setting) GetName() string {
@@ -3175,7 +3320,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +3332,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3345,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{47}
+	return file_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SettingChange) GetName() string {
@@ -3235,7 +3380,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3392,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3405,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{48}
+	return file_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -3295,7 +3440,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3452,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3465,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{49}
+	return file_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Token) GetName() string {
@@ -3354,7 +3499,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3511,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3524,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{50}
+	return file_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -3409,7 +3554,7 @@ type PutTokenReply struct {
 
 func (x *PutTokenReply) Reset() {
 	*x = PutTokenReply{}
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3421,7 +3566,7 @@ func (x *PutTokenReply) String() string {
 func (*PutTokenReply) ProtoMessage() {}
 
 func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3434,7 +3579,7 @@ func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenReply.ProtoReflect.Descriptor instead.
 func (*PutTokenReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{51}
+	return file_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *PutTokenReply) GetVersion() uint64 {
@@ -3702,11 +3847,23 @@ const file_admin_proto_rawDesc = "" +
 	"unbalanced\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"(\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"J\n" +
+	"\x04Part\x12\x14\n" +
+	"\x05whole\x18\x01 \x01(\x06R\x05whole\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x14\n" +
+	"\x05total\x18\x03 \x01(\x04R\x05total\"T\n" +
+	"\rReportRequest\x12\x19\n" +
+	"\bin_parts\x18\x01 \x01(\bR\ainParts\x12(\n" +
+	"\x04next\x18\x02 \x01(\v2\x14.larch.admin.v1.PartR\x04next\"l\n" +
 	"\x0eRecoveryReport\x12\x16\n" +
-	"\x06report\x18\x01 \x01(\fR\x06report\"+\n" +
+	"\x06report\x18\x01 \x01(\fR\x06report\x12(\n" +
+	"\x04part\x18\x02 \x01(\v2\x14.larch.admin.v1.PartR\x04part\x12\x18\n" +
+	"\aprocess\x18\x03 \x01(\x06R\aprocess\"o\n" +
 	"\rRecoveryOrder\x12\x14\n" +
-	"\x05order\x18\b \x01(\fR\x05orderJ\x04\b\x01\x10\b\"P\n" +
+	"\x05order\x18\b \x01(\fR\x05order\x12(\n" +
+	"\x04part\x18\t \x01(\v2\x14.larch.admin.v1.PartR\x04part\x12\x18\n" +
+	"\aprocess\x18\n" +
+	" \x01(\x06R\aprocessJ\x04\b\x01\x10\b\"P\n" +
 	"\x10NodeStateRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\rR\x05state\x12\x12\n" +
@@ -3750,7 +3907,7 @@ const file_admin_proto_rawDesc = "" +
 	"removed_at\x18\x04 \x03(\v2,.larch.admin.v1.PutTokenReply.RemovedAtEntryR\tremovedAt\x1a<\n" +
 	"\x0eRemovedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xef\x0e\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xf7\x0e\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
 	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
@@ -3764,8 +3921,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x06Verify\x12\x1d.larch.admin.v1.VerifyRequest\x1a\x1b.larch.admin.v1.VerifyReply\x12N\n" +
 	"\n" +
 	"AuditCarts\x12 .larch.admin.v1.CartAuditRequest\x1a\x1e.larch.admin.v1.CartAuditReply\x12C\n" +
-	"\tMendCarts\x12\x1f.larch.admin.v1.CartMendRequest\x1a\x15.larch.admin.v1.Empty\x12?\n" +
-	"\x06Report\x12\x15.larch.admin.v1.Empty\x1a\x1e.larch.admin.v1.RecoveryReport\x12>\n" +
+	"\tMendCarts\x12\x1f.larch.admin.v1.CartMendRequest\x1a\x15.larch.admin.v1.Empty\x12G\n" +
+	"\x06Report\x12\x1d.larch.admin.v1.ReportRequest\x1a\x1e.larch.admin.v1.RecoveryReport\x12>\n" +
 	"\x06Excuse\x12\x1d.larch.admin.v1.RecoveryOrder\x1a\x15.larch.admin.v1.Empty\x12?\n" +
 	"\aRecover\x12\x1d.larch.admin.v1.RecoveryOrder\x1a\x15.larch.admin.v1.Empty\x12J\n" +
 	"\fConfirmRange\x12\x1c.larch.admin.v1.ImageRequest\x1a\x1c.larch.admin.v1.ImageRequest\x12@\n" +
@@ -3800,7 +3957,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_admin_proto_goTypes = []any{
 	(*LoanRequest)(nil),      // 0: larch.admin.v1.LoanRequest
 	(*LoanReply)(nil),        // 1: larch.admin.v1.LoanReply
@@ -3842,21 +3999,23 @@ var file_admin_proto_goTypes = []any{
 	(*VerifyRequest)(nil),    // 37: larch.admin.v1.VerifyRequest
 	(*VerifyReply)(nil),      // 38: larch.admin.v1.VerifyReply
 	(*Verdict)(nil),          // 39: larch.admin.v1.Verdict
-	(*RecoveryReport)(nil),   // 40: larch.admin.v1.RecoveryReport
-	(*RecoveryOrder)(nil),    // 41: larch.admin.v1.RecoveryOrder
-	(*NodeStateRequest)(nil), // 42: larch.admin.v1.NodeStateRequest
-	(*NodeStateReply)(nil),   // 43: larch.admin.v1.NodeStateReply
-	(*SettingFilter)(nil),    // 44: larch.admin.v1.SettingFilter
-	(*SettingList)(nil),      // 45: larch.admin.v1.SettingList
-	(*Setting)(nil),          // 46: larch.admin.v1.Setting
-	(*SettingChange)(nil),    // 47: larch.admin.v1.SettingChange
-	(*TokenList)(nil),        // 48: larch.admin.v1.TokenList
-	(*Token)(nil),            // 49: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),  // 50: larch.admin.v1.PutTokenRequest
-	(*PutTokenReply)(nil),    // 51: larch.admin.v1.PutTokenReply
-	nil,                      // 52: larch.admin.v1.Verdict.SumsEntry
-	nil,                      // 53: larch.admin.v1.TokenList.HeardEntry
-	nil,                      // 54: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	(*Part)(nil),             // 40: larch.admin.v1.Part
+	(*ReportRequest)(nil),    // 41: larch.admin.v1.ReportRequest
+	(*RecoveryReport)(nil),   // 42: larch.admin.v1.RecoveryReport
+	(*RecoveryOrder)(nil),    // 43: larch.admin.v1.RecoveryOrder
+	(*NodeStateRequest)(nil), // 44: larch.admin.v1.NodeStateRequest
+	(*NodeStateReply)(nil),   // 45: larch.admin.v1.NodeStateReply
+	(*SettingFilter)(nil),    // 46: larch.admin.v1.SettingFilter
+	(*SettingList)(nil),      // 47: larch.admin.v1.SettingList
+	(*Setting)(nil),          // 48: larch.admin.v1.Setting
+	(*SettingChange)(nil),    // 49: larch.admin.v1.SettingChange
+	(*TokenList)(nil),        // 50: larch.admin.v1.TokenList
+	(*Token)(nil),            // 51: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),  // 52: larch.admin.v1.PutTokenRequest
+	(*PutTokenReply)(nil),    // 53: larch.admin.v1.PutTokenReply
+	nil,                      // 54: larch.admin.v1.Verdict.SumsEntry
+	nil,                      // 55: larch.admin.v1.TokenList.HeardEntry
+	nil,                      // 56: larch.admin.v1.PutTokenReply.RemovedAtEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	10, // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
@@ -3876,75 +4035,78 @@ var file_admin_proto_depIdxs = []int32{
 	36, // 14: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
 	39, // 15: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
 	18, // 16: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	52, // 17: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	46, // 18: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
-	49, // 19: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	53, // 20: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	17, // 21: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	54, // 22: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	2,  // 23: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	12, // 24: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	13, // 25: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	15, // 26: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	2,  // 27: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	25, // 28: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	2,  // 29: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	31, // 30: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	31, // 31: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
-	37, // 32: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	33, // 33: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
-	35, // 34: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
-	2,  // 35: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.Empty
-	41, // 36: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
-	41, // 37: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
-	3,  // 38: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
-	3,  // 39: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
-	5,  // 40: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
-	5,  // 41: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
-	7,  // 42: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
-	9,  // 43: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
-	42, // 44: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	44, // 45: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
-	47, // 46: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
-	22, // 47: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
-	2,  // 48: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	50, // 49: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	10, // 50: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	0,  // 51: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	11, // 52: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	2,  // 53: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	2,  // 54: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	16, // 55: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	20, // 56: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	26, // 57: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	28, // 58: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	32, // 59: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	32, // 60: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
-	38, // 61: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	34, // 62: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
-	2,  // 63: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
-	40, // 64: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
-	2,  // 65: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
-	2,  // 66: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	3,  // 67: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
-	4,  // 68: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
-	6,  // 69: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
-	2,  // 70: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
-	8,  // 71: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
-	2,  // 72: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
-	43, // 73: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	45, // 74: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
-	46, // 75: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
-	2,  // 76: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
-	48, // 77: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	51, // 78: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	14, // 79: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	1,  // 80: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	52, // [52:81] is the sub-list for method output_type
-	23, // [23:52] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	54, // 17: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	40, // 18: larch.admin.v1.ReportRequest.next:type_name -> larch.admin.v1.Part
+	40, // 19: larch.admin.v1.RecoveryReport.part:type_name -> larch.admin.v1.Part
+	40, // 20: larch.admin.v1.RecoveryOrder.part:type_name -> larch.admin.v1.Part
+	48, // 21: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
+	51, // 22: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	55, // 23: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	17, // 24: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	56, // 25: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	2,  // 26: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	12, // 27: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	13, // 28: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	15, // 29: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	2,  // 30: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
+	25, // 31: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	2,  // 32: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	31, // 33: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	31, // 34: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
+	37, // 35: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	33, // 36: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
+	35, // 37: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
+	41, // 38: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.ReportRequest
+	43, // 39: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
+	43, // 40: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
+	3,  // 41: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
+	3,  // 42: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
+	5,  // 43: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
+	5,  // 44: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
+	7,  // 45: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
+	9,  // 46: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
+	44, // 47: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	46, // 48: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
+	49, // 49: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
+	22, // 50: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
+	2,  // 51: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	52, // 52: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	10, // 53: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	0,  // 54: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	11, // 55: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	2,  // 56: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	2,  // 57: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	16, // 58: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	20, // 59: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	26, // 60: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	28, // 61: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	32, // 62: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	32, // 63: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
+	38, // 64: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	34, // 65: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	2,  // 66: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
+	42, // 67: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
+	2,  // 68: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
+	2,  // 69: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	3,  // 70: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
+	4,  // 71: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
+	6,  // 72: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
+	2,  // 73: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
+	8,  // 74: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
+	2,  // 75: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
+	45, // 76: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	47, // 77: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
+	48, // 78: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
+	2,  // 79: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
+	50, // 80: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	53, // 81: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	14, // 82: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	1,  // 83: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	55, // [55:84] is the sub-list for method output_type
+	26, // [26:55] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -3958,7 +4120,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   55,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -79,7 +79,7 @@ type AdminClient interface {
 	MendCarts(ctx context.Context, in *CartMendRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Report, Excuse and Recover are for larch recover. Excuse takes only that step. Recover takes any, can
 	// lose acknowledged writes, and needs a node's certificate. Report and Recover work on a frozen node too.
-	Report(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RecoveryReport, error)
+	Report(ctx context.Context, in *ReportRequest, opts ...grpc.CallOption) (*RecoveryReport, error)
 	Excuse(ctx context.Context, in *RecoveryOrder, opts ...grpc.CallOption) (*Empty, error)
 	Recover(ctx context.Context, in *RecoveryOrder, opts ...grpc.CallOption) (*Empty, error)
 	// These are for larch backup. ConfirmRange asks a range's leader for an index that covers every acknowledged write.
@@ -233,7 +233,7 @@ func (c *adminClient) MendCarts(ctx context.Context, in *CartMendRequest, opts .
 	return out, nil
 }
 
-func (c *adminClient) Report(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*RecoveryReport, error) {
+func (c *adminClient) Report(ctx context.Context, in *ReportRequest, opts ...grpc.CallOption) (*RecoveryReport, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RecoveryReport)
 	err := c.cc.Invoke(ctx, Admin_Report_FullMethodName, in, out, cOpts...)
@@ -414,7 +414,7 @@ type AdminServer interface {
 	MendCarts(context.Context, *CartMendRequest) (*Empty, error)
 	// Report, Excuse and Recover are for larch recover. Excuse takes only that step. Recover takes any, can
 	// lose acknowledged writes, and needs a node's certificate. Report and Recover work on a frozen node too.
-	Report(context.Context, *Empty) (*RecoveryReport, error)
+	Report(context.Context, *ReportRequest) (*RecoveryReport, error)
 	Excuse(context.Context, *RecoveryOrder) (*Empty, error)
 	Recover(context.Context, *RecoveryOrder) (*Empty, error)
 	// These are for larch backup. ConfirmRange asks a range's leader for an index that covers every acknowledged write.
@@ -484,7 +484,7 @@ func (UnimplementedAdminServer) AuditCarts(context.Context, *CartAuditRequest) (
 func (UnimplementedAdminServer) MendCarts(context.Context, *CartMendRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method MendCarts not implemented")
 }
-func (UnimplementedAdminServer) Report(context.Context, *Empty) (*RecoveryReport, error) {
+func (UnimplementedAdminServer) Report(context.Context, *ReportRequest) (*RecoveryReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
 }
 func (UnimplementedAdminServer) Excuse(context.Context, *RecoveryOrder) (*Empty, error) {
@@ -767,7 +767,7 @@ func _Admin_MendCarts_Handler(srv interface{}, ctx context.Context, dec func(int
 }
 
 func _Admin_Report_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(ReportRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -779,7 +779,7 @@ func _Admin_Report_Handler(srv interface{}, ctx context.Context, dec func(interf
 		FullMethod: Admin_Report_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).Report(ctx, req.(*Empty))
+		return srv.(AdminServer).Report(ctx, req.(*ReportRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
