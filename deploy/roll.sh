@@ -14,17 +14,24 @@ remote() { ssh -o ConnectTimeout=5 "root@$host" "$@"; }
 boot_id() { remote cat /proc/sys/kernel/random/boot_id; }
 has_rebooted() { now=$(boot_id 2>/dev/null) && [ "$now" != "$before" ]; }
 
+# A node is reached by the host in its address, which its certificate names. Only ssh need know the other name.
+advertised_host() {
+	nodes=$(larch status)
+	addr=$(echo "$nodes" | awk -v node="n${node#n}" '$1 == node { print $2; exit }')
+	echo "${addr:-$node}" | sed 's/:[0-9]*$//'
+}
+
 probe() {
-	curl --fail --silent --output /dev/null --max-time 5 ${LARCH_CERTS:+--cacert "$LARCH_CERTS/ca.crt"} \
-		"http${LARCH_CERTS:+s}://$host:$HTTP_PORT$1"
+	why=$(curl --fail --silent --show-error --output /dev/null --max-time 5 ${LARCH_CERTS:+--cacert "$LARCH_CERTS/ca.crt"} \
+		"http${LARCH_CERTS:+s}://$advertised:$HTTP_PORT$1" 2>&1)
 }
 
 # await WHAT COMMAND... repeats a command until it succeeds.
 await() {
-	what=$1 deadline=$(($(date +%s) + PATIENCE))
+	what=$1 why= deadline=$(($(date +%s) + PATIENCE))
 	shift
 	until "$@"; do
-		[ "$(date +%s)" -lt "$deadline" ] || fail "$host is not $what after $PATIENCE s"
+		[ "$(date +%s)" -lt "$deadline" ] || fail "$host is not $what after $PATIENCE s${why:+: $why}"
 		sleep 1
 	done
 }
@@ -52,6 +59,8 @@ fi
 skipped=
 for machine in "$@"; do
 	node=${machine%%=*} host=${machine#*=}
+	advertised=$host
+	[ "$node" = "$host" ] || advertised=$(advertised_host)
 	if ! before=$(boot_id); then
 		! probe /healthz || fail "the node on $host is running, but ssh cannot reach its machine"
 		skipped="$skipped $host"

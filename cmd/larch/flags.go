@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -61,10 +62,19 @@ type certsFolder struct {
 
 func (f *certsFolder) UnmarshalText(text []byte) (err error) {
 	*f = certsFolder{dir: string(text)}
-	if f.dir != "" {
-		f.config, err = certs.Client(f.dir)
+	if f.dir == "" {
+		return nil
 	}
-	return err
+	if f.config, err = certs.Client(f.dir); err != nil {
+		return err
+	}
+	// In TLS 1.3 a node's refusal comes after the handshake, where it looks like any other broken connection.
+	for _, own := range f.config.Certificates {
+		if end := own.Leaf.NotAfter; time.Now().After(end) {
+			return fmt.Errorf("the certificate in %s expired at %s; make another with `larch cert`", f.dir, end.Format(time.RFC3339))
+		}
+	}
+	return nil
 }
 
 // outputFlags are embedded by every verb that prints a result.

@@ -251,3 +251,22 @@ func TestTheUnitLendsTheMarkOnlyWhenTheMachineIsGoingDown(t *testing.T) {
 		must(t, n.Start(bounded(t)))
 	}
 }
+
+func TestTheRollProbesANodeByItsAdvertisedHost(t *testing.T) {
+	t.Parallel()
+	c, bin := start(t, devcluster.Config{Nodes: 3}), t.TempDir()
+	host, _, _ := strings.Cut(c.Addrs()[0], ":")
+	for name, script := range map[string]string{
+		"ssh":  "echo $$", // which is another boot's id each time
+		"curl": `for url; do :; done; [ "$url" = http://` + host + `:7402/readyz ] || kill "$ROLL"`,
+	} {
+		must(t, os.WriteFile(filepath.Join(bin, name), []byte("#!/bin/sh\n"+script+"\n"), 0o755))
+	}
+	script := exec.CommandContext(t.Context(), "sh", "-c", "ROLL=$$ exec sh ../../../deploy/roll.sh n1=known-only-to-ssh")
+	script.Env = []string{
+		"PATH=" + bin + ":" + filepath.Dir(devtest.Binary(t)) + ":" + os.Getenv("PATH"), "LARCH_ADDR=" + strings.Join(c.Addrs(), ","),
+	}
+	if out, err := script.CombinedOutput(); err != nil || !strings.Contains(string(out), "is back") {
+		t.Errorf("%v: %s", err, out)
+	}
+}

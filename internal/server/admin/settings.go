@@ -48,7 +48,7 @@ var settings = []setting{{
 		"and a reader of the feed that still needs them is told TRIMMED.",
 	read: func(ctx context.Context, m *core.Member) (string, uint64, error) {
 		err := await(ctx, m.Directory.CatchUp)
-		window, version := m.Directory.HistoryWindow()
+		window, version := m.LearnHistoryWindow()
 		return window.String(), uint64(version), err
 	},
 	change: func(ctx context.Context, m *core.Member, value string, version uint64) error {

@@ -100,7 +100,8 @@ func (r *roster) catchUp(ctx context.Context, ahead uint32, timeout time.Duratio
 	if err != nil {
 		return
 	}
-	nodes := r.client.newRoster(dir).nodes
+	later := r.client.newRoster(dir)
+	nodes := later.nodes
 	for id := range r.present {
 		if n := nodes[id]; n != nil && n.Addr != r.nodes[id].Addr {
 			return // it has just answered elsewhere, so this is a list of copies
@@ -112,6 +113,7 @@ func (r *roster) catchUp(ctx context.Context, ahead uint32, timeout time.Duratio
 			delete(r.absent, id)
 		}
 	}
+	r.wanted, r.window = later.wanted, later.window
 	if r.nodes = nodes; r.present[ahead] != nil { // it may know of its own removal
 		r.ahead = ahead
 	}

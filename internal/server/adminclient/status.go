@@ -1,6 +1,7 @@
 package adminclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,7 +104,28 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	}
 	suspects = append(suspects, unsound...)
 	views := r.examine(ctx, suspects, leaders, slices.Collect(maps.Keys(r.absent)))
-	return r.status(leaders, r.lookAgain(ctx, views, furtherLooks)), ctx.Err()
+	views, err = r.withoutMerged(ctx, r.lookAgain(ctx, views, furtherLooks))
+	if err != nil {
+		return nil, err
+	}
+	return r.status(leaders, views), ctx.Err()
+}
+
+// withoutMerged drops the ranges that have no leader because another has their keys by now. A node that is cut off
+// still speaks of them, and that other is not among the views unless it has troubles of its own.
+func (r *roster) withoutMerged(ctx context.Context, views []*view) ([]*view, error) {
+	if !slices.ContainsFunc(views, func(v *view) bool { return v.leader == nil }) {
+		return views, nil
+	}
+	all, err := r.published(ctx, nil)
+	for _, v := range views {
+		all = append(all, v.Range)
+	}
+	standing := map[uint64]bool{}
+	for _, v := range assemble(all, nil) {
+		standing[v.Id] = true
+	}
+	return slices.DeleteFunc(views, func(v *view) bool { return v.leader == nil && !standing[v.Id] }), err
 }
 
 // examine gathers the replicas of some ranges, and of those with a member on some nodes.
@@ -316,14 +338,22 @@ func (c *Client) AwaitAvailable(ctx context.Context, nodes int) error {
 func (c *Client) AwaitHealthy(ctx context.Context) error { return c.await(ctx, untroubled) }
 
 // AwaitWhole waits until, besides, every node is live and has nothing wrong with it.
+// It goes by the number of replicas that was set when it was called, or a later one.
 func (c *Client) AwaitWhole(ctx context.Context) error {
+	spread := false
 	return c.await(ctx, func(s *Status) error {
 		for _, n := range s.Nodes {
 			if n.Note != "" {
 				return fmt.Errorf("n%d: %s", n.ID, n.Note)
 			}
 		}
-		return untroubled(s)
+		if err := untroubled(s); err != nil || spread {
+			return err
+		}
+		// Each leader has judged its ranges by its own copy of the setting.
+		err := c.spreadSetting(ctx, "replicas")
+		spread = err == nil
+		return cmp.Or(err, errors.New("the nodes have yet to be asked again"))
 	})
 }
 

@@ -41,6 +41,27 @@ func picture(m heatMap) string {
 	return b.String()
 }
 
+func TestAMergedRangeLeavesItsKeysAndItsPastToItsHeir(t *testing.T) {
+	h := newHeat()
+	h.add(3, "m")
+	h.add(2, "")
+	h.add(4, "t")
+	h.levels(map[keyspace.RangeID]int{3: 9, 4: 1})
+	h.add(5, "p")
+	h.add(6, "x")
+	h.levels(map[keyspace.RangeID]int{5: 7, 4: 2, 6: 3})
+	h.keepOnly(map[keyspace.RangeID]bool{2: true, 4: true, 6: true})
+	h.add(7, "m")
+	h.levels(map[keyspace.RangeID]int{2: 4, 7: 5, 4: 6, 6: 8})
+
+	if got, want := picture(h.draw(0, 0)), "\nr2 9 7 4\nr7 9 7 *5\nr4 1 2 6\nr6 1 *3 8"; got != want {
+		t.Errorf("all keys look like%s\nand not%s", got, want)
+	}
+	if got := h.holder("q"); got != 7 {
+		t.Errorf("q is in r%d", got)
+	}
+}
+
 func TestAChildShowsItsParentsPast(t *testing.T) {
 	h := newHeat()
 	h.add(keyspace.DirectoryRange, "")

@@ -21,10 +21,9 @@ const (
 
 // heat is the recent rates of all ranges.
 //
-// A range keeps its first key for life, and none ever goes away. So each gets
-// the next slot when it is first seen, a column is just a rate for each slot of
-// its time, and a range that is younger than a column was then part of the
-// nearest older one to its left. No past map of the ranges need be kept.
+// A range keeps its first key for life. So each gets the next slot when it is first seen, a column is just a rate
+// for each slot of its time, and a range that is younger than a column was then part of the nearest older one to
+// its left. A range that is merged away leaves its past to that one. No past map of the ranges need be kept.
 type heat struct {
 	slots   map[keyspace.RangeID]int
 	ranges  []placed // in key order, if sorted
@@ -44,6 +43,44 @@ func (h *heat) learn(d *keyspace.Descriptor) {
 	if _, known := h.slots[d.ID]; !known && !d.IsDirectory() {
 		h.slots[d.ID] = len(h.ranges)
 		h.ranges, h.sorted = append(h.ranges, placed{d.ID, strings.Clone(d.Start), len(h.ranges)}), false
+	}
+}
+
+// keepOnly forgets the ranges that are no longer there.
+func (h *heat) keepOnly(standing map[keyspace.RangeID]bool) {
+	var gone []int // their slots
+	for _, r := range h.ranges {
+		if !standing[r.id] {
+			gone = append(gone, r.slot)
+			delete(h.slots, r.id)
+		}
+	}
+	if len(gone) == 0 {
+		return
+	}
+	slices.Sort(gone)
+	closedUp := func(slot int) int {
+		below, _ := slices.BinarySearch(gone, slot)
+		return slot - below
+	}
+	for c, old := range h.columns {
+		column, heir := make([]float32, closedUp(len(old))), -1
+		for _, r := range h.inKeyOrder() {
+			if r.slot >= len(old) {
+				continue
+			}
+			if standing[r.id] {
+				heir = closedUp(r.slot)
+			}
+			if heir >= 0 {
+				column[heir] += old[r.slot]
+			}
+		}
+		h.columns[c] = column
+	}
+	h.ranges = slices.DeleteFunc(h.ranges, func(r placed) bool { return !standing[r.id] })
+	for i, r := range h.ranges {
+		h.ranges[i].slot, h.slots[r.id] = closedUp(r.slot), closedUp(r.slot)
 	}
 }
 

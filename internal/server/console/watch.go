@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/core"
@@ -149,13 +148,17 @@ func (h health) next(s *adminclient.Status, at time.Time) health {
 
 // learnRanges takes in what has changed in this node's copy of the directory.
 func (w *watch) learnRanges() {
-	records, through := w.member.Directory.Changes(w.version, math.MaxInt)
-	for _, rec := range records {
-		if d, ok := directory.ParseRange(rec); ok {
-			w.heat.learn(d)
-		}
+	version := w.member.Directory.Version()
+	if version == w.version {
+		return
 	}
-	w.version = through
+	standing := map[keyspace.RangeID]bool{}
+	for _, d := range w.member.Directory.Ranges() {
+		standing[d.ID] = true
+		w.heat.learn(d)
+	}
+	w.heat.keepOnly(standing)
+	w.version = version
 }
 
 func (w *watch) record(reports map[keyspace.NodeID]*adminpb.TrafficReport) {

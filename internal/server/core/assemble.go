@@ -51,7 +51,7 @@ func assemble(c *Core) (*Member, error) {
 	m.Router = router.New(router.Config{Runtime: rt, Ticks: m.Ticks, Links: m.Links})
 	m.Ticker = ticker.New(ticker.Config{Runtime: rt, Ticks: m.Ticks, Router: m.Router, Leads: m.leadsDirectory})
 	m.Ticker.Learn(m.Directory.Record(ticker.RecordName))
-	m.learnHistoryWindow()
+	m.LearnHistoryWindow()
 	m.Carts = m.newCartDriver(cfg)
 	if err := m.openHost(cfg, s, network); err != nil {
 		return nil, err

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
@@ -10,7 +12,7 @@ import (
 // learn passes the directory's changed records on to the parts that go by them.
 func (m *Member) learn(records []command.Record) {
 	m.learnNodes()
-	m.learnHistoryWindow()
+	m.LearnHistoryWindow()
 	for _, rec := range records {
 		m.Ticker.Learn(rec)
 		if d, ok := directory.ParseRange(rec); ok {
@@ -19,11 +21,13 @@ func (m *Member) learn(records []command.Record) {
 	}
 }
 
-func (m *Member) learnHistoryWindow() {
+// LearnHistoryWindow has the node's leaders go by the window in its copy of the directory, and returns that.
+func (m *Member) LearnHistoryWindow() (window time.Duration, version int64) {
 	m.mu.Lock() // or an earlier reading could be stored last
 	defer m.mu.Unlock()
-	window, _ := m.Directory.HistoryWindow()
+	window, version = m.Directory.HistoryWindow()
 	m.history.Store(int64(window))
+	return window, version
 }
 
 func (m *Member) learnRange(d *keyspace.Descriptor) {

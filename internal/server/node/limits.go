@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchkv/larch/internal/network/transport"
 	"github.com/larchkv/larch/internal/server/resp"
+	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
 // The store stops the node if it cannot open a file. So file descriptors are shared
@@ -54,7 +55,7 @@ func shareOut(openFiles int, memoryBytes int64) (limits, error) {
 	}
 	part := (openFiles - logFiles - otherFiles) / 32
 	return limits{
-		tables: tablesParts * part,
+		tables: tablesParts*part - datadir.BallastInodes,
 		port: transport.Limits{
 			Strangers: min(strangersParts*part, int(memoryBytes/bytesPerStranger), transport.DefaultLimits.Strangers),
 			Clients:   min(grpcParts*part, int(memoryBytes/bytesPerGRPCConnection), transport.DefaultLimits.Clients),

@@ -37,6 +37,7 @@ func (s *Store) measureOrShedBallast(journalBytes int64) (Space, error) {
 
 func (s *Store) removeBallast() {
 	s.ballastBytes = 0
+	s.releaseInodes()
 	_ = s.FS.Remove(s.path(ballastFile)) // if it stays, the next check tries again
 }
 
@@ -58,6 +59,7 @@ func (s *Store) trimBallast(space Space) {
 
 // allocateBallast allocates blocks beyond the end of an empty file, so that a copy of the folder is no larger for it.
 func (s *Store) allocateBallast(bytes int64) {
+	s.holdInodes()
 	isNew := s.ballastBytes == 0
 	s.ballastBytes = bytes // a file system that cannot allocate ahead is not asked for as much again
 	f, err := s.FS.OpenReadWrite(s.path(ballastFile), vfs.WriteCategoryUnspecified)

@@ -154,3 +154,11 @@ func MakePrivate(dir string) error {
 	}
 	return nil
 }
+
+// syncParent makes the folder's own name durable. In a parent that only another user may list, that user made the folder.
+func (d Folder) syncParent() error {
+	if err := d.syncDir(d.FS.PathDir(d.Dir)); !errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	return nil
+}

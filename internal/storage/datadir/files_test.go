@@ -3,6 +3,7 @@ package datadir
 import (
 	"errors"
 	"log/slog"
+	"os"
 	"syscall"
 	"testing"
 
@@ -41,4 +42,21 @@ func TestAFileOfWhichTheDiskCannotTellIsNotTakenToBeAbsent(t *testing.T) {
 			t.Errorf("after a passing error on %s, the store is %v and not %v", name, m.Identity().Store, before.Store)
 		}
 	}
+}
+
+// unlistable is a disk whose root may be passed through, and not opened.
+type unlistable struct{ vfs.FS }
+
+func (u unlistable) OpenDir(name string) (vfs.File, error) {
+	if name == "/" {
+		return nil, os.ErrPermission
+	}
+	return u.FS.OpenDir(name)
+}
+
+func TestAFolderOpensUnderAParentThatCannotBeListed(t *testing.T) {
+	m := newMachine(t)
+	m.stop()
+	m.wrap = func(fs vfs.FS) vfs.FS { return unlistable{fs} }
+	must(t, m.start())
 }

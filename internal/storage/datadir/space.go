@@ -107,5 +107,6 @@ func (s *Store) measure() (Space, error) {
 	space := Space{Free: int64(usage.AvailBytes), Total: int64(usage.TotalBytes)}
 	space.Reserve = min(max(space.Total/10, minReserveBytes), maxReserveBytes, space.Total/5)
 	space.Floor = min(s.leastBallast(space)/4, maxFloorBytes)
+	space.Free = min(space.Free, s.roomInInodes(space))
 	return space, nil
 }

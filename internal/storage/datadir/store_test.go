@@ -37,6 +37,7 @@ type machine struct {
 	moved   bool
 	replace *Replacement
 	hook    disk.Hook
+	wrap    func(vfs.FS) vfs.FS // if not nil
 }
 
 func must(t *testing.T, err error) {
@@ -62,9 +63,13 @@ func newMachine(t *testing.T) *machine {
 
 func (m *machine) start() (err error) {
 	fs := m.disk.Mount(m.hook)
+	var seen vfs.FS = fs
+	if m.wrap != nil {
+		seen = m.wrap(fs)
+	}
 	m.Store, err = Open(Config{
 		Anchor: fs.Anchor, Moved: m.moved, Replace: m.replace,
-		FS: fs, Dir: "/data", Addr: m.addr, Marks: m.marks, Runtime: m.Spawn(0), Observer: observe.Nobody{},
+		FS: seen, Dir: "/data", Addr: m.addr, Marks: m.marks, Runtime: m.Spawn(0), Observer: observe.Nobody{},
 		Logger: slog.New(slog.DiscardHandler), Fatal: func(error) {}, MemoryBytes: 8 << 20, SegmentBytes: 4 << 10, StartAnew: m.anew,
 	})
 	return err
