@@ -23,6 +23,7 @@ type cartState struct {
 	lastTried, answer string // the command that spent the highest version, and its reply
 	lines             string
 	sales             string        // the part sales that were made, each between two bars
+	early             string        // likewise the sales that were refused for having overtaken their reserve, each with its reply
 	safeUntil         time.Duration // it may not expire before this
 	seq               int           // the latest place in the cart's one pipeline that has taken effect
 }
@@ -46,6 +47,10 @@ func (s *cartState) run(o *Op, short bool) string {
 		return "OK"
 	case ended:
 		return s.state
+	case strings.Contains(s.early, "|"+o.summed()+" NOHOLD|"):
+		return "NOHOLD"
+	case strings.Contains(s.early, "|"+o.summed()+" MISMATCH|"):
+		return "MISMATCH"
 	case s.state == "nil" && !o.is("CART.RESERVE"), o.is("CART.EXTEND") && s.version == 0:
 		return "NOHOLD"
 	case o.is("CART.EXTEND"):
@@ -55,6 +60,12 @@ func (s *cartState) run(o *Op, short bool) string {
 		return s.commit(o)
 	}
 	return s.change(o, short)
+}
+
+// cameEarly reports whether a command that has run was a sale that overtook its reserve.
+func (s *cartState) cameEarly(o *Op) bool {
+	sells, ended := o.is("CART.COMMIT") || o.is("CART.SELL"), s.state != "nil" && s.state != "OPEN"
+	return sells && !ended && num(o.Words[2]) > s.tried
 }
 
 func (s *cartState) held() Basket { return basketOf(strings.Fields(s.lines)) }
@@ -127,7 +138,15 @@ func (s cartState) after(o *Op) (states []any) {
 			continue
 		}
 		for _, short := range []bool{false, slices.ContainsFunc(o.linePairs(), scarce)} {
-			if end := start; end.run(o, short) == o.Reply || !o.answered() {
+			end := start
+			reply := end.run(o, short)
+			if reply != o.Reply && o.answered() {
+				continue
+			}
+			// An early sale stays refused, unless its range was still of format 9, which the record does not show.
+			refusal := "|" + o.summed() + " " + reply + "|"
+			if states = append(states, end); end.cameEarly(o) && !strings.Contains(end.early, refusal) {
+				end.early += refusal
 				states = append(states, end)
 			}
 		}

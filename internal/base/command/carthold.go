@@ -1,6 +1,11 @@
 package command
 
-import "strings"
+import (
+	"encoding/hex"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
 
 // HoldMark, in the name of a cart, comes before a hold that the cart uses on the key of each of its lines. No other
 // cart or command can then use that hold on those keys, and a StockStatus of it finds the cart from any of them.
@@ -12,4 +17,15 @@ func HoldOf(cart string) string {
 		return cart[i+len(HoldMark):]
 	}
 	return ""
+}
+
+// HoldInName returns what follows HoldMark in the name of a cart that uses a hold. That is the hold itself, or its
+// digest if the hold is too long or has a HoldMark in it.
+func HoldInName(hold string) string {
+	const longestHold = 40 // which leaves 66 bytes of a long key, for a token's prefix
+	if len(hold) <= longestHold && !strings.Contains(hold, HoldMark) {
+		return hold
+	}
+	digest := xxh3.HashString128(hold).Bytes()
+	return hex.EncodeToString(digest[:])
 }

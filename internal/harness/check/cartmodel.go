@@ -64,7 +64,15 @@ type cart struct {
 	inForceBy, triedBy, committedBy uint8
 	triedCode                       command.Code
 	sales                           [maxCartVersions + 1]uint8 // likewise of the part sales, by version
+	// These sales stay refused: those that found no cart, and the commits that came before their version.
+	beforeCart, beforeVersion argumentSet
 }
+
+// argumentSet is a set of the values of cartOp.arguments.
+type argumentSet [4]uint64
+
+func (s *argumentSet) add(arguments uint8)      { s[arguments/64] |= 1 << (arguments % 64) }
+func (s *argumentSet) has(arguments uint8) bool { return s[arguments/64]&(1<<(arguments%64)) != 0 }
 
 var cartEndings = map[command.CartState]command.Code{
 	command.NoCart: command.NoHold, command.CartCommitted: command.Committed,
@@ -87,9 +95,9 @@ func (c cart) run(o *cartOp) []cartOutcome {
 	case command.CartExtend:
 		return c.extend(o)
 	case command.CartCommit:
-		return c.commit(o)
+		return c.sale(o, cart.commit)
 	case command.CartSell:
-		return c.sell(o)
+		return c.sale(o, cart.sell)
 	}
 	if c.state == command.CartCommitted {
 		return c.answers(command.Committed)
@@ -181,6 +189,26 @@ func (c cart) extend(o *cartOp) []cartOutcome {
 	}
 	c.deadline = max(c.deadline, o.deadline())
 	return c.answers(command.OK)
+}
+
+// sale runs a commit or a part sale. One that is refused because it overtook its reserve stays refused while the cart
+// is open, unless its range was still of format 9, which a history does not show.
+func (c cart) sale(o *cartOp, run func(cart, *cartOp) []cartOutcome) []cartOutcome {
+	bound := c
+	switch {
+	case c.state.Ended():
+	case c.beforeCart.has(o.arguments):
+		return c.answers(command.NoHold)
+	case c.beforeVersion.has(o.arguments):
+		return c.answers(command.Mismatch)
+	case c.state == command.NoCart:
+		bound.beforeCart.add(o.arguments)
+		return append(bound.answers(command.NoHold), run(c, o)...)
+	case o.Command.Op == command.CartCommit && o.Command.N > c.tried:
+		bound.beforeVersion.add(o.arguments)
+		return append(bound.answers(command.Mismatch), run(c, o)...)
+	}
+	return run(c, o)
 }
 
 func (c cart) commit(o *cartOp) []cartOutcome {

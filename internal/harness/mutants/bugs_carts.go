@@ -92,7 +92,7 @@ var _ = register([]bug{
 		{cartLine, " || l.Time == 0 && w.SoldAt < s.Floor", ""},
 	}},
 	{name: "cart-forgets-part-sale", edits: []edit{
-		{"statemachine/apply/carts.go", "verdict == carts.Accepted && q.Op == command.CartSell", "false"},
+		{"statemachine/apply/receipts.go", "verdict == carts.Accepted && q.Op == command.CartSell", "false"},
 	}},
 })
 

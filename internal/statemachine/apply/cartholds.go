@@ -30,8 +30,8 @@ func (m *Machine) userOfHold(key, hold string) (u holdUser, err error) {
 	if hold == "" {
 		return u, nil
 	}
-	m.name = statedb.Name(m.name[:0], key, hold)
-	record, err := m.dedup.Find(m.name)
+	m.lineName = statedb.Name(m.lineName[:0], key, hold) // the caller may have its own id in m.name
+	record, err := m.dedup.Find(m.lineName)
 	if record.Payload == nil || err != nil {
 		return u, err
 	}

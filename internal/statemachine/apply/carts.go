@@ -63,19 +63,27 @@ func (m *Machine) loadCart(name string) (*carts.Record, error) {
 }
 
 // storeCart writes back the record that was loaded last, if it has changed, and tells the driver of it.
-func (m *Machine) storeCart(name string, waiter *command.Call) {
+func (m *Machine) storeCart(name string, waiter *command.Call) error {
 	s := &m.carts
 	r := &s.record
 	if err := r.Check(); err != nil {
 		panic(fmt.Sprintf("r%d: entry %d: cart %q: %v", m.meta.Range.ID, m.meta.Applied.Index, name, err))
 	}
+	listed := !r.Finished() && !r.Void()
+	if r.HasReceipts && listed != s.listed {
+		if err := m.redateReceipts(name, listed); err != nil {
+			return err
+		}
+	}
 	s.encoded, m.name = r.Append(s.encoded[:0]), statedb.CartName(m.name[:0], name)
 	switch {
-	case string(s.encoded) == string(s.stored):
-	case r.Finished() || r.Void():
+	case string(s.encoded) == string(s.stored) && !r.Void(): // a void one must outlast its newest receipt
+	case !listed:
 		if r.Finished() {
 			m.dedup.Put(m.name, s.encoded)
 			m.dedup.NoteNew(m.name)
+		} else if r.HasReceipts { // there is no cart, but one that takes this name must find them
+			m.dedup.Put(m.name, (&carts.Record{HasReceipts: true}).Append(nil))
 		}
 		if s.listed {
 			m.trees.Put(statedb.Carts, m.name, nil)
@@ -91,6 +99,7 @@ func (m *Machine) storeCart(name string, waiter *command.Call) {
 	// The keys may lie in an entry of megabytes.
 	clear(r.Items[:cap(r.Items)])
 	clear(s.lines[:cap(s.lines)])
+	return nil
 }
 
 // moveExpiry keeps the tally of open carts, and the calendar by which an idle range knows to record its clock.
@@ -115,10 +124,11 @@ func (m *Machine) writeCart(call *command.Call) error {
 	if repeated, err := m.repeatIfAnswered(call); repeated || err != nil {
 		return err
 	}
-	q, err := m.cartRequest(call)
+	q, err := carts.NewRequest(&call.Commands[0], m.carts.lines)
 	if err != nil {
-		return err
+		return m.unreadable(err)
 	}
+	m.carts.lines = q.Lines
 	r, err := m.loadCart(call.Key)
 	if err != nil {
 		return err
@@ -135,13 +145,11 @@ func (m *Machine) writeCart(call *command.Call) error {
 		m.barIfInDoubt(call)
 		return nil
 	}
-	r.Expire(m.moment())
-	result, verdict := r.Run(&q, m.moment())
-	if verdict == carts.Accepted && q.Op == command.CartSell {
-		m.name, m.payload = statedb.SaleName(m.name[:0], call.Key, q.N), wire.Fixed(m.payload[:0], q.Digest)
-		m.dedup.Put(m.name, m.payload)
-		m.dedup.NoteNew(m.name)
+	if err := m.readReceipts(call.Key, r, &q); err != nil {
+		return err
 	}
+	r.Expire(m.moment())
+	result, verdict := m.runOnCart(call, r, &q)
 	var waiter *command.Call
 	switch {
 	case verdict == carts.Answered:
@@ -154,8 +162,7 @@ func (m *Machine) writeCart(call *command.Call) error {
 	default:
 		waiter, call.Status, call.Cause = call, command.Unknown, command.Unsettled
 	}
-	m.storeCart(call.Key, waiter)
-	return nil
+	return m.storeCart(call.Key, waiter)
 }
 
 // A command of a few bytes can rewrite a record of 260 KB, and set as much on its way to the lines. So an entry works
@@ -188,21 +195,6 @@ func forbids(call *command.Call, r *carts.Record) bool {
 	return true
 }
 
-func (m *Machine) cartRequest(call *command.Call) (carts.Request, error) {
-	q, err := carts.NewRequest(&call.Commands[0], m.carts.lines)
-	if err != nil {
-		return q, m.unreadable(err)
-	}
-	if m.carts.lines = q.Lines; q.Op != command.CartSell {
-		return q, nil
-	}
-	m.name = statedb.SaleName(m.name[:0], call.Key, q.N)
-	sale, err := m.remembered(m.name)
-	in := wire.Read(sale)
-	q.Sale = carts.Digest(in.Fixed())
-	return q, err
-}
-
 // writeInternal runs a write that a node has sent.
 func (m *Machine) writeInternal(call *command.Call) error {
 	c := &call.Commands[0]
@@ -224,8 +216,7 @@ func (m *Machine) writeInternal(call *command.Call) error {
 		r.Mend(c.Value, m.moment())
 	}
 	r.Expire(m.moment())
-	m.storeCart(call.Key, nil)
-	return nil
+	return m.storeCart(call.Key, nil)
 }
 
 func (m *Machine) takeNote(call *command.Call, r *carts.Record) {

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/ticks"
@@ -73,7 +74,7 @@ func (n *node) open() {
 	})
 	must(n.t, err)
 	rt := world.New(uint64(n.now), nil).Spawn(0)
-	n.env = &Env{Store: store, Runtime: rt, Observer: n}
+	n.env = &Env{Store: store, Runtime: rt, Observer: n, Build: formats.Build(formats.Latest)}
 }
 
 // warm brings the files of the ranges that are served into the buffer pool.

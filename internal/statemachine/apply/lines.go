@@ -37,7 +37,11 @@ func (m *Machine) writeLine(call *command.Call) error {
 	if err != nil {
 		return err
 	}
-	before.HoldTaken = user.bars(c.ID)
+	nameTaken, err := m.isNameOfSingleHold(key, c.ID, before.Line, write)
+	if err != nil {
+		return err
+	}
+	before.HoldTaken = nameTaken || user.bars(c.ID)
 
 	m.follow(write.Step)
 	after := before
@@ -45,6 +49,9 @@ func (m *Machine) writeLine(call *command.Call) error {
 	if m.meta.Floor = after.Floor; after.Line != before.Line {
 		m.putLine(key, c.ID, after.Line)
 		m.recordHold(key, c.ID, user, &before, &after)
+	}
+	if write.Event(before.Row, after.Row) == command.EventCommit {
+		m.rememberSale(key, c.ID)
 	}
 	if after.Row != before.Row {
 		m.changeRow(key, before.Row, after.Row)
@@ -118,7 +125,8 @@ func (m *Machine) withLines(key string, c *command.Command, singles command.Resu
 		for len(rest) > 0 && rest[0].Key < line.Key && p.add(rest[0]) {
 			rest = rest[1:]
 		}
-		// The next page begins after a name, so a hold that has a cart's name is listed together with its line.
+		// The next page begins after a name, so a hold that shares one with a line is listed together with it.
+		// That takes an adjustment which is under way, or a pair that was made in format 9.
 		if len(rest) > 0 && rest[0].Key == line.Key {
 			line.N, rest = line.N+rest[0].N, rest[1:]
 		}

@@ -131,7 +131,9 @@ func (m *Machine) scan(start string, c *command.Command, began time.Duration) (c
 		if err == nil {
 			err = m.checkOverdue(p.Value, row, began)
 		}
-		failure = err
+		if failure = err; err == nil && !row.Exists() {
+			return true
+		}
 		return err == nil && p.add(command.Item{
 			Key: p.Value, Stock: row.Kind == rules.Stock, Value: row.Value,
 			N: row.OnHand(), M: row.Held, Shortfall: row.Shortfall(),

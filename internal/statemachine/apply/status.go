@@ -24,5 +24,10 @@ func (m *Machine) status(key, id string, began time.Duration) (command.Result, e
 		user, err = m.userOfHold(key, id)
 		result.Value = user.cart
 	}
+	if h.Outcome.Op == 0 && err == nil {
+		var user holdUser
+		user, err = m.userOfDigest(key, id)
+		result = command.Result{N: int64(user.outcome.Status()), Value: user.cart}
+	}
 	return result, err
 }

@@ -22,6 +22,11 @@ func (m *Machine) upgrade(to formats.Version) (Effect, error) {
 	}
 	m.meta.Format = to
 	// Each version's migration of the range's state goes here.
+	if to == formats.V10 {
+		if err := m.adoptReceipts(); err != nil {
+			return Effect{}, err
+		}
+	}
 	if formats.Rehearsing && to == formats.Rehearsal {
 		m.meta.Rehearsed += m.meta.Applied.Index
 	}

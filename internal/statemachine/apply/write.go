@@ -253,8 +253,8 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row) (co
 	if err := cmp.Or(err, m.checkHold(key, *row, before)); err != nil {
 		return command.Result{}, err
 	}
-	if c.Op.OnHold() && before.Outcome.Op == 0 {
-		if isLine, err := m.pins(key, c.ID, *row); isLine || err != nil { // a release must not say OK, and free nothing
+	if before.Outcome.Op == 0 {
+		if isLine, err := m.namesLine(key, c, *row); isLine || err != nil {
 			return command.Result{Code: command.Conflict, Found: true}, err
 		}
 	}

@@ -20,6 +20,9 @@ type Request struct {
 	// Sale is for a CartSell: the digest of the part sale that the cart has made under that version, or zero.
 	// Sales are remembered apart from the record, since there may be any number of them.
 	Sale Digest
+	// Refusal is for a CartCommit or a CartSell: the code with which it was refused when it came too early, or OK.
+	// It is remembered apart from the record too; see Record.ForgetsRefusal.
+	Refusal command.Code
 }
 
 // NewRequest prepares a valid command, and uses scratch for its lines.
@@ -62,6 +65,8 @@ func (r *Record) Run(q *Request, at Moment) (command.Result, Verdict) {
 		return command.Result{}, Accepted
 	case !r.Settled():
 		return command.Result{}, Blocked
+	case q.Refusal != command.OK && !r.State.Ended():
+		return answer(q.Refusal)
 	}
 	switch q.Op {
 	case command.CartReserve:
@@ -79,6 +84,16 @@ func (r *Record) Run(q *Request, at Moment) (command.Result, Verdict) {
 		return answer(command.Committed)
 	}
 	return answer(command.OK)
+}
+
+// Sells reports whether the request is a commit or a part sale.
+func (q *Request) Sells() bool { return q.Op == command.CartCommit || q.Op == command.CartSell }
+
+// ForgetsRefusal reports, of a request that has been Answered, whether the record alone would let a repeat succeed
+// although this copy was refused. That is so of a sale which has overtaken the reserve that it depends on. Any other
+// refusal stands by itself, since a version that has been passed never comes into force, and an ending is final.
+func (r *Record) ForgetsRefusal(q *Request) bool {
+	return q.Sells() && !r.Adjustment && !r.State.Ended() && q.N > r.Tried.Number
 }
 
 // Outcome returns the answer to a request that was Accepted, from the record as it stands when it is next Settled.

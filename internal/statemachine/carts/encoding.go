@@ -4,12 +4,37 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
+// The flags in a record's second byte. Format 9 has only the first.
+const (
+	isAdjustment = 1 << iota
+	hasReceipts
+	hasAsker
+	allFlags = 1<<iota - 1
+)
+
+func (r *Record) flags() (flags byte) {
+	if r.Adjustment {
+		flags |= isAdjustment
+	}
+	if r.HasReceipts {
+		flags |= hasReceipts
+	}
+	if r.State == command.CartOpen && r.Asker != (Asker{}) {
+		flags |= hasAsker
+	}
+	return flags
+}
+
 // Append encodes r. An ended record is kept for the id window, so it leaves out what only an open one has.
 func (r *Record) Append(b []byte) []byte {
-	b = wire.Bool(append(b, byte(r.State)), r.Adjustment)
+	flags := r.flags()
+	if b = append(b, byte(r.State), flags); flags&hasAsker != 0 {
+		b = wire.Uint(wire.Uint(wire.Fixed(b, r.Asker.Token.Sender), r.Asker.Token.Serial), r.Asker.Stamp)
+	}
 	b = wire.Int(wire.Int(b, r.Step), r.Step-r.SoldAt)
 	b = r.Tried.append(r.InForce.append(b))
 	b = wire.Bytes(append(b, byte(r.Refusal)), r.Shortages)
@@ -30,7 +55,15 @@ func (r *Record) Decode(data string) error {
 		return nil
 	}
 	in := wire.ReadString(data)
-	r.State, r.Adjustment, r.Step = command.ReadCartState(&in), in.Bool(), readTime(&in)
+	r.State = command.ReadCartState(&in)
+	flags := in.Byte()
+	if flags&^allFlags != 0 {
+		in.Fail()
+	}
+	if flags&hasAsker != 0 {
+		r.Asker = Asker{command.Token{Sender: in.Fixed(), Serial: in.Uint()}, ticks.Tick(in.Uint())}
+	}
+	r.Adjustment, r.HasReceipts, r.Step = flags&isAdjustment != 0, flags&hasReceipts != 0, readTime(&in)
 	r.SoldAt = r.Step - readTime(&in)
 	r.InForce, r.Tried, r.Refusal, r.Shortages = readVersion(&in), readVersion(&in), readCode(&in), in.Text()
 	if r.State == command.CartOpen {
@@ -80,6 +113,13 @@ func readCode(in *wire.Reader) command.Code {
 		in.Fail()
 	}
 	return code
+}
+
+// DecodeCode decodes the one byte of a refusal.
+func DecodeCode(data []byte) (command.Code, error) {
+	in := wire.Read(data)
+	code := readCode(&in)
+	return code, in.Err()
 }
 
 // readQuantity reads a number that can be negated.

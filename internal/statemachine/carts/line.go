@@ -77,7 +77,7 @@ type Shelf struct {
 	Floor command.LogicalTime
 	// DiskFull says that no new line may be stored.
 	DiskFull bool
-	// HoldTaken says that the hold in the cart's name is another's on this key, so the line may not grow.
+	// HoldTaken says that the cart's name, or the hold in it, is another's on this key, so the line may not grow.
 	HoldTaken bool
 }
 

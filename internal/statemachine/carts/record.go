@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/ticks"
 )
 
 // Record is a cart or an adjustment. The zero Record is a name that has not been used.
@@ -36,6 +37,18 @@ type Record struct {
 	ChangeDeadline time.Duration
 	// Withdrawn says that the last change met a full disk. It was undone, and its version was not spent.
 	Withdrawn bool
+
+	// HasReceipts says that some of the cart's answers are stored beside the record, and must last as long as it does.
+	// A name that has no cart can have receipts too, of the sales that came before any reserve.
+	HasReceipts bool
+	// Asker is the request that began the open cart's last change, until another version is tried.
+	Asker Asker
+}
+
+// Asker identifies a request, of which Larch may still send copies. The zero Asker is none.
+type Asker struct {
+	Token command.Token
+	Stamp ticks.Tick
 }
 
 // Version is a number that a caller gave a change, and a digest of that command's arguments.

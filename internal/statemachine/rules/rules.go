@@ -51,6 +51,9 @@ type Row struct {
 	Listed bool
 }
 
+// Exists reports whether callers see anything at the key. A provisional record may go again without an event.
+func (row Row) Exists() bool { return row.Kind != Missing && !row.Provisional }
+
 // OnHand is the count that callers see. Holds stand whatever is forced, so it is never below Held.
 func (row Row) OnHand() int64 { return max(row.Count, row.Held) }
 
@@ -124,7 +127,7 @@ func (r Outcome) isOf(c *command.Command) bool {
 func Read(c *command.Command, row Row) command.Result {
 	switch op := c.Op; {
 	case op == command.Exists:
-		return command.Result{Found: row.Kind != Missing}
+		return command.Result{Found: row.Exists()}
 	case op == command.Get && !c.Fits(len(row.Value)):
 		return command.Result{Found: true, More: true, N: int64(len(row.Value))}
 	case op == command.Get && row.Kind != Stock:

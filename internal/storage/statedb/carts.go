@@ -10,7 +10,18 @@ func SaleName(b []byte, cart string, version int64) []byte {
 	return wire.Int(beginName(b, cart, saleName), version)
 }
 
+// RefusalName appends the name under which the IDs remember that a cart has refused a sale, which has that digest.
+func RefusalName(b []byte, cart string, version int64, digest uint64) []byte {
+	return wire.Fixed(SaleName(b, cart, version), digest)
+}
+
+// ReceiptBounds covers the SaleNames and RefusalNames of a cart.
+func ReceiptBounds(cart string) Bounds {
+	return Bounds{beginName(nil, cart, saleName), beginName(nil, cart, saleName+1)}
+}
+
 // LineName appends the name of a cart's line on a key. SplitName returns the two.
+// The line is in the Carts. Under the same name, the IDs remember that it has sold something.
 func LineName(b []byte, key, cart string) []byte { return append(beginName(b, key, lineName), cart...) }
 
 // LineBounds covers the LineNames on a key of the carts that come after one.

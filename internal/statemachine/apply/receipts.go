@@ -1,0 +1,152 @@
+package apply
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"math"
+	"strings"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/statemachine/carts"
+	"github.com/larchkv/larch/internal/statemachine/dedup"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// This file keeps those of a cart's answers that its record has no room for, since there may be any number of them.
+//
+// A receipt says that a part sale was made, or that a sale was refused because it came too early. It lies in the dedup
+// table, under the cart's name. Invariant: a receipt is remembered for as long as its record is. While the record is
+// in the tree of carts its receipts are kept for good, and when it moves to the dedup table they are dated with it.
+
+// readReceipts tells a request what the cart has answered to it before.
+func (m *Machine) readReceipts(cart string, r *carts.Record, q *carts.Request) error {
+	if q.Op == command.CartSell { // whatever the record says, since format 9 did not mark it
+		m.name = statedb.SaleName(m.name[:0], cart, q.N)
+		sale, err := m.remembered(m.name)
+		if err != nil {
+			return err
+		}
+		in := wire.Read(sale)
+		q.Sale = carts.Digest(in.Fixed())
+	}
+	if !q.Sells() || !r.HasReceipts {
+		return nil
+	}
+	m.name = statedb.RefusalName(m.name[:0], cart, q.N, uint64(q.Digest))
+	refusal, err := m.remembered(m.name)
+	if len(refusal) > 0 && err == nil {
+		q.Refusal, err = carts.DecodeCode(refusal)
+	}
+	return err
+}
+
+// runOnCart runs a caller's write on the record that was loaded last, and stores what its repeats will need.
+func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Request) (command.Result, carts.Verdict) {
+	asker, tried, itsAnswer := r.Asker, r.Tried.Number, r.Outcome(command.CartReserve)
+	result, verdict := r.Run(q, m.moment())
+	soldPart := verdict == carts.Accepted && q.Op == command.CartSell
+	if soldPart {
+		m.name, m.payload = statedb.SaleName(m.name[:0], call.Key, q.N), wire.Fixed(m.payload[:0], q.Digest)
+		m.putReceipt(r)
+	}
+	if m.meta.Format < formats.V10 || verdict == carts.Blocked {
+		return result, verdict
+	}
+	if newlyRefused := result.Code != command.OK && q.Refusal == command.OK; newlyRefused && r.ForgetsRefusal(q) {
+		m.name = statedb.RefusalName(m.name[:0], call.Key, q.N, uint64(q.Digest))
+		m.payload = append(m.payload[:0], byte(result.Code))
+		m.putReceipt(r)
+	}
+	if triesVersion := max(r.Tried.Number, r.Change.Number) > tried; triesVersion && r.State == command.CartOpen {
+		m.answerAsker(call.Key, asker, itsAnswer)
+		if r.Asker = (carts.Asker{}); q.Op == command.CartReserve && call.Token != (command.Token{}) {
+			r.Asker = carts.Asker{Token: call.Token, Stamp: call.Stamp}
+		}
+	}
+	return result, verdict
+}
+
+// answerAsker stores the answer to a reserve whose version is being passed. Its router asks again while the lines are
+// slow, and would otherwise be told Mismatch of a change that was made. A change that was withdrawn has no answer.
+func (m *Machine) answerAsker(cart string, asker carts.Asker, answer command.Result) {
+	if asker == (carts.Asker{}) || asker.Stamp < m.meta.Horizon || answer.Code == command.NoSpace {
+		return
+	}
+	m.name = statedb.TokenName(m.name[:0], cart, asker.Token.Sender, asker.Token.Serial)
+	m.payload = answer.Append(m.payload[:0])
+	m.dedup.PutUntil(m.name, m.payload, asker.Stamp)
+	m.noteToken(asker.Stamp)
+}
+
+// putReceipt stores m.payload under m.name, as a receipt of the record that was loaded last.
+// In format 9 it lasts for the id window from now, whatever becomes of the cart.
+func (m *Machine) putReceipt(r *carts.Record) {
+	r.HasReceipts = m.meta.Format >= formats.V10
+	m.dateReceipt(m.name, m.payload, r.HasReceipts && m.carts.listed)
+	m.dedup.NoteNew(m.name)
+}
+
+func (m *Machine) dateReceipt(name, payload []byte, forGood bool) {
+	if forGood {
+		m.dedup.PutUntil(name, payload, math.MaxInt64)
+	} else {
+		m.dedup.Put(name, payload)
+	}
+}
+
+// redateReceipts keeps all of a cart's receipts for good, or for the id window from now.
+func (m *Machine) redateReceipts(cart string, forGood bool) error {
+	var names, payloads [][]byte
+	err := m.trees.Scan(statedb.IDs, statedb.ReceiptBounds(cart), func(name, value []byte) bool {
+		if m.meta.Remembers(name, value) {
+			_, payload := dedup.Split(value)
+			names, payloads = append(names, bytes.Clone(name)), append(payloads, bytes.Clone(payload))
+		}
+		return true
+	})
+	// One change of the history must fit in a page of a backup.
+	const receiptsPerChange = 1024
+	for i, name := range names {
+		if m.dateReceipt(name, payloads[i], forGood); (i+1)%receiptsPerChange == 0 {
+			m.recordPart(cart)
+		}
+	}
+	return err
+}
+
+// adoptReceipts is the migration to format 10: the part sales that live carts still remember become their receipts.
+func (m *Machine) adoptReceipts() error {
+	var changed []string // the carts that have had a second version
+	var r carts.Record
+	var malformed error
+	span := keyspace.Span{Start: m.meta.Range.Start, End: m.meta.Range.End}
+	err := m.trees.Scan(statedb.Carts, statedb.Carts.Bounds(span), func(name, value []byte) bool {
+		if _, encoded := statedb.SplitTimestamp(value); statedb.IsCartName(name) {
+			if malformed = r.Decode(wire.View(encoded)); r.InForce.Number > 1 {
+				cart, _ := statedb.SplitName(name)
+				changed = append(changed, strings.Clone(cart))
+			}
+		}
+		return malformed == nil
+	})
+	if err := errors.Join(err, malformed); err != nil {
+		return err
+	}
+	for _, cart := range changed {
+		r, err := m.loadCart(cart)
+		if err != nil {
+			return err
+		}
+		m.meta.Logical++
+		r.HasReceipts = true
+		if err := cmp.Or(m.storeCart(cart, nil), m.redateReceipts(cart, true)); err != nil {
+			return err
+		}
+		m.record(cart)
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package apply
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/statemachine/entry"
+)
+
+// switchedToFormat10 switches all of the node's ranges.
+func (n *node) switchedToFormat10() *node {
+	for _, m := range n.machines {
+		o := entry.AdminCommand{Kind: entry.Upgrade, Epoch: m.Meta().Range.Epoch, Format: formats.V10}
+		if n.commit(m, o.Append(nil, n.header(m)), nil); m.Meta().Format != formats.V10 {
+			n.t.Fatalf("%v has not switched", m.Meta().Range)
+		}
+	}
+	return n
+}
+
+func (n *node) outwaitTheWindow() {
+	for range 10 {
+		n.pass(window)
+	}
+	n.stored() // compacts
+}
+
+func (n *node) expectReplayToAgree() {
+	n.t.Helper()
+	follower := newNode(n.t, 0)
+	if follower.catchUp(n); !maps.Equal(follower.checksums(), n.checksums()) {
+		n.t.Error("a replica that replays the logs differs")
+	}
+}
+
+func TestASaleThatCameTooEarlyStaysRefusedWhileItsCartLives(t *testing.T) {
+	n := stocked(t, "k").switchedToFormat10()
+	commit1, sell2 := withLines(command.CartCommit, 1), withLines(command.CartSell, 2, "k", 1)
+	commit2 := withLines(command.CartCommit, 2)
+	n.expectOfCart("cart", commit1, "NOHOLD")
+	n.pass(2 * window)
+	n.expectOfCart("cart", sell2, "NOHOLD")
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 2), "0")
+	n.expectOfCart("cart", commit2, "MISMATCH")
+	n.outwaitTheWindow()
+	n.expectOfCart("cart", commit1, "NOHOLD")
+	n.expectOfCart("cart", sell2, "NOHOLD")
+	n.expectOfCart("cart", withLines(command.CartReserve, 2, "k", 5), "0")
+	n.expectOfCart("cart", commit2, "MISMATCH")
+	n.expect(n.request("k", counts), "100/5")
+	n.expectOfCart("cart", withLines(command.CartReserve, 3, "k", 5), "0")
+	n.expectOfCart("cart", withLines(command.CartCommit, 3), "0")
+	n.expect(n.request("k", counts), "95")
+	n.expectReplayToAgree()
+}
+
+func TestPartSalesAreRememberedWhileTheirCartLivesAndForAWindowAfter(t *testing.T) {
+	n := stocked(t, "k").switchedToFormat10()
+	first := withLines(command.CartSell, 2, "k", 1)
+	n.expectOfCart("never-reserved", first, "NOHOLD")
+	n.expectOfCart("order", withLines(command.CartReserve, 1, "k", 4), "0")
+	n.expectOfCart("order", first, "0")
+	n.expectOfCart("order", withLines(command.CartSell, 3, "k", 1), "0")
+	n.outwaitTheWindow()
+	n.expectOfCart("order", first, "0")
+	n.send(n.request("order", command.Command{Op: command.CartRelease}))
+	n.outwaitTheWindow() // its line is out of reach
+	n.drive("order")
+	n.pass(window)
+	n.crash()
+	n.expectOfCart("order", first, "0")
+	n.expectOfCart("order", withLines(command.CartSell, 2, "k", 2), "CONFLICT")
+	n.expect(n.request("k", counts), "98")
+	if n.outwaitTheWindow(); n.stored() != 1 {
+		t.Errorf("%d rows and ids are left", n.stored())
+	}
+	n.expectReplayToAgree()
+}
+
+func TestACopyOfAReserveGetsItsAnswerAfterAnotherTabHasGoneOn(t *testing.T) {
+	for quantity, want := range map[int]string{1: "0", 101: "INSUFFICIENT"} {
+		n := stocked(t, "k").switchedToFormat10()
+		slow := n.request("cart", withLines(command.CartReserve, 1, "k", quantity))
+		slow.Token = command.Token{Sender: 1, Serial: 1}
+		n.send(slow)
+		n.drive("cart")
+		n.expectOfCart("cart", withLines(command.CartReserve, 2, "k", 2), "0")
+		n.expectOfCart("cart", slow.Commands[0], "MISMATCH") // a caller must not think that it still holds those
+		slow.Resent = true
+		n.expect(slow, want)
+		n.expectReplayToAgree()
+	}
+}
+
+// Logs of format 9 must replay as they did, wrong answers included, or replicas would differ.
+func TestCartsKeepTheRulesOfFormat9UntilTheSwitch(t *testing.T) {
+	n := stocked(t, "k")
+	commit, sell := withLines(command.CartCommit, 1), withLines(command.CartSell, 2, "k", 1)
+	n.expectOfCart("cart", commit, "NOHOLD")
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 1), "0")
+	n.expectOfCart("cart", commit, "0")
+	n.expect(n.request("k", command.Command{Op: command.Release, ID: "cart"}), "0")
+	n.expectOfCart("order", withLines(command.CartReserve, 1, "k", 4), "0")
+	n.expect(n.request("k", command.Command{Op: command.Reserve, ID: "order", N: 1, M: 1}), "94")
+	n.expectOfCart("order", sell, "0")
+	n.expectOfCart("order", withLines(command.CartSell, 3, "k", 1), "0")
+
+	n.switchedToFormat10().outwaitTheWindow()
+	n.expectOfCart("order", sell, "0")
+	n.expectOfCart("order", command.Command{Op: command.CartRelease}, "0")
+	if n.outwaitTheWindow(); n.stored() != 1 {
+		t.Errorf("%d rows and ids are left", n.stored())
+	}
+	n.expectReplayToAgree()
+}
