@@ -220,9 +220,9 @@ func TestALapsedCartSellsNothing(t *testing.T) {
 
 // A cart of the caller's naming may be another call's too, so its outcome is sought before it is given up.
 func TestACancelledCartIsReleasedUnlessItMayBeShared(t *testing.T) {
-	for hold, want := range map[string]error{"": context.Canceled, "order": nil} {
+	for hold, wantRelease := range map[string]bool{"": true, "order": false} {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		releases := make(chan string, 16)
+		releases, returned := make(chan string, 1024), make(chan struct{})
 		c := newFake(t, func(_ keyspace.NodeID, call *command.Call) {
 			switch op := call.Commands[0].Op; {
 			case op == command.CartReserve && ctx.Err() == nil:
@@ -232,10 +232,16 @@ func TestACancelledCartIsReleasedUnlessItMayBeShared(t *testing.T) {
 			case op == command.CartRelease:
 				releases <- call.Key
 			}
-			answer(call, command.Result{})
+			go func() { // the caller must not have to wait for this answer
+				<-returned
+				answer(call, command.Result{})
+			}()
 		}).dial(t)
 		_, err := c.ReserveCart(ctx, hold, time.Minute, client.Line{Key: "a", Quantity: 1})
-		if cancel(); !errors.Is(err, want) || (len(releases) > 0) != (want != nil) {
+		close(returned)
+		c.AwaitCartsInDoubt()
+		waited := strings.Contains(fmt.Sprint(err), "may stay held")
+		if cancel(); !errors.Is(err, context.Canceled) || waited || (len(releases) > 0) != wantRelease {
 			t.Errorf("under the hold %q: %v, after %d releases", hold, err, len(releases))
 		}
 	}

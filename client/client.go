@@ -82,6 +82,8 @@ func WithMaxPending(n int) Option { return func(o *options) { o.maxPending = n }
 
 // Client is a connection to a cluster.
 type Client struct {
+	givingUp sync.Map // of a *giveUp by the name of its cart
+
 	options
 	seeds    []string
 	cluster  uint64 // set by Dial

@@ -27,13 +27,13 @@ func (c *Client) StockGetMany(ctx context.Context, keys ...string) ([]Stock, err
 	return stocks, nil
 }
 
-// maxReads bounds the reads that one readAll has under way.
+// maxReads bounds the reads that one readAll has under way, unless WithMaxPending allows fewer.
 const maxReads = 2048
 
 // readAll runs a read of each key, and passes take the results in order. It starts no more once one has failed.
 func (c *Client) readAll(ctx context.Context, keys []string, read func(string) Op, take func(int, Result)) error {
 	var failure error
-	window := make([]*pending, min(len(keys), maxReads))
+	window := make([]*pending, min(len(keys), maxReads, cmp.Or(max(c.maxPending, 0), maxReads)))
 	for sent, taken := 0, 0; taken < sent || failure == nil && sent < len(keys); taken++ {
 		for ; failure == nil && sent < min(len(keys), taken+len(window)); sent++ {
 			p := newPending(new(read(keys[sent])))

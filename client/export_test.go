@@ -16,3 +16,10 @@ func NodesAfter(c *Client, pages ...*larchpb.TopologyResponse) map[keyspace.Node
 
 // Readdress has a client dial the nodes elsewhere, until their records change.
 func Readdress(c *Client, addresses map[keyspace.NodeID]string) { c.links.setAddresses(addresses) }
+
+// AwaitCartsInDoubt waits for the work that calls of ReserveCart have left behind.
+func (c *Client) AwaitCartsInDoubt() {
+	for _, g := range c.givingUp.Range {
+		<-g.(*giveUp).done
+	}
+}
