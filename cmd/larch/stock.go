@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/base/command"
 )
 
 func init() { register(using, "stock", "Count, reserve and sell stock.", &stockCmd{}) }
@@ -31,11 +34,33 @@ type keyArg struct {
 }
 
 type holdArg struct {
-	Hold string `arg:"" help:"Your name for the hold; repeating a command with it changes nothing."`
+	Hold givenName `arg:"" help:"Your name for the hold; repeating a command with it changes nothing."`
 }
 
 type idArg struct {
-	ID string `arg:"" optional:"" help:"Your id for this change; repeating it changes nothing. The default is a new one."`
+	ID *givenName `arg:"" optional:"" help:"Your id for this change; repeating it changes nothing. The default is a new one."`
+}
+
+// id returns the id as the Go client takes it, to which an empty one stands for a new one.
+func (a idArg) id() string {
+	if a.ID == nil {
+		return ""
+	}
+	return string(*a.ID)
+}
+
+// givenName is an id or a hold that stands on the command line.
+type givenName string
+
+// Decode refuses what every interface refuses. The Go client would take an empty name, as from a variable that
+// is not set, for one that was left out, and each repeat of the command would then count.
+func (n *givenName) Decode(ctx *kong.DecodeContext) error {
+	token, err := ctx.Scan.PopValue("name")
+	if err != nil {
+		return err
+	}
+	*n = givenName(fmt.Sprint(token.Value))
+	return command.ValidateID(string(*n))
 }
 
 type stockGetCmd struct {
@@ -122,9 +147,9 @@ type stockAddCmd struct {
 }
 
 func (c *stockAddCmd) Run(ctx context.Context) error {
-	op := c.applyTo(client.StockAdd(c.Key, c.Delta, c.ID))
+	op := c.applyTo(client.StockAdd(c.Key, c.Delta, c.id()))
 	return c.do(ctx, op, func(r client.Result) (fields, string) {
-		return fields{"on_hand": r.N, "id": op.ID()}, fmt.Sprintf("%d on hand", r.N)
+		return withBytes(fields{"on_hand": r.N}, "id", []byte(op.ID())), fmt.Sprintf("%d on hand", r.N)
 	})
 }
 
@@ -138,15 +163,15 @@ type stockSetCmd struct {
 }
 
 func (c *stockSetCmd) Run(ctx context.Context) error {
-	op := client.StockSet(c.Key, c.Count, c.ID)
+	op := client.StockSet(c.Key, c.Count, c.id())
 	if c.IfEq != nil {
-		op = client.StockSetIf(c.Key, c.Count, c.ID, *c.IfEq)
+		op = client.StockSetIf(c.Key, c.Count, c.id(), *c.IfEq)
 	}
 	return c.do(ctx, c.applyTo(op), func(client.Result) (fields, string) {
 		if c.Force { // more than the count stay on hand if more are held
-			return fields{"count": c.Count, "id": op.ID()}, fmt.Sprintf("counted %d", c.Count)
+			return withBytes(fields{"count": c.Count}, "id", []byte(op.ID())), fmt.Sprintf("counted %d", c.Count)
 		}
-		return fields{"on_hand": c.Count, "id": op.ID()}, fmt.Sprintf("%d on hand", c.Count)
+		return withBytes(fields{"on_hand": c.Count}, "id", []byte(op.ID())), fmt.Sprintf("%d on hand", c.Count)
 	})
 }
 
@@ -157,8 +182,10 @@ type stockDelCmd struct {
 }
 
 func (c *stockDelCmd) Run(ctx context.Context) error {
-	op := client.StockDelete(c.Key, c.ID)
-	return c.do(ctx, op, func(client.Result) (fields, string) { return fields{"deleted": true, "id": op.ID()}, "deleted" })
+	op := client.StockDelete(c.Key, c.id())
+	return c.do(ctx, op, func(client.Result) (fields, string) {
+		return withBytes(fields{"deleted": true}, "id", []byte(op.ID())), "deleted"
+	})
 }
 
 type stockReserveCmd struct {
@@ -170,9 +197,10 @@ type stockReserveCmd struct {
 }
 
 func (c *stockReserveCmd) Run(ctx context.Context) error {
-	op := client.Reserve(c.Key, c.Hold, c.Quantity, c.TTL)
+	op := client.Reserve(c.Key, string(c.Hold), c.Quantity, c.TTL)
 	return c.do(ctx, op, func(r client.Result) (fields, string) {
-		return fields{"available": r.N, "hold": op.ID()}, fmt.Sprintf("reserved %d as %s; %d available", c.Quantity, legible(op.ID()), r.N)
+		return withBytes(fields{"available": r.N}, "hold", []byte(op.ID())),
+			fmt.Sprintf("reserved %d as %s; %d available", c.Quantity, legible(op.ID()), r.N)
 	})
 }
 
@@ -196,7 +224,7 @@ type stockCommitCmd struct {
 }
 
 func (c *stockCommitCmd) Run(ctx context.Context) error {
-	return c.do(ctx, client.Commit(c.Key, c.Hold), saying("committed"))
+	return c.do(ctx, client.Commit(c.Key, string(c.Hold)), saying("committed"))
 }
 
 type stockReleaseCmd struct {
@@ -206,7 +234,7 @@ type stockReleaseCmd struct {
 }
 
 func (c *stockReleaseCmd) Run(ctx context.Context) error {
-	return c.do(ctx, client.Release(c.Key, c.Hold), saying("released"))
+	return c.do(ctx, client.Release(c.Key, string(c.Hold)), saying("released"))
 }
 
 type stockHoldsCmd struct {

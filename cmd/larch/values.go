@@ -45,7 +45,11 @@ func (c *getCmd) Run(ctx context.Context) error {
 		} else if !found {
 			return fmt.Errorf("%s holds no value", legible(c.Key))
 		}
-		return c.print(withBytes(fields{}, "value", value), func() { fmt.Fprintf(dataOut(), "%s\n", value) })
+		return c.print(withBytes(fields{}, "value", value), func() {
+			if dataOut().Write(value); isTerminal(os.Stdout) { // a pipe gets the value and nothing else
+				fmt.Fprintln(stdout)
+			}
+		})
 	})
 }
 

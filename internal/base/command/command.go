@@ -8,6 +8,7 @@ package command
 import (
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // Limits on what a command may carry or ask for.
@@ -170,13 +171,44 @@ func (c *Command) Validate(key string) error {
 	if len(c.Value) > MaxValueBytes || len(c.Expect) > MaxValueBytes {
 		return fmt.Errorf("a value may be at most %d bytes long", MaxValueBytes)
 	}
-	if needsID := c.Op.Stock() || c.Op == StockStatus; len(c.ID) > MaxIDBytes || needsID && c.ID == "" {
-		return fmt.Errorf("an id or hold must be 1 to %d bytes long, not %d", MaxIDBytes, len(c.ID))
+	if needsID := c.Op.Stock() || c.Op == StockStatus; needsID || c.ID != "" {
+		if err := ValidateID(c.ID); err != nil {
+			return err
+		}
+	}
+	if name := c.newName(key); isKeyword(name) {
+		return fmt.Errorf("%q is a keyword, and cannot be an id; give each change an id of its own", strings.ToUpper(name))
 	}
 	if len(c.End) > MaxKeyBytes+1 {
 		return fmt.Errorf("the end of a range may be at most %d bytes long", MaxKeyBytes)
 	}
 	return c.validateArguments(key)
+}
+
+// ValidateID says what is wrong with the length of an id or a hold.
+func ValidateID(id string) error {
+	if id == "" || len(id) > MaxIDBytes {
+		return fmt.Errorf("an id or hold must be 1 to %d bytes long, not %d", MaxIDBytes, len(id))
+	}
+	return nil
+}
+
+// newName returns the id or name by which repeats of c are known, if it is c that brings that into use.
+func (c *Command) newName(key string) string {
+	switch {
+	case c.Op == CartReserve, c.Op == StockAdjust:
+		return key
+	case c.Op.Stock() && !c.Op.OnHold():
+		return c.ID
+	}
+	return ""
+}
+
+// isKeyword reports whether a name is one of the words that may follow an id. A till that forgot its own id would
+// otherwise have all its sales but the first taken for repeats.
+func isKeyword(name string) bool {
+	const force, ifEqual = "FORCE", "IFEQ"
+	return len(name) <= len(force) && (strings.EqualFold(name, force) || strings.EqualFold(name, ifEqual))
 }
 
 func (c *Command) validateArguments(key string) error {
