@@ -106,9 +106,13 @@ func appendTexts(b []byte, texts ...string) []byte {
 	return b
 }
 
-// auth ignores the user's name: a token says whose it is. A wrong token leaves the connection as it was.
+// auth ignores the user's name: a token says whose it is. A caller that gives a token is judged by it alone, so one
+// that is refused takes away what a certificate or an earlier token allowed. Many clients go on whatever the answer.
 func (c *conn) auth(args []string) ([]byte, error) {
 	login, err := c.server.cfg.Gate.Login(nil, args[len(args)-1])
+	if err != nil {
+		c.login, c.grant, c.denied = nobody, auth.Grant{}, err
+	}
 	if err == auth.ErrUnsure {
 		c.quitting = true // a library sends its token once for each connection, and may go on whatever the answer
 		return nil, errors.New(c.refuseHandshake(denial(err)))
