@@ -139,7 +139,9 @@ func TestDataVerbs(t *testing.T) {
 	c.verb("put a hello").prints("stored")
 	c.verb("put a again --if-absent").fails("not stored")
 	c.feed("two\nlines", "put b -").prints("stored")
-	c.verb("get a").prints("hello\n")
+	if got := c.verb("get a").prints().stdout; got != "hello" {
+		t.Errorf("larch get printed %q", got)
+	}
 	c.verb("incr n -3").prints("-3")
 	c.verb("scan").prints("a\thello\nb\t\"two\\nlines\"\nk\t5 on hand, 0 held, 5 available\nn\t-3\n")
 	c.verb("scan b --limit 1 --json").prints(`{"key":"b","value":"two\nlines"}`)

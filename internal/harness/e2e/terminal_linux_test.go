@@ -50,7 +50,7 @@ func TestKeysAndValuesCannotDriveATerminal(t *testing.T) {
 			t.Errorf("%s shows %q", verb, shown)
 		}
 	}
-	if piped := larch(t, "", "get", "plain", addr).prints().stdout; piped != nasty+"\n" {
+	if piped := larch(t, "", "get", "plain", addr).prints().stdout; piped != nasty {
 		t.Errorf("a pipe gets %q", piped)
 	}
 }
