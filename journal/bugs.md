@@ -28,6 +28,7 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 
 - [Ranges wait when both survivors lose power during `larch recover`](bug-survivors-lose-power-in-recover.md)
 - [In two more seeds the cluster does not settle](bug-two-seeds-do-not-settle.md)
+- [Later finds, most of them in carts and the Go client](later-finds.md)
 - [In two seeds a replica stayed recovering](bug-two-seeds-stay-recovering.md)
 
 ## Not mended, but stated
@@ -409,3 +410,32 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A suspended import that woke after another run had finished undid sales](bug-woken-import-undoes-sales.md)
 - [A delivery that was refused for the wrong type, or for overflow, applied when a late copy came](bug-wrongtype-forgotten.md)
 - [A zone that fails while a replica moves within it stops that range](bug-zone-lost-during-move.md)
+
+## Mended since d5ea168d
+
+- [An import took the rows above a header for titles, and said nothing](bug-import-drops-rows-above-header.md)
+- [An import that began in an outage could never be undone](bug-import-in-outage-cannot-be-undone.md)
+- [An import left a spreadsheet's guard on a code with letters](bug-import-keeps-guard-on-mixed-sku.md)
+- [An import took spoiled keys for new products](bug-import-misreads-keys.md)
+- [An import refused sound files with tabs, and let stray quotes swallow rows in others](bug-import-refuses-ordinary-tab-files.md)
+- [An import refused an export](bug-import-refuses-own-export.md)
+- [An import cut rows at their decimal commas](bug-import-splits-at-decimal-comma.md)
+- [An import took a title for a header, and swapped keys and counts](bug-import-swaps-key-and-count.md)
+- [An undo left keys short, and said that none was](bug-undo-hides-short-keys.md)
+- [An undo reversed keys that the Go client had counted since](bug-undo-overrides-go-stock-take.md)
+- [An undo that woke after the id window took its keys back twice](bug-woken-undo-takes-back-twice.md)
+- [A backup reused a file that had rotted, and could not be restored](bug-backup-trusts-rotten-file.md)
+- [Two clusters claimed one prefix](bug-backup-two-clusters-one-prefix.md)
+- [A folder that had joined no cluster was too old for the next build](bug-blank-folder-too-old.md)
+- [A backup followed into a folder that had gone](bug-follow-outlives-its-archive.md)
+- [With the survivors frozen, `recover` gave up a node that was only restarting](bug-frozen-survivor-vouches-at-once.md)
+- [The remedy for damaged history named no time](bug-history-remedy-names-no-time.md)
+- [A kill made a node forget that its log was damaged](bug-kill-forgets-damaged-log.md)
+- [`recover` kept a frozen range that a merge had already absorbed](bug-recover-keeps-absorbed-range.md)
+- [One broken body ended a restore](bug-s3-cut-body-ends-restore.md)
+- [One stalled listing held a backup](bug-s3-listing-hangs-backup.md)
+- [A start deleted an operator's files in the log's folder](bug-start-deletes-files-in-log.md)
+- [A stranded replica kept the only live copy of its merge to itself](bug-stranded-replica-keeps-merge.md)
+- [Two tests failed on starved cores](bug-two-tests-fail-on-starved-cores.md)
+
+The patches named `unlanded-*-fixes` have further fixes, which have yet to be reviewed and to pass CI.

@@ -207,8 +207,11 @@ func (c *baseCopy) copyPart(ctx context.Context, image *adminclient.Image, numbe
 	}
 	copy(f.hash[:], part.Sha256)
 	if stored, found := c.reusable[contents{f.hash, part.Size}]; found {
-		c.reused.Add(part.Size)
-		return stored, nil
+		// A file that has rotted, or has gone to cold storage, keeps its name and size. Only reading it tells.
+		if _, err := c.Archive.getFile(ctx, stored); err == nil {
+			c.reused.Add(part.Size)
+			return stored, nil
+		}
 	}
 	if mayHaveIt {
 		if part, err = c.readPart(ctx, image, number, false); err != nil {
@@ -218,7 +221,7 @@ func (c *baseCopy) copyPart(ctx context.Context, image *adminclient.Image, numbe
 	if sha256.Sum256(part.Data) != f.hash {
 		return f, errors.New("a file was damaged on its way from a node")
 	}
-	if err := c.Archive.store.Put(ctx, f.name(), part.Data); err != nil {
+	if err := c.Archive.put(ctx, f.name(), part.Data); err != nil {
 		return f, finalError{err}
 	}
 	c.sent.Add(part.Size)

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"strings"
 
@@ -13,15 +14,25 @@ const maxUntidy = 1000
 
 // Notes count the rows of a file that were not taken as they stand, so that the user can be told.
 type Notes struct {
+	// Titles are the lines above the header. They are left out.
+	Titles []Title `json:"titles,omitempty"`
 	// Uncounted rows list a product without a count. They are left out.
 	Uncounted Tally `json:"uncounted"`
 	// Tidied rows had space or a spreadsheet's guard around their keys.
 	Tidied Tally `json:"tidied"`
 
 	untidy []row // the first tidied rows, with their keys as they were written
+	// guardedCodes says that a guard was taken off a mixed code, which earlier builds left on and so sorted elsewhere.
+	guardedCodes bool
 
 	// These are of the keys when tidied and of the keys as written, whichever of the two are imported.
 	tidyStart, exactStart sharedStart
+}
+
+// A Title is a line above a file's header, or the start of a long one.
+type Title struct {
+	Line int    `json:"line"`
+	Text string `json:"text"`
 }
 
 // sharedStart is what some keys all begin with.
@@ -61,6 +72,7 @@ func (t *Tally) extend(later Tally) {
 func (n *Notes) extend(later Notes) {
 	n.Uncounted.extend(later.Uncounted)
 	n.Tidied.extend(later.Tidied)
+	n.guardedCodes = n.guardedCodes || later.guardedCodes
 	n.tidyStart.extend(later.tidyStart)
 	n.exactStart.extend(later.exactStart)
 	n.untidy = append(n.untidy, later.untidy[:min(len(later.untidy), maxUntidy-len(n.untidy))]...)
@@ -68,8 +80,8 @@ func (n *Notes) extend(later Notes) {
 
 // CheckTidied refuses a file in which a key was tidied although the cluster has stock under it as it was written.
 // Such a row may mean either key.
-func (n *Notes) CheckTidied(cluster *client.Client) error {
-	for i, found := range lookUp(cluster, n.untidy) {
+func (n *Notes) CheckTidied(ctx context.Context, cluster *client.Client) error {
+	for i, found := range lookUp(ctx, cluster, n.untidy) {
 		if found.unknown() {
 			return found.err
 		}
