@@ -2,18 +2,6 @@
 
 Each was repeated on real processes. [A patch](later-finds.patch) keeps their scripts. Only `feed-wait-escapes-prefix` is mended.
 
-## cli-empty-id-counts-each-repeat
-
-WRONG ANSWER (bad input is accepted, and a delivery counts three times)
-
-**Promises:** P180, P76, P16. This was in shop/LEADS.md, without a script.
-
-**It takes** `larch stock add KEY 5 "$ID"` with an unset variable, repeated. No fault.
-
-**What shows:** each run succeeds, and 15 are on hand. The Redis port refuses an empty id. 3 of 3; the control, with an id, has 5.
-
-**Cause:** `idArg` cannot tell an empty id from none, and the client makes one up (cmd/larch/stock.go:125). By reading, so do `stock set`, `stock del`, and `stock reserve`, whose hold is not optional.
-
 ## cut-off-undo-takes-back-twice
 
 LOSS (wrong counts). P10, P113, P114.
@@ -233,18 +221,6 @@ WRONG ANSWER (a revoked token writes again), and LOSS (of a confirmed token). P3
 
 **Cause (by reading):** `callAny` hedges `PutToken` to the next seed after 100 ms (internal/server/adminclient/tokens.go, `putToken`), and the request names no version, unlike `config set` and node states. The slow seed's write meets a conflict, and is judged again against the newer record (internal/cluster/directory/publish.go:112). `replaceToken` (internal/server/admin/tokens.go:84) then revokes whatever has the name, and recognises only the last revoked hash.
 
-## redis-takes-force-for-id
-
-LOSS (confirmed commands do nothing)
-
-**Promise:** P80. The known `cli-takes-force-for-id` is in other code.
-
-**It takes** `STOCK.DEL key FORCE`, or `STOCK.SET key 5 FORCE IFEQ 3`, twice on one key within the id window. No fault.
-
-**What shows:** the second delete says `OK` and leaves 10; the second stock-take says `OK` and leaves 3. 3 of 3. The control, with ids, passes. P80's words cover only the delete, where `FORCE` is the last word.
-
-**Cause:** `STOCK.DEL` is parsed by `keyAndID`, without `cutForce`, which itself looks only at the last word (internal/server/resp/verbs.go:183).
-
 ## refused-load-row-shows-applied
 
 WRONG ANSWER (no count is wrong)
@@ -256,18 +232,6 @@ WRONG ANSWER (no count is wrong)
 **What shows:** `StockStatus` of that key and id is `APPLIED`, though nothing was set. 2 of 2. The control, a `StockSet`, shows `REFUSED`.
 
 **Cause:** `writeLoad` (internal/statemachine/apply/load.go) stores an outcome whose code is always `OK`, and `status` (status.go there) ignores the rows' codes behind it.
-
-## release-of-sold-line-says-ok
-
-WRONG ANSWER
-
-**Promises:** P91, P74, P17. This was in shop/LEADS.md, without a script.
-
-**It takes** `STOCK.RELEASE key name`, with the name that `STOCK.HOLDS` listed, just after that cart is sold. No fault.
-
-**What shows:** `OK`, and `STOCK.STATUS` goes from `HELD` to `RELEASED`, though the units are sold. 3 of 3. While the cart is open (the control) it is `CONFLICT`.
-
-**Cause:** internal/statemachine/apply/write.go:251 knows a line only while it holds units, and then records the release of an unknown hold. By reading, it also skips the check once the name has any record, so after such a release a line that a later version adds is "released" with `OK` and stays held.
 
 ## transfer-expires-with-keys-in-reach
 
