@@ -145,12 +145,16 @@ func (c *Client) IDWindow() time.Duration { return c.time.Ticks.Reading().Window
 
 // Close ends the commands that are under way, with ErrUnknown or ErrClosed, and
 // closes all connections. It must not be called from a callback.
+//
+// It first waits, for at most DefaultTimeout, until the carts that ReserveCart left in doubt
+// have been released. Its error names those that may not have been.
 func (c *Client) Close() error {
+	err := c.finishGivingUp()
 	c.links.close()
 	c.router.Close()
 	c.running.Wait()
 	c.runtime.Stop()
-	return nil
+	return err
 }
 
 // Do runs op and waits for its answer.
@@ -196,9 +200,15 @@ func (c *Client) GoAll(ops []Op, done func(i int, res Result, err error)) {
 }
 
 // insist is Do, for a command that waits out an overload.
-func (c *Client) insist(ctx context.Context, op Op) (res Result, err error) {
+func (c *Client) insist(ctx context.Context, op Op) (Result, error) {
+	return c.insistAs(ctx, op, sentAs{})
+}
+
+// insistAs is insist, for a write that has a stamp already. With a token too, it carries on with one that is in doubt.
+func (c *Client) insistAs(ctx context.Context, op Op, as sentAs) (res Result, err error) {
 	p := newPending(&op)
 	p.WaitOnOverload = true
+	p.Token, p.Stamp, p.Resent = as.token, as.stamp, as.token != command.Token{}
 	err = c.await(ctx, p, &res)
 	return res, err
 }

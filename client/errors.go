@@ -85,6 +85,7 @@ type Error struct {
 	advice string // takes the place of a refusal's usual words
 	detail string
 	cause  error
+	sentAs sentAs // with ErrUnknown
 }
 
 // Shortage is how much a command could have had of a key. For a cart, that includes what the cart holds already.
@@ -153,7 +154,7 @@ func (c *Client) failure(call *command.Call, cause error) error {
 	case command.Done:
 		e.Err, e.advice, e.Shortages = refusal(call.Results[0].Code), call.Results[0].Explain(cmd), shortagesOf(call)
 	case command.Unknown:
-		e.Err, e.cause = ErrUnknown, cause
+		e.Err, e.cause, e.sentAs = ErrUnknown, cause, sentAs{call.Token, call.Stamp}
 	case command.Stale:
 		e.Err = ErrStale
 	case command.Invalid:

@@ -59,9 +59,12 @@ const (
 // String returns a word such as "HELD".
 func (s Status) String() string { return command.IDStatus(s).String() }
 
+// idBytes is how many random bytes a NewID encodes.
+const idBytes = 16
+
 // NewID returns an id, or a name for a hold, made of 128 random bits.
 func NewID() string {
-	var random [16]byte
+	var random [idBytes]byte
 	binary.LittleEndian.PutUint64(random[:], rand.Uint64())
 	binary.LittleEndian.PutUint64(random[8:], rand.Uint64())
 	return base64.RawURLEncoding.EncodeToString(random[:])

@@ -50,42 +50,6 @@ WRONG ANSWER (a token reads outside its prefix)
 
 **Cause:** only the first request is checked (internal/server/resp/execute.go:105), and its key is `max(Start, Key)` (internal/base/command/feed.go:126). The next poll begins at `Start`, unchecked (internal/server/resp/feed.go:93). By reading, gRPC and the Go stream check each poll.
 
-## go-changed-cart-cannot-be-sold
-
-WRONG ANSWER (a false refusal, and a missing one)
-
-**Promise:** P171.
-
-**It takes** a cart from `ReserveCart` that is changed by `CartReserve`, to which `ReserveCart`'s comment points. No fault.
-
-**What shows:** `CommitCart` with its `Hold` and exactly its lines is `MISMATCH`. `ReleaseCart` of the original `Cart` succeeds, though it leaves a line out. 2 of 2; the control, with no change, passes.
-
-**Cause:** client/cart.go:127 always commits version 1, which only an unexported comment says. Line 139 skips its check if the number of lines is as reserved.
-
-## go-commit-by-keys-sells-one
-
-LOSS (a confirmed sale takes one unit in place of all)
-
-**Promises:** P171, P53, P10.
-
-**It takes** a `CommitCart` by `Hold` and keys, without quantities, that races its cart's `ReserveCart`. No fault.
-
-**What shows:** both return nil, but one unit of five is sold and four are released: 326, 313 and 322 of 500 orders in 3 runs. The control, which awaits the reserve, has none.
-
-**Cause:** client/cart.go:124 gives a line the quantity 1 if `CartGet` found no cart, expecting a refusal. The cart arrives before the commit, which is then a valid part commit.
-
-## go-early-release-cart-bars-nothing
-
-WRONG ANSWER
-
-**Promises:** P171, P86, P17.
-
-**It takes** a `ReleaseCart` that overtakes its `ReserveCart`, and names one of its two keys. No fault.
-
-**What shows:** the release succeeds, and the hold is then granted on that key: 7 of 20 holds, in 2 of 2 runs. The others are barred. The control, with both keys, has none.
-
-**Cause:** the release is recorded only under a name drawn from the keys given (client/cart.go:236, :253), and not on the keys. The reserve may draw another name.
-
 ## go-feed-read-ignores-timeout
 
 OTHER (minor)
@@ -97,54 +61,6 @@ OTHER (minor)
 **What shows:** it returns after 5.0 s. 2 of 2. The control, `StockGet`, takes 0.3 s.
 
 **Cause:** `Gather` always uses `DefaultTimeout` (internal/routing/router/pages.go:195).
-
-## go-hold-with-cart-mark
-
-WRONG ANSWER (false refusals; minor)
-
-**Promises:** P76, P17, P170. The first half was in clients/LEADS.md.
-
-**It takes** a caller's hold that contains `#cart=`. No fault.
-
-**What shows:** `Reserve` grants it, and `Release` is `ErrInvalid`. A `ReserveCart` whose hold is new to its keys is `CONFLICT`. 2 of 2; the control passes.
-
-**Cause:** `isMadeUp` (client/cart.go:176) takes any such hold for a cart's name (:204, :226).
-
-## go-long-hold-sells-twice
-
-LOSS (one hold sells twice on a key)
-
-**Promises:** P16, P17, P10. It has K22's root, but K22 lists only a release that frees nothing.
-
-**It takes** a hold of over 40 bytes, such as `order-` and a UUID, used by `ReserveCart` and by a single hold's commands on one key. No fault.
-
-**What shows:** after the cart is sold, `Reserve` and `Commit` with that hold sell again: 10 units for a hold of 5. And a `Release` that came first does not bar `ReserveCart`. 2 of 2. With 36 bytes (the control) both are `CONFLICT`.
-
-**Cause:** the key knows only a digest of the hold (client/cart.go:179, :229). The client's check at :188 covers only a cart that follows a held or sold single hold.
-
-## go-reserve-cart-repeat-conflicts
-
-WRONG ANSWER (a false refusal)
-
-**Promise:** P170: "a repeat with the same hold and lines succeeds while the cart is open". This was in both LEADS.md files.
-
-**It takes** a repeat of `ReserveCart` whose ttl is `time.Until(deadline)`. No fault.
-
-**What shows:** `ErrConflict`, while the cart holds its units. The comment tells the caller to try again under another hold, which holds them twice. 3 of 3; the control, with a constant ttl, passes.
-
-**Cause:** the digest has the ttl (internal/statemachine/carts/commands.go:28), and client/cart.go does not compare the lines after `ErrConflict`.
-
-## go-reserve-cart-restamps-stale-repeat
-
-LOSS (a sale is applied twice)
-
-**Promises:** P19, P54, P10, P170.
-
-**It takes** a timely repeat of a named `ReserveCart`, whose link is cut for longer than the id window (3 s here, cut for 14 s).
-
-**What shows:** the repeat returns nil with a new cart, and its `CommitCart` sells the order again: 4 on hand where 7 is right. 3 of 3. The control, `CartReserve` under the same cut, gets `ErrStale`.
-
-**Cause:** client/cart.go:58-61 takes `ErrStale` for doubt, and sends the reserve again with a fresh stamp. By reading, its resend after `ErrUnknown` has a fresh stamp too, and the release at :67 does.
 
 ## granted-cart-told-mismatch
 

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"fmt"
+	"math"
+	"math/bits"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// This file names a Cart, and finds it again by its hold and keys. See journal/naming-carts.md.
+
+// A Cart's name begins with what its keys have in common. So any token that covers its lines covers its name, and one
+// that sees the name on some line reads no other key in it. The end of the name depends on who chose the hold:
+//
+//   - A hold that ReserveCart makes up is itself the name, and ends in madeUpMark and a NewID.
+//   - A caller's hold follows command.HoldMark. The cluster then lets each key use it once, and notes on each which
+//     cart did. So the hold belongs to its keys, like any other, and each of them leads to the cart.
+const madeUpMark = "#cart="
+
+func isMadeUp(hold string) bool {
+	mark := strings.LastIndex(hold, madeUpMark)
+	if mark < 0 {
+		return false
+	}
+	id, err := base64.RawURLEncoding.Strict().DecodeString(hold[mark+len(madeUpMark):])
+	return err == nil && len(id) == idBytes
+}
+
+// isDigested reports whether a cart's name has a digest of a caller's hold, in place of the hold itself.
+func isDigested(hold string) bool { return !isMadeUp(hold) && command.HoldInName(hold) != hold }
+
+const singleHold = "this is a single hold; end it with Commit or Release"
+
+// hiddenUse returns a key on which the status of a digested hold passes a test, if there is one.
+// A cart's line shows its key only the digest, so the cluster would let the cart sell that key a second time.
+func (c *Client) hiddenUse(ctx context.Context, cart Cart, test func(status Result) bool) (key string, err error) {
+	if !isDigested(cart.Hold) {
+		return "", nil
+	}
+	keys := cart.keys()
+	err = c.readAll(ctx, keys, func(key string) Op { return StockStatus(key, cart.Hold) }, func(i int, res Result) {
+		if test(res) {
+			key = keys[i]
+		}
+	})
+	return key, err
+}
+
+// isAnothers reports whether the status of the cart's hold shows that something else has used it.
+func (cart Cart) isAnothers(status Result) bool {
+	return status.Status != StatusUnknown && status.cart != cart.Name
+}
+
+// refuseHiddenLine fails if a hold is that of a cart which the key knows only by a digest. In format 9 the key would
+// take its release for that of an unknown hold, and say that it is released.
+func (c *Client) refuseHiddenLine(ctx context.Context, key, hold string) error {
+	if !isDigested(hold) {
+		return nil
+	}
+	res, err := c.Do(ctx, StockStatus(key, command.HoldInName(hold)))
+	if res.Status == StatusHeld || res.Status == StatusCommitted {
+		return Cart{Hold: hold}.misused("release", key, releasedWhole)
+	}
+	return err
+}
+
+func isSingleHold(status Result) bool {
+	return status.cart == "" && (status.Status == StatusHeld || status.Status == StatusCommitted)
+}
+
+// usualName returns the name under which ReserveCart makes a cart with this hold and exactly these keys.
+func (cart Cart) usualName() string {
+	if isMadeUp(cart.Hold) {
+		return cart.Hold
+	}
+	return cart.nameEndingIn(command.HoldMark + command.HoldInName(cart.Hold))
+}
+
+// nameEndingIn returns a name that begins with what the cart's keys have in common. Unless that is the only key, a
+// digest follows. It is of a key that the hold draws, so the order of the lines does not matter, carts with one hold
+// and no key in common have different names, and names are spread evenly.
+func (cart Cart) nameEndingIn(suffix string) string {
+	keys, seed := cart.keys(), xxh3.HashString(cart.Hold)
+	room := command.MaxCartNameBytes - len(suffix)
+	if len(keys) == 1 && len(keys[0]) <= room {
+		return keys[0] + suffix
+	}
+	drawn := uint64(math.MaxUint64)
+	for _, key := range keys {
+		drawn = min(drawn, xxh3.HashStringSeed(key, seed))
+	}
+	digest := fmt.Sprintf("%016x", bits.Reverse64(drawn)) // the least of several begins with zeros
+	common := keys[0][:min(len(keys[0]), room-len(digest))]
+	for !strings.HasPrefix(keys[len(keys)-1], common) || splitsCharacter(keys[0], len(common)) {
+		common = common[:len(common)-1]
+	}
+	return common + digest + suffix
+}
+
+// splitsCharacter reports whether a key is text, and would no longer be if it were cut to that length.
+func splitsCharacter(key string, length int) bool {
+	return length < len(key) && !utf8.RuneStart(key[length]) && utf8.ValidString(key)
+}
+
+// find gives a cart its Name. It leaves that empty only for a cart that is known to hold nothing: the zero Cart,
+// and one that ReserveCart made of no lines. If it had to ask the keys, it returns what askKeys does.
+func (c *Client) find(ctx context.Context, cart *Cart) (unusedOn []string, err error) {
+	switch {
+	case cart.Name != "", len(cart.Lines) == 0 && (cart.Hold == "" || cart.madeEmpty):
+		return nil, nil
+	case len(cart.Lines) == 0 && !isMadeUp(cart.Hold):
+		return nil, cart.misused("find cart", "", "a hold belongs to its keys; give the cart's Lines, or its Name")
+	}
+	if key, err := c.hiddenUse(ctx, *cart, isSingleHold); err != nil || key != "" {
+		return nil, cmp.Or(err, cart.misused("find cart", key, singleHold))
+	}
+	cart.Name = cart.usualName()
+	return c.askKeys(ctx, cart)
+}
+
+// askKeys gives a cart the Name under which its hold is used on its keys, if it is. That need not be its usual name,
+// since lines may have been left out. If nothing is held or sold, it returns the keys on which the hold is unused.
+func (c *Client) askKeys(ctx context.Context, cart *Cart) (unusedOn []string, err error) {
+	if isMadeUp(cart.Hold) {
+		return nil, nil
+	}
+	keys, hold := cart.keys(), command.HoldInName(cart.Hold)
+	var misuse error
+	granted := false // a key that was released may lead only to a repeat which was refused
+	err = c.readAll(ctx, keys, func(key string) Op { return StockStatus(key, hold) }, func(i int, res Result) {
+		switch {
+		case res.Status == StatusUnknown:
+			unusedOn = append(unusedOn, keys[i])
+		case isSingleHold(res):
+			misuse = cart.misused("find cart", keys[i], singleHold)
+		case res.cart != "" && !granted:
+			cart.Name, granted = res.cart, res.Status != StatusReleased
+		case res.cart != "" && res.cart != cart.Name && res.Status != StatusReleased:
+			misuse = cart.misused("find cart", keys[i], "these lines were reserved as several carts; end each by itself")
+		}
+	})
+	if granted {
+		unusedOn = nil
+	}
+	return unusedOn, cmp.Or(err, misuse)
+}

@@ -1,0 +1,145 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+// The cart may arrive between the read that found none and a commit, which would then sell a guessed quantity.
+func TestACommitByKeysGuessesNoQuantity(t *testing.T) {
+	c := agreeable(t).dial(t) // which finds no cart, and confirms any commit
+	err := c.CommitCart(t.Context(), client.Cart{Hold: "order", Lines: []client.Line{{Key: "a"}}})
+	wantKinds(t, err, client.ErrRefused, client.ErrNoHold)
+}
+
+func TestANamedCartInDoubtIsNeverStampedAgain(t *testing.T) {
+	var copies []command.Request
+	f := newFakeWithWindow(t, time.Hour, nil)
+	f.script = func(_ keyspace.NodeID, call *command.Call) {
+		if copies = append(copies, call.Request); len(copies) == 1 {
+			call.Finish(command.Unknown)
+		} else {
+			call.Finish(command.Stale)
+		}
+	}
+	_, err := f.dial(t).ReserveCart(t.Context(), "order", time.Hour, client.Line{Key: "a", Quantity: 1})
+	wantKinds(t, err, client.ErrStale)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, q := range copies {
+		if isWrite := q.Stamp != 0; isWrite && (q.Token != copies[0].Token || q.Stamp != copies[0].Stamp) {
+			t.Errorf("after the write %v came another, %v", copies[0].Token, q.Token)
+		}
+	}
+}
+
+func TestCloseFinishesTheReleaseOfACartInDoubtOrSaysSo(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var serving, released atomic.Bool
+	c := newFakeWithWindow(t, time.Hour, func(_ keyspace.NodeID, call *command.Call) {
+		if cancel(); call.Commands[0].Op != command.CartRelease || !serving.Load() {
+			call.Finish(command.Unknown)
+			return
+		}
+		released.Store(true)
+		answer(call, command.Result{})
+	}).dial(t)
+	_, err := c.ReserveCart(ctx, "", time.Hour, client.Line{Key: "a", Quantity: 1})
+	wantKinds(t, err, client.ErrUnknown, context.Canceled)
+	time.AfterFunc(100*time.Millisecond, func() { serving.Store(true) })
+	if c.Close() == nil && !released.Load() {
+		t.Error("the release was dropped without a word")
+	}
+}
+
+func TestARepeatMayAskForAnotherTTL(t *testing.T) {
+	s := newShop(t, "")
+	for _, ttl := range []time.Duration{2 * time.Hour, time.Hour, 9 * time.Hour} {
+		cart, err := s.ReserveCart(t.Context(), "order", ttl, s.lines...)
+		check(t, err)
+		if record, err := s.CartGet(t.Context(), cart.Name); record.Left < ttl-time.Hour/2 {
+			t.Errorf("after a reserve for %v the cart is %+v: %v", ttl, record, err)
+		}
+	}
+	s.want("9/1 9/1 9/1")
+}
+
+// The last release's client named a cart after one of its keys.
+func TestACartUnderAnotherNameIsRepeatedAndEnded(t *testing.T) {
+	ctx, first := t.Context(), newShop(t, "")
+	for _, hold := range []string{"order", strings.Repeat("long", 20)} {
+		for _, sold := range []bool{true, false} {
+			s := first.restocked("")
+			name := s.lines[1].Key + command.HoldMark + command.HoldInName(hold)
+			check(t, s.CartReserve(ctx, name, 1, time.Hour, s.lines...))
+			cart, err := s.reserve(hold, s.lines...)
+			if check(t, err); cart.Name != name {
+				t.Fatalf("the repeat has the cart %q", cart.Name)
+			}
+			if !sold {
+				check(t, s.ReleaseCart(ctx, client.Cart{Hold: hold, Lines: s.lines}))
+				_, err = s.reserve(hold, s.lines...)
+				s.refused(err, client.ErrReleased)
+				s.want("9/0 9/0 9/0")
+				continue
+			}
+			check(t, s.CartCommit(ctx, name, 1, s.lines...))
+			cart, err = s.reserve(hold, s.lines...)
+			check(t, err)
+			check(t, s.CommitCart(ctx, cart))
+			check(t, s.CommitCart(ctx, client.Cart{Hold: hold, Lines: s.lines}))
+			s.refused(s.ReleaseCart(ctx, client.Cart{Hold: hold, Lines: s.lines}), client.ErrCommitted)
+			s.want("8/0 8/0 8/0")
+		}
+	}
+}
+
+func TestACartThatWasChangedIsEndedAsItStands(t *testing.T) {
+	s, ctx := newShop(t, ""), t.Context()
+	cart, err := s.reserve("order", s.lines[0])
+	check(t, err)
+	check(t, s.CartReserve(ctx, cart.Name, 2, time.Hour, s.lines...))
+	s.refused(s.ReleaseCart(ctx, cart), client.ErrInvalid)
+	byKeys := []client.Line{{Key: s.lines[0].Key}, {Key: s.lines[1].Key}}
+	for _, lines := range [][]client.Line{s.lines[:2], s.lines[:2], byKeys} {
+		check(t, s.CommitCart(ctx, client.Cart{Hold: "order", Lines: lines}))
+	}
+	s.refused(s.CommitCart(ctx, cart), client.ErrConflict)
+	s.want("8/0 8/0 9/0")
+}
+
+func TestAReleaseThatComesFirstBarsTheCart(t *testing.T) {
+	s, ctx := newShop(t, ""), t.Context()
+	for i := range 8 {
+		hold := fmt.Sprint(strings.Repeat("order-", 3*i), i)
+		check(t, s.ReleaseCart(ctx, client.Cart{Hold: hold, Lines: s.lines[:1]}))
+		_, err := s.reserve(hold, s.lines...)
+		s.refused(err, client.ErrRefused)
+	}
+	s.want("9/0 9/0 9/0")
+}
+
+func TestTheReleaseOfALongSingleHoldBarsItsCart(t *testing.T) {
+	s, hold := newShop(t, ""), strings.Repeat("long", 20)
+	check(t, s.Release(t.Context(), s.lines[0].Key, hold))
+	_, err := s.reserve(hold, s.lines...)
+	s.refused(err, client.ErrConflict)
+	s.want("9/0 9/0 9/0")
+}
+
+func TestAHoldBelongsToItsKeysWhateverItsName(t *testing.T) {
+	s := newShop(t, "")
+	for _, l := range s.lines {
+		_, err := s.reserve("checkout#cart=7", l)
+		check(t, err)
+	}
+	s.want("9/1 9/1 9/1")
+}
