@@ -20,3 +20,6 @@ after a move.
 
 **Not covered.** A sound folder looks like such a clone if it rebooted, and other nodes moved and fell back, all while that
 bystander was away. Scenario `clones-come-home` requires the clone to be replaced.
+
+**A test that was wrong.** The first story of that scenario required a folder to set itself aside where all five nodes might have
+moved, and four fallen back. It now requires that folder to keep its data and serve nothing.
