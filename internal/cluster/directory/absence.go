@@ -51,9 +51,11 @@ func (d *Directory) Abreast(byItself bool) bool {
 
 // mayServeAlone reports whether a range's only voter may serve while it hears nobody. If another node is in service,
 // the range may have grown on to that one since this folder last ran. larch recover can then give that node up.
-func (d *Directory) mayServeAlone() bool {
-	fleet := d.Fleet()
-	return fleet.Replicas == 1 || !slices.ContainsFunc(fleet.Nodes, func(n Node) bool {
+func (d *Directory) mayServeAlone() bool { return d.Fleet().Replicas == 1 || d.isOnlyNode() }
+
+// isOnlyNode reports whether no other node is in service.
+func (d *Directory) isOnlyNode() bool {
+	return !slices.ContainsFunc(d.Fleet().Nodes, func(n Node) bool {
 		return n.ID != d.cfg.Self.ID && n.InService()
 	})
 }

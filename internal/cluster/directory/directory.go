@@ -64,24 +64,25 @@ type Directory struct {
 	*Cache
 	cfg Config
 
-	writer         writer      // sends writes to the directory's range
-	gossip         gossip      // passes changes between neighbours
-	saver          saver       // keeps the cache on disk
-	blocks         blocks      // hands out ids for new ranges
-	joins          joinHandler // admits new nodes
-	addresses      addresses   // follows nodes that move
-	absence        absence     // keeps the node from serving just after it was away
-	disputes       disputes
-	doubts         doubts
-	incarnations   incarnations
-	givenUp        atomic.Bool          // Config.GivenUp or Config.Replaced has been called
-	recordedAtOpen keyspace.Incarnation // the node's own, in the cache that was loaded
-	movedIn        keyspace.Incarnation // see Past
-	movedAtOpen    bool                 // the loaded cache had the node at another address
-	openedAt       time.Duration
-	informed       atomic.Bool
-	informing      atomic.Bool // Inform has been called
-	replaceable    sync.Map    // by an empty folder's disk id, until when it may succeed its node without further reads
+	writer               writer      // sends writes to the directory's range
+	gossip               gossip      // passes changes between neighbours
+	saver                saver       // keeps the cache on disk
+	blocks               blocks      // hands out ids for new ranges
+	joins                joinHandler // admits new nodes
+	addresses            addresses   // follows nodes that move
+	absence              absence     // keeps the node from serving just after it was away
+	disputes             disputes
+	doubts               doubts
+	incarnations         incarnations
+	givenUp              atomic.Bool          // Config.GivenUp or Config.Replaced has been called
+	welcomed, challenged atomic.Bool          // see Unchallenged
+	recordedAtOpen       keyspace.Incarnation // the node's own, in the cache that was loaded
+	movedIn              keyspace.Incarnation // see Past
+	movedAtOpen          bool                 // the loaded cache had the node at another address
+	openedAt             time.Duration
+	informed             atomic.Bool
+	informing            atomic.Bool // Inform has been called
+	replaceable          sync.Map    // by an empty folder's disk id, until when it may succeed its node without further reads
 
 	plan *BootstrapPlan // if the node was named to init
 	// unpublished is the plan's records, until the directory is known to have them.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/wire"
 )
@@ -148,4 +149,15 @@ func encodeFile(cluster, version uint64, records []command.Record) []byte {
 
 func unreadable(name string) error {
 	return fmt.Errorf("the file %q in the data folder is damaged, or from a newer version of Larch", name)
+}
+
+// SavedAddr returns the address that SavedNodes has for a node, or "".
+func SavedAddr(files Files, node keyspace.NodeID) string {
+	_, nodes, _ := SavedNodes(files) // whatever is wrong with the file is left for Load to find
+	for _, n := range nodes {
+		if n.ID == node {
+			return n.Addr
+		}
+	}
+	return ""
 }

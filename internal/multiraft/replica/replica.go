@@ -34,6 +34,8 @@ type Host interface {
 	Published() *keyspace.Descriptor
 	// Replicated reports whether the cluster's ranges are meant to have more than one replica.
 	Replicated() bool
+	// MovedWhole reports whether an operator has moved the node by copying its files, and no loss is known.
+	MovedWhole() bool
 	// Health is this node's.
 	Health() health.State
 	// HistoryWindow is for how many whole seconds the range should keep its changes.

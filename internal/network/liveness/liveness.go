@@ -105,6 +105,7 @@ type Tracker struct {
 	detector detector
 	lastTick time.Duration
 	seen     map[keyspace.NodeID]fence.Position
+	before   map[keyspace.NodeID]fence.Position
 }
 
 // link is the exchange of heartbeats with one neighbour. Tracker.mu guards it.
@@ -146,7 +147,7 @@ type heartbeat struct {
 // New returns a Tracker that is silent until Start.
 func New(cfg Config) *Tracker {
 	t := &Tracker{cfg: cfg, boot: cfg.Runtime.Random()>>(64-bootBits) | 1, links: map[keyspace.NodeID]*link{}}
-	t.seen = map[keyspace.NodeID]fence.Position{}
+	t.seen, t.before = map[keyspace.NodeID]fence.Position{}, map[keyspace.NodeID]fence.Position{}
 	t.detector = detector{Tuning: cfg.Tuning, self: vitals{next: 1}}
 	t.health.Store(new(health.State))
 	t.publish()
@@ -191,6 +192,13 @@ func (t *Tracker) Seen(node keyspace.NodeID) fence.Position {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.seen[node]
+}
+
+// SeenBefore returns what Seen last said of a node before it began its latest incarnation.
+func (t *Tracker) SeenBefore(node keyspace.NodeID) fence.Position {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.before[node]
 }
 
 // Echo is a neighbour's answer to one of our heartbeats. Unlike Live it is no hint, and makes no allowance for pauses.
@@ -328,6 +336,9 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 	l := t.link(from, now)
 	before := l.Neighbour
 	if seen := t.seen[from]; cmp.Or(cmp.Compare(b.incarnations.From, seen.Incarnation), cmp.Compare(b.syncs, seen.Syncs)) > 0 {
+		if b.incarnations.From != seen.Incarnation {
+			t.before[from] = seen
+		}
 		t.seen[from] = fence.Position{Incarnation: b.incarnations.From, Syncs: b.syncs}
 	}
 	if b.boot != l.Boot || b.stamp >= l.theirStamp { // or it has been overtaken

@@ -97,6 +97,7 @@ func Open(cfg Config) (*Core, error) {
 		cfg.CPUTime = func() time.Duration { return 0 }
 	}
 	cfg.Predecessor = format8.Folder
+	cfg.ListedAddr = func(f datadir.Folder, node keyspace.NodeID) string { return directory.SavedAddr(f, node) }
 	cfg.Config.Replace = replacement(cfg.Replace)
 	s, err := datadir.Open(cfg.Config)
 	if err != nil {

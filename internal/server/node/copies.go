@@ -1,9 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -41,11 +41,8 @@ func (reopening) Error() string { return "the data folder is to be opened again"
 func (n *node) findOriginal(ctx context.Context) error {
 	folder := datadir.Folder{FS: vfs.Default, Dir: n.cfg.Dir, Logger: n.cfg.Logger}
 	self, _ := folder.SavedIdentity()
-	_, known, _ := directory.SavedNodes(folder)
-	remembered := folder.SavedAddr() // the list may be lost, and a founder writes it only after it has begun to serve
-	if i := slices.IndexFunc(known, func(other directory.Node) bool { return other.ID == self.Node }); i >= 0 {
-		remembered = known[i].Addr
-	}
+	// The list may be lost, and a founder writes it only after it has begun to serve.
+	remembered := cmp.Or(directory.SavedAddr(folder, self.Node), folder.SavedAddr())
 	if remembered == "" {
 		return nil
 	}

@@ -34,12 +34,16 @@ func (s *Store) Provenance() Provenance { return s.currentLabel().Provenance }
 // Settle durably records that all of the folder's replicas have caught up with their ranges.
 func (s *Store) Settle() error { return s.updateLabel(func(l *label) { l.Provenance = Settled }) }
 
-// Misplaced says why the folder must take no part in its cluster, if it is a copy that has been started at another
+// Misplaced says why the folder must take no part in its cluster, if it may be a copy, has been started at another
 // address than its original's, and the operator has not said that the node has moved. Otherwise it returns nil.
 func (s *Store) Misplaced() error {
 	l := s.currentLabel()
 	if l.Addr == s.cfg.Addr {
 		return nil
+	}
+	if l.Provenance != Copied {
+		return fmt.Errorf("this data folder is of a format that cannot tell whether it is a copy, "+
+			"and n%d of cluster %x last ran at %s", l.Node, l.Cluster, l.Addr)
 	}
 	return fmt.Errorf("this data folder is a copy of n%d of cluster %x, which last ran at %s", l.Node, l.Cluster, l.Addr)
 }
@@ -56,7 +60,7 @@ func (d Folder) IsCopy(identify func(dir string) (uint64, error)) bool {
 }
 
 // checkAnchor makes the anchor if it is missing, and notes in the label whether the folder is a copy.
-// A label that records no anchor is taken for the original's.
+// A label that records no anchor cannot tell: see checkAddress.
 func (s *Store) checkAnchor() error {
 	if s.cfg.Anchor == nil {
 		return nil
@@ -82,13 +86,21 @@ func (s *Store) checkAnchor() error {
 	return s.syncDir(s.Dir) // the anchor must be durable before a label names it
 }
 
-// checkAddress notes in the label where the folder now runs, unless the folder is Misplaced there.
-func (s *Store) checkAddress(found condition) {
+// checkAddress notes in the label where the folder now runs, unless the folder is Misplaced there. savedAnchor is what
+// the label had before checkAnchor.
+func (s *Store) checkAddress(found condition, savedAnchor uint64) {
 	l := &s.label
-	l.Addr = cmp.Or(l.Addr, l.DrawnAt) // a label of format 8 has only that
+	if l.Addr == "" && s.cfg.ListedAddr != nil { // a label of format 8 has only the node's first address
+		l.Addr = s.cfg.ListedAddr(s.Folder, l.Node)
+	}
+	l.Addr = cmp.Or(l.Addr, l.DrawnAt)
 	unexplained := l.adopted() && l.Addr != "" && l.Addr != s.cfg.Addr && !s.cfg.Moved
 	switch {
 	case unexplained && l.Provenance == Copied:
+		return
+	case unexplained && savedAnchor != l.Anchor:
+		// The folder has never had an anchor, so it may be a copy. It gets none until it is known to be the node.
+		l.Provenance, l.Anchor = Relocated, savedAnchor
 		return
 	case unexplained && found != current:
 		l.Provenance = Relocated

@@ -129,3 +129,46 @@ func TestARealAnchorFollowsARenameAndNotACopy(t *testing.T) {
 			original, anchorOf("copy"), anchorOf("renamed"))
 	}
 }
+
+func TestAFolderWithoutAnAnchorWaitsAtAnotherAddress(t *testing.T) {
+	m := newMachine(t)
+	must(t, m.updateLabel(func(l *label) { l.Anchor, l.Addr, l.DrawnAt = 0, "", "production" }))
+	m.addr = "elsewhere"
+	for i, c := range []struct{ moved, waits bool }{{false, true}, {false, true}, {true, false}, {false, false}} {
+		m.stop()
+		m.moved = c.moved
+		m.expect(Relocated, raftlog.Normal)
+		if err := m.Misplaced(); (err != nil) != c.waits {
+			t.Errorf("at start %d, Misplaced says %v", i, err)
+		}
+	}
+}
+
+func TestALabelWithoutAnAddressGoesFirstByTheListOfNodes(t *testing.T) {
+	m := newMachine(t)
+	must(t, m.updateLabel(func(l *label) { l.Anchor, l.Addr, l.DrawnAt = 0, "", "first" }))
+	m.stop()
+	m.reboot()
+	m.addr, m.listed = "second", "second"
+	m.expect(Settled, raftlog.Unverified)
+	must(t, m.Misplaced())
+}
+
+func TestAMoveCoversNoLossButTheCopying(t *testing.T) {
+	for _, hadLost := range []bool{false, true} {
+		m := newMachine(t)
+		if hadLost {
+			m.Logs[0].Recovery = raftlog.Amnesiac
+			m.acknowledge("after the loss")
+		}
+		m.stop()
+		m.copyFiles()
+		for _, m.moved = range []bool{false, true} {
+			m.expect(Copied, raftlog.Amnesiac)
+			if got := m.MovedWhole(); got != (m.moved && !hadLost) {
+				t.Errorf("said to have moved: %v, with an earlier loss: %v, MovedWhole is %v", m.moved, hadLost, got)
+			}
+			m.stop()
+		}
+	}
+}

@@ -27,6 +27,7 @@ import (
 
 // machine is a simulated disk with real marks, and a store on it that has one replica.
 type machine struct {
+	listed string // the address in its list of nodes
 	*world.World
 	*Store
 	t       *testing.T
@@ -68,7 +69,8 @@ func (m *machine) start() (err error) {
 		seen = m.wrap(fs)
 	}
 	m.Store, err = Open(Config{
-		Anchor: fs.Anchor, Moved: m.moved, Replace: m.replace,
+		Anchor: fs.Anchor, Moved: m.moved,
+		ListedAddr: func(Folder, keyspace.NodeID) string { return m.listed }, Replace: m.replace,
 		FS: seen, Dir: "/data", Addr: m.addr, Marks: m.marks, Runtime: m.Spawn(0), Observer: observe.Nobody{},
 		Logger: slog.New(slog.DiscardHandler), Fatal: func(error) {}, MemoryBytes: 8 << 20, SegmentBytes: 4 << 10, StartAnew: m.anew,
 	})
