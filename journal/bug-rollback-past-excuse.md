@@ -1,17 +1,26 @@
-# A volume that is rolled back to before an excuse makes a majority with the excused node
-
-**How it shows.** B lends its mark to A and goes off, and its volume is snapshotted. A is cut off. B starts without its mark,
-the operator excuses A, and B and C take writes. Then C goes away, and B is rolled back to the snapshot and reaches A. A returns
-the ticket, and the two serve without those writes. A fall-back to an old machine that has kept B's mark does the same.
-
-The previous release loses the writes after that fall-back too. It survives the rollback, since it lent no marks.
-
-**Why we found no fix.** A and B see just what they would if C had died during B's planned reboot, and then they must serve.
-Nobody could tell A to drop the ticket, since it was cut off. Tickets that expire would only narrow the window.
-
-**Test.** Scenario `known-issue-rollback-past-excuse`, which is expected to fail.
+# A volume that was rolled back to before an excuse made a majority with the excused node
 
 **Found by.** [An independent review](histories-checked.md).
 
-**Closed as [an assumption](../docs/recovery.md#what-larch-assumes-of-you):** no node goes back to before a `larch recover`
-until the nodes that were absent from it have been rebuilt.
+**How it showed.** B lent its mark to A and went off, and its volume was snapshotted. A was cut off. B started without its mark,
+the operator excused A, and B and C took writes. Then C went away, and B was rolled back and reached A. A returned the ticket, and
+the two served without those writes.
+
+**Cause.** A ticket that its lender could not claim stayed good for ever, and an excused node never hears of the lender's next
+incarnation.
+
+**Fix.** A keeper returns a ticket for three minutes, by its own clock. A node that leaves a ticket unclaimed notes that on disk,
+and takes no excuse until one process has run for a tenth longer. `larch recover` waits that out. Nobody waits if enough keepers
+answered.
+
+**Test.** Scenario `rollback-past-excuse`, which was an expected failure, and `TestATicketLapses`.
+
+**What we got wrong.** We first judged that expiry would only narrow the window, and made this an assumption. Expiry closes the
+window once the excuse waits for it.
+
+**Cost.** A planned reboot of over three minutes counts as a crash. If a node's keepers die during its reboot, the excuse comes up
+to 198 s later.
+
+**Not covered.** A keeper of the last release, or one whose clock stands still while its machine is suspended, keeps a ticket
+longer. An old machine that has kept B's own mark needs no ticket: see [the histories that no node can tell
+apart](histories-alike.md).

@@ -14,14 +14,25 @@
 // anything more. So the node that continues an incarnation has forgotten nothing. The argument does not mention ranges,
 // and so holds whatever splits or changes of members take place meanwhile.
 //
-// Every failure leaves the folder without a mark, as a crash does.
+// Every failure leaves the folder without a mark, as a crash does. But if the keepers were only out of reach, they
+// still have the ticket, and would return it to an image of the disk that has since become old. That does no harm once
+// every fellow member has met the node's new incarnation. An excused member never does. So a ticket lapses after
+// lifetime, and a node that has left one unclaimed takes no excuse until it has run for LapsedAfter.
 package loan
 
 import (
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+const (
+	// lifetime is for how long a keeper returns a ticket, by its own clock. A reboot that takes longer counts as a crash.
+	lifetime = 3 * time.Minute
+	// LapsedAfter is lifetime by any other machine's clock.
+	LapsedAfter = lifetime + lifetime/10
 )
 
 // ErrRefused is a keeper's final answer. Any other failure of a call means only that no answer came.
@@ -39,16 +50,20 @@ type Request struct {
 // A Keeper holds other nodes' tickets, in memory only: on a disk they could be rolled back, and returned twice.
 type Keeper struct {
 	accepts func(lender keyspace.NodeID) bool
+	now     func() time.Duration
 
 	mu sync.Mutex
 	// kept has the latest ticket of each lender.
 	// Its Claimant is zero until it has been returned, and then never changes.
-	kept map[keyspace.NodeID]Request
+	kept     map[keyspace.NodeID]Request
+	lapsesAt map[keyspace.NodeID]time.Duration
 }
 
 // NewKeeper returns a Keeper with no tickets. It takes one only from a lender that accepts allows, which bounds them.
-func NewKeeper(accepts func(lender keyspace.NodeID) bool) *Keeper {
-	return &Keeper{accepts: accepts, kept: map[keyspace.NodeID]Request{}}
+func NewKeeper(accepts func(lender keyspace.NodeID) bool, now func() time.Duration) *Keeper {
+	return &Keeper{
+		accepts: accepts, now: now, kept: map[keyspace.NodeID]Request{}, lapsesAt: map[keyspace.NodeID]time.Duration{},
+	}
 }
 
 // Serve grants a request, or returns ErrRefused. It does not block.
@@ -66,7 +81,7 @@ func (k *Keeper) keep(q Request) error {
 		return ErrRefused
 	}
 	if k.kept[q.Lender].Ticket != q.Ticket { // a repeat must not make a returned ticket good again
-		k.kept[q.Lender] = q
+		k.kept[q.Lender], k.lapsesAt[q.Lender] = q, k.now()+lifetime
 	}
 	return nil
 }
@@ -74,7 +89,7 @@ func (k *Keeper) keep(q Request) error {
 func (k *Keeper) giveBack(q Request) error {
 	kept, ok := k.kept[q.Lender]
 	returnedToAnother := kept.Claimant != 0 && kept.Claimant != q.Claimant
-	if !ok || kept.Ticket != q.Ticket || returnedToAnother {
+	if !ok || kept.Ticket != q.Ticket || returnedToAnother || k.now() >= k.lapsesAt[q.Lender] {
 		return ErrRefused
 	}
 	k.kept[q.Lender] = q

@@ -26,6 +26,9 @@ const (
 	retryDelay       = 100 * time.Millisecond
 )
 
+// ErrUnclaimed says that a majority of the keepers may still have the ticket.
+var ErrUnclaimed = errors.New("the ticket stays unclaimed")
+
 // CallTimeout is the longest that a Lender's Call may take.
 const CallTimeout = time.Second
 
@@ -102,6 +105,17 @@ func (l Lender) Reclaim(loan datadir.Loan, done func(error)) {
 	l.Runtime.After(isolationTimeout, c.giveUp)
 }
 
+// Conclude records in a folder what Reclaim has come to. It returns nil if the folder has its mark again.
+func Conclude(folder datadir.Folder, marks datadir.Marks, loan datadir.Loan, outcome error) error {
+	switch {
+	case outcome == nil:
+		return folder.RestoreMark(marks, loan)
+	case errors.Is(outcome, ErrUnclaimed):
+		return outcome
+	}
+	return errors.Join(outcome, folder.ForfeitLoan())
+}
+
 // claim is one process's attempt to get a ticket back.
 type claim struct {
 	Lender
@@ -159,10 +173,16 @@ func (c *claim) hear(keeper datadir.Keeper, answer error) {
 func (c *claim) giveUp() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.done != nil {
-		keepers := len(c.loan.Keepers)
-		c.finish(fmt.Errorf("%d of %d keepers do not answer", keepers-c.returned-c.refused, keepers))
+	if c.done == nil {
+		return
 	}
+	keepers := len(c.loan.Keepers)
+	silent := keepers - c.returned - c.refused
+	err := fmt.Errorf("%d of %d keepers do not answer", silent, keepers)
+	if silent >= keyspace.MajorityOf(keepers).Lacks() {
+		err = fmt.Errorf("%w, so %w", err, ErrUnclaimed)
+	}
+	c.finish(err)
 }
 
 func (c *claim) finish(err error) {

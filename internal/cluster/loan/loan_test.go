@@ -18,6 +18,7 @@ type neighbourhood struct {
 	*world.World
 	candidates []datadir.Keeper
 	keepers    []*Keeper
+	clock      time.Duration // the keepers'
 	silent     map[keyspace.NodeID]bool
 	muted      map[keyspace.NodeID]bool // it serves its next request, and the answer is lost
 }
@@ -32,7 +33,7 @@ func newNeighbourhood(size int) *neighbourhood {
 }
 
 func (n *neighbourhood) restart(id keyspace.NodeID) {
-	n.keepers[id] = NewKeeper(func(keyspace.NodeID) bool { return true })
+	n.keepers[id] = NewKeeper(func(keyspace.NodeID) bool { return true }, func() time.Duration { return n.clock })
 }
 
 func (n *neighbourhood) newProcess() Lender {
@@ -122,6 +123,17 @@ func TestReclaim(t *testing.T) {
 		c.event(n, loan)
 		if got := n.reclaim(loan); got != c.want {
 			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
+	}
+}
+
+func TestATicketLapses(t *testing.T) {
+	for age, want := range map[time.Duration]string{lifetime - 1: "true after 0s", lifetime: "false after 0s"} {
+		n := newNeighbourhood(3)
+		loan := n.place()
+		n.clock += age
+		if got := n.reclaim(loan); got != want {
+			t.Errorf("after %v, a claim ends with %s", age, got)
 		}
 	}
 }

@@ -131,6 +131,7 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 		p.Excuses = n.excuses
 	}
 	if len(p.Excuses) > 0 {
+		p.awaitTickets()
 		// The other ranges may be waiting only for their parents, or for the directory, even those that now seem lost.
 		// The next round will tell.
 		if len(n.lost) > 0 {
@@ -139,6 +140,16 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 		p.Obstacle = nil
 	}
 	return p, nil
+}
+
+// awaitTickets puts off the excuses until every node will take them.
+func (p *Proposal) awaitTickets() {
+	for _, r := range p.census.reports {
+		if r.TicketLasts > max(p.wait, 0) {
+			p.wait = r.TicketLasts
+			p.waitReason = fmt.Sprintf("until the mark that n%d lent and did not get back has lapsed", r.ID)
+		}
+	}
 }
 
 // latestLineage returns the reports of the latest lineage, and the nodes that are prepared for it and have yet to enter

@@ -24,6 +24,8 @@ type Report struct {
 	// Process is the one that answered, and no other takes an order that rests on this report. It is not encoded either.
 	// A node of a build that knows only format 9 gives none.
 	Process uint64
+	// TicketLasts is for how much longer the node takes no excuse: see package loan. It travels beside the encoding.
+	TicketLasts time.Duration
 
 	// Running says that its replicas are. Otherwise the node is frozen, or is a copy that waits.
 	Running bool

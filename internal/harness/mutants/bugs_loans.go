@@ -15,7 +15,7 @@ var _ = register([]bug{
 		{"cluster/loan/keeper.go", "|| kept.Ticket != q.Ticket ", ""},
 	}},
 	{name: "tickets-outlive-recover", edits: []edit{
-		{"server/core/assemble.go", "loan.NewKeeper(m.acceptsTicket)", "lastingKeeper(m, loan.NewKeeper(m.acceptsTicket))"},
+		{"server/core/assemble.go", "loan.NewKeeper(m.acceptsTicket, rt.Now)", "lastingKeeper(m, loan.NewKeeper(m.acceptsTicket, rt.Now))"},
 		{"server/core/keepers.go", `"slices"`, `"slices"; "sync"`},
 		before("server/core/keepers.go", "// acceptsTicket is", `var lastingKeepers sync.Map
 func lastingKeeper(m *Member, keeper *loan.Keeper) *loan.Keeper {

@@ -40,6 +40,21 @@ func (r *run) runRecover(o *cluster.Operator, then func(error)) {
 	})
 }
 
+// runImpatiently runs the command again after a failure or an interruption, as its message advises, but without giving
+// the nodes time to open their folders.
+func (r *run) runImpatiently(o *cluster.Operator) {
+	r.runRecover(o, func(err error) {
+		if err == nil || !r.Chance(0.7) {
+			return
+		}
+		r.later(r.Spread(time.Millisecond, time.Second), func() {
+			if r.injecting && r.mayRecoverHastily() {
+				r.runImpatiently(o)
+			}
+		})
+	})
+}
+
 // mayRecoverHastily reports whether every disk is sound. An excuse takes the operator's word for that, and a range that
 // is founded may have just one disk for a while.
 func (r *run) mayRecoverHastily() bool { return r.harmed == nil && r.unmounted == nil && !r.recovering }
@@ -61,7 +76,7 @@ func (r *run) excuseHastily() {
 		o.Reaches = func() []*cluster.Machine { return without(r.Machines, away) }
 		o.Confirm = func(*recovery.Proposal) bool { return r.injecting }
 		o.Interrupted = r.meddle
-		r.later(r.Between(500*time.Millisecond, 1500*time.Millisecond), func() { r.runRecover(o, func(error) {}) })
+		r.later(r.Between(500*time.Millisecond, 1500*time.Millisecond), func() { r.runImpatiently(o) })
 	})
 }
 
@@ -82,7 +97,7 @@ func (r *run) recoverHastily() {
 	o := r.operator(recovery.Options{Restored: r.Chance(0.3)})
 	o.Confirm = func(p *recovery.Proposal) bool { return r.injecting && r.losesNothing(p) }
 	o.Interrupted = r.meddle
-	r.later(r.Between(300*time.Millisecond, time.Second), func() { r.runRecover(o, func(error) {}) })
+	r.later(r.Between(300*time.Millisecond, time.Second), func() { r.runImpatiently(o) })
 }
 
 // meddle is an Operator's Interrupted. It may also have a machine crash in the middle of the step.

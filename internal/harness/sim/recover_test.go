@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
@@ -183,4 +184,52 @@ func TestKeysAreNotEmptiedIfTheirMembersHaveReturned(t *testing.T) {
 	}
 	q.Commands = []command.Command{{Op: command.StockGet}}
 	expectOne(t, c, q)
+}
+
+// The folders are backups from different times, and only one has the write. They start at their leisure, and the
+// operator keeps interrupting the command and running it again.
+func TestAnImpatientOperatorLosesNothingThatABackupHas(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, seed)
+			best, q, backups := c.Any(), c.next(command.StockAdd), map[*cluster.Machine]*disk.Disk{}
+			c.Run(2 * time.Second)
+			for _, m := range c.Machines {
+				backups[m] = m.Disk.CopyFiles(c.Uint32())
+			}
+			expectOne(t, c, q)
+			c.Run(time.Second)
+			backups[best] = best.Disk.CopyFiles(c.Uint32())
+			for _, m := range c.Machines {
+				m.LosePower()
+				m.Disk = backups[m]
+				c.After(c.Spread(time.Millisecond, 20*time.Second), m.Start)
+			}
+			o := &cluster.Operator{
+				Options:     recovery.Options{Restored: true, Silence: directory.GiveUpAfter},
+				Reaches:     func() []*cluster.Machine { return c.Machines },
+				Interrupted: func(recovery.Step, *cluster.Machine) bool { return c.Chance(0.15) },
+				Confirm: func(p *recovery.Proposal) bool {
+					if len(p.GivenUp) > 0 {
+						c.Failf("larch recover would give up %v", p.GivenUp)
+					}
+					return true
+				},
+			}
+			succeeded := false
+			var again func()
+			again = func() {
+				c.Recover(o, func(err error) {
+					if succeeded = err == nil; !succeeded {
+						c.After(c.Spread(time.Microsecond, time.Second), again)
+					}
+				})
+			}
+			again()
+			c.Require("larch recover succeeds", 10*recoveryLimit, func() bool { return succeeded })
+			q.Commands = []command.Command{{Op: command.StockGet}}
+			expectOne(t, c, q)
+		})
+	}
 }

@@ -20,7 +20,9 @@ func (s service) Report(_ context.Context, request *adminpb.ReportRequest) (*adm
 	if err != nil {
 		return nil, toStatus(err)
 	}
-	reply := &adminpb.RecoveryReport{Report: report.Append(nil), Process: s.process}
+	reply := &adminpb.RecoveryReport{
+		Report: report.Append(nil), Process: s.process, TicketLastsNanos: int64(report.TicketLasts),
+	}
 	if request.InParts {
 		reply.Report, reply.Part = s.transfers.beginReport(reply.Report)
 	}

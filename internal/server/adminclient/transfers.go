@@ -3,6 +3,7 @@ package adminclient
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"google.golang.org/grpc/metadata"
 
@@ -14,6 +15,7 @@ import (
 
 func (c *Client) readReport(ctx context.Context, addr string) (*recovery.Report, error) {
 	var parts adminpb.Assembly
+	var ticketLasts time.Duration
 	for request := (&adminpb.ReportRequest{InParts: true}); ; request.Next = parts.Next() {
 		reply, err := call(ctx, c, addr, reportTimeout, adminpb.AdminClient.Report, request)
 		if err != nil {
@@ -23,6 +25,7 @@ func (c *Client) readReport(ctx context.Context, addr string) (*recovery.Report,
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", addr, err)
 		}
+		ticketLasts = max(ticketLasts, time.Duration(reply.TicketLastsNanos))
 		if !complete {
 			continue
 		}
@@ -30,7 +33,7 @@ func (c *Client) readReport(ctx context.Context, addr string) (*recovery.Report,
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", addr, adminpb.ErrOtherFormat)
 		}
-		report.AnsweredAt, report.Process = addr, reply.Process
+		report.AnsweredAt, report.Process, report.TicketLasts = addr, reply.Process, ticketLasts
 		return report, nil
 	}
 }

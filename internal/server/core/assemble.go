@@ -66,7 +66,7 @@ func assemble(c *Core) (*Member, error) {
 		Runtime: rt, Labeller: c.labeller, Store: s, Directory: m.Directory, Host: m.Host,
 		Observer: cfg.Observer, Logger: cfg.Logger,
 	})
-	m.Keeper = loan.NewKeeper(m.acceptsTicket)
+	m.Keeper = loan.NewKeeper(m.acceptsTicket, rt.Now)
 	m.Readiness = readiness.Start(readiness.Config{
 		Node: m.Node, Runtime: rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Replicas: m.Host.Replicas,
 		Wanted: func() int { return m.Directory.Fleet().Replicas },

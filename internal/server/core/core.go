@@ -77,6 +77,8 @@ type Core struct {
 	labeller  sched.Pool      // writes the label on behalf of a running member
 	openedAt  time.Duration
 	reopening atomic.Bool
+	// ticketLapsedAt is when an unclaimed ticket is sure to have lapsed, or zero if there is none.
+	ticketLapsedAt time.Duration
 
 	mu sync.Mutex // orders the two phases of a bootstrap, joining, and the steps of a recovery
 }
@@ -113,6 +115,7 @@ func Open(cfg Config) (*Core, error) {
 	if s.Identity().Cluster == 0 {
 		return c, nil
 	}
+	c.outwaitTicket()
 	return c, c.resume()
 }
 

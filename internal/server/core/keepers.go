@@ -3,10 +3,13 @@ package core
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/loan"
+	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
@@ -60,4 +63,25 @@ func (m *Member) keeperCandidates() (candidates []datadir.Keeper) {
 // acceptsTicket is false while this node is stopping, so the nodes of a cluster that stops as a whole keep their marks.
 func (m *Member) acceptsTicket(lender keyspace.NodeID) bool {
 	return m.belongs(lender) && !m.Host.Health().Leaving
+}
+
+// outwaitTicket begins the wait for a ticket that the folder has left unclaimed, if it has. See package loan.
+func (c *Core) outwaitTicket() {
+	if !c.store.HasUnclaimedTicket() {
+		return
+	}
+	c.ticketLapsedAt = c.openedAt + loan.LapsedAfter
+	c.cfg.Runtime.After(loan.LapsedAfter, func() {
+		c.labeller.Submit(sched.Func(func() { _ = c.store.ForgetUnclaimedTicket() })) // or the next start waits again
+	})
+}
+
+// ticketLasts returns for how much longer the node may take no excuse. Once none of its replicas waits for a member,
+// the ticket is harmless.
+func (c *Core) ticketLasts(m *Member) time.Duration {
+	left := c.ticketLapsedAt - c.cfg.Runtime.Now()
+	if left <= 0 || !slices.ContainsFunc(m.Host.Replicas(), func(s host.Status) bool { return len(s.Waiting) > 0 }) {
+		return 0
+	}
+	return left
 }

@@ -65,6 +65,7 @@ func (c *Core) Report() (*recovery.Report, error) {
 	r.Freeze, _ = c.store.Frozen()
 	if m := c.Member(); m != nil {
 		m.describe(r)
+		r.TicketLasts = c.ticketLasts(m)
 		return r, nil
 	}
 	r.Uptime = c.cfg.Runtime.Now() - c.openedAt
@@ -118,6 +119,9 @@ func (c *Core) Obey(o recovery.Order) error {
 		err = c.freeze(o)
 	case o.Step == recovery.Excuse && m == nil:
 		err = c.Absence()
+	case o.Step == recovery.Excuse && c.ticketLasts(m) > 0:
+		err = fmt.Errorf("this node takes no excuse for %v, until the mark that it lent has lapsed",
+			c.ticketLasts(m).Round(time.Second))
 	case o.Step == recovery.Excuse:
 		return m.Host.Excuse(o.Excuses)
 	case m != nil:

@@ -55,9 +55,7 @@ func (n *node) reclaimMark(ctx context.Context) (interrupted bool) {
 		case <-ctx.Done():
 			return true
 		}
-		if err == nil {
-			err = n.folder().RestoreMark(marks, *l)
-		}
+		err = loan.Conclude(n.folder(), marks, *l, err)
 	}
 	if err != nil {
 		n.cfg.Logger.Warn("could not get this node's mark back, so it starts as after a crash", "error", err)

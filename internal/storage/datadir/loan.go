@@ -11,6 +11,9 @@ import (
 // loanFile exists from when a folder's mark is lent until the folder has next been opened.
 const loanFile = "LOAN"
 
+// unclaimedFile is what loanFile becomes if the folder is opened without its mark, though the ticket may still be good.
+const unclaimedFile = "LOAN-UNCLAIMED"
+
 // A Loan says how a stopped node can get back the mark that it has lent over a reboot. Package loan has the protocol.
 type Loan struct {
 	Lender  Identity
@@ -77,6 +80,9 @@ func (d Folder) RestoreMark(marks Marks, loan Loan) error {
 	})
 }
 
+// ForfeitLoan ends a loan whose ticket can never be returned. The folder is left without a mark.
+func (d Folder) ForfeitLoan() error { return d.FS.Remove(d.path(loanFile)) }
+
 // isNewerThan is false if the store has run on this machine since the loan. The machine's mark then knows better.
 func (l Loan) isNewerThan(mark Mark) bool { return l.Progress.Incarnation > mark.Get().Incarnation }
 
@@ -102,5 +108,16 @@ func (s *Store) endLoan() error {
 	if !s.markWasLent() {
 		return nil
 	}
-	return s.FS.Remove(s.path(loanFile))
+	var loan Loan
+	data, _ := s.ReadFile(loanFile) // one that cannot be read counts as unclaimed
+	if json.Unmarshal(data, &loan) == nil && loan.Progress.Incarnation == s.Identity().Store.Incarnation {
+		return s.FS.Remove(s.path(loanFile))
+	}
+	return s.FS.Rename(s.path(loanFile), s.path(unclaimedFile))
 }
+
+// HasUnclaimedTicket reports whether the folder has gone on without a mark that its keepers may still return.
+func (s *Store) HasUnclaimedTicket() bool { return s.mayExist(unclaimedFile) }
+
+// ForgetUnclaimedTicket is called once that ticket has lapsed.
+func (s *Store) ForgetUnclaimedTicket() error { return s.FS.Remove(s.path(unclaimedFile)) }

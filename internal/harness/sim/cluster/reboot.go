@@ -73,10 +73,7 @@ func (l *instance) reclaimMark() {
 	}
 	l.lender().Reclaim(*lent, func(err error) {
 		l.main.Submit(sched.Func(func() {
-			if err == nil {
-				err = l.folder().RestoreMark(l, *lent)
-			}
-			if err == nil {
+			if err = loan.Conclude(l.folder(), l, *lent, err); err == nil {
 				l.cluster.Logf("%v has its mark back", l.machine)
 				l.machine.Events[MarkReclaimed]++
 			} else {

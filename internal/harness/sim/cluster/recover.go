@@ -53,7 +53,7 @@ func (c *Cluster) CancelRecovery(o *Operator, done func(error)) {
 }
 
 func (c *Cluster) operate(o *Operator, command func(*recovery.Run)) {
-	o.cluster, o.reporters = c, map[*recovery.Report]*Machine{}
+	o.cluster, o.reporters, o.interrupted = c, map[*recovery.Report]*Machine{}, false
 	run := &recovery.Run{
 		Cluster: o, Options: o.Options, Confirm: o.confirm,
 		Say: func(text string) { c.Logf("larch recover: %s", text) },
@@ -82,7 +82,7 @@ func (o *Operator) Survey() (s recovery.Survey, _ error) {
 			if err != nil {
 				o.cluster.Failf("the report of %v cannot be read: %w", m, err)
 			}
-			report.AnsweredAt = m.Addr
+			report.AnsweredAt, report.TicketLasts = m.Addr, reports[i].TicketLasts
 			s.Reports, o.reporters[report] = append(s.Reports, report), m
 		}
 	}

@@ -2921,12 +2921,13 @@ func (x *ReportRequest) GetNext() *Part {
 }
 
 type RecoveryReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Report        []byte                 `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"` // in package recovery's encoding
-	Part          *Part                  `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
-	Process       uint64                 `protobuf:"fixed64,3,opt,name=process,proto3" json:"process,omitempty"` // drawn when the node opened its folder
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Report           []byte                 `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"` // in package recovery's encoding
+	Part             *Part                  `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
+	Process          uint64                 `protobuf:"fixed64,3,opt,name=process,proto3" json:"process,omitempty"`                                            // drawn when the node opened its folder
+	TicketLastsNanos int64                  `protobuf:"varint,4,opt,name=ticket_lasts_nanos,json=ticketLastsNanos,proto3" json:"ticket_lasts_nanos,omitempty"` // in the first part: see recovery.Report
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecoveryReport) Reset() {
@@ -2976,6 +2977,13 @@ func (x *RecoveryReport) GetPart() *Part {
 func (x *RecoveryReport) GetProcess() uint64 {
 	if x != nil {
 		return x.Process
+	}
+	return 0
+}
+
+func (x *RecoveryReport) GetTicketLastsNanos() int64 {
+	if x != nil {
+		return x.TicketLastsNanos
 	}
 	return 0
 }
@@ -3854,11 +3862,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x05total\x18\x03 \x01(\x04R\x05total\"T\n" +
 	"\rReportRequest\x12\x19\n" +
 	"\bin_parts\x18\x01 \x01(\bR\ainParts\x12(\n" +
-	"\x04next\x18\x02 \x01(\v2\x14.larch.admin.v1.PartR\x04next\"l\n" +
+	"\x04next\x18\x02 \x01(\v2\x14.larch.admin.v1.PartR\x04next\"\x9a\x01\n" +
 	"\x0eRecoveryReport\x12\x16\n" +
 	"\x06report\x18\x01 \x01(\fR\x06report\x12(\n" +
 	"\x04part\x18\x02 \x01(\v2\x14.larch.admin.v1.PartR\x04part\x12\x18\n" +
-	"\aprocess\x18\x03 \x01(\x06R\aprocess\"o\n" +
+	"\aprocess\x18\x03 \x01(\x06R\aprocess\x12,\n" +
+	"\x12ticket_lasts_nanos\x18\x04 \x01(\x03R\x10ticketLastsNanos\"o\n" +
 	"\rRecoveryOrder\x12\x14\n" +
 	"\x05order\x18\b \x01(\fR\x05order\x12(\n" +
 	"\x04part\x18\t \x01(\v2\x14.larch.admin.v1.PartR\x04part\x12\x18\n" +
