@@ -125,18 +125,6 @@ Control, the same kills with `MaxRetries: -1`: none. This fits the two registers
 
 A new storm counted go-redis's copies. It had one register without an order: it had a resent write, and had an order once each copy counted as a write of its own.
 
-## late-token-copy-undoes-rotation
-
-WRONG ANSWER (a revoked token writes again), and LOSS (of a confirmed token). P34, P57, P13.
-
-**Takes:** a token is rotated under one name, while the first seed's write to the directory is delayed by a second or two. Staged with TLS, on links that lose large packets (P142's fault). The script's 1,000-byte prefix makes that write large.
-
-**Shows:** `revoke a; create a` both succeed, and the new token is then revoked. `create b; revoke b; create b; revoke b` all succeed, and the first token then comes back and writes a key.
-
-**How often:** both cases in 2 of 2 with TLS, and in 3 of 3 without it (by `token list`). Control (no loss): neither.
-
-**Cause (by reading):** `callAny` hedges `PutToken` to the next seed after 100 ms (internal/server/adminclient/tokens.go, `putToken`), and the request names no version, unlike `config set` and node states. The slow seed's write meets a conflict, and is judged again against the newer record (internal/cluster/directory/publish.go:112). `replaceToken` (internal/server/admin/tokens.go:84) then revokes whatever has the name, and recognises only the last revoked hash.
-
 ## refused-load-row-shows-applied
 
 WRONG ANSWER (no count is wrong)

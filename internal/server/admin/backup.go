@@ -249,7 +249,13 @@ func (s service) NoteBackup(ctx context.Context, note *adminpb.BackupNote) (*adm
 	if err != nil {
 		return nil, err
 	}
-	replace := func(string) (string, error) { return strconv.FormatInt(note.ReachesMs, 10), nil }
+	replace := func(old string) (string, error) {
+		// A late copy must not undo a later note. One from the future was made by a wrong clock.
+		if noted, _ := strconv.ParseInt(old, 10, 64); note.ReachesMs < noted && noted <= time.Now().UnixMilli() {
+			return old, nil
+		}
+		return strconv.FormatInt(note.ReachesMs, 10), nil
+	}
 	return &adminpb.Empty{}, await(ctx, func(done func(error)) { m.Directory.Update(backupRecord, replace, done) })
 }
 

@@ -46,12 +46,24 @@ func (s service) PutToken(ctx context.Context, request *adminpb.PutTokenRequest)
 	if err := await(ctx, m.Directory.CatchUp); err != nil {
 		return nil, err
 	}
+	name := auth.RecordPrefix + request.Name
+	old := m.Directory.Record(name)
+	if request.OnlyEpoch {
+		return &adminpb.PutTokenReply{NextEpoch: old.Epoch + 1}, nil
+	}
+	inTurn := request.Epoch == 0 || request.Epoch == old.Epoch+1
 	// The directory itself checks the caller's token, since it may be revoked while this is on its way.
 	var caller directory.Guard
 	caller.Name, caller.Value = auth.SessionOf(ctx).Record()
-	name := auth.RecordPrefix + request.Name
 	err = await(ctx, func(done func(error)) {
-		change := func(old string) (string, error) { return replaceToken(old, record) }
+		// Each token has its own hash and is revoked once, so a record that still has its value has not changed.
+		change := func(latest string) (string, error) {
+			value, err := replaceToken(latest, record)
+			if isLate := !inTurn || latest != old.Value; isLate && err == nil && value != latest {
+				return "", errTokenChanged
+			}
+			return value, err
+		}
 		m.Directory.UpdateIf(caller, name, change, func(err error) {
 			if errors.Is(err, directory.ErrGuard) {
 				err = auth.ErrBadToken
@@ -96,6 +108,7 @@ func replaceToken(old, record string) (string, error) {
 }
 
 var (
-	errTokenExists = errors.New("a token has that name already; revoke it first, or choose another name")
-	errNoSuchToken = errors.New("no token has that name; larch token list shows the names")
+	errTokenChanged = errors.New("another command has changed the token of that name meanwhile; see larch token list")
+	errTokenExists  = errors.New("a token has that name already; revoke it first, or choose another name")
+	errNoSuchToken  = errors.New("no token has that name; larch token list shows the names")
 )

@@ -101,7 +101,13 @@ func (c *Client) putToken(ctx context.Context, name, record string) (*tokenChang
 	if err != nil {
 		return nil, err
 	}
-	reply, err := callAny(ctx, c, callTimeout, adminpb.AdminClient.PutToken, &adminpb.PutTokenRequest{Name: name, Record: []byte(record)})
+	// The change names its epoch, or a slow seed's copy of it could undo a later change of the same name.
+	request := &adminpb.PutTokenRequest{Name: name, Record: []byte(record), OnlyEpoch: true}
+	reply, err := callAny(ctx, c, callTimeout, adminpb.AdminClient.PutToken, request)
+	if epoch := reply.GetNextEpoch(); epoch != 0 { // a node of the last release makes the change at once
+		request = &adminpb.PutTokenRequest{Name: name, Record: []byte(record), Epoch: epoch}
+		reply, err = callAny(ctx, c, callTimeout, adminpb.AdminClient.PutToken, request)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -101,7 +101,7 @@ type AdminClient interface {
 	FinalizeUpgrade(ctx context.Context, in *FinalizeRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ListTokens reads the node's copy, and so says which tokens this node accepts.
 	ListTokens(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TokenList, error)
-	// PutToken is safe to repeat. It never replaces one token by another.
+	// PutToken is safe to repeat. It never replaces one token by another, and does nothing once its epoch has passed.
 	PutToken(ctx context.Context, in *PutTokenRequest, opts ...grpc.CallOption) (*PutTokenReply, error)
 }
 
@@ -436,7 +436,7 @@ type AdminServer interface {
 	FinalizeUpgrade(context.Context, *FinalizeRequest) (*Empty, error)
 	// ListTokens reads the node's copy, and so says which tokens this node accepts.
 	ListTokens(context.Context, *Empty) (*TokenList, error)
-	// PutToken is safe to repeat. It never replaces one token by another.
+	// PutToken is safe to repeat. It never replaces one token by another, and does nothing once its epoch has passed.
 	PutToken(context.Context, *PutTokenRequest) (*PutTokenReply, error)
 	mustEmbedUnimplementedAdminServer()
 }
