@@ -19,6 +19,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/network/transport"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/adminclient"
@@ -352,4 +353,30 @@ func TestATokenThatHasTakenEveryPlaceCanBeRevoked(t *testing.T) {
 		eventually(t, connect)
 	}
 	c.verb("token revoke hog --certs " + c.admin).prints("Revoked")
+}
+
+func TestARevocationOutlastsTheLossOfAMajority(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t)
+	survivor, stolen := c.Node(1), c.token("stolen --role admin")
+	c.awaitAnswer(stolen, "+OK")
+	c.verb("verify --certs " + c.admin).prints()
+	survivor.Kill()
+	c.verb("token revoke stolen --certs " + c.admin).prints("Revoked")
+	c.Node(0).Kill()
+	c.Node(2).Kill()
+	must(t, survivor.Spawn())
+	eventually(t, func() error {
+		if got := c.offer(stolen); got == "closed" {
+			return errors.New("the survivor has yet to start")
+		}
+		return nil
+	})
+	c.verb("recover --yes " + briefSilence + " --certs " + c.node).prints("Recovered")
+	c.awaitAnswer(c.token("fresh --role admin"), "+OK")
+	var shown error
+	if c.offer(stolen) == "+OK" {
+		shown = errors.New("the revoked token is accepted")
+	}
+	knownissue.Expect(t, "recover-revives-revoked-token", shown)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/core"
@@ -172,4 +173,38 @@ func TestAFullNodeLeadsIfNoOtherCanVouch(t *testing.T) {
 	w.Run(5 * time.Second)
 	w.inform(full)
 	requireLeader("after its restart")
+}
+
+func TestAMajorityThatIsCutOffFromTheDirectoryRefusesARevokedToken(t *testing.T) {
+	t.Parallel()
+	w := sizedTestCluster(t, 1, host.DefaultTuning(1, 64<<20), 9, 3)
+	for _, founder := range w.Machines[:3] { // so that the ranges spread
+		founder.Do(func(m *core.Member) { m.SetState(founder.ID, directory.Draining, func(error) {}) })
+		w.Require("a node is drained", time.Minute, func() bool { return len(founder.Replicas()) == 0 })
+	}
+	w.StallRebalancers()
+	w.inform(w.Machines...)
+	_, registry := w.Leader(keyspace.DirectoryRange)
+	for _, d := range w.Ranges() {
+		var side []*cluster.Machine
+		for _, member := range d.Members {
+			if _, knows := registry.Range.On(member.Node); !knows {
+				side = append(side, w.Machine(member.Node))
+			}
+		}
+		if len(side) < 2 {
+			continue
+		}
+		w.Isolate(side...)
+		for _, m := range without(w.Machines, side) {
+			m.Do(func(m *core.Member) { m.Directory.Apply([]command.Record{{Name: stolen.Record, Epoch: 2}}, 0) })
+		}
+		var shown error
+		if w.Run(10 * time.Second); w.vouched(side[0], stolen) {
+			shown = fmt.Errorf("%v vouch for it", side)
+		}
+		knownissue.Expect(t, "cut-off-majority-keeps-token", shown)
+		return
+	}
+	t.Fatal("no range has a majority apart from the directory")
 }

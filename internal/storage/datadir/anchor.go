@@ -86,26 +86,26 @@ func (s *Store) checkAnchor() error {
 	return s.syncDir(s.Dir) // the anchor must be durable before a label names it
 }
 
-// checkAddress notes in the label where the folder now runs, unless the folder is Misplaced there. savedAnchor is what
-// the label had before checkAnchor.
-func (s *Store) checkAddress(found condition, savedAnchor uint64) {
+// checkAddress notes in the label where the folder now runs, unless the folder is Misplaced there.
+func (s *Store) checkAddress(found condition) {
 	l := &s.label
-	if l.Addr == "" && s.cfg.ListedAddr != nil { // a label of format 8 has only the node's first address
-		l.Addr = s.cfg.ListedAddr(s.Folder, l.Node)
+	if l.Addr == "" { // a label of format 8 has no anchor, and only the node's first address
+		if s.cfg.ListedAddr != nil {
+			l.Addr = s.cfg.ListedAddr(s.Folder, l.Node)
+		}
+		l.Addr, l.MayBeCopy = cmp.Or(l.Addr, l.DrawnAt), true
 	}
-	l.Addr = cmp.Or(l.Addr, l.DrawnAt)
 	unexplained := l.adopted() && l.Addr != "" && l.Addr != s.cfg.Addr && !s.cfg.Moved
 	switch {
 	case unexplained && l.Provenance == Copied:
 		return
-	case unexplained && savedAnchor != l.Anchor:
-		// The folder has never had an anchor, so it may be a copy. It gets none until it is known to be the node.
-		l.Provenance, l.Anchor = Relocated, savedAnchor
+	case unexplained && l.MayBeCopy:
+		l.Provenance = Relocated
 		return
 	case unexplained && found != current:
 		l.Provenance = Relocated
 	}
-	l.Addr = s.cfg.Addr
+	l.Addr, l.MayBeCopy = s.cfg.Addr, false
 }
 
 // MachineAnchor is Config.Anchor for a real file system. It combines the directory's inode number and birth time. The

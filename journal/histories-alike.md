@@ -1,0 +1,39 @@
+# Histories that no node can tell apart
+
+Independent reviews found each of these losses or wrong answers, and each is still open. In each row, the nodes that are in
+reach have the same disks, memories and messages in both histories. In the second they must serve, so they serve in the first.
+Each has a test that is expected to fail: a scenario named `known-issue-` and the bug's name, unless the row gives another.
+
+| Bug | The history that goes wrong | The one that looks the same |
+|---|---|---|
+| `several-volumes-rolled-back` | All volumes are snapshotted, a write is confirmed, and all are rolled back. | The power fails at the moment of the snapshots. |
+| `rollback-beside-old-copy` | A and B confirm a write while C is down. A's volume is rolled back, and B's files are restored. | Nothing is written. A crashes, and B's files are restored. |
+| `fall-back-past-excuse` | B moves, A is excused, and B and C write. C dies, and B falls back to a machine that has kept its mark. | B's process stops for a while, and C dies meanwhile. |
+| `founder-back-to-when-alone` | A founder moves, and its cluster grows. It falls back to its first machine, where nobody reaches it. | A cluster of one restarts. |
+| `given-up-majority-takes-writes` | The operator gives up A and B, which are only cut off. | To A and B, C has died. To C and the command, A and B have. |
+| `given-up-nodes-serve-old-counts` | A and B are given up while off, and start again out of C's reach. | All three stopped, and C has not come back. |
+| `clone-answers-for-production` | Clones of the volumes run apart, and are then put at their originals' addresses. | The cluster moves, and moves back. |
+| [`memory-image`](bug-memory-image.md), whose page names its test | A machine is resumed from an image, while the other holder of a write is away. | It was paused, and nothing was written. |
+| [`removed-majority-trusts-token`](bug-removed-majority-trusts-token.md), likewise, and `cut-off-majority-keeps-token`: `TestAMajorityThatIsCutOffFromTheDirectoryRefusesARevokedToken` | A token is revoked while a range's majority is cut off from the directory. | The directory's nodes are down, and nothing is revoked. |
+| `recover-revives-revoked-token`: `TestARevocationOutlastsTheLossOfAMajority` | A and B confirm a revocation while C is down, and are then lost. | Nothing is revoked. |
+
+## Where the second history could be given up
+
+Some of these could be closed by refusing in both histories. None of that was built.
+
+- **Old volumes.** Never trusting a folder without its mark would make every power cut wait for an operator, who would then
+  confirm the same disks. No copy of the write is left.
+- **Given-up nodes.** A lease from every node would fence them, and stop the cluster whenever one node died. One more look after
+  the decision would narrow one window, and do nothing against a partition.
+- **Clones.** Tying a folder to its address would stop every pod whose volume follows it.
+- **Tokens behind a partition.** A lease from the directory would make every range depend on the directory's majority.
+- **Tokens after a recovery.** Revoking all of them would be safe, and would lock every client out in the middle of a disaster,
+  until new ones had been handed round.
+
+One such bug was worth its price: [a rollback past an excuse](bug-rollback-past-excuse.md).
+
+## A sale that is partly lost
+
+`recover-loses-part-of-a-sale` is not shown to be impossible. One line of a sale is in a range whose survivor missed the whole
+cart, and the other line stays sold. The plan names those keys as at risk. If the cart's record is lost too, no survivor knows
+of the missing line. If the record survives, a mend could in principle sell that line again. That has not been tried.
