@@ -111,7 +111,10 @@ func numbered(i, size int) []byte {
 
 func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 	t.Parallel()
-	a, b := startNode(t, 1), startNode(t, 2)
+	// Messages are lost only with a reset, so that ends the wait for them, where a limit would measure the machine.
+	lost, lose := context.WithCancel(t.Context())
+	defer lose()
+	a, b := startNode(t, 1, func(c *Config) { c.Mux.OnReset(func(keyspace.NodeID) { lose() }) }), startNode(t, 2)
 	a.meet(b)
 	a.watchdog = watchdog.New(time.Hour) // on starved cores b can take ackTimeout over the largest, and a would rightly drop the rest
 	sizes := make([]int, 5000)
@@ -126,7 +129,11 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 	}
 	got := make([]received, len(sizes)) // all are kept, to show that no buffer is reused
 	for i := range got {
-		got[i] = b.next(t)
+		select {
+		case got[i] = <-b.inbox:
+		case <-lost.Done():
+			t.Fatalf("the link was reset before message %d", i)
+		}
 	}
 	for i, size := range sizes {
 		if got[i].from != 1 || !bytes.Equal(got[i].message, numbered(i, size)) {
