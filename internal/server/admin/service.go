@@ -96,7 +96,7 @@ func toStatus(err error) error {
 	case errors.Is(err, directory.ErrOtherCluster), errors.Is(err, directory.ErrRemoved), errors.Is(err, directory.ErrNoNode), errors.Is(err, directory.ErrOutrun),
 		errors.Is(err, errTooFewNodes), errors.Is(err, errTokenExists), errors.Is(err, errNoSuchToken), errors.Is(err, auth.ErrBadToken),
 		errors.Is(err, ticker.ErrWindowChanged), errors.Is(err, directory.ErrHistoryWindowChanged),
-		errors.Is(err, directory.ErrReplicasChanged), errors.Is(err, formats.ErrWrongBuild):
+		errors.Is(err, directory.ErrReplicasChanged), errors.Is(err, errTokenChanged), errors.Is(err, formats.ErrWrongBuild):
 		return refusal(err)
 	default:
 		return status.Error(codes.Unavailable, err.Error())
