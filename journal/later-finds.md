@@ -26,18 +26,6 @@ LOSS (wrong counts)
 
 **Cause:** `persist` calls `Do` again after `ErrUnknown`, each time with a fresh stamp, whatever the window (cmd/larch/internal/bulk/import.go:241). Only the id stops a second application, as in the known `woken-undo-takes-back-twice`.
 
-## ended-cart-shows-ungranted-version
-
-WRONG ANSWER (no count is wrong)
-
-**Promise:** P89. This was lead 2 of shop/LEADS.md.
-
-**It takes** a `CART.RELEASE` that races a change of the cart. No fault.
-
-**What shows:** `CART.GET` gives `[RELEASED, 2, 2, …]`, with version 2 in force, though that asked for 1,000 of a key with 10. 100 of 100 carts in each of 3 runs. The control, which awaits the change, shows version 1.
-
-**Cause:** `end` spends an undecided change as `OK` (internal/statemachine/carts/record.go:115-116).
-
 ## feed-wait-escapes-prefix
 
 WRONG ANSWER (a token reads outside its prefix)
@@ -61,18 +49,6 @@ OTHER (minor)
 **What shows:** it returns after 5.0 s. 2 of 2. The control, `StockGet`, takes 0.3 s.
 
 **Cause:** `Gather` always uses `DefaultTimeout` (internal/routing/router/pages.go:195).
-
-## granted-cart-told-mismatch
-
-WRONG ANSWER
-
-**Promises:** P83, P82, P11. This was lead 1 of shop/LEADS.md.
-
-**It takes** a pause of 2 s of the leader of a line's range, while one connection has sent `CART.RESERVE` version 1 and another sends version 2. Each is sent once.
-
-**What shows:** version 1 gets `MISMATCH`, a definite refusal, though it was granted: `CART.SELL` version 2 sold one of its units, and two stay held. 9 and 20 of 30 carts in two rounds, none in a third; the script makes up to five rounds. The control, with no pause, passes.
-
-**Cause:** an accepted call stores no token (internal/statemachine/apply/carts.go, `writeCart`), and is handed back after 200 ms (internal/routing/cartdriver/cart.go:15). The router's copy then comes after version 2, and `repeat` knows only `Tried` and `InForce` (internal/statemachine/carts/commands.go:111-120).
 
 ## grpc-errors-unlike-schema
 
@@ -124,43 +100,6 @@ Control, the same kills with `MaxRetries: -1`: none. This fits the two registers
 **Cause** The reply dies with the node, go-redis sends the command again, and each copy gets a new token (internal/server/resp/pipeline.go:279).
 
 A new storm counted go-redis's copies. It had one register without an order: it had a resent write, and had an order once each copy counted as a write of its own.
-
-## refused-load-row-shows-applied
-
-WRONG ANSWER (no count is wrong)
-
-**Promise:** P74.
-
-**It takes** a `StockLoad` whose first row, here its only one, is refused. No fault.
-
-**What shows:** `StockStatus` of that key and id is `APPLIED`, though nothing was set. 2 of 2. The control, a `StockSet`, shows `REFUSED`.
-
-**Cause:** `writeLoad` (internal/statemachine/apply/load.go) stores an outcome whose code is always `OK`, and `status` (status.go there) ignores the rows' codes behind it.
-
-## transfer-expires-with-keys-in-reach
-
-OTHER (a refusal for a cause that did not occur; counts were not checked)
-
-**Promise:** P92: `EXPIRED` only if a key was out of reach for a minute. This was in shop/LEADS.md.
-
-**It takes** five nodes, and a pause of 66 s of both followers of the range that has the transfers' names.
-
-**What shows:** 1,536 and 2,878 transfers end `EXPIRED`, in 2 of 2 runs, though both keys took writes throughout. The control, a pause of 20 s, has none.
-
-**Cause:** the minute runs by the clock of the name's range, also while that range is itself unable to commit (internal/statemachine/carts/commands.go:138, :153).
-
-## tryagain-cart-spends-hold-name
-
-WRONG ANSWER: P30 (`TRYAGAIN` has no effect), P74. No count is wrong.
-
-**Takes** a cart named `…#hold=h`, as the Go client's `ReserveCart` names them, with one line on a range that has no disk space and another on a range that has.
-The script uses two nodes and one replica, so that only some ranges are full.
-
-**Shows** `CART.RESERVE` says `TRYAGAIN` and `CART.GET` null. Yet on the other key, `STOCK.STATUS h` says `RELEASED`, and `STOCK.RESERVE h` is `CONFLICT`.
-Control, without the cart: null, and the hold is granted.
-
-**Cause** The record withdraws its change without a trace (`Withdrawn`, in `refuse` of internal/statemachine/carts). But the line that was granted and taken back stores the hold as released
-for the id window: internal/statemachine/apply/cartholds.go:57.
 
 ## verify-fails-among-merges
 

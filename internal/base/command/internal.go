@@ -40,3 +40,7 @@ func validateMend(cart, key string) error {
 	reserve := Command{Op: CartReserve, N: 1, M: 1, Value: string(AppendLines(nil, Line{key, 1}))}
 	return reserve.validateCart(cart)
 }
+
+// LinesAreSilent, as the N of a CartTend, says that its sender has led the record's range for as long as an adjustment
+// waits, and still lacks the reply of some line.
+const LinesAreSilent = 1

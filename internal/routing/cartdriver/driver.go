@@ -100,6 +100,14 @@ type ledRange struct {
 	stalled     bool        // the range itself does not answer, so its surveys wait
 	base, tally carts.Tally // their sum is the range's part of the gauges
 	resigned    bool
+	since       time.Duration
+}
+
+// blamesLines reports whether, if an adjustment is overdue, that can only be because one of its lines is silent.
+// One that the driver does not have in memory has been shed from a stall, or is settled.
+func (led *ledRange) blamesLines(name string, now time.Duration) bool {
+	c := led.carts[name]
+	return now-led.since >= carts.AdjustmentPatience && (c == nil || c.silent > 0)
 }
 
 // New returns a Driver that leads nothing.
@@ -116,7 +124,7 @@ func (d *Driver) Lead(id keyspace.RangeID, scan carts.SurveyFunc) {
 		d.resign(id)
 		led := &ledRange{id: id, carts: map[string]*cart{}, appointments: map[carts.Subject]*appointment{}}
 		led.scan, led.survey, led.sweepFrom = scan, appointment{led: led, place: unscheduled}, firstName
-		led.docket, d.ranges[id] = emptyDocket(led), led
+		led.since, led.docket, d.ranges[id] = d.now, emptyDocket(led), led
 		d.beginSurvey(led)
 	})
 }

@@ -49,11 +49,13 @@ func (e errand) key() string {
 }
 
 // command returns the errand's command, and appends the command's value to b.
-func (e errand) command(b []byte) (_ command.Command, value []byte) {
+func (e errand) command(b []byte, now time.Duration) (_ command.Command, value []byte) {
 	c := e.cart
 	switch {
 	case c == nil && e.appointment.Row:
 		return command.Command{Op: command.StockSettle}, b
+	case c == nil && e.appointment.led.blamesLines(e.appointment.Key, now):
+		return command.Command{Op: command.CartTend, N: command.LinesAreSilent}, b
 	case c == nil:
 		return command.Command{Op: command.CartTend}, b
 	case e.place == theNote:
@@ -145,7 +147,7 @@ func (s *sender) launch(e errand, probes *stall) {
 	if cap(s.chunk) < usualValueBytes {
 		s.chunk = make([]byte, 0, chunkBytes)
 	}
-	c, value := e.command(s.chunk)
+	c, value := e.command(s.chunk, s.driver.now)
 	c.Value, s.chunk = wire.View(value), value[len(value):]
 	f.errand, f.driver, f.probes, f.sentAt = e, s.driver, probes, s.driver.now
 	f.oneCommand[0] = c

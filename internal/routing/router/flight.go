@@ -366,11 +366,9 @@ func (r *Router) judge(w *work, f *Flight, a *attempt) {
 		r.complete(w, f, outcome{status: command.Done})
 	case command.Stale:
 		r.judgeStale(w, f, a)
-	case command.Invalid:
-		r.complete(w, f, outcomeOf(a))
 	case command.Unauthenticated:
 		r.judgeDenied(w, f, a)
-	case command.Forbidden:
+	case command.Invalid, command.Forbidden:
 		f.refusal = outcomeOf(a)
 		r.giveUp(w, f)
 	case command.Overloaded, command.DiskFull:

@@ -318,6 +318,7 @@ func TestOutcomes(t *testing.T) {
 		{command.Incr, statuses{command.Overloaded}, command.Overloaded},
 		{command.Incr, statuses{command.DiskFull}, command.DiskFull},
 		{command.Incr, statuses{command.Forbidden, command.Done}, command.Forbidden},
+		{command.Incr, statuses{command.Unknown, command.Invalid}, command.Unknown},
 		{command.Incr, statuses{command.Stale, command.Done}, command.Unavailable},
 		{command.Incr, statuses{command.Unknown, command.Unavailable, command.Done}, command.Done},
 		{command.Incr, statuses{command.Unknown, command.Stale}, command.Unknown},

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/rules"
@@ -18,9 +19,12 @@ import (
 // holdUser is what a key remembers under the hold of a cart.
 type holdUser struct {
 	// outcome has the op CartReserve if a cart uses the id, and then has in Answer what that has sold of the key.
+	// Its N is usedBefore if the line holds units for a second time.
 	outcome rules.Outcome
 	cart    string
 }
+
+const usedBefore = 1
 
 // bars reports whether the id is another's than the cart's.
 func (u holdUser) bars(cart string) bool { return u.outcome.Op != 0 && u.cart != cart }
@@ -43,20 +47,27 @@ func (m *Machine) userOfHold(key, hold string) (u holdUser, err error) {
 }
 
 // recordHold brings a key's id into line with what a write has done to a cart's line there.
-func (m *Machine) recordHold(key, cart string, u holdUser, before, after *carts.Shelf) {
+func (m *Machine) recordHold(key, cart string, u holdUser, w carts.Write, before, after *carts.Shelf) {
 	hold := command.HoldOf(cart)
 	if hold == "" || u.bars(cart) || after.Line.Held == before.Line.Held {
 		return
 	}
 	outcome := rules.Outcome{Op: command.CartReserve, Answer: u.outcome.Answer + before.Row.Count - after.Row.Count}
+	m.name = statedb.Name(m.name[:0], key, hold)
+	isFirstUse := u.outcome.Fate == rules.NoHold && u.outcome.N != usedBefore
 	switch {
 	case after.Line.Held != 0:
+		if !isFirstUse && m.meta.Format >= formats.V10 {
+			outcome.N = usedBefore
+		}
 	case outcome.Answer != 0:
 		outcome.Fate = rules.Committed
+	case w.Withdraws && isFirstUse:
+		m.trees.Put(statedb.IDs, m.name, nil)
+		return
 	default:
 		outcome.Fate = rules.Released // a line is not told whether its cart was released or has expired
 	}
-	m.name = statedb.Name(m.name[:0], key, hold)
 	m.payload = append(outcome.Append(m.payload[:0]), cart...)
 	if after.Line.Held != 0 {
 		m.dedup.PutUntil(m.name, m.payload, math.MaxInt64) // the line's last write will replace it

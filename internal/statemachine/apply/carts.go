@@ -33,7 +33,7 @@ type cartScratch struct {
 }
 
 func (m *Machine) moment() carts.Moment {
-	return carts.Moment{Clock: m.meta.Clock, Time: m.meta.Logical}
+	return carts.Moment{Clock: m.meta.Clock, Time: m.meta.Logical, Format: m.meta.Format}
 }
 
 // loadCart returns the record of a name. It is valid until the next is loaded.
@@ -212,6 +212,8 @@ func (m *Machine) writeInternal(call *command.Call) error {
 	switch c.Op {
 	case command.CartNote:
 		m.takeNote(call, r)
+	case command.CartTend:
+		r.Tend(c.N == command.LinesAreSilent, m.moment())
 	case command.CartMend:
 		r.Mend(c.Value, m.moment())
 	}

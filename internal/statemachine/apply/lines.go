@@ -48,7 +48,7 @@ func (m *Machine) writeLine(call *command.Call) error {
 	reply := after.Take(write)
 	if m.meta.Floor = after.Floor; after.Line != before.Line {
 		m.putLine(key, c.ID, after.Line)
-		m.recordHold(key, c.ID, user, &before, &after)
+		m.recordHold(key, c.ID, user, write, &before, &after)
 	}
 	if write.Event(before.Row, after.Row) == command.EventCommit {
 		m.rememberSale(key, c.ID)

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -24,10 +26,24 @@ func (m *Machine) status(key, id string, began time.Duration) (command.Result, e
 		user, err = m.userOfHold(key, id)
 		result.Value = user.cart
 	}
+	if h.Outcome.Op == command.StockLoad && err == nil {
+		return m.statusOfLoad()
+	}
 	if h.Outcome.Op == 0 && err == nil {
 		var user holdUser
 		user, err = m.userOfDigest(key, id)
 		result = command.Result{N: int64(user.outcome.Status()), Value: user.cart}
 	}
 	return result, err
+}
+
+// statusOfLoad returns the status of the load under m.name. That is on its first key, so it is that row's.
+func (m *Machine) statusOfLoad() (command.Result, error) {
+	record, err := m.dedup.Find(m.name)
+	r := wire.Read(record.Payload)
+	outcome := rules.ReadOutcome(&r)
+	if codes := r.Rest(); len(codes) > 0 && command.Code(codes[0]) != command.ShortRow {
+		outcome.Code = command.Code(codes[0])
+	}
+	return command.Result{N: int64(outcome.Status())}, err
 }

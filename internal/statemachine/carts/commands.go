@@ -2,6 +2,7 @@ package carts
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -149,8 +150,10 @@ func (r *Record) reserve(q *Request, at Moment) (command.Result, Verdict) {
 	return r.beginChange(at)
 }
 
-// adjustmentTTL is how long an adjustment waits for a silent line before it expires, and frees the others.
-var adjustmentTTL = command.Command{M: 60_000}
+// AdjustmentPatience is how long an adjustment waits for a silent line before it expires, and frees the others.
+const AdjustmentPatience = time.Minute
+
+var adjustmentTTL = command.Command{M: AdjustmentPatience.Milliseconds()}
 
 func (r *Record) adjust(q *Request, at Moment) (command.Result, Verdict) {
 	switch {

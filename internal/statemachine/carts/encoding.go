@@ -13,6 +13,7 @@ const (
 	isAdjustment = 1 << iota
 	hasReceipts
 	hasAsker
+	isErasing
 	allFlags = 1<<iota - 1
 )
 
@@ -25,6 +26,9 @@ func (r *Record) flags() (flags byte) {
 	}
 	if r.State == command.CartOpen && r.Asker != (Asker{}) {
 		flags |= hasAsker
+	}
+	if r.Erasing {
+		flags |= isErasing
 	}
 	return flags
 }
@@ -64,7 +68,7 @@ func (r *Record) Decode(data string) error {
 		r.Asker = Asker{command.Token{Sender: in.Fixed(), Serial: in.Uint()}, ticks.Tick(in.Uint())}
 	}
 	r.Adjustment, r.HasReceipts, r.Step = flags&isAdjustment != 0, flags&hasReceipts != 0, readTime(&in)
-	r.SoldAt = r.Step - readTime(&in)
+	r.Erasing, r.SoldAt = flags&isErasing != 0, r.Step-readTime(&in)
 	r.InForce, r.Tried, r.Refusal, r.Shortages = readVersion(&in), readVersion(&in), readCode(&in), in.Text()
 	if r.State == command.CartOpen {
 		r.Deadline, r.ChangeDeadline = readMillis(&in), readMillis(&in)
@@ -151,8 +155,12 @@ func DecodeLine(data []byte) (Line, error) {
 
 // Append encodes w, as the Value of a CartLine.
 func (w Write) Append(b []byte) []byte {
-	if b = append(wire.Int(wire.Int(b, w.Step), w.Hold), byte(w.Cause)); w.Sell != 0 {
+	isOfFormat10 := w.Asked != 0 || w.Withdraws
+	if b = append(wire.Int(wire.Int(b, w.Step), w.Hold), byte(w.Cause)); w.Sell != 0 || isOfFormat10 {
 		b = wire.Int(wire.Int(b, w.Sell), w.Step-w.SoldAt)
+	}
+	if isOfFormat10 {
+		b = wire.Bool(wire.Int(b, w.Asked), w.Withdraws)
 	}
 	return b
 }
@@ -164,6 +172,9 @@ func DecodeWrite(data string) (Write, error) {
 	if in.More() {
 		w.Sell = readQuantity(&in)
 		w.SoldAt = w.Step - readTime(&in)
+	}
+	if in.More() {
+		w.Asked, w.Withdraws = readQuantity(&in), in.Bool()
 	}
 	return w, in.Err()
 }

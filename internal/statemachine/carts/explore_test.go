@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/larchkv/larch/internal/base/formats"
 )
 
 var large = flag.Bool("large", false, "explore larger instances, which takes a minute and a few gigabytes")
@@ -37,7 +39,9 @@ func TestEveryStateIsSafeAndCanBeFinished(t *testing.T) {
 			if !*large {
 				t.Parallel()
 			}
-			explore(t, newModel(in))
+			for _, in.format = range []formats.Version{formats.V9, formats.V10} {
+				explore(t, newModel(in))
+			}
 		})
 	}
 }

@@ -27,6 +27,14 @@ type Write struct {
 	SoldAt command.LogicalTime
 	// Cause is EventAdjust for an adjustment, EventExpire for a cart that has expired, and otherwise zero.
 	Cause command.EventKind
+
+	// These are new in format 10.
+
+	// Asked, unless it is zero, is what a change wanted of the line before this ending cut it short.
+	// A line that does not hold that much takes the write all the same, and replies Insufficient.
+	Asked int64
+	// Withdraws says that the write undoes a change that is to leave no trace.
+	Withdraws bool
 }
 
 // Event returns the kind of event that w is, given how it has changed the counts of its row.
@@ -58,6 +66,10 @@ type Reply struct {
 func (r *Record) WriteTo(place int) Write {
 	it := &r.Items[place]
 	w := Write{Step: r.Step, Hold: it.target(), Sell: it.Sell}
+	if r.State.Ended() {
+		w.Hold, w.Asked = 0, it.Want
+	}
+	w.Withdraws = r.Erasing
 	if w.Sell != 0 {
 		w.SoldAt = r.SoldAt
 	}
@@ -93,12 +105,20 @@ func (s *Shelf) Take(w Write) Reply {
 		s.sell(w)
 		l.Time, l.Available = w.Step, 0
 		if l.Code = s.pin(w.Hold); l.Code == command.OK {
-			l.Held = w.Hold
+			l.Code, l.Held = w.verdictOn(l.Held), w.Hold
 		} else {
 			l.Available = s.Row.Available() + max(l.Held, 0)
 		}
 	}
 	return Reply{Code: l.Code, Available: l.Available}
+}
+
+// verdictOn returns the code with which a line that held so much replies to a write that it has taken.
+func (w Write) verdictOn(held int64) command.Code {
+	if w.Asked != 0 && held != w.Asked {
+		return command.Insufficient
+	}
+	return command.OK
 }
 
 // pin has the row hold that much for the line, or says why it cannot.

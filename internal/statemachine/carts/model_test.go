@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 )
@@ -30,6 +31,7 @@ type quantities [keys]int8
 // instance bounds what can happen.
 type instance struct {
 	name     string
+	format   formats.Version
 	versions int64        // callers use 1 up to this
 	menu     []quantities // that they may ask for
 	until    int8         // a change may begin only before this logical time
@@ -63,6 +65,7 @@ type line struct {
 type write struct {
 	sent, grows        bool
 	hold, sell, soldAt int8
+	asked              int8
 }
 
 // The kinds of reply. Each is shifted by afterCut if the time of its range had passed a backup's cut.
@@ -148,7 +151,7 @@ func (m *model) change(w *world, apply func(*carts.Record, carts.Moment)) {
 	items := append(r.Items[:0], before.Items...)
 	*r = *before
 	r.Items = items
-	apply(r, carts.Moment{Time: command.LogicalTime(w.clock + 1)})
+	apply(r, carts.Moment{Time: command.LogicalTime(w.clock + 1), Format: m.format})
 	w.clock = max(w.clock, int8(r.Step))
 	switch {
 	case r.InForce.Number < before.InForce.Number:
@@ -192,7 +195,7 @@ func (m *model) send(w *world) {
 		if sent := r.WriteTo(i); it.Owed {
 			w.writes[sent.Step][keyOf(it)] = write{
 				sent: true, grows: r.Change.Number != 0,
-				hold: int8(sent.Hold), sell: int8(sent.Sell), soldAt: int8(sent.SoldAt),
+				hold: int8(sent.Hold), sell: int8(sent.Sell), soldAt: int8(sent.SoldAt), asked: int8(sent.Asked),
 			}
 		}
 	}
@@ -245,7 +248,7 @@ func (m *model) deliver(w *world, t int8, k, state int) {
 	s := carts.Shelf{Row: row, Floor: command.LogicalTime(l.floor), DiskFull: state == diskFull}
 	s.Line = carts.Line{Time: command.LogicalTime(l.time), Held: int64(l.held), Code: l.code}
 	reply := s.Take(carts.Write{
-		Step: command.LogicalTime(t), Hold: int64(sent.hold),
+		Step: command.LogicalTime(t), Hold: int64(sent.hold), Asked: int64(sent.asked),
 		Sell: int64(sent.sell), SoldAt: command.LogicalTime(sent.soldAt),
 	})
 	if s.Row.Pinned-s.Row.Incoming != s.Line.Held || s.Row.Held != s.Row.Pinned || !s.Row.CountsValid() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 )
 
 // Note is the replies of all the lines that one step owed a write.
@@ -66,10 +67,12 @@ func (r *Record) Take(n *Note, at Moment) {
 	case r.changing() && len(n.Refusals) > 0:
 		r.refuse(n, at)
 	case n.TooOld:
+		r.decideCutShort(len(n.Refusals) == 0)
 		r.Step = at.Time
 	case r.changing():
 		r.grant(at)
 	default:
+		r.decideCutShort(len(n.Refusals) == 0)
 		r.conclude()
 	}
 	r.Items = slices.DeleteFunc(r.Items, func(it Item) bool { return it == Item{Key: it.Key} })
@@ -111,6 +114,7 @@ func (r *Record) refuse(n *Note, at Moment) {
 	refused := r.Change
 	r.Step, r.Change, r.ChangeDeadline, r.Withdrawn = at.Time, Version{}, 0, code == command.NoSpace
 	if r.Withdrawn {
+		r.Erasing = at.Format >= formats.V10 && !r.Settled()
 		return
 	}
 	r.spend(refused, code, string(shortages))
@@ -121,6 +125,7 @@ func (r *Record) refuse(n *Note, at Moment) {
 
 // conclude ends a step that could not be refused. A commit's sale stays in the items, for callers to see.
 func (r *Record) conclude() {
+	r.Erasing = false
 	for i := range r.Items {
 		it := &r.Items[i]
 		it.Owed = false

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/ticks"
 )
 
@@ -37,6 +38,8 @@ type Record struct {
 	ChangeDeadline time.Duration
 	// Withdrawn says that the last change met a full disk. It was undone, and its version was not spent.
 	Withdrawn bool
+	// Erasing says that the step which is owed undoes that change, and tells the lines so. Format 9 does not.
+	Erasing bool
 
 	// HasReceipts says that some of the cart's answers are stored beside the record, and must last as long as it does.
 	// A name that has no cart can have receipts too, of the sales that came before any reserve.
@@ -62,7 +65,7 @@ type Version struct {
 type Item struct {
 	Key  string
 	Held int64 // under the version in force; zero once the cart has ended
-	Want int64 // under the Change, if there is one
+	Want int64 // under the Change; or, while an ending is owed, what the change that it cut short asked the line for
 	Sell int64 // by a part sale that has yet to be noted, or by the commit
 	Owed bool  // the line has yet to be heard from about the record's Step
 }
@@ -80,8 +83,9 @@ func grows(from, to int64) bool { return to > max(from, 0) || to < min(from, 0) 
 
 // Moment is when a write is applied to a record.
 type Moment struct {
-	Clock time.Duration       // the range's
-	Time  command.LogicalTime // later than that of any earlier write to the range
+	Clock  time.Duration       // the range's
+	Time   command.LogicalTime // later than that of any earlier write to the range
+	Format formats.Version     // the range's
 }
 
 // Owed counts the lines that are owed a write.
@@ -116,25 +120,61 @@ func (r *Record) Expiry() time.Duration {
 }
 
 // Expire ends the cart if the range's clock has passed its Expiry. It must precede each Run.
+// From format 10 it leaves an adjustment to Tend.
 func (r *Record) Expire(at Moment) {
-	if expiry := r.Expiry(); expiry != 0 && expiry < at.Clock {
+	if byTimeAlone := !r.Adjustment || at.Format < formats.V10; byTimeAlone && r.overdue(at) {
 		r.end(command.CartExpired, at)
+	}
+}
+
+func (r *Record) overdue(at Moment) bool { return r.Expiry() != 0 && r.Expiry() < at.Clock }
+
+// Tend is Expire, for the driver. An adjustment expires only because a line is silent, and its time may instead have
+// passed while its own range could do nothing. It then gets a little longer, until the driver can tell.
+func (r *Record) Tend(linesAreSilent bool, at Moment) {
+	const reprieve = 5 * time.Second
+	switch r.Expire(at); {
+	case !r.overdue(at):
+	case linesAreSilent:
+		r.end(command.CartExpired, at)
+	default:
+		r.ChangeDeadline = (at.Clock + reprieve).Truncate(time.Millisecond)
 	}
 }
 
 // end is the commit point of a cart. A sale that has yet to be noted stays in the items, and rides on the new step.
 func (r *Record) end(state command.CartState, at Moment) {
-	// The caller of a change that is cut short may have been told OK, and cannot have been told that it was refused.
+	// The caller of a change that is cut short has perhaps been told OK, if every line has granted it. So the ending
+	// asks the lines whether they had, and its note decides. Format 9 takes it that they had.
+	asksLines := false
 	if r.changing() && !r.Adjustment {
-		r.spend(r.Change, command.OK, "")
+		inForce := r.InForce
+		if r.spend(r.Change, command.OK, ""); at.Format >= formats.V10 {
+			r.InForce, asksLines = inForce, true
+		}
 	}
 	for i := range r.Items {
 		it := &r.Items[i]
+		asked, wanted := asksLines && it.Owed, it.Want
 		it.Owed = it.Owed || it.Held != 0 // a line that is being added may have been granted, or may yet be
 		it.Held, it.Want = 0, 0
+		if asked {
+			it.Want = wanted
+		}
 	}
-	r.State, r.Step = state, at.Time
+	r.State, r.Step, r.Erasing = state, at.Time, false
 	r.Change, r.Deadline, r.ChangeDeadline = Version{}, 0, 0
+}
+
+// decideCutShort settles the change that the ending cut short, if that is still open.
+func (r *Record) decideCutShort(mayBeGranted bool) {
+	for i := range r.Items {
+		if it := &r.Items[i]; it.Want != 0 && r.State.Ended() {
+			if it.Want = 0; mayBeGranted {
+				r.InForce = r.Tried
+			}
+		}
+	}
 }
 
 // Mend has the record write to one key's line again, whether or not it knows of that line. That changes nothing unless
@@ -147,6 +187,7 @@ func (r *Record) Mend(key string, at Moment) {
 	if r.State == command.NoCart {
 		r.State = command.CartReleased
 	}
+	r.decideCutShort(true) // a line that has taken the ending could not answer a second time
 	r.item(key).Owed, r.Step = true, at.Time
 }
 
@@ -196,7 +237,8 @@ func (r *Record) Check() error {
 	}
 	for i, it := range r.Items {
 		ascends := i == 0 || r.Items[i-1].Key < it.Key
-		heldAfterEnd, wantedByNobody := it.Held != 0 && r.State != command.CartOpen, it.Want != 0 && !r.changing()
+		mayWant := r.changing() || r.State.Ended() && it.Owed
+		heldAfterEnd, wantedByNobody := it.Held != 0 && r.State != command.CartOpen, it.Want != 0 && !mayWant
 		if !ascends || heldAfterEnd || wantedByNobody {
 			return fmt.Errorf("item %d does not fit its cart: %+v", i, *r)
 		}
