@@ -1,10 +1,12 @@
-# A restore to a time lacks earlier writes (open)
+# A restore to a time lacked earlier writes
 
-**Found** by an independent review of backups: `restore --to` succeeded with 22 of 100 confirmed deliveries.
+**Found** by an independent review of backups. `restore --to` succeeded with 22 of 100 confirmed deliveries.
 
-**Cause.** Nodes that return early from an outage give a late write an old logical time, and every range is cut just before that.
+**Cause.** Nodes that return early from an outage give a late write an old logical time, and every range was cut just before that.
 
-**Not fixed.** This plan is only argued. Cut each range before its own first later change, and then drop whatever follows a dropped change of the same cart, load or leap.
-Have each range tell a sweep its newest logical time, and date a stretch by the start of the last sweep whose times it has passed.
+**Fix.** Each key is cut by its changes' own wall times, and whatever rests on a change that is left out goes too: `archive/cutoff.go` lists the rules.
+We first planned to drop all that follows a dropped change of the same cart. But a cart's lines are not each other's causes, so that would have lost
+confirmed writes on the other lines' keys. A line goes only with the step that it carries out.
+It costs one more reading of the last stretches when early and late changes overlap, which was not timed.
 
-**Test.** TestATimeBeforeAnOutageHasEveryEarlierWrite is expected to fail.
+**Test.** TestATimeBeforeAnOutageHasEveryEarlierWrite, TestACutoffLeavesOutWhatIsLateAndWhatRestsOnThat and TestRestoresToRandomTimesAcrossOutages.

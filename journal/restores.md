@@ -52,7 +52,7 @@ The mutants are `split-is-not-recorded` and `restore-ignores-splits`.
 
 **Left open.** A restore does not resume, and starts over. It places replicas on consecutive nodes, so the rebalancer then moves some for zones and copysets.
 The history does not say who asked for a split, so an operator's boundary since the base can be restored as an automatic one.
-A caller's separate commands on two ranges, such as an import's rows and its record, are cut in order only as far as the leaders' cluster times agree.
+A caller's separate commands on two ranges, such as an import's rows and its record, are cut in order [only as far as the clocks agree](bug-restore-cuts-ranges-out-of-order.md).
 
 ## At the shop's full size
 

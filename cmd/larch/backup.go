@@ -12,7 +12,6 @@ import (
 
 	"github.com/larchkv/larch/cmd/larch/internal/archive"
 	"github.com/larchkv/larch/cmd/larch/internal/objects"
-	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 func init() {
@@ -59,12 +58,13 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := c.adminOfAll(ctx)
+	cluster := c.admin()
+	defer cluster.Close()
+	nodes, err := cluster.Nodes(ctx)
 	if err != nil {
 		return err
 	}
-	defer cluster.Close()
-	target, err := archive.Create(ctx, store, c.ClusterID.id)
+	target, err := archive.Create(ctx, store, nodes.Cluster())
 	if err != nil {
 		return err
 	}
@@ -112,18 +112,6 @@ func (c *backupCmd) pruneAfterEach(ctx context.Context, target *archive.Archive,
 		}
 	}
 	return nil
-}
-
-// adminOfAll returns a client that has every node for a seed, since a backup must outlast the ones that --addr names.
-func (c *backupCmd) adminOfAll(ctx context.Context) (*adminclient.Client, error) {
-	first := c.admin()
-	defer first.Close()
-	nodes, err := first.Nodes(ctx)
-	if err != nil {
-		return nil, err
-	}
-	c.Addr, c.ClusterID.id = append(c.Addr, nodes.Addresses()...), nodes.Cluster()
-	return c.admin(), nil
 }
 
 func printBackup(o archive.Outcome) {

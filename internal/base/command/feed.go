@@ -17,6 +17,7 @@ const (
 	// FeedSweep lists events from the key up to End. Value (a Sweep) → Items, More, Value (the Sweep to go on with).
 	FeedSweep Op = 9
 	// ArchiveSweep is a FeedSweep of every change, whether or not it is an event. Package statedb decodes its items.
+	// Its result also has, in Held, the newest logical time of the ranges that have answered.
 	ArchiveSweep Op = 10
 )
 

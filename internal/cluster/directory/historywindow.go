@@ -53,3 +53,6 @@ func (d *Directory) SetHistoryWindow(version int64, window time.Duration, done f
 		done(err)
 	})
 }
+
+// BackupRecord names the record of the last moment that a backup can restore, in Unix milliseconds.
+const BackupRecord = "backup"

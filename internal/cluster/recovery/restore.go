@@ -1,13 +1,16 @@
 package recovery
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -30,6 +33,8 @@ type Backup struct {
 	Cluster uint64          // that it was made of
 	Spans   []keyspace.Span // of the ranges, in order; they have every key between them
 	Ticks   ticks.Reading   // the latest that those ranges have heard
+	// Format is that of the changes which the images have taken in. It is later than their own after an upgrade.
+	Format formats.Version
 	// Fill passes the image of each span to install, which may be called for several spans at once.
 	Fill func(install func(span int, image *statedb.Image) error) error
 }
@@ -109,7 +114,7 @@ func (r *Run) freezeAndFill(before *census, lineage keyspace.Lineage, b Backup) 
 	}
 	plan := c.draftRestore(lineage, b)
 	err = b.Fill(func(span int, image *statedb.Image) error {
-		if err := c.checkFormat(image.Meta.Format); err != nil {
+		if err := cmp.Or(c.checkFormat(image.Meta.Format), c.checkFormat(max(image.Meta.Format, b.Format))); err != nil {
 			return err
 		}
 		d := plan.Founded[1+span].Range
@@ -153,6 +158,8 @@ func (c *census) draftRestore(lineage keyspace.Lineage, b Backup) *Plan {
 		p.Founded = append(p.Founded, Founded{Range: newRange(0, span, lineage, c.hosts(len(p.Founded)))})
 	}
 	records, first := c.directory.Refound(c.nodesAfter(p, Options{}), restoredIDGap+len(p.Founded), uint64(lineage))
+	// Any backup that the cluster has had was of its empty ranges.
+	records = slices.DeleteFunc(records, func(r command.Record) bool { return r.Name == directory.BackupRecord })
 	p.Records = c.withNextTicks(records, b.Ticks)
 	for i := range b.Spans {
 		f := &p.Founded[1+i]

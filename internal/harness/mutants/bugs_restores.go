@@ -20,3 +20,15 @@ var _ = register([]bug{
 		before("storage/statedb/intake.go", "			parcel = builder.Append(", "if len(m.Value) == 0 { continue }"),
 	}},
 })
+
+const archivePackage = "../cmd/larch/internal/archive"
+
+// These give one clock to both halves of a split, so that a restore shortens the holds of the slower.
+var _ = register([]bug{
+	{name: "restore-ignores-splits", unit: archivePackage, edits: []edit{
+		{archivePackage + "/restore.go", "notice.Split && change.Time <= m.logical", "false"},
+	}},
+	{name: "split-is-not-recorded", unit: archivePackage, edits: []edit{
+		{"statemachine/apply/admin.go", "m.recordSplit(cmd.Key)", ""},
+	}},
+})

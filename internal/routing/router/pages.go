@@ -146,7 +146,7 @@ func (l *Listing) advance(p *page) bool {
 		return false
 	case int64(len(res.Items)) > c.N: // it was asked for before others had used up the limit on items
 		next.Key, next.After = res.Items[c.N].Key, command.LogicalTime(res.Items[c.N].N-1)
-		*res = command.Result{Items: res.Items[:c.N], More: true}
+		*res = command.Result{Items: res.Items[:c.N], More: true, Held: res.Held}
 	case res.Needs() > 0: // this range needs the reply bytes that those after it have
 		l.drop()
 	case !res.More && end != c.End:
@@ -195,6 +195,7 @@ func Gather(s Source, c *command.Call, maxBytes int, quit <-chan struct{}) (reac
 	l := Listing{Source: s, Key: c.Key, Command: c.Commands[0], Timeout: DefaultTimeout, Credential: c.Credential, Impatient: c.Impatient, MaxReplyBytes: maxBytes}
 	l.Deadline = func() time.Duration { return c.Deadline }
 	var items []command.Item
+	var newest int64 // see command.ArchiveSweep
 	answered := false
 	for p := range l.Pages(quit) {
 		if p.Status != command.Done && answered && mayStopShort(&c.Commands[0]) {
@@ -209,7 +210,10 @@ func Gather(s Source, c *command.Call, maxBytes int, quit <-chan struct{}) (reac
 			l.MaxReplyBytes -= res.Items[i].Size()
 		}
 		items = append(items, res.Items...)
-		res.Items = items
+		if res.Items = items; l.Command.Op == command.ArchiveSweep {
+			newest = max(newest, res.Held)
+			res.Held = newest
+		}
 		if res.Needs() > l.MaxReplyBytes {
 			break
 		}

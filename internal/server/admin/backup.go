@@ -31,9 +31,6 @@ const (
 	sliceBytes = 512 << 10
 
 	sweepItems, sweepBytes = 1 << 16, 8 << 20
-
-	// backupRecord is the directory's record of the last moment that a backup can restore, in Unix milliseconds.
-	backupRecord = "backup"
 )
 
 var errNoImage = errors.New("this node has no current replica of that range, or has closed its image")
@@ -222,6 +219,7 @@ func (s service) Sweep(ctx context.Context, request *adminpb.SweepRequest) (*adm
 		return nil, refusal(err)
 	}
 	call := &command.Call{Request: cursor.Request(command.ArchiveSweep, sweepItems)}
+	began, clusterTime := time.Now(), command.LogicalTimeOf(m.Clock.Now())
 	router.Gather(m.Router, call, sweepBytes, ctx.Done())
 	if call.Status == command.Invalid {
 		return nil, refusal(errors.New(call.Reason))
@@ -236,6 +234,8 @@ func (s service) Sweep(ctx context.Context, request *adminpb.SweepRequest) (*adm
 	if result.Code == command.Trimmed {
 		return reply, nil
 	}
+	// Cluster time stands in for any range whose leader is of the last release, and so reports no time.
+	reply.BeganMs, reply.Newest = began.UnixMilli(), max(result.Held, int64(clusterTime))
 	for _, item := range result.Items {
 		reply.Changes = adminpb.AppendChange(reply.Changes, item)
 	}
@@ -250,11 +250,11 @@ func (s service) NoteBackup(ctx context.Context, note *adminpb.BackupNote) (*adm
 		return nil, err
 	}
 	replace := func(string) (string, error) { return strconv.FormatInt(note.ReachesMs, 10), nil }
-	return &adminpb.Empty{}, await(ctx, func(done func(error)) { m.Directory.Update(backupRecord, replace, done) })
+	return &adminpb.Empty{}, await(ctx, func(done func(error)) { m.Directory.Update(directory.BackupRecord, replace, done) })
 }
 
 // LastBackup returns the last moment that a backup of the cluster can restore, if it has had one.
 func LastBackup(cache *directory.Cache) (reaches time.Time, exists bool) {
-	millis, err := strconv.ParseInt(cache.Record(backupRecord).Value, 10, 64)
+	millis, err := strconv.ParseInt(cache.Record(directory.BackupRecord).Value, 10, 64)
 	return time.UnixMilli(millis), err == nil
 }

@@ -13,10 +13,21 @@ import (
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
+const (
+	// sweepHedgeDelay is how long one node may take over a sweep before the next is asked too.
+	sweepHedgeDelay = time.Second
+	// maxSweepers bounds the nodes that are asked for one sweep, since all of them wait if a range is down.
+	maxSweepers = 8
+	// membersPeriod lies between two looks at which nodes the cluster has.
+	membersPeriod = time.Second
+)
+
 // Nodes is the way to the nodes that answered at one moment, for a backup. After a failure, get another.
 type Nodes struct {
-	roster  *roster
-	sweeper uint32
+	roster *roster
+	// These belong to Sweep.
+	sweepers  []uint32 // in the order in which they are asked
+	membersAt time.Time
 }
 
 // Nodes finds the nodes that answer.
@@ -29,7 +40,16 @@ func (c *Client) Nodes(ctx context.Context) (*Nodes, error) {
 	if len(present) == 0 {
 		return nil, errors.New("no node of the cluster answers at its own address")
 	}
-	return &Nodes{r, present[rand.N(len(present))]}, nil
+	rand.Shuffle(len(present), func(i, j int) { present[i], present[j] = present[j], present[i] })
+	n := &Nodes{roster: r, sweepers: present, membersAt: time.Now()}
+	c.setMembers(n.Addresses())
+	return n, nil
+}
+
+func (c *Client) setMembers(addrs []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.members = addrs
 }
 
 // Cluster returns the id of the nodes' cluster.
@@ -47,10 +67,49 @@ func (n *Nodes) Addresses() (addrs []string) {
 	return addrs
 }
 
-// Sweep reads the changes that follow a cursor.
+// Sweep reads the changes that follow a cursor, through whichever node answers first. Calls must not overlap.
 func (n *Nodes) Sweep(ctx context.Context, cursor command.Cursor) (*adminpb.SweepReply, error) {
-	request := &adminpb.SweepRequest{Cursor: cursor.String()}
-	return ask(ctx, n.roster, n.sweeper, callTimeout, adminpb.AdminClient.Sweep, request)
+	type answer struct {
+		*adminpb.SweepReply
+		node uint32
+	}
+	request, asked := &adminpb.SweepRequest{Cursor: cursor.String()}, n.sweepers[:min(len(n.sweepers), maxSweepers)]
+	roster := n.roster
+	first, err := hedged(ctx, asked, sweepHedgeDelay, func(ctx context.Context, node uint32) (answer, error) {
+		reply, err := ask(ctx, roster, node, callTimeout, adminpb.AdminClient.Sweep, request)
+		return answer{reply, node}, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	place := slices.Index(n.sweepers, first.node)
+	n.sweepers = slices.Concat(n.sweepers[place:], n.sweepers[:place])
+	if time.Since(n.membersAt) >= membersPeriod {
+		n.learnMembers(ctx, first.node)
+	}
+	return first.SweepReply, nil
+}
+
+// learnMembers tells the client where the cluster's nodes now are, according to one that has just reached the ranges.
+func (n *Nodes) learnMembers(ctx context.Context, node uint32) {
+	dir, err := ask(ctx, n.roster, node, rosterTimeout, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{})
+	if n.membersAt = time.Now(); err != nil {
+		return // the next look makes up for it
+	}
+	// Calls that have lost a race may still be reading the old roster, so it is replaced and not changed.
+	now := n.roster.client.newRoster(dir)
+	if now.nodes[node] == nil {
+		return
+	}
+	now.present, n.roster = n.roster.present, now
+	n.sweepers = slices.DeleteFunc(n.sweepers, func(id uint32) bool { return now.nodes[id] == nil })
+	known := setOf(n.sweepers)
+	for id := range now.nodes {
+		if !known[id] {
+			n.sweepers = append(n.sweepers, id)
+		}
+	}
+	now.client.setMembers(n.Addresses())
 }
 
 // NoteBackup tells the cluster the last moment that a backup can restore.

@@ -59,6 +59,8 @@ type Client struct {
 
 	mu    sync.Mutex
 	conns map[string]*grpc.ClientConn
+	// members are the nodes' addresses as Nodes last heard them. A backup must outlast every one of its seeds.
+	members []string
 }
 
 // New returns a client of the cluster that some nodes belong to. It connects when first used.
@@ -169,25 +171,42 @@ func callAny[Request, Reply any](ctx context.Context, c *Client, timeout time.Du
 			return none, err
 		}
 	}
-	ctx, cancel := context.WithCancel(c.addressed(ctx))
+	hosts := seeds.Expand(ctx, c.knownAddrs())
+	return hedged(c.addressed(ctx), hosts, hedgeDelay, func(ctx context.Context, addr string) (Reply, error) {
+		return call(ctx, c, addr, timeout, m, request)
+	})
+}
+
+// knownAddrs returns the addresses of the members that the client has been told of, if any, and then its other seeds.
+func (c *Client) knownAddrs() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	isMember := func(addr string) bool { return slices.Contains(c.members, addr) }
+	return slices.Concat(c.members, slices.DeleteFunc(slices.Clone(c.seeds), isMember))
+}
+
+// hedged returns the first answer of any host. It asks the next whenever one fails, or a delay has passed.
+func hedged[Host, Reply any](
+	ctx context.Context, hosts []Host, delay time.Duration, ask func(context.Context, Host) (Reply, error),
+) (none Reply, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
 		reply Reply
 		err   error
 	}
-	hosts := seeds.Expand(ctx, c.seeds)
 	outcomes := make(chan outcome, len(hosts))
 	var failures []error
 	var denied error
 	for asked := 0; len(failures) < len(hosts); {
 		var hedge <-chan time.Time
 		if asked < len(hosts) {
-			go func(addr string) {
-				reply, err := call(ctx, c, addr, timeout, m, request)
+			go func(host Host) {
+				reply, err := ask(ctx, host)
 				outcomes <- outcome{reply, err}
 			}(hosts[asked])
 			asked++
-			hedge = time.After(hedgeDelay)
+			hedge = time.After(delay)
 		}
 		select {
 		case <-hedge:

@@ -66,6 +66,7 @@ func splits(cmd *entry.AdminCommand, d *keyspace.Descriptor) bool {
 // index and that batch, or a restart would skip the entry and the child would never exist. For the same reason
 // the split is built in a copy of the Meta, and the machine shows it only once the batch is committed.
 func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
+	m.recordSplit(cmd.Key)
 	m.event(observe.SplitStarting)
 	left := m.meta
 	left.Estimated, left.Expiries = left.Estimated || left.Bytes != 0, left.Expiries.Halved()

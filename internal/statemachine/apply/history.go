@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -64,6 +65,26 @@ func (m *Machine) recordPart(key string) {
 		m.record(key)
 		m.meta.Logical++
 	}
+}
+
+// recordSplit notes that the range is about to split at a key. Every change of either half comes later, so any history
+// that has such a change has the split too, and a restore cannot give both halves the clock of one.
+func (m *Machine) recordSplit(key string) { m.recordNotice(key, statedb.Notice{Split: true}) }
+
+// recordSettings notes that the range has a new format or id window.
+func (m *Machine) recordSettings() {
+	m.recordNotice(statedb.FirstKey(m.meta.Range.Span), statedb.Notice{})
+}
+
+func (m *Machine) recordNotice(key string, n statedb.Notice) {
+	if m.meta.Format < formats.V10 || !m.history.on || !m.meta.Range.Contains(key) {
+		return
+	}
+	m.meta.Logical++
+	c := m.history.change
+	c.Key, c.Time = key, m.meta.Logical
+	n.Format, n.IDWindow = m.meta.Format, m.meta.Ticks.Window
+	m.trees.RecordNotice(&c, n)
 }
 
 // skipRecord leaves a change out. The history must then begin after it, so that a reader who would miss it is told.

@@ -201,7 +201,11 @@ func (m *Machine) advanceTime(h entry.Header) {
 	if h.Mark.Tick != 0 {
 		m.dedup.AddMark(h.Mark)
 	}
+	window := m.meta.Ticks.Window
 	m.dedup.Advance(h.Ticks)
+	if window != 0 && window != m.meta.Ticks.Window {
+		m.recordSettings()
+	}
 	if len(m.meta.Sectors) > 0 {
 		m.meta.DropSpentSectors()
 	}

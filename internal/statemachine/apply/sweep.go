@@ -26,7 +26,8 @@ type Page struct {
 	call    *command.Call
 	sweep   command.Sweep
 	changes *statedb.Changes
-	next    string // the first key of the next range, if the read goes on there
+	next    string              // the first key of the next range, if the read goes on there
+	newest  command.LogicalTime // the range's, when the read was accepted
 }
 
 // OpenHistory begins a read of the history, given its cluster time and what stands for the node's lineage.
@@ -79,7 +80,7 @@ func (m *Machine) openPage(call *command.Call, s command.Sweep, end string) *Pag
 		s.Key, s.After = call.Key, 0
 	}
 	span, beyond := m.clip(keyspace.Span{Start: call.Key, End: end})
-	p := &Page{call: call, sweep: s, changes: m.trees.Changes(span, s.From, s.After)}
+	p := &Page{call: call, sweep: s, changes: m.trees.Changes(span, s.From, s.After), newest: m.meta.Logical}
 	if beyond {
 		p.next = span.End
 	}
@@ -110,7 +111,9 @@ func (p *Page) Read(yield func()) error {
 	if !items.More && p.next != "" {
 		items.More, s.Key, s.After = true, p.next, 0
 	}
-	items.Value = s.Encode()
+	if items.Value = s.Encode(); c.Op == command.ArchiveSweep {
+		items.Held = int64(p.newest)
+	}
 	p.call.Results = append(p.call.Results, items.Result)
 	return errors.Join(err, malformed)
 }

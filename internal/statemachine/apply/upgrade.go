@@ -25,6 +25,7 @@ func (m *Machine) upgrade(to formats.Version) (Effect, error) {
 	if formats.Rehearsing && to == formats.Rehearsal {
 		m.meta.Rehearsed += m.meta.Applied.Index
 	}
+	m.recordSettings()
 	m.event(observe.RangeUpgraded)
 	return Effect{}, nil
 }

@@ -64,15 +64,11 @@ func (r *Range) Record(c *Change) {
 	b := changeName(history.tail(), c.Key, c.Time)
 	valueAt, prefixBytes := len(b), len(b)-len(history.buffer)-timeBytes
 
-	label, millis := c.ID, c.Time.Duration().Milliseconds()
+	label := c.ID
 	if c.Kind == command.NoEvent {
 		label = r.touchedID(prefixBytes)
 	}
-	b = append(wire.Bytes(b, label), byte(c.Kind))
-	b = wire.Int(wire.Int(b, c.WallMillis-millis), c.Clock.Milliseconds()-millis) // the three run alike
-	if c.Kind != command.NoEvent {
-		b = wire.Int(wire.Int(wire.Int(b, c.OnHandDelta), c.HeldDelta), c.ShortfallDelta)
-	}
+	b = c.appendFields(b, label)
 	pairsAt := len(b)
 	for i, t := range r.touched {
 		if slices.Contains(r.touched[:i], t) {
@@ -96,6 +92,17 @@ func (r *Range) Record(c *Change) {
 	if bytes := len(b) - valueAt; bytes >= largeChangeBytes {
 		r.store.largeChangeBytes.Add(int64(bytes))
 	}
+}
+
+// appendFields encodes all of a change that precedes its pairs.
+func (c *Change) appendFields(b []byte, label string) []byte {
+	millis := c.Time.Duration().Milliseconds()
+	b = append(wire.Bytes(b, label), byte(c.Kind))
+	b = wire.Int(wire.Int(b, c.WallMillis-millis), c.Clock.Milliseconds()-millis) // the three run alike
+	if c.Kind != command.NoEvent {
+		b = wire.Int(wire.Int(wire.Int(b, c.OnHandDelta), c.HeldDelta), c.ShortfallDelta)
+	}
+	return b
 }
 
 // touchedID returns the first id that has been put since the last Record, given where the kinds of its names lie.
@@ -200,7 +207,7 @@ type encodedPair struct {
 
 func (c *Change) eachPair(visit func(encodedPair)) error {
 	r := wire.ReadString(c.puts)
-	for r.More() {
+	for r.More() && !c.isNotice() {
 		p := encodedPair{head: r.Byte(), name: c.label, timestamp: c.Clock}
 		if p.head != 0 && p.head&namedByID == 0 {
 			p.name = r.Text()

@@ -13,10 +13,13 @@ const leapName = 15
 
 // NoteLeap has the next Record say that the clock of a span has leapt. That must be of the key which it returns.
 func (r *Range) NoteLeap(span keyspace.Span) (key string) {
-	key = cmp.Or(span.Start, "\x00") // the lowest key there is
+	key = FirstKey(span)
 	r.Put(Carts, append(beginName(nil, key, leapName), span.End...), nil)
 	return key
 }
+
+// FirstKey returns the lowest key that a span can have. No key is empty.
+func FirstKey(span keyspace.Span) string { return cmp.Or(span.Start, "\x00") }
 
 // Leap returns the keys whose clock leapt with the change, if any did. From then on their dates cannot be compared with
 // those of the keys around them, so a restore must not put both in one range.

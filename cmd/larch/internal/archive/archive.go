@@ -1,7 +1,7 @@
 // Package archive is where larch backup keeps a cluster, and what larch restore reads.
 //
 // An archive has bases and history. A base is an image of each range, taken at any moments. The history has every
-// change, and rolls all of a base's images forward to one logical time, which may be any since the newest of them.
+// change, and rolls all of a base's images forward to one moment, which may be any since the newest of them.
 //
 //	larch-archive     the format, and the id of the one cluster that the archive is of
 //	files/XX/HASH-…   a part of an image, or of a long stretch, under its SHA-256 and when it was sent

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchkv/larch/cmd/larch/internal/objects"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
@@ -70,6 +71,16 @@ func TestABaseWithoutItsHistoryNamesATimeThatWorks(t *testing.T) {
 	must(t, err)
 }
 
+// What is left is just what the archive had when it was younger, so no reader could tell.
+func TestACopyThatLacksItsNewestObjectsIsRefused(t *testing.T) {
+	whole := []entry{between(10, 10, 20), between(10, 20, 30)}
+	var passed error
+	if _, _, err := (catalog{[]entry{between(10, 10, 15)}, whole[:1]}).choose(time.Time{}); err == nil {
+		passed = errors.New("the copy passes for an older backup")
+	}
+	knownissue.Expect(t, "backup-trusts-rotten-file", passed)
+}
+
 // Two backups that ran at once have written stretches that overlap, and some take more than one batch.
 func TestReplayGivesEachChangeOnce(t *testing.T) {
 	store, err := objects.Open(t.TempDir(), objects.DefaultPatience)
@@ -80,7 +91,7 @@ func TestReplayGivesEachChangeOnce(t *testing.T) {
 	for _, s := range []entry{between(1, 1, 5), between(3, 3, 7), between(1, 5, 6), between(1, 6, 9)} {
 		for at := s.from + 1; at <= s.to; at++ {
 			change := adminpb.AppendChange(nil, command.Item{Key: "k", N: int64(at), Value: value})
-			must(t, w.add(t.Context(), s.begins(), change))
+			must(t, w.add(t.Context(), s.ends(), change))
 		}
 		must(t, w.seal(t.Context(), s, nil))
 	}

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/adminclient"
 )
@@ -36,6 +38,8 @@ func isFinal(err error) bool {
 var errBroken error = finalError{errors.New("the cluster has not kept the history that a backup needs. " +
 	"It is off or too short (see larch config get), the disks are nearly full, " +
 	"or a first import or a recovery has cut it")}
+
+var errBaseGone = errors.New("the backup no longer has a base for the history that is being archived")
 
 // A Backup is one run of larch backup. Every field must be set. Its callbacks may be called at the same time.
 type Backup struct {
@@ -74,13 +78,14 @@ func (b *Backup) Run(ctx context.Context) error {
 	if len(stretches) > 0 {
 		resumed = last(stretches)
 	}
+	var warnedAt time.Time
 	for breaks := 0; ; resumed = (entry{}) {
 		r := &recorder{Backup: b, writer: stretchWriter{archive: b.Archive}, sealed: resumed}
 		err := r.run(ctx)
 		switch {
 		case ctx.Err() != nil && r.hasBase():
 			return nil
-		case !errors.Is(err, errBroken) && !errors.Is(err, errPruned):
+		case !errors.Is(err, errBroken) && !errors.Is(err, errPruned) && !errors.Is(err, errBaseGone):
 			return err
 		case resumed.to != 0 && !r.hasBase(): // as is usual between nightly runs
 			continue
@@ -89,7 +94,8 @@ func (b *Backup) Run(ctx context.Context) error {
 		}
 		if breaks++; breaks > maxBreaks && !b.Follow {
 			return err
-		} else if breaks == 1 && b.Follow {
+		} else if b.Follow && (breaks == 1 || time.Since(warnedAt) > b.Patience) {
+			warnedAt = time.Now()
 			b.Warn(fmt.Errorf("%w. Beginning again, with a new base", err))
 		}
 		if err := sleep(ctx, time.Second); err != nil {
@@ -127,10 +133,10 @@ func sleep(ctx context.Context, d time.Duration) error {
 // A recorder archives one unbroken history, and the bases that are taken during it.
 type recorder struct {
 	*Backup
-	nodes    *adminclient.Nodes // nil after a failure
-	cursor   command.Cursor
-	originMs int64 // the wall time at logical time zero, as last heard
-	writer   stretchWriter
+	nodes  *adminclient.Nodes // nil after a failure
+	cursor command.Cursor
+	dater  dater
+	writer stretchWriter
 	// sealed is the last stretch in the archive. The writer has the changes from its end up to the cursor.
 	sealed  entry
 	splits  splitLog
@@ -172,6 +178,7 @@ func (r *recorder) run(ctx context.Context) error {
 
 // sweep gives the writer one whole sweep, if one is due.
 func (r *recorder) sweep(ctx context.Context) error {
+	seen, wasDue := sighting{passed: r.cursor.From}, r.cursor.To != 0
 	for more := true; more; more = r.cursor.To != 0 {
 		reply, err := r.read(ctx)
 		if err != nil {
@@ -183,12 +190,20 @@ func (r *recorder) sweep(ctx context.Context) error {
 		if r.cursor, err = command.ParseCursor(reply.Cursor); err != nil {
 			return err
 		}
-		if r.originMs = reply.OriginMs; r.sealed.to == 0 {
+		if r.sealed.to == 0 {
 			r.sealed = entry{timeline: timeline{reply.Lineage, r.cursor.Lineage}, to: r.cursor.From, start: r.cursor.From}
 		}
-		if err := r.writer.add(ctx, position{r.sealed.lineage, r.cursor.From}, reply.Changes); err != nil {
+		end := max(r.cursor.From, r.cursor.To)
+		seen.note(reply, end)
+		if err := r.dater.inspect(reply, seen.wallMs); err != nil {
 			return err
 		}
+		if err := r.writer.add(ctx, position{r.sealed.lineage, end}, reply.Changes); err != nil {
+			return err
+		}
+	}
+	if isFirst := seen.passed == 0; !isFirst && (wasDue || r.cursor.From > seen.passed) {
+		r.dater.add(seen, r.cursor.From)
 	}
 	return nil
 }
@@ -220,9 +235,10 @@ func (r *recorder) advance(ctx context.Context) error {
 		}
 	default:
 	}
-	// The history must pass the newest image, and not just reach it, so that every base has a stretch.
-	baseIsWhole := r.copying != nil && r.copied == nil && r.cursor.From > newest(r.pieces)
-	if unsealed := (r.cursor.From - r.sealed.to).Duration(); unsealed >= stretchLength || baseIsWhole && unsealed > 0 {
+	// A base takes the date of its last stretch, which must therefore have been read after all that the images have.
+	hasImages := r.copying != nil && r.copied == nil
+	baseIsWhole := hasImages && r.dater.date.passed >= newest(r.pieces) && r.cursor.From > r.sealed.to
+	if isLong := (r.cursor.From - r.sealed.to).Duration() >= stretchLength; baseIsWhole || isLong && r.dater.hasDate() {
 		if err := r.seal(ctx, baseIsWhole); err != nil {
 			return err
 		}
@@ -230,24 +246,30 @@ func (r *recorder) advance(ctx context.Context) error {
 	if baseIsWhole {
 		return r.finishBase(ctx)
 	}
+	if hasImages && !r.copying.sighted && r.cursor.From >= newest(r.pieces) {
+		r.cursor.To, r.copying.sighted = r.cursor.From, true // an empty sweep reads the clocks without waiting its turn
+	}
 	if r.hasBase() && time.Since(r.notedAt) > notePeriod {
+		if err := r.checkBase(ctx); err != nil {
+			return err
+		}
 		r.noteAge(ctx)
 	}
 	return nil
 }
 
-func (r *recorder) entry(folder string, from, to command.LogicalTime) entry {
-	return entry{folder, r.sealed.timeline, from, to, r.originMs + to.Duration().Milliseconds(), r.sealed.start}
-}
-
 func (r *recorder) seal(ctx context.Context, endsBase bool) error {
-	r.sealed = r.entry(historyFolder, r.sealed.to, r.cursor.From)
+	r.sealed = entry{historyFolder, r.sealed.timeline, r.sealed.to, r.cursor.From, r.dater.date.wallMs, r.sealed.start}
+	r.dater.beginStretch()
+	if endsBase {
+		r.splits.needless = !slices.ContainsFunc(r.pieces, func(p *piece) bool { return p.meta.Format < formats.V10 })
+	}
 	return r.writer.seal(ctx, r.sealed, r.splits.news(ctx, r.Cluster, endsBase))
 }
 
 func (r *recorder) beginBase(ctx context.Context) {
 	base, copied := &baseCopy{Backup: r.Backup, line: r.sealed.timeline, from: r.cursor.From}, make(chan error, 1)
-	r.copying, r.copied, r.splits = base, copied, splitLog{}
+	r.copying, r.copied, r.splits = base, copied, splitLog{needless: r.splits.needless}
 	go func() {
 		var err error
 		r.pieces, err = base.run(ctx)
@@ -263,8 +285,8 @@ func newest(pieces []*piece) (t command.LogicalTime) {
 }
 
 func (r *recorder) finishBase(ctx context.Context) error {
-	base := r.entry(basesFolder, r.copying.from, newest(r.pieces))
-	base.wallMs = min(base.wallMs, r.sealed.wallMs)
+	base := r.sealed
+	base.folder, base.from = basesFolder, r.copying.from
 	if err := r.Archive.publish(ctx, base, r.copying.parent, r.pieces); err != nil {
 		return err
 	}
@@ -281,6 +303,16 @@ func (r *recorder) finishBase(ctx context.Context) error {
 	return nil
 }
 
+// checkBase fails unless the archive still has a base from which the recorder's history goes on.
+func (r *recorder) checkBase(ctx context.Context) error {
+	bases, err := r.Archive.list(ctx, basesFolder)
+	leadsHere := func(base entry) bool { return base.timeline == r.sealed.timeline && base.from >= r.sealed.start }
+	if err == nil && !slices.ContainsFunc(bases, leadsHere) {
+		return errBaseGone
+	}
+	return err
+}
+
 // noteAge cannot fail a backup, which needs no directory.
 func (r *recorder) noteAge(ctx context.Context) {
 	if err := r.Cluster.NoteBackup(ctx, r.sealed.wall()); err != nil && ctx.Err() == nil {
@@ -292,13 +324,14 @@ func (r *recorder) noteAge(ctx context.Context) {
 // A splitLog finds the keys at which ranges begin, for the stretches to name. A restore cuts its ranges there too,
 // since the halves of a split have clocks of their own.
 type splitLog struct {
+	needless bool // every range is of format 10, and so records its splits in its history
 	named    map[string]bool
 	lookedAt time.Time
 }
 
 // news returns the keys that it has not named before. Unless it is urged, it looks only now and then.
 func (s *splitLog) news(ctx context.Context, cluster *adminclient.Client, urged bool) (keys []string) {
-	if !urged && time.Since(s.lookedAt) < notePeriod {
+	if s.needless || !urged && time.Since(s.lookedAt) < notePeriod {
 		return nil
 	}
 	if s.named == nil {

@@ -83,6 +83,8 @@ type baseCopy struct {
 	*Backup
 	line timeline
 	from command.LogicalTime // no image may be older, since the history is only sure to be archived from here on
+	// sighted belongs to the recorder, which sets it on asking for the sweep that will date the base.
+	sighted bool
 
 	heritage
 	pacer        pacer

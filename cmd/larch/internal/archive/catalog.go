@@ -36,7 +36,7 @@ type entry struct {
 	folder string
 	timeline
 	from, to command.LogicalTime
-	wallMs   int64 // at about the time to
+	wallMs   int64 // its date; see dates.go
 	// start is the time from which the backup that wrote the entry had an unbroken history.
 	// A pin has a random one, to make its name unique, and its wallMs is when it was written.
 	start command.LogicalTime
@@ -103,10 +103,15 @@ func last(entries []entry) entry { return entries[len(entries)-1] }
 
 // reach returns the latest wall time up to which a base's history surely has every change.
 //
-// Logical time stands still while a whole cluster is down. So a stretch that is sealed after an outage is dated after
-// it too, though it may end before the last writes that preceded it. Its date counts once a stretch follows it, or if
-// it completes the base, whose images have those writes.
+// The last release dated a stretch by adding its end to the wall time at which logical time seemed to have begun.
+// If it sealed one after an outage, the date is after that too, though the stretch may lack the last writes before it.
+// Names do not say who wrote them. So such a date counts once a stretch follows it, or if it completes the base.
 func reach(base entry, chain []entry) time.Time {
+	// The chain may end with another backup's stretch, which has an earlier date than the base's own.
+	return slices.MaxFunc([]time.Time{base.wall(), trustedEnd(base, chain)}, time.Time.Compare)
+}
+
+func trustedEnd(base entry, chain []entry) time.Time {
 	const wallClockSlack = time.Second
 	end := last(chain)
 	if len(chain) == 1 {
@@ -147,7 +152,7 @@ func (c catalog) periods() (periods []Period) {
 }
 
 // choose returns the newest base that can be restored to a time, or to the latest if that is zero, and the stretches
-// that it needs. By their names, the time lies in the last of them.
+// that it needs.
 func (c catalog) choose(to time.Time) (entry, []entry, error) {
 	if len(c.bases) == 0 {
 		return entry{}, nil, fmt.Errorf("%w: no run of larch backup has got to its end here", ErrUnfinished)
@@ -163,11 +168,17 @@ func (c catalog) choose(to time.Time) (entry, []entry, error) {
 		if to.IsZero() {
 			return base, chain, c.checkEnd(last(chain))
 		}
-		reaches := func(s entry) bool { return s.to >= base.to && !s.wall().Before(to) }
-		if end := slices.IndexFunc(chain, reaches); end >= 0 && !reach(base, chain).Before(to) {
-			return base, chain[:end+1], nil
+		if reach(base, chain).Before(to) {
+			break
 		}
-		break
+		// In the last release's stretches, the last writes before an outage may come this much later; see reach. One may
+		// end with a sweep that was under way at the outage, and the next with one that lags the restart.
+		const furtherStretches = 2
+		reaches := func(s entry) bool { return s.to >= base.to && !s.wall().Before(to) }
+		if end := slices.IndexFunc(chain, reaches); end >= 0 {
+			chain = chain[:min(end+1+furtherStretches, len(chain))]
+		}
+		return base, chain, nil
 	}
 	var covered []string
 	for _, p := range c.periods() {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -200,6 +201,31 @@ func TestEachNodeIsPacedByItself(t *testing.T) {
 		}
 		if readers.Wait(); time.Since(began) != 8*time.Second {
 			t.Errorf("the last of five reads of each of two nodes began after %v", time.Since(began))
+		}
+	})
+}
+
+// A follower has sent the first files of a long stretch, and stands still while another backup ends and prunes.
+func TestPruningSpoilsNoStretchThatIsYetToBeSealed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a, err := Create(t.Context(), &haltingStore{objects: map[string][]byte{}}, 7)
+		must(t, err)
+		base, follower := command.LogicalTime(time.Now().UnixMicro()), stretchWriter{archive: a}
+		long := between(0, base-100, base+command.LogicalTimeOf(time.Minute))
+		for _, at := range []command.LogicalTime{base - 50, long.to - 1} {
+			follower.batch = adminpb.AppendChange(nil, command.Item{Key: "k", N: int64(at)})
+			must(t, follower.putBatch(t.Context(), position{time: at}))
+		}
+		must(t, takeBase(t, a, "rows"))
+		_, err = a.Prune(t.Context(), -time.Hour)
+		must(t, errors.Join(err, follower.seal(t.Context(), long, nil)))
+		changes := 0
+		_, err = a.Changes(t.Context(), command.Cursor{Sweep: command.Sweep{From: base}}, func(command.Item) error {
+			changes++
+			return nil
+		})
+		if must(t, err); changes != 1 {
+			t.Errorf("%d changes follow the base", changes)
 		}
 	})
 }

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/statemachine/rollforward"
@@ -22,7 +24,7 @@ import (
 // restorers is how many images are restored at once. Each is in memory as a whole.
 const restorers = 16
 
-// A Moment is what an archive has of its cluster at one logical time. It must be closed.
+// A Moment is what an archive has of its cluster at one time. It must be closed.
 type Moment struct {
 	Time    time.Time // by the wall clock
 	Covered []Period  // all the times that the archive has
@@ -31,10 +33,15 @@ type Moment struct {
 	catalog catalog
 	base    entry
 	unpin   func() // nil if the archive may only be read
-	logical command.LogicalTime
+	cutoff
 	pieces  []*piece
 	changes spool           // a bin for each piece
 	spans   []keyspace.Span // of the ranges to restore; each lies within a piece
+
+	// These come from the history's notices, and are zero if it has none.
+	format formats.Version // the latest that any of the kept changes has
+	// idWindow is the longest. An idle range notes a new window late, so notices beyond the cutoff count too.
+	idWindow time.Duration
 }
 
 // At reads the history up to a time, or up to the latest that can be restored if that is zero.
@@ -48,7 +55,8 @@ func (a *Archive) At(ctx context.Context, to time.Time) (*Moment, error) {
 		return nil, err
 	}
 	m := &Moment{
-		Time: reach(base, chain), Covered: c.periods(), archive: a, catalog: c, base: base, logical: last(chain).to,
+		Time: reach(base, chain), Covered: c.periods(), archive: a, catalog: c, base: base,
+		cutoff: cutoff{logical: last(chain).to},
 	}
 	if m.pieces, err = a.readManifest(ctx, base); err != nil {
 		return nil, m.suggestEarlierBase(err)
@@ -57,7 +65,7 @@ func (a *Archive) At(ctx context.Context, to time.Time) (*Moment, error) {
 	if m.unpin, err = a.pin(ctx, base, m.pieces, base); errors.Is(err, errPruned) {
 		return nil, err
 	}
-	if err := m.readHistory(ctx, to, c, chain); err != nil {
+	if err := m.readHistory(ctx, to, chain); err != nil {
 		m.Close()
 		return nil, m.explain(ctx, err)
 	}
@@ -87,55 +95,47 @@ func (m *Moment) suggestEarlierBase(err error) error {
 	return err
 }
 
-func (m *Moment) readHistory(ctx context.Context, to time.Time, c catalog, chain []entry) (err error) {
+func (m *Moment) readHistory(ctx context.Context, to time.Time, chain []entry) error {
 	if !to.IsZero() {
-		if chain, err = m.stopAt(ctx, to, c, m.base, chain); err != nil {
+		if err := m.stopAt(ctx, to, chain); err != nil {
 			return err
 		}
 	}
 	m.changes = spool{bins: make([]bin, len(m.pieces)), limit: spoolBytes}
-	var leaps []string // the bounds of the keys whose clocks have leapt in merges
+	var bounds []string // between keys whose clocks have parted, by a split or by a leap in a merge
 	splits, err := m.archive.replay(ctx, chain, m.base.from, func(item command.Item) error {
 		change, err := statedb.DecodeChange(item)
-		span, leapt, malformed := change.Leap()
-		if err := cmp.Or(err, malformed); err != nil {
+		span, leapt, badLeap := change.Leap()
+		notice, badNotice := change.Notice()
+		if m.idWindow = max(m.idWindow, notice.IDWindow); notice.Split && change.Time <= m.logical {
+			bounds = append(bounds, strings.Clone(change.Key))
+		}
+		if err := cmp.Or(err, badLeap, badNotice); err != nil || !m.keeps(change.Key, change.Time) {
 			return err
-		} else if leapt {
-			leaps = append(leaps, span.Start, span.End)
+		}
+		if m.format = max(m.format, notice.Format); leapt {
+			bounds = append(bounds, span.Start, span.End)
 		}
 		next := sort.Search(len(m.pieces), func(i int) bool { return m.pieces[i].Start > item.Key })
 		return m.changes.add(next-1, item)
 	})
-	m.cut(append(splits, leaps...))
+	m.cut(append(splits, bounds...))
 	return err
 }
 
-// stopAt maps a wall time to the logical time just before the first change that was made after it. It is given the
-// chain whose last stretch has that wall time by its name, and returns the chain that has the logical time.
-//
-// The last writes before an outage may be in the next stretches, as reach explains. No others are asked, so a leader
-// whose wall clock was wrong moves the result by no more than their length.
-func (m *Moment) stopAt(ctx context.Context, to time.Time, c catalog, base entry, chain []entry) ([]entry, error) {
-	// The stretch may end with a sweep that was under way at the outage, and the next with one that lags the restart.
-	const furtherStretches = 2
-	further := c.chain(base.timeline, last(chain).to)
-	further = further[:min(len(further), furtherStretches)]
-	m.Time = to.UTC()
-	for after := base.to; ; {
-		within := last(chain)
-		m.logical = within.to
-		_, err := m.archive.replay(ctx, []entry{within}, after, func(item command.Item) error {
-			change, err := statedb.DecodeChange(item)
-			if change.WallMillis > to.UnixMilli() {
-				m.logical = min(m.logical, change.Time-1)
-			}
-			return err
-		})
-		if foundLater := m.logical < within.to; err != nil || foundLater || len(further) == 0 {
-			return chain, err
+// stopAt has the moment end at a wall time. Only the changes of the stretches around that time are judged by their
+// labels, so a leader whose wall clock was wrong moves the result by no more than the length of those.
+func (m *Moment) stopAt(ctx context.Context, to time.Time, chain []entry) (err error) {
+	sure := newest(m.pieces)
+	for _, s := range chain {
+		if s.wall().After(to) {
+			break
 		}
-		chain, further, after = append(chain, further[0]), further[1:], within.to
+		sure = max(sure, s.from)
 	}
+	m.Time = to.UTC()
+	m.cutoff, err = m.archive.cutoffAt(ctx, chain, sure, to.UnixMilli())
+	return err
 }
 
 // cut makes a span begin at each piece, and at each of some other keys.
@@ -159,12 +159,13 @@ func (m *Moment) Close() {
 
 // Backup returns what a cluster is to be filled with. Calls of progress do not overlap.
 func (m *Moment) Backup(ctx context.Context, progress func(restored, ranges int)) recovery.Backup {
-	b := recovery.Backup{Cluster: m.archive.Cluster, Spans: m.spans}
+	b := recovery.Backup{Cluster: m.archive.Cluster, Spans: m.spans, Format: m.format}
 	for _, p := range m.pieces {
 		if p.meta.Ticks.Now > b.Ticks.Now {
 			b.Ticks = p.meta.Ticks
 		}
 	}
+	b.Ticks.Window = max(b.Ticks.Window, m.idWindow)
 	b.Fill = func(install func(int, *statedb.Image) error) error {
 		var mu sync.Mutex
 		restored := 0

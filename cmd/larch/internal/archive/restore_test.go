@@ -8,7 +8,6 @@ import (
 	"github.com/larchkv/larch/cmd/larch/internal/objects"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/wire"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
@@ -30,13 +29,15 @@ func TestATimeInAnOutageHasTheLastWritesBeforeIt(t *testing.T) {
 		must(t, w.seal(t.Context(), stretches[i], nil))
 	}
 	c := catalog{[]entry{between(10, 10, 12)}, stretches}
-	for to, want := range map[int64]command.LogicalTime{15: 16, 22: 23, 500: 26, 1028: 30} {
-		base, chain, err := c.choose(time.UnixMilli(to))
+	for to, lastKept := range map[int64]command.LogicalTime{15: 0, 22: 17, 500: 24, 1028: 27} {
+		_, chain, err := c.choose(time.UnixMilli(to))
 		must(t, err)
 		m := &Moment{archive: a}
-		chain, err = m.stopAt(t.Context(), time.UnixMilli(to), c, base, chain)
-		if must(t, err); m.logical != want || last(chain).to < want {
-			t.Errorf("the time %d gives %d, with history up to %d, and not %d", to, m.logical, last(chain).to, want)
+		must(t, m.stopAt(t.Context(), time.UnixMilli(to), chain))
+		for _, at := range []command.LogicalTime{17, 24, 27} {
+			if kept := m.keeps("k", at); kept != (at <= lastKept) {
+				t.Errorf("a restore to %d keeps the change at %d: %t", to, at, kept)
+			}
 		}
 	}
 }
@@ -68,10 +69,9 @@ func TestATimeBeforeAnOutageHasEveryEarlierWrite(t *testing.T) {
 	}
 	stretch.wallMs += 1000
 	must(t, w.seal(t.Context(), stretch, nil))
-	m, c := &Moment{archive: a}, catalog{[]entry{between(10, 10, 12)}, []entry{stretch}}
-	_, err = m.stopAt(t.Context(), time.UnixMilli(25), c, c.bases[0], c.stretches)
-	if must(t, err); m.logical < 24 {
-		err = errors.New("a restore to the wall time 25 lacks the write that was made at 24")
+	m := &Moment{archive: a}
+	must(t, m.stopAt(t.Context(), time.UnixMilli(25), []entry{stretch}))
+	if !m.keeps("busy", 24) || m.keeps("quiet", 15) {
+		t.Errorf("a restore to the wall time 25 stops at %+v", m.cutoff)
 	}
-	knownissue.Expect(t, "restore-to-stops-too-early", err)
 }

@@ -16,7 +16,12 @@ import (
 )
 
 // A stretch is batches of changes, each compressed. A key's changes are in order of time. The stretch's record has
-// the keys at which ranges have lately split, the files of all the batches but the last, and then the last.
+// the keys at which ranges have lately split, a list of files with a batch each, and then one more batch.
+//
+// No manifest protects a stretch's files until it is sealed, however long its backup is paused. So each is named by a
+// time that none of its changes is beyond. A pruning then deletes it only if no base needs it, and a reader skips it.
+// Such a list ends with a file that is named by the stretch's end. The last release named files by earlier times,
+// never by that one, and none of those may be skipped.
 
 const (
 	// batchBytes bounds the changes that a backup has in memory.
@@ -45,13 +50,17 @@ type stretchWriter struct {
 	written int64 // the bytes of all its stretches
 }
 
-// add takes some changes, and the position within their stretch that the history has reached.
-func (w *stretchWriter) add(ctx context.Context, reached position, changes []byte) error {
+// add takes some changes, and the end of their sweep.
+func (w *stretchWriter) add(ctx context.Context, end position, changes []byte) error {
 	if w.batch = append(w.batch, changes...); len(w.batch) < batchBytes {
 		return nil
 	}
+	return w.putBatch(ctx, end)
+}
+
+func (w *stretchWriter) putBatch(ctx context.Context, end position) error {
 	data := w.endBatch(nil)
-	f := file{sha256.Sum256(data), reached}
+	f := file{sha256.Sum256(data), end}
 	w.earlier = append(w.earlier, f)
 	return w.archive.put(ctx, f.name(), data)
 }
@@ -64,6 +73,11 @@ func (w *stretchWriter) endBatch(b []byte) []byte {
 
 // seal stores what has been added as the stretch of an entry, and begins the next.
 func (w *stretchWriter) seal(ctx context.Context, e entry, splits []string) error {
+	if len(w.earlier) > 0 {
+		if err := w.putBatch(ctx, e.ends()); err != nil {
+			return err
+		}
+	}
 	record := wire.List(nil, splits, func(key string, b []byte) []byte { return wire.Bytes(b, key) })
 	record = w.endBatch(wire.List(record, w.earlier, file.append))
 	w.earlier = nil
@@ -88,7 +102,7 @@ func (a *Archive) replay(
 		}
 		for i, in := range records {
 			splits = append(splits, wire.ReadList(in, func(in *wire.Reader) string { return string(in.Bytes()) })...)
-			if err := a.readBatches(ctx, in, visitIfNew); err != nil {
+			if err := a.readBatches(ctx, some[i], in, after, visitIfNew); err != nil {
 				return nil, err
 			}
 			after = max(after, some[i].to)
@@ -109,8 +123,15 @@ func (a *Archive) getRecords(ctx context.Context, entries []entry) ([]*wire.Read
 	return records, group.Wait()
 }
 
-func (a *Archive) readBatches(ctx context.Context, record *wire.Reader, visit func(command.Item) error) error {
-	for _, f := range wire.ReadList(record, readFile) {
+// readBatches reads those of a stretch's batches that may have changes after a time.
+func (a *Archive) readBatches(
+	ctx context.Context, stretch entry, record *wire.Reader, after command.LogicalTime, visit func(command.Item) error,
+) error {
+	files := wire.ReadList(record, readFile)
+	if namedByEnds := len(files) > 0 && files[len(files)-1].sent == stretch.ends(); namedByEnds {
+		files = slices.DeleteFunc(files, func(f file) bool { return f.sent.time <= after })
+	}
+	for _, f := range files {
 		data, err := a.getFile(ctx, f)
 		if err == nil {
 			err = readBatch(data, visit)

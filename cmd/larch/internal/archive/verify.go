@@ -21,7 +21,7 @@ func (m *Moment) VerifyOthers(ctx context.Context) error {
 	v := verifier{archive: m.archive, catalog: c, files: map[file]bool{}, stretches: map[entry]bool{}}
 	v.takeNewFiles(m.pieces)
 	for _, stretch := range c.chain(m.base.timeline, m.base.from) {
-		v.stretches[stretch] = stretch.to <= m.logical
+		v.stretches[stretch] = m.base.from <= stretch.from && stretch.to <= m.logical
 	}
 	for _, base := range slices.Backward(c.bases) {
 		err := v.verify(ctx, base)
@@ -56,10 +56,14 @@ func (v *verifier) verify(ctx context.Context, base entry) error {
 	if err != nil {
 		return err
 	}
+	unread := takeNew(v.stretches, chain)
+	if chain[0].from < base.from { // an earlier base may need the files of it that this one skips
+		delete(v.stretches, chain[0])
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(restorers)
 	group.Go(func() error {
-		_, err := v.archive.replay(ctx, takeNew(v.stretches, chain), base.from, func(command.Item) error { return nil })
+		_, err := v.archive.replay(ctx, unread, base.from, func(command.Item) error { return nil })
 		return err
 	})
 	for _, f := range v.takeNewFiles(pieces) {

@@ -470,6 +470,8 @@ type SweepReply struct {
 	Cluster       uint64                 `protobuf:"fixed64,3,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Lineage       uint64                 `protobuf:"varint,4,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	OriginMs      int64                  `protobuf:"varint,5,opt,name=origin_ms,json=originMs,proto3" json:"origin_ms,omitempty"` // the node's wall clock, less its cluster time
+	BeganMs       int64                  `protobuf:"varint,6,opt,name=began_ms,json=beganMs,proto3" json:"began_ms,omitempty"`    // the node's wall clock before it asked any range
+	Newest        int64                  `protobuf:"varint,7,opt,name=newest,proto3" json:"newest,omitempty"`                     // a logical time that none of the ranges which it asked had passed by then
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +537,20 @@ func (x *SweepReply) GetLineage() uint64 {
 func (x *SweepReply) GetOriginMs() int64 {
 	if x != nil {
 		return x.OriginMs
+	}
+	return 0
+}
+
+func (x *SweepReply) GetBeganMs() int64 {
+	if x != nil {
+		return x.BeganMs
+	}
+	return 0
+}
+
+func (x *SweepReply) GetNewest() int64 {
+	if x != nil {
+		return x.Newest
 	}
 	return 0
 }
@@ -3496,14 +3512,16 @@ const file_admin_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"&\n" +
 	"\fSweepRequest\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\tR\x06cursor\"\x8f\x01\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\"\xc2\x01\n" +
 	"\n" +
 	"SweepReply\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\fR\achanges\x12\x18\n" +
 	"\acluster\x18\x03 \x01(\x06R\acluster\x12\x18\n" +
 	"\alineage\x18\x04 \x01(\x04R\alineage\x12\x1b\n" +
-	"\torigin_ms\x18\x05 \x01(\x03R\boriginMs\"+\n" +
+	"\torigin_ms\x18\x05 \x01(\x03R\boriginMs\x12\x19\n" +
+	"\bbegan_ms\x18\x06 \x01(\x03R\abeganMs\x12\x16\n" +
+	"\x06newest\x18\a \x01(\x03R\x06newest\"+\n" +
 	"\n" +
 	"BackupNote\x12\x1d\n" +
 	"\n" +

@@ -1,0 +1,173 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/statemachine/carts"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// This file decides which changes a restore to a wall time has.
+//
+// No single logical time will do, since after an outage one range can give a late write a lower time than another gave
+// an early one. So a change is left out if its leader's wall clock says that it is late, or if it rests on a change that
+// is left out. A change rests on:
+//
+//   - the earlier changes of its key, and the earlier leaps of its key's clock;
+//   - the other changes of its write, if that is a load or a leap;
+//   - for a cart's line, the step of the record that it carries out;
+//   - for a cart's record, the earlier changes of its lines;
+//   - any earlier late change whose leader shared its cluster time, since one caller may have made the two in turn.
+//
+// An effect follows its cause in real time, so while wall clocks agree these rules leave out nothing that was confirmed
+// in time. However wrong the clocks are, the ranges hold what a crash could have left.
+
+// A cutoff says where each key's history ends.
+type cutoff struct {
+	logical command.LogicalTime            // no later change is kept
+	stops   map[string]command.LogicalTime // for some keys, an earlier time from which none is
+}
+
+func (c *cutoff) keeps(key string, at command.LogicalTime) bool {
+	stop, stopped := c.stops[key]
+	return at <= c.logical && (!stopped || at < stop)
+}
+
+func (c *cutoff) stop(key string, from command.LogicalTime) {
+	if c.keeps(key, from) {
+		c.stops[strings.Clone(key)] = from
+	}
+}
+
+// overlapBins is into how many periods the changes in doubt are divided. One period's are in memory at a time.
+const overlapBins = 4096
+
+// Two leaders are taken to have shared a cluster time if their origins differ by at most sameOriginMs. The difference
+// is then their wall clocks' error, and logical time is the better guide to the order of their changes. A leader that
+// has restarted without hearing the other has lost more than this: all the time since its replicas' last entry.
+const sameOriginMs = 100
+
+// originOf returns the wall time at which logical time began, by the clocks of a change's leader.
+func originOf(c *statedb.Change) int64 { return c.WallMillis - c.Time.Duration().Milliseconds() }
+
+// cutoffAt finds the cutoff of a chain for a wall time. Changes up to the time sure are kept whatever their labels say.
+func (a *Archive) cutoffAt(ctx context.Context, chain []entry, sure command.LogicalTime, wallMs int64) (cutoff, error) {
+	chain = slices.DeleteFunc(slices.Clone(chain), func(s entry) bool { return s.to <= sure })
+	c := cutter{cutoff: cutoff{sure, map[string]command.LogicalTime{}}, wallMs: wallMs, lateOriginMs: math.MaxInt64}
+	firstLate := command.LogicalTime(math.MaxInt64)
+	_, err := a.replay(ctx, chain, sure, func(item command.Item) error {
+		change, err := statedb.DecodeChange(item)
+		if change.WallMillis > wallMs {
+			firstLate = min(firstLate, change.Time)
+		} else {
+			c.logical = max(c.logical, change.Time)
+		}
+		return err
+	})
+	if err != nil || c.logical < firstLate {
+		return c.cutoff, err
+	}
+
+	// Early and late changes overlap in logical time. The archive has them by key, and they must be judged by time.
+	overlap := spool{bins: make([]bin, overlapBins), limit: spoolBytes}
+	defer overlap.close()
+	period := (c.logical-firstLate)/overlapBins + 1
+	_, err = a.replay(ctx, chain, firstLate-1, func(item command.Item) error {
+		if at := command.LogicalTime(item.N); at <= c.logical {
+			return overlap.add(int((at-firstLate)/period), item)
+		}
+		return nil
+	})
+	for number := 0; number < overlapBins && err == nil; number++ {
+		var changes []statedb.Change
+		err = overlap.read(number, func(item command.Item) error {
+			change, err := statedb.DecodeChange(item)
+			changes = append(changes, change)
+			return err
+		})
+		err = cmp.Or(err, c.judge(changes))
+	}
+	return c.cutoff, err
+}
+
+// A cutter makes a cutoff.
+type cutter struct {
+	cutoff
+	wallMs int64
+	leaps  []keyspace.Span // that have been left out
+	// lateOriginMs is the least origin of the late changes so far. That of any early change after them is less still.
+	lateOriginMs int64
+}
+
+// judge takes all the changes of a period, after those of the periods before.
+func (c *cutter) judge(changes []statedb.Change) error {
+	byWrite := func(a, b statedb.Change) int {
+		return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.WallMillis, b.WallMillis))
+	}
+	slices.SortFunc(changes, byWrite)
+	for len(changes) > 0 {
+		size, leftOut := 0, false
+		for ; size < len(changes) && byWrite(changes[0], changes[size]) == 0; size++ {
+			excluded, err := c.excludes(&changes[size])
+			if err != nil {
+				return err
+			}
+			leftOut = leftOut || excluded
+		}
+		for i := 0; leftOut && i < size; i++ {
+			if err := c.leaveOut(&changes[i]); err != nil {
+				return err
+			}
+		}
+		changes = changes[size:]
+	}
+	return nil
+}
+
+// excludes reports whether a change is late, or rests on an earlier one that has been left out.
+func (c *cutter) excludes(change *statedb.Change) (bool, error) {
+	missesLeap := slices.ContainsFunc(c.leaps, func(s keyspace.Span) bool { return s.Contains(change.Key) })
+	isLate := change.WallMillis > c.wallMs || originOf(change)+sameOriginMs >= c.lateOriginMs
+	if isLate || missesLeap || !c.keeps(change.Key, change.Time) {
+		return true, nil
+	}
+	cart, step, err := lineOf(change)
+	return cart != "" && !c.keeps(cart, step), err
+}
+
+func (c *cutter) leaveOut(change *statedb.Change) error {
+	c.stop(change.Key, change.Time)
+	if change.WallMillis > c.wallMs {
+		c.lateOriginMs = min(c.lateOriginMs, originOf(change))
+	}
+	cart, _, err := lineOf(change)
+	if cart != "" {
+		c.stop(cart, change.Time+1)
+	}
+	span, leapt, malformed := change.Leap()
+	if leapt {
+		c.leaps = append(c.leaps, span)
+	}
+	return cmp.Or(err, malformed)
+}
+
+// lineOf returns the cart whose line a change has written, if any, and the time of the record's step that asked for it.
+func lineOf(change *statedb.Change) (cart string, step command.LogicalTime, err error) {
+	malformed := change.Puts(func(tree statedb.Tree, name, value []byte) {
+		if tree != statedb.Carts || !statedb.IsLineName(name) {
+			return
+		}
+		var line carts.Line
+		_, encoded := statedb.SplitTimestamp(value)
+		line, err = carts.DecodeLine(encoded)
+		_, cart = statedb.SplitName(slices.Clone(name))
+		step = line.Time
+	})
+	return cart, step, cmp.Or(err, malformed)
+}
