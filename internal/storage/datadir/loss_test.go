@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/storage/raftlog"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // The start that finds a loss is cut short before each of its operations on the disk, and the machine loses its mark.
@@ -24,6 +25,14 @@ func TestNoCrashForgetsALoss(t *testing.T) {
 			for _, path := range m.under("/data/log/") {
 				must(t, m.disk.Mount(nil).Remove(path))
 			}
+		},
+		"the oldest segment is deleted, and a later one needs nothing from it": func(m *machine) {
+			must(t, m.start())
+			m.Logs[0] = m.Log.NewRange(9, 1, statedb.InitialApplied, raftlog.Normal)
+			m.acknowledge("of another range")
+			m.stop()
+			m.reboot()
+			must(t, m.disk.Mount(nil).Remove("/data/log/0000000001.log"))
 		},
 		"a running node finds its last batch damaged": func(m *machine) {
 			must(t, m.start())

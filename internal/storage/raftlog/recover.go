@@ -101,6 +101,9 @@ func (rec *recovery) openSegments() error {
 				return err
 			}
 		}
+		if err := s.readBeginning(name); err != nil {
+			return err
+		}
 		n, err := strconv.ParseUint(strings.TrimSuffix(name, ".log"), 10, 32)
 		if isSegment := err == nil && path == s.path(uint32(n)); !isSegment {
 			continue // any other file is somebody else's, and is left alone

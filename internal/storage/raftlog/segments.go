@@ -30,6 +30,7 @@ type segments struct {
 	recycler *sched.Serial
 
 	writing    atomic.Uint32 // the segment that the writer has reached
+	beginning  uint32        // as the folder records it, or zero
 	released   atomic.Uint32 // those before it are no longer needed
 	oneSpare   atomic.Bool   // only one spare is kept
 	noNewSpare atomic.Bool   // and none is made
@@ -161,8 +162,12 @@ func (s *segments) sparePath() string { return s.cfg.FS.PathJoin(s.cfg.Dir, "spa
 // recycle is the recycler's task. It retires released segments, oldest first so that
 // what remains is always a suffix of the log, and keeps a spare ready.
 func (s *segments) recycle() error {
+	released := s.released.Load()
+	if err := s.beginAt(released); err != nil {
+		return err
+	}
 	for {
-		number, seg := s.takeReleased()
+		number, seg := s.takeBefore(released)
 		if seg == nil {
 			break
 		}
@@ -184,10 +189,10 @@ func (s *segments) recycle() error {
 	return s.add(s.next(), s.sparePath())
 }
 
-func (s *segments) takeReleased() (uint32, vfs.File) {
+func (s *segments) takeBefore(released uint32) (uint32, vfs.File) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.first >= s.released.Load() || s.fetches[s.first] > 0 {
+	if s.first >= released || s.fetches[s.first] > 0 {
 		return 0, nil
 	}
 	seg := s.files[0]
