@@ -88,7 +88,7 @@ func restoreAcrossOutages(t *testing.T, random *rand.Rand, splits string, follow
 				r.deliver(source)
 				r.deliver(source)
 				source.line(fmt.Sprintf("STOCK.ADJUST %s%d %c/moved -3 %c/moved 3", stores, turn, stores[0], stores[1]))
-				time.Sleep(10 * time.Millisecond)
+				time.Sleep(time.Duration(turn%8) * 20 * time.Millisecond) // too slow for a range to split by its load
 			}
 		})
 	}
@@ -99,7 +99,7 @@ func restoreAcrossOutages(t *testing.T, random *rand.Rand, splits string, follow
 		time.Sleep(d)
 	}
 	for outage := range 3 {
-		time.Sleep(time.Second)
+		time.Sleep(6 * time.Second) // for the quiet ranges to come to rest, and their logical times to fall behind
 		passTime(time.Second)
 		source.returnUnevenly(random, outage, passTime)
 	}

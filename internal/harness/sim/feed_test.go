@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/core"
 )
@@ -102,4 +104,20 @@ func TestOneFullDiskStopsNoReaderThatKeepsUp(t *testing.T) {
 	if f.finish(); f.counts.Count != 30 {
 		t.Errorf("the reader has had %d events since it last started", f.counts.Count)
 	}
+}
+
+func TestAFloodOfLargeValuesStopsNoReaderThatKeepsUp(t *testing.T) {
+	t.Parallel()
+	w := tunedTestCluster(t, 1, host.DefaultTuning(1, 64<<20))
+	f := followFeed(w.Cluster)
+	first := f.first
+	for i := range 300 {
+		set := command.Command{Op: command.Set, Value: fmt.Sprint(i, strings.Repeat("v", 256<<10))}
+		f.ask(command.Request{Key: "0", Commands: []command.Command{set}})
+	}
+	var lost error
+	if w.Run(5 * time.Second); f.first != first {
+		lost = errors.New("a reader that kept up had to start again")
+	}
+	knownissue.Expect(t, "history-gives-way", lost)
 }
