@@ -81,23 +81,26 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	err := run.Recover()
 	if errors.Is(err, recovery.ErrNotConfirmed) && len(rounds) == 0 {
 		return errors.New("not confirmed, so nothing changed; --yes confirms without asking")
+	} else if errors.Is(err, context.Canceled) && len(rounds) > 0 {
+		return fmt.Errorf("%w. The recovery is not finished until larch recover succeeds", err)
 	} else if err != nil {
 		return err
 	}
-	if err := c.mendAfter(ctx, rounds); err != nil {
+	if err := c.mendAfter(ctx, run.Outcome); err != nil {
 		return err
 	}
 	return c.print(append([]proposalView{}, rounds...), func() { printOutcome(rounds) })
 }
 
-// mendAfter compares the records of carts with their lines, if any round may have lost writes.
-func (c *recoverCmd) mendAfter(ctx context.Context, rounds []proposalView) error {
-	if !slices.ContainsFunc(rounds, func(v proposalView) bool { return v.Action != "excuse" }) {
+// mendAfter compares the records of carts with their lines, if any recovery may have lost writes. That need not be
+// this run's, since an earlier one may have been interrupted before it came here. Sound carts are left alone.
+func (c *recoverCmd) mendAfter(ctx context.Context, outcome recovery.Head) error {
+	if c.Excuse || outcome.Lineage == 0 {
 		return nil
 	}
 	cluster := c.admin()
 	defer cluster.Close()
-	cluster.Pin(rounds[len(rounds)-1].cluster)
+	cluster.Pin(outcome.Cluster)
 	return mendCarts(ctx, cluster, c.commentary())
 }
 
@@ -133,15 +136,14 @@ func (c *recoverCmd) cancel(run *recovery.Run) error {
 
 // proposalView is a recovery.Proposal, for people and for --json.
 type proposalView struct {
-	Action   string            `json:"action"` // excuse, lineage, finish or none
-	Nodes    []keyspace.NodeID `json:"nodes"`  // that are excused, that go on, or that have yet to finish
-	Ranges   int               `json:"ranges"` // whose waits end, or that are kept as they are
-	Cluster  string            `json:"new_cluster,omitempty"`
-	GivenUp  []givenUpView     `json:"given_up,omitempty"`
-	Founded  []foundedView     `json:"founded,omitempty"`
-	Obstacle string            `json:"obstacle,omitempty"`
-
-	cluster uint64 // its id afterwards
+	Action    string            `json:"action"` // excuse, lineage, finish or none
+	Nodes     []keyspace.NodeID `json:"nodes"`  // that are excused, that go on, or that have yet to finish
+	Ranges    int               `json:"ranges"` // whose waits end, or that are kept as they are
+	Cluster   string            `json:"new_cluster,omitempty"`
+	GivenUp   []givenUpView     `json:"given_up,omitempty"`
+	Founded   []foundedView     `json:"founded,omitempty"`
+	Obstacle  string            `json:"obstacle,omitempty"`
+	MayRemain string            `json:"may_remain,omitempty"`
 }
 
 type givenUpView struct {
@@ -161,9 +163,12 @@ type foundedView struct {
 const noLoss, laterWrites, everything = "none", "later writes", "everything"
 
 func viewOf(p *recovery.Proposal) proposalView {
-	v := proposalView{Action: "none", Nodes: []keyspace.NodeID{}, cluster: p.Cluster}
+	v := proposalView{Action: "none", Nodes: []keyspace.NodeID{}}
 	if p.Obstacle != nil {
 		v.Obstacle = p.Obstacle.Error()
+	}
+	if p.MayRemain != nil {
+		v.MayRemain = p.MayRemain.Error()
 	}
 	switch {
 	case len(p.Unfinished) > 0:
@@ -218,6 +223,9 @@ func (v proposalView) print(out io.Writer) {
 			nodes, plural(v.Ranges, "range"))
 	case "lineage":
 		v.printPlan(out)
+	}
+	if v.MayRemain != "" {
+		fmt.Fprintln(out, "Other ranges have no majority yet. The excuse may bring them back; if not, the next round says so.")
 	}
 	if v.Obstacle != "" {
 		fmt.Fprintf(out, "This cannot be mended now: %s.\n", v.Obstacle)
