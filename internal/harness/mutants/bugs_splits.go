@@ -48,7 +48,7 @@ var _ = register([]bug{
 		{"multiraft/replica/leadership.go", "if kind == pb.MsgPreVote {", "if false {"},
 	}},
 	{name: "removal-skips-splits", edits: []edit{
-		{"multiraft/host/lifecycle.go", "r.Retire(0)", "r.Stop()"},
+		{"multiraft/host/departure.go", "r.Retire(0)", "r.Stop()"},
 	}},
 	{name: "orphan-emptied-before-replay", edits: []edit{
 		{"multiraft/host/registry.go", "case ancestor != nil &&", "case false && ancestor != nil &&"},

@@ -209,6 +209,19 @@ func TestAFullFollowerKeepsItsStateWhileNoMajorityWorksWithoutIt(t *testing.T) {
 	}
 }
 
+// The other follower dies just as an offer leaves, which therefore still says that the others have everything.
+func TestAnOfferFromBeforeADeathErasesNothing(t *testing.T) {
+	t.Parallel()
+	w := newSmallDisk(t, false)
+	release := w.dropOffersOf(w.RangeOf("0"))
+	w.fill(40)
+	w.run(3 * time.Second)
+	w.other.Kill()
+	release()
+	w.run(time.Minute)
+	w.requireErasures(0)
+}
+
 func TestASnapshotNeedsOnlyTheRoomThatItTakesOnDisk(t *testing.T) {
 	t.Parallel()
 	w, slowest := newTestCluster(t, 1), time.Duration(0)

@@ -129,15 +129,16 @@ const anyEpoch = 0
 func (g *group) surrender(epoch uint64, done func(*apply.Machine)) {
 	const retryPeriod = 2 * time.Millisecond
 	g.post(func() {
+		isStill := g.isAtRest() || g.phase == dismissed
 		switch arrived := epoch == anyEpoch || g.desc.Load().Epoch == epoch; {
-		case g.isAtRest() && arrived:
+		case isStill && arrived:
 			g.stop(func(r *replica.Replica) { r.Retire(noChild) })
 			g.enter(erasing)
 			g.applier.do(func() error {
 				done(g.applier.takeMachine())
 				return nil
 			})
-		case g.phase == gone || g.isAtRest() && !g.isReplaying():
+		case g.phase == gone || isStill && !g.isReplaying():
 			done(nil)
 		default:
 			g.host.cfg.Runtime.After(retryPeriod, func() { g.surrender(epoch, done) })
@@ -214,13 +215,27 @@ func (g *group) collectIfAbsorbed(proof *keyspace.Descriptor) {
 	}
 	g.post(func() {
 		d := g.desc.Load()
-		if left := g.host.ranges.before(d.Start); left == nil || !left.Precedes(d) {
+		if left := g.host.ranges.before(d.Start); left == nil || !left.Precedes(d) || g.host.appliesNoMore(left.ID) {
 			g.remove()
 		}
 	})
 }
 
-// collectAbsorbed does that for all the groups, by what the directory has. Nobody writes to a range that has ended.
+// appliesNoMore reports whether a range's group has been dismissed. If it is still applying a merge, it can take a
+// dismissed neighbour too.
+func (h *Host) appliesNoMore(id keyspace.RangeID) bool {
+	g := h.ranges.group(id)
+	return g != nil && g.wasDismissed.Load()
+}
+
+// collectRightOf follows a dismissal, for which the next group may have been waiting. So a chain goes all at once.
+func (h *Host) collectRightOf(d *keyspace.Descriptor) {
+	if right := h.ranges.groupAt(d.End); right != nil && !d.IsDirectory() && d.End != "" {
+		right.collectIfAbsorbed(h.cfg.RangeBefore(right.desc.Load()))
+	}
+}
+
+// collectAbsorbed is collectIfAbsorbed for all the groups, by what the directory has. Nobody writes to a range that has ended.
 func (h *Host) collectAbsorbed() {
 	for _, g := range h.ranges.all() {
 		g.collectIfAbsorbed(h.cfg.RangeBefore(g.desc.Load()))

@@ -47,6 +47,8 @@ type group struct {
 
 	durable          atomic.Uint64
 	isStranded       atomic.Bool // mirrors the phase
+	wasDismissed     atomic.Bool // it has been in that phase
+	abstains         atomic.Bool // it confirms no leader's reads; see makeRoomFor
 	share            admission.Share
 	traffic          traffic
 	shedHistoryUntil atomic.Int64 // a local time; see shedHistory
@@ -64,6 +66,7 @@ type group struct {
 	spare         inbox
 	alarmAt       time.Duration
 	verifications map[uint64]*verification
+	departure     departure
 
 	applier applier
 	parking parking

@@ -73,7 +73,7 @@ type Config struct {
 	// Abreast reports whether the node may serve, having listened long enough to know that larch recover did not give
 	// it up while it was away. byItself asks on behalf of a range that has no other voter. It must be cheap.
 	Abreast func(byItself bool) bool
-	// OnRange is told the descriptor of a local replica whenever one opens or changes.
+	// OnRange is told the descriptor of a local replica whenever one opens, changes or is removed.
 	OnRange func(*keyspace.Descriptor)
 	// OnRecords is fed by the local replica of the directory, if there is one,
 	// leader or not. With earlier calls, records holds every change up to version.
@@ -155,6 +155,7 @@ type Host struct {
 	pools  pools
 	wheel  *sched.Wheel
 	ranges *registry
+	route  atomic.Pointer[Route] // nil until SetRoute
 
 	// On a call's way:
 	admission *admission.Controller

@@ -23,6 +23,7 @@ import (
 //	                               gone                     it leaves a tombstone, or an orphan log
 //
 // A running group may also become stranded, from which it goes on to replacing or to erasing.
+// A group that leaves its range is dismissed before it is erasing.
 //
 // A group has a replica only while it is running. In the other phases it redirects calls and drops
 // messages, but it keeps its keys, so nothing else can take them until its erasure is durable.
@@ -33,15 +34,17 @@ const (
 	running                // it has a replica
 	replacing              // its apply half is replacing the state, and will then start it again
 	stranded               // it cannot apply a merge, and awaits a snapshot; see absorb.go
+	dismissed              // it has stopped for good, and keeps its state for now; see departure.go
 	erasing                // its apply half is deleting the state
 	gone
 )
 
 var nextPhases = map[phase][]phase{
-	opening:   {running, erasing},
-	running:   {replacing, stranded, erasing},
-	stranded:  {replacing, erasing},
-	replacing: {running, erasing},
+	opening:   {running, dismissed, erasing},
+	running:   {replacing, stranded, dismissed, erasing},
+	stranded:  {replacing, dismissed, erasing},
+	replacing: {running, dismissed},
+	dismissed: {erasing},
 	erasing:   {gone},
 }
 
@@ -51,6 +54,9 @@ func (g *group) enter(next phase) {
 	}
 	g.phase = next
 	g.isStranded.Store(next == stranded)
+	if next == dismissed {
+		g.wasDismissed.Store(true)
+	}
 }
 
 // A group begins when its state enters the store: at a restart, by a split, or
@@ -121,7 +127,7 @@ func (g *group) start(flushed, fresh bool) {
 	g.post(func() {
 		switch {
 		case g.self <= g.tombstone || start.Range.Removed(g.self):
-			g.erase(true)
+			g.dismiss("")
 		case g.log.Replica != g.self || g.log.Base().Index > start.Applied.Index:
 			h.cfg.Logger.Warn("a replica's state is older than its log; it will need a snapshot", "range", g.id)
 			g.erase(false)
@@ -153,28 +159,14 @@ func (g *group) stop(end func(*replica.Replica)) {
 	}
 }
 
-// remove destroys a replica that has left its range.
-func (g *group) remove() { g.retire("") }
-
-// retire is remove. If there is a reason to, it first keeps a copy of the state.
-func (g *group) retire(reasonToKeep string) {
-	if !g.isAtRest() {
-		return
-	}
-	g.stop(func(r *replica.Replica) { r.Retire(0) })
-	if reasonToKeep != "" {
-		g.applier.view(func(view *statedb.View) { g.keepAside(view, reasonToKeep) })
-	}
-	g.erase(true)
-}
-
-// leave destroys a replica that a later descriptor proves removed.
+// leave dismisses a replica that a later descriptor proves removed.
 //
 // Splits only narrow a range, so a later descriptor normally has a key that ours lacks only after a merge. There is one
 // other cause: this replica was excused beside a disk that had been put back, and the range has forgotten a split that
 // this replica applied. The children of that split must then never serve. They and this replica may hold the last copy
 // of some writes, so their states are kept aside.
 func (g *group) leave(proof *keyspace.Descriptor) {
+	g.host.cfg.OnRange(proof) // so that the probe knows whom to ask
 	keysExplained := g.desc.Load().Covers(proof.Span) || proof.MergedAt > g.desc.Load().Epoch
 	if proof.IsDirectory() || keysExplained || g.desc.Load().Removed(g.self) {
 		g.remove()
@@ -201,6 +193,7 @@ func (g *group) keepAside(view *statedb.View, why string) {
 // is gone for good, a tombstone keeps any old snapshot from bringing it back
 // without its votes; otherwise its log becomes an orphan.
 func (g *group) erase(forGood bool) {
+	g.assertExpendable()
 	g.enter(erasing)
 	h, a := g.host, &g.applier
 	logBase := g.log.Base().Index
@@ -243,7 +236,7 @@ func (g *group) unregister(tombstone keyspace.ReplicaID) {
 }
 
 // Learn tells the host of a descriptor from elsewhere. If that proves the local replica removed, the replica is
-// destroyed.
+// dismissed.
 func (h *Host) Learn(d *keyspace.Descriptor) {
 	g, orphan, _ := h.ranges.lookUp(d.ID)
 	if g != nil && d.Removed(g.self) {

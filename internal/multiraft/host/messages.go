@@ -65,7 +65,7 @@ func (h *Host) receive(from keyspace.NodeID, data []byte) error {
 // Raft sends it again.
 func (h *Host) deliver(m *replica.Message) {
 	g := h.ranges.group(m.Range)
-	if g == nil || g.self != m.To {
+	if g == nil || g.self != m.To || g.wasDismissed.Load() {
 		h.deliverToMissing(m, g)
 		return
 	}

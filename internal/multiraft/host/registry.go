@@ -163,7 +163,7 @@ func (r *registry) checkTerms(b []byte, checks []readindex.TermCheck, vouch func
 			verdict = vouch(c.Credential)
 		}
 		var term uint64
-		if g := r.group(c.Range); g != nil && g.self == c.Replica {
+		if g := r.group(c.Range); g != nil && g.self == c.Replica && !g.abstains.Load() {
 			term = g.term.Load()
 		}
 		switch {
@@ -277,6 +277,10 @@ func (r *registry) reserve(in *incomingSnapshot, fits func() bool) reservation {
 		return tooOld
 	case g != nil && replica > g.self:
 		return supersedes
+	case g != nil && g.departure.recorded.Load():
+		return tooOld
+	case g != nil && g.wasDismissed.Load():
+		return notNow
 	case r.overlaps(in):
 		return overlapping
 	case r.incoming[id] != nil || !fits():

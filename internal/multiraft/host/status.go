@@ -24,6 +24,8 @@ type Status struct {
 	AwaitingSave int64
 	// StaysFrozen says that the range is led here, and has been frozen for longer than a merge or its abort takes.
 	StaysFrozen bool
+	// Dismissed says that the replica has left its range, and is kept until its keys are seen to be served elsewhere.
+	Dismissed bool
 
 	Reads, Writes uint64 // commands served here since the process started
 }
@@ -57,6 +59,9 @@ func (g *group) status() Status {
 	defer g.stepping.Unlock()
 	if g.replica == nil {
 		s.Range, s.Replica = g.desc.Load(), g.self
+		if g.phase == dismissed { // larch recover may choose among such replicas, and must count none as a voter
+			s.Last, s.LastTerm, s.Amnesiac, s.Dismissed = g.log.Last().Index, g.log.Last().Term, true, true
+		}
 		return s
 	}
 	// The step half hears of progress only when it has other reasons to run.

@@ -16,7 +16,8 @@ import (
 // any one other member can restore it, even if the third is lost meanwhile.
 //
 // The state is a copy of acknowledged writes. It is erased only on a leader's word that a majority of the voters,
-// without this replica, have every entry that it stands for.
+// without this replica, have every entry that it stands for. That word may be old, so the range must also serve a read
+// which this replica does not confirm.
 
 // vacancyTime is for how long room is kept for a snapshot that does not come. Its range may have outgrown that room.
 const vacancyTime = time.Minute
@@ -28,6 +29,25 @@ type vacancy struct {
 	id    keyspace.RangeID // zero if there is none
 	bytes int64            // of the snapshot
 	until time.Duration    // or unlimited, while the snapshot is on its way
+	// probing says that some replica is finding out whether it may take the vacancy.
+	probing bool
+}
+
+// beginProbe reports whether the vacancy is free, and no other replica is after it. If so, endProbe must follow.
+func (v *vacancy) beginProbe() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.id != 0 || v.probing {
+		return false
+	}
+	v.probing = true
+	return true
+}
+
+func (v *vacancy) endProbe() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.probing = false
 }
 
 // open makes the vacancy a range's, unless it is another's.
@@ -87,22 +107,38 @@ func fitsOnlyInstead(s datadir.Space, bytes, oldBytes int64) bool {
 func (g *group) makeRoomFor(bytes int64, othersHave uint64) {
 	h := g.host
 	g.post(func() {
-		if !g.isAtRest() {
+		if !g.shouldVacate(bytes, othersHave) || !h.disk.vacancy.beginProbe() {
 			return
 		}
-		// A running replica that is not behind the others has no need of the snapshot. A stranded one has.
-		// Entries beyond the commit index do not matter: the state has none of them, and the log stays.
-		committed := g.log.Commit
-		isSafe := committed < othersHave || g.phase == stranded && committed == othersHave
-		roomMayComeBack := h.snapshots.Receiving() > 0
-		helps := !roomMayComeBack && fitsOnlyInstead(h.disk.get(), bytes, g.applier.packedSize()) || h.cfg.FeignNoRoom
-		if isSafe && helps && h.disk.vacancy.open(g.id, bytes, h.cfg.Runtime.Now()) {
-			h.cfg.Logger.Warn("erasing a replica's old state, to make room for its snapshot", "range", g.id)
-			h.cfg.Observer.Event(observe.ErasedForSnapshot, g.id)
-			g.stop(func(r *replica.Replica) { r.Retire(0) })
-			g.erase(false)
-		}
+		g.abstains.Store(true)
+		d := g.desc.Load()
+		g.probe(d, d.Start, func(_ string, allServed bool) {
+			defer h.disk.vacancy.endProbe()
+			g.abstains.Store(false)
+			isExpendable := allServed && d.Covers(g.desc.Load().Span) && g.shouldVacate(bytes, othersHave)
+			if isExpendable && h.disk.vacancy.open(g.id, bytes, h.cfg.Runtime.Now()) {
+				h.cfg.Logger.Warn("erasing a replica's old state, to make room for its snapshot", "range", g.id)
+				h.cfg.Observer.Event(observe.ErasedForSnapshot, g.id)
+				g.departure.elsewhere = d
+				g.stop(func(r *replica.Replica) { r.Retire(0) })
+				g.erase(false)
+			}
+		})
 	})
+}
+
+// shouldVacate reports whether, by the leader's word, erasing the group's state is safe and helps. It runs in a step.
+func (g *group) shouldVacate(bytes int64, othersHave uint64) bool {
+	if !g.isAtRest() {
+		return false
+	}
+	// A running replica that is not behind the others has no need of the snapshot. A stranded one has.
+	// Entries beyond the commit index do not matter: the state has none of them, and the log stays.
+	h, committed := g.host, g.log.Commit
+	isSafe := committed < othersHave || g.phase == stranded && committed == othersHave
+	roomMayComeBack := h.snapshots.Receiving() > 0
+	helps := !roomMayComeBack && fitsOnlyInstead(h.disk.get(), bytes, g.applier.packedSize()) || h.cfg.FeignNoRoom
+	return isSafe && helps
 }
 
 // feignsNoRoom picks the snapshots that a simulated node refuses for want of room: see Tuning.FeignNoRoom.

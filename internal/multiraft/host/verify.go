@@ -169,8 +169,8 @@ func (g *group) reportMismatch(m keyspace.Member, v *verification, outvoted bool
 	}
 }
 
-// quarantine stops a replica whose state is wrong, keeps a copy for study, and
-// erases it. Its leader then finds it Lost, and has it rebuilt under a new id.
+// quarantine stops a replica whose state is wrong, and dismisses it with a copy for study.
+// Its leader then finds it Lost, and has it rebuilt under a new id.
 func (g *group) quarantine() {
 	if g.phase != running {
 		return
@@ -178,8 +178,5 @@ func (g *group) quarantine() {
 	g.stop((*replica.Replica).Stop)
 	h := g.host
 	h.cfg.Observer.Event(observe.ChecksumMismatch, g.id)
-	g.applier.view(func(view *statedb.View) {
-		g.keepAside(view, "this replica differs from its majority; it has stopped, and will be rebuilt")
-	})
-	g.erase(true)
+	g.dismiss("this replica differs from its majority; it has stopped, and will be rebuilt")
 }

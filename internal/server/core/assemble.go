@@ -58,6 +58,7 @@ func assemble(c *Core) (*Member, error) {
 	}
 	m.warnOfWindow(cfg)
 	m.Router.SetAdmission(m.Host.Admission())
+	m.Host.SetRoute(func(c *command.Call, timeout time.Duration) { m.Router.Start(c, timeout) })
 	m.rebalancer = rebalancer.New(rebalancer.Config{
 		Node: m.Node, Store: m.Store, Runtime: rt, Network: network, Mux: cfg.Mux,
 		Liveness: m.Liveness, Directory: m.Directory, Host: m.Host, Logger: cfg.Logger, Tuning: cfg.Rebalancer,

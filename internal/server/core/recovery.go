@@ -94,7 +94,8 @@ func (m *Member) describe(r *recovery.Report) {
 	for _, s := range m.Host.Replicas() {
 		byItself := s.Range.Voters() == 1
 		unvouched := byItself && m.Directory.Isolated()
-		h := recovery.Holding{Leading: s.Leading && m.Directory.Abreast(byItself), Waiting: len(s.Waiting) > 0 || unvouched}
+		cannotVote := len(s.Waiting) > 0 || unvouched || s.Dismissed
+		h := recovery.Holding{Leading: s.Leading && m.Directory.Abreast(byItself), Waiting: cannotVote}
 		h.Range, h.Latest, h.Replica, h.End = s.Range, s.Range, s.Replica, raftlog.EntryID{Index: s.Last, Term: s.LastTerm}
 		if s.Amnesiac {
 			h.Recovery = raftlog.Amnesiac

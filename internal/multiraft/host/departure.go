@@ -1,0 +1,137 @@
+package host
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// This file decides when a replica's state may be erased. The rule is that its keys must first be seen to be served
+// without it (see probe.go), and assertExpendable checks that at every erasure.
+//
+// A descriptor or a message can prove that a replica has left its range. It cannot prove that the range still exists:
+// all the later members may have been lost since, or put back to backups. So such news only dismisses the replica. It
+// stops for good, and keeps its state and its log, from which larch recover can bring the keys back.
+
+// A dismissed group whose keys are not served asks again, after a pause that doubles between these bounds.
+const firstProbePause, lastProbePause = 100 * time.Millisecond, 3 * time.Second
+
+// departure is a group's way to the erasure of its state. Unless a field says otherwise, stepping guards it.
+type departure struct {
+	// elsewhere has the keys that have been found on other nodes. It is nil until the state may be erased.
+	elsewhere *keyspace.Descriptor
+	// offered describes the latest snapshot that the dismissed state has kept out, or is nil.
+	offered *keyspace.Descriptor
+	// reasonToKeep, unless it is empty, has a copy of the state kept aside.
+	reasonToKeep string
+	// recorded says that the log durably bars the dismissed replica from voting. Any goroutine may read it.
+	recorded atomic.Bool
+}
+
+// remove dismisses a replica that has left its range.
+func (g *group) remove() { g.retire("") }
+
+// retire is remove. If there is a reason to, a copy of the state is kept.
+func (g *group) retire(reasonToKeep string) {
+	if !g.isAtRest() {
+		return
+	}
+	g.stop(func(r *replica.Replica) { r.Retire(0) })
+	g.dismiss(reasonToKeep)
+}
+
+// dismiss has a stopped group erased, once its keys are served elsewhere.
+func (g *group) dismiss(reasonToKeep string) {
+	g.enter(dismissed)
+	g.departure.reasonToKeep = reasonToKeep
+	g.applier.do(func() error { // behind the last splits and merges, which decide what keys the state has
+		g.host.flusher.shortly(func() { g.post(g.recordDismissal) })
+		g.post(func() {
+			g.unpark()
+			g.host.collectRightOf(g.desc.Load())
+			g.awaitServed(g.desc.Load().Start, firstProbePause)
+		})
+		return nil
+	})
+}
+
+// recordDismissal makes a dismissed replica amnesiac, so that it can never vote on what it remembers. A restart would
+// bring it back, though other members may by then have been told that it is lost, and have ceased to wait for it.
+//
+// The state must have been flushed. Or a restart would replay its splits, and their children would inherit the doubt.
+func (g *group) recordDismissal() {
+	if g.phase == dismissed {
+		g.log.Recovery = raftlog.Amnesiac
+		g.log.Append(nil, onceSynced(func() { g.departure.recorded.Store(true) }))
+	}
+}
+
+// awaitServed erases a dismissed group once its keys, from one on, are served. Those before it have been seen to be.
+//
+// A range may be unable to serve until this very node has taken its snapshot, for which the dismissed state must make
+// way. A running replica has then just offered a later state of those keys. That stands in for their being served,
+// and a copy of ours is kept aside.
+func (g *group) awaitServed(from string, pause time.Duration) {
+	if g.phase != dismissed {
+		return // a neighbour has absorbed it
+	}
+	h, d, state := g.host, g.desc.Load(), &g.departure
+	g.probe(d, from, func(unserved string, allServed bool) {
+		offer := state.offered
+		isOffered := !allServed && offer != nil && (d.IsDirectory() || offer.Contains(unserved))
+		if isOffered && state.reasonToKeep == "" {
+			state.reasonToKeep = "a removed replica makes way for a later state of its keys, which are not served"
+		}
+		state.offered = nil // an offer counts only while it is being repeated
+		switch {
+		case g.phase != dismissed:
+		case allServed, isOffered && (d.IsDirectory() || offer.Covers(keyspace.Span{Start: unserved, End: d.End})):
+			g.eraseDismissed(d)
+		case isOffered:
+			g.awaitServed(offer.End, pause)
+		default:
+			if pause < lastProbePause && 2*pause >= lastProbePause {
+				h.cfg.Logger.Warn("keeping a removed replica, since no other node serves its keys", "range", d)
+			}
+			h.cfg.Runtime.After(pause, func() {
+				g.post(func() { g.awaitServed(d.Start, min(2*pause, lastProbePause)) })
+			})
+		}
+	})
+}
+
+// noteOffer tells a group that its state has kept out a snapshot. Any goroutine may call it.
+func (g *group) noteOffer(offer *keyspace.Descriptor) {
+	g.post(func() {
+		if g.phase == dismissed && offer.Epoch >= g.desc.Load().Epoch {
+			g.departure.offered = offer
+		}
+	})
+}
+
+func (g *group) eraseDismissed(elsewhere *keyspace.Descriptor) {
+	g.departure.elsewhere = elsewhere
+	if why := g.departure.reasonToKeep; why != "" {
+		g.applier.view(func(view *statedb.View) { g.keepAside(view, why) })
+	}
+	g.erase(true)
+}
+
+// assertExpendable stops the node rather than let it erase what may be the last copy of some keys.
+//
+// Only a group that has never started needs no probe. Its state is one that was erased before, under this same rule,
+// and that the replay of a split has brought back.
+func (g *group) assertExpendable() {
+	d, elsewhere := g.desc.Load(), g.departure.elsewhere
+	if g.phase == opening {
+		return
+	}
+	if elsewhere == nil || g.phase == dismissed && elsewhere.Span != d.Span {
+		panic(fmt.Sprintf("%v: cannot be erased in phase %d; what is served elsewhere is %v", d, g.phase, elsewhere))
+	}
+}
