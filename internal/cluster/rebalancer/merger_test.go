@@ -43,8 +43,9 @@ func TestMovingSalesLeaveNoRangesBehind(t *testing.T) {
 			t.Errorf("%v's directory has %d ranges of %d", m, known, len(f.Ranges())-1)
 		}
 	}
-	if stored := f.storedRangeRecords(); stored != len(f.Ranges()) {
-		t.Errorf("the directory range has the records of %d ranges, and there are %d", stored, len(f.Ranges()))
+	present := len(f.Ranges()) // before the records are read, which lets time pass
+	if stored := f.storedRangeRecords(); stored != present {
+		t.Errorf("the directory range has the records of %d ranges, and there are %d", stored, present)
 	}
 }
 
