@@ -19,14 +19,25 @@ func (d *Directory) CatchUp(done func(error)) { d.catchUp(settingsName, done) }
 
 // catchUp also takes one record from the directory itself. Gossip leaves out those that its source has unversioned, or that have changed again.
 func (d *Directory) catchUp(name string, done func(error)) {
+	d.lookUp(name, func(version uint64, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		d.awaitVersion(version, d.cfg.Runtime.Now()+catchUpTimeout, done)
+	})
+}
+
+// lookUp reads one record from the directory range into the cache, and passes done the directory's version.
+func (d *Directory) lookUp(name string, done func(version uint64, err error)) {
 	call := &command.Call{Request: command.Request{Key: name, Commands: []command.Command{{Op: command.Lookup}}}}
 	call.Caller = command.CallerFunc(func(c *command.Call) {
 		if c.Status != command.Done {
-			done(fmt.Errorf("%w (%v)", ErrUnavailable, c.Status))
+			done(0, fmt.Errorf("%w (%v)", ErrUnavailable, c.Status))
 			return
 		}
 		d.learnLookedUp(c)
-		d.awaitVersion(uint64(c.Results[0].Held), d.cfg.Runtime.Now()+catchUpTimeout, done)
+		done(uint64(c.Results[0].Held), nil)
 	})
 	d.writer.router.Submit([]*command.Call{call})
 }

@@ -2,6 +2,7 @@ package rebalancer
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ const (
 	// restTime is how long a range is left alone after a transfer, or a move that came to nothing.
 	restTime = time.Second
 )
+
+var errSpared = errors.New("the node is to have no replicas")
 
 // mover takes ranges to other copysets and other leaders, a step at a time.
 type mover struct {
@@ -259,9 +262,12 @@ func (v *mover) inherit(id keyspace.RangeID, deadline time.Duration) {
 
 func (v *mover) change(m *move, c keyspace.Change) {
 	m.changing = true
-	v.cfg.Host.Change(m.ledRange.ID, m.ledRange.Epoch, c, func(err error) {
+	v.propose(m.ledRange.Descriptor, c, func(err error) {
 		v.post(func() {
 			m.changing = false
+			if errors.Is(err, errSpared) && m.ledRange.move == m {
+				v.abandon(m)
+			}
 			if err == nil { // otherwise the next poll sees how things stand
 				m.stepped = v.now()
 				if c.Step == keyspace.AddLearner {
@@ -270,6 +276,31 @@ func (v *mover) change(m *move, c keyspace.Change) {
 				v.advance(m)
 			}
 		})
+	})
+}
+
+// propose changes a range's members. If that makes any learner a voter, its node must not have been drained.
+func (v *mover) propose(d *keyspace.Descriptor, c keyspace.Change, done func(error)) {
+	var promoted []keyspace.NodeID
+	for _, m := range d.Members {
+		if m.Learner && slices.Contains(c.Voters, m.Node) {
+			promoted = append(promoted, m.Node)
+		}
+	}
+	if len(promoted) == 0 {
+		v.cfg.Host.Change(d.ID, d.Epoch, c, done)
+		return
+	}
+	isSpared := func(node keyspace.NodeID) bool { return placement.Spares(v.cfg.Directory.Fleet(), node) }
+	v.cfg.Directory.AnnouncePromotion(d, promoted, func(err error) {
+		switch {
+		case err != nil:
+			done(err)
+		case slices.ContainsFunc(promoted, isSpared):
+			done(errSpared)
+		default:
+			v.cfg.Host.Change(d.ID, d.Epoch, c, done)
+		}
 	})
 }
 

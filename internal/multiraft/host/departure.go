@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidwall/btree"
+
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/storage/raftlog"
@@ -25,8 +27,8 @@ const firstProbePause, lastProbePause = 100 * time.Millisecond, 3 * time.Second
 type departure struct {
 	// elsewhere has the keys that have been found on other nodes. It is nil until the state may be erased.
 	elsewhere *keyspace.Descriptor
-	// offered describes the latest snapshot that the dismissed state has kept out, or is nil.
-	offered *keyspace.Descriptor
+	// offers are the snapshots that the dismissed state has kept out since its last probe failed, by their first keys.
+	offers btree.Map[string, *keyspace.Descriptor]
 	// reasonToKeep, unless it is empty, has a copy of the state kept aside.
 	reasonToKeep string
 	// recorded says that the log durably bars the dismissed replica from voting. Any goroutine may read it.
@@ -82,18 +84,17 @@ func (g *group) awaitServed(from string, pause time.Duration) {
 	}
 	h, d, state := g.host, g.desc.Load(), &g.departure
 	g.probe(d, from, func(unserved string, allServed bool) {
-		offer := state.offered
-		isOffered := !allServed && offer != nil && (d.IsDirectory() || offer.Contains(unserved))
-		if isOffered && state.reasonToKeep == "" {
+		next, allOffered := state.pastOffers(d, unserved)
+		if !allServed && (allOffered || next != unserved) && state.reasonToKeep == "" {
 			state.reasonToKeep = "a removed replica makes way for a later state of its keys, which are not served"
 		}
-		state.offered = nil // an offer counts only while it is being repeated
+		state.offers.Clear() // an offer counts only while it is being repeated
 		switch {
 		case g.phase != dismissed:
-		case allServed, isOffered && (d.IsDirectory() || offer.Covers(keyspace.Span{Start: unserved, End: d.End})):
+		case allServed, allOffered:
 			g.eraseDismissed(d)
-		case isOffered:
-			g.awaitServed(offer.End, pause)
+		case next != unserved:
+			g.awaitServed(next, pause)
 		default:
 			if pause < lastProbePause && 2*pause >= lastProbePause {
 				h.cfg.Logger.Warn("keeping a removed replica, since no other node serves its keys", "range", d)
@@ -105,11 +106,22 @@ func (g *group) awaitServed(from string, pause time.Duration) {
 	})
 }
 
+// pastOffers returns the first of d's keys, from one on, that has not been offered, unless all have been.
+func (s *departure) pastOffers(d *keyspace.Descriptor, key string) (_ string, allOffered bool) {
+	s.offers.Scan(func(_ string, offer *keyspace.Descriptor) bool {
+		if offer.Contains(key) {
+			key, allOffered = offer.End, offer.Covers(keyspace.Span{Start: key, End: d.End})
+		}
+		return !allOffered
+	})
+	return key, allOffered
+}
+
 // noteOffer tells a group that its state has kept out a snapshot. Any goroutine may call it.
 func (g *group) noteOffer(offer *keyspace.Descriptor) {
 	g.post(func() {
 		if g.phase == dismissed && offer.Epoch >= g.desc.Load().Epoch {
-			g.departure.offered = offer
+			g.departure.offers.Set(offer.Start, offer)
 		}
 	})
 }

@@ -162,6 +162,11 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 	if err != nil {
 		return nil, err
 	}
+	if request.CaughtUp {
+		if err := await(ctx, m.Directory.CatchUp); err != nil {
+			return nil, err
+		}
+	}
 	fleet := m.Directory.Fleet()
 	reply := &adminpb.DirectoryReply{Cluster: m.Cluster, Replicas: uint32(fleet.Replicas), IdWindowNs: int64(m.Ticks.Reading().Window)}
 	reply.Node, reply.Version = uint32(m.Node), m.Directory.Version()

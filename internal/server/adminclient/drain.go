@@ -50,7 +50,10 @@ func (c *Client) awaitDrained(ctx context.Context, node keyspace.NodeID, report 
 	total, least := 0, math.MaxInt
 	for deadline := time.Now().Add(c.ProgressTimeout); ; {
 		look, cancel := context.WithTimeout(ctx, max(time.Until(deadline), seedTimeout))
-		p, err := c.drainProgress(look, node)
+		p, err := c.drainProgress(look, node, false)
+		if err == nil && p.Left == 0 { // a copy that is behind may lack a learner that is about to be promoted
+			p, err = c.drainProgress(look, node, true)
+		}
 		cancel()
 		if err != nil {
 			return fmt.Errorf("n%d goes on draining: %w", node, err)
@@ -75,12 +78,13 @@ func (c *Client) awaitDrained(ctx context.Context, node keyspace.NodeID, report 
 	}
 }
 
-func (c *Client) drainProgress(ctx context.Context, node keyspace.NodeID) (DrainProgress, error) {
+func (c *Client) drainProgress(ctx context.Context, node keyspace.NodeID, caughtUp bool) (DrainProgress, error) {
 	p := DrainProgress{Node: node}
 	r, err := c.fetchRoster(ctx, rosterTimeout)
 	if err != nil {
 		return p, err
 	}
+	r.caughtUp = caughtUp
 	published, err := r.published(ctx, nil)
 	if err != nil {
 		return p, err

@@ -31,6 +31,8 @@ type roster struct {
 	present map[uint32]*adminpb.Summary
 	absent  map[uint32]error
 	ahead   uint32 // the node whose copy of the directory this is, if not a seed's
+	// caughtUp makes published a linearizable read, which needs the directory's majority.
+	caughtUp bool
 }
 
 // fetchRoster begins with the first seed to answer. That may be cut off or behind, so it goes by whichever of its nodes knows most.
@@ -162,7 +164,7 @@ func inParallel[V any](byNode map[uint32]V, f func(node uint32, v V)) {
 
 // published returns the ranges in the directory, but for some.
 func (r *roster) published(ctx context.Context, except []uint64) ([]*adminpb.Range, error) {
-	request := &adminpb.DirectoryRequest{WithRanges: true, Except: except}
+	request := &adminpb.DirectoryRequest{WithRanges: true, Except: except, CaughtUp: r.caughtUp}
 	if r.present[r.ahead] != nil {
 		if dir, err := ask(ctx, r, r.ahead, callTimeout, adminpb.AdminClient.Directory, request); err == nil {
 			return dir.Ranges, nil

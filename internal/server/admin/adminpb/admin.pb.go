@@ -998,7 +998,8 @@ func (x *Welcome) GetOutrun() bool {
 type DirectoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WithRanges    bool                   `protobuf:"varint,1,opt,name=with_ranges,json=withRanges,proto3" json:"with_ranges,omitempty"`
-	Except        []uint64               `protobuf:"varint,2,rep,packed,name=except,proto3" json:"except,omitempty"` // ranges to leave out
+	Except        []uint64               `protobuf:"varint,2,rep,packed,name=except,proto3" json:"except,omitempty"`              // ranges to leave out
+	CaughtUp      bool                   `protobuf:"varint,9,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"` // the reply must have every change that was made before the request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,6 +1046,13 @@ func (x *DirectoryRequest) GetExcept() []uint64 {
 		return x.Except
 	}
 	return nil
+}
+
+func (x *DirectoryRequest) GetCaughtUp() bool {
+	if x != nil {
+		return x.CaughtUp
+	}
+	return false
 }
 
 type DirectoryReply struct {
@@ -3545,11 +3553,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x04addr\x18\x06 \x01(\tR\x04addr\x12\x18\n" +
 	"\arefusal\x18\a \x01(\tR\arefusal\x12\x18\n" +
 	"\areplace\x18\b \x01(\bR\areplace\x12\x16\n" +
-	"\x06outrun\x18\t \x01(\bR\x06outrun\"K\n" +
+	"\x06outrun\x18\t \x01(\bR\x06outrun\"h\n" +
 	"\x10DirectoryRequest\x12\x1f\n" +
 	"\vwith_ranges\x18\x01 \x01(\bR\n" +
 	"withRanges\x12\x16\n" +
-	"\x06except\x18\x02 \x03(\x04R\x06except\"\x9c\x02\n" +
+	"\x06except\x18\x02 \x03(\x04R\x06except\x12\x1b\n" +
+	"\tcaught_up\x18\t \x01(\bR\bcaughtUp\"\x9c\x02\n" +
 	"\x0eDirectoryReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12*\n" +
