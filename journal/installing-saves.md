@@ -1,5 +1,7 @@
 # Busy followers install their leader's saves
 
+> Followers [now execute every entry](bug-damaged-leader-row-spreads.md), and only compare the saves.
+
 **Problem.** Each of three replicas looked up the row and the id, ran the rules, filled memtables, recorded history, sorted and packed.
 In the shop at 80,000 commands a second, on nodes of two cores, followers' applying took 2.71 of a node's 12.0 CPU-seconds, and leaders' 1.61.
 

@@ -36,7 +36,7 @@ func eventMetric(event string) string { return `larch_events_total{event="` + ev
 func (n *Node) events(name string) int { return int(n.metrics()[eventMetric(name)]) }
 
 var reportedEvents = []string{
-	"save-installed", "save-audited", "save-late", "save-disputed", "merge-committed", "range-thawed",
+	"save-audited", "save-late", "save-disputed", "merge-committed", "range-thawed",
 }
 
 // reportPaths reads a node's metrics until the load ends, and then says how much it used the paths for busy nodes.

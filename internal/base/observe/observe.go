@@ -43,12 +43,9 @@ const (
 
 // What a follower does with its leader's saves.
 const (
-	SaveInstalled Event = "save-installed"
-	SaveAudited   Event = "save-audited"  // it has executed the entries instead, and is about to compare
-	SaveLate      Event = "save-late"     // it has given up waiting for one
-	SaveDisputed  Event = "save-disputed" // it differs from its leader
-	// SaveMisinstalled comes only in tests that check every save: this one is not what its entries would have made.
-	SaveMisinstalled Event = "save-misinstalled"
+	SaveAudited  Event = "save-audited"  // it has executed the entries of one, and is about to compare
+	SaveLate     Event = "save-late"     // it has given up waiting for one
+	SaveDisputed Event = "save-disputed" // it differs from its leader
 )
 
 // CartStepTooOld says that a line would not take a write of a cart's step, which is therefore repeated at a later time.

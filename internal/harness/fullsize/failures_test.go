@@ -18,7 +18,7 @@ func TestASnapshotReachesAFollowerWithQueuedEntries(t *testing.T) {
 	c := start(t, "follower-patience=2s", "flush-period=2s")
 	l := c.load(numbered(writers), writers)
 	l.advance(100)
-	c.awaitInstalling(c.Nodes()...)
+	c.awaitComparing(c.Nodes()...)
 
 	// The leader's log ends in the term that the range is about to leave.
 	var before adminclient.Range
@@ -56,7 +56,7 @@ func TestASnapshotReachesAFollowerWithQueuedEntries(t *testing.T) {
 	// With another node gone, nothing commits unless the follower takes the leader's appends.
 	c.must(c.admin.AwaitHealthy(c.bounded()))
 	t.Logf("it was current %v after its apply worker went on", time.Since(released).Round(time.Millisecond))
-	c.awaitInstalling(laggard)
+	c.awaitComparing(laggard)
 	other.Kill()
 	l.advance(100)
 	c.must(other.Start(c.bounded()))
@@ -80,7 +80,7 @@ func TestPurgesAndAppendsShareASlowDisk(t *testing.T) {
 	}
 	l := c.load(keys, replicas) // one writer a range, so one entry an add
 
-	c.awaitInstalling(c.Nodes()...)
+	c.awaitComparing(c.Nodes()...)
 	heard := 0
 	for round, trimmed := 0, false; !trimmed; round++ {
 		l.advance(trimEntries / 10)
@@ -156,7 +156,7 @@ func TestASplitIsPausedOrKilledAtEachStep(t *testing.T) {
 		splits := c.set(laggard, observe.SplitPublished, when{Range: parent})
 		paused := c.set(laggard, step, when{Range: parent, Stall: true})
 
-		c.awaitInstalling(c.Nodes()...)
+		c.awaitComparing(c.Nodes()...)
 		laggard.Pause()
 		l.advance(100)
 		c.must(c.admin.Split(c.bounded(), keys[i+2:i+3]))
@@ -188,7 +188,7 @@ func TestThousandsOfSplitsUnderLoadWithCrashes(t *testing.T) {
 	dice.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 	l := c.load(keys, writers)
 	l.advance(1)
-	c.awaitInstalling(c.Nodes()...)
+	c.awaitComparing(c.Nodes()...)
 	for batch := range slices.Chunk(keys, splitsPerCrash) {
 		victim := c.Node(dice.IntN(3))
 		paused := c.set(victim, splitSteps[dice.IntN(len(splitSteps))], when{Skip: dice.IntN(splitsPerCrash / 2), Stall: true})

@@ -39,8 +39,8 @@ type cluster struct {
 func start(t *testing.T, tuning ...string) *cluster {
 	t.Parallel()
 	flags := []string{"--id-window=2h", "--replace-after=2h", "--split-size=100GiB", "--tune=still=true", "--tune=split-rate=0"}
-	// At a shop's peak followers install their leaders' saves, so here they do however light the load is.
-	for _, setting := range append([]string{"install-node-rate=0", "install-range-rate=0"}, tuning...) {
+	// At a shop's peak followers compare their leaders' saves, so here they do however light the load is.
+	for _, setting := range append([]string{"compare-node-rate=0", "compare-range-rate=0"}, tuning...) {
 		flags = append(flags, "--tune="+setting)
 	}
 	c := &cluster{t: t}
@@ -106,15 +106,15 @@ func (c *cluster) converge(starts []string) {
 	}
 }
 
-// awaitInstalling waits until a node installs a save, so that what comes next meets followers that hold their entries.
-func (c *cluster) awaitInstalling(nodes ...*devcluster.Node) {
+// awaitComparing waits until a node compares a save, so that what comes next meets followers that hold their entries.
+func (c *cluster) awaitComparing(nodes ...*devcluster.Node) {
 	c.t.Helper()
-	var installs []failpoint
+	var compares []failpoint
 	for _, n := range nodes {
-		installs = append(installs, c.set(n, observe.SaveInstalled, when{}))
+		compares = append(compares, c.set(n, observe.SaveAudited, when{}))
 	}
-	c.await("a follower installs a save", func() bool {
-		return slices.ContainsFunc(installs, func(p failpoint) bool { return p.hits() > 0 })
+	c.await("a follower compares a save", func() bool {
+		return slices.ContainsFunc(compares, func(p failpoint) bool { return p.hits() > 0 })
 	})
 }
 

@@ -6,16 +6,16 @@ var _ = register([]bug{
 		{"multiraft/host/priority.go", "if a.leads() && a.waitsLow", "if false && a.waitsLow"},
 	}},
 	{name: "queued-save-counts-as-late", unit: "harness/sim", edits: []edit{
-		{"multiraft/host/install.go", "in.heardAllBefore >= lateAt", "h.cfg.Runtime.Now() >= lateAt"},
+		{"multiraft/host/compare.go", "in.heardAllBefore >= lateAt", "h.cfg.Runtime.Now() >= lateAt"},
 	}},
 	{name: "new-leader-is-not-asked-for-saves", unit: "harness/sim", edits: []edit{
-		{"multiraft/host/install.go", "a.wasBusy() && g.follows()", "a.wasBusy() && false"},
+		{"multiraft/host/compare.go", "a.wasBusy() && g.follows()", "a.wasBusy() && false"},
 	}},
 	{name: "transfer-ships-no-save", unit: "harness/sim", edits: []edit{
 		{"multiraft/replica/transfer.go", "l.r.host.Transferring()", ""},
 	}},
 	{name: "follower-executes-at-a-new-term", unit: "harness/sim", edits: []edit{
-		{"multiraft/host/install.go", "successorMayShip := ", "successorMayShip := false && "},
+		{"multiraft/host/compare.go", "successorMayShip := ", "successorMayShip := false && "},
 	}},
 	{name: "cold-node-takes-leaderships", unit: "cluster/rebalancer", edits: []edit{
 		{"cluster/rebalancer/transferee.go", "answer.kind = preparing", ""},

@@ -30,7 +30,7 @@ var RareEvents = []observe.Event{
 	ReplicasChanged,
 	observe.RunCut, observe.FileRewritten, observe.CartStepTooOld, cluster.MarkReclaimed, cluster.MarkForfeited,
 	observe.RangeUpgraded, cluster.BuildRefused,
-	observe.SaveInstalled, observe.SaveAudited, observe.SaveLate,
+	observe.SaveAudited, observe.SaveLate,
 	observe.Scouted, observe.SaveSealed,
 	observe.MergeCommitted, observe.RangeThawed, observe.HoldsPostponed, observe.SnapshotSubsumed,
 	observe.ErasedForSnapshot, observe.MissedEntriesTaken,

@@ -74,11 +74,11 @@ func (p *plan) cutRuns(seed uint64) {
 // evicting. Like cutRuns, it draws nothing.
 func (p *plan) sizePools(seed uint64) { p.PoolBytes = []int64{0, 16 << 10, 128 << 10}[seed%3] }
 
-// shipSaves has the followers of three seeds in four install their leaders' saves, however few the writes.
+// shipSaves has the followers of three seeds in four compare their leaders' saves, however few the writes.
 // In the others they seldom have enough, and execute their logs. Like cutRuns, it draws nothing.
 func (p *plan) shipSaves(seed uint64) {
 	if seed%4 != 1 {
-		p.Host.InstallRangeRate, p.Host.InstallNodeRate, p.Host.AuditOneIn = 0, 0, 8
+		p.Host.CompareRangeRate, p.Host.CompareNodeRate = 0, 0
 	}
 }
 

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -15,7 +14,7 @@ import (
 
 // These tests are of how soon a busy range is back to its steady state, after an election or a follower's delay.
 
-// busyRange is a cluster in which the range of key "0" gets a write every 5 ms, and its followers install saves.
+// busyRange is a cluster in which the range of key "0" gets a write every 5 ms, and its followers compare saves.
 type busyRange struct {
 	*testCluster
 	leader    *cluster.Machine
@@ -26,7 +25,7 @@ type busyRange struct {
 func newBusyRange(t *testing.T) *busyRange {
 	t.Parallel()
 	tuning := host.DefaultTuning(1, 64<<20)
-	tuning.InstallNodeRate, tuning.AuditOneIn = 0, math.MaxInt32
+	tuning.CompareNodeRate = 0
 	b := &busyRange{testCluster: tunedTestCluster(t, 1, tuning)}
 	b.leader, _ = b.Leader(b.RangeOf("0").ID)
 	b.followers = slices.DeleteFunc(slices.Clone(b.Machines), func(m *cluster.Machine) bool { return m == b.leader })
@@ -69,7 +68,7 @@ func TestAnElectedReplicaDoesNotWaitInTheFollowersQueue(t *testing.T) {
 	}
 }
 
-func TestAFollowerThatWasBehindGoesOnInstallingSaves(t *testing.T) {
+func TestAFollowerThatWasBehindGoesOnComparingSaves(t *testing.T) {
 	b := newBusyRange(t)
 	undo := starveFollowers(b.followers[0])
 	b.Run(3200 * time.Millisecond) // longer than a save may take to come
@@ -92,42 +91,42 @@ func TestFollowersAwaitANewLeadersSavesAtOnce(t *testing.T) {
 	}
 }
 
-// installsDuring reports, for each machine, whether it installs a save within a time after an action.
-func (b *busyRange) installsDuring(d time.Duration, action func()) map[*cluster.Machine]bool {
+// comparesDuring reports, for each machine, whether it compares a save within a time after an action.
+func (b *busyRange) comparesDuring(d time.Duration, action func()) map[*cluster.Machine]bool {
 	for _, m := range b.Machines {
 		clear(m.Events)
 	}
 	action()
 	b.Run(d)
-	installed := map[*cluster.Machine]bool{}
+	compared := map[*cluster.Machine]bool{}
 	for _, m := range b.Machines {
-		installed[m] = m.Events[observe.SaveInstalled] > 0
+		compared[m] = m.Events[observe.SaveAudited] > 0
 	}
-	return installed
+	return compared
 }
 
-func TestATransfereeInstallsWhatItWasHolding(t *testing.T) {
+func TestATransfereeComparesWhatItWasHolding(t *testing.T) {
 	b := newBusyRange(t)
 	from, to, id := b.leader, b.followers[0], b.RangeOf("0").ID
 	for range 5 { // since a periodic save may happen to come in time
-		installed := b.installsDuring(100*time.Millisecond, func() {
+		compared := b.comparesDuring(100*time.Millisecond, func() {
 			from.Do(func(m *core.Member) { m.Host.Transfer(id, to.ID) })
 		})
-		if leader, _ := b.Leader(id); leader != to || !installed[to] || !installed[b.followers[1]] {
-			t.Fatalf("after a transfer to %v, %v leads, and these have installed a save: %v", to, leader, installed)
+		if leader, _ := b.Leader(id); leader != to || !compared[to] || !compared[b.followers[1]] {
+			t.Fatalf("after a transfer to %v, %v leads, and these have compared a save: %v", to, leader, compared)
 		}
 		b.Run(2300 * time.Millisecond)
 		from, to = to, from
 	}
 }
 
-func TestAFollowerInstallsTheFirstSaveOfADeadLeadersSuccessor(t *testing.T) {
+func TestAFollowerComparesTheFirstSaveOfADeadLeadersSuccessor(t *testing.T) {
 	b := newBusyRange(t)
-	installed := b.installsDuring(700*time.Millisecond, b.leader.Kill) // too short for a second save
+	compared := b.comparesDuring(700*time.Millisecond, b.leader.Kill) // too short for a second save
 	successor, _ := b.Leader(b.RangeOf("0").ID)
 	for _, m := range b.followers {
-		if m != successor && !installed[m] {
-			t.Errorf("%v has executed the entries that it was holding", m)
+		if m != successor && !compared[m] {
+			t.Errorf("%v has compared no save", m)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math"
 	"testing"
 	"time"
 
@@ -17,14 +16,14 @@ import (
 
 var talliedKeys = []string{"0/a", "0/m", "0/z"}
 
-// Followers install every save, while terms change within moments of splits, merges, changes of members, restarts and
-// stalls. The cluster compares each install with its entries, and at the end each delivery must have counted once.
-func TestSavesAreInstalledRightlyAcrossTerms(t *testing.T) {
+// Followers compare every save, while terms change within moments of splits, merges, changes of members, restarts and
+// stalls. The cluster compares each compare with its entries, and at the end each delivery must have counted once.
+func TestSavesAreComparedRightlyAcrossTerms(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			tuning := host.DefaultTuning(1, 64<<20)
-			tuning.InstallNodeRate, tuning.InstallRangeRate, tuning.AuditOneIn = 0, 0, math.MaxInt32
+			tuning.CompareNodeRate, tuning.CompareRangeRate = 0, 0
 			tuning.TrimEntries, tuning.FlushPeriod, tuning.FollowerPatience = 10, time.Second/2, time.Second/2
 			w := sizedTestCluster(t, seed, tuning, 4, 3)
 			stop := w.deliverSteadily()
@@ -42,12 +41,12 @@ func TestSavesAreInstalledRightlyAcrossTerms(t *testing.T) {
 			w.Run(5 * time.Second) // for the last fault to end
 			w.Settle(w.Now()+recoveryLimit, w.Lagging)
 			w.VerifyAll(w.Now() + recoveryLimit)
-			installed := 0
+			compared := 0
 			for _, m := range w.Machines {
-				installed += m.Events[observe.SaveInstalled]
+				compared += m.Events[observe.SaveAudited]
 			}
-			if installed < 30 {
-				t.Errorf("only %d saves were installed", installed)
+			if compared < 30 {
+				t.Errorf("only %d saves were compared", compared)
 			}
 		})
 	}

@@ -34,7 +34,7 @@ type applier struct {
 	firstJob    *job           // where it was queued; only for prefetching
 	worker      *applyWorker   // nil between runs
 	shipping    shipping
-	installer   installer
+	comparer    comparer
 	carts       cartDuty
 	absorption  absorption
 	read        []readindex.Read
@@ -283,7 +283,7 @@ func (a *applier) ring(which alarm) error {
 	case saveWritten:
 		return a.machine.EndWrittenSave()
 	case lateSaveAlarm:
-		a.installer.heardAllBefore, a.installer.alarmAt = a.installer.alarmAt, 0
+		a.comparer.heardAllBefore, a.comparer.alarmAt = a.comparer.alarmAt, 0
 	case transferAlarm:
 		return a.shipNow()
 	case leaderAlarm:

@@ -168,7 +168,7 @@ func (a *applier) isFull() bool {
 // tidy sets an alarm if the machine has gathered anything, and has the next flush report what has been saved.
 func (a *applier) tidy() {
 	g, h, m := a.group, a.group.host, a.machine
-	a.unsaved.Store(int64(m.UnsavedBytes()) + a.installer.heldWeight)
+	a.unsaved.Store(int64(m.UnsavedBytes()) + a.comparer.heldWeight)
 	if saved := m.Saved(); saved > a.announced {
 		a.announced = saved
 		h.flusher.eventually(func() { g.durable.Store(saved) })

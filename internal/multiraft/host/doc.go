@@ -29,7 +29,7 @@
 //	messages       messages, backpressure; catchup, for followers that are behind
 //	the step half  group, lifecycle; leading, following and fastpath, for rounds
 //	the applier    applier*, applyworker, answers, priority, carts; pipeline, for a hot key
-//	saves          ship on the leader, and install on its followers
+//	saves          ship on the leader, and compare on its followers
 //	snapshots      snapshots; vacancy, for one that fits only in place of the old state
 //	merges         merge on the leader, and absorb on every replica; mergemessages, parking
 //	operations     admin, for splits and changes of members; verify, upgrade, excuses; image, for backups

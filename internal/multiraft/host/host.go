@@ -105,10 +105,9 @@ type Tuning struct {
 	// for the simulator, whose ranges are too small to need that: see journal/headroom.md.
 	FeignNoRoom bool
 
-	// A follower installs its leader's saves while its range has InstallRangeRate writes a second, and all its node's
-	// followers together have InstallNodeRate. It still executes the entries of one save in AuditOneIn, and compares.
-	InstallRangeRate, InstallNodeRate int64
-	AuditOneIn                        int
+	// A follower compares its state with its leader's saves while its range has CompareRangeRate writes a second, and all its node's
+	// followers together have CompareNodeRate.
+	CompareRangeRate, CompareNodeRate int64
 
 	Outliers liveness.Tuning
 
@@ -131,7 +130,7 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		BusyRate: pace.DefaultBusyRate, SaveBytes: 256 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, DeferFlushCommands: 500, TreeBytes: statedb.DefaultTreeBytes,
-		InstallRangeRate: 25, InstallNodeRate: 2000, AuditOneIn: 32, PipelineCommands: lookaheadWrites,
+		CompareRangeRate: 25, CompareNodeRate: 2000, PipelineCommands: lookaheadWrites,
 		SnapshotChunkBytes: 128 << 10, SnapshotBytesPerSec: 64 << 20, Outliers: liveness.DefaultTuning(),
 	}
 }
@@ -162,8 +161,8 @@ type Host struct {
 	readIndex *readindex.Service
 	counts    counts
 
-	applyQueue applyQueue
-	installs   installs
+	applyQueue  applyQueue
+	comparisons comparisons
 
 	// On a message's way:
 	leading   leading
@@ -282,7 +281,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		Main: h.pools.step, Disk: []sched.Pool{h.pools.apply, h.pools.fetch},
 	})
 	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
-	h.applyQueue.host, h.installs.limitBytes = h, max(cfg.MemoryBytes/heldShare, leastHeldBytes)
+	h.applyQueue.host, h.comparisons.limitBytes = h, max(cfg.MemoryBytes/heldShare, leastHeldBytes)
 	h.excuses.host = h
 	h.excuses.load()
 	h.flusher.start(h)

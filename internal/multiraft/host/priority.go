@@ -35,7 +35,7 @@ func (a *applier) scheduleLowPriority() {
 	h := a.group.host
 	a.waitsLow.Store(true)
 	if h.isFarBehind() {
-		h.installs.behind.get(h).Submit((*lowPriorityTurn)(a))
+		h.comparisons.behind.get(h).Submit((*lowPriorityTurn)(a))
 	} else {
 		h.pools.applyLowPriority.Submit((*lowPriorityTurn)(a))
 	}

@@ -12,7 +12,7 @@ import (
 	"github.com/larchkv/larch/internal/statemachine/apply"
 )
 
-// This file is the leader's side of shipping saves, and the messages of both sides. install.go is the follower's.
+// This file is the leader's side of shipping saves, and the messages of both sides. compare.go is the follower's.
 //
 // No message here is needed for safety or for progress. A follower that lacks a save executes its log.
 
@@ -73,11 +73,11 @@ func (h *Host) receiveSaveMessage(from keyspace.NodeID, data []byte) error {
 	}
 	g := h.ranges.group(id)
 	mayShip := g != nil && id != keyspace.DirectoryRange && !h.cfg.NoFastPath
-	if mayShip && h.cfg.Fence.Admit(from, stamp) && h.installs.hasRoomForMessage() {
+	if mayShip && h.cfg.Fence.Admit(from, stamp) && h.comparisons.hasRoomForMessage() {
 		if m.save != nil {
 			m.save.Keep() // the message is borrowed
 		}
-		h.installs.messageBytes.Add(m.weight())
+		h.comparisons.messageBytes.Add(m.weight())
 		g.applier.queue(job{message: m})
 	}
 	return nil
@@ -86,11 +86,11 @@ func (h *Host) receiveSaveMessage(from keyspace.NodeID, data []byte) error {
 // takeMessage runs on the apply worker.
 func (a *applier) takeMessage(m *saveMessage) {
 	g, h := a.group, a.group.host
-	defer h.installs.messageBytes.Add(-m.weight())
+	defer h.comparisons.messageBytes.Add(-m.weight())
 	fromFollower := m.kind == savesWanted || m.kind == saveDisputed
 	switch {
 	case a.machine == nil:
-	case !fromFollower && a.installer.lastHeardFrom(m.node, m.term): // though that term may be over
+	case !fromFollower && a.comparer.lastHeardFrom(m.node, m.term): // though that term may be over
 		a.hearFromLeader(m)
 	case m.term != g.term.Load():
 	case !fromFollower && g.leaderNode() == m.node:
@@ -107,7 +107,7 @@ const (
 	// leasePeriods is for how many ship periods one savesWanted lasts. A follower repeats it as the saves come.
 	leasePeriods = 5
 	// maxBytesPerWrite bounds the entries of a save that is worth shipping, and the save. Loads and large values
-	// cost no more to execute than to install, and should not cross the network twice.
+	// should not cross the network twice.
 	maxBytesPerWrite = 1 << 10
 	// maxShippedBytes bounds one save.
 	maxShippedBytes = 2 << 20
@@ -124,7 +124,7 @@ func areSmall(bytes, writes int64) bool {
 	return bytes <= fixedBytes+writes*maxBytesPerWrite
 }
 
-// shipping is what a leader knows of the followers that install its saves. It belongs to the apply worker.
+// shipping is what a leader knows of the followers that compare its saves. It belongs to the apply worker.
 type shipping struct {
 	term        uint64
 	subscribers []subscriber
@@ -142,7 +142,7 @@ type subscriber struct {
 
 func (s *shipping) active() bool { return len(s.subscribers) > 0 }
 
-// subscribe saves soon for a new subscriber, which executes every entry until it has come to the end of some save.
+// subscribe saves soon for a new subscriber, which can compare only Metas until it has come to the end of some save.
 func (a *applier) subscribe(m *saveMessage) {
 	s, cfg := &a.shipping, &a.group.host.cfg
 	if _, isMember := a.machine.Meta().Range.On(m.node); !isMember {
@@ -170,7 +170,7 @@ func (a *applier) subscribe(m *saveMessage) {
 // Transferring implements replica.Host. The save travels while the transfer and its election wait for their syncs.
 func (g *group) Transferring() { g.applier.queue(job{alarm: transferAlarm}) }
 
-// shipNow sends the subscribers all that is unsaved, so that whichever of them leads next need not execute it.
+// shipNow sends the subscribers all that is unsaved, so that whichever of them leads next holds no entries.
 func (a *applier) shipNow() error {
 	if !a.shipping.active() {
 		return nil

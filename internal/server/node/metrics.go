@@ -23,7 +23,7 @@ var earlyEvents = []observe.Event{
 	observe.ApplyStarting, observe.StateSaved, observe.HoldExpired, observe.RepeatAnswered, observe.RowFetched,
 	observe.Campaigned, observe.Elected, observe.SplitPublished, observe.SnapshotSent, observe.SnapshotInstalled,
 	observe.MembersChanged, observe.StaleRefused, observe.ChecksumMismatch,
-	observe.SaveInstalled, observe.SaveAudited, observe.SaveLate, observe.SaveDisputed,
+	observe.SaveAudited, observe.SaveLate, observe.SaveDisputed,
 	observe.MergeCommitted, observe.RangeThawed, observe.ReplicaStranded,
 }
 

@@ -11,8 +11,8 @@ import (
 
 // This file keeps statedb.Meta.RowSum, and audits it against the rows.
 //
-// A follower that installs a save takes the leader's word for what each write found. If the leader's copy of a row
-// was wrong, all replicas then have one wrong result, and their checksums agree. But the RowSum has lost the
+// A wrong row cannot be outvoted if its replica is the only one, or has given the others their snapshots.
+// All replicas then have one wrong result, and their checksums agree. But the RowSum has lost the
 // fingerprint of a row that it never gained, so it no longer adds up, on any replica, however the row changes later.
 
 // fingerprint is a row's term in statedb.Meta.RowSum, given the hash of its key. That of a missing row is zero.

@@ -5,20 +5,18 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchkv/larch/internal/base/buffers"
-	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // A Save is the effect of the entries after From, up to and including To, as one replica has written it to its store.
-// A machine is a function of its log, so any other replica that is at From can install the Save and execute nothing.
+// A machine is a function of its log, so any other replica that is at From must make the same Save of those entries.
 type Save struct {
 	From uint64
 	To   raftlog.EntryID
@@ -81,7 +79,7 @@ func (m *Machine) savePointAt(meta *statedb.Meta) savePoint {
 	return savePoint{index: meta.Applied.Index, digest: xxh3.Hash(meta.Append(buffer[:0])), load: m.load}
 }
 
-// Load returns all that the machine has executed or installed since it was opened.
+// Load returns all that the machine has executed since it was opened.
 func (m *Machine) Load() Load { return m.load }
 
 // Saved is the applied index that the store has.
@@ -146,38 +144,6 @@ func (m *Machine) saveDelta(delta *statedb.Delta) error {
 // ErrDiverged says that this replica and the one that made a Save differ. It does not say which of them is wrong.
 var ErrDiverged = errors.New("the replicas differ")
 
-// Install takes the machine from s.From to s.To without executing the entries. The caller must have them in its own
-// log, know them to be committed, and know that none is an admin command. After ErrDiverged, nothing has changed.
-func (m *Machine) Install(s *Save) error {
-	if s.From != m.meta.Applied.Index || s.To.Index <= s.From || m.meta.Range.IsDirectory() {
-		panic(fmt.Sprintf("r%d: at %+v, cannot install the save from %d to %+v",
-			m.meta.Range.ID, m.meta.Applied, s.From, s.To))
-	}
-	if err := m.Save(); err != nil {
-		return err
-	}
-	if s.Basis != m.saved.digest {
-		return fmt.Errorf("%w at entry %d", ErrDiverged, s.From)
-	}
-	encodedMeta := wire.Read(s.meta)
-	meta := statedb.ReadMeta(&encodedMeta)
-	delta, err := statedb.DecodeDelta(s.delta)
-	if err := errors.Join(err, encodedMeta.Err()); err != nil {
-		return fmt.Errorf("%w: %w", ErrDiverged, err)
-	}
-	if meta.Applied != s.To || meta.Range.Epoch != m.meta.Range.Epoch {
-		return fmt.Errorf("%w: the save up to %+v is of %v at %+v", ErrDiverged, s.To, meta.Range, meta.Applied)
-	}
-
-	meta.Range = m.meta.Range
-	m.meta = meta
-	m.load.Writes += s.Load.Writes
-	m.load.EntryBytes += s.Load.EntryBytes
-	m.dedup.NoteUnseenRecords()
-	m.showClock()
-	return m.saveDelta(&delta)
-}
-
 // Compare saves a machine that has executed the entries up to s.To, and returns ErrDiverged unless it agrees with s.
 func (m *Machine) Compare(s *Save) error {
 	if err := m.endSave(); err != nil {
@@ -185,7 +151,6 @@ func (m *Machine) Compare(s *Save) error {
 	}
 	var difference error
 	err := m.save(func(own *Save) { difference = own.compare(s) })
-	m.trees.Release() // the next saves will be installed, and another range's audit can use the memory
 	return cmp.Or(err, difference)
 }
 
@@ -201,18 +166,4 @@ func (s *Save) compare(other *Save) error {
 		return fmt.Errorf("%w in what the entries after %d, up to %d, have stored", ErrDiverged, s.From, s.To.Index)
 	}
 	return nil
-}
-
-// Rehearse has execute apply the entries of s to a copy of the machine, and returns ErrDiverged unless the copy then
-// agrees with s. The machine is saved, and is otherwise left as it was. Tests use this to check each Install.
-func (m *Machine) Rehearse(s *Save, execute func(*Machine) error) error {
-	if err := m.Save(); err != nil {
-		return err
-	}
-	env := &Env{Store: m.env.Store, Runtime: m.env.Runtime, Observer: observe.Nobody{}}
-	double := newMachine(env, m.meta, m.trees)
-	double.meta.Marks = slices.Clone(m.meta.Marks)
-	err := execute(double)
-	double.pack(func(own *Save) { err = cmp.Or(err, own.compare(s)) })
-	return err
 }

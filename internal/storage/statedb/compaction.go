@@ -29,7 +29,7 @@ const (
 	baseShare = 4
 
 	// searchedFanIn is for the trees in which keys are looked up, and unsearchedFanIn for runs in memory that few ask
-	// about: those of the History, and all of a replica that saves another's Deltas. Most then reach a file unmerged.
+	// about: those of the History. Most then reach a file unmerged.
 	searchedFanIn, unsearchedFanIn = 4, 16
 	// servedFanIn is for a leader's rows, and for its ids in memory. Each run costs every look-up a miss of the TLB.
 	servedFanIn = 2

@@ -61,8 +61,8 @@ func TestAMergeOfDenseRowsKeepsTheNewestOfEachWithinItsBounds(t *testing.T) {
 	}
 }
 
-// saveWrites saves so many writes, each with a row, an id and a change, and returns the Delta's encoding.
-func saveWrites(t *testing.T, r *Range, meta *Meta, random *rand.Rand, writes int) []byte {
+// saveWrites saves so many writes, each with a row, an id and a change.
+func saveWrites(t *testing.T, r *Range, meta *Meta, random *rand.Rand, writes int) {
 	for range writes {
 		meta.Logical += 1000
 		c := Change{Key: fmt.Sprintf("sku/%09d", random.IntN(1e9)), Time: meta.Logical, Kind: command.EventAdd}
@@ -72,26 +72,20 @@ func saveWrites(t *testing.T, r *Range, meta *Meta, random *rand.Rand, writes in
 		r.Record(&c)
 	}
 	delta := r.Pack()
-	encoded := delta.Append(nil)
 	must(t, r.SaveDelta(meta, &delta))
-	return encoded
 }
 
 func TestALongStreamOfSavesLeavesFewRunsAndRewritesLittle(t *testing.T) {
 	const saves = 400
 	random, meta := rand.New(rand.NewPCG(1, 2)), &Meta{Range: describe(2, "", "")}
-	leader, follower := treesOf(t, open(t, disk.New()), meta.Range), treesOf(t, open(t, disk.New()), meta.Range)
+	leader := treesOf(t, open(t, disk.New()), meta.Range)
 	var written [trees]int64
-	seen, mostRuns := map[uint64]bool{}, map[*Range]int{}
+	seen, mostRuns := map[uint64]bool{}, 0
 	for range saves {
-		delta, err := DecodeDelta(saveWrites(t, leader, meta, random, 400))
-		must(t, err)
-		must(t, follower.SaveDelta(meta, &delta))
-		for _, r := range []*Range{leader, follower} {
-			compactAll(t, r.store, Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes / 2})
-			_, runs := r.Shape(IDs)
-			mostRuns[r] = max(mostRuns[r], runs)
-		}
+		saveWrites(t, leader, meta, random, 400)
+		compactAll(t, leader.store, Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes / 2})
+		_, runs := leader.Shape(IDs)
+		mostRuns = max(mostRuns, runs)
 		for tree := range trees {
 			for _, l := range filesOf(leader.trees[tree].current()) {
 				if !seen[l.Number] {
@@ -100,8 +94,8 @@ func TestALongStreamOfSavesLeavesFewRunsAndRewritesLittle(t *testing.T) {
 			}
 		}
 	}
-	if mostRuns[leader] > 14 || mostRuns[follower] <= mostRuns[leader] || mostRuns[follower] > 36 {
-		t.Errorf("the ids have had up to %d runs on the leader, and %d on the follower", mostRuns[leader], mostRuns[follower])
+	if mostRuns > 14 {
+		t.Errorf("the ids have had up to %d runs", mostRuns)
 	}
 	if kept, _ := leader.Shape(IDs); written[IDs] > 4*kept {
 		t.Errorf("%d bytes of ids have been written, to keep %d", written[IDs], kept)

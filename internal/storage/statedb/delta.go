@@ -1,27 +1,21 @@
 package statedb
 
-import (
-	"github.com/larchkv/larch/internal/base/buffers"
-	"github.com/larchkv/larch/internal/base/wire"
-	"github.com/larchkv/larch/internal/storage/sortedrun"
-)
+import "github.com/larchkv/larch/internal/base/wire"
 
 // A Delta is what has been put in a range's trees between two saves, packed as one run for each tree that has changed.
 //
 // Its encoding depends only on what was put, and not on the runs that the range already has. So two replicas that
-// apply the same entries to the same state pack the same bytes, and one replica can save a Delta that another has
-// packed.
+// apply the same entries to the same state pack the same bytes.
 type Delta struct {
 	layers [trees][]layer // at most one each, in memory
 
 	freed, newIDBytes int64 // see Range
-	foreign           bool  // another replica packed it
 }
 
 // fanIn returns that of the merges in memory that follow the Delta's save.
 func (d *Delta) fanIn(t Tree, served bool) int64 {
 	switch {
-	case d.foreign || t == History:
+	case t == History:
 		return unsearchedFanIn
 	case served && t != Carts:
 		return servedFanIn
@@ -52,22 +46,4 @@ func (d *Delta) Append(b []byte) []byte {
 		}
 	}
 	return b
-}
-
-// DecodeDelta decodes a Delta, which shares no memory with the input, and verifies its runs.
-func DecodeDelta(encoded []byte) (d Delta, err error) {
-	in := wire.Read(encoded)
-	d.freed, d.newIDBytes, d.foreign = in.Int(), in.Int(), true
-	for t := range trees {
-		if !in.Bool() {
-			continue
-		}
-		summary, l := readLayer(&in)
-		data := in.Bytes()
-		if l.Run, err = sortedrun.Parse(summary, buffers.Clone(data)); err != nil {
-			return d, err
-		}
-		d.layers[t] = []layer{l}
-	}
-	return d, in.Err()
 }

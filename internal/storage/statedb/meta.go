@@ -67,7 +67,7 @@ type Meta struct {
 
 	// RowSum gains the fingerprint of each row that a write stores, and loses that of the row which the write found.
 	// So the fingerprints of the range's rows exceed it by RowOffset, unless a write has found a row that was not
-	// the one stored. That shows even if every replica has since installed the write's result.
+	// the one stored. That shows even if the write's result has since reached every replica, by snapshots.
 	RowSum, RowOffset uint64
 	// RowOffsetKnown is false from a split, a restore or an upgrade until the rows are next read through.
 	RowOffsetKnown bool

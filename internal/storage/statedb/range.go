@@ -158,9 +158,7 @@ func (r *Range) Save(meta *Meta) error {
 
 // SaveDelta writes a Delta, which it uses up, and a Meta in one batch. The memtables must be empty.
 func (r *Range) SaveDelta(meta *Meta, d *Delta) error {
-	if r.assertUnsealed(); d.foreign {
-		r.Release() // a replica that installs saves has no use for memtables
-	}
+	r.assertUnsealed()
 	defer r.noteAllSaved()
 	return r.storeDelta(meta, d)
 }

@@ -49,7 +49,7 @@ var writeRates = [...]int{125, 225, 400, 750}
 // for each write on one replica, and leave out executing it. Syncs are skipped. Run it with -benchtime 1x.
 func BenchmarkFortyMinutes(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // so that collections are as rare as a node's
-	leader, follower := newBenchStore(b), newBenchStore(b)
+	leader := newBenchStore(b)
 	env := &apply.Env{
 		Store: leader.Store, Runtime: world.New(1, nil).Spawn(0), Observer: observe.Nobody{},
 	}
@@ -59,7 +59,6 @@ func BenchmarkFortyMinutes(b *testing.B) {
 		meta := statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange+keyspace.RangeID(i), nil)}
 		meta.Applied = statedb.InitialApplied
 		leader.load(a, meta)
-		follower.load(a, meta)
 		var err error
 		a.machine, err = apply.Open(env, meta)
 		check(b, err)
@@ -68,7 +67,6 @@ func BenchmarkFortyMinutes(b *testing.B) {
 	}
 	b.ReportMetric(float64(leader.cpu)/float64(rowsPerRange*len(aisles)), "load-ns/row")
 	leader.reset()
-	follower.reset()
 
 	var packing cost
 	var writes, shipped float64
@@ -85,20 +83,13 @@ func BenchmarkFortyMinutes(b *testing.B) {
 			encoded = delta.Append(encoded[:0])
 			shipped += float64(len(encoded))
 			leader.add(func() { check(b, leader.Range(meta.Range.ID).SaveDelta(meta, &delta)) })
-			follower.add(func() {
-				received, err := statedb.DecodeDelta(encoded)
-				check(b, err)
-				check(b, follower.Range(meta.Range.ID).SaveDelta(meta, &received))
-			})
 		}
 		leader.endSecond(second)
-		follower.endSecond(second)
 	}
 	b.ReportMetric(float64(packing.cpu)/writes, "pack-ns")
 	b.ReportMetric(packing.garbageBytes/writes, "pack-garbage-B")
 	b.ReportMetric(shipped/writes, "shipped-B")
 	leader.report("leader", writes)
-	follower.report("follower", writes)
 }
 
 func check(b *testing.B, err error) {

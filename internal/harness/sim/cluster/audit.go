@@ -70,7 +70,7 @@ func (c *Cluster) Forgive() {
 
 func (a *audit) event(m *Machine, e observe.Event, id keyspace.RangeID) {
 	switch e {
-	case observe.ChecksumMismatch, observe.SaveDisputed, observe.SaveMisinstalled:
+	case observe.ChecksumMismatch, observe.SaveDisputed:
 		if !a.c.Tampered {
 			a.c.Failf("replicas of r%d differ at one applied index, as seen on %v", id, m)
 		}

@@ -10,7 +10,7 @@
 // Nodes are n1, n2 and so on. key= picks a range by a key in it, and is "k" if left out.
 //
 //	cluster [nodes=3] [trim-entries=N] ...  bootstrap one; see newStory for the settings
-//	  ... install-saves                     have followers install their leaders' saves, however few the writes
+//	  ... compare-saves                     have followers compare their leaders' saves, however few the writes
 //	add delta=N [id=X] [repeat=N] [via=n1]  STOCK.ADD, one at a time; via asks only that node's Host
 //	reserve id=X qty=N ttl=D [repeat=N]     STOCK.RESERVE; each further hold has a number after its id
 //	extend | commit | release-hold id=X     the rest of a hold's life
@@ -22,7 +22,7 @@
 //	  ... within=D                          with any of these, or converge: fail if it takes longer
 //	  ... known-issue=(NAME, OUTPUT)        with any line: it is expected to fail, by printing OUTPUT
 //	  ... or=OUTPUT                         with any line: that output is as right, and luck decides which comes
-//	keep-busy [until=save-installed]        write until the followers raise that event anew, and hold entries
+//	keep-busy [until=save-audited]          write until the followers raise that event anew, and hold entries
 //	flood n1                                more writes at once than a node admits
 //	add-everywhere [repeat=N]               STOCK.ADD in every range at once
 //	visit-quiet-products count=N            leave that many idle, and write to each just as its holds lapse

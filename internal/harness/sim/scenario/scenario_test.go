@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"math"
 	"strings"
 	"testing"
 	"time"
@@ -100,8 +99,8 @@ func newStory(l line) *story {
 	host.TrimEntries = arg(l, "trim-entries", host.TrimEntries)
 	host.LogBytes = arg(l, "log-bytes", host.LogBytes)
 	host.SaveBytes = arg(l, "save-bytes", host.SaveBytes)
-	if l.HasArg("install-saves") { // however few the writes; and audit-one-in=1 executes every one
-		host.InstallRangeRate, host.InstallNodeRate, host.AuditOneIn = 0, 0, arg(l, "audit-one-in", math.MaxInt32)
+	if l.HasArg("compare-saves") { // however few the writes
+		host.CompareRangeRate, host.CompareNodeRate = 0, 0
 	}
 	host.PipelineCommands = arg(l, "pipeline-commands", host.PipelineCommands)
 	host.TreeBytes = arg(l, "tree-bytes", host.TreeBytes)

@@ -12,7 +12,7 @@ import (
 
 // keepBusy writes to the key "busy" until each follower has raised an event anew, and is holding entries for a save.
 func (s *story) keepBusy(l line) string {
-	event, id := observe.Event(arg(l, "until", string(observe.SaveInstalled))), s.RangeOf("busy").ID
+	event, id := observe.Event(arg(l, "until", string(observe.SaveAudited))), s.RangeOf("busy").ID
 	leader, _ := s.Leader(id)
 	isAwaited := func(m *cluster.Machine) bool {
 		status, _ := m.Replica(id)

@@ -18,21 +18,20 @@ import (
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
-// This file lets a busy follower install its leader's saves, in place of executing the entries that they are the
-// effects of. The follower holds its committed entries until the save comes, and then hands them back as applied.
+// This file has a busy follower compare its state with its leader's, at the end of each of the leader's saves. The
+// follower holds its committed entries until the save comes, executes them, and disputes the save if the results differ.
+// A replica that has diverged is so outvoted within seconds, and not only by the next routine checksum.
 //
 // The log stays the only truth:
 //
-//   - A save is installed only on the state at which it begins, and only if the entries that are held, which are
-//     committed, include its last by index and term. By Raft's log matching, the leader executed those very entries.
+//   - A follower executes every entry, and takes nothing from a save. So damage on one replica never reaches another.
+//   - A save is compared only if the entries that are held, which are committed, include its last by index and term.
+//     By Raft's log matching, the leader executed those very entries.
 //   - An admin command is never held, so every replica carries it out itself.
 //   - Held entries are executed as soon as anything needs the state: a task, or this replica's election. They are also
 //     executed if the save is late, or if they take too much memory. The follower rejoins at the end of the next save.
 //
 // None of that depends on who leads, so a save outlasts the term in which it was made.
-//
-// A leader that has diverged must not pass its state off as everybody's. So a follower executes one save in
-// Tuning.AuditOneIn, and disputes it if the results differ. What slips through is found by statedb.Meta.RowSum.
 
 const (
 	// savePatience is how long a follower waits for a save beyond the time by which the leader should have made it.
@@ -46,8 +45,8 @@ const (
 	heldShare, leastHeldBytes = 32, 2 << 20
 )
 
-// installs is what all of a node's followers share.
-type installs struct {
+// comparisons is what all of a node's followers share.
+type comparisons struct {
 	limitBytes   int64
 	heldBytes    atomic.Int64 // of entries
 	messageBytes atomic.Int64 // of saveMessages that are queued or waiting
@@ -59,10 +58,10 @@ type installs struct {
 	perSecond int64 // in the time before that
 }
 
-func (n *installs) hasRoomForMessage() bool { return n.messageBytes.Load() < n.limitBytes }
+func (n *comparisons) hasRoomForMessage() bool { return n.messageBytes.Load() < n.limitBytes }
 
 // count adds writes that a follower has applied, and returns how many all of them have lately applied in a second.
-func (n *installs) count(writes int64, now, period time.Duration) (perSecond int64) {
+func (n *comparisons) count(writes int64, now, period time.Duration) (perSecond int64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.writes += writes
@@ -76,8 +75,8 @@ func ratePerSecond(count int64, in time.Duration) int64 {
 	return int64(float64(count) / max(in, time.Millisecond).Seconds())
 }
 
-// installer is a follower's part in that. It belongs to the apply worker.
-type installer struct {
+// comparer is a follower's part in that. It belongs to the apply worker.
+type comparer struct {
 	// held is committed entries that have yet to be handed back, in order. Part of the first Work may be applied.
 	held       []heldWork
 	heldWeight int64
@@ -115,9 +114,9 @@ func (w *heldWork) entries(after, to uint64) (_ []*pb.Entry, err error) {
 	return w.loaded[after+1-w.First : min(to, w.Last.Index)+1-w.First], nil
 }
 
-// mayHold reports whether a save could take the place of a Work.
+// mayHold reports whether a Work may wait for a save.
 func (a *applier) mayHold(w *replica.Work) bool {
-	in := &a.installer
+	in := &a.comparer
 	if !in.promised && len(in.saves) == 0 {
 		return false
 	}
@@ -127,19 +126,19 @@ func (a *applier) mayHold(w *replica.Work) bool {
 }
 
 func (a *applier) hold(w *replica.Work) {
-	in := &a.installer
+	in := &a.comparer
 	in.held, in.heldWeight = append(in.held, heldWork{Work: w}), in.heldWeight+w.Weight
-	a.group.host.installs.heldBytes.Add(w.Weight)
+	a.group.host.comparisons.heldBytes.Add(w.Weight)
 	a.awaitingSave.Add(int64(w.Last.Index + 1 - w.First))
 }
 
 // lastHeardFrom reports whether the latest word about saves came from that node, as the leader of that term.
-func (in *installer) lastHeardFrom(leader keyspace.NodeID, term uint64) bool {
+func (in *comparer) lastHeardFrom(leader keyspace.NodeID, term uint64) bool {
 	return leader == in.leader && term == in.term
 }
 
 func (a *applier) hearFromLeader(m *saveMessage) {
-	in, h := &a.installer, a.group.host
+	in, h := &a.comparer, a.group.host
 	if h.cfg.Runtime.Now() < in.backoffUntil {
 		return
 	}
@@ -155,39 +154,39 @@ func (a *applier) hearFromLeader(m *saveMessage) {
 		return cmp.Compare(x.save.To.Index, y.save.To.Index)
 	})
 	in.saves = slices.Insert(in.saves, place, m)
-	h.installs.messageBytes.Add(m.weight())
+	h.comparisons.messageBytes.Add(m.weight())
 	if len(in.saves) > maxWaitingSaves {
 		a.takeFirstSave()
 	}
 }
 
 func (a *applier) takeFirstSave() *apply.Save {
-	m := a.installer.saves[0]
-	a.installer.saves = slices.Delete(a.installer.saves, 0, 1)
-	a.group.host.installs.messageBytes.Add(-m.weight())
+	m := a.comparer.saves[0]
+	a.comparer.saves = slices.Delete(a.comparer.saves, 0, 1)
+	a.group.host.comparisons.messageBytes.Add(-m.weight())
 	return m.save
 }
 
 // forgetSaves drops the saves that wait, and the promise of more.
 func (a *applier) forgetSaves() {
-	for a.installer.promised = false; len(a.installer.saves) > 0; {
+	for a.comparer.promised = false; len(a.comparer.saves) > 0; {
 		a.takeFirstSave()
 	}
 }
 
 func (a *applier) backOff() {
 	cfg := &a.group.host.cfg
-	a.installer.backoffUntil = cfg.Runtime.Now() + backoffPeriods*cfg.shipPeriod()
+	a.comparer.backoffUntil = cfg.Runtime.Now() + backoffPeriods*cfg.shipPeriod()
 	a.forgetSaves()
 }
 
 // advanceHeld applies the held entries that saves have come for, and the rest too unless they may go on waiting.
 func (a *applier) advanceHeld() error {
-	in, h := &a.installer, a.group.host
+	in, h := &a.comparer, a.group.host
 	if err := a.useSaves(); err != nil || a.machine == nil {
 		return err
 	}
-	// A successor has installed the same saves as we have, so its first is likely to begin where we stand.
+	// A successor has saved where we have, so its first is likely to begin where we stand.
 	sameLeader := in.lastHeardFrom(a.group.leaderNode(), a.group.term.Load())
 	if successorMayShip := !a.leads() && a.wasBusy(); !sameLeader && !successorMayShip {
 		a.forgetSaves()
@@ -200,7 +199,7 @@ func (a *applier) advanceHeld() error {
 		h.cfg.Observer.Event(observe.SaveLate, a.group.id)
 		a.backOff()
 	}
-	hasRoom := in.heldWeight < h.cfg.ApplyBytes && h.installs.heldBytes.Load() < h.installs.limitBytes
+	hasRoom := in.heldWeight < h.cfg.ApplyBytes && h.comparisons.heldBytes.Load() < h.comparisons.limitBytes
 	if !in.promised || !hasRoom {
 		return a.executeHeld(in.lastHeld())
 	}
@@ -213,16 +212,16 @@ func (a *applier) advanceHeld() error {
 
 // applyHeld brings the state up to all that has been committed and queued so far.
 func (a *applier) applyHeld() error {
-	if err := a.useSaves(); err != nil || len(a.installer.held) == 0 || a.machine == nil {
+	if err := a.useSaves(); err != nil || len(a.comparer.held) == 0 || a.machine == nil {
 		return err
 	}
-	return a.executeHeld(a.installer.lastHeld())
+	return a.executeHeld(a.comparer.lastHeld())
 }
 
-func (in *installer) lastHeld() uint64 { return in.held[len(in.held)-1].Last.Index }
+func (in *comparer) lastHeld() uint64 { return in.held[len(in.held)-1].Last.Index }
 
 // holds reports whether an entry is among those held.
-func (in *installer) holds(id raftlog.EntryID) bool {
+func (in *comparer) holds(id raftlog.EntryID) bool {
 	return slices.ContainsFunc(in.held, func(w heldWork) bool {
 		return w.First <= id.Index && id.Index <= w.Last.Index && w.TermAt(id.Index) == id.Term
 	})
@@ -230,7 +229,7 @@ func (in *installer) holds(id raftlog.EntryID) bool {
 
 // useSaves goes through the saves whose entries have all come.
 func (a *applier) useSaves() error {
-	for in := &a.installer; len(in.saves) > 0 && a.machine != nil; {
+	for in := &a.comparer; len(in.saves) > 0 && a.machine != nil; {
 		end := in.saves[0].save.To
 		isPast := end.Index <= a.machine.Meta().Applied.Index
 		if !isPast && !in.holds(end) {
@@ -250,53 +249,16 @@ func (a *applier) useSaves() error {
 
 // useSave takes the machine to the end of a save, whose last entry is held.
 func (a *applier) useSave(save *apply.Save) error {
-	g, cfg := a.group, &a.group.host.cfg
-	beginsHere := save.From == a.machine.Meta().Applied.Index
-	if !beginsHere || cfg.Runtime.Random()%uint64(max(cfg.AuditOneIn, 1)) == 0 {
-		if err := a.executeHeld(save.To.Index); err != nil {
-			return err
-		}
-		cfg.Observer.Event(observe.SaveAudited, g.id)
-		return a.machine.Compare(save)
-	}
-	if cfg.CrossCheck {
-		if err := a.rehearse(save); errors.Is(err, apply.ErrDiverged) {
-			cfg.Logger.Error("a save is not what its entries make", "range", g.id, "error", err)
-			cfg.Observer.Event(observe.SaveMisinstalled, g.id)
-		} else if err != nil {
-			return err
-		}
-	}
-	a.resignCarts()
-	if err := a.machine.Install(save); err != nil {
+	if err := a.executeHeld(save.To.Index); err != nil {
 		return err
 	}
-	cfg.Observer.Event(observe.SaveInstalled, g.id)
-	a.handBackHeld()
-	return nil
-}
-
-// rehearse executes a save's entries on a copy of the machine.
-func (a *applier) rehearse(save *apply.Save) error {
-	return a.machine.Rehearse(save, func(double *apply.Machine) error {
-		for held := a.installer.held; double.Meta().Applied != save.To; held = held[1:] {
-			entries, err := held[0].entries(double.Meta().Applied.Index, save.To.Index)
-			if err != nil {
-				return err
-			}
-			for _, e := range entries {
-				if _, err := double.Apply(e, nil); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	})
+	a.group.host.cfg.Observer.Event(observe.SaveAudited, a.group.id)
+	return a.machine.Compare(save)
 }
 
 // executeHeld executes the held entries up to an index.
 func (a *applier) executeHeld(to uint64) error {
-	for in := &a.installer; a.machine.Meta().Applied.Index < to; {
+	for in := &a.comparer; a.machine.Meta().Applied.Index < to; {
 		w := &in.held[0]
 		entries, err := w.entries(a.machine.Meta().Applied.Index, to)
 		if err != nil {
@@ -312,12 +274,12 @@ func (a *applier) executeHeld(to uint64) error {
 
 // handBackHeld returns to the replica each held Work whose entries have all been applied.
 func (a *applier) handBackHeld() {
-	in := &a.installer
+	in := &a.comparer
 	for len(in.held) > 0 && in.held[0].Last.Index <= a.machine.Meta().Applied.Index {
 		w := in.held[0].Work
 		in.held = slices.Delete(in.held, 0, 1)
 		in.heldWeight -= w.Weight
-		a.group.host.installs.heldBytes.Add(-w.Weight)
+		a.group.host.comparisons.heldBytes.Add(-w.Weight)
 		a.awaitingSave.Add(-int64(w.Last.Index + 1 - w.First))
 		a.handBack(w)
 	}
@@ -326,7 +288,7 @@ func (a *applier) handBackHeld() {
 
 // dispute tells the leader that its state differs from ours. We keep ours, and the replicas then vote by checksum.
 func (a *applier) dispute(why error) {
-	g, in := a.group, &a.installer
+	g, in := a.group, &a.comparer
 	g.host.cfg.Logger.Error("a replica differs from its leader", "range", g.id, "leader", in.leader, "error", why)
 	g.host.cfg.Observer.Event(observe.SaveDisputed, g.id)
 	g.sendSaveMessage(in.leader, saveDisputed, in.term, nil)
@@ -336,10 +298,10 @@ func (a *applier) dispute(why error) {
 // noteBusy remembers that the range's saves are being shipped, by this replica or to it, until the next is overdue.
 func (a *applier) noteBusy() {
 	cfg := &a.group.host.cfg
-	a.installer.busyUntil = cfg.Runtime.Now() + 2*cfg.shipPeriod() + savePatience
+	a.comparer.busyUntil = cfg.Runtime.Now() + 2*cfg.shipPeriod() + savePatience
 }
 
-func (a *applier) wasBusy() bool { return a.group.host.cfg.Runtime.Now() < a.installer.busyUntil }
+func (a *applier) wasBusy() bool { return a.group.host.cfg.Runtime.Now() < a.comparer.busyUntil }
 
 // askNewLeader asks for saves at once, if the range was busy enough for them under its last leader.
 func (a *applier) askNewLeader() {
@@ -348,10 +310,10 @@ func (a *applier) askNewLeader() {
 	}
 }
 
-// reviewLoad asks the leader for its saves, if they would save this node enough. A save has a fixed cost, so the range
-// must be busy. So must the node: while executing costs it little, every replica had better check the others.
+// reviewLoad asks the leader for its saves, if the range and the node are busy. A save has a fixed cost, and it is on a
+// busy node that most writes would build on a damaged row before the next routine checksum.
 func (a *applier) reviewLoad() {
-	g, h, in := a.group, a.group.host, &a.installer
+	g, h, in := a.group, a.group.host, &a.comparer
 	now, period := h.cfg.Runtime.Now(), h.cfg.shipPeriod()
 	elapsed := now - in.reviewedAt
 	if elapsed < period || a.machine == nil {
@@ -365,8 +327,8 @@ func (a *applier) reviewLoad() {
 	if load.Writes <= 0 || h.cfg.NoFastPath || g.id == keyspace.DirectoryRange {
 		return
 	}
-	nodeIsBusy := h.installs.count(load.Writes, now, 2*period) >= h.cfg.InstallNodeRate
-	rangeIsBusy := ratePerSecond(load.Writes, elapsed) >= h.cfg.InstallRangeRate
+	nodeIsBusy := h.comparisons.count(load.Writes, now, 2*period) >= h.cfg.CompareNodeRate
+	rangeIsBusy := ratePerSecond(load.Writes, elapsed) >= h.cfg.CompareRangeRate
 	worthwhile := nodeIsBusy && rangeIsBusy && areSmall(load.EntryBytes, load.Writes)
 	leader := g.leaderNode()
 	if follows := leader != 0 && leader != h.self.Node; follows && worthwhile && now >= in.backoffUntil {
