@@ -19,5 +19,6 @@ the dismissed state makes way. A copy is kept in `aside/` if there is room, but 
 **What failed.** The first probe began at the empty key, which is invalid, so no first range was ever erased. And the log was first marked amnesiac
 before the state was flushed, so that a replayed split put its child in doubt; the scenario `split-commit-unheard` caught that.
 At first only the latest offer was remembered, so a state that had split in three never made way for any of them. Seed 9214638 found that.
+Seed 189 found that a learner which had applied its own removal, and restarted, never told the recovering voters so.
 
 **Tests.** The scenarios `returning-node-keeps-last-copy` and `removed-replica-keeps-lost-child`, and `TestAnOfferFromBeforeADeathErasesNothing`.

@@ -275,6 +275,8 @@ func (r *registry) reserve(in *incomingSnapshot, fits func() bool) reservation {
 	switch {
 	case replica <= r.tombstones[id] || g != nil && replica < g.self || orphan != nil && replica < orphan.Replica:
 		return tooOld
+	case g != nil && g.desc.Load().Removed(replica): // after a restart, such a state does not know which replica it was
+		return tooOld
 	case g != nil && replica > g.self:
 		return supersedes
 	case g != nil && g.departure.recorded.Load():

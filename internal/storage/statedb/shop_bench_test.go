@@ -45,7 +45,7 @@ const (
 var writeRates = [...]int{125, 225, 400, 750}
 
 // BenchmarkFortyMinutes takes a few ranges through the whole of the shop's long run, on a leader that executes the
-// writes and a follower that saves its Deltas. Each store has those ranges' share of a node's memory. The figures are
+// writes. Its store has those ranges' share of a node's memory. The figures are
 // for each write on one replica, and leave out executing it. Syncs are skipped. Run it with -benchtime 1x.
 func BenchmarkFortyMinutes(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // so that collections are as rare as a node's
