@@ -44,6 +44,7 @@ type conn struct {
 	movedByLastRead uint64      // Socket.Moved as the last turn ended, so that any more is replies that have been taken
 	bulkAt          time.Time   // when the client last brought bulkBytes at once
 	drainingSince   time.Time   // zero unless the connection is draining
+	resendHarms     bool        // it is draining, and a plain write has been in its pipeline since that began
 	forgetDrain     func() bool // ends the server's duty to wake the connection for a drain
 
 	out                      []byte      // replies that the reactor has yet to take
@@ -80,6 +81,7 @@ func (c *conn) Read() error {
 	c.grant, c.denied = c.login.Grant()
 	c.allowForSlowReader()
 	c.collect()
+	c.watchSender()
 	c.noteHeldUpClient()
 	err := c.admit()
 	c.parser.rest()
@@ -127,11 +129,14 @@ func (c *conn) admit() (err error) {
 			}
 		case c.next != nil:
 			parts += max(len(c.next.parts), 1)
-			owed := c.pipeline.owed
+			if mayEnter, err := c.awaitRestOfPipeline(); !mayEnter {
+				return err
+			}
+			binding := c.next.binding
 			if !c.pipeline.admit(c.next) {
 				return nil
 			}
-			if c.pipeline.owed > owed {
+			if countedAsRefused := c.pipeline.owed.any() && !binding; countedAsRefused {
 				c.name = c.oldName
 			}
 			c.next, commands = nil, commands+1

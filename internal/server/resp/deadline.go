@@ -13,7 +13,9 @@ import (
 //
 //   - A connection is hurried while its current pipeline has a write that a resend would double. Each command is then
 //     answered or refused within a third of the timeout from its arrival, which is inside the shortest default timeout
-//     of any well-known library.
+//     of any well-known library. Such a write also waits for the rest of its pipeline; see lookahead.go.
+//   - If the pipeline has any other SET or a DEL, each command has the whole timeout from its arrival, unless the
+//     client shows itself to be a bulk load; see overwrites.go.
 //   - Any other connection is only slowed. A command is refused only when it has waited for the whole timeout, and
 //     nothing on its connection has moved in that time.
 //
@@ -41,7 +43,7 @@ func (t timeout) longestSending() time.Duration { return 2 * t.whole() }
 
 // doublesIfResent reports whether t is a write that must not be sent twice. An increment would count twice. A
 // conditional SET would fail against its own first copy, whereupon a caller that compares and sets makes its change
-// again. A stock command has an id, and any other SET or DEL leaves the key as its first copy did.
+// again. A stock command has an id.
 func (t *task) doublesIfResent() bool {
 	if len(t.parts) == 0 {
 		return false
@@ -52,11 +54,13 @@ func (t *task) doublesIfResent() bool {
 
 // deadlines decides when a connection's commands are due.
 type deadlines struct {
-	timeout timeout
-	backlog backlog
-	silence silence
-	now     time.Time // as of this turn
-	wakeAt  time.Time // when the connection needs a turn, if nothing else gives it one
+	timeout    timeout
+	backlog    backlog
+	silence    silence
+	flow       flow
+	overwrites overwrites
+	now        time.Time // as of this turn
+	wakeAt     time.Time // when the connection needs a turn, if nothing else gives it one
 
 	// hurried is set when a write that a resend would double enters the pipeline, which last happened at hurriedAt.
 	// It is cleared when input comes that cannot belong to the same pipeline of the client's; see received.
@@ -99,7 +103,11 @@ func (d *deadlines) patience() time.Duration {
 
 // dueFrom returns the deadline of a command that arrived at that time, and is itself safe to repeat.
 func (d *deadlines) dueFrom(arrived time.Time) time.Time {
-	if !d.hurried {
+	switch deafSince := d.overwrites.deafSince; {
+	case d.hurried:
+	case !deafSince.IsZero():
+		arrived = deafSince
+	case !d.mayResendOverwrite():
 		arrived = later(arrived, d.movedAt)
 	}
 	return arrived.Add(d.patience())
@@ -182,7 +190,9 @@ func (c *conn) noteHeldUpClient() {
 }
 
 // inputBackedUp reports whether the client may be blocked in sending. It costs a system call.
-func (c *conn) inputBackedUp() bool { return rawconn.Unread(c.Socket) >= fullSocketBytes }
+func (c *conn) inputBackedUp() bool {
+	return rawconn.Unread(c.Socket)+c.lookahead.bytes >= fullSocketBytes
+}
 
 func later(a, b time.Time) time.Time {
 	if a.After(b) {

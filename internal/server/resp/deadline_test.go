@@ -16,6 +16,8 @@ import (
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/network/gate"
+	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/server/slowclient"
 )
 
 // sluggish is a fake whose keys that begin with "down" never answer, and whose keys that begin with "slow" take that long.
@@ -260,11 +262,14 @@ func TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom(t *testing.T) {
 			defer others.Close()
 			c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: 4 * time.Second, Budget: memory}).dial(t)
 			c.socket.SetWriteBuffer(64 << 10)
-			if _, err := c.Write(encode(slices.Concat([]string{first}, slices.Repeat([]string{"GET large"}, gets),
-				[]string{"SET k " + large + " IFEQ " + large}, slices.Repeat([]string{"SET k " + large[:2<<10], "PING", local, "NONSENSE"}, sets), []string{"ECHO end"})...)); err != nil {
+			pipeline := encode(slices.Concat([]string{first}, slices.Repeat([]string{"GET large"}, gets),
+				[]string{"SET k " + large + " IFEQ " + large}, slices.Repeat([]string{"SET k " + large[:2<<10], "PING", local, "NONSENSE"}, sets), []string{"ECHO end"})...)
+			head := len(encode(first)) + 1 // a conditional SET would be refused if it were seen to begin so long a pipeline
+			c.Write(pipeline[:head])
+			c.expect("OK")
+			if _, err := c.Write(pipeline[head:]); err != nil {
 				t.Fatal(err)
 			}
-			c.expect("OK")
 			set := "OK" // the last of them may be served, once the client has begun to read
 			if hurried := strings.HasSuffix(first, "NX"); hurried {
 				set = "-TRYAGAIN"
@@ -303,12 +308,28 @@ func TestAPipelineWhoseRepliesFindNoRoomIsReadOnAfterAPause(t *testing.T) {
 }
 
 func TestWhatIsCountedAsRefusedHasChangedNothingAndHasAnEnd(t *testing.T) {
+	memory := budget.New(tinyNodeBytes)
 	p := pipeline{deadlines: deadlines{timeout: timeout(DefaultTimeout), now: time.Now()}, connQuota: connQuota{unwritten: maxUnwrittenBytes}}
-	p.account = budget.New(tinyNodeBytes).TryPool.Open(allowanceBytes)
-	early, binding := p.admit(new(task)), p.admit(&task{binding: true})
-	p.now = p.now.Add(DefaultTimeout)
-	if later := p.admit(new(task)); !early || binding || later {
-		t.Errorf("a late command is taken at first: %v; if it changed the session: %v; after a timeout: %v", early, binding, later)
+	p.budget, p.account = memory, memory.TryPool.Open(allowanceBytes)
+	taken := p.admit
+	login, _ := (*auth.Gate)(nil).Login(nil, "")
+	if !taken(&task{binding: true, login: &login, text: ok}) || p.owed.runs[0].refusals > 0 {
+		t.Error("a command that changed the session is counted as refused")
+	}
+	if early, stranger := taken(new(task)), taken(&task{binding: true, login: nobody, text: ok}); !early || stranger {
+		t.Errorf("a late command is taken at first: %v; a stranger's that needs memory: %v", early, stranger)
+	}
+	holder, waiter := memory.Replies.Ask(memory.Replies.Limit(), nil), memory.Replies.Ask(1, func() {})
+	if p.now = p.now.Add(DefaultTimeout); taken(new(task)) {
+		t.Error("a late command is taken after a timeout, while others wait for memory")
+	}
+	waiter.Release()
+	holder.Release()
+	if !taken(new(task)) {
+		t.Error("a pipeline that keeps nobody waiting is jammed after one timeout")
+	}
+	if p.now = p.now.Add(slowclient.DefaultTimeout); taken(new(task)) {
+		t.Error("a late command is taken without end")
 	}
 }
 
@@ -327,7 +348,7 @@ func TestAPipelineThatIsSafeToRepeatIsSlowedAndNotRefused(t *testing.T) {
 	t.Parallel()
 	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
 	c.script("client setinfo lib-name go-redis => OK")
-	round := []string{"set k v => OK", "STOCK.ADD s 1 id => 0", "STOCK.HOLDS slow => []", "del k => 1"}
+	round := []string{"get k => nil", "STOCK.ADD s 1 id => 0", "STOCK.HOLDS slow => []", "exists k => 0"}
 	c.script(slices.Repeat(round, 32)...)
 }
 

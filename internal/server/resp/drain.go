@@ -31,8 +31,9 @@ func (s *Server) DrainLimit() time.Duration {
 	return t.readWhileDraining() + t.whole() + t.pause()
 }
 
-// readWhileDraining is for how long a draining connection that is never idle has its commands taken: 5 s.
-func (t timeout) readWhileDraining() time.Duration { return 2 * t.whole() }
+// readWhileDraining is for how long a draining connection that is never idle has its commands taken: 15 s. A proxy
+// may pass a pipeline on long after its library has sent it, so this is all the time that a node's stop can spare.
+func (t timeout) readWhileDraining() time.Duration { return 6 * t.whole() }
 
 // draining reports whether the connection is to be closed when it is idle.
 func (c *conn) draining() bool { return c.server.drainBegun.Err() != nil || c.Socket.Gate.Drained() }
@@ -43,6 +44,7 @@ func (c *conn) quitIfIdle() {
 	if c.drainingSince.IsZero() {
 		c.drainingSince = p.now
 	}
+	c.resendHarms = c.resendHarms || p.hurried || !p.overwrites.lastAt.IsZero()
 	openFor := p.timeout.readWhileDraining()
 	if c.caughtUp() && p.idle() || c.keepsLastReplies() {
 		// If no silence comes, a moment with no command under way is still the best for a shared connection.
@@ -62,22 +64,22 @@ func (c *conn) quitIfIdle() {
 // caughtUp reports whether every command that has come has its reply, sent or not.
 func (c *conn) caughtUp() bool {
 	p := &c.pipeline
-	inputPending := c.next != nil || len(c.args) > 0 || c.parser.midCommand()
-	allAnswered := p.head == nil && p.owed == 0
+	inputPending := c.next != nil || len(c.args) > 0 || c.parser.midCommand() || len(c.lookahead.early) > 0
+	allAnswered := p.head == nil && !p.owed.any()
 	return allAnswered && p.backlog.isDry() && !inputPending
 }
 
 // keepsLastReplies reports whether the replies that are ready must wait for more input, or for the close.
 //
 // Only a silence shows that a pipeline has ended, and a client that sends one after another leaves none. But it does
-// not begin the next until it has the last reply. So when a hurried connection has not fallen silent by itself for a
-// whole timeout of draining, the node makes it do so.
+// not begin the next until it has the last reply. So when a connection with a plain write has not fallen silent
+// by itself for a whole timeout of draining, the node makes it do so.
 func (c *conn) keepsLastReplies() bool {
 	p := &c.pipeline
 	if c.drainingSince.IsZero() || c.quitting {
 		return false
 	}
-	neverSilent := p.hurried && p.now.Sub(c.drainingSince) >= p.timeout.whole()
+	neverSilent := c.resendHarms && p.now.Sub(c.drainingSince) >= p.timeout.whole()
 	return neverSilent && len(c.out) > 0 && c.caughtUp()
 }
 
@@ -86,9 +88,9 @@ func (c *conn) expectsInputUntil() time.Time {
 	switch p := &c.pipeline; {
 	case p.backlog.since.IsZero(): // the client has connected in order to send something
 		return p.silence.since.Add(p.timeout.pause())
-	case c.keepsLastReplies(): // those replies have a deadline, so they cannot wait for bulkPause
+	case c.keepsLastReplies() && p.hurried: // those replies have a deadline, so they cannot wait for bulkPause
 		return p.silence.since.Add(shortPause)
-	case p.hurried:
+	case c.resendHarms:
 		return later(p.silence.since.Add(shortPause), c.bulkAt.Add(bulkPause))
 	default:
 		return p.now

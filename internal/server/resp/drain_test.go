@@ -167,7 +167,7 @@ func TestAStoppingPortAwaitsAPauseWhileItKeepsTheLastReplies(t *testing.T) {
 	began := time.Now()
 	lastInput := began.Add(DefaultTimeout)
 	for silent, wantQuit := range map[time.Duration]bool{0: false, shortPause - 1: false, shortPause: true} {
-		c := &conn{drainingSince: began, out: []byte(":1\r\n")}
+		c := &conn{drainingSince: began, resendHarms: true, out: []byte(":1\r\n")}
 		p := &c.pipeline
 		p.timeout, p.hurried, p.now = timeout(DefaultTimeout), true, lastInput.Add(silent)
 		p.backlog = backlog{since: began, dryAt: lastInput}

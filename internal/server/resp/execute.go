@@ -59,6 +59,8 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 		} else if err != nil {
 			t.refuse(err.Error())
 		}
+	case c.pipeline.outOfTimeForFlow():
+		t.replaceBy(lateReply) // unexamined, since millions more may have to be refused before the library gives up
 	default:
 		if problem := c.prepare(t, v, name, args); problem != "" {
 			t.refuse(problem)

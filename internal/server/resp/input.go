@@ -13,11 +13,12 @@ const smallCommandBytes = allowanceBytes
 
 // input is the command that is being read.
 type input struct {
-	parser  parser
-	slab    slab
-	args    []string // if it is whole, and waits for memory
-	bytes   int      // that it has from the account
-	claimed bool     // it has the connQuota's request claim instead
+	parser    parser
+	lookahead lookahead
+	slab      slab
+	args      []string // if it is whole, and waits for memory
+	bytes     int      // that it has from the account
+	claimed   bool     // it has the connQuota's request claim instead
 
 	stamp  ticks.Tick // of its last bytes
 	joined bool       // the server was open by then
@@ -59,30 +60,48 @@ func (c *conn) parse() (*task, error) {
 	}
 }
 
-// fill reads more input, and stamps it.
+// fill gives the parser more input, and stamps it.
 func (c *conn) fill() error {
-	n, err := c.Stream.Read(c.parser.space())
-	p := &c.pipeline
+	if len(c.lookahead.early) > 0 {
+		c.fillFromLookahead()
+		return nil
+	}
+	c.lookahead.scout = nil
+	text, err := c.receive(&c.parser)
+	if len(text) > 0 {
+		c.joined, c.stamp = c.server.node.Load() != nil, c.Socket.Gate.Stamp()
+	}
+	return err
+}
+
+// receive reads from the socket into a parser that has had all the earlier input, and returns what came.
+func (c *conn) receive(into *parser) ([]byte, error) {
+	p, space := &c.pipeline, into.space()
+	n, err := c.Stream.Read(space)
 	if n == 0 {
 		if err == poller.ErrNotReady {
 			p.backlog.noteDry(p.now)
+			p.flow.noteDry(into.midCommand())
 		}
-		return err
+		return nil, err
 	}
-	if p.owed > 0 {
+	arrived, allAnswered := c.Socket.Arrived(), p.idle() && c.next == nil
+	if p.followFlow(n, arrived) {
+		p.overwrites.endFlow(allAnswered)
+	}
+	if p.owed.any() {
 		// The client has yet to take its replies, so this is the same pipeline, even after a pause. A new deadline
 		// would fall after admit has ceased to count late commands, and the node would then read no more.
-		p.backlog.extend(n, c.Socket.Arrived(), p.now)
+		p.backlog.extend(n, arrived, p.now)
 	} else {
-		p.received(n, c.Socket.Arrived(), c.parser.midCommand(), p.idle())
+		p.received(n, arrived, into.midCommand(), allAnswered)
 	}
 	p.silence.interrupt(time.Now())
 	if n >= bulkBytes {
 		c.bulkAt = p.silence.since
 	}
-	c.parser.filled(n)
-	c.joined, c.stamp = c.server.node.Load() != nil, c.Socket.Gate.Stamp()
-	return nil
+	into.filled(n)
+	return space[:n], nil
 }
 
 // claimCommand reports whether there is memory for as much of the command as has been announced, or why the command is to have none.
@@ -139,6 +158,7 @@ func (c *conn) endCommand() *task {
 	t := c.newTask()
 	t.bytes, t.claimed = c.bytes, c.claimed
 	c.pipeline.backlog.commands++
+	c.pipeline.flow.commands++
 	if c.claimed {
 		bytes, _ := c.parser.announced()
 		c.pipeline.request.Keep(bytes)

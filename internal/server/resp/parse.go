@@ -162,6 +162,22 @@ func (p *parser) next(maxBytes int) ([]string, error) {
 	return p.args, nil
 }
 
+// skim parses all that has come, and only counts the commands. framed is false if the start of the next cannot be found.
+func (p *parser) skim() (commands int, framed bool) {
+	for ; ; commands++ {
+		args, err := p.next(maxCommandBytes)
+		if _, lost := err.(protocolError); lost {
+			return commands, false
+		}
+		if err == nil && len(args) == 0 {
+			if p.missing > 0 && p.skipping == nil {
+				p.skip("")
+			}
+			return commands, true
+		}
+	}
+}
+
 func (p *parser) tooLarge(maxBytes int) error {
 	if maxBytes == maxGreetingBytes {
 		return protocolError("send AUTH before any large command")

@@ -23,7 +23,6 @@ const (
 	partBytes = 1 << 10
 
 	valuesGrew = tryAgain + "the values grew while they were being read, and the node has no memory to spare"
-	lateReply  = "-" + tryAgain + tooLate + "\r\n"
 )
 
 // connQuota is the memory that a connection has claimed; see package budget.
@@ -42,11 +41,7 @@ type connQuota struct {
 	queued         bool          // reply has yet to be put to use
 	turns          uint64        // of its pool, when last looked at
 	unwritten      int           // bytes of replies
-	owed           int           // refusals of late commands, which follow the last task and take no memory
-	owedSince      time.Time
-	// owedEcho takes the place of the last of those refusals, if that command is a short ECHO. redis-cli --pipe ends
-	// with one, and waits for ever unless it is answered.
-	owedEcho []byte
+	owed           owedReplies
 }
 
 // replyMemory is the memory that some replies hold until they have been written.
@@ -72,27 +67,24 @@ func (q *connQuota) releaseClaims() {
 }
 
 // idle reports whether every task has been answered, and every answer written.
-func (p *pipeline) idle() bool { return p.head == nil && p.unwritten == 0 && p.owed == 0 }
+func (p *pipeline) idle() bool { return p.head == nil && p.unwritten == 0 && !p.owed.any() }
 
 // admit takes t, unless that must wait.
 //
-// A library reads no reply until it has sent its whole pipeline, so the memory that t waits for may never come free. What is late is
-// therefore only counted, and reading goes on. That lasts for one more timeout, or a client could keep its memory by sending without end.
+// A library reads no reply until it has sent its whole pipeline, so the memory that t waits for may never come free.
+// What is late therefore joins the owed replies, and reading goes on. That has an end, or a client could keep its
+// memory by sending for ever.
 func (p *pipeline) admit(t *task) bool {
 	if len(t.parts) > 0 && p.late(t) {
-		t.refuse(tryAgain + tooLate)
+		t.replaceBy(lateReply)
 	}
-	if p.owed == 0 {
+	if !p.owed.any() {
 		if p.enter(t) {
 			return true
 		}
-		p.owedSince = p.now
+		p.owed.since = p.now
 	}
-	if !t.binding && p.late(t) && p.now.Sub(p.owedSince) < p.timeout.whole() {
-		p.owed, p.owedEcho = p.owed+1, nil
-		if t.echo && len(t.text) <= len(lateReply) {
-			p.owedEcho = t.text
-		}
+	if p.late(t) && p.now.Sub(p.owed.since) < p.longestOwing() && p.owed.add(t, &p.account) {
 		p.account.Release(t.bytes)
 		t.release()
 		return true
@@ -103,22 +95,12 @@ func (p *pipeline) admit(t *task) bool {
 	return false
 }
 
-// payOwed appends some of the refusals that were only counted, once all earlier replies have been written.
-func (p *pipeline) payOwed(out []byte, held *replyMemory) []byte {
-	if p.owed == 0 || p.head != nil || p.unwritten > 0 {
-		return out
+// longestOwing is for how long a client that takes no replies is read on: 30 s, or 2.5 s while others wait for memory.
+func (p *pipeline) longestOwing() time.Duration {
+	if p.budget.Contended() {
+		return p.timeout.whole()
 	}
-	before := len(out)
-	for range min(p.owed, turnParts) {
-		if p.owed--; p.owed == 0 && p.owedEcho != nil {
-			out = append(out, p.owedEcho...)
-		} else {
-			out = append(out, lateReply...)
-		}
-	}
-	p.unwritten = len(out) - before
-	held.bytes += p.unwritten
-	return out
+	return 12 * p.timeout.whole()
 }
 
 // enter adds t if there is memory for it. A connection that is idle always has: t's input was claimed as it was read.
@@ -157,6 +139,8 @@ func (p *pipeline) enter(t *task) bool {
 	}
 	if t.doublesIfResent() {
 		p.hurried, p.hurriedAt = true, p.now
+	} else if t.overwritesIfResent() {
+		p.overwrites.note(p.now)
 	}
 	p.gets += gets
 	p.add(t)

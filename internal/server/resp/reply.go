@@ -21,7 +21,12 @@ var overloadedReply = redcon.AppendError(nil, tryAgain+retryReason(command.Overl
 
 // refuse makes t's reply an error, in place of whatever it was to do.
 func (t *task) refuse(message string) *task {
-	t.parts, t.one, t.render, t.text = nil, [1]part{}, nil, redcon.AppendError(nil, message)
+	return t.replaceBy(redcon.AppendError(nil, message))
+}
+
+// replaceBy has t do nothing, and be answered with that reply.
+func (t *task) replaceBy(reply []byte) *task {
+	t.parts, t.one, t.render, t.text = nil, [1]part{}, nil, reply
 	return t
 }
 

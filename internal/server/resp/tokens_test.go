@@ -89,7 +89,7 @@ func TestARevokedTokenClaimsNoMemory(t *testing.T) {
 
 func TestAStrangerHasOnlyItsAllowance(t *testing.T) {
 	memory := budget.New(tinyNodeBytes)
-	p := pipeline{connQuota: connQuota{account: memory.TryPool.Open(allowanceBytes)}}
+	p := pipeline{connQuota: connQuota{budget: memory, account: memory.TryPool.Open(allowanceBytes)}}
 	for admitted := true; admitted && memory.Used() == 0; {
 		admitted = p.admit((&task{login: nobody}).refuse("NOAUTH"))
 	}

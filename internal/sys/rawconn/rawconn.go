@@ -22,6 +22,12 @@ func Moved(c net.Conn) (bytes uint64) {
 	return bytes
 }
 
+// Taken returns how many bytes c has had acknowledged. It is zero if the kernel does not say.
+func Taken(c net.Conn) (bytes uint64) {
+	control(c, func(fd int) { bytes = taken(fd) })
+	return bytes
+}
+
 // Unsent returns how many bytes have been written to c, and wait for the network to have room. It is zero if the kernel does not say.
 func Unsent(c net.Conn) (bytes int) {
 	control(c, func(fd int) { bytes = unsent(fd) })

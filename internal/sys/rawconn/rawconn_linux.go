@@ -25,6 +25,8 @@ func moved(fd int) uint64 {
 	return info.Bytes_acked + info.Bytes_received
 }
 
+func taken(fd int) uint64 { return tcpInfo(fd).Bytes_acked }
+
 func unsent(fd int) int {
 	bytes, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQNSD)
 	return bytes

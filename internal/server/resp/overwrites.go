@@ -1,0 +1,85 @@
+package resp
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/sys/rawconn"
+)
+
+// A SET or a DEL that is sent again undoes whatever others have written since its first copy. So a pipeline that has
+// one must not outlast its library either: its progress does not renew its deadline.
+//
+// A bulk load, which has no timeout and resends nothing, differs in one way that the node can see. It takes its
+// replies while it is still sending, as a library never does.
+
+// loadBytes in one flow are more than the sockets of a new connection hold, so their sender waits for the node.
+const loadBytes = 1 << 20
+
+// overwrites is what a connection knows of the SETs and DELs in its client's current pipeline.
+type overwrites struct {
+	firstAt, lastAt time.Time // when they entered the pipeline, or zero if there are none
+	lookedAt        time.Time // when watchSender last asked the kernel
+	loading         bool      // the client is sending far more than the sockets hold, and is not known to be deaf
+	taken           uint64    // the bytes of replies that its machine had acknowledged by then
+	untakenSince    time.Time // from when replies have waited, and that number has stood still
+	// deafSince is not zero once the client is known to send without reading. All that is left of its flow then counts
+	// as having arrived at this time.
+	deafSince time.Time
+}
+
+// overwritesIfResent reports whether t is a write whose second copy could undo another client's.
+func (t *task) overwritesIfResent() bool {
+	return len(t.parts) > 0 && (t.parts[0].command.Op == command.Set || t.parts[0].command.Op == command.Del)
+}
+
+func (o *overwrites) note(now time.Time) {
+	if o.lastAt = now; o.firstAt.IsZero() {
+		o.firstAt = now
+	}
+}
+
+// endFlow forgets what was learned of the sender of a flow, and its writes too if those have all been answered.
+func (o *overwrites) endFlow(allAnswered bool) {
+	if allAnswered {
+		*o = overwrites{}
+	} else {
+		*o = overwrites{firstAt: o.lastAt, lastAt: o.lastAt}
+	}
+}
+
+// mayResendOverwrite reports whether the client could be a library that has a SET or a DEL in its current pipeline.
+// On a connection that many callers share, such a write counts until no library could still be sending its pipeline.
+func (d *deadlines) mayResendOverwrite() bool {
+	o := &d.overwrites
+	return !o.lastAt.IsZero() && !o.loading && d.now.Sub(o.lastAt) < d.timeout.longestSending()
+}
+
+// outOfTimeForFlow reports whether all that is left of a flow is to be refused.
+func (d *deadlines) outOfTimeForFlow() bool {
+	since := d.overwrites.deafSince
+	return !since.IsZero() && d.expired(since.Add(d.timeout.whole()))
+}
+
+// watchSender tells a bulk load from a library's pipeline, in time for the deadline. It precedes the reading of each
+// turn. A client that has been sending for longer than any library does needs no more watching.
+func (c *conn) watchSender() {
+	p := &c.pipeline
+	o := &p.overwrites
+	if o.firstAt.IsZero() || !o.deafSince.IsZero() {
+		return
+	}
+	age := p.now.Sub(o.firstAt)
+	outlastedLibraries := o.loading && age > p.timeout.longestSending()
+	if age < p.timeout.pause() || outlastedLibraries || p.now.Sub(o.lookedAt) < p.timeout.pause()/4 {
+		return
+	}
+	o.lookedAt = p.now
+	o.loading = o.loading || c.inputBackedUp() || p.flow.bytes >= loadBytes && !p.flow.ended
+	switch {
+	case !o.loading || rawconn.Unsent(c.Socket) == 0 || rawconn.Taken(c.Socket) != o.taken:
+		o.untakenSince, o.taken = p.now, rawconn.Taken(c.Socket)
+	case p.now.Sub(o.untakenSince) >= 2*p.timeout.pause():
+		o.loading, o.deafSince = false, p.flow.firstAt
+	}
+}

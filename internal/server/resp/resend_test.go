@@ -1,0 +1,212 @@
+package resp
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/knownissue"
+	"github.com/larchkv/larch/internal/network/poller"
+	"github.com/larchkv/larch/internal/server/reactor"
+	"github.com/larchkv/larch/internal/server/slowclient"
+	"github.com/larchkv/larch/internal/sys/rawconn"
+)
+
+func (f *fake) value(key string) string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.values[key]
+}
+
+// abandon sends the beginning of a long pipeline, as a library does that then runs out of time.
+func (s testServer) abandon(t *testing.T, first string) {
+	c, pipeline := s.dial(t), encode(append([]string{first}, numbered("SET k%d v", 400)...)...)
+	c.Write(pipeline[:len(pipeline)-3])
+	c.socket.CloseWrite()
+	for reply := ""; reply != "closed"; reply = c.reply() {
+		if reply == "timeout" {
+			t.Fatal("the connection was not closed")
+		}
+	}
+}
+
+func TestAnIncrementIsNotAppliedIfItsPipelineIsAbandoned(t *testing.T) {
+	t.Parallel()
+	f := new(fake)
+	s := serve(t, f, Config{Timeout: time.Hour})
+	for _, first := range []string{"INCR n", "DECRBY n 2", "SET n 1 NX"} {
+		if s.abandon(t, first); f.value("n") != "" {
+			t.Fatalf("%s was applied, and its library will send it again", first)
+		}
+	}
+}
+
+func TestAnIncrementIsAppliedOnceItsPipelineHasCome(t *testing.T) {
+	t.Parallel()
+	const rounds = 300
+	c := serve(t, new(fake), Config{Timeout: time.Hour}).dial(t)
+	var commands, replies []string
+	for i := range rounds {
+		value := strings.Repeat(strconv.Itoa(i%10), 1+100*i)
+		commands, replies = append(commands, "INCR n", "SET k "+value, "GET k"), append(replies, strconv.Itoa(i+1), "OK", value)
+	}
+	for piece := range slices.Chunk(encode(commands...), 32<<10) {
+		c.Write(piece)
+	}
+	c.expect(replies...)
+	c.script("DECRBY n 300 => 0")
+}
+
+func TestAnIncrementIsRefusedIfItsPipelineIsTooLongOrTooSlow(t *testing.T) {
+	t.Parallel()
+	large := "SET k " + strings.Repeat("v", command.MaxValueBytes)
+	for limit, sets := range map[time.Duration]int{time.Hour: 2 + maxLookaheadBytes/command.MaxValueBytes, time.Second: 1} {
+		f := new(fake)
+		c := serve(t, f, Config{Timeout: limit}).dial(t)
+		pipeline := encode(append([]string{"INCR n"}, slices.Repeat([]string{large}, sets)...)...)
+		c.Write(pipeline[:len(pipeline)-3])
+		if c.expect("-TRYAGAIN"); f.value("n") != "" {
+			t.Error("it was applied all the same")
+		}
+	}
+}
+
+// Like go-redis, the client reads nothing until it has sent everything.
+func TestACommandThatChangesTheSessionJamsNoPipeline(t *testing.T) {
+	t.Parallel()
+	const gets, sets = 12, 8000
+	large, memory := strings.Repeat("v", command.MaxValueBytes), budget.New(tinyNodeBytes)
+	others := memory.TryPool.Open(0)
+	others.Force(tinyNodeBytes)
+	defer others.Close()
+	c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: DefaultTimeout, Budget: memory}).dial(t)
+	c.socket.SetWriteBuffer(64 << 10)
+	if _, err := c.Write(encode(slices.Concat(slices.Repeat([]string{"GET large"}, gets),
+		[]string{"AUTH anything", "MULTI", "EXEC", "HELLO 3"}, slices.Repeat([]string{"SET k " + large[:2<<10]}, sets))...)); err != nil {
+		t.Fatal(err)
+	}
+	for range gets {
+		c.reply()
+	}
+	if c.expect("OK", "OK", "-EXECABORT"); !strings.HasPrefix(c.reply(), "[server larch") {
+		t.Error("HELLO did not get its own reply")
+	}
+	for range sets {
+		if got := c.reply(); got != "OK" && got != "-TRYAGAIN" {
+			t.Fatalf("a SET was answered %.20q", got)
+		}
+	}
+}
+
+// The listings would take twice the timeout.
+func TestProgressDoesNotRenewTheDeadlineOfAPipelineThatOverwrites(t *testing.T) {
+	t.Parallel()
+	const listings = 32
+	for _, first := range []string{"SET k v", "DEL k"} {
+		c := serve(t, sluggish(time.Second/16), Config{Timeout: time.Second}).dial(t)
+		c.send(append([]string{first}, numbered("STOCK.HOLDS slow%d", listings)...)...)
+		for range listings {
+			c.reply()
+		}
+		c.expect("-TRYAGAIN")
+	}
+}
+
+// Both clients send without end. The replies to the first fill its socket, and those to the second are taken.
+func TestAnEndlessPipelineOfSetsIsRefusedOnlyIfItsClientDoesNotRead(t *testing.T) {
+	t.Parallel()
+	for _, reads := range []bool{false, true} {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer l.Close()
+		client := testServer{address: l.Addr().String()}.dial(t)
+		socket, err := l.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer socket.Close()
+		if !reads {
+			client.socket.SetReadBuffer(4 << 10)
+			go socket.Write(make([]byte, 1<<20))
+			eventually(t, "replies wait", func() bool { return rawconn.Unsent(socket) > 0 })
+		}
+
+		began := time.Now()
+		c := &conn{Conn: &reactor.Conn{Socket: poller.NewConn(socket)}}
+		p := &c.pipeline
+		p.timeout, p.flow = timeout(DefaultTimeout), flow{firstAt: began, bytes: loadBytes}
+		for p.now = began; p.now.Sub(began) <= DefaultTimeout; p.now = p.now.Add(10 * time.Millisecond) {
+			p.overwrites.note(p.now)
+			p.served()
+			c.watchSender()
+		}
+		if late := p.expired(p.dueFrom(began)); late == reads {
+			t.Errorf("the client reads: %v; its next command is refused: %v", reads, late)
+		}
+	}
+}
+
+// A proxy passes the pipeline on for longer than any library takes to send one.
+func TestAStoppingPortReadsASlowPipelineToItsEnd(t *testing.T) {
+	t.Parallel()
+	s := serve(t, new(fake), Config{Timeout: DefaultTimeout})
+	c, rest := s.dial(t), encode("PING")
+	c.hurry()
+	c.Write(slices.Concat(rest, rest[:5]))
+	c.expect("PONG")
+	var draining sync.WaitGroup
+	draining.Go(s.Drain)
+	time.Sleep(timeout(DefaultTimeout).longestSending() + time.Second)
+	c.Write(rest[5:])
+	c.expect("PONG", "closed")
+	draining.Wait()
+}
+
+// The first copy's reply is lost, as when its node dies or stands still. No node can tell the second from a new command.
+func TestAPlainWriteWhoseReplyIsLostAppliesOnce(t *testing.T) {
+	t.Parallel()
+	var latest atomic.Pointer[reactor.Conn]
+	var lost atomic.Bool
+	f := new(fake)
+	f.divert = func(c *command.Call) bool {
+		if lost.Swap(true) {
+			return false
+		}
+		latest.Load().Socket.CloseWrite()
+		f.finish(c)
+		return true
+	}
+	s := listen(t, Config{Timeout: time.Hour}, slowclient.DefaultTimeout, latest.Store)
+	s.open(f)
+	c := redis.NewClient(&redis.Options{Addr: s.address, ReadTimeout: time.Hour})
+	defer c.Close()
+	n, shown := c.Incr(t.Context(), "n").Result()
+	if shown != nil {
+		t.Fatal(shown)
+	} else if n > 1 {
+		shown = errors.New("one INCR counted twice")
+	}
+	knownissue.Expect(t, "library-resends-after-lost-reply", shown)
+}
+
+func TestASetIsNotAppliedIfItsPipelineIsAbandoned(t *testing.T) {
+	t.Parallel()
+	f := new(fake)
+	var shown error
+	if serve(t, f, Config{Timeout: time.Hour}).abandon(t, "SET price old"); f.value("price") != "" {
+		shown = errors.New("it was applied, and its library will send it again")
+	}
+	knownissue.Expect(t, "slow-link-resends-sets", shown)
+}
