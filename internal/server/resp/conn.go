@@ -251,7 +251,7 @@ func (c *conn) Stall(reading, writing bool) slowclient.Stall {
 	if c.Socket.Gate.Drained() {
 		c.Wake()
 	}
-	switch p, unfinished := &c.pipeline, reading && c.parser.midCommand(); {
+	switch p, unfinished := &c.pipeline, reading && c.stoppedMidCommand(); {
 	case unfinished && c.claimed, writing && (p.request != nil || p.reply != nil):
 		return slowclient.Shared
 	case unfinished, writing:

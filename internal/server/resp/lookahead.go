@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"time"
 
@@ -48,6 +49,9 @@ var skippedText chunk
 func (l *lookahead) full() bool {
 	return l.bytes >= maxLookaheadBytes || l.commands >= maxLookaheadCommands
 }
+
+// stoppedMidCommand reports whether the input that has been read from the socket ends within a command.
+func (in *input) stoppedMidCommand() bool { return cmp.Or(in.lookahead.scout, &in.parser).midCommand() }
 
 // awaitRestOfPipeline reports whether c.next may enter the pipeline, which it may also do as a refusal.
 func (c *conn) awaitRestOfPipeline() (mayEnter bool, err error) {
