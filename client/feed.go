@@ -83,7 +83,10 @@ func (c *Client) readFeed(
 ) (command.Result, command.Cursor, error) {
 	return router.AwaitEvents(from, wait, ctx.Done(), func(cursor command.Cursor) (command.Result, error) {
 		call := &command.Call{Request: cursor.Request(command.FeedSweep, int64(cmp.Or(limit, command.DefaultFeedLimit)))}
-		_, call.Deadline = c.timeFor(ctx)
+		timeout, deadline := c.timeFor(ctx)
+		if call.Deadline = deadline; deadline == 0 { // a context's time is for the wait, and too long for one page
+			call.Timeout = timeout
+		}
 		router.Gather(c.router, call, listingBytes, ctx.Done())
 		if err := c.failure(call, ctx.Err()); err != nil {
 			return command.Result{}, err

@@ -35,12 +35,22 @@ def store(key, on_hand, held):
     copy.execute("REPLACE INTO counts VALUES (CAST(? AS TEXT), ?, ?)", (key, on_hand, held))
 
 
+def page(after, limit=1000):
+    """RANGE brings plain values too, and a page of large ones can be more than one answer may hold."""
+    try:
+        return send("RANGE", after, "", "LIMIT", limit)
+    except redis.ResponseError as error:
+        if limit == 1 or "the answer is larger" not in str(error):
+            raise
+        return page(after, max(limit // 8, 1))
+
+
 def start():
     """Takes a cursor first and the counts afterwards, so that no change falls between the two."""
     cursor = send("FEED.START", "", "")
     copy.execute("DELETE FROM counts")
     after = b""
-    while rows := send("RANGE", after, "", "LIMIT", 1000):
+    while rows := page(after):
         for key, value in rows:
             if isinstance(value, list):  # and not a plain value
                 store(key, *value)

@@ -196,7 +196,7 @@ func (a *applier) openHistory(read readindex.Read, began time.Duration) (handedO
 	g, h := a.group, a.group.host
 	now := h.cfg.Clock.Now()
 	asked := now - (h.cfg.Runtime.Now() - began) // or each try would choose a later sweep, and wait again
-	page, awaited := a.machine.OpenHistory(read.Call, asked, h.self.Cluster^uint64(h.self.Lineage))
+	page, awaited := a.machine.OpenHistory(read.Call, asked, g.HistoryWindow(), h.self.Cluster^uint64(h.self.Lineage))
 	if page != nil {
 		h.pools.history.Submit(sched.Func(func() {
 			if err := page.Read(sched.YieldSparingly(h.cfg.Runtime)); !h.failed(err) {

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -192,7 +193,10 @@ func FirstReplyBytes(s Source, key string, c *command.Command, least, most int) 
 // limit, at the end, or before the item that would take it past maxBytes, whose size it then Needs.
 // Unless it reached the end, More is set, and for a Scan, Value is the key to go on from. It returns the key of its last page.
 func Gather(s Source, c *command.Call, maxBytes int, quit <-chan struct{}) (reached string) {
-	l := Listing{Source: s, Key: c.Key, Command: c.Commands[0], Timeout: DefaultTimeout, Credential: c.Credential, Impatient: c.Impatient, MaxReplyBytes: maxBytes}
+	l := Listing{
+		Source: s, Key: c.Key, Command: c.Commands[0], Timeout: cmp.Or(c.Timeout, DefaultTimeout),
+		Credential: c.Credential, Impatient: c.Impatient, MaxReplyBytes: maxBytes,
+	}
 	l.Deadline = func() time.Duration { return c.Deadline }
 	var items []command.Item
 	answered := false

@@ -77,7 +77,7 @@ func NewServer(cfg Config) *rpc.Server {
 	s, server := &service{cfg: cfg}, rpc.NewServer(rpc.Config{
 		TLS: cfg.TLS, Guard: cfg.Guard, Interceptor: cfg.Interceptor,
 		Budget: cfg.Budget, NoMemory: errNoMemory, Overloaded: errOverloaded,
-		MaxRequestBytes: call.MaxBytes + 1<<10, Unmarshal: unmarshal,
+		MaxRequestBytes: call.MaxBytes + 1<<10, TooLarge: errTooLarge, Unmarshal: unmarshal,
 		OperatorPrefix: "/" + strings.TrimSuffix(adminpb.Admin_ServiceDesc.ServiceName, "Admin"),
 	})
 	larchpb.RegisterLarchServer(server, s)

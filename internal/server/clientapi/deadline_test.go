@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -86,5 +87,24 @@ func TestACancelledWriteIsNotSentAgain(t *testing.T) {
 	down.Store(false)
 	if time.Sleep(longestPause); applied.Load() {
 		t.Error("the write was applied after it had been cancelled")
+	}
+}
+
+// Each has memory, without which other clients' calls are refused.
+func TestAnUnfinishedCallIsClosedHoweverSmall(t *testing.T) {
+	node := newNode(t, func(c *command.Call) { answer(c, command.Result{}) })
+	address := setup{node: node, stallTimeout: 300 * time.Millisecond}.listen(t)
+	for _, bytes := range []int{0, 60_000} {
+		call, err := dial(t, address).NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, larchpb.Larch_Set_FullMethodName, grpc.WaitForReady(true))
+		check(t, err)
+		if bytes > 0 {
+			call.SendMsg(&larchpb.SetRequest{Key: []byte("k"), Value: make([]byte, bytes)})
+		}
+		var ended atomic.Bool
+		go func() {
+			call.RecvMsg(&larchpb.SetResponse{})
+			ended.Store(true)
+		}()
+		eventually(t, "it is closed", ended.Load)
 	}
 }

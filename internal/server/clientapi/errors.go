@@ -2,6 +2,7 @@ package clientapi
 
 import (
 	"cmp"
+	"regexp"
 	"strings"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -15,6 +16,7 @@ import (
 var (
 	errOverloaded = failure(command.Overloaded, command.NodeLoad.String())
 	errNoMemory   = failure(command.Overloaded, "the node has no memory for so many calls at once")
+	errTooLarge   = failure(command.Invalid, "the request is too large; a value may have at most 1 MiB")
 )
 
 // failure reports a request that got no results. A refusal uses a code that
@@ -52,15 +54,20 @@ func errorOf(c *command.Call) error {
 	return Report(codes.FailedPrecondition, res.Code.String(), abridge(res.Explain(&c.Commands[0])))
 }
 
-// abridge cuts a long list of short lines. An error travels in trailers, of which many clients accept only 8 KiB, and
-// its text is there twice.
+// abridge shortens a long list of a cart's lines, and still names them all. An error travels in trailers, of which many
+// clients accept only 8 KiB, and its text is there twice, once in base64.
 func abridge(advice string) string {
-	const maxBytes = 2 << 10
-	if len(advice) <= maxBytes {
-		return advice
+	const maxBytes = 3 << 10
+	if len(advice) > maxBytes {
+		advice = strings.ReplaceAll(advice, ", line ", ", ")
 	}
-	return advice[:strings.LastIndex(advice[:maxBytes], ",")+1] + " and more"
+	if len(advice) > maxBytes {
+		advice = availableCount.ReplaceAllString(advice, "")
+	}
+	return advice
 }
+
+var availableCount = regexp.MustCompile(` has \d+`)
 
 // Report makes an error of the gRPC API. word is the one that the Redis port would use.
 func Report(code codes.Code, word, advice string) error {

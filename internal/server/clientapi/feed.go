@@ -9,6 +9,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/server/rpc"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -38,9 +39,13 @@ func (s *service) FeedRead(ctx context.Context, in *larchpb.FeedReadRequest) (*l
 func (s *service) readFeed(
 	ctx context.Context, cursor command.Cursor, limit int64, wait time.Duration,
 ) (*larchpb.FeedReadResponse, error) {
-	res, next, err := router.AwaitEvents(cursor, wait, ctx.Done(), func(c command.Cursor) (command.Result, error) {
+	waiting, endWait := rpc.CallOf(ctx).UntilDrain(ctx) // or the reader would be cut off by its node's stop
+	defer endWait()
+	res, next, err := router.AwaitEvents(cursor, wait, waiting.Done(), func(c command.Cursor) (command.Result, error) {
 		q := c.Request(command.FeedSweep, cmp.Or(limit, command.DefaultFeedLimit))
-		return s.run(ctx, wire.ViewBytes(q.Key), q.Commands[0])
+		res, err := s.run(ctx, wire.ViewBytes(q.Key), q.Commands[0])
+		ctx = waiting // only the first poll is needed for an answer
+		return res, err
 	})
 	return &larchpb.FeedReadResponse{Cursor: next.String(), Events: eventsOf(res.Items)}, err
 }

@@ -70,8 +70,10 @@ func (a callAccess) read(ctx context.Context, c *command.Call) (command.Result, 
 			k.Sizes().SawValue(max(len(res.Value), res.Needs()))
 		}
 		if res.Needs() == 0 || replyBytes == gatherBytes {
-			if held != nil {
+			if quietFeed := cmd.Op.Sweeps() && len(res.Items) == 0; held != nil && !quietFeed {
 				k.Keep(held, res.Size())
+			} else {
+				held.Release() // a reader of the feed may go on to wait
 			}
 			return res, err
 		}

@@ -215,6 +215,7 @@ func (c *conn) submit() {
 	if !c.resendAt.IsZero() {
 		p.wakeBy(c.resendAt)
 	}
+	c.cutWaitShort()
 	p.claimForWaiting()
 	calls = p.dispatch(calls, c.loader.waitsOnOverload(&c.server.loaders, p.parts))
 	if len(calls) == 0 {

@@ -194,6 +194,13 @@ func (c *conn) inputBackedUp() bool {
 	return rawconn.Unread(c.Socket)+c.lookahead.bytes >= fullSocketBytes
 }
 
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}
+
 func later(a, b time.Time) time.Time {
 	if a.After(b) {
 		return a

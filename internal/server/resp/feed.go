@@ -1,8 +1,6 @@
 package resp
 
 import (
-	"context"
-	"errors"
 	"math"
 	"strings"
 	"time"
@@ -12,12 +10,18 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
 // feedRead is what a FEED.START or a FEED.READ has besides its command, which is a listing.
+//
+// A read that waits for events is one poll after another. Each claims memory and has a deadline as any listing does.
+// Between two the read rests in its key's queue, with no call out and no memory for a reply.
 type feedRead struct {
-	cursor command.Cursor
-	wait   time.Duration
+	cursor    command.Cursor
+	waitEnds  time.Time
+	pollAt    time.Time // when the next poll may go, or zero before the first has been answered
+	restBytes int       // of the task's bytes, those that are not for a reply
 }
 
 // parseNumbers reads pairs of an option's name and a number. Each must be one of those given.
@@ -55,7 +59,7 @@ func parseFeedRead(t *task, args []string) error {
 		return err
 	}
 	wait, err := command.FeedWait(waitMillis)
-	t.addFeedRead(feedRead{cursor, wait}, limit)
+	t.addFeedRead(feedRead{cursor: cursor, waitEnds: time.Now().Add(wait)}, limit)
 	return err
 }
 
@@ -74,46 +78,68 @@ func (t *task) lowestKey(p *part) string {
 	return p.key
 }
 
-// allowForWait keeps the time that a read of the feed may wait from counting against it, or against the commands behind
-// it. On a hurried connection it does not wait, or the client might time out and send a write again.
-func (p *pipeline) allowForWait(q *keyQueue) {
-	switch read := q.head.task.feed; {
-	case read == nil || read.wait == 0:
-	case p.hurried:
-		read.wait = 0
-	default:
-		q.due, p.movedAt = q.due.Add(read.wait), p.now.Add(read.wait)
-		p.lastDue = later(p.lastDue, q.due)
+// cutWaitShort ends the wait of a read of the feed that must not go on waiting. It precedes each turn's claims.
+func (c *conn) cutWaitShort() {
+	p := &c.pipeline
+	if p.head == nil || p.head.feed == nil {
+		return
+	}
+	read := p.head.feed
+	switch {
+	case c.draining(), p.hurried, p.mayResendOverwrite(): // it would hold up a stop, or have a library resend a write
+		read.waitEnds = time.Time{}
+	case c.next != nil && (c.next.doublesIfResent() || c.hasInputBehindNext()):
+		// A write that has little time is behind it, or may be. Readers that share a connection would spin if they
+		// did not wait at all.
+		read.waitEnds = earlier(read.waitEnds, p.head.arrived.Add(router.FeedPollPeriod))
 	}
 }
 
-var errUnanswered = errors.New("the call has no result")
+func (c *conn) hasInputBehindNext() bool {
+	return c.parser.midCommand() || len(c.lookahead.early) > 0 || rawconn.Unread(c.Socket) > 0
+}
 
-// readFeed is gather for a read of the feed. It leaves the next cursor as the Value of the result.
-func (c *conn) readFeed(call *command.Call, read feedRead) {
-	waiting, endWait := context.WithCancel(c.Context)
-	defer endWait()
-	defer context.AfterFunc(c.server.drainBegun, endWait)() // or the reader would hold up its node's stop
-	asked := call.Commands[0]
-	_, next, err := router.AwaitEvents(read.cursor, read.wait, waiting.Done(),
-		func(cursor command.Cursor) (command.Result, error) {
-			poll := command.Call{Request: cursor.Request(asked.Op, asked.N), Timeout: call.Timeout}
-			poll.Credential, poll.Commands[0].M = call.Credential, asked.M
-			c.gather(&poll)
-			if call.Reply = poll.Reply; poll.Status != command.Done {
-				return command.Result{}, errUnanswered
-			}
-			return poll.Results[0], nil
-		})
-	if err == nil {
-		call.Results[0].Value = next.String()
-	} else if call.Status == command.Done {
-		call.Status, call.Reason = command.Unavailable, err.Error()
+// takePoll takes a poll's result, and reports whether that is the answer. Otherwise the read rests.
+func (p *pipeline) takePoll(part *part, res *command.Result) bool {
+	t, read := part.task, part.task.feed
+	if res.Code != command.OK {
+		return true
 	}
+	next, err := read.cursor.Next(res)
+	if err != nil {
+		t.problem = tryAgain + err.Error()
+		return true
+	}
+	if read.cursor = next; len(res.Items) > 0 || !p.now.Before(read.waitEnds) {
+		return true
+	}
+	if t.claimed { // otherwise any claim is that of an earlier reply
+		p.reply.Release()
+		p.reply = nil
+	}
+	p.account.Release(t.bytes - read.restBytes)
+	p.bytes, t.bytes = p.bytes-t.bytes+read.restBytes, read.restBytes
+	t.valueBytes, read.pollAt = 0, p.now.Add(router.FeedPollPeriod)
+	p.movedAt = p.now // so the wait counts neither against the read, nor against the commands behind it
+	p.markShort(part, int(part.command.M))
+	return false
+}
+
+// rests reports whether t is a read of the feed whose next poll is not due yet. The end of its wait brings a last one.
+func (p *pipeline) rests(t *task) bool {
+	if t.feed == nil {
+		return false
+	}
+	until := earlier(t.feed.pollAt, t.feed.waitEnds)
+	if !p.now.Before(until) {
+		return false
+	}
+	p.wakeBy(until)
+	return true
 }
 
 func renderCursor(b []byte, t *task) []byte {
-	return redcon.AppendBulkString(b, t.parts[0].result.Value)
+	return redcon.AppendBulkString(b, t.feed.cursor.String())
 }
 
 func renderFeed(b []byte, t *task) []byte {

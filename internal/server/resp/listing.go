@@ -41,23 +41,17 @@ func (c *conn) gathers(call *command.Call) bool {
 	if !call.Commands[0].Op.Lists() {
 		return false
 	}
-	feed := call.Caller.(*keyQueue).head.task.feed
+	if read := call.Caller.(*keyQueue).head.task.feed; read != nil { // each poll goes on from the last
+		poll := read.cursor.Request(command.FeedSweep, call.Commands[0].N)
+		call.Key, call.Commands[0].Value = poll.Key, poll.Commands[0].Value
+	}
 	go func() {
-		if feed != nil {
-			c.readFeed(call, *feed)
-		} else {
-			c.gather(call)
-		}
+		ctx, cancel := context.WithTimeout(c.Context, call.Timeout)
+		defer cancel()
+		router.Gather(c.server.node.Load().Router, call, call.MaxReplyBytes(), ctx.Done())
 		call.Finish(call.Status)
 	}()
 	return true
-}
-
-// gather waits for the pages of a listing, and gives the call its reply.
-func (c *conn) gather(call *command.Call) {
-	ctx, cancel := context.WithTimeout(c.Context, call.Timeout)
-	defer cancel()
-	router.Gather(c.server.node.Load().Router, call, call.MaxReplyBytes(), ctx.Done())
 }
 
 // takeListing is take for a listing.
@@ -69,6 +63,7 @@ func (p *pipeline) takeListing(part *part, res *command.Result) bool {
 	switch {
 	case !cutShort:
 		part.result, part.task.valueBytes = *res, min(res.Size(), replyBytes)
+		return part.task.feed == nil || p.takePoll(part, res)
 	case replyBytes == p.maxAnswer:
 		part.task.problem = p.tooLarge("ask for it in pages, with LIMIT")
 	default:

@@ -211,7 +211,6 @@ func (p *pipeline) dispatch(calls []*command.Call, waitOnOverload bool) []*comma
 		q.pack()
 		q.due = p.due(q.head.task)
 		q.Timeout, p.lastDue = q.due.Sub(p.now), later(p.lastDue, q.due)
-		p.allowForWait(q)
 		q.WaitOnOverload = waitOnOverload || !q.Writes() && (p.readsLarge || !p.sized && q.MaxReplyBytes() > 0)
 		calls = append(calls, &q.Call)
 	}

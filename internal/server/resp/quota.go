@@ -137,6 +137,9 @@ func (p *pipeline) enter(t *task) bool {
 	if t.lists() {
 		p.markShort(&t.parts[0], int(t.parts[0].command.M))
 	}
+	if t.feed != nil {
+		t.feed.restBytes = t.bytes
+	}
 	if t.doublesIfResent() {
 		p.hurried, p.hurriedAt = true, p.now
 	} else if t.overwritesIfResent() {
@@ -201,7 +204,7 @@ func (p *pipeline) clearShort(part *part) {
 func (p *pipeline) claimForWaiting() {
 	for t := p.head; t != nil && p.short > 0; t = t.next {
 		if t.short > 0 && t.short == t.waiting {
-			if !p.claimFor(t) {
+			if p.rests(t) || !p.claimFor(t) {
 				return
 			}
 			p.resume(t)

@@ -37,10 +37,10 @@ type Call struct {
 	metadata metadata.MD // nil for a Command
 
 	// The call's memory is given back once it is closed, and no longer being served.
-	closed  bool // its stream is
-	serving bool // a goroutine or a command.Submitter has it
-	bytes   int  // in the connection's account
-	kept    []*Reservation
+	closed  bool         // its stream is
+	serving bool         // a goroutine or a command.Submitter has it
+	bytes   int          // in the connection's account
+	kept    *Reservation // for its reply, or nil
 	// listed is set once anything but the connection's map and its Inbox has pointed to the call.
 	// Such a call is never used again.
 	listed    bool
@@ -116,9 +116,7 @@ func (k *Call) free() {
 	k.conn.account.Release(k.bytes)
 	k.conn.counted, k.bytes = k.conn.counted-1, 0
 	k.large.Release()
-	for _, r := range k.kept {
-		r.Release()
-	}
+	k.kept.Release()
 }
 
 func (k *Call) signal() {
@@ -129,6 +127,16 @@ func (k *Call) signal() {
 
 // Gate returns the gate of k's connection.
 func (k *Call) Gate() *gate.Gate { return k.conn.Socket.Gate }
+
+// UntilDrain returns a context that also ends when k's server begins to drain.
+func (k *Call) UntilDrain(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	forget := context.AfterFunc(k.conn.server.drainBegun, cancel)
+	return ctx, func() {
+		forget()
+		cancel()
+	}
+}
 
 // Sizes returns what k's connection has seen of values.
 func (k *Call) Sizes() *Sizes { return &k.conn.sizes }
@@ -149,6 +157,9 @@ func (k *Call) Claim(bytes int) bool {
 
 // ReserveReply is for k's goroutine. It waits for the memory of a large reply, and returns nil if ctx ends first.
 func (k *Call) ReserveReply(ctx context.Context, bytes int) *Reservation {
+	if k.kept != nil { // only this goroutine sets it
+		panic("a gRPC call waits for memory while it keeps some, and so may wait for itself")
+	}
 	q := k.conn.replies
 	r := &Reservation{own: q.own.Await(bytes, ctx.Done())}
 	if r.own != nil {
@@ -164,9 +175,10 @@ func (k *Call) ReserveReply(ctx context.Context, bytes int) *Reservation {
 // Keep is for k's goroutine. It holds so much of a reservation until the call has ended, and so its replies have left.
 func (k *Call) Keep(r *Reservation, bytes int) {
 	r.pooled.Keep(bytes)
+	r.own.Keep(bytes)
 	k.conn.mu.Lock()
 	defer k.conn.mu.Unlock()
-	k.kept = append(k.kept, r)
+	k.kept = r
 }
 
 // QuotaDivisor divides a pool into what one connection may hold, or wait for.

@@ -215,14 +215,20 @@ func (c *conn) Stall(_, writing bool) (stall slowclient.Stall) {
 		stall = slowclient.Private
 	}
 	for _, k := range c.calls {
-		unread, unfinished := len(k.unsent) > 0, k.large != nil && !k.awaitsMemory && !k.requestsEnded
+		if k.overdueUnserved() {
+			k.end(errDeadline)
+			c.Wake()
+			continue
+		}
+		unread, unfinished := len(k.unsent) > 0, k.awaitsClient()
 		switch {
 		case k.Session.Revoked():
 			return slowclient.Unwelcome
-		case unfinished, unread && c.replies.own.Used() > 0, writing && k.large != nil:
+		case unfinished && k.large != nil, unread && c.replies.own.Used() > 0, writing && k.large != nil:
 			stall = slowclient.Shared
 		case unread:
 			stall = max(stall, slowclient.Private)
+		case unfinished: // it keeps nobody waiting, but has memory without which others' calls are refused
 		default:
 			continue
 		}

@@ -200,6 +200,9 @@ func trailersOf(s *status.Status) []hpack.HeaderField {
 		{Name: "grpc-status", Value: strconv.Itoa(int(s.Code()))},
 		{Name: "grpc-message", Value: percentEncode(s.Message())},
 	}
+	if s.Code() == codes.Unimplemented { // a refusal of compression must say what is accepted
+		fields = append(fields, hpack.HeaderField{Name: "grpc-accept-encoding", Value: "identity"})
+	}
 	if detailed := s.Proto(); len(detailed.GetDetails()) > 0 {
 		if b, err := proto.Marshal(detailed); err == nil { // or the code and the message must do
 			value := base64.RawStdEncoding.EncodeToString(b)

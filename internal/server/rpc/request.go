@@ -1,8 +1,10 @@
 package rpc
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
@@ -36,6 +38,20 @@ func messageBytes(b []byte) int {
 		return 0
 	}
 	return prefixBytes + int(min(binary.BigEndian.Uint32(b[1:]), 1<<30))
+}
+
+// awaitsClient reports whether a request is unfinished, and its client is free to send the rest.
+func (k *Call) awaitsClient() bool {
+	if k.requestsEnded || k.awaitsMemory {
+		return false
+	}
+	return !k.method.takesMany() || len(k.received) > 0
+}
+
+// overdueUnserved reports whether a call's deadline has passed before its request has come, when nothing else watches it.
+func (k *Call) overdueUnserved() bool {
+	unserved := !k.requestsEnded && !k.serving && !k.ending
+	return unserved && !k.Deadline.IsZero() && time.Now().After(k.Deadline)
 }
 
 func (k *Call) takeData(f *http2.DataFrame) {
@@ -114,7 +130,7 @@ func (k *Call) keepData(data []byte) error {
 func (k *Call) expect(bytes int) error {
 	c := k.conn
 	if most := c.server.cfg.MaxRequestBytes; bytes-prefixBytes > most {
-		return errTooLarge(most)
+		return cmp.Or(c.server.cfg.TooLarge, errTooLarge(most))
 	}
 	if err := k.claimRequest(min(bytes, windowBytes)); err != nil {
 		return err

@@ -51,6 +51,7 @@ type Config struct {
 	// These refuse a call for which the budget has no room, and one that has waited too long to be read.
 	NoMemory, Overloaded error
 	MaxRequestBytes      int
+	TooLarge             error                             // refuses a longer request; if nil, gRPC's usual error does
 	Unmarshal            func([]byte, proto.Message) error // which must not keep the bytes
 	// OperatorPrefix begins the methods that change the cluster. None is served on a connection whose gate is frozen.
 	OperatorPrefix string

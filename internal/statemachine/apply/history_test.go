@@ -28,7 +28,8 @@ type reader struct {
 	cursor  command.Cursor
 	lineage uint64
 	// ahead is how far the cluster time that chooses its sweeps is ahead of the hints in the node's writes.
-	ahead time.Duration
+	ahead        time.Duration
+	betweenPages func() // may be nil
 }
 
 func (n *node) startReader(op command.Op, ahead time.Duration) *reader {
@@ -44,7 +45,7 @@ func (r *reader) sweep() (items []command.Item, _ command.Code) {
 	for {
 		call := &command.Call{Request: r.cursor.Request(r.op, 2)}
 		m := r.owner(call.Key)
-		page, awaited := m.OpenHistory(call, r.now+r.ahead, r.lineage)
+		page, awaited := m.OpenHistory(call, r.now+r.ahead, r.history, r.lineage)
 		if call.Status == command.Unavailable {
 			h := r.header(m)
 			h.Now = awaited
@@ -62,6 +63,9 @@ func (r *reader) sweep() (items []command.Item, _ command.Code) {
 		must(r.t, err)
 		if r.cursor, items = next, append(items, res.Items...); next.To == 0 {
 			return items, command.OK
+		}
+		if r.betweenPages != nil {
+			r.betweenPages()
 		}
 	}
 }
@@ -100,6 +104,26 @@ func loadOf(id string, count int64, keys ...string) command.Command {
 
 func holdFor(id string, quantity int64, ttl time.Duration) command.Command {
 	return command.Command{Op: command.Reserve, ID: id, N: quantity, M: ttl.Milliseconds()}
+}
+
+func TestAReaderThatIsGainingIsNotTrimmed(t *testing.T) {
+	const keys, eventPeriod = 8, 10 * time.Second
+	n, made, read := newRecordingNode(t), 0, 0
+	r := n.startReader(command.FeedSweep, 0)
+	r.betweenPages = func() { // a page has two events, so the reader is twice as fast as the writer
+		n.now += eventPeriod
+		n.run(fmt.Sprint("k", made%keys), add(fmt.Sprint(made), 1))
+		made++
+	}
+	for n.now < n.history*9/10 {
+		r.betweenPages()
+	}
+	for made-read > keys {
+		items, code := r.sweep()
+		if read += len(items); code != command.OK {
+			t.Fatalf("%v, when it was %v behind", code, time.Duration(made-read)*eventPeriod)
+		}
+	}
 }
 
 func TestEachChangeOfACountHasOneEvent(t *testing.T) {

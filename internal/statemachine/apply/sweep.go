@@ -29,11 +29,14 @@ type Page struct {
 	next    string // the first key of the next range, if the read goes on there
 }
 
-// OpenHistory begins a read of the history, given its cluster time and what stands for the node's lineage.
+// OpenHistory begins a read of the history, given its cluster time, the window that the range keeps, and what stands
+// for the node's lineage.
 //
 // It returns a Page, which must be Read. Or else it gives the call its Status, as Read does. That is Unavailable
 // until the range has an entry from the cluster time awaited, or later.
-func (m *Machine) OpenHistory(call *command.Call, now time.Duration, lineage uint64) (_ *Page, awaited time.Duration) {
+func (m *Machine) OpenHistory(
+	call *command.Call, now, window time.Duration, lineage uint64,
+) (_ *Page, awaited time.Duration) {
 	call.Status, call.Results = command.Done, call.Results[:0]
 	if !m.owns(call) {
 		call.Status = command.Redirect
@@ -47,6 +50,9 @@ func (m *Machine) OpenHistory(call *command.Call, now time.Duration, lineage uin
 	}
 	if s.To == 0 {
 		s = nextSweep(s, now, lineage)
+		if c.Op == command.FeedSweep {
+			s.To = min(s.To, s.From+command.LogicalTimeOf(longestSweep(now-s.From.Duration(), window)))
+		}
 	}
 	isFirst, trimmed := s.From == s.To, m.meta.Within(keyspace.Span{Start: call.Key, End: c.End}).Trimmed
 	switch {
@@ -72,6 +78,15 @@ func nextSweep(s command.Sweep, now time.Duration, lineage uint64) command.Sweep
 		s.To = end
 	}
 	return s
+}
+
+// longestSweep returns how much time one sweep may cover, for a reader that is so far behind.
+//
+// A sweep needs its oldest changes until it has ended. A reader that is gaining takes less time over a sweep than that
+// covers, so a sweep must cover less than the time that those changes have left. It should not be needlessly short,
+// since each passes over all later changes too.
+func longestSweep(behind, window time.Duration) time.Duration {
+	return max((window-behind)/2, sweepPeriod)
 }
 
 func (m *Machine) openPage(call *command.Call, s command.Sweep, end string) *Page {
