@@ -4,12 +4,41 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
+// The flags in a record's second byte. Format 9 has only the first.
+const (
+	isAdjustment = 1 << iota
+	hasReceipts
+	hasAsker
+	isErasing
+	allFlags = 1<<iota - 1
+)
+
+func (r *Record) flags() (flags byte) {
+	if r.Adjustment {
+		flags |= isAdjustment
+	}
+	if r.HasReceipts {
+		flags |= hasReceipts
+	}
+	if r.State == command.CartOpen && r.Asker != (Asker{}) {
+		flags |= hasAsker
+	}
+	if r.Erasing {
+		flags |= isErasing
+	}
+	return flags
+}
+
 // Append encodes r. An ended record is kept for the id window, so it leaves out what only an open one has.
 func (r *Record) Append(b []byte) []byte {
-	b = wire.Bool(append(b, byte(r.State)), r.Adjustment)
+	flags := r.flags()
+	if b = append(b, byte(r.State), flags); flags&hasAsker != 0 {
+		b = wire.Uint(wire.Uint(wire.Fixed(b, r.Asker.Token.Sender), r.Asker.Token.Serial), r.Asker.Stamp)
+	}
 	b = wire.Int(wire.Int(b, r.Step), r.Step-r.SoldAt)
 	b = r.Tried.append(r.InForce.append(b))
 	b = wire.Bytes(append(b, byte(r.Refusal)), r.Shortages)
@@ -30,8 +59,16 @@ func (r *Record) Decode(data string) error {
 		return nil
 	}
 	in := wire.ReadString(data)
-	r.State, r.Adjustment, r.Step = command.ReadCartState(&in), in.Bool(), readTime(&in)
-	r.SoldAt = r.Step - readTime(&in)
+	r.State = command.ReadCartState(&in)
+	flags := in.Byte()
+	if flags&^allFlags != 0 {
+		in.Fail()
+	}
+	if flags&hasAsker != 0 {
+		r.Asker = Asker{command.Token{Sender: in.Fixed(), Serial: in.Uint()}, ticks.Tick(in.Uint())}
+	}
+	r.Adjustment, r.HasReceipts, r.Step = flags&isAdjustment != 0, flags&hasReceipts != 0, readTime(&in)
+	r.Erasing, r.SoldAt = flags&isErasing != 0, r.Step-readTime(&in)
 	r.InForce, r.Tried, r.Refusal, r.Shortages = readVersion(&in), readVersion(&in), readCode(&in), in.Text()
 	if r.State == command.CartOpen {
 		r.Deadline, r.ChangeDeadline = readMillis(&in), readMillis(&in)
@@ -82,6 +119,13 @@ func readCode(in *wire.Reader) command.Code {
 	return code
 }
 
+// DecodeCode decodes the one byte of a refusal.
+func DecodeCode(data []byte) (command.Code, error) {
+	in := wire.Read(data)
+	code := readCode(&in)
+	return code, in.Err()
+}
+
 // readQuantity reads a number that can be negated.
 func readQuantity(in *wire.Reader) int64 {
 	n := in.Int()
@@ -111,8 +155,12 @@ func DecodeLine(data []byte) (Line, error) {
 
 // Append encodes w, as the Value of a CartLine.
 func (w Write) Append(b []byte) []byte {
-	if b = append(wire.Int(wire.Int(b, w.Step), w.Hold), byte(w.Cause)); w.Sell != 0 {
+	isOfFormat10 := w.Asked != 0 || w.Withdraws
+	if b = append(wire.Int(wire.Int(b, w.Step), w.Hold), byte(w.Cause)); w.Sell != 0 || isOfFormat10 {
 		b = wire.Int(wire.Int(b, w.Sell), w.Step-w.SoldAt)
+	}
+	if isOfFormat10 {
+		b = wire.Bool(wire.Int(b, w.Asked), w.Withdraws)
 	}
 	return b
 }
@@ -124,6 +172,9 @@ func DecodeWrite(data string) (Write, error) {
 	if in.More() {
 		w.Sell = readQuantity(&in)
 		w.SoldAt = w.Step - readTime(&in)
+	}
+	if in.More() {
+		w.Asked, w.Withdraws = readQuantity(&in), in.Bool()
 	}
 	return w, in.Err()
 }
