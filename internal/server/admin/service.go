@@ -102,7 +102,7 @@ func toStatus(err error) error {
 	case errors.Is(err, directory.ErrOtherCluster), errors.Is(err, directory.ErrRemoved), errors.Is(err, directory.ErrNoNode), errors.Is(err, directory.ErrOutrun),
 		errors.Is(err, errTooFewNodes), errors.Is(err, errTokenExists), errors.Is(err, errNoSuchToken), errors.Is(err, auth.ErrBadToken),
 		errors.Is(err, ticker.ErrWindowChanged), errors.Is(err, directory.ErrHistoryWindowChanged),
-		errors.Is(err, directory.ErrReplicasChanged), errors.Is(err, formats.ErrWrongBuild):
+		errors.Is(err, directory.ErrReplicasChanged), errors.Is(err, errTokenChanged), errors.Is(err, formats.ErrWrongBuild):
 		return refusal(err)
 	default:
 		return status.Error(codes.Unavailable, err.Error())
@@ -167,6 +167,11 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 	m, err := member(ctx, s.Core)
 	if err != nil {
 		return nil, err
+	}
+	if request.CaughtUp {
+		if err := await(ctx, m.Directory.CatchUp); err != nil {
+			return nil, err
+		}
 	}
 	fleet := m.Directory.Fleet()
 	reply := &adminpb.DirectoryReply{Cluster: m.Cluster, Replicas: uint32(fleet.Replicas), IdWindowNs: int64(m.Ticks.Reading().Window)}
