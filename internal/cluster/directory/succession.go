@@ -163,10 +163,13 @@ func (d *Directory) silent(id keyspace.NodeID, lasting time.Duration) bool {
 }
 
 // readsOf returns a read of the directory, and one of each range that a node is a member of. Only a leader with a majority answers one.
+//
+// Moves are published some time after they happen. So if ranges have one replica, any of them may be on that node alone.
 func (d *Directory) readsOf(id keyspace.NodeID) []command.Request {
 	reads := []command.Request{{Key: formatsName, Commands: []command.Command{{Op: command.Lookup}}}}
+	unreplicated := d.Fleet().Replicas == 1
 	for _, r := range d.Ranges() {
-		if _, member := r.On(id); member && !r.IsDirectory() {
+		if _, member := r.On(id); (member || unreplicated) && !r.IsDirectory() {
 			reads = append(reads, command.Request{
 				Key: cmp.Or(r.Start, "\x00"), Commands: []command.Command{{Op: command.Exists}},
 			})

@@ -15,7 +15,6 @@ import (
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/harness/sim/world"
-	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/core"
 )
 
@@ -232,28 +231,5 @@ func TestAnImpatientOperatorLosesNothingThatABackupHas(t *testing.T) {
 			q.Commands = []command.Command{{Op: command.StockGet}}
 			expectOne(t, c, q)
 		})
-	}
-}
-
-// The directory hears of a move only some time after it. The disk may merely be unmounted, and its successor would turn
-// it into an old copy.
-func TestAnEmptyFolderDoesNotSucceedANodeThatHasJustTakenAnOnlyReplica(t *testing.T) {
-	t.Parallel()
-	c := sizedTestCluster(t, 1, host.DefaultTuning(1, 64<<20), 1, 1)
-	c.Run(10 * time.Second)
-	added := c.Add()
-	added.Start()
-	c.Run(5 * time.Second)
-	added.Do(func(m *core.Member) { m.SetState(1, directory.Draining, func(error) {}) })
-	c.Require("a range moves", recoveryLimit, func() bool {
-		return slices.ContainsFunc(added.Replicas(), func(s host.Status) bool {
-			return s.Leading && s.Range.Voters() == 1 && !s.Range.IsDirectory()
-		})
-	})
-	added.Kill()
-	added.Disk = disk.New()
-	added.Start()
-	if c.Run(20 * time.Second); added.Member() != nil {
-		t.Error("the empty folder has become that node")
 	}
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/statemachine/format8"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
@@ -98,7 +99,7 @@ func Open(cfg Config) (*Core, error) {
 	if cfg.CPUTime == nil {
 		cfg.CPUTime = func() time.Duration { return 0 }
 	}
-	cfg.Predecessor = format8.Folder
+	cfg.Predecessor = format8.Folder(entry.MayBeSplit)
 	cfg.ListedAddr = func(f datadir.Folder, node keyspace.NodeID) string { return directory.SavedAddr(f, node) }
 	cfg.Config.Replace = replacement(cfg.Replace)
 	s, err := datadir.Open(cfg.Config)

@@ -25,9 +25,11 @@ import (
 )
 
 // killedCluster returns a disk with the folders of testdata/killed.tar.gz on it, all synced.
-func killedCluster(t *testing.T) *disk.Disk {
+func killedCluster(t *testing.T) *disk.Disk { return unpack(t, "testdata/killed.tar.gz") }
+
+func unpack(t *testing.T, file string) *disk.Disk {
 	d := disk.New()
-	fs, archive := d.Mount(nil), tar.NewReader(bytes.NewReader(unzip(t, "testdata/killed.tar.gz")))
+	fs, archive := d.Mount(nil), tar.NewReader(bytes.NewReader(unzip(t, file)))
 	defer d.Unmount()
 	for {
 		header, err := archive.Next()
@@ -54,7 +56,7 @@ func killedCluster(t *testing.T) *disk.Disk {
 func withFolder(t *testing.T, fs *disk.FS, node int, use func(*datadir.Store)) {
 	w := world.New(1, nil)
 	s, err := datadir.Open(datadir.Config{
-		Predecessor: format8.Folder, FS: fs, Anchor: fs.Anchor, Dir: fmt.Sprint("/node", node),
+		Predecessor: format8.Folder(entry.MayBeSplit), FS: fs, Anchor: fs.Anchor, Dir: fmt.Sprint("/node", node),
 		Marks: datadir.MachineMarks(t.TempDir()), Runtime: w.Spawn(0), Observer: observe.Nobody{},
 		Logger: slog.New(slog.DiscardHandler), MemoryBytes: 8 << 20, SegmentBytes: 256 << 10,
 	})
@@ -157,8 +159,22 @@ func TestAFolderIsRefusedIfARecoveryHadYetToTakeOverItsLog(t *testing.T) {
 			reformed.Members = []keyspace.Member{{Node: 1, Replica: keyspace.ReplicaID(keyspace.Generation(1).First())}}
 			s.Metas[i].Range = &reformed
 		}
-		if format8.Folder.Check(s.Metas, s.Logs) == nil {
-			t.Error("the rest of the log would be lost")
+		if _, err := format8.Folder(entry.MayBeSplit).Heirs(s.Metas, s.Logs); err == nil {
+			t.Error("a split in the rest of the log would be skipped")
 		}
 	})
+}
+
+// The folder is from a build of 950f4fe that was made to exit once it had saved a reformed range.
+func TestAReplicaTakesOverTheLogThatRecoverWasHandingIt(t *testing.T) {
+	d := unpack(t, "testdata/mid-recover.tar.gz")
+	for range 2 {
+		withFolder(t, d.Mount(nil), 1, func(s *datadir.Store) {
+			meta, log := s.Metas[1], s.Logs[1]
+			if log.Replica != meta.Range.Members[0].Replica || log.Last().Index <= meta.Applied.Index {
+				t.Errorf("%v has applied %v, and the log of replica %d ends at %v", meta.Range, meta.Applied, log.Replica, log.Last())
+			}
+		})
+		d.Unmount()
+	}
 }

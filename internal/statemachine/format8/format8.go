@@ -25,8 +25,11 @@ package format8
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
@@ -38,26 +41,44 @@ import (
 )
 
 // Folder is what package datadir needs to open a folder that is, or once was, of format 8.
-var Folder = datadir.Predecessor{
-	Format: 8, Check: check, IDWindow: IDWindow, ReadMeta: ReadMeta, ReadLogHeader: readLogHeader,
+// Package entry, which imports this one, has isSplit.
+func Folder(isSplit func(*pb.Entry) bool) datadir.Predecessor {
+	return datadir.Predecessor{
+		Format: 8, IDWindow: IDWindow, ReadMeta: ReadMeta, ReadLogHeader: readLogHeader,
+		Heirs: func(metas []statedb.Meta, logs []*raftlog.Range) (datadir.Heirs, error) { return heirs(metas, logs, isSplit) },
+	}
 }
 
-// check refuses the one folder that cannot be converted: that of a node which crashed during larch recover, after
-// it had made a replica its range's only member, and before that member had taken over the rest of the log.
-func check(metas []statedb.Meta, logs []*raftlog.Range) error {
+// heirs finds the logs that larch recover was handing over when the node stopped. It had made a new replica its range's
+// only member, and that member had yet to take over the rest of the log, which may have acknowledged writes.
+//
+// It refuses a log whose rest has a split. The older build applied that in spite of its outdated epoch, and this one
+// would skip it, and apply the writes that were refused because of it.
+func heirs(metas []statedb.Meta, logs []*raftlog.Range, isSplit func(*pb.Entry) bool) (datadir.Heirs, error) {
+	found := datadir.Heirs{}
 	for _, meta := range metas {
 		i, logged := slices.BinarySearchFunc(logs, meta.Range.ID, func(log *raftlog.Range, id keyspace.RangeID) int {
 			return cmp.Compare(log.ID(), id)
 		})
-		if members := meta.Range.Members; logged && len(members) == 1 {
-			replaced := keyspace.GenerationOf(logs[i].Replica) < keyspace.GenerationOf(members[0].Replica)
-			if replaced && logs[i].Last().Index > meta.Applied.Index {
-				return fmt.Errorf("the node stopped while larch recover was at work on r%d; "+
-					"start it once more with the older build, and then upgrade", meta.Range.ID)
-			}
+		if !logged || len(meta.Range.Members) != 1 {
+			continue
 		}
+		log, heir := logs[i], meta.Range.Members[0].Replica
+		replaced := keyspace.GenerationOf(log.Replica) < keyspace.GenerationOf(heir)
+		if !replaced || log.Last().Index <= meta.Applied.Index {
+			continue
+		}
+		rest, err := log.Fetch(log.Entries(meta.Applied.Index+1, log.Last().Index+1, math.MaxUint64)).Load()
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(rest, isSplit) {
+			return nil, fmt.Errorf("the node stopped while larch recover was at work on r%d, which was splitting; "+
+				"start it once more with the older build, and then upgrade", meta.Range.ID)
+		}
+		found[meta.Range.ID] = heir
 	}
-	return nil
+	return found, nil
 }
 
 // IDWindow returns the window of a cluster that was founded with one. The old default becomes the new default.
@@ -77,7 +98,7 @@ func ReadMeta(r *wire.Reader) statedb.Meta {
 	m.Expiries = calendar.Read(r)
 	s.readTimes(r)
 	m.Bytes, m.Estimated, m.Version = r.Int(), r.Bool(), r.Uint()
-	r.Uint() // the replica whose log a recovery took over; see check
+	r.Uint() // the replica whose log a recovery took over; see heirs
 	s.storeIn(&m)
 	return m
 }
