@@ -3,6 +3,7 @@ package datadir
 import (
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,7 +49,10 @@ func TestNoCrashForgetsALoss(t *testing.T) {
 			m.stop()
 			lose(m)
 			var crashed []*disk.Disk
+			var mu sync.Mutex // Pebble deletes files on a goroutine of its own
 			m.hook = func(disk.Op, string) error {
+				mu.Lock()
+				defer mu.Unlock()
 				crashed = append(crashed, m.disk.Copy())
 				return nil
 			}
