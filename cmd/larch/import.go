@@ -96,10 +96,8 @@ func (c *importCmd) Run(ctx context.Context) error {
 		err = fmt.Errorf("%w; run it without --again to go on", err)
 	case err != nil:
 		err = fmt.Errorf("%w; run the same command again to go on", err)
-	case outcome.Doubtful > 0:
-		err = fmt.Errorf("%d rows may not have been set, and %d were refused", outcome.Doubtful, outcome.Refused)
-	case outcome.Refused > 0:
-		err = fmt.Errorf("%d rows were refused", outcome.Refused)
+	default:
+		err = unsetRows(outcome.Doubtful, outcome.Refused)
 	}
 	if outcome.FinishedEarlier {
 		err = skipped(err)
@@ -134,6 +132,17 @@ func (c *importCmd) refusal(why error) error {
 	return fmt.Errorf("%s: %w; nothing was imported", c.File, why)
 }
 
+// unsetRows is the error of an import that has left rows unset, or nil.
+func unsetRows(doubtful, refused int64) error {
+	switch {
+	case doubtful > 0:
+		return fmt.Errorf("%d rows may not have been set, and %d were refused", doubtful, refused)
+	case refused > 0:
+		return fmt.Errorf("%d rows were refused", refused)
+	}
+	return nil
+}
+
 // skipped is the error of a run that had nothing left to send. If earlier runs left rows unset, it is an ordinary
 // failure, since a script may take errSkipped's status to mean that every row is in.
 func skipped(unset error) error {
@@ -150,7 +159,9 @@ func (c *importCmd) preview(ctx context.Context, cluster *client.Client, source 
 	case err != nil:
 		return err
 	case p.FinishedEarlier:
-		err = errSkipped
+		err = skipped(unsetRows(p.Doubtful, p.Refused))
+	case p.Doubtful > 0:
+		err = unsetRows(p.Doubtful, p.Refused)
 	case p.Refused > 0:
 		err = fmt.Errorf("%s would be refused", plural(int(p.Refused), "row"))
 	}

@@ -55,6 +55,10 @@ func printPreview(p bulk.Preview) {
 		fmt.Fprintf(stdout, "An earlier run has done %s, which would not be set again.\n",
 			plural(int(p.Earlier), "row"))
 	}
+	if p.Unsettled > 0 {
+		fmt.Fprintf(stdout, "An earlier run may have sent %s. Those that arrived would not be set again.\n",
+			plural(int(p.Unsettled), "row"))
+	}
 	fmt.Fprintf(stdout, "A dry run of %s: %s, %s changed, %s unchanged, %s refused, %s short. Nothing was imported.\n",
 		plural(int(p.Rows), "row"), plural(int(p.New), "new key"), humanize.Comma(p.Changed),
 		humanize.Comma(p.Unchanged), humanize.Comma(p.Refused), humanize.Comma(p.Short))

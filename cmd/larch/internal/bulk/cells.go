@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
 // This file cuts text into rows and cells, for the head of a file and its rows alike.
@@ -115,3 +116,34 @@ func (l *layout) rowsWithoutQuotes(cells []string, quoted int) (rows int) {
 	}
 	return rows
 }
+
+// hasOnlyProseInQuotes reports whether the text of a well-formed row tells punctuation from separators: space or a
+// line's end follows every such mark inside its quotes, and space follows none outside. Swallowed rows would be
+// written as the rest of the row is.
+func (l *layout) hasOnlyProseInQuotes(text string) bool {
+	if l.separator != ',' && l.separator != ';' {
+		return false
+	}
+	quoted := false
+	for i, r := range text {
+		switch r {
+		case '"':
+			quoted = !quoted
+		case l.separator:
+			next, _ := utf8.DecodeRuneInString(text[i+1:])
+			if isPunctuation := next == ' ' || quoted && unicode.IsSpace(next); isPunctuation != quoted {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// mayBeBadlyQuoted reports whether the quote that begins some text may have been meant to enclose all of it,
+// as in "Pan 12"", and not a part, as in "Classic" kettle.
+func mayBeBadlyQuoted(text string) bool {
+	return strings.HasPrefix(text, `"`) && (strings.HasSuffix(text, `"`) || strings.Count(text, `"`)%2 == 1)
+}
+
+// inQuotes returns a cell as it is written when it is properly quoted.
+func inQuotes(cell string) string { return `"` + strings.ReplaceAll(cell, `"`, `""`) + `"` }

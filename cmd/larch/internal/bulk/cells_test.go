@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -13,29 +14,34 @@ func FuzzCellsAreCutAsPackageCSVCutsThem(f *testing.F) {
 	for _, text := range []string{
 		"a,1\r\n\r\n b ,2,\n\nc,3\r", "a,1\r\r\n\r", "a,1\nb\n", ",\n--,-\na,x", "a\r,1",
 		"\"a,b\",\"1\"\n\n\"c\"\"\",2\nd,3", "a,1\n\"b\nc\",2", "a\"b,1", "\"a\"b,1", "\n\"'=1\",1,\"\"",
+		`"a"",1`, `"a\"",1`, `"a" b",1`, ` "a" ,1`, `="007",1`, `="0"7,1`, `a "b",1`, "\"a,1\nb,2",
 	} {
 		f.Add(text, false)
 		f.Add(strings.ReplaceAll(text, ",", "\t"), true)
 	}
 	f.Fuzz(func(t *testing.T, text string, tabs bool) {
-		in := csv.NewReader(strings.NewReader(text))
-		if in.FieldsPerRecord = -1; tabs {
-			in.Comma = tab
+		readerOf := func(text string) *csv.Reader {
+			in := csv.NewReader(strings.NewReader(text))
+			if in.FieldsPerRecord = -1; tabs {
+				in.Comma = tab
+			}
+			return in
 		}
+		in := readerOf(text)
 		for text != "" {
 			got, rest, err := cutRow(nil, text, byte(in.Comma))
-			row := text[:len(text)-len(rest)]
+			whole, row := text, text[:len(text)-len(rest)]
 			if text = rest; slices.Contains([]string{"\n", "\r\n", "\r"}, row) {
 				continue
 			}
 			want, csvErr := in.Read()
 			if csvErr != nil {
-				row = strings.TrimSuffix(row, "\n")
-				hasSpaceOrFormula := strings.Join(strings.Fields(row), "") != row || strings.Contains(row, `="`)
-				if err == nil && !tabs && !hasSpaceOrFormula {
-					t.Fatalf("%q gave %q, and not %v", row, got, csvErr)
+				want, wantRest, ok := cutByGrammar(whole, in.Comma)
+				if ok != (err == nil) || !slices.Equal(got, want) || rest != wantRest {
+					t.Fatalf("%q gave %q, %q and %v, and not %q and %q", whole, got, rest, err, want, wantRest)
 				}
-				return
+				in = readerOf(rest)
+				continue
 			}
 			for i := range got {
 				got[i] = strings.ReplaceAll(got[i], "\r\n", "\n") // as package csv does
@@ -45,6 +51,35 @@ func FuzzCellsAreCutAsPackageCSVCutsThem(f *testing.F) {
 			}
 		}
 	})
+}
+
+const spaceInLine = `\v\f\r\x{85}\pZ`
+
+var (
+	quotedCells = map[rune]*regexp.Regexp{
+		',': regexp.MustCompile(`^[\t` + spaceInLine + `]*"((?:[^"]|"")*)"[\t` + spaceInLine + `]*(,|\n|$)`),
+		tab: regexp.MustCompile(`^[` + spaceInLine + `]*"((?:[^"]|"")*)"[` + spaceInLine + `]*(\t|\n|$)`),
+	}
+	literalCells = map[rune]*regexp.Regexp{
+		',': regexp.MustCompile(`^([^",\n]*?|[\t` + spaceInLine + `]*="[^",\n]*"[\t` + spaceInLine + `]*?)(,|\r?\n|\r?$)`),
+		tab: regexp.MustCompile(`^([^\t\n]*?)(\t|\r?\n|\r?$)`),
+	}
+)
+
+// cutByGrammar says what becomes of the rows that package csv refuses. It shares no code with cutRow.
+func cutByGrammar(text string, separator rune) (cells []string, rest string, ok bool) {
+	for {
+		match := quotedCells[separator].FindStringSubmatch(text)
+		if match != nil {
+			match[1] = strings.ReplaceAll(match[1], `""`, `"`)
+		} else if match = literalCells[separator].FindStringSubmatch(text); match == nil {
+			return nil, "", false
+		}
+		cells, text = append(cells, match[1]), text[len(match[0]):]
+		if match[2] != string(separator) {
+			return cells, text, true
+		}
+	}
 }
 
 var skuAndQty = Format{Key: "sku", Count: "qty"}
@@ -104,5 +139,31 @@ func TestAFileWithTabsIsNotCutWithinAQuotedCell(t *testing.T) {
 		if got, err := read(t, text.String(), skuAndQty, size); got != strings.Join(want, " ") {
 			t.Errorf("in pieces of %d: got %.40q, %v", size, got, err)
 		}
+	}
+}
+
+func TestABadlyQuotedKeyIsRefusedBetweenTabs(t *testing.T) {
+	for _, key := range []string{`"PAN-12""`, `"POT-8\""`, `"Pan 12" deep"`, `"12" x 8""`, ` "12" x 8" tin"`} {
+		wantRefusal(t, "sku\tqty\n"+key+"\t5\nB\t6\n", Format{}, 2, "no partner")
+	}
+	wantRead(t, "sku\tqty\n\"\"\"A\"\"\"\t5\n\"B\" cup\t6\n", Format{}, `"A"=5 "B" cup=6`)
+}
+
+func TestProseOfSeveralLinesIsOneCell(t *testing.T) {
+	wantRead(t, "sku,title,qty\nA,\"Steel kettle,\r\nblack, 1.7 l\",5\nB,Cup,6\n", skuAndQty, "A=5 B=6")
+	wantRead(t, "sku,qty,title\nA,5,\"Shoe\nSizes 38, 39, 40\"\n", skuAndQty, "A=5")
+	wantRefusal(t, "sku,qty,title\nA, 5, \"Pan\nB, 6, Pot 8\"\n", skuAndQty, 2, "several rows")
+	wantRefusal(t, "sku,title,qty\nA,\"Pan,5\nB, Pot 8\",6\n", skuAndQty, 2, "several rows")
+}
+
+func TestStrayQuotesSwallowNoRowWithAnOddCount(t *testing.T) {
+	for _, count := range []string{".00", "n/a", "(3)", "#N/A", "-"} {
+		wantRefusal(t, "sku,qty,title\nA,5,\"Pan\nB,"+count+",Pot 8\"\n", skuAndQty, 2, "several rows")
+	}
+}
+
+func TestATypesetApostropheMayBeAGuard(t *testing.T) {
+	for _, key := range []string{"’00417", "‘00417", "´00417"} {
+		wantRefusal(t, "sku,qty\n"+key+",5\n", Format{}, 2, "apostrophe")
 	}
 }

@@ -20,7 +20,11 @@ var (
 	skuNames   = regexp.MustCompile(`sku$`)
 	placeNames = regexp.MustCompile(`^(location|store|source|warehouse|branch|shop|site|filiale|lager|standort|` +
 		`magasin|tienda|negozio|winkel)(code|id|name|no|nr|number|nummer)?$`)
-	periodNames = regexp.MustCompile(`^(date|datum|stand|asof|day|week|kw|month|year|jahr|period)$`)
+	// numberingNames end as the heading of any column of codes may, whatever is numbered: Art.-Nr., Item #.
+	// They are not folded, since the end of a word matters.
+	numberingNames = regexp.MustCompile(`(?i)^\D*(\pL\pL\.? ?#|[ .-](n[or]\.?|n[°º]|num\.|number|nummer))$`)
+	stockTakeNames = regexp.MustCompile(`^(invent(ory|ur|aire|ario|aris)|stock(take|taking|list))$`)
+	periodNames    = regexp.MustCompile(`^(date|datum|stand|asof|day|week|kw|month|year|jahr|period)$`)
 )
 
 // fold makes "On Hand" and "on_hand" the same name.

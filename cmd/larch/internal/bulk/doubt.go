@@ -17,6 +17,9 @@ var (
 	groupedCode = regexp.MustCompile(`^[1-9](\d{0,2}(,\d{3})+|\d?(,\d\d)+,\d{3}|\d{0,2}([.'’ ]\d{3}){4,})$`)
 )
 
+// typesetApostrophes are what automatic correction or another keyboard makes of an apostrophe.
+const typesetApostrophes = "’‘‚‛´ʼ′＇"
+
 // doubt says why a key, which is trimmed and not empty, is probably not what its author meant. Usually it returns "".
 func doubt(key string) string {
 	kinds := kindsIn(key)
@@ -44,7 +47,7 @@ func doubt(key string) string {
 		return "looks like a report's label: delete the row"
 	case key[0] == '\'' && key[len(key)-1] == '\'':
 		return "is in single quotes: save the file with double ones"
-	case key[0] == '\'':
+	case key[0] == '\'', kinds&foreignByte != 0 && strings.IndexAny(key, typesetApostrophes) == 0:
 		return "begins with an apostrophe, which may be a spreadsheet's guard: if so, delete that"
 	}
 	return ""

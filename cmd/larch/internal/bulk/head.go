@@ -220,10 +220,10 @@ func layoutWithoutHeader(head []headLine, declared rune, format Format) (*layout
 func (r reading) checkIsRow() error {
 	key, count := r.cells[0], r.cells[1]
 	switch {
-	case namesProducts(key):
+	case namesProducts(key) || numberingNames.MatchString(key):
 		const why = "%q and %q may be a header or a row: add --count %s if they are a header, or else add a header"
 		return fmt.Errorf(why, key, count, shellQuote(count))
-	case placeNames.MatchString(fold(key)) || periodNames.MatchString(fold(key)):
+	case placeNames.MatchString(fold(key)), periodNames.MatchString(fold(key)), stockTakeNames.MatchString(fold(key)):
 		return fmt.Errorf("%q and %q may be a title or a row: delete the line, or else add a header", key, count)
 	case barcodeOrDate.MatchString(count) && !strings.HasSuffix(count, "000000"):
 		const why = "%s may be a barcode or a date, and not a count: delete the line if it is no row, or else add a header"

@@ -61,3 +61,11 @@ func TestSpacesOfAnyKindAroundAKeyAreSpaces(t *testing.T) {
 		wantRead(t, saved("CUP-1", space+"CUP-1", "KET-2", "KET-2"+space), Format{}, cleanRows)
 	}
 }
+
+func TestAFirstLineThatMayBeAHeadingIsNoProduct(t *testing.T) {
+	for _, text := range []string{"Art.-Nr.;417\nA1;5\n", "Item #,417\nA1,5\n", "Inventory;2027\nA1;5\n"} {
+		wantRefusal(t, text, Format{}, 1, "or a row")
+	}
+	wantRead(t, "piano,417\n", Format{}, "piano=417")
+	wantRead(t, "Art.-Nr.;417\nA1;5\n", Format{Count: "417"}, "A1=5")
+}

@@ -16,14 +16,19 @@ import (
 // previewers each look up the keys of one block at a time.
 const previewers = 8
 
-// Preview is what an import would do now. Each row is counted in one of Earlier, New, Changed, Unchanged and Refused.
+// Preview is what an import would do now. Each row is counted in one of the fields from Earlier to Doubtful.
 type Preview struct {
 	Rows      int64 `json:"rows"`
-	Earlier   int64 `json:"earlier"` // an earlier run has dealt with these, so they would not be sent
+	Earlier   int64 `json:"earlier"` // an earlier run has set these, so they would not be sent
 	New       int64 `json:"new"`
 	Changed   int64 `json:"changed"`
 	Unchanged int64 `json:"unchanged"`
-	Refused   int64 `json:"refused"`
+	Refused   int64 `json:"refused"` // by an earlier run too
+	// Unsettled rows may have been on their way when a run was killed. Only those that did not arrive would be set,
+	// and nothing but sending them tells which those are.
+	Unsettled int64 `json:"unsettled"`
+	// Doubtful is as in Outcome.
+	Doubtful int64 `json:"doubtful"`
 	// Short is how many rows have a count below what is held.
 	Short int64 `json:"short"`
 	// FinishedEarlier says that the import would be skipped.
@@ -48,16 +53,27 @@ func DryRun(ctx context.Context, cluster *client.Client, source *Source, again b
 	if err != nil {
 		return Preview{}, err
 	}
+	earlier := &importer{source: source, record: rec}
+	if err := earlier.recall(); err != nil {
+		return Preview{}, err
+	}
+	past := earlier.outcome
 	p := Preview{
-		Rows: source.Rows, Earlier: countRows(source.blocks[:rec.Done]), FinishedEarlier: rec.finished(),
-		Changes: []Change{}, Problems: []LineError{}, Notes: source.Notes,
+		Rows: past.Rows, Earlier: past.Earlier, Refused: past.Refused, Doubtful: past.Doubtful, Short: past.Short,
+		FinishedEarlier: past.FinishedEarlier, Changes: []Change{}, Notes: past.Notes,
+		Problems: firstByLine(past.Problems, func(e LineError) int { return e.Line }),
 	}
 	var mu sync.Mutex
 	group, going := errgroup.WithContext(ctx)
 	group.SetLimit(previewers)
-	for _, b := range source.blocks[rec.Done:] {
+	for i, b := range source.blocks[rec.Done:] {
 		if going.Err() != nil {
 			break
+		}
+		inDoubt := rec.Done+i < rec.Claimed
+		if inDoubt && rec.Until == 0 {
+			p.Doubtful += int64(b.rows)
+			continue
 		}
 		group.Go(func() error {
 			rows, err := source.spool.read(b)
@@ -67,14 +83,14 @@ func DryRun(ctx context.Context, cluster *client.Client, source *Source, again b
 			found := lookUp(going, cluster, rows)
 			mu.Lock()
 			defer mu.Unlock()
-			return p.add(rows, found)
+			return p.add(rows, found, inDoubt)
 		})
 	}
 	err = cmp.Or(group.Wait(), ctx.Err())
 	return p, err
 }
 
-func (p *Preview) add(rows []row, found []lookup) error {
+func (p *Preview) add(rows []row, found []lookup, inDoubt bool) error {
 	for i, r := range rows {
 		now := found[i]
 		before := counted(now.stock)
@@ -84,6 +100,9 @@ func (p *Preview) add(rows []row, found []lookup) error {
 			p.Problems = append(p.Problems, plainValue.about(r))
 		case now.err != nil:
 			return fmt.Errorf("line %d: %w", r.line, now.err)
+		case inDoubt:
+			p.Unsettled++
+			continue
 		case !now.exists:
 			p.New++
 			p.Changes = append(p.Changes, Change{r.line, r.Key, nil, r.OnHand})

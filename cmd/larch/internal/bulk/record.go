@@ -110,18 +110,46 @@ type record struct {
 	unsent  bool   // the stock-take is new, and the cluster has surely taken no word of it
 }
 
-// recordKey names the import's record. It depends on the file's text, the columns chosen and the ID, and on nothing
-// else. A rerun that looked under another name would start afresh, and undo sales.
-func (s *Source) recordKey() string { return s.recordKeyEndingIn(s.tidyStart) }
-
-func (s *Source) recordKeyEndingIn(shared sharedStart) string {
+// recordPrefix identifies the import. It depends on the file's text, the columns chosen and the ID, and on nothing
+// else. A rerun that missed the record would start afresh, and undo sales.
+func (s *Source) recordPrefix() string {
 	digest := s.digest
 	if s.ID != "" {
 		named := sha256.Sum256(slices.Concat(digest, []byte(s.ID)))
 		digest = named[:]
 	}
-	key := fmt.Sprintf("%s%x/%s", keyspace.ImportPrefix, digest[:12], shared.text)
+	return fmt.Sprintf("%s%x/", keyspace.ImportPrefix, digest[:12])
+}
+
+// recordKey names a new record. The ending only says which tokens may use the record. It comes of the parsed keys,
+// so another build may have chosen another ending for the same import.
+func (s *Source) recordKey() string { return s.recordKeyEndingIn(s.tidyStart) }
+
+func (s *Source) recordKeyEndingIn(shared sharedStart) string {
+	key := s.recordPrefix() + shared.text
 	return key[:min(len(key), command.MaxKeyBytes)]
+}
+
+// possibleRecordKeys are for a token that cannot list records. An ending is a start of every key as some build read
+// it, so these cover each build that agrees with this one on the least key or the greatest, or shares less.
+func (s *Source) possibleRecordKeys() ([]string, error) {
+	samples := []string{s.exactStart.text, s.tidyStart.text}
+	if len(s.blocks) > 0 {
+		byKey := func(a, b block) int { return strings.Compare(a.first, b.first) }
+		last, err := s.spool.read(slices.MaxFunc(s.blocks, byKey))
+		if err != nil {
+			return nil, err
+		}
+		samples = append(samples, slices.MinFunc(s.blocks, byKey).first, last[len(last)-1].Key)
+	}
+	var keys []string
+	for _, sample := range samples {
+		for length := range len(sample) + 1 {
+			keys = append(keys, s.recordKeyEndingIn(sharedStart{text: sample[:length]}))
+		}
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys), nil
 }
 
 func manner(format Format, notes Notes) string {
@@ -144,18 +172,36 @@ func manner(format Format, notes Notes) string {
 // ErrOtherRecord is why a run cannot go on from an earlier one. The same command would fare no better.
 var ErrOtherRecord = errors.New("cannot go on from an earlier import of this file")
 
-// findRecord returns the key of the import's record, and what it holds. Earlier builds tidied no keys, so the record
-// that one of them made of an untidy file has another name.
+// findRecord returns the key of the import's record, whatever its ending, and what it holds.
 func findRecord(ctx context.Context, cluster *client.Client, source *Source) (string, client.Result, error) {
-	key, earlierKey := source.recordKey(), source.recordKeyEndingIn(source.exactStart)
-	if earlierKey != key {
-		res, err := cluster.Do(ctx, client.Get(earlierKey))
-		if failed := err != nil && !errors.Is(err, client.ErrForbidden); failed || res.Found {
-			return earlierKey, res, err
+	others, err := listRecordKeys(ctx, cluster, source.recordPrefix())
+	if errors.Is(err, client.ErrForbidden) {
+		others, err = source.possibleRecordKeys()
+	}
+	if err != nil {
+		return "", client.Result{}, err
+	}
+	// Earlier builds may have left several records of one import. The one that they went on with comes first.
+	for _, key := range append([]string{source.recordKeyEndingIn(source.exactStart), source.recordKey()}, others...) {
+		res, err := cluster.Do(ctx, client.Get(key))
+		isOutOfReach := errors.Is(err, client.ErrForbidden) && key != source.recordKey()
+		if res.Found || err != nil && !isOutOfReach {
+			return key, res, err
 		}
 	}
-	res, err := cluster.Do(ctx, client.Get(key))
-	return key, res, err
+	return source.recordKey(), client.Result{}, nil
+}
+
+// listRecordKeys returns the keys under a prefix that ends in a slash.
+func listRecordKeys(ctx context.Context, cluster *client.Client, prefix string) (keys []string, _ error) {
+	const afterSlash = string('/' + 1)
+	for found, err := range cluster.Scan(ctx, prefix, strings.TrimSuffix(prefix, "/")+afterSlash, 0) {
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, found.Key)
+	}
+	return keys, nil
 }
 
 // openRecord never drops an unfinished record: the rows behind it may have been sold from.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -107,6 +108,8 @@ func (p *parser) maySwallowRows(cells []string) bool {
 	takenFor := 1
 	if p.line == p.headerLine {
 		takenFor = 0
+	} else if p.hasOnlyProseInQuotes(p.text) {
+		return false
 	}
 	for i, cell := range cells {
 		if strings.Contains(cell, "\n") && p.rowsWithoutQuotes(cells, i) > takenFor {
@@ -203,9 +206,13 @@ func (p *parser) checkShape(cells []string) error {
 	return nil
 }
 
-// mayBeCount reports whether a trimmed cell is one that a row could have under its count.
+// mayBeCount reports whether a trimmed cell is one that a row could have under its count, be it one that is refused.
 func (l *layout) mayBeCount(cell string) bool {
-	return numberLike.MatchString(cell) || l.saysNoCount(cell)
+	if cell == "" || l.saysNoCount(cell) {
+		return l.saysNoCount(cell)
+	}
+	isFigure := numberLike.MatchString(cell) || !strings.ContainsFunc(cell, unicode.IsLetter)
+	return isFigure || isPlaceholder(cell) || spreadsheetError.MatchString(cell)
 }
 
 // saysNoCount knows how shops list a product whose stock they do not count. A file of only keys and counts has
@@ -234,8 +241,8 @@ func (p *parser) keyCell(cells []string, column int) (key string, untidy bool, e
 		why = "is its column's name, so this may be the header of another table: import each table by itself"
 	case p.separator == ',' && !p.wide() && p.splitsCount(key, cells[p.count]) && !p.beginsWithQuote():
 		why = "may be a key and a count with a decimal comma: use one separator throughout, or quote the key"
-	case p.separator == tab && key[0] == '"' && strings.Count(key, `"`) == 1:
-		why = "begins with a quote that has no partner: delete that"
+	case p.separator == tab && mayBeBadlyQuoted(key) && !strings.Contains(p.text, inQuotes(cell)):
+		why = "begins with a quote that has no partner: delete that, or double each quote within the key"
 	default:
 		why = doubt(key)
 	}
