@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -146,7 +147,7 @@ func (l *Listing) advance(p *page) bool {
 		return false
 	case int64(len(res.Items)) > c.N: // it was asked for before others had used up the limit on items
 		next.Key, next.After = res.Items[c.N].Key, command.LogicalTime(res.Items[c.N].N-1)
-		*res = command.Result{Items: res.Items[:c.N], More: true}
+		*res = command.Result{Items: res.Items[:c.N], More: true, Held: res.Held}
 	case res.Needs() > 0: // this range needs the reply bytes that those after it have
 		l.drop()
 	case !res.More && end != c.End:
@@ -192,9 +193,13 @@ func FirstReplyBytes(s Source, key string, c *command.Command, least, most int) 
 // limit, at the end, or before the item that would take it past maxBytes, whose size it then Needs.
 // Unless it reached the end, More is set, and for a Scan, Value is the key to go on from. It returns the key of its last page.
 func Gather(s Source, c *command.Call, maxBytes int, quit <-chan struct{}) (reached string) {
-	l := Listing{Source: s, Key: c.Key, Command: c.Commands[0], Timeout: DefaultTimeout, Credential: c.Credential, Impatient: c.Impatient, MaxReplyBytes: maxBytes}
+	l := Listing{
+		Source: s, Key: c.Key, Command: c.Commands[0], Timeout: cmp.Or(c.Timeout, DefaultTimeout),
+		Credential: c.Credential, Impatient: c.Impatient, MaxReplyBytes: maxBytes,
+	}
 	l.Deadline = func() time.Duration { return c.Deadline }
 	var items []command.Item
+	var newest int64 // see command.ArchiveSweep
 	answered := false
 	for p := range l.Pages(quit) {
 		if p.Status != command.Done && answered && mayStopShort(&c.Commands[0]) {
@@ -209,7 +214,10 @@ func Gather(s Source, c *command.Call, maxBytes int, quit <-chan struct{}) (reac
 			l.MaxReplyBytes -= res.Items[i].Size()
 		}
 		items = append(items, res.Items...)
-		res.Items = items
+		if res.Items = items; l.Command.Op == command.ArchiveSweep {
+			newest = max(newest, res.Held)
+			res.Held = newest
+		}
 		if res.Needs() > l.MaxReplyBytes {
 			break
 		}

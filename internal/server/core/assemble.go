@@ -58,6 +58,7 @@ func assemble(c *Core) (*Member, error) {
 	}
 	m.warnOfWindow(cfg)
 	m.Router.SetAdmission(m.Host.Admission())
+	m.Host.SetRoute(func(c *command.Call, timeout time.Duration) { m.Router.Start(c, timeout) })
 	m.rebalancer = rebalancer.New(rebalancer.Config{
 		Node: m.Node, Store: m.Store, Runtime: rt, Network: network, Mux: cfg.Mux,
 		Liveness: m.Liveness, Directory: m.Directory, Host: m.Host, Logger: cfg.Logger, Tuning: cfg.Rebalancer,
@@ -66,7 +67,7 @@ func assemble(c *Core) (*Member, error) {
 		Runtime: rt, Labeller: c.labeller, Store: s, Directory: m.Directory, Host: m.Host,
 		Observer: cfg.Observer, Logger: cfg.Logger,
 	})
-	m.Keeper = loan.NewKeeper(m.acceptsTicket)
+	m.Keeper = loan.NewKeeper(m.acceptsTicket, rt.Now)
 	m.Readiness = readiness.Start(readiness.Config{
 		Node: m.Node, Runtime: rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Replicas: m.Host.Replicas,
 		Wanted: func() int { return m.Directory.Fleet().Replicas },
@@ -120,7 +121,8 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime, HasDeadLink: m.Relay.HasDeadLink, Uninformed: m.Directory.Uninformed,
 		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch,
 		Abreast: m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
-		RangeBefore: m.Directory.RangeBefore, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
+		Unchallenged: m.Directory.Unchallenged,
+		RangeBefore:  m.Directory.RangeBefore, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
 		Ticks: m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts, Build: cfg.Build,
 		HistoryWindow: func() time.Duration { return time.Duration(m.history.Load()) }, WallMillis: cfg.WallMillis,
 	})

@@ -21,7 +21,8 @@ import (
 // A Core never turns a running Member into anything else. Each step that must stop or start the replicas is made
 // durable in the label, and the caller then opens the folder anew: see Config.Reopen.
 
-var errReopening = errors.New("this node is restarting")
+// ErrReopening is the answer of a node that is about to open its folder again.
+var ErrReopening = errors.New("this node is restarting")
 
 // frozen says why the folder's replicas may not run, if it is frozen.
 func frozen(s *datadir.Store) error {
@@ -64,6 +65,7 @@ func (c *Core) Report() (*recovery.Report, error) {
 	r.Freeze, _ = c.store.Frozen()
 	if m := c.Member(); m != nil {
 		m.describe(r)
+		r.TicketLasts = c.ticketLasts(m)
 		return r, nil
 	}
 	r.Uptime = c.cfg.Runtime.Now() - c.openedAt
@@ -73,7 +75,7 @@ func (c *Core) Report() (*recovery.Report, error) {
 func (c *Core) mayRecover() error {
 	switch {
 	case c.reopening.Load():
-		return errReopening
+		return ErrReopening
 	case c.store.Identity().Cluster == 0:
 		return ErrNotMember
 	}
@@ -94,7 +96,8 @@ func (m *Member) describe(r *recovery.Report) {
 	for _, s := range m.Host.Replicas() {
 		byItself := s.Range.Voters() == 1
 		unvouched := byItself && m.Directory.Isolated()
-		h := recovery.Holding{Leading: s.Leading && m.Directory.Abreast(byItself), Waiting: len(s.Waiting) > 0 || unvouched}
+		cannotVote := len(s.Waiting) > 0 || unvouched || s.Dismissed
+		h := recovery.Holding{Leading: s.Leading && m.Directory.Abreast(byItself), Waiting: cannotVote}
 		h.Range, h.Latest, h.Replica, h.End = s.Range, s.Range, s.Replica, raftlog.EntryID{Index: s.Last, Term: s.LastTerm}
 		if s.Amnesiac {
 			h.Recovery = raftlog.Amnesiac
@@ -117,6 +120,9 @@ func (c *Core) Obey(o recovery.Order) error {
 		err = c.freeze(o)
 	case o.Step == recovery.Excuse && m == nil:
 		err = c.Absence()
+	case o.Step == recovery.Excuse && c.ticketLasts(m) > 0:
+		err = fmt.Errorf("this node takes no excuse for %v, until the mark that it lent has lapsed",
+			c.ticketLasts(m).Round(time.Second))
 	case o.Step == recovery.Excuse:
 		return m.Host.Excuse(o.Excuses)
 	case m != nil:

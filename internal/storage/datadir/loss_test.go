@@ -3,12 +3,14 @@ package datadir
 import (
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/storage/raftlog"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // The start that finds a loss is cut short before each of its operations on the disk, and the machine loses its mark.
@@ -25,6 +27,14 @@ func TestNoCrashForgetsALoss(t *testing.T) {
 				must(t, m.disk.Mount(nil).Remove(path))
 			}
 		},
+		"the oldest segment is deleted, and a later one needs nothing from it": func(m *machine) {
+			must(t, m.start())
+			m.Logs[0] = m.Log.NewRange(9, 1, statedb.InitialApplied, raftlog.Normal)
+			m.acknowledge("of another range")
+			m.stop()
+			m.reboot()
+			must(t, m.disk.Mount(nil).Remove("/data/log/0000000001.log"))
+		},
 		"a running node finds its last batch damaged": func(m *machine) {
 			must(t, m.start())
 			m.Fail(raftlog.ErrDamaged)
@@ -39,7 +49,10 @@ func TestNoCrashForgetsALoss(t *testing.T) {
 			m.stop()
 			lose(m)
 			var crashed []*disk.Disk
+			var mu sync.Mutex // Pebble deletes files on a goroutine of its own
 			m.hook = func(disk.Op, string) error {
+				mu.Lock()
+				defer mu.Unlock()
 				crashed = append(crashed, m.disk.Copy())
 				return nil
 			}

@@ -53,7 +53,7 @@ func (c *Cluster) CancelRecovery(o *Operator, done func(error)) {
 }
 
 func (c *Cluster) operate(o *Operator, command func(*recovery.Run)) {
-	o.cluster, o.reporters = c, map[*recovery.Report]*Machine{}
+	o.cluster, o.reporters, o.interrupted = c, map[*recovery.Report]*Machine{}, false
 	run := &recovery.Run{
 		Cluster: o, Options: o.Options, Confirm: o.confirm,
 		Say: func(text string) { c.Logf("larch recover: %s", text) },
@@ -75,13 +75,14 @@ func (o *Operator) Survey() (s recovery.Survey, _ error) {
 		return err
 	})
 	for i, m := range machines {
-		if errors.Is(failures[i], core.ErrNotMember) {
-			s.Emptied = append(s.Emptied, m.Addr)
+		if errors.Is(failures[i], core.ErrReopening) {
+			s.Unready = append(s.Unready, failures[i])
 		} else if failures[i] == nil {
 			report, err := recovery.DecodeReport(reports[i].Append(nil))
 			if err != nil {
 				o.cluster.Failf("the report of %v cannot be read: %w", m, err)
 			}
+			report.AnsweredAt, report.TicketLasts = m.Addr, reports[i].TicketLasts
 			s.Reports, o.reporters[report] = append(s.Reports, report), m
 		}
 	}
