@@ -141,10 +141,10 @@ func authorize(_ string, caller *rpc.Caller) (auth.Session, error) {
 	return auth.Session{}, nil
 }
 
-func (f *fake) authorizeStream(node keyspace.NodeID) func(*tls.ConnectionState, string) (clientapi.Standing, error) {
-	return func(_ *tls.ConnectionState, token string) (clientapi.Standing, error) {
+func (f *fake) authorizeStream(node keyspace.NodeID) func(*tls.ConnectionState, string) (clientapi.Standing, keyspace.Span, error) {
+	return func(_ *tls.ConnectionState, token string) (clientapi.Standing, keyspace.Span, error) {
 		if token != fakeToken {
-			return nil, errors.New("no such token")
+			return nil, keyspace.Span{}, errors.New("no such token")
 		}
 		permit := func(*command.Request) (command.Status, string) {
 			if f.unsure.Load() == uint32(node) {
@@ -152,7 +152,7 @@ func (f *fake) authorizeStream(node keyspace.NodeID) func(*tls.ConnectionState, 
 			}
 			return command.Done, ""
 		}
-		return func() clientapi.Permit { return permit }, nil
+		return func() clientapi.Permit { return permit }, keyspace.Span{}, nil
 	}
 }
 

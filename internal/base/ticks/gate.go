@@ -58,6 +58,9 @@ func (g *Gate) NoteRead(bytes int) {
 // Stamp returns a tick that was heard before any of what was last read had come.
 func (g *Gate) Stamp() Tick { return max(g.stamp, First) }
 
+// Freeze is for a gate whose client has been held up in some way that the gate cannot see.
+func (g *Gate) Freeze() { g.frozen = true }
+
 // Frozen reports whether the gate will never rise again. A reader may wake from a pause before the pulse does.
 func (g *Gate) Frozen(now time.Duration) bool {
 	stoodStill := now-g.pulsedAt > tolerancePeriods*g.period()

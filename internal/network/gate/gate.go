@@ -1,13 +1,14 @@
 package gate
 
 import (
+	"cmp"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/sys/rawconn"
 )
@@ -26,6 +27,7 @@ const (
 // Gate is the ticks.Gate of one socket. Any goroutine may use it. A nil Gate stamps nothing and never freezes.
 type Gate struct {
 	from    *Listener
+	host    netip.Addr  // the client's
 	frozen  atomic.Bool // as of the last pulse or Stamp
 	wrote   atomic.Bool // since it froze
 	drained atomic.Bool
@@ -33,6 +35,10 @@ type Gate struct {
 	mu           sync.Mutex
 	gate         ticks.Gate
 	socket       syscall.RawConn
+	read         uint64 // bytes
+	oldest       sighting
+	pulsedAt     time.Duration
+	backlogFrom  time.Duration // since when each inspection has found more than fewBytes unread, or zero
 	frozenPulses int
 	emptyPulses  int // in a row, since it wrote
 }
@@ -68,6 +74,7 @@ func (g *Gate) NoteRead(bytes int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.gate.NoteRead(bytes)
+	g.read += uint64(bytes)
 }
 
 // Stamp returns the stamp for the commands that were last read. It is zero only for a nil Gate.
@@ -104,21 +111,6 @@ func (g *Gate) AdmitWrite() bool {
 	return false
 }
 
-// Refusal returns the status of a write that AdmitWrite has refused. Stale forbids a retry, so it is only
-// for a write that has certainly lain here for the id window. Of any other, only its sender knows the age.
-func (g *Gate) Refusal() command.Status {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	var waited time.Duration
-	if g.socket != nil {
-		g.socket.Control(func(fd uintptr) { waited = rawconn.SinceLastData(fd) })
-	}
-	if window := time.Duration(g.from.window.Load()); window > 0 && waited >= window {
-		return command.Stale
-	}
-	return command.Unavailable
-}
-
 // Drained reports whether the gate is frozen, and the connection should now be closed.
 func (g *Gate) Drained() bool { return g != nil && g.drained.Load() }
 
@@ -127,11 +119,35 @@ func (g *Gate) pulse(socket syscall.RawConn, heard ticks.Reading, now time.Durat
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return socket.Control(func(fd uintptr) {
-		g.gate.Pulse(heard, now, func(read uint64) uint64 { return rawconn.Received(fd, read) })
+		if now-g.pulsedAt > standstill || g.frozen.Load() {
+			g.sight(fd)
+		}
+		g.pulsedAt = now
+		tooLong := false
+		g.gate.Pulse(heard, now, func(read uint64) uint64 {
+			g.sight(fd)
+			received := rawconn.Received(fd, read)
+			tooLong = g.backlogOutlasts(received-read, heard, now)
+			return received
+		})
+		if tooLong {
+			g.gate.Freeze()
+		}
 		if g.gate.Frozen(now) {
 			g.followDrain(rawconn.UnreadAt(fd))
 		}
 	}) == nil
+}
+
+// backlogOutlasts takes an inspection, and reports whether the socket has had a backlog for longer than ids last.
+// More may wait behind it on the sender's machine, and may be as old as the backlog, however steadily the node reads.
+func (g *Gate) backlogOutlasts(unreadBytes uint64, heard ticks.Reading, now time.Duration) bool {
+	if unreadBytes <= fewBytes || heard.Window == 0 {
+		g.backlogFrom = 0
+		return false
+	}
+	g.backlogFrom = cmp.Or(g.backlogFrom, now)
+	return now-g.backlogFrom >= heard.Window+heard.Tolerance()
 }
 
 func (g *Gate) followDrain(unreadBytes int) {

@@ -24,15 +24,15 @@ type Listener struct {
 	opened time.Time
 	closed atomic.Bool
 
-	floor   atomic.Uint64 // a tick from before the listener was opened
-	window  atomic.Int64  // the id window, as of the last pulse
-	sockets sync.Map      // syscall.RawConn to *Gate
+	floor   atomic.Uint64               // a tick from before the listener was opened
+	heard   atomic.Pointer[ticks.Heard] // nil until Follow
+	sockets sync.Map                    // syscall.RawConn to *Gate
 
-	pulsing sync.Mutex   // is held throughout a pulse
-	heard   *ticks.Heard // under that; nil until Follow
+	pulsing sync.Mutex // is held throughout a pulse
 
-	mu    sync.Mutex
-	gates ticks.Gates
+	mu      sync.Mutex
+	gates   ticks.Gates
+	keptOut keptOut
 }
 
 // Listen wraps a listener that comes straight from net.Listen.
@@ -49,10 +49,16 @@ func (l *Listener) SetFloor(tick ticks.Tick) { l.floor.Store(uint64(tick)) }
 
 // Follow has the gates rise with what the node hears, now that it has had news. They have risen when it returns.
 func (l *Listener) Follow(heard *ticks.Heard) {
-	l.pulsing.Lock()
-	l.heard = heard
-	l.pulsing.Unlock()
+	l.heard.Store(heard)
 	l.pulse()
+}
+
+// reading returns what the node has heard, or the zero Reading until it has had news.
+func (l *Listener) reading() ticks.Reading {
+	if heard := l.heard.Load(); heard != nil {
+		return heard.Reading()
+	}
+	return ticks.Reading{}
 }
 
 // run gives pulses until the listener and all its connections are closed.
@@ -66,15 +72,11 @@ func (l *Listener) run() {
 func (l *Listener) pulse() (open int) {
 	l.pulsing.Lock()
 	defer l.pulsing.Unlock()
-	var heard ticks.Reading
-	if l.heard != nil {
-		heard = l.heard.Reading()
-	}
-	l.window.Store(int64(heard.Window))
-	now := l.now()
+	heard, now := l.reading(), l.now()
 
 	l.mu.Lock()
 	l.gates.Pulse(heard, now)
+	l.keptOut.forgetEnded(now, heard)
 	l.mu.Unlock()
 	l.inner.SetDeadline(time.Unix(1, 0)) // so that Accept looks at the queue again
 
@@ -117,7 +119,14 @@ func (l *Listener) nextGate() ticks.Gate {
 }
 
 func (l *Listener) adopt(socket *net.TCPConn, gate ticks.Gate) *conn {
-	c := &conn{Conn: rawconn.Wrap(socket), socket: socket, gate: &Gate{from: l, gate: gate}}
+	remote, _ := socket.RemoteAddr().(*net.TCPAddr)
+	host := remote.AddrPort().Addr()
+	l.mu.Lock()
+	if l.keptOut.outlastedWindow(host, l.reading()) {
+		gate.Freeze()
+	}
+	l.mu.Unlock()
+	c := &conn{Conn: rawconn.Wrap(socket), socket: socket, gate: &Gate{from: l, host: host, gate: gate}}
 	if raw, err := socket.SyscallConn(); err == nil {
 		c.gate.Watch(raw)
 	}

@@ -27,6 +27,8 @@ type ServerConfig struct {
 	Host    command.Submitter
 	// Locate completes redirects for ranges of which Host knows nothing. It is router.Router's.
 	Locate func(*command.Request) *keyspace.Descriptor
+	// Confine, if set, returns as much of the range in a key's redirect as the client may see, or nil.
+	Confine func(key string, d *keyspace.Descriptor) *keyspace.Descriptor
 	// Permit, if set, lets a request in with command.Done, and keeps it out with any other status.
 	Permit func(*command.Request) (status command.Status, reason string)
 	// Unsure is the Cause of a refusal as Unavailable by Permit.
@@ -220,6 +222,9 @@ func (s *Server) answer(calls []*command.Call, l *large, from *pinned) {
 	for _, c := range calls {
 		if c.Status == command.Redirect && c.Range == nil {
 			c.Range = s.cfg.Locate(&c.Request)
+		}
+		if c.Range != nil && s.cfg.Confine != nil {
+			c.Range = s.cfg.Confine(c.Key, c.Range)
 		}
 	}
 	s.mu.Lock()

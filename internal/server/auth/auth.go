@@ -176,6 +176,9 @@ func (g Grant) PermitRequest(q *command.Request) error {
 	return nil
 }
 
+// Span returns the keys that start with g's prefix.
+func (g Grant) Span() keyspace.Span { return keyspace.Span{Start: g.Prefix, End: prefixEnd(g.Prefix)} }
+
 // prefixEnd returns the first key after all those that start with prefix, or "" if there is none.
 func prefixEnd(prefix string) string {
 	end := []byte(prefix)

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/network/certs"
 )
@@ -198,3 +199,6 @@ func (s Session) Grant() (Grant, error) {
 	}
 	return s.grant, nil
 }
+
+// Span returns the keys that the session's token covers, whether or not that is still good.
+func (s Session) Span() keyspace.Span { return s.grant.Span() }

@@ -191,8 +191,12 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 			})
 		}
 	}
+	visible := a.call.Session.Span()
 	for _, rec := range records {
 		if d, ok := directory.ParseRange(rec); ok && !d.IsDirectory() {
+			if d = shownPart(d, visible); d == nil {
+				continue
+			}
 			r := &larchpb.Range{Id: uint64(d.ID), Epoch: d.Epoch, Start: []byte(d.Start), End: []byte(d.End)}
 			for _, m := range d.Members {
 				if !m.Learner {

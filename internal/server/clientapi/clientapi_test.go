@@ -78,7 +78,7 @@ func listen(t *testing.T, n *clientapi.Node, guard rpc.Guard) (address string) {
 type setup struct {
 	node         *clientapi.Node
 	permit       func(*auth.Session, *command.Request) (command.Status, string)
-	login        func(*tls.ConnectionState, string) (clientapi.Standing, error) // guard, for streams
+	login        func(*tls.ConnectionState, string) (clientapi.Standing, keyspace.Span, error) // guard, for streams
 	guard        rpc.Guard
 	memory       *budget.Budget
 	stallTimeout time.Duration

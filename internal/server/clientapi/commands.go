@@ -65,7 +65,7 @@ func (m briefMethod) Prepare(k *rpc.Call, request []byte, c *command.Call) (comm
 	}
 	if cmd.Op.Writes() {
 		if !k.Gate().AdmitWrite() {
-			return nil, failure(k.Gate().Refusal(), gate.FrozenReason)
+			return nil, failure(k.Verdict(command.Unavailable), gate.FrozenReason)
 		}
 		c.Stamp = k.Stamp
 	}

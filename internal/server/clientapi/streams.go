@@ -8,6 +8,7 @@ import (
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/stream"
 	"github.com/larchkv/larch/internal/server/auth"
@@ -25,8 +26,9 @@ type Streams struct {
 	Node func() *Node
 	// TLS is nil if streams are in the clear.
 	TLS *tls.Config
-	// Authorize finds out who opens a stream, and fails if it is nobody known. If it is nil, anyone may do anything.
-	Authorize func(state *tls.ConnectionState, token string) (Standing, error)
+	// Authorize finds out who opens a stream and which keys they may see, and fails if it is nobody known.
+	// If it is nil, anyone may do anything.
+	Authorize func(state *tls.ConnectionState, token string) (Standing, keyspace.Span, error)
 	Budget    *budget.Budget
 }
 
@@ -50,7 +52,8 @@ func (st *session) Greet() bool {
 	if err != nil {
 		return false
 	}
-	a, standing, welcome := s.admit(&state, hello)
+	var visible keyspace.Span
+	a, standing, welcome := s.admit(&state, hello, &visible)
 	if magic == oldClientMagic {
 		welcome.Status, welcome.Reason = oldUnauthenticated, oldClientAdvice
 	}
@@ -66,6 +69,7 @@ func (st *session) Greet() bool {
 		Runtime: a.Runtime, Time: a.Time, Rounds: a.Rounds, Host: st, Locate: a.Router.Locate, Permit: st.check,
 		Unsure: command.Unreachable, // so that the client goes through another node, as it would if its stream had been refused
 		Pool:   &s.Budget.Replies, PoolBytes: s.Budget.Replies.Limit() / rpc.QuotaDivisor, Wake: c,
+		Confine: redirectsWithin(visible),
 	})
 	return true
 }
@@ -111,7 +115,10 @@ func (s *Streams) secure(c *reactor.Conn) (magic string, _ tls.ConnectionState, 
 	return magic, state, err == nil
 }
 
-func (s *Streams) admit(state *tls.ConnectionState, hello stream.Hello) (a *Node, standing Standing, _ stream.Welcome) {
+// admit judges a hello, and narrows visible to the keys that its token covers.
+func (s *Streams) admit(
+	state *tls.ConnectionState, hello stream.Hello, visible *keyspace.Span,
+) (a *Node, standing Standing, _ stream.Welcome) {
 	a = s.Node()
 	if a == nil { // a node that has not joined knows no tokens either
 		return a, nil, stream.Welcome{Status: command.Unavailable, Reason: notJoined}
@@ -124,7 +131,7 @@ func (s *Streams) admit(state *tls.ConnectionState, hello stream.Hello) (a *Node
 	}
 	if s.Authorize != nil {
 		var err error
-		standing, err = s.Authorize(state, hello.Token)
+		standing, *visible, err = s.Authorize(state, hello.Token)
 		if err != nil {
 			return a, nil, stream.Welcome{Status: auth.StatusOf(err), Reason: err.Error(), Cluster: a.Cluster, Node: a.ID}
 		}

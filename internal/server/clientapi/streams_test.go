@@ -124,12 +124,12 @@ func (s *streamer) awaitEnd() {
 	}
 }
 
-func login(_ *tls.ConnectionState, token string) (clientapi.Standing, error) {
+func login(_ *tls.ConnectionState, token string) (clientapi.Standing, keyspace.Span, error) {
 	if token != "token" {
-		return nil, errors.New("no such token")
+		return nil, keyspace.Span{}, errors.New("no such token")
 	}
 	permit := func(q *command.Request) (command.Status, string) { return keepSecrets(nil, q) }
-	return func() clientapi.Permit { return permit }, nil
+	return func() clientapi.Permit { return permit }, keyspace.Span{}, nil
 }
 
 func TestStream(t *testing.T) {
@@ -294,14 +294,14 @@ func TestAMessageIsClaimedForAsLongAsACallLiesInIt(t *testing.T) {
 
 func TestAStreamWhoseTokenIsRevokedIsClosed(t *testing.T) {
 	var revoked atomic.Bool
-	s := openStream(t, setup{node: newNode(t, nil), stallTimeout: 300 * time.Millisecond, login: func(*tls.ConnectionState, string) (clientapi.Standing, error) {
+	s := openStream(t, setup{node: newNode(t, nil), stallTimeout: 300 * time.Millisecond, login: func(*tls.ConnectionState, string) (clientapi.Standing, keyspace.Span, error) {
 		permit := func(*command.Request) (command.Status, string) {
 			if revoked.Load() {
 				return command.Unauthenticated, "revoked"
 			}
 			return command.Done, ""
 		}
-		return func() clientapi.Permit { return permit }, nil
+		return func() clientapi.Permit { return permit }, keyspace.Span{}, nil
 	}}.listen(t), "")
 	revoked.Store(true)
 	var ping []byte

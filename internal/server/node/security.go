@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
@@ -113,11 +114,11 @@ func (n *node) newGRPCServer() *rpc.Server {
 }
 
 // streamGuard keeps strangers out of the Go client's streams.
-func (s *security) streamGuard() func(*tls.ConnectionState, string) (clientapi.Standing, error) {
+func (s *security) streamGuard() func(*tls.ConnectionState, string) (clientapi.Standing, keyspace.Span, error) {
 	if s.gate == nil {
 		return nil
 	}
-	return func(state *tls.ConnectionState, token string) (clientapi.Standing, error) {
+	return func(state *tls.ConnectionState, token string) (clientapi.Standing, keyspace.Span, error) {
 		session, grant, err := s.login(state, token)
 		if err == nil {
 			ctx, cancel := context.WithTimeout(context.Background(), auth.Trust) // in case the node is stopping
@@ -125,9 +126,9 @@ func (s *security) streamGuard() func(*tls.ConnectionState, string) (clientapi.S
 			err = session.AwaitVouch(ctx)
 		}
 		if err != nil {
-			return nil, err
+			return nil, keyspace.Span{}, err
 		}
-		return standing(session), grant.Require(auth.Read)
+		return standing(session), grant.Span(), grant.Require(auth.Read)
 	}
 }
 

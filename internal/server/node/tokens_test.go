@@ -150,7 +150,7 @@ func TestNothingIsAnsweredOnOneNodesWordForAToken(t *testing.T) {
 			_, err := s.judgeAgain(auth.WithSession(t.Context(), session), nil, &grpc.UnaryServerInfo{FullMethod: method}, func(context.Context, any) (any, error) { return nil, nil })
 			answered[method] = err == nil
 		}
-		_, err := s.streamGuard()(nil, token)
+		_, _, err := s.streamGuard()(nil, token)
 		answered["a stream"] = err == nil
 		r := httptest.NewRequest("GET", "/metrics", nil)
 		r.SetBasicAuth("", token)

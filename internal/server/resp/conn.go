@@ -188,6 +188,7 @@ func (c *conn) collect() {
 
 func (c *conn) answer() {
 	for c.pipeline.answerable() {
+		c.pipeline.head.forbidLateRetry(c.Socket.Gate)
 		c.out = c.pipeline.answer(c.out, &c.outMemory)
 	}
 	c.out = c.pipeline.payOwed(c.out, &c.outMemory)

@@ -15,16 +15,26 @@ const (
 	noTransactions = "Larch has no transactions, and runs nothing from MULTI until EXEC or DISCARD; send these commands in a plain pipeline"
 )
 
-func frozenRefusal(g *gate.Gate) string {
-	if g.Refusal() == command.Stale {
+func frozenRefusal(g *gate.Gate, arrival gate.Arrival) string {
+	if g.Verdict(command.Unavailable, arrival) == command.Stale {
 		return stale
 	}
 	return tryAgain + gate.FrozenReason
 }
 
+// forbidLateRetry lets the gate judge the age of each write that has failed.
+func (t *task) forbidLateRetry(g *gate.Gate) {
+	for i := range t.parts {
+		if p := &t.parts[i]; p.status != command.Done && p.command.Op.Writes() {
+			p.status = g.Verdict(p.status, t.cameBy)
+		}
+	}
+}
+
 func (c *conn) newTask() *task {
 	t := taskPool.Get().(*task)
 	t.arrived, t.stamp, t.login, t.resp3 = c.pipeline.backlog.since, c.stamp, c.login, c.resp3
+	t.cameBy = c.cameBy
 	return t
 }
 
@@ -63,7 +73,7 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 		if problem := c.prepare(t, v, name, args); problem != "" {
 			t.refuse(problem)
 		} else if t.writes() && !c.Socket.Gate.AdmitWrite() {
-			t.refuse(frozenRefusal(c.Socket.Gate))
+			t.refuse(frozenRefusal(c.Socket.Gate, t.cameBy))
 		} else if p := &t.parts[0]; p.command.Op.Lists() {
 			p.command.M = int64(router.FirstReplyBytes(c.server.node.Load().Router, p.key, &p.command, firstListingBytes, c.pipeline.maxAnswer))
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/network/poller"
 )
 
@@ -19,8 +20,9 @@ type input struct {
 	bytes   int      // that it has from the account
 	claimed bool     // it has the connQuota's request claim instead
 
-	stamp  ticks.Tick // of its last bytes
-	joined bool       // the server was open by then
+	stamp  ticks.Tick   // of its last bytes
+	cameBy gate.Arrival // likewise
+	joined bool         // the server was open by then
 }
 
 // parse returns the next command's task. If that is nil and so is the error, it waits for memory, or the client has finished.
@@ -82,6 +84,7 @@ func (c *conn) fill() error {
 	}
 	c.parser.filled(n)
 	c.joined, c.stamp = c.server.node.Load() != nil, c.Socket.Gate.Stamp()
+	c.cameBy = c.Socket.Gate.Arrival()
 	return nil
 }
 

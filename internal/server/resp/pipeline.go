@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/reactor"
 	"github.com/larchkv/larch/internal/sys/prefetch"
@@ -38,6 +39,7 @@ type task struct {
 	waiting int           // parts without an outcome
 	arrived time.Time     // its deadline runs from then
 	stamp   ticks.Tick    // from the connection's gate
+	cameBy  gate.Arrival  // likewise
 	login   *auth.Session // under which it was sent
 	resp3   bool
 	binding bool                       // no refusal can stand for its reply, as when it has changed the session

@@ -95,6 +95,7 @@ func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
 			client.Socket.Write([]byte("-ERR max number of clients reached; use fewer connections, or another node\r\n"))
 		}
 		s.turnedAway.Add(1)
+		client.Socket.Gate.NoteKeptOut()
 		return nil
 	}
 	s.connections.Add(1)

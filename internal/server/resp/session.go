@@ -49,6 +49,7 @@ func (c *conn) refuseHandshake(refusal string) string {
 	if !passing {
 		return refusal
 	}
+	c.Socket.Gate.NoteKeptOut()
 	return "TRYAGAIN " + reason
 }
 

@@ -29,6 +29,7 @@ const (
 type Call struct {
 	Session  auth.Session // of its caller
 	Stamp    ticks.Tick   // of its headers
+	cameBy   gate.Arrival // likewise
 	Deadline time.Time    // zero if it has none
 
 	conn     *conn
@@ -125,6 +126,11 @@ func (k *Call) signal() {
 	if k.changed != nil {
 		k.changed.Broadcast()
 	}
+}
+
+// Verdict is gate.Gate's, for a call that writes.
+func (k *Call) Verdict(status command.Status) command.Status {
+	return k.Gate().Verdict(status, k.cameBy)
 }
 
 // Gate returns the gate of k's connection.

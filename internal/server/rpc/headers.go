@@ -163,6 +163,7 @@ func (c *conn) admit(h *headerReader) (*Call, error) {
 	}
 	k := c.newCall(h.stream, m, bytes)
 	k.Session, k.Stamp, k.Deadline = c.caller.Known, c.in.stamp, deadline
+	k.cameBy = c.in.cameBy
 	if m.command == nil {
 		k.metadata = h.metadata()
 	}

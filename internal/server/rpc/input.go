@@ -9,6 +9,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/network/poller"
 )
 
@@ -34,6 +35,7 @@ var readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
 type input struct {
 	unparsed []byte       // that the last turn left
 	stamp    ticks.Tick   // of the bytes that were read last
+	cameBy   gate.Arrival // likewise
 	frame    bytes.Reader // from which the Framer gets whole frames, since it cannot wait for the rest of one
 	headers  headerReader
 	// windowUsed counts the bytes of data for which the connection's window has not been opened again.
@@ -90,7 +92,7 @@ func (c *conn) takeFrames(buffer, unparsed []byte) (rest []byte, _ error) {
 			if unparsed = buffer[:kept+n]; n == 0 {
 				return unparsed, err
 			}
-			c.in.stamp = c.Socket.Gate.Stamp()
+			c.in.stamp, c.in.cameBy = c.Socket.Gate.Stamp(), c.Socket.Gate.Arrival()
 		}
 	}
 	return unparsed, nil

@@ -1,0 +1,128 @@
+package gate
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/harness/knownissue"
+	"github.com/larchkv/larch/internal/sys/rawconn"
+)
+
+// pass moves the listener's clock on.
+func (p port) pass(d time.Duration) { p.opened = p.opened.Add(-d) }
+
+func (p port) setWindow(window time.Duration) { p.heard.Hear(p.heard.Reading().WithWindow(window)) }
+
+func TestAWriteThatWaitedForAShortenedWindowInvitesNoRetry(t *testing.T) {
+	p := newPort(t)
+	stamp := p.tick(1)
+	client, server := p.dial(), p.accept()
+	p.send(client, server, 1)
+	p.expectStamp(server, 1, stamp)
+	arrival := Of(server).Arrival()
+	p.pass(2 * time.Hour)
+	for _, status := range []command.Status{command.Unknown, command.Unavailable, command.Overloaded} {
+		for window, want := range map[time.Duration]command.Status{24 * time.Hour: status, time.Hour: command.Stale} {
+			if p.setWindow(window); Of(server).Verdict(status, arrival) != want {
+				t.Errorf("with a window of %v, %v does not become %v", window, status, want)
+			}
+			if Of(server).Verdict(command.Done, arrival) != command.Done {
+				t.Error("an answer was withheld")
+			}
+		}
+	}
+}
+
+func TestBytesThatComeAfterAPauseMakeEarlierOnesNoYounger(t *testing.T) {
+	p := newPort(t)
+	p.tick(1)
+	client, server := p.dial(), p.accept()
+	p.send(client, server, 1)
+	p.pass(time.Hour)
+	p.pulse()
+	p.pass(25 * time.Hour)
+	_, err := client.Write([]byte{0})
+	for must(t, err); rawconn.Unread(server) < 2; {
+		time.Sleep(time.Millisecond)
+	}
+	p.pulse()
+	for _, want := range []command.Status{command.Stale, command.Unavailable} {
+		_, err := io.ReadFull(server, make([]byte, 1))
+		must(t, err)
+		if got := Of(server).Verdict(command.Unavailable, Of(server).Arrival()); got != want {
+			t.Errorf("the verdict is %v, not %v", got, want)
+		}
+	}
+}
+
+func TestAHostThatWasKeptOutForTheWindowHasWhatItKeptRefused(t *testing.T) {
+	p := newPort(t)
+	p.setWindow(time.Hour)
+	keepOut := func(d time.Duration) {
+		p.dial()
+		refused := Of(p.accept())
+		for range d / time.Second {
+			p.pass(time.Second)
+			refused.NoteKeptOut()
+			p.pulse()
+		}
+	}
+	expect := func(frozen bool, when string) {
+		t.Helper()
+		p.tick(0)
+		if p.dial(); Of(p.accept()).Frozen() != frozen {
+			t.Errorf("%s, frozen is %v", when, !frozen)
+		}
+	}
+	p.tick(1)
+	keepOut(30 * time.Minute)
+	expect(false, "after half of the window")
+	keepOut(31 * time.Minute)
+	expect(true, "after the window")
+	p.pass(2 * time.Minute)
+	expect(false, "two minutes later")
+}
+
+func TestABacklogThatOutlastsTheWindowFreezesItsGateThoughItIsRead(t *testing.T) {
+	p := newPort(t)
+	p.tick(1)
+	client, server := p.dial(), p.accept()
+	trickle := func(d time.Duration, frozen bool) {
+		t.Helper()
+		p.send(client, server, 2*fewBytes)
+		for range d / ticks.PulsePeriod {
+			_, err := server.Read(make([]byte, 1))
+			must(t, err)
+			p.pass(ticks.PulsePeriod)
+			p.pulse()
+		}
+		if Of(server).Frozen() != frozen {
+			t.Errorf("after %v, frozen is %v", d, !frozen)
+		}
+	}
+	trickle(2*time.Minute, false)
+	p.setWindow(time.Hour)
+	trickle(68*time.Minute, true)
+}
+
+// The kernel dates only a socket's last bytes, so a write that has waited looks as young as whatever follows it.
+func TestAWriteThatWaitedOutAPauseIsStaleWhateverCameAfterIt(t *testing.T) {
+	p := newPort(t)
+	p.tick(1)
+	client, server := p.dial(), p.accept()
+	p.send(client, server, 1)
+	p.pass(25 * time.Hour)
+	_, err := client.Write([]byte{0})
+	must(t, err)
+	_, err = io.ReadFull(server, make([]byte, 1))
+	must(t, err)
+	var wrong error
+	if got := Of(server).Verdict(command.Unavailable, Of(server).Arrival()); got != command.Stale {
+		wrong = fmt.Errorf("the verdict is %v", got)
+	}
+	knownissue.Expect(t, "late-tryagain-invites-double", wrong)
+}
