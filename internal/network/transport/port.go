@@ -36,6 +36,7 @@ type Port struct {
 	streams, grpc chan net.Conn
 	clients       chan struct{} // a semaphore
 	spares        spares
+	makeRoom      atomic.Pointer[func(caller net.Addr) bool]
 	closed        chan struct{}
 	once          sync.Once
 
@@ -133,10 +134,9 @@ func (p *Port) sort(conn net.Conn, known func()) {
 	if first[0] == StreamPrefix {
 		sorted = p.streams
 	}
-	select {
-	case p.clients <- struct{}{}:
+	if p.takePlace(conn.RemoteAddr()) {
 		c.leave = sync.OnceFunc(func() { <-p.clients })
-	default:
+	} else {
 		c.spare = &Spare{port: p, conn: conn}
 		if c.leave = c.spare.leave; sorted == p.streams || !p.spares.take(c.spare) {
 			p.turnedAway.Add(1)
@@ -148,6 +148,28 @@ func (p *Port) sort(conn net.Conn, known func()) {
 	case sorted <- c:
 	case <-p.closed:
 		conn.Close()
+	}
+}
+
+// OnFull gives the Port a way to close another client for a caller who finds no place. It says whether it has.
+func (p *Port) OnFull(makeRoom func(caller net.Addr) bool) { p.makeRoom.Store(&makeRoom) }
+
+// takePlace reports whether a caller has got one of the places for clients.
+func (p *Port) takePlace(caller net.Addr) bool {
+	select {
+	case p.clients <- struct{}{}:
+		return true
+	default:
+	}
+	if makeRoom := p.makeRoom.Load(); makeRoom == nil || !(*makeRoom)(caller) {
+		return false
+	}
+	const closingTime = time.Second
+	select {
+	case p.clients <- struct{}{}:
+		return true
+	case <-time.After(closingTime):
+		return false
 	}
 }
 

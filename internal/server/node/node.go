@@ -72,6 +72,7 @@ type node struct {
 	reactor   *reactor.Reactor
 	serving   sync.WaitGroup // the reactor, until the listeners are closed
 	redis     *resp.Server
+	unproven  struct{ redis, port reactor.Unproven } // empty on a node without tokens
 	http      *http.Server
 	console   *console.Console
 
@@ -114,7 +115,7 @@ func run(parent context.Context, cfg Config, tenure *tenure, startAnew bool) err
 	defer n.reactor.Close()
 	n.redis = resp.New(resp.Config{
 		Gate: n.gate, TLS: n.apiTLS, Version: cfg.Version,
-		MaxConnections: n.limits.redis, Budget: n.budget,
+		MaxConnections: n.limits.redis, MakeRoom: n.unproven.redis.MakeRoom, Budget: n.budget,
 		MaxAnswerBytes: maxAnswerBytes(cfg.Host.MemoryBytes),
 	})
 	if interrupted := n.reclaimMark(ctx); interrupted {
@@ -248,10 +249,17 @@ func (n *node) serve() {
 	})
 	n.http = n.newHTTPServer()
 	streams := &clientapi.Streams{Node: n.api.Load, TLS: n.apiTLS, Authorize: n.streamGuard(), Budget: n.budget}
-	n.serving.Go(func() { n.reactor.Serve(n.port.Streams(), streams.Accept) })
+	serve := func(l net.Listener, unproven *reactor.Unproven, accept func(*reactor.Conn) reactor.Protocol) {
+		if n.gate != nil {
+			accept = unproven.Track(accept)
+		}
+		n.serving.Go(func() { n.reactor.Serve(l, accept) })
+	}
+	n.port.OnFull(n.unproven.port.MakeRoom)
+	serve(n.port.Streams(), &n.unproven.port, streams.Accept)
 	n.redisDrained, n.grpcDrained = make(chan struct{}), make(chan struct{})
-	n.serving.Go(func() { n.reactor.Serve(drainingListener{n.listeners.resp, n.redisDrained}, n.redis.Accept) })
-	n.serving.Go(func() { n.reactor.Serve(drainingListener{n.port.GRPC(), n.grpcDrained}, n.grpc.Accept) })
+	serve(drainingListener{n.listeners.resp, n.redisDrained}, &n.unproven.redis, n.redis.Accept)
+	serve(drainingListener{n.port.GRPC(), n.grpcDrained}, &n.unproven.port, n.grpc.Accept)
 	go n.serveHTTP()
 	n.cfg.Logger.Info("started", "version", n.cfg.Version, "dir", n.cfg.Dir, "listen", n.cfg.Listen,
 		"resp", n.cfg.Resp, "http", n.cfg.HTTP, "tls", n.ring != nil, "cores", n.cfg.Host.Cores, "memory_mib", n.cfg.Host.MemoryBytes>>20,

@@ -56,6 +56,8 @@ type Conn struct {
 	reads            int    // in this turn
 	replies          []byte // the latest
 	written          int    // of those
+
+	leaveUnproven atomic.Pointer[func()] // nil unless it is in an Unproven
 }
 
 func newConn(ctx context.Context, socket net.Conn, r *Reactor) *Conn {
@@ -86,14 +88,26 @@ func (c *Conn) endLastTurn() (ended bool) { return c.wakes.CompareAndSwap(c.cove
 // chooseLane follows a turn, which may have been used up.
 func (c *Conn) chooseLane(usedUp bool) {
 	lane := &c.reactor.ordinary
+	welcome := c.protocol.Welcome()
+	if welcome {
+		c.endProbation()
+	}
 	switch {
-	case !c.protocol.Welcome():
+	case !welcome:
 		lane = &c.reactor.strangers
 	case usedUp:
 		lane = &c.reactor.busy
 	}
 	if c.lane.Load() != lane {
 		c.lane.Store(lane)
+	}
+}
+
+// endProbation takes the connection out of its Unproven, if it is in one.
+func (c *Conn) endProbation() {
+	if leave := c.leaveUnproven.Load(); leave != nil {
+		c.leaveUnproven.Store(nil)
+		(*leave)()
 	}
 }
 
@@ -223,6 +237,7 @@ func (c *Conn) look() (_ slowclient.Stall, moved uint64) {
 
 func (c *Conn) close() {
 	c.HangUp()
+	c.endProbation()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.open = false

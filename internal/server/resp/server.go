@@ -16,6 +16,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -51,7 +52,9 @@ type Config struct {
 	Version string      // Larch's own, for INFO
 
 	MaxConnections int
-	Budget         *budget.Budget
+	// MakeRoom, if set, is asked to close another connection for a caller who finds that many, and says if it has.
+	MakeRoom func(caller net.Addr) bool
+	Budget   *budget.Budget
 	// MaxAnswerBytes bounds the answer to an MGET, a RANGE or a STOCK.HOLDS.
 	MaxAnswerBytes int
 	// Timeout is how long a command may wait while nothing on its connection moves; see deadline.go.
@@ -89,7 +92,8 @@ func (s *Server) Open(n Node) { s.node.Store(&n) }
 
 // Accept is for a reactor.Reactor to Serve, from one listener.
 func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
-	if s.Connections() >= s.cfg.MaxConnections {
+	full := s.Connections() >= s.cfg.MaxConnections
+	if full && (s.cfg.MakeRoom == nil || !s.cfg.MakeRoom(client.Socket.RemoteAddr())) {
 		if s.cfg.TLS == nil {
 			// A new socket's buffer is empty, so this does not wait.
 			client.Socket.Write([]byte("-ERR max number of clients reached; use fewer connections, or another node\r\n"))
