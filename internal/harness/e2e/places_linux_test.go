@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"google.golang.org/grpc"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -40,6 +42,9 @@ func TestCallersWithoutATokenCannotKeepOthersOut(t *testing.T) {
 	}
 
 	crowd(t, n.Addr, "s")
-	_, err := larchpb.NewLarchClient(c.grpc(c.ca, token)).Topology(bounded(t), &larchpb.TopologyRequest{})
+	conn, err := grpc.NewClient(n.Addr, adminclient.Credentials(c.tls(c.ca), token)...)
+	must(t, err)
+	defer conn.Close()
+	_, err = larchpb.NewLarchClient(conn).Topology(bounded(t), &larchpb.TopologyRequest{})
 	must(t, err)
 }
