@@ -7,19 +7,17 @@ of 8 counts lost their sales.
 
 **Cause.** An outnumbered node gave way unless its process had seen the seed go further. A restart forgot that.
 
-**Fix.** `mayBeLastWitness` goes by the incarnations on disk. A folder that has met runs which the seed's side has forgotten keeps
-its data, unless that side has gone on with another folder of the same node. The one other exception is a folder whose own run is
-unknown to them, which hears nobody, and which is refused by a node that has not gone back.
+**Fix.** The burden of proof is reversed. A folder gives way only if the seed's side has gone on with another folder of the same
+node: it knows a run that this folder lacks, or has heard more syncs.
 
-**Test.** `TestTheLastWitnessOfAHistoryDoesNotGiveWay`.
+**Test.** `TestTheLastWitnessOfAHistoryDoesNotGiveWay`, `TestOnlyAFolderThatIsOutnumberedAndCanBeDoneWithoutIsReplaced`.
 
-**What failed.** The first fix took any folder that had just changed its address for a clone. That left a sound folder unprotected
-after a move.
+**What failed.** The first fix took any folder that had just changed its address for a clone, which left a sound folder
+unprotected after a move. The second let a refusal by a node that had not gone back count as proof. An independent review lost the
+same sales to that, through a node that had been down, or had just joined.
 
 **Cost.** A clone that comes home waits to be emptied by hand if its seeds have restarted since they last heard its original.
 
-**Not covered.** A sound folder looks like such a clone if it rebooted, and other nodes moved and fell back, all while that
-bystander was away. Scenario `clones-come-home` requires the clone to be replaced.
-
-**A test that was wrong.** The first story of that scenario required a folder to set itself aside where all five nodes might have
-moved, and four fallen back. It now requires that folder to keep its data and serve nothing.
+**Tests that were wrong.** Three stories of `clones-come-home`, and the second test above, required a folder to give way without
+that proof. They now require it to keep its data, and the stories that it serve nothing. `clone-is-replaced-once-outrun` has the
+case with proof.

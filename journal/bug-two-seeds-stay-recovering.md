@@ -44,8 +44,7 @@ So this seed needs an operator, as [a crash while another machine is away](../do
 ranges without a leader. It now also acts when a node both waits for the harmed machine and refuses its folder.
 An independent review found that **looser**, which it is: the seed passes only by it. That wait is not mended, and is among [the known issues](../docs/known-issues.md).
 
-A witness that can reach the directory's leader still publishes at once, as before, and its ranges may then stop. Holding back there too could
-keep a folder from being rebuilt whose ranges do not need it.
+A witness that could reach the directory's leader still published at once, [and its ranges then stopped](bug-returning-node-stops-serving-majority.md).
 
 **Test.** The scenario `fall-back-leads-the-directory`, and the mutants `witness-cannot-publish` and `recovering-witness-stops-the-range`.
 

@@ -32,6 +32,21 @@ Some of these could be closed by refusing in both histories. None of that was bu
 
 One such bug was worth its price: [a rollback past an excuse](bug-rollback-past-excuse.md).
 
+## Waits
+
+Here the nodes must refuse in the second history, so they wait in the first, though a majority is up. Each scenario goes on to
+show that an excuse ends the wait.
+
+| Bug | The history that waits | The one in which serving would lose a write |
+|---|---|---|
+| `crash-beside-dead-node-waits` | A is dead, and B crashes. | A and B confirm a write that C misses. A dies, and B's volume is rolled back. |
+| `crash-after-fall-back-waits` | B falls back to an old machine, and C crashes. | B and C confirm a write that A misses. B falls back, and C's volume is rolled back. |
+| `two-old-copies-and-crash-wait` | Of five, A and B return on old files, and C crashes. | Only those three have a write, and C's volume is rolled back. |
+| `rollback-after-answering-waits`, in scenario `rollback-after-answering`, which needs `--restored` | C tells a rebooted A of entries that nobody else had, and is rolled back. | A had acknowledged them, and was rolled back too. |
+
+The last three twins take two old disks or more, which is beyond what Larch promises. So those waits could be ended, at the price
+of a silent loss where an operator is now asked. We kept the waits.
+
 ## A sale that is partly lost
 
 `recover-loses-part-of-a-sale` is not shown to be impossible. One line of a sale is in a range whose survivor missed the whole

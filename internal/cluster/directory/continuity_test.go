@@ -133,12 +133,13 @@ func TestABackupIsHeardOnlyIfItIsFromTheLatestIncarnation(t *testing.T) {
 }
 
 func TestOnlyAFolderThatIsOutnumberedAndCanBeDoneWithoutIsReplaced(t *testing.T) {
-	for name, is := range map[string]struct{ elsewhere, needed, heard, oneRefusal, replaced bool }{
-		"at its original's address": {replaced: true},
-		"at another address":        {elsewhere: true},
-		"while a range needs it":    {needed: true},
-		"while it has a neighbour":  {heard: true},
-		"on one node's word":        {oneRefusal: true},
+	for name, is := range map[string]struct{ elsewhere, needed, heard, oneRefusal, mayBeLast, replaced bool }{
+		"at its original's address":    {replaced: true},
+		"at another address":           {elsewhere: true},
+		"while a range needs it":       {needed: true},
+		"while it has a neighbour":     {heard: true},
+		"on one node's word":           {oneRefusal: true},
+		"if its original never ran on": {mayBeLast: true},
 	} {
 		c, staging := withStaging(t, 1, 3)
 		clone := staging.nodes[1]
@@ -149,6 +150,9 @@ func TestOnlyAFolderThatIsOutnumberedAndCanBeDoneWithoutIsReplaced(t *testing.T)
 		clone.cfg.Liveness.Watch(2)
 		staging.run(3 * time.Second)
 		c.run(3 * time.Second)
+		if !is.mayBeLast {
+			clone.cfg.History = leftBehind(clone.Past()).History
+		}
 		if !is.oneRefusal {
 			clone.Greet(Welcome{Seed: 2, Refusal: ErrOtherHistory.Error()})
 		}

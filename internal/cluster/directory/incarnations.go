@@ -68,6 +68,11 @@ func (s *incarnations) tick() {
 	for _, node := range slices.Sorted(maps.Keys(d.cfg.Fence.All())) {
 		d.cfg.Fence.Learn(node, d.recorded(node))
 		met := s.earlier[node]
+		if met > d.recorded(node) && d.cfg.AwaitsAnswerFrom(node) {
+			// A replica of ours cannot vote until that node answers. Its range may be serving with the folder that we refuse,
+			// and without that it would have no majority until an operator came.
+			continue
+		}
 		s.publish(node, met, func(err error) {
 			if errors.Is(err, ErrUnavailable) {
 				d.cfg.Runtime.After(0, func() { s.askNeighbourToPublish(node, met) })
@@ -84,14 +89,12 @@ func (s *incarnations) publish(node keyspace.NodeID, met keyspace.Incarnation, d
 	}
 }
 
-// askNeighbourToPublish does nothing while a replica of ours needs that node's answer in order to recover. Its range
-// may be serving with the folder that we refuse, and without that it would have no majority until an operator came.
 func (s *incarnations) askNeighbourToPublish(node keyspace.NodeID, met keyspace.Incarnation) {
 	d := s.d
 	if d.Formats().Active < formats.V10 {
 		return // the neighbour may not know the message
 	}
-	if neighbour := d.anyHeardNeighbour(); neighbour != 0 && !d.cfg.AwaitsAnswerFrom(node) {
+	if neighbour := d.anyHeardNeighbour(); neighbour != 0 {
 		d.cfg.Network.Send(neighbour, peer.Directory, wire.Uint(wire.Uint([]byte{incarnationMessage}, met), node))
 	}
 }

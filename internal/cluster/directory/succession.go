@@ -80,7 +80,10 @@ func (d *Directory) acceptReplacement(w Welcome, seed Profile) {
 // A clone at a dead node's address makes the same offer, on behalf of its own cluster. If in doubt, we wait.
 func (d *Directory) isOddOneOut(offer Welcome) bool {
 	self := d.cfg.Self
-	if d.mayBeLastWitness(offer) {
+	// Unless the seed's side has gone on with another folder of our node, ours may be all that is left of a history that
+	// the others have fallen back from. No number of refusals rules that out, since a node that was away repeats what it
+	// is told. A clone looks the same, and waits for an operator.
+	if isLeftBehind := offer.Outrun || d.cfg.History.Omits(offer.Met[self.ID]); !isLeftBehind {
 		return false
 	}
 	if offer.History.Present() == d.known(offer.Seed) {
@@ -101,29 +104,6 @@ func (d *Directory) isOddOneOut(offer Welcome) bool {
 	})
 	ranHereSince := d.cfg.History.Omits(offer.Met[self.ID])
 	return !livesElsewhere || ranHereSince || d.movedAtOpen
-}
-
-// mayBeLastWitness reports whether our folder has met runs of other nodes that a seed's side knows nothing of. We may
-// have confirmed writes with those runs, and be all that is left of them, now that those nodes have gone back in time.
-// Clones that have run apart look the same, so without further evidence only an operator may end such a history.
-//
-// All that speaks for our folder is on its disk, so a restart, a reboot or a move does not weaken its case.
-func (d *Directory) mayBeLastWitness(offer Welcome) bool {
-	self := d.cfg.Self.ID
-	if offer.Outrun || d.cfg.History.Omits(offer.Met[self]) {
-		return false // the seed's side has gone on with another folder of our own node
-	}
-	forgotten := map[keyspace.NodeID]bool{}
-	for node, met := range d.Met(d.cfg.Fence.All()) {
-		if node == offer.Seed && offer.History.Omits(met) || node != self && met > offer.Met[node] {
-			forgotten[node] = true
-		}
-	}
-	// A node that has not gone back can bear witness too. If it refuses us, nobody hears us, and our own run is as
-	// unknown as those that we remember, then all those runs were of clones.
-	refusedByBystander := slices.ContainsFunc(d.Disputes(), func(node keyspace.NodeID) bool { return !forgotten[node] })
-	ranAmongClones := refusedByBystander && d.recordedAtOpen > offer.Met[self] && d.anyHeardNeighbour() == 0
-	return len(forgotten) > 0 && !ranAmongClones
 }
 
 // doWithout welcomes an applicant in a node's place, if that node is silent and its ranges are served without it.

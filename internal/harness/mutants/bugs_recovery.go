@@ -54,7 +54,7 @@ var _ = register([]bug{
 		{"cluster/directory/succession.go", "d.readAll(d.readsOf(n.ID),", "d.readAll(nil,"},
 	}},
 	{name: "succession-asks-only-the-directory", edits: []edit{
-		{"cluster/directory/succession.go", "member && !r.IsDirectory()", "member && false"},
+		{"cluster/directory/succession.go", "unreplicated) && !r.IsDirectory()", "unreplicated) && false"},
 	}},
 	{name: "log-salted-with-disk-id", unit: "storage/datadir", edits: []edit{
 		{"storage/datadir/store.go", "Salt: s.label.LogSalt", "Salt: s.label.Store.Disk"},

@@ -4,12 +4,13 @@ package main
 var _ = register([]bug{
 	{name: "old-folder-replaces-its-witness", edits: []edit{
 		{"cluster/directory/succession.go", "len(d.Disputes()) < 2", "false"},
+		{"cluster/directory/succession.go", "; !isLeftBehind", "; false && !isLeftBehind"},
 	}},
 	{name: "witness-cannot-publish", edits: []edit{
-		{"cluster/directory/incarnations.go", "neighbour != 0 &&", "false &&"},
+		{"cluster/directory/incarnations.go", "neighbour != 0", "false"},
 	}},
 	{name: "recovering-witness-stops-the-range", edits: []edit{
-		{"cluster/directory/incarnations.go", " && !d.cfg.AwaitsAnswerFrom(node)", ""},
+		{"cluster/directory/incarnations.go", "&& d.cfg.AwaitsAnswerFrom(node)", "&& false"},
 	}},
 	{name: "frozen-node-vouches-at-once", edits: []edit{
 		{"cluster/recovery/proposal.go", "r.Running || r.Frozen()", "r.Running"},

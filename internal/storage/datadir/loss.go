@@ -1,6 +1,8 @@
 package datadir
 
 import (
+	"slices"
+
 	"github.com/larchkv/larch/internal/storage/raftlog"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -34,3 +36,8 @@ func (s *Store) logIsMissing() bool { return s.Log.Serial() == 0 && len(s.Metas)
 
 // beginLog gives an empty log its first batch, which makes and drops the log of an id that no range has.
 func (s *Store) beginLog() { s.Log.NewRange(0, 0, statedb.InitialApplied, raftlog.Normal).Drop() }
+
+// hasAmnesiacLog reports whether some replica has yet to make good a loss.
+func (s *Store) hasAmnesiacLog() bool {
+	return slices.ContainsFunc(s.Logs, func(log *raftlog.Range) bool { return log.Recovery == raftlog.Amnesiac })
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -89,5 +90,18 @@ func TestAStartLeavesOtherPeoplesFilesInTheLogsFolder(t *testing.T) {
 	}
 	if got := m.Logs[0].Recovery; got != raftlog.Normal {
 		t.Errorf("the replica has the recovery %d", got)
+	}
+}
+
+func TestARebootDoesNotMakeGoodTheLossOfAWholeReplica(t *testing.T) {
+	m := newMachine(t)
+	must(t, m.noteLoss())
+	for range 2 {
+		m.stop()
+		m.reboot()
+		m.expect(Settled, raftlog.Amnesiac)
+		if got := m.RecoveryOfNew(keyspace.Member{}); got != raftlog.Amnesiac {
+			t.Errorf("a replica that the folder lacks begins with recovery %d", got)
+		}
 	}
 }

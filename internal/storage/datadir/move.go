@@ -1,11 +1,5 @@
 package datadir
 
-import (
-	"slices"
-
-	"github.com/larchkv/larch/internal/storage/raftlog"
-)
-
 // A copy of a folder's files is amnesiac, since it may be an old one. Its replicas recover from the other members. A
 // range that is meant to have one replica has no others, and needs an operator's word instead. Config.Moved is that
 // word, but it covers only the copying, and no loss of which the folder has other evidence.
@@ -29,8 +23,7 @@ func (s *Store) MovedWhole() bool { return s.currentLabel().Copying == movedCopy
 
 // judgeCopying is for a folder that is about to begin an incarnation. lost says that it has a note of a loss, or no log.
 func (s *Store) judgeCopying(lost bool) copying {
-	wasAmnesiac := slices.ContainsFunc(s.Logs, func(log *raftlog.Range) bool { return log.Recovery == raftlog.Amnesiac })
-	if !s.justCopied || lost || wasAmnesiac || s.isOutrun() {
+	if !s.justCopied || lost || s.hasAmnesiacLog() || s.isOutrun() {
 		return doubtfulCopying
 	}
 	return wholeCopying
