@@ -24,3 +24,7 @@ to 198 s later.
 **Not covered.** A keeper of the last release, or one whose clock stands still while its machine is suspended, keeps a ticket
 longer. An old machine that has kept B's own mark needs no ticket: see [the histories that no node can tell
 apart](histories-alike.md).
+
+**What failed.** The first fix passed in the simulator, and lost the write on real processes: it took a refused connection for
+proof that the keeper had gone, and the partition was a firewall that rejects. It also made seed 363 wait though the keepers were
+back. A keeper now drops the ticket on hearing the lender's next incarnation, and the lender counts their heartbeats.

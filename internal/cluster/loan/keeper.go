@@ -17,11 +17,13 @@
 // Every failure leaves the folder without a mark, as a crash does. But if the keepers were only out of reach, they
 // still have the ticket, and would return it to an image of the disk that has since become old. That does no harm once
 // every fellow member has met the node's new incarnation. An excused member never does. So a ticket lapses after
-// lifetime, and a node that has left one unclaimed takes no excuse until it has run for LapsedAfter.
+// lifetime, and a node that has left one unclaimed takes no excuse until it has run for LapsedAfter. It is spared
+// that wait once most keepers have heard its new incarnation, since they then return the ticket to nobody.
 package loan
 
 import (
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -38,6 +40,10 @@ const (
 // ErrRefused is a keeper's final answer. Any other failure of a call means only that no answer came.
 var ErrRefused = errors.New("the node does not keep that ticket")
 
+// ErrNotListening is an ErrRefused that no keeper has spoken. Its process has most likely ended, so a start does not
+// wait for it. But a firewall can say the same, so the ticket may still be good.
+var ErrNotListening = fmt.Errorf("nothing listens at its address, so %w", ErrRefused)
+
 // A Request asks a keeper to keep a ticket, or to return it.
 type Request struct {
 	Lender keyspace.NodeID
@@ -49,6 +55,9 @@ type Request struct {
 
 // A Keeper holds other nodes' tickets, in memory only: on a disk they could be rolled back, and returned twice.
 type Keeper struct {
+	// Met returns the latest incarnation that the node knows of a lender. It must not block.
+	Met func(lender keyspace.NodeID) keyspace.Incarnation
+
 	accepts func(lender keyspace.NodeID) bool
 	now     func() time.Duration
 
@@ -56,6 +65,7 @@ type Keeper struct {
 	// kept has the latest ticket of each lender.
 	// Its Claimant is zero until it has been returned, and then never changes.
 	kept     map[keyspace.NodeID]Request
+	metIn    map[keyspace.NodeID]keyspace.Incarnation // when the ticket came
 	lapsesAt map[keyspace.NodeID]time.Duration
 }
 
@@ -63,6 +73,7 @@ type Keeper struct {
 func NewKeeper(accepts func(lender keyspace.NodeID) bool, now func() time.Duration) *Keeper {
 	return &Keeper{
 		accepts: accepts, now: now, kept: map[keyspace.NodeID]Request{}, lapsesAt: map[keyspace.NodeID]time.Duration{},
+		metIn: map[keyspace.NodeID]keyspace.Incarnation{}, Met: func(keyspace.NodeID) keyspace.Incarnation { return 0 },
 	}
 }
 
@@ -82,6 +93,7 @@ func (k *Keeper) keep(q Request) error {
 	}
 	if k.kept[q.Lender].Ticket != q.Ticket { // a repeat must not make a returned ticket good again
 		k.kept[q.Lender], k.lapsesAt[q.Lender] = q, k.now()+lifetime
+		k.metIn[q.Lender] = k.Met(q.Lender)
 	}
 	return nil
 }
@@ -89,7 +101,8 @@ func (k *Keeper) keep(q Request) error {
 func (k *Keeper) giveBack(q Request) error {
 	kept, ok := k.kept[q.Lender]
 	returnedToAnother := kept.Claimant != 0 && kept.Claimant != q.Claimant
-	if !ok || kept.Ticket != q.Ticket || returnedToAnother || k.now() >= k.lapsesAt[q.Lender] {
+	lapsed := k.now() >= k.lapsesAt[q.Lender] || k.Met(q.Lender) > k.metIn[q.Lender]
+	if !ok || kept.Ticket != q.Ticket || returnedToAnother || lapsed {
 		return ErrRefused
 	}
 	k.kept[q.Lender] = q

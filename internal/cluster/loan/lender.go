@@ -125,6 +125,7 @@ type claim struct {
 	mu sync.Mutex
 	// A keeper is counted once at most, since it is asked again only after a call without an answer.
 	returned, refused int
+	unheard           int         // of the refusals, those that are ErrNotListening
 	done              func(error) // nil once it has been called
 }
 
@@ -155,6 +156,9 @@ func (c *claim) hear(keeper datadir.Keeper, answer error) {
 		c.returned++
 	case errors.Is(answer, ErrRefused):
 		c.refused++
+		if errors.Is(answer, ErrNotListening) {
+			c.unheard++
+		}
 	default:
 		c.Runtime.After(retryDelay, func() { c.ask(keeper) })
 		return
@@ -173,19 +177,17 @@ func (c *claim) hear(keeper datadir.Keeper, answer error) {
 func (c *claim) giveUp() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.done == nil {
-		return
+	if c.done != nil {
+		keepers := len(c.loan.Keepers)
+		c.finish(fmt.Errorf("%d of %d keepers do not answer", keepers-c.returned-c.refused, keepers))
 	}
-	keepers := len(c.loan.Keepers)
-	silent := keepers - c.returned - c.refused
-	err := fmt.Errorf("%d of %d keepers do not answer", silent, keepers)
-	if silent >= keyspace.MajorityOf(keepers).Lacks() {
-		err = fmt.Errorf("%w, so %w", err, ErrUnclaimed)
-	}
-	c.finish(err)
 }
 
 func (c *claim) finish(err error) {
+	keepers := len(c.loan.Keepers)
+	if mayKeep := keepers - c.returned - c.refused + c.unheard; mayKeep >= keyspace.MajorityOf(keepers).Lacks() {
+		err = fmt.Errorf("%w; %w", err, ErrUnclaimed)
+	}
 	c.done(err)
 	c.done = nil
 }

@@ -137,3 +137,25 @@ func TestATicketLapses(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeeperThatHasHeardALaterRunReturnsNothing(t *testing.T) {
+	n := newNeighbourhood(1)
+	loan := n.place()
+	n.keepers[0].Met = func(keyspace.NodeID) keyspace.Incarnation { return 1 }
+	if got := n.reclaim(loan); got != "false after 0s" {
+		t.Errorf("a claim ends with %s", got)
+	}
+}
+
+func TestARefusedConnectionDoesNotProveThatATicketIsGone(t *testing.T) {
+	for answer, unclaimed := range map[error]bool{ErrRefused: false, ErrNotListening: true} {
+		n := newNeighbourhood(1)
+		loan, process := n.place(), n.newProcess()
+		process.Call = func(_ uint64, _ datadir.Keeper, _ Request, done func(error)) { n.After(0, func() { done(answer) }) }
+		var outcome error
+		process.Reclaim(*loan, func(err error) { outcome = err })
+		if n.Run(time.Second); outcome == nil || errors.Is(outcome, ErrUnclaimed) != unclaimed {
+			t.Errorf("after %q, a claim ends with %v", answer, outcome)
+		}
+	}
+}

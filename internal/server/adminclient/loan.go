@@ -12,7 +12,6 @@ import (
 )
 
 // Loan takes a request to a keeper. Only a node may call it.
-// An address at which nothing listens counts as loan.ErrRefused, since tickets end with their keeper's process.
 func (c *Client) Loan(ctx context.Context, cluster uint64, keeper datadir.Keeper, q loan.Request) error {
 	conn, err := c.conn(keeper.Addr)
 	if err != nil {
@@ -25,8 +24,10 @@ func (c *Client) Loan(ctx context.Context, cluster uint64, keeper datadir.Keeper
 	switch reply, err := adminpb.NewMembershipClient(conn).Loan(ctx, request); {
 	case reply.GetGranted():
 		return nil
-	case err == nil || strings.Contains(err.Error(), "connection refused"):
+	case err == nil:
 		return loan.ErrRefused
+	case strings.Contains(err.Error(), "connection refused"):
+		return loan.ErrNotListening
 	default:
 		return explain(keeper.Addr, err)
 	}

@@ -67,10 +67,11 @@ func (m *Member) acceptsTicket(lender keyspace.NodeID) bool {
 
 // outwaitTicket begins the wait for a ticket that the folder has left unclaimed, if it has. See package loan.
 func (c *Core) outwaitTicket() {
-	if !c.store.HasUnclaimedTicket() {
+	keepers, unclaimed := c.store.UnclaimedTicket()
+	if !unclaimed {
 		return
 	}
-	c.ticketLapsedAt = c.openedAt + loan.LapsedAfter
+	c.ticketKeepers, c.ticketLapsedAt = keepers, c.openedAt+loan.LapsedAfter
 	c.cfg.Runtime.After(loan.LapsedAfter, func() {
 		c.labeller.Submit(sched.Func(func() { _ = c.store.ForgetUnclaimedTicket() })) // or the next start waits again
 	})
@@ -81,6 +82,15 @@ func (c *Core) outwaitTicket() {
 func (c *Core) ticketLasts(m *Member) time.Duration {
 	left := c.ticketLapsedAt - c.cfg.Runtime.Now()
 	if left <= 0 || !slices.ContainsFunc(m.Host.Replicas(), func(s host.Status) bool { return len(s.Waiting) > 0 }) {
+		return 0
+	}
+	informed := 0
+	for _, echo := range m.Liveness.Echoes() {
+		if slices.ContainsFunc(c.ticketKeepers, func(k datadir.Keeper) bool { return k.Node == echo.Node }) {
+			informed++
+		}
+	}
+	if informed >= keyspace.MajorityOf(len(c.ticketKeepers)).Lacks() {
 		return 0
 	}
 	return left

@@ -113,11 +113,24 @@ func (s *Store) endLoan() error {
 	if json.Unmarshal(data, &loan) == nil && loan.Progress.Incarnation == s.Identity().Store.Incarnation {
 		return s.FS.Remove(s.path(loanFile))
 	}
+	if s.mayExist(unclaimedFile) { // an earlier ticket may have other keepers
+		if err := s.WriteFile(unclaimedFile, []byte("{}")); err != nil {
+			return err
+		}
+		return s.FS.Remove(s.path(loanFile))
+	}
 	return s.FS.Rename(s.path(loanFile), s.path(unclaimedFile))
 }
 
-// HasUnclaimedTicket reports whether the folder has gone on without a mark that its keepers may still return.
-func (s *Store) HasUnclaimedTicket() bool { return s.mayExist(unclaimedFile) }
+// UnclaimedTicket reports whether the folder has gone on without a mark that some keepers may still return. If it
+// does not know which, it returns none.
+func (s *Store) UnclaimedTicket() (keepers []Keeper, unclaimed bool) {
+	var loan Loan
+	if data, _ := s.ReadFile(unclaimedFile); json.Unmarshal(data, &loan) != nil {
+		return nil, s.mayExist(unclaimedFile)
+	}
+	return loan.Keepers, true
+}
 
 // ForgetUnclaimedTicket is called once that ticket has lapsed.
 func (s *Store) ForgetUnclaimedTicket() error { return s.FS.Remove(s.path(unclaimedFile)) }

@@ -109,6 +109,8 @@ func (l *instance) callKeeper(_ uint64, to datadir.Keeper, q loan.Request, done 
 	travel(func() {
 		switch {
 		case keeper.Addr != to.Addr || keeper.poweredOff:
+		case keeper.Process() == nil:
+			answer(loan.ErrNotListening)
 		case keeper.Member() == nil:
 			answer(loan.ErrRefused)
 		default:
