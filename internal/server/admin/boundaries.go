@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/core"
@@ -29,6 +30,13 @@ func (s service) atEachKey(
 	}
 	outcomes := make([]error, len(request.Keys))
 	err = awaitEach(ctx, len(request.Keys), func(i int, done func(error)) {
+		// A copy that was held up could otherwise undo what its operator has done at that key since.
+		now := m.Router.Locate(&command.Request{Key: string(request.Keys[i]), Commands: []command.Command{{Op: command.Exists}}})
+		if i < len(request.Epochs) && now != nil && now.Epoch > request.Epochs[i] {
+			outcomes[i] = errors.New("its range has changed meanwhile")
+			done(nil)
+			return
+		}
 		act(m, string(request.Keys[i]), func(err error) {
 			outcomes[i] = err
 			done(nil)

@@ -29,7 +29,8 @@ func (c *Client) Merge(ctx context.Context, keys []string) (merged int, _ error)
 		if err != nil {
 			return 0, err
 		}
-		left, round := pairOff(r.led(ctx), pending, boundaries)
+		led := r.led(ctx)
+		left, round := pairOff(led, pending, boundaries)
 		switch {
 		case len(left) == 0:
 			return len(boundaries), nil
@@ -39,7 +40,7 @@ func (c *Client) Merge(ctx context.Context, keys []string) (merged int, _ error)
 			obstacle = cmp.Or(obstacle, errors.New("a range beside it has no leader; see larch status"))
 			return 0, fmt.Errorf("%d merges are not done, the first at %q: %w", len(pending), pending[0], obstacle)
 		}
-		done, err := r.atLeaders(ctx, adminpb.AdminClient.Merge, round)
+		done, err := r.atLeaders(ctx, adminpb.AdminClient.Merge, led, round)
 		if obstacle = cmp.Or(err, obstacle); errors.Is(err, ErrRefused) {
 			return 0, err
 		}
@@ -54,12 +55,7 @@ func (c *Client) Merge(ctx context.Context, keys []string) (merged int, _ error)
 // pairOff drops the keys that lie inside a range, and adds those that start one to boundaries. It picks some of these,
 // no two beside one range, each for the leader of the range that ends there.
 func pairOff(led []*view, sorted []string, boundaries map[string]bool) (pending []string, round map[uint32][][]byte) {
-	var ranges keyspace.Map[*view]
-	for _, v := range led {
-		if !isDirectory(v.Range) {
-			ranges.Put(adminpb.DecodeBounds(v.Range).Span, v)
-		}
-	}
+	ranges := byKey(led)
 	round = map[uint32][][]byte{}
 	var taken *view
 	for _, key := range sorted {
@@ -74,4 +70,14 @@ func pairOff(led []*view, sorted []string, boundaries map[string]bool) (pending 
 		}
 	}
 	return pending, round
+}
+
+// byKey finds the ranges that hold keys.
+func byKey(led []*view) (ranges keyspace.Map[*view]) {
+	for _, v := range led {
+		if !isDirectory(v.Range) {
+			ranges.Put(adminpb.DecodeBounds(v.Range).Span, v)
+		}
+	}
+	return ranges
 }

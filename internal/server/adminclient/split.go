@@ -36,7 +36,8 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 	for progress := time.Now(); ; {
 		before := len(pending)
 		var round map[uint32][][]byte
-		pending, round = bisect(r.led(ctx), pending)
+		led := r.led(ctx)
+		pending, round = bisect(led, pending)
 		if len(pending) == 0 {
 			return nil
 		}
@@ -51,7 +52,7 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 			stops, progress = slices.DeleteFunc(stops, func(stop int) bool { return stop <= splitting }), time.Now()
 			continue
 		}
-		done, err := r.atLeaders(ctx, adminpb.AdminClient.Split, round)
+		done, err := r.atLeaders(ctx, adminpb.AdminClient.Split, led, round)
 		obstacle = cmp.Or(err, obstacle)
 		if errors.Is(err, ErrRefused) {
 			return err
@@ -115,12 +116,18 @@ type boundaryCall = func(
 
 // atLeaders sends each node its keys. It returns at how many the call succeeded, and a reason why it failed at another.
 func (r *roster) atLeaders(
-	ctx context.Context, call boundaryCall, round map[uint32][][]byte,
+	ctx context.Context, call boundaryCall, led []*view, round map[uint32][][]byte,
 ) (done int, obstacle error) {
 	var mu sync.Mutex
+	ranges := byKey(led)
 	inParallel(round, func(node uint32, keys [][]byte) {
 		for batch := range slices.Chunk(keys, adminpb.MaxBatch) {
-			reply, err := ask(ctx, r, node, callTimeout, call, &adminpb.SplitRequest{Keys: batch})
+			request := &adminpb.SplitRequest{Keys: batch}
+			for _, key := range batch {
+				seen, _ := ranges.Find(string(key))
+				request.Epochs = append(request.Epochs, seen.Epoch)
+			}
+			reply, err := ask(ctx, r, node, callTimeout, call, request)
 			mu.Lock()
 			obstacle = cmp.Or(err, obstacle)
 			for _, why := range reply.GetErrors() {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 // reach sends a cart's step to its lines, and loses their replies.
@@ -87,4 +88,17 @@ func TestTheStatusOfALoadIsThatOfItsFirstRow(t *testing.T) {
 		n.send(n.request("k", command.Command{Op: command.StockLoad, ID: id, Value: string(command.AppendLoadRow(nil, "k", count))}))
 		n.expect(n.request("k", command.Command{Op: command.StockStatus, ID: id}), fmt.Sprint(int(want)))
 	}
+}
+
+// In a crowd of expiries, the driver's write to a line can come many seconds late.
+func TestALineIsFreeTwoSecondsAfterItsTTLHoweverBusyItsDriver(t *testing.T) {
+	n := stocked(t, "k").switchedToFormat10()
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 3), "0")
+	n.pass(time.Hour + 3*time.Second)
+	n.expect(n.request("k", add("delivery", 1)), "101")
+	var late error
+	if held := n.send(n.request("k", counts)).Results[0].Held; held != 0 {
+		late = fmt.Errorf("%d units are still held", held)
+	}
+	knownissue.Expect(t, "crowd-of-carts-expires-late", late)
 }

@@ -2349,6 +2349,7 @@ func (x *Bucket) GetCount() uint64 {
 type SplitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Epochs        []uint64               `protobuf:"varint,2,rep,packed,name=epochs,proto3" json:"epochs,omitempty"` // of each key's range as the caller saw it, if given; a key whose range has changed since fails
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2386,6 +2387,13 @@ func (*SplitRequest) Descriptor() ([]byte, []int) {
 func (x *SplitRequest) GetKeys() [][]byte {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *SplitRequest) GetEpochs() []uint64 {
+	if x != nil {
+		return x.Epochs
 	}
 	return nil
 }
@@ -3863,9 +3871,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x06Bucket\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\tR\x05stage\x12#\n" +
 	"\rbound_seconds\x18\x02 \x01(\x01R\fboundSeconds\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x04R\x05count\"\"\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\":\n" +
 	"\fSplitRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"$\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
+	"\x06epochs\x18\x02 \x03(\x04R\x06epochs\"$\n" +
 	"\n" +
 	"SplitReply\x12\x16\n" +
 	"\x06errors\x18\x01 \x03(\tR\x06errors\"N\n" +
