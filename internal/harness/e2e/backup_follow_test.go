@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
@@ -47,4 +50,32 @@ func TestARestoredClusterForgetsTheBackupOfItsEmptyRanges(t *testing.T) {
 		must(t, err)
 		return string(body)
 	}, `larch_backup_age_seconds \+Inf`)
+}
+
+func TestAFollowingBackupNoticesThatItsLastStretchesHaveGone(t *testing.T) {
+	t.Parallel()
+	c, archive := start(t, devcluster.Config{Nodes: 1}), t.TempDir()
+	backup := c.follow(archive)
+	stretches := func() []string {
+		isPartial := func(name string) bool { return filepath.Base(name)[0] == '.' }
+		return slices.DeleteFunc(objectsIn(t, archive, "history"), isPartial)
+	}
+	kept := len(stretches())
+	awaitArchived(t, archive)
+	awaitArchived(t, archive)
+	must(t, backup.Process.Signal(syscall.SIGSTOP))
+	_, err := syscall.Wait4(backup.Process.Pid, nil, syscall.WUNTRACED, nil)
+	must(t, err)
+	for _, name := range stretches()[kept:] {
+		must(t, os.Remove(name))
+	}
+	must(t, backup.Process.Signal(syscall.SIGCONT))
+	eventually(t, func() error {
+		if len(objectsIn(t, archive, "bases")) < 2 {
+			return errors.New("the backup has taken no new base")
+		}
+		return nil
+	})
+	awaitArchived(t, archive)
+	larch(t, "", "restore", "--dry-run", archive).prints()
 }

@@ -26,8 +26,11 @@ const (
 	minorityWindow = 10 * time.Second
 
 	// noRoom is the least room that can be stated, since zero stands for unlimited in a health.State.
-	noRoom    = time.Nanosecond
-	unlimited = time.Duration(math.MaxInt64)
+	noRoom = time.Nanosecond
+	// stalled and flooded are stated by a node that is short of memory, as one that catches up can be. A shorter
+	// window would not relieve it, since it would still record each change. So the range keeps all or nothing.
+	stalled, flooded = 2 * noRoom, 3 * noRoom
+	unlimited        = time.Duration(math.MaxInt64)
 )
 
 // historyBudget makes the ranges' histories give way before a disk fills.
@@ -71,8 +74,13 @@ func (b *historyBudget) review() {
 			room = max(space.Fits(budget, now), noRoom)
 		}
 	}
-	if b.isFlooded() || h.cfg.Store.State.HistoryStalled() {
+	switch isFlooded, isStalled := b.isFlooded(), h.cfg.Store.State.HistoryStalled(); {
+	case (isFlooded || isStalled) && room != 0: // the disk needs its trim all the same
 		room = noRoom
+	case isStalled:
+		room = stalled
+	case isFlooded:
+		room = flooded
 	}
 	b.bytes.Store(space.Bytes)
 	b.room.Store(int64(room))
@@ -99,37 +107,45 @@ func historyBudgetBytes(disk *datadir.Space, bytes int64) int64 {
 	return (spare + bytes) / historyShare
 }
 
-// roomOn returns for how long a history a node has room.
-func (b *historyBudget) roomOn(node keyspace.NodeID) time.Duration {
-	room := time.Duration(b.room.Load())
-	if node != b.host.self.Node {
-		n := b.host.cfg.Liveness.Get(node)
-		if room = n.HistoryRoom; !n.Live {
-			return unlimited
-		}
+// roomOn returns for how long a history a node has room. One that is not live sets no limit.
+func (b *historyBudget) roomOn(node keyspace.NodeID) (room time.Duration, live bool) {
+	if node == b.host.self.Node {
+		return cmp.Or(time.Duration(b.room.Load()), unlimited), true
 	}
-	if room == 0 {
-		return unlimited
+	n := b.host.cfg.Liveness.Get(node)
+	if !n.Live {
+		return unlimited, false
 	}
-	return room
+	return cmp.Or(n.HistoryRoom, unlimited), true
 }
 
-// roomIn returns for how long a history a range's members have room.
-func (b *historyBudget) roomIn(d *keyspace.Descriptor) time.Duration {
-	room := unlimited
+// roomAmong returns for how long a history a range's members have room.
+func roomAmong(d *keyspace.Descriptor, roomOn func(keyspace.NodeID) (room time.Duration, live bool)) time.Duration {
+	// A flood of the range's own reaches all its members, so one that is down is no sign of it.
+	isFlooded := !d.HasQuorum(func(m keyspace.Member) bool {
+		room, _ := roomOn(m.Node)
+		return room > flooded
+	})
+	quorumKeeps := func(window time.Duration) bool {
+		return d.HasQuorum(func(m keyspace.Member) bool {
+			room, live := roomOn(m.Node)
+			return live && (room >= window || room == flooded && !isFlooded)
+		})
+	}
+	least, assured := unlimited, time.Duration(0)
 	for _, m := range d.Members {
-		room = min(room, b.roomOn(m.Node))
-	}
-	for i := 0; i < len(d.Members) && room < minorityWindow; i++ {
-		window := min(b.roomOn(d.Members[i].Node), minorityWindow)
-		keepsWindow := func(m keyspace.Member) bool {
-			return (m.Node == b.host.self.Node || b.host.isLive(m.Node)) && b.roomOn(m.Node) >= window
-		}
-		if window > room && d.HasQuorum(keepsWindow) {
-			room = window
+		room, _ := roomOn(m.Node)
+		if overruled := room == flooded && !isFlooded || room == stalled && quorumKeeps(time.Second); !overruled {
+			least = min(least, room)
 		}
 	}
-	return room
+	for i := 0; i < len(d.Members) && least < minorityWindow; i++ {
+		room, _ := roomOn(d.Members[i].Node)
+		if window := min(room, minorityWindow); quorumKeeps(window) {
+			assured = max(assured, window)
+		}
+	}
+	return max(least, assured)
 }
 
 // reviewHistory limits the range's window to the room that there is. Only an entry can trim, so it has an idle leader
@@ -141,7 +157,7 @@ func (g *group) reviewHistory(now time.Duration) {
 		g.historyRoom.Store(0)
 		return
 	}
-	room := h.history.roomIn(g.desc.Load())
+	room := roomAmong(g.desc.Load(), h.history.roomOn)
 	if h.cfg.Runtime.Now() < time.Duration(g.shedHistoryUntil.Load()) {
 		room = noRoom
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -250,7 +251,7 @@ func (r *recorder) advance(ctx context.Context) error {
 		r.cursor.To, r.copying.sighted = r.cursor.From, true // an empty sweep reads the clocks without waiting its turn
 	}
 	if r.hasBase() && time.Since(r.notedAt) > notePeriod {
-		if err := r.checkBase(ctx); err != nil {
+		if err := r.checkBase(ctx, r.sealed.start); err != nil {
 			return err
 		}
 		r.noteAge(ctx)
@@ -259,12 +260,33 @@ func (r *recorder) advance(ctx context.Context) error {
 }
 
 func (r *recorder) seal(ctx context.Context, endsBase bool) error {
+	previous := r.sealed
 	r.sealed = entry{historyFolder, r.sealed.timeline, r.sealed.to, r.cursor.From, r.dater.date.wallMs, r.sealed.start}
 	r.dater.beginStretch()
 	if endsBase {
 		r.splits.needless = !slices.ContainsFunc(r.pieces, func(p *piece) bool { return p.meta.Format < formats.V10 })
 	}
-	return r.writer.seal(ctx, r.sealed, r.splits.news(ctx, r.Cluster, endsBase))
+	if err := r.writer.seal(ctx, r.sealed, r.splits.news(ctx, r.Cluster, endsBase)); err != nil {
+		return err
+	}
+	if isFirst := previous.folder == ""; isFirst {
+		return nil
+	}
+	return r.checkJoined(ctx, previous)
+}
+
+// checkJoined fails if the storage has lost the stretch before the last, as when a file server has gone back in time.
+// It follows the writing of the last, so that no such loss can fall between two checks.
+func (r *recorder) checkJoined(ctx context.Context, previous entry) error {
+	if _, err := r.Archive.getRecord(ctx, previous.name()); !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	err := r.checkBase(ctx, previous.to) // with such a base, the stretch has only been pruned
+	if errors.Is(err, errBaseGone) {
+		// Nothing leads to the last stretch. Left in place, it would have every restore of the latest time refused.
+		return cmp.Or(r.Archive.store.Delete(ctx, r.sealed.name()), err)
+	}
+	return err
 }
 
 func (r *recorder) beginBase(ctx context.Context) {
@@ -303,10 +325,10 @@ func (r *recorder) finishBase(ctx context.Context) error {
 	return nil
 }
 
-// checkBase fails unless the archive still has a base from which the recorder's history goes on.
-func (r *recorder) checkBase(ctx context.Context) error {
+// checkBase fails unless the archive still has a base that begins within the recorder's history, at a time or later.
+func (r *recorder) checkBase(ctx context.Context, since command.LogicalTime) error {
 	bases, err := r.Archive.list(ctx, basesFolder)
-	leadsHere := func(base entry) bool { return base.timeline == r.sealed.timeline && base.from >= r.sealed.start }
+	leadsHere := func(base entry) bool { return base.timeline == r.sealed.timeline && base.from >= since }
 	if err == nil && !slices.ContainsFunc(bases, leadsHere) {
 		return errBaseGone
 	}
