@@ -303,7 +303,7 @@ func (s *source) seal() {
 	next.wallMs = s.now.Milliseconds()
 	for cursor := (command.Cursor{Sweep: command.Sweep{From: next.from, To: next.to}}); cursor.To != 0; {
 		call := &command.Call{Request: cursor.Request(command.ArchiveSweep, 100)}
-		page, _ := s.owner(call.Key).OpenHistory(call, s.now, 0)
+		page, _ := s.owner(call.Key).OpenHistory(call, s.now, time.Hour, 0)
 		must(s.t, page.Read(func() {}))
 		for _, item := range call.Results[0].Items {
 			must(s.t, s.writer.add(s.t.Context(), next.ends(), adminpb.AppendChange(nil, item)))
