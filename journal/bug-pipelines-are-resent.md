@@ -14,6 +14,8 @@
 **Wrong guess.** [Waiting for a pipeline's end](bug-long-pipeline-outlasts-library.md) had been dropped, since "every command would have to wait out a silence".
 Only long input need wait: neither a link nor a library's buffer cuts off less than a kilobyte, and what they cut nearly always ends within a command.
 
+The first fix let each write wait afresh, so the last ones of a slow pipeline were applied when its library might have given up. They are now refused too.
+
 **Cost.**
 
 - A pipeline of `INCR`s waits 0.5 ms for each kilobyte, up to 250 ms, so one connection that awaits each pipeline sends at most 2 MB a second of short ones.
@@ -24,5 +26,6 @@ Only long input need wait: neither a link nor a library's buffer cuts off less t
 
 - A client that itself stalls between two commands, for longer than the silence, looks like one that has finished and waits. The second must be served.
   A lost segment has the same effect if the input before it happens to end with a command.
+- `redis-cli --pipe` with a long file of `INCR`s is still refused, in part or whole. Until one has been applied, it looks like a library's pipeline that will be sent again.
 - A pipeline that is still coming 15 s into a stop is cut.
 - [`SET`s on a slow link](bug-slow-link-resends-sets.md), and [a reply that is lost](bug-library-resends-after-lost-reply.md).

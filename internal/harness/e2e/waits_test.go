@@ -33,8 +33,8 @@ const (
 
 // waitingAPI is one connection to a cluster's first node.
 type waitingAPI struct {
-	feedRead func(ctx context.Context, cursor string, wait time.Duration) (events int, _ error)
-	scan     func(context.Context) error
+	feedRead     func(ctx context.Context, cursor string, wait time.Duration) (events int, _ error)
+	scan, exists func(context.Context) error
 	// waitsInClient means that no node knows of a wait, or can end it.
 	waitsInClient bool
 }
@@ -53,7 +53,8 @@ var waitingAPIs = map[string]func(*cluster) waitingAPI{
 				}
 				return len(reply[1].([]any)), nil
 			},
-			scan: func(ctx context.Context) error { return port.Do(ctx, "RANGE", "", "").Err() },
+			scan:   func(ctx context.Context) error { return port.Do(ctx, "RANGE", "", "").Err() },
+			exists: func(ctx context.Context) error { return port.Exists(ctx, "k").Err() },
 		}
 	},
 	"gRPC": func(c *cluster) waitingAPI {
@@ -68,6 +69,10 @@ var waitingAPIs = map[string]func(*cluster) waitingAPI{
 			},
 			scan: func(ctx context.Context) error {
 				_, err := api.Scan(ctx, &larchpb.ScanRequest{})
+				return err
+			},
+			exists: func(ctx context.Context) error {
+				_, err := api.Exists(ctx, &larchpb.KeyRequest{Key: []byte("k")})
 				return err
 			},
 		}
@@ -86,6 +91,10 @@ var waitingAPIs = map[string]func(*cluster) waitingAPI{
 					return err
 				}
 				return nil
+			},
+			exists: func(ctx context.Context) error {
+				_, err := db.Exists(ctx, "k")
+				return err
 			},
 			waitsInClient: true,
 		}
@@ -180,8 +189,8 @@ var waitCases = map[string]struct {
 	"stalled": {3, func(t *testing.T, w waitCase) {
 		w.Node(1).Kill()
 		w.Node(2).Kill()
-		if read, scan := w.beginRead(longWait, 0)(), w.begin(w.scan)(); read == nil || scan == nil {
-			t.Errorf("with no majority, the feed gave %v, and the next command %v", read, scan)
+		if read, next := w.beginRead(longWait, 0)(), w.begin(w.exists)(); read == nil || next == nil {
+			t.Errorf("with no majority, the feed gave %v, and the next command %v", read, next)
 		}
 	}},
 	"stopping": {1, func(t *testing.T, w waitCase) {

@@ -21,6 +21,10 @@ type flow struct {
 	resumedAt time.Time // when it last went on after stopping between two commands, or else firstAt
 	bytes     int
 	commands  int // that have been parsed
+	// awaited is for how long in all the node has waited for the rest of a command. A library's timeout may have been
+	// running meanwhile, since its write ends once its own machine, or a proxy, has taken the pipeline.
+	awaited time.Duration
+	givenUp bool // a write has been refused for want of the flow's end, and so are all later ones like it
 
 	pieceBytes  int  // that have come since the socket last ran dry
 	wholePieces int  // how many of the latest pieces have ended between two commands
@@ -62,6 +66,8 @@ func (d *deadlines) followFlow(bytes int, arrived time.Time) (begins bool) {
 	}
 	if f.stoppedBetweenCommands() {
 		f.resumedAt = d.now // the client may have been awaiting its replies, which says nothing of its link
+	} else if !begins && d.backlog.isDry() {
+		f.awaited += max(arrived.Sub(d.backlog.dryAt), 0)
 	}
 	f.bytes, f.pieceBytes = f.bytes+bytes, f.pieceBytes+bytes
 	f.long = f.long || f.pieceBytes >= segmentBytes

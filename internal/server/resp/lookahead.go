@@ -23,7 +23,7 @@ const (
 	// earlyInputBytes is what an earlyInput costs in memory besides its text.
 	earlyInputBytes = 128
 
-	unfinishedPipeline = tryAgain + "a resend would apply this twice, and too much of its pipeline was still to come; send it in a shorter one"
+	unfinishedPipeline = tryAgain + "a resend would apply this twice, and its pipeline is too long or too slow; send it in a shorter one"
 )
 
 // lookahead is the input that has been read from the socket and not yet given to the parser.
@@ -57,7 +57,13 @@ func (in *input) stoppedMidCommand() bool { return cmp.Or(in.lookahead.scout, &i
 func (c *conn) awaitRestOfPipeline() (mayEnter bool, err error) {
 	p, l := &c.pipeline, &c.lookahead
 	alone := p.flow.commands == 1 && !c.parser.midCommand() && len(l.early) == 0
-	if !c.next.doublesIfResent() || alone || !c.stillSending() {
+	switch {
+	case !c.next.doublesIfResent(), alone, !p.flow.long:
+		return true, nil
+	case p.flow.givenUp, p.flow.awaited >= p.timeout.whole():
+		c.next.refuse(unfinishedPipeline)
+		return true, nil
+	case !c.stillSending():
 		return true, nil
 	}
 	if l.scout == nil {
@@ -71,6 +77,7 @@ func (c *conn) awaitRestOfPipeline() (mayEnter bool, err error) {
 	case !c.stillSending():
 		c.next.arrived = later(c.next.arrived, p.backlog.since) // a library's wait for replies begins when it has sent all
 	case err == nil || err == io.EOF:
+		p.flow.givenUp = true
 		c.next.refuse(unfinishedPipeline)
 	default:
 		p.wakeBy(giveUpAt)

@@ -81,6 +81,20 @@ func TestAnIncrementIsRefusedIfItsPipelineIsTooLongOrTooSlow(t *testing.T) {
 	}
 }
 
+// Its library may have handed it to a proxy long ago, and have given up on the replies since.
+func TestAnIncrementAtTheEndOfASlowPipelineIsRefused(t *testing.T) {
+	t.Parallel()
+	const limit = time.Second
+	c, echo := serve(t, new(fake), Config{Timeout: limit}).dial(t), strings.Repeat("v", 2*segmentBytes)
+	pipeline := encode("ECHO "+echo, "INCR n")
+	c.Write(pipeline[:len(pipeline)-3])
+	c.expect(echo)
+	time.Sleep(3 * limit)
+	c.Write(pipeline[len(pipeline)-3:])
+	c.expect("-TRYAGAIN")
+	c.hurry()
+}
+
 // Like go-redis, the client reads nothing until it has sent everything.
 func TestACommandThatChangesTheSessionJamsNoPipeline(t *testing.T) {
 	t.Parallel()
