@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/core"
 )
 
@@ -183,4 +185,75 @@ func TestKeysAreNotEmptiedIfTheirMembersHaveReturned(t *testing.T) {
 	}
 	q.Commands = []command.Command{{Op: command.StockGet}}
 	expectOne(t, c, q)
+}
+
+// The folders are backups from different times, and only one has the write. They start at their leisure, and the
+// operator keeps interrupting the command and running it again.
+func TestAnImpatientOperatorLosesNothingThatABackupHas(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, seed)
+			best, q, backups := c.Any(), c.next(command.StockAdd), map[*cluster.Machine]*disk.Disk{}
+			c.Run(2 * time.Second)
+			for _, m := range c.Machines {
+				backups[m] = m.Disk.CopyFiles(c.Uint32())
+			}
+			expectOne(t, c, q)
+			c.Run(time.Second)
+			backups[best] = best.Disk.CopyFiles(c.Uint32())
+			for _, m := range c.Machines {
+				m.LosePower()
+				m.Disk = backups[m]
+				c.After(c.Spread(time.Millisecond, 20*time.Second), m.Start)
+			}
+			o := &cluster.Operator{
+				Options:     recovery.Options{Restored: true, Silence: directory.GiveUpAfter},
+				Reaches:     func() []*cluster.Machine { return c.Machines },
+				Interrupted: func(recovery.Step, *cluster.Machine) bool { return c.Chance(0.15) },
+				Confirm: func(p *recovery.Proposal) bool {
+					if len(p.GivenUp) > 0 {
+						c.Failf("larch recover would give up %v", p.GivenUp)
+					}
+					return true
+				},
+			}
+			succeeded := false
+			var again func()
+			again = func() {
+				c.Recover(o, func(err error) {
+					if succeeded = err == nil; !succeeded {
+						c.After(c.Spread(time.Microsecond, time.Second), again)
+					}
+				})
+			}
+			again()
+			c.Require("larch recover succeeds", 10*recoveryLimit, func() bool { return succeeded })
+			q.Commands = []command.Command{{Op: command.StockGet}}
+			expectOne(t, c, q)
+		})
+	}
+}
+
+// The directory hears of a move only some time after it. The disk may merely be unmounted, and its successor would turn
+// it into an old copy.
+func TestAnEmptyFolderDoesNotSucceedANodeThatHasJustTakenAnOnlyReplica(t *testing.T) {
+	t.Parallel()
+	c := sizedTestCluster(t, 1, host.DefaultTuning(1, 64<<20), 1, 1)
+	c.Run(10 * time.Second)
+	added := c.Add()
+	added.Start()
+	c.Run(5 * time.Second)
+	added.Do(func(m *core.Member) { m.SetState(1, directory.Draining, func(error) {}) })
+	c.Require("a range moves", recoveryLimit, func() bool {
+		return slices.ContainsFunc(added.Replicas(), func(s host.Status) bool {
+			return s.Leading && s.Range.Voters() == 1 && !s.Range.IsDirectory()
+		})
+	})
+	added.Kill()
+	added.Disk = disk.New()
+	added.Start()
+	if c.Run(20 * time.Second); added.Member() != nil {
+		t.Error("the empty folder has become that node")
+	}
 }
