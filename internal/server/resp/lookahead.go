@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/network/poller"
 )
 
@@ -41,6 +42,7 @@ type earlyInput struct {
 	size     int
 	commands int
 	stamp    ticks.Tick
+	cameBy   gate.Arrival
 }
 
 // skippedText stands for the middle of an argument that is too large, of which the parser needs only the length.
@@ -104,7 +106,7 @@ func (c *conn) readAhead() error {
 			}
 			return err
 		}
-		kept := earlyInput{size: earlyInputBytes, stamp: c.Socket.Gate.Stamp()}
+		kept := earlyInput{size: earlyInputBytes, stamp: c.Socket.Gate.Stamp(), cameBy: c.Socket.Gate.Arrival()}
 		if skipped && len(text) <= len(skippedText) {
 			kept.text = skippedText[:len(text)]
 		} else {
@@ -123,7 +125,7 @@ func (c *conn) fillFromLookahead() {
 	first := &l.early[0]
 	n := copy(c.parser.space(), first.text)
 	c.parser.filled(n)
-	c.stamp, first.text = first.stamp, first.text[n:]
+	c.stamp, c.cameBy, first.text = first.stamp, first.cameBy, first.text[n:]
 	if len(first.text) > 0 {
 		return
 	}
