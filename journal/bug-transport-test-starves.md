@@ -13,4 +13,4 @@
 **Cost.** None. **Tried and failed.** Nothing.
 
 **A second cause.** With 60 copies on one core, all 60 failed: the 16 MiB took longer than the 20 s that the test allowed a message. That limit measured the machine.
-A message is lost only with a reset of its link, so the test now waits for the message or the reset. The same 60 pass.
+A message is lost only with a reset of its link, so the test now waits for the message or the reset, and allows three minutes for all. The same 60 pass.

@@ -111,8 +111,9 @@ func numbered(i, size int) []byte {
 
 func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 	t.Parallel()
-	// Messages are lost only with a reset, so that ends the wait for them, where a limit would measure the machine.
-	lost, lose := context.WithCancel(t.Context())
+	// Messages are lost only with a reset, so that ends the wait for them. The limit is for a stall, and allows for
+	// the minute that the largest takes on a sixtieth of a core.
+	lost, lose := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer lose()
 	a, b := startNode(t, 1, func(c *Config) { c.Mux.OnReset(func(keyspace.NodeID) { lose() }) }), startNode(t, 2)
 	a.meet(b)
@@ -132,7 +133,7 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 		select {
 		case got[i] = <-b.inbox:
 		case <-lost.Done():
-			t.Fatalf("the link was reset before message %d", i)
+			t.Fatalf("the link was reset or stalled before message %d: %v", i, lost.Err())
 		}
 	}
 	for i, size := range sizes {
