@@ -7,4 +7,7 @@
 **Fix.** A file is named by where its sweep ends. It is then pruned only if no base needs its changes, and a restore skips such files.
 A check before sealing would have raced a pruning that had already made its list.
 
-**Test.** TestPruningSpoilsNoStretchThatIsYetToBeSealed.
+**What failed.** We first knew such a stretch by a last file that was named by its end. The last release sometimes wrote that too, and an independent review restored
+one of its backups without 23,109 of 42,000 writes. The mark is now an empty file.
+
+**Test.** TestNoFileOfTheLastReleaseIsSkipped and TestPruningSpoilsNoStretchThatIsYetToBeSealed.

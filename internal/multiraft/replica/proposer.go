@@ -237,12 +237,7 @@ type moment struct {
 	wallMillis  int64
 }
 
-// moment reads the wall clock first. A pause between the readings must not give an early entry a late label, since a
-// restore to a time leaves out what follows a late entry.
-func (s *Settings) moment() moment {
-	wallMillis := s.WallMillis()
-	return moment{s.Clock.Now(), s.Ticks.Reading(), wallMillis}
-}
+func (s *Settings) moment() moment { return moment{s.Clock.Now(), s.Ticks.Reading(), s.WallMillis()} }
 
 // header returns that of an entry which is proposed now.
 func (p *proposer) header(at *moment) entry.Header {

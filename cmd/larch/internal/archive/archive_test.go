@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchkv/larch/cmd/larch/internal/objects"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
@@ -107,6 +108,27 @@ func TestReplayGivesEachChangeOnce(t *testing.T) {
 	other := &Archive{8, store}
 	if _, err := other.getRecord(t.Context(), between(1, 1, 5).name()); !errors.Is(err, ErrForeign) {
 		t.Errorf("reading another cluster's stretch: %v", err)
+	}
+}
+
+// The last release named a file by the start of its sweep, or by the end if it filled on the sweep's last page.
+func TestNoFileOfTheLastReleaseIsSkipped(t *testing.T) {
+	a, err := Create(t.Context(), &haltingStore{objects: map[string][]byte{}}, 7)
+	must(t, err)
+	w, stretch := stretchWriter{archive: a}, between(1, 1, 9)
+	for i, name := range []position{stretch.begins(), stretch.begins(), stretch.ends()} {
+		w.batch = adminpb.AppendChange(nil, command.Item{Key: "k", N: int64(2 + i)})
+		must(t, w.putBatch(t.Context(), name))
+	}
+	noSplits := []byte{0}
+	must(t, a.putRecord(t.Context(), stretch.name(), w.endBatch(wire.List(noSplits, w.earlier, file.append))))
+	changes := 0
+	_, err = a.replay(t.Context(), []entry{stretch}, stretch.from, func(command.Item) error {
+		changes++
+		return nil
+	})
+	if must(t, err); changes != 3 {
+		t.Errorf("got %d of 3 changes", changes)
 	}
 }
 

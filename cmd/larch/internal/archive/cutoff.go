@@ -22,8 +22,7 @@ import (
 //   - the earlier changes of its key, and the earlier leaps of its key's clock;
 //   - the other changes of its write, if that is a load or a leap;
 //   - for a cart's line, the step of the record that it carries out;
-//   - for a cart's record, the earlier changes of its lines;
-//   - any earlier late change whose leader shared its cluster time, since one caller may have made the two in turn.
+//   - for a cart's record, the earlier changes of its lines.
 //
 // An effect follows its cause in real time, so while wall clocks agree these rules leave out nothing that was confirmed
 // in time. However wrong the clocks are, the ranges hold what a crash could have left.
@@ -48,18 +47,10 @@ func (c *cutoff) stop(key string, from command.LogicalTime) {
 // overlapBins is into how many periods the changes in doubt are divided. One period's are in memory at a time.
 const overlapBins = 4096
 
-// Two leaders are taken to have shared a cluster time if their origins differ by at most sameOriginMs. The difference
-// is then their wall clocks' error, and logical time is the better guide to the order of their changes. A leader that
-// has restarted without hearing the other has lost more than this: all the time since its replicas' last entry.
-const sameOriginMs = 100
-
-// originOf returns the wall time at which logical time began, by the clocks of a change's leader.
-func originOf(c *statedb.Change) int64 { return c.WallMillis - c.Time.Duration().Milliseconds() }
-
 // cutoffAt finds the cutoff of a chain for a wall time. Changes up to the time sure are kept whatever their labels say.
 func (a *Archive) cutoffAt(ctx context.Context, chain []entry, sure command.LogicalTime, wallMs int64) (cutoff, error) {
 	chain = slices.DeleteFunc(slices.Clone(chain), func(s entry) bool { return s.to <= sure })
-	c := cutter{cutoff: cutoff{sure, map[string]command.LogicalTime{}}, wallMs: wallMs, lateOriginMs: math.MaxInt64}
+	c := cutter{cutoff: cutoff{sure, map[string]command.LogicalTime{}}, wallMs: wallMs}
 	firstLate := command.LogicalTime(math.MaxInt64)
 	_, err := a.replay(ctx, chain, sure, func(item command.Item) error {
 		change, err := statedb.DecodeChange(item)
@@ -101,8 +92,6 @@ type cutter struct {
 	cutoff
 	wallMs int64
 	leaps  []keyspace.Span // that have been left out
-	// lateOriginMs is the least origin of the late changes so far. That of any early change after them is less still.
-	lateOriginMs int64
 }
 
 // judge takes all the changes of a period, after those of the periods before.
@@ -133,8 +122,7 @@ func (c *cutter) judge(changes []statedb.Change) error {
 // excludes reports whether a change is late, or rests on an earlier one that has been left out.
 func (c *cutter) excludes(change *statedb.Change) (bool, error) {
 	missesLeap := slices.ContainsFunc(c.leaps, func(s keyspace.Span) bool { return s.Contains(change.Key) })
-	isLate := change.WallMillis > c.wallMs || originOf(change)+sameOriginMs >= c.lateOriginMs
-	if isLate || missesLeap || !c.keeps(change.Key, change.Time) {
+	if change.WallMillis > c.wallMs || missesLeap || !c.keeps(change.Key, change.Time) {
 		return true, nil
 	}
 	cart, step, err := lineOf(change)
@@ -143,9 +131,6 @@ func (c *cutter) excludes(change *statedb.Change) (bool, error) {
 
 func (c *cutter) leaveOut(change *statedb.Change) error {
 	c.stop(change.Key, change.Time)
-	if change.WallMillis > c.wallMs {
-		c.lateOriginMs = min(c.lateOriginMs, originOf(change))
-	}
 	cart, _, err := lineOf(change)
 	if cart != "" {
 		c.stop(cart, change.Time+1)

@@ -51,18 +51,20 @@ const (
 	maxAwaited = 64
 	// maxRestarts keeps a wrong wall clock, which can make every sweep seem disturbed, from stopping the backup.
 	maxRestarts = 2
+	// clockNoiseMs is by how much two readings of the clocks may disagree without being a sign of an outage.
+	clockNoiseMs = 100
 )
 
 // inspect looks for the signs of an outage in a reply to a sweep that began at a wall time: the node's cluster time has
 // stalled or jumped, or a range has made one of the changes since, although the sweep ends in the past.
 func (d *dater) inspect(reply *adminpb.SweepReply, beganMs int64) error {
-	if shift := reply.OriginMs - d.originMs; d.originMs != 0 && max(shift, -shift) > sameOriginMs {
+	if shift := reply.OriginMs - d.originMs; d.originMs != 0 && max(shift, -shift) > clockNoiseMs {
 		d.disturbed = true
 	}
 	d.originMs = reply.OriginMs
 	return adminpb.EachChange(reply.Changes, func(item command.Item) error {
 		change, err := statedb.DecodeChange(item)
-		d.disturbed = d.disturbed || change.WallMillis > beganMs+sameOriginMs
+		d.disturbed = d.disturbed || change.WallMillis > beganMs+clockNoiseMs
 		return err
 	})
 }

@@ -20,8 +20,10 @@ import (
 //
 // No manifest protects a stretch's files until it is sealed, however long its backup is paused. So each is named by a
 // time that none of its changes is beyond. A pruning then deletes it only if no base needs it, and a reader skips it.
-// Such a list ends with a file that is named by the stretch's end. The last release named files by earlier times,
-// never by that one, and none of those may be skipped.
+// Such a list ends with an empty file, which the last release never wrote. That named most files by earlier times,
+// and so none of its files may be skipped.
+
+var hashOfNothing = sha256.Sum256(nil)
 
 const (
 	// batchBytes bounds the changes that a backup has in memory.
@@ -74,9 +76,11 @@ func (w *stretchWriter) endBatch(b []byte) []byte {
 // seal stores what has been added as the stretch of an entry, and begins the next.
 func (w *stretchWriter) seal(ctx context.Context, e entry, splits []string) error {
 	if len(w.earlier) > 0 {
-		if err := w.putBatch(ctx, e.ends()); err != nil {
+		mark := file{hashOfNothing, e.ends()}
+		if err := w.archive.put(ctx, mark.name(), nil); err != nil {
 			return err
 		}
+		w.earlier = append(w.earlier, mark)
 	}
 	record := wire.List(nil, splits, func(key string, b []byte) []byte { return wire.Bytes(b, key) })
 	record = w.endBatch(wire.List(record, w.earlier, file.append))
@@ -102,7 +106,7 @@ func (a *Archive) replay(
 		}
 		for i, in := range records {
 			splits = append(splits, wire.ReadList(in, func(in *wire.Reader) string { return string(in.Bytes()) })...)
-			if err := a.readBatches(ctx, some[i], in, after, visitIfNew); err != nil {
+			if err := a.readBatches(ctx, in, after, visitIfNew); err != nil {
 				return nil, err
 			}
 			after = max(after, some[i].to)
@@ -125,10 +129,10 @@ func (a *Archive) getRecords(ctx context.Context, entries []entry) ([]*wire.Read
 
 // readBatches reads those of a stretch's batches that may have changes after a time.
 func (a *Archive) readBatches(
-	ctx context.Context, stretch entry, record *wire.Reader, after command.LogicalTime, visit func(command.Item) error,
+	ctx context.Context, record *wire.Reader, after command.LogicalTime, visit func(command.Item) error,
 ) error {
 	files := wire.ReadList(record, readFile)
-	if namedByEnds := len(files) > 0 && files[len(files)-1].sent == stretch.ends(); namedByEnds {
+	if namedByEnds := len(files) > 0 && files[len(files)-1].hash == hashOfNothing; namedByEnds {
 		files = slices.DeleteFunc(files, func(f file) bool { return f.sent.time <= after })
 	}
 	for _, f := range files {
