@@ -282,3 +282,18 @@ Of the changes before the release, the simulator's looser watchdog and operator 
 | Scenario `old-disk-new-members` | It stalls the rebalancers, one of which took back the learner that the story adds by hand. |
 | Scenario `upgrade-leader-has-not-switched` | It sends two writes 20 ms apart, since it asks for their order. |
 | Two tests that failed on starved cores | [See their page](bug-two-tests-fail-on-starved-cores.md). |
+| Scenarios `recover-meets-members-after-*` | They run 30 s longer before the freeze, since `recover` now watches for that long. |
+| Scenario `clones-come-home` | A clone that cannot be told from a last witness must keep its data and serve nothing. It was required to set itself aside. |
+| `TestProposals`, and two tests of `recover` on real processes | They required keys to be emptied beside an empty folder. They require a refusal, and then give the flag. |
+| Three tests of a restore's time | They assert which changes are kept, since there is no single logical cut. |
+| Tests that awaited `save-installed`, and two mutants | They went with the installing of saves, as did the story that expected a damaged leader to be believed. |
+| `TestMovingSalesLeaveNoRangesBehind` | It takes its two counts at one moment. |
+| Three tests of Redis pipelines | They required a jam behind `AUTH`, or took `SET` and `DEL` for safe to repeat. |
+| The model of `apply` | A load's status is that of its first row. |
+| `TestMessagesArriveWholeAndInOrder` | [Its limit measured the machine](bug-transport-test-starves.md). A stall now has three minutes, not 20 s. |
+| `TestANodeWithDamagedOrMissingRunsIsRebuilt` | After flipped bits it requires that nothing is set aside. |
+
+Independent reviews read most of these, and found them as strict but for the following.
+
+- The two checkers of carts accept a refused early sale both when it stays refused and when it does not, since a record does not show the format.
+- `FuzzExportedKey` excuses any space at a key's end. `TestWaitingCommandsKeepNoMoreThanTheyHaveClaimed` has a wait without a limit of its own.
