@@ -8,6 +8,6 @@
 A check before sealing would have raced a pruning that had already made its list.
 
 **What failed.** We first knew such a stretch by a last file that was named by its end. The last release sometimes wrote that too, and an independent review restored
-one of its backups without 23,109 of 42,000 writes. The mark is now an empty file.
+one of its backups without 23,109 of 42,000 writes. The mark is now a file without changes.
 
 **Test.** TestNoFileOfTheLastReleaseIsSkipped and TestPruningSpoilsNoStretchThatIsYetToBeSealed.

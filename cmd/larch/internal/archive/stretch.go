@@ -20,10 +20,11 @@ import (
 //
 // No manifest protects a stretch's files until it is sealed, however long its backup is paused. So each is named by a
 // time that none of its changes is beyond. A pruning then deletes it only if no base needs it, and a reader skips it.
-// Such a list ends with an empty file, which the last release never wrote. That named most files by earlier times,
+// Such a list ends with a file of the endMark, which the last release never wrote. That named most files by earlier times,
 // and so none of its files may be skipped.
 
-var hashOfNothing = sha256.Sum256(nil)
+// endMark is a frame that zstd skips, and so a batch without changes.
+var endMark = []byte{0x50, 0x2a, 0x4d, 0x18, 0, 0, 0, 0}
 
 const (
 	// batchBytes bounds the changes that a backup has in memory.
@@ -76,8 +77,8 @@ func (w *stretchWriter) endBatch(b []byte) []byte {
 // seal stores what has been added as the stretch of an entry, and begins the next.
 func (w *stretchWriter) seal(ctx context.Context, e entry, splits []string) error {
 	if len(w.earlier) > 0 {
-		mark := file{hashOfNothing, e.ends()}
-		if err := w.archive.put(ctx, mark.name(), nil); err != nil {
+		mark := file{sha256.Sum256(endMark), e.ends()}
+		if err := w.archive.put(ctx, mark.name(), endMark); err != nil {
 			return err
 		}
 		w.earlier = append(w.earlier, mark)
@@ -132,7 +133,7 @@ func (a *Archive) readBatches(
 	ctx context.Context, record *wire.Reader, after command.LogicalTime, visit func(command.Item) error,
 ) error {
 	files := wire.ReadList(record, readFile)
-	if namedByEnds := len(files) > 0 && files[len(files)-1].hash == hashOfNothing; namedByEnds {
+	if namedByEnds := len(files) > 0 && files[len(files)-1].hash == sha256.Sum256(endMark); namedByEnds {
 		files = slices.DeleteFunc(files, func(f file) bool { return f.sent.time <= after })
 	}
 	for _, f := range files {
