@@ -19,6 +19,7 @@ The first fix let each write wait afresh, so the last ones of a slow pipeline we
 **Cost.**
 
 - A pipeline of `INCR`s waits 0.5 ms for each kilobyte, up to 250 ms, so one connection that awaits each pipeline sends at most 2 MB a second of short ones.
+  One connection of `redis-benchmark -t incr -P 1000` had 22, 26 and 24 thousand a second, where the old build had 113, 70 and 42 thousand. The builds alternated on four crowded cores, so this is rough.
 - go-redis's 400,000 `SET`s of one key used to be served. On four shared cores 184,449 now got `TRYAGAIN`; of 100,000, none did.
 - A connection with plain writes that is never silent holds up a stop for 15 s.
 
