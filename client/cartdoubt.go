@@ -26,74 +26,45 @@ type giveUp struct {
 	err  error
 }
 
-// reserveOrGiveUp runs the reserve of a cart, and gives the cart up if the outcome is unknown. That work outlasts ctx,
-// but the caller does not wait for it any longer.
-func (c *Client) reserveOrGiveUp(ctx context.Context, reserve Op, shared bool) error {
-	stamp, err := c.awaitGiveUp(ctx, reserve.key)
-	if err != nil {
-		return err
-	}
+// reserveShared runs the reserve of a cart whose hold the caller chose, and asks once more if the outcome is unknown.
+// It never gives the cart up: a release could land after another process has been told that it has the cart.
+func (c *Client) reserveShared(ctx context.Context, reserve Op, stamp ticks.Tick) error {
 	p := newPending(&reserve)
 	p.Stamp = stamp
-	err = c.await(ctx, p, new(Result))
-	if !inDoubt(err) {
+	doubt := c.await(ctx, p, new(Result))
+	if !errors.Is(doubt, ErrUnknown) {
+		return doubt
+	}
+	_, err := c.insistAs(ctx, reserve, doubt.(*Error).sentAs)
+	if err == nil || errors.Is(err, ErrRefused) || errors.Is(err, ErrStale) {
 		return err
 	}
-	g := &giveUp{done: make(chan struct{})}
+	return doubt
+}
+
+// reserveOrGiveUp runs the reserve of a cart that nobody else knows of, and gives it up if the outcome is unknown.
+// That work outlasts ctx, but the caller does not wait for it any longer.
+func (c *Client) reserveOrGiveUp(ctx context.Context, reserve Op) error {
+	_, doubt := c.Do(ctx, reserve)
+	if !inDoubt(doubt) {
+		return doubt
+	}
+	g := &giveUp{done: make(chan struct{}), err: doubt}
 	c.givingUp.Store(reserve.key, g)
 	go func() {
-		g.err = c.endDoubt(context.WithoutCancel(ctx), reserve, shared, err)
-		c.givingUp.CompareAndDelete(reserve.key, g)
+		if err := c.CartRelease(context.WithoutCancel(ctx), reserve.key); err != nil {
+			// Not wrapped: errors.Is should say why the cart failed.
+			g.err = fmt.Errorf("%w\n%w: %v", doubt, errMayStayHeld, err)
+		}
+		c.givingUp.Delete(reserve.key)
 		close(g.done)
 	}()
 	select {
 	case <-g.done:
 		return g.err
 	case <-ctx.Done():
-		return err
+		return doubt
 	}
-}
-
-// awaitGiveUp waits until no earlier call is giving a cart up, since a repeat must not succeed while a release of ours
-// is yet to be sent. If it has waited, it returns the stamp that the repeat would have had without that.
-func (c *Client) awaitGiveUp(ctx context.Context, cart string) (ticks.Tick, error) {
-	earlier, found := c.givingUp.Load(cart)
-	if !found {
-		return 0, nil
-	}
-	heard, began := c.time.Ticks.Reading(), c.runtime.Now()
-	var err error
-	select {
-	case <-earlier.(*giveUp).done:
-	case <-ctx.Done():
-		err = &Error{Op: "reserve", Key: cart, Err: ErrUnknown, detail: "an earlier call is in doubt", cause: ctx.Err()}
-	}
-	if c.runtime.Now()-began >= min(heard.Window, c.IDWindow()) {
-		err = &Error{Op: "reserve", Key: cart, Err: ErrStale}
-	}
-	return heard.Now, err
-}
-
-// endDoubt releases a cart whose reserve ended in doubt, and returns what to tell the caller.
-//
-// A cart that another call may share is first asked for once more, and a definite answer then stands. All that is sent
-// for it has the reserve's stamp: past the id window, its name may be that of an order which was sold and forgotten.
-func (c *Client) endDoubt(ctx context.Context, reserve Op, shared bool, doubt error) error {
-	var first sentAs
-	if shared {
-		if errors.Is(doubt, ErrStale) {
-			return doubt
-		}
-		first = doubt.(*Error).sentAs
-		if _, err := c.insistAs(ctx, reserve, first); err == nil || errors.Is(err, ErrRefused) || errors.Is(err, ErrStale) {
-			return err
-		}
-	}
-	if _, err := c.insistAs(ctx, CartRelease(reserve.key), sentAs{stamp: first.stamp}); err != nil {
-		// Not wrapped: errors.Is should say why the cart failed.
-		return fmt.Errorf("%w\n%w: %v", doubt, errMayStayHeld, err)
-	}
-	return doubt
 }
 
 var errMayStayHeld = errors.New("the cart may stay held until it expires")

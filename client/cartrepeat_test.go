@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 // The cart may arrive between the read that found none and a commit, which would then sell a guessed quantity.
@@ -142,4 +144,68 @@ func TestAHoldBelongsToItsKeysWhateverItsName(t *testing.T) {
 		check(t, err)
 	}
 	s.want("9/1 9/1 9/1")
+}
+
+// Another process may have been told meanwhile that it has the cart.
+func TestANamedCartInDoubtIsNeverReleased(t *testing.T) {
+	var asked int
+	var released atomic.Bool
+	c := newFakeWithWindow(t, time.Hour, func(_ keyspace.NodeID, call *command.Call) {
+		released.CompareAndSwap(false, call.Commands[0].Op == command.CartRelease)
+		if asked++; asked == 1 {
+			call.Finish(command.Unknown)
+		} else {
+			call.Finish(command.Forbidden) // which ends each try at once, and leaves the doubt
+		}
+	}).dial(t)
+	_, err := c.ReserveCart(t.Context(), "order", time.Hour, client.Line{Key: "a", Quantity: 1})
+	if c.AwaitCartsInDoubt(); !errors.Is(err, client.ErrUnknown) || released.Load() {
+		t.Errorf("got %v; released: %v", err, released.Load())
+	}
+}
+
+func TestACartIsSoldThoughACommitLookedForItTooEarly(t *testing.T) {
+	s := newShop(t, "")
+	s.refused(s.CommitCart(t.Context(), client.Cart{Hold: "order", Lines: s.lines}), client.ErrNoHold)
+	cart, err := s.reserve("order", s.lines...)
+	check(t, err)
+	check(t, s.CommitCart(t.Context(), cart))
+}
+
+func TestACartsLongHoldIsNoIDForAnAdd(t *testing.T) {
+	s, hold := newShop(t, ""), strings.Repeat("long", 20)
+	for range 2 {
+		_, err := s.reserve(hold, s.lines...)
+		check(t, err)
+		_, err = s.StockAdd(t.Context(), s.lines[0].Key, -1, hold)
+		s.refused(err, client.ErrConflict)
+	}
+}
+
+func TestAKeywordIsNoHoldForACart(t *testing.T) {
+	s := newShop(t, "")
+	_, err := s.reserve("force", s.lines...)
+	s.refused(err, client.ErrInvalid)
+}
+
+func TestAReleaseUnderTheLastReleasesNameBarsTheCart(t *testing.T) {
+	s := newShop(t, "")
+	for _, l := range s.lines { // one of which that client would have drawn
+		check(t, s.CartRelease(t.Context(), l.Key+"#hold=order"))
+	}
+	_, err := s.reserve("order", s.lines...)
+	s.refused(err, client.ErrReleased)
+}
+
+func TestACommitOfAllIsRefusedAfterACommitOfPart(t *testing.T) {
+	s := newShop(t, "")
+	key := s.lines[0].Key
+	_, err := s.reserve("order", client.Line{Key: key, Quantity: 4})
+	check(t, err)
+	check(t, s.CommitCart(t.Context(), client.Cart{Hold: "order", Lines: s.lines[:1]}))
+	var wrong error
+	if s.CommitCart(t.Context(), client.Cart{Hold: "order", Lines: []client.Line{{Key: key}}}) == nil {
+		wrong = errors.New("all four are said to be sold")
+	}
+	knownissue.Expect(t, "go-commit-all-confirms-part-sale", wrong)
 }

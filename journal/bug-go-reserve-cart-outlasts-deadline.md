@@ -6,7 +6,7 @@
 
 **Cause.** The caller waited while a cart in doubt was given up.
 
-**Fix.** That goes on in the background, and a repeat through the same client waits for it.
+**Fix.** That goes on in the background, and [only for a made-up hold](bug-go-granted-cart-released-behind-caller.md).
 
 **Cost.** A program that exits at once leaves the cart to expire.
 

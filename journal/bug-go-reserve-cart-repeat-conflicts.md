@@ -8,6 +8,4 @@
 
 **Fix.** The client asks the keys for the cart, and adopts and extends it if the lines are the same.
 
-**Cost.** An older client's cart of several keys that never held anything has left nothing on them. So its refusal, or its early release, does not bind a newer client's repeat.
-
 **Test.** `TestARepeatMayAskForAnotherTTL`, `TestACartUnderAnotherNameIsRepeatedAndEnded`.

@@ -6,7 +6,7 @@
 
 **Cause.** What it sent to end a doubt had a new token and stamp.
 
-**Fix.** For a cart that may be shared, the second request carries on with the first, and the release has its stamp. After `ErrStale` nothing more is written. `Close` waits for such releases, or names the carts that it leaves.
+**Fix.** For a cart that may be shared, the second request carries on with the first. After `ErrStale` nothing more is written. `Close` waits for the releases of other carts, or names the carts that it leaves.
 
 **Cost.** `Close` can take ten seconds. After `ErrStale` a named cart may stay held until it expires.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The request goes to a second seed after 100 ms, and named no version. The slow seed judged it again against the newer record.
 
-**Fix.** The command asks for the record's next epoch, and its change applies only at that. A node judges no request a second time against another token. More of the kind were found by reading: setting the id window to its present value barred no late change, a late note made the last backup look older, and a late split or merge could undo its opposite. Those now name the epoch of the range, which the node checks when it takes them.
+**Fix.** The command asks for the record's next epoch, and its change applies only at that. A node judges no request a second time against another token. More of the kind were found by reading: a late note made the last backup look older, and a late split or merge could undo its opposite. Those now name the epoch of the range, which the node checks when it takes them.
 
 **Cost.** One more round trip. Nodes of the last release ignore the epoch.
 
-**Test.** `TestALateCopyChangesNoLaterTokenOfItsName`, `TestALateCopyOfASettingLosesToALaterChangeThatKeptTheValue`, `TestALateNoteDoesNotAgeTheLastBackup`, `TestALateSplitDoesNothingOnceItsRangeHasChanged`.
+**Test.** `TestALateCopyChangesNoLaterTokenOfItsName`, `TestALateNoteDoesNotAgeTheLastBackup`, `TestALateSplitDoesNothingOnceItsRangeHasChanged`.

@@ -6,6 +6,6 @@
 
 **Cause.** A failed `AUTH` left the login as it was.
 
-**Fix.** It leaves none.
+**Fix.** It leaves none, even if it is malformed.
 
-**Test.** `TestAFailedAuthTakesAwayWhatACertificateAllowed`.
+**Test.** `TestAFailedAuthTakesAwayWhatACertificateAllowed`, `TestAMalformedAuthTakesAwayRightsToo`.

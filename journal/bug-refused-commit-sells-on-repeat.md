@@ -8,6 +8,6 @@
 
 **Fix.** From format 10 a sale that comes too early leaves a receipt, also after `NOHOLD`. Spending the version instead would have refused the reserve.
 
-**Cost.** That sale then needs a higher version, and a Go `Cart` a new hold.
+**Cost.** That sale then needs a higher version. [A Go `Cart` is excepted](bug-go-cart-unsellable-after-early-commit.md).
 
 **Test.** `TestASaleThatCameTooEarlyStaysRefusedWhileItsCartLives`.

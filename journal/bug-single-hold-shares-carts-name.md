@@ -6,8 +6,8 @@
 
 **Cause.** Only some commands looked for a line, and only for a live one under its full name.
 
-**Fix.** From format 10 whichever comes second is a `CONFLICT`. A key remembers a sold line, and knows the digest of a long hold.
+**Fix.** From format 10 whichever comes second is a `CONFLICT`. A key remembers a sold line, or one for which it refused a reserve. Every stock command looks for the digest of a long id.
 
-**Cost.** An id for each sold line, for the id window, and a look-up for each new line. Neither has been measured.
+**Cost.** An id for each sold line, for the id window, and a look-up for each new line, single hold and long id. None has been measured.
 
-**Test.** `TestNoCommandOnASingleHoldTakesACartsLineForOne`.
+**Test.** `TestNoCommandOnASingleHoldTakesACartsLineForOne`, `TestAReserveThatNamedALineStaysRefusedOnceItsCartHasEnded`, `TestACartsLongHoldIsNoIDForAnAdd`.

@@ -195,6 +195,9 @@ func ValidateID(id string) error {
 
 // newName returns the id or name by which repeats of c are known, if it is c that brings that into use.
 func (c *Command) newName(key string) string {
+	if c.Op == CartReserve && HoldOf(key) != "" {
+		return HoldOf(key)
+	}
 	switch {
 	case c.Op == CartReserve, c.Op == StockAdjust:
 		return key

@@ -93,7 +93,6 @@ func (t *Ticker) SetWindow(window time.Duration, done func(error)) { t.SetWindow
 
 // SetWindowIf is SetWindow for a caller who has seen a reading with that Since, unless it is zero.
 // If the cluster has had another window since then, it changes nothing, and ends with ErrWindowChanged.
-// To set the window that is in force counts as a change too, so that it bars late copies of earlier ones.
 func (t *Ticker) SetWindowIf(since ticks.Tick, window time.Duration, done func(error)) {
 	if err := ticks.ValidateWindow(window); err != nil {
 		done(err)
@@ -106,7 +105,7 @@ func (t *Ticker) setWindow(since ticks.Tick, window time.Duration, tries int, do
 	var refusal error
 	t.update(func(latest ticks.Reading) ticks.Reading {
 		switch {
-		case latest.Window == window && latest.Since != since:
+		case latest.Window == window:
 		case since != 0 && latest.Since != since:
 			refusal = ErrWindowChanged
 		default:

@@ -107,6 +107,18 @@ func appendTexts(b []byte, texts ...string) []byte {
 	return b
 }
 
+func triesToAuthenticate(verb string, args []string) bool {
+	isAuth := func(word string) bool { return strings.EqualFold(word, "AUTH") }
+	if strings.EqualFold(verb, "HELLO") {
+		for i, word := range args {
+			if isAuth(word) && (i == 0 || !strings.EqualFold(args[i-1], "SETNAME")) {
+				return true
+			}
+		}
+	}
+	return isAuth(verb)
+}
+
 // auth ignores the user's name: a token says whose it is. A caller that gives a token is judged by it alone, so one
 // that is refused takes away what a certificate or an earlier token allowed. Many clients go on whatever the answer.
 func (c *conn) auth(args []string) ([]byte, error) {

@@ -15,18 +15,23 @@ import (
 // namesLine reports whether a command, whose id the key does not know, takes a cart's line for a single hold.
 func (m *Machine) namesLine(key string, c *command.Command, row rules.Row) (bool, error) {
 	keepsApart := m.meta.Format >= formats.V10
+	if keepsApart {
+		if user, err := m.userOfDigest(key, c.ID); user.cart != "" || err != nil {
+			return true, err
+		}
+	}
 	if namesHold := c.Op.OnHold() || c.Op == command.Reserve && keepsApart; !namesHold {
 		return false, nil
 	}
 	if isLine, err := m.pins(key, c.ID, row); isLine || err != nil || !keepsApart {
+		if isLine && c.Op == command.Reserve { // its repeat must be refused too, however the cart ends
+			m.rememberLine(key, c.ID)
+		}
 		return isLine, err
 	}
-	if user, err := m.userOfDigest(key, c.ID); user.cart != "" || err != nil || c.Op == command.Reserve {
-		return user.cart != "", err
-	}
 	m.lineName = statedb.LineName(m.lineName[:0], key, c.ID)
-	sold, err := m.remembered(m.lineName)
-	return sold != nil, err
+	note, err := m.remembered(m.lineName)
+	return note != nil, err
 }
 
 // userOfDigest returns the cart that uses a hold which is too long for its name, or the zero holdUser.
@@ -53,8 +58,13 @@ func (m *Machine) isNameOfSingleHold(key, cart string, line carts.Line, w carts.
 // A cart whose name ends in a hold is known to its callers by that, which recordHold keeps.
 func (m *Machine) rememberSale(key, cart string) {
 	if m.meta.Format >= formats.V10 && command.HoldOf(cart) == "" {
-		m.name = statedb.LineName(m.name[:0], key, cart)
-		m.dedup.Put(m.name, []byte{byte(rules.Committed)})
-		m.dedup.NoteNew(m.name)
+		m.rememberLine(key, cart)
 	}
+}
+
+// rememberLine keeps single holds from a cart's name on a key, for the id window.
+func (m *Machine) rememberLine(key, cart string) {
+	m.name = statedb.LineName(m.name[:0], key, cart)
+	m.dedup.Put(m.name, []byte{byte(rules.Committed)})
+	m.dedup.NoteNew(m.name)
 }

@@ -51,3 +51,14 @@ func TestACreditThatIsUndecidedShowsNoKey(t *testing.T) {
 		t.Error("the key exists")
 	}
 }
+
+func TestAReserveThatNamedALineStaysRefusedOnceItsCartHasEnded(t *testing.T) {
+	for _, ending := range []command.Command{withLines(command.CartCommit, 1), {Op: command.CartRelease}} {
+		n, single := stocked(t, "k").switchedToFormat10(), command.Command{Op: command.Reserve, ID: "order", N: 3, M: 1000}
+		n.expectOfCart("order", withLines(command.CartReserve, 1, "k", 2), "0")
+		n.expect(n.request("k", single), "CONFLICT")
+		n.expectOfCart("order", ending, "0")
+		n.expect(n.request("k", single), "CONFLICT")
+		n.expectReplayToAgree()
+	}
+}

@@ -56,7 +56,11 @@ func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Reques
 	if m.meta.Format < formats.V10 || verdict == carts.Blocked {
 		return result, verdict
 	}
-	if newlyRefused := result.Code != command.OK && q.Refusal == command.OK; newlyRefused && r.ForgetsRefusal(q) {
+	// A cart that is named after a hold has one version, so a receipt could make it unsellable. As for a single hold,
+	// its caller may ask by a commit whether it was sold, and reserve it if not.
+	asksAfterHold := result.Code == command.NoHold && command.HoldOf(call.Key) != ""
+	newlyRefused := result.Code != command.OK && q.Refusal == command.OK
+	if newlyRefused && !asksAfterHold && r.ForgetsRefusal(q) {
 		m.name = statedb.RefusalName(m.name[:0], call.Key, q.N, uint64(q.Digest))
 		m.payload = append(m.payload[:0], byte(result.Code))
 		m.putReceipt(r)
