@@ -240,7 +240,7 @@ func TestACancelledCartIsReleasedUnlessItMayBeShared(t *testing.T) {
 		_, err := c.ReserveCart(ctx, hold, time.Minute, client.Line{Key: "a", Quantity: 1})
 		close(returned)
 		c.AwaitCartsInDoubt()
-		waited := strings.Contains(fmt.Sprint(err), "may stay held")
+		waited := strings.Contains(fmt.Sprint(err), "cart release")
 		if cancel(); !errors.Is(err, context.Canceled) || waited || (len(releases) > 0) != wantRelease {
 			t.Errorf("under the hold %q: %v, after %d releases", hold, err, len(releases))
 		}

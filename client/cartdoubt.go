@@ -39,7 +39,7 @@ func (c *Client) reserveShared(ctx context.Context, reserve Op, stamp ticks.Tick
 	if err == nil || errors.Is(err, ErrRefused) || errors.Is(err, ErrStale) {
 		return err
 	}
-	return doubt
+	return fmt.Errorf("%w\n%w", doubt, errMayStayHeld)
 }
 
 // reserveOrGiveUp runs the reserve of a cart that nobody else knows of, and gives it up if the outcome is unknown.
@@ -63,7 +63,7 @@ func (c *Client) reserveOrGiveUp(ctx context.Context, reserve Op) error {
 	case <-g.done:
 		return g.err
 	case <-ctx.Done():
-		return doubt
+		return fmt.Errorf("%w\n%w", doubt, errMayStayHeld)
 	}
 }
 

@@ -209,3 +209,16 @@ func TestACommitOfAllIsRefusedAfterACommitOfPart(t *testing.T) {
 	}
 	knownissue.Expect(t, "go-commit-all-confirms-part-sale", wrong)
 }
+
+func TestTheLastReleasesClientCanRepeatACart(t *testing.T) {
+	s := newShop(t, "")
+	_, err := s.reserve("order", s.lines...)
+	check(t, err)
+	for _, l := range s.lines { // one of which that client would draw
+		if err = s.CartReserve(t.Context(), l.Key+"#hold=order", 1, time.Hour, s.lines...); err == nil {
+			break
+		}
+		s.refused(err, client.ErrConflict)
+	}
+	knownissue.Expect(t, "go-upgrade-renames-carts", err)
+}
