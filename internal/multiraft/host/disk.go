@@ -97,7 +97,22 @@ func (s *diskSpace) check() (logBytes int64) {
 	s.reclaiming.Store(full || plenty < 0 && s.reclaiming.Load())
 	cfg.Store.Log.KeepSpares(plenty > cfg.LogBytes)
 	cfg.Store.Log.MakeSpares(now.RoomFor(datadir.Growing) > 0)
-	return min(cfg.LogBytes, now.Total/4, max(0, cfg.Store.Log.Bytes()+plenty))
+	return s.logBytesGiven(now, plenty)
+}
+
+// logBytesGiven returns how large the log may be, if it may take so much more room.
+func (s *diskSpace) logBytesGiven(now datadir.Space, roomBytes int64) int64 {
+	cfg := &s.host.cfg
+	return min(cfg.LogBytes, now.Total/4, max(0, cfg.Store.Log.Bytes()+roomBytes))
+}
+
+// utmostLogBytes returns how large the log may be for followers that are catching up: just short of filling the disk.
+func (s *diskSpace) utmostLogBytes() int64 {
+	now := s.latest.Load()
+	if now == nil || s.full.Load() {
+		return 0
+	}
+	return s.logBytesGiven(*now, now.RoomFor(datadir.Growing)-now.Reserve/8)
 }
 
 // policy tells the store how much of the disk its compactions and snapshots may take.

@@ -274,8 +274,8 @@ func (g *group) applied(w *replica.Work) {
 }
 
 // vacate has the replica give up the log's segments before a number. It runs in a step.
-func (g *group) vacate(before uint32, overBudget bool) {
-	rest := g.replica.Vacate(before, overBudget)
+func (g *group) vacate(before uint32, keep replica.Keep) {
+	rest := g.replica.Vacate(before, keep)
 	if rest == nil {
 		return
 	}

@@ -110,10 +110,13 @@ func (j *janitor) keepLogWithin(budget int64) {
 		j.release(head)
 	}
 	if flushes := h.flusher.flushes.Load(); overBudget && head > log.Tail() {
-		j.vacate(head-min(head, log.Segments(budget*3/4)), true)
+		j.vacate(head-min(head, log.Segments(budget*3/4)), replica.KeepForLive)
+		if utmost := max(budget, h.disk.utmostLogBytes()); log.Bytes() > utmost {
+			j.vacate(head-min(head, log.Segments(utmost*3/4)), replica.KeepForNone)
+		}
 	} else if flushes != j.vacatedAt && head >= log.Tail()+stride {
 		j.vacatedAt = flushes
-		j.vacate(head, false)
+		j.vacate(head, replica.KeepForAll)
 	}
 }
 
@@ -150,11 +153,11 @@ func (j *janitor) release(head uint32) {
 
 // vacate asks every range to leave the segments before a number. Each trims
 // for itself, so neither an idle range nor an absent leader can pin the log.
-func (j *janitor) vacate(before uint32, overBudget bool) {
+func (j *janitor) vacate(before uint32, keep replica.Keep) {
 	h := j.host
 	for _, g := range h.ranges.all() {
 		if g.log.Pin() < before {
-			g.do(func(*replica.Replica) { g.vacate(before, overBudget) })
+			g.do(func(*replica.Replica) { g.vacate(before, keep) })
 		}
 	}
 	h.failed(j.carryOrphans(before))

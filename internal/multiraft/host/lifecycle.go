@@ -57,6 +57,9 @@ func (g *group) enter(next phase) {
 	if next == dismissed {
 		g.wasDismissed.Store(true)
 	}
+	if next == dismissed || next == erasing {
+		g.abandonVerifications()
+	}
 }
 
 // A group begins when its state enters the store: at a restart, by a split, or

@@ -48,6 +48,8 @@ const (
 	frozenPeriod, frozenPatience = 5 * time.Millisecond, 100 * time.Millisecond
 	// frozenCommits times what the freeze itself took replaces frozenPatience on slow links and disks.
 	frozenCommits = 4
+	// A member that has not confirmed a freeze in time is given twice as long for the next, up to this.
+	maxFrozenPatience = 2 * time.Second
 	// maxSectors bounds those of a merged range, all of which are in its Meta.
 	maxSectors = 256
 	// closeClocks is the difference up to which a merge is timed so that neither range has to leap.
@@ -60,12 +62,15 @@ type merger struct {
 	queue    *sched.Queue
 	attempts map[keyspace.RangeID]*mergeAttempt // by the left range
 	watched  map[*group]bool                    // frozen, and led here
+	// patience is how long each node is given to confirm a freeze, judging by the last that it was asked about.
+	patience map[keyspace.NodeID]time.Duration
 }
 
 type mergeAttempt struct {
 	left, right *group
 	asked       mergeMessage      // the present step's question
 	awaited     []keyspace.NodeID // the members that have yet to confirm it
+	askedAt     time.Duration
 	terms       entry.MergeTerms
 	frozenAt    time.Duration // the local time by which the freeze is dated
 	mayLeap     *group        // has been found, since the freeze, to have few enough holds for a leap
@@ -75,6 +80,7 @@ type mergeAttempt struct {
 func (m *merger) start(h *Host) {
 	m.host, m.queue = h, sched.NewQueue(h.pools.step)
 	m.attempts, m.watched = map[keyspace.RangeID]*mergeAttempt{}, map[*group]bool{}
+	m.patience = map[keyspace.NodeID]time.Duration{}
 	h.cfg.Mux.Handle(peer.Merge, m.receive)
 }
 
@@ -155,7 +161,8 @@ func (g *group) inspect(mark *ticks.Mark, mustLeap bool, done func(error)) {
 // poll asks the members the attempt's question, until all have confirmed it.
 func (m *merger) poll(t *mergeAttempt, period, patience time.Duration) {
 	h, question := m.host, t.asked
-	deadline := h.cfg.Runtime.Now() + patience
+	t.askedAt = h.cfg.Runtime.Now()
+	deadline := t.askedAt + patience
 	for _, member := range t.left.desc.Load().Members {
 		t.awaited = append(t.awaited, member.Node)
 	}
@@ -168,6 +175,7 @@ func (m *merger) poll(t *mergeAttempt, period, patience time.Duration) {
 		case !h.Leads(t.left.id):
 			m.end(t, replica.ErrNotLeader)
 		case h.cfg.Runtime.Now() > deadline:
+			m.adjustPatience(t, t.awaited...)
 			m.end(t, errUnconfirmed)
 		default:
 			for _, node := range t.awaited {
@@ -185,6 +193,7 @@ func (m *merger) noteConfirmed(from keyspace.NodeID, answer mergeMessage) {
 	if t == nil || answer != t.asked.confirmation() || !slices.Contains(t.awaited, from) {
 		return
 	}
+	m.adjustPatience(t, from)
 	t.awaited = slices.DeleteFunc(t.awaited, func(node keyspace.NodeID) bool { return node == from })
 	switch {
 	case len(t.awaited) > 0:
@@ -195,13 +204,27 @@ func (m *merger) noteConfirmed(from keyspace.NodeID, answer mergeMessage) {
 	}
 }
 
+// adjustPatience notes that some members have taken until now, or longer, to confirm a freeze.
+func (m *merger) adjustPatience(t *mergeAttempt, nodes ...keyspace.NodeID) {
+	if t.asked.kind != askFrozen {
+		return
+	}
+	for _, node := range nodes {
+		m.patience[node] = min(2*(m.host.cfg.Runtime.Now()-t.askedAt), maxFrozenPatience)
+	}
+}
+
 func (m *merger) freeze(t *mergeAttempt) {
 	rt := m.host.cfg.Runtime
 	cmd := entry.AdminCommand{Kind: entry.Freeze, Epoch: t.asked.rightEpoch, Freeze: t.asked.Freeze}
 	t.asked.kind, t.asked.rightEpoch = askFrozen, t.asked.rightEpoch+1
 	frozen := m.then(t, func(t *mergeAttempt) {
 		t.terms.Right = t.right.desc.Load()
-		m.poll(t, frozenPeriod, max(frozenPatience, frozenCommits*(rt.Now()-t.frozenAt)))
+		patience := max(frozenPatience, frozenCommits*(rt.Now()-t.frozenAt))
+		for _, member := range t.terms.Right.Members {
+			patience = max(patience, m.patience[member.Node])
+		}
+		m.poll(t, frozenPeriod, patience)
 	})
 	m.host.awaitChild(t.right, frozen, func(r *replica.Replica) {
 		t.frozenAt = r.Now()

@@ -89,6 +89,10 @@ func (h *Host) deliver(m *replica.Message) {
 
 // deliverToMissing deals with a message for a replica that is not here. g is the one that is, if any.
 func (h *Host) deliverToMissing(m *replica.Message, g *group) {
+	if g == nil && m.Raft.GetType() == pb.MsgTimeoutNow { // for a child whose split has yet to be applied here
+		h.keepEarly(m)
+		return
+	}
 	if !m.ExpectsReply() {
 		return
 	}
@@ -98,17 +102,26 @@ func (h *Host) deliverToMissing(m *replica.Message, g *group) {
 	}
 	if g == nil {
 		h.cfg.Observer.Event(observe.ContactedEarly, m.Range)
-		h.early.keep(m)
-		if h.ranges.group(missing.Range) != nil { // it has arrived meanwhile
-			for _, m := range h.early.take(missing.Range) {
-				h.deliver(m)
-			}
+		if h.keepEarly(m) {
 			return
 		}
 	} else if g.self < m.To {
 		g.post(g.remove)
 	}
 	h.send(&missing)
+}
+
+// keepEarly holds a message for a range that is not here. It reports whether that has arrived meanwhile.
+func (h *Host) keepEarly(m *replica.Message) (delivered bool) {
+	id := m.Range
+	h.early.keep(m)
+	if h.ranges.group(id) == nil {
+		return false
+	}
+	for _, m := range h.early.take(id) {
+		h.deliver(m)
+	}
+	return true
 }
 
 // take gives a message to the group, in its step.

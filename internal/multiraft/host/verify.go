@@ -2,6 +2,8 @@ package host
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -133,6 +135,15 @@ func (g *group) conclude(index uint64) {
 		g.auditRows(v)
 	}
 	g.host.later(func(error) { v.done(v.Verdict, nil) })(nil)
+}
+
+// abandonVerifications ends those of a group that will be given no more messages, and so no more checksums.
+func (g *group) abandonVerifications() {
+	for _, index := range slices.Sorted(maps.Keys(g.verifications)) {
+		v := g.verifications[index]
+		g.host.later(func(err error) { v.done(Verdict{}, err) })(ErrNoReplica)
+	}
+	clear(g.verifications)
 }
 
 func (v *verification) quorumHas(sum uint64) bool {

@@ -71,10 +71,27 @@ func (o origin) superseded(host Host) bool { return o.incarnation < host.LatestI
 
 // Campaign makes a new range's replica stand for election at once. No leader can
 // exist yet to be disturbed, so it does without the round of pre-votes.
+// If this node may not lead, as when it is stopping, it asks another voter to stand.
 func (r *Replica) Campaign() {
-	if r.role() != recovering && r.log.Last() == r.applied && r.log.Term == r.applied.Term && r.election.mayLead() {
+	switch isNew := r.role() != recovering && r.log.Last() == r.applied && r.log.Term == r.applied.Term; {
+	case isNew && r.election.mayLead():
 		r.election.skipPreVote()
 		r.election.campaignIn(2 * campaignGap)
+	case isNew:
+		r.election.nominate()
+	}
+}
+
+// nominate tells a voter that is fit to campaign now, as a leader does in a transfer.
+func (e *election) nominate() {
+	r := e.r
+	for _, m := range r.desc.Members {
+		if n := r.host.Neighbour(m.Node); m.Replica != r.self && m.Stays() && n.Fit() && !n.Leaving {
+			order := forgeCampaignNow(r.self)
+			order.To, order.Term = new(uint64(m.Replica)), new(r.log.Term)
+			r.host.Send(r.wrap(order))
+			return
+		}
 	}
 }
 

@@ -70,6 +70,7 @@ type follower struct {
 	lost           bool          // it can never work again; see Follower.Lost
 	vacant         bool          // it has erased its state, and keeps the room for its snapshot
 
+	pace    pace
 	catchUp catchUp
 	backoff fullBackoff
 }
@@ -179,6 +180,7 @@ func (l *leadership) noteSynced(index uint64) { l.synced, l.fleeingAt = max(l.sy
 // noteMatch hears that a follower has more of the log than it had.
 func (l *leadership) noteMatch(f *follower, index uint64) {
 	f.match, f.acked, f.silentSince, l.idleTicks = index, true, 0, 0
+	f.pace.noteMatch(index, l.r.log.Last().Index, l.r.now)
 }
 
 func (l *leadership) noteProposal(h *entry.Header) {

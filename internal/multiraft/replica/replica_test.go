@@ -167,7 +167,7 @@ func TestAFollowerGetsASnapshotIfTheFastPathHasTrimmedWhatItLacks(t *testing.T) 
 		*lose(late), late.needsSnapshot = true, true
 		g.expect(leader.submitWrite(), "with one follower", command.Done)
 		leader.Flushed(leader.log.Last().Index)
-		if leader.Vacate(0, true); !leader.leaderFast.active() || leader.log.Base() != leader.log.Last() {
+		if leader.Vacate(0, KeepForNone); !leader.leaderFast.active() || leader.log.Base() != leader.log.Last() {
 			t.Fatalf("%s: the log was not trimmed on the fast path: %+v", name, leader.Status())
 		}
 		*lose(late) = false

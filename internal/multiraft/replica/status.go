@@ -51,7 +51,7 @@ func (r *Replica) Status() Status {
 	s.Leading = l.quorate
 	for i := range l.followers {
 		f := &l.followers[i]
-		view := Follower{Node: f.Node, Current: l.current(f), Lost: f.lost}
+		view := Follower{Node: f.Node, Current: l.keepsUp(f), Lost: f.lost}
 		if f.silentSince != 0 && !r.snapshots[f.Replica] && !f.vacant {
 			view.Silent = r.Runtime.Now() - f.silentSince
 		}

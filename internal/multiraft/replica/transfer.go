@@ -41,11 +41,18 @@ func (l *leadership) eligible(f *follower) bool {
 	r, n := l.r, l.r.host.Neighbour(f.Node)
 	// Writes will wait for the transferee, so it must be no further behind than what is in flight.
 	abreast := f.match+2*maxUncommitted >= r.log.Commit && !f.catchUp.busy(r.now)
+	isNear := l.current(f) && abreast || l.isBeingReplaced() && l.keepsUp(f)
 	// On a disk that stalls on and off its election would take seconds, and it would soon pass the leadership back.
 	steady := r.now >= n.SteadyAt || r.host.Health().Leaving
 	own := r.host.Health()
 	noWorse := own.Unfit() || own.Uninformed && !n.Uninformed || l.compareDisk(f) >= 0
-	return f.Stays() && n.Fit() && steady && !n.Leaving && l.current(f) && abreast && noWorse
+	return f.Stays() && n.Fit() && steady && !n.Leaving && isNear && noWorse
+}
+
+// isBeingReplaced reports whether a change of voters is taking this leader out. All who stay may be far away.
+func (l *leadership) isBeingReplaced() bool {
+	self, _ := l.r.desc.Member(l.r.self)
+	return self.Leaving
 }
 
 // compareDisk is positive if a follower is less short of disk space than we are.
@@ -95,7 +102,7 @@ func (l *leadership) awaitsTurnToLeave() bool {
 func (l *leadership) advanceTransfer() {
 	r, t, limit := l.r, &l.transfer, transferLimit
 	t.slowDisk = t.slowDisk || l.transferring() && r.now >= t.since+transferLimit/2 && l.synced < r.log.Last().Index
-	if r.host.Health().Slow != "" || t.slowDisk {
+	if r.host.Health().Slow != "" || t.slowDisk || l.isBeingReplaced() {
 		limit = slowTransferLimit
 	}
 	if !l.transferring() {

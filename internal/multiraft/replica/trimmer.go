@@ -23,13 +23,23 @@ func (r *Replica) Flushed(index uint64) {
 	r.trimmer.durable = max(r.trimmer.durable, min(index, r.applied.Index))
 }
 
-// Vacate gives up what it can of the log's segments before a number. If the log is over
-// its budget, it keeps nothing for followers.
+// Keep says for which followers a log keeps the entries that they lack.
+type Keep uint8
+
+// These are in order of how short of room the log is.
+const (
+	KeepForAll Keep = iota // that are still waited for
+	// KeepForLive is for those that can catch up now. Without its entries, a snapshot would be outdated as it arrived.
+	KeepForLive
+	KeepForNone
+)
+
+// Vacate gives up what it can of the log's segments before a number.
 //
 // If what remains must be written again, it returns that. The host loads it on another worker, and calls Carry.
-func (r *Replica) Vacate(before uint32, overBudget bool) *raftlog.Fetch {
+func (r *Replica) Vacate(before uint32, keep Keep) *raftlog.Fetch {
 	r.processReady() // raft's unsent appends may refer to entries that are about to go
-	return r.trimmer.vacate(before, overBudget)
+	return r.trimmer.vacate(before, keep)
 }
 
 // Carry writes the entries that Vacate returned again, at the head of the log, unless the range has changed since.
@@ -75,10 +85,17 @@ func (t *trimmer) trim(to uint64) {
 	r.checkMarks()
 }
 
-func (t *trimmer) vacate(before uint32, overBudget bool) *raftlog.Fetch {
+func (t *trimmer) vacate(before uint32, keep Keep) *raftlog.Fetch {
 	log, to := t.r.log, t.durable
-	if !overBudget {
+	switch l := t.r.leadership; {
+	case keep == KeepForAll:
 		to = min(to, t.floor)
+	case keep == KeepForLive && l != nil:
+		for i := range l.followers {
+			if f := &l.followers[i]; f.reachable() && !f.full && !f.stalled {
+				to = min(to, f.match)
+			}
+		}
 	}
 	if to > log.Base().Index {
 		t.trim(to)

@@ -46,7 +46,7 @@ func (v *Verification) Err() error {
 // slow replica may explain is tried again; checksums that differ never are.
 // If all that is well, it compares the records of carts with their lines.
 func (c *Client) Verify(ctx context.Context) (*Verification, error) {
-	all := findings{}
+	all, ages := findings{}, problemAges{}
 	for best, progress := 0, time.Now(); ; {
 		r, err := c.fetchRoster(ctx, rosterTimeout)
 		if err != nil {
@@ -57,7 +57,9 @@ func (c *Client) Verify(ctx context.Context) (*Verification, error) {
 		if settled > best {
 			best, progress = settled, time.Now()
 		}
-		if final || time.Since(progress) > c.ProgressTimeout {
+		// Merges lower the number of ranges, and each may leave a problem that the next round clears.
+		isStuck := min(time.Since(progress), ages.oldest(outcome.Problems, time.Now())) >= c.ProgressTimeout
+		if final || isStuck {
 			c.verifyCarts(ctx, outcome)
 			return outcome, nil
 		}
@@ -65,6 +67,20 @@ func (c *Client) Verify(ctx context.Context) (*Verification, error) {
 			return nil, fmt.Errorf("%w: %w", err, outcome.Err())
 		}
 	}
+}
+
+// problemAges says since when each range has had a problem in every round.
+type problemAges map[Label]time.Time
+
+// oldest takes a round's problems, and returns for how long the oldest of them has lasted.
+func (a *problemAges) oldest(problems []Trouble, now time.Time) (age time.Duration) {
+	lasting := problemAges{}
+	for _, p := range problems {
+		lasting[p.Label] = cmp.Or((*a)[p.Label], now)
+		age = max(age, now.Sub(lasting[p.Label]))
+	}
+	*a = lasting
+	return age
 }
 
 // findings has the latest finding about each range.
@@ -168,7 +184,7 @@ func (all findings) record(asked *adminpb.Range, v *adminpb.Verdict) {
 	} else if v.Unbalanced {
 		f.differ = true
 		f.why = fmt.Sprintf("%s at index %d between the rows and the writes that made them: "+
-			"a leader built on a damaged row, and the other replicas took its result", ChecksumsDiffer, v.Index)
+			"a row was damaged, and no replica has a sound copy", ChecksumsDiffer, v.Index)
 	} else if len(missing) > 0 {
 		f.why = "no checksum from " + names(missing)
 	}

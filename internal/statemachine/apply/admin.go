@@ -39,7 +39,11 @@ func (m *Machine) applyAdmin(e *entry.Entry) (Effect, error) {
 // changeDescriptor saves the range with another descriptor of the same keys.
 func (m *Machine) changeDescriptor(next *keyspace.Descriptor) error {
 	wasFrozen := m.meta.Range.IsFrozen()
+	if wasFrozen && m.meta.FrozenFor > 0 {
+		m.advanceClock(m.meta.FrozenFor)
+	}
 	m.meta.Range, m.meta.Child = next, 0
+	m.meta.FrozenFor = 0 // at a freeze too, since a recovery or a restore may have ended the last without a thaw
 	err := m.Save()
 	if next.IsFrozen() {
 		m.event(observe.RangeFrozen)

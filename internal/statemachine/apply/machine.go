@@ -168,6 +168,9 @@ func (m *Machine) applyTimeAndWrites(e *entry.Entry, calls []*command.Call) erro
 		for _, call := range calls {
 			call.Status, call.Results = command.Redirect, call.Results[:0]
 		}
+		if m.meta.Format >= formats.V10 {
+			m.meta.FrozenFor += e.Elapsed
+		}
 		return nil
 	}
 	if err := m.listFormat8Holds(); err != nil {
@@ -192,10 +195,9 @@ func (m *Machine) advanceTime(h entry.Header) {
 	if invariants.Enabled && h.Elapsed < 0 {
 		panic(fmt.Sprintf("r%d: entry %d turns the clock back by %v", m.meta.Range.ID, m.meta.Applied.Index, -h.Elapsed))
 	}
-	m.diskFull, m.meta.Clock, m.meta.Format8 = h.Full, m.meta.Clock+h.Elapsed, ""
+	m.diskFull, m.meta.Format8 = h.Full, ""
 	m.hasRoomForBars = !h.Full || h.RoomForBars
-	m.meta.Expiries.Pass(m.meta.Clock)
-	m.showClock()
+	m.advanceClock(h.Elapsed)
 	m.followHint(h.Now)
 	m.followWindow(h)
 	if h.Mark.Tick != 0 {
@@ -205,6 +207,12 @@ func (m *Machine) advanceTime(h entry.Header) {
 	if len(m.meta.Sectors) > 0 {
 		m.meta.DropSpentSectors()
 	}
+}
+
+func (m *Machine) advanceClock(by time.Duration) {
+	m.meta.Clock += by
+	m.meta.Expiries.Pass(m.meta.Clock)
+	m.showClock()
 }
 
 // showClock tells readers that the range's clock has just been advanced.

@@ -19,8 +19,9 @@ import (
 
 // This file merges a range with its frozen right neighbour; package keyspace has the two entries of that.
 //
-// A frozen range ignores the time and the writes of its entries. So all its replicas have one state from the freeze on,
-// whatever their applied indexes, and the merged state is still a function of the logs alone.
+// A frozen range ignores the writes of its entries, and only adds up their time, for its thaw. A merge does not use that
+// sum. So all its replicas give a merge one state, whatever their applied indexes, and the merged state is still a
+// function of the logs alone.
 
 // absorbable is the right neighbour's replica, which a machine has been given for its next entry.
 type absorbable struct {
@@ -134,6 +135,9 @@ func mergedMeta(left, right *statedb.Meta) statedb.Meta {
 		{Span: left.Range.Span, Forgotten: left.Forgotten, Trimmed: left.Trimmed},
 		{Span: right.Range.Span, Forgotten: right.Forgotten, Trimmed: right.Trimmed},
 	})
+	if merged.Format >= formats.V10 {
+		merged.Sectors = statedb.JoinSectors(left, right)
+	}
 	merged.DropSpentSectors()
 
 	merged.Bytes, merged.Estimated = left.Bytes+right.Bytes, left.Estimated || right.Estimated

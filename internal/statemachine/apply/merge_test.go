@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/ticks"
@@ -395,5 +396,20 @@ func TestAMergeAdoptsFilesAndRewritesOnlyLiveHolds(t *testing.T) {
 	must(t, store.Flush())
 	if n.crash(); !maps.Equal(n.checksums(), w.replicas[1].checksums()) {
 		t.Error("the replicas differ after a restart")
+	}
+}
+
+func TestSplittingAndMergingAgainAddsNoSectors(t *testing.T) {
+	w := newTimeModel(t, 0)
+	upgrade := entry.AdminCommand{Kind: entry.Upgrade, Format: formats.V10}
+	w.commit("a", upgrade.Append(nil, w.header("a")))
+	w.split("c")
+	w.cutHistory("c")
+	for range 6 {
+		w.merge("a")
+		w.split("d")
+	}
+	if sectors := w.replicas[0].owner("a").Meta().Sectors; len(sectors) == 0 || len(sectors) > 3 {
+		t.Errorf("three stretches of keys have the sectors %v", sectors)
 	}
 }

@@ -32,6 +32,8 @@ type Meta struct {
 	// Clock is the range's own time, by which holds expire and dedup records are dated. Each
 	// entry advances it by no more than the real time since the entry before.
 	Clock time.Duration
+	// FrozenFor is the time that the entries since the range's last freeze have told of. Only a thaw adds it to Clock.
+	FrozenFor time.Duration
 	// Forgotten is the time of that clock before which no request can see anything in the IDs. It never goes back.
 	Forgotten time.Duration
 	// Expiries has the times of that clock at which live holds expire.
@@ -97,6 +99,7 @@ const (
 	confirmedTag
 	rowOffsetTag
 	sectorTag // once for each
+	frozenForTag
 )
 
 // formatTag is written first, so that a build which cannot read the rest can still say why.
@@ -112,6 +115,7 @@ func (m *Meta) Append(b []byte) []byte {
 		b = wire.OptionalUint(b, rehearsedTag, m.Rehearsed)
 	}
 	b = wire.OptionalUint(b, childTag, m.Child)
+	b = wire.OptionalUint(b, frozenForTag, m.FrozenFor)
 	b = wire.OptionalUint(b, forgottenTag, m.Forgotten)
 	if m.Ticks.Now != 0 {
 		b = m.Ticks.Append(append(b, ticksTag))
@@ -169,6 +173,8 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 		m.Format = formats.Version(r.Uint())
 	case childTag:
 		m.Child = keyspace.RangeID(r.Uint())
+	case frozenForTag:
+		m.FrozenFor = time.Duration(r.Uint())
 	case forgottenTag:
 		m.Forgotten = time.Duration(r.Uint())
 	case ticksTag:

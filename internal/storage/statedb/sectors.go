@@ -48,6 +48,31 @@ func (m *Meta) At(key string) Sector {
 	return m.Within(keyspace.Span{Start: key, End: key + "\x00"})
 }
 
+// JoinSectors returns the fewest sectors that say what each key of two neighbours has forgotten. None overlap, so to
+// split a range and merge it again adds none.
+func JoinSectors(left, right *Meta) (joined []Sector) {
+	for _, m := range []*Meta{left, right} {
+		starts := []string{m.Range.Start}
+		for _, s := range m.Sectors {
+			starts = append(starts, s.Start, s.End)
+		}
+		starts = slices.DeleteFunc(starts, func(key string) bool { return !m.Range.Contains(key) })
+		for _, start := range slices.Sorted(slices.Values(starts)) {
+			next := m.At(start)
+			next.Span = keyspace.Span{Start: start, End: right.Range.End}
+			if len(joined) > 0 {
+				last := &joined[len(joined)-1]
+				if last.Forgotten == next.Forgotten && last.Trimmed == next.Trimmed {
+					continue
+				}
+				last.End = start
+			}
+			joined = append(joined, next)
+		}
+	}
+	return joined
+}
+
 // DropSpentSectors leaves out those that the range has caught up with, or has lost by a split.
 func (m *Meta) DropSpentSectors() {
 	isSpent := func(s Sector) bool {
