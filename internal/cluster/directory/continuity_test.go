@@ -158,6 +158,35 @@ func TestOnlyAFolderThatIsOutnumberedAndCanBeDoneWithoutIsReplaced(t *testing.T)
 	}
 }
 
+// The second cluster is the real one here. Its n2 and n3 have fallen back to the folders that they have in the first.
+func TestTheLastWitnessOfAHistoryDoesNotGiveWay(t *testing.T) {
+	for name, is := range map[string]struct{ rebooted, moved, outrun bool }{
+		"after a restart":              {},
+		"after a reboot":               {rebooted: true},
+		"after a move":                 {rebooted: true, moved: true},
+		"if its node ran on elsewhere": {rebooted: true, moved: true, outrun: true},
+	} {
+		old, current := withStaging(t, 2, 3)
+		witness := current.nodes[1]
+		if is.rebooted {
+			witness = current.reboot(witness)
+		}
+		current.run(3 * time.Second)
+		current.nodes[2].dead, current.nodes[3].dead = true, true
+		witness = current.restart(witness)
+		witness.movedAtOpen = is.moved
+		if is.outrun {
+			witness.cfg.History = leftBehind(witness.Past()).History
+		}
+		current.run(3 * time.Second)
+		old.run(3 * time.Second)
+		witness.Greet(Welcome{Seed: 2, Refusal: ErrOtherHistory.Error()})
+		if err := old.ask(witness, old.nodes[3]); err == nil || witness.replaced != is.outrun {
+			t.Errorf("%s, the answer is %v, and it is replaced: %v", name, err, witness.replaced)
+		}
+	}
+}
+
 func TestAnOriginalIsNotReplacedByAClusterOfClones(t *testing.T) {
 	c, staging := withStaging(t, 1, 2, 3)
 	original, seed, clone := c.nodes[2], staging.nodes[1], staging.nodes[2]
