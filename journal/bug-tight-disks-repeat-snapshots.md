@@ -10,4 +10,4 @@
 
 **Cost.** Writes still come first. Within an eighth of a reserve of being full, a disk keeps no log for followers, and snapshots can be repeated as before.
 
-**Tests.** `TestOneSnapshotIsEnoughOnTightDisks`.
+**Tests.** `TestAFollowerCatchesUpOnTightDisks`.

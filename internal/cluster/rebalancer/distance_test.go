@@ -68,7 +68,7 @@ func TestABusyRangeMovesToADistantLeader(t *testing.T) {
 func TestRangesMergeBesideADistantFollower(t *testing.T) {
 	f := newFleet(t, 3, 1, keepStill)
 	f.split(2)
-	f.Net.Slow(f.followerOf("a", 0), farAway)
+	f.Net.Slow(f.followerOf("a", 0), 2*farAway)
 	f.Run(2 * time.Second)
 	for range 5 {
 		if left := f.RangeOf("a"); left.End != "" {

@@ -130,7 +130,7 @@ func (g *group) surrender(epoch uint64, done func(*apply.Machine)) {
 	const retryPeriod = 2 * time.Millisecond
 	g.post(func() {
 		isStill := g.isAtRest() || g.phase == dismissed
-		switch arrived := epoch == anyEpoch || g.desc.Load().Epoch == epoch; {
+		switch arrived := epoch == anyEpoch || g.desc.Load().Epoch == epoch && !g.departure.damaged; {
 		case isStill && arrived:
 			g.stop(func(r *replica.Replica) { r.Retire(noChild) })
 			g.enter(erasing)

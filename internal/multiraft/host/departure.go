@@ -31,6 +31,8 @@ type departure struct {
 	offers btree.Map[string, *keyspace.Descriptor]
 	// reasonToKeep, unless it is empty, has a copy of the state kept aside.
 	reasonToKeep string
+	// damaged says that part of the state cannot be read. It is set before any group starts.
+	damaged bool
 	// recorded says that the log durably bars the dismissed replica from voting. Any goroutine may read it.
 	recorded atomic.Bool
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -234,9 +235,13 @@ func Open(cfg Config) (*Host, error) {
 		return nil, err
 	}
 	h := newHost(cfg, tombstones)
+	damaged := cfg.Store.Damaged()
 	var machines []*apply.Machine
 	for _, meta := range cfg.Store.Metas {
 		m, err := apply.Open(&h.env, meta)
+		if slices.Contains(damaged, meta.Range.ID) {
+			err = nil // the machine is needed only to erase the state
+		}
 		if h.failed(err) { // it reads the directory's rows, and damage there must be noted or every start would fail alike
 			return nil, err
 		}
@@ -249,6 +254,9 @@ func Open(cfg Config) (*Host, error) {
 	for _, m := range machines {
 		self, _ := m.Meta().Range.On(h.self.Node)
 		groups = append(groups, h.register(m, self.Replica, cfg.Store.RecoveryOfNew(self), nil))
+	}
+	for _, g := range groups {
+		g.departure.damaged = slices.Contains(damaged, g.id)
 	}
 	for _, g := range groups {
 		g.start(true, false)

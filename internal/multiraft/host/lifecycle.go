@@ -60,6 +60,9 @@ func (g *group) enter(next phase) {
 	if next == dismissed || next == erasing {
 		g.abandonVerifications()
 	}
+	if next == erasing && g.departure.damaged {
+		g.applier.do(func() error { return g.host.cfg.Store.NoteDiscarded(g.id) })
+	}
 }
 
 // A group begins when its state enters the store: at a restart, by a split, or
@@ -129,6 +132,9 @@ func (g *group) start(flushed, fresh bool) {
 	h.announce(start.Range)
 	g.post(func() {
 		switch {
+		case g.departure.damaged:
+			h.cfg.Logger.Error("a replica's files are damaged; it has stopped, and will be rebuilt", "range", g.id)
+			g.dismiss("")
 		case g.self <= g.tombstone || start.Range.Removed(g.self):
 			g.dismiss("")
 		case g.log.Replica != g.self || g.log.Base().Index > start.Applied.Index:

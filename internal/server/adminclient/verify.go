@@ -52,13 +52,14 @@ func (c *Client) Verify(ctx context.Context) (*Verification, error) {
 		if err != nil {
 			return nil, err
 		}
+		began := time.Now()
 		all.round(ctx, r, c.Verified)
 		outcome, settled, final := all.outcome()
 		if settled > best {
 			best, progress = settled, time.Now()
 		}
 		// Merges lower the number of ranges, and each may leave a problem that the next round clears.
-		isStuck := min(time.Since(progress), ages.oldest(outcome.Problems, time.Now())) >= c.ProgressTimeout
+		isStuck := min(time.Since(progress), ages.oldest(outcome.Problems, began)) > c.ProgressTimeout
 		if final || isStuck {
 			c.verifyCarts(ctx, outcome)
 			return outcome, nil
@@ -73,11 +74,11 @@ func (c *Client) Verify(ctx context.Context) (*Verification, error) {
 type problemAges map[Label]time.Time
 
 // oldest takes a round's problems, and returns for how long the oldest of them has lasted.
-func (a *problemAges) oldest(problems []Trouble, now time.Time) (age time.Duration) {
+func (a *problemAges) oldest(problems []Trouble, roundBegan time.Time) (age time.Duration) {
 	lasting := problemAges{}
 	for _, p := range problems {
-		lasting[p.Label] = cmp.Or((*a)[p.Label], now)
-		age = max(age, now.Sub(lasting[p.Label]))
+		lasting[p.Label] = cmp.Or((*a)[p.Label], roundBegan)
+		age = max(age, time.Since(lasting[p.Label]))
 	}
 	*a = lasting
 	return age

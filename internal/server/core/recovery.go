@@ -142,6 +142,10 @@ func (c *Core) Obey(o recovery.Order) error {
 }
 
 func (c *Core) freeze(o recovery.Order) error {
+	if damaged := c.store.Damaged(); len(damaged) > 0 { // the plan might keep that replica, and dissolve a sound one
+		return fmt.Errorf("this node's replica of r%d is damaged; bring back that range's other nodes, "+
+			"or stop this one and recover without it", damaged[0])
+	}
 	if m := c.Member(); m != nil && len(o.Absent) > 0 {
 		var now recovery.Report
 		if m.describe(&now); now.SilenceOf(o.Absent) < o.Silence {

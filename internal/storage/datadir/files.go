@@ -32,14 +32,10 @@ func withChecksum(data []byte) []byte {
 
 // ReadFile returns what WriteFile wrote, or nil if it never did or the file is damaged.
 func (d Folder) ReadFile(name string) ([]byte, error) {
-	f, err := d.FS.Open(d.path(name))
+	data, err := d.readFile(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
-	} else if err != nil {
-		return nil, err
 	}
-	data, err := io.ReadAll(f)
-	err = errors.Join(err, f.Close())
 	if err != nil {
 		return nil, err
 	}
@@ -161,4 +157,13 @@ func (d Folder) syncParent() error {
 		return err
 	}
 	return nil
+}
+
+func (d Folder) readFile(name string) ([]byte, error) {
+	f, err := d.FS.Open(d.path(name))
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(f)
+	return data, errors.Join(err, f.Close())
 }

@@ -172,6 +172,9 @@ func (s *Store) NextCompaction() *Compaction {
 }
 
 func (c candidate) start() *Compaction {
+	if c.damaged {
+		return nil
+	}
 	if c.file != 0 {
 		return c.rewrite(c.tree, c.file, c.needed)
 	}

@@ -31,6 +31,8 @@ type Range struct {
 	freed      int64 // the owner's addition to the garbage of the rows, since the last save
 	newIDBytes int64 // likewise, see NoteNewID
 
+	damaged bool // see FindDamage
+
 	publisher publisher
 	lookahead *Lookahead // that has run for some of its keys, or nil
 	sealed    *Sealed    // nil unless another goroutine is saving the range

@@ -1,0 +1,107 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/storage/sortedrun"
+)
+
+// This file keeps damage from costing more than the replicas that it touches.
+//
+// A node that meets corruption reports it in damagedFile, and stops. If all that it has reported lies in files of runs,
+// its next start finds the ranges that cannot be read. The store opens with those marked, and they must never run.
+// Any other corruption condemns the whole store, and so does a report that no range bears out.
+
+// confinedPrefix begins each line of the report that is about the file of a run.
+const confinedPrefix = "in a run: "
+
+var errReported = fmt.Errorf("%w: the file %s says how", ErrCorrupt, damagedFile)
+
+// damage is what a store knows of its own corruption.
+type damage struct {
+	mu     sync.Mutex // held while damagedFile changes
+	report string     // what that file has
+	ranges map[keyspace.RangeID]bool
+}
+
+func (d *damage) isConfined() bool {
+	for line := range strings.Lines(d.report) {
+		if !strings.HasPrefix(line, confinedPrefix) {
+			return false
+		}
+	}
+	return d.report != ""
+}
+
+// reportDamage adds some corruption to the report.
+func (s *Store) reportDamage(corruption error) error {
+	d, line := &s.damage, strings.ReplaceAll(corruption.Error(), "\n", "; ")+"\n"
+	if errors.Is(corruption, sortedrun.ErrDamaged) {
+		line = confinedPrefix + line
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !strings.Contains(d.report, line) {
+		d.report += line
+	}
+	return s.writeFile(damagedFile, []byte(d.report))
+}
+
+// openDamaged opens the state of a folder that has a report, or else returns ErrCorrupt.
+func (s *Store) openDamaged() error {
+	report, err := s.readFile(damagedFile)
+	s.damage.report = string(report)
+	// The steps of larch recover take every state of a frozen store for sound.
+	if _, frozen := s.Frozen(); err != nil || frozen || s.converting || !s.damage.isConfined() {
+		return errReported
+	}
+	if err := s.openState(); err != nil {
+		return err
+	}
+	found := map[keyspace.RangeID]bool{}
+	for i := range s.Metas {
+		d := s.Metas[i].Range
+		switch isDamaged, err := s.State.Range(d.ID).FindDamage(&s.Metas[i], s.damage.report); {
+		case err != nil:
+			return explain(err)
+		case isDamaged && d.Voters() == 1: // nothing could rebuild it
+			return errReported
+		case isDamaged:
+			found[d.ID] = true
+		}
+	}
+	if len(found) == 0 {
+		return errReported
+	}
+	s.damage.ranges = found
+	return nil
+}
+
+// Damaged returns the ranges whose states were found damaged when the store opened, and are still here.
+func (s *Store) Damaged() []keyspace.RangeID {
+	s.damage.mu.Lock()
+	defer s.damage.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.damage.ranges))
+}
+
+// NoteDiscarded says that a damaged state is being erased. The report goes with the last of them. It waits for the disk.
+func (s *Store) NoteDiscarded(id keyspace.RangeID) error {
+	d := &s.damage
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if delete(d.ranges, id); len(d.ranges) > 0 || !d.isConfined() {
+		return nil
+	}
+	return s.removeReport()
+}
+
+func (s *Store) removeReport() error {
+	s.damage.report = ""
+	return errors.Join(s.FS.Remove(s.path(damagedFile)), s.syncDir(s.Dir))
+}
