@@ -6,12 +6,12 @@
 
 **Cause.** One page condemned a whole store. A corrupt node served nothing until every range was served without it, so two waited for each other.
 
-**Fix.** The node still stops when it meets the page. Its next start reads through the ranges that use that file, and [dismisses](bug-returning-node-erases-last-copy.md) only those that fail.
+**Fix.** The node still stops when it meets the page. Its next start reads through every range, and [dismisses](bug-returning-node-erases-last-copy.md) only those that fail.
 They are not compacted or absorbed, and are erased once their keys are served elsewhere. While it has one, a node refuses to be frozen by `larch recover`, which might otherwise keep that replica.
 
 **What still condemns a whole store.** Corruption in Pebble's own files, which all ranges share. A file that is missing at the start. Damage to a range's only voter. A report that no range bears out, since memory is then suspect.
 Two such nodes still wait for each other.
 
-**Cost.** That start reads the suspect ranges once.
+**Cost.** That start reads the whole state once, and serves nothing meanwhile. To read only the ranges that use the file would be quicker, but a node with many bad files would stop once for each.
 
-**Tests.** The scenario `two-bad-pages`.
+**Tests.** The scenario `two-bad-pages`. `known-issue-two-corrupt-stores` is expected to fail.

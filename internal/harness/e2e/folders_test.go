@@ -571,7 +571,7 @@ func TestANodeWithDamagedOrMissingRunsIsRebuilt(t *testing.T) {
 		data[0] ^= 1
 		return os.WriteFile(path, data, 0o600)
 	}
-	for _, harm := range []func(path string) error{flip, os.Remove} {
+	for i, harm := range []func(path string) error{flip, os.Remove} {
 		c.verify()
 		time.Sleep(2 * time.Second) // for a compaction, and a flush that names its file
 		victim.Kill()
@@ -584,8 +584,12 @@ func TestANodeWithDamagedOrMissingRunsIsRebuilt(t *testing.T) {
 		if victim.Start(bounded(t)) != nil { // a node stops when it reads the damage, and is rebuilt at its next start
 			must(t, victim.Start(bounded(t)))
 		}
-		if _, err := os.Stat(aside); err != nil {
-			t.Fatalf("nothing was set aside after harm to %v", runs)
+		isConfined := i == 0 // a bad page costs only the replicas that need it
+		if _, err := os.Stat(aside); (err != nil) != isConfined {
+			t.Fatalf("after harm %d to %v, looking for what was set aside gave %v", i, runs, err)
+		}
+		if isConfined {
+			awaitLog(t, victim, "a replica's files are damaged")
 		}
 		eventually(t, func() error { return c.verb("verify").err })
 		c.script("STOCK.GET k -> [5 0]")

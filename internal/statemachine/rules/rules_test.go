@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 type cmd = command.Command
@@ -214,4 +215,13 @@ func TestAnIncrementDoesNotCopyALongValue(t *testing.T) {
 	if bytes := after.TotalAlloc - before.TotalAlloc; code != command.NotInteger || bytes >= command.MaxValueBytes {
 		t.Errorf("it answered %d, and allocated %d bytes", code, bytes)
 	}
+}
+
+func TestAHoldOfADayOutlastsAnOrdinaryCrystal(t *testing.T) {
+	const ttl, gainsOneIn = 24 * time.Hour, 50_000
+	var shown error
+	if early := ttl + ttl/gainsOneIn - Deadline(&cmd{M: ttl.Milliseconds()}, 0); early > 0 {
+		shown = fmt.Errorf("it ends %v early", early)
+	}
+	knownissue.Expect(t, "fast-oscillator-ends-hold", shown)
 }

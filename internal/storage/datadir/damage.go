@@ -64,10 +64,12 @@ func (s *Store) openDamaged() error {
 	if err := s.openState(); err != nil {
 		return err
 	}
+	// Damage seldom comes alone, and each page that was left for later would stop the node again.
+	s.cfg.Logger.Warn("reading every range, to find which are damaged", "ranges", len(s.Metas))
 	found := map[keyspace.RangeID]bool{}
 	for i := range s.Metas {
 		d := s.Metas[i].Range
-		switch isDamaged, err := s.State.Range(d.ID).FindDamage(&s.Metas[i], s.damage.report); {
+		switch isDamaged, err := s.State.Range(d.ID).FindDamage(&s.Metas[i]); {
 		case err != nil:
 			return explain(err)
 		case isDamaged && d.Voters() == 1: // nothing could rebuild it

@@ -16,9 +16,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -274,11 +272,6 @@ var ErrDamaged = fmt.Errorf("%w", pebble.ErrCorruption)
 
 func (r *Run) damaged(how string) error {
 	return fmt.Errorf("%w: the file %s %s", ErrDamaged, r.name(), how)
-}
-
-// IsNamedIn reports whether the text of some errors names the run's file, wherever its folder then was.
-func (r *Run) IsNamedIn(text string) bool {
-	return r.InFile() && strings.Contains(text, filepath.Base(r.name()))
 }
 
 // verify checks that data is the run's page of that number.
