@@ -28,8 +28,18 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 
 - [Ranges wait when both survivors lose power during `larch recover`](bug-survivors-lose-power-in-recover.md)
 - [In two more seeds the cluster does not settle](bug-two-seeds-do-not-settle.md)
-- [Later finds, most of them in carts and the Go client](later-finds.md)
 - [In two seeds a replica stayed recovering](bug-two-seeds-stay-recovering.md)
+- [Carts that fall due in a crowd expire late](bug-crowd-of-carts-expires-late.md)
+- [A fast crystal ends a long hold early (open)](bug-fast-oscillator-ends-hold.md)
+- [A commit of all that was reserved succeeds after a commit of part](bug-go-commit-all-confirms-part-sale.md)
+- [An order that the last release's client had released was sold by the new one](bug-go-upgrade-renames-carts.md)
+- [The history is cut under a reader that keeps up (open)](bug-history-gives-way.md)
+- [A killed import cannot finish once its ids may be forgotten (open)](bug-late-import-cannot-finish.md)
+- [A write that waited out the id window can get `TRYAGAIN`](bug-late-tryagain-invites-double.md)
+- [A Redis library resends a plain write whose reply was lost](bug-library-resends-after-lost-reply.md)
+- [Two racing undos report the same keys (open)](bug-racing-undos-report-twice.md)
+- [A restore could have a caller's later command without the earlier (open for `--to`)](bug-restore-cuts-ranges-out-of-order.md)
+- [A pipeline of SETs that its library cannot send in time applies twice](bug-slow-link-resends-sets.md)
 
 ## Not mended, but stated
 
@@ -413,6 +423,8 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 
 ## Mended since d5ea168d
 
+[Later reviews](later-finds.md) found some of these.
+
 - [An import took the rows above a header for titles, and said nothing](bug-import-drops-rows-above-header.md)
 - [An import that began in an outage could never be undone](bug-import-in-outage-cannot-be-undone.md)
 - [An import left a spreadsheet's guard on a code with letters](bug-import-keeps-guard-on-mixed-sku.md)
@@ -437,5 +449,84 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A start deleted an operator's files in the log's folder](bug-start-deletes-files-in-log.md)
 - [A stranded replica kept the only live copy of its merge to itself](bug-stranded-replica-keeps-merge.md)
 - [Two tests failed on starved cores](bug-two-tests-fail-on-starved-cores.md)
-
-The patches named `unlanded-*-fixes` have further fixes, which have yet to be reviewed and to pass CI.
+- [The backup's age was fresh though the data had no backup](bug-backup-age-without-backup.md)
+- [Folders from backups of different times erased the last copies](bug-backups-erase-last-copy.md)
+- [A busy range could not move beside a distant follower](bug-busy-range-never-drains.md)
+- [A Go cart's name showed another store's key](bug-cart-names-leak-foreign-keys.md)
+- [One node's catching up erased the cluster's history](bug-catch-up-erases-history.md)
+- [`larch get` added a newline in a pipe](bug-cli-get-adds-newline.md)
+- [`--json` mangled ids that are not UTF-8](bug-cli-json-mangles-names.md)
+- [`FORCE` was taken for an id](bug-cli-takes-force-for-id.md)
+- [A row that was damaged on a busy leader became everybody's](bug-damaged-leader-row-spreads.md)
+- [A dry run used only part of the import's record](bug-dry-run-ignores-record.md)
+- [An empty folder succeeded a node that had just taken a range's only replica](bug-empty-folder-after-unpublished-move.md)
+- [An ended cart showed a version that was never granted](bug-ended-cart-shows-ungranted-version.md)
+- [`larch recover --excuse` called ranges beyond mending, and then mended them](bug-excuse-says-cannot-be-mended.md)
+- [An expired certificate was reported as a node that does not speak gRPC](bug-expired-certificate-misnamed.md)
+- [Merges failed beside a distant node, and each failure lengthened holds](bug-failed-merges-stop-the-clock.md)
+- [A backup followed on after its storage had gone back in time](bug-follow-outlives-its-base.md)
+- [A following backup stalled beside a frozen node, and lost a cluster that had moved](bug-follow-stalls-on-one-dead-node.md)
+- [A reader of the feed was trimmed while it was catching up](bug-gaining-reader-is-trimmed.md)
+- [A `CommitCart` that found no cart made it unsellable](bug-go-cart-unsellable-after-early-commit.md)
+- [The Go client confirmed what it had not done to a cart without lines](bug-go-cart-without-lines-says-ok.md)
+- [Keys alone could not commit a cart with a product twice](bug-go-commit-by-keys-refuses-repeated-key.md)
+- [A commit by keys sold one unit of five](bug-go-commit-by-keys-sells-one.md)
+- [A `ReleaseCart` that came first barred nothing](bug-go-early-release-cart-bars-nothing.md)
+- [A confirmed cart was released by an earlier call](bug-go-granted-cart-released-behind-caller.md)
+- [A caller's hold was taken for a cart's name](bug-go-hold-with-cart-mark.md)
+- [A lone `StockGetMany` exceeded `WithMaxPending`](bug-go-lone-call-exceeds-max-pending.md)
+- [A hold of over 40 bytes sold twice on a key](bug-go-long-hold-sells-twice.md)
+- [`ReserveCart` outlasted its deadline](bug-go-reserve-cart-outlasts-deadline.md)
+- [A repeat of `ReserveCart` was refused while its cart held the units](bug-go-reserve-cart-repeat-conflicts.md)
+- [`ReserveCart` sold an order twice after `ErrStale`](bug-go-reserve-cart-restamps-stale-repeat.md)
+- [A reserve that was granted got `MISMATCH`](bug-granted-cart-told-mismatch.md)
+- [Two of gRPC's errors were unlike the schema](bug-grpc-errors-unlike-schema.md)
+- [Imports misjudged quotes, headings and typeset apostrophes](bug-import-misjudges-quotes.md)
+- [An interrupted `larch recover` left stock held for good](bug-interrupted-recover-leaves-carts.md)
+- [A write in doubt could end as `ERR`](bug-invalid-ends-call-in-doubt.md)
+- [A late copy of an operator's command undid a later one](bug-late-token-copy-undoes-rotation.md)
+- [A late change of the id window can follow a later one that kept its value](bug-late-window-change-outlives-reset.md)
+- [A log that had lost its oldest segment passed for whole](bug-lost-oldest-segment-unnoticed.md)
+- [A returning node dropped its merged replicas one at a time](bug-merged-ranges-linger.md)
+- [`status` and the console showed ranges that had been merged away](bug-merged-ranges-still-shown.md)
+- [The example mirror died on large plain values](bug-mirror-dies-on-plain-values.md)
+- [With one replica, a moved node stopped its ranges](bug-moved-node-stops-its-ranges.md)
+- [`larch recover --new-cluster` froze the original cluster](bug-new-cluster-freezes-original.md)
+- [A disk without inodes stopped commits and deletes](bug-no-inodes-stop-commits.md)
+- [A node could hold a repeat past the id window without reading it](bug-node-holds-repeat-outside-socket.md)
+- [A folder of format 8 was refused if its node had crashed during `larch recover`](bug-old-folder-in-mid-recover.md)
+- [A copy of format 8 displaced its original, and an original was taken for a copy](bug-old-format-copy-takes-over.md)
+- [An open order forgot its shipment](bug-open-order-forgets-its-shipment.md)
+- [With no fault, or at a planned stop, a library sent an applied pipeline again](bug-pipelines-are-resent.md)
+- [A planned stop beside a split refused commands](bug-planned-stop-beside-split-refuses.md)
+- [Pruning deleted a file of a paused follower](bug-prune-spoils-paused-follower.md)
+- [A reboot made a folder forget that it had lost whole replicas](bug-reboot-forgets-lost-replicas.md)
+- [`larch recover` emptied keys without `--empty-lost-keys`](bug-recover-empties-keys-unasked.md)
+- [`larch recover` gave up a running node within three seconds](bug-recover-gives-up-live-node.md)
+- [At 20,000 ranges, neither `larch recover` nor `larch restore` worked](bug-recover-plan-too-large.md)
+- [A revoked token fell back to the caller's certificate](bug-redis-bad-token-keeps-certificate.md)
+- [A refused commit sold on its repeat](bug-refused-commit-sells-on-repeat.md)
+- [A refused row of a load had the status `APPLIED`](bug-refused-load-row-shows-applied.md)
+- [A refused transfer left a key in a mirror](bug-refused-transfer-leaves-key-in-mirror.md)
+- [Ranges moved onto a node that had been removed](bug-removed-node-takes-only-copies.md)
+- [A rerun under another build missed the import's record](bug-rerun-after-upgrade-undoes-sales.md)
+- [A restore missed what had changed in a range's Meta since the base](bug-restore-forgets-longer-id-window.md)
+- [A restore to a time had a later mistake](bug-restore-to-has-later-writes.md)
+- [A returning node erased the last copy of its ranges](bug-returning-node-erases-last-copy.md)
+- [A node's return stopped a cluster that was serving](bug-returning-node-stops-serving-majority.md)
+- [`roll.sh` probed a node by the name that only ssh knows](bug-roll-fails-with-ssh-name.md)
+- [Sectors doubled until merges were refused](bug-sectors-double-until-merges-stop.md)
+- [`config set` and `status --wait` succeeded before a setting held](bug-setting-returns-before-it-holds.md)
+- [A repeat that outlasted a shortened id window was told to retry](bug-shortened-window-invites-double.md)
+- [A cart's line was taken for a single hold](bug-single-hold-shares-carts-name.md)
+- [The only current node set its data aside](bug-sound-node-sets-itself-aside.md)
+- [Any token saw the keys at which ranges are split](bug-split-keys-leak.md)
+- [Callers without a token could take every place](bug-strangers-use-up-connections.md)
+- [On tight disks, snapshots were outdated as they arrived](bug-tight-disks-repeat-snapshots.md)
+- [Transfers expired with both keys in reach](bug-transfer-expires-with-keys-in-reach.md)
+- [A cart that got `TRYAGAIN` spent its hold](bug-tryagain-cart-spends-hold-name.md)
+- [One bad page on each of two nodes stopped every range](bug-two-bad-pages-stop-cluster.md)
+- [Small unfinished gRPC calls were never closed](bug-unfinished-grpc-calls.md)
+- [A node did not start under a parent that it could not list](bug-unlistable-parent-stops-node.md)
+- [`larch verify` failed on a sound cluster during merges](bug-verify-fails-among-merges.md)
+- [Readers that waited on a quiet feed hung, kept memory, and stretched deadlines](bug-waiting-readers.md)

@@ -1,6 +1,6 @@
-# Open bugs that independent reviews found in d5ea168d
+# Bugs that later reviews found in d5ea168d
 
-Each was repeated on real processes. [A patch](later-finds.patch) keeps their scripts. Only `feed-wait-escapes-prefix` is mended.
+Each was repeated on real processes. [A patch](later-finds.patch) keeps their scripts. [The list of bugs](bugs.md) says what became of them.
 
 ## cut-off-undo-takes-back-twice
 

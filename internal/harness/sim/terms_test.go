@@ -17,7 +17,7 @@ import (
 var talliedKeys = []string{"0/a", "0/m", "0/z"}
 
 // Followers compare every save, while terms change within moments of splits, merges, changes of members, restarts and
-// stalls. The cluster compares each compare with its entries, and at the end each delivery must have counted once.
+// stalls. Followers compare each save with its entries, and at the end each delivery must have counted once.
 func TestSavesAreComparedRightlyAcrossTerms(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
