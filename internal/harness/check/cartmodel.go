@@ -192,7 +192,7 @@ func (c cart) extend(o *cartOp) []cartOutcome {
 }
 
 // sale runs a commit or a part sale. One that is refused because it overtook its reserve stays refused while the cart
-// is open, unless its range was still of format 9, which a history does not show.
+// is open, unless its range was still of format 9. One that found no cart may be forgotten before there is one.
 func (c cart) sale(o *cartOp, run func(cart, *cartOp) []cartOutcome) []cartOutcome {
 	bound := c
 	switch {
@@ -205,7 +205,9 @@ func (c cart) sale(o *cartOp, run func(cart, *cartOp) []cartOutcome) []cartOutco
 		bound.beforeCart.add(o.arguments)
 		return append(bound.answers(command.NoHold), run(c, o)...)
 	case o.Command.Op == command.CartCommit && o.Command.N > c.tried:
-		bound.beforeVersion.add(o.arguments)
+		if bound.beforeVersion.add(o.arguments); o.Format10 {
+			return bound.answers(command.Mismatch)
+		}
 		return append(bound.answers(command.Mismatch), run(c, o)...)
 	}
 	return run(c, o)

@@ -31,6 +31,8 @@ type Op struct {
 	// Pipeline, unless zero, is shared by ops that were sent together. Those on
 	// one key must take effect in the order in which they stand in the history.
 	Pipeline uint64
+	// Format10 says that no range that can have served the attempt was of an earlier format.
+	Format10 bool
 }
 
 // LoadOps records an attempt at a StockLoad as what it promises to be: a stock-take,
