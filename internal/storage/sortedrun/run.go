@@ -267,8 +267,11 @@ func (r *Run) BytesWithin(lower, upper []byte) int64 {
 
 func (r *Run) name() string { return r.folder.path(r.Number) }
 
+// ErrDamaged is corruption that is confined to the file of one run.
+var ErrDamaged = fmt.Errorf("%w", pebble.ErrCorruption)
+
 func (r *Run) damaged(how string) error {
-	return fmt.Errorf("%w: the file %s %s", pebble.ErrCorruption, r.name(), how)
+	return fmt.Errorf("%w: the file %s %s", ErrDamaged, r.name(), how)
 }
 
 // verify checks that data is the run's page of that number.
