@@ -143,12 +143,15 @@ func (s cartState) after(o *Op) (states []any) {
 			if reply != o.Reply && o.answered() {
 				continue
 			}
-			// An early sale stays refused, unless its range was still of format 9, which the record does not show.
+			// An early sale stays refused. One that found no cart may be forgotten before there is one.
 			refusal := "|" + o.summed() + " " + reply + "|"
-			if states = append(states, end); end.cameEarly(o) && !strings.Contains(end.early, refusal) {
+			if end.cameEarly(o) && !strings.Contains(end.early, refusal) {
+				if end.state == "nil" {
+					states = append(states, end)
+				}
 				end.early += refusal
-				states = append(states, end)
 			}
+			states = append(states, end)
 		}
 	}
 	return states
