@@ -336,12 +336,11 @@ func (c *census) nextLineage(drawn keyspace.Lineage) keyspace.Lineage {
 // vouch for longer. Nor has it heard yet from the nodes that joined while it was away, and those may have all the
 // writes.
 //
-// A survivor that has just frozen cannot vouch for longer either. The run that froze it has restarted the other
-// survivors too, and they must have time to come back.
+// Nodes that are not running hear nobody, and so have nothing to add to the run's own watch.
 func (c *census) silenceOf(nodes []keyspace.NodeID) time.Duration {
 	silence := time.Duration(math.MaxInt64)
 	for _, r := range c.reports {
-		if r.Running || r.Frozen() {
+		if r.Running {
 			silence = min(silence, r.SilenceOf(nodes))
 		}
 	}

@@ -111,3 +111,13 @@ func TestNothingIsCalledBeyondMendingWhileExcusesMayHelp(t *testing.T) {
 		t.Errorf("it %s", summarize(p, err))
 	}
 }
+
+// A frozen node of the last release reports no uptime.
+func TestARunsOwnWatchIsEnoughAmongFrozenNodes(t *testing.T) {
+	f := newFleet(1)
+	f.hold(1, describe(2, 1, "", "", 1, 2, 3), 1, 5)
+	f[1].Running, f[1].Freeze.Nonce, f[1].Uptime = false, 1, 0
+	if p, err := f.propose(Options{Silence: time.Minute}); err != nil || p.wait > 0 {
+		t.Errorf("it still waits after an hour's watch (%v)", err)
+	}
+}

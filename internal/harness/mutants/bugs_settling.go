@@ -13,7 +13,8 @@ var _ = register([]bug{
 		{"cluster/directory/incarnations.go", "&& d.cfg.AwaitsAnswerFrom(node)", "&& false"},
 	}},
 	{name: "frozen-node-vouches-at-once", edits: []edit{
-		{"cluster/recovery/proposal.go", "r.Running || r.Frozen()", "r.Running"},
+		{"cluster/recovery/proposal.go", "min(c.silenceOf(p.silent), s.watched)", "c.silenceOf(p.silent)"},
+		{"cluster/recovery/watch.go", "len(s.Unready) == 0", "len(s.Unready) >= 0"},
 	}},
 	{name: "recover-keeps-frozen-range", edits: []edit{
 		{"cluster/recovery/merges.go", "v.desc.IsFrozen() || ", ""},

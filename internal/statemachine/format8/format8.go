@@ -45,7 +45,9 @@ import (
 func Folder(isSplit func(*pb.Entry) bool) datadir.Predecessor {
 	return datadir.Predecessor{
 		Format: 8, IDWindow: IDWindow, ReadMeta: ReadMeta, ReadLogHeader: readLogHeader,
-		Heirs: func(metas []statedb.Meta, logs []*raftlog.Range) (datadir.Heirs, error) { return heirs(metas, logs, isSplit) },
+		Heirs: func(metas []statedb.Meta, logs []*raftlog.Range) (datadir.Heirs, error) {
+			return heirs(metas, logs, isSplit)
+		},
 	}
 }
 
