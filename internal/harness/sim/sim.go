@@ -200,21 +200,15 @@ func (r *run) when(limit time.Duration, ready func() bool, f func()) {
 }
 
 // recover requires that within recoveryLimit every range takes a new write, and every replica applies it.
-// The time for which larch recover says that it must wait for a lent mark to lapse does not count: see package loan.
 func (r *run) recover() {
 	write := r.probe(r.NewClient(), command.Del)
-	trouble := func() error {
+	r.Settle(r.healedAt+recoveryLimit, func() error {
 		r.recoverIfNeeded()
 		if err := r.Lagging(); err != nil {
 			return err
 		}
 		return write()
-	}
-	deadline := r.healedAt + recoveryLimit
-	if !r.Await(100*time.Millisecond, deadline-r.Now(), func() bool { return trouble() == nil }) {
-		ticketWait := max(0, r.TicketWait.Until-max(r.TicketWait.From, r.healedAt))
-		r.Settle(deadline+ticketWait, trouble)
-	}
+	})
 }
 
 // probe returns a function that sends a command to each range which has yet to answer one, and fails until all have.

@@ -52,8 +52,6 @@ type Cluster struct {
 	Tampered bool
 	// HoldUp is for how long each request that a client now sends is held up on its way.
 	HoldUp time.Duration
-	// TicketWait is the latest wait for a lent mark to lapse that larch recover has announced.
-	TicketWait struct{ From, Until time.Duration }
 	// OnRefusal, if set, is the operator who finds that a machine's process has ended because of its build.
 	OnRefusal func(*Machine)
 

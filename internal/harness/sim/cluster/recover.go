@@ -10,7 +10,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
-	"github.com/larchkv/larch/internal/cluster/loan"
 	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/server/core"
 )
@@ -57,24 +56,9 @@ func (c *Cluster) operate(o *Operator, command func(*recovery.Run)) {
 	o.cluster, o.reporters, o.interrupted = c, map[*recovery.Report]*Machine{}, false
 	run := &recovery.Run{
 		Cluster: o, Options: o.Options, Confirm: o.confirm,
-		Say: c.hearRecover,
+		Say: func(text string) { c.Logf("larch recover: %s", text) },
 	}
 	c.Spawn(0).Pool("operator", 1).Submit(sched.Func(func() { command(run) }))
-}
-
-// hearRecover logs what larch recover says, and notes a wait for a lent mark to lapse.
-func (c *Cluster) hearRecover(text string) {
-	c.Logf("larch recover: %s", text)
-	var announced string
-	if _, err := fmt.Sscanf(text, "Waiting %s more, until the mark that", &announced); err != nil {
-		return
-	}
-	wait, err := time.ParseDuration(announced)
-	if err != nil || wait > loan.LapsedAfter {
-		c.Failf("larch recover waits %s for a mark that lapses within %v", announced, loan.LapsedAfter)
-		return
-	}
-	c.TicketWait.From, c.TicketWait.Until = c.Now(), c.Now()+wait
 }
 
 func (o *Operator) confirm(p *recovery.Proposal) bool {
