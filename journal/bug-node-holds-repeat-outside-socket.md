@@ -13,3 +13,6 @@
 **Cost.** Those connections' new writes are refused too. At the default that takes a day of either; with a window of seconds, a long pipeline can meet it. A repeat that is sent late in its window, and held for less than a whole one, still arrives as new.
 
 **Test.** `TestAHostThatWasKeptOutForTheWindowHasWhatItKeptRefused`, `TestABacklogThatOutlastsTheWindowFreezesItsGateThoughItIsRead`.
+
+**A bug of the fix.** An independent review found that a host whose bursts only touched the limit counted as kept out, though it was served throughout. A write on a new connection now ends
+its host's spell. So a library that is kept out while another on its host gets in is not protected.

@@ -29,6 +29,7 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 - [Ranges wait when both survivors lose power during `larch recover`](bug-survivors-lose-power-in-recover.md)
 - [In two more seeds the cluster does not settle](bug-two-seeds-do-not-settle.md)
 - [In two seeds a replica stayed recovering](bug-two-seeds-stay-recovering.md)
+- [With one replica, an old copy that is called moved serves its old counts](bug-old-copy-is-called-moved.md)
 - [Carts that fall due in a crowd expire late](bug-crowd-of-carts-expires-late.md)
 - [A fast crystal ends a long hold early (open)](bug-fast-oscillator-ends-hold.md)
 - [A commit of all that was reserved succeeds after a commit of part](bug-go-commit-all-confirms-part-sale.md)

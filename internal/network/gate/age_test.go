@@ -85,6 +85,14 @@ func TestAHostThatWasKeptOutForTheWindowHasWhatItKeptRefused(t *testing.T) {
 	expect(true, "after the window")
 	p.pass(2 * time.Minute)
 	expect(false, "two minutes later")
+	for range 3 {
+		keepOut(31 * time.Minute)
+		p.tick(0)
+		if p.dial(); !Of(p.accept()).AdmitWrite() {
+			t.Error("a host that gets in now and then may not write")
+		}
+	}
+	expect(false, "after getting in now and then")
 }
 
 func TestABacklogThatOutlastsTheWindowFreezesItsGateThoughItIsRead(t *testing.T) {

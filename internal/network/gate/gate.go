@@ -26,11 +26,12 @@ const (
 
 // Gate is the ticks.Gate of one socket. Any goroutine may use it. A nil Gate stamps nothing and never freezes.
 type Gate struct {
-	from    *Listener
-	host    netip.Addr  // the client's
-	frozen  atomic.Bool // as of the last pulse or Stamp
-	wrote   atomic.Bool // since it froze
-	drained atomic.Bool
+	from        *Listener
+	host        netip.Addr  // the client's
+	frozen      atomic.Bool // as of the last pulse or Stamp
+	wrote       atomic.Bool // since it froze
+	cameInSpell atomic.Bool // its host was being kept out, and it has yet to write
+	drained     atomic.Bool
 
 	mu           sync.Mutex
 	gate         ticks.Gate
@@ -104,7 +105,11 @@ const FrozenReason = "this node left the connection unread for too long, and is 
 // AdmitWrite reports whether a write that has been read may be submitted. Its stamp alone would keep it from applying
 // twice. But if a connection that is about to be closed applies nothing, its library can safely send everything again.
 func (g *Gate) AdmitWrite() bool {
-	if g == nil || !g.frozen.Load() {
+	if g == nil {
+		return true
+	}
+	if !g.frozen.Load() {
+		g.noteLetIn()
 		return true
 	}
 	g.wrote.Store(true)

@@ -58,3 +58,14 @@ func (g *Gate) NoteKeptOut() {
 	defer l.mu.Unlock()
 	l.keptOut.note(g.host, l.now())
 }
+
+// noteLetIn ends the spell of a host that has got a new connection in, and has written on it.
+func (g *Gate) noteLetIn() {
+	if !g.cameInSpell.Load() {
+		return
+	}
+	g.cameInSpell.Store(false)
+	g.from.mu.Lock()
+	defer g.from.mu.Unlock()
+	delete(g.from.keptOut.spells, g.host)
+}

@@ -125,8 +125,10 @@ func (l *Listener) adopt(socket *net.TCPConn, gate ticks.Gate) *conn {
 	if l.keptOut.outlastedWindow(host, l.reading()) {
 		gate.Freeze()
 	}
+	_, inSpell := l.keptOut.spells[host]
 	l.mu.Unlock()
 	c := &conn{Conn: rawconn.Wrap(socket), socket: socket, gate: &Gate{from: l, host: host, gate: gate}}
+	c.gate.cameInSpell.Store(inSpell)
 	if raw, err := socket.SyscallConn(); err == nil {
 		c.gate.Watch(raw)
 	}

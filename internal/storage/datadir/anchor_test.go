@@ -163,7 +163,7 @@ func TestAMoveCoversNoLossButTheCopying(t *testing.T) {
 		}
 		m.stop()
 		m.copyFiles()
-		for _, m.moved = range []bool{false, true} {
+		for _, m.moved = range []bool{false, true, false} {
 			m.expect(Copied, raftlog.Amnesiac)
 			if got := m.MovedWhole(); got != (m.moved && !hadLost) {
 				t.Errorf("said to have moved: %v, with an earlier loss: %v, MovedWhole is %v", m.moved, hadLost, got)

@@ -13,13 +13,11 @@ const (
 	doubtfulCopying copying = iota
 	// wholeCopying means that the folder shows no sign of a loss.
 	wholeCopying
-	// movedCopying means that an operator has also said that the node has moved to this folder.
-	movedCopying
 )
 
 // MovedWhole reports whether the folder is amnesiac only because an operator has moved the node by copying its files.
-// It does not block.
-func (s *Store) MovedWhole() bool { return s.currentLabel().Copying == movedCopying }
+// That word counts only for the process that it was given to, since a seed's objection lasts no longer. It does not block.
+func (s *Store) MovedWhole() bool { return s.cfg.Moved && s.currentLabel().Copying == wholeCopying }
 
 // judgeCopying is for a folder that is about to begin an incarnation. lost says that it has a note of a loss, or no log.
 func (s *Store) judgeCopying(lost bool) copying {
