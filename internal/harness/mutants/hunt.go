@@ -119,30 +119,31 @@ func (h hunt) searchSeeds() (catcher, error) {
 	return h.failingSeed(1, *seeds)
 }
 
-// failingSeed returns the lowest seed, from first to last, that fails with the bug and passes without it.
+// failingSeed returns the lowest seed, from first to last, that fails with the bug.
 func (h hunt) failingSeed(first, last int) (catcher, error) {
 	mutant := filepath.Join(h.dir, "sim")
 	if out, err := h.cache.command("go", "build", "-o", mutant, h.overlay, simulator); err != nil {
 		return "", fmt.Errorf("%w\n%s", err, out)
 	}
-	for first <= last {
-		from, count := fmt.Sprint("--from=", first), fmt.Sprint("--count=", last-first+1)
-		out, err := h.cache.command(mutant, "span", from, count, "--max-failures=1")
-		failed := failedSeeds(out)
-		if len(failed) == 0 {
-			if onlyLacksRareEvent := bytes.Contains(out, []byte("no seed reached")); err != nil && !onlyLacksRareEvent {
-				return "", fmt.Errorf("%w\n%s", err, out)
-			}
-			break
+	return lowestFailingSeed(h.cache.command, mutant, first, last)
+}
+
+// lowestFailingSeed runs the seeds on a simulator that has a bug. A seed that fails without the bug too is an error:
+// it has found one in the real code.
+func lowestFailingSeed(run func(string, ...string) ([]byte, error), mutant string, first, last int) (catcher, error) {
+	out, err := run(mutant, "span", fmt.Sprint("--from=", first), fmt.Sprint("--count=", last-first+1), "--max-failures=1")
+	failed := failedSeeds(out)
+	if len(failed) == 0 {
+		if onlyLacksRareEvent := bytes.Contains(out, []byte("no seed reached")); err != nil && !onlyLacksRareEvent {
+			return "", fmt.Errorf("%w\n%s", err, out)
 		}
-		seed := slices.Min(failed) // every seed before it has run, but timing decides which of the later ones have
-		if _, err := h.cache.command("go", "run", simulator, "seed", fmt.Sprint(seed)); err == nil {
-			return catcher(fmt.Sprint("seed ", seed)), nil
-		}
-		fmt.Fprintf(os.Stderr, "mutants: seed %d fails without any mutant, and is passed over\n", seed)
-		first = seed + 1
+		return "", nil
 	}
-	return "", nil
+	seed := slices.Min(failed) // every seed before it has run, but timing decides which of the later ones have
+	if out, err := run("go", "run", simulator, "seed", fmt.Sprint(seed)); err != nil {
+		return "", fmt.Errorf("seed %d fails without it too: %w\n%s", seed, err, out)
+	}
+	return catcher(fmt.Sprint("seed ", seed)), nil
 }
 
 func failedSeeds(spanOutput []byte) (failed []int) {
