@@ -8,6 +8,6 @@
 
 **Fix.** No connection is told to go away for being idle. One that makes no first call is closed after 30 s of the node's own looks, which a pause does not count.
 
-**Test.** `TestOnlyAConnectionThatNeverCallsIsEndedForBeingIdle`, which failed before.
+**Test.** `TestOnlyAConnectionThatNeverCallsIsEndedForBeingIdle`, which failed before, and `TestAConnectionThatHasCalledOutlastsTwentyIdleMinutes`, on a false clock.
 
 **Cost.** An idle client that has made a call keeps its place, as on the Redis port. **Tried and failed.** Nothing.

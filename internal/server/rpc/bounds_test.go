@@ -137,7 +137,7 @@ func TestAFloodOfResetCallsEndsWhenItsSenderHasGone(t *testing.T) {
 		}
 		return s.Connections() == 0
 	})
-	if n := read.Load(); n == 0 || n > 2*turnFrames {
+	if n := read.Load(); n == 0 || n > 256 {
 		t.Errorf("%d calls were read after the client had gone", n)
 	}
 }

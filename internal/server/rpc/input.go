@@ -40,6 +40,8 @@ type input struct {
 	headers  headerReader
 	// windowUsed counts the bytes of data for which the connection's window has not been opened again.
 	windowUsed uint32
+	// probing says that the last turn made the first of two pings, which show whether the client has gone.
+	probing bool
 
 	unpaidFrames int       // that the connection has sent as a stranger, and has not waited for
 	pausedUntil  time.Time // zero unless it is waiting
@@ -56,12 +58,18 @@ func (c *conn) readFrames() error {
 		return nil
 	}
 	c.in.pausedUntil = time.Time{}
+	if c.in.probing { // the first write only draws the reset, and it is the second that fails
+		c.in.probing = false
+		c.framer.WritePing(false, [8]byte{})
+		return poller.ErrTurnOver
+	}
 	buffer := readBuffers.Get().(*readBuffer)
 	defer readBuffers.Put(buffer)
 	rest, err := c.takeFrames(buffer[:], buffer[:copy(buffer[:], c.in.unparsed)])
 	c.in.unparsed = append([]byte(nil), rest...)
 	if err == poller.ErrTurnOver && len(c.out.frames) == 0 && !c.out.wrote {
 		// Only a write shows that a client has gone while there is input left, and that may ask for no answer.
+		c.in.probing = true
 		c.framer.WritePing(false, [8]byte{})
 	}
 	return err
