@@ -10,4 +10,4 @@
 
 **Test.** `TestANodeServesAndEndsThoughItsLogIsClosedOrBlocked`, `TestANodeSaysThatItIgnoresSIGHUPAndAnUnknownSetting`.
 
-**Not covered.** The runtime writes a panic straight to standard error, so a node that panics while that is blocked stands still, and does not end.
+**Not covered.** The runtime writes a panic straight to standard error, which is [another bug](bug-panic-with-blocked-log-hangs.md).

@@ -6,7 +6,6 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,6 +16,7 @@ import (
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/server/node"
+	"github.com/larchkv/larch/internal/sys/stderr"
 )
 
 func init() { register(running, "start", "Run one node.", &startCmd{}) }
@@ -104,7 +104,7 @@ func (c *startCmd) Run(ctx context.Context) error {
 	} else if memory < node.MinMemoryBytes {
 		return fmt.Errorf("--memory %v is too little: give at least %v", c.Memory, byteSize(node.MinMemoryBytes))
 	}
-	logger, flushLog := c.logger(os.Stderr)
+	logger, flushLog := c.logger(stderr.Unblock())
 	defer flushLog()
 	slog.SetDefault(logger) // or a library's line would go straight to standard error, and could wait there
 	grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(logger.Handler(), slog.LevelError).Writer()))
@@ -130,13 +130,13 @@ func (c *startCmd) Run(ctx context.Context) error {
 	return node.Run(ctx, cfg)
 }
 
-func (c *startCmd) logger(stderr io.Writer) (_ *slog.Logger, flush func()) {
+func (c *startCmd) logger(out io.Writer) (_ *slog.Logger, flush func()) {
 	options, queue := &slog.HandlerOptions{Level: c.LogLevel}, newLogQueue()
 	logger := slog.New(slog.NewTextHandler(queue, options))
 	if c.LogJSON {
 		logger = slog.New(slog.NewJSONHandler(queue, options))
 	}
-	go queue.copyTo(stderr, func(lines int64) {
+	go queue.copyTo(out, func(lines int64) {
 		logger.Error("standard error was blocked, and some of this log was dropped", "lines", lines)
 	})
 	return logger, queue.flush

@@ -8,5 +8,6 @@
 //   - bell wakes a goroutine with fewer cache misses than a channel does.
 //   - cpuload says how short the process is of processor time, and resident how much memory it takes.
 //   - gcpace makes garbage collections as rare as the memory budget allows.
+//   - stderr keeps the report of a crash from waiting for a reader.
 //   - malloc keeps the C library within that budget, in a build with cgo.
 package sys

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strings"
@@ -62,4 +63,50 @@ func TestANodeSaysThatItIgnoresSIGHUPAndAnUnknownSetting(t *testing.T) {
 		return nil
 	})
 	c.script("INCR n -> 1")
+}
+
+// The runtime reports SIGABRT as it does a panic: with every goroutine stopped, and straight to standard error.
+func TestANodeThatCrashesEndsThoughItsLogIsBlocked(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{Nodes: 1})
+	c.Node(0).Stop()
+	for kind, open := range map[string]func() (*os.File, *os.File, error){"pipe": os.Pipe, "socket": socketPair} {
+		for _, blocked := range []bool{true, false} {
+			reader, log, err := open()
+			must(t, err)
+			defer reader.Close()
+			fd, report := int(log.Fd()), make(chan []byte, 1)
+			if blocked {
+				for err = syscall.SetNonblock(fd, true); err == nil; {
+					_, err = syscall.Write(fd, make([]byte, 4096))
+				}
+			} else {
+				go func() { all, _ := io.ReadAll(reader); report <- all }()
+			}
+			must(t, syscall.SetNonblock(fd, false))
+			node := startWithLog(t, c.Node(0), log)
+			log.Close()
+			eventually(t, func() error { return c.ports[0].Do(t.Context(), "STOCK.ADD", kind, 1, "id").Err() })
+			must(t, node.Process.Signal(syscall.SIGABRT))
+			if err := node.Wait(); node.ProcessState.ExitCode() != 2 {
+				t.Fatalf("its log is a %s, and blocked: %v; the node ended with %v", kind, blocked, err)
+			}
+			if !blocked && !strings.Contains(string(<-report), "SIGABRT") {
+				t.Errorf("a %s that was read got no report", kind)
+			}
+		}
+	}
+}
+
+// socketPair is os.Pipe for the kind of log that journald gives a service.
+func socketPair() (reader, writer *os.File, _ error) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	fds, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	syscall.CloseOnExec(fds[0])
+	syscall.CloseOnExec(fds[1])
+	return os.NewFile(uintptr(fds[0]), "reader"), os.NewFile(uintptr(fds[1]), "writer"), nil
 }
