@@ -14,6 +14,6 @@ The copy of a replica that had diverged asked for no room at all.
 
 **Cost.** On a disk that is over about two fifths full, some replicas get no copy, and the log names them. Copy such a folder elsewhere before its node starts, if you want to study it.
 
-**Not covered.** A corrupt store is moved to `aside/` whole, and never deleted. On a disk that was over half full, its node is rebuilt only in part until an operator has emptied that.
+**Not covered.** A corrupt store that is moved to `aside/` whole, which is [another bug](bug-aside-blocks-rebuild.md).
 
 **Tried and failed.** Nothing.

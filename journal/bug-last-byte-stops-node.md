@@ -9,7 +9,7 @@ No sync of a file that is in use is ever tried twice.
 
 **Test.** `TestANodeWaitsToStartOnAFullDisk` and `TestTheManifestWaitsForRoom`.
 
-**Cost.** None. A node that waits to start serves nothing. On a file system that reports a want of space only at a sync, a node still exits, and then waits at its next start.
+**Cost.** None. A node that waits to start serves nothing. On a file system that reports a want of space only at a sync, a node [starts itself again](bug-no-space-at-sync-exits.md).
 
 **Tried and failed.** Nothing.
 

@@ -6,9 +6,11 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc/grpclog"
@@ -127,7 +129,22 @@ func (c *startCmd) Run(ctx context.Context) error {
 		return err
 	}
 	ctx, cfg.LendMark = c.watchForReboot(ctx)
+	cfg.Restart = func() {
+		if ctx.Err() == nil { // or it has been told to stop
+			logger.Error("stopping, since the node cannot start itself again", "error", execSelf())
+			flushLog()
+		}
+	}
 	return node.Run(ctx, cfg)
+}
+
+// execSelf runs this command again in place of the process, which keeps its id. It returns only if it fails.
+func execSelf() error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(program, os.Args, os.Environ())
 }
 
 func (c *startCmd) logger(out io.Writer) (_ *slog.Logger, flush func()) {

@@ -9,6 +9,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/multiraft/admission"
 	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
 // Status describes a replica and its state.
@@ -79,6 +80,8 @@ type Stats struct {
 	CompactionBehind       bool // the store is behind with compacting
 	// Overdue is Stalled, and also holds while a sync takes as long on a disk that is no slower than the neighbours'.
 	Overdue bool
+	// DiskShort says that the disk has no room for what is only good to have.
+	DiskShort bool
 
 	// Calls are under way. New ones are refused if too many are while tasks wait for longer than they should.
 	Calls      int64
@@ -112,7 +115,7 @@ func (h *Host) Stats() Stats {
 		Calls:            h.underWay(), QueueDelay: h.admission.Delay(), Shedding: h.admission.Shedding(),
 		Replicas: h.ranges.size(), Leaders: int(h.counts.leaders.Load()),
 		LogBytes: h.cfg.Store.Log.Bytes(), StateBytes: h.cfg.Store.State.Bytes(),
-		DiskFreeBytes: disk.Free, DiskBytes: disk.Total,
+		DiskFreeBytes: disk.Free, DiskBytes: disk.Total, DiskShort: disk.RoomFor(datadir.Keeping) < 0,
 		ApplyBacklogBytes: h.memory.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
 		Reads: h.counts.reads.Load(), Writes: h.counts.writes.Load(),
 		Applied: h.env.Requests.Load(), Lookups: h.cfg.Store.State.PageReads(), DiskReads: diskReads,

@@ -40,6 +40,7 @@ type Config struct {
 	Version  string
 	Logger   *slog.Logger
 	FlushLog func() // if set, it is called before a failure of the store ends the process
+	Restart  func() // if set, it replaces the process with a new run of the node, and returns only if it does not
 }
 
 // A listenAddr is one of the node's addresses, and the flag that sets it.

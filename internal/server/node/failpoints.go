@@ -6,8 +6,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -82,8 +85,22 @@ func (f *failpoints) disk(fs vfs.FS) vfs.FS {
 		case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpCreate, errorfs.OpLink, errorfs.OpRename, errorfs.OpRemove:
 			f.reach("disk", 0)
 		}
+		if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && isFullAtSync(op.Path) {
+			return syscall.ENOSPC
+		}
 		return nil
 	}))
+}
+
+// isFullAtSync reports whether the file that $FAILPOINT_FULL_AT_SYNC names exists, and holds a part of path.
+// Unlike the other points, this one outlasts a restart.
+func isFullAtSync(path string) bool {
+	file := os.Getenv("FAILPOINT_FULL_AT_SYNC")
+	if file == "" {
+		return false
+	}
+	part, err := os.ReadFile(file)
+	return err == nil && strings.Contains(path, string(part))
 }
 
 func (f *failpoints) serve(mux *http.ServeMux) {

@@ -37,6 +37,7 @@ import (
 	"github.com/larchkv/larch/internal/server/rpc"
 	"github.com/larchkv/larch/internal/server/slowclient"
 	"github.com/larchkv/larch/internal/storage/datadir"
+	"github.com/larchkv/larch/internal/storage/room"
 	"github.com/larchkv/larch/internal/sys/cpuload"
 )
 
@@ -131,6 +132,7 @@ func run(parent context.Context, cfg Config, tenure *tenure, startAnew bool) err
 	var searching sync.WaitGroup
 	searching.Go(func() { n.search(ctx) })
 	searching.Go(func() { n.giveWay(ctx, end) })
+	searching.Go(func() { n.reclaimAside(ctx) })
 	err = n.join(ctx)
 	if err != nil {
 		end(err)
@@ -202,10 +204,21 @@ func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 }
 
 // fatal ends the process at once: after a failed sync, nothing more may be acknowledged.
+//
+// Some file systems report a want of space only at a sync. That cannot be tried again either, so the process gives way
+// to a new one, which recovers as from a crash, and waits for room.
 func (n *node) fatal(err error) {
-	n.cfg.Logger.Error("stopping, since the store cannot go on; mend the cause, then start the node again", "dir", n.cfg.Dir, "error", err)
+	restarts := room.Lacking(err) && n.cfg.Restart != nil
+	news := "stopping, since the store cannot go on; mend the cause, then start the node again"
+	if restarts {
+		news = "starting again, since the disk had no room for what was written"
+	}
+	n.cfg.Logger.Error(news, "dir", n.cfg.Dir, "error", err)
 	if n.cfg.FlushLog != nil {
 		n.cfg.FlushLog()
+	}
+	if restarts {
+		n.cfg.Restart()
 	}
 	os.Exit(1)
 }

@@ -74,36 +74,6 @@ func (d Folder) create(path string, fill func(io.Writer) error) error {
 	return errors.Join(fill(f), f.Sync(), f.Close())
 }
 
-// KeepAside writes a file for people to study, and returns its path. It leaves no part of one.
-func (d Folder) KeepAside(name string, fill func(io.Writer) error) (string, error) {
-	path := d.path(asideDir, name)
-	if err := d.FS.MkdirAll(d.path(asideDir), 0o750); err != nil {
-		return "", err
-	}
-	if err := d.create(path, fill); err != nil {
-		_ = d.FS.Remove(path) // it may never have been made
-		return "", err
-	}
-	return path, nil
-}
-
-// setAside moves those of the named folders that exist to where people can study them.
-func (d Folder) setAside(random uint64, names ...string) error {
-	suffix := fmt.Sprintf("-%08x", uint32(random))
-	for _, name := range names {
-		if !d.mayExist(name) {
-			continue
-		}
-		if err := d.FS.MkdirAll(d.path(asideDir), 0o750); err != nil {
-			return err
-		}
-		if err := d.FS.Rename(d.path(name), d.path(asideDir, name+suffix)); err != nil {
-			return err
-		}
-	}
-	return d.syncDir(d.Dir)
-}
-
 func (d Folder) path(names ...string) string {
 	return d.FS.PathJoin(append([]string{d.Dir}, names...)...)
 }

@@ -300,6 +300,11 @@ func (l logger) Errorf(format string, args ...any) {
 
 func (l logger) Fatalf(format string, args ...any) {
 	err := fmt.Errorf("state store: "+format, args...)
+	for _, arg := range args {
+		if cause, _ := arg.(error); room.Lacking(cause) { // which a node outlives, so it must be able to tell
+			err = fmt.Errorf("state store: %w", cause)
+		}
+	}
 	l.Fatal(err)
 	panic(err) // Pebble must not go on
 }

@@ -1,0 +1,15 @@
+# A corrupt store in `aside/` kept its node from being rebuilt
+
+**How it showed.** On a disk that was over half full, the node took back only some of its replicas, until an operator emptied `aside/`.
+
+**Found by.** Reading, during [an earlier fix](bug-aside-fills-disk.md).
+
+**Cause.** The store was kept for good, whatever else needed the room.
+
+**Fix.** Its parts get names that end in `-corrupt`. Once the disk has no room for what is only good to have, the node asks the cluster again, and deletes them if every range is served. Otherwise they stay, and the log says why.
+
+**Test.** `TestACorruptStoreGivesUpItsRoomOnlyWhileEveryRangeIsServed`.
+
+**Cost.** On such a disk there is no store left to study. A range that `larch recover` has founded anew counts as served, so copy the store elsewhere before that command.
+
+**Not covered.** A folder of another history may have writes that its cluster never had, so it stays until an operator moves it. So does a store that an earlier release set aside, whose name does not say which kind it is.
