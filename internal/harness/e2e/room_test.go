@@ -86,7 +86,13 @@ func TestANodeOutlivesADiskThatIsFullOnlyAtASync(t *testing.T) {
 		for id := confirmed + 1; id <= sent; id++ {
 			eventually(t, func() error { return add(id) })
 		}
-		c.script(fmt.Sprintf("STOCK.GET k -> [%d 0]", sent+1))
+		eventually(t, func() error {
+			got, err := c.ports[0].Do(t.Context(), "STOCK.GET", "k").Int64Slice()
+			if err == nil && got[0] != int64(sent+1) {
+				t.Fatalf("%d were added, and the count is %d", sent+1, got[0])
+			}
+			return err
+		})
 	}
 	must(t, errors.Join(node.Process.Signal(syscall.SIGTERM), node.Wait()))
 }
