@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc/grpclog"
@@ -17,6 +18,7 @@ import (
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/server/node"
+	"github.com/larchkv/larch/internal/sys/stderr"
 )
 
 func init() { register(running, "start", "Run one node.", &startCmd{}) }
@@ -104,7 +106,7 @@ func (c *startCmd) Run(ctx context.Context) error {
 	} else if memory < node.MinMemoryBytes {
 		return fmt.Errorf("--memory %v is too little: give at least %v", c.Memory, byteSize(node.MinMemoryBytes))
 	}
-	logger, flushLog := c.logger(os.Stderr)
+	logger, flushLog := c.logger(stderr.Unblock())
 	defer flushLog()
 	slog.SetDefault(logger) // or a library's line would go straight to standard error, and could wait there
 	grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(logger.Handler(), slog.LevelError).Writer()))
@@ -127,16 +129,31 @@ func (c *startCmd) Run(ctx context.Context) error {
 		return err
 	}
 	ctx, cfg.LendMark = c.watchForReboot(ctx)
+	cfg.Restart = func() {
+		if ctx.Err() == nil { // or it has been told to stop
+			logger.Error("stopping, since the node cannot start itself again", "error", execSelf())
+			flushLog()
+		}
+	}
 	return node.Run(ctx, cfg)
 }
 
-func (c *startCmd) logger(stderr io.Writer) (_ *slog.Logger, flush func()) {
+// execSelf runs this command again in place of the process, which keeps its id. It returns only if it fails.
+func execSelf() error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(program, os.Args, os.Environ())
+}
+
+func (c *startCmd) logger(out io.Writer) (_ *slog.Logger, flush func()) {
 	options, queue := &slog.HandlerOptions{Level: c.LogLevel}, newLogQueue()
 	logger := slog.New(slog.NewTextHandler(queue, options))
 	if c.LogJSON {
 		logger = slog.New(slog.NewJSONHandler(queue, options))
 	}
-	go queue.copyTo(stderr, func(lines int64) {
+	go queue.copyTo(out, func(lines int64) {
 		logger.Error("standard error was blocked, and some of this log was dropped", "lines", lines)
 	})
 	return logger, queue.flush
