@@ -13,3 +13,5 @@
 **Cost.** On such a disk there is no store left to study. A range that `larch recover` has founded anew counts as served, so copy the store elsewhere before that command.
 
 **Not covered.** A folder of another history may have writes that its cluster never had, so it stays until an operator moves it. So does a store that an earlier release set aside, whose name does not say which kind it is.
+
+**Narrowed in review.** A range that was founded anew is served, though the store aside may be the last copy of its keys. So nothing is deleted in a cluster that has had a recovery or a restore. That guard has no test.

@@ -285,6 +285,7 @@ Of the changes before the release, the simulator's looser watchdog and operator 
 | Scenarios `recover-meets-members-after-*` | They run 30 s longer before the freeze, since `recover` now watches for that long. |
 | Scenario `clones-come-home` | A clone that cannot be told from a last witness must keep its data and serve nothing. It was required to set itself aside. |
 | `TestProposals`, and two tests of `recover` on real processes | They required keys to be emptied beside an empty folder. They require a refusal, and then give the flag. |
+| `TestOnlyAFolderThatIsOutnumbered…`, and three more stories of `clones-come-home` | They required a folder to yield to bystanders, which lost writes. |
 | Three tests of a restore's time | They assert which changes are kept, since there is no single logical cut. |
 | Tests that awaited `save-installed`, and two mutants | They went with the installing of saves, as did the story that expected a damaged leader to be believed. |
 | `TestMovingSalesLeaveNoRangesBehind` | It takes its two counts at one moment. |
@@ -295,5 +296,6 @@ Of the changes before the release, the simulator's looser watchdog and operator 
 
 Independent reviews read most of these, and found them as strict but for the following.
 
-- The two checkers of carts accept a refused early sale both when it stays refused and when it does not, since a record does not show the format.
+- The two checkers of carts accept a sale that found no cart both when it stays refused and when it does not. The audit excuses a cart that "may stay held", which more calls now say.
 - `FuzzExportedKey` excuses any space at a key's end. `TestWaitingCommandsKeepNoMoreThanTheyHaveClaimed` has a wait without a limit of its own.
+- A slow pipeline of `SET`s is no longer required to be served whole. No scenario now has a wrong row on which three replicas agree.

@@ -19,6 +19,9 @@ func (n *node) reclaimAside(ctx context.Context) {
 		if m == nil || !m.Host.Stats().DiskShort {
 			continue
 		}
+		if m.Lineage != 0 {
+			return // larch recover may have begun their keys again, empty or from an older log
+		}
 		client.Pin(m.Cluster)
 		attempt, cancel := context.WithTimeout(ctx, complaintPeriod)
 		err := client.AwaitAvailable(attempt, 1)
