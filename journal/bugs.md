@@ -41,6 +41,7 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 - [Two racing undos report the same keys (open)](bug-racing-undos-report-twice.md)
 - [A restore could have a caller's later command without the earlier (open for `--to`)](bug-restore-cuts-ranges-out-of-order.md)
 - [A pipeline of SETs that its library cannot send in time applies twice](bug-slow-link-resends-sets.md)
+- [A late change of the id window can follow a later one that kept its value](bug-late-window-change-outlives-reset.md)
 
 ## Not mended, but stated
 
@@ -486,7 +487,6 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [An interrupted `larch recover` left stock held for good](bug-interrupted-recover-leaves-carts.md)
 - [A write in doubt could end as `ERR`](bug-invalid-ends-call-in-doubt.md)
 - [A late copy of an operator's command undid a later one](bug-late-token-copy-undoes-rotation.md)
-- [A late change of the id window can follow a later one that kept its value](bug-late-window-change-outlives-reset.md)
 - [A log that had lost its oldest segment passed for whole](bug-lost-oldest-segment-unnoticed.md)
 - [A returning node dropped its merged replicas one at a time](bug-merged-ranges-linger.md)
 - [`status` and the console showed ranges that had been merged away](bug-merged-ranges-still-shown.md)
@@ -531,3 +531,8 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A node did not start under a parent that it could not list](bug-unlistable-parent-stops-node.md)
 - [`larch verify` failed on a sound cluster during merges](bug-verify-fails-among-merges.md)
 - [Readers that waited on a quiet feed hung, kept memory, and stretched deadlines](bug-waiting-readers.md)
+- [A corrupt store in `aside/` kept its node from being rebuilt](bug-aside-blocks-rebuild.md)
+- [The mutants' runner passed over a seed that failed on the real code](bug-mutants-hide-failing-seed.md)
+- [A disk that was full only at a sync ended the node](bug-no-space-at-sync-exits.md)
+- [A node that panicked while its standard error was blocked never ended](bug-panic-with-blocked-log-hangs.md)
+- [A repeated `larch recover` waited for ever on nodes of the last release](bug-recover-waits-for-ever-on-released-nodes.md)
