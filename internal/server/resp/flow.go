@@ -9,6 +9,9 @@ const (
 	slowByteTime = 500 * time.Nanosecond
 	// wholePiecesInARow are too many to have ended between two commands by chance.
 	wholePiecesInARow = 3
+	// awaitedCommands are few enough that a pipeline's pieces seldom end between commands both before and after them.
+	// By chance, that happens after one command in a thousand or more.
+	awaitedCommands = 64
 )
 
 // flow is the input that a client is sending in one go, such as a library's pipeline.
@@ -24,7 +27,11 @@ type flow struct {
 	// awaited is for how long in all the node has waited for the rest of a command. A library's timeout may have been
 	// running meanwhile, since its write ends once its own machine, or a proxy, has taken the pipeline.
 	awaited time.Duration
-	givenUp bool // a write has been refused for want of the flow's end, and so are all later ones like it
+	// These are commands and awaited as of resumedAt.
+	commandsBefore int
+	awaitedBefore  time.Duration
+
+	refusals refusals
 
 	pieceBytes  int  // that have come since the socket last ran dry
 	wholePieces int  // how many of the latest pieces have ended between two commands
@@ -58,7 +65,7 @@ func (d *deadlines) flowEndsAt() time.Time {
 
 // followFlow takes bytes that reached this machine no earlier than arrived, and reports whether they begin a flow.
 // It precedes the interruption of the silence.
-func (d *deadlines) followFlow(bytes int, arrived time.Time) (begins bool) {
+func (d *deadlines) followFlow(bytes int, arrived time.Time, allAnswered bool) (begins bool) {
 	f := &d.flow
 	begins = f.bytes == 0 || f.ended || f.stoppedBetweenCommands() && !arrived.Before(d.flowEndsAt())
 	if begins {
@@ -66,6 +73,10 @@ func (d *deadlines) followFlow(bytes int, arrived time.Time) (begins bool) {
 	}
 	if f.stoppedBetweenCommands() {
 		f.resumedAt = d.now // the client may have been awaiting its replies, which says nothing of its link
+		if allAnswered && f.commands-f.commandsBefore <= awaitedCommands {
+			f.awaited = f.awaitedBefore // those were a request of their own, whose timeout is over
+		}
+		f.commandsBefore, f.awaitedBefore = f.commands, f.awaited
 	} else if !begins && d.backlog.isDry() {
 		f.awaited += max(arrived.Sub(d.backlog.dryAt), 0)
 	}

@@ -89,7 +89,7 @@ func (c *conn) receive(into *parser) ([]byte, error) {
 		return nil, err
 	}
 	arrived, allAnswered := c.Socket.Arrived(), p.idle() && c.next == nil
-	if p.followFlow(n, arrived) {
+	if p.followFlow(n, arrived, allAnswered) {
 		p.overwrites.endFlow(allAnswered)
 	}
 	if p.owed.any() {

@@ -23,8 +23,6 @@ const (
 	maxLookaheadCommands = 400_000
 	// earlyInputBytes is what an earlyInput costs in memory besides its text.
 	earlyInputBytes = 128
-
-	unfinishedPipeline = tryAgain + "a resend would apply this twice, and its pipeline is too long or too slow; send it in a shorter one"
 )
 
 // lookahead is the input that has been read from the socket and not yet given to the parser.
@@ -60,11 +58,12 @@ func (c *conn) awaitRestOfPipeline() (mayEnter bool, err error) {
 	p, l := &c.pipeline, &c.lookahead
 	alone := p.flow.commands == 1 && !c.parser.midCommand() && len(l.early) == 0
 	switch {
+	case p.flow.refusals.slowed && c.next.overwritesIfResent():
+		return c.refuseUnfinished(), nil
 	case !c.next.doublesIfResent(), alone, !p.flow.long:
 		return true, nil
-	case p.flow.givenUp, p.flow.awaited >= p.timeout.whole():
-		c.next.refuse(unfinishedPipeline)
-		return true, nil
+	case p.flow.refusals.count > 0, p.flow.awaited >= p.timeout.whole():
+		return c.refuseUnfinished(), nil
 	case !c.stillSending():
 		return true, nil
 	}
@@ -79,8 +78,7 @@ func (c *conn) awaitRestOfPipeline() (mayEnter bool, err error) {
 	case !c.stillSending():
 		c.next.arrived = later(c.next.arrived, p.backlog.since) // a library's wait for replies begins when it has sent all
 	case err == nil || err == io.EOF:
-		p.flow.givenUp = true
-		c.next.refuse(unfinishedPipeline)
+		return c.refuseUnfinished(), nil
 	default:
 		p.wakeBy(giveUpAt)
 		return false, err
