@@ -536,3 +536,5 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A disk that was full only at a sync ended the node](bug-no-space-at-sync-exits.md)
 - [A node that panicked while its standard error was blocked never ended](bug-panic-with-blocked-log-hangs.md)
 - [A repeated `larch recover` waited for ever on nodes of the last release](bug-recover-waits-for-ever-on-released-nodes.md)
+- [A lone `INCR` was refused after large values](bug-lone-incr-refused-after-large-values.md)
+- [`redis-cli --pipe` with a million `INCRBY`s did not end](bug-refusals-flood-a-piped-load.md)
