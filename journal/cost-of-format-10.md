@@ -9,10 +9,10 @@ larch bench --local --profile larchmont --keys 10000000 --fill none --id-window 
 | | CPU µs a command | p99 of reads, ms | p99 of writes, ms | Look-ups that missed the buffer pool |
 |---|---|---|---|---|
 | `d5ea168d` | 15.9, 14.9, 15.2 | 8.8, 7.4, 6.6 | 12.2, 9.4, 12.0 | 4 to 5% |
-| `c3aa54ae` | 16.7, 17.4, 15.5 | 7.7, 7.3, 7.6 | 8.5, 11.1, 10.8 | 18% |
+| `620ed7ab` | 16.7, 17.4, 15.5 | 7.7, 7.3, 7.6 | 8.5, 11.1, 10.8 | 18% |
 
 Both held the rate in every run, and none of six million answers a run was wrong. By the medians the fixes cost 10% of a node's CPU, though the runs overlap.
 The likely cause is that followers execute every entry again, and so look up its rows. That should cost more where the rows do not fit in memory.
 
-Not measured: the highest rate that holds, the forty minutes, and the fixes after `c3aa54ae`. The Redis port was tried only on a busy machine, where one connection's
+Not measured: the highest rate that holds, the forty minutes, and the fixes after `620ed7ab`. The Redis port was tried only on a busy machine, where one connection's
 pipelines of 1,000 `INCR`s fell from between 42,000 and 113,000 a second to between 22,000 and 26,000, since each now [waits for its end](bug-pipelines-are-resent.md).
