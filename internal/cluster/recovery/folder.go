@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -109,10 +110,36 @@ func (f *Folder) Prepare(p *Plan) error {
 	if !f.fits(p) || p.Lineage.Generation() <= f.Store.Identity().Lineage.Generation() {
 		return errors.New("this node has changed since the plan was made")
 	}
+	if err := f.checkSources(p); err != nil {
+		return err
+	}
 	if err := f.secureFilled(p); err != nil {
 		return err
 	}
 	return f.Store.WriteFile(planFile, p.Append(nil))
+}
+
+// checkSources reads through each replica here from which the plan founds a range, since all its fellows will be erased.
+func (f *Folder) checkSources(p *Plan) error {
+	sources := map[keyspace.RangeID]bool{}
+	for _, founded := range p.Founded {
+		if _, here := founded.Range.On(f.Store.Identity().Node); here {
+			sources[founded.From] = true
+		}
+	}
+	for i := range f.Store.Metas {
+		meta := &f.Store.Metas[i]
+		if !sources[meta.Range.ID] {
+			continue
+		}
+		if damaged, err := f.Store.State.Range(meta.Range.ID).FindDamage(meta); err != nil {
+			return err
+		} else if damaged {
+			return fmt.Errorf("this node's replica of r%d is damaged, and the plan would keep no other; "+
+				"stop this node, and recover without it", meta.Range.ID)
+		}
+	}
+	return nil
 }
 
 // Commit takes that step. The plan is applied when the store is next opened: see Resume.

@@ -45,7 +45,7 @@ func (c *Client) sendOrder(ctx context.Context, to *recovery.Report, step recove
 	case recovery.Excuse:
 		m = adminpb.AdminClient.Excuse
 	case recovery.Prepare:
-		timeout = reportTimeout // the node first syncs all that a restore has sent it
+		timeout = time.Hour // the node first reads the replicas that it is to keep, or syncs all that a restore has sent it
 	}
 	ctx = metadata.AppendToOutgoingContext(ctx, adminpb.AddresseeKey, adminpb.Addressee(to.Cluster, to.ID))
 	send := func(bytes []byte, part *adminpb.Part) error {
