@@ -14,3 +14,4 @@
 
 **Open.** Damage still costs a recovery the whole node. If each of two survivors has a bad page, in different ranges, `recover` is refused though every range has a sound copy.
 `larch status` does not name damaged replicas. Neither has a test.
+On real processes the sound copies now survive, but their ranges wait until the operator follows that advice. A plan that passes over the damaged replica is not built.

@@ -538,3 +538,4 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A repeated `larch recover` waited for ever on nodes of the last release](bug-recover-waits-for-ever-on-released-nodes.md)
 - [A lone `INCR` was refused after large values](bug-lone-incr-refused-after-large-values.md)
 - [`redis-cli --pipe` with a million `INCRBY`s did not end](bug-refusals-flood-a-piped-load.md)
+- [`recover` erased sound copies for one with a bad page](bug-recover-erases-sound-copy-for-rotten-one.md)

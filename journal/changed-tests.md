@@ -299,4 +299,4 @@ Independent reviews read most of these, and found them as strict but for the fol
 - The two checkers of carts accept a sale that found no cart both when it stays refused and when it does not. The audit excuses a cart that "may stay held", which more calls now say.
 - `FuzzExportedKey` excuses any space at a key's end. `TestWaitingCommandsKeepNoMoreThanTheyHaveClaimed` has a wait without a limit of its own.
 - A slow pipeline of `SET`s is no longer required to be served whole. No scenario now has a wrong row on which three replicas agree.
-- `TestAFollowerCatchesUpOnTightDisks` bounds the lag, and not the number of snapshots. The mutant `old-folder-replaces-its-witness` removes two guards at once.
+- The mutant `old-folder-replaces-its-witness` removes two guards at once.

@@ -29,6 +29,9 @@ func TestAFollowerCatchesUpOnTightDisks(t *testing.T) {
 	for range 10 {
 		w.write(command.Set, 0, 300)
 	}
+	if snapshots := away.Events[observe.SnapshotInstalled]; snapshots > len(w.Ranges()) {
+		t.Errorf("%d ranges took %d snapshots", len(w.Ranges()), snapshots)
+	}
 	led, _ := leader.Replica(id)
 	if following, _ := away.Replica(id); following.Applied+100 < led.Committed || away.Events[observe.SnapshotInstalled] == 0 {
 		t.Errorf("after %d snapshots, it has %d entries of %d", away.Events[observe.SnapshotInstalled], following.Applied, led.Committed)
