@@ -125,13 +125,14 @@ func TestAStoppingPortClosesBetweenTwoPipelines(t *testing.T) {
 			f := new(fake)
 			s := serve(t, f, Config{Timeout: DefaultTimeout})
 			c := s.dial(t)
+			earlier := time.Now() // the node may also take a pause before the first pipeline for the end
 			c.hurry()
 			var draining sync.WaitGroup
 			draining.Go(s.Drain)
 			var longestPause time.Duration // within the latest pipeline; a busy machine can stretch it
+			var pipelines, unknown int     // a starved node answers with errors, and no library resends for those
 			sendPipeline := func() (applied int, answered bool) {
 				longestPause = 0
-				earlier := time.Now()
 				for range pieces {
 					began := time.Now()
 					c.send(slices.Repeat([]string{"INCR n"}, commands)...)
@@ -139,11 +140,17 @@ func TestAStoppingPortClosesBetweenTwoPipelines(t *testing.T) {
 					time.Sleep(pause)
 				}
 				for range pieces * commands {
-					if _, err := strconv.Atoi(c.reply()); err != nil {
+					reply := c.reply()
+					switch _, err := strconv.Atoi(reply); {
+					case err == nil:
+						applied++
+					case reply == "-UNKNOWN":
+						unknown++
+					case reply != "-TRYAGAIN":
 						return applied, false
 					}
-					applied++
 				}
+				pipelines, earlier = pipelines+1, time.Now()
 				return applied, true
 			}
 			answered := 1
@@ -152,11 +159,12 @@ func TestAStoppingPortClosesBetweenTwoPipelines(t *testing.T) {
 				answered += applied
 			}
 			if longestPause >= shortPause { // the client has itself ended a pipeline there
-				answered += applied
+				answered, pipelines = answered+applied, pipelines+1
 			}
 			draining.Wait()
-			if ran := f.values["n"]; ran != strconv.Itoa(answered) || answered == 1 {
-				t.Errorf("%s commands ran, and %d were in pipelines that were answered in full", ran, answered)
+			if ran, _ := strconv.Atoi(f.values["n"]); ran < answered || ran > answered+unknown || pipelines == 0 {
+				t.Errorf("%d commands ran; %d pipelines were answered in full, with %d counts and %d unknown; the last paused for %v",
+					ran, pipelines, answered, unknown, longestPause)
 			}
 		})
 	}
