@@ -539,3 +539,4 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A lone `INCR` was refused after large values](bug-lone-incr-refused-after-large-values.md)
 - [`redis-cli --pipe` with a million `INCRBY`s did not end](bug-refusals-flood-a-piped-load.md)
 - [`recover` erased sound copies for one with a bad page](bug-recover-erases-sound-copy-for-rotten-one.md)
+- [A test of a stopping port took an error for a cut connection](bug-stopping-port-test-takes-errors-for-a-cut.md)
