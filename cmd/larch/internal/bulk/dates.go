@@ -13,12 +13,23 @@ var (
 	plainMonths = wordSet(`Jan Feb Mar Apr May Jun Jul Aug Sep Sept Oct Nov Dec Mrz Mär Mai Okt Dez
 		janv févr mars avr mai juin juil août sept oct nov déc ene feb mar abr may jun jul ago sep dic
 		apr giu ott jan mrt mei aug okt dec fev dez`)
-	// otherMonths are the rest of those languages', and then those of Austria, the Nordic countries, Poland, Hungary,
-	// Romania, Turkey, Indonesia, Russia, Ukraine and Greece. They make a date only in a spreadsheet's exact forms.
+	// otherMonths are the rest of those languages', and then those of Europe's other languages and some of Asia's,
+	// mostly as in Unicode's CLDR. They make a date only in a spreadsheet's exact forms.
 	otherMonths = wordSet(`gen mag lug set out Jän maj des tammi helmi maalis huhti touko kesä heinä elo syys loka
 		marras joulu sty lut kwi cze lip sie wrz paź lis gru febr márc ápr máj jún júl szept ian iun iul noi
 		Oca Şub Nis Haz Tem Ağu Eyl Eki Kas Ara Mei Agu Des янв фев мар апр май июн июл авг сен окт ноя дек
-		січ лют бер кві тра чер лип сер вер жов лис гру Ιαν Φεβ Μαρ Απρ Μαϊ Ιουν Ιουλ Αυγ Σεπ Οκτ Νοε Δεκ`)
+		січ лют бер кві тра чер лип сер вер жов лис гру Ιαν Φεβ Μαρ Απρ Μαϊ Ιουν Ιουλ Αυγ Σεπ Οκτ Νοε Δεκ Μαΐ
+		sij velj ožu svi srp ruj úno bře kvě čvn čvc zář říj jaan veebr märts juuni juuli dets marts maijs jūn jūl
+		kov geg liep rugp rugs lapkr gruod maí ágú nóv juni juli març maig juny xan maio xuño xul shk qer korr nën dhj
+		Chw Ebr Meh Awst Rhag Feabh Márta Aib Meith Iúil Lún MFómh DFómh Samh Noll Mej Ġun Aww Diċ Peb Ogo
+		Yan Fev Iyn Iyl Noy Dek yan iyn iyl avq noy dek февр март мая июнь июль сент нояб
+		квіт трав черв серп жовт лист груд сту сак кра чэр ліп жні кас ліс сне яну юни юли
+		јан феб мај јун јул сеп нов ное дец қаң ақп нау сәу мам мау шіл там қыр қаз қар жел
+		იან თებ მარ აპრ მაი ივნ ივლ აგვ სექ ოქტ ნოე დეკ հնվ փտվ մրտ ապր մյս հնս հլս օգս սեպ հոկ նոյ դեկ`)
+	// wordlikeMonths often begin real codes, such as pro-12 and led-40. They make a date only after a day.
+	wordlikeMonths = wordSet(`tra kol stu pro led dub sau saus vas bal bir birž lie rgp rgs spl spal lap grd avg sen
+		pri gush sht tet urt ots api eka uzt abu ira urr aza abe ag Ion Maw Gor Medi Hyd Tach Ean Beal Fra Lul Ott
+		Ene Abr Hun Hul Ago Nob Dis Mac Avg Sen`)
 )
 
 const (
@@ -54,7 +65,11 @@ func isDate(key string) bool {
 		return false
 	}
 	match := spelledDate.FindStringSubmatch(key)
-	return match != nil && (plainMonths[match[1]+match[2]] || otherMonths[match[1]+match[2]])
+	if match == nil {
+		return false
+	}
+	afterDay, month := match[1], match[1]+match[2]
+	return plainMonths[month] || otherMonths[month] || wordlikeMonths[afterDay]
 }
 
 // isMonthAndNumber matches 2-Mar, Mar-02 and 02. Mrz.

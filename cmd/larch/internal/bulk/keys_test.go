@@ -14,9 +14,10 @@ func TestAKeyThatIsProbablyAnAccidentIsRefused(t *testing.T) {
 		"label":       "TRAILER",
 		"rounded":     "4.006381333931E12",
 		"as a number": "4.006.381.333.931|4 006 381 333 931",
-		"date":        "1/2/2003|01.02.2003|2003-01-02|2-Mar-24|2-set|gen-02|02-out|02.фев|2-Şub|lut-03|3月2日",
-		"formula":     "Err:502|#NOM?|#¡REF!|#Н/Д|#DIV/0!",
-		"apostrophe":  "'KET-2|'47 Brand",
+		"date": "1/2/2003|01.02.2003|2003-01-02|2-Mar-24|2-set|gen-02|02-out|02.фев|2-Şub|lut-03|3月2日|" +
+			"2-pro|02.led|2-ožu|bře-45|3.veebr|1-јан|2-sau-03",
+		"formula":    "Err:502|#NOM?|#¡REF!|#Н/Д|#DIV/0!",
+		"apostrophe": "'KET-2|'47 Brand",
 	} {
 		for key := range strings.SplitSeq(keys, "|") {
 			wantRefusal(t, saved("KET-2", key), Format{}, 3, cause)
@@ -25,7 +26,8 @@ func TestAKeyThatIsProbablyAnAccidentIsRefused(t *testing.T) {
 }
 
 func TestSoundKeysAreNotDoubted(t *testing.T) {
-	const keys = "SoMa|Colgate Total 75ml|Trailer|2.608.595.053|01-02-03|SET-02|set-2|gen 2|PÓŁKA|PAMÄŤ|TĚŠÍN|NŮŽ|" +
+	const keys = "SoMa|Colgate Total 75ml|Trailer|2.608.595.053|01-02-03|SET-02|set-2|pro-12|led-40|" +
+		"gen 2|PÓŁKA|PAMÄŤ|TĚŠÍN|NŮŽ|" +
 		"l’école|Größe|чай|тапчан|дії|Ні|茅台|1楼|猫|抹茶|ΚΑΦΕΣ|קפה|قهوة|ÇAY|김치"
 	for key := range strings.SplitSeq(keys, "|") {
 		wantRead(t, "sku;qty\n"+key+";1\n", Format{}, key+"=1")

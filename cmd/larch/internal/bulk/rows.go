@@ -211,9 +211,12 @@ func (l *layout) mayBeCount(cell string) bool {
 	if cell == "" || l.saysNoCount(cell) {
 		return l.saysNoCount(cell)
 	}
-	isFigure := numberLike.MatchString(cell) || !strings.ContainsFunc(cell, unicode.IsLetter)
+	isFigure := numberLike.MatchString(cell) || !strings.ContainsFunc(cell, isInNoCount)
 	return isFigure || isPlaceholder(cell) || spreadsheetError.MatchString(cell)
 }
+
+// isInNoCount matches a letter, or the sign of a price or a percentage.
+func isInNoCount(r rune) bool { return unicode.In(r, unicode.Letter, unicode.Sc) || r == '%' }
 
 // saysNoCount knows how shops list a product whose stock they do not count. A file of only keys and counts has
 // no reason to leave one empty, and that is how an export ends if it is cut short.
