@@ -18,13 +18,18 @@ import (
 //
 // The caller's time may be older than the id window. From format 10, an add whose id has been forgotten is therefore
 // also answered from its own event, if that is later than the time. If the event may be trimmed, the add is refused.
+// The answer to a repeat then also has Found, so that of two callers who share an id only one takes the add for its own.
 func (m *Machine) addUnlessRecounted(
 	key string, add command.Command, row *rules.Row, remembered rules.Outcome,
 ) (command.Result, error) {
 	after := command.LogicalTime(add.M)
 	add.If, add.M = command.Always, 0
 	if remembered.Op != 0 {
-		return m.writeStock(key, &add, row)
+		result, err := m.writeStock(key, &add, row)
+		if result.Code == command.OK && m.meta.Format >= formats.V10 {
+			result.Found = true
+		}
+		return result, err
 	}
 	since, err := m.changesSince(key, after, add.ID)
 	switch {
@@ -44,7 +49,7 @@ func repeatOfAdd(add command.Command, first *command.Event) command.Result {
 	if first.OnHandDelta-first.ShortfallDelta != add.N {
 		return command.Result{Code: command.Conflict}
 	}
-	return command.Result{N: first.OnHand}
+	return command.Result{N: first.OnHand, Found: true}
 }
 
 // laterChanges is what a key's history has after some time, as far as a guarded add depends on it.

@@ -287,8 +287,20 @@ func (r *record) save() error {
 func overtakenBy(value []byte) error {
 	var other progress
 	if json.Unmarshal(value, &other) == nil && other.Undone {
-		return fmt.Errorf("%w, which was undone while it ran: run larch undo --id %q for the rows that were on their way",
-			ErrOtherRecord, other.ID)
+		return undoneError{other.ID, value}
 	}
 	return errors.New("another import of the same file is running")
+}
+
+// An undoneError says that an undo has changed an import's record.
+type undoneError struct {
+	id     string
+	stored []byte
+}
+
+func (e undoneError) Unwrap() error { return ErrOtherRecord }
+
+func (e undoneError) Error() string {
+	return fmt.Sprintf("%v, which was undone while it ran: run larch undo --id %q for the rows that were on their way",
+		ErrOtherRecord, e.id)
 }

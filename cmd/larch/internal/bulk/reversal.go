@@ -28,11 +28,12 @@ type Reversal struct {
 
 // A trace is what has happened to a key since the import changed it.
 type trace struct {
-	delta       int64         // of the import
-	count, held int64         // after the last event
-	reversed    *client.Stock // as the undo's addition left it, or nil before that
-	recounted   bool          // by a stock-take or a deletion
-	reimported  []string      // by the imports with these ids, which have not been reversed here
+	delta        int64         // of the import
+	count, held  int64         // after the last event
+	reversed     *client.Stock // as the undo's addition left it, or nil before that
+	reversedHere bool          // the range has said that this run's addition was no repeat
+	recounted    bool          // by a stock-take or a deletion
+	reimported   []string      // by the imports with these ids, which have not been reversed here
 }
 
 // Note takes the next event, and keeps its strings.

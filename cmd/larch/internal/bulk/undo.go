@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,10 @@ import (
 //
 // A key that has been counted again must be left alone. The undo judges that up to its cursor, and each addition has
 // the key's range judge the rest of the time. The undo then reads on, and learns from the feed what has happened.
+//
+// The feed cannot say which of two runs reversed a key, so the answer to an addition says whether it was a repeat.
+// A run's own addition is also repeated if its answer is lost. The import's record names the last run to begin, and by
+// that a run knows whether it has been the only one.
 
 const (
 	undoPrefix = "undo/"
@@ -47,6 +52,7 @@ type Undo struct {
 	firstConfirmed map[string]string
 	recordedIDs    map[string]bool // of all the imports that the cluster has records of
 	keys           map[string]*trace
+	isFirstRun     bool // no other had begun when this one did
 }
 
 // NewUndo begins to undo one of the imports that PastImports has listed.
@@ -120,9 +126,7 @@ func (u *Undo) readPage(ctx context.Context) (command.Cursor, error) {
 
 // Apply reverses the import, and returns what has become of each key that the import changed. It is safe to repeat.
 func (u *Undo) Apply(ctx context.Context) ([]Reversal, error) {
-	// This keeps an unfinished import from going on. It fails if a run of that has just made progress.
-	u.record.Undone, u.Undone = true, true
-	if err := u.record.save(); err != nil {
+	if err := u.begin(); err != nil {
 		return nil, err
 	}
 	if err := u.CatchUp(ctx); err != nil {
@@ -135,6 +139,22 @@ func (u *Undo) Apply(ctx context.Context) ([]Reversal, error) {
 		}
 	}
 	return plan, nil
+}
+
+// begin enters the run in the import's record, which keeps an unfinished import from going on. It fails if a run of
+// that has just made progress.
+func (u *Undo) begin() error {
+	r := u.record
+	u.isFirstRun = !r.Undone
+	r.Undone, u.Undone, r.Run = true, true, client.NewID()
+	for {
+		err := r.save()
+		rival, overtaken := errors.AsType[undoneError](err)
+		if !overtaken || rival.id != u.ID {
+			return err
+		}
+		u.isFirstRun, r.stored = false, rival.stored
+	}
 }
 
 // carryOut makes a plan's additions, and replaces each of its reversals with what the feed says has happened.
@@ -160,6 +180,19 @@ func (u *Undo) carryOut(ctx context.Context, plan []Reversal) error {
 		if pending = u.rejudge(pending); len(pending) < sent {
 			idleRounds = 0
 		}
+	}
+	return u.disownRepeats(ctx, plan)
+}
+
+// disownRepeats marks the reversals that another run may have made, so that no two runs report the same one.
+func (u *Undo) disownRepeats(ctx context.Context, plan []Reversal) error {
+	now, err := persist(ctx, u.record.cluster, client.Get(u.record.key))
+	if isOnlyRun := u.isFirstRun && bytes.Equal(now.Value, u.record.stored); err != nil || isOnlyRun {
+		return err
+	}
+	for i := range plan {
+		t := u.keys[plan[i].Key]
+		plan[i].Earlier = t.reversed != nil && !t.reversedHere
 	}
 	return nil
 }
@@ -196,7 +229,10 @@ func (u *Undo) reverseAll(ctx context.Context, reversals []*Reversal) error {
 // reverse forces its addition. If units that never existed have been sold or held, no more of them must be.
 func (u *Undo) reverse(ctx context.Context, r *Reversal) error {
 	add := client.StockAdd(r.Key, r.Delta, undoPrefix+u.ID).Force().UnlessRecounted(int64(u.Cursor.From))
-	_, err := persist(ctx, u.record.cluster, add)
+	res, err := persist(ctx, u.record.cluster, add)
+	if err == nil && !res.Found {
+		u.keys[r.Key].reversedHere = true
+	}
 	if errors.Is(err, client.ErrMismatch) || errors.Is(err, client.ErrStale) {
 		return nil // the feed will say whether the key has been counted, or reversed
 	}

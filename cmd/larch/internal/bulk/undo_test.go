@@ -277,3 +277,58 @@ func TestUndoLeavesWhatAProgramsLoadHasCounted(t *testing.T) {
 	undoImport(t, s, "bad")
 	wantRows(t, s, "a,50\nb,1\nc,50\nd,1\ne,50\nf,50\n")
 }
+
+func TestTheSlowerOfTwoUndosReportsNoKeyAsItsOwn(t *testing.T) {
+	t.Parallel()
+	s := openShop(t)
+	s.importAll(take(t, "first", "a,1\n"), false)
+	s.importAll(take(t, "bad", "a,50\n"), false)
+	slow := beginUndo(t, s, "bad")
+	s.must(slow.begin())
+	s.must(slow.CatchUp(t.Context()))
+	plan := slow.Plan()
+	undoImport(t, s, "bad")
+	s.must(slow.carryOut(t.Context(), plan))
+	wantRows(t, s, "a,1\n")
+	if !plan[0].Earlier {
+		t.Errorf("the slower run reports %+v as its own", plan[0])
+	}
+}
+
+func TestUndosThatBeginTogetherEachReportTheKeysThatTheyReversed(t *testing.T) {
+	t.Parallel()
+	s := openShop(t)
+	s.importAll(take(t, "first", "a,1\nb,2\n"), false)
+	s.importAll(take(t, "bad", "a,50\nb,60\n"), false)
+	runs, plans := []*Undo{beginUndo(t, s, "bad"), beginUndo(t, s, "bad")}, make([][]Reversal, 2)
+	for i, run := range runs {
+		s.must(run.begin())
+		s.must(run.CatchUp(t.Context()))
+		plans[i] = run.Plan()
+	}
+	for i, run := range runs {
+		s.must(run.reverse(t.Context(), &plans[i][i]))
+	}
+	for i, run := range runs {
+		if s.must(run.carryOut(t.Context(), plans[i])); plans[i][i].Earlier || !plans[i][1-i].Earlier {
+			t.Errorf("run %d reports %+v", i, plans[i])
+		}
+	}
+	wantRows(t, s, "a,1\nb,2\n")
+}
+
+func TestALoneUndoReportsAKeyWhoseAnswerItLost(t *testing.T) {
+	t.Parallel()
+	s := openShop(t)
+	s.importAll(take(t, "first", "a,1\n"), false)
+	s.importAll(take(t, "bad", "a,50\n"), false)
+	run := beginUndo(t, s, "bad")
+	s.must(run.begin())
+	s.must(run.CatchUp(t.Context()))
+	plan := run.Plan()
+	s.must(run.reverse(t.Context(), &plan[0]))
+	run.keys["a"].reversedHere = false
+	if s.must(run.carryOut(t.Context(), plan)); plan[0].Earlier {
+		t.Errorf("the only run reports %+v", plan[0])
+	}
+}
