@@ -1,18 +1,26 @@
-# A restore could have a caller's later command without the earlier (open for `--to`)
+# A restore could have a caller's later command without the earlier
 
-**Found** by reading the design of restores. It was never seen on real processes.
+**Found** by reading the design of restores. It was never seen on real processes, which share one wall clock here.
 
 **Cause.** Ranges were cut at one logical time, and leaders that restart without hearing each other differ on that by seconds.
+Our first fix cut `--to` by wall times. That lost the order whenever wall clocks differed, which the last release had kept.
 
-**Fix.** `--to` goes by wall times. The latest restore ends with a stretch, and a stretch is now
-held back, up to twice, if its sweep shows signs of an outage. Each time that delays the archive by two seconds.
+The changes alone cannot settle it. Take A at logical time 1 labelled 105, B on another range at 2 labelled 95, and a restore to 100. If A's leader's wall clock
+is fast and one caller sent A and then B, then B needs A. If the wall clocks are right and A's leader's cluster time lags, then B is needed and A is barred.
 
-**What is left.** `--to` can still cut two commands out of order if wall clocks differ by more than the time between them. The last release kept that order, except after outages.
- Take A at logical time 1 labelled 105, B on another range
-at 2 labelled 95, and a restore to 100. If A's leader's clock is fast and one caller sent A and then B, then B needs A. If the clocks are right and A's leader had
-restarted, then B is needed and A is barred. The archives are the same. Telling them apart takes a token that callers pass on, which the Redis protocol lacks.
+**Fix.** The backup measures which it is. Every two seconds it reads each node's wall clock, and each stretch records how far apart they were.
+A change that is labelled within that skew of the time is left out if it follows a late one in logical time. So equal clocks cut by labels, unequal ones
+by logical time, and no write is lost that was confirmed more than the skew before the time. The last release's stretches and nodes are taken to have 0.1 s.
 
-**What failed.** We first went by logical time among leaders whose clocks agreed to 0.1 s. But cluster time lags by a message's delay, and an independent review
-with sites 70 ms apart lost writes that had been confirmed up to 68 ms before the time asked for.
+The latest restore ends with a stretch, which is held back, up to twice, if its sweep shows signs of an outage. Each time that delays the archive by two seconds.
 
-**Test.** TestACutoffKeepsOneCallersOrderThoughWallClocksDiffer is expected to fail. What is fixed has TestACutoffLeavesOutWhatIsLateAndWhatRestsOnThat and TestAStretchEndsOnlyWhereItsDateIsSure. TestRestoresToRandomTimesAcrossOutages checks each caller's order.
+**What is left.** Order can be lost where both clocks are wrong at once, or by a skew too small for the backup's round trips to prove, or above 0.1 s in a backup
+of the last release. To close those takes a token that callers pass on, which the Redis protocol lacks.
+
+**What failed.** We first went by logical time among all leaders whose clocks agreed to 0.1 s. But cluster time lags by a message's delay, and an independent review
+with sites 70 ms apart lost writes that had been confirmed up to 68 ms before the time asked for. A backup of the last release can do so still, as it did in that release.
+
+**Cost.** Three small calls to each node every two seconds, and 16 bytes a stretch.
+
+**Test.** TestACutoffKeepsOneCallersOrderThoughWallClocksDiffer, TestTheSkewIsReadFromEveryNode, TestACutoffLeavesOutWhatIsLateAndWhatRestsOnThat and
+TestAStretchEndsOnlyWhereItsDateIsSure. TestRestoresToRandomTimesAcrossOutages checks each caller's order.

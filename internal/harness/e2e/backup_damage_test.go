@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -58,4 +59,45 @@ func TestABackupSendsARottenFileAgain(t *testing.T) {
 	}
 	source.verb("backup --keep latest " + archive).prints()
 	source.verb("restore --dry-run " + archive).prints("It covers")
+}
+
+func TestABackupThatHasLostItsNewestObjectsIsRefused(t *testing.T) {
+	t.Parallel()
+	source, archive := start(t, devcluster.Config{Nodes: 1}), t.TempDir()
+	records := func() []string {
+		return append(objectsIn(t, archive, "bases"), objectsIn(t, archive, "history")...)
+	}
+	source.script("STOCK.ADD k 5 first -> 5")
+	source.verb("backup " + archive).prints()
+	older := records()
+	source.script("STOCK.ADD k 2 second -> 7")
+	source.verb("backup " + archive).prints()
+	for _, name := range records() {
+		if !slices.Contains(older, name) {
+			must(t, os.Remove(name))
+		}
+	}
+
+	c := start(t, devcluster.Config{Nodes: 1})
+	c.verb("restore --dry-run " + archive).fails("its newest objects are missing")
+	refusal := c.verb("restore " + archive)
+	refusal.fails("its newest objects are missing")
+	c.verb("restore " + archive + regexp.MustCompile(` --to \S+`).FindString(refusal.stderr)).prints("Restored")
+	c.script("STOCK.GET k -> [5 0]")
+}
+
+func TestAFollowingBackupThatHasLostItsLastStretchesIsRefused(t *testing.T) {
+	t.Parallel()
+	source, archive := start(t, devcluster.Config{Nodes: 1}), t.TempDir()
+	follower := source.follow(archive)
+	kept := len(objectsIn(t, archive, "history"))
+	for len(objectsIn(t, archive, "history")) < kept+4 { // the follower may be killed before it has noted its last
+		awaitArchived(t, archive)
+	}
+	must(t, follower.Process.Kill())
+	_ = follower.Wait() // it reports the signal
+	for _, name := range objectsIn(t, archive, "history")[kept+1:] {
+		must(t, os.Remove(name))
+	}
+	source.verb("restore --dry-run " + archive).fails("its newest objects are missing")
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -21,4 +22,12 @@ func (h *Host) Image(id keyspace.RangeID, done func(*statedb.Image)) {
 		defer view.Close()
 		done(h.cfg.Store.State.Range(id).Image(view.Meta))
 	})
+}
+
+// AnnounceCommit has the followers of a range that is led here apply what it has committed. Unless more entries come,
+// they would otherwise hear of that only after a tick or two.
+func (h *Host) AnnounceCommit(id keyspace.RangeID) {
+	if g := h.ranges.group(id); g != nil {
+		g.do((*replica.Replica).RequestHeartbeat)
+	}
 }

@@ -174,6 +174,7 @@ func (s service) ConfirmRange(ctx context.Context, request *adminpb.ImageRequest
 		return nil, err
 	}
 	defer image.Close()
+	m.Host.AnnounceCommit(image.Meta.Range.ID) // the backup will now wait for a follower to get as far
 	return &adminpb.ImageRequest{Range: request.Range, Key: request.Key, Applied: image.Meta.Applied.Index}, nil
 }
 

@@ -142,6 +142,7 @@ func (s service) Identify(context.Context, *adminpb.Empty) (*adminpb.Identity, e
 	return &adminpb.Identity{
 		Profile: adminpb.EncodeProfile(profile), Pid: int64(os.Getpid()), Ready: ready,
 		UptimeNs: int64(time.Since(s.Began)), MovedFrom: s.MovedFrom, WaitsAsCopy: s.Core.WaitsAsCopy(),
+		WallNs: time.Now().UnixNano(),
 	}, toStatus(err)
 }
 

@@ -147,12 +147,14 @@ func (n *Nodes) OpenImage(ctx context.Context, r Range, key string, attempt int)
 	}
 	slices.Sort(voters)
 	image := &Image{roster: n.roster, Node: voters[(int(r.ID)+attempt)%len(voters)]}
-	const followerLag = time.Second // a follower lets its entries gather before it applies them
-	for began := time.Now(); ; {
+	// A follower is usually one message behind the confirmation, and a backup waits so for each of its ranges.
+	const followerLag = time.Second
+	for began, delay := time.Now(), time.Millisecond; ; delay = min(2*delay, retryDelay) {
 		image.Image, err = ask(ctx, n.roster, image.Node, callTimeout, adminpb.AdminClient.OpenImage, request)
-		if err == nil || time.Since(began) > followerLag || pause(ctx) != nil {
+		if err == nil || time.Since(began) > followerLag || ctx.Err() != nil {
 			return image, err
 		}
+		time.Sleep(delay)
 	}
 }
 

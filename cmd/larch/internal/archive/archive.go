@@ -4,12 +4,13 @@
 // change, and rolls all of a base's images forward to one moment, which may be any since the newest of them.
 //
 //	larch-archive     the format, and the id of the one cluster that the archive is of
+//	archive-end       how far a restore should get; see end.go
 //	files/XX/HASH-…   a part of an image, or of a long stretch, under its SHA-256 and when it was sent
 //	history/…         a stretch: every change between two logical times
 //	bases/…           a base's manifest, which is written last, when its files and its history are all there
 //	pins/…            a copy of a manifest that is in use, so that nothing which it needs is pruned; see prune.go
 //
-// No object ever changes its meaning. So a backup that is killed spoils nothing, nor do two that run at once.
+// Only archive-end is ever rewritten. So a backup that is killed spoils nothing, nor do two that run at once.
 package archive
 
 import (
@@ -198,6 +199,10 @@ func (a *Archive) getRecord(ctx context.Context, name string) (*wire.Reader, err
 	if err != nil {
 		return nil, err
 	}
+	return a.openRecord(name, data)
+}
+
+func (a *Archive) openRecord(name string, data []byte) (*wire.Reader, error) {
 	if len(data) < sha256.Size || !bytes.Equal(data[:sha256.Size], checksum(name, data[sha256.Size:])) {
 		return nil, failsChecksum(name)
 	}

@@ -72,7 +72,7 @@ func TestABaseWithoutItsHistoryNamesATimeThatWorks(t *testing.T) {
 	must(t, err)
 }
 
-// What is left is just what the archive had when it was younger, so no reader could tell.
+// Without archive-end, which the last release never wrote, what is left is just what the archive had when it was younger.
 func TestACopyThatLacksItsNewestObjectsIsRefused(t *testing.T) {
 	whole := []entry{between(10, 10, 20), between(10, 20, 30)}
 	var passed error

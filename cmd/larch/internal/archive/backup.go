@@ -141,7 +141,10 @@ type recorder struct {
 	// sealed is the last stretch in the archive. The writer has the changes from its end up to the cursor.
 	sealed  entry
 	splits  splitLog
+	skew    *skewMeter
 	notedAt time.Time
+
+	quickestSweep time.Duration
 
 	copying *baseCopy // nil unless a base is under way
 	copied  chan error
@@ -161,20 +164,41 @@ func (r *recorder) run(ctx context.Context) error {
 			<-r.copied
 		}
 	}()
+	r.skew = startSkewMeter(ctx, r.Cluster.ClockSkew)
 	r.cursor.Sweep = command.Sweep{Lineage: r.sealed.feed, From: r.sealed.to}
 	for r.Follow || !r.hasBase() {
-		from := r.cursor.From
+		from, began := r.cursor.From, time.Now()
 		if err := r.sweep(ctx); err != nil {
 			return err
 		}
+		took := time.Since(began)
 		if err := r.advance(ctx); err != nil {
 			return err
 		}
-		if r.cursor.From == from && sleep(ctx, pollPeriod) != nil {
+		if r.cursor.From != from {
+			r.makeWayForBase(took)
+		} else if sleep(ctx, pollPeriod) != nil {
 			return ctx.Err()
 		}
 	}
 	return nil
+}
+
+// makeWayForBase rests after a sweep, while ranges are being copied.
+//
+// A sweep costs each idle range an entry. With thousands on a node, one sweep would follow another, and the copying
+// would starve, since it yields to all other work. The rest goes by the quickest sweep, which is nearest to that cost:
+// the time that a sweep spends on changes would only grow by waiting.
+func (r *recorder) makeWayForBase(took time.Duration) {
+	const restPerSweep, longestRest = 3, 5 * time.Second
+	if r.quickestSweep = min(cmp.Or(r.quickestSweep, took), took); r.copied == nil {
+		return
+	}
+	select {
+	case err := <-r.copied:
+		r.copied <- err // for advance
+	case <-time.After(min(restPerSweep*r.quickestSweep, longestRest)):
+	}
 }
 
 // sweep gives the writer one whole sweep, if one is due.
@@ -263,6 +287,7 @@ func (r *recorder) seal(ctx context.Context, endsBase bool) error {
 	previous := r.sealed
 	r.sealed = entry{historyFolder, r.sealed.timeline, r.sealed.to, r.cursor.From, r.dater.date.wallMs, r.sealed.start}
 	r.dater.beginStretch()
+	r.writer.skew = r.skew.take()
 	if endsBase {
 		r.splits.needless = !slices.ContainsFunc(r.pieces, func(p *piece) bool { return p.meta.Format < formats.V10 })
 	}
@@ -272,7 +297,10 @@ func (r *recorder) seal(ctx context.Context, endsBase bool) error {
 	if isFirst := previous.folder == ""; isFirst {
 		return nil
 	}
-	return r.checkJoined(ctx, previous)
+	if err := r.checkJoined(ctx, previous); err != nil || !r.hasBase() {
+		return err
+	}
+	return r.Archive.noteEnd(ctx, r.sealed)
 }
 
 // checkJoined fails if the storage has lost the stretch before the last, as when a file server has gone back in time.
@@ -310,6 +338,9 @@ func (r *recorder) finishBase(ctx context.Context) error {
 	base := r.sealed
 	base.folder, base.from = basesFolder, r.copying.from
 	if err := r.Archive.publish(ctx, base, r.copying.parent, r.pieces); err != nil {
+		return err
+	}
+	if err := r.Archive.noteEnd(ctx, r.sealed); err != nil {
 		return err
 	}
 	sent := r.copying.sent.Load()

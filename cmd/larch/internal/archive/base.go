@@ -21,7 +21,7 @@ import (
 )
 
 // These bound the ranges that are copied at once. Each has one part in memory, of about 4 MiB.
-const maxCopiers, copiersPerNode = 64, 3
+const maxCopiers, copiersPerNode = 64, 8
 
 // A piece is the image that a base has of some keys. The image may have others too.
 type piece struct {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -26,6 +27,10 @@ import (
 //
 // An effect follows its cause in real time, so while wall clocks agree these rules leave out nothing that was confirmed
 // in time. However wrong the clocks are, the ranges hold what a crash could have left.
+//
+// A caller's command also rests on that caller's earlier ones, but the archive does not know who sent what. If wall
+// clocks differ, the command that follows a late one can be labelled early, by up to their skew. So among the changes
+// that are labelled within the skew of the time, logical time decides: none is kept that follows a late one.
 
 // A cutoff says where each key's history ends.
 type cutoff struct {
@@ -52,7 +57,7 @@ func (a *Archive) cutoffAt(ctx context.Context, chain []entry, sure command.Logi
 	chain = slices.DeleteFunc(slices.Clone(chain), func(s entry) bool { return s.to <= sure })
 	c := cutter{cutoff: cutoff{sure, map[string]command.LogicalTime{}}, wallMs: wallMs}
 	firstLate := command.LogicalTime(math.MaxInt64)
-	_, err := a.replay(ctx, chain, sure, func(item command.Item) error {
+	remarked, err := a.replay(ctx, chain, sure, func(item command.Item) error {
 		change, err := statedb.DecodeChange(item)
 		if change.WallMillis > wallMs {
 			firstLate = min(firstLate, change.Time)
@@ -64,6 +69,8 @@ func (a *Archive) cutoffAt(ctx context.Context, chain []entry, sure command.Logi
 	if err != nil || c.logical < firstLate {
 		return c.cutoff, err
 	}
+
+	c.firstLate, c.skew = firstLate, remarked.skew
 
 	// Early and late changes overlap in logical time. The archive has them by key, and they must be judged by time.
 	overlap := spool{bins: make([]bin, overlapBins), limit: spoolBytes}
@@ -90,8 +97,10 @@ func (a *Archive) cutoffAt(ctx context.Context, chain []entry, sure command.Logi
 // A cutter makes a cutoff.
 type cutter struct {
 	cutoff
-	wallMs int64
-	leaps  []keyspace.Span // that have been left out
+	wallMs    int64
+	firstLate command.LogicalTime // of the changes that are labelled after wallMs
+	skew      time.Duration
+	leaps     []keyspace.Span // that have been left out
 }
 
 // judge takes all the changes of a period, after those of the periods before.
@@ -122,11 +131,16 @@ func (c *cutter) judge(changes []statedb.Change) error {
 // excludes reports whether a change is late, or rests on an earlier one that has been left out.
 func (c *cutter) excludes(change *statedb.Change) (bool, error) {
 	missesLeap := slices.ContainsFunc(c.leaps, func(s keyspace.Span) bool { return s.Contains(change.Key) })
-	if change.WallMillis > c.wallMs || missesLeap || !c.keeps(change.Key, change.Time) {
+	if c.isLate(change) || missesLeap || !c.keeps(change.Key, change.Time) {
 		return true, nil
 	}
 	cart, step, err := lineOf(change)
 	return cart != "" && !c.keeps(cart, step), err
+}
+
+func (c *cutter) isLate(change *statedb.Change) bool {
+	early := time.UnixMilli(c.wallMs).Sub(time.UnixMilli(change.WallMillis))
+	return early < 0 || early < c.skew && change.Time >= c.firstLate
 }
 
 func (c *cutter) leaveOut(change *statedb.Change) error {

@@ -1,16 +1,19 @@
 package archive
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/wire"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/statemachine/carts"
-	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // labelled is a change within the first millisecond of logical time.
@@ -74,13 +77,50 @@ func TestACutoffLeavesOutWhatIsLateAndWhatRestsOnThat(t *testing.T) {
 	}
 }
 
-// One caller wrote the rows and then the record, but the first leader's wall clock is ahead.
+// One caller writes to each leader in turn, a millisecond apart.
 func TestACutoffKeepsOneCallersOrderThoughWallClocksDiffer(t *testing.T) {
-	c := cutter{cutoff: cutoff{12, map[string]command.LogicalTime{}}, wallMs: 100}
-	must(t, c.judge([]statedb.Change{{Key: "rows", Time: 11, WallMillis: 105}, {Key: "record", Time: 12, WallMillis: 95}}))
-	var outOfOrder error
-	if c.keeps("record", 12) && !c.keeps("rows", 11) {
-		outOfOrder = errors.New("the restore has the record without the rows")
+	const writes, skewMs = 60, 11
+	aheadMs := []int64{5, 0, 5 - skewMs}
+	a, err := Create(t.Context(), &haltingStore{objects: map[string][]byte{}}, 7)
+	must(t, err)
+	w, stretch := stretchWriter{archive: a, skew: skewMs * time.Millisecond}, between(1, 0, writes)
+	for at := int64(1); at <= writes; at++ {
+		c := labelled{key: fmt.Sprint(at), at: command.LogicalTime(at), wallMs: at + aheadMs[at%3]}
+		must(t, w.add(t.Context(), stretch.ends(), c.encode()))
 	}
-	knownissue.Expect(t, "restore-cuts-ranges-out-of-order", outOfOrder)
+	must(t, w.seal(t.Context(), stretch, nil))
+	for to := range int64(writes) {
+		cut, err := a.cutoffAt(t.Context(), []entry{stretch}, 0, to)
+		must(t, err)
+		var kept int64
+		for at := int64(1); at <= writes; at++ {
+			if !cut.keeps(fmt.Sprint(at), command.LogicalTime(at)) {
+				continue
+			}
+			if kept++; kept != at {
+				t.Fatalf("a restore to %d has write %d without write %d", to, at, kept)
+			}
+		}
+		if kept < to-aheadMs[0] || kept > to-aheadMs[2] {
+			t.Errorf("a restore to %d ends at %d, when no clock read that", to, kept)
+		}
+	}
+}
+
+func TestAStretchHasTheWorstSkewSinceTheLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		skews := []time.Duration{3, 9, 2, 0, 0}
+		failures := []error{3: errors.New("no node answers"), 4: adminclient.ErrClockUntold}
+		m := startSkewMeter(t.Context(), func(context.Context) (skew time.Duration, err error) {
+			skew, skews, err, failures = skews[0], skews[1:], failures[0], failures[1:]
+			return skew, err
+		})
+		time.Sleep(stretchLength + stretchLength/2)
+		for _, want := range []time.Duration{9, 2, assumedSkew} {
+			time.Sleep(stretchLength)
+			if got := m.take(); got != want {
+				t.Errorf("got %v, not %v", got, want)
+			}
+		}
+	})
 }

@@ -45,12 +45,21 @@ type Moment struct {
 }
 
 // At reads the history up to a time, or up to the latest that can be restored if that is zero.
-func (a *Archive) At(ctx context.Context, to time.Time) (*Moment, error) {
+func (a *Archive) At(ctx context.Context, to time.Time) (_ *Moment, err error) {
+	var end entry
+	if to.IsZero() {
+		if end, err = a.notedEnd(ctx); err != nil {
+			return nil, err
+		}
+	}
 	c, err := a.catalog(ctx)
 	if err != nil {
 		return nil, err
 	}
 	base, chain, err := c.choose(to)
+	if err == nil {
+		err = checkReaches(base, chain, end)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +112,7 @@ func (m *Moment) readHistory(ctx context.Context, to time.Time, chain []entry) e
 	}
 	m.changes = spool{bins: make([]bin, len(m.pieces)), limit: spoolBytes}
 	var bounds []string // between keys whose clocks have parted, by a split or by a leap in a merge
-	splits, err := m.archive.replay(ctx, chain, m.base.from, func(item command.Item) error {
+	remarked, err := m.archive.replay(ctx, chain, m.base.from, func(item command.Item) error {
 		change, err := statedb.DecodeChange(item)
 		span, leapt, badLeap := change.Leap()
 		notice, badNotice := change.Notice()
@@ -119,7 +128,7 @@ func (m *Moment) readHistory(ctx context.Context, to time.Time, chain []entry) e
 		next := sort.Search(len(m.pieces), func(i int) bool { return m.pieces[i].Start > item.Key })
 		return m.changes.add(next-1, item)
 	})
-	m.cut(append(splits, bounds...))
+	m.cut(append(remarked.splits, bounds...))
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
@@ -16,7 +17,7 @@ import (
 )
 
 // A stretch is batches of changes, each compressed. A key's changes are in order of time. The stretch's record has
-// the keys at which ranges have lately split, a list of files with a batch each, and then one more batch.
+// the keys at which ranges have lately split, a list of files with a batch each, the skew, and then one more batch.
 //
 // No manifest protects a stretch's files until it is sealed, however long its backup is paused. So each is named by a
 // time that none of its changes is beyond. A pruning then deletes it only if no base needs it, and a reader skips it.
@@ -50,7 +51,8 @@ type stretchWriter struct {
 	archive *Archive
 	batch   []byte
 	earlier []file
-	written int64 // the bytes of all its stretches
+	written int64         // the bytes of all its stretches
+	skew    time.Duration // for the next seal; see skew.go
 }
 
 // add takes some changes, and the end of their sweep.
@@ -84,16 +86,21 @@ func (w *stretchWriter) seal(ctx context.Context, e entry, splits []string) erro
 		w.earlier = append(w.earlier, mark)
 	}
 	record := wire.List(nil, splits, func(key string, b []byte) []byte { return wire.Bytes(b, key) })
-	record = w.endBatch(wire.List(record, w.earlier, file.append))
+	record = w.endBatch(appendSkew(wire.List(record, w.earlier, file.append), w.skew))
 	w.earlier = nil
 	return w.archive.putRecord(ctx, e.name(), record)
 }
 
+// remarks are what a chain's stretches have besides their changes.
+type remarks struct {
+	splits []string
+	skew   time.Duration // the worst
+}
+
 // replay passes visit each change of a chain that is later than a time, once.
-// It returns the splits that the chain names.
 func (a *Archive) replay(
 	ctx context.Context, chain []entry, after command.LogicalTime, visit func(command.Item) error,
-) (splits []string, _ error) {
+) (found remarks, _ error) {
 	visitIfNew := func(item command.Item) error {
 		if command.LogicalTime(item.N) <= after {
 			return nil
@@ -103,17 +110,19 @@ func (a *Archive) replay(
 	for some := range slices.Chunk(chain, readAhead) {
 		records, err := a.getRecords(ctx, some)
 		if err != nil {
-			return nil, err
+			return found, err
 		}
 		for i, in := range records {
-			splits = append(splits, wire.ReadList(in, func(in *wire.Reader) string { return string(in.Bytes()) })...)
-			if err := a.readBatches(ctx, in, after, visitIfNew); err != nil {
-				return nil, err
+			splits := wire.ReadList(in, func(in *wire.Reader) string { return string(in.Bytes()) })
+			files, lastBatch := wire.ReadList(in, readFile), in.Rest()
+			found = remarks{append(found.splits, splits...), max(found.skew, skewBefore(lastBatch))}
+			if err := a.readBatches(ctx, files, lastBatch, after, visitIfNew); err != nil {
+				return found, err
 			}
 			after = max(after, some[i].to)
 		}
 	}
-	return splits, nil
+	return found, nil
 }
 
 func (a *Archive) getRecords(ctx context.Context, entries []entry) ([]*wire.Reader, error) {
@@ -130,9 +139,8 @@ func (a *Archive) getRecords(ctx context.Context, entries []entry) ([]*wire.Read
 
 // readBatches reads those of a stretch's batches that may have changes after a time.
 func (a *Archive) readBatches(
-	ctx context.Context, record *wire.Reader, after command.LogicalTime, visit func(command.Item) error,
+	ctx context.Context, files []file, lastBatch []byte, after command.LogicalTime, visit func(command.Item) error,
 ) error {
-	files := wire.ReadList(record, readFile)
 	if namedByEnds := len(files) > 0 && files[len(files)-1].hash == sha256.Sum256(endMark); namedByEnds {
 		files = slices.DeleteFunc(files, func(f file) bool { return f.sent.time <= after })
 	}
@@ -145,7 +153,7 @@ func (a *Archive) readBatches(
 			return err
 		}
 	}
-	return readBatch(record.Rest(), visit)
+	return readBatch(lastBatch, visit)
 }
 
 func readBatch(compressed []byte, visit func(command.Item) error) error {
