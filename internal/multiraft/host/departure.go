@@ -27,7 +27,7 @@ const firstProbePause, lastProbePause = 100 * time.Millisecond, 3 * time.Second
 type departure struct {
 	// elsewhere has the keys that have been found on other nodes. It is nil until the state may be erased.
 	elsewhere *keyspace.Descriptor
-	// offers are the snapshots that the dismissed state has kept out since its last probe failed, by their first keys.
+	// offers are those since the last probe failed, by their first keys; see offers.go.
 	offers btree.Map[string, *keyspace.Descriptor]
 	// reasonToKeep, unless it is empty, has a copy of the state kept aside.
 	reasonToKeep string
@@ -76,56 +76,44 @@ func (g *group) recordDismissal() {
 }
 
 // awaitServed erases a dismissed group once its keys, from one on, are served. Those before it have been seen to be.
-//
-// A range may be unable to serve until this very node has taken its snapshot, for which the dismissed state must make
-// way. A running replica has then just offered a later state of those keys. That stands in for their being served,
-// and a copy of ours is kept aside.
 func (g *group) awaitServed(from string, pause time.Duration) {
 	if g.phase != dismissed {
 		return // a neighbour has absorbed it
 	}
-	h, d, state := g.host, g.desc.Load(), &g.departure
+	d := g.desc.Load()
 	g.probe(d, from, func(unserved string, allServed bool) {
-		next, allOffered := state.pastOffers(d, unserved)
-		if !allServed && (allOffered || next != unserved) && state.reasonToKeep == "" {
-			state.reasonToKeep = "a removed replica makes way for a later state of its keys, which are not served"
-		}
-		state.offers.Clear() // an offer counts only while it is being repeated
 		switch {
 		case g.phase != dismissed:
-		case allServed, allOffered:
+		case allServed:
 			g.eraseDismissed(d)
-		case next != unserved:
-			g.awaitServed(next, pause)
 		default:
-			if pause < lastProbePause && 2*pause >= lastProbePause {
-				h.cfg.Logger.Warn("keeping a removed replica, since no other node serves its keys", "range", d)
-			}
-			h.cfg.Runtime.After(pause, func() {
-				g.post(func() { g.awaitServed(d.Start, min(2*pause, lastProbePause)) })
-			})
+			g.gatherOffers(unserved, func() { g.passOffered(unserved, pause) })
 		}
 	})
 }
 
-// pastOffers returns the first of d's keys, from one on, that has not been offered, unless all have been.
-func (s *departure) pastOffers(d *keyspace.Descriptor, key string) (_ string, allOffered bool) {
-	s.offers.Scan(func(_ string, offer *keyspace.Descriptor) bool {
-		if offer.Contains(key) {
-			key, allOffered = offer.End, offer.Covers(keyspace.Span{Start: key, End: d.End})
+// passOffered goes on from a key that is not served, if it has been offered. If not, the wait begins again.
+func (g *group) passOffered(unserved string, pause time.Duration) {
+	h, d, state := g.host, g.desc.Load(), &g.departure
+	next, allOffered := state.pastOffers(d, unserved)
+	if (allOffered || next != unserved) && state.reasonToKeep == "" {
+		state.reasonToKeep = "a removed replica makes way for a later state of its keys, which are not served"
+	}
+	state.offers.Clear() // an offer counts only while it is being repeated
+	switch {
+	case g.phase != dismissed:
+	case allOffered:
+		g.eraseDismissed(d)
+	case next != unserved:
+		g.awaitServed(next, pause)
+	default:
+		if pause < lastProbePause && 2*pause >= lastProbePause {
+			h.cfg.Logger.Warn("keeping a removed replica, since no other node serves its keys", "range", d)
 		}
-		return !allOffered
-	})
-	return key, allOffered
-}
-
-// noteOffer tells a group that its state has kept out a snapshot. Any goroutine may call it.
-func (g *group) noteOffer(offer *keyspace.Descriptor) {
-	g.post(func() {
-		if g.phase == dismissed && offer.Epoch >= g.desc.Load().Epoch {
-			g.departure.offers.Set(offer.Start, offer)
-		}
-	})
+		h.cfg.Runtime.After(pause, func() {
+			g.post(func() { g.awaitServed(d.Start, min(2*pause, lastProbePause)) })
+		})
+	}
 }
 
 func (g *group) eraseDismissed(elsewhere *keyspace.Descriptor) {

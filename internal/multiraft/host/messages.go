@@ -65,7 +65,14 @@ func (h *Host) receive(from keyspace.NodeID, data []byte) error {
 // Raft sends it again.
 func (h *Host) deliver(m *replica.Message) {
 	g := h.ranges.group(m.Range)
-	if g == nil || g.self != m.To || g.wasDismissed.Load() {
+	switch {
+	case m.Kind == replica.KeysWanted:
+		h.tellKeysHeld(m)
+		return
+	case m.Kind == replica.KeysHeld && g != nil:
+		g.noteOffer(m.Descriptor)
+		return
+	case g == nil || g.self != m.To || g.wasDismissed.Load():
 		h.deliverToMissing(m, g)
 		return
 	}

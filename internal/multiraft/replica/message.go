@@ -30,6 +30,8 @@ const (
 	MissedRequest                    // Number, my descriptor's epoch; End, whose Index is my commit index
 	Missed                           // Raft, an append of committed entries that no leader sends: see offerMissed
 	Stranded                         // like Missing, but the sender has a merge in its log: see OfferCommitted
+	KeysWanted                       // Descriptor, of a dismissed state that keeps out a snapshot; it goes to a node, and to no replica
+	KeysHeld                         // Descriptor, of a running replica that has some of those keys
 )
 
 // Message goes from one replica of a range to another.
@@ -100,7 +102,7 @@ func (m *Message) Append(b []byte) []byte {
 		return wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 	case Checksum:
 		return wire.Uint(b, m.End.Index)
-	case Removed:
+	case Removed, KeysWanted, KeysHeld:
 		return m.Descriptor.Append(b)
 	}
 	return b
@@ -149,7 +151,7 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 		m.Term, m.End.Index, m.End.Term = r.Uint(), r.Uint(), r.Uint()
 	case Checksum:
 		m.End.Index = r.Uint()
-	case Removed:
+	case Removed, KeysWanted, KeysHeld:
 		m.Descriptor = keyspace.ReadDescriptor(&r)
 	case Missing, Diverged, Stranded:
 	default:

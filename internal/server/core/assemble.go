@@ -7,6 +7,7 @@ import (
 	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/cluster/directory"
@@ -124,7 +125,8 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 		Abreast: m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
 		Unchallenged: m.Directory.Unchallenged,
 		RangeBefore:  m.Directory.RangeBefore, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
-		Ticks: m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts, Build: cfg.Build,
+		ActiveFormat: func() formats.Version { return m.Directory.Formats().Active },
+		Ticks:        m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts, Build: cfg.Build,
 		HistoryWindow: func() time.Duration { return time.Duration(m.history.Load()) }, WallMillis: cfg.WallMillis,
 	})
 	if err != nil {
