@@ -38,6 +38,7 @@ type Workload struct {
 	keys    []*key
 	history []check.Op
 	open    map[*request]bool
+	due     int // requests that a Burst has yet to send
 	serial  uint64
 }
 
@@ -78,8 +79,10 @@ func (w *Workload) anyKey() *key {
 
 // Burst sends that many requests within a millisecond or so.
 func (w *Workload) Burst(requests int) {
+	w.due += requests
 	for range requests {
 		w.c.After(w.c.Between(0, time.Millisecond), func() {
+			w.due--
 			if len(w.open) < maxOpen {
 				w.startAny()
 			}
@@ -103,8 +106,8 @@ func (w *Workload) startAny() {
 	}
 }
 
-// Open counts the requests under way.
-func (w *Workload) Open() int { return len(w.open) }
+// Open counts the requests that are under way, or that a Burst has yet to send.
+func (w *Workload) Open() int { return len(w.open) + w.due }
 
 // ReadAll reads every key, one by one and by a scan from each.
 func (w *Workload) ReadAll() {
