@@ -2,7 +2,7 @@
 
 GO ?= go
 
-.PHONY: build build-next dist fuzz demo sim test lint test-unit test-processes test-racing-nodes full-size mutants soak power-loss promises compare clean
+.PHONY: build build-next dist fuzz demo sim test lint test-unit test-processes test-racing-nodes full-size mutants soak power-loss staged promises compare clean
 
 build: ## Build bin/larch, one static binary
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/larch ./cmd/larch
@@ -93,6 +93,10 @@ promises: build build-next ## As root: record clients under faults, and judge ev
 
 power-loss: build ## Real losses of unsynced data, on loop devices; needs root and mkfs.ext4
 	LARCH=bin/larch unshare --net sh -c 'ip link set lo up && audit/staged/power-loss.py $(FLAGS)'
+
+staged: build ## As root: stage old bugs step by step, on real processes
+	@set -e; for script in audit/staged/*-*-*.py; do echo $$script; \
+		LARCH=bin/larch unshare --net sh -c "ip link set lo up && $$script"; done
 
 ROUNDS ?= 1
 

@@ -10,6 +10,6 @@
 
 **With the fixes of format 10,** 10 of the 6,000 seeds from 70000000 failed. Any change moves them.
 
-- Eight did not settle. In the two that were looked at, `larch recover` was waiting three minutes for a lent mark to lapse. Leaving that wait out of the simulator's minute was tried, and undone, since it would excuse a needless wait too.
+- Eight did not settle. Two were [a circle of removed replicas](bug-removed-replicas-wait-in-a-circle.md). In the other six, `larch recover` was waiting three minutes for a lent mark to lapse. Leaving that wait out of the simulator's minute was tried, and undone, since it would excuse a needless wait too.
 - In 70001285 a node that had just been emptied and rebuilt set its folder aside again. That is not traced.
-- In 70004896 the check of expiry met a hold that was a millisecond old, so the fault is the check's.
+- In 70004896 the simulator took the workload for idle while a burst had yet to be sent. It now counts those requests.
