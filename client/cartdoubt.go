@@ -27,11 +27,8 @@ type giveUp struct {
 }
 
 // reserveShared runs the reserve of a cart whose hold the caller chose, and asks once more if the outcome is unknown.
-// It never gives the cart up: a release could land after another process has been told that it has the cart.
-func (c *Client) reserveShared(ctx context.Context, reserve Op, stamp ticks.Tick) error {
-	p := newPending(&reserve)
-	p.Stamp = stamp
-	doubt := c.await(ctx, p, new(Result))
+func (c *Client) reserveShared(ctx context.Context, reserve Op) error {
+	_, doubt := c.Do(ctx, reserve)
 	if !errors.Is(doubt, ErrUnknown) {
 		return doubt
 	}
@@ -39,24 +36,27 @@ func (c *Client) reserveShared(ctx context.Context, reserve Op, stamp ticks.Tick
 	if err == nil || errors.Is(err, ErrRefused) || errors.Is(err, ErrStale) {
 		return err
 	}
-	return fmt.Errorf("%w\n%w", doubt, errMayStayHeld)
+	return doubt
 }
 
-// reserveOrGiveUp runs the reserve of a cart that nobody else knows of, and gives it up if the outcome is unknown.
+// claim marks a reserve as that of one call, and returns what gives up that call's claim to the cart.
+// A plain release could land after another process has been told that it has the cart.
+func claim(reserve *Op) (abandon Op) {
+	reserve.command.ID = NewID()
+	return Op{reserve.key, command.Command{Op: command.CartAbandon, ID: reserve.command.ID}}
+}
+
+// giveUpCart undoes a reserve that ended in doubt, and returns the error for its caller.
 // That work outlasts ctx, but the caller does not wait for it any longer.
-func (c *Client) reserveOrGiveUp(ctx context.Context, reserve Op) error {
-	_, doubt := c.Do(ctx, reserve)
-	if !inDoubt(doubt) {
-		return doubt
-	}
+func (c *Client) giveUpCart(ctx context.Context, undo Op, doubt error) error {
 	g := &giveUp{done: make(chan struct{}), err: doubt}
-	c.givingUp.Store(reserve.key, g)
+	c.givingUp.Store(g, undo.key)
 	go func() {
-		if err := c.CartRelease(context.WithoutCancel(ctx), reserve.key); err != nil {
+		if _, err := c.insist(context.WithoutCancel(ctx), undo); err != nil {
 			// Not wrapped: errors.Is should say why the cart failed.
 			g.err = fmt.Errorf("%w\n%w: %v", doubt, errMayStayHeld, err)
 		}
-		c.givingUp.Delete(reserve.key)
+		c.givingUp.Delete(g)
 		close(g.done)
 	}()
 	select {
@@ -73,7 +73,7 @@ var errMayStayHeld = errors.New("the cart may stay held until it expires")
 func (c *Client) finishGivingUp() (undone error) {
 	ctx, cancel := context.WithTimeout(context.Background(), min(c.timeout, DefaultTimeout))
 	defer cancel()
-	for cart, work := range c.givingUp.Range {
+	for work, cart := range c.givingUp.Range {
 		g := work.(*giveUp)
 		select {
 		case <-g.done:

@@ -5,8 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
-	"math"
-	"math/bits"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -17,12 +16,13 @@ import (
 
 // This file names a Cart, and finds it again by its hold and keys. See journal/naming-carts.md.
 
-// A Cart's name begins with what its keys have in common. So any token that covers its lines covers its name, and one
-// that sees the name on some line reads no other key in it. The end of the name depends on who chose the hold:
+// Any token that covers a Cart's lines covers its name, and none learns a key outside its prefix from that name.
 //
-//   - A hold that ReserveCart makes up is itself the name, and ends in madeUpMark and a NewID.
-//   - A caller's hold follows command.HoldMark. The cluster then lets each key use it once, and notes on each which
-//     cart did. So the hold belongs to its keys, like any other, and each of them leads to the cart.
+//   - A hold that ReserveCart makes up is itself the name, which the readers of every line see. So it has only what the
+//     keys have in common, and ends in madeUpMark and a NewID.
+//   - A caller's hold follows one of the keys and command.HoldMark. The cluster then lets each key use it once, and notes
+//     on each which cart did. So the hold belongs to its keys, like any other, and each of them leads to the cart. See
+//     also command.ShownName. Clients of different releases repeat each other's calls, so this name must never change.
 const madeUpMark = "#cart="
 
 func isMadeUp(hold string) bool {
@@ -81,28 +81,30 @@ func (cart Cart) usualName() string {
 	if isMadeUp(cart.Hold) {
 		return cart.Hold
 	}
-	return cart.nameEndingIn(command.HoldMark + command.HoldInName(cart.Hold))
+	// The hold draws the key, so that the order of the lines does not matter, and a product that is in every cart does
+	// not have every record in its range.
+	seed, suffix := xxh3.HashString(cart.Hold), command.HoldMark+command.HoldInName(cart.Hold)
+	key := slices.MinFunc(cart.Lines, func(a, b Line) int {
+		return cmp.Compare(xxh3.HashStringSeed(a.Key, seed), xxh3.HashStringSeed(b.Key, seed))
+	}).Key
+	if room := command.MaxCartNameBytes - len(suffix); len(key) > room {
+		digest := digestOf(key)
+		key = key[:room-len(digest)] + digest
+	}
+	return key + suffix
 }
 
-// nameEndingIn returns a name that begins with what the cart's keys have in common. Unless that is the only key, a
-// digest follows. It is of a key that the hold draws, so the order of the lines does not matter, carts with one hold
-// and no key in common have different names, and names are spread evenly.
-func (cart Cart) nameEndingIn(suffix string) string {
-	keys, seed := cart.keys(), xxh3.HashString(cart.Hold)
-	room := command.MaxCartNameBytes - len(suffix)
-	if len(keys) == 1 && len(keys[0]) <= room {
-		return keys[0] + suffix
-	}
-	drawn := uint64(math.MaxUint64)
-	for _, key := range keys {
-		drawn = min(drawn, xxh3.HashStringSeed(key, seed))
-	}
-	digest := fmt.Sprintf("%016x", bits.Reverse64(drawn)) // the least of several begins with zeros
-	common := keys[0][:min(len(keys[0]), room-len(digest))]
+func digestOf(s string) string { return fmt.Sprintf("%016x", xxh3.HashString(s)) }
+
+// madeUpHold returns a new hold for the cart. A digest follows what its keys have in common, to spread names evenly.
+func (cart Cart) madeUpHold() string {
+	keys, id := cart.keys(), NewID()
+	suffix := digestOf(id) + madeUpMark + id
+	common := keys[0][:min(len(keys[0]), command.MaxCartNameBytes-len(suffix))]
 	for !strings.HasPrefix(keys[len(keys)-1], common) || splitsCharacter(keys[0], len(common)) {
 		common = common[:len(common)-1]
 	}
-	return common + digest + suffix
+	return common + suffix
 }
 
 // splitsCharacter reports whether a key is text, and would no longer be if it were cut to that length.

@@ -61,11 +61,22 @@ func agreeable(t *testing.T) *fake {
 	return newFakeWithWindow(t, time.Hour, func(_ keyspace.NodeID, call *command.Call) { answer(call, command.Result{}) })
 }
 
-func TestACartsNameShowsOnlyWhatItsKeysHaveInCommon(t *testing.T) {
+// These are the names that the last release's client gives.
+func TestACallersHoldGivesTheSameNameInEveryRelease(t *testing.T) {
+	c := agreeable(t).dial(t)
+	for _, want := range []string{"s17/kettle#hold=open", "s17/mug#hold=gone", "s17/kettle#hold=short"} {
+		lines := []client.Line{{Key: "s17/kettle", Quantity: 1}, {Key: "s17/mug", Quantity: 1}}
+		if cart, err := c.ReserveCart(t.Context(), command.HoldOf(want), time.Hour, lines...); cart.Name != want {
+			t.Errorf("got %q, want %q: %v", cart.Name, want, err)
+		}
+	}
+}
+
+func TestAMadeUpHoldShowsOnlyWhatItsKeysHaveInCommon(t *testing.T) {
 	c := agreeable(t).dial(t)
 	lines := []client.Line{{Key: "eu/é/cup", Quantity: 1}, {Key: "eu/è/secret", Quantity: 1}}
-	for i := range 20 {
-		cart, err := c.ReserveCart(t.Context(), strings.Repeat("o", 5*i), time.Hour, lines...)
+	for range 20 {
+		cart, err := c.ReserveCart(t.Context(), "", time.Hour, lines...)
 		check(t, err)
 		if rest, ok := strings.CutPrefix(cart.Name, "eu/"); !ok || strings.Contains(rest, "/") || !utf8.ValidString(rest) {
 			t.Errorf("the cart is named %q", cart.Name)

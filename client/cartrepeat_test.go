@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -26,7 +27,9 @@ func TestANamedCartInDoubtIsNeverStampedAgain(t *testing.T) {
 	var copies []command.Request
 	f := newFakeWithWindow(t, time.Hour, nil)
 	f.script = func(_ keyspace.NodeID, call *command.Call) {
-		if copies = append(copies, call.Request); len(copies) == 1 {
+		q := call.Request
+		q.Commands = slices.Clone(q.Commands)
+		if copies = append(copies, q); len(copies) == 1 {
 			call.Finish(command.Unknown)
 		} else {
 			call.Finish(command.Stale)
@@ -37,7 +40,7 @@ func TestANamedCartInDoubtIsNeverStampedAgain(t *testing.T) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, q := range copies {
-		if isWrite := q.Stamp != 0; isWrite && (q.Token != copies[0].Token || q.Stamp != copies[0].Stamp) {
+		if mayHold := q.Stamp != 0 && q.Commands[0].Op != command.CartAbandon; mayHold && (q.Token != copies[0].Token || q.Stamp != copies[0].Stamp) {
 			t.Errorf("after the write %v came another, %v", copies[0].Token, q.Token)
 		}
 	}
@@ -199,26 +202,71 @@ func TestAReleaseUnderTheLastReleasesNameBarsTheCart(t *testing.T) {
 
 func TestACommitOfAllIsRefusedAfterACommitOfPart(t *testing.T) {
 	s := newShop(t, "")
-	key := s.lines[0].Key
-	_, err := s.reserve("order", client.Line{Key: key, Quantity: 4})
-	check(t, err)
-	check(t, s.CommitCart(t.Context(), client.Cart{Hold: "order", Lines: s.lines[:1]}))
-	var wrong error
-	if s.CommitCart(t.Context(), client.Cart{Hold: "order", Lines: []client.Line{{Key: key}}}) == nil {
-		wrong = errors.New("all four are said to be sold")
+	a, b := s.lines[0].Key, s.lines[1].Key
+	commit := func(hold string, lines ...client.Line) error {
+		return s.CommitCart(t.Context(), client.Cart{Hold: hold, Lines: lines})
 	}
-	knownissue.Expect(t, "go-commit-all-confirms-part-sale", wrong)
+	_, err := s.reserve("order", client.Line{Key: a, Quantity: 4}, s.lines[1])
+	check(t, err)
+	check(t, commit("order", s.lines[:2]...))
+	s.refused(commit("order", client.Line{Key: a}, client.Line{Key: b}), client.ErrConflict)
+	check(t, commit("order", s.lines[0], client.Line{Key: b}))
+	_, err = s.reserve("order", s.lines[:2]...)
+	s.refused(err, client.ErrCommitted)
+
+	_, err = s.reserve("other", s.lines...)
+	check(t, err)
+	for range 2 {
+		check(t, commit("other", client.Line{Key: a}))
+	}
+	_, err = s.reserve("other", s.lines[0])
+	s.refused(err, client.ErrRefused)
+	s.want("7/0 8/0 9/0")
 }
 
-func TestTheLastReleasesClientCanRepeatACart(t *testing.T) {
+// See journal/bug-go-refused-commit-sells-on-repeat.md for why this and the test of an early commit cannot both pass.
+func TestACommitThatFoundNoCartStaysRefused(t *testing.T) {
 	s := newShop(t, "")
+	byKeys := client.Cart{Hold: "order", Lines: s.lines}
+	s.refused(s.CommitCart(t.Context(), byKeys), client.ErrNoHold)
 	_, err := s.reserve("order", s.lines...)
 	check(t, err)
-	for _, l := range s.lines { // one of which that client would draw
-		if err = s.CartReserve(t.Context(), l.Key+"#hold=order", 1, time.Hour, s.lines...); err == nil {
-			break
-		}
-		s.refused(err, client.ErrConflict)
+	var wrong error
+	if s.CommitCart(t.Context(), byKeys) == nil {
+		wrong = errors.New("the repeat sold the cart")
 	}
-	knownissue.Expect(t, "go-upgrade-renames-carts", err)
+	knownissue.Expect(t, "go-refused-commit-sells-on-repeat", wrong)
+}
+
+// A commit that was delayed could otherwise sell the cart after its caller had been told that there is none.
+func TestNoCommitIsSentForACartThatWasNotFound(t *testing.T) {
+	c := agreeable(t).dial(t)
+	err := c.CommitCart(t.Context(), client.Cart{Hold: "order", Lines: []client.Line{{Key: "a", Quantity: 1}}})
+	wantKinds(t, err, client.ErrRefused, client.ErrNoHold)
+}
+
+func TestACartInDoubtIsReleasedUnlessAnotherCallHasIt(t *testing.T) {
+	s := newShop(t, "")
+	cutShort := func(hold string, after time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), after)
+		defer cancel()
+		_, err := s.ReserveCart(ctx, hold, time.Hour, s.lines...)
+		s.AwaitCartsInDoubt()
+		return err
+	}
+	for i, doubts := 0, 0; doubts < 10; i++ {
+		hold, after := fmt.Sprint("order-", i), 10*time.Microsecond<<(i%10)
+		if err := cutShort(hold, after); errors.Is(err, client.ErrUnknown) {
+			doubts++
+		} else if err == nil {
+			check(t, s.ReleaseCart(t.Context(), client.Cart{Hold: hold, Lines: s.lines}))
+		}
+		s.want("9/0 9/0 9/0")
+
+		cart, err := s.reserve("confirmed-"+hold, s.lines...)
+		check(t, err)
+		_ = cutShort(cart.Hold, after)
+		s.want("9/1 9/1 9/1")
+		check(t, s.ReleaseCart(t.Context(), cart))
+	}
 }

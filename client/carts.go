@@ -74,7 +74,8 @@ func (c *Client) CartCommit(ctx context.Context, name string, version int64, lin
 }
 
 // CartSell sells some of a cart, as for a part shipment. The rest stays held under version, which must be higher than
-// any before it. It is refused with ErrMismatch if the cart holds too few, and otherwise like CartCommit.
+// any before it. It is refused with ErrMismatch if the cart holds too few, with ErrConflict if the version had other
+// arguments, with ErrNoHold, or with the cart's ending.
 func (c *Client) CartSell(ctx context.Context, name string, version int64, lines ...Line) error {
 	_, err := c.insist(ctx, CartSell(name, version, lines...))
 	return err

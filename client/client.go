@@ -204,7 +204,7 @@ func (c *Client) insist(ctx context.Context, op Op) (Result, error) {
 	return c.insistAs(ctx, op, sentAs{})
 }
 
-// insistAs is insist, for a write that has a stamp already. With a token too, it carries on with one that is in doubt.
+// insistAs is insist, to carry on with a write that is in doubt.
 func (c *Client) insistAs(ctx context.Context, op Op, as sentAs) (res Result, err error) {
 	p := newPending(&op)
 	p.WaitOnOverload = true

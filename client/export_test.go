@@ -19,7 +19,7 @@ func Readdress(c *Client, addresses map[keyspace.NodeID]string) { c.links.setAdd
 
 // AwaitCartsInDoubt waits for the work that calls of ReserveCart have left behind.
 func (c *Client) AwaitCartsInDoubt() {
-	for _, g := range c.givingUp.Range {
+	for g := range c.givingUp.Range {
 		<-g.(*giveUp).done
 	}
 }

@@ -27,8 +27,9 @@ type Result struct {
 	Status Status
 	Cart   *CartRecord
 
-	rowCodes string
-	cart     string // that uses the hold of a StockStatus
+	rowCodes  string
+	leftovers command.Leftovers
+	cart      string // that uses the hold of a StockStatus
 }
 
 // Stock is a key's counts. Always, 0 <= Held <= OnHand.
@@ -192,7 +193,7 @@ func (r *Result) fill(op command.Op, res *command.Result) {
 	case op == command.StockStatus:
 		r.Status, r.cart = Status(res.N), strings.Clone(res.Value)
 	case op == command.CartGet && res.Found:
-		r.Found, r.Cart = true, cartRecordOf(res)
+		r.Found, r.Cart, r.leftovers = true, cartRecordOf(res), res.Leftovers()
 	case op == command.StockLoad:
 		r.N, r.rowCodes = res.N, strings.Clone(res.Value)
 	case op == command.Get && res.Found:

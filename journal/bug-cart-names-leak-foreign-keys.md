@@ -4,10 +4,12 @@
 
 **Found by.** An independent review of the clients.
 
-**Cause.** A cart was [named after one of its keys](naming-carts.md).
+**Cause.** A cart is [named after one of its keys](naming-carts.md).
 
-**Fix.** A name has what the keys have in common, and a digest.
+**Fix.** A reader whose prefix does not cover a name that ends in a hold is shown only that hold, whichever client made the cart. A hold that the client makes up has only what the keys have in common, and a digest. One that the last release's client made up still shows a key.
 
-**Cost.** A record is less often in the range of a line, and a store's records lie closer together. The digest can still confirm a guess of a whole key. A repeat of an older client's cart of several keys is `ErrConflict`; it can be ended as before.
+**What failed.** Naming every cart by a digest [parted the clients of two releases](bug-go-upgrade-renames-carts.md).
 
-**Test.** `TestACartsNameShowsOnlyWhatItsKeysHaveInCommon`.
+**Cost.** For a token with a prefix, each page of `STOCK.HOLDS` passes over all the carts' lines on its key, to order them by the names shown.
+
+**Test.** `TestAReaderWithAPrefixKnowsAForeignCartByItsHold`, `TestAReaderWithAPrefixSeesNoForeignKeyInAnEvent` and `TestAMadeUpHoldShowsOnlyWhatItsKeysHaveInCommon`.

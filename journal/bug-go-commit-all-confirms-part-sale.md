@@ -1,11 +1,13 @@
-# A commit of all that was reserved succeeds after a commit of part
+# A commit of all that was reserved succeeded after a commit of part
 
-**How it showed.** Four were reserved and one sold. `CommitCart` by keys alone then returns nil, as does a `ReserveCart` of the one. No count changes.
+**How it showed.** Four were reserved and one sold. `CommitCart` by keys alone then returned nil, as did a `ReserveCart` of the one.
 
 **Found by.** An independent review of the fixes.
 
-**Cause.** A committed record has only what was sold, which the client takes for what was reserved.
+**Cause.** A committed record had only what was sold, which the client took for what was reserved.
 
-**Fix.** None yet. The record and `CART.GET` would have to say whether anything was released.
+**Fix.** From format 10 a commit records whether it released anything, and which lines it sold in part. The client reads that with the record.
 
-**Test.** `TestACommitOfAllIsRefusedAfterACommitOfPart`, which is expected to fail.
+**Cost.** Up to 34 bytes in the record of a cart that was sold in part.
+
+**Test.** `TestACommitOfAllIsRefusedAfterACommitOfPart`.

@@ -4,10 +4,12 @@
 
 **Found by.** An independent review of the fixes.
 
-**Cause.** [A fix](bug-go-reserve-cart-outlasts-deadline.md) let that release go on after its call had returned.
+**Cause.** [A fix](bug-go-reserve-cart-outlasts-deadline.md) let that release go on after its call had returned. But any release can land late.
 
-**Fix.** A cart whose hold the caller chose is never released for a doubt, since any such release can land late.
+**Fix.** Each call's reserve carries a claim, which the record keeps. A call in doubt abandons its own claim, and that bars its late copies. The record releases the cart when the last claim is abandoned, unless any other write has succeeded on it.
 
-**Cost.** After `ErrUnknown` it stays held until it is repeated, released or expires.
+**What failed.** Never releasing a cart whose hold the caller chose. Its stock then stayed held, which broke `ReserveCart`'s promise.
 
-**Test.** `TestANamedCartInDoubtIsNeverReleased`.
+**Cost.** Nine bytes in an open record. It needs format 10: until an upgrade is finalized, such a cart may stay held, and the error says so. A cart that more than eight calls claim at once stays until it is ended or expires.
+
+**Test.** `TestACartIsReleasedWhenAllWhoMayHaveItHaveAbandonedIt`, `TestACartInDoubtIsReleasedUnlessAnotherCallHasIt`.

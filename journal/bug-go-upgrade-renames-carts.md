@@ -1,13 +1,15 @@
-# An order that the last release's client had released was sold by the new one
+# Two releases' clients gave one cart two names
 
-**How it showed.** The release came before the reserve. A refusal for want of every line was forgotten likewise.
+**How it showed.** An order that the last release's client had released was sold by the new one, and the old client's repeat of a new one's cart got `ErrConflict`.
 
 **Found by.** An independent review of the fixes.
 
-**Cause.** [Carts' names changed](bug-cart-names-leak-foreign-keys.md), and such answers lie only under the name.
+**Cause.** [Carts' names changed](bug-cart-names-leak-foreign-keys.md), and a cart's answers lie only under its name.
 
-**Fix.** `ReserveCart` first reads the former name, and uses it if it has a record.
+**Fix.** A caller's hold gives the last release's name again. The leak is now stopped where names are shown.
 
-**Cost.** A round trip for each named cart of several keys. An old client still does not find a new one's answers: its repeat of a granted cart is `ErrConflict`, and it can be granted a cart that the new one was refused.
+**What failed.** Reading the former name first. That took a round trip, and helped only the new client.
 
-**Test.** `TestAReleaseUnderTheLastReleasesNameBarsTheCart`.
+**Cost.** None. The round trip is gone.
+
+**Test.** `TestACallersHoldGivesTheSameNameInEveryRelease`.

@@ -25,7 +25,7 @@ const EndsWithCart = -1
 //
 // Lines are in Value: see AppendLines. After Insufficient, Result.Shortages names the short lines.
 const (
-	CartGet Op = 12 // M (reply size limit, as for a Get) → Found, Value (see Result.Cart)
+	CartGet Op = 12 // M (reply size limit, as for a Get) → Found, Value, Items (see Result.Cart)
 
 	CartReserve Op = 64 // N (version), M (ttl in ms), Value (all the lines; none empties the cart)
 	CartExtend  Op = 65 // M (ttl in ms)
@@ -33,10 +33,14 @@ const (
 	CartSell    Op = 67 // N (a new version), Value (the lines to sell)
 	CartRelease Op = 68
 	StockAdjust Op = 69 // Value (lines whose quantities are deltas)
+
+	// CartAbandon says that the caller of a CartReserve has given up waiting for it. Both have in ID a claim, which is new
+	// for each such call. It releases the cart unless another caller may have been told that it has it. New in format 10.
+	CartAbandon Op = 70
 )
 
 // Cart reports whether the op is a caller's command on a cart or an adjustment.
-func (o Op) Cart() bool { return o == CartGet || o >= CartReserve && o <= StockAdjust }
+func (o Op) Cart() bool { return o == CartGet || o >= CartReserve && o <= CartAbandon }
 
 // HasLines reports whether the op carries lines. A caller's token must cover the key of each.
 func (o Op) HasLines() bool {
@@ -242,4 +246,40 @@ func (res *Result) Cart() Cart {
 		c.Lines = append(c.Lines, Line{r.Text(), r.Int()})
 	}
 	return c
+}
+
+// Leftovers says what a commit released. It is empty if that sold all that the cart held, or was made in format 9.
+// Otherwise it has a bit for each line that was sold, in key order, which is set if the cart held more of that key.
+type Leftovers string
+
+// LeftoversOf returns the Leftovers of a commit that released something, given which of its lines it sold in part.
+func LeftoversOf(inPart []bool) Leftovers {
+	bits := make([]byte, len(inPart)/8+1)
+	for place, isPart := range inPart {
+		if isPart {
+			bits[place/8] |= 1 << (place % 8)
+		}
+	}
+	return Leftovers(bits)
+}
+
+// SoldInPart reports whether the cart held more than the line at a place among those that were sold.
+func (l Leftovers) SoldInPart(place int) bool {
+	return place/8 < len(l) && l[place/8]&(1<<(place%8)) != 0
+}
+
+// Items returns l as the Items of the answer to a CartGet. The last release's client would misread it in the Value.
+func (l Leftovers) Items() []Item {
+	if l == "" {
+		return nil
+	}
+	return []Item{{Value: strings.Clone(string(l))}}
+}
+
+// Leftovers undoes Leftovers.Items.
+func (res *Result) Leftovers() Leftovers {
+	if len(res.Items) == 0 {
+		return ""
+	}
+	return Leftovers(strings.Clone(res.Items[0].Value))
 }

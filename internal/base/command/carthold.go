@@ -29,3 +29,17 @@ func HoldInName(hold string) string {
 	digest := xxh3.HashString128(hold).Bytes()
 	return hex.EncodeToString(digest[:])
 }
+
+// ShownName returns the name by which a reader of the keys under a prefix knows a cart. The Go client names a cart
+// after any one of its keys, so one whose name ends in a hold and lies outside the prefix goes by that hold alone.
+func ShownName(cart, prefix string) string {
+	if hold := HoldOf(cart); hold != "" && !strings.HasPrefix(cart, prefix) {
+		return hold
+	}
+	return cart
+}
+
+// ShowsCarts reports whether the op is a read of keys whose answer can name carts. It has its caller's prefix in Expect.
+func (o Op) ShowsCarts() bool {
+	return o == Holds || o == StockStatus || o == StockHistory || o == FeedSweep
+}

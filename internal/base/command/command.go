@@ -121,7 +121,7 @@ func (o Op) Alone() bool {
 // Urgent reports whether the op ends or prolongs something that is held, or is the cluster's own.
 func (o Op) Urgent() bool {
 	switch o {
-	case CartExtend, CartCommit, CartSell, CartRelease:
+	case CartExtend, CartCommit, CartSell, CartRelease, CartAbandon:
 		return true
 	}
 	return o.OnHold() || o.System() || o.Internal()
@@ -171,7 +171,7 @@ func (c *Command) Validate(key string) error {
 	if len(c.Value) > MaxValueBytes || len(c.Expect) > MaxValueBytes {
 		return fmt.Errorf("a value may be at most %d bytes long", MaxValueBytes)
 	}
-	if needsID := c.Op.Stock() || c.Op == StockStatus; needsID || c.ID != "" {
+	if needsID := c.Op.Stock() || c.Op == StockStatus || c.Op == CartAbandon; needsID || c.ID != "" {
 		if err := ValidateID(c.ID); err != nil {
 			return err
 		}

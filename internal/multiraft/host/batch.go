@@ -149,7 +149,7 @@ func (b *batch) admit(v *batchVisit, c *command.Call) bool {
 		b.refuse(c, command.Overloaded, command.Storage)
 	case !b.abreast && h.awaitsNews(v.group), c.Deadline != 0 && b.now > c.Deadline:
 		b.refuse(c, command.Unavailable, command.NoCause)
-	case h.refusesCart(c):
+	case h.refusesCart(v.group, c):
 	case b.quota.Take(c):
 		return true
 	case v.group.leaderNode() == 0 || h.Health().Unfit():

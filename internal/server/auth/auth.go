@@ -111,7 +111,7 @@ func (g Grant) Require(role Role) error {
 
 // Permit says why g does not allow a command on key, if it does not. A scan
 // must lie wholly within the prefix: a refusal is plainer than a shortened answer.
-// A command on a cart is also marked with the prefix; see confineCart.
+// A command that acts on carts or shows their names is also marked with the prefix; see confineCart.
 func (g Grant) Permit(key string, c *command.Command) error {
 	if c.Op.Internal() { // nodes send these over their own connections, which do not come here
 		return errors.New("only the cluster's nodes may send this command")
@@ -131,6 +131,9 @@ func (g Grant) Permit(key string, c *command.Command) error {
 	}
 	if c.Op == command.StockLoad && c.N == command.FirstLoad { // it would cut short the history of its neighbours' keys
 		return errors.New("a token with a prefix cannot make a cluster's first load")
+	}
+	if c.Op.ShowsCarts() {
+		c.Expect = g.Prefix
 	}
 	if c.Op.Spans() {
 		if limit := prefixEnd(g.Prefix); limit != "" && (c.End == "" || c.End > limit) {

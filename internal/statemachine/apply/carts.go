@@ -248,9 +248,9 @@ func (m *Machine) readCart(call *command.Call, began time.Duration) (command.Res
 	}
 	cart := r.Show()
 	cart.MillisLeft = rules.MillisLeft(r.Expiry(), m.runningClock())
-	value := cart.Append(nil)
-	if !call.Commands[0].Fits(len(value)) {
-		return command.Result{Found: true, More: true, N: int64(len(value))}, nil
+	result := command.Result{Found: true, Value: wire.View(cart.Append(nil)), Items: r.Leftovers.Items()}
+	if !call.Commands[0].Fits(result.Size()) {
+		return command.Result{Found: true, More: true, N: int64(result.Size())}, nil
 	}
-	return command.Result{Found: true, Value: wire.View(value)}, nil
+	return result, nil
 }

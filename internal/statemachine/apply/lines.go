@@ -3,6 +3,7 @@ package apply
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -114,6 +115,36 @@ func (m *Machine) eachLine(key, after string, visit func(command.Item) bool) err
 	return errors.Join(err, malformed)
 }
 
+// eachShownLine is eachLine for a reader with a prefix, by the names that it is shown. Those are not in the stored
+// order, so each page passes over all of the key's lines. It may stop after the first limit of them.
+func (m *Machine) eachShownLine(key, after, prefix string, limit int, visit func(command.Item) bool) error {
+	if prefix == "" {
+		return m.eachLine(key, after, visit)
+	}
+	var first []command.Item
+	keepFirst := func() {
+		slices.SortFunc(first, func(a, b command.Item) int { return strings.Compare(a.Key, b.Key) })
+		first = first[:min(len(first), limit)]
+	}
+	err := m.eachLine(key, "", func(line command.Item) bool {
+		if line.Key = command.ShownName(line.Key, prefix); line.Key > after {
+			if first = append(first, line); len(first) == 2*limit {
+				keepFirst()
+			}
+		}
+		return true
+	})
+	keepFirst()
+	for i, line := range first {
+		if i+1 < len(first) && first[i+1].Key == line.Key { // one cart has the other's hold for its name
+			first[i+1].N += line.N
+		} else if !visit(line) {
+			break
+		}
+	}
+	return err
+}
+
 // withLines merges the lines on a key into a page of its single holds, as far as that page reaches.
 func (m *Machine) withLines(key string, c *command.Command, singles command.Result) (command.Result, error) {
 	reach := singles.Value // the last name that the page covers, if it is not the last page
@@ -121,7 +152,8 @@ func (m *Machine) withLines(key string, c *command.Command, singles command.Resu
 		reach = max(reach, singles.Items[n-1].Key)
 	}
 	p, rest := newPage(c), singles.Items
-	err := m.eachLine(key, c.ID, func(line command.Item) bool {
+	enough := 2 * int(min(c.N, command.MaxPageItems)+1) // to overfill the page, though two lines may share a name
+	err := m.eachShownLine(key, c.ID, c.Expect, enough, func(line command.Item) bool {
 		for len(rest) > 0 && rest[0].Key < line.Key && p.add(rest[0]) {
 			rest = rest[1:]
 		}

@@ -33,6 +33,7 @@ func (m *Machine) Read(call *command.Call, began time.Duration) (err error) {
 		result, err = m.listHolds(call.Key, c, began)
 	case command.StockStatus:
 		result, err = m.status(call.Key, c.ID, began)
+		result.Value = nameToFollow(result.Value, c.Expect)
 	case command.CartGet:
 		result, err = m.readCart(call, began)
 	case command.CartList:

@@ -18,8 +18,10 @@ import (
 
 // This file keeps those of a cart's answers that its record has no room for, since there may be any number of them.
 //
-// A receipt says that a part sale was made, or that a sale was refused because it came too early. It lies in the dedup
-// table, under the cart's name. Invariant: a receipt is remembered for as long as its record is. While the record is
+// A receipt says that a part sale was made, that a sale was refused because it came too early, or that a claim was
+// abandoned. It lies in the dedup table, under the cart's name.
+//
+// Invariant: a receipt is remembered for as long as its record is. While the record is
 // in the tree of carts its receipts are kept for good, and when it moves to the dedup table they are dated with it.
 
 // readReceipts tells a request what the cart has answered to it before.
@@ -33,15 +35,30 @@ func (m *Machine) readReceipts(cart string, r *carts.Record, q *carts.Request) e
 		in := wire.Read(sale)
 		q.Sale = carts.Digest(in.Fixed())
 	}
-	if !q.Sells() || !r.HasReceipts {
+	if mayBeBarred := q.Sells() || q.Claim != 0; !mayBeBarred || !r.HasReceipts {
 		return nil
 	}
-	m.name = statedb.RefusalName(m.name[:0], cart, q.N, uint64(q.Digest))
+	m.nameRefusal(cart, q)
 	refusal, err := m.remembered(m.name)
 	if len(refusal) > 0 && err == nil {
 		q.Refusal, err = carts.DecodeCode(refusal)
 	}
 	return err
+}
+
+// nameRefusal puts in m.name the name of the receipt that refuses a sale, or the reserves that have a claim.
+func (m *Machine) nameRefusal(cart string, q *carts.Request) {
+	version, digest := q.N, q.Digest
+	if q.Claim != 0 {
+		version, digest = 0, q.Claim
+	}
+	m.name = statedb.RefusalName(m.name[:0], cart, version, uint64(digest))
+}
+
+func (m *Machine) putRefusal(cart string, r *carts.Record, q *carts.Request, code command.Code) {
+	m.nameRefusal(cart, q)
+	m.payload = append(m.payload[:0], byte(code))
+	m.putReceipt(r)
 }
 
 // runOnCart runs a caller's write on the record that was loaded last, and stores what its repeats will need.
@@ -61,9 +78,10 @@ func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Reques
 	asksAfterHold := result.Code == command.NoHold && command.HoldOf(call.Key) != ""
 	newlyRefused := result.Code != command.OK && q.Refusal == command.OK
 	if newlyRefused && !asksAfterHold && r.ForgetsRefusal(q) {
-		m.name = statedb.RefusalName(m.name[:0], call.Key, q.N, uint64(q.Digest))
-		m.payload = append(m.payload[:0], byte(result.Code))
-		m.putReceipt(r)
+		m.putRefusal(call.Key, r, q, result.Code)
+	}
+	if q.Op == command.CartAbandon && q.Refusal == command.OK && !r.State.Ended() { // its reserve may be on its way
+		m.putRefusal(call.Key, r, q, command.Released)
 	}
 	if triesVersion := max(r.Tried.Number, r.Change.Number) > tried; triesVersion && r.State == command.CartOpen {
 		m.answerAsker(call.Key, asker, itsAnswer)

@@ -47,3 +47,16 @@ func (m *Machine) statusOfLoad() (command.Result, error) {
 	}
 	return command.Result{N: int64(outcome.Status())}, err
 }
+
+// nameToFollow returns the name of the cart that uses an id, for a caller who will go on to act on that cart.
+// One who may not see the name gets another that is outside its prefix, and so is forbidden to act just the same.
+func nameToFollow(cart, prefix string) string {
+	switch hold := command.ShownName(cart, prefix); {
+	case hold == cart:
+		return cart
+	case prefix[0] == '*':
+		return "?" + command.HoldMark + hold
+	default:
+		return "*" + command.HoldMark + hold
+	}
+}

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"time"
@@ -145,6 +146,13 @@ func addChange(p *page, stored command.Item) error {
 	}
 	change.Key = strings.Clone(change.Key)
 	event, err := EventOf(&change)
+	if shown := command.ShownName(event.ID, p.asked.Expect); shown != event.ID && err == nil {
+		err = change.Puts(func(t statedb.Tree, name, _ []byte) {
+			if isLine := t == statedb.Carts && bytes.Equal(name, statedb.LineName(nil, change.Key, change.ID)); isLine {
+				event.ID = shown
+			}
+		})
+	}
 	p.add(event.Item())
 	return err
 }

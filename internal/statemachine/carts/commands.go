@@ -2,11 +2,13 @@ package carts
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 )
 
@@ -21,9 +23,11 @@ type Request struct {
 	// Sale is for a CartSell: the digest of the part sale that the cart has made under that version, or zero.
 	// Sales are remembered apart from the record, since there may be any number of them.
 	Sale Digest
-	// Refusal is for a CartCommit or a CartSell: the code with which it was refused when it came too early, or OK.
-	// It is remembered apart from the record too; see Record.ForgetsRefusal.
+	// Refusal is the code with which a sale was refused when it came too early, or Released for a reserve whose claim has
+	// been abandoned, or OK. It is remembered apart from the record too; see Record.ForgetsRefusal.
 	Refusal command.Code
+	// Claim stands for the ID of a CartReserve or a CartAbandon, and is zero if there is none.
+	Claim Digest
 }
 
 // NewRequest prepares a valid command, and uses scratch for its lines.
@@ -33,7 +37,11 @@ func NewRequest(c *command.Command, scratch []command.Line) (Request, error) {
 	for _, l := range lines {
 		digest = mix(xxh3.HashStringSeed(l.Key, digest), l.Quantity)
 	}
-	return Request{Command: c, Lines: lines, Digest: Digest(digest | 1)}, err
+	q := Request{Command: c, Lines: lines, Digest: Digest(digest | 1)}
+	if mayClaim := c.Op == command.CartReserve || c.Op == command.CartAbandon; mayClaim && c.ID != "" {
+		q.Claim = Digest(xxh3.HashString(c.ID) | 1)
+	}
+	return q, err
 }
 
 func mix(digest uint64, n int64) uint64 {
@@ -58,6 +66,18 @@ const (
 
 // Run carries out a caller's write.
 func (r *Record) Run(q *Request, at Moment) (command.Result, Verdict) {
+	if q.Op == command.CartAbandon {
+		return r.abandon(q, at)
+	}
+	wasUnused := r.State == command.NoCart
+	result, verdict := r.run(q, at)
+	if mayBeOK := verdict != Blocked && result.Code == command.OK; mayBeOK && at.Format >= formats.V10 {
+		r.Claims.note(q, wasUnused)
+	}
+	return result, verdict
+}
+
+func (r *Record) run(q *Request, at Moment) (command.Result, Verdict) {
 	switch {
 	case r.State != command.NoCart && r.Adjustment != (q.Op == command.StockAdjust):
 		return answer(command.Conflict)
@@ -214,9 +234,22 @@ func (r *Record) commit(q *Request, at Moment) (command.Result, Verdict) {
 		r.sellAll(at)
 	} else {
 		r.sellLines(q.Lines, at)
+		r.noteLeftovers(q.Lines, at)
 	}
 	r.end(command.CartCommitted, at)
 	return command.Result{}, Accepted
+}
+
+// noteLeftovers records what a commit, whose lines have been sold, is about to release.
+func (r *Record) noteLeftovers(sold []command.Line, at Moment) {
+	if at.Format < formats.V10 || !slices.ContainsFunc(r.Items, func(it Item) bool { return it.Held != 0 }) {
+		return
+	}
+	inPart := make([]bool, len(sold))
+	for i, l := range sold {
+		inPart[i] = r.Held(l.Key) != 0
+	}
+	r.Leftovers = command.LeftoversOf(inPart)
 }
 
 // sell makes a part sale. A repeat of one that was made is OK whatever has happened to the cart since,

@@ -14,6 +14,8 @@ const (
 	hasReceipts
 	hasAsker
 	isErasing
+	hasClaims
+	hasLeftovers
 	allFlags = 1<<iota - 1
 )
 
@@ -30,6 +32,12 @@ func (r *Record) flags() (flags byte) {
 	if r.Erasing {
 		flags |= isErasing
 	}
+	if r.Claims[0] != 0 {
+		flags |= hasClaims
+	}
+	if r.Leftovers != "" {
+		flags |= hasLeftovers
+	}
 	return flags
 }
 
@@ -38,6 +46,12 @@ func (r *Record) Append(b []byte) []byte {
 	flags := r.flags()
 	if b = append(b, byte(r.State), flags); flags&hasAsker != 0 {
 		b = wire.Uint(wire.Uint(wire.Fixed(b, r.Asker.Token.Sender), r.Asker.Token.Serial), r.Asker.Stamp)
+	}
+	if flags&hasClaims != 0 {
+		b = r.Claims.append(b)
+	}
+	if flags&hasLeftovers != 0 {
+		b = wire.Bytes(b, r.Leftovers)
 	}
 	b = wire.Int(wire.Int(b, r.Step), r.Step-r.SoldAt)
 	b = r.Tried.append(r.InForce.append(b))
@@ -67,6 +81,12 @@ func (r *Record) Decode(data string) error {
 	if flags&hasAsker != 0 {
 		r.Asker = Asker{command.Token{Sender: in.Fixed(), Serial: in.Uint()}, ticks.Tick(in.Uint())}
 	}
+	if flags&hasClaims != 0 {
+		r.Claims.read(&in)
+	}
+	if flags&hasLeftovers != 0 {
+		r.Leftovers = command.Leftovers(in.Text())
+	}
 	r.Adjustment, r.HasReceipts, r.Step = flags&isAdjustment != 0, flags&hasReceipts != 0, readTime(&in)
 	r.Erasing, r.SoldAt = flags&isErasing != 0, r.Step-readTime(&in)
 	r.InForce, r.Tried, r.Refusal, r.Shortages = readVersion(&in), readVersion(&in), readCode(&in), in.Text()
@@ -81,6 +101,27 @@ func (r *Record) Decode(data string) error {
 		return in.Err()
 	}
 	return r.Check()
+}
+
+func (c *Claims) append(b []byte) []byte {
+	b = append(b, byte(c.count()))
+	for _, claim := range c[:c.count()] {
+		b = wire.Fixed(b, claim)
+	}
+	return b
+}
+
+func (c *Claims) read(in *wire.Reader) {
+	count := int(in.Byte())
+	if count > len(c) {
+		in.Fail()
+		return
+	}
+	for i := range count {
+		if c[i] = Digest(in.Fixed()); c[i] == 0 {
+			in.Fail()
+		}
+	}
 }
 
 func (v Version) append(b []byte) []byte {

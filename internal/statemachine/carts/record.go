@@ -46,6 +46,10 @@ type Record struct {
 	HasReceipts bool
 	// Asker is the request that began the open cart's last change, until another version is tried.
 	Asker Asker
+	// Claims are all the calls that may be told that they have the open cart, or none if those are not known.
+	Claims Claims
+	// Leftovers is what the cart's commit released.
+	Leftovers command.Leftovers
 }
 
 // Asker identifies a request, of which Larch may still send copies. The zero Asker is none.
@@ -162,7 +166,7 @@ func (r *Record) end(state command.CartState, at Moment) {
 			it.Want = wanted
 		}
 	}
-	r.State, r.Step, r.Erasing = state, at.Time, false
+	r.State, r.Step, r.Erasing, r.Claims = state, at.Time, false, Claims{}
 	r.Change, r.Deadline, r.ChangeDeadline = Version{}, 0, 0
 }
 
