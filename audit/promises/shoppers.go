@@ -157,6 +157,7 @@ type Checkout struct {
 	reserve, commit error
 	lapsed          bool // the cart was released before the sale
 	repeated        bool // and the cart was then reserved again
+	unreleased      bool // the client said that the cluster did not answer its release of a cart in doubt
 	lines           int
 	sold, held      int
 }
@@ -181,12 +182,11 @@ func (l *Load) checkout(r *rand.Rand) {
 	}
 	start, k := now(), Checkout{key: lines[0].Key, lines: len(lines), lapsed: twist == "lapse"}
 	ttl := map[bool]time.Duration{true: time.Hour, false: between(r, time.Millisecond, time.Second)}[twist != ""]
-	patience, cancel := context.WithCancel(ctx)
-	defer cancel()
+	reserve := l.client.ReserveCart
 	if twist == "hurry" {
-		time.AfterFunc(between(r, 0, 10*time.Millisecond), cancel)
+		reserve = l.reserveInAHurry(between(r, 0, 10*time.Millisecond), &k)
 	}
-	cart, err := l.client.ReserveCart(patience, pick(r, "", "named"), ttl, lines...)
+	cart, err := reserve(ctx, pick(r, "", "named"), ttl, lines...)
 	if twist == "repeat" && err == nil {
 		if l.client.ReleaseCart(ctx, cart) != nil {
 			return
@@ -221,10 +221,29 @@ func (l *Load) checkout(r *rand.Rand) {
 	l.judge("P53", "cart", k.sound(), "%+v at %v: %v, %v", k, now(), k.reserve, k.commit)
 }
 
+type reserveCart = func(context.Context, string, time.Duration, ...client.Line) (client.Cart, error)
+
+// reserveInAHurry returns a ReserveCart that is cancelled after a while. It has a client of its own, since only Close
+// waits for the release that such a call leaves behind.
+func (l *Load) reserveInAHurry(patience time.Duration, k *Checkout) reserveCart {
+	return func(ctx context.Context, hold string, ttl time.Duration, lines ...client.Line) (client.Cart, error) {
+		c, err := l.dialClient(ctx, l.token)
+		if err != nil {
+			return client.Cart{}, err
+		}
+		defer func() { k.unreleased = c.Close() != nil }()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		time.AfterFunc(patience, cancel)
+		return c.ReserveCart(ctx, hold, ttl, lines...)
+	}
+}
+
 func (k Checkout) sound() bool {
 	switch {
 	case k.reserve != nil:
-		return k.sold == 0 && (k.held == 0 || strings.Contains(k.reserve.Error(), "may stay held"))
+		releaseFailed := k.unreleased || strings.Contains(k.reserve.Error(), "cart release")
+		return k.sold == 0 && (k.held == 0 || releaseFailed)
 	case k.repeated:
 		return false
 	case k.commit != nil:

@@ -6,12 +6,12 @@
 package ticker
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
@@ -22,24 +22,21 @@ const (
 	RecordName = "tick"
 	// pollPeriod is the longest that a node takes to notice that it leads the directory, or a change of window.
 	pollPeriod = 250 * time.Millisecond
-	// maxConflicts is how often a change of the window starts again, because another write came first.
-	maxConflicts = 16
 )
 
 var (
 	// ErrUnavailable means that the directory did not answer. A change may yet happen, until the next tick.
 	ErrUnavailable = errors.New("the directory does not answer just now")
-	// ErrWindowChanged refuses a change of the id window that another has overtaken.
-	ErrWindowChanged = errors.New("the id window has just been changed by somebody else; see larch config get")
-	errConflict      = errors.New("the count of ticks has changed meanwhile")
+	errConflict    = errors.New("the count of ticks has changed meanwhile")
 )
 
 // Config is what a Ticker needs.
 type Config struct {
 	Runtime sched.Runtime
-	Ticks   *ticks.Heard      // the node's, which has at least the founding reading
-	Router  command.Submitter // finds the directory's leader
-	Leads   func() bool       // reports whether this node leads the directory
+	Ticks   *ticks.Heard           // the node's, which has at least the founding reading
+	Router  command.Submitter      // finds the directory's leader
+	Leads   func() bool            // reports whether this node leads the directory
+	Format  func() formats.Version // the cluster's active one
 }
 
 // Ticker reads and writes the count. Its methods never block. Callbacks run once, on any worker, and must not block.
@@ -88,39 +85,6 @@ func (t *Ticker) advance(from ticks.Reading) {
 	})
 }
 
-// SetWindow changes the cluster's id window; see ticks.Reading.WithWindow. It is safe to repeat.
-func (t *Ticker) SetWindow(window time.Duration, done func(error)) { t.SetWindowIf(0, window, done) }
-
-// SetWindowIf is SetWindow for a caller who has seen a reading with that Since, unless it is zero.
-// If the cluster has had another window since then, it changes nothing, and ends with ErrWindowChanged.
-func (t *Ticker) SetWindowIf(since ticks.Tick, window time.Duration, done func(error)) {
-	if err := ticks.ValidateWindow(window); err != nil {
-		done(err)
-		return
-	}
-	t.setWindow(since, window, maxConflicts, done)
-}
-
-func (t *Ticker) setWindow(since ticks.Tick, window time.Duration, tries int, done func(error)) {
-	var refusal error
-	t.update(func(latest ticks.Reading) ticks.Reading {
-		switch {
-		case latest.Window == window:
-		case since != 0 && latest.Since != since:
-			refusal = ErrWindowChanged
-		default:
-			return latest.WithWindow(window)
-		}
-		return latest
-	}, func(err error) {
-		if errors.Is(err, errConflict) && tries > 1 {
-			t.setWindow(since, window, tries-1, done)
-			return
-		}
-		done(cmp.Or(err, refusal))
-	})
-}
-
 // Read passes done a reading that is no earlier than any that the directory had committed before the call.
 func (t *Ticker) Read(done func(ticks.Reading, error)) {
 	t.lookUp(func(_ string, err error) { done(t.cfg.Ticks.Reading(), err) })
@@ -128,7 +92,7 @@ func (t *Ticker) Read(done func(ticks.Reading, error)) {
 
 // lookUp reads the record linearizably, has the node hear it, and passes on its value.
 func (t *Ticker) lookUp(done func(value string, err error)) {
-	t.submit(command.Command{Op: command.Lookup}, func(found command.Result, err error) {
+	t.submit(RecordName, command.Command{Op: command.Lookup}, func(found command.Result, err error) {
 		t.Learn(command.Record{Name: RecordName, Value: found.Value})
 		done(found.Value, err)
 	})
@@ -143,22 +107,32 @@ func (t *Ticker) update(change func(ticks.Reading) ticks.Reading, done func(erro
 			done(err)
 			return
 		}
-		rec := Record(next)
-		publish := command.Command{Op: command.Publish, N: rec.Epoch, Value: rec.Value, ID: RecordName, Expect: stored}
-		t.submit(publish, func(result command.Result, err error) {
-			if err == nil && result.Code != command.OK {
-				err = errConflict
-			}
-			if err == nil {
-				t.cfg.Ticks.Hear(next)
-			}
-			done(err)
-		})
+		t.replaceReading(stored, next, done)
 	})
 }
 
-func (t *Ticker) submit(c command.Command, done func(command.Result, error)) {
-	call := &command.Call{Request: command.Request{Key: RecordName, Commands: []command.Command{c}}}
+func (t *Ticker) replaceReading(stored string, next ticks.Reading, done func(error)) {
+	t.replace(stored, Record(next), func(err error) {
+		if err == nil {
+			t.cfg.Ticks.Hear(next)
+		}
+		done(err)
+	})
+}
+
+// replace publishes a record, or ends with errConflict if that no longer has the value stored.
+func (t *Ticker) replace(stored string, rec command.Record, done func(error)) {
+	publish := command.Command{Op: command.Publish, N: rec.Epoch, Value: rec.Value, ID: rec.Name, Expect: stored}
+	t.submit(rec.Name, publish, func(result command.Result, err error) {
+		if err == nil && result.Code != command.OK {
+			err = errConflict
+		}
+		done(err)
+	})
+}
+
+func (t *Ticker) submit(name string, c command.Command, done func(command.Result, error)) {
+	call := &command.Call{Request: command.Request{Key: name, Commands: []command.Command{c}}}
 	call.Caller = command.CallerFunc(func(*command.Call) {
 		if call.Status != command.Done {
 			done(command.Result{}, fmt.Errorf("%w (%v)", ErrUnavailable, call.Status))

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/auth"
 )
@@ -52,14 +50,8 @@ func TestALateCopyOfASettingLosesToALaterChangeThatKeptTheValue(t *testing.T) {
 		_, err = patiently(t, s.ChangeSetting, &adminpb.SettingChange{Name: name, Value: old.Value, Version: old.Version})
 		must(t, err)
 		late := &adminpb.SettingChange{Name: name, Value: "7m", Version: old.Version}
-		var undone error
 		if now, err := patiently(t, s.ChangeSetting, late); err == nil {
-			undone = fmt.Errorf("%s has become %s", name, now.Value)
-		}
-		if name == "id-window" {
-			knownissue.Expect(t, "late-window-change-outlives-reset", undone)
-		} else {
-			must(t, undone)
+			t.Errorf("%s has become %s", name, now.Value)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/cluster/directory"
@@ -30,16 +31,25 @@ var settings = []setting{{
 	effect: "It applies to the ids that are already remembered too. After a shortening, older ones are " +
 		"forgotten within minutes, and a repeat of one would then apply again.",
 	read: func(ctx context.Context, m *core.Member) (string, uint64, error) {
-		err := await(ctx, func(done func(error)) { m.Ticker.Read(func(_ ticks.Reading, err error) { done(err) }) })
-		heard := m.Ticks.Reading()
-		return heard.Window.String(), uint64(heard.Since), err
+		var window time.Duration
+		var version uint64
+		err := await(ctx, func(done func(error)) {
+			m.Ticker.ReadWindow(func(w time.Duration, v uint64, err error) {
+				window, version = w, v
+				done(err)
+			})
+		})
+		if err != nil { // the callback may yet run
+			return "", 0, err
+		}
+		return window.String(), version, nil
 	},
 	change: func(ctx context.Context, m *core.Member, value string, version uint64) error {
 		window, err := ticks.ParseWindow(value)
 		if err != nil {
 			return refusal(err)
 		}
-		return await(ctx, func(done func(error)) { m.Ticker.SetWindowIf(ticks.Tick(version), window, done) })
+		return await(ctx, func(done func(error)) { m.Ticker.SetWindowIf(version, window, done) })
 	},
 }, {
 	name:    "history",

@@ -7,6 +7,7 @@ import (
 	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/cluster/directory"
@@ -49,7 +50,10 @@ func assemble(c *Core) (*Member, error) {
 		Removed: m.Removed, Vouch: m.vouch,
 	})
 	m.Router = router.New(router.Config{Runtime: rt, Ticks: m.Ticks, Links: m.Links})
-	m.Ticker = ticker.New(ticker.Config{Runtime: rt, Ticks: m.Ticks, Router: m.Router, Leads: m.leadsDirectory})
+	m.Ticker = ticker.New(ticker.Config{
+		Runtime: rt, Ticks: m.Ticks, Router: m.Router, Leads: m.leadsDirectory,
+		Format: func() formats.Version { return m.Directory.Formats().Active },
+	})
 	m.Ticker.Learn(m.Directory.Record(ticker.RecordName))
 	m.LearnHistoryWindow()
 	m.Carts = m.newCartDriver(cfg)

@@ -247,7 +247,7 @@ func (m *Machine) readCart(call *command.Call, began time.Duration) (command.Res
 		return command.Result{}, errOverdue
 	}
 	cart := r.Show()
-	cart.MillisLeft = rules.MillisLeft(r.Expiry(), m.runningClock())
+	cart.MillisLeft = rules.MillisLeft(r.Expiry(), m.runningClock(), m.meta.Format)
 	result := command.Result{Found: true, Value: wire.View(cart.Append(nil)), Items: r.Leftovers.Items()}
 	if !call.Commands[0].Fits(result.Size()) {
 		return command.Result{Found: true, More: true, N: int64(result.Size())}, nil

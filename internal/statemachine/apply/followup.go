@@ -73,7 +73,7 @@ func (a *Lookahead) followWithExpiries(w *stockWrite, isIndexed bool) {
 	}
 	if w.op == command.Reserve || isIndexed && w.op == command.Extend {
 		// The entry's clock is a few milliseconds behind the running one, so this guess is nearly always right.
-		expiry := calendar.Round(rules.Deadline(&command.Command{M: w.ttlMillis}, m.runningClock()))
+		expiry := calendar.Round(rules.Deadline(&command.Command{M: w.ttlMillis}, m.runningClock(), m.meta.Format))
 		a.name = statedb.ExpiryName(a.name[:0], w.key, expiry)
 		a.trees.FollowWithGet(m.trees, a.name, expiry)
 	}

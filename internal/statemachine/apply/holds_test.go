@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/statemachine/holds"
@@ -58,7 +59,7 @@ func TestHoldsAgreeWithAPlainModel(t *testing.T) {
 			switch luck := r.IntN(200); {
 			case luck < 60:
 				c.Op, c.N = command.Reserve, 1+r.Int64N(3)
-				live[c.ID] = liveHold{c.N, rules.Deadline(&c, n.now)}
+				live[c.ID] = liveHold{c.N, rules.Deadline(&c, n.now, formats.V9)}
 				n.send(n.request(key, c))
 			case luck < 110 && len(ids) > 0:
 				c.Op, c.ID = []command.Op{command.Extend, command.Extend, command.Commit, command.Release}[r.IntN(4)], ids[r.IntN(len(ids))]
@@ -66,14 +67,14 @@ func TestHoldsAgreeWithAPlainModel(t *testing.T) {
 				h := live[c.ID]
 				delete(live, c.ID)
 				if c.Op == command.Extend {
-					live[c.ID] = liveHold{h.quantity, max(h.deadline, rules.Deadline(&c, n.now))}
+					live[c.ID] = liveHold{h.quantity, max(h.deadline, rules.Deadline(&c, n.now, formats.V9))}
 				} else if c.Op == command.Commit {
 					sold[key] += h.quantity
 				}
 			case luck < 120 && len(ids) > 0: // which may leave the row as it was
 				old := ids[r.IntN(len(ids))]
 				c.Op, c.N = command.Reserve, live[old].quantity
-				live[c.ID] = liveHold{c.N, rules.Deadline(&c, n.now)}
+				live[c.ID] = liveHold{c.N, rules.Deadline(&c, n.now, formats.V9)}
 				delete(live, old)
 				n.send(command.Request{Key: key, Commands: []command.Command{{Op: command.Release, ID: old}, c}, Stamp: tickAt(n.now)})
 			case luck < 140:
@@ -250,7 +251,7 @@ func TestARecountWithinAMillisecondOfAnExpiryKeepsEveryLiveHold(t *testing.T) {
 		return command.Command{Op: command.Reserve, ID: id, N: quantity, M: ttl.Milliseconds()}
 	}
 	lapsing := hold("lapsing", 10, 3*window)
-	expiry := calendar.Round(rules.Deadline(&lapsing, 0))
+	expiry := calendar.Round(rules.Deadline(&lapsing, 0, formats.V9))
 	for past, want := range map[time.Duration]string{-1: "1000/110", 0: "1000/110", 1: "1000/100", time.Millisecond - 1: "1000/100", time.Millisecond: "1000/100"} {
 		n := newNode(t, 1<<20)
 		for _, c := range []command.Command{add("restock", 1000), hold("abandoned", 1, time.Second), lapsing, hold("order", 100, time.Hour)} {

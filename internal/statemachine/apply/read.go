@@ -190,5 +190,5 @@ func (m *Machine) listSingleHolds(key string, c *command.Command) (command.Resul
 
 // millisLeft is how long a hold is sure to last.
 func (m *Machine) millisLeft(h holds.Hold) int64 {
-	return rules.MillisLeft(h.Deadline, m.runningClock())
+	return rules.MillisLeft(h.Deadline, m.runningClock(), m.meta.Format)
 }

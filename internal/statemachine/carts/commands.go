@@ -166,7 +166,7 @@ func (r *Record) reserve(q *Request, at Moment) (command.Result, Verdict) {
 	for _, l := range q.Lines {
 		r.item(l.Key).Want = l.Quantity
 	}
-	r.Change, r.ChangeDeadline = q.version(), rules.Deadline(q.Command, at.Clock)
+	r.Change, r.ChangeDeadline = q.version(), rules.Deadline(q.Command, at.Clock, at.Format)
 	return r.beginChange(at)
 }
 
@@ -187,7 +187,7 @@ func (r *Record) adjust(q *Request, at Moment) (command.Result, Verdict) {
 		r.item(l.Key).Want = -l.Quantity
 	}
 	r.Adjustment, r.Tried.Digest = true, q.Digest // a repeat must be known even if this one expires undecided
-	r.Change, r.ChangeDeadline = Version{1, q.Digest}, rules.Deadline(&adjustmentTTL, at.Clock)
+	r.Change, r.ChangeDeadline = Version{1, q.Digest}, rules.Deadline(&adjustmentTTL, at.Clock, at.Format)
 	return r.beginChange(at)
 }
 
@@ -214,7 +214,7 @@ func (r *Record) extend(q *Request, at Moment) (command.Result, Verdict) {
 	case r.InForce.Number == 0: // as for a hold that was refused
 		return answer(command.NoHold)
 	}
-	r.Deadline = max(r.Deadline, rules.Deadline(q.Command, at.Clock))
+	r.Deadline = max(r.Deadline, rules.Deadline(q.Command, at.Clock, at.Format))
 	return answer(command.OK)
 }
 

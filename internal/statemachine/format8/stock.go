@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -33,13 +34,13 @@ func (r *replay) writeStock(key string, c *command.Command, row *rules.Row, sent
 	result := oldRules(c, row, &after.Outcome)
 	switch {
 	case c.Op == command.Extend && result.Code == command.OK:
-		r.timeHold(timing{name, rules.Deadline(c, r.Meta.Clock), before.Expiry}, &after)
+		r.timeHold(timing{name, rules.Deadline(c, r.Meta.Clock, formats.V9), before.Expiry}, &after)
 		r.ok(r.holds.Move(key, row, before, after))
 	case after.Outcome.Op == 0:
 		r.revoke(name.stored())
 	case after == before:
 	case after.Outcome.Fate == rules.Live:
-		r.timeHold(timing{name, rules.Deadline(c, r.Meta.Clock), 0}, &after)
+		r.timeHold(timing{name, rules.Deadline(c, r.Meta.Clock, formats.V9), 0}, &after)
 		r.ok(r.holds.Add(key, row, after))
 	default:
 		r.put(name.stored(), after.Outcome.AppendLong(nil), r.settledAt())

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 )
 
 // Kind says what a key holds. The numbers are part of the disk format.
@@ -291,22 +292,33 @@ func end(op command.Op, row *Row, r *Outcome) command.Code {
 	return releaseAnswers[r.Fate]
 }
 
-// A range's clock never runs ahead of a leader's, but that may itself run 0.1% fast. A
-// deadline allows for it, as far as the two seconds in which a hold must expire let it.
+// A range's clock never runs ahead of a leader's, but that may itself run fast, and a deadline allows for it.
+//
+// It allows 0.1%, as far as the two seconds in which a hold should expire let it. An ordinary crystal can gain 0.01% for
+// ever, so from format 10 it allows at least that: a long hold had better end late than early.
 const (
 	driftParts   = 1000
 	maxAllowance = time.Second
+	crystalParts = 10_000
 )
 
 // Deadline returns the whole millisecond until which a hold must last, after a Reserve
 // or an Extend at the time now.
-func Deadline(c *command.Command, now time.Duration) time.Duration {
+func Deadline(c *command.Command, now time.Duration, format formats.Version) time.Duration {
 	ttl := time.Duration(c.M) * time.Millisecond
-	return (now + ttl + min(ttl/driftParts, maxAllowance) + time.Millisecond - 1).Truncate(time.Millisecond)
+	allowance := min(ttl/driftParts, maxAllowance)
+	if format >= formats.V10 {
+		allowance = max(allowance, ttl/crystalParts)
+	}
+	return (now + ttl + allowance + time.Millisecond - 1).Truncate(time.Millisecond)
 }
 
 // MillisLeft is how long a hold is sure to last. It is never more than the ttl that set its deadline.
-func MillisLeft(deadline, now time.Duration) int64 {
+func MillisLeft(deadline, now time.Duration, format formats.Version) int64 {
 	left := max(deadline-now, 0)
-	return (left - min(left/(driftParts+1), maxAllowance)).Milliseconds()
+	allowance := min(left/(driftParts+1), maxAllowance)
+	if format >= formats.V10 {
+		allowance = max(allowance, left/(crystalParts+1))
+	}
+	return (left - allowance).Milliseconds()
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/harness/knownissue"
 )
@@ -166,14 +167,19 @@ func TestStories(t *testing.T) {
 
 func TestADeadlineIsNeverEarlyAndShowsItsWholeTTL(t *testing.T) {
 	const now = time.Hour
-	for _, millis := range []int64{1, 999, 1001, 999_999, 1_000_001, command.MaxTTLMillis} {
+	for _, millis := range []int64{1, 999, 1001, 999_999, 1_000_001, 9_999_999, 10_000_001, command.MaxTTLMillis} {
 		c, ttl := cmd{Op: command.Extend, M: millis}, time.Duration(millis)*time.Millisecond
-		deadline := Deadline(&c, now)
-		if deadline <= now+ttl || deadline > now+ttl+time.Second || MillisLeft(deadline, now) != millis || MillisLeft(deadline, deadline+now) != 0 {
-			t.Errorf("a ttl of %v ends after %v, with %d ms left at first", ttl, deadline-now, MillisLeft(deadline, now))
-		}
-		if left := MillisLeft(Deadline(&c, now+1), now+1); left != millis {
-			t.Errorf("a ttl of %v has %d ms left at first, when its deadline is rounded up most", ttl, left)
+		for v, late := range map[formats.Version]time.Duration{
+			formats.V9: time.Second, formats.V10: max(time.Second, time.Duration(millis+9999)/10_000*time.Millisecond),
+		} {
+			deadline := Deadline(&c, now, v)
+			left := MillisLeft(deadline, now, v)
+			if deadline <= now+ttl || deadline > now+ttl+late || left != millis || MillisLeft(deadline, deadline+now, v) != 0 {
+				t.Errorf("a ttl of %v ends after %v, with %d ms left at first", ttl, deadline-now, left)
+			}
+			if left := MillisLeft(Deadline(&c, now+1, v), now+1, v); left != millis {
+				t.Errorf("a ttl of %v has %d ms left at first, when its deadline is rounded up most", ttl, left)
+			}
 		}
 	}
 }
@@ -217,11 +223,21 @@ func TestAnIncrementDoesNotCopyALongValue(t *testing.T) {
 	}
 }
 
-func TestAHoldOfADayOutlastsAnOrdinaryCrystal(t *testing.T) {
-	const ttl, gainsOneIn = 24 * time.Hour, 50_000
+func TestAHoldOutlastsAnOrdinaryCrystal(t *testing.T) {
+	const gainsOneIn = 10_000
+	for ttl := time.Second; ttl.Milliseconds() <= command.MaxTTLMillis; ttl *= 2 {
+		if early := ttl + ttl/gainsOneIn - Deadline(&cmd{M: ttl.Milliseconds()}, 0, formats.V10); early > 0 {
+			t.Errorf("a hold of %v ends %v early", ttl, early)
+		}
+	}
+}
+
+// See journal/bug-fast-oscillator-ends-hold.md for why this and the test above cannot both pass.
+func TestAHoldOfADayExpiresWithinTwoSeconds(t *testing.T) {
+	const ttl = 24 * time.Hour
 	var shown error
-	if early := ttl + ttl/gainsOneIn - Deadline(&cmd{M: ttl.Milliseconds()}, 0); early > 0 {
-		shown = fmt.Errorf("it ends %v early", early)
+	if late := Deadline(&cmd{M: ttl.Milliseconds()}, 0, formats.V10) - ttl; late > 2*time.Second {
+		shown = fmt.Errorf("it ends %v late", late)
 	}
 	knownissue.Expect(t, "fast-oscillator-ends-hold", shown)
 }
