@@ -151,6 +151,9 @@ func (c *Client) failure(call *command.Call, cause error) error {
 	}
 	cmd := &call.Commands[0]
 	e := &Error{Op: opNames[cmd.Op], Key: call.Key, ID: cmd.ID, detail: call.Reason}
+	if cmd.Op.Cart() { // a claim is no id for the caller to retry with
+		e.ID = ""
+	}
 	switch call.Status {
 	case command.Done:
 		e.Err, e.advice, e.Shortages = refusal(call.Results[0].Code), call.Results[0].Explain(cmd), shortagesOf(call)

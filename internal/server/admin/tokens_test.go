@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -38,7 +39,7 @@ func serveAlone(t *testing.T) service {
 	c, err := core.Open(core.Config{
 		Config: datadir.Config{
 			FS: vfs.NewMem(), Dir: "data", Addr: "a:1", Marks: datadir.MachineMarks(t.TempDir()), Runtime: rt,
-			Fatal: func(err error) { panic(err) }, MemoryBytes: memoryBytes, SegmentBytes: 1 << 20,
+			Fatal: func(err error) { panic(err) }, MemoryBytes: memoryBytes, SegmentBytes: 1 << 20, Build: formats.ThisBuild,
 		},
 		Host: host.DefaultTuning(1, memoryBytes), Rebalancer: rebalancer.DefaultTuning(), Mux: new(peer.Mux),
 		Connect:  func(datadir.Identity, peer.Registry) peer.Network { return alone{} },
