@@ -4,9 +4,9 @@ Each was repeated on real processes. [A patch](later-finds.patch) keeps their sc
 
 ## cut-off-undo-takes-back-twice
 
-LOSS (wrong counts). P10, P113, P114.
+LOSS (wrong counts).
 
-**Takes:** one `larch undo` is cut off from the cluster for 30 s, with an id window of 2s. No second run. The default window is safe. This is the untried lead of open/backup/LEADS.md.
+**Takes:** one `larch undo` is cut off from the cluster for 30 s, with an id window of 2s. No second run. The default window is safe.
 
 **Shows:** it exits 0 with "Reversed 40,000 keys". 1,024 keys, as many as it has in flight, were taken back twice: 400 where 500 is right.
 
@@ -18,8 +18,6 @@ LOSS (wrong counts). P10, P113, P114.
 
 LOSS (wrong counts)
 
-**Promises:** P114, P113, P10. This was lead 4 of shop/LEADS.md.
-
 **It takes** one run of `larch undo`, whose link is cut for 49 s, with an id window of 12 s. By reading, the window must exceed the client's timeout of 10 s, and ids must be forgotten within the minute of retries. With a window of 2 s it ended safely with `STALE`.
 
 **What shows:** 1,024 of 40,000 keys are taken back twice, and it exits 0. 2 of 2. The control, with the default window, has none.
@@ -29,8 +27,6 @@ LOSS (wrong counts)
 ## feed-wait-escapes-prefix
 
 WRONG ANSWER (a token reads outside its prefix)
-
-**Promises:** P57, P156.
 
 **It takes** `FEED.READ cursor WAIT n` on the Redis port, with a cursor whose span begins before the token's prefix and whose sweep has come into it. The script makes one from the token's own cursor, which has only a CRC. No fault.
 
@@ -42,8 +38,6 @@ WRONG ANSWER (a token reads outside its prefix)
 
 OTHER (minor)
 
-**Promise:** P42. This was in clients/LEADS.md.
-
 **It takes** `WithTimeout(300ms)`, and a `FeedRead` while its range has no majority.
 
 **What shows:** it returns after 5.0 s. 2 of 2. The control, `StockGet`, takes 0.3 s.
@@ -53,8 +47,6 @@ OTHER (minor)
 ## grpc-errors-unlike-schema
 
 OTHER (two minor ones)
-
-**Promises:** P82, P27; P164.
 
 **It takes**, by gRPC, a cart with 200 short lines; or a `Set` of 3.5 MB. No fault.
 
@@ -68,8 +60,6 @@ Seen once besides: gzip is refused without `grpc-accept-encoding`, as design.md 
 
 OTHER (a late answer, and a refusal on a healthy cluster)
 
-**Promises:** P162, P42.
-
 **It takes** an `INCR` behind a `FEED.READ … WAIT 10000` of a quiet feed, on one connection, as libraries that share a connection send them. No fault.
 
 **What shows:** the `INCR` is answered after 10.0 s and not within 0.83, and then with `TRYAGAIN`. 3 of 3. With the `INCR` first (the control) both are answered at once.
@@ -78,7 +68,7 @@ OTHER (a late answer, and a refusal on a healthy cluster)
 
 ## interrupted-recover-leaves-carts
 
-OTHER (stock stays held). P150, P53, P86.
+OTHER (stock stays held).
 
 **Takes:** `larch recover` loses a cart's record, whose line is in a surviving range. It gets Ctrl-C after the nodes have taken the plan, and is run again, as the manual says.
 
@@ -90,12 +80,12 @@ OTHER (stock stays held). P150, P53, P86.
 
 ## kill-resends-set
 
-WRONG ANSWER: P2, P11, P25. The same cause as the known `kill-doubles-incr`; a fix of that must cover `SET` and `SET NX` too.
+WRONG ANSWER. The same cause as the known `kill-doubles-incr`; a fix of that must cover `SET` and `SET NX` too.
 
 **Takes** go-redis at its defaults, single `SET`s (no pipeline, no timeout), and `kill -9` of its node with a prompt restart.
 
 **Shows** in five kills: 70 confirmed writes of another caller undone by a resent `SET`, and 75 `SET NX` on new keys answered null although they stored their value.
-Control, the same kills with `MaxRetries: -1`: none. This fits the two registers without an order in record/LEADS.md; their record was not re-examined.
+Control, the same kills with `MaxRetries: -1`: none.
 
 **Cause** The reply dies with the node, go-redis sends the command again, and each copy gets a new token (internal/server/resp/pipeline.go:279).
 
@@ -103,7 +93,7 @@ A new storm counted go-redis's copies. It had one register without an order: it 
 
 ## verify-fails-among-merges
 
-OTHER: P37. `larch verify` fails on a sound cluster. It probably explains the slow verify of K75.
+OTHER. `larch verify` fails on a sound cluster. It probably explains an earlier slow run of it.
 
 **Takes** no fault: merges while it runs.
 
