@@ -9,6 +9,10 @@
 
 Once the ids and the history are gone, the nodes hold the same in both: a count of 5 and a claimed block.
 
-**What that does not show.** Soon after a restore, a recovery or an upgrade, a range may still have the id, though the deadline can no longer be judged. Settling those rows would need a proof that the range has forgotten no id since the claim. That was not tried.
+**Fixed, for a restore and a recovery.** There the ids were forgotten only because a new generation of ticks made every deadline pass at once. From format 10, a range notes which
+deadlines its horizon has leapt over (`ticks.Reprieve`). For 30 days it keeps their records and takes their loads. A deadline that the horizon had passed before is never among
+them, so a load still finds its record or is refused. The cost is one field of `Meta`. A second leap replaces the note, since the ticks between the two may have been forgotten.
 
-**Test.** `TestKnownIssueALateImportCannotFinish` is expected to fail. It covers the passed deadline only.
+**Open.** After 30 days the two histories stand. Keeping every load's id for good would settle them, at a cost that grows with each nightly import.
+
+**Tests.** `TestAKilledImportFinishesInARestoredCluster` and `TestADeadlineOutlastsANewGenerationOfTicks`. `TestKnownIssueALateImportCannotFinish` is expected to fail.

@@ -12,7 +12,7 @@ var _ = register([]bug{
 		{"statemachine/apply/load.go", "m.dedup.PutUntil(m.name, payload, deadline)", "m.dedup.Put(m.name, payload)"},
 	}},
 	{name: "load-applies-after-deadline", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/apply/load.go", "c.If == command.IfInTime && deadline < m.meta.Ticks.Now", "false"},
+		{"statemachine/apply/load.go", "c.If == command.IfInTime && !m.dedup.IsInTime(deadline)", "false"},
 	}},
 	{name: "load-leaves-published-row-stale", edits: []edit{
 		before("storage/statedb/published.go", "// catchUp fills", "func (r *Range) Unpublish() { r.publisher.pending = nil }"),

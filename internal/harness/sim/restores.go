@@ -137,7 +137,7 @@ func compareRestored(restored *rollforward.Range, held statedb.Image) error {
 		return fmt.Errorf("it gets %+v, and had %+v", got.Meta, held.Meta)
 	}
 	got.Meta.Forgotten, got.Meta.Horizon, held.Meta.Floor = held.Meta.Forgotten, held.Meta.Horizon, got.Meta.Floor
-	got.Meta.Sectors = held.Meta.Sectors
+	got.Meta.Sectors, got.Meta.Reprieve = held.Meta.Sectors, held.Meta.Reprieve
 	for _, tree := range []statedb.Tree{statedb.Rows, statedb.IDs, statedb.Carts} {
 		values := map[string][2]string{}
 		for side, image := range []*statedb.Image{got, &held} {

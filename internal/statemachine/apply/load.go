@@ -39,7 +39,7 @@ func (m *Machine) writeLoad(key string, c *command.Command) (command.Result, err
 		return command.Result{Code: command.Conflict}, r.Err()
 	}
 	deadline := ticks.Tick(c.M)
-	if c.If == command.IfInTime && deadline < m.meta.Ticks.Now {
+	if c.If == command.IfInTime && !m.dedup.IsInTime(deadline) {
 		return command.Result{Code: command.Expired}, nil
 	}
 	result, err := m.setCounts(c)

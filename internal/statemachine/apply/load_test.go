@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 )
 
@@ -125,5 +127,43 @@ func TestALoadWithADeadlineAppliesOnceHoweverLateItComes(t *testing.T) {
 		if res, pairs := load("never sent"), n.stored(); res.Code != command.Expired || pairs != 2 {
 			t.Errorf("a late load got %+v, and %d pairs remain of two rows", res, pairs)
 		}
+	}
+}
+
+func TestADeadlineOutlastsANewGenerationOfTicks(t *testing.T) {
+	const day = 24 * time.Hour
+	n := newNode(t, 1<<20)
+	n.switchedToFormat10()
+	reading := ticks.Founding(window)
+	load := func(id string, deadline time.Duration) command.Code {
+		m, calls := n.owner("a"), []*command.Call{{Request: n.load(id, 5, id)}}
+		calls[0].Commands[0].If, calls[0].Commands[0].M = command.IfInTime, int64(tickAt(deadline))
+		calls[0].Stamp = reading.Now
+		n.commit(m, entry.AppendWrites(nil, entry.Header{Ticks: reading}, calls), calls)
+		return calls[0].Results[0].Code
+	}
+	for id, deadline := range map[string]time.Duration{"sent": 30 * day, "forgotten": day} {
+		load(id, deadline)
+		n.expect(n.request(id, add("sold out", -5)), "0")
+	}
+	reading.Now = tickAt(2 * day)
+	load("forgotten", day)
+
+	founding := reading.NextGeneration()
+	for _, since := range []time.Duration{0, day, ticks.ReprieveLength, ticks.ReprieveLength + day} {
+		reading = founding
+		reading.Now = founding.Now.Add(since)
+		want := []command.Code{command.OK, command.OK, command.Expired}
+		if since > ticks.ReprieveLength {
+			want[0], want[1] = command.Expired, command.Expired
+		}
+		got := []command.Code{load("sent", 30*day), load(fmt.Sprint("unsent", since), 30*day), load("forgotten", day)}
+		if !slices.Equal(got, want) {
+			t.Errorf("after %v the loads got %v, not %v", since, got, want)
+		}
+		n.expect(n.request("sent", counts), "0")
+		n.expect(n.request("forgotten", counts), "0")
+		n.stored()
+		n.crash()
 	}
 }

@@ -127,6 +127,7 @@ func mergedMeta(left, right *statedb.Meta) statedb.Meta {
 	merged.Horizon, merged.LastToken = max(left.Horizon, right.Horizon), max(left.LastToken, right.LastToken)
 	merged.Logical, merged.Floor = max(left.Logical, right.Logical), max(left.Floor, right.Floor)
 	merged.Confirmed = max(left.Confirmed, right.Confirmed)
+	merged.Reprieve = left.Reprieve.Meet(right.Reprieve) // likewise the narrower
 
 	// To raise one of these would lose ids or events.
 	merged.Forgotten, merged.Trimmed = min(left.Forgotten, right.Forgotten), min(left.Trimmed, right.Trimmed)

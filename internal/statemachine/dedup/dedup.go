@@ -7,6 +7,7 @@
 //     It counts until a mark that covers that time has ripened; see package ticks.
 //   - A request's token has the request's stamp, and a load with a deadline has that.
 //     It counts until the horizon passes that tick, and from then on every copy is refused.
+//     A new generation of ticks does not end a deadline at once; see ticks.Reprieve.
 //
 // Nothing deletes a record: compactions leave it out once it is forgotten. Replicas compact at
 // different times, so from then on it must not be found, even where it is still stored.
@@ -15,6 +16,7 @@ package dedup
 import (
 	"time"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -56,8 +58,19 @@ func (t *Table) Advance(reading ticks.Reading) {
 		return
 	}
 	forgotten, unripe := meta.Marks.Ripen(reading)
+	if meta.Format >= formats.V10 {
+		meta.Reprieve = meta.Reprieve.After(meta.Horizon, reading.Horizon())
+	}
 	meta.Ticks, meta.Horizon = reading, max(meta.Horizon, reading.Horizon())
 	meta.Marks, meta.Forgotten = unripe, max(meta.Forgotten, forgotten)
+}
+
+// IsInTime reports whether a deadline has yet to pass. If so, no record that it dates has been forgotten.
+func (t *Table) IsInTime(deadline ticks.Tick) bool {
+	meta := t.meta
+	// The horizon enters a generation some ticks after the count has.
+	awaitsReprieve := meta.Format >= formats.V10 && ticks.ReprieveBetween(meta.Horizon, meta.Ticks.Now).Covers(deadline)
+	return deadline >= meta.Ticks.Now || awaitsReprieve || meta.Reprieve.Covers(deadline)
 }
 
 // Record is what has been stored under a name.

@@ -10,7 +10,7 @@ import (
 // with it. The log is trimmed up to the applied index, and compactions drop what is forgotten or
 // lies outside the span, so none of those may go back. The range must be locked.
 func (r *Range) assertFollows(meta *Meta, span keyspace.Span) {
-	goesBack := meta.Applied.Index < r.applied || meta.Horizon < r.horizon
+	goesBack := meta.Applied.Index < r.applied || meta.Horizon < r.horizon.tick
 	for t, forgotten := range meta.forgotten() {
 		goesBack = goesBack || forgotten < r.forgotten[t]
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
-	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/storage/room"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
@@ -101,7 +100,7 @@ type merge struct {
 	splits    int64
 	bounds    Bounds
 	forgotten time.Duration
-	horizon   ticks.Tick
+	horizon   horizon
 	reader    *sortedrun.Merge
 	keptLast  bool // the reader's last pair went to the output
 	// newer and older are the tree's other runs, if the merge is part of a pass.
@@ -296,7 +295,7 @@ func (r *Range) liveBytes(t Tree) int64 {
 		if !t.timestamped() || l.life >= r.forgotten[t] {
 			logical += l.clockBytes()
 		}
-		if l.lateTick >= r.horizon {
+		if r.horizon.keeps(l.lateTick) {
 			logical += l.tickBytes
 		}
 		live += float64(l.Bytes) * float64(logical) / float64(l.Logical)

@@ -163,7 +163,7 @@ func (im *Image) Each(t Tree, since time.Duration, visit func(name, value []byte
 	runs, b, forgotten := sortedRunsOf(im.runsOf(t)), t.Bounds(im.Meta.Range.Span), im.Meta.forgotten()[t]
 	m := sortedrun.NewMergeSince(runs, b.Lower, b.Upper, since)
 	for m.Next() {
-		if !t.counts(m.Key, m.Value, max(forgotten, since), im.Meta.Horizon) || im.Meta.sectorHides(t, m.Key, m.Value) {
+		if !t.counts(m.Key, m.Value, max(forgotten, since), im.Meta.horizon()) || im.Meta.sectorHides(t, m.Key, m.Value) {
 			continue
 		}
 		var hidden bool // by a pair in a page that the merge has passed over

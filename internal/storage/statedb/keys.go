@@ -60,7 +60,7 @@ const (
 	Rows Tree = iota
 	// IDs has what belongs to a key for a while, under a name. Each value begins with a time of the
 	// range's clock, and counts as deleted once that is before Meta.Forgotten. If that time is Forever,
-	// a tick follows, and the value counts as deleted once that is below Meta.Horizon.
+	// a tick follows, and the value counts as deleted once that is below Meta.Horizon, and not reprieved.
 	IDs
 	// Carts has what a range's leader must attend to, under a name: the records of unfinished carts, the lines
 	// that carts have on the range's keys, and the keys that are short or have single holds. Each value begins with a

@@ -44,6 +44,8 @@ type Meta struct {
 	// Horizon is the tick below which a write's stamp is refused, and a record
 	// that is dated by a tick is forgotten. It never goes back.
 	Horizon ticks.Tick
+	// Reprieve has the deadlines that have not passed, though they are below the Horizon. It is zero before format 10.
+	Reprieve ticks.Reprieve
 	// Marks are what will advance Forgotten, as the horizon passes them.
 	Marks ticks.Marks
 	// LastToken is the highest stamp of any request whose token has been stored.
@@ -100,6 +102,7 @@ const (
 	rowOffsetTag
 	sectorTag // once for each
 	frozenForTag
+	reprieveTag
 )
 
 // formatTag is written first, so that a build which cannot read the rest can still say why.
@@ -121,6 +124,9 @@ func (m *Meta) Append(b []byte) []byte {
 		b = m.Ticks.Append(append(b, ticksTag))
 	}
 	b = wire.OptionalUint(b, horizonTag, m.Horizon)
+	if m.Reprieve != (ticks.Reprieve{}) {
+		b = wire.Uint(wire.Uint(append(b, reprieveTag), m.Reprieve.From), m.Reprieve.To)
+	}
 	for _, mark := range m.Marks {
 		b = mark.Append(append(b, markTag))
 	}
@@ -181,6 +187,8 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 		m.Ticks = ticks.ReadReading(r)
 	case horizonTag:
 		m.Horizon = ticks.Tick(r.Uint())
+	case reprieveTag:
+		m.Reprieve = ticks.Reprieve{From: ticks.Tick(r.Uint()), To: ticks.Tick(r.Uint())}
 	case markTag:
 		m.Marks = append(m.Marks, ticks.ReadMark(r))
 	case lastTokenTag:

@@ -192,7 +192,7 @@ func TestHoldsThatEndFreeSpaceThoughTheirRangeIsLargerThanTheRoomLeft(t *testing
 			}
 			for i, name := range names {
 				must(t, r.Get(IDs, name, func(value []byte) error {
-					if live := IDs.counts(nil, value, m.Forgotten, m.Horizon); live != (i >= holds/oneIn) {
+					if live := IDs.counts(nil, value, m.Forgotten, m.horizon()); live != (i >= holds/oneIn) {
 						return fmt.Errorf("hold %d is live: %v", i, live)
 					}
 					return nil

@@ -10,7 +10,6 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
-	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
@@ -47,7 +46,7 @@ type Range struct {
 	span      keyspace.Span        // as saved
 	applied   uint64               // likewise
 	forgotten [trees]time.Duration // likewise
-	horizon   ticks.Tick           // likewise
+	horizon   horizon              // likewise
 	closed    bool                 // it has been erased or replaced
 	// absorptions counts the merges of ranges, each of which voids the compactions that are under way.
 	absorptions int
@@ -216,7 +215,7 @@ func (r *Range) stageDelta(b *batch, meta *Meta, d *Delta) {
 
 // noteMeta keeps what the range needs to know of the Meta that the store has.
 func (r *Range) noteMeta(meta *Meta) {
-	r.span, r.applied, r.forgotten, r.horizon = meta.Range.Span, meta.Applied.Index, meta.forgotten(), meta.Horizon
+	r.span, r.applied, r.forgotten, r.horizon = meta.Range.Span, meta.Applied.Index, meta.forgotten(), meta.horizon()
 }
 
 // push puts layers, newest first, on top of a tree. The caller's references become the tree's.

@@ -153,10 +153,10 @@ func (s *shop) check(m *Meta) {
 	for t := range trees {
 		bounds, want, scanned := t.Bounds(m.Range.Span), maps.Clone(s.want[t]), 0
 		maps.DeleteFunc(want, func(key, value string) bool {
-			return !bounds.contain([]byte(key)) || !t.counts([]byte(key), []byte(value), m.Forgotten, m.Horizon)
+			return !bounds.contain([]byte(key)) || !t.counts([]byte(key), []byte(value), m.Forgotten, m.horizon())
 		})
 		must(s.t, r.Scan(t, bounds, func(key, value []byte) bool {
-			if t.counts(nil, value, m.Forgotten, m.Horizon) {
+			if t.counts(nil, value, m.Forgotten, m.horizon()) {
 				scanned++
 			}
 			return string(value) == s.want[t][string(key)]

@@ -90,5 +90,5 @@ func (m *Meta) sectorHides(t Tree, name, value []byte) bool {
 	}
 	at := m.At(keyOfName(name))
 	own := Meta{Forgotten: at.Forgotten, Trimmed: at.Trimmed}
-	return !t.counts(name, value, own.forgotten()[t], m.Horizon)
+	return !t.counts(name, value, own.forgotten()[t], m.horizon())
 }

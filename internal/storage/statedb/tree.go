@@ -103,8 +103,8 @@ func (l *layer) setSize(s sortedrun.Summary) {
 func (l *layer) clockBytes() int64 { return l.Logical - l.tickBytes }
 
 // hasPassedTicks reports whether at least half of the layer's pairs that are dated by ticks are below a horizon.
-func (l *layer) hasPassedTicks(horizon ticks.Tick) bool {
-	return l.tickBytes > 0 && l.halfTick < horizon
+func (l *layer) hasPassedTicks(h horizon) bool {
+	return l.tickBytes > 0 && !h.keeps(l.halfTick)
 }
 
 func (t *tree) current() []layer {
@@ -203,8 +203,18 @@ func (m *Meta) forgotten() [trees]time.Duration {
 	return [trees]time.Duration{IDs: m.Forgotten, Carts: m.Floor.Duration(), History: (m.Trimmed + 1).Duration()}
 }
 
+// A horizon says which of the values that are dated by ticks count as deleted.
+type horizon struct {
+	tick     ticks.Tick
+	reprieve ticks.Reprieve
+}
+
+func (m *Meta) horizon() horizon { return horizon{m.Horizon, m.Reprieve} }
+
+func (h horizon) keeps(t ticks.Tick) bool { return t >= h.tick || h.reprieve.Covers(t) }
+
 // counts reports whether a pair is part of its tree's contents, and not a deletion or a forgotten id.
-func (t Tree) counts(key, value []byte, forgotten time.Duration, horizon ticks.Tick) bool {
+func (t Tree) counts(key, value []byte, forgotten time.Duration, h horizon) bool {
 	if !t.timestamped() || len(value) == 0 {
 		return len(value) > 0
 	}
@@ -214,12 +224,12 @@ func (t Tree) counts(key, value []byte, forgotten time.Duration, horizon ticks.T
 	at, rest := SplitTimestamp(value)
 	if t == IDs && at == Forever {
 		tick, _ := SplitTick(rest)
-		return tick >= horizon
+		return h.keeps(tick)
 	}
 	return at >= forgotten
 }
 
 // Remembers reports whether a value of the IDs is neither a deletion nor forgotten.
 func (m *Meta) Remembers(name, value []byte) bool {
-	return IDs.counts(nil, value, m.Forgotten, m.Horizon) && !m.sectorHides(IDs, name, value)
+	return IDs.counts(nil, value, m.Forgotten, m.horizon()) && !m.sectorHides(IDs, name, value)
 }

@@ -62,7 +62,7 @@ func (v *View) read(visit func(t Tree, key, value []byte) bool) (ended bool, err
 			if v.Meta.sectorHides(v.tree, in.Key, in.Value) {
 				continue
 			}
-			if v.tree.counts(in.Key, in.Value, forgotten, v.Meta.Horizon) && !visit(v.tree, in.Key, in.Value) {
+			if v.tree.counts(in.Key, in.Value, forgotten, v.Meta.horizon()) && !visit(v.tree, in.Key, in.Value) {
 				return false, nil
 			}
 		}
