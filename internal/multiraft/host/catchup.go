@@ -14,28 +14,23 @@ import (
 type catchUp struct {
 	host  *Host
 	line  *sched.Queue
-	pacer sched.Pacer
-	// The present spell of catching up began at one time, and last paced a message for the other.
-	began, busyUntil time.Duration
+	pacer sched.HurryingPacer
 }
+
+// catchUpPatience is for how long that rate holds. A follower must be current within a minute, however long it was away.
+const catchUpPatience = 20 * time.Second
 
 // delay returns how long a message must wait for its turn.
 //
 // When a node returns, its leaders are still carrying its share, and the full pace would overload them. So a node that
-// has callers goes slower, which is enough after a short absence. It does not keep that up, since a follower must be
-// current within a minute however long it was away.
+// has callers goes slower at first, which is enough after a short absence.
 func (c *catchUp) delay(bytes int) time.Duration {
-	const slowFor, slowTimes, spellGap = 12 * time.Second, 4, 5 * time.Second
+	const slowFor, slowTimes = 12 * time.Second, 4
 	now := c.host.cfg.Runtime.Now()
-	if c.busyUntil == 0 || now > c.busyUntil+spellGap {
-		c.began = now
-	}
-	if max(now, c.busyUntil) < c.began+slowFor && c.host.flusher.deferring.Load() {
+	if c.pacer.Age(now) < slowFor && c.host.flusher.deferring.Load() {
 		bytes *= slowTimes
 	}
-	delay := c.pacer.Delay(now, bytes)
-	c.busyUntil = now + delay
-	return delay
+	return c.pacer.Delay(now, bytes)
 }
 
 // CatchUp implements replica.Host.

@@ -24,7 +24,7 @@ type Transfer struct {
 type sender struct {
 	cfg    Config
 	worker *sched.Queue
-	pacer  sched.Pacer
+	pace   pace
 	lines  []*line // of the nodes that have transfers
 	active map[uint64]*outgoing
 }
@@ -39,14 +39,15 @@ type line struct {
 
 type outgoing struct {
 	Transfer
-	id       uint64
-	line     *line
-	view     *statedb.View
-	wanted   uint64 // the next chunk that the receiver may ask for
-	finished bool   // the last chunk has been made
-	message  []byte // sent and not yet answered; nil while we prepare the next
-	heardAt  time.Duration
-	sentAt   time.Duration
+	id         uint64
+	line       *line
+	view       *statedb.View
+	wanted     uint64 // the next chunk that the receiver may ask for
+	chunkBytes int    // that the last was to have
+	finished   bool   // the last chunk has been made
+	message    []byte // sent and not yet answered; nil while we prepare the next
+	heardAt    time.Duration
+	sentAt     time.Duration
 	// enquiries counts those made. Only an answer to one after the first stale says anything of the message as last sent.
 	enquiries, stale uint64
 }
@@ -167,14 +168,15 @@ func (s *sender) sendChunk(o *outgoing, number uint64) {
 		message = s.cfg.Fence.Of(o.view.Meta.Range).Append(o.view.Meta.Append(message))
 	}
 	var err error
-	message, o.finished, err = o.view.Next(message, s.cfg.ChunkBytes)
+	o.chunkBytes = s.pace.nextChunkBytes(o, len(s.active), s.cfg.Runtime.Now())
+	message, o.finished, err = o.view.Next(message, o.chunkBytes)
 	if err != nil {
 		s.finish(o, Failed)
 		s.cfg.Fatal(err)
 		return
 	}
 	wire.Bool(message[:lastFlag], o.finished)
-	s.later(o, s.pacer.Delay(s.cfg.Runtime.Now(), len(message)), func() { s.transmit(o, message) })
+	s.later(o, s.pace.delay(o, len(message), s.cfg.Runtime.Now()), func() { s.transmit(o, message) })
 }
 
 func (s *sender) finish(o *outgoing, outcome Outcome) {

@@ -94,8 +94,9 @@ type Config struct {
 	Store       *statedb.Store
 	Receiver    Receiver
 	Build       formats.Build
-	ChunkBytes  int
+	ChunkBytes  int // see pace, for when this and the next are exceeded
 	BytesPerSec int64
+	MemoryBytes int64       // the node's whole budget
 	Fatal       func(error) // the store cannot be read or written
 }
 
@@ -112,7 +113,7 @@ func New(cfg Config) *Service {
 	s := &Service{
 		sender: sender{
 			cfg: cfg, worker: sched.NewQueue(cfg.Runtime.Pool("snapshots-out", 1)),
-			pacer: sched.Pacer{BytesPerSec: cfg.BytesPerSec}, active: map[uint64]*outgoing{},
+			pace: newPace(&cfg), active: map[uint64]*outgoing{},
 		},
 	}
 	pool := cfg.Runtime.Pool("snapshots-in", len(s.receivers))
