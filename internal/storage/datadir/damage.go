@@ -16,6 +16,7 @@ import (
 //
 // A node that meets corruption reports it in damagedFile, and stops. If all that it has reported lies in files of runs,
 // its next start finds the ranges that cannot be read. The store opens with those marked, and they must never run.
+// So does a start that finds the file of a run lost, or a save in a segment of the journal.
 // Any other corruption condemns the whole store, and so does a report that no range bears out.
 
 // confinedPrefix begins each line of the report that is about the file of a run.
@@ -28,6 +29,8 @@ type damage struct {
 	mu     sync.Mutex // held while damagedFile changes
 	report string     // what that file has
 	ranges map[keyspace.RangeID]bool
+
+	salvaging bool // see statedb.Config.Salvage
 }
 
 func (d *damage) isConfined() bool {
@@ -57,10 +60,22 @@ func (s *Store) reportDamage(corruption error) error {
 func (s *Store) openDamaged() error {
 	report, err := s.readFile(damagedFile)
 	s.damage.report = string(report)
-	// The steps of larch recover take every state of a frozen store for sound.
-	if _, frozen := s.Frozen(); err != nil || frozen || s.converting || !s.damage.isConfined() {
+	if err != nil || !s.damage.isConfined() {
 		return errReported
 	}
+	return s.salvage(errReported)
+}
+
+// salvage opens a state that has damaged runs, and marks the ranges that need those. If it cannot, it returns the cause.
+func (s *Store) salvage(cause error) error {
+	// The steps of larch recover take every state of a frozen store for sound.
+	if _, frozen := s.Frozen(); frozen || s.converting {
+		return cause
+	}
+	if err := s.closeData(); err != nil {
+		return err
+	}
+	s.damage.salvaging = true
 	if err := s.openState(); err != nil {
 		return err
 	}
@@ -73,13 +88,13 @@ func (s *Store) openDamaged() error {
 		case err != nil:
 			return explain(err)
 		case isDamaged && d.Voters() == 1: // nothing could rebuild it
-			return errReported
+			return cause
 		case isDamaged:
 			found[d.ID] = true
 		}
 	}
 	if len(found) == 0 {
-		return errReported
+		return cause
 	}
 	s.damage.ranges = found
 	return nil

@@ -66,21 +66,14 @@ type Folder struct {
 // OpenFolder opens or creates a folder, and returns the named runs, each with one reference.
 // It fails if one of them is missing, and otherwise deletes all others.
 func OpenFolder(fs vfs.FS, dir string, limits Limits, named map[uint64]Summary) (*Folder, map[uint64]*Run, error) {
-	f := &Folder{fs: fs, dir: dir, pool: limits.Pool, recycler: limits.Recycler, maxDescriptors: limits.Files}
-	runs := map[uint64]*Run{}
-	if f.indexes.limit = limits.Bytes; f.pool == nil {
-		f.pool = bufferpool.New(0)
-	}
-	if err := errors.Join(fs.MkdirAll(dir, 0o750), syncDir(fs, fs.PathDir(dir))); err != nil {
+	f, runs, err := SalvageFolder(fs, dir, limits, named)
+	if err != nil {
 		return nil, nil, err
 	}
-	for _, number := range slices.Sorted(maps.Keys(named)) {
-		r := f.adopt(number, named[number])
-		if err := r.checkSize(); err != nil {
+	for _, number := range slices.Sorted(maps.Keys(runs)) {
+		if err := runs[number].CheckSize(); err != nil {
 			return nil, nil, err
 		}
-		runs[number] = r
-		f.number.Store(number)
 	}
 	names, err := fs.List(dir)
 	slices.Sort(names)
@@ -93,7 +86,25 @@ func OpenFolder(fs vfs.FS, dir string, limits Limits, named map[uint64]Summary) 
 	return f, runs, err
 }
 
-func (r *Run) checkSize() error {
+// SalvageFolder is OpenFolder for a folder that has lost files. It checks none, and deletes none.
+func SalvageFolder(fs vfs.FS, dir string, limits Limits, named map[uint64]Summary) (*Folder, map[uint64]*Run, error) {
+	f := &Folder{fs: fs, dir: dir, pool: limits.Pool, recycler: limits.Recycler, maxDescriptors: limits.Files}
+	runs := map[uint64]*Run{}
+	if f.indexes.limit = limits.Bytes; f.pool == nil {
+		f.pool = bufferpool.New(0)
+	}
+	if err := errors.Join(fs.MkdirAll(dir, 0o750), syncDir(fs, fs.PathDir(dir))); err != nil {
+		return nil, nil, err
+	}
+	for _, number := range slices.Sorted(maps.Keys(named)) {
+		runs[number] = f.adopt(number, named[number])
+		f.number.Store(number)
+	}
+	return f, runs, nil
+}
+
+// CheckSize returns ErrDamaged if a run's file is missing, or is not of its size.
+func (r *Run) CheckSize() error {
 	info, err := r.folder.fs.Stat(r.name())
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

@@ -146,6 +146,13 @@ func InMemory(s Summary, data []byte) *Run {
 	return &both.run
 }
 
+// Lost returns a stand-in for a run in memory whose bytes are lost. It has no pairs, and serves only to be given up.
+func Lost(s Summary) *Run {
+	r := &Run{Summary: s}
+	r.reader.Store(new(reader))
+	return r
+}
+
 // InFile reports whether the run is not in memory.
 func (r *Run) InFile() bool { return r.Number != 0 }
 
@@ -267,7 +274,7 @@ func (r *Run) BytesWithin(lower, upper []byte) int64 {
 
 func (r *Run) name() string { return r.folder.path(r.Number) }
 
-// ErrDamaged is corruption that is confined to the file of one run.
+// ErrDamaged is corruption that is confined to the bytes of some runs.
 var ErrDamaged = fmt.Errorf("%w", pebble.ErrCorruption)
 
 func (r *Run) damaged(how string) error {

@@ -3,11 +3,32 @@ package statedb
 // FindDamage reads through a range, and says whether that met corruption. A damaged range is never compacted.
 // Nothing else may be using the store yet.
 func (r *Range) FindDamage(meta *Meta) (found bool, _ error) {
+	if r.damaged { // it has lost a save, and would read as if that had never been made
+		return true, nil
+	}
 	view := r.View(meta)
 	defer view.Close()
-	_, err := view.Checksum(func() {})
+	err := view.checkSizes()
+	if err == nil {
+		_, err = view.Checksum(func() {})
+	}
 	if r.damaged = Corrupt(err); r.damaged {
 		return true, nil
 	}
 	return false, err
+}
+
+// checkSizes finds a lost file, even if the view needs none of its pages.
+func (v *View) checkSizes() error {
+	for t := range trees {
+		for _, run := range v.runs[t] {
+			if !run.InFile() {
+				continue
+			}
+			if err := run.CheckSize(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -147,7 +147,11 @@ func (s *Store) loadFiles() error {
 		Bytes: cmp.Or(s.cfg.IndexBytes, max(s.cfg.MemoryBytes/indexShare, leastBytes)),
 		Pool:  s.cfg.BufferPool, Recycler: s.recycler,
 	}
-	folder, runs, err := sortedrun.OpenFolder(s.fs, s.cfg.FS.PathJoin(s.cfg.Dir, RunsDir), limits, summaries)
+	openFolder := sortedrun.OpenFolder
+	if s.cfg.Salvage {
+		openFolder = sortedrun.SalvageFolder
+	}
+	folder, runs, err := openFolder(s.fs, s.cfg.FS.PathJoin(s.cfg.Dir, RunsDir), limits, summaries)
 	if err != nil {
 		return err
 	}

@@ -8,8 +8,6 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/larchkv/larch/internal/base/buffers"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/wire"
@@ -174,7 +172,8 @@ func (s *Store) loadSeparated() (map[string]layer, error) {
 	for _, p := range pairs {
 		if len(g.all) == 0 || p.segment != g.lastNumber {
 			g.all, g.lastNumber = append(g.all, &segment{number: p.segment}), p.segment
-			if err := g.readLast(&file); err != nil {
+			err := g.readLast(&file)
+			if isSalvaged := s.cfg.Salvage && errors.Is(err, sortedrun.ErrDamaged); err != nil && !isSalvaged {
 				return nil, err
 			}
 		}
@@ -188,13 +187,13 @@ func (s *Store) loadSeparated() (map[string]layer, error) {
 // readLast reads all of the newest segment of a store that is being opened.
 func (g *segments) readLast(into *bytes.Buffer) error {
 	s := g.all[len(g.all)-1]
+	into.Reset()
 	file, err := g.fs.Open(g.path(s.number))
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w: the file %s is missing", pebble.ErrCorruption, g.path(s.number))
+		return fmt.Errorf("%w: the file %s is missing", sortedrun.ErrDamaged, g.path(s.number))
 	} else if err != nil {
 		return err
 	}
-	into.Reset()
 	s.bytes, err = into.ReadFrom(file)
 	g.fileBytes.Add(s.bytes)
 	return errors.Join(err, file.Close())
@@ -210,8 +209,10 @@ func (s *Store) adoptSeparated(p segmentPair, file []byte) (layer, error) {
 	if isWithin := p.offset >= 0 && p.Bytes > 0 && p.Bytes <= int64(len(file))-p.offset; isWithin {
 		p.Run, _ = sortedrun.Parse(p.summary, buffers.Clone(file[p.offset:][:p.Bytes])) // it returns nil or no error
 	}
-	if p.Run == nil {
-		return layer{}, fmt.Errorf("%w: a save in %s fails its checksums", pebble.ErrCorruption, g.path(p.segment))
+	if p.Run == nil && s.cfg.Salvage {
+		p.Run, s.Range(rangeOfKey(key)).damaged = sortedrun.Lost(p.summary), true
+	} else if p.Run == nil {
+		return layer{}, fmt.Errorf("%w: a save in %s fails its checksums", sortedrun.ErrDamaged, g.path(p.segment))
 	}
 	in := g.all[len(g.all)-1]
 	g.ref(in, p.Bytes)

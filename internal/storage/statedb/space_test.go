@@ -308,10 +308,10 @@ func TestAnyFlippedBitOfTheManifestIsSurvivedOrCalledCorruption(t *testing.T) {
 			t.Fatalf("at byte %d: %v", i, err)
 		}
 	}
-	// A table that has gone from under a whole manifest proves nothing of the kind.
+	// A table that has gone from under a whole manifest is corruption too.
 	platter = platter.Copy()
 	platter.Lose(files[slices.IndexFunc(files, func(name string) bool { return strings.HasSuffix(name, ".sst") })])
-	if _, _, err := Peek(config(platter.Mount(nil))); corrupt == 0 || err == nil || Corrupt(err) {
+	if _, _, err := Peek(config(platter.Mount(nil))); corrupt == 0 || !Corrupt(err) {
 		t.Errorf("%d flips were corruption, and a missing table gives %v", corrupt, err)
 	}
 }

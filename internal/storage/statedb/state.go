@@ -23,7 +23,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"math"
@@ -34,7 +33,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
@@ -58,6 +56,9 @@ type Config struct {
 	OpenFiles   int   // the most descriptors to use, or zero for no limit
 	FileBytes   int64 // unless it is zero, it replaces defaultFileBytes, which tests have too little data to reach
 	IndexBytes  int64 // likewise, it replaces the share of memory for indexes and filters
+	// Salvage opens a store though some runs are lost, where Open would fail with sortedrun.ErrDamaged. The caller
+	// must then ask FindDamage of every range, before anything reads it.
+	Salvage bool
 	// BufferPool has the pages of the ranges that are served. If it is nil, the store makes one of a quarter of the memory.
 	BufferPool *bufferpool.Pool
 	Observer   observe.Observer
@@ -163,13 +164,8 @@ func Peek(cfg Config) ([]Meta, map[keyspace.RangeID]keyspace.ReplicaID, error) {
 	options := newOptions(cfg, cfg.FS)
 	options.ReadOnly = true
 	db, err := pebble.Open(cfg.Dir, options)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = errors.Join(err, checkManifest(cfg))
-	} else if err != nil {
-		err = errors.Join(err, checkTableSizes(cfg))
-	}
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, errors.Join(err, checkForLostFiles(cfg, err), checkTableSizes(cfg))
 	}
 	s := &Store{cfg: cfg, db: db}
 	metas, metasErr := s.Metas()
@@ -198,26 +194,18 @@ func checkTableSizes(cfg Config) error {
 	return nil
 }
 
-// checkManifest explains a missing table, if a record of the manifest fails its checksum. Pebble takes
-// that for a torn end, and stops there. But a table is deleted only once the record that gives it up has been synced.
-func checkManifest(cfg Config) error {
-	name, err := atomicfs.ReadMarker(cfg.FS, cfg.Dir, "manifest")
-	if err != nil || name == "" {
-		return nil
-	}
-	f, err := cfg.FS.Open(cfg.FS.PathJoin(cfg.Dir, name))
-	if err != nil {
-		return nil
-	}
-	defer f.Close()
-	for records := record.NewReader(f, 0); err == nil; {
-		var r io.Reader
-		if r, err = records.Next(); err == nil {
-			_, err = io.Copy(io.Discard, r)
-		}
-	}
-	if errors.Is(err, record.ErrInvalidChunk) || errors.Is(err, record.ErrZeroedChunk) || errors.Is(err, record.ErrUnexpectedEOF) {
-		return fmt.Errorf("%w: a record of %s fails its checksum", pebble.ErrCorruption, name)
+// checkForLostFiles explains a refusal to open, if the store has lost a table, its manifest or a marker. Each is synced
+// before anything names it, and is deleted only once nothing does. A table also seems lost if a record of the manifest
+// fails its checksum, since Pebble takes that for a torn end, and stops there.
+//
+// A folder without any of Pebble's files proves nothing. Its disk may not be mounted.
+func checkForLostFiles(cfg Config, refusal error) error {
+	manifest, manifestErr := atomicfs.ReadMarker(cfg.FS, cfg.Dir, "manifest")
+	format, formatErr := atomicfs.ReadMarker(cfg.FS, cfg.Dir, "format-version")
+	switch {
+	case manifestErr != nil, formatErr != nil, manifest == "" && format == "":
+	case manifest == "", format == "", errors.Is(refusal, fs.ErrNotExist):
+		return fmt.Errorf("%w: a file of %s is missing", pebble.ErrCorruption, cfg.Dir)
 	}
 	return nil
 }
