@@ -101,3 +101,23 @@ func TestAChainOfSplitsIsReplayedWhateverTheOtherNodesDo(t *testing.T) {
 		}
 	}
 }
+
+func TestALongChainOfSplitsDoesNotCostADistantNodeARoundTripForEach(t *testing.T) {
+	t.Parallel()
+	const splits, oneWay = 300, 120 * time.Millisecond
+	w := newTestCluster(t, 1)
+	away := w.Machines[0]
+	away.Kill()
+	w.Run(3 * time.Second)
+	last := w.RangeOf(splitInAChain(w, splits)).ID
+	w.Net.Slow(away.ID, oneWay)
+	away.Start()
+	began := w.Now()
+	w.Require("the node has the last child", 5*time.Minute, func() bool {
+		_, ok := away.Replica(last)
+		return ok
+	})
+	if t.Logf("it took %v", w.Now()-began); w.Now() > began+30*time.Second {
+		t.Error("it should take 30 s at most")
+	}
+}

@@ -12,13 +12,23 @@ import (
 // The disks are 85% used, so their logs are always over budget. Writes go on while a snapshot crosses a slow link.
 func TestAFollowerCatchesUpOnTightDisks(t *testing.T) {
 	t.Parallel()
+	catchUpWithFreeBytes(t, 3<<29)
+}
+
+// The disks have 40 MiB more than their reserves.
+func TestAFollowerCatchesUpOnDisksThatAreAllButFull(t *testing.T) {
+	t.Parallel()
+	catchUpWithFreeBytes(t, 1<<30+40<<20)
+}
+
+func catchUpWithFreeBytes(t *testing.T, free uint64) {
 	tuning := host.DefaultTuning(1, 64<<20)
 	tuning.SavePeriod, tuning.FlushPeriod, tuning.SnapshotChunkBytes = 200*time.Millisecond, 200*time.Millisecond, 32<<10
 	w := &smallDisk{testCluster: sizedTestCluster(t, 1, tuning, 3, 3), rowBytes: 10 << 10}
 	leader, _ := w.Leader(w.RangeOf("0").ID)
 	away := w.Machines[leader.ID%3]
 	for _, m := range w.Machines {
-		m.Disk.Size, m.Disk.Free = 10<<30, 3<<29
+		m.Disk.Size, m.Disk.Free = 10<<30, free
 	}
 	w.Run(2 * time.Second)
 	away.Kill()
@@ -29,8 +39,8 @@ func TestAFollowerCatchesUpOnTightDisks(t *testing.T) {
 	for range 10 {
 		w.write(command.Set, 0, 300)
 	}
-	if snapshots := away.Events[observe.SnapshotInstalled]; snapshots > len(w.Ranges()) {
-		t.Errorf("%d ranges took %d snapshots", len(w.Ranges()), snapshots)
+	if snapshots := away.Events[observe.SnapshotInstalled]; snapshots > 1 {
+		t.Errorf("the one range that was behind took %d snapshots", snapshots)
 	}
 	led, _ := leader.Replica(id)
 	if following, _ := away.Replica(id); following.Applied+100 < led.Committed || away.Events[observe.SnapshotInstalled] == 0 {

@@ -27,6 +27,7 @@ import (
 type diskSpace struct {
 	host    *Host
 	vacancy vacancy
+	loan    logLoan
 
 	latest           atomic.Pointer[datadir.Space] // nil if the file system cannot say
 	full, reclaiming atomic.Bool
@@ -81,6 +82,9 @@ func (s *diskSpace) check() (logBytes int64) {
 		now.Promised += s.host.unsavedBytes()
 	}
 	now.Kept += s.keptForVacancy()
+	if !s.full.Load() {
+		now.Lent = s.loan.lentOf(now.Reserve, cfg.Runtime.Now())
+	}
 	s.lastsUntil.Store(cfg.Store.Log.Written() + (now.Free-now.Promised)/2) // what is logged is then stored as well
 	s.latest.Store(&now)
 	was := s.full.Load()

@@ -170,6 +170,7 @@ type Host struct {
 	// On a message's way:
 	leading   leading
 	early     earlyMessages
+	ahead     entriesAhead
 	catchUp   catchUp
 	snapshots *snapshot.Service
 

@@ -50,6 +50,7 @@ func (j *janitor) start(h *Host) {
 		// These must not wait behind a pass that is itself waiting for the disk.
 		j.watchNeighbours()
 		h.early.age()
+		h.ahead.age(rt.Now())
 		if !j.resting.Load() {
 			h.warmer.planner.Wake()
 		}

@@ -155,6 +155,9 @@ func (g *group) start(flushed, fresh bool) {
 			}
 		}
 	})
+	if m := h.ahead.take(g.id, h.cfg.Runtime.Now()); m != nil { // first, since a replica with a leader would ignore it
+		h.deliver(m)
+	}
 	for _, m := range h.early.take(g.id) {
 		h.deliver(m)
 	}

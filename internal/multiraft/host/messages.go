@@ -93,6 +93,10 @@ func (h *Host) deliverToMissing(m *replica.Message, g *group) {
 		h.keepEarly(m)
 		return
 	}
+	if g == nil && m.Kind == replica.Missed {
+		h.ahead.keep(m, h.cfg.MemoryBytes/aheadShare)
+		return
+	}
 	if !m.ExpectsReply() {
 		return
 	}

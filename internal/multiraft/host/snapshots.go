@@ -16,14 +16,22 @@ import (
 
 // SendSnapshot implements replica.Host.
 func (g *group) SendSnapshot(to keyspace.Member, needlessFrom uint64) {
-	sender := g.replica
+	sender, loan, captured := g.replica, &g.host.disk.loan, false
 	g.host.snapshots.Send(snapshot.Transfer{
-		Range: g.desc.Load(), To: to, Capture: g.applier.view,
+		Range: g.desc.Load(), To: to,
+		Capture: func(use func(*statedb.View)) {
+			captured = true
+			loan.snapshotBegan()
+			g.applier.view(use)
+		},
 		Size: snapshot.Size{
 			Bytes: g.applier.packedSize(), HistoryBytes: g.applier.historySize(),
 			OthersHave: sender.OthersHave(to.Replica), NeedlessFrom: needlessFrom,
 		},
 		Done: func(outcome snapshot.Outcome) {
+			if captured {
+				loan.snapshotEnded(g.host.cfg.Runtime.Now())
+			}
 			if outcome == snapshot.Installed {
 				g.host.cfg.Observer.Event(observe.SnapshotSent, g.id)
 			}
@@ -116,6 +124,7 @@ func (r *snapshotReceiver) Reserve(
 			inTheWay.do((*replica.Replica).AskForMissed)
 			inTheWay.collectIfAbsorbed(d)
 			inTheWay.noteOffer(d)
+			h.askAhead(d, self, inTheWay.desc.Load())
 		}
 	}
 	return nil, refusal

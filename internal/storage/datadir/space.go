@@ -46,6 +46,8 @@ type Space struct {
 	// Kept is the part of that for which half of the reserve has no room.
 	// The host adds the snapshot that a replica awaits in place of its state.
 	Kept int64
+	// Lent is the part of the Reserve that the host has lent to its log, for followers that are catching up.
+	Lent int64
 }
 
 // Headroom returns the free space that a use must leave.
@@ -64,11 +66,11 @@ func (s Space) Headroom(use Use) int64 {
 	case Following:
 		return s.Kept + s.Reserve/2
 	case Growing:
-		return s.Kept + s.Reserve
+		return s.Kept + s.Reserve - s.Lent
 	case Tidying:
-		return s.Headroom(Growing) + s.Reserve/4
+		return s.Kept + s.Reserve + s.Reserve/4
 	case Keeping:
-		return s.Headroom(Growing) + s.Reserve
+		return s.Kept + 2*s.Reserve
 	}
 	panic("unknown use of the disk")
 }

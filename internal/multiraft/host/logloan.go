@@ -1,0 +1,51 @@
+package host
+
+import (
+	"sync"
+	"time"
+)
+
+// loanLingers is how long a logLoan outlasts its last use. The log is flushed and trimmed meanwhile.
+const loanLingers = 15 * time.Second
+
+// logLoan says when a disk lends part of its reserve to its log.
+//
+// A snapshot is of use only with the entries that are made while it travels. A disk that is all but full has no room
+// for those, and would send one snapshot after another. So from when it captures a snapshot until its followers have
+// caught up, it counts as full only somewhat later. The half of the reserve that is kept for freeing space is never lent.
+type logLoan struct {
+	mu        sync.Mutex
+	snapshots int           // captured, and on their way
+	until     time.Duration // if there are none
+}
+
+// lentOf returns how much of a reserve is lent.
+func (l *logLoan) lentOf(reserve int64, now time.Duration) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.snapshots == 0 && now >= l.until {
+		return 0
+	}
+	return reserve * 3 / 8
+}
+
+func (l *logLoan) snapshotBegan() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.snapshots++
+}
+
+func (l *logLoan) snapshotEnded(now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.snapshots, l.until = l.snapshots-1, now+loanLingers
+}
+
+// entriesSent prolongs a loan, since a follower is still being caught up from the log.
+func (l *logLoan) entriesSent(now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now < l.until {
+		l.until = now + loanLingers
+	}
+}
