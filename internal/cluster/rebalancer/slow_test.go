@@ -271,3 +271,28 @@ func TestASlowNodeIsStillRefilledAndStillMakesAMajority(t *testing.T) {
 	s.Machine(1).Kill()
 	s.Run(5 * time.Second) // every command must be answered
 }
+
+func TestRangesMoveAndSplitThoughAllTheirNodesAreSlow(t *testing.T) {
+	s := newShop(t, 3)
+	founders := slices.Clone(s.Machines)
+	release := s.StallRebalancers()
+	for range 6 {
+		s.add()
+	}
+	for _, m := range founders {
+		m.Stutter(100 * time.Millisecond)
+	}
+	s.Run(10 * time.Second)
+	release()
+	s.ranges *= 3
+	s.split(s.ranges)
+	allWereSlow := false
+	s.Require("the founders give up most of their replicas", 2*time.Minute, func() bool {
+		isPrompt := func(m *cluster.Machine) bool { return m.Member().Host.Health().Slow == "" }
+		allWereSlow = allWereSlow || !slices.ContainsFunc(founders, isPrompt)
+		return !slices.ContainsFunc(founders, func(m *cluster.Machine) bool { return len(m.Replicas()) > s.ranges/2 })
+	})
+	if t.Logf("it took until %v", s.Now()); !allWereSlow {
+		t.Error("the founders never counted as slow together")
+	}
+}

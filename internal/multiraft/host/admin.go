@@ -120,11 +120,14 @@ func (h *Host) Transfer(id keyspace.RangeID, to keyspace.NodeID) {
 func (h *Host) Leave(done func()) {
 	const patience, period = 3 * time.Second, 20 * time.Millisecond
 	h.health.leaving.Store(true)
-	deadline := h.cfg.Runtime.Now() + patience
+	// A successor needs our vote, and our last writes their answers. On slow disks that takes a while.
+	const successionSyncs, longestSuccession = 4, 2 * time.Second
+	succession := min(successionSyncs*h.cfg.Store.Log.LastWrite(), longestSuccession)
+	deadline := h.cfg.Runtime.Now() + patience + succession
 	var check func()
 	check = func() {
 		if h.counts.leaders.Load() == 0 || h.cfg.Runtime.Now() > deadline {
-			done()
+			h.cfg.Runtime.After(succession, done)
 			return
 		}
 		h.wakeLeaders()

@@ -43,6 +43,9 @@ func (h *Host) Health() health.State {
 // Health implements replica.Host.
 func (g *group) Health() health.State { return g.host.Health() }
 
+// LastSync implements replica.Host.
+func (g *group) LastSync() time.Duration { return g.host.cfg.Store.Log.LastWrite() }
+
 // Vitals returns what the node's slowness is judged by, besides its answers.
 func (h *Host) Vitals() (v liveness.Vitals) {
 	v.CPUTime, v.Commands = h.cfg.CPUTime()/time.Duration(max(1, h.cfg.Cores)), h.counts.commands()

@@ -46,6 +46,7 @@ type election struct {
 	// still to be applied, so we repeat it for as long as that leader waits.
 	transferTerm  uint64
 	transferUntil time.Duration
+	transferAfter uint64 // the entry that we must have first; see succession.go
 
 	// A new election throws away the votes that are still being synced. So each that we vote in, for ourselves
 	// or another, is given longer than the last, if that was lately.
@@ -123,6 +124,8 @@ func (e *election) leaderChanging(leader keyspace.ReplicaID) {
 	if leader == 0 && r.leader != 0 {
 		e.leaderlessAt, e.backoff = r.now, campaignGap
 		switch {
+		case r.succession != nil:
+			e.campaignIn(2*campaignGap + 2*r.diskWait())
 		case r.leadership != nil && r.leadership.transfer.slowDisk:
 			// The transferee's term can reach us before its request for a vote. Its election takes two syncs, and the transfer took one.
 			e.campaignIn(2*campaignGap + min(3*(r.now-r.leadership.transfer.since), maxPatience/2))
@@ -170,7 +173,8 @@ func (e *election) observe(m *Message) bool {
 		}
 	case pb.MsgTimeoutNow:
 		e.transferTerm, e.transferUntil = m.Raft.GetTerm(), r.now+quorumTicks*tick
-		return e.mayLead()
+		e.transferAfter = m.Raft.GetIndex()
+		return e.mayLead() && r.log.Last().Index >= e.transferAfter
 	case pb.MsgVoteResp:
 		if r.leader == 0 {
 			r.hearAge(m)
@@ -183,7 +187,7 @@ func (e *election) observe(m *Message) bool {
 		}
 		e.trustUntil = min(e.trustUntil, r.now+shortElectionTimeout)
 		end := raftlog.EntryID{Index: m.Raft.GetIndex(), Term: m.Raft.GetLogTerm()}
-		if !r.recovery.mayVoteFor(end) {
+		if !r.recovery.mayVoteFor(end) || m.Raft.GetType() == pb.MsgPreVote && e.isAheadOfRival(end) {
 			return false
 		}
 		if !end.Before(r.log.Last()) { // it can have our vote, so give it time to win
@@ -193,6 +197,14 @@ func (e *election) observe(m *Message) bool {
 		}
 	}
 	return true
+}
+
+// isAheadOfRival reports whether we stand already, and will ask for a rival's vote as soon as our own is synced.
+// On a slow disk that takes long enough for the rival to lose patience. Any answer would let it undo our election.
+func (e *election) isAheadOfRival(rivalsEnd raftlog.EntryID) bool {
+	r := e.r
+	isSyncingOwnVote := e.unsynced > 0 && r.log.Vote == uint64(r.self)
+	return isSyncingOwnVote && !r.log.Last().Before(rivalsEnd) && !r.host.Health().Stalled
 }
 
 // isOnlyOneToWin is for when a candidate's log has proved worse than ours. It reports whether the two of us are all the
@@ -288,7 +300,7 @@ func (e *election) mayLead() bool {
 
 // isTransferee reports whether the leader is waiting for us to take over.
 func (e *election) isTransferee() bool {
-	return e.transferTerm == e.r.log.Term && e.r.now < e.transferUntil
+	return e.transferTerm == e.r.log.Term && e.r.now < e.transferUntil && e.r.log.Last().Index >= e.transferAfter
 }
 
 func (e *election) advance() {
@@ -317,12 +329,22 @@ func (e *election) advance() {
 		_ = r.raft.Campaign() // it cannot fail
 		r.mayBeReady = true
 		r.event(observe.Campaigned)
+		e.hastenOwnPreVote()
 		if e.backoff == maxBackoff {
 			e.announceLeaderless() // the voters may be waiting for a learner that only we can give its state
 		}
 	case e.backoff == maxBackoff:
 		e.campaignAt = r.now + quiescedHeartbeatPeriod // or sooner: see resetBackoff
 		e.announceLeaderless()
+	}
+}
+
+// hastenOwnPreVote gives us our own pre-vote at once, if our disk is slow but working. Raft's waits for a sync, though
+// it promises nothing. A rival would have our pre-vote meanwhile, and the two of us would stand together.
+func (e *election) hastenOwnPreVote() {
+	r, own := e.r, e.r.host.Health()
+	if isSlow := own.SlowSync > 0 || r.diskWait() > 0; isSlow && !own.Stalled {
+		r.step(forgePreVote(r.self, r.log.Term+1))
 	}
 }
 
@@ -339,6 +361,7 @@ func (e *election) awaitVotes() {
 		if e.needsStallingDisk() {
 			e.patience = max(e.patience, maxPatience/2)
 		}
+		e.patience = min(max(e.patience, 2*r.diskWait(), 4*r.host.Health().SlowSync), maxPatience)
 		e.votedIn, e.votedAt, e.votedTill = r.log.Term, r.now, r.now+sched.Jitter(r.Runtime, e.patience)
 		e.patience = min(3*max(e.patience, campaignGap), maxPatience)
 	}

@@ -65,17 +65,8 @@ func (p *leaderFastPath) mayEnter() bool {
 	}
 	replicated := r.log.Commit == last && l.synced >= l.readBarrier && !slices.ContainsFunc(l.followers, behind)
 	settled := l.quorate && !l.transferring() && l.pastReadBarrier()
-	return replicated && settled && !r.proposer.hasProposals() && p.quorumHas(last)
-}
-
-// quorumHas reports whether the present voters have an entry on disk. A new RawNode must find the entry committed by
-// their count, though it may be the voters from before a change of members that committed it.
-func (p *leaderFastPath) quorumHas(index uint64) bool {
-	l, need := p.r.leadership, p.r.leadership.need
-	if l.synced < index {
-		need = p.r.desc.Quorum()
-	}
-	return l.followersReach(need, func(f *follower) bool { return f.match >= index })
+	// A new RawNode must find the entry committed by the present voters, though those from before a change may have done it.
+	return replicated && settled && !r.proposer.hasProposals() && l.quorumHas(last)
 }
 
 // carries reports whether the fast path sends a follower its entries, or would if it were entered now.

@@ -308,6 +308,8 @@ func (n *node) Health() health.State {
 	return health.State{Stalled: n.stalled, Full: n.full, Leaving: n.leaving}
 }
 
+func (n *node) LastSync() time.Duration { return n.syncTime }
+
 func (n *node) Publish(term uint64, _ keyspace.NodeID, reads *ReadState) {
 	n.term, n.reads = term, reads
 }

@@ -28,6 +28,7 @@ const (
 type leadership struct {
 	r         *Replica
 	began     time.Duration
+	first     uint64 // the entry with which the term began
 	followers []follower
 	need      keyspace.Quorum // of the followers, beyond our own vote
 	quorate   bool            // a majority's nodes are live
@@ -86,7 +87,7 @@ func (f *follower) reviewed(n *liveness.Neighbour) bool {
 
 // newLeadership begins a term, whose first entry has been appended at an index.
 func newLeadership(r *Replica, first uint64) *leadership {
-	l := &leadership{r: r, began: r.now, readBarrier: first, busy: true, quorate: true}
+	l := &leadership{r: r, began: r.now, first: first, readBarrier: first, busy: true, quorate: true}
 	l.scheduleHeartbeat()
 	l.syncFollowers()
 	l.unquiesce()
@@ -121,6 +122,15 @@ func (l *leadership) syncFollowers() {
 // hasQuorum reports whether we and the followers that count can decide for the range.
 func (l *leadership) hasQuorum(counts func(*follower) bool) bool {
 	return l.followersReach(l.need, counts)
+}
+
+// quorumHas reports whether the present voters have an entry on disk.
+func (l *leadership) quorumHas(index uint64) bool {
+	need := l.need
+	if l.synced < index {
+		need = l.r.desc.Quorum()
+	}
+	return l.followersReach(need, func(f *follower) bool { return f.match >= index })
 }
 
 // followersReach reports whether the followers that count have the votes that are needed.
@@ -255,6 +265,8 @@ func (l *leadership) advance() {
 	}
 	l.advanceTransfer()
 	switch {
+	case l.mayBeSucceeded():
+		l.beginSuccession()
 	case r.now >= l.heartbeatBy || l.heartbeatSoon && r.now >= l.heartbeatAt+tick/2:
 		l.heartbeat()
 	case l.quiesced() && !l.mayQuiesce():

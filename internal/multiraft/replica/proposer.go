@@ -29,7 +29,7 @@ const (
 	maxUncommitted  = 2
 	entryBytes      = 256 << 10 // an entry takes no more requests once it is this large
 	maxQueueing     = 750 * time.Millisecond
-	electionPending = 300 * time.Millisecond // how long calls wait for a leader to emerge
+	electionPending = 300 * time.Millisecond // on quick disks; see electionTime
 )
 
 // proposer has the calls and admin commands that wait for a replica. The host bounds their number.
@@ -68,7 +68,13 @@ func (p *proposer) queued() bool { return len(p.writes)+len(p.reads) > 0 }
 func (p *proposer) hasProposals() bool { return len(p.proposals)+len(p.admin) > 0 }
 
 // hasRoom reports whether another entry of writes may be in flight.
-func (p *proposer) hasRoom() bool { return p.r.log.Last().Index < p.r.log.Commit+maxUncommitted }
+func (p *proposer) hasRoom() bool {
+	l, last := p.r.leadership, p.r.log.Last().Index
+	return last < p.r.log.Commit+maxUncommitted || l.hurries() && last < l.first+maxHurried
+}
+
+// electionTime is how long calls wait for a leader to emerge.
+func (p *proposer) electionTime() time.Duration { return electionPending + p.r.diskWait() }
 
 // needsReadState reports whether a call is a read, or a write that has yet to be vouched for.
 func needsReadState(c *command.Call) bool { return !c.Writes() || c.Credential.Given() }
@@ -102,7 +108,7 @@ func (p *proposer) waiting() bool {
 // advance proposes what can be proposed, and turns away what has no prospect here.
 func (p *proposer) advance() {
 	r, l := p.r, p.r.leadership
-	if l == nil && r.now > p.deposedAt+electionPending {
+	if l == nil && p.hasProposals() && r.now > p.deposedAt+p.electionTime() {
 		p.abandon(0)
 	} else if l != nil && !l.quorate {
 		p.abandon(r.log.Commit + 1) // their callers may be able to reach the majority that we cannot
@@ -110,7 +116,7 @@ func (p *proposer) advance() {
 	switch {
 	case !p.queued():
 	case l == nil:
-		if r.leader != 0 || r.role() == recovering || r.now > r.election.leaderlessAt+electionPending {
+		if r.leader != 0 || r.role() == recovering || r.now > r.election.leaderlessAt+p.electionTime() {
 			p.refuseQueued(command.Redirect)
 		}
 	case !l.quorate:
@@ -134,8 +140,11 @@ func (p *proposer) serve(l *leadership) {
 		if r.leaderFast.takesQueue() || !p.proposeWrites() {
 			break
 		}
+		if l.hurries() {
+			l.probeAgain()
+		}
 	}
-	if r.now > p.queuedAt+maxQueueing {
+	if r.now > p.queuedAt+maxQueueing+r.diskWait() {
 		p.refuseQueued(command.Unavailable)
 	}
 }

@@ -31,6 +31,33 @@ func forgeCampaignNow(self keyspace.ReplicaID) *pb.Message {
 	return &pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(self))}
 }
 
+// forgeCampaignAfter makes a leader's order to stand for election, for a transferee that may not have its last entry yet.
+// Raft ignores the entry's index, and election.observe waits for it.
+func forgeCampaignAfter(last raftlog.EntryID, self, transferee keyspace.ReplicaID) *pb.Message {
+	order := forgeCampaignNow(self)
+	order.To, order.Term, order.Index = new(uint64(transferee)), &last.Term, &last.Index
+	return order
+}
+
+// forgeVoteRequest makes a leader, whose log ends with that entry, vote for its transferee in the next term. The
+// transferee did not ask, so the answer must not be sent.
+//
+// It relies on the context by which raft knows the election of a transfer, and on raft comparing the logs again when it
+// is asked for a vote that it has given.
+func forgeVoteRequest(transferee keyspace.ReplicaID, last raftlog.EntryID) *pb.Message {
+	return &pb.Message{
+		Type: pb.MsgVote.Enum(), From: new(uint64(transferee)), Term: new(last.Term + 1),
+		Index: &last.Index, LogTerm: &last.Term, Context: []byte("CampaignTransfer"),
+	}
+}
+
+// forgeOwnCommit is forgeCommit for what we have found out ourselves. The member that it names is sent no answer.
+func forgeOwnCommit(other keyspace.ReplicaID, term, commit uint64) *pb.Message {
+	m := forgeLeader(other, term)
+	m.Commit = &commit
+	return m
+}
+
 // forgeCommit tells a follower without a leader that an entry of its log is committed. The caller must then have raft
 // forget the informant, whom it has taken for the leader.
 //
@@ -125,6 +152,11 @@ func restoreLeader(
 // forgeVote gives a candidate a vote, which may be its own.
 func forgeVote(voter, term uint64) *pb.Message {
 	return &pb.Message{Type: pb.MsgVoteResp.Enum(), From: &voter, Term: &term}
+}
+
+// forgePreVote gives a pre-candidate its own pre-vote for a term. It relies on raft counting the real one as a repeat.
+func forgePreVote(self keyspace.ReplicaID, term uint64) *pb.Message {
+	return &pb.Message{Type: pb.MsgPreVoteResp.Enum(), From: new(uint64(self)), Term: &term}
 }
 
 // forgeBlankProposals makes a leader append so many entries, which stand for those that the fast path has logged.

@@ -145,7 +145,9 @@ func (r *Replica) handleReady(rd raft.Ready) {
 // changeRole notes a change of role or of leader. A new leader has appended the first entry of its term.
 func (r *Replica) changeRole(leads bool, leader keyspace.ReplicaID, appended []*pb.Entry) {
 	r.election.leaderChanging(leader)
-	r.leader = leader
+	if r.leader = leader; leader != 0 {
+		r.succession = nil
+	}
 	if !leads && r.leadership != nil {
 		r.leadership = nil
 		r.proposer.deposed()
@@ -196,6 +198,8 @@ func (r *Replica) persist(entries []*pb.Entry, voted bool, responses []*pb.Messa
 			switch {
 			case m.GetTo() == uint64(r.self):
 				w.own = append(w.own, m)
+			case r.isEarlyVote(m):
+				r.giveEarlyVote(m)
 			case onlyTellsTerm(m):
 				// We refuse that leader's term checks already, so it must hear why, even if our disk never syncs again.
 				r.host.Send(r.wrap(m))
@@ -262,4 +266,5 @@ func (r *Replica) LogSynced(w *LogWrite) {
 	case ours: // it was appended on the fast path, which we have since left
 		r.step(forgeAcknowledgement(r.self, r.log.Term, w.end.Index))
 	}
+	r.syncedAsPredecessor(w.end)
 }

@@ -38,6 +38,8 @@ type Host interface {
 	MovedWhole() bool
 	// Health is this node's.
 	Health() health.State
+	// LastSync is how long the last write of this node's log took, with its sync.
+	LastSync() time.Duration
 	// HistoryWindow is for how many whole seconds the range should keep its changes.
 	HistoryWindow() time.Duration
 	// Format is the version to which the replica's applied state has switched.
@@ -130,6 +132,7 @@ type Replica struct {
 	trimmer      trimmer
 	election     election
 	recovery     recovery
+	succession   *succession                 // nil unless we have voted for our transferee, and know of no leader since
 	snapshots    map[keyspace.ReplicaID]bool // the members to which one is being sent
 
 	startedAt time.Duration
@@ -210,6 +213,7 @@ func (r *Replica) Step(m *Message) {
 	if r.nodeOf(m.From) == 0 { // we have yet to apply its adding, and it may be our leader
 		r.unlisted = append(r.unlisted, keyspace.Member{Replica: m.From, Node: m.Node})
 	}
+	r.observeAsPredecessor(m)
 	switch m.Kind {
 	case Raft:
 		r.stepRaft(m)

@@ -105,6 +105,12 @@ func (r *Router) usable(w *work, id keyspace.NodeID) *node {
 	if !n.avoided {
 		return n
 	}
+	r.probe(w, n)
+	return nil
+}
+
+// probe asks a node for a sign of life, unless it has just been asked.
+func (r *Router) probe(w *work, n *node) {
 	if now := r.now(w); now >= n.probeAt {
 		n.probeAt = now + probePeriod
 		probe := new(attempt).prepare(r)
@@ -112,9 +118,8 @@ func (r *Router) usable(w *work, id keyspace.NodeID) *node {
 		n.window.open++
 		n.ask(now)
 		probe.Commands = append(probe.Commands, command.Command{Op: command.Exists})
-		w.send(id, &probe.Call)
+		w.send(n.id, &probe.Call)
 	}
-	return nil
 }
 
 // anyNode draws a usable node. It prefers one that is no known member of the range, since those are asked anyway.
@@ -238,8 +243,10 @@ func (r *Router) watch(w *work, f *Flight, excused bool) {
 	if n.owes {
 		since = min(since, n.askedAt)
 	}
-	if now-max(since, n.heard) >= answerLimit {
+	if silence := now - max(since, n.heard); silence >= answerLimit {
 		n.avoided = true
+	} else if silence >= answerLimit/2 && a.Writes() { // it may only be waiting for slow disks, which a read need not
+		r.probe(w, n)
 	}
 	shouldGoRound := n.jammed(now) && (a.cheap() || r.cannotCrossInTime(f, now))
 	if a.overdue(now, f.patience) || shouldGoRound && r.wayRound(w, f, a.target) != nil {

@@ -25,8 +25,11 @@ func slowLeader(takes time.Duration) (w *world) {
 	return w
 }
 
+// resentBefore is a time before which a second copy has been sent, even to a node that answers its probes.
+const resentBefore = router.AttemptLimit + 100*time.Millisecond
+
 func TestAnAnswerThatComesLateIsTaken(t *testing.T) {
-	for _, takes := range []time.Duration{500 * time.Millisecond, 1100 * time.Millisecond, 2500 * time.Millisecond} {
+	for _, takes := range []time.Duration{500 * time.Millisecond, 1100 * time.Millisecond, 2500 * time.Millisecond, resentBefore} {
 		w := slowLeader(takes)
 		o := w.submit("a", command.Incr)
 		w.pass(takes)
@@ -94,7 +97,10 @@ func TestACopyIsNotAwaitedFromANodeWhoseRangeAnotherServes(t *testing.T) {
 }
 
 func TestALateAnswerThatLeftNoTraceIsNotTaken(t *testing.T) {
-	w := slowLeader(500 * time.Millisecond)
+	var w *world
+	w = newWorld(router.Config{}, func(n keyspace.NodeID, c *command.Call) {
+		w.After(500*time.Millisecond, func() { done(c) }) // its probes too, so that the first copy is given up
+	})
 	o := w.call("a", command.Commit)
 	o.Commands[0].ID = "hold"
 	w.Submit([]*command.Call{&o.Call})
@@ -258,4 +264,14 @@ func TestAValueGoesRoundANarrowLinkOnlyOnce(t *testing.T) {
 	if len(w.narrow) > 2 {
 		t.Errorf("it was sent to %v", w.narrow)
 	}
+}
+
+func TestAWriteIsNotSentAgainToANodeThatOnlyWaitsForItsDisk(t *testing.T) {
+	const takes = 900 * time.Millisecond
+	w := slowLeader(takes)
+	o := w.call("a", command.Commit)
+	o.Commands[0].ID = "hold"
+	w.Submit([]*command.Call{&o.Call})
+	w.pass(takes)
+	o.want(t, command.Done)
 }

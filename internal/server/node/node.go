@@ -46,7 +46,7 @@ const (
 	drainPeriod = 300 * time.Millisecond
 	// stopTimeout bounds a stop, which a stalled disk could otherwise hold up for ever. It begins once the
 	// load balancers know, and allows for the longest drain of the clients.
-	stopTimeout = 25 * time.Second
+	stopTimeout = 29 * time.Second
 )
 
 // node is all that runs on one opening of the data folder. A process that must open its folder again, as for larch
