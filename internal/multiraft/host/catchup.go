@@ -42,7 +42,7 @@ func (g *group) CatchUp(m replica.Message, fetch *raftlog.Fetch, pacedBytes int)
 			return
 		}
 		m.Raft.Entries = entries
-		c.host.disk.loan.entriesSent(rt.Now())
+		c.host.disk.loan.entriesSent()
 		// The replica must hear of this before it can hear the answer.
 		g.do(func(r *replica.Replica) {
 			if r == sender {

@@ -82,8 +82,8 @@ func (s *diskSpace) check() (logBytes int64) {
 		now.Promised += s.host.unsavedBytes()
 	}
 	now.Kept += s.keptForVacancy()
-	if !s.full.Load() {
-		now.Lent = s.loan.lentOf(now.Reserve, cfg.Runtime.Now())
+	if lent := s.loan.lentOf(now.Reserve); !s.full.Load() {
+		now.Lent = lent
 	}
 	s.lastsUntil.Store(cfg.Store.Log.Written() + (now.Free-now.Promised)/2) // what is logged is then stored as well
 	s.latest.Store(&now)

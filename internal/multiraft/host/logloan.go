@@ -16,14 +16,14 @@ const loanLingers = 15 * time.Second
 type logLoan struct {
 	mu        sync.Mutex
 	snapshots int           // captured, and on their way
-	until     time.Duration // if there are none
+	left      time.Duration // of the loan, if there are none
 }
 
-// lentOf returns how much of a reserve is lent.
-func (l *logLoan) lentOf(reserve int64, now time.Duration) int64 {
+// lentOf returns how much of a reserve is lent. It is called once in each janitorPeriod.
+func (l *logLoan) lentOf(reserve int64) int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.snapshots == 0 && now >= l.until {
+	if l.left = max(0, l.left-janitorPeriod); l.snapshots == 0 && l.left == 0 {
 		return 0
 	}
 	return reserve * 3 / 8
@@ -35,17 +35,17 @@ func (l *logLoan) snapshotBegan() {
 	l.snapshots++
 }
 
-func (l *logLoan) snapshotEnded(now time.Duration) {
+func (l *logLoan) snapshotEnded() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.snapshots, l.until = l.snapshots-1, now+loanLingers
+	l.snapshots, l.left = l.snapshots-1, loanLingers
 }
 
 // entriesSent prolongs a loan, since a follower is still being caught up from the log.
-func (l *logLoan) entriesSent(now time.Duration) {
+func (l *logLoan) entriesSent() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if now < l.until {
-		l.until = now + loanLingers
+	if l.left > 0 {
+		l.left = loanLingers
 	}
 }

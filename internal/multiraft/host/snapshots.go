@@ -30,7 +30,7 @@ func (g *group) SendSnapshot(to keyspace.Member, needlessFrom uint64) {
 		},
 		Done: func(outcome snapshot.Outcome) {
 			if captured {
-				loan.snapshotEnded(g.host.cfg.Runtime.Now())
+				loan.snapshotEnded()
 			}
 			if outcome == snapshot.Installed {
 				g.host.cfg.Observer.Event(observe.SnapshotSent, g.id)
