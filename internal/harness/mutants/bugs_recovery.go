@@ -69,7 +69,7 @@ var _ = register([]bug{
 		{"routing/seeds/seeds.go", "if known > len(unknown) {", "if true {"},
 	}},
 	{name: "flipped-manifest-not-corrupt", unit: "storage/statedb", edits: []edit{
-		{"storage/statedb/state.go", "err = errors.Join(err, checkManifest(cfg))", ""},
+		{"storage/statedb/state.go", "checkForLostFiles(cfg, err), ", ""},
 	}},
 	{name: "mark-ignores-tombstones", edits: []edit{
 		{"storage/datadir/marks.go", " || p.Erasures < marked.Erasures", ""},

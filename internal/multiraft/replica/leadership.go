@@ -470,6 +470,9 @@ func (l *leadership) alarm() time.Duration {
 	if l.heartbeatSoon {
 		at = min(at, l.heartbeatAt+tick/2)
 	}
+	if len(l.r.proposer.writes) > 0 && l.hurries() {
+		at = min(at, l.r.now+l.hurriedGap())
+	}
 	if due := l.timeDue(); due != 0 && l.mayTellTime() {
 		at = min(at, due)
 	}

@@ -70,7 +70,7 @@ func (p *proposer) hasProposals() bool { return len(p.proposals)+len(p.admin) > 
 // hasRoom reports whether another entry of writes may be in flight.
 func (p *proposer) hasRoom() bool {
 	l, last := p.r.leadership, p.r.log.Last().Index
-	return last < p.r.log.Commit+maxUncommitted || l.hurries() && last < l.first+maxHurried
+	return last < p.r.log.Commit+maxUncommitted || l.hurries() && last < l.first+l.hurriedEntries()
 }
 
 // electionTime is how long calls wait for a leader to emerge.

@@ -83,6 +83,26 @@ func TestAForgedCampaignSkipsThePreVote(t *testing.T) {
 	}
 }
 
+func TestAForgedRequestRecordsAVoteThatAShorterLogIsStillRefused(t *testing.T) {
+	b := newBareLeader(t)
+	b.step(forgeVoteRequest(2, raftlog.EntryID{Index: 11, Term: 6}))
+	if s := b.BasicStatus(); s.GetTerm() != 7 || s.GetVote() != 2 || s.SoftState != (raft.SoftState{}) {
+		t.Errorf("raft stands at %v", s)
+	}
+	shorter := forgeVoteRequest(2, raftlog.EntryID{Index: 10, Term: 6})
+	if sent := b.step(shorter); len(sent) != 1 || !sent[0].GetReject() {
+		t.Errorf("raft sent %v", sent)
+	}
+}
+
+func TestAForgedPreVoteCountsOnlyOnce(t *testing.T) {
+	b := newBareRaft(t)
+	b.must(b.Campaign())
+	if b.step(forgePreVote(1, 6)); b.BasicStatus().RaftState != raft.StatePreCandidate {
+		t.Errorf("raft stands at %v", b.BasicStatus())
+	}
+}
+
 func TestAForgedCommitChangesNothingElse(t *testing.T) {
 	b := newBareRaft(t, raftlog.NewEntry(raftlog.EntryID{Index: 11, Term: 5}, false, nil))
 	b.step(forgeCommit(2, 5, 11))

@@ -48,8 +48,7 @@ func (l *leadership) mayBeSucceeded() bool {
 	if f == nil || t.raftTold || t.since != r.now || r.diskWait() == 0 {
 		return false
 	}
-	last := r.log.Last().Index
-	hasAllComing := f.catchUp.streamedTo(last) && f.match+2*maxUncommitted >= last
+	hasAllComing := f.catchUp.streamedTo(r.log.Last().Index)
 	disksAnswer := !t.stalled && r.host.Neighbour(f.Node).SlowSync <= r.diskWait()
 	return hasAllComing && disksAnswer && l.pastReadBarrier() && l.othersSuffice()
 }
@@ -129,8 +128,16 @@ func (r *Replica) commitAsPredecessor() {
 	}
 }
 
-// maxHurried bounds the entries of a leader that hurries. The writes that have waited for an election come back in several lots.
+// maxHurried is how many more entries of writes than usual a leader that hurries may have in flight.
 const maxHurried = 16
+
+// hurriedEntries returns how many it may have by now. They are spread over the wait for its first commit, since the
+// writes that have waited for the election come back one by one, and the first few would take all.
+func (l *leadership) hurriedEntries() uint64 {
+	return maxUncommitted + uint64(min((l.r.now-l.began)/l.hurriedGap(), maxHurried))
+}
+
+func (l *leadership) hurriedGap() time.Duration { return max(l.r.diskWait(), leastSlowSync) / maxHurried }
 
 // hurries reports whether a new leader's writes should follow its first entry, without waiting for its commit.
 // l may be nil.
