@@ -51,6 +51,36 @@ func TestACorruptStoreGivesUpItsRoomOnlyWhileEveryRangeIsServed(t *testing.T) {
 	c.verify()
 }
 
+func TestACorruptStoreKeepsItsRoomAfterARecovery(t *testing.T) {
+	t.Parallel()
+	free := filepath.Join(t.TempDir(), "free")
+	c := start(t, devcluster.Config{Customize: func(i int, s *devcluster.Spec) {
+		s.Flags = append(s.Flags, "--tune", fmt.Sprint("free-bytes-file=", free, i))
+	}})
+	c.script("STOCK.ADD k 5 a -> 5")
+	n1 := c.Node(0)
+	n1.Kill()
+	corrupt(t, n1)
+	startCorrupt(t, n1)
+	must(t, n1.AwaitReady(bounded(t)))
+	c.verify()
+
+	c.Node(1).Kill()
+	c.Node(2).Kill()
+	c.verb("recover --yes " + briefSilence).prints("Recovered")
+	must(t, os.WriteFile(free+"0", []byte("40000000"), 0o600))
+	eventually(t, func() error {
+		if log := n1.LogFrom(0); !strings.Contains(log, "that a recovery has lost") && !strings.Contains(log, "deleting the corrupt") {
+			return errors.New("the node has yet to decide about its corrupt store")
+		}
+		return nil
+	})
+	n1.Stop()
+	if kept, err := os.ReadDir(filepath.Join(n1.Data, "aside")); len(kept) != 2 {
+		t.Errorf("aside/ has %v (%v)", kept, err)
+	}
+}
+
 func TestANodeOutlivesADiskThatIsFullOnlyAtASync(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{Nodes: 1, Binary: devtest.Binary(t, "failpoints"), Flags: []string{"--tune", "flush-period=200ms;save-period=100ms"}})

@@ -23,11 +23,28 @@ type Route func(c *command.Call, timeout time.Duration)
 // SetRoute gives the host the node's router, which in turn needs the host. Until then, no keys count as served.
 func (h *Host) SetRoute(route Route) { h.route.Store(&route) }
 
-// probe reads once from each range that now has any of d's keys, from one key on. It runs done in the group's step,
-// with the first key that was not served, unless all were.
+// ProbeAll finds out whether the directory and every key are served. It calls done on any worker, which must not block.
+func (h *Host) ProbeAll(done func(allServed bool)) {
+	directory, everyKey := &keyspace.Descriptor{ID: keyspace.DirectoryRange}, &keyspace.Descriptor{}
+	h.probe(directory, "", func(_ string, served bool) {
+		if !served {
+			done(false)
+			return
+		}
+		h.probe(everyKey, "", func(_ string, allServed bool) { done(allServed) })
+	})
+}
+
+// probe is Host.probe, but runs done in the group's step.
 func (g *group) probe(d *keyspace.Descriptor, from string, done func(unserved string, allServed bool)) {
-	finish := func(allServed bool) { g.post(func() { done(from, allServed) }) }
-	route := g.host.route.Load()
+	g.host.probe(d, from, func(unserved string, allServed bool) { g.post(func() { done(unserved, allServed) }) })
+}
+
+// probe reads once from each range that now has any of d's keys, from one key on. It calls done with the first key that
+// was not served, unless all were.
+func (h *Host) probe(d *keyspace.Descriptor, from string, done func(unserved string, allServed bool)) {
+	finish := func(allServed bool) { done(from, allServed) }
+	route := h.route.Load()
 	if route == nil {
 		finish(false)
 		return
@@ -39,7 +56,7 @@ func (g *group) probe(d *keyspace.Descriptor, from string, done func(unserved st
 		} else if next, err := carts.DecodeCursor(c.Results[0].Value); err != nil || next.Key <= from {
 			finish(false)
 		} else {
-			g.probe(d, strings.Clone(next.Key), done)
+			h.probe(d, strings.Clone(next.Key), done)
 		}
 	})
 	(*route)(call, probeTimeout)
