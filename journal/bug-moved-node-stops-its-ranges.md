@@ -8,11 +8,11 @@ leader 65 s later.
 **Cause.** A copy is amnesiac, and an amnesiac sole voter waits for an operator. `--moved` did not count as one.
 
 **Fix.** The label notes that the copying is the only doubt, and that the operator has called it a move. A sole voter then goes
-on, once a seed has welcomed the node and has not seen it come further. Any other loss, also one from before the copying, still
+on, once [the other nodes bear that out](bug-old-copy-is-called-moved.md). Any other loss, also one from before the copying, still
 needs `larch recover`.
 
 **Test.** Scenario `only-replica-moves`, `TestAMoveCoversNoLossButTheCopying`.
 
 **Rejected.** Not making a moved copy amnesiac at all would let an old one vote in replicated ranges.
 
-**Cost.** With one replica, `--moved` on an old copy is believed if no seed's process has heard the original since.
+**Cost.** With one replica, `--moved` on an old copy is believed if no other node has heard the original since the copying.

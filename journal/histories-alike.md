@@ -10,6 +10,7 @@ Each has a test that is expected to fail: a scenario named `known-issue-` and th
 | `rollback-beside-old-copy` | A and B confirm a write while C is down. A's volume is rolled back, and B's files are restored. | Nothing is written. A crashes, and B's files are restored. |
 | `fall-back-past-excuse` | B moves, A is excused, and B and C write. C dies, and B falls back to a machine that has kept its mark. | B's process stops for a while, and C dies meanwhile. |
 | `founder-back-to-when-alone` | A founder moves, and its cluster grows. It falls back to its first machine, where nobody reaches it. | A cluster of one restarts. |
+| `unheard-original-is-called-moved` | With one replica, A is copied, and takes a write while cut off from all others. The copy is started with `--moved`. | A is cut off, takes no write, and is moved. |
 | `given-up-majority-takes-writes` | The operator gives up A and B, which are only cut off. | To A and B, C has died. To C and the command, A and B have. |
 | `given-up-nodes-serve-old-counts` | A and B are given up while off, and start again out of C's reach. | All three stopped, and C has not come back. |
 | `clone-answers-for-production` | Clones of the volumes run apart, and are then put at their originals' addresses. | The cluster moves, and moves back. |

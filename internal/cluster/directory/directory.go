@@ -64,25 +64,25 @@ type Directory struct {
 	*Cache
 	cfg Config
 
-	writer               writer      // sends writes to the directory's range
-	gossip               gossip      // passes changes between neighbours
-	saver                saver       // keeps the cache on disk
-	blocks               blocks      // hands out ids for new ranges
-	joins                joinHandler // admits new nodes
-	addresses            addresses   // follows nodes that move
-	absence              absence     // keeps the node from serving just after it was away
-	disputes             disputes
-	doubts               doubts
-	incarnations         incarnations
-	givenUp              atomic.Bool          // Config.GivenUp or Config.Replaced has been called
-	welcomed, challenged atomic.Bool          // see Unchallenged
-	recordedAtOpen       keyspace.Incarnation // the node's own, in the cache that was loaded
-	movedIn              keyspace.Incarnation // see Past
-	movedAtOpen          bool                 // the loaded cache had the node at another address
-	openedAt             time.Duration
-	informed             atomic.Bool
-	informing            atomic.Bool // Inform has been called
-	replaceable          sync.Map    // by an empty folder's disk id, until when it may succeed its node without further reads
+	writer         writer      // sends writes to the directory's range
+	gossip         gossip      // passes changes between neighbours
+	saver          saver       // keeps the cache on disk
+	blocks         blocks      // hands out ids for new ranges
+	joins          joinHandler // admits new nodes
+	addresses      addresses   // follows nodes that move
+	absence        absence     // keeps the node from serving just after it was away
+	disputes       disputes
+	doubts         doubts
+	incarnations   incarnations
+	witnesses      witnesses
+	givenUp        atomic.Bool          // Config.GivenUp or Config.Replaced has been called
+	recordedAtOpen keyspace.Incarnation // the node's own, in the cache that was loaded
+	movedIn        keyspace.Incarnation // see Past
+	movedAtOpen    bool                 // the loaded cache had the node at another address
+	openedAt       time.Duration
+	informed       atomic.Bool
+	informing      atomic.Bool // Inform has been called
+	replaceable    sync.Map    // by an empty folder's disk id, until when it may succeed its node without further reads
 
 	plan *BootstrapPlan // if the node was named to init
 	// unpublished is the plan's records, until the directory is known to have them.
@@ -102,6 +102,7 @@ func Open(cfg Config) (*Directory, error) {
 	d.movedAtOpen, d.movedIn = own.Addr != cfg.Self.Addr, cache.lastMove(cfg.Self.ID)
 	d.gossip.d, d.saver.d, d.blocks.d, d.joins.d, d.addresses.d, d.absence.d, d.incarnations.d = d, d, d, d, d, d, d
 	d.disputes.d, d.disputes.until = d, map[keyspace.NodeID]time.Duration{}
+	d.witnesses.d, d.witnesses.accounts = d, map[keyspace.NodeID]account{}
 	d.doubts.d, d.doubts.open = d, map[claim]*doubt{}
 	if err := d.saver.load(); err != nil {
 		return nil, err
@@ -157,6 +158,7 @@ func (d *Directory) upkeep() {
 	d.announcing.run(d.announce)
 	d.disputes.review()
 	d.incarnations.tick()
+	d.witnesses.tick()
 }
 
 // announce publishes one thing that the directory should have from this node but lacks.

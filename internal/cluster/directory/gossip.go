@@ -27,6 +27,8 @@ const (
 	pageMessage                        // since, through, the sender's version, records
 	addressMessage                     // zero, records; see addresses
 	incarnationMessage                 // an incarnation, and the node that was met in it; see incarnations
+	inquiryMessage                     // the sender's incarnation, boot id and time; see witnesses
+	accountMessage                     // that boot id and time, the sender's version, a position and its age, the sender's uptime
 )
 
 // gossip pulls changes from whichever neighbour's heartbeat shows the latest version.
@@ -116,6 +118,10 @@ func (g *gossip) receive(from keyspace.NodeID, message []byte) error {
 		if node := keyspace.NodeID(r.Uint()); r.Err() == nil {
 			g.d.incarnations.publish(node, keyspace.Incarnation(since), func(error) {})
 		}
+	case kind == inquiryMessage:
+		g.d.witnesses.answer(from, keyspace.Incarnation(since), &r)
+	case kind == accountMessage:
+		g.d.witnesses.hear(from, since, &r)
 	case kind == pageMessage:
 		through, latest, records := r.Uint(), r.Uint(), readRecords(&r)
 		// A page that starts beyond our version answers an earlier run of this process.

@@ -112,11 +112,7 @@ func (d *Directory) answerMember(p Profile, objection error, done func(Welcome, 
 			// It joined while we were away, and may be the only node left from which we can hear of that.
 			d.applyUnversioned(p.as(p.Node).record(1))
 		}
-		d.addresses.hearFrom(p, func() {
-			w := d.welcome(p.Node)
-			w.Outrun = d.outran(p.Node, p.Past) || p.History.Lacks(d.cfg.Liveness.SeenBefore(p.Node))
-			done(w, nil)
-		})
+		d.addresses.hearFrom(p, func() { done(d.welcome(p.Node), nil) })
 	}
 }
 
@@ -203,17 +199,7 @@ func (d *Directory) MayConfideIn(w Welcome) bool {
 	})
 }
 
-// Unchallenged reports whether a seed has welcomed this process, if there is any other node, and none has said that our
-// node had come further on another folder.
-func (d *Directory) Unchallenged() bool {
-	return (d.welcomed.Load() || d.isOnlyNode()) && !d.challenged.Load()
-}
-
 func (d *Directory) believe(w Welcome) {
-	if w.Outrun {
-		d.challenged.Store(true)
-	}
-	d.welcomed.Store(true)
 	for _, rec := range w.Records {
 		// The cache may prefer our own address, by its epoch, where the others go by its incarnation.
 		if a, ok := parseAddress(rec); ok && a.node == d.cfg.Self.ID {

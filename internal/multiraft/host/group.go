@@ -343,7 +343,7 @@ func (g *group) Published() *keyspace.Descriptor { return g.host.cfg.RangeOf(g.i
 func (g *group) Replicated() bool { return g.host.cfg.Replicated() }
 
 // MovedWhole implements replica.Host.
-func (g *group) MovedWhole() bool { return g.host.cfg.Store.MovedWhole() && g.host.cfg.Unchallenged() }
+func (g *group) MovedWhole() bool { return g.host.cfg.Store.MovedWhole() && g.host.cfg.MoveConfirmed() }
 
 // EntryCacheFull implements replica.Host.
 func (g *group) EntryCacheFull() bool {

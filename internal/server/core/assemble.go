@@ -122,8 +122,8 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime, HasDeadLink: m.Relay.HasDeadLink, Uninformed: m.Directory.Uninformed,
 		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch,
 		Abreast: m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
-		Unchallenged: m.Directory.Unchallenged,
-		RangeBefore:  m.Directory.RangeBefore, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
+		MoveConfirmed: m.Directory.MoveConfirmed,
+		RangeBefore:   m.Directory.RangeBefore, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
 		Ticks: m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts, Build: cfg.Build,
 		HistoryWindow: func() time.Duration { return time.Duration(m.history.Load()) }, WallMillis: cfg.WallMillis,
 	})

@@ -16,7 +16,7 @@ const (
 )
 
 // MovedWhole reports whether the folder is amnesiac only because an operator has moved the node by copying its files.
-// That word counts only for the process that it was given to, since a seed's objection lasts no longer. It does not block.
+// That word counts only for the process that it was given to, and other nodes must bear it out. It does not block.
 func (s *Store) MovedWhole() bool { return s.cfg.Moved && s.currentLabel().Copying == wholeCopying }
 
 // judgeCopying is for a folder that is about to begin an incarnation. lost says that it has a note of a loss, or no log.
