@@ -142,6 +142,7 @@ type proposalView struct {
 	Cluster   string            `json:"new_cluster,omitempty"`
 	GivenUp   []givenUpView     `json:"given_up,omitempty"`
 	Founded   []foundedView     `json:"founded,omitempty"`
+	Damaged   []damagedView     `json:"damaged,omitempty"`
 	Obstacle  string            `json:"obstacle,omitempty"`
 	MayRemain string            `json:"may_remain,omitempty"`
 }
@@ -149,6 +150,12 @@ type proposalView struct {
 type givenUpView struct {
 	ID   keyspace.NodeID `json:"id"`
 	Addr string          `json:"addr"`
+}
+
+type damagedView struct {
+	Node  keyspace.NodeID `json:"node"`
+	Start string          `json:"start"`
+	End   string          `json:"end"`
 }
 
 type foundedView struct {
@@ -196,6 +203,9 @@ func (v *proposalView) takePlan(p *recovery.Proposal) {
 	for _, n := range p.GivenUp {
 		v.GivenUp = append(v.GivenUp, givenUpView{n.ID, n.Addr})
 	}
+	for _, d := range p.Damaged {
+		v.Damaged = append(v.Damaged, damagedView{d.Node, d.Range.Start, d.Range.End})
+	}
 	losses := map[recovery.Loss]string{
 		recovery.NoLoss: noLoss, recovery.LaterWrites: laterWrites, recovery.Everything: everything,
 	}
@@ -240,6 +250,10 @@ func (v proposalView) printPlan(out io.Writer) {
 	}
 	for _, n := range v.GivenUp {
 		fmt.Fprintf(out, "Given up: n%d at %s\n", n.ID, n.Addr)
+	}
+	for _, d := range v.Damaged {
+		fmt.Fprintf(out, "Damaged: n%d's replica of keys %v is passed over, and erased\n",
+			d.Node, keyspace.Span{Start: d.Start, End: d.End})
 	}
 	whole := v.Ranges
 	for _, f := range v.Founded {

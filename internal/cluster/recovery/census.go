@@ -18,6 +18,8 @@ type census struct {
 	reports   []*Report // in order of node
 	directory *directory.Cache
 	ranges    map[keyspace.RangeID]*rangeView
+	// damaged has the holdings that cannot be read. No rangeView has them, so each is treated as if it had been lost.
+	damaged []held
 }
 
 // A held is a holding, and the node that has it.
@@ -45,6 +47,10 @@ func takeCensus(reports []*Report, o Options) *census {
 	for _, r := range c.reports {
 		for i := range r.Holdings {
 			h := held{Holding: &r.Holdings[i], on: r}
+			if h.Damaged {
+				c.damaged = append(c.damaged, h)
+				continue
+			}
 			v := c.ranges[h.Range.ID]
 			if v == nil {
 				v = &rangeView{desc: h.Range, distrust: distrust}
@@ -53,6 +59,11 @@ func takeCensus(reports []*Report, o Options) *census {
 			if v.holdings = append(v.holdings, h); h.Range.Epoch > v.desc.Epoch {
 				v.desc = h.Range
 			}
+		}
+	}
+	for _, h := range c.damaged { // it may be all that shows the sound replicas to be former members
+		if v := c.ranges[h.Range.ID]; v != nil && h.Range.Epoch > v.desc.Epoch {
+			v.desc = h.Range
 		}
 	}
 	for _, r := range c.reports {

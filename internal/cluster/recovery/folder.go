@@ -120,6 +120,7 @@ func (f *Folder) Prepare(p *Plan) error {
 }
 
 // checkSources reads through each replica here from which the plan founds a range, since all its fellows will be erased.
+// Later reports show those that are damaged.
 func (f *Folder) checkSources(p *Plan) error {
 	sources := map[keyspace.RangeID]bool{}
 	for _, founded := range p.Founded {
@@ -127,19 +128,36 @@ func (f *Folder) checkSources(p *Plan) error {
 			sources[founded.From] = true
 		}
 	}
-	for i := range f.Store.Metas {
-		meta := &f.Store.Metas[i]
-		if !sources[meta.Range.ID] {
+	if err := f.survey(); err != nil {
+		return err
+	}
+	metas, err := f.Store.State.Metas() // the survey may have applied splits and merges
+	if err != nil {
+		return err
+	}
+	var refusal error
+	for i := range metas {
+		id := metas[i].Range.ID
+		if !sources[id] {
 			continue
 		}
-		if damaged, err := f.Store.State.Range(meta.Range.ID).FindDamage(meta); err != nil {
+		if damaged, err := f.Store.ReadThrough(&metas[i]); err != nil {
 			return err
 		} else if damaged {
-			return fmt.Errorf("this node's replica of r%d is damaged, and the plan would keep no other; "+
-				"stop this node, and recover without it", meta.Range.ID)
+			f.noteDamaged(id)
+			refusal = fmt.Errorf("this node's replica of r%d is damaged", id)
 		}
 	}
-	return nil
+	return refusal
+}
+
+func (f *Folder) noteDamaged(id keyspace.RangeID) {
+	f.holdings = slices.Clone(f.holdings) // an earlier report may still be in use
+	for i := range f.holdings {
+		if h := &f.holdings[i]; h.Range.ID == id {
+			h.Damaged = true
+		}
+	}
 }
 
 // Commit takes that step. The plan is applied when the store is next opened: see Resume.

@@ -42,6 +42,8 @@ type Survey struct {
 	// Unanswered is the addresses that the operator has named, and at which no member answers. One may be that of a
 	// node which joined after the folders that answer were copied.
 	Unanswered []string
+	// Unreached says why no node that the operator has named gives a report, if that keeps the cluster from being found.
+	Unreached error
 
 	watched time.Duration // see watch
 }
@@ -57,6 +59,8 @@ type Proposal struct {
 	// GivenUp is the nodes that Plan leaves out, and Separate says that Plan gives the cluster a new id.
 	GivenUp  []directory.Node
 	Separate bool
+	// Damaged is the replicas that Plan passes over, though new ranges need their keys.
+	Damaged []DamagedReplica
 	// Unfinished is the nodes that have yet to enter a lineage which others have entered.
 	Unfinished []keyspace.NodeID
 	// Obstacle says why some keys are not served, and will not be after this round either. It is nil if there are none.
@@ -71,6 +75,12 @@ type Proposal struct {
 	wait       time.Duration
 	waitReason string
 	silent     []keyspace.NodeID // the nodes that are given up, unless they answer
+}
+
+// A DamagedReplica is one whose state cannot be read through.
+type DamagedReplica struct {
+	Node  keyspace.NodeID
+	Range *keyspace.Descriptor
 }
 
 // Idle reports whether there is nothing to do, or nothing that can be done.
@@ -259,7 +269,8 @@ func (c *census) awaitsSplit(v *rangeView, m keyspace.Member) bool {
 	if slices.Contains(v.refused, m.Replica) {
 		return false
 	}
-	return !slices.ContainsFunc(v.holdings, func(h held) bool { return h.on == r })
+	isItsOwn := func(h held) bool { return h.on == r && h.Range.ID == v.desc.ID }
+	return !slices.ContainsFunc(v.holdings, isItsOwn) && !slices.ContainsFunc(c.damaged, isItsOwn)
 }
 
 // hiddenNode reports a node that does not answer us, though one that does hears it.
@@ -306,10 +317,14 @@ func (p *Proposal) planLineage(s Survey, o Options, drawn Head) {
 			gone = append(gone, "keys "+f.Range.Span.String())
 		}
 	}
+	lastCopies := c.passedOver(plan, Everything)
 	switch {
 	case c.directory.Fleet().Replicas == 0:
 		p.Obstacle = errors.New("no node that answers has the cluster's settings: " +
 			"start one that has been a member for longer")
+	case len(lastCopies) > 0 && !o.EmptyLostKeys:
+		p.Obstacle = fmt.Errorf("n%d's replica of %s is damaged, and no node that answers has a sound one. Start one that has; "+
+			"or else copy n%[1]d's folder, and add --empty-lost-keys", lastCopies[0].Node, Name(lastCopies[0].Range))
 	case len(gone) > 0 && !o.EmptyLostKeys:
 		// From behind a network partition, or with its disks unmounted, a range that is well looks just so.
 		p.Obstacle = fmt.Errorf("no node that answers has %s, and a node that is given up cannot bring any keys back later. "+
@@ -317,7 +332,24 @@ func (p *Proposal) planLineage(s Survey, o Options, drawn Head) {
 			some(gone), cmp.Or(Names(idsOf(c.absent())), "the nodes that had those keys"))
 	default:
 		p.Cluster, p.Plan, p.GivenUp, p.Obstacle = cluster, plan, c.absent(), nil
+		p.Damaged = c.passedOver(plan, NoLoss)
 	}
+}
+
+// passedOver returns the damaged replicas with keys that a plan founds anew, at some loss or a worse one.
+func (c *census) passedOver(p *Plan, atLeast Loss) (replicas []DamagedReplica) {
+	var founded keyspace.Map[bool]
+	for _, f := range p.Founded[1:] {
+		if len(c.damaged) > 0 && f.Loss >= atLeast {
+			founded.Put(f.Range.Span, true)
+		}
+	}
+	for _, h := range c.damaged {
+		if !h.Range.IsDirectory() && overlaps(&founded, h.Range.Span) {
+			replicas = append(replicas, DamagedReplica{h.on.ID, h.Range})
+		}
+	}
+	return replicas
 }
 
 // nextLineage returns drawn, or else one like it whose generation is later than any that the nodes have heard of.

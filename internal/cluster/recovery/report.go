@@ -97,14 +97,24 @@ func DecodeReport(b []byte) (*Report, error) {
 	return r, in.Err()
 }
 
+// damagedTag is an optional field of a holding. A command that does not know it refuses the report, as it must.
+const damagedTag byte = 1
+
 func (h Holding) append(b []byte) []byte {
-	b = wire.Uint(h.Latest.Append(h.Range.Append(b)), h.Replica)
+	b, start := wire.BeginOptional(h.Latest.Append(h.Range.Append(b)))
+	b = wire.Uint(wire.EndOptional(wire.OptionalFlag(b, damagedTag, h.Damaged), start), h.Replica)
 	b = wire.Uint(wire.Uint(wire.Uint(b, h.End.Index), h.End.Term), h.Recovery)
 	return wire.Bool(wire.Bool(b, h.Leading), h.Waiting)
 }
 
 func readHolding(in *wire.Reader) (h Holding) {
-	h.Range, h.Latest, h.Replica = keyspace.ReadDescriptor(in), keyspace.ReadDescriptor(in), keyspace.ReplicaID(in.Uint())
+	h.Range, h.Latest = keyspace.ReadDescriptor(in), keyspace.ReadDescriptor(in)
+	for tag := in.FirstOptional(); tag != wire.EndTag; tag = in.Byte() {
+		if h.Damaged = true; tag != damagedTag {
+			in.Fail()
+		}
+	}
+	h.Replica = keyspace.ReplicaID(in.Uint())
 	h.End.Index, h.End.Term, h.Recovery = in.Uint(), in.Uint(), raftlog.Recovery(in.Uint())
 	h.Leading, h.Waiting = in.Bool(), in.Bool()
 	return h

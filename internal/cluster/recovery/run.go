@@ -18,6 +18,8 @@ const (
 	snapshotPatience = 30 * time.Second
 	// reportPatience outlasts the stop of a node that is about to open its folder again.
 	reportPatience = 30 * time.Second
+	// startPatience outlasts the time for which a node that is restarting answers nobody, unless its store is large.
+	startPatience = 5 * time.Second
 	// restartLimit is how long the nodes have to stop and open their folders again, or to apply a plan.
 	restartLimit = 5 * time.Minute
 	// maxRounds is far more than a chain of splits needs. Each round brings back at least one link of it.
@@ -26,6 +28,8 @@ const (
 
 // ErrNotConfirmed reports that the operator has declined a proposal.
 var ErrNotConfirmed = errors.New("not confirmed")
+
+var errReturned = errors.New("a node has returned meanwhile")
 
 // Cluster is the way to the nodes. The larch command gives a Run a real one, and the simulator its own. Its methods
 // block.
@@ -160,13 +164,14 @@ func all(o Order) func(*Report) Order { return func(*Report) Order { return o } 
 
 func (r *Run) beginLineage(p *Proposal) error {
 	r.Say("Freezing " + Names(nodesOf(p.census.reports)) + ".")
-	plan, frozen, err := r.freezeAndPlan(p)
+	prepared, offered, err := r.prepare(p)
 	if err == nil {
-		err = r.sendInTurn(frozen, Order{Step: Prepare, Plan: plan})
+		err = r.checkStillSilent(prepared)
 	}
 	if err != nil {
-		return r.abandon(p, err)
+		return r.abandon(p, err, offered)
 	}
+	plan, frozen := prepared.Plan, prepared.census.reports
 	r.drawn, r.NewCluster, r.Restored = Head{}, false, false // those words were about the folders as they were
 	if err := r.sendInTurn(frozen, Order{Step: Commit, Lineage: plan.Lineage}); err != nil {
 		return fmt.Errorf("%w; the plan may yet take effect, so run larch recover again to finish", err)
@@ -196,43 +201,100 @@ func (r *Run) freeze(before *census, silent []keyspace.NodeID) (Survey, error) {
 	})
 }
 
-// freezeAndPlan returns the plan that counts, and the reports that it was made from.
-func (r *Run) freezeAndPlan(p *Proposal) (*Plan, []*Report, error) {
-	before := p.census
-	s, err := r.freeze(before, p.silent)
-	if err != nil {
-		return nil, nil, err
+// prepare freezes the nodes of a confirmed proposal, and has each save the plan that counts. It returns the proposal
+// with that plan. Even if it fails, it returns the lineages of all the plans that some node may have saved.
+//
+// A node refuses a plan if it finds that a replica which the plan needs is damaged. The next plan passes that one over.
+func (r *Run) prepare(confirmed *Proposal) (_ *Proposal, offered []keyspace.Lineage, _ error) {
+	s, err := r.freeze(confirmed.census, confirmed.silent)
+	for err == nil {
+		if confirmed, err = r.planFrozen(s, confirmed); err != nil {
+			break
+		}
+		offered = append(offered, confirmed.Plan.Lineage)
+		refusal := r.sendInTurn(confirmed.census.reports, Order{Step: Prepare, Plan: confirmed.Plan})
+		if refusal == nil {
+			return confirmed, offered, nil
+		}
+		known := s.damagedReplicas()
+		if s, err = r.survey(); err != nil || s.damagedReplicas() <= known {
+			err = refusal
+		} else { // two plans must never share a lineage, since that is all that the order to commit names
+			r.drawn.Lineage = keyspace.NewLineage(r.drawn.Lineage.Generation(), r.Cluster.Random())
+		}
 	}
+	return nil, offered, err
+}
+
+func (s Survey) damagedReplicas() (count int) {
+	for _, r := range s.Reports {
+		for _, h := range r.Holdings {
+			if h.Damaged {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// planFrozen makes a plan from a survey of frozen nodes. It asks the operator again if that is worse than one which
+// was confirmed.
+func (r *Run) planFrozen(s Survey, confirmed *Proposal) (*Proposal, error) {
 	final, err := propose(s, r.Options, r.drawn)
-	switch {
-	case err != nil:
-		return nil, nil, err
-	case final.Plan == nil || !slices.Equal(nodesOf(final.census.reports), nodesOf(before.reports)):
-		return nil, nil, cmp.Or(final.Obstacle, errors.New("a node has returned meanwhile"))
-	case !final.Plan.risksNoMoreThan(p.Plan) && !r.Confirm(final):
-		return nil, nil, ErrNotConfirmed
+	if err != nil {
+		return nil, err
 	}
-	return final.Plan, final.census.reports, nil
+	if final.Plan == nil || !slices.Equal(nodesOf(final.census.reports), nodesOf(confirmed.census.reports)) {
+		return nil, cmp.Or(final.Obstacle, errReturned)
+	}
+	isWorse := !final.Plan.risksNoMoreThan(confirmed.Plan) || len(final.Damaged) > len(confirmed.Damaged)
+	if isWorse && !r.Confirm(final) {
+		return nil, ErrNotConfirmed
+	}
+	return final, nil
+}
+
+// checkStillSilent looks once more for the nodes that a prepared plan gives up. Preparing takes as long as the slowest
+// survivor does, and a majority that has returned meanwhile may have confirmed writes.
+func (r *Run) checkStillSilent(p *Proposal) error {
+	if len(p.silent) == 0 {
+		return nil
+	}
+	s, err := r.survey()
+	if slices.ContainsFunc(s.Reports, func(n *Report) bool { return slices.Contains(p.silent, n.ID) }) {
+		return errReturned
+	}
+	return err
 }
 
 // abandon thaws the nodes that a run has frozen, when it has told none to commit.
-func (r *Run) abandon(p *Proposal, cause error) error {
-	_, err := r.thaw(p.census, p.Plan.Lineage)
+func (r *Run) abandon(p *Proposal, cause error, offered []keyspace.Lineage) error {
+	_, err := r.thaw(p.census, offered...)
 	return errors.Join(fmt.Errorf("%w. No data has changed; if any node stays frozen, run larch recover again, "+
 		"or larch recover --cancel", cause), err)
 }
 
-// thaw thaws the nodes that have frozen since a census, and gives up the lineage that they were to begin.
-func (r *Run) thaw(c *census, lineage keyspace.Lineage) (thawed int, _ error) {
-	s, err := r.survey()
-	ours := slices.DeleteFunc(s.Reports, func(now *Report) bool {
-		before := c.report(now.ID)
-		return before == nil || before.Frozen() || !now.Frozen()
-	})
-	if err == nil {
-		err = r.Cluster.Send(ours, all(Order{Step: Thaw, Lineage: lineage}))
+// thaw gives up some lineages that no node has entered. It thaws the nodes of a census that have frozen since, and
+// returns their number. It then thaws any others that froze because they heard of one of those lineages.
+func (r *Run) thaw(c *census, abandoned ...keyspace.Lineage) (thawed int, _ error) {
+	thawIf := func(isOurs func(*Report) bool) (int, error) {
+		s, err := r.survey()
+		ours := slices.DeleteFunc(s.Reports, func(now *Report) bool { return !now.Frozen() || !isOurs(now) })
+		if err != nil {
+			return len(ours), err
+		}
+		return len(ours), r.Cluster.Send(ours, func(to *Report) Order {
+			if slices.Contains(abandoned, to.Prepared.Lineage) {
+				return Order{Step: Thaw, Lineage: to.Prepared.Lineage}
+			}
+			return Order{Step: Thaw}
+		})
 	}
-	return len(ours), err
+	thawed, err := thawIf(func(now *Report) bool { return c.report(now.ID) != nil && !c.report(now.ID).Frozen() })
+	if err == nil && len(abandoned) > 0 && len(c.absent()) > 0 {
+		_, err = thawIf(func(now *Report) bool { return now.Freeze.By != 0 && slices.Contains(abandoned, now.Freeze.By) })
+	}
+	return thawed, err
 }
 
 // finish has the nodes that are prepared for a lineage enter it.

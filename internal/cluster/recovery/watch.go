@@ -28,18 +28,23 @@ func (w *watch) note(s Survey, now time.Time) time.Duration {
 }
 
 // survey returns the first survey in which every node that answers gives its report.
+// If none answers, all may be restarting, as they do at each step of a run. So they are given a moment too.
 func (r *Run) survey() (Survey, error) {
-	for deadline := r.Cluster.Now().Add(reportPatience); ; {
+	began := r.Cluster.Now()
+	for answeredAt := began; ; {
 		s, err := r.Cluster.Survey()
 		if err != nil {
 			return s, err
 		}
-		s.watched = r.watch.note(s, r.Cluster.Now())
-		if len(s.Unready) == 0 {
-			return s, nil
-		}
-		if r.Cluster.Now().After(deadline) {
+		now := r.Cluster.Now()
+		s.watched = r.watch.note(s, now)
+		switch {
+		case len(s.Unready) > 0 && now.Sub(began) > reportPatience:
 			return s, fmt.Errorf("a node is running, but gives no report: %w; wait for it, or stop it", s.Unready[0])
+		case len(s.Unready) > 0:
+			answeredAt = now
+		case len(s.Reports) > 0, now.Sub(answeredAt) > startPatience:
+			return s, s.Unreached
 		}
 		if err := r.Cluster.Sleep(pollPeriod); err != nil {
 			return s, err

@@ -33,6 +33,8 @@ type Holding struct {
 	End     raftlog.EntryID // of the log
 	// Recovery says whether the log can be trusted to have all that the replica ever acknowledged.
 	Recovery raftlog.Recovery
+	// Damaged says that part of the state cannot be read. Such a replica can neither vote nor give its keys to a new range.
+	Damaged bool
 }
 
 // Replicas is the replicas of a store on which no host has been opened.
@@ -70,6 +72,11 @@ func (r *Replicas) Survey() (holdings []Holding, records []command.Record, _ err
 	replayed, err := r.applyCommitted()
 	if err != nil {
 		return nil, nil, err
+	}
+	for _, meta := range replayed.damaged {
+		h := r.holding(&meta, nil)
+		h.Damaged, h.Recovery = true, raftlog.Amnesiac
+		holdings = append(holdings, h)
 	}
 	for _, id := range replayed.order {
 		m := replayed.machines[id]

@@ -66,8 +66,13 @@ func (r *Replicas) Found(foundings []Founding, keep func(*keyspace.Descriptor) b
 
 func (r *Replicas) dissolve(meta statedb.Meta, pieces []*keyspace.Descriptor) error {
 	m, err := apply.Open(&r.env, meta)
-	if err != nil {
+	if isOnlyErased := len(pieces) == 0; err != nil && !(isOnlyErased && statedb.Corrupt(err)) {
 		return err
+	}
+	if slices.Contains(r.store.Damaged(), meta.Range.ID) {
+		if err := r.store.NoteDiscarded(meta.Range.ID); err != nil {
+			return err
+		}
 	}
 	tail, err := r.entriesAfter(&meta, math.MaxUint64)
 	if err != nil {

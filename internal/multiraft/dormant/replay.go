@@ -1,10 +1,13 @@
 package dormant
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/statemachine/apply"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // A replay brings all of a store's replicas up to their commit indexes.
@@ -13,12 +16,18 @@ type replay struct {
 	order    []keyspace.RangeID // the children of splits are added as they are made
 	machines map[keyspace.RangeID]*apply.Machine
 	stranded map[keyspace.RangeID]bool // at a merge whose right range is not here
+	damaged  []statedb.Meta            // these have no machines, and are left as they are
 }
 
 // applyCommitted applies and saves all that is known to be committed. The ranges that it absorbs have no machines.
 func (r *Replicas) applyCommitted() (*replay, error) {
 	p := &replay{Replicas: r, machines: map[keyspace.RangeID]*apply.Machine{}, stranded: map[keyspace.RangeID]bool{}}
+	damaged := r.store.Damaged()
 	for _, meta := range r.store.Metas {
+		if slices.Contains(damaged, meta.Range.ID) {
+			p.damaged = append(p.damaged, meta)
+			continue
+		}
 		m, err := apply.Open(&r.env, meta)
 		if err != nil {
 			return nil, err

@@ -27,6 +27,8 @@ type Status struct {
 	StaysFrozen bool
 	// Dismissed says that the replica has left its range, and is kept until its keys are seen to be served elsewhere.
 	Dismissed bool
+	// Damaged says that part of its state cannot be read, which is why it is dismissed.
+	Damaged bool
 
 	Reads, Writes uint64 // commands served here since the process started
 }
@@ -59,7 +61,7 @@ func (g *group) status() Status {
 	g.stepping.Lock()
 	defer g.stepping.Unlock()
 	if g.replica == nil {
-		s.Range, s.Replica = g.desc.Load(), g.self
+		s.Range, s.Replica, s.Damaged = g.desc.Load(), g.self, g.departure.damaged
 		if g.phase == dismissed { // larch recover may choose among such replicas, and must count none as a voter
 			s.Last, s.LastTerm, s.Amnesiac, s.Dismissed = g.log.Last().Index, g.log.Last().Term, true, true
 		}

@@ -372,7 +372,7 @@ func encodeReplica(node keyspace.NodeID, s host.Status) *adminpb.Replica {
 		Range: adminpb.EncodeRange(s.Range), Id: uint64(s.Replica), Node: uint32(node), Term: s.Term, Leading: s.Leading,
 		Truncated: s.Truncated, Durable: s.Durable, Applied: s.Applied, Committed: s.Committed,
 		Last: s.Last, LastTerm: s.LastTerm, Recovering: s.Recovering, Bytes: s.Bytes, Holds: int64(s.Holds),
-		StaysFrozen: s.StaysFrozen,
+		StaysFrozen: s.StaysFrozen, Damaged: s.Damaged,
 	}
 	for _, member := range s.Waiting {
 		r.Waiting = append(r.Waiting, uint32(member))

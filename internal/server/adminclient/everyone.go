@@ -54,8 +54,10 @@ func (e *everyone) Sleep(d time.Duration) error {
 }
 
 func (e *everyone) Survey() (s recovery.Survey, _ error) {
-	if err := e.findCluster(); err != nil {
+	if unready, err := e.findCluster(); errors.Is(err, ErrOtherCluster) || errors.Is(err, ErrRefused) {
 		return s, err
+	} else if err != nil {
+		return recovery.Survey{Unready: unready, Unreached: err}, e.ctx.Err()
 	}
 	s.Unanswered = slices.Clone(e.client.seeds)
 	var all sync.WaitGroup
@@ -137,13 +139,20 @@ func (e *everyone) accept(cluster uint64) {
 }
 
 // findCluster is Client.FindCluster for seeds that may be frozen, or half way to a cluster with a new id.
-func (e *everyone) findCluster() error {
+// If it fails, it also says why each seed that is a member gave no report.
+func (e *everyone) findCluster() ([]error, error) {
 	if len(e.clusters) > 0 {
-		return nil
+		return nil, nil
 	}
+	var unready []error // e.mu guards it
 	find := func(clusterOf func(*recovery.Report) uint64) error {
 		return e.client.find(e.ctx, func(ctx context.Context, addr string) (seeds.Seed, error) {
-			report, _, err := e.client.report(ctx, addr, seedTimeout)
+			report, who, err := e.client.report(ctx, addr, seedTimeout)
+			if err != nil && who.Cluster != 0 {
+				e.mu.Lock()
+				defer e.mu.Unlock()
+				unready = append(unready, err)
+			}
 			if err != nil {
 				return seeds.Seed{}, err
 			}
@@ -161,7 +170,9 @@ func (e *everyone) findCluster() error {
 	if err == nil {
 		e.accept(e.client.cluster.Load())
 	}
-	return err
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.Clone(unready), err
 }
 
 // report asks a node for its report. That can take long, so the node must first show, within timeout, that it is there.

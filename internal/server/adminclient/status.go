@@ -227,7 +227,7 @@ const (
 )
 
 func conditionOf(v *view) condition {
-	isHeard := func(node uint32) bool { return v.on(node) != nil }
+	isHeard := func(node uint32) bool { return v.on(node) != nil && !v.on(node).Damaged }
 	switch {
 	case !v.hasQuorum(isHeard):
 		return majorityLost
@@ -302,6 +302,8 @@ func (r *roster) memberTrouble(v *view, m *adminpb.Member) string {
 		return "is not in the cluster"
 	case r.present[m.Node] == nil:
 		return "is down"
+	case replica.GetDamaged():
+		return "has a damaged replica, which is rebuilt once the range is served without it"
 	case slices.Contains(v.leader.GetLost(), m.Node):
 		return "has lost its replica, which is to be rebuilt"
 	case m.Learner:

@@ -99,7 +99,7 @@ func (m *Member) describe(r *recovery.Report) {
 		cannotVote := len(s.Waiting) > 0 || unvouched || s.Dismissed
 		h := recovery.Holding{Leading: s.Leading && m.Directory.Abreast(byItself), Waiting: cannotVote}
 		h.Range, h.Latest, h.Replica, h.End = s.Range, s.Range, s.Replica, raftlog.EntryID{Index: s.Last, Term: s.LastTerm}
-		if s.Amnesiac {
+		if h.Damaged = s.Damaged; s.Amnesiac {
 			h.Recovery = raftlog.Amnesiac
 		} else if s.Recovering || unvouched {
 			h.Recovery = raftlog.Unverified
@@ -146,10 +146,6 @@ func (c *Core) Obey(o recovery.Order) error {
 }
 
 func (c *Core) freeze(o recovery.Order) error {
-	if damaged := c.store.Damaged(); len(damaged) > 0 { // the plan might keep that replica, and dissolve a sound one
-		return fmt.Errorf("this node's replica of r%d is damaged; bring back that range's other nodes, "+
-			"or stop this one and recover without it", damaged[0])
-	}
 	if m := c.Member(); m != nil && len(o.Absent) > 0 {
 		var now recovery.Report
 		if m.describe(&now); now.SilenceOf(o.Absent) < o.Silence {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // This file keeps damage from costing more than the replicas that it touches.
@@ -57,8 +58,7 @@ func (s *Store) reportDamage(corruption error) error {
 func (s *Store) openDamaged() error {
 	report, err := s.readFile(damagedFile)
 	s.damage.report = string(report)
-	// The steps of larch recover take every state of a frozen store for sound.
-	if _, frozen := s.Frozen(); err != nil || frozen || s.converting || !s.damage.isConfined() {
+	if err != nil || s.converting || !s.damage.isConfined() {
 		return errReported
 	}
 	if err := s.openState(); err != nil {
@@ -66,13 +66,14 @@ func (s *Store) openDamaged() error {
 	}
 	// Damage seldom comes alone, and each page that was left for later would stop the node again.
 	s.cfg.Logger.Warn("reading every range, to find which are damaged", "ranges", len(s.Metas))
+	_, frozen := s.Frozen()
 	found := map[keyspace.RangeID]bool{}
 	for i := range s.Metas {
 		d := s.Metas[i].Range
 		switch isDamaged, err := s.State.Range(d.ID).FindDamage(&s.Metas[i]); {
 		case err != nil:
 			return explain(err)
-		case isDamaged && d.Voters() == 1: // nothing could rebuild it
+		case isDamaged && d.Voters() == 1 && !frozen: // nothing but larch recover could replace it
 			return errReported
 		case isDamaged:
 			found[d.ID] = true
@@ -85,7 +86,23 @@ func (s *Store) openDamaged() error {
 	return nil
 }
 
-// Damaged returns the ranges whose states were found damaged when the store opened, and are still here.
+// ReadThrough reads all of a range's state, and reports whether it is damaged. If so, that is durably noted.
+// No replica may be running.
+func (s *Store) ReadThrough(meta *statedb.Meta) (isDamaged bool, err error) {
+	id := meta.Range.ID
+	if isDamaged, err = s.State.Range(id).FindDamage(meta); !isDamaged {
+		return false, err
+	}
+	s.damage.mu.Lock()
+	if s.damage.ranges == nil {
+		s.damage.ranges = map[keyspace.RangeID]bool{}
+	}
+	s.damage.ranges[id] = true
+	s.damage.mu.Unlock()
+	return true, s.reportDamage(fmt.Errorf("%w: r%d cannot be read through", sortedrun.ErrDamaged, id))
+}
+
+// Damaged returns the ranges whose states have been found damaged, and are still here.
 func (s *Store) Damaged() []keyspace.RangeID {
 	s.damage.mu.Lock()
 	defer s.damage.mu.Unlock()

@@ -1979,6 +1979,7 @@ type Replica struct {
 	Bytes         int64                  `protobuf:"varint,16,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Holds         int64                  `protobuf:"varint,17,opt,name=holds,proto3" json:"holds,omitempty"`
 	StaysFrozen   bool                   `protobuf:"varint,30,opt,name=stays_frozen,json=staysFrozen,proto3" json:"stays_frozen,omitempty"` // on a leader: for longer than a merge takes
+	Damaged       bool                   `protobuf:"varint,31,opt,name=damaged,proto3" json:"damaged,omitempty"`                            // part of its state cannot be read, so it has stopped
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2135,6 +2136,13 @@ func (x *Replica) GetHolds() int64 {
 func (x *Replica) GetStaysFrozen() bool {
 	if x != nil {
 		return x.StaysFrozen
+	}
+	return false
+}
+
+func (x *Replica) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
 	}
 	return false
 }
@@ -3842,7 +3850,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vshared_with\x18\x04 \x03(\rR\n" +
 	"sharedWith\"B\n" +
 	"\vReplicaList\x123\n" +
-	"\breplicas\x18\x01 \x03(\v2\x17.larch.admin.v1.ReplicaR\breplicas\"\xe0\x03\n" +
+	"\breplicas\x18\x01 \x03(\v2\x17.larch.admin.v1.ReplicaR\breplicas\"\xfa\x03\n" +
 	"\aReplica\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.larch.admin.v1.RangeR\x05range\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -3864,7 +3872,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x04lost\x18\x0f \x03(\rR\x04lost\x12\x14\n" +
 	"\x05bytes\x18\x10 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05holds\x18\x11 \x01(\x03R\x05holds\x12!\n" +
-	"\fstays_frozen\x18\x1e \x01(\bR\vstaysFrozen\"\xd1\x01\n" +
+	"\fstays_frozen\x18\x1e \x01(\bR\vstaysFrozen\x12\x18\n" +
+	"\adamaged\x18\x1f \x01(\bR\adamaged\"\xd1\x01\n" +
 	"\rTrafficReport\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\x02R\arefused\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\x04R\x06ranges\x12\x14\n" +
