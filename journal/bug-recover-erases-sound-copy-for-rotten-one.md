@@ -6,12 +6,14 @@
 
 **Cause.** The plan chose the longest log, and nothing read that replica's files before the others were erased.
 
-**Fix.** A node reads through each replica that it is to keep before it takes the plan. If one is damaged it refuses, so nothing is erased, and the operator recovers without that node.
+**Fix.** A node reads through each replica that it is to keep before it takes the plan. If one is damaged, it notes that on disk and refuses.
+Its next report says so, and the command plans again as if that replica had been lost, and asks again. `larch status` names damaged replicas too.
+If no sound replica has some keys, the command refuses, as it does when none has them at all.
 
-**Test.** Scenario `recover-reads-what-it-keeps`.
+**What failed.** At first the whole node was refused. Two survivors with a bad page each, in different ranges, could then not be recovered at all.
+A frozen node whose first page of rows was bad also never gave a report.
 
-**Cost.** The survivors stay frozen while they read, on one core each. That was not timed on large stores.
+**Tests.** Scenarios `recover-reads-what-it-keeps` and `recover-passes-over-damage`.
 
-**Open.** Damage still costs a recovery the whole node. If each of two survivors has a bad page, in different ranges, `recover` is refused though every range has a sound copy.
-`larch status` does not name damaged replicas. Neither has a test.
-On real processes the sound copies now survive, but their ranges wait until the operator follows that advice. A plan that passes over the damaged replica is not built.
+**Cost.** The survivors stay frozen while they read, on one core each. That was not timed on large stores. Writes that only the damaged replica
+and the missing nodes had are lost, and the plan names their keys as at risk.

@@ -132,6 +132,9 @@ func (f *Folder) occupied() (found bool, err error) {
 			found = true
 			return false
 		})
+		if statedb.Corrupt(err) { // a page that cannot be read may have rows
+			return true, nil
+		}
 	}
 	return found, err
 }

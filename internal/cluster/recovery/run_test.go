@@ -121,3 +121,22 @@ func TestARunsOwnWatchIsEnoughAmongFrozenNodes(t *testing.T) {
 		t.Errorf("it still waits after an hour's watch (%v)", err)
 	}
 }
+
+func TestARunOutwaitsNodesThatAreAllRestarting(t *testing.T) {
+	refused := errors.New("connection refused")
+	for _, c := range []struct {
+		downFor time.Duration
+		want    error
+	}{{2 * time.Second, nil}, {time.Minute, refused}} {
+		cluster := &scripted{fleet: newFleet(1)}
+		cluster.amend = func(s *Survey) {
+			if cluster.now.Sub(time.Time{}) < c.downFor {
+				*s = Survey{Unreached: refused}
+			}
+		}
+		run := Run{Cluster: cluster, Say: func(string) {}}
+		if _, err := run.Propose(); !errors.Is(err, c.want) {
+			t.Errorf("with no answer for %v, it ended with %v", c.downFor, err)
+		}
+	}
+}
