@@ -51,6 +51,13 @@ func (e Incarnation) Next(random uint64) Incarnation {
 	return (e>>32+1)<<32 | Incarnation(uint32(random))
 }
 
+// Successor returns the first incarnation of an empty store that takes the place of one which is known to have reached e.
+// That one may have begun a few more, of which only some nodes have heard, so this leaves room for them.
+func (e Incarnation) Successor(random uint64) Incarnation {
+	const maxUnheardOf = 64
+	return (e + maxUnheardOf<<32).Next(random)
+}
+
 // Span is the keys from Start up to, but not including, End.
 // An empty End means no upper bound.
 type Span struct{ Start, End string }

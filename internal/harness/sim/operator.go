@@ -182,6 +182,18 @@ func (r *run) mayWaitForGood(m *cluster.Machine, s host.Status) bool {
 	return r.harmed != nil && m != r.harmed && slices.Contains(s.Waiting, r.harmed.ID)
 }
 
+// mustOutwaitTicket reports whether larch recover is to do without a machine that the operator has stopped, and that for
+// all it can tell still keeps a ticket of a node which waits. It goes by what has happened, not by what the command says.
+func (r *run) mustOutwaitTicket() bool {
+	if !r.recovering || r.harmed == nil || r.harmed.Process() != nil {
+		return false
+	}
+	waits := func(s host.Status) bool { return slices.Contains(s.Waiting, r.harmed.ID) }
+	return slices.ContainsFunc(r.Machines, func(m *cluster.Machine) bool {
+		return m.LeftTicketWith(r.harmed) && slices.ContainsFunc(m.Replicas(), waits)
+	})
+}
+
 // recoverInEarnest does as the command says. If that is to stop a node, the node is the one whose disk was harmed.
 func (r *run) recoverInEarnest() {
 	o := r.operator(recovery.Options{})

@@ -19,6 +19,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/cluster/loan"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/workload"
 	"github.com/larchkv/larch/internal/harness/sim/world"
@@ -202,13 +203,24 @@ func (r *run) when(limit time.Duration, ready func() bool, f func()) {
 // recover requires that within recoveryLimit every range takes a new write, and every replica applies it.
 func (r *run) recover() {
 	write := r.probe(r.NewClient(), command.Del)
-	r.Settle(r.healedAt+recoveryLimit, func() error {
+	trouble := func() error {
 		r.recoverIfNeeded()
 		if err := r.Lagging(); err != nil {
 			return err
 		}
 		return write()
+	}
+	deadline := r.healedAt + recoveryLimit
+	mustOutwait := false
+	r.Settle(deadline, func() error {
+		if mustOutwait = r.mustOutwaitTicket(); mustOutwait {
+			return nil
+		}
+		return trouble()
 	})
+	if mustOutwait { // see the scenario rollback-past-excuse, in which an earlier excuse loses a write
+		r.Settle(deadline+loan.LapsedAfter, trouble)
+	}
 }
 
 // probe returns a function that sends a command to each range which has yet to answer one, and fails until all have.

@@ -80,6 +80,9 @@ func (l *instance) reclaimMark() {
 				l.cluster.Logf("%v starts without its mark: %v", l.machine, err)
 				l.machine.Events[MarkForfeited]++
 			}
+			if errors.Is(err, loan.ErrUnclaimed) {
+				l.machine.unclaimedFrom = lent.Keepers
+			}
 			l.open()
 		}))
 	})
@@ -121,3 +124,8 @@ func (l *instance) callKeeper(_ uint64, to datadir.Keeper, q loan.Request, done 
 
 // HasLoan reports whether the machine's folder has lent its mark, and has not been opened since.
 func (m *Machine) HasLoan() bool { return slices.Contains(m.Disk.Files(), dataDir+"/LOAN") }
+
+// LeftTicketWith reports whether the machine has started without a ticket that it had lent to another.
+func (m *Machine) LeftTicketWith(keeper *Machine) bool {
+	return slices.ContainsFunc(m.unclaimedFrom, func(k datadir.Keeper) bool { return k.Node == keeper.ID })
+}
