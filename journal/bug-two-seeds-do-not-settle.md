@@ -11,5 +11,6 @@
 **With the fixes of format 10,** 10 of the 6,000 seeds from 70000000 failed. Any change moves them.
 
 - Eight did not settle. In the two that were looked at, `larch recover` was waiting three minutes for a lent mark to lapse. Leaving that wait out of the simulator's minute was tried, and undone, since it would excuse a needless wait too.
-- In 70001285 a node that had just been emptied and rebuilt set its folder aside again. That is not traced.
+  The simulator now allows for it only where it has itself seen a ticket left with the node that is excused. That showed one needless wait: a node with two such tickets forgot their keepers.
+- In 70001285 a node that had just been emptied and rebuilt [set its folder aside again](bug-successor-taken-for-old-folder.md).
 - In 70004896 the check of expiry met a hold that was a millisecond old, so the fault is the check's.

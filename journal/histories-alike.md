@@ -13,6 +13,7 @@ Each has a test that is expected to fail: a scenario named `known-issue-` and th
 | `unheard-original-is-called-moved` | With one replica, A is copied, and takes a write while cut off from all others. The copy is started with `--moved`. | A is cut off, takes no write, and is moved. |
 | `given-up-majority-takes-writes` | The operator gives up A and B, which are only cut off. | To A and B, C has died. To C and the command, A and B have. |
 | `given-up-nodes-serve-old-counts` | A and B are given up while off, and start again out of C's reach. | All three stopped, and C has not come back. |
+| [`recover-loses-part-of-a-sale`](bug-recover-loses-part-of-a-sale.md) | A cart sells a and z. A recovery loses its record and the line on a. | The cart sells only z. |
 | `clone-answers-for-production` | Clones of the volumes run apart, and are then put at their originals' addresses. | The cluster moves, and moves back. |
 | [`memory-image`](bug-memory-image.md), whose page names its test | A machine is resumed from an image, while the other holder of a write is away. | It was paused, and nothing was written. |
 | [`removed-majority-trusts-token`](bug-removed-majority-trusts-token.md), likewise, and `cut-off-majority-keeps-token`: `TestAMajorityThatIsCutOffFromTheDirectoryRefusesARevokedToken` | A token is revoked while a range's majority is cut off from the directory. | The directory's nodes are down, and nothing is revoked. |
@@ -24,8 +25,8 @@ Some of these could be closed by refusing in both histories. None of that was bu
 
 - **Old volumes.** Never trusting a folder without its mark would make every power cut wait for an operator, who would then
   confirm the same disks. No copy of the write is left.
-- **Given-up nodes.** A lease from every node would fence them, and stop the cluster whenever one node died. One more look after
-  the decision would narrow one window, and do nothing against a partition.
+- **Given-up nodes.** A lease from every node would fence them, and stop the cluster whenever one node died. The command's
+  [last look](bug-recover-commits-past-returned-nodes.md) narrows one window, and does nothing against a partition.
 - **Clones.** Tying a folder to its address would stop every pod whose volume follows it.
 - **Tokens behind a partition.** A lease from the directory would make every range depend on the directory's majority.
 - **Tokens after a recovery.** Revoking all of them would be safe, and would lock every client out in the middle of a disaster,
@@ -47,9 +48,3 @@ show that an excuse ends the wait.
 
 The last three twins take two old disks or more, which is beyond what Larch promises. So those waits could be ended, at the price
 of a silent loss where an operator is now asked. We kept the waits.
-
-## A sale that is partly lost
-
-`recover-loses-part-of-a-sale` is not shown to be impossible. One line of a sale is in a range whose survivor missed the whole
-cart, and the other line stays sold. The plan names those keys as at risk. If the cart's record is lost too, no survivor knows
-of the missing line. If the record survives, a mend could in principle sell that line again. That has not been tried.

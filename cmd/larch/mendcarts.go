@@ -19,9 +19,12 @@ func mendCarts(ctx context.Context, cluster *adminclient.Client, out io.Writer) 
 		return fmt.Errorf("%w; run larch verify --mend-carts once every range has a leader", err)
 	}
 	for _, d := range audit.Differences {
-		if d.Stray() {
+		switch {
+		case d.Unsold:
+			fmt.Fprintf(out, "%v. It is applied again.\n", d)
+		case d.Stray():
 			fmt.Fprintf(out, "%v. It is released, or sold if the cart was committed.\n", d)
-		} else {
+		default:
 			fmt.Fprintf(out, "%v. It is made to hold that again, if there is stock.\n", d)
 		}
 	}

@@ -17,10 +17,11 @@ import (
 	"github.com/larchkv/larch/internal/statemachine/carts"
 )
 
-// Difference is a line that does not hold what its record says.
+// Difference is a line that does not hold what its record says, or has not made its record's sale.
 type Difference struct {
 	Cart, Key        string
 	InRecord, InLine int64
+	Unsold           bool
 }
 
 // Request is one page of an audit.
@@ -71,16 +72,19 @@ type suspect struct {
 	cart, key    string
 	listedAsLine bool
 	record, line carts.Glimpse
+	soldAt       int64 // as the record was listed
 }
 
-func (s *suspect) agrees() bool { return s.record.Unsettled || s.record.Held == s.line.Held }
+func (s *suspect) agrees() bool {
+	return s.record.Unsettled || s.record.Held == s.line.Held && !s.line.Unsold
+}
 
 func (s *suspect) peekRecord() command.Request {
 	return one(s.cart, command.Command{Op: command.CartPeek, Value: s.key})
 }
 
 func (s *suspect) peekLine() command.Request {
-	return one(s.key, command.Command{Op: command.CartPeek, ID: s.cart})
+	return one(s.key, command.Command{Op: command.CartPeek, ID: s.cart, N: s.soldAt})
 }
 
 // peekUnlisted asks the side that the page did not list.
@@ -102,13 +106,13 @@ func (p *page) compare(list *command.Result) {
 	}
 	for _, it := range list.Items {
 		listed := carts.Glimpse{Held: it.N}
-		p.suspects = append(p.suspects, suspect{it.Value, it.Key, it.Stock, listed, listed})
+		p.suspects = append(p.suspects, suspect{it.Value, it.Key, it.Stock, listed, listed, it.M})
 		if it.Stock {
 			p.found.Lines++
 		}
 	}
 	p.sift((*suspect).peekUnlisted, func(s *suspect, other carts.Glimpse) (cleared bool) {
-		return other.Unsettled || other.Held == s.line.Held
+		return other.Unsettled || other.Held == s.line.Held && !other.Unsold
 	}, p.confirm)
 }
 
@@ -134,7 +138,8 @@ func (p *page) conclude() {
 	for _, s := range p.suspects {
 		// A line that holds anything is listed too, and is reported only there.
 		if s.listedAsLine || s.line.Held == 0 {
-			p.found.Differences = append(p.found.Differences, Difference{s.cart, s.key, s.record.Held, s.line.Held})
+			found := Difference{s.cart, s.key, s.record.Held, s.line.Held, s.line.Unsold}
+			p.found.Differences = append(p.found.Differences, found)
 		}
 	}
 	p.done(p.found, nil)

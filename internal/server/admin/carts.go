@@ -34,7 +34,7 @@ func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditReque
 	}
 	for _, d := range found.Differences {
 		reply.Differences = append(reply.Differences, &adminpb.CartDifference{
-			Cart: []byte(d.Cart), Key: []byte(d.Key), InRecord: d.InRecord, InLine: d.InLine,
+			Cart: []byte(d.Cart), Key: []byte(d.Key), InRecord: d.InRecord, InLine: d.InLine, Unsold: d.Unsold,
 		})
 	}
 	return reply, nil

@@ -27,22 +27,26 @@ type CartDifference struct {
 	Key      string `json:"key"`
 	InRecord int64  `json:"in_record"`
 	InLine   int64  `json:"in_line"`
+	Unsold   bool   `json:"unsold,omitempty"` // the cart was committed, and the key lacks that sale
 
 	foundIn Label
 }
 
 // Stray reports whether the line holds something for a cart that does not know of it. Otherwise the cart is broken.
-func (d CartDifference) Stray() bool { return d.InRecord == 0 }
+func (d CartDifference) Stray() bool { return d.InRecord == 0 && !d.Unsold }
 
 // String describes d to a person.
 func (d CartDifference) String() string {
+	if d.Unsold {
+		return fmt.Sprintf("cart %q was committed, but %q has lost its part of that", d.Cart, d.Key)
+	}
 	if d.Stray() {
 		return fmt.Sprintf("%q has a stray line of %d for cart %q", d.Key, d.InLine, d.Cart)
 	}
 	return fmt.Sprintf("cart %q is broken: it should hold %d of %q, and holds %d", d.Cart, d.InRecord, d.Key, d.InLine)
 }
 
-// AuditCarts compares the record of every open cart with its lines, and every line with its record.
+// AuditCarts compares the record of every cart with its lines, and every line with its record.
 // Traffic causes no false alarm.
 func (c *Client) AuditCarts(ctx context.Context) (*CartAudit, error) {
 	a := &cartAuditor{found: CartAudit{Differences: []CartDifference{}}, progress: time.Now()}
@@ -156,7 +160,7 @@ func (a *cartAuditor) take(w cartWork, reply *adminpb.CartAuditReply, err error)
 	}
 	a.found.Lines, a.progress = a.found.Lines+reply.Lines, time.Now()
 	for _, d := range reply.Differences {
-		found := CartDifference{string(d.Cart), string(d.Key), d.InRecord, d.InLine, w.in}
+		found := CartDifference{string(d.Cart), string(d.Key), d.InRecord, d.InLine, d.Unsold, w.in}
 		a.found.Differences = append(a.found.Differences, found)
 	}
 }

@@ -80,7 +80,7 @@ type Core struct {
 	reopening atomic.Bool
 	// ticketLapsedAt is when an unclaimed ticket is sure to have lapsed, or zero if there is none.
 	ticketLapsedAt time.Duration
-	ticketKeepers  []datadir.Keeper
+	ticketKeepers  [][]datadir.Keeper
 
 	mu sync.Mutex // orders the two phases of a bootstrap, joining, and the steps of a recovery
 }

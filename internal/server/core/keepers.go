@@ -67,8 +67,8 @@ func (m *Member) acceptsTicket(lender keyspace.NodeID) bool {
 
 // outwaitTicket begins the wait for a ticket that the folder has left unclaimed, if it has. See package loan.
 func (c *Core) outwaitTicket() {
-	keepers, unclaimed := c.store.UnclaimedTicket()
-	if !unclaimed {
+	keepers := c.store.UnclaimedTickets()
+	if len(keepers) == 0 {
 		return
 	}
 	c.ticketKeepers, c.ticketLapsedAt = keepers, c.openedAt+loan.LapsedAfter
@@ -84,14 +84,16 @@ func (c *Core) ticketLasts(m *Member) time.Duration {
 	if left <= 0 || !slices.ContainsFunc(m.Host.Replicas(), func(s host.Status) bool { return len(s.Waiting) > 0 }) {
 		return 0
 	}
-	informed := 0
-	for _, echo := range m.Liveness.Echoes() {
-		if slices.ContainsFunc(c.ticketKeepers, func(k datadir.Keeper) bool { return k.Node == echo.Node }) {
-			informed++
+	for _, keepers := range c.ticketKeepers {
+		informed := 0
+		for _, echo := range m.Liveness.Echoes() {
+			if slices.ContainsFunc(keepers, func(k datadir.Keeper) bool { return k.Node == echo.Node }) {
+				informed++
+			}
+		}
+		if len(keepers) == 0 || informed < keyspace.MajorityOf(len(keepers)).Lacks() {
+			return left
 		}
 	}
-	if informed >= keyspace.MajorityOf(len(c.ticketKeepers)).Lacks() {
-		return 0
-	}
-	return left
+	return 0
 }

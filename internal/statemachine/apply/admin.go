@@ -108,6 +108,7 @@ func (m *Machine) Dissolve(tail []*pb.Entry, pieces []*keyspace.Descriptor, tomb
 	if err := m.ApplyTail(tail); err != nil {
 		return err
 	}
+	m.holdFloor()
 	had := m.meta.Range.Span
 	children := make([]statedb.Meta, len(pieces))
 	for i, d := range pieces {

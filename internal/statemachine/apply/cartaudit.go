@@ -54,7 +54,11 @@ func appendListed(items []command.Item, name, value []byte) ([]command.Item, err
 		return items, err
 	}
 	for _, it := range r.Items {
-		items = append(items, command.Item{Key: it.Key, Value: key, N: it.Held})
+		listed := command.Item{Key: it.Key, Value: key, N: it.Held}
+		if it.Sell != 0 {
+			listed.M = int64(r.SoldAt)
+		}
+		items = append(items, listed)
 	}
 	return items, nil
 }
@@ -63,7 +67,8 @@ func appendListed(items []command.Item, name, value []byte) ([]command.Item, err
 func (m *Machine) peekCart(key string, c *command.Command) (command.Result, error) {
 	if c.ID != "" {
 		line, err := m.line(key, c.ID)
-		return carts.Glimpse{Held: line.Held}.Result(), err
+		shelf := carts.Shelf{Line: line, Floor: m.meta.Floor}
+		return carts.Glimpse{Held: line.Held, Unsold: !shelf.MayHaveSold(command.LogicalTime(c.N))}.Result(), err
 	}
 	r, err := m.loadCart(key)
 	if err != nil {

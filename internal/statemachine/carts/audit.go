@@ -9,10 +9,11 @@ import (
 //
 // A CartList goes on from the request's key up to End, and its Value is a Cursor's Name. Each of its Items has a stock
 // key, a cart's name as its Value, and a quantity. It is a line if Stock is set, and otherwise what a settled record
-// says of one. If there is More, the result's Value is the next Cursor.
+// says of one. If that record has sold some of the key, M is its SoldAt. If there is More, the result's Value is the next
+// Cursor.
 //
-// A CartPeek with an ID reads that cart's line on the request's key. Otherwise it reads what the request's cart says
-// of the key in Value. The answer is a Glimpse.
+// A CartPeek with an ID reads that cart's line on the request's key, and N is such a SoldAt, or zero. Otherwise it reads
+// what the request's cart says of the key in Value. The answer is a Glimpse.
 
 // MaxListBytes bounds the answer to a CartList.
 const MaxListBytes = 512 << 10
@@ -36,6 +37,8 @@ func DecodeCursor(data string) (Cursor, error) {
 // Glimpse is one side's word on what a cart holds of a key.
 type Glimpse struct {
 	Held int64
+	// Unsold says that a line has not made the sale that it was asked about.
+	Unsold bool
 	// These are of a record. While it is settled and stays at one step, none of its lines may change.
 	Step      command.LogicalTime
 	Unsettled bool
@@ -43,10 +46,10 @@ type Glimpse struct {
 
 // Result returns g as the answer to a CartPeek.
 func (g Glimpse) Result() command.Result {
-	return command.Result{N: g.Held, Held: int64(g.Step), Found: g.Unsettled}
+	return command.Result{N: g.Held, Held: int64(g.Step), Found: g.Unsettled, More: g.Unsold}
 }
 
 // GlimpseOf undoes Glimpse.Result.
 func GlimpseOf(res *command.Result) Glimpse {
-	return Glimpse{Held: res.N, Step: command.LogicalTime(res.Held), Unsettled: res.Found}
+	return Glimpse{Held: res.N, Step: command.LogicalTime(res.Held), Unsettled: res.Found, Unsold: res.More}
 }

@@ -146,9 +146,12 @@ func (s *Shelf) takeWithoutLine(w Write) Reply {
 // sell makes a write's sale, unless the line may have made it already. The line always holds enough, except after
 // `larch recover` has lost writes. The goods are sold all the same, so the rest is then taken as a till would take it.
 func (s *Shelf) sell(w Write) {
-	l := &s.Line
-	made := w.SoldAt <= l.Time || l.Time == 0 && w.SoldAt < s.Floor
-	if w.Sell != 0 && !made {
-		l.Held = s.Row.SellPinned(l.Held, w.Sell)
+	if w.Sell != 0 && !s.MayHaveSold(w.SoldAt) {
+		s.Line.Held = s.Row.SellPinned(s.Line.Held, w.Sell)
 	}
+}
+
+// MayHaveSold reports whether the line may have made the sale that was decided at some time.
+func (s *Shelf) MayHaveSold(soldAt command.LogicalTime) bool {
+	return soldAt <= s.Line.Time || s.Line.Time == 0 && soldAt < s.Floor
 }

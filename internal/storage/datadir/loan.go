@@ -1,9 +1,11 @@
 package datadir
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 )
@@ -113,23 +115,36 @@ func (s *Store) endLoan() error {
 	if json.Unmarshal(data, &loan) == nil && loan.Progress.Incarnation == s.Identity().Store.Incarnation {
 		return s.FS.Remove(s.path(loanFile))
 	}
-	if s.mayExist(unclaimedFile) { // an earlier ticket may have other keepers
-		if err := s.WriteFile(unclaimedFile, []byte("{}")); err != nil {
-			return err
-		}
-		return s.FS.Remove(s.path(loanFile))
+	if !s.mayExist(unclaimedFile) {
+		return s.FS.Rename(s.path(loanFile), s.path(unclaimedFile))
 	}
-	return s.FS.Rename(s.path(loanFile), s.path(unclaimedFile))
+	const maxBytes, unknownKeepers = 64 << 10, "{}"
+	earlier, _ := s.ReadFile(unclaimedFile)
+	all := slices.Concat(earlier, data)
+	if len(earlier) == 0 || len(data) == 0 || len(all) > maxBytes {
+		all = []byte(unknownKeepers)
+	}
+	if err := s.WriteFile(unclaimedFile, all); err != nil {
+		return err
+	}
+	return s.FS.Remove(s.path(loanFile))
 }
 
-// UnclaimedTicket reports whether the folder has gone on without a mark that some keepers may still return. If it
-// does not know which, it returns none.
-func (s *Store) UnclaimedTicket() (keepers []Keeper, unclaimed bool) {
-	var loan Loan
-	if data, _ := s.ReadFile(unclaimedFile); json.Unmarshal(data, &loan) != nil {
-		return nil, s.mayExist(unclaimedFile)
+// UnclaimedTickets returns the keepers of each mark that the folder has gone on without, and that they may still
+// return. Where it does not know who they are, there are none.
+func (s *Store) UnclaimedTickets() (keepers [][]Keeper) {
+	if !s.mayExist(unclaimedFile) {
+		return nil
 	}
-	return loan.Keepers, true
+	data, _ := s.ReadFile(unclaimedFile)
+	for loans := json.NewDecoder(bytes.NewReader(data)); len(keepers) == 0 || loans.More(); {
+		var loan Loan
+		if loans.Decode(&loan) != nil {
+			return append(keepers, nil)
+		}
+		keepers = append(keepers, loan.Keepers)
+	}
+	return keepers
 }
 
 // ForgetUnclaimedTicket is called once that ticket has lapsed.

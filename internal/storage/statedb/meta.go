@@ -54,6 +54,8 @@ type Meta struct {
 	// Floor is the logical time before which a cart's write makes no new line, and so before which
 	// an empty line may be forgotten. It never goes back. Both halves of a split begin with it.
 	Floor command.LogicalTime
+	// FloorHeldUntil, unless it is zero, is the logical time until which Floor does not follow. A recovery sets it.
+	FloorHeldUntil command.LogicalTime
 	// Trimmed is the logical time after which the History has every change. It never goes back.
 	// Both halves of a split begin with it.
 	Trimmed command.LogicalTime
@@ -100,6 +102,7 @@ const (
 	rowOffsetTag
 	sectorTag // once for each
 	frozenForTag
+	floorHeldTag
 )
 
 // formatTag is written first, so that a build which cannot read the rest can still say why.
@@ -127,6 +130,7 @@ func (m *Meta) Append(b []byte) []byte {
 	b = wire.OptionalUint(b, lastTokenTag, m.LastToken)
 	b = wire.OptionalUint(b, logicalTag, m.Logical)
 	b = wire.OptionalUint(b, floorTag, m.Floor)
+	b = wire.OptionalUint(b, floorHeldTag, m.FloorHeldUntil)
 	b = wire.OptionalUint(b, trimmedTag, m.Trimmed)
 	b = wire.OptionalUint(b, rowSumTag, m.RowSum)
 	b = wire.OptionalUint(b, confirmedTag, m.Confirmed)
@@ -189,6 +193,8 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 		m.Logical = command.LogicalTime(r.Uint())
 	case floorTag:
 		m.Floor = command.LogicalTime(r.Uint())
+	case floorHeldTag:
+		m.FloorHeldUntil = command.LogicalTime(r.Uint())
 	case trimmedTag:
 		m.Trimmed = command.LogicalTime(r.Uint())
 	case rowSumTag:

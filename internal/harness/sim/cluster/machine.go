@@ -27,7 +27,7 @@ type Machine struct {
 	Disk *disk.Disk
 	// Damaged excuses the process for stopping over what it finds on the disk, until it has begun a new store.
 	Damaged bool
-	// unclaimedFrom has the keepers of the last ticket that the machine could not ask for.
+	// unclaimedFrom has the keepers of the tickets that the machine could not ask for.
 	unclaimedFrom []datadir.Keeper
 	store         uint64 // the disk id of the store that was last opened, or zero if that failed
 	// Build is the binary that is installed. Refusal is why a process last ended because of its build.

@@ -81,7 +81,7 @@ func (l *instance) reclaimMark() {
 				l.machine.Events[MarkForfeited]++
 			}
 			if errors.Is(err, loan.ErrUnclaimed) {
-				l.machine.unclaimedFrom = lent.Keepers
+				l.machine.unclaimedFrom = append(l.machine.unclaimedFrom, lent.Keepers...)
 			}
 			l.open()
 		}))

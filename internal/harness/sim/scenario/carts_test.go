@@ -171,7 +171,8 @@ func (s *story) auditCarts(l line) string {
 	page = func(from carts.Cursor) {
 		cartaudit.Run(s.client, cartaudit.Request{From: from}, func(f cartaudit.Findings, err error) {
 			for _, d := range f.Differences {
-				text, differences = text+fmt.Sprintf("\n%+v", d), append(differences, d)
+				shown := strings.Replace(fmt.Sprintf("\n%+v", d), " Unsold:false", "", 1)
+				text, differences = text+shown, append(differences, d)
 			}
 			if err != nil {
 				text += "\n" + err.Error()

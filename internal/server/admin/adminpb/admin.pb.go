@@ -2621,6 +2621,7 @@ type CartDifference struct {
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	InRecord      int64                  `protobuf:"varint,3,opt,name=in_record,json=inRecord,proto3" json:"in_record,omitempty"`
 	InLine        int64                  `protobuf:"varint,4,opt,name=in_line,json=inLine,proto3" json:"in_line,omitempty"`
+	Unsold        bool                   `protobuf:"varint,5,opt,name=unsold,proto3" json:"unsold,omitempty"` // the cart was committed, and the key lacks that sale
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2681,6 +2682,13 @@ func (x *CartDifference) GetInLine() int64 {
 		return x.InLine
 	}
 	return 0
+}
+
+func (x *CartDifference) GetUnsold() bool {
+	if x != nil {
+		return x.Unsold
+	}
+	return false
 }
 
 type VerifyRequest struct {
@@ -3904,12 +3912,13 @@ const file_admin_proto_rawDesc = "" +
 	"\vdifferences\x18\x02 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\x124\n" +
 	"\x04next\x18\x03 \x01(\v2 .larch.admin.v1.CartAuditRequestR\x04next\"S\n" +
 	"\x0fCartMendRequest\x12@\n" +
-	"\vdifferences\x18\x01 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\"l\n" +
+	"\vdifferences\x18\x01 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\"\x84\x01\n" +
 	"\x0eCartDifference\x12\x12\n" +
 	"\x04cart\x18\x01 \x01(\fR\x04cart\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
 	"\tin_record\x18\x03 \x01(\x03R\binRecord\x12\x17\n" +
-	"\ain_line\x18\x04 \x01(\x03R\x06inLine\"'\n" +
+	"\ain_line\x18\x04 \x01(\x03R\x06inLine\x12\x16\n" +
+	"\x06unsold\x18\x05 \x01(\bR\x06unsold\"'\n" +
 	"\rVerifyRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\x04R\x06ranges\"B\n" +
 	"\vVerifyReply\x123\n" +
