@@ -14,7 +14,7 @@ var _ = register([]bug{
 	}},
 	{name: "frozen-node-vouches-at-once", edits: []edit{
 		{"cluster/recovery/proposal.go", "min(c.silenceOf(p.silent), s.watched)", "c.silenceOf(p.silent)"},
-		{"cluster/recovery/watch.go", "len(s.Unready) == 0", "len(s.Unready) >= 0"},
+		{"cluster/recovery/watch.go", "case len(s.Unready) > 0:", "case false:"},
 	}},
 	{name: "recover-keeps-frozen-range", edits: []edit{
 		{"cluster/recovery/merges.go", "v.desc.IsFrozen() || ", ""},

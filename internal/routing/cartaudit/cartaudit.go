@@ -28,6 +28,8 @@ type Difference struct {
 type Request struct {
 	From carts.Cursor
 	End  string // the key before which the audit ends, or empty
+	// SalesSince, unless it is zero, has the page compare finished carts instead: those that have sold since then.
+	SalesSince command.LogicalTime
 }
 
 // Findings is what one page has shown.
@@ -35,12 +37,17 @@ type Findings struct {
 	Lines       int // that the page's keys have
 	Differences []Difference
 	Next        *carts.Cursor // nil at the end
+	// MayLackSalesSince is not zero if the page's range has lately been recovered. All keys should then be audited again,
+	// with the earliest such time for SalesSince.
+	MayLackSalesSince command.LogicalTime
 }
 
 // Run audits one page through a node's router. It never blocks, and calls done once, on any goroutine.
 func Run(via command.Submitter, request Request, done func(Findings, error)) {
 	p := &page{Request: request, via: via, done: done}
-	list := command.Command{Op: command.CartList, Value: p.From.Name, End: p.End, M: carts.MaxListBytes}
+	list := command.Command{
+		Op: command.CartList, Value: p.From.Name, End: p.End, N: int64(p.SalesSince), M: carts.MaxListBytes,
+	}
 	p.send([]command.Request{one(cmp.Or(p.From.Key, "\x00"), list)}, func(results []command.Result) {
 		p.compare(&results[0])
 	})
@@ -104,6 +111,7 @@ func (p *page) compare(list *command.Result) {
 	if next, err := carts.DecodeCursor(list.Value); list.More && err == nil {
 		p.found.Next = &next
 	}
+	p.found.MayLackSalesSince = command.LogicalTime(list.N)
 	for _, it := range list.Items {
 		listed := carts.Glimpse{Held: it.N}
 		p.suspects = append(p.suspects, suspect{it.Value, it.Key, it.Stock, listed, listed, it.M})

@@ -17,7 +17,7 @@ func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditReque
 		return nil, err
 	}
 	from := carts.Cursor{Key: string(request.Start), Name: string(request.Name)}
-	page := cartaudit.Request{From: from, End: string(request.End)}
+	page := cartaudit.Request{From: from, End: string(request.End), SalesSince: command.LogicalTime(request.SalesSince)}
 	var found cartaudit.Findings
 	err = await(ctx, func(done func(error)) {
 		cartaudit.Run(m.Router, page, func(f cartaudit.Findings, err error) {
@@ -28,9 +28,11 @@ func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditReque
 	if err != nil {
 		return nil, err
 	}
-	reply := &adminpb.CartAuditReply{Lines: int64(found.Lines)}
+	reply := &adminpb.CartAuditReply{Lines: int64(found.Lines), MayLackSalesSince: int64(found.MayLackSalesSince)}
 	if next := found.Next; next != nil {
-		reply.Next = &adminpb.CartAuditRequest{Start: []byte(next.Key), Name: []byte(next.Name), End: request.End}
+		reply.Next = &adminpb.CartAuditRequest{
+			Start: []byte(next.Key), Name: []byte(next.Name), End: request.End, SalesSince: request.SalesSince,
+		}
 	}
 	for _, d := range found.Differences {
 		reply.Differences = append(reply.Differences, &adminpb.CartDifference{

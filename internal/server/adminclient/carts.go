@@ -50,18 +50,12 @@ func (d CartDifference) String() string {
 // Traffic causes no false alarm.
 func (c *Client) AuditCarts(ctx context.Context) (*CartAudit, error) {
 	a := &cartAuditor{found: CartAudit{Differences: []CartDifference{}}, progress: time.Now()}
-	a.left = []*adminpb.CartAuditRequest{{}}
-	for {
-		r, err := c.fetchRoster(ctx, rosterTimeout)
-		if a.failure = err; err == nil {
-			a.round(ctx, r)
-		}
-		if len(a.left) == 0 {
-			break
-		}
-		if time.Since(a.progress) > c.ProgressTimeout || pause(ctx) != nil {
-			return nil, fmt.Errorf("the carts could not be compared with their lines: %w", cmp.Or(ctx.Err(), a.failure))
-		}
+	err := a.pass(ctx, c, &adminpb.CartAuditRequest{})
+	if err == nil && a.mayLackSalesSince != 0 {
+		err = a.pass(ctx, c, &adminpb.CartAuditRequest{SalesSince: a.mayLackSalesSince})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the carts could not be compared with their lines: %w", err)
 	}
 	slices.SortFunc(a.found.Differences, func(x, y CartDifference) int {
 		return cmp.Or(cmp.Compare(x.Cart, y.Cart), cmp.Compare(x.Key, y.Key))
@@ -101,6 +95,24 @@ type cartAuditor struct {
 	found    CartAudit
 	failure  error // why some are left
 	progress time.Time
+
+	mayLackSalesSince int64 // the earliest that any page has said, or zero
+}
+
+// pass audits all keys once.
+func (a *cartAuditor) pass(ctx context.Context, c *Client, all *adminpb.CartAuditRequest) error {
+	for a.left = []*adminpb.CartAuditRequest{all}; ; {
+		r, err := c.fetchRoster(ctx, rosterTimeout)
+		if a.failure = err; err == nil {
+			a.round(ctx, r)
+		}
+		if len(a.left) == 0 {
+			return nil
+		}
+		if time.Since(a.progress) > c.ProgressTimeout || pause(ctx) != nil {
+			return cmp.Or(ctx.Err(), a.failure, context.DeadlineExceeded)
+		}
+	}
 }
 
 // cartWork is some keys of one range.
@@ -147,8 +159,8 @@ func cutAt(whole *adminpb.CartAuditRequest, end []byte) (part, rest *adminpb.Car
 	if len(end) == 0 || len(whole.End) > 0 && string(whole.End) <= string(end) {
 		return whole, nil
 	}
-	part = &adminpb.CartAuditRequest{Start: whole.Start, Name: whole.Name, End: end}
-	return part, &adminpb.CartAuditRequest{Start: end, End: whole.End}
+	part = &adminpb.CartAuditRequest{Start: whole.Start, Name: whole.Name, End: end, SalesSince: whole.SalesSince}
+	return part, &adminpb.CartAuditRequest{Start: end, End: whole.End, SalesSince: whole.SalesSince}
 }
 
 func (a *cartAuditor) take(w cartWork, reply *adminpb.CartAuditReply, err error) {
@@ -159,6 +171,9 @@ func (a *cartAuditor) take(w cartWork, reply *adminpb.CartAuditReply, err error)
 		return
 	}
 	a.found.Lines, a.progress = a.found.Lines+reply.Lines, time.Now()
+	if since := reply.MayLackSalesSince; since != 0 {
+		a.mayLackSalesSince = min(cmp.Or(a.mayLackSalesSince, since), since)
+	}
 	for _, d := range reply.Differences {
 		found := CartDifference{string(d.Cart), string(d.Key), d.InRecord, d.InLine, d.Unsold, w.in}
 		a.found.Differences = append(a.found.Differences, found)

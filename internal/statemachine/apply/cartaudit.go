@@ -3,10 +3,12 @@ package apply
 import (
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/statemachine/carts"
+	"github.com/larchkv/larch/internal/statemachine/dedup"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -19,19 +21,33 @@ func (m *Machine) listCarts(start string, c *command.Command) (result command.Re
 	bounds.Lower = []byte(max(string(bounds.Lower), c.Value))
 	var malformed error
 	pairs, bytes := 0, 0
-	err := m.trees.Scan(statedb.Carts, bounds, func(name, value []byte) bool {
+	since := command.LogicalTime(c.N)
+	visit := func(name, value []byte) bool {
 		if pairs++; pairs > maxPairs || bytes >= fullBytes {
 			key, _ := statedb.SplitName(name)
 			next, beyond = carts.Cursor{Key: strings.Clone(key), Name: string(name)}, true
 			return false
 		}
 		before := len(result.Items)
-		result.Items, malformed = appendListed(result.Items, name, value)
+		if since == 0 {
+			result.Items, malformed = appendListed(result.Items, name, value)
+		} else {
+			result.Items, malformed = m.appendSales(result.Items, name, value, since)
+		}
 		for i := before; i < len(result.Items); i++ {
 			bytes += result.Items[i].Size()
 		}
 		return malformed == nil
-	})
+	}
+	var err error
+	if since == 0 {
+		err = m.trees.Scan(statedb.Carts, bounds, visit)
+	} else {
+		err = m.trees.ScanSince(bounds, m.clockBefore(since), visit)
+	}
+	if m.meta.FloorHeldUntil != 0 {
+		result.N = int64(max(m.meta.Floor, 1))
+	}
 	if beyond {
 		result.More, result.Value = true, string(next.Append(nil))
 	}
@@ -54,11 +70,34 @@ func appendListed(items []command.Item, name, value []byte) ([]command.Item, err
 		return items, err
 	}
 	for _, it := range r.Items {
-		listed := command.Item{Key: it.Key, Value: key, N: it.Held}
+		items = append(items, command.Item{Key: it.Key, Value: key, N: it.Held})
+	}
+	return items, nil
+}
+
+// clockBefore returns a time that the range's clock had passed at a logical time, with a wide margin.
+func (m *Machine) clockBefore(at command.LogicalTime) time.Duration {
+	if mayHaveLeapt := len(m.meta.Sectors) > 0; mayHaveLeapt {
+		return 0
+	}
+	return max(m.meta.Clock-2*max(m.meta.Logical-at, 0).Duration()-time.Hour, 0)
+}
+
+// appendSales appends the items of a CartList for one pair of the IDs, if that is a record which has sold since a time.
+func (m *Machine) appendSales(items []command.Item, name, value []byte, since command.LogicalTime) ([]command.Item, error) {
+	if !statedb.IsCartName(name) || !m.meta.Remembers(name, value) {
+		return items, nil
+	}
+	var r carts.Record
+	_, encoded := dedup.Split(value)
+	if err := r.Decode(string(encoded)); err != nil || r.SoldAt < since {
+		return items, err
+	}
+	cart, _ := statedb.SplitName([]byte(string(name)))
+	for _, it := range r.Items {
 		if it.Sell != 0 {
-			listed.M = int64(r.SoldAt)
+			items = append(items, command.Item{Key: it.Key, Value: cart, M: int64(r.SoldAt)})
 		}
-		items = append(items, listed)
 	}
 	return items, nil
 }

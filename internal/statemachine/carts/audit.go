@@ -9,8 +9,10 @@ import (
 //
 // A CartList goes on from the request's key up to End, and its Value is a Cursor's Name. Each of its Items has a stock
 // key, a cart's name as its Value, and a quantity. It is a line if Stock is set, and otherwise what a settled record
-// says of one. If that record has sold some of the key, M is its SoldAt. If there is More, the result's Value is the next
-// Cursor.
+// says of one. If there is More, the result's Value is the next Cursor. If the range has lately been recovered, and
+// can still tell which sales it has missed, the result's N is the earliest time at which one may have been decided.
+//
+// A CartList with such an N lists instead what the finished records have sold since then. An item's M is the SoldAt.
 //
 // A CartPeek with an ID reads that cart's line on the request's key, and N is such a SoldAt, or zero. Otherwise it reads
 // what the request's cart says of the key in Value. The answer is a Glimpse.

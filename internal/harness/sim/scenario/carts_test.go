@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -167,9 +168,14 @@ func (s *story) auditCarts(l line) string {
 	var text string
 	var differences []cartaudit.Difference
 	lines, ended := 0, false
+	var salesSince command.LogicalTime
+	var mayLack []command.LogicalTime
 	var page func(from carts.Cursor)
 	page = func(from carts.Cursor) {
-		cartaudit.Run(s.client, cartaudit.Request{From: from}, func(f cartaudit.Findings, err error) {
+		cartaudit.Run(s.client, cartaudit.Request{From: from, SalesSince: salesSince}, func(f cartaudit.Findings, err error) {
+			if f.MayLackSalesSince != 0 {
+				mayLack = append(mayLack, f.MayLackSalesSince)
+			}
 			for _, d := range f.Differences {
 				shown := strings.Replace(fmt.Sprintf("\n%+v", d), " Unsold:false", "", 1)
 				text, differences = text+shown, append(differences, d)
@@ -184,6 +190,11 @@ func (s *story) auditCarts(l line) string {
 	}
 	page(carts.Cursor{})
 	s.Require("the audit ends", limit, func() bool { return ended })
+	if len(mayLack) > 0 {
+		salesSince, ended = slices.Min(mayLack), false
+		page(carts.Cursor{})
+		s.Require("the audit of sales ends", limit, func() bool { return ended })
+	}
 	if l.HasArg("mend") {
 		cartaudit.Mend(s.client, differences, func(error) {})
 	}

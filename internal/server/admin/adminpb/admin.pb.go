@@ -2455,6 +2455,7 @@ type CartAuditRequest struct {
 	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // where to go on within that key, from an earlier reply
 	End           []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	SalesSince    int64                  `protobuf:"varint,4,opt,name=sales_since,json=salesSince,proto3" json:"sales_since,omitempty"` // see cartaudit.Request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2510,13 +2511,21 @@ func (x *CartAuditRequest) GetEnd() []byte {
 	return nil
 }
 
+func (x *CartAuditRequest) GetSalesSince() int64 {
+	if x != nil {
+		return x.SalesSince
+	}
+	return 0
+}
+
 type CartAuditReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lines         int64                  `protobuf:"varint,1,opt,name=lines,proto3" json:"lines,omitempty"`
-	Differences   []*CartDifference      `protobuf:"bytes,2,rep,name=differences,proto3" json:"differences,omitempty"`
-	Next          *CartAuditRequest      `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"` // absent after the last page
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Lines             int64                  `protobuf:"varint,1,opt,name=lines,proto3" json:"lines,omitempty"`
+	Differences       []*CartDifference      `protobuf:"bytes,2,rep,name=differences,proto3" json:"differences,omitempty"`
+	Next              *CartAuditRequest      `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`                                                         // absent after the last page
+	MayLackSalesSince int64                  `protobuf:"varint,4,opt,name=may_lack_sales_since,json=mayLackSalesSince,proto3" json:"may_lack_sales_since,omitempty"` // see cartaudit.Findings
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CartAuditReply) Reset() {
@@ -2568,6 +2577,13 @@ func (x *CartAuditReply) GetNext() *CartAuditRequest {
 		return x.Next
 	}
 	return nil
+}
+
+func (x *CartAuditReply) GetMayLackSalesSince() int64 {
+	if x != nil {
+		return x.MayLackSalesSince
+	}
+	return 0
 }
 
 type CartMendRequest struct {
@@ -3902,15 +3918,18 @@ const file_admin_proto_rawDesc = "" +
 	"\x06epochs\x18\x02 \x03(\x04R\x06epochs\"$\n" +
 	"\n" +
 	"SplitReply\x12\x16\n" +
-	"\x06errors\x18\x01 \x03(\tR\x06errors\"N\n" +
+	"\x06errors\x18\x01 \x03(\tR\x06errors\"o\n" +
 	"\x10CartAuditRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"\x9e\x01\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x1f\n" +
+	"\vsales_since\x18\x04 \x01(\x03R\n" +
+	"salesSince\"\xcf\x01\n" +
 	"\x0eCartAuditReply\x12\x14\n" +
 	"\x05lines\x18\x01 \x01(\x03R\x05lines\x12@\n" +
 	"\vdifferences\x18\x02 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\x124\n" +
-	"\x04next\x18\x03 \x01(\v2 .larch.admin.v1.CartAuditRequestR\x04next\"S\n" +
+	"\x04next\x18\x03 \x01(\v2 .larch.admin.v1.CartAuditRequestR\x04next\x12/\n" +
+	"\x14may_lack_sales_since\x18\x04 \x01(\x03R\x11mayLackSalesSince\"S\n" +
 	"\x0fCartMendRequest\x12@\n" +
 	"\vdifferences\x18\x01 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\"\x84\x01\n" +
 	"\x0eCartDifference\x12\x12\n" +
