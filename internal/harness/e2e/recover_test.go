@@ -97,7 +97,7 @@ func TestRecoverCompletesTheSalesThatSomeKeysHaveLost(t *testing.T) {
 		c.verb("ranges --json").decode(&ranges)
 		replicas := ranges[slices.IndexFunc(ranges, func(r adminclient.Range) bool { return r.Start+"/" == kept })].Replicas
 		own := replicas[slices.IndexFunc(replicas, func(r adminclient.Replica) bool { return r.Node == current.ID() })]
-		if slices.ContainsFunc(replicas, func(r adminclient.Replica) bool { return r.Committed > own.Committed }) {
+		if slices.ContainsFunc(replicas, func(r adminclient.Replica) bool { return r.Commit > own.Commit }) {
 			return errors.New("the node that is to survive has yet to hear of the sale")
 		}
 		return nil
