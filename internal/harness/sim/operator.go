@@ -131,10 +131,12 @@ func (r *run) losesNothing(p *recovery.Proposal) bool {
 		if p.Plan.Includes(m.ID) || len(p.GivenUp) == 0 && m.Newcomer() {
 			continue
 		}
-		allThere = false
-		if !slices.ContainsFunc(p.GivenUp, func(n directory.Node) bool { return n.ID == m.ID && n.Addr == m.Addr }) {
+		i := slices.IndexFunc(p.GivenUp, func(n directory.Node) bool { return n.ID == m.ID && n.Addr == m.Addr })
+		if i < 0 {
 			return false
 		}
+		hasNothing := p.GivenUp[i].Gone && !m.Joined // an earlier run gave it up, and its emptied folder has yet to join
+		allThere = allThere && hasNothing
 	}
 	risky := slices.ContainsFunc(p.Plan.Founded, func(f recovery.Founded) bool { return f.Loss != recovery.NoLoss })
 	return !p.Separate && (allThere || !risky)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/routing/cartaudit"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/statemachine/carts"
