@@ -82,6 +82,9 @@ func TestRecoverCompletesTheSalesThatSomeKeysHaveLost(t *testing.T) {
 			n.Flags = append(n.Flags, "--tune", tuning)
 		}
 		c.killAll()
+		for _, n := range c.Nodes() {
+			must(t, n.AwaitReady(bounded(t)))
+		}
 	}
 	for isPlaced := false; !isPlaced; isPlaced = locate() == nil {
 		restartWith("still=false")

@@ -11,16 +11,20 @@ import (
 )
 
 const (
-	adviceOnMajority = "bring the missing nodes back; if they are gone for good, `larch recover` shows what would be lost"
-	adviceOnSpace    = "free some space there, or bring the missing nodes back"
-	adviceOnRecovery = "bring the awaited nodes back with their disks, or end the wait with `larch recover --excuse`"
-	adviceOnOldDisk  = "if that lasts, end the wait with `larch recover --excuse`, " +
+	adviceOnMajority  = "bring the missing nodes back; if they are gone for good, `larch recover` shows what would be lost"
+	adviceOnSpace     = "free some space there, or bring the missing nodes back"
+	adviceOnRecovery  = "bring the awaited nodes back with their disks, or end the wait with `larch recover --excuse`"
+	adviceOnLoneVoter = "if that lasts, go on from its disk with `larch recover --restored`"
+	adviceOnOldDisk   = "if that lasts, end the wait with `larch recover --excuse`, " +
 		"or if that cannot and a disk has been rolled back, with `larch recover --restored`"
 )
 
 // adviseOnWait says how to end a wait for some nodes. One that runs, and yet is waited for, has lost a part of its log.
-func (r *roster) adviseOnWait(awaited map[uint32]bool) string {
-	for node := range awaited {
+func (r *roster) adviseOnWait(o *outage) string {
+	if o.hasLoneVoter {
+		return adviceOnLoneVoter // no excuse helps that one
+	}
+	for node := range o.needed {
 		if r.present[node] == nil {
 			return adviceOnRecovery
 		}
@@ -34,14 +38,15 @@ const maxNamed = 8
 // problems returns a sentence for each reason why commands are being refused or slowed, the gravest first.
 func (r *roster) problems(views []*view) []string {
 	all := slices.Concat(
-		r.upgrade().problems(), r.outages(views), r.spaceOutages(views), r.corruptions(), r.nodeProblems())
+		r.upgrade().problems(), r.outages(views), r.spaceOutages(views), r.corruptions(), damages(views), r.nodeProblems())
 	return append([]string{}, all...) // [] in JSON, not null
 }
 
 // outage is the ranges that are unavailable for one reason, and the nodes that they need.
 type outage struct {
-	ranges []*adminpb.Range
-	needed map[uint32]bool
+	ranges       []*adminpb.Range
+	needed       map[uint32]bool
+	hasLoneVoter bool // some of the ranges have only one
 }
 
 func (r *roster) outages(views []*view) (sentences []string) {
@@ -65,10 +70,10 @@ func (r *roster) outages(views []*view) (sentences []string) {
 }
 
 func (o *outage) add(v *view, p condition) {
-	o.ranges = append(o.ranges, v.Range)
+	o.ranges, o.hasLoneVoter = append(o.ranges, v.Range), o.hasLoneVoter || len(v.voters()) == 1
 	for _, node := range v.voters() {
 		replica := v.on(node)
-		if p == electing || p == majorityLost && replica == nil {
+		if p == electing || p == majorityLost && (replica == nil || replica.Damaged) {
 			o.needed[node] = true
 		}
 		if p == waiting {
@@ -110,7 +115,7 @@ func (r *roster) describeOutage(o *outage, p condition) string {
 	case waiting:
 		return fmt.Sprintf("%s is unavailable, since a replica that has rebooted waits for %s "+
 			"to answer its recovery request: %s.",
-			where, nodes, r.adviseOnWait(o.needed))
+			where, nodes, r.adviseOnWait(o))
 	default:
 		return fmt.Sprintf("%s is unavailable, since it has yet to elect a leader: if that lasts, check that %s can reach each other.", where, nodes)
 	}
@@ -153,4 +158,21 @@ func someNames(nodes []uint32) string {
 		return list[:i] + " and" + list[i+1:]
 	}
 	return list
+}
+
+// damages describes the replicas that have stopped for a bad page.
+func damages(views []*view) []string {
+	o := outage{needed: map[uint32]bool{}}
+	for _, v := range views {
+		if nodes := slices.DeleteFunc(v.voters(), func(node uint32) bool { return !v.on(node).GetDamaged() }); len(nodes) > 0 {
+			o.ranges = append(o.ranges, v.Range)
+			maps.Copy(o.needed, setOf(nodes))
+		}
+	}
+	if len(o.ranges) == 0 {
+		return nil
+	}
+	where, nodes := o.names()
+	return []string{fmt.Sprintf("%s has a damaged replica on %s, which is rebuilt once the range is served without it: "+
+		"if it cannot be, `larch recover` goes on from a sound one.", where, nodes)}
 }

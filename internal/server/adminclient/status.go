@@ -273,7 +273,7 @@ func (r *roster) diagnose(v *view) Trouble {
 		case waiting:
 			o := outage{needed: map[uint32]bool{}}
 			o.add(v, waiting)
-			t.Advice = r.adviseOnWait(o.needed)
+			t.Advice = r.adviseOnWait(&o)
 		}
 		whys = slices.Insert(whys, 0, why)
 	}
