@@ -393,7 +393,7 @@ func encodeProblems(w *problem.Watch) (listed []*adminpb.Problem) {
 			if c.Detail != nil {
 				c.Why += c.Detail()
 			}
-			listed = append(listed, &adminpb.Problem{Why: c.Why, Advice: c.Advice})
+			listed = append(listed, &adminpb.Problem{Kind: c.Kind, Why: c.Why, Advice: c.Advice})
 		}
 	})
 	return listed

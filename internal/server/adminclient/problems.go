@@ -14,6 +14,7 @@ const (
 	adviceOnMajority  = "bring the missing nodes back; if they are gone for good, `larch recover` shows what would be lost"
 	adviceOnSpace     = "free some space there, or bring the missing nodes back"
 	adviceOnRecovery  = "bring the awaited nodes back with their disks, or end the wait with `larch recover --excuse`"
+	adviceOnDispute   = "stop the node that runs on an old folder, and then end the wait with `larch recover --excuse`"
 	adviceOnLoneVoter = "if that lasts, go on from its disk with `larch recover --restored`"
 	adviceOnOldDisk   = "if that lasts, end the wait with `larch recover --excuse`, " +
 		"or if that cannot and a disk has been rolled back, with `larch recover --restored`"
@@ -23,6 +24,11 @@ const (
 func (r *roster) adviseOnWait(o *outage) string {
 	if o.hasLoneVoter {
 		return adviceOnLoneVoter // no excuse helps that one
+	}
+	for _, summary := range r.present {
+		if slices.ContainsFunc(summary.Problems, func(p *adminpb.Problem) bool { return p.Kind == "other-history" }) {
+			return adviceOnDispute // larch recover refuses while both sides answer
+		}
 	}
 	for node := range o.needed {
 		if r.present[node] == nil {

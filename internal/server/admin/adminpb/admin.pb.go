@@ -1798,6 +1798,7 @@ type Problem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Why           string                 `protobuf:"bytes,1,opt,name=why,proto3" json:"why,omitempty"`
 	Advice        string                 `protobuf:"bytes,2,opt,name=advice,proto3" json:"advice,omitempty"`
+	Kind          string                 `protobuf:"bytes,9,opt,name=kind,proto3" json:"kind,omitempty"` // as in the metric; empty from a node of format 9
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1842,6 +1843,13 @@ func (x *Problem) GetWhy() string {
 func (x *Problem) GetAdvice() string {
 	if x != nil {
 		return x.Advice
+	}
+	return ""
+}
+
+func (x *Problem) GetKind() string {
+	if x != nil {
+		return x.Kind
 	}
 	return ""
 }
@@ -3863,10 +3871,11 @@ const file_admin_proto_rawDesc = "" +
 	"IDForecast\x12\x1c\n" +
 	"\n" +
 	"full_in_ns\x18\x01 \x01(\x03R\bfullInNs\x12*\n" +
-	"\x11advised_window_ns\x18\x02 \x01(\x03R\x0fadvisedWindowNs\"3\n" +
+	"\x11advised_window_ns\x18\x02 \x01(\x03R\x0fadvisedWindowNs\"G\n" +
 	"\aProblem\x12\x10\n" +
 	"\x03why\x18\x01 \x01(\tR\x03why\x12\x16\n" +
-	"\x06advice\x18\x02 \x01(\tR\x06advice\"t\n" +
+	"\x06advice\x18\x02 \x01(\tR\x06advice\x12\x12\n" +
+	"\x04kind\x18\t \x01(\tR\x04kind\"t\n" +
 	"\rReplicaFilter\x12\x10\n" +
 	"\x03all\x18\x01 \x01(\bR\x03all\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
