@@ -17,16 +17,19 @@ import (
 	"github.com/larchkv/larch/internal/statemachine/carts"
 )
 
-// Difference is a line that does not hold what its record says.
+// Difference is a line that does not hold what its record says, or has not made its record's sale.
 type Difference struct {
 	Cart, Key        string
 	InRecord, InLine int64
+	Unsold           bool
 }
 
 // Request is one page of an audit.
 type Request struct {
 	From carts.Cursor
 	End  string // the key before which the audit ends, or empty
+	// SalesSince, unless it is zero, has the page compare finished carts instead: those that have sold since then.
+	SalesSince command.LogicalTime
 }
 
 // Findings is what one page has shown.
@@ -34,12 +37,17 @@ type Findings struct {
 	Lines       int // that the page's keys have
 	Differences []Difference
 	Next        *carts.Cursor // nil at the end
+	// MayLackSalesSince is not zero if the page's range has lately been recovered. All keys should then be audited again,
+	// with the earliest such time for SalesSince.
+	MayLackSalesSince command.LogicalTime
 }
 
 // Run audits one page through a node's router. It never blocks, and calls done once, on any goroutine.
 func Run(via command.Submitter, request Request, done func(Findings, error)) {
 	p := &page{Request: request, via: via, done: done}
-	list := command.Command{Op: command.CartList, Value: p.From.Name, End: p.End, M: carts.MaxListBytes}
+	list := command.Command{
+		Op: command.CartList, Value: p.From.Name, End: p.End, N: int64(p.SalesSince), M: carts.MaxListBytes,
+	}
 	p.send([]command.Request{one(cmp.Or(p.From.Key, "\x00"), list)}, func(results []command.Result) {
 		p.compare(&results[0])
 	})
@@ -71,16 +79,19 @@ type suspect struct {
 	cart, key    string
 	listedAsLine bool
 	record, line carts.Glimpse
+	soldAt       int64 // as the record was listed
 }
 
-func (s *suspect) agrees() bool { return s.record.Unsettled || s.record.Held == s.line.Held }
+func (s *suspect) agrees() bool {
+	return s.record.Unsettled || s.record.Held == s.line.Held && !s.line.Unsold
+}
 
 func (s *suspect) peekRecord() command.Request {
 	return one(s.cart, command.Command{Op: command.CartPeek, Value: s.key})
 }
 
 func (s *suspect) peekLine() command.Request {
-	return one(s.key, command.Command{Op: command.CartPeek, ID: s.cart})
+	return one(s.key, command.Command{Op: command.CartPeek, ID: s.cart, N: s.soldAt})
 }
 
 // peekUnlisted asks the side that the page did not list.
@@ -100,15 +111,16 @@ func (p *page) compare(list *command.Result) {
 	if next, err := carts.DecodeCursor(list.Value); list.More && err == nil {
 		p.found.Next = &next
 	}
+	p.found.MayLackSalesSince = command.LogicalTime(list.N)
 	for _, it := range list.Items {
 		listed := carts.Glimpse{Held: it.N}
-		p.suspects = append(p.suspects, suspect{it.Value, it.Key, it.Stock, listed, listed})
+		p.suspects = append(p.suspects, suspect{it.Value, it.Key, it.Stock, listed, listed, it.M})
 		if it.Stock {
 			p.found.Lines++
 		}
 	}
 	p.sift((*suspect).peekUnlisted, func(s *suspect, other carts.Glimpse) (cleared bool) {
-		return other.Unsettled || other.Held == s.line.Held
+		return other.Unsettled || other.Held == s.line.Held && !other.Unsold
 	}, p.confirm)
 }
 
@@ -134,7 +146,8 @@ func (p *page) conclude() {
 	for _, s := range p.suspects {
 		// A line that holds anything is listed too, and is reported only there.
 		if s.listedAsLine || s.line.Held == 0 {
-			p.found.Differences = append(p.found.Differences, Difference{s.cart, s.key, s.record.Held, s.line.Held})
+			found := Difference{s.cart, s.key, s.record.Held, s.line.Held, s.line.Unsold}
+			p.found.Differences = append(p.found.Differences, found)
 		}
 	}
 	p.done(p.found, nil)
