@@ -168,11 +168,14 @@ func TestANamedCartInDoubtIsNeverReleased(t *testing.T) {
 }
 
 func TestACartIsSoldThoughACommitLookedForItTooEarly(t *testing.T) {
-	s := newShop(t, "")
-	s.refused(s.CommitCart(t.Context(), client.Cart{Hold: "order", Lines: s.lines}), client.ErrNoHold)
-	cart, err := s.reserve("order", s.lines...)
-	check(t, err)
-	check(t, s.CommitCart(t.Context(), cart))
+	s, named := newShop(t, ""), "#cart="+client.NewID()
+	for _, early := range []client.Cart{{Hold: "order"}, {Hold: "#cart=" + client.NewID()}, {Hold: named, Name: named}} {
+		early.Lines = s.lines
+		s.refused(s.CommitCart(t.Context(), early), client.ErrNoHold)
+		cart, err := s.reserve(early.Hold, s.lines...)
+		check(t, err)
+		check(t, s.CommitCart(t.Context(), cart))
+	}
 }
 
 func TestACartsLongHoldIsNoIDForAnAdd(t *testing.T) {

@@ -8,6 +8,7 @@
 
 **Fix.** None yet. A line would have to know a deadline, and its key's reads and refusals would have to wait for the record once that had passed. That makes answers late in place of wrong, and makes every extension write to all lines.
 
-**What failed.** Without the driver's pacing it took 12.8 s. Each figure is of one run.
+**What failed.** Without the driver's pacing it took 12.8 s. In a later run 149,000 took 7.8 s to reserve and 7.0 s to expire, with the cores 4% idle, so no change of scheduling can reach 2 s. Each figure is of one run.
+Lines that expire by themselves [would sell goods twice](bug-cart-stays-held-without-its-record.md).
 
 **Test.** `TestALineIsFreeTwoSecondsAfterItsTTLHoweverBusyItsDriver`, which is expected to fail.

@@ -16,4 +16,9 @@ An independent attack found that the verbs took their first seed's word likewise
 On five real nodes, 600 calls with a revoked token were each refused within 3 ms, also with one and two nodes dead.
 
 **Cost.** A call with a revoked token is refused by two nodes of three, where one did. If the second has just stopped answering, the writes that were sent to it end `UNKNOWN` after 0.4 s, until the client avoids that node.
-A verb with a bad token waits for a seed that is frozen. A range whose majority is among the nodes that are cut off still denies the new token. Nobody else can serve it, and `token create` names those nodes.
+A verb with a bad token waits for a seed that is frozen.
+
+**Mended later.** The nodes that were cut off still called the new token wrong, which tells a caller to give it up. A node that does not hear the directory's majority now answers `TRYAGAIN` to a token that it neither knows nor knows to be revoked.
+A mistyped token gets the same meanwhile. The test is `TestANodeThatIsCutOffFromTheDirectoryCallsNoNewTokenWrong`.
+
+**Why they cannot serve it.** To those nodes, a history in which the token was made behind the partition looks just like one in which a stranger has invented it. `token create` names them.

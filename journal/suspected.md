@@ -63,7 +63,7 @@ The latest attacks left these.
 | Nodes that were given up take 6 s to hear a survivor that came from a backup and has rebooted since, and serve meanwhile | Likewise. [Their wait is now longer](bug-pair-doubts-rebooted-nodes.md), and this was not tried again. |
 | A leader that is just back waits without a limit for a page of the directory, which may be behind a snapshot on a narrow link | Not staged |
 | Snapshots go at 64 MiB a second from each sender, so a node with over about 8 GB may miss the 60 s | Not staged |
-| `larch status` does not notice keys that no range holds | Not staged. `larch verify` does. |
+| `larch status` does not notice keys that no range holds | [Mended](bug-status-misses-unheld-keys.md) |
 | `Readings.Behind` goes by a range's present members, so replacing one while a node is suspended may hide the lag | Tried, but the drain did not end in time |
 | A write in doubt that was not resumed can end `STALE` on the answer to a copy that was sent while it was young | Not staged |
 | Nodes that were given up serve for up to 2 s if only a node that they have never heard of has the news | Not staged |
@@ -78,7 +78,7 @@ The last attacks left these.
 | A verb says `NOAUTH` if one seed denies its token, though its change may have applied at another that did not answer | Not staged |
 | `larch recover` overlooks a hidden node that is missing from the newest copy of the directory, or with which no node that answers is in touch | Not seen with 15 nodes |
 | An 8 s cut of one of 13 nodes, with a window of 12 s, had 13 and 23 of a Go client's writes refused, where an earlier build refused one | Seen, and not traced |
-| With an admin's certificate that has expired, `larch status` says that the node does not speak gRPC | Seen, and not mended |
+| With an admin's certificate that has expired, `larch status` says that the node does not speak gRPC | Mended (`TestAnExpiredCertificateIsNamedAsTheCause`) |
 
 They also found code that no test of its package holds: `!told.Load()` in `vet`; `longestNewsWait`, both stores to `nearly` and the `!provable` branch in `directory/absence.go`; the log's tail in `Host.Carve`;
 a change of members in `applyTail`; that `recover` recreates ranges last; and that a sale's claim waits out an overload.

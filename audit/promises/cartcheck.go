@@ -119,7 +119,8 @@ func (s *cartState) shows(v CartView) bool {
 }
 
 // after returns every state in which an attempt can leave the cart, given its reply.
-func (s cartState) after(o *Op) (states []any) {
+// A refusal that was asked for after rememberedFrom cannot have been forgotten before the cart was made.
+func (s cartState) after(o *Op, rememberedFrom time.Duration) (states []any) {
 	starts := []cartState{s}
 	if !o.answered() {
 		states = append(states, s)
@@ -143,10 +144,10 @@ func (s cartState) after(o *Op) (states []any) {
 			if reply != o.Reply && o.answered() {
 				continue
 			}
-			// An early sale stays refused. One that found no cart may be forgotten before there is one.
+			// An early sale stays refused.
 			refusal := "|" + o.summed() + " " + reply + "|"
 			if end.cameEarly(o) && !strings.Contains(end.early, refusal) {
-				if end.state == "nil" {
+				if end.state == "nil" && (o.Call <= rememberedFrom || strings.Contains(o.Words[1], "#hold=")) {
 					states = append(states, end)
 				}
 				end.early += refusal
@@ -162,7 +163,11 @@ func scarce(key string) bool { return strings.Contains(key, "scarce") }
 
 // cartFits searches for an order of one cart's attempts. One that was answered TRYAGAIN has no effect, and one that
 // had no answer may have its effect at any later time.
-func cartFits(ops []*Op) bool {
+func cartFits(ops []*Op, window time.Duration) bool {
+	rememberedFrom := time.Duration(math.MaxInt64)
+	if made := slices.IndexFunc(ops, func(o *Op) bool { return o.is("CART.RESERVE") && o.answered() }); made >= 0 {
+		rememberedFrom = ops[made].Ret - window
+	}
 	var history []porcupine.Operation
 	inDoubt := map[string]bool{}
 	for _, o := range ops {
@@ -182,7 +187,7 @@ func cartFits(ops []*Op) bool {
 	}
 	model := porcupine.NondeterministicModel{
 		Init:  func() []any { return []any{cartState{state: "nil"}} },
-		Step:  func(s, o, _ any) []any { return s.(cartState).after(o.(*Op)) },
+		Step:  func(s, o, _ any) []any { return s.(cartState).after(o.(*Op), rememberedFrom) },
 		Equal: func(a, b any) bool { return a == b },
 	}
 	return porcupine.CheckOperationsTimeout(model.ToModel(), history, time.Minute) == porcupine.Ok
@@ -223,7 +228,7 @@ func (r *Record) checkTakings(t *Takings) {
 	for name, ops := range t.Ops {
 		switch {
 		case ops[0].onCart():
-			r.judge("P53 P16 P17 P20 P28 P30", "carts/no-order-fits", cartFits(ops), "%s", story(ops))
+			r.judge("P53 P16 P17 P20 P28 P30", "carts/no-order-fits", cartFits(ops, r.Window), "%s", story(ops))
 			r.checkVersions(ops)
 			r.checkOwnKeys(t, name)
 			want.add(soldBy(ops), -1)

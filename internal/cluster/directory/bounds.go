@@ -88,6 +88,16 @@ func (c *Cache) RangeFrom(key string) *keyspace.Descriptor {
 	return d
 }
 
+// MayHaveGaps reports whether the published ranges fail to follow each other from the first key to the last.
+// That is so for a moment during a split.
+func (c *Cache) MayHaveGaps() bool {
+	d := c.RangeFrom("")
+	for d != nil && d.End > d.Start {
+		d = c.RangeFrom(d.End)
+	}
+	return d == nil || d.End != ""
+}
+
 // hasEnded reports whether a published range has reclaimed d's first key.
 func (c *Cache) hasEnded(d *keyspace.Descriptor) bool {
 	c.mu.RLock()

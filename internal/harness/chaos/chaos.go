@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/harness/chaos/traffic"
 	"github.com/larchkv/larch/internal/harness/check"
 	"github.com/larchkv/larch/internal/server/adminclient"
@@ -66,13 +67,14 @@ type Config struct {
 // run is the state of Run.
 type run struct {
 	Config
-	ledger  *ledger
-	random  *rand.Rand // only for the goroutine that called Run
-	prefix  string     // of every key
-	lab     *lab       // nil if the faults come from elsewhere
-	admin   *adminclient.Client
-	clients []*client.Client
-	watcher *watcher
+	ledger   *ledger
+	random   *rand.Rand // only for the goroutine that called Run
+	prefix   string     // of every key
+	lab      *lab       // nil if the faults come from elsewhere
+	admin    *adminclient.Client
+	clients  []*client.Client
+	watcher  *watcher
+	format10 bool // the run has founded the cluster, in that format or a later one
 
 	earlier *inventory      // what earlier rounds left behind
 	shops   []*traffic.Shop // that have yet to be judged
@@ -126,6 +128,13 @@ func (r *run) open(ctx context.Context, abort context.CancelCauseFunc) (err erro
 	if err != nil {
 		return err
 	}
+	if r.lab != nil {
+		status, err := r.admin.Status(ctx)
+		if err != nil {
+			return err
+		}
+		r.format10 = status.Format >= formats.V10.Number()
+	}
 	var options []client.Option
 	if r.Cluster != 0 {
 		options = append(options, client.WithClusterID(fmt.Sprintf("%x", r.Cluster)))
@@ -163,7 +172,7 @@ func (r *run) round(ctx context.Context, number int) (last bool, err error) {
 	prefix := fmt.Sprintf("%s%05d/", r.prefix, number)
 	cfg := traffic.Config{
 		Prefix: prefix, Seed: r.random.Uint64(), Rate: r.Rate, IDWindow: r.IDWindow, Began: r.ledger.began,
-		Clients: r.clients, Redis: r.watcher.redisAddrs, TLS: r.TLS, Token: r.Token,
+		Clients: r.clients, Redis: r.watcher.redisAddrs, TLS: r.TLS, Token: r.Token, Format10: r.format10,
 	}
 	shopPrefix := "chaos/carts/" + prefix // where no scan of the other keys reaches
 	loadFeed, shopFeed := r.followFeed(ctx, prefix), r.followFeed(ctx, shopPrefix)

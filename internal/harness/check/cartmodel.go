@@ -8,6 +8,7 @@ import (
 
 // Limits on one cart of a history, which keep the model's states small and comparable.
 const (
+	maxCartOps      = 64
 	maxCartKeys     = 8
 	maxCartVersions = 8
 )
@@ -39,6 +40,8 @@ type cartOp struct {
 	arguments uint8
 	// shown is the lines in the answer to a CartGet.
 	shown basket
+	// outlastsWait says that the cart is known to have been made within the id window of this attempt.
+	outlastsWait bool
 }
 
 // adjustmentTTL is how long an adjustment must wait for a silent line.
@@ -192,7 +195,7 @@ func (c cart) extend(o *cartOp) []cartOutcome {
 }
 
 // sale runs a commit or a part sale. One that is refused because it overtook its reserve stays refused while the cart
-// is open, unless its range was still of format 9. One that found no cart may be forgotten before there is one.
+// is open, unless its range was still of format 9. One that found no cart may be forgotten after the id window.
 func (c cart) sale(o *cartOp, run func(cart, *cartOp) []cartOutcome) []cartOutcome {
 	bound := c
 	switch {
@@ -202,7 +205,12 @@ func (c cart) sale(o *cartOp, run func(cart, *cartOp) []cartOutcome) []cartOutco
 	case c.beforeVersion.has(o.arguments):
 		return c.answers(command.Mismatch)
 	case c.state == command.NoCart:
-		bound.beforeCart.add(o.arguments)
+		if command.HoldOf(o.Key) != "" { // as for a single hold, nothing is recorded
+			break
+		}
+		if bound.beforeCart.add(o.arguments); o.Format10 && o.outlastsWait {
+			return bound.answers(command.NoHold)
+		}
 		return append(bound.answers(command.NoHold), run(c, o)...)
 	case o.Command.Op == command.CartCommit && o.Command.N > c.tried:
 		if bound.beforeVersion.add(o.arguments); o.Format10 {

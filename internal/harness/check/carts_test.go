@@ -70,3 +70,39 @@ func TestCartsFindsEachKindOfWrongAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestCartsFindsARefusedCommitThatSells(t *testing.T) {
+	commit, refused := command.Command{Op: command.CartCommit, N: 1}, command.Result{Code: command.NoHold}
+	for _, repeat := range []command.Result{refused, {}} {
+		ops := []Op{
+			{Command: commit, Result: refused},
+			{Command: command.Command{Op: command.CartReserve, N: 1, M: 8000}},
+			{Command: commit, Result: repeat},
+		}
+		for i := range ops {
+			at := time.Duration(i) * time.Second
+			ops[i].Key, ops[i].Format10, ops[i].Call, ops[i].Return = "c", true, at, at+time.Millisecond
+		}
+		if err := Carts(ops, CartOptions{IDWindow: time.Hour}).Err(); (err == nil) != (repeat.Code == command.NoHold) {
+			t.Errorf("a repeat that got %v is judged %v", repeat.Code, err)
+		}
+	}
+}
+
+func TestACartIsJudgedHoweverOftenItWasRetried(t *testing.T) {
+	for _, last := range []command.Code{command.OK, command.Released} {
+		commit := command.Command{Op: command.CartCommit, N: 1}
+		ops := slices.Concat(
+			[]Op{{Command: command.Command{Op: command.CartReserve, N: 1, M: 8000}}},
+			slices.Repeat([]Op{{Command: commit, Status: command.Unknown}}, 2*maxCartOps),
+			[]Op{{Command: commit, Result: command.Result{Code: last}}},
+		)
+		for i := range ops {
+			at := time.Duration(i) * time.Millisecond
+			ops[i].Key, ops[i].Call, ops[i].Return = "c", at, at+time.Microsecond
+		}
+		if err := Carts(ops, CartOptions{IDWindow: time.Hour}).Err(); (err == nil) != (last == command.OK) {
+			t.Errorf("a commit that at last got %v is judged %v", last, err)
+		}
+	}
+}

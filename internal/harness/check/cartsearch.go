@@ -46,7 +46,7 @@ const (
 func followCart(ops []Op, opts CartOptions, shelves shelves, v *Verdict) bool {
 	v.Cases++
 	s := &cartSearch{guesses: map[guess]bool{{}: true}}
-	for _, o := range ops {
+	for _, o := range foldRetries(ops) {
 		if forgotten(&o, ops[0].Call+opts.IDWindow*99/100) || o.Status != command.Done && !o.Command.Op.Writes() {
 			continue
 		}
@@ -54,6 +54,11 @@ func followCart(ops []Op, opts CartOptions, shelves shelves, v *Verdict) bool {
 			v.Failf("%q cannot be judged: %v", o.Key, err)
 			return false
 		}
+	}
+	for i := range s.ops {
+		s.ops[i].outlastsWait = slices.ContainsFunc(ops, func(o Op) bool {
+			return o.Command.Op.Grows() && o.Status == command.Done && o.Return < s.ops[i].Call+opts.IDWindow*99/100
+		})
 	}
 	timelines := make([]timeline, len(s.keys))
 	for _, e := range s.events(opts.Quiet) {
@@ -69,6 +74,23 @@ func followCart(ops []Op, opts CartOptions, shelves shelves, v *Verdict) bool {
 		shelves.of(key).add(ops[0].Key, timelines[k])
 	}
 	return true
+}
+
+// foldRetries shortens a history that is too long to search, as when the final audit has had to ask again and again.
+// An attempt without an answer is stretched to stand for the later ones that ended in the same way.
+func foldRetries(ops []Op) (folded []Op) {
+	if len(ops) <= maxCartOps {
+		return ops
+	}
+	for _, o := range ops {
+		first := slices.IndexFunc(folded, func(f Op) bool { return f.Command == o.Command && f.Status == o.Status })
+		if o.Status == command.Done || first < 0 {
+			folded = append(folded, o)
+		} else {
+			folded[first].Return = max(folded[first].Return, o.Return)
+		}
+	}
+	return folded
 }
 
 // forgotten reports whether an answer says only that the cart is unknown, at a time from which it may be.
@@ -95,7 +117,7 @@ func (s *cartSearch) add(o Op) error {
 		}
 	}
 	fits := s.fill(&added.lines, asked) && s.fill(&added.shown, shown)
-	if !fits || len(s.ops) == 64 || o.Command.N > maxCartVersions {
+	if !fits || len(s.ops) == maxCartOps || o.Command.N > maxCartVersions {
 		return errors.New("it has too many keys, attempts or versions")
 	}
 	for _, earlier := range s.ops {

@@ -185,6 +185,7 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 	}
 	if request.WithRanges {
 		except := setOf(request.Except)
+		reply.HasGaps = m.Directory.MayHaveGaps()
 		for _, d := range m.Directory.Ranges() {
 			if !except[uint64(d.ID)] {
 				reply.Ranges = append(reply.Ranges, adminpb.EncodeRange(d))

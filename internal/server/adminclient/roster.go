@@ -166,14 +166,18 @@ func inParallel[V any](byNode map[uint32]V, f func(node uint32, v V)) {
 
 // published returns the ranges in the directory, but for some.
 func (r *roster) published(ctx context.Context, except []uint64) ([]*adminpb.Range, error) {
+	dir, err := r.directoryWithRanges(ctx, except)
+	return dir.GetRanges(), err
+}
+
+func (r *roster) directoryWithRanges(ctx context.Context, except []uint64) (*adminpb.DirectoryReply, error) {
 	request := &adminpb.DirectoryRequest{WithRanges: true, Except: except, CaughtUp: r.caughtUp}
 	if r.present[r.ahead] != nil {
 		if dir, err := ask(ctx, r, r.ahead, callTimeout, adminpb.AdminClient.Directory, request); err == nil {
-			return dir.Ranges, nil
+			return dir, nil
 		}
 	}
-	dir, err := callAny(ctx, r.client, callTimeout, adminpb.AdminClient.Directory, request)
-	return dir.GetRanges(), err
+	return callAny(ctx, r.client, callTimeout, adminpb.AdminClient.Directory, request)
 }
 
 // gather asks each present node for the replicas that its filter selects, and

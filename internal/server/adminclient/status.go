@@ -98,17 +98,21 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	for _, d := range suspects {
 		delete(sound, d.Id)
 	}
-	unsound, err := r.published(ctx, slices.Collect(maps.Keys(sound)))
+	unsound, err := r.directoryWithRanges(ctx, slices.Collect(maps.Keys(sound)))
 	if err != nil {
 		return nil, err
 	}
-	suspects = append(suspects, unsound...)
+	suspects = append(suspects, unsound.Ranges...)
 	views := r.examine(ctx, suspects, leaders, slices.Collect(maps.Keys(r.absent)))
 	views, err = r.withoutMerged(ctx, r.lookAgain(ctx, views, furtherLooks))
 	if err != nil {
 		return nil, err
 	}
-	return r.status(leaders, views), ctx.Err()
+	s := r.status(leaders, views)
+	if unsound.HasGaps {
+		s.addGaps(r.gaps(ctx))
+	}
+	return s, ctx.Err()
 }
 
 // withoutMerged drops the ranges that have no leader because another has their keys by now. A node that is cut off

@@ -22,6 +22,7 @@ type gossipless struct {
 	replicas uint32
 	heard    map[uint32]uint32 // the replicas that each node goes by
 	stale    *adminpb.Range    // of which n5 has a replica with no leader, if not nil
+	end      string            // of the one range
 }
 
 func newGossipless() (*gossipless, *Client) {
@@ -34,12 +35,12 @@ func (g *gossipless) answer(_ context.Context, method string, request, reply any
 	defer g.mu.Unlock()
 	var node uint32
 	fmt.Sscanf(conn.Target(), "passthrough:///n%d", &node)
-	whole := bounded(2, "", "", 3)
+	whole := bounded(2, "", g.end, 3)
 	whole.Epoch = 5
 	var answer proto.Message
 	switch method {
 	case adminpb.Admin_Directory_FullMethodName:
-		dir := &adminpb.DirectoryReply{Cluster: 1, Node: node, Replicas: g.heard[node]}
+		dir := &adminpb.DirectoryReply{Cluster: 1, Node: node, Replicas: g.heard[node], HasGaps: g.end != ""}
 		for id := range g.heard {
 			dir.Nodes = append(dir.Nodes, &adminpb.Node{Id: id, Addr: fmt.Sprint("n", id)})
 		}
@@ -114,6 +115,18 @@ func TestARangeThatWasMergedAwayIsNotUnavailable(t *testing.T) {
 			if s, err := client.Status(t.Context()); err != nil || s.Unavailable != unavailable || s.Ranges != 1+unavailable {
 				t.Errorf("beside epoch %d: %+v, %v", epoch, s, err)
 			}
+		}
+	})
+}
+
+func TestStatusNamesKeysThatNoRangeHolds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, c := newGossipless()
+		defer c.Close()
+		g.end = "m"
+		s, err := c.Status(t.Context())
+		if err != nil || s.Unavailable != 1 || len(s.Problems) != 1 || s.Troubled[0].Name() != `keys ["m", end)` {
+			t.Errorf("the status is %+v: %v", s, err)
 		}
 	})
 }

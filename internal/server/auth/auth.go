@@ -76,7 +76,7 @@ var (
 )
 
 // ErrUnsure is no verdict on a token: the caller should try again, here or at another node.
-var ErrUnsure = errors.New("this node accepts no token until it has heard from the cluster's directory which are revoked")
+var ErrUnsure = errors.New("this node cannot judge the token until it has heard from the cluster's directory")
 
 // StatusOf returns the answer to a caller that could not log in, or has lost its standing.
 func StatusOf(err error) command.Status {

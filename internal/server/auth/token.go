@@ -80,6 +80,8 @@ type Gate struct {
 	Record func(name string) command.Record
 	// Sure, if not nil, reports whether the records are recent enough to go by. It must be cheap too.
 	Sure func() bool
+	// MayLag, if not nil, reports whether the directory is out of reach, and so may have tokens that Record lacks.
+	MayLag func() bool
 	// Vouch, if not nil, asks whether a second node goes by a token too. It does not block, and done must not.
 	Vouch func(token command.Credential, done func(vouched bool))
 }
@@ -116,10 +118,18 @@ func (g *Gate) checkToken(token string) (Session, error) {
 	s.record, s.epoch = record.Value, record.Epoch
 	grant, want := readRecord(s.record)
 	if got := sha256.Sum256([]byte(token)); subtle.ConstantTimeCompare(got[:], want) != 1 {
+		if isRevoked := strings.HasSuffix(s.record, string(got[:])); !isRevoked && g.mayBeNew(token) {
+			return Session{}, ErrUnsure
+		}
 		return Session{}, ErrBadToken
 	}
 	s.grant = grant
 	return s, nil
+}
+
+// mayBeNew reports whether a token that the node does not know may have been made since it last heard the directory.
+func (g *Gate) mayBeNew(token string) bool {
+	return strings.HasPrefix(token, tokenPrefix) && g.MayLag != nil && g.MayLag()
 }
 
 // Session is a caller's standing. The zero Session has none.

@@ -73,3 +73,11 @@ func (m *Member) CutOff() bool {
 	})
 	return len(awaited) > heard
 }
+
+// CutOffFromDirectory reports whether the directory may be taking writes of which this node does not hear.
+// Its voters need not be among the node's neighbours, so the silence of most others counts too.
+func (m *Member) CutOffFromDirectory() bool {
+	silent, d := m.Silent(), m.Directory.Range(keyspace.DirectoryRange)
+	isHeard := func(voter keyspace.Member) bool { return !slices.Contains(silent, voter.Node) }
+	return len(silent) > 0 && (d == nil || !d.HasQuorum(isHeard) || m.CutOff())
+}

@@ -60,7 +60,8 @@ func (n *node) secure() (err error) {
 		return err
 	}
 	s.tokens = newTokens()
-	s.gate, s.apiTLS, s.peerTLS = &auth.Gate{Record: s.tokens.record, Sure: s.tokens.sure, Vouch: s.tokens.vouch}, s.ring.API(), s.ring.Peer
+	s.gate = &auth.Gate{Record: s.tokens.record, Sure: s.tokens.sure, MayLag: s.tokens.mayLag, Vouch: s.tokens.vouch}
+	s.apiTLS, s.peerTLS = s.ring.API(), s.ring.Peer
 	n.metrics.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "larch_certificate_expiry_timestamp_seconds", Help: "When this node's certificate runs out, or one on which it rests.",
 	}, func() float64 { return float64(s.ring.Expires().Unix()) }))

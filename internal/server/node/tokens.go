@@ -36,6 +36,7 @@ type tokens struct {
 	clock   func() moment // is set before the node is first assured
 	host    *host.Host    // likewise
 	saved   func() bool   // likewise
+	cutOff  func() bool   // likewise
 	records sync.Map
 	assured atomic.Pointer[moment] // the latest such moment; nil before the first
 
@@ -75,6 +76,8 @@ func (t *tokens) assuredWithin(d time.Duration) bool {
 	return assured != nil && t.clock().since(*assured) < d
 }
 
+func (t *tokens) mayLag() bool { return t.cutOff() }
+
 func (t *tokens) vouch(token command.Credential, done func(bool)) { t.host.Vouch(token, done) }
 
 // report is for admin.Node. Its version confirms revocations, so there is none while a restart would forget one.
@@ -99,6 +102,7 @@ func (t *tokens) follow(rt sched.Runtime, m *core.Member) {
 	cache := m.Directory.Cache
 	t.clock = func() moment { return moment{rt.Now(), time.Duration(time.Now().UnixNano())} }
 	t.host, t.saved = m.Host, func() bool { return m.Directory.Saved(auth.RecordPrefix) }
+	t.cutOff = m.CutOffFromDirectory
 	m.Directory.OnChange(func(records []command.Record) {
 		t.mu.Lock()
 		defer t.mu.Unlock()

@@ -129,7 +129,7 @@ func (s *Shop) attempt(ctx context.Context, a shoppers.Action, present func() bo
 	}
 	ctx, cancel := context.WithTimeout(ctx, shortTimeout)
 	defer cancel()
-	ops := []check.Op{{Key: a.Key, Command: a.Command, Status: command.Unknown, Call: s.now()}}
+	ops := []check.Op{{Key: a.Key, Command: a.Command, Status: command.Unknown, Call: s.now(), Format10: s.cfg.Format10}}
 	via.send(ctx, ops, func(o *check.Op) {
 		o.Return = s.now()
 		s.mu.Lock()

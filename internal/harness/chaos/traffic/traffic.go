@@ -42,6 +42,8 @@ type Config struct {
 	Seed     uint64
 	Rate     int // commands a second, roughly
 	IDWindow time.Duration
+	// Format10 says that the cluster was founded in that format or a later one.
+	Format10 bool
 	Began    time.Time // the zero of the history's clock
 
 	Clients []*client.Client

@@ -1081,6 +1081,7 @@ type DirectoryReply struct {
 	RemovedAddrs  []string               `protobuf:"bytes,6,rep,name=removed_addrs,json=removedAddrs,proto3" json:"removed_addrs,omitempty"` // of the nodes that are left out
 	Node          uint32                 `protobuf:"varint,7,opt,name=node,proto3" json:"node,omitempty"`                                    // that answers
 	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                              // up to which its copy has followed the directory
+	HasGaps       bool                   `protobuf:"varint,10,opt,name=has_gaps,json=hasGaps,proto3" json:"has_gaps,omitempty"`              // with the ranges: some keys may lie in none, counting those that are left out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1169,6 +1170,13 @@ func (x *DirectoryReply) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *DirectoryReply) GetHasGaps() bool {
+	if x != nil {
+		return x.HasGaps
+	}
+	return false
 }
 
 type Node struct {
@@ -3761,7 +3769,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vwith_ranges\x18\x01 \x01(\bR\n" +
 	"withRanges\x12\x16\n" +
 	"\x06except\x18\x02 \x03(\x04R\x06except\x12\x1b\n" +
-	"\tcaught_up\x18\t \x01(\bR\bcaughtUp\"\x9c\x02\n" +
+	"\tcaught_up\x18\t \x01(\bR\bcaughtUp\"\xb7\x02\n" +
 	"\x0eDirectoryReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12*\n" +
@@ -3771,7 +3779,9 @@ const file_admin_proto_rawDesc = "" +
 	"idWindowNs\x12#\n" +
 	"\rremoved_addrs\x18\x06 \x03(\tR\fremovedAddrs\x12\x12\n" +
 	"\x04node\x18\a \x01(\rR\x04node\x12\x18\n" +
-	"\aversion\x18\b \x01(\x04R\aversionJ\x04\b\t\x10\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\x12\x19\n" +
+	"\bhas_gaps\x18\n" +
+	" \x01(\bR\ahasGapsJ\x04\b\t\x10\n" +
 	"\"T\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
