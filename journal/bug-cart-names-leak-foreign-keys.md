@@ -10,6 +10,6 @@
 
 **What failed.** Naming every cart by a digest [parted the clients of two releases](bug-go-upgrade-renames-carts.md).
 
-**Cost.** For a token with a prefix, each page of `STOCK.HOLDS` passes over all the carts' lines on its key, to order them by the names shown.
+**Cost.** For a token with a prefix, each page of `STOCK.HOLDS` passes over all of its key's lines whose carts are named outside the prefix, to order them by the names shown.
 
 **Test.** `TestAReaderWithAPrefixKnowsAForeignCartByItsHold`, `TestAReaderWithAPrefixSeesNoForeignKeyInAnEvent` and `TestAMadeUpHoldShowsOnlyWhatItsKeysHaveInCommon`.

@@ -115,8 +115,8 @@ func (m *Machine) eachLine(key, after string, visit func(command.Item) bool) err
 	return errors.Join(err, malformed)
 }
 
-// eachShownLine is eachLine for a reader with a prefix, by the names that it is shown. Those are not in the stored
-// order, so each page passes over all of the key's lines. It may stop after the first limit of them.
+// eachShownLine is eachLine for a reader with a prefix, by the names that it is shown. Those of the carts
+// outside the prefix are not in the stored order, so each page passes over them all. It may stop after limit lines.
 func (m *Machine) eachShownLine(key, after, prefix string, limit int, visit func(command.Item) bool) error {
 	if prefix == "" {
 		return m.eachLine(key, after, visit)
@@ -126,14 +126,23 @@ func (m *Machine) eachShownLine(key, after, prefix string, limit int, visit func
 		slices.SortFunc(first, func(a, b command.Item) int { return strings.Compare(a.Key, b.Key) })
 		first = first[:min(len(first), limit)]
 	}
-	err := m.eachLine(key, "", func(line command.Item) bool {
+	take := func(line command.Item) bool {
 		if line.Key = command.ShownName(line.Key, prefix); line.Key > after {
 			if first = append(first, line); len(first) == 2*limit {
 				keepFirst()
 			}
 		}
 		return true
-	})
+	}
+	own, lastOwn := 0, prefix+strings.Repeat("\xff", command.MaxCartNameBytes)
+	err := errors.Join(
+		m.eachLine(key, "", func(line command.Item) bool { return line.Key <= prefix && take(line) }),
+		m.eachLine(key, max(after, prefix), func(line command.Item) bool {
+			own++
+			return line.Key <= lastOwn && own <= limit && take(line)
+		}),
+		m.eachLine(key, lastOwn, take),
+	)
 	keepFirst()
 	for i, line := range first {
 		if i+1 < len(first) && first[i+1].Key == line.Key { // one cart has the other's hold for its name
