@@ -11,7 +11,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
-// The grant takes longer than two of the client's own timeouts, since a named cart in doubt is tried once more.
+// The grant takes longer than two of the client's own timeouts.
 func TestANamedCartHasAllOfALongDeadline(t *testing.T) {
 	t.Parallel()
 	const timeout = time.Second

@@ -6,37 +6,16 @@ import (
 	"fmt"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/base/ticks"
 )
 
 // This file is what ReserveCart does about a reserve whose outcome is unknown.
 
 func inDoubt(err error) bool { return errors.Is(err, ErrUnknown) || errors.Is(err, ErrStale) }
 
-// sentAs is what all the copies of a write have in common. A write that is sent again without it counts as new, and
-// could be applied after the cluster has forgotten the first.
-type sentAs struct {
-	token command.Token
-	stamp ticks.Tick
-}
-
 // giveUp is the work on a cart in doubt. Its err may be read once done is closed.
 type giveUp struct {
 	done chan struct{}
 	err  error
-}
-
-// reserveShared runs the reserve of a cart whose hold the caller chose, and asks once more if the outcome is unknown.
-func (c *Client) reserveShared(ctx context.Context, reserve Op) error {
-	_, doubt := c.Do(ctx, reserve)
-	if !errors.Is(doubt, ErrUnknown) {
-		return doubt
-	}
-	_, err := c.insistAs(ctx, reserve, doubt.(*Error).sentAs)
-	if err == nil || errors.Is(err, ErrRefused) || errors.Is(err, ErrStale) {
-		return err
-	}
-	return doubt
 }
 
 // claim marks a reserve as that of one call, and returns what gives up that call's claim to the cart.

@@ -36,7 +36,7 @@ func TestANamedCartInDoubtIsNeverStampedAgain(t *testing.T) {
 		}
 	}
 	_, err := f.dial(t).ReserveCart(t.Context(), "order", time.Hour, client.Line{Key: "a", Quantity: 1})
-	wantKinds(t, err, client.ErrStale)
+	wantKinds(t, err, client.ErrUnknown) // a range that bars a copy does not show that the window has passed
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, q := range copies {

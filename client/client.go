@@ -200,15 +200,9 @@ func (c *Client) GoAll(ops []Op, done func(i int, res Result, err error)) {
 }
 
 // insist is Do, for a command that waits out an overload.
-func (c *Client) insist(ctx context.Context, op Op) (Result, error) {
-	return c.insistAs(ctx, op, sentAs{})
-}
-
-// insistAs is insist, to carry on with a write that is in doubt.
-func (c *Client) insistAs(ctx context.Context, op Op, as sentAs) (res Result, err error) {
+func (c *Client) insist(ctx context.Context, op Op) (res Result, err error) {
 	p := newPending(&op)
 	p.WaitOnOverload = true
-	p.Token, p.Stamp, p.Resent = as.token, as.stamp, as.token != command.Token{}
 	err = c.await(ctx, p, &res)
 	return res, err
 }

@@ -85,7 +85,6 @@ type Error struct {
 	advice string // takes the place of a refusal's usual words
 	detail string
 	cause  error
-	sentAs sentAs // with ErrUnknown
 }
 
 // Shortage is how much a command could have had of a key. For a cart, that includes what the cart holds already.
@@ -158,7 +157,7 @@ func (c *Client) failure(call *command.Call, cause error) error {
 	case command.Done:
 		e.Err, e.advice, e.Shortages = refusal(call.Results[0].Code), call.Results[0].Explain(cmd), shortagesOf(call)
 	case command.Unknown:
-		e.Err, e.cause, e.sentAs = ErrUnknown, cause, sentAs{call.Token, call.Stamp}
+		e.Err, e.cause = ErrUnknown, cause
 	case command.Stale:
 		e.Err = ErrStale
 	case command.Invalid:
