@@ -73,8 +73,8 @@ type Config struct {
 	Vouch func(command.Credential) command.Status
 	// Replicated reports whether ranges are meant to have more than one replica. It must not block.
 	Replicated func() bool
-	// Unchallenged reports whether the seeds have answered, and know of no later folder of this node. It must not block.
-	Unchallenged func() bool
+	// MoveConfirmed reports whether the other nodes rule out a later folder of this node. It must not block.
+	MoveConfirmed func() bool
 	// Abreast reports whether the node may serve, having listened long enough to know that larch recover did not give
 	// it up while it was away. byItself asks on behalf of a range that has no other voter. It must be cheap.
 	Abreast func(byItself bool) bool
@@ -172,6 +172,7 @@ type Host struct {
 	// On a message's way:
 	leading   leading
 	early     earlyMessages
+	ahead     entriesAhead
 	catchUp   catchUp
 	snapshots *snapshot.Service
 
@@ -300,7 +301,10 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	h.compactor.start(h)
 	h.warmer.start(h)
 	h.disk.host, h.health.host, h.history.host = h, h, h
-	h.catchUp = catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
+	h.catchUp = catchUp{
+		host: h, line: sched.NewQueue(rt.Pool("catch-up", 1)),
+		pacer: sched.HurryingPacer{BytesPerSec: cfg.SnapshotBytesPerSec, Patience: catchUpPatience},
+	}
 	h.readIndex = readindex.New(readindex.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,
 		Check: func(b []byte, from keyspace.NodeID, checks []readindex.TermCheck) []byte {
@@ -312,6 +316,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	h.snapshots = snapshot.New(snapshot.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Store: cfg.Store.State, Receiver: (*snapshotReceiver)(h),
 		ChunkBytes: cfg.SnapshotChunkBytes, BytesPerSec: cfg.SnapshotBytesPerSec, Fatal: cfg.Store.Fail, Build: cfg.Build,
+		MemoryBytes: cfg.MemoryBytes,
 	})
 	cfg.Mux.Handle(peer.Replica, h.receive)
 	cfg.Mux.Handle(peer.CatchUp, h.receive)

@@ -142,6 +142,7 @@ func (s service) Identify(context.Context, *adminpb.Empty) (*adminpb.Identity, e
 	return &adminpb.Identity{
 		Profile: adminpb.EncodeProfile(profile), Pid: int64(os.Getpid()), Ready: ready,
 		UptimeNs: int64(time.Since(s.Began)), MovedFrom: s.MovedFrom, WaitsAsCopy: s.Core.WaitsAsCopy(),
+		WallNs: time.Now().UnixNano(),
 	}, toStatus(err)
 }
 
@@ -373,7 +374,7 @@ func encodeReplica(node keyspace.NodeID, s host.Status) *adminpb.Replica {
 		Range: adminpb.EncodeRange(s.Range), Id: uint64(s.Replica), Node: uint32(node), Term: s.Term, Leading: s.Leading,
 		Truncated: s.Truncated, Durable: s.Durable, Applied: s.Applied, Committed: s.Committed,
 		Last: s.Last, LastTerm: s.LastTerm, Recovering: s.Recovering, Bytes: s.Bytes, Holds: int64(s.Holds),
-		StaysFrozen: s.StaysFrozen,
+		StaysFrozen: s.StaysFrozen, Damaged: s.Damaged,
 	}
 	for _, member := range s.Waiting {
 		r.Waiting = append(r.Waiting, uint32(member))
@@ -394,7 +395,7 @@ func encodeProblems(w *problem.Watch) (listed []*adminpb.Problem) {
 			if c.Detail != nil {
 				c.Why += c.Detail()
 			}
-			listed = append(listed, &adminpb.Problem{Why: c.Why, Advice: c.Advice})
+			listed = append(listed, &adminpb.Problem{Kind: c.Kind, Why: c.Why, Advice: c.Advice})
 		}
 	})
 	return listed

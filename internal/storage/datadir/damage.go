@@ -10,12 +10,14 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // This file keeps damage from costing more than the replicas that it touches.
 //
 // A node that meets corruption reports it in damagedFile, and stops. If all that it has reported lies in files of runs,
 // its next start finds the ranges that cannot be read. The store opens with those marked, and they must never run.
+// So does a start that finds the file of a run lost, or a save in a segment of the journal.
 // Any other corruption condemns the whole store, and so does a report that no range bears out.
 
 // confinedPrefix begins each line of the report that is about the file of a run.
@@ -28,6 +30,8 @@ type damage struct {
 	mu     sync.Mutex // held while damagedFile changes
 	report string     // what that file has
 	ranges map[keyspace.RangeID]bool
+
+	salvaging bool // see statedb.Config.Salvage
 }
 
 func (d *damage) isConfined() bool {
@@ -57,35 +61,63 @@ func (s *Store) reportDamage(corruption error) error {
 func (s *Store) openDamaged() error {
 	report, err := s.readFile(damagedFile)
 	s.damage.report = string(report)
-	// The steps of larch recover take every state of a frozen store for sound.
-	if _, frozen := s.Frozen(); err != nil || frozen || s.converting || !s.damage.isConfined() {
+	if err != nil || !s.damage.isConfined() {
 		return errReported
 	}
+	return s.salvage(errReported)
+}
+
+// salvage opens a state that has damaged runs, and marks the ranges that need those. If it cannot, it returns the cause.
+func (s *Store) salvage(cause error) error {
+	if s.converting {
+		return cause
+	}
+	if err := s.closeData(); err != nil {
+		return err
+	}
+	s.damage.salvaging = true
 	if err := s.openState(); err != nil {
 		return err
 	}
 	// Damage seldom comes alone, and each page that was left for later would stop the node again.
 	s.cfg.Logger.Warn("reading every range, to find which are damaged", "ranges", len(s.Metas))
+	_, frozen := s.Frozen()
 	found := map[keyspace.RangeID]bool{}
 	for i := range s.Metas {
 		d := s.Metas[i].Range
 		switch isDamaged, err := s.State.Range(d.ID).FindDamage(&s.Metas[i]); {
 		case err != nil:
 			return explain(err)
-		case isDamaged && d.Voters() == 1: // nothing could rebuild it
-			return errReported
+		case isDamaged && d.Voters() == 1 && !frozen: // nothing but larch recover could replace it
+			return cause
 		case isDamaged:
 			found[d.ID] = true
 		}
 	}
 	if len(found) == 0 {
-		return errReported
+		return cause
 	}
 	s.damage.ranges = found
 	return nil
 }
 
-// Damaged returns the ranges whose states were found damaged when the store opened, and are still here.
+// ReadThrough reads all of a range's state, and reports whether it is damaged. If so, that is durably noted.
+// No replica may be running.
+func (s *Store) ReadThrough(meta *statedb.Meta) (isDamaged bool, err error) {
+	id := meta.Range.ID
+	if isDamaged, err = s.State.Range(id).FindDamage(meta); !isDamaged {
+		return false, err
+	}
+	s.damage.mu.Lock()
+	if s.damage.ranges == nil {
+		s.damage.ranges = map[keyspace.RangeID]bool{}
+	}
+	s.damage.ranges[id] = true
+	s.damage.mu.Unlock()
+	return true, s.reportDamage(fmt.Errorf("%w: r%d cannot be read through", sortedrun.ErrDamaged, id))
+}
+
+// Damaged returns the ranges whose states have been found damaged, and are still here.
 func (s *Store) Damaged() []keyspace.RangeID {
 	s.damage.mu.Lock()
 	defer s.damage.mu.Unlock()
