@@ -223,7 +223,7 @@ func (l *Load) pipeline(r *rand.Rand, n *Node) {
 			for j, value := range rows {
 				l.add(o.part("MGET", o.Words[1+j], flat(value)))
 			}
-		case o.is("MGET") && o.Reply == "WRONGTYPE": // it met a stock record, and no plain value
+		case o.is("MGET") && o.Reply == "WRONGTYPE": // it met a stock record
 		case answered:
 			listed, values := []string{}, map[string]string{}
 			for j, row := range rows {

@@ -72,7 +72,7 @@ func (s state) apply(o *Op) (state, string) {
 		return s, found(s.kind == "stock", integer(s.onHand))
 	case w[0] == "SEEN" && s.kind == "stock", w[0] == "STOCK.GET" && s.kind != "plain":
 		return s, fmt.Sprintf("[%d %d]", s.onHand, s.held())
-	case w[0] == "SEEN", w[0] == "MGET", w[0] == "GET" && s.kind != "stock":
+	case w[0] == "SEEN", o.is("GET", "MGET") && s.kind != "stock":
 		if s.kind != "plain" {
 			return s, "nil"
 		}

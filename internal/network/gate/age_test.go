@@ -1,14 +1,12 @@
 package gate
 
 import (
-	"fmt"
 	"io"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/ticks"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
@@ -53,7 +51,7 @@ func TestBytesThatComeAfterAPauseMakeEarlierOnesNoYounger(t *testing.T) {
 	for _, want := range []command.Status{command.Stale, command.Unavailable} {
 		_, err := io.ReadFull(server, make([]byte, 1))
 		must(t, err)
-		if got := Of(server).Verdict(command.Unavailable, Of(server).Arrival()); got != want {
+		if got := Of(server).Verdict(command.Unavailable, Of(server).Arrival().OfLastByte()); got != want {
 			t.Errorf("the verdict is %v, not %v", got, want)
 		}
 	}
@@ -128,9 +126,44 @@ func TestAWriteThatWaitedOutAPauseIsStaleWhateverCameAfterIt(t *testing.T) {
 	must(t, err)
 	_, err = io.ReadFull(server, make([]byte, 1))
 	must(t, err)
-	var wrong error
-	if got := Of(server).Verdict(command.Unavailable, Of(server).Arrival()); got != command.Stale {
-		wrong = fmt.Errorf("the verdict is %v", got)
+	if got := Of(server).Verdict(command.Unavailable, Of(server).Arrival().OfLastByte()); got != command.Stale {
+		t.Errorf("the verdict is %v", got)
 	}
-	knownissue.Expect(t, "late-tryagain-invites-double", wrong)
+}
+
+func TestAWriteThatWaitedOutAPauseIsStaleThoughItIsReadWithAFreshOne(t *testing.T) {
+	p := newPort(t)
+	p.tick(1)
+	client, server := p.dial(), p.accept()
+	p.send(client, server, 1)
+	p.pass(25 * time.Hour)
+	p.pulse()
+	_, err := client.Write([]byte{0})
+	for must(t, err); rawconn.Unread(server) < 2; {
+		time.Sleep(time.Millisecond)
+	}
+	_, err = io.ReadFull(server, make([]byte, 2))
+	must(t, err)
+	g := Of(server)
+	old, fresh := g.Verdict(command.Unavailable, g.Arrival()), g.Verdict(command.Unavailable, g.Arrival().OfLastByte())
+	if old != command.Stale || fresh != command.Unavailable {
+		t.Errorf("the verdicts are %v and %v", old, fresh)
+	}
+}
+
+func TestAWriteThatWaitedOutAPauseBehindAFullSocketIsStale(t *testing.T) {
+	p := newPort(t)
+	p.tick(1)
+	client, server := p.dial(), p.accept()
+	for i, bytes := range []int{2 * fewBytes, 1} {
+		if p.send(client, server, bytes); i == 0 {
+			p.pass(25 * time.Hour)
+			p.pulse()
+		}
+		_, err := io.ReadFull(server, make([]byte, bytes))
+		must(t, err)
+	}
+	if got := Of(server).Verdict(command.Unavailable, Of(server).Arrival().OfLastByte()); got != command.Stale {
+		t.Errorf("the verdict is %v", got)
+	}
 }

@@ -36,9 +36,11 @@ type Gate struct {
 	mu           sync.Mutex
 	gate         ticks.Gate
 	socket       syscall.RawConn
-	read         uint64 // bytes
-	oldest       sighting
-	pulsedAt     time.Duration
+	read         uint64        // bytes
+	readBefore   uint64        // of those, before the latest read
+	sightings    []sighting    // ascending by bytes
+	blocked      *Arrival      // of all later bytes, if they may have waited behind a full socket while the gate froze
+	attendedAt   time.Duration // the latest pulse or sighting, or at first a time before the connection was made
 	backlogFrom  time.Duration // since when each inspection has found more than fewBytes unread, or zero
 	frozenPulses int
 	emptyPulses  int // in a row, since it wrote
@@ -75,7 +77,7 @@ func (g *Gate) NoteRead(bytes int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.gate.NoteRead(bytes)
-	g.read += uint64(bytes)
+	g.readBefore, g.read = g.read, g.read+uint64(bytes)
 }
 
 // Stamp returns the stamp for the commands that were last read. It is zero only for a nil Gate.
@@ -124,10 +126,10 @@ func (g *Gate) pulse(socket syscall.RawConn, heard ticks.Reading, now time.Durat
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return socket.Control(func(fd uintptr) {
-		if now-g.pulsedAt > standstill || g.frozen.Load() {
+		if now-g.attendedAt > standstill || g.frozen.Load() {
 			g.sight(fd)
 		}
-		g.pulsedAt = now
+		g.attendedAt = max(g.attendedAt, now)
 		tooLong := false
 		g.gate.Pulse(heard, now, func(read uint64) uint64 {
 			g.sight(fd)

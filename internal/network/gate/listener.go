@@ -30,9 +30,10 @@ type Listener struct {
 
 	pulsing sync.Mutex // is held throughout a pulse
 
-	mu      sync.Mutex
-	gates   ticks.Gates
-	keptOut keptOut
+	mu           sync.Mutex
+	gates        ticks.Gates
+	keptOut      keptOut
+	queueEmptyAt time.Duration // every connection that awaits accept was made after this
 }
 
 // Listen wraps a listener that comes straight from net.Listen.
@@ -112,7 +113,8 @@ func (l *Listener) Accept() (net.Conn, error) {
 func (l *Listener) nextGate() ticks.Gate {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !rawconn.Pending(l.inner) {
+	if now := l.now(); !rawconn.Pending(l.inner) {
+		l.queueEmptyAt = now
 		l.gates.NoteQueueEmpty()
 	}
 	return l.gates.Accept()
@@ -126,8 +128,9 @@ func (l *Listener) adopt(socket *net.TCPConn, gate ticks.Gate) *conn {
 		gate.Freeze()
 	}
 	_, inSpell := l.keptOut.spells[host]
+	madeAfter := l.queueEmptyAt
 	l.mu.Unlock()
-	c := &conn{Conn: rawconn.Wrap(socket), socket: socket, gate: &Gate{from: l, host: host, gate: gate}}
+	c := &conn{Conn: rawconn.Wrap(socket), socket: socket, gate: &Gate{from: l, host: host, gate: gate, attendedAt: madeAfter}}
 	c.gate.cameInSpell.Store(inSpell)
 	if raw, err := socket.SyscallConn(); err == nil {
 		c.gate.Watch(raw)

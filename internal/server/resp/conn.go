@@ -218,7 +218,11 @@ func (c *conn) submit() {
 	}
 	c.cutWaitShort()
 	p.claimForWaiting()
+	p.resumeDeletes()
 	calls = p.dispatch(calls, c.loader.waitsOnOverload(&c.server.loaders, p.parts))
+	if len(p.looked) > 0 { // a last look has just been refused
+		c.Wake()
+	}
 	if len(calls) == 0 {
 		return
 	}

@@ -26,7 +26,9 @@ func frozenRefusal(g *gate.Gate, arrival gate.Arrival) string {
 func (t *task) forbidLateRetry(g *gate.Gate) {
 	for i := range t.parts {
 		if p := &t.parts[i]; p.status != command.Done && p.command.Op.Writes() {
-			p.status = g.Verdict(p.status, t.cameBy)
+			if p.status = g.Verdict(p.status, t.cameBy); p.status == command.Stale && t.problem != "" {
+				t.problem = stale
+			}
 		}
 	}
 }
@@ -35,6 +37,9 @@ func (c *conn) newTask() *task {
 	t := taskPool.Get().(*task)
 	t.arrived, t.stamp, t.login, t.resp3 = c.pipeline.backlog.since, c.stamp, c.login, c.resp3
 	t.cameBy = c.cameBy
+	if endsTheRead := len(c.parser.buf) == 0 && len(c.lookahead.early) == 0 && c.Secured.IsZero(); endsTheRead {
+		t.cameBy = c.cameBy.OfLastByte() // TLS may hold back more of the read
+	}
 	return t
 }
 

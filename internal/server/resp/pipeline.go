@@ -54,6 +54,7 @@ type task struct {
 	claimed    bool // it has the connQuota's claims as well
 	short      int  // parts that need more memory for their replies
 	valueBytes int  // that the others have brought
+	looksLeft  int  // parts whose look is due; see deletes.go
 }
 
 // part is what a task does to one key.
@@ -64,11 +65,15 @@ type part struct {
 	next    *part // in its keyQueue
 	slot    int   // its place in the request that carries it
 	needs   int   // the bytes of reply for which a read is waiting, or zero
+	look    lookState
 
 	status command.Status
 	reason string
 	result command.Result
 }
+
+// waits reports whether the part cannot go yet, even if it is the first in its keyQueue.
+func (p *part) waits() bool { return p.needs > 0 || p.look == lookIsDone }
 
 var (
 	taskPool  = sync.Pool{New: func() any { return new(task) }}
@@ -106,7 +111,7 @@ type keyQueue struct {
 	head, tail   *part // in the order sent
 	inFlight     int   // how many of them, from the head, the call carries
 	retries      int   // of the call
-	parked       bool  // the head is waiting for memory
+	parked       bool  // the head waits
 	unknownBytes int   // not zero while the call is a write whose outcome is unknown
 
 	// Those of the call's first part.
@@ -146,6 +151,7 @@ type pipeline struct {
 	queues     keyTable
 	ready      []*keyQueue // with parts queued and no call out
 	again      []*keyQueue // whose calls are to be submitted again, after a pause
+	looked     []*task     // DELs that have just looked at all their keys
 
 	parts, bytes int
 	short        int // parts that need more memory for their replies
@@ -196,7 +202,7 @@ func (p *pipeline) enqueue(part *part) {
 
 // proceed takes a key queue that has parts and no call out.
 func (p *pipeline) proceed(q *keyQueue) {
-	q.parked = q.head.needs > 0
+	q.parked = q.head.waits()
 	if !q.parked {
 		p.ready = append(p.ready, q)
 	}
@@ -243,7 +249,7 @@ func (p *pipeline) refuseUnfit(q *keyQueue, tokens *verdict) bool {
 		} else if p.late(t) {
 			p.finish(q.head, command.Unavailable, tooLate)
 		} else {
-			q.parked = q.head.needs > 0
+			q.parked = q.head.waits()
 			return !q.parked
 		}
 	}
@@ -279,8 +285,12 @@ func (q *keyQueue) pack() {
 	q.Key, q.Commands, q.Credential = q.key, q.Commands[:0], q.login.Credential()
 	q.Token, q.Stamp, q.Resent = command.Token{}, q.head.task.stamp, false
 	writable, reads, bytes := true, 0, 0 // reads is where those since the last write start
-	for part := q.head; part != nil && part.needs == 0 && part.task.login == q.login && len(q.Commands) < command.MaxCommands; part = part.next {
-		op := part.command.Op
+	for part := q.head; part != nil && !part.waits() && part.task.login == q.login && len(q.Commands) < command.MaxCommands; part = part.next {
+		cmd := &part.command
+		if part.look == lookIsDue {
+			cmd = &kindLook
+		}
+		op := cmd.Op
 		if part != q.head && (op.Alone() || q.head.command.Op.Alone()) {
 			return
 		}
@@ -298,9 +308,11 @@ func (q *keyQueue) pack() {
 			part.slot++
 		}
 		if part.slot == len(q.Commands) {
-			q.Commands = append(q.Commands, part.command)
+			q.Commands = append(q.Commands, *cmd)
 		}
-		q.inFlight++
+		if q.inFlight++; part.look == lookIsDue {
+			return // nothing may overtake its delete
+		}
 	}
 }
 
@@ -386,6 +398,10 @@ func (p *pipeline) goesAgain(q *keyQueue, ranOut bool) bool {
 // take gives a part its result, unless that is a value that exceeds its reply size limit.
 // The Gets behind it, up to the next write, would then find the same.
 func (p *pipeline) take(first *part, res *command.Result) bool {
+	if first.look == lookIsDue {
+		p.takeLook(first, res)
+		return false
+	}
 	if first.command.Op.Lists() {
 		return p.takeListing(first, res)
 	}
@@ -432,6 +448,9 @@ func (p *pipeline) retire(q *keyQueue) {
 func (p *pipeline) finish(part *part, status command.Status, reason string) {
 	part.status, part.reason = status, reason
 	part.task.waiting--
+	if part.look == lookIsDue {
+		p.failLook(part)
+	}
 	if part.needs > 0 {
 		p.clearShort(part)
 	}

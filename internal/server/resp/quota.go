@@ -283,15 +283,20 @@ func (p *pipeline) resume(t *task) {
 			continue
 		}
 		part.command.M = int64(part.needs)
-		if t.problem != "" {
-			if part.command.Op.GetsValue() {
-				p.gets--
-			}
-			part.command = command.Command{Op: command.Exists} // the cheapest way out of its keyQueue
+		if t.problem != "" && part.command.Op.GetsValue() {
+			p.gets--
 		}
 		p.clearShort(part)
-		if q := p.queues.find(part.key, hashKey(part.key)); q.parked && q.head == part {
-			q.parked, p.ready = false, append(p.ready, q)
-		}
+		p.unpark(part)
+	}
+}
+
+// unpark lets a part go that has ceased to wait. If its task has a problem, it will change nothing.
+func (p *pipeline) unpark(part *part) {
+	if part.task.problem != "" {
+		part.command = command.Command{Op: command.Exists} // the cheapest way out of its keyQueue
+	}
+	if q := p.queues.find(part.key, hashKey(part.key)); q.parked && q.head == part {
+		q.parked, p.ready = false, append(p.ready, q)
 	}
 }

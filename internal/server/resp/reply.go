@@ -60,9 +60,7 @@ func (t *task) failure() string {
 	deleted := found && t.parts[0].command.Op == command.Del
 	for i := range t.parts {
 		p := &t.parts[i]
-		// A DEL or an MGET that finds some plain value passes over stock records. One that finds none was most likely
-		// meant for stock, and its nulls would read as "sold out".
-		if found && p.result.Code == command.WrongType {
+		if deleted && p.result.Code == command.WrongType { // it became a stock record during the command
 			continue
 		}
 		if p.severity() > worst.severity() {

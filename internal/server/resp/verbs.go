@@ -58,7 +58,7 @@ func init() {
 		"GET":    {usage: "key", min: 1, max: 1, parse: eachKey(command.Get), render: renderValue},
 		"MGET":   {usage: "key [key ...]", min: 1, max: many, parse: eachKey(command.Get), render: renderValues},
 		"EXISTS": {usage: "key [key ...]", min: 1, max: many, parse: eachKey(command.Exists), render: renderFound},
-		"DEL":    {usage: "key [key ...]", min: 1, max: many, parse: eachKey(command.Del), render: renderFound},
+		"DEL":    {usage: "key [key ...]", min: 1, max: many, parse: parseDel, render: renderFound},
 		"SET":    {usage: "key value [NX | XX | IFEQ value]", min: 2, max: many, parse: parseSet, render: renderStored},
 		"SETNX":  {usage: "key value", min: 2, max: 2, parse: parseSetNX, render: renderFound},
 		"INCR":   {usage: "key", min: 1, max: 1, parse: increment(1), render: renderNumber},

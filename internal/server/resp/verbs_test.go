@@ -13,7 +13,7 @@ func TestPlainValues(t *testing.T) {
 	serve(t, new(fake), Config{}).dial(t).script(
 		"GET a => nil", "set a 1 => OK", "SET a 2 NX => nil", "SET a 3 xx => OK", "SET a 4 IFEQ 9 => nil", "SET a 4 IFEQ 3 => OK",
 		"INCR a => 5", "DECRBY a 7 => -2", "INCRBY a 3 => 1", "DECR a => 0", "SETNX b x => 1", "SETNX b y => 0", `SET c "" => OK`,
-		"MGET a z stock b => [0 nil nil x]", "EXISTS a z a => 2", "GET stock => -WRONGTYPE",
+		"MGET a z b => [0 nil x]", "MGET a z stock b => -WRONGTYPE", "EXISTS a z a => 2", "GET stock => -WRONGTYPE",
 		"MGET z stock => -WRONGTYPE",
 		`RANGE "" "" => [[a 0] [b x] [c ]]`, "RANGE b c => [[b x]]", `RANGE a "" LIMIT 1 => [[a 0]]`, "RANGE c a => []",
 		"DEL a a z => 1", "GET a => nil",
@@ -61,9 +61,10 @@ func TestNothingOfARefusedTransactionRuns(t *testing.T) {
 	}
 }
 
-func TestADeleteOfBothKindsCountsThePlainKeys(t *testing.T) {
+func TestADeleteThatNamesAStockRecordChangesNothing(t *testing.T) {
 	serve(t, new(fake), Config{}).dial(t).script(
-		"SET a 1 => OK", "SET b 1 => OK", "DEL a stock b => 2", "MGET a b => [nil nil]", "DEL a stock b => -WRONGTYPE")
+		"SET a 1 => OK", "SET b 1 => OK", "DEL a stock b => -WRONGTYPE", "MGET a b => [1 1]",
+		"DEL a b a => 2", "SET b 2 => OK", "MGET a b => [nil 2]", "DEL b a => 1", "DEL a stock b => -WRONGTYPE")
 }
 
 func TestNumbersAndFlagsAreReadAsRedisReadsThem(t *testing.T) {
@@ -109,7 +110,9 @@ func TestErrorCodes(t *testing.T) {
 	}
 	f := &fake{stock: command.Result{Code: command.Insufficient}}
 	f.divert = func(c *command.Call) bool {
-		status, fails := statuses[c.Key]
+		key, servesReads := strings.CutPrefix(c.Key, "write-")
+		status, fails := statuses[key]
+		fails = fails && (c.Writes() || !servesReads)
 		if fails {
 			c.Finish(status)
 		}
@@ -121,8 +124,8 @@ func TestErrorCodes(t *testing.T) {
 		{"INCR stale => -STALE", "INCR down => -TRYAGAIN", "INCR busy => -TRYAGAIN", "INCR full => -TRYAGAIN"},
 		{"INCR unknown => -UNKNOWN"},
 		{"GET unknown => -TRYAGAIN", "MGET a down => -TRYAGAIN"},
-		{"DEL missing down => -TRYAGAIN", "DEL missing stock => -WRONGTYPE", "DEL down unknown => -UNKNOWN"},
-		{"SET a 1 => OK", "DEL a down => -UNKNOWN", "SET a 1 => OK", "DEL stock a down => -UNKNOWN"},
+		{"DEL missing down => -TRYAGAIN", "DEL missing stock => -WRONGTYPE", "DEL write-down write-unknown => -UNKNOWN"},
+		{"SET a 1 => OK", "DEL a down => -TRYAGAIN", "DEL stock a down => -WRONGTYPE", "GET a => 1", "DEL a write-down => -UNKNOWN"},
 	} {
 		s.dial(t).script(lines...)
 	}
