@@ -2,7 +2,7 @@
 
 **Open, and no server can close it. Found by** an independent review of the recorded promises.
 
-**How it shows.** go-redis at its defaults sends single `INCR`s. Three kills of its node had 20 to 40 count twice. So did a pause of over 5 s, and 11 s without CPU.
+**How it shows.** go-redis at its defaults sends single `INCR`s. Three kills of its node had 20 to 40 count twice. A paused or starved node [recognises the copy](bug-copy-returns-to-its-node.md), unless that goes to another.
 A resent `SET` undoes another client's write, and a resent `SET NX` is refused by its own first copy. Stock commands have ids, and are not harmed.
 
 **Cause.** The write commits, and its node dies or stands still before it has replied. The library connects anew, to any node, and sends the same bytes.
@@ -19,9 +19,12 @@ With `SET k a`, and another client's `SET k b` in between, `k` must end as `b` i
 | Thought through | Why not |
 |---|---|
 | Answer `UNKNOWN`, unapplied, to a write that equals one whose reply is in doubt | It is truthful. But every plain write would need a second replicated entry to say that its reply was delivered, and TCP's acknowledgement does not show that the library read it. A busy counter always has such a write, so it would serve one caller at a time. |
-| Give a write a deadline, after which it cannot commit | The writes in question had been proposed before the fault. Those that wait in a paused node's socket are already refused as late. |
+| Give a write a deadline, after which it cannot commit | The writes in question had been proposed before the fault. Those that wait in a paused node's socket are refused. |
 | Reply before committing | That loses confirmed writes. |
+
+**A client that stalls between two commands** of a pipeline, until its own timeout, has the same effect. The node sees `INCR n` and a silence, just as from a caller who awaits the reply and must be served.
+It then sees the connection close, and `INCR n` on another, just as if that caller had gone on to its next sale.
 
 [The manual](../docs/commands.md#what-client-libraries-repeat) has the setting that stops each library's repeats.
 
-**Test.** `TestAPlainWriteWhoseReplyIsLostAppliesOnce`, which is expected to fail.
+**Test.** `TestAPlainWriteWhoseReplyIsLostAppliesOnce` and `TestAWriteIsNotAppliedIfItsClientStallsBehindIt`, which are expected to fail.

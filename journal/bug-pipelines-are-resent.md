@@ -27,6 +27,6 @@ The first fix let each write wait afresh, so the last ones of a slow pipeline we
 
 - A client that itself stalls between two commands, for longer than the silence, looks like one that has finished and waits. The second must be served.
   A lost segment has the same effect if the input before it happens to end with a command.
-- `redis-cli --pipe` with a long file of `INCR`s is still refused, in part or whole. Until one has been applied, it looks like a library's pipeline that will be sent again.
-- A pipeline that is still coming 15 s into a stop is cut.
-- [`SET`s on a slow link](bug-slow-link-resends-sets.md), and [a reply that is lost](bug-library-resends-after-lost-reply.md).
+- [A reply that is lost](bug-library-resends-after-lost-reply.md).
+
+[Long loads](bug-long-pipelines-are-refused.md), and [`SET`s on a slow link or during a stop](bug-slow-link-resends-sets.md), were mended later.

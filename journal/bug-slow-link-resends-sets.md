@@ -1,17 +1,21 @@
-# A pipeline of SETs that its library cannot send in time applies twice
+# A pipeline of SETs that its library could not send in time applied twice
 
-**Open. Found by** reading, while [other resent pipelines](bug-pipelines-are-resent.md) were mended.
+**Found by** reading, while [other resent pipelines](bug-pipelines-are-resent.md) were mended.
 
-**How it shows.** go-redis sends `SET price old`, and then more than its link carries, or the node can refuse, in 5 s. It gives up and sends it all again.
-The second copy undoes what another client has written meanwhile. A pipeline whose replies all fit in the buffers on their way, such as one of a few
-thousand very large `SET`s, passes for a bulk load, and can outlast its library too.
+**How it showed.** go-redis sent `SET price old`, and then more than its link carries in 5 s. It gave up and sent it all again, which undid what another client had
+written meanwhile. So it was for a pipeline that was still coming 15 s into a planned stop.
 
-**Cause.** A plain `SET` or `DEL` is applied as it comes. An `INCR` waits for the end of its pipeline.
+**Cause.** A plain `SET` or `DEL` was applied as it came. Only an `INCR` waited for the end of its pipeline.
 
-**Why they do not wait too.** Take go-redis with such a pipeline, and `redis-cli --pipe` with the same bytes in a file that is too large to keep. The first must have nothing applied,
-and the second everything. They differ only in that the second reads its replies, and until something has been applied there are none to read.
+**Fix.** The first plain write of any long pipeline waits (`resp/hold.go`). None is begun if the client hangs up meanwhile, or if a stopping node cannot see the pipeline through.
+A slow one that is too long to keep is left untouched until every library would have given up, and is then served if its client is still there.
 
-**Left to try.** This is not impossible. A node could keep such input on disk, and apply nothing until it has ended or its client has outstayed every library's timeout.
-A file that ended sooner would then look like a library's pipeline, and be refused after 2.5 s.
+**Tests.** `TestASetIsNotAppliedIfItsPipelineIsAbandoned` and `TestAStoppingPortBeginsNoWriteOfAPipelineThatItWillCut`.
 
-**Test.** `TestASetIsNotAppliedIfItsPipelineIsAbandoned`, which is expected to fail.
+**Wrong guess.** That a library and `redis-cli --pipe` differ only in reading their replies. They also differ in how long they wait.
+
+**Cost.** A pipeline of `SET`s of over 1 KiB waits 0.5 ms for each kilobyte, up to 250 ms, as one of `INCR`s does. On a slow link its first reply comes when all of it has,
+or after 10 s, and later if its client is outwaited.
+
+**Not covered.** The `SET`s go ahead if a megabyte has come at 50 MB a second, if the pipeline stalls for 2.5 s or is still coming after 10 s, or if the node has no memory to read ahead.
+To refuse those would refuse bulk loads. Their copy is [recognised by the same node](bug-copy-returns-to-its-node.md), but [not by another](bug-library-resends-after-lost-reply.md).

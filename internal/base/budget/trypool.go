@@ -33,6 +33,9 @@ type Account struct {
 // Used returns the bytes that a holds.
 func (a *Account) Used() int { return a.used }
 
+// Most returns about what a can claim if nobody else has anything.
+func (a *Account) Most() int { return a.pool.limit / 2 }
+
 // Overdrawn reports whether Force has taken the TryPool past its limit.
 func (a *Account) Overdrawn() bool { return a.pool.Used() > a.pool.limit }
 

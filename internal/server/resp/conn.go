@@ -31,7 +31,10 @@ type conn struct {
 	session
 	input
 
-	next      *task      // has been parsed, and waits for the pipeline to admit it
+	next      *task // has been parsed, and waits for the pipeline to admit it
+	hold      hold  // of next
+	vetted    bool  // next has ended its hold, and counts in the attempt
+	attempt   attempt
 	vouching  chan error // not nil while next has given a token, and waits for the verdict of a second node
 	oldName   string     // from before next, to go back to if that is refused after all
 	lingering bool       // it has quit, and has been sent all its replies
@@ -88,6 +91,7 @@ func (c *conn) Read() error {
 	c.submit()
 	c.answer() // what was refused instead
 	c.watchForPause()
+	c.followAttempt()
 	if c.draining() && !c.quitting {
 		c.quitIfIdle()
 	}
@@ -129,17 +133,17 @@ func (c *conn) admit() (err error) {
 			}
 		case c.next != nil:
 			parts += max(len(c.next.parts), 1)
-			if mayEnter, err := c.awaitRestOfPipeline(); !mayEnter {
+			if mayEnter, err := c.vet(); !mayEnter {
 				return err
 			}
 			binding := c.next.binding
 			if !c.pipeline.admit(c.next) {
-				return nil
+				return c.letSenderFinish()
 			}
 			if countedAsRefused := c.pipeline.owed.any() && !binding; countedAsRefused {
 				c.name = c.oldName
 			}
-			c.next, commands = nil, commands+1
+			c.next, c.vetted, commands = nil, false, commands+1
 		case c.quitting:
 			return c.linger()
 		default:
@@ -154,6 +158,20 @@ func (c *conn) admit() (err error) {
 		}
 	}
 	return poller.ErrTurnOver
+}
+
+// vet reports whether c.next may enter the pipeline. It turns a plain write into a refusal if that might apply twice.
+func (c *conn) vet() (mayEnter bool, _ error) {
+	if c.vetted || !c.next.harmsIfResent() {
+		return true, nil
+	}
+	if mayEnter, err := c.awaitRestOfPipeline(); !mayEnter {
+		return false, err
+	}
+	if c.vetted = true; c.next.harmsIfResent() {
+		c.vetPlainWrite()
+	}
+	return true, nil
 }
 
 // linger ends a connection once it has had its replies. The client may still be sending.
@@ -239,6 +257,7 @@ func (c *conn) Replies(buffer []byte) (replies []byte) {
 		c.writingMemory = replyMemory{}
 		return buffer
 	}
+	c.checkClientAwaitsReplies(c.pipeline.now)
 	replies, c.out, c.writingMemory, c.outMemory = c.out, buffer, c.outMemory, replyMemory{}
 	return replies
 }
@@ -247,6 +266,9 @@ func (c *conn) Replies(buffer []byte) (replies []byte) {
 func (c *conn) Sent() {
 	c.pipeline.releaseReplies(c.writingMemory)
 	c.pipeline.taken(c.writingMemory.served)
+	if p := &c.pipeline; c.attempt.writes.Load() > 0 && time.Since(p.now) > p.timeout.pause() {
+		c.checkClientAwaitsReplies(time.Now()) // the node may have stood still since it last did
+	}
 }
 
 // Welcome implements reactor.Protocol.
@@ -271,6 +293,7 @@ func (c *conn) Close() {
 	c.server.connections.Add(-1)
 	c.loader.count(&c.server.loaders, false)
 	c.forgetDrain()
+	c.server.attempts.end(&c.attempt)
 	if c.alarm != nil {
 		c.alarm.Stop()
 	}

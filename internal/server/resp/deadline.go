@@ -13,10 +13,12 @@ import (
 //
 //   - A connection is hurried while its current pipeline has a write that a resend would double. Each command is then
 //     answered or refused within a third of the timeout from its arrival, which is inside the shortest default timeout
-//     of any well-known library. Such a write also waits for the rest of its pipeline; see lookahead.go.
+//     of any well-known library. Such a write also waits for the rest of its pipeline; see hold.go. Once all of a
+//     long pipeline has come, each reply renews that third, within the whole timeout.
 //   - If the pipeline has any other SET or a DEL, each command has the whole timeout from its arrival, unless the
 //     client shows itself to be a bulk load; see overwrites.go.
-//   - Any other connection is only slowed. A command is refused only when it has waited for the whole timeout, and
+//   - Any other connection is only slowed, as is one whose client has proved patient.
+//     A command is refused only when it has waited for the whole timeout, and
 //     nothing on its connection has moved in that time.
 //
 // Either way a command has one deadline, which runs through every queue: the socket, the waits for memory, its key's
@@ -52,6 +54,9 @@ func (t *task) doublesIfResent() bool {
 	return c.Op == command.Incr || c.Op == command.Set && c.If != command.Always
 }
 
+// harmsIfResent reports whether t is a plain write.
+func (t *task) harmsIfResent() bool { return t.doublesIfResent() || t.overwritesIfResent() }
+
 // deadlines decides when a connection's commands are due.
 type deadlines struct {
 	timeout    timeout
@@ -70,9 +75,13 @@ type deadlines struct {
 	// round trip after the node has emptied it, so for a while a dry socket does not show that the pipeline has ended.
 	heldUpAt time.Time
 
-	movedAt time.Time // when the connection last made progress
-	untaken int       // replies that were served, and that the socket has yet to take
-	lastDue time.Time // the latest deadline of the calls that have gone since the pipeline was last empty
+	// patient is set for good once the client has outwaited every library. Its writes then count as safe to repeat.
+	patient bool
+
+	servedAt time.Time // when a command last got its reply from its range
+	movedAt  time.Time // when the connection last made progress
+	untaken  int       // replies that were served, and that the socket has yet to take
+	lastDue  time.Time // the latest deadline of the calls that have gone since the pipeline was last empty
 }
 
 // received takes bytes that reached this machine no earlier than arrived. allAnswered says that the socket has taken
@@ -105,6 +114,7 @@ func (d *deadlines) patience() time.Duration {
 func (d *deadlines) dueFrom(arrived time.Time) time.Time {
 	switch deafSince := d.overwrites.deafSince; {
 	case d.hurried:
+		return d.hurriedDue(arrived)
 	case !deafSince.IsZero():
 		arrived = deafSince
 	case !d.mayResendOverwrite():
@@ -113,12 +123,23 @@ func (d *deadlines) dueFrom(arrived time.Time) time.Time {
 	return arrived.Add(d.patience())
 }
 
+// hurriedDue is dueFrom for a hurried connection. The library with the shortest timeout starts it anew with each reply
+// that it reads, and it reads once it has sent all.
+func (d *deadlines) hurriedDue(arrived time.Time) time.Time {
+	due := arrived.Add(d.timeout.hurried())
+	if f := &d.flow; f.long && f.ended {
+		latest := arrived.Add(d.timeout.whole() - d.timeout.pause() - f.awaited)
+		return later(due, earlier(d.servedAt.Add(d.timeout.hurried()), latest))
+	}
+	return due
+}
+
 // due returns t's deadline. Unless the connection is hurried, listings and large values have half as long again.
 func (p *pipeline) due(t *task) time.Time {
 	bulkyRead := t.lists() || p.readsLarge && !t.writes()
 	switch {
-	case t.doublesIfResent():
-		return t.arrived.Add(p.timeout.hurried())
+	case t.doublesIfResent() && !p.patient:
+		return p.hurriedDue(t.arrived)
 	case bulkyRead && !p.hurried:
 		return p.dueFrom(t.arrived).Add(p.timeout.whole() / 2)
 	}
@@ -131,7 +152,8 @@ func (d *deadlines) slack() time.Duration { return d.timeout.hurried() / 8 }
 // wouldOutstay reports whether t is a write that a resend would double, and whose reply could be kept well past its
 // deadline by calls that have already gone with a later one. Such a write must not begin until those are answered.
 func (p *pipeline) wouldOutstay(t *task) bool {
-	return t.doublesIfResent() && p.head != nil && p.lastDue.Sub(p.due(t)) > p.slack()
+	hurries := t.doublesIfResent() && !p.patient
+	return hurries && p.head != nil && p.lastDue.Sub(p.due(t)) > p.slack()
 }
 
 // expired reports whether a deadline has passed, and notes it if so.
@@ -158,7 +180,7 @@ func (d *deadlines) wakeBy(at time.Time) {
 }
 
 // served notes a reply that shows the pipeline to be moving.
-func (d *deadlines) served() { d.untaken, d.movedAt = d.untaken+1, d.now }
+func (d *deadlines) served() { d.untaken, d.movedAt, d.servedAt = d.untaken+1, d.now, d.now }
 
 // taken notes that the socket has taken so many of the replies that were served.
 func (d *deadlines) taken(replies int) {

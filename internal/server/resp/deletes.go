@@ -1,6 +1,9 @@
 package resp
 
-import "github.com/larchkv/larch/internal/base/command"
+import (
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/command"
+)
 
 // A DEL that names a stock record is WRONGTYPE, which promises that nothing has changed. So a DEL of several keys first
 // looks at each of them. A part that has looked keeps its place at the head of its keyQueue until all the others have.
@@ -8,8 +11,8 @@ import "github.com/larchkv/larch/internal/base/command"
 //
 // A key that becomes a stock record between the look and the delete is passed over.
 
-// kindLook finds only stock records.
-var kindLook = command.Command{Op: command.StockGet}
+// kindLook is refused only by a stock record. Every part has the memory for its reply.
+var kindLook = command.Command{Op: command.Get, M: budget.MinReplyBytes}
 
 func parseDel(t *task, keys []string) error {
 	if len(keys) == 1 {
@@ -40,9 +43,9 @@ const (
 
 // takeLook is take for a part whose look has been answered.
 func (p *pipeline) takeLook(part *part, res *command.Result) {
-	if res.Code == command.OK && res.Found {
+	if res.Code == command.WrongType {
 		refused := *part
-		refused.status, refused.result = command.Done, command.Result{Code: command.WrongType}
+		refused.status, refused.result = command.Done, *res
 		part.task.problem = refused.failure()
 	}
 	p.endLook(part, lookIsDone)

@@ -38,13 +38,19 @@ func (t timeout) readWhileDraining() time.Duration { return 6 * t.whole() }
 // draining reports whether the connection is to be closed when it is idle.
 func (c *conn) draining() bool { return c.server.drainBegun.Err() != nil || c.Socket.Gate.Drained() }
 
+// closesSoon reports whether the connection may be closed before a pipeline that is begun now has had all its replies.
+func (c *conn) closesSoon() bool {
+	p := &c.pipeline
+	return !c.drainingSince.IsZero() && p.now.Sub(c.drainingSince) >= p.timeout.readWhileDraining()-p.timeout.whole()
+}
+
 // quitIfIdle follows each turn of a connection that is draining, and ends the connection if this is the moment.
 func (c *conn) quitIfIdle() {
 	p := &c.pipeline
 	if c.drainingSince.IsZero() {
 		c.drainingSince = p.now
 	}
-	c.resendHarms = c.resendHarms || p.hurried || !p.overwrites.lastAt.IsZero()
+	c.resendHarms = c.resendHarms || p.resendHarms() || p.patient
 	openFor := p.timeout.readWhileDraining()
 	if c.caughtUp() && p.idle() || c.keepsLastReplies() {
 		// If no silence comes, a moment with no command under way is still the best for a shared connection.

@@ -93,9 +93,6 @@ func (f *fake) apply(key string, c command.Command) command.Result {
 		f.values[key] = strconv.FormatInt(n+c.N, 10)
 		return command.Result{N: n + c.N}
 	}
-	if key == "stock" && c.Op == command.StockGet {
-		return command.Result{Found: true}
-	}
 	f.last = c
 	if c.Op.Bulky() {
 		f.last.M = 0 // the port chooses the reply size limit

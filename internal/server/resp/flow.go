@@ -9,6 +9,8 @@ const (
 	slowByteTime = 500 * time.Nanosecond
 	// wholePiecesInARow are too many to have ended between two commands by chance.
 	wholePiecesInARow = 3
+	// bufferBytes divides the size of a sender's buffer, and of TCP's window. If the size of the commands divides it, every piece is whole.
+	bufferBytes = 128
 	// awaitedCommands are few enough that a pipeline's pieces seldom end between commands both before and after them.
 	// By chance, that happens after one command in a thousand or more.
 	awaitedCommands = 64
@@ -45,10 +47,13 @@ func (f *flow) noteDry(midCommand bool) {
 	case f.pieceBytes == 0:
 	case midCommand:
 		f.wholePieces = 0
+	case f.pieceBytes >= segmentBytes && f.pieceBytes%bufferBytes == 0:
+		f.wholePieces = 1
 	default:
 		f.wholePieces++
 		beganWhole := f.wholePieces > 1 || f.pieceBytes == f.bytes
-		f.ended = f.wholePieces >= wholePiecesInARow || beganWhole && f.pieceBytes < segmentBytes
+		wasNotCut := beganWhole && f.pieceBytes < segmentBytes
+		f.ended = f.ended || f.wholePieces >= wholePiecesInARow || wasNotCut
 	}
 	f.pieceBytes = 0
 }

@@ -68,7 +68,7 @@ func (c *conn) fill() error {
 		c.fillFromLookahead()
 		return nil
 	}
-	c.lookahead.scout = nil
+	c.lookahead.scout, c.lookahead.increments = nil, false
 	text, err := c.receive(&c.parser)
 	if len(text) > 0 {
 		c.joined, c.stamp = c.server.node.Load() != nil, c.Socket.Gate.Stamp()
@@ -82,15 +82,18 @@ func (c *conn) receive(into *parser) ([]byte, error) {
 	p, space := &c.pipeline, into.space()
 	n, err := c.Stream.Read(space)
 	if n == 0 {
-		if err == poller.ErrNotReady {
+		if err == poller.ErrNotReady || err == io.EOF {
 			p.backlog.noteDry(p.now)
 			p.flow.noteDry(into.midCommand())
 		}
 		return nil, err
 	}
 	arrived, allAnswered := c.Socket.Arrived(), p.idle() && c.next == nil
-	if p.followFlow(n, arrived, allAnswered) {
+	if wasLong := p.flow.long; p.followFlow(n, arrived, allAnswered) {
 		p.overwrites.endFlow(allAnswered)
+		if allAnswered {
+			c.attempt.endPipeline(!wasLong || arrived.Sub(p.silence.since) >= p.timeout.pause())
+		}
 	}
 	if p.owed.any() {
 		// The client has yet to take its replies, so this is the same pipeline, even after a pause. A new deadline

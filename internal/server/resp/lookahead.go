@@ -4,20 +4,18 @@ import (
 	"bytes"
 	"cmp"
 	"io"
-	"time"
+	"strings"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/network/poller"
 )
 
-// A library that cannot send its whole pipeline in time sends all of it again. It reads no reply while it is sending,
-// so no answer can stop it, and the link may be too slow whatever the node does. Therefore a write that a resend would
-// double is begun only once the rest of its pipeline has come; see flow. The node reads ahead to find that out. If
-// the pipeline is too long to keep, or too slow to wait for, the write is refused untried.
-
 const (
 	// A pipeline is read ahead by at most so much, and only with memory that the connection's account can spare.
+	// To prove a client patient it is read further, as long as it takes no more memory when compressed.
 	// More commands could not all be answered, if only with refusals, within a library's timeout.
 	maxLookaheadBytes    = 64 << 20
 	maxLookaheadCommands = 400_000
@@ -28,16 +26,19 @@ const (
 // lookahead is the input that has been read from the socket and not yet given to the parser.
 type lookahead struct {
 	early    []earlyInput // in the order read; each has its size from the connection's account
-	bytes    int          // the sum of those sizes
+	size     int          // the sum of those
+	bytes    int          // of the input that is kept, as it came
 	commands int          // that end in that input
 	// scout finds where the commands of that input end, and keeps none. It is nil unless the latest read was its own.
-	scout *parser
-	since time.Time // when the scout was made
+	scout      *parser
+	increments bool // it has noticed one
 }
 
 type earlyInput struct {
 	text     []byte
+	packed   bool // text is compressed
 	size     int
+	bytes    int // zero if it is skipped
 	commands int
 	stamp    ticks.Tick
 	cameBy   gate.Arrival
@@ -46,51 +47,24 @@ type earlyInput struct {
 // skippedText stands for the middle of an argument that is too large, of which the parser needs only the length.
 var skippedText chunk
 
-func (l *lookahead) full() bool {
-	return l.bytes >= maxLookaheadBytes || l.commands >= maxLookaheadCommands
+// notice takes the name of a command that the scout has passed.
+func (l *lookahead) notice(name string) {
+	stem := name[:min(len(name), len("INCR"))]
+	l.increments = l.increments || strings.EqualFold(stem, "INCR") || strings.EqualFold(stem, "DECR")
 }
 
 // stoppedMidCommand reports whether the input that has been read from the socket ends within a command.
 func (in *input) stoppedMidCommand() bool { return cmp.Or(in.lookahead.scout, &in.parser).midCommand() }
 
-// awaitRestOfPipeline reports whether c.next may enter the pipeline, which it may also do as a refusal.
-func (c *conn) awaitRestOfPipeline() (mayEnter bool, err error) {
+// readAhead reads until the socket fails to give more, and returns that error. It returns nil if there is no more
+// room, or it has so many bytes or commands. The parser must be between two commands.
+func (c *conn) readAhead(maxBytes, maxCommands int) error {
 	p, l := &c.pipeline, &c.lookahead
-	alone := p.flow.commands == 1 && !c.parser.midCommand() && len(l.early) == 0
-	switch {
-	case p.flow.refusals.slowed && c.next.overwritesIfResent():
-		return c.refuseUnfinished(), nil
-	case !c.next.doublesIfResent(), alone, !p.flow.long:
-		return true, nil
-	case p.flow.refusals.count > 0, p.flow.awaited >= p.timeout.whole():
-		return c.refuseUnfinished(), nil
-	case !c.stillSending():
-		return true, nil
-	}
 	if l.scout == nil {
-		l.scout, l.since = &parser{buf: bytes.Clone(c.parser.buf)}, p.now
+		l.scout = &parser{buf: bytes.Clone(c.parser.buf)}
 	}
-	giveUpAt := l.since.Add(p.timeout.whole())
-	if p.now.Before(giveUpAt) {
-		err = c.readAhead()
-	}
-	switch {
-	case !c.stillSending():
-		c.next.arrived = later(c.next.arrived, p.backlog.since) // a library's wait for replies begins when it has sent all
-	case err == nil || err == io.EOF:
-		return c.refuseUnfinished(), nil
-	default:
-		p.wakeBy(giveUpAt)
-		return false, err
-	}
-	return true, nil
-}
-
-// readAhead reads until the socket fails to give more, and returns that error. It returns nil if there is no more room.
-func (c *conn) readAhead() error {
-	p, l := &c.pipeline, &c.lookahead
 	for room := true; ; {
-		commands, framed := l.scout.skim()
+		commands, framed := l.scout.skim(l.notice)
 		if len(l.early) > 0 {
 			l.early[len(l.early)-1].commands += commands
 			l.commands += commands
@@ -99,7 +73,8 @@ func (c *conn) readAhead() error {
 			p.flow.ended = true // the parser will stop there too
 			return nil
 		}
-		if !room || l.full() || len(l.early) > 0 && p.account.Overdrawn() {
+		full := l.size >= maxLookaheadBytes || l.bytes >= maxBytes || l.commands >= maxCommands
+		if !room || full || len(l.early) > 0 && p.account.Overdrawn() {
 			return nil
 		}
 		skipped := l.scout.sized && l.scout.size > maxCommandBytes
@@ -115,12 +90,16 @@ func (c *conn) readAhead() error {
 		if skipped && len(text) <= len(skippedText) {
 			kept.text = skippedText[:len(text)]
 		} else {
-			kept.text, kept.size = bytes.Clone(text), kept.size+len(text)
+			kept.text, kept.bytes, kept.packed = text, len(text), l.bytes >= loadBytes
+			if kept.packed { // a load is mostly framing, and must be kept whole
+				kept.text = s2.Encode(nil, text)
+			}
+			kept.text, kept.size = bytes.Clone(kept.text), kept.size+len(kept.text)
 		}
 		if room = p.account.Try(kept.size); !room {
 			p.account.Force(kept.size)
 		}
-		l.early, l.bytes = append(l.early, kept), l.bytes+kept.size
+		l.early, l.size, l.bytes = append(l.early, kept), l.size+kept.size, l.bytes+kept.bytes
 	}
 }
 
@@ -128,6 +107,13 @@ func (c *conn) readAhead() error {
 func (c *conn) fillFromLookahead() {
 	l := &c.lookahead
 	first := &l.early[0]
+	if first.packed {
+		text, err := s2.Decode(nil, first.text)
+		if err != nil {
+			panic("resp: input that was read ahead has changed in memory: " + err.Error())
+		}
+		first.text, first.packed = text, false
+	}
 	n := copy(c.parser.space(), first.text)
 	c.parser.filled(n)
 	c.stamp, c.cameBy, first.text = first.stamp, first.cameBy, first.text[n:]
@@ -135,7 +121,7 @@ func (c *conn) fillFromLookahead() {
 		return
 	}
 	c.pipeline.account.Release(first.size)
-	l.bytes, l.commands = l.bytes-first.size, l.commands-first.commands
+	l.size, l.bytes, l.commands = l.size-first.size, l.bytes-first.bytes, l.commands-first.commands
 	if *first, l.early = (earlyInput{}), l.early[1:]; len(l.early) == 0 {
 		l.early = nil
 		if b := &c.pipeline.backlog; b.isDry() {

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"io"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -26,6 +27,8 @@ type overwrites struct {
 	// deafSince is not zero once the client is known to send without reading. All that is left of its flow then counts
 	// as having arrived at this time.
 	deafSince time.Time
+	deafUntil time.Time // when it was last seen to be so
+	finished  bool      // it has sent all of the flow in time
 }
 
 // overwritesIfResent reports whether t is a write whose second copy could undo another client's.
@@ -80,6 +83,36 @@ func (c *conn) watchSender() {
 	case !o.loading || rawconn.Unsent(c.Socket) == 0 || rawconn.Taken(c.Socket) != o.taken:
 		o.untakenSince, o.taken = p.now, rawconn.Taken(c.Socket)
 	case p.now.Sub(o.untakenSince) >= 2*p.timeout.pause():
-		o.loading, o.deafSince = false, p.flow.firstAt
+		o.loading, o.deafSince, o.deafUntil = false, p.flow.firstAt, p.now
 	}
+}
+
+// letSenderFinish is for a turn in which c.next finds no room. A library has one timeout for sending its pipeline, and
+// then another for the replies, which cannot begin while it is deaf. So shortly before the first ends, the node reads
+// the rest ahead. If that is all of it, the pipeline has the second timeout too.
+func (c *conn) letSenderFinish() error {
+	p := &c.pipeline
+	o := &p.overwrites
+	if o.deafSince.IsZero() || o.finished || p.hurried || p.outOfTimeForFlow() {
+		return nil
+	}
+	stillDeaf := rawconn.Taken(c.Socket) == o.taken
+	if stillDeaf {
+		o.deafUntil = p.now
+	}
+	if lastChance := o.deafSince.Add(p.timeout.whole() - 3*p.timeout.pause()); stillDeaf && p.now.Before(lastChance) {
+		p.wakeBy(lastChance)
+		return nil
+	}
+	var err error
+	if c.stillSending() {
+		err = c.readAhead(maxLookaheadBytes, maxLookaheadCommands)
+	}
+	if o.finished = !c.stillSending(); o.finished {
+		o.deafSince = o.deafUntil
+	}
+	if err == io.EOF {
+		return nil // the parser will come to it
+	}
+	return err
 }

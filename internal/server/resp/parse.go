@@ -163,7 +163,8 @@ func (p *parser) next(maxBytes int) ([]string, error) {
 }
 
 // skim parses all that has come, and only counts the commands. framed is false if the start of the next cannot be found.
-func (p *parser) skim() (commands int, framed bool) {
+// notice is given the names of those that came in one piece.
+func (p *parser) skim(notice func(name string)) (commands int, framed bool) {
 	for ; ; commands++ {
 		args, err := p.next(maxCommandBytes)
 		if _, lost := err.(protocolError); lost {
@@ -174,6 +175,9 @@ func (p *parser) skim() (commands int, framed bool) {
 				p.skip("")
 			}
 			return commands, true
+		}
+		if len(args) > 0 {
+			notice(args[0])
 		}
 	}
 }

@@ -140,9 +140,11 @@ func (p *pipeline) enter(t *task) bool {
 	if t.feed != nil {
 		t.feed.restBytes = t.bytes
 	}
-	if t.doublesIfResent() {
+	switch {
+	case p.patient:
+	case t.doublesIfResent():
 		p.hurried, p.hurriedAt = true, p.now
-	} else if t.overwritesIfResent() {
+	case t.overwritesIfResent():
 		p.overwrites.note(p.now)
 	}
 	p.gets += gets

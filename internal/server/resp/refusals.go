@@ -31,8 +31,7 @@ func (c *conn) refuseUnfinished() bool {
 	p := &c.pipeline
 	r := &p.flow.refusals
 	if r.count%refusalsInBurst == 0 {
-		resendHarms := p.hurried || !p.overwrites.lastAt.IsZero()
-		if next := r.burstAt.Add(burstPeriod); !resendHarms && p.now.Before(next) {
+		if next := r.burstAt.Add(burstPeriod); !p.resendHarms() && p.now.Before(next) {
 			r.slowed = true
 			p.wakeBy(next)
 			return false

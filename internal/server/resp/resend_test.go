@@ -218,9 +218,11 @@ func TestAPlainWriteWhoseReplyIsLostAppliesOnce(t *testing.T) {
 func TestASetIsNotAppliedIfItsPipelineIsAbandoned(t *testing.T) {
 	t.Parallel()
 	f := new(fake)
-	var shown error
-	if serve(t, f, Config{Timeout: time.Hour}).abandon(t, "SET price old"); f.value("price") != "" {
-		shown = errors.New("it was applied, and its library will send it again")
+	s := serve(t, f, Config{Timeout: time.Hour})
+	s.dial(t).script("SET price new => OK")
+	for _, first := range []string{"SET price old", "DEL price"} {
+		if s.abandon(t, first); f.value("price") != "new" {
+			t.Fatalf("%s was applied, and its library will send it again", first)
+		}
 	}
-	knownissue.Expect(t, "slow-link-resends-sets", shown)
 }

@@ -71,6 +71,7 @@ type Server struct {
 	commands              atomic.Int64 // that have been read
 	turnedAway            atomic.Uint64
 	loaders               atomic.Int32 // connections; see loader
+	attempts              attempts
 
 	drainBegun context.Context // ends when Drain is called
 	beginDrain context.CancelFunc
@@ -83,6 +84,10 @@ func New(cfg Config) *Server {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
 	s := &Server{cfg: cfg, started: time.Now()}
+	s.attempts = attempts{
+		epoch: s.started, timeout: timeout(cfg.Timeout),
+		open: map[*attempt]bool{}, suspects: map[uint64][]*attempt{}, lost: map[uint64][]lostAttempt{},
+	}
 	s.drainBegun, s.beginDrain = context.WithCancel(context.Background())
 	return s
 }
@@ -104,6 +109,8 @@ func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
 	}
 	s.connections.Add(1)
 	c := &conn{Conn: client, server: s}
+	remote, _ := client.Socket.RemoteAddr().(*net.TCPAddr)
+	c.attempt.socket, c.attempt.host = client.Socket, remote.AddrPort().Addr()
 	c.session = session{id: s.accepted.Add(1), login: nobody}
 	c.pipeline = pipeline{inbox: &c.Inbox, connQuota: connQuota{
 		budget: s.cfg.Budget, account: s.cfg.Budget.TryPool.Open(allowanceBytes), maxAnswer: s.cfg.MaxAnswerBytes, granted: client.Wake,

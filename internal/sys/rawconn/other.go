@@ -18,6 +18,8 @@ func unsent(int) int { return 0 }
 
 func received(int) uint64 { return 0 }
 
+func peer(int) (bool, time.Duration) { return false, 0 }
+
 // SinceLastData is not known here.
 func SinceLastData(uintptr) time.Duration { return 0 }
 

@@ -12,6 +12,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -32,6 +33,13 @@ func Taken(c net.Conn) (bytes uint64) {
 func Unsent(c net.Conn) (bytes int) {
 	control(c, func(fd int) { bytes = unsent(fd) })
 	return bytes
+}
+
+// Peer reports whether the other end has closed c, if only for sending, and for how long no data has come at the least.
+// Both are zero if the kernel does not say.
+func Peer(c net.Conn) (hungUp bool, silent time.Duration) {
+	control(c, func(fd int) { hungUp, silent = peer(fd) })
+	return hungUp, max(silent, 0)
 }
 
 // Unread returns how many bytes could be read from c at once. It is zero unless c is an open socket.

@@ -1,0 +1,208 @@
+package resp
+
+import (
+	"io"
+	"math"
+	"time"
+
+	"github.com/larchkv/larch/internal/sys/rawconn"
+)
+
+// A library that cannot send its whole pipeline in time, or read all the replies, sends all of it again. It reads no
+// reply while it is sending, so no answer can stop it, and the link may be too slow whatever the node does. Therefore a
+// plain write in a long flow is held, while the node reads ahead, until one of these is known:
+//
+//   - The pipeline has come in time, and is short enough to answer in time. It is served, with deadlines.
+//   - The client has given up. None of its plain writes is begun.
+//   - The client is patient: it is still there after its connection has stood still for longer than any library waits.
+//     It has no timeout that would make it resend, so it is served to the end, however long that takes.
+//
+// If the node has no room or time to find out, a write that a resend would double is refused. A SET or a DEL goes
+// ahead, as it does at once on a link so fast that the node could refuse the rest in time; see overwrites.go.
+
+const (
+	// timelyCommands can be served within a library's timeout. A longer pipeline of increments needs a patient client.
+	timelyCommands = 200_000
+	// fastByteTime is what a byte takes on a fast link, of 50 MB a second.
+	fastByteTime = 20 * time.Nanosecond
+)
+
+// hold is the wait of conn.next for the rest of its pipeline.
+type hold struct {
+	phase   holdPhase
+	since   time.Time // when the phase began
+	moved   uint64    // bytes, by the kernel's count
+	movedAt time.Time // by when that last changed
+}
+
+type holdPhase uint8
+
+const (
+	notHeld     holdPhase = iota
+	awaitingEnd           // the node reads ahead
+	outwaiting            // it reads nothing, until any library would have given up
+	proving               // it reads ahead again, since a hang-up waits behind all that was sent before it
+)
+
+// outwait is for how long no bytes must move before every library has given up: 5.25 s.
+func (t timeout) outwait() time.Duration { return t.longestSending() + t.pause() }
+
+// longestReadAhead bounds a phase in which input keeps coming: 10 s.
+func (t timeout) longestReadAhead() time.Duration { return 2 * t.longestSending() }
+
+// resendHarms reports whether a plain write of the client's current pipeline has been begun.
+func (d *deadlines) resendHarms() bool { return d.hurried || !d.overwrites.lastAt.IsZero() }
+
+// awaitRestOfPipeline reports whether c.next may enter the pipeline, which it may also do as a refusal.
+func (c *conn) awaitRestOfPipeline() (mayEnter bool, err error) {
+	switch c.hold.phase {
+	case notHeld:
+		mayEnter, err = c.beginHold()
+	case awaitingEnd:
+		mayEnter, err = c.awaitEnd()
+	case outwaiting:
+		mayEnter = c.outwait()
+	case proving:
+		mayEnter, err = c.provePatience()
+	}
+	if mayEnter {
+		c.hold = hold{}
+	}
+	return mayEnter, err
+}
+
+func (c *conn) beginHold() (mayEnter bool, _ error) {
+	p, f := &c.pipeline, &c.pipeline.flow
+	alone := f.commands == 1 && !c.parser.midCommand() && len(c.lookahead.early) == 0
+	switch doubles := c.next.doublesIfResent(); {
+	case p.patient, !f.long, c.attempt.abandoned.Load():
+		return true, nil
+	case alone:
+		f.ended = true
+		return true, nil
+	case f.refusals.slowed, doubles && (f.refusals.count > 0 || f.awaited >= p.timeout.whole()):
+		return c.refuseUnfinished(), nil
+	case !doubles && p.resendHarms(), !c.stillSending():
+		return true, nil
+	}
+	c.hold = hold{phase: awaitingEnd, since: p.now}
+	return c.awaitEnd()
+}
+
+func (c *conn) awaitEnd() (mayEnter bool, err error) {
+	p, l, doubles := &c.pipeline, &c.lookahead, c.next.doublesIfResent()
+	giveUpAt := c.readsAheadUntil()
+	if doubles {
+		giveUpAt = c.hold.since.Add(p.timeout.whole())
+	}
+	if p.now.Before(giveUpAt) {
+		err = c.readAhead(maxLookaheadBytes, maxLookaheadCommands)
+	}
+	fastLink := l.bytes >= loadBytes && p.flow.awaited < time.Duration(l.bytes)*fastByteTime
+	switch {
+	case c.gaveUpWhileHeld(err):
+		c.attempt.abandoned.Store(true)
+	case err != io.EOF && c.needsPatientClient():
+		c.hold = hold{phase: outwaiting, since: p.now}
+		return c.outwait(), nil
+	case !c.stillSending():
+		c.next.arrived = later(c.next.arrived, p.backlog.since) // a library's wait for replies begins when it has sent all
+		if c.closesSoon() {
+			return c.refuseAllWrites(), nil
+		}
+	case err == nil, err == io.EOF, fastLink && !doubles && !l.increments && !c.draining():
+		return c.endHoldInDoubt(), nil
+	default:
+		p.wakeBy(giveUpAt)
+		return false, err
+	}
+	return true, nil
+}
+
+// readsAheadUntil returns when the present phase ends, unless more input comes.
+func (c *conn) readsAheadUntil() time.Time {
+	p := &c.pipeline
+	return earlier(later(c.hold.since, p.silence.since).Add(p.timeout.whole()), c.hold.since.Add(p.timeout.longestReadAhead()))
+}
+
+// gaveUpWhileHeld takes the result of readAhead. A client that ends its input promptly, after a whole command, may
+// still be reading.
+func (c *conn) gaveUpWhileHeld(err error) bool {
+	p := &c.pipeline
+	mayHaveTimedOut := c.hold.phase == proving || p.now.Sub(c.hold.since) >= p.timeout.whole()
+	return err == io.EOF && c.stoppedMidCommand() || mayHaveTimedOut && (err == io.EOF || c.attempt.hungUp())
+}
+
+// needsPatientClient reports whether the pipeline cannot be served in a library's time, and may safely be kept waiting.
+func (c *conn) needsPatientClient() bool {
+	p, l := &c.pipeline, &c.lookahead
+	switch {
+	case p.resendHarms(), c.draining():
+		return false
+	case c.next.doublesIfResent(), l.increments:
+		return l.commands >= timelyCommands
+	}
+	halfFull := l.size >= min(maxLookaheadBytes, p.account.Most())/2 // the other half is for the proof
+	return p.flow.awaited >= p.timeout.hurried() && (halfFull || l.commands >= maxLookaheadCommands)
+}
+
+func (c *conn) outwait() (mayEnter bool) {
+	p, h := &c.pipeline, &c.hold
+	if moved := rawconn.Moved(c.Socket); moved != h.moved || h.movedAt.IsZero() {
+		h.moved, h.movedAt = moved, time.Now()
+	}
+	if h.movedAt.Sub(h.since) > p.timeout.longestReadAhead() {
+		return c.endHoldInDoubt()
+	}
+	end := h.movedAt.Add(p.timeout.outwait())
+	if c.stillSending() { // a library may be sending to a proxy, and have its timeout for the replies yet to begin
+		end = later(end, p.flow.resumedAt.Add(p.timeout.longestSending()+p.timeout.outwait()))
+	}
+	if p.now.Before(end) {
+		p.wakeBy(earlier(end, p.now.Add(p.timeout.pause()/4)))
+		return false
+	}
+	*h = hold{phase: proving, since: p.now}
+	c.Wake()
+	return false
+}
+
+// provePatience reads to the pipeline's end. No less would do, since a proxy may hold any amount of an abandoned one.
+func (c *conn) provePatience() (mayEnter bool, err error) {
+	p, giveUpAt := &c.pipeline, c.readsAheadUntil()
+	if p.now.Before(giveUpAt) {
+		err = c.readAhead(math.MaxInt, math.MaxInt)
+	}
+	switch {
+	case c.gaveUpWhileHeld(err):
+		c.attempt.abandoned.Store(true)
+	case c.draining():
+		return c.refuseAllWrites(), nil
+	case !c.stillSending():
+		p.patient, p.movedAt = true, p.now
+	case err == nil:
+		return c.endHoldInDoubt(), nil
+	default:
+		p.wakeBy(giveUpAt)
+		return false, err
+	}
+	return true, nil
+}
+
+// endHoldInDoubt is for a pipeline whose end has not been seen, and whose client may be a library.
+func (c *conn) endHoldInDoubt() (mayEnter bool) {
+	if p := &c.pipeline; c.hold.phase != awaitingEnd {
+		p.backlog.since, c.next.arrived = p.now, p.now
+	}
+	c.hold = hold{}
+	if c.draining() {
+		return c.refuseAllWrites()
+	}
+	return !c.next.doublesIfResent() || c.refuseUnfinished()
+}
+
+// refuseAllWrites is refuseUnfinished, for the SETs and DELs of the flow as well.
+func (c *conn) refuseAllWrites() bool {
+	c.hold, c.pipeline.flow.refusals.slowed = hold{}, true
+	return c.refuseUnfinished()
+}

@@ -1,0 +1,130 @@
+package resp
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/knownissue"
+	"github.com/larchkv/larch/internal/server/reactor"
+)
+
+// longLoad is how many increments are too many to serve in a library's time.
+const longLoad = timelyCommands + 10_000
+
+// sendLongLoad has the kernel hold all of a load before the node reads any, so that a busy machine leaves no pause in it.
+func sendLongLoad(t *testing.T, f *fake, limit timeout) *rawClient {
+	sent := make(chan struct{})
+	defer close(sent)
+	s := listen(t, Config{Timeout: limit.whole()}, time.Hour, func(*reactor.Conn) { <-sent })
+	s.open(f)
+	c := s.dial(t)
+	if _, err := c.Write([]byte("INCR slow\n" + strings.Repeat("INCR n\n", longLoad))); err != nil {
+		t.Fatal(err)
+	}
+	c.socket.timeout = 10 * limit.whole()
+	return c
+}
+
+func TestALongLoadOfIncrementsIsServedIfItsClientOutwaitsEveryLibrary(t *testing.T) {
+	t.Parallel()
+	const limit = timeout(testTimeout)
+	c := sendLongLoad(t, sluggish(limit.hurried()+limit.pause()), limit)
+	c.expect("1")
+	for i := range longLoad {
+		if got := c.reply(); got != strconv.Itoa(i+1) {
+			t.Fatalf("increment %d was answered %s", i+1, got)
+		}
+	}
+}
+
+// Like go-redis, the client sends it all, and gives up on the replies.
+func TestALongLoadOfIncrementsIsNotBegunIfItsClientGivesUp(t *testing.T) {
+	t.Parallel()
+	const limit = timeout(8 * time.Second)
+	f := new(fake)
+	c := sendLongLoad(t, f, limit)
+	time.Sleep(limit.whole() + limit.hurried())
+	c.socket.CloseWrite()
+	if c.expect("-TRYAGAIN", "-TRYAGAIN"); f.value("n") != "" {
+		t.Error("it was applied all the same")
+	}
+}
+
+func TestRepliesRenewAHurriedPipelineThatHasAllCome(t *testing.T) {
+	began := time.Now()
+	for _, ended := range []bool{false, true} {
+		d := deadlines{timeout: timeout(DefaultTimeout), now: began, hurried: true, flow: flow{long: true, ended: ended}}
+		for !d.expired(d.dueFrom(began)) {
+			d.served()
+			d.now = d.now.Add(10 * time.Millisecond)
+		}
+		if had := d.now.Sub(began); had >= DefaultTimeout || (had > 2*time.Second) != ended {
+			t.Errorf("all has come: %v; it was served for %v", ended, had)
+		}
+	}
+}
+
+func TestPiecesThatBuffersHaveCutDoNotEndAFlow(t *testing.T) {
+	d := deadlines{timeout: timeout(DefaultTimeout), now: time.Now()}
+	for range 2 * wholePiecesInARow {
+		d.followFlow(16<<10, d.now, false)
+		d.silence.interrupt(d.now)
+		if d.flow.noteDry(false); d.flow.ended {
+			t.Fatal("a pipeline of 32-byte commands seems to end")
+		}
+	}
+}
+
+func TestAStoppingPortBeginsNoWriteOfAPipelineThatItWillCut(t *testing.T) {
+	t.Parallel()
+	f := new(fake)
+	s := serve(t, f, Config{Timeout: DefaultTimeout})
+	c, ping := s.dial(t), encode("PING")
+	c.Write(slices.Concat(ping, ping[:5]))
+	c.expect("PONG")
+	s.beginDrain()
+	var draining sync.WaitGroup
+	draining.Go(s.Drain)
+	pipeline := slices.Concat(ping[5:], encode(numbered("SET k%d v", 400)...))
+	c.Write(pipeline[:len(pipeline)-3])
+	if draining.Wait(); f.value("k0") != "" {
+		t.Error("a SET was applied, and its library will send it to another node")
+	}
+}
+
+// The client stalls between two commands of one pipeline, until its timeout. It looks like one that awaits a reply.
+func TestAWriteIsNotAppliedIfItsClientStallsBehindIt(t *testing.T) {
+	t.Parallel()
+	f := new(fake)
+	held := f.hold(func(*command.Call) bool { return true })
+	serve(t, f, Config{Timeout: time.Hour}).dial(t).send("INCR n")
+	var shown error
+	select {
+	case call := <-held:
+		f.finish(call)
+		shown = errors.New("it was applied, and its library will send it again")
+	case <-time.After(testTimeout):
+	}
+	knownissue.Expect(t, "library-resends-after-lost-reply", shown)
+}
+
+// The client may be a library whose timeout is about to end, or one that has none.
+func TestALibrarysPipelineWithASetIsServedHoweverLongItTakes(t *testing.T) {
+	t.Parallel()
+	const listings = 32
+	c := serve(t, sluggish(time.Second/8), Config{Timeout: time.Second}).dial(t)
+	c.send(append([]string{"SET k v"}, numbered("STOCK.HOLDS slow%d", listings)...)...)
+	var shown error
+	for range 1 + listings {
+		if c.reply() == "-TRYAGAIN" {
+			shown = errors.New("a healthy node refused its rest")
+		}
+	}
+	knownissue.Expect(t, "long-pipelines-are-refused", shown)
+}
