@@ -10,7 +10,7 @@
 
 | What the node sees | What follows |
 |---|---|
-| The client is still there after no byte has moved for 5.25 s. | It has no library's timeout, and is served to the end. A pipeline of 200,000 commands with increments is put to that test before any write is begun (`hold.go`). |
+| The client is still there after no byte has moved for 5.25 s, and both of a library's timeouts could have ended. | It has no library's timeout, and is served to the end. A pipeline of 200,000 commands with increments is put to that test before any write is begun (`hold.go`). |
 | All of a pipeline has come. | Its library is reading, and the one with a timeout of a second starts that anew with each reply. Increments then have 2.25 s, and not 0.83. |
 | The client takes no replies. | Its timeout for them has not begun. The node reads the rest ahead in time, and `SET`s have both timeouts (`overwrites.go`). |
 
@@ -19,13 +19,16 @@ One run each, with three nodes and the client on three crowded cores:
 | Load | Took | Refused |
 |---|--:|--:|
 | `--pipe`, 50,000 `INCRBY`s | 0.6 s | 0 |
-| `--pipe`, 300,000 | 7.8 s | 0 |
-| `--pipe`, 1,000,000 | 12.3 s | 0 |
-| `--pipe`, 2,000,000 | 21.5 s | 0 |
+| `--pipe`, 300,000 | 12.9 s | 0 |
+| `--pipe`, 1,000,000 | 18.9 s | 0 |
+| `--pipe`, 2,000,000 | 30.8 s | 0 |
 | go-redis, 400,000 `SET`s | 3.0 s | 0 |
 | go-redis, 800,000 `SET`s | 2.9 s | 460,544 |
 
 **Tests** are in `hold_test.go`.
+
+**Tried and failed.** A hang-up waits behind all that was sent before it. At first 8 MiB more input, twice what a kernel keeps, passed for proof that the client was still there.
+Behind a proxy that keeps everything, an `INCR` then counted twice. Now the node must see the end, and compresses what it reads ahead so that it can.
 
 **Thought through, and dropped.**
 
@@ -33,9 +36,9 @@ One run each, with three nodes and the client on three crowded cores:
 - `redis-cli --pipe` ends with a blank line and an `ECHO`. To go by that is to guess the library again.
 - Serving everything, and [recognising the copy](bug-copy-returns-to-its-node.md), would count twice behind a balancer.
 
-**Cost.** A long load of increments begins over 5 s late. go-redis gets its own timeouts for one, with nothing applied, where it got refusals for a part.
+**Cost.** A long load of increments begins 5 to 11 s late. go-redis gets its own timeouts for one, with nothing applied, where it got refusals for a part.
 
 **Open.** A library's pipeline of `SET`s that takes longer than its timeouts still has its rest refused. Take go-redis, and redis-py without a timeout, with the same
 bytes. Until the first gives up, both send and read alike. Once a write is applied, the first must be refused in time, and the second should be served. To outwait them first would
 serve the second, but then go-redis would get nothing of pipelines that it gets served today. Increments are also still refused if fewer than 200,000 take over 2.5 s to come or 2.25 s to serve,
-or if the node has no memory to read 8 MiB beyond its socket's buffer. `TestALibrarysPipelineWithASetIsServedHoweverLongItTakes` is expected to fail.
+or if the node has no memory to keep the whole load, compressed, or it takes over 10 s more to come. `TestALibrarysPipelineWithASetIsServedHoweverLongItTakes` is expected to fail.

@@ -88,8 +88,8 @@ func (c *conn) cutWaitShort() {
 	switch {
 	case c.draining(), p.hurried, p.mayResendOverwrite(): // it would hold up a stop, or have a library resend a write
 		read.waitEnds = time.Time{}
-	case c.next != nil && (c.next.doublesIfResent() || c.hasInputBehindNext()):
-		// A write that has little time is behind it, or may be. Readers that share a connection would spin if they
+	case c.next != nil && (c.next.writes() || c.hasInputBehindNext()):
+		// A write is behind it, or may be. Readers that share a connection would spin if they
 		// did not wait at all.
 		read.waitEnds = earlier(read.waitEnds, p.head.arrived.Add(router.FeedPollPeriod))
 	}

@@ -22,6 +22,7 @@ type overwrites struct {
 	firstAt, lastAt time.Time // when they entered the pipeline, or zero if there are none
 	lookedAt        time.Time // when watchSender last asked the kernel
 	loading         bool      // the client is sending far more than the sockets hold, and is not known to be deaf
+	slowToServe     bool      // the flow has commands of which a socketful can outlast a library
 	taken           uint64    // the bytes of replies that its machine had acknowledged by then
 	untakenSince    time.Time // from when replies have waited, and that number has stood still
 	// deafSince is not zero once the client is known to send without reading. All that is left of its flow then counts
@@ -42,6 +43,19 @@ func (o *overwrites) note(now time.Time) {
 	}
 }
 
+// isLoad reports whether the flow may take as long as it needs. A library whose whole pipeline fits in the sockets
+// also reads its replies while input is waiting, so that must be of a kind that the node gets through in time.
+func (o *overwrites) isLoad() bool { return o.loading && !o.slowToServe }
+
+// noteSlowCommand takes a task that enters the pipeline.
+func (p *pipeline) noteSlowCommand(t *task) {
+	o := &p.overwrites
+	if slow := t.lists() || p.readsLarge || len(t.parts) > 0 && t.parts[0].command.Op.Cart(); slow {
+		outlastedLibraries := o.loading && p.now.Sub(o.firstAt) > 2*p.timeout.longestSending()
+		o.slowToServe = o.slowToServe || !outlastedLibraries
+	}
+}
+
 // endFlow forgets what was learned of the sender of a flow, and its writes too if those have all been answered.
 func (o *overwrites) endFlow(allAnswered bool) {
 	if allAnswered {
@@ -55,7 +69,7 @@ func (o *overwrites) endFlow(allAnswered bool) {
 // On a connection that many callers share, such a write counts until no library could still be sending its pipeline.
 func (d *deadlines) mayResendOverwrite() bool {
 	o := &d.overwrites
-	return !o.lastAt.IsZero() && !o.loading && d.now.Sub(o.lastAt) < d.timeout.longestSending()
+	return !o.lastAt.IsZero() && !o.isLoad() && d.now.Sub(o.lastAt) < d.timeout.longestSending()
 }
 
 // outOfTimeForFlow reports whether all that is left of a flow is to be refused.

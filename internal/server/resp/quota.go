@@ -147,6 +147,7 @@ func (p *pipeline) enter(t *task) bool {
 	case t.overwritesIfResent():
 		p.overwrites.note(p.now)
 	}
+	p.noteSlowCommand(t)
 	p.gets += gets
 	p.add(t)
 	return true

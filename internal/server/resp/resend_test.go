@@ -226,3 +226,27 @@ func TestASetIsNotAppliedIfItsPipelineIsAbandoned(t *testing.T) {
 		}
 	}
 }
+
+// The library has sent all of it, and reads the replies while the rest lies in the sockets.
+func TestASlowPipelineThatFitsTheSocketsIsNotTakenForALoad(t *testing.T) {
+	t.Parallel()
+	const listings = 4000
+	c := serve(t, sluggish(time.Millisecond), Config{Timeout: time.Second}).dial(t)
+	c.send(append([]string{"SET k v"}, numbered("STOCK.HOLDS slow%d", listings)...)...)
+	for range listings {
+		c.reply()
+	}
+	c.expect("-TRYAGAIN")
+}
+
+func TestAnyWriteEndsTheWaitOfAFeedBeforeIt(t *testing.T) {
+	for _, op := range []command.Op{command.Incr, command.Set, command.Del, command.Commit} {
+		began := time.Now()
+		c := &conn{Conn: &reactor.Conn{Socket: poller.NewConn(new(net.TCPConn))}, server: New(Config{}), next: new(task)}
+		c.pipeline.head = &task{arrived: began, feed: &feedRead{waitEnds: began.Add(time.Minute)}}
+		c.next.add("k", command.Command{Op: op})
+		if c.cutWaitShort(); c.pipeline.head.feed.waitEnds.Sub(began) > time.Second {
+			t.Errorf("%v waits for a minute", op)
+		}
+	}
+}
