@@ -141,6 +141,7 @@ var opNames = map[command.Op]string{
 	command.StockAdjust: "stock adjust", command.CartGet: "cart get", command.CartReserve: "cart reserve",
 	command.CartExtend: "cart extend", command.CartCommit: "cart commit", command.CartSell: "cart sell",
 	command.CartRelease: "cart release", command.StockHistory: "stock history", command.FeedSweep: "feed",
+	command.CartAbandon: "cart release",
 }
 
 // failure returns how a finished call failed, or nil. cause is what cut it short, if anything did.
@@ -150,6 +151,9 @@ func (c *Client) failure(call *command.Call, cause error) error {
 	}
 	cmd := &call.Commands[0]
 	e := &Error{Op: opNames[cmd.Op], Key: call.Key, ID: cmd.ID, detail: call.Reason}
+	if cmd.Op.Cart() { // a claim is no id for the caller to retry with
+		e.ID = ""
+	}
 	switch call.Status {
 	case command.Done:
 		e.Err, e.advice, e.Shortages = refusal(call.Results[0].Code), call.Results[0].Explain(cmd), shortagesOf(call)

@@ -33,6 +33,7 @@ func (m *Machine) Read(call *command.Call, began time.Duration) (err error) {
 		result, err = m.listHolds(call.Key, c, began)
 	case command.StockStatus:
 		result, err = m.status(call.Key, c.ID, began)
+		result.Value = nameToFollow(result.Value, c.Expect)
 	case command.CartGet:
 		result, err = m.readCart(call, began)
 	case command.CartList:
@@ -189,5 +190,5 @@ func (m *Machine) listSingleHolds(key string, c *command.Command) (command.Resul
 
 // millisLeft is how long a hold is sure to last.
 func (m *Machine) millisLeft(h holds.Hold) int64 {
-	return rules.MillisLeft(h.Deadline, m.runningClock())
+	return rules.MillisLeft(h.Deadline, m.runningClock(), m.meta.Format)
 }
