@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| go-redis sent `SET price old` and 60,000 listings four times, and undid another client's write. | It read its replies while the rest lay in the sockets, as a load does, and so had no deadline. | A flow with listings, carts or large reads is no load. | `TestASlowPipelineThatFitsTheSocketsIsNotTakenForALoad` |
+| go-redis sent `SET price old` and 60,000 listings four times, and undid another client's write. | It read its replies while the rest lay in the sockets, as a load does, and so had no deadline. | A flow with listings, carts or large reads is no load. All that it has sent is read ahead, so that a shared connection's later commands are dated afresh. | `TestASlowPipelineThatFitsTheSocketsIsNotTakenForALoad` |
 | An `INCR` counted three times in a pipeline of 32-byte commands on a slow link. | Buffers are powers of two, so every piece ended between commands, and three such pieces ended the flow. | A piece that is a multiple of 128 bytes needs a silence after it. | `TestPiecesThatBuffersHaveCutDoNotEndAFlow` |
 | A lone `SET` or `STOCK.COMMIT` waited for as long as the `FEED.READ` before it. | Only an increment ended the wait. | Any write does. | `TestAnyWriteEndsTheWaitOfAFeedBeforeIt` |
 

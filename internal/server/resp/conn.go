@@ -138,7 +138,7 @@ func (c *conn) admit() (err error) {
 			}
 			binding := c.next.binding
 			if !c.pipeline.admit(c.next) {
-				return c.letSenderFinish()
+				return c.readAheadOfOverwrites()
 			}
 			if countedAsRefused := c.pipeline.owed.any() && !binding; countedAsRefused {
 				c.name = c.oldName
@@ -293,6 +293,7 @@ func (c *conn) Close() {
 	c.server.connections.Add(-1)
 	c.loader.count(&c.server.loaders, false)
 	c.forgetDrain()
+	c.lookahead.account.Close()
 	c.server.attempts.end(&c.attempt)
 	if c.alarm != nil {
 		c.alarm.Stop()

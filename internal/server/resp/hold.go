@@ -82,7 +82,7 @@ func (c *conn) beginHold() (mayEnter bool, _ error) {
 		return true, nil
 	case f.refusals.slowed, doubles && (f.refusals.count > 0 || f.awaited >= p.timeout.whole()):
 		return c.refuseUnfinished(), nil
-	case !doubles && p.resendHarms(), !c.stillSending():
+	case !doubles && (p.resendHarms() || c.next.claimed), !c.stillSending(): // others may be waiting for such a claim
 		return true, nil
 	}
 	c.hold = hold{phase: awaitingEnd, since: p.now}
@@ -142,7 +142,7 @@ func (c *conn) needsPatientClient() bool {
 	case c.next.doublesIfResent(), l.increments:
 		return l.commands >= timelyCommands
 	}
-	halfFull := l.size >= min(maxLookaheadBytes, p.account.Most())/2 // the other half is for the proof
+	halfFull := l.size >= min(maxLookaheadBytes, l.account.Most())/2 // the other half is for the proof
 	return p.flow.awaited >= p.timeout.hurried() && (halfFull || l.commands >= maxLookaheadCommands)
 }
 

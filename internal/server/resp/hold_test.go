@@ -33,7 +33,7 @@ func sendLongLoad(t *testing.T, f *fake, limit timeout) *rawClient {
 
 func TestALongLoadOfIncrementsIsServedIfItsClientOutwaitsEveryLibrary(t *testing.T) {
 	t.Parallel()
-	const limit = timeout(testTimeout)
+	const limit = timeout(10 * time.Second)
 	c := sendLongLoad(t, sluggish(limit.hurried()+limit.pause()), limit)
 	c.expect("1")
 	for i := range longLoad {

@@ -69,7 +69,7 @@ func (c *conn) fill() error {
 		return nil
 	}
 	c.lookahead.scout, c.lookahead.increments = nil, false
-	text, err := c.receive(&c.parser)
+	text, err := c.receive(&c.parser, c.parser.space())
 	if len(text) > 0 {
 		c.joined, c.stamp = c.server.node.Load() != nil, c.Socket.Gate.Stamp()
 		c.cameBy = c.Socket.Gate.Arrival()
@@ -77,9 +77,9 @@ func (c *conn) fill() error {
 	return err
 }
 
-// receive reads from the socket into a parser that has had all the earlier input, and returns what came.
-func (c *conn) receive(into *parser) ([]byte, error) {
-	p, space := &c.pipeline, into.space()
+// receive reads from the socket into the space of a parser that has had all the earlier input, and returns what came.
+func (c *conn) receive(into *parser, space []byte) ([]byte, error) {
+	p := &c.pipeline
 	n, err := c.Stream.Read(space)
 	if n == 0 {
 		if err == poller.ErrNotReady || err == io.EOF {

@@ -8,13 +8,14 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/network/poller"
 )
 
 const (
-	// A pipeline is read ahead by at most so much, and only with memory that the connection's account can spare.
+	// A pipeline is read ahead by at most so much, and only with memory that the node can spare.
 	// To prove a client patient it is read further, as long as it takes no more memory when compressed.
 	// More commands could not all be answered, if only with refusals, within a library's timeout.
 	maxLookaheadBytes    = 64 << 20
@@ -25,7 +26,9 @@ const (
 
 // lookahead is the input that has been read from the socket and not yet given to the parser.
 type lookahead struct {
-	early    []earlyInput // in the order read; each has its size from the connection's account
+	// account is not the pipeline's, whose allowance must stay free for the command that is being served.
+	account  budget.Account
+	early    []earlyInput // in the order read; each has its size from the account
 	size     int          // the sum of those
 	bytes    int          // of the input that is kept, as it came
 	commands int          // that end in that input
@@ -63,7 +66,7 @@ func (c *conn) readAhead(maxBytes, maxCommands int) error {
 	if l.scout == nil {
 		l.scout = &parser{buf: bytes.Clone(c.parser.buf)}
 	}
-	for room := true; ; {
+	for {
 		commands, framed := l.scout.skim(l.notice)
 		if len(l.early) > 0 {
 			l.early[len(l.early)-1].commands += commands
@@ -73,13 +76,18 @@ func (c *conn) readAhead(maxBytes, maxCommands int) error {
 			p.flow.ended = true // the parser will stop there too
 			return nil
 		}
-		full := l.size >= maxLookaheadBytes || l.bytes >= maxBytes || l.commands >= maxCommands
-		if !room || full || len(l.early) > 0 && p.account.Overdrawn() {
+		if l.size >= maxLookaheadBytes || l.bytes >= maxBytes || l.commands >= maxCommands {
 			return nil
 		}
+		space := l.claim(l.scout.space())
+		if len(space) == 0 {
+			return nil
+		}
+		claimed := earlyInputBytes + len(space)
 		skipped := l.scout.sized && l.scout.size > maxCommandBytes
-		text, err := c.receive(l.scout)
+		text, err := c.receive(l.scout, space)
 		if len(text) == 0 {
+			l.account.Release(claimed)
 			p.flow.ended = p.flow.ended || err == io.EOF && !l.scout.midCommand()
 			if err == nil {
 				err = poller.ErrTurnOver
@@ -90,17 +98,27 @@ func (c *conn) readAhead(maxBytes, maxCommands int) error {
 		if skipped && len(text) <= len(skippedText) {
 			kept.text = skippedText[:len(text)]
 		} else {
-			kept.text, kept.bytes, kept.packed = text, len(text), l.bytes >= loadBytes
-			if kept.packed { // a load is mostly framing, and must be kept whole
-				kept.text = s2.Encode(nil, text)
+			kept.text, kept.bytes = text, len(text)
+			if l.bytes >= loadBytes { // a load is mostly framing, and must be kept whole
+				if packed := s2.Encode(nil, text); len(packed) < len(text) {
+					kept.text, kept.packed = packed, true
+				}
 			}
 			kept.text, kept.size = bytes.Clone(kept.text), kept.size+len(kept.text)
 		}
-		if room = p.account.Try(kept.size); !room {
-			p.account.Force(kept.size)
-		}
+		l.account.Release(claimed - kept.size)
 		l.early, l.size, l.bytes = append(l.early, kept), l.size+kept.size, l.bytes+kept.bytes
 	}
+}
+
+// claim returns as much of space as it has claimed memory for.
+func (l *lookahead) claim(space []byte) []byte {
+	for _, part := range [...][]byte{space, space[:minReadBytes]} {
+		if l.account.Try(earlyInputBytes + len(part)) {
+			return part
+		}
+	}
+	return nil
 }
 
 // fillFromLookahead gives the parser the oldest input that was read ahead.
@@ -120,7 +138,7 @@ func (c *conn) fillFromLookahead() {
 	if len(first.text) > 0 {
 		return
 	}
-	c.pipeline.account.Release(first.size)
+	l.account.Release(first.size)
 	l.size, l.bytes, l.commands = l.size-first.size, l.bytes-first.bytes, l.commands-first.commands
 	if *first, l.early = (earlyInput{}), l.early[1:]; len(l.early) == 0 {
 		l.early = nil

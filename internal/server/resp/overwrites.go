@@ -101,13 +101,32 @@ func (c *conn) watchSender() {
 	}
 }
 
-// letSenderFinish is for a turn in which c.next finds no room. A library has one timeout for sending its pipeline, and
+// readAheadOfOverwrites is for a turn in which c.next finds no room.
+//
+// A flow that is slow to serve may be one library's pipeline, or those of many callers who keep a shared socket full.
+// So the node takes in all that has been sent, which must then be served in time. What comes later has its own deadline.
+func (c *conn) readAheadOfOverwrites() (err error) {
+	p, empty := &c.pipeline, len(c.lookahead.early) == 0
+	switch o := &p.overwrites; {
+	case o.lastAt.IsZero(), p.hurried:
+	case !o.deafSince.IsZero():
+		err = c.letSenderFinish()
+	case o.slowToServe && (empty && c.inputBackedUp() || !empty && !p.flow.stoppedBetweenCommands()):
+		err = c.readAhead(maxLookaheadBytes, maxLookaheadCommands)
+	}
+	if err == io.EOF {
+		return nil // the parser will come to it
+	}
+	return err
+}
+
+// letSenderFinish is for a deaf client. A library has one timeout for sending its pipeline, and
 // then another for the replies, which cannot begin while it is deaf. So shortly before the first ends, the node reads
 // the rest ahead. If that is all of it, the pipeline has the second timeout too.
 func (c *conn) letSenderFinish() error {
 	p := &c.pipeline
 	o := &p.overwrites
-	if o.deafSince.IsZero() || o.finished || p.hurried || p.outOfTimeForFlow() {
+	if o.finished || p.outOfTimeForFlow() {
 		return nil
 	}
 	stillDeaf := rawconn.Taken(c.Socket) == o.taken
@@ -124,9 +143,6 @@ func (c *conn) letSenderFinish() error {
 	}
 	if o.finished = !c.stillSending(); o.finished {
 		o.deafSince = o.deafUntil
-	}
-	if err == io.EOF {
-		return nil // the parser will come to it
 	}
 	return err
 }

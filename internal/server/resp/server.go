@@ -115,6 +115,7 @@ func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
 	c.pipeline = pipeline{inbox: &c.Inbox, connQuota: connQuota{
 		budget: s.cfg.Budget, account: s.cfg.Budget.TryPool.Open(allowanceBytes), maxAnswer: s.cfg.MaxAnswerBytes, granted: client.Wake,
 	}}
+	c.lookahead.account = s.cfg.Budget.TryPool.Open(allowanceBytes)
 	c.pipeline.timeout, c.pipeline.backlog.dryAt = timeout(s.cfg.Timeout), time.Now()
 	c.pipeline.silence.interrupt(c.pipeline.backlog.dryAt)
 	c.forgetDrain = context.AfterFunc(s.drainBegun, client.Wake)
