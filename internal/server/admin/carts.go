@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/routing/cartaudit"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/statemachine/carts"
@@ -17,7 +18,7 @@ func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditReque
 		return nil, err
 	}
 	from := carts.Cursor{Key: string(request.Start), Name: string(request.Name)}
-	page := cartaudit.Request{From: from, End: string(request.End)}
+	page := cartaudit.Request{From: from, End: string(request.End), SalesSince: command.LogicalTime(request.SalesSince)}
 	var found cartaudit.Findings
 	err = await(ctx, func(done func(error)) {
 		cartaudit.Run(m.Router, page, func(f cartaudit.Findings, err error) {
@@ -28,13 +29,15 @@ func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditReque
 	if err != nil {
 		return nil, err
 	}
-	reply := &adminpb.CartAuditReply{Lines: int64(found.Lines)}
+	reply := &adminpb.CartAuditReply{Lines: int64(found.Lines), MayLackSalesSince: int64(found.MayLackSalesSince)}
 	if next := found.Next; next != nil {
-		reply.Next = &adminpb.CartAuditRequest{Start: []byte(next.Key), Name: []byte(next.Name), End: request.End}
+		reply.Next = &adminpb.CartAuditRequest{
+			Start: []byte(next.Key), Name: []byte(next.Name), End: request.End, SalesSince: request.SalesSince,
+		}
 	}
 	for _, d := range found.Differences {
 		reply.Differences = append(reply.Differences, &adminpb.CartDifference{
-			Cart: []byte(d.Cart), Key: []byte(d.Key), InRecord: d.InRecord, InLine: d.InLine,
+			Cart: []byte(d.Cart), Key: []byte(d.Key), InRecord: d.InRecord, InLine: d.InLine, Unsold: d.Unsold,
 		})
 	}
 	return reply, nil

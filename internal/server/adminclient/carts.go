@@ -27,37 +27,35 @@ type CartDifference struct {
 	Key      string `json:"key"`
 	InRecord int64  `json:"in_record"`
 	InLine   int64  `json:"in_line"`
+	Unsold   bool   `json:"unsold,omitempty"` // the cart was committed, and the key lacks that sale
 
 	foundIn Label
 }
 
 // Stray reports whether the line holds something for a cart that does not know of it. Otherwise the cart is broken.
-func (d CartDifference) Stray() bool { return d.InRecord == 0 }
+func (d CartDifference) Stray() bool { return d.InRecord == 0 && !d.Unsold }
 
 // String describes d to a person.
 func (d CartDifference) String() string {
+	if d.Unsold {
+		return fmt.Sprintf("cart %q was committed, but %q has lost its part of that", d.Cart, d.Key)
+	}
 	if d.Stray() {
 		return fmt.Sprintf("%q has a stray line of %d for cart %q", d.Key, d.InLine, d.Cart)
 	}
 	return fmt.Sprintf("cart %q is broken: it should hold %d of %q, and holds %d", d.Cart, d.InRecord, d.Key, d.InLine)
 }
 
-// AuditCarts compares the record of every open cart with its lines, and every line with its record.
+// AuditCarts compares the record of every cart with its lines, and every line with its record.
 // Traffic causes no false alarm.
 func (c *Client) AuditCarts(ctx context.Context) (*CartAudit, error) {
 	a := &cartAuditor{found: CartAudit{Differences: []CartDifference{}}, progress: time.Now()}
-	a.left = []*adminpb.CartAuditRequest{{}}
-	for {
-		r, err := c.fetchRoster(ctx, rosterTimeout)
-		if a.failure = err; err == nil {
-			a.round(ctx, r)
-		}
-		if len(a.left) == 0 {
-			break
-		}
-		if time.Since(a.progress) > c.ProgressTimeout || pause(ctx) != nil {
-			return nil, fmt.Errorf("the carts could not be compared with their lines: %w", cmp.Or(ctx.Err(), a.failure))
-		}
+	err := a.pass(ctx, c, &adminpb.CartAuditRequest{})
+	if err == nil && a.mayLackSalesSince != 0 {
+		err = a.pass(ctx, c, &adminpb.CartAuditRequest{SalesSince: a.mayLackSalesSince})
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the carts could not be compared with their lines: %w", err)
 	}
 	slices.SortFunc(a.found.Differences, func(x, y CartDifference) int {
 		return cmp.Or(cmp.Compare(x.Cart, y.Cart), cmp.Compare(x.Key, y.Key))
@@ -97,6 +95,24 @@ type cartAuditor struct {
 	found    CartAudit
 	failure  error // why some are left
 	progress time.Time
+
+	mayLackSalesSince int64 // the earliest that any page has said, or zero
+}
+
+// pass audits all keys once.
+func (a *cartAuditor) pass(ctx context.Context, c *Client, all *adminpb.CartAuditRequest) error {
+	for a.left = []*adminpb.CartAuditRequest{all}; ; {
+		r, err := c.fetchRoster(ctx, rosterTimeout)
+		if a.failure = err; err == nil {
+			a.round(ctx, r)
+		}
+		if len(a.left) == 0 {
+			return nil
+		}
+		if time.Since(a.progress) > c.ProgressTimeout || pause(ctx) != nil {
+			return cmp.Or(ctx.Err(), a.failure, context.DeadlineExceeded)
+		}
+	}
 }
 
 // cartWork is some keys of one range.
@@ -143,8 +159,8 @@ func cutAt(whole *adminpb.CartAuditRequest, end []byte) (part, rest *adminpb.Car
 	if len(end) == 0 || len(whole.End) > 0 && string(whole.End) <= string(end) {
 		return whole, nil
 	}
-	part = &adminpb.CartAuditRequest{Start: whole.Start, Name: whole.Name, End: end}
-	return part, &adminpb.CartAuditRequest{Start: end, End: whole.End}
+	part = &adminpb.CartAuditRequest{Start: whole.Start, Name: whole.Name, End: end, SalesSince: whole.SalesSince}
+	return part, &adminpb.CartAuditRequest{Start: end, End: whole.End, SalesSince: whole.SalesSince}
 }
 
 func (a *cartAuditor) take(w cartWork, reply *adminpb.CartAuditReply, err error) {
@@ -155,8 +171,11 @@ func (a *cartAuditor) take(w cartWork, reply *adminpb.CartAuditReply, err error)
 		return
 	}
 	a.found.Lines, a.progress = a.found.Lines+reply.Lines, time.Now()
+	if since := reply.MayLackSalesSince; since != 0 {
+		a.mayLackSalesSince = min(cmp.Or(a.mayLackSalesSince, since), since)
+	}
 	for _, d := range reply.Differences {
-		found := CartDifference{string(d.Cart), string(d.Key), d.InRecord, d.InLine, w.in}
+		found := CartDifference{string(d.Cart), string(d.Key), d.InRecord, d.InLine, d.Unsold, w.in}
 		a.found.Differences = append(a.found.Differences, found)
 	}
 }

@@ -84,13 +84,13 @@ func (c *conn) Read() error {
 	c.grant, c.denied = c.login.Grant()
 	c.allowForSlowReader()
 	c.collect()
-	c.watchSender()
 	c.noteHeldUpClient()
 	err := c.admit()
 	c.parser.rest()
 	c.submit()
 	c.answer() // what was refused instead
 	c.watchForPause()
+	c.watchSender()
 	c.followAttempt()
 	if c.draining() && !c.quitting {
 		c.quitIfIdle()
@@ -182,16 +182,25 @@ func (c *conn) linger() error {
 	if !c.lingering {
 		c.lingering = true
 		c.Stream.(interface{ CloseWrite() error }).CloseWrite()
-		if c.draining() && c.pipeline.backlog.isDry() {
-			time.AfterFunc(idleLingerTime, c.HangUp)
-		} else {
-			time.AfterFunc(lingerTime, c.HangUp)
-		}
+		time.AfterFunc(c.lingersFor(), c.HangUp)
 	}
 	if _, err := io.Copy(io.Discard, c.Socket); err != nil {
 		return err
 	}
 	return io.EOF
+}
+
+// lingersFor returns for how long the connection stays open after its last reply. A busy client may send again before
+// it reads, and a reset would then cost it the replies to plain writes, which it would resend.
+func (c *conn) lingersFor() time.Duration {
+	p, least := &c.pipeline, lingerTime
+	if c.draining() && p.backlog.isDry() {
+		least = idleLingerTime
+	}
+	if c.resendHarms {
+		return max(least, later(p.silence.since, p.servedAt).Add(DefaultTimeout).Sub(p.now))
+	}
+	return least
 }
 
 // collect takes in answers, and encodes the replies that are due.

@@ -78,8 +78,8 @@ func (d *deadlines) outOfTimeForFlow() bool {
 	return !since.IsZero() && d.expired(since.Add(d.timeout.whole()))
 }
 
-// watchSender tells a bulk load from a library's pipeline, in time for the deadline. It precedes the reading of each
-// turn. A client that has been sending for longer than any library does needs no more watching.
+// watchSender tells a bulk load from a library's pipeline, in time for the deadline. It follows each turn.
+// A client that has been sending for longer than any library does needs no more watching.
 func (c *conn) watchSender() {
 	p := &c.pipeline
 	o := &p.overwrites
@@ -88,6 +88,9 @@ func (c *conn) watchSender() {
 	}
 	age := p.now.Sub(o.firstAt)
 	outlastedLibraries := o.loading && age > p.timeout.longestSending()
+	if !outlastedLibraries && c.next != nil { // a jammed connection would get no other turn in time
+		p.wakeBy(p.now.Add(p.timeout.pause() / 2))
+	}
 	if age < p.timeout.pause() || outlastedLibraries || p.now.Sub(o.lookedAt) < p.timeout.pause()/4 {
 		return
 	}

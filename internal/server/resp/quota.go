@@ -17,6 +17,8 @@ const (
 	maxPendingBytes = 16 << 20
 	// maxUnwrittenBytes is generous because many clients send a whole pipeline before they read any of it.
 	maxUnwrittenBytes = 32 << 20
+	// timelyReplyBytes takes its place for values, while a slow link could keep a plain write's reply beyond a library's timeout.
+	timelyReplyBytes = 1 << 20
 	// leastGets may always be out; see pipeline.getWindow.
 	leastGets = 4
 	// partBytes is what a part costs in memory besides its strings: its keyQueue, and budget.MinReplyBytes.
@@ -110,6 +112,9 @@ func (p *pipeline) enter(t *task) bool {
 		return false
 	}
 	bytes, gets := t.measure()
+	if (gets > 0 || t.lists()) && p.repliesLag() {
+		return false
+	}
 	if gets > 0 && p.gets >= leastGets+p.getWindow && !p.widensForGets() {
 		return false
 	}
@@ -151,6 +156,11 @@ func (p *pipeline) enter(t *task) bool {
 	p.gets += gets
 	p.add(t)
 	return true
+}
+
+// repliesLag reports whether no more values may be read for now. A read that has not begun can still be refused in time.
+func (p *pipeline) repliesLag() bool {
+	return p.unwritten >= timelyReplyBytes && (p.hurried || p.mayResendOverwrite())
 }
 
 // widensForGets widens the getWindow if the Gets that fill it have long been without an outcome, though memory is
@@ -229,6 +239,9 @@ func (p *pipeline) claimFor(t *task) bool {
 	case t.valueBytes+needs > p.maxAnswer:
 		t.problem = p.tooLarge("ask for fewer keys at once")
 		return true
+	case p.repliesLag():
+		p.wakeBy(p.due(t))
+		return false
 	case (oldest || p.bytes < maxPendingBytes) && p.account.Try(needs):
 		t.bytes, p.bytes = t.bytes+needs, p.bytes+needs
 		return true

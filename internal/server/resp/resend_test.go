@@ -239,7 +239,7 @@ func TestASlowPipelineThatFitsTheSocketsIsNotTakenForALoad(t *testing.T) {
 	c.expect("-TRYAGAIN")
 }
 
-func TestAnyWriteEndsTheWaitOfAFeedBeforeIt(t *testing.T) {
+func TestAnUrgentWriteEndsTheWaitOfAFeedBeforeIt(t *testing.T) {
 	for _, op := range []command.Op{command.Incr, command.Set, command.Del, command.Commit} {
 		began := time.Now()
 		c := &conn{Conn: &reactor.Conn{Socket: poller.NewConn(new(net.TCPConn))}, server: New(Config{}), next: new(task)}
@@ -247,6 +247,45 @@ func TestAnyWriteEndsTheWaitOfAFeedBeforeIt(t *testing.T) {
 		c.next.add("k", command.Command{Op: op})
 		if c.cutWaitShort(); c.pipeline.head.feed.waitEnds.Sub(began) > time.Second {
 			t.Errorf("%v waits for a minute", op)
+		}
+	}
+}
+
+// The link carries no replies until the pipeline's time is over. Its library would not get through them all.
+func TestLargeReadsBehindAnIncrementAreRefusedWhileTheirRepliesLag(t *testing.T) {
+	t.Parallel()
+	const gets = 30
+	large := strings.Repeat("v", command.MaxValueBytes)
+	c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: lenient.whole()}).dial(t)
+	c.send(append([]string{"INCR n"}, slices.Repeat([]string{"GET large"}, gets)...)...)
+	c.expect("1")
+	time.Sleep(lenient.hurried() + lenient.pause())
+	for range gets - 1 {
+		c.reply()
+	}
+	c.expect("-TRYAGAIN")
+}
+
+func TestAJammedPipelineOfSetsGetsTurnsInWhichToBeFoundDeaf(t *testing.T) {
+	c := &conn{next: new(task)}
+	p := &c.pipeline
+	p.timeout, p.now = timeout(DefaultTimeout), time.Now()
+	p.overwrites.note(p.now)
+	if c.watchSender(); p.wakeAt.IsZero() || p.wakeAt.Sub(p.now) > p.timeout.pause() {
+		t.Errorf("its next turn is at %v", p.wakeAt)
+	}
+}
+
+// A client whose event loop is busy sends before it reads, and must not be reset for that.
+func TestAStoppingPortLingersForAClientThatHasJustWritten(t *testing.T) {
+	for idle, lingers := range map[time.Duration]bool{0: true, time.Minute: false} {
+		c := &conn{server: New(Config{}), resendHarms: true}
+		p := &c.pipeline
+		p.now = time.Now()
+		p.silence.interrupt(p.now.Add(-idle))
+		p.backlog.noteDry(p.now)
+		if c.server.beginDrain(); (c.lingersFor() >= 2*time.Second) != lingers {
+			t.Errorf("after %v of idling, it lingers for %v", idle, c.lingersFor())
 		}
 	}
 }
