@@ -68,8 +68,8 @@ func (c *conn) fill() error {
 		c.fillFromLookahead()
 		return nil
 	}
-	c.lookahead.scout = nil
-	text, err := c.receive(&c.parser)
+	c.lookahead.scout, c.lookahead.increments = nil, false
+	text, err := c.receive(&c.parser, c.parser.space())
 	if len(text) > 0 {
 		c.joined, c.stamp = c.server.node.Load() != nil, c.Socket.Gate.Stamp()
 		c.cameBy = c.Socket.Gate.Arrival()
@@ -77,20 +77,23 @@ func (c *conn) fill() error {
 	return err
 }
 
-// receive reads from the socket into a parser that has had all the earlier input, and returns what came.
-func (c *conn) receive(into *parser) ([]byte, error) {
-	p, space := &c.pipeline, into.space()
+// receive reads from the socket into the space of a parser that has had all the earlier input, and returns what came.
+func (c *conn) receive(into *parser, space []byte) ([]byte, error) {
+	p := &c.pipeline
 	n, err := c.Stream.Read(space)
 	if n == 0 {
-		if err == poller.ErrNotReady {
+		if err == poller.ErrNotReady || err == io.EOF {
 			p.backlog.noteDry(p.now)
 			p.flow.noteDry(into.midCommand())
 		}
 		return nil, err
 	}
 	arrived, allAnswered := c.Socket.Arrived(), p.idle() && c.next == nil
-	if p.followFlow(n, arrived, allAnswered) {
+	if wasLong := p.flow.long; p.followFlow(n, arrived, allAnswered) {
 		p.overwrites.endFlow(allAnswered)
+		if allAnswered {
+			c.attempt.endPipeline(!wasLong || arrived.Sub(p.silence.since) >= p.timeout.pause())
+		}
 	}
 	if p.owed.any() {
 		// The client has yet to take its replies, so this is the same pipeline, even after a pause. A new deadline
