@@ -272,6 +272,8 @@ type Call struct {
 	Impatient bool
 	// Forward asks a node that would redirect this copy to pass it on instead, since its sender cannot reach the leader.
 	Forward bool
+	// BacklogMillis is for how long the node had been working through its connection's input when it came to this call.
+	BacklogMillis uint16
 
 	// KeyInRoom says that Key, and the ID of the only command, lie in KeyRoom, and so last only until the call is
 	// finished. Whoever applies a write must copy what it keeps of them. For a read, see KeepKey.

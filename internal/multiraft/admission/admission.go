@@ -1,15 +1,14 @@
 // Package admission decides what a node refuses when it is offered more than it can do.
 //
 // A node has one Controller. It times how long tasks wait for the node's processors and workers, and while that is
-// too long it limits the calls under way. It also bounds the memory of the calls that wait in ranges. Whoever is
-// refused for the load sends less: see package router.
+// too long it limits the node's two queues: the calls under way, and the input that is unread. It also bounds the
+// memory of the calls that wait in ranges. Whoever is refused for the load sends less: see package router.
 //
 // It turns away only a copy of a call that has not been proposed, and that copy never will be. So the clock decides
 // how much is refused, and never whether an answer is true. Refuse also counts what others turn away.
 package admission
 
 import (
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,23 +18,8 @@ import (
 )
 
 const (
-	// target is the time that a task may wait for a processor and in all the pools together. A write waits in each more than once.
-	target = 18 * time.Millisecond
-	// hiccup is the longest pause whose backlog of calls is served in full.
-	hiccup = 90 * time.Millisecond
-	// leastCalls may always be under way, so a few callers who each wait for their answer are never refused.
-	leastCalls = 256
-	// burstCalls may be under way on a node that has been idle, however long they wait at first.
-	burstCalls = 1024
-
 	samplePeriod = 5 * time.Millisecond
-	// A limit changes by a factor of e in no less than responseTime.
-	responseTime = 200 * time.Millisecond
-	// averagingPeriod is the time over which the usual traffic is averaged.
-	averagingPeriod = time.Second
-	// linger is how long a limit stays in force after a refusal, though the queues be short.
-	linger = 100 * time.Millisecond
-	// mostRefusals for each call that is admitted are all that the wait of connections can bring about; see WatchFront.
+	// mostRefusals for each call that is admitted are all that the wait of input can bring about; see WatchFront.
 	mostRefusals = 2
 )
 
@@ -68,10 +52,10 @@ type Controller struct {
 	sampleAt atomic.Int64
 	delay    atomic.Int64
 
-	mu      sync.Mutex
-	probes  [stages][]*probe     // a stage's delay is that of its own and of all earlier ones
-	front   func() time.Duration // see WatchFront
-	sampled time.Duration
+	mu                          sync.Mutex
+	processorProbes, diskProbes probes
+	front                       func() time.Duration // see WatchFront
+	sampled                     time.Duration
 	// surplusRefusals is by how many the recent refusals for the load have exceeded mostRefusals for each admitted call.
 	surplusRefusals float64
 	refusedThen     uint64 // at the last sample
@@ -82,13 +66,13 @@ func New(cfg Config) *Controller {
 	rt := cfg.Runtime
 	c := &Controller{rt: rt, sampled: rt.Now()}
 	c.maxBytes = max(int64(max(4, cfg.Cores))*bytesPerCore, cfg.MemoryBytes/memoryShare)
-	c.probes[Routing] = []*probe{{rt: rt, pool: processors{rt}}, {rt: rt, pool: cfg.Main}}
+	c.processorProbes = probes{{rt: rt, pool: processors{rt}}, {rt: rt, pool: cfg.Main}}
 	for _, pool := range cfg.Disk {
-		c.probes[Serving] = append(c.probes[Serving], &probe{rt: rt, pool: pool})
+		c.diskProbes = append(c.diskProbes, &probe{rt: rt, pool: pool})
 	}
 	for i := range c.limits {
 		c.limits[i].share = 1
-		c.limits[i].calls.Store(unlimited)
+		c.limits[i].enforce(unbounded)
 	}
 	return c
 }
@@ -96,7 +80,8 @@ func New(cfg Config) *Controller {
 // WatchFront adds to every stage's delay the time for which clients' connections wait to be read.
 //
 // A refusal cannot shorten that wait for a client that sends more as soon as it is answered, as one with a full
-// pipeline does. The node would refuse ever more, and serve next to nothing. So the wait counts only up to mostRefusals.
+// pipeline does. The node would refuse ever more, and serve next to nothing. So input is refused for its wait only up
+// to mostRefusals.
 func (c *Controller) WatchFront(delay func() time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -136,16 +121,17 @@ func (c *Controller) Refused(status command.Status) uint64 { return c.refused[st
 
 // Quota is what a stage has left for one batch of calls. It has no lock of its own.
 type Quota struct {
-	controller           *Controller
-	stage                Stage
-	left, reserve, taken int64
-	refused              uint64
+	controller      *Controller
+	stage           Stage
+	bounds          bounds
+	underWay, taken int64
+	refused         uint64
 }
 
 // Open returns the quota beside so many calls that are under way. It must be closed. A nil Controller admits all.
 func (c *Controller) Open(stage Stage, underWay int64) Quota {
 	if c == nil {
-		return Quota{left: unlimited}
+		return Quota{bounds: unbounded}
 	}
 	l := &c.limits[stage]
 	l.underWay.Store(underWay)
@@ -153,19 +139,18 @@ func (c *Controller) Open(stage Stage, underWay int64) Quota {
 		c.sample(now)
 		c.mu.Unlock()
 	}
-	calls := l.calls.Load()
-	return Quota{controller: c, stage: stage, left: calls - underWay, reserve: calls / 2}
+	return Quota{controller: c, stage: stage, bounds: l.inForce(), underWay: underWay}
 }
 
 // Take reports whether a call may begin. One of high priority may go beyond the limit by half.
 func (q *Quota) Take(call *command.Call) bool {
-	if q.left <= 0 && (q.left+q.reserve <= 0 || !call.HighPriority()) {
-		q.refused++
-		return false
+	ahead := q.underWay + q.taken
+	if q.bounds.allow(call, ahead) || call.HighPriority() && q.bounds.widened().allow(call, ahead) {
+		q.taken++
+		return true
 	}
-	q.left--
-	q.taken++
-	return true
+	q.refused++
+	return false
 }
 
 // Close tells the Controller what was done with the quota.
@@ -194,17 +179,19 @@ func (c *Controller) sample(now time.Duration) {
 	for i := range c.limits {
 		busy = busy || c.limits[i].underWay.Load() >= leastCalls/2 || c.limits[i].refusing(now)
 	}
-	var delay time.Duration
-	if refusesEnough := c.weighRefusals(elapsed); busy && c.front != nil && !refusesEnough {
-		delay = c.front()
+	seen := reading{refusesEnough: c.weighRefusals(elapsed)}
+	if busy && c.front != nil {
+		seen.turnWait = c.front()
 	}
-	for stage, probes := range c.probes {
-		for i := 0; busy && i < len(probes); i++ {
-			delay += probes[i].wait(now)
-		}
-		c.limits[stage].adjust(now, elapsed, delay)
+	if busy {
+		seen.processorWait = c.processorProbes.wait(now)
 	}
-	c.delay.Store(int64(delay))
+	c.limits[Routing].adjust(now, elapsed, seen)
+	if busy {
+		seen.diskWait = c.diskProbes.wait(now)
+	}
+	c.limits[Serving].adjust(now, elapsed, seen)
+	c.delay.Store(int64(seen.delay()))
 }
 
 // weighRefusals reports whether the node has lately refused more than mostRefusals for each call that it has admitted.
@@ -215,43 +202,4 @@ func (c *Controller) weighRefusals(elapsed time.Duration) bool {
 	c.surplusRefusals += float64(refused-c.refusedThen) - float64(mostRefusals*admitted)
 	c.refusedThen = refused
 	return c.surplusRefusals > 0
-}
-
-const unlimited = math.MaxInt32
-
-// limit bounds the calls that a stage has under way.
-//
-// It is in force only while tasks wait for longer than the target. It then begins at
-// what a hiccup would leave behind, shrinks for as long as they do, and grows while they
-// do not. Time spent on the network or in a sync is no queue of this node's, and is not counted.
-type limit struct {
-	calls         atomic.Int64 // in force
-	refusingUntil atomic.Int64
-	// These are since the last sample.
-	underWay, admitted atomic.Int64
-
-	// These are under Controller.mu.
-	share      float64 // of the ceiling
-	open, rate float64 // usually: calls under way, and calls a second
-}
-
-func (l *limit) refusing(now time.Duration) bool { return int64(now) < l.refusingUntil.Load() }
-
-func (l *limit) adjust(now, elapsed, delay time.Duration) {
-	weight := min(1, float64(elapsed)/float64(averagingPeriod))
-	l.rate += weight * (float64(l.admitted.Swap(0))/elapsed.Seconds() - l.rate)
-	l.open += weight * (float64(l.underWay.Swap(0)) - l.open)
-	ceiling := max(burstCalls, l.open+l.rate*hiccup.Seconds())
-
-	// If the process stood still, that time tells nothing of its queues.
-	if delay > target {
-		elapsed = min(elapsed, 4*samplePeriod)
-	}
-	ease := float64(target-delay) / float64(max(target, delay))
-	l.share = min(1, max(leastCalls/ceiling, l.share*math.Exp(ease*float64(elapsed)/float64(responseTime))))
-	if delay > target || l.refusing(now) {
-		l.calls.Store(int64(l.share * ceiling))
-	} else {
-		l.calls.Store(unlimited)
-	}
 }

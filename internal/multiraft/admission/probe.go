@@ -40,3 +40,13 @@ func (p *probe) wait(now time.Duration) time.Duration {
 	p.pool.Submit(p)
 	return p.last
 }
+
+// probes are those of some pools that one call may have to pass through.
+type probes []*probe
+
+func (all probes) wait(now time.Duration) (sum time.Duration) {
+	for _, p := range all {
+		sum += p.wait(now)
+	}
+	return sum
+}

@@ -55,6 +55,13 @@ func (p *leaderFastPath) active() bool { return p.r.raft == nil && p.r.leadershi
 // mayEnter reports whether raft has nothing under way: every entry is committed, and is on its way to every
 // follower that the fast path would carry.
 func (p *leaderFastPath) mayEnter() bool {
+	r, last := p.r, p.r.log.Last().Index
+	// A new RawNode must find the entry committed by the present voters, though those from before a change may have done it.
+	return r.log.Commit == last && p.isSteady() && !r.proposer.hasProposals() && r.leadership.quorumHas(last)
+}
+
+// isSteady reports whether raft has nothing left to do but commit the entries that it has sent.
+func (p *leaderFastPath) isSteady() bool {
 	r, l, last := p.r, p.r.leadership, p.r.log.Last().Index
 	if l == nil || r.NoFastPath || r.mayBeReady {
 		return false
@@ -63,10 +70,17 @@ func (p *leaderFastPath) mayEnter() bool {
 		inStep := f.match == last || f.match >= l.readBarrier && f.catchUp.streamedTo(last)
 		return p.carries(&f) && !inStep
 	}
-	replicated := r.log.Commit == last && l.synced >= l.readBarrier && !slices.ContainsFunc(l.followers, behind)
-	settled := l.quorate && !l.transferring() && l.pastReadBarrier()
-	// A new RawNode must find the entry committed by the present voters, though those from before a change may have done it.
-	return replicated && settled && !r.proposer.hasProposals() && l.quorumHas(last)
+	sent := l.synced >= l.readBarrier && !slices.ContainsFunc(l.followers, behind)
+	return sent && l.quorate && !l.transferring() && l.pastReadBarrier()
+}
+
+// awaitsCommit reports whether the queued writes should wait for the fast path, which can be entered as soon as all is
+// committed. If raft proposed them meanwhile, a busy range would always have an entry in flight, and stay with raft.
+func (p *leaderFastPath) awaitsCommit() bool {
+	r := p.r
+	overlaps := r.leadership.brisk && !p.active() && r.log.Commit < r.log.Last().Index
+	return overlaps && r.diskWait() == 0 && p.isSteady() && p.couldCarry(r.proposer.writes) &&
+		r.host.Health().Shortage() == health.NoShortage
 }
 
 // carries reports whether the fast path sends a follower its entries, or would if it were entered now.
@@ -94,11 +108,13 @@ func (p *leaderFastPath) enter() {
 }
 
 // suits reports whether the range's next entry, of these calls, can do without raft.
-// Beside a bulky entry raft costs nothing, and it knows how to pace those.
 func (p *leaderFastPath) suits(calls []*command.Call) bool {
-	if !p.active() && !p.mayEnter() {
-		return false
-	}
+	return (p.active() || p.mayEnter()) && p.couldCarry(calls)
+}
+
+// couldCarry reports whether an entry of these calls can go to the followers unpaced.
+// Beside a bulky entry raft costs nothing, and it knows how to pace those.
+func (p *leaderFastPath) couldCarry(calls []*command.Call) bool {
 	bytes := 0
 	for _, c := range calls {
 		if bytes += c.Size(); bytes >= bulkyBytes || needsReadState(c) {
@@ -230,6 +246,24 @@ func (p *leaderFastPath) ignores(m *Message) bool {
 	f, in := p.r.leadership.follower(m.From), m.Raft
 	isRejection := in.GetType() == pb.MsgAppResp && in.GetReject() && in.GetTerm() == p.r.log.Term
 	return isRejection && p.active() && f != nil && f.catchUp.expectsRejection(in.GetIndex(), p.r.now)
+}
+
+// takeLateAcknowledgement deals with a message that acknowledges only committed entries, and reports whether it did.
+// In a busy range, the slower follower answers raft's last entries after the fast path has been entered. That can
+// commit nothing, and so need not end it again.
+func (p *leaderFastPath) takeLateAcknowledgement(m *Message) bool {
+	r, in := p.r, m.Raft
+	f := r.leadership.follower(m.From)
+	acknowledges := in.GetType() == pb.MsgAppResp && !in.GetReject() && in.GetTerm() == r.log.Term
+	isLate := acknowledges && in.GetIndex() <= r.log.Commit
+	inStep := f != nil && p.carries(f) && !f.catchUp.out && !f.catchUp.broken
+	if !isLate || !inStep || !p.active() || !r.leadership.brisk {
+		return false
+	}
+	if in.GetIndex() > f.match {
+		r.leadership.noteMatch(f, in.GetIndex())
+	}
+	return true
 }
 
 // RoundSynced tells a leader, in a step, that an entry which it made in a round is on its disk.

@@ -18,6 +18,8 @@ const (
 	tick = 100 * time.Millisecond
 	// quorumTicks is how many heartbeats may go unanswered before a leader steps down or gives up a transfer.
 	quorumTicks = 10
+	// briskEntries between two ticks are enough for some to overlap.
+	briskEntries = 4
 	// quiescedHeartbeatPeriod is the longest that a leader is silent, whatever it believes of its followers.
 	quiescedHeartbeatPeriod = 15 * time.Second
 )
@@ -45,6 +47,8 @@ type leadership struct {
 	heartbeatSoon bool          // some replica may not know that we lead, or we that we do not
 	idleTicks     int           // heartbeats since anything moved
 	busy          bool          // something was proposed since the last tick
+	brisk         bool          // briskEntries were made between the last two ticks
+	lastAtTick    uint64        // the end of the log, at the last tick
 	probing       bool          // a follower's answer needs an append, even an empty one
 	retell        bool          // a follower's idea of the range's time is out of date
 	asked         bool          // see TellTime
@@ -87,7 +91,7 @@ func (f *follower) reviewed(n *liveness.Neighbour) bool {
 
 // newLeadership begins a term, whose first entry has been appended at an index.
 func newLeadership(r *Replica, first uint64) *leadership {
-	l := &leadership{r: r, began: r.now, first: first, readBarrier: first, busy: true, quorate: true}
+	l := &leadership{r: r, began: r.now, first: first, lastAtTick: first, readBarrier: first, busy: true, quorate: true}
 	l.scheduleHeartbeat()
 	l.syncFollowers()
 	l.unquiesce()
@@ -426,7 +430,8 @@ func (l *leadership) onTick() {
 		flowing = flowing && (f.acked || !f.reachable())
 		f.acked = false
 	}
-	l.busy = false
+	last := l.r.log.Last().Index
+	l.busy, l.brisk, l.lastAtTick = false, last >= l.lastAtTick+briskEntries, last
 	switch {
 	case l.mayQuiesce():
 		l.tickAt = 0

@@ -137,7 +137,7 @@ func (p *proposer) serve(l *leadership) {
 	}
 	p.refusePastDeadline()
 	for len(p.writes) > 0 && !l.transferring() && p.hasRoom() {
-		if r.leaderFast.takesQueue() || !p.proposeWrites() {
+		if r.leaderFast.takesQueue() || r.leaderFast.awaitsCommit() || !p.proposeWrites() {
 			break
 		}
 		if l.hurries() {

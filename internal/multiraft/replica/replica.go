@@ -246,7 +246,7 @@ func (r *Replica) stepRaft(m *Message) {
 	case recovering:
 		return // we do not know what we may have promised
 	case leading:
-		if r.leaderFast.ignores(m) {
+		if r.leaderFast.ignores(m) || r.leaderFast.takeLateAcknowledgement(m) {
 			return
 		}
 		r.leadership.observe(m)

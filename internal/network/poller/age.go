@@ -37,3 +37,11 @@ func (a *age) after(began time.Time, bytes int, empty bool) {
 		a.mark, a.ahead = began, 0
 	}
 }
+
+// backlog leaves out the time before the input was counted, in which the process may have stood still.
+func (a *age) backlog(now time.Time) time.Duration {
+	if a.ahead <= 0 {
+		return 0
+	}
+	return max(now.Sub(a.mark), 0)
+}

@@ -94,6 +94,9 @@ func (c *Conn) Moved() uint64 { return c.total }
 // Arrived returns the earliest that what was last read can have come to this machine.
 func (c *Conn) Arrived() time.Time { return c.age.arrived }
 
+// Backlog returns for how long some of the input that is still unread has been known to lie in the socket.
+func (c *Conn) Backlog(now time.Time) time.Duration { return c.age.backlog(now) }
+
 // Allow has Read fail once it has returned that many more bytes. That bounds the work of a layer above, such as TLS, which reads until it has a result.
 func (c *Conn) Allow(bytes int64) { c.allowance = bytes }
 

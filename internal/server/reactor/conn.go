@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -116,7 +117,13 @@ func (c *Conn) Now() time.Time { return c.now }
 
 // Submit is for the Protocol, during a turn. It passes calls on together with those of other connections, with no
 // lock held, and before this connection's next turn. It does not keep the slice. to must be comparable.
-func (c *Conn) Submit(to command.Submitter, calls []*command.Call) { c.batch.add(to, calls) }
+func (c *Conn) Submit(to command.Submitter, calls []*command.Call) {
+	backlogMillis := uint16(min(c.Socket.Backlog(c.now).Milliseconds(), math.MaxUint16))
+	for _, call := range calls {
+		call.BacklogMillis = backlogMillis
+	}
+	c.batch.add(to, calls)
+}
 
 // Secure is for Greet. It does the handshake of TLS, and puts that into the Stream unless it fails.
 func (c *Conn) Secure(config *tls.Config) (tls.ConnectionState, error) {

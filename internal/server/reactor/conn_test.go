@@ -276,3 +276,48 @@ func TestSlowTurnsAreAheadOfRaftOnlyOneToATask(t *testing.T) {
 		runAll(t, &workers, &turns, func() int { return tasks }, sockets)
 	})
 }
+
+// sipper makes a call of one byte in each turn.
+type sipper struct{ greedy }
+
+func (s *sipper) Read() error {
+	_, err := s.conn.Stream.Read(make([]byte, 1))
+	s.conn.Submit(nil, []*command.Call{{}})
+	return err
+}
+
+func TestACallSaysHowLongTheInputBehindItIsKnownToHaveWaited(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	_, writeErr := client.Write([]byte("abc"))
+	accepted, err := listener.Accept()
+	if err := errors.Join(writeErr, err); err != nil {
+		t.Fatal(err)
+	}
+	r := newReactor(t, new(queue))
+	c := newConn(t.Context(), accepted, r)
+	c.protocol, c.open = &sipper{greedy{conn: c}}, true
+	if err := r.poller.Watch(c.Socket, pace.NewAlarm()); err != nil {
+		t.Fatal(err)
+	}
+	defer c.Socket.Close()
+
+	// The first wait could have been a pause of the whole process, and the last call has nothing behind it.
+	const waitMillis = 30
+	for turn, hasBacklog := range []bool{false, true, false} {
+		time.Sleep(waitMillis * time.Millisecond)
+		var b batch
+		c.turn(&b, time.Now())
+		if millis := b.outboxes[0].calls[0].BacklogMillis; (millis >= waitMillis) != hasBacklog {
+			t.Errorf("the call of turn %d has a backlog of %d ms", turn, millis)
+		}
+	}
+}

@@ -1,0 +1,17 @@
+package main
+
+// These keep a node that has fallen behind from catching up. None changes an answer.
+var _ = register([]bug{
+	{name: "limit-starves-its-node", unit: "multiraft/admission", edits: []edit{
+		{"multiraft/admission/limit.go", "l.rate*(leastWork-standing.diskWait).Seconds()", "0*l.rate"},
+	}},
+	{name: "backlog-is-never-refused", unit: "multiraft/admission", edits: []edit{
+		{"multiraft/admission/limit.go", " && int64(call.BacklogMillis) <= b.backlogMillis", ""},
+	}},
+	{name: "busy-range-stays-with-raft", unit: "multiraft/replica", edits: []edit{
+		{"multiraft/replica/proposer.go", " || r.leaderFast.awaitsCommit()", ""},
+	}},
+	{name: "late-acknowledgement-ends-the-fast-path", unit: "multiraft/replica", edits: []edit{
+		{"multiraft/replica/replica.go", " || r.leaderFast.takeLateAcknowledgement(m)", ""},
+	}},
+})
