@@ -99,6 +99,7 @@ func (l *Layout) Around(node keyspace.NodeID) []Copyset {
 type Node struct {
 	Down   bool // silent, or its disk is
 	Closed bool // up, but to be given nothing just now: full, leaving or only just back
+	Full   bool // its disk is
 	Slow   bool // to be given nothing for the sake of balance; a repair may have no other choice
 	Load
 }

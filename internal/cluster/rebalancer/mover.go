@@ -54,10 +54,13 @@ func (v *mover) repair(led []*ledRange) {
 	var ranked [3][]*move
 	now := v.now()
 	for _, w := range led {
-		if w.busy() || now < w.restUntil || v.view.Settled(&w.Range) || v.inheriting[w.ID] {
+		if w.busy() || now < w.restUntil || v.inheriting[w.ID] {
 			continue
 		}
-		home := v.view.Home(&w.Range)
+		home := v.homeFor(w)
+		if home == nil {
+			continue
+		}
 		switch next := v.view.Next(&w.Range, home); {
 		case next.Verb == placement.Arrived, next.Verb == placement.Stuck:
 			continue
@@ -78,6 +81,14 @@ func (v *mover) repair(led []*ledRange) {
 		}
 	}
 	v.plans = slices.Concat(ranked[:]...)
+}
+
+// homeFor returns the copyset to which a range must move, or nil if it may stay.
+func (v *mover) homeFor(w *ledRange) placement.Copyset {
+	if v.view.Settled(&w.Range) {
+		return v.view.Refuge(&w.Range)
+	}
+	return v.view.Home(&w.Range)
 }
 
 // scatter finds leaders for the new pieces of hot ranges, the busiest first, or failing that other copysets.

@@ -73,7 +73,7 @@ func (l *nodePool) buildView() *placement.View {
 		}
 		if load, ok := readLoad(n.Load); ok || !n.Fit() {
 			slow := n.Hampered() || n.SlowSync > 0 && own.SlowSync > 0 // among such disks, an election costs a range seconds
-			v.Nodes[id] = &placement.Node{Down: !n.Fit(), Closed: n.Leaving || n.Full || l.justBack(id), Slow: slow, Load: load}
+			v.Nodes[id] = &placement.Node{Down: !n.Fit(), Closed: n.Leaving || n.Full || l.justBack(id), Full: n.Full, Slow: slow, Load: load}
 		}
 	}
 	if upsets > 1 {
@@ -83,7 +83,7 @@ func (l *nodePool) buildView() *placement.View {
 		l.noteSplits(v.Ranges-l.view.Ranges, v.Ranges)
 	}
 	l.noteRate()
-	v.Nodes[v.Self] = &placement.Node{Closed: !l.receiver.open(), Slow: own.Hampered(), Load: l.receiver.current}
+	v.Nodes[v.Self] = &placement.Node{Closed: !l.receiver.open(), Full: own.Full, Slow: own.Hampered(), Load: l.receiver.current}
 	return v
 }
 

@@ -473,3 +473,20 @@ func TestLeadershipsAreSharedSoonAfterAnOutage(t *testing.T) {
 	f.Machine(3).Start()
 	f.Require("all lead their share", 10*time.Second, func() bool { return f.Machine(3).Member() != nil && f.even()() == nil })
 }
+
+func TestRangesLeaveFullDisksForNodesThatAreAdded(t *testing.T) {
+	const ranges = 20
+	f := newFleet(t, 3, 1, nil)
+	f.split(ranges)
+	for _, m := range f.Machines {
+		m.Disk.Free = 700 << 20
+	}
+	f.Run(2 * time.Second)
+	for range 3 {
+		f.add()
+	}
+	f.Run(time.Minute)
+	for i := range ranges {
+		f.do(key(i), command.Command{Op: command.Incr, N: 1})
+	}
+}

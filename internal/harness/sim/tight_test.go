@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,5 +47,35 @@ func catchUpWithFreeBytes(t *testing.T, free uint64) {
 	led, _ := leader.Replica(id)
 	if following, _ := away.Replica(id); following.Applied+100 < led.Committed || away.Events[observe.SnapshotInstalled] == 0 {
 		t.Errorf("after %d snapshots, it has %d entries of %d", away.Events[observe.SnapshotInstalled], following.Applied, led.Committed)
+	}
+}
+
+func TestADismissedReplicaThatIsKeptDoesNotPinItsNodesLog(t *testing.T) {
+	t.Parallel()
+	tuning := host.DefaultTuning(1, 64<<20)
+	tuning.SavePeriod, tuning.FlushPeriod, tuning.TreeBytes, tuning.LogBytes = 100*time.Millisecond, 500*time.Millisecond, 1, 4<<20
+	w := &smallDisk{testCluster: sizedTestCluster(t, 1, tuning, 3, 3), rowBytes: 10}
+	harmed, dead := w.Machines[0], w.Machines[2]
+	w.writeUnder("1/rotten", command.Set, 0, 30)
+	w.Run(2 * time.Second)
+	harmed.Kill()
+	dead.Kill()
+	for _, name := range harmed.Disk.Files() {
+		if strings.Contains(name, "/runs/") && bytes.Contains(harmed.Disk.Contents(name), []byte("rotten")) {
+			harmed.Disk.Lose(name)
+			harmed.Damaged = true
+		}
+	}
+	harmed.Start()
+	w.Run(5 * time.Second)
+	w.rowBytes = 20 << 10
+	for range 100 {
+		w.write(command.Set, 0, 10)
+	}
+	if leader, _ := w.Leader(w.RangeOf("1").ID); leader != nil {
+		t.Fatal("the replica has not been dismissed")
+	}
+	if logBytes := harmed.Member().Host.Stats().LogBytes; logBytes > 2*tuning.LogBytes {
+		t.Errorf("the log has %d bytes, and a budget of %d", logBytes, tuning.LogBytes)
 	}
 }

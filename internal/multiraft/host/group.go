@@ -275,6 +275,12 @@ func (g *group) applied(w *replica.Work) {
 
 // vacate has the replica give up the log's segments before a number. It runs in a step.
 func (g *group) vacate(before uint32, keep replica.Keep) {
+	if g.replica == nil {
+		if isOverBudget := keep != replica.KeepForAll; isOverBudget {
+			g.carryStopped()
+		}
+		return
+	}
 	rest := g.replica.Vacate(before, keep)
 	if rest == nil {
 		return
@@ -282,6 +288,27 @@ func (g *group) vacate(before uint32, keep replica.Keep) {
 	g.host.catchUp.line.Do(func() {
 		if whole, err := rest.Load(); !g.host.failed(err) {
 			g.do(func(r *replica.Replica) { r.Carry(whole) })
+		}
+	})
+}
+
+// carryStopped moves the log of a group that has stopped, and may stay so for any time, to the head of the node's log.
+func (g *group) carryStopped() {
+	waits := func() bool { return g.phase == dismissed || g.phase == stranded }
+	if !waits() {
+		return
+	}
+	if to := min(g.durable.Load(), g.log.Commit); g.log.Replica == g.self && to > g.log.Base().Index {
+		g.log.Trim(to)
+	}
+	rest := g.log.FetchAll()
+	g.host.catchUp.line.Do(func() {
+		if whole, err := rest.Load(); !g.host.failed(err) {
+			g.post(func() {
+				if waits() {
+					g.log.Carry(whole)
+				}
+			})
 		}
 	})
 }

@@ -158,7 +158,7 @@ func (j *janitor) vacate(before uint32, keep replica.Keep) {
 	h := j.host
 	for _, g := range h.ranges.all() {
 		if g.log.Pin() < before {
-			g.do(func(*replica.Replica) { g.vacate(before, keep) })
+			g.post(func() { g.vacate(before, keep) })
 		}
 	}
 	h.failed(j.carryOrphans(before))
