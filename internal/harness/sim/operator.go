@@ -131,10 +131,12 @@ func (r *run) losesNothing(p *recovery.Proposal) bool {
 		if p.Plan.Includes(m.ID) || len(p.GivenUp) == 0 && m.Newcomer() {
 			continue
 		}
-		allThere = false
-		if !slices.ContainsFunc(p.GivenUp, func(n directory.Node) bool { return n.ID == m.ID && n.Addr == m.Addr }) {
+		i := slices.IndexFunc(p.GivenUp, func(n directory.Node) bool { return n.ID == m.ID && n.Addr == m.Addr })
+		if i < 0 {
 			return false
 		}
+		hasNothing := p.GivenUp[i].Gone && !m.Joined // an earlier run gave it up, and its emptied folder has yet to join
+		allThere = allThere && hasNothing
 	}
 	risky := slices.ContainsFunc(p.Plan.Founded, func(f recovery.Founded) bool { return f.Loss != recovery.NoLoss })
 	return !p.Separate && (allThere || !risky)
@@ -180,6 +182,18 @@ func (r *run) mayWaitForGood(m *cluster.Machine, s host.Status) bool {
 		return s.Range.Voters() == 1 || slices.ContainsFunc(r.Machines, (*cluster.Machine).HasExcused)
 	}
 	return r.harmed != nil && m != r.harmed && slices.Contains(s.Waiting, r.harmed.ID)
+}
+
+// mustOutwaitTicket reports whether larch recover is to do without a machine that the operator has stopped, and that for
+// all it can tell still keeps a ticket of a node which waits. It goes by what has happened, not by what the command says.
+func (r *run) mustOutwaitTicket() bool {
+	if !r.recovering || r.harmed == nil || r.harmed.Process() != nil {
+		return false
+	}
+	waits := func(s host.Status) bool { return slices.Contains(s.Waiting, r.harmed.ID) }
+	return slices.ContainsFunc(r.Machines, func(m *cluster.Machine) bool {
+		return m.LeftTicketWith(r.harmed) && slices.ContainsFunc(m.Replicas(), waits)
+	})
 }
 
 // recoverInEarnest does as the command says. If that is to stop a node, the node is the one whose disk was harmed.

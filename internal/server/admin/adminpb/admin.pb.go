@@ -731,6 +731,7 @@ type Identity struct {
 	UptimeNs      int64                  `protobuf:"varint,4,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`             // of the process
 	MovedFrom     string                 `protobuf:"bytes,5,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`           // where its folder had last run, if the process began at another address
 	WaitsAsCopy   bool                   `protobuf:"varint,20,opt,name=waits_as_copy,json=waitsAsCopy,proto3" json:"waits_as_copy,omitempty"` // its folder is a copy, so it is not the node that its profile names
+	WallNs        int64                  `protobuf:"varint,30,opt,name=wall_ns,json=wallNs,proto3" json:"wall_ns,omitempty"`                  // its wall clock, since 1970; zero in the last release
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -805,6 +806,13 @@ func (x *Identity) GetWaitsAsCopy() bool {
 		return x.WaitsAsCopy
 	}
 	return false
+}
+
+func (x *Identity) GetWallNs() int64 {
+	if x != nil {
+		return x.WallNs
+	}
+	return 0
 }
 
 type PrepareRequest struct {
@@ -1798,6 +1806,7 @@ type Problem struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Why           string                 `protobuf:"bytes,1,opt,name=why,proto3" json:"why,omitempty"`
 	Advice        string                 `protobuf:"bytes,2,opt,name=advice,proto3" json:"advice,omitempty"`
+	Kind          string                 `protobuf:"bytes,9,opt,name=kind,proto3" json:"kind,omitempty"` // as in the metric; empty from a node of format 9
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1842,6 +1851,13 @@ func (x *Problem) GetWhy() string {
 func (x *Problem) GetAdvice() string {
 	if x != nil {
 		return x.Advice
+	}
+	return ""
+}
+
+func (x *Problem) GetKind() string {
+	if x != nil {
+		return x.Kind
 	}
 	return ""
 }
@@ -1979,6 +1995,7 @@ type Replica struct {
 	Bytes         int64                  `protobuf:"varint,16,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Holds         int64                  `protobuf:"varint,17,opt,name=holds,proto3" json:"holds,omitempty"`
 	StaysFrozen   bool                   `protobuf:"varint,30,opt,name=stays_frozen,json=staysFrozen,proto3" json:"stays_frozen,omitempty"` // on a leader: for longer than a merge takes
+	Damaged       bool                   `protobuf:"varint,31,opt,name=damaged,proto3" json:"damaged,omitempty"`                            // part of its state cannot be read, so it has stopped
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2135,6 +2152,13 @@ func (x *Replica) GetHolds() int64 {
 func (x *Replica) GetStaysFrozen() bool {
 	if x != nil {
 		return x.StaysFrozen
+	}
+	return false
+}
+
+func (x *Replica) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
 	}
 	return false
 }
@@ -2447,6 +2471,7 @@ type CartAuditRequest struct {
 	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // where to go on within that key, from an earlier reply
 	End           []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	SalesSince    int64                  `protobuf:"varint,4,opt,name=sales_since,json=salesSince,proto3" json:"sales_since,omitempty"` // see cartaudit.Request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2502,13 +2527,21 @@ func (x *CartAuditRequest) GetEnd() []byte {
 	return nil
 }
 
+func (x *CartAuditRequest) GetSalesSince() int64 {
+	if x != nil {
+		return x.SalesSince
+	}
+	return 0
+}
+
 type CartAuditReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lines         int64                  `protobuf:"varint,1,opt,name=lines,proto3" json:"lines,omitempty"`
-	Differences   []*CartDifference      `protobuf:"bytes,2,rep,name=differences,proto3" json:"differences,omitempty"`
-	Next          *CartAuditRequest      `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"` // absent after the last page
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Lines             int64                  `protobuf:"varint,1,opt,name=lines,proto3" json:"lines,omitempty"`
+	Differences       []*CartDifference      `protobuf:"bytes,2,rep,name=differences,proto3" json:"differences,omitempty"`
+	Next              *CartAuditRequest      `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`                                                         // absent after the last page
+	MayLackSalesSince int64                  `protobuf:"varint,4,opt,name=may_lack_sales_since,json=mayLackSalesSince,proto3" json:"may_lack_sales_since,omitempty"` // see cartaudit.Findings
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CartAuditReply) Reset() {
@@ -2562,6 +2595,13 @@ func (x *CartAuditReply) GetNext() *CartAuditRequest {
 	return nil
 }
 
+func (x *CartAuditReply) GetMayLackSalesSince() int64 {
+	if x != nil {
+		return x.MayLackSalesSince
+	}
+	return 0
+}
+
 type CartMendRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Differences   []*CartDifference      `protobuf:"bytes,1,rep,name=differences,proto3" json:"differences,omitempty"`
@@ -2613,6 +2653,7 @@ type CartDifference struct {
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	InRecord      int64                  `protobuf:"varint,3,opt,name=in_record,json=inRecord,proto3" json:"in_record,omitempty"`
 	InLine        int64                  `protobuf:"varint,4,opt,name=in_line,json=inLine,proto3" json:"in_line,omitempty"`
+	Unsold        bool                   `protobuf:"varint,5,opt,name=unsold,proto3" json:"unsold,omitempty"` // the cart was committed, and the key lacks that sale
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2673,6 +2714,13 @@ func (x *CartDifference) GetInLine() int64 {
 		return x.InLine
 	}
 	return 0
+}
+
+func (x *CartDifference) GetUnsold() bool {
+	if x != nil {
+		return x.Unsold
+	}
+	return false
 }
 
 type VerifyRequest struct {
@@ -3732,7 +3780,7 @@ const file_admin_proto_rawDesc = "" +
 	"idWindowNs\x12\x12\n" +
 	"\x04past\x18\v \x01(\fR\x04past\x12\x16\n" +
 	"\x06format\x18\f \x01(\x04R\x06formatJ\x04\b\n" +
-	"\x10\v\"\xc5\x01\n" +
+	"\x10\v\"\xde\x01\n" +
 	"\bIdentity\x121\n" +
 	"\aprofile\x18\x01 \x01(\v2\x17.larch.admin.v1.ProfileR\aprofile\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12\x14\n" +
@@ -3740,7 +3788,8 @@ const file_admin_proto_rawDesc = "" +
 	"\tuptime_ns\x18\x04 \x01(\x03R\buptimeNs\x12\x1d\n" +
 	"\n" +
 	"moved_from\x18\x05 \x01(\tR\tmovedFrom\x12\"\n" +
-	"\rwaits_as_copy\x18\x14 \x01(\bR\vwaitsAsCopy\"E\n" +
+	"\rwaits_as_copy\x18\x14 \x01(\bR\vwaitsAsCopy\x12\x17\n" +
+	"\awall_ns\x18\x1e \x01(\x03R\x06wallNs\"E\n" +
 	"\x0ePrepareRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12\x1f\n" +
 	"\vleast_nodes\x18\x02 \x01(\rR\n" +
@@ -3831,10 +3880,11 @@ const file_admin_proto_rawDesc = "" +
 	"IDForecast\x12\x1c\n" +
 	"\n" +
 	"full_in_ns\x18\x01 \x01(\x03R\bfullInNs\x12*\n" +
-	"\x11advised_window_ns\x18\x02 \x01(\x03R\x0fadvisedWindowNs\"3\n" +
+	"\x11advised_window_ns\x18\x02 \x01(\x03R\x0fadvisedWindowNs\"G\n" +
 	"\aProblem\x12\x10\n" +
 	"\x03why\x18\x01 \x01(\tR\x03why\x12\x16\n" +
-	"\x06advice\x18\x02 \x01(\tR\x06advice\"t\n" +
+	"\x06advice\x18\x02 \x01(\tR\x06advice\x12\x12\n" +
+	"\x04kind\x18\t \x01(\tR\x04kind\"t\n" +
 	"\rReplicaFilter\x12\x10\n" +
 	"\x03all\x18\x01 \x01(\bR\x03all\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -3842,7 +3892,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vshared_with\x18\x04 \x03(\rR\n" +
 	"sharedWith\"B\n" +
 	"\vReplicaList\x123\n" +
-	"\breplicas\x18\x01 \x03(\v2\x17.larch.admin.v1.ReplicaR\breplicas\"\xe0\x03\n" +
+	"\breplicas\x18\x01 \x03(\v2\x17.larch.admin.v1.ReplicaR\breplicas\"\xfa\x03\n" +
 	"\aReplica\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.larch.admin.v1.RangeR\x05range\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -3864,7 +3914,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x04lost\x18\x0f \x03(\rR\x04lost\x12\x14\n" +
 	"\x05bytes\x18\x10 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05holds\x18\x11 \x01(\x03R\x05holds\x12!\n" +
-	"\fstays_frozen\x18\x1e \x01(\bR\vstaysFrozen\"\xd1\x01\n" +
+	"\fstays_frozen\x18\x1e \x01(\bR\vstaysFrozen\x12\x18\n" +
+	"\adamaged\x18\x1f \x01(\bR\adamaged\"\xd1\x01\n" +
 	"\rTrafficReport\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\x02R\arefused\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\x04R\x06ranges\x12\x14\n" +
@@ -3885,22 +3936,26 @@ const file_admin_proto_rawDesc = "" +
 	"\x06epochs\x18\x02 \x03(\x04R\x06epochs\"$\n" +
 	"\n" +
 	"SplitReply\x12\x16\n" +
-	"\x06errors\x18\x01 \x03(\tR\x06errors\"N\n" +
+	"\x06errors\x18\x01 \x03(\tR\x06errors\"o\n" +
 	"\x10CartAuditRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"\x9e\x01\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x1f\n" +
+	"\vsales_since\x18\x04 \x01(\x03R\n" +
+	"salesSince\"\xcf\x01\n" +
 	"\x0eCartAuditReply\x12\x14\n" +
 	"\x05lines\x18\x01 \x01(\x03R\x05lines\x12@\n" +
 	"\vdifferences\x18\x02 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\x124\n" +
-	"\x04next\x18\x03 \x01(\v2 .larch.admin.v1.CartAuditRequestR\x04next\"S\n" +
+	"\x04next\x18\x03 \x01(\v2 .larch.admin.v1.CartAuditRequestR\x04next\x12/\n" +
+	"\x14may_lack_sales_since\x18\x04 \x01(\x03R\x11mayLackSalesSince\"S\n" +
 	"\x0fCartMendRequest\x12@\n" +
-	"\vdifferences\x18\x01 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\"l\n" +
+	"\vdifferences\x18\x01 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\"\x84\x01\n" +
 	"\x0eCartDifference\x12\x12\n" +
 	"\x04cart\x18\x01 \x01(\fR\x04cart\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
 	"\tin_record\x18\x03 \x01(\x03R\binRecord\x12\x17\n" +
-	"\ain_line\x18\x04 \x01(\x03R\x06inLine\"'\n" +
+	"\ain_line\x18\x04 \x01(\x03R\x06inLine\x12\x16\n" +
+	"\x06unsold\x18\x05 \x01(\bR\x06unsold\"'\n" +
 	"\rVerifyRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\x04R\x06ranges\"B\n" +
 	"\vVerifyReply\x123\n" +
