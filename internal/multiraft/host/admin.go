@@ -39,7 +39,7 @@ func (h *Host) awaitChild(g *group, done func(error), f func(*replica.Replica)) 
 	try = func(delay time.Duration) {
 		within(g, done, func(r *replica.Replica) {
 			switch {
-			case h.established(keyspace.RangeID(g.applier.child.Load()), r.Range().Epoch):
+			case h.established(keyspace.RangeID(g.applier.child.Load()), r.Range()):
 				f(r)
 			case delay > lastDelay:
 				done(replica.ErrBusy)
@@ -51,15 +51,16 @@ func (h *Host) awaitChild(g *group, done func(error), f func(*replica.Replica)) 
 	try(firstDelay)
 }
 
-// established reports whether a child that was created at an epoch is known to have committed an entry, or is
+// established reports whether the child of a parent's last change is known to have committed an entry, or is
 // no range at all. A majority of its members then have its state, or will get it by replaying their own logs.
-func (h *Host) established(id keyspace.RangeID, epoch uint64) bool {
+func (h *Host) established(id keyspace.RangeID, parent *keyspace.Descriptor) bool {
 	child, _, tombstone := h.ranges.lookUp(id)
 	if id == 0 || tombstone != 0 || child != nil && child.applier.applied.Load() > statedb.InitialApplied.Index {
 		return true
 	}
-	published := h.cfg.RangeOf(id)
-	return published != nil && published.Epoch > epoch
+	asCreated := &keyspace.Descriptor{ID: id, Epoch: parent.Epoch, Span: keyspace.Span{Start: parent.End}}
+	published, heir := h.cfg.RangeOf(id), h.cfg.RangeBefore(asCreated)
+	return published != nil && published.Epoch > parent.Epoch || heir != nil && heir.Reclaims(asCreated)
 }
 
 // Split divides the range led here that holds key; child must be an unused id.
