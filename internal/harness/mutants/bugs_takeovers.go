@@ -14,9 +14,6 @@ var _ = register([]bug{
 	{name: "transfer-ships-no-save", unit: "harness/sim", edits: []edit{
 		{"multiraft/replica/transfer.go", "l.r.host.Transferring()", ""},
 	}},
-	{name: "follower-executes-at-a-new-term", unit: "harness/sim", edits: []edit{
-		{"multiraft/host/compare.go", "successorMayShip := ", "successorMayShip := false && "},
-	}},
 	{name: "cold-node-takes-leaderships", unit: "cluster/rebalancer", edits: []edit{
 		{"cluster/rebalancer/transferee.go", "answer.kind = preparing", ""},
 	}},

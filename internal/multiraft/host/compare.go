@@ -186,9 +186,7 @@ func (a *applier) advanceHeld() error {
 	if err := a.useSaves(); err != nil || a.machine == nil {
 		return err
 	}
-	// A successor has saved where we have, so its first is likely to begin where we stand.
-	sameLeader := in.lastHeardFrom(a.group.leaderNode(), a.group.term.Load())
-	if successorMayShip := !a.leads() && a.wasBusy(); !sameLeader && !successorMayShip {
+	if !in.lastHeardFrom(a.group.leaderNode(), a.group.term.Load()) {
 		a.forgetSaves()
 	}
 	if len(in.held) == 0 {
