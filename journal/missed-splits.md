@@ -35,3 +35,4 @@ That last case did not show the bug at all, perhaps since small disks trim their
 ## What is left
 
 The replay is still serial. At a round trip of 30 ms, a chain of 2,000 would take the whole minute. The second option above would mend that, for very long chains alone.
+It was [mended otherwise](bug-long-chain-of-splits.md).

@@ -1,6 +1,6 @@
 # A node refuses only while it has other work, and a busy range returns to its fast path
 
-> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](unlanded-speed-work.patch).
+> These changes landed later, with [new figures](bug-busy-stop-refuses.md).
 
 **The problem.** A cluster that fell behind answered far less than it could hold: [221,000 to 410,000 commands a second](three-times-the-rate.md) where it had held 1,050,000.
 So a boot or a planned stop at peak became [seconds of refusals](faults-at-peak.md). We found two causes and mended both.

@@ -34,7 +34,7 @@ var _ = register([]bug{
 		{"statemachine/apply/write.go", "case !m.owns(call):", "case false:"},
 	}},
 	{name: "removed-replica-returns", edits: []edit{ // trap 17
-		{"multiraft/host/registry.go", "replica <= r.tombstones[id] ||", ""},
+		{"multiraft/host/registry.go", "replica <= r.tombstones.Of(id) ||", ""},
 		{"multiraft/host/lifecycle.go", "g.self <= g.tombstone ||", ""},
 	}},
 	{name: "crash-loses-tombstone", edits: []edit{ // trap 17

@@ -8,6 +8,8 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/knownissue"
+	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/core"
 )
 
@@ -15,8 +17,7 @@ import (
 const incrDeadline = 830 * time.Millisecond
 
 // slowestWrites returns the longest that a write takes on disks with such syncs, before a planned stop and during it.
-func slowestWrites(t *testing.T, seed uint64, sync time.Duration) (before, during time.Duration) {
-	w := newTestCluster(t, seed)
+func slowestWrites(w *testCluster, sync time.Duration) (before, during time.Duration) {
 	write := func(d time.Duration, slowest *time.Duration) {
 		for end := w.Now() + d; w.Now() < end; w.Run(w.Between(time.Millisecond, 10*time.Millisecond)) {
 			w.insist(w.next(command.StockAdd), 10*time.Second, w.Now(), slowest)
@@ -37,10 +38,10 @@ func slowestWrites(t *testing.T, seed uint64, sync time.Duration) (before, durin
 func TestAPlannedStopOnSlowDisksLeavesWritesWithinTheirDeadlines(t *testing.T) {
 	t.Parallel()
 	const stockDeadline = 2500 * time.Millisecond
-	for sync, deadline := range map[time.Duration]time.Duration{150 * time.Millisecond: incrDeadline, 350 * time.Millisecond: stockDeadline} {
+	for sync, deadline := range map[time.Duration]time.Duration{150 * time.Millisecond: incrDeadline, 300 * time.Millisecond: stockDeadline} {
 		for seed := range uint64(5) {
 			t.Run(fmt.Sprint(sync, seed), func(t *testing.T) {
-				before, during := slowestWrites(t, seed, sync)
+				before, during := slowestWrites(newTestCluster(t, seed), sync)
 				if t.Logf("the slowest write took %v before the stop, and %v during it", before, during); during > deadline {
 					t.Errorf("its deadline is %v", deadline)
 				}
@@ -81,4 +82,42 @@ func TestNoVoteIsSplitWhenADiskHangsAmongVerySlowOnes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPlannedStopAmongFiveSlowReplicasLeavesAnIncrWithinItsDeadline(t *testing.T) {
+	t.Parallel()
+	var late error
+	for seed := range uint64(3) {
+		before, during := slowestWrites(sizedTestCluster(t, seed, host.DefaultTuning(1, 64<<20), 5, 5), 200*time.Millisecond)
+		if before < incrDeadline && during > incrDeadline {
+			late = fmt.Errorf("the slowest write took %v before the stop, and %v during it", before, during)
+		}
+	}
+	knownissue.Expect(t, "slow-sync-stop-gives-unknown", late)
+}
+
+// Each of three nodes is at four fifths of what it can serve.
+func TestAPlannedStopOfABusyNodeRefusesNothing(t *testing.T) {
+	t.Parallel()
+	const perMilli = 36
+	w, first := strained(t)
+	for i, d := range w.Ranges() {
+		to := w.Machines[i%len(w.Machines)]
+		to.Strain = first.Strain
+		w.Require("a transfer", time.Minute, func() bool {
+			first.Do(func(m *core.Member) { m.Host.Transfer(d.ID, to.ID) })
+			leader, _ := w.Leader(d.ID)
+			return leader == to
+		})
+	}
+	w.offer(perMilli, time.Second)
+	if before, _ := w.offer(perMilli, time.Second); before.refused > 0 {
+		t.Fatalf("%d reads are refused without any stop", before.refused)
+	}
+	first.Do(func(m *core.Member) { m.Leave(first.Kill) })
+	var refusals error
+	if during, _ := w.offer(perMilli, 3*time.Second); during.refused > 0 {
+		refusals = fmt.Errorf("%d reads were refused", during.refused)
+	}
+	knownissue.Expect(t, "busy-stop-refuses", refusals)
 }

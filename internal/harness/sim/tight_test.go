@@ -2,12 +2,14 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/multiraft/host"
 )
 
@@ -78,4 +80,26 @@ func TestADismissedReplicaThatIsKeptDoesNotPinItsNodesLog(t *testing.T) {
 	if logBytes := harmed.Member().Host.Stats().LogBytes; logBytes > 2*tuning.LogBytes {
 		t.Errorf("the log has %d bytes, and a budget of %d", logBytes, tuning.LogBytes)
 	}
+}
+
+func TestAVoterWhoseDiskIsTooSmallForItsRangeCatchesUp(t *testing.T) {
+	t.Parallel()
+	w := newSmallDisk(t, false)
+	w.fill(0)
+	w.run(time.Minute)
+	knownissue.Expect(t, "no-room-left", w.Lagging())
+}
+
+func TestHoldsEndThoughTheReserveIsGone(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	for _, m := range w.Machines {
+		m.Disk.Free = 1 << 10
+	}
+	w.Run(2 * time.Second)
+	var refusals error
+	if refused := w.refusals(w.Machines[0], command.Release); refused > 0 {
+		refusals = fmt.Errorf("%d ranges refuse a release", refused)
+	}
+	knownissue.Expect(t, "no-room-left", refusals)
 }

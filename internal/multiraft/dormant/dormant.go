@@ -43,7 +43,7 @@ type Replicas struct {
 	node       keyspace.NodeID
 	env        apply.Env
 	logs       map[keyspace.RangeID]*raftlog.Range
-	tombstones map[keyspace.RangeID]keyspace.ReplicaID
+	tombstones statedb.Tombstones
 	records    []command.Record // that the directory's machine has announced
 }
 
@@ -148,7 +148,7 @@ func (r *Replicas) holding(meta *statedb.Meta, tail []*pb.Entry) Holding {
 		h.End = log.Last()
 	}
 	switch log := r.logs[d.ID]; {
-	case self.Replica <= r.tombstones[d.ID]:
+	case self.Replica <= r.tombstones.Of(d.ID):
 		h.Recovery = raftlog.Amnesiac // a replayed split has brought back a replica that was erased
 	case log == nil || log.Replica < self.Replica:
 	case log.Replica > self.Replica || log.Base().Index > meta.Applied.Index:

@@ -90,7 +90,7 @@ func (r *Replicas) lastReplica(d *keyspace.Descriptor) keyspace.ReplicaID {
 	if log := r.logs[d.ID]; log != nil {
 		last = max(last, log.Replica)
 	}
-	return max(last, r.tombstones[d.ID])
+	return max(last, r.tombstones.Of(d.ID))
 }
 
 func (r *Replicas) begin(f Founding) error {

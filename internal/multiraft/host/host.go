@@ -272,7 +272,7 @@ func Open(cfg Config) (*Host, error) {
 	return h, nil
 }
 
-func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Host {
+func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 	rt := cfg.Runtime
 	h := &Host{
 		cfg: cfg, self: cfg.Store.Identity(), ranges: newRegistry(cfg.Store.Logs, tombstones),

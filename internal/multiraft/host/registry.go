@@ -13,6 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/storage/raftlog"
+	"github.com/larchkv/larch/internal/storage/statedb"
 	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
@@ -31,7 +32,7 @@ type registry struct {
 	byKey      keyspace.Map[*group]
 	incoming   map[keyspace.RangeID]*incomingSnapshot
 	orphans    map[keyspace.RangeID]*raftlog.Range // logs whose state has yet to come, by a split or a snapshot
-	tombstones map[keyspace.RangeID]keyspace.ReplicaID
+	tombstones statedb.Tombstones
 	postponed  map[keyspace.RangeID]*keyspace.Descriptor // that remove an orphan; see removeOrphan
 
 	// These mirror groups and byKey for readers that take no lock. They change only while mu is held.
@@ -41,13 +42,13 @@ type registry struct {
 }
 
 // newRegistry begins with every log an orphan.
-func newRegistry(logs []*raftlog.Range, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *registry {
+func newRegistry(logs []*raftlog.Range, tombstones statedb.Tombstones) *registry {
 	r := &registry{
 		groups: map[keyspace.RangeID]*group{}, incoming: map[keyspace.RangeID]*incomingSnapshot{}, tombstones: tombstones,
 		orphans: map[keyspace.RangeID]*raftlog.Range{}, postponed: map[keyspace.RangeID]*keyspace.Descriptor{},
 	}
 	for _, log := range logs {
-		if log.Replica <= tombstones[log.ID()] && log.Replica != 0 {
+		if log.Replica <= tombstones.Of(log.ID()) && log.Replica != 0 {
 			log.Drop() // its removal was flushed, and then we crashed
 		} else {
 			r.orphans[log.ID()] = log
@@ -63,7 +64,7 @@ func (r *registry) group(id keyspace.RangeID) *group { return r.byID.get(id) }
 func (r *registry) lookUp(id keyspace.RangeID) (g *group, orphan *raftlog.Range, tombstone keyspace.ReplicaID) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return r.groups[id], r.orphans[id], r.tombstones[id]
+	return r.groups[id], r.orphans[id], r.tombstones.Of(id)
 }
 
 func (r *registry) groupAt(key string) *group {
@@ -196,7 +197,7 @@ func (r *registry) add(g *group, d *keyspace.Descriptor, from *split, logFor fun
 		panic(fmt.Sprintf("%v: the range is here already", d))
 	}
 	g.log = logFor(r.orphans[g.id])
-	g.adopted, g.tombstone = g.log == r.orphans[g.id], r.tombstones[g.id]
+	g.adopted, g.tombstone = g.log == r.orphans[g.id], r.tombstones.Of(g.id)
 	delete(r.orphans, g.id)
 	if from != nil {
 		r.occupy(from.parent, from.left)
@@ -246,7 +247,7 @@ func (r *registry) remove(g *group, tombstone keyspace.ReplicaID) {
 	r.freeKeys(g)
 	delete(r.groups, g.id)
 	if tombstone != 0 {
-		r.tombstones[g.id] = max(r.tombstones[g.id], tombstone)
+		r.tombstones.Raise(g.id, tombstone)
 		g.log.Drop()
 	} else {
 		r.orphans[g.id] = g.log
@@ -273,7 +274,7 @@ func (r *registry) reserve(in *incomingSnapshot, fits func() bool) reservation {
 	g, orphan := r.groups[id], r.orphans[id]
 	in.group, in.hasLog = g, orphan != nil && orphan.Replica == replica
 	switch {
-	case replica <= r.tombstones[id] || g != nil && replica < g.self || orphan != nil && replica < orphan.Replica:
+	case replica <= r.tombstones.Of(id) || g != nil && replica < g.self || orphan != nil && replica < orphan.Replica:
 		return tooOld
 	case g != nil && g.desc.Load().Removed(replica): // after a restart, such a state does not know which replica it was
 		return tooOld
@@ -326,13 +327,14 @@ func (r *registry) removeOrphan(d *keyspace.Descriptor, orphan *raftlog.Range) {
 	switch {
 	case r.orphans[d.ID] != orphan:
 		r.postponed[d.ID] = d // it has just been adopted
-	case !d.Removed(orphan.Replica) || orphan.Replica <= r.tombstones[d.ID]:
+	case !d.Removed(orphan.Replica) || orphan.Replica <= r.tombstones.Of(d.ID):
 	case ancestor != nil && !d.IsDirectory():
 		r.postponed[d.ID] = d // a replay may yet bring its state, and its log may hold splits of its own
 	default:
 		// This tombstone is only in memory. So the log stays, empty, to say that the
 		// replica has forgotten, should an old snapshot bring it back.
-		r.tombstones[d.ID], orphan.Recovery = orphan.Replica, raftlog.Amnesiac
+		r.tombstones.Raise(d.ID, orphan.Replica)
+		orphan.Recovery = raftlog.Amnesiac
 		orphan.Reset(orphan.Base())
 	}
 }

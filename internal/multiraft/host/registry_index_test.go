@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 func TestTheTableOfGroupsAgreesWithAMap(t *testing.T) {
@@ -45,7 +46,7 @@ func TestTheIndexOfKeysAgreesWithTheSpans(t *testing.T) {
 }
 
 func TestCallsAreLocatedInTheChildAsSoonAsItIsAdded(t *testing.T) {
-	r := newRegistry(nil, map[keyspace.RangeID]keyspace.ReplicaID{})
+	r := newRegistry(nil, statedb.Tombstones{})
 	expect := func(want *group) {
 		t.Helper()
 		for range 4 { // the first few go without an index

@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/storage/raftlog"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 func describe(id keyspace.RangeID, start, end string) *keyspace.Descriptor {
@@ -23,7 +24,7 @@ func offer(r *registry, d *keyspace.Descriptor, id keyspace.ReplicaID) reservati
 }
 
 func TestASplitLeavesNoKeyFree(t *testing.T) {
-	r := newRegistry(nil, nil)
+	r := newRegistry(nil, statedb.Tombstones{})
 	parent := addGroup(r, describe(10, "a", "z"), nil)
 	child := addGroup(r, describe(11, "m", "z"), &split{parent, describe(10, "a", "m")})
 	for key, want := range map[string]*group{"": nil, "a": parent, "l": parent, "m": child, "y": child, "z": nil} {
@@ -34,7 +35,9 @@ func TestASplitLeavesNoKeyFree(t *testing.T) {
 }
 
 func TestASnapshotIsAcceptedOnlyForKeysAndAReplicaThatAreFree(t *testing.T) {
-	r := newRegistry(nil, map[keyspace.RangeID]keyspace.ReplicaID{12: 3})
+	var tombstones statedb.Tombstones
+	tombstones.Raise(12, 3)
+	r := newRegistry(nil, tombstones)
 	parent := addGroup(r, describe(10, "a", "m"), nil)
 	for _, c := range []struct {
 		what    string
@@ -62,7 +65,7 @@ func TestASnapshotIsAcceptedOnlyForKeysAndAReplicaThatAreFree(t *testing.T) {
 }
 
 func TestALogOutlivesAStateThatWasErasedWithoutATombstone(t *testing.T) {
-	r := newRegistry(nil, nil)
+	r := newRegistry(nil, statedb.Tombstones{})
 	g := addGroup(r, describe(10, "a", "z"), nil)
 	r.remove(g, 0)
 	if present, orphan, _ := r.lookUp(10); present != nil || orphan != g.log || r.groupAt("k") != nil {

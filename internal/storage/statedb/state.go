@@ -160,12 +160,12 @@ func Open(cfg Config) (*Store, error) {
 
 // Peek returns a store's Metas and Tombstones, and changes nothing. Open would delete
 // the files that the manifest does not list, even if it is the manifest that is short.
-func Peek(cfg Config) ([]Meta, map[keyspace.RangeID]keyspace.ReplicaID, error) {
+func Peek(cfg Config) ([]Meta, Tombstones, error) {
 	options := newOptions(cfg, cfg.FS)
 	options.ReadOnly = true
 	db, err := pebble.Open(cfg.Dir, options)
 	if err != nil {
-		return nil, nil, errors.Join(err, checkForLostFiles(cfg, err), checkTableSizes(cfg))
+		return nil, Tombstones{}, errors.Join(err, checkForLostFiles(cfg, err), checkTableSizes(cfg))
 	}
 	s := &Store{cfg: cfg, db: db}
 	metas, metasErr := s.Metas()
@@ -370,17 +370,6 @@ func (s *Store) Metas() (metas []Meta, err error) {
 		return r.Err()
 	})
 	return metas, err
-}
-
-// Tombstones returns, for each range that has left this store, the newest replica that it had here.
-func (s *Store) Tombstones() (map[keyspace.RangeID]keyspace.ReplicaID, error) {
-	tombstones := map[keyspace.RangeID]keyspace.ReplicaID{}
-	err := s.each(tombstonePrefix, func(key, value []byte) error {
-		r := wire.Read(value)
-		tombstones[rangeOfKey(key)] = keyspace.ReplicaID(r.Uint())
-		return nil
-	})
-	return tombstones, err
 }
 
 // Range returns the trees of a range that is in the store, or nil.

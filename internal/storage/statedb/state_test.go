@@ -254,7 +254,7 @@ func TestErasingLeavesOnlyATombstone(t *testing.T) {
 	compactAll(t, s, eager)
 	fill(t, s, d, "later", 2)
 	must(t, s.Range(d.ID).Erase(3))
-	if tombstones, err := s.Tombstones(); err != nil || tombstones[5] != 3 || len(everything(t, s)) != 2 { // and the count of them
+	if tombstones, err := s.Tombstones(); err != nil || tombstones.Of(5) != 3 || len(everything(t, s)) != 2 { // and the count of them
 		t.Errorf("the store holds %v: %v", everything(t, s), err)
 	}
 }

@@ -1,0 +1,15 @@
+# Disks that were all but full repeated snapshots, and full ones kept their ranges
+
+**Found by.** Independent reviews of disks.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| One range took four snapshots, with 40 MiB free beyond the reserves. | The log had no room for the writes made meanwhile. | The disk lends its log three eighths of its reserve until the follower has caught up. | `TestAFollowerCatchesUpOnDisksThatAreAllButFull` |
+| After three nodes were added to three full ones, 6 to 9 of 20 ranges refused writes for good. | Balancing evens out what nodes hold, and not their room. | A range whose majority is full is repaired onto a copyset with room. | `TestRangesLeaveFullDisksForNodesThatAreAdded` |
+| A node that kept a dismissed replica filled its disk with log. | Only running replicas and orphans left old segments. | Dismissed and stranded ones are trimmed and carried too. | `TestADismissedReplicaThatIsKeptDoesNotPinItsNodesLog` |
+
+**Cost.** During a loan, a disk counts as full only at five eighths of its reserve. Writes that outrun even the loan still outdate a snapshot.
+
+**Still open.** With the reserves gone, deletes and sales are refused. To confirm one that is on no majority's disks would lose it at a power cut, and no reserve is safe from another program.
+A voter whose disk cannot hold its range stays behind, and one whose state may be a write's second copy [does not erase it](headroom.md). We did not try moving a range off one full node, while its majority has room.
+`TestHoldsEndThoughTheReserveIsGone` and `TestAVoterWhoseDiskIsTooSmallForItsRangeCatchesUp` are expected to fail.
