@@ -294,22 +294,30 @@ func (g *group) vacate(before uint32, keep replica.Keep) {
 
 // carryStopped moves the log of a group that has stopped, and may stay so for any time, to the head of the node's log.
 func (g *group) carryStopped() {
-	waits := func() bool { return g.phase == dismissed || g.phase == stranded }
-	if !waits() {
-		return
+	stopped := g.stopped
+	ifStillWaiting := func(f func()) {
+		g.post(func() {
+			if g.stopped == stopped && (g.phase == dismissed || g.phase == stranded) {
+				f()
+			}
+		})
 	}
-	if to := min(g.durable.Load(), g.log.Commit); g.log.Replica == g.self && to > g.log.Base().Index {
-		g.log.Trim(to)
-	}
-	rest := g.log.FetchAll()
-	g.host.catchUp.line.Do(func() {
-		if whole, err := rest.Load(); !g.host.failed(err) {
-			g.post(func() {
-				if waits() {
-					g.log.Carry(whole)
-				}
-			})
+	carry := func() {
+		if to := min(g.durable.Load(), g.log.Commit); g.log.Replica == g.self && to > g.log.Base().Index {
+			g.log.Trim(to)
 		}
+		rest := g.log.FetchAll()
+		g.host.catchUp.line.Do(func() {
+			if whole, err := rest.Load(); !g.host.failed(err) {
+				ifStillWaiting(func() { g.log.Carry(whole) })
+			}
+		})
+	}
+	ifStillWaiting(func() {
+		g.applier.do(func() error { // behind the last entries to be applied, which are read from their old places
+			ifStillWaiting(carry)
+			return nil
+		})
 	})
 }
 
