@@ -61,7 +61,11 @@ func (h fakeHost) Submit(calls []*command.Call) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, c := range calls {
-		h.script(h.id, c)
+		if isProbe := c.Key == "\x00" && c.Commands[0].Op == command.Exists; isProbe { // any delay can bring one about
+			answer(c, command.Result{})
+		} else {
+			h.script(h.id, c)
+		}
 	}
 }
 
