@@ -5,7 +5,7 @@ The ranges that the plan kept still list n2, and wait for its answer.
 
 **Found by.** The new seeds before the release.
 
-**Cause.** Traced only in part. A second `larch recover` proposes to give up n2 again, and the simulator's operator declines, since it confirms only plans that risk nothing.
-We have not seen that confirming ends the wait, nor asked whether that plan warns of a loss that cannot happen.
+**Cause.** Traced in seed 71003485. The plan left a range one voter, which then lost its mark. That [must wait](histories-alike.md#waits) for a second `larch recover`.
+The emptied third node could not join meanwhile, and the simulator's operator declined a plan that warned of a loss. It now confirms if the missing folders are empty, and the wait ends.
 
-**Test.** None yet. The seeds were of code that did not land, so it needs a scenario.
+**Test.** `known-issue-lone-survivor-waits-again` is expected to fail, and has the twin. `larch status` now names a command that ends this wait.

@@ -7,7 +7,6 @@ Each has a test that is expected to fail: a scenario named `known-issue-` and th
 | Bug | The history that goes wrong | The one that looks the same |
 |---|---|---|
 | `several-volumes-rolled-back` | All volumes are snapshotted, a write is confirmed, and all are rolled back. | The power fails at the moment of the snapshots. |
-| `rollback-beside-old-copy` | A and B confirm a write while C is down. A's volume is rolled back, and B's files are restored. | Nothing is written. A crashes, and B's files are restored. |
 | `fall-back-past-excuse` | B moves, A is excused, and B and C write. C dies, and B falls back to a machine that has kept its mark. | B's process stops for a while, and C dies meanwhile. |
 | `founder-back-to-when-alone` | A founder moves, and its cluster grows. It falls back to its first machine, where nobody reaches it. | A cluster of one restarts. |
 | `unheard-original-is-called-moved` | With one replica, A is copied, and takes a write while cut off from all others. The copy is started with `--moved`. | A is cut off, takes no write, and is moved. |
@@ -17,22 +16,23 @@ Each has a test that is expected to fail: a scenario named `known-issue-` and th
 | `clone-answers-for-production` | Clones of the volumes run apart, and are then put at their originals' addresses. | The cluster moves, and moves back. |
 | [`memory-image`](bug-memory-image.md), whose page names its test | A machine is resumed from an image, while the other holder of a write is away. | It was paused, and nothing was written. |
 | [`removed-majority-trusts-token`](bug-removed-majority-trusts-token.md), likewise, and `cut-off-majority-keeps-token`: `TestAMajorityThatIsCutOffFromTheDirectoryRefusesARevokedToken` | A token is revoked while a range's majority is cut off from the directory. | The directory's nodes are down, and nothing is revoked. |
-| `recover-revives-revoked-token`: `TestARevocationOutlastsTheLossOfAMajority` | A and B confirm a revocation while C is down, and are then lost. | Nothing is revoked. |
 
 ## Where the second history could be given up
 
-Some of these could be closed by refusing in both histories. None of that was built.
+Some of these could be closed by refusing in both histories. Two of those rules were tried, and neither was kept.
 
 - **Old volumes.** Never trusting a folder without its mark would make every power cut wait for an operator, who would then
   confirm the same disks. No copy of the write is left.
 - **Given-up nodes.** A lease from every node would fence them, and stop the cluster whenever one node died. The command's
   [last look](bug-recover-commits-past-returned-nodes.md) narrows one window, and does nothing against a partition.
+- **Given-up nodes that return.** We had a node that starts, or was long away, hear every neighbour before it serves. No restart beside a dead node
+  can then serve, and 77 scenarios failed. A fall-back past an excuse would need the same rule.
+- **A founder.** We had a node serve nothing until it hears another. A cluster of one can then not restart, and 36 scenarios failed.
 - **Clones.** Tying a folder to its address would stop every pod whose volume follows it.
 - **Tokens behind a partition.** A lease from the directory would make every range depend on the directory's majority.
-- **Tokens after a recovery.** Revoking all of them would be safe, and would lock every client out in the middle of a disaster,
-  until new ones had been handed round.
 
-One such bug was worth its price: [a rollback past an excuse](bug-rollback-past-excuse.md).
+Three such bugs were worth their price: [a rollback past an excuse](bug-rollback-past-excuse.md), [one beside an old copy](bug-rollback-beside-old-copy.md),
+and [a token that a recovery revived](bug-recover-revives-revoked-token.md).
 
 ## Waits
 
@@ -42,9 +42,11 @@ show that an excuse ends the wait.
 | Bug | The history that waits | The one in which serving would lose a write |
 |---|---|---|
 | `crash-beside-dead-node-waits` | A is dead, and B crashes. | A and B confirm a write that C misses. A dies, and B's volume is rolled back. |
+| `lone-survivor-waits-again`, which needs `larch recover` | A recovery leaves a range one voter, and that crashes. | The range has grown and taken a write, and the voter's volume is rolled back. |
+| `crash-beside-old-copy-waits` | B returns on old files, and A crashes. | A and B confirm a write that C misses. B's files are restored, and A's volume is rolled back. |
 | `crash-after-fall-back-waits` | B falls back to an old machine, and C crashes. | B and C confirm a write that A misses. B falls back, and C's volume is rolled back. |
 | `two-old-copies-and-crash-wait` | Of five, A and B return on old files, and C crashes. | Only those three have a write, and C's volume is rolled back. |
 | `rollback-after-answering-waits`, in scenario `rollback-after-answering`, which needs `--restored` | C tells a rebooted A of entries that nobody else had, and is rolled back. | A had acknowledged them, and was rolled back too. |
 
-The last three twins take two old disks or more, which is beyond what Larch promises. So those waits could be ended, at the price
+The last four twins take two old disks or more, which is beyond what Larch promises. So those waits could be ended, at the price
 of a silent loss where an operator is now asked. We kept the waits.

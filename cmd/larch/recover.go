@@ -13,9 +13,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/recovery"
+	"github.com/larchkv/larch/internal/server/auth"
 )
 
 func init() {
@@ -44,6 +46,7 @@ type recoverCmd struct {
 
 	Clones        bool `help:"With --new-cluster: the folders are clones of whole volumes." env:"-"`
 	EmptyLostKeys bool `help:"Let keys that no answering node has begin again empty." env:"-"`
+	KeepTokens    bool `help:"Keep the tokens, though the missing nodes may have revoked some." env:"-"`
 
 	// Silence is shortened only by tests. A node that is paused for less than the default does not ask for news before
 	// it serves.
@@ -71,6 +74,9 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 			return true
 		},
 	}
+	if c.Certs.config != nil && !c.KeepTokens {
+		run.Revoke = revoked
+	}
 	switch {
 	case c.Cancel:
 		return c.cancel(&run)
@@ -90,6 +96,12 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return c.print(append([]proposalView{}, rounds...), func() { printOutcome(rounds) })
+}
+
+// revoked is recovery.Options.Revoke.
+func revoked(rec command.Record) (value string, isToken bool) {
+	_, isValid := auth.Describe(rec.Value)
+	return auth.Revoked(rec.Value), isValid && strings.HasPrefix(rec.Name, auth.RecordPrefix)
 }
 
 // mendAfter compares the records of carts with their lines, if any recovery may have lost writes. That need not be
@@ -145,6 +157,8 @@ type proposalView struct {
 	Damaged   []damagedView     `json:"damaged,omitempty"`
 	Obstacle  string            `json:"obstacle,omitempty"`
 	MayRemain string            `json:"may_remain,omitempty"`
+
+	RevokesTokens bool `json:"revokes_tokens,omitempty"`
 }
 
 type givenUpView struct {
@@ -194,6 +208,7 @@ func viewOf(p *recovery.Proposal) proposalView {
 }
 
 func (v *proposalView) takePlan(p *recovery.Proposal) {
+	v.RevokesTokens = p.RevokesTokens
 	if p.Separate {
 		v.Cluster = fmt.Sprintf("%x", p.Plan.Cluster)
 	}
@@ -271,6 +286,10 @@ func (v proposalView) printPlan(out io.Writer) {
 			whole++
 		}
 	}
+	if v.RevokesTokens {
+		fmt.Fprintln(out, "Revoked: every token, since a revocation may be lost; clients will need new ones. "+
+			"If you know that none is lost, add --keep-tokens.")
+	}
 	if whole > 0 {
 		fmt.Fprintf(out, "Nothing is lost in %s.\n", plural(whole, "range"))
 	}
@@ -285,6 +304,9 @@ func printOutcome(rounds []proposalView) {
 	for _, v := range rounds {
 		if slices.ContainsFunc(v.Founded, func(f foundedView) bool { return f.Loss != noLoss }) {
 			fmt.Fprintln(stdout, "Take stock of the keys at risk, and read larch token list.")
+		}
+		if v.RevokesTokens {
+			fmt.Fprintln(stdout, "Every token has been revoked. Make new ones with larch token create.")
 		}
 		if v.givesUpNodes() {
 			fmt.Fprintln(stdout, "Empty the data folders of the nodes that were given up before they start again.")

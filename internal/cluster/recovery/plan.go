@@ -198,6 +198,14 @@ func (c *census) foundDirectory(lineage keyspace.Lineage) Founded {
 	return f
 }
 
+func (p *Plan) revokeTokens(o Options) {
+	for i, rec := range p.Records {
+		if value, isToken := o.Revoke(rec); isToken {
+			p.Records[i].Value, p.Records[i].Epoch = value, rec.Epoch+1
+		}
+	}
+}
+
 // hosts chooses the members of a range that no replica gives its keys to, from the n-th survivor on.
 // The rebalancer will spread them over zones.
 func (c *census) hosts(n int) (chosen []*Report) {

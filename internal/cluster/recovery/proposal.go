@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/storage/datadir"
@@ -30,6 +31,9 @@ type Options struct {
 	Clones bool
 	// EmptyLostKeys allows keys that no survivor has to begin again empty.
 	EmptyLostKeys bool
+	// Revoke returns the value that a record of the directory has once it is revoked, if it is that of a valid token.
+	// If it is nil, tokens are kept, on the operator's word that the directory has lost no revocation.
+	Revoke func(command.Record) (value string, isToken bool)
 	// Silence is for how long no survivor may have heard a node that is given up: see directory.GiveUpAfter.
 	Silence time.Duration
 }
@@ -59,6 +63,8 @@ type Proposal struct {
 	// GivenUp is the nodes that Plan leaves out, and Separate says that Plan gives the cluster a new id.
 	GivenUp  []directory.Node
 	Separate bool
+	// RevokesTokens says that Plan revokes every token, since the directory may have lost a revocation.
+	RevokesTokens bool
 	// Damaged is the replicas that Plan passes over, though new ranges need their keys.
 	Damaged []DamagedReplica
 	// Unfinished is the nodes that have yet to enter a lineage which others have entered.
@@ -333,6 +339,9 @@ func (p *Proposal) planLineage(s Survey, o Options, drawn Head) {
 	default:
 		p.Cluster, p.Plan, p.GivenUp, p.Obstacle = cluster, plan, c.absent(), nil
 		p.Damaged = c.passedOver(plan, NoLoss)
+		if p.RevokesTokens = o.Revoke != nil && !o.NewCluster && plan.Founded[0].Loss != NoLoss; p.RevokesTokens {
+			plan.revokeTokens(o)
+		}
 	}
 }
 

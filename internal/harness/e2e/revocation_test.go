@@ -19,7 +19,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/network/transport"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/adminclient"
@@ -374,9 +373,19 @@ func TestARevocationOutlastsTheLossOfAMajority(t *testing.T) {
 	})
 	c.verb("recover --yes " + briefSilence + " --certs " + c.node).prints("Recovered")
 	c.awaitAnswer(c.token("fresh --role admin"), "+OK")
-	var shown error
 	if c.offer(stolen) == "+OK" {
-		shown = errors.New("the revoked token is accepted")
+		t.Error("the revoked token is accepted")
 	}
-	knownissue.Expect(t, "recover-revives-revoked-token", shown)
+}
+
+func TestRecoverKeepsTokensOnTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t)
+	kept := c.token("kept --role admin")
+	c.verb("verify --certs " + c.admin).prints()
+	c.Node(0).Kill()
+	c.Node(2).Kill()
+	c.verb("recover --dry-run "+briefSilence+" --certs "+c.node).prints("Revoked: every token", "--keep-tokens")
+	c.verb("recover --yes --keep-tokens " + briefSilence + " --certs " + c.node).prints("Recovered")
+	c.awaitAnswer(kept, "+OK")
 }

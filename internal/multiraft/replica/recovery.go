@@ -28,7 +28,8 @@ const recoveryRequestPeriod = 500 * time.Millisecond
 //
 // Recovering replicas answer each other, so a range recovers from a total power
 // cut by itself. One that is known to have lost something does not answer: two
-// such could otherwise agree that a write never happened.
+// such could otherwise agree that a write never happened. Nor does it take the answer
+// of another that is recovering, if the two are a majority.
 //
 // The answers count only if their senders had met each other's present incarnations. Otherwise one
 // of them could go on committing with an earlier copy of another, after both had answered.
@@ -310,6 +311,9 @@ func (c *recovery) takeResponse(m *Message) {
 	if !c.sharesWaivers(m) {
 		return
 	}
+	if c.cannotRelyOn(m) {
+		return
+	}
 	s.met[m.From] = m.Incarnations
 	if sender, member := m.Descriptor.Member(m.From); member && !sender.Learner {
 		s.voted[m.From] = true
@@ -322,6 +326,17 @@ func (c *recovery) takeResponse(m *Message) {
 	if m.Normal {
 		s.normal[m.From] = response{originOf(m), m.Term, m.Descriptor.Epoch}
 	}
+}
+
+// cannotRelyOn reports whether we are known to have lost something, and an answer is from a voter that is in doubt too
+// and makes a majority with us. Only it could have what we lost, so we would be vouching for its disk on its own word.
+func (c *recovery) cannotRelyOn(answer *Message) bool {
+	if c.r.log.Recovery != raftlog.Amnesiac || answer.Normal {
+		return false
+	}
+	isSender := func(m keyspace.Member) bool { return m.Replica == answer.From }
+	isEither := func(m keyspace.Member) bool { return isSender(m) || m.Replica == c.r.self }
+	return answer.Descriptor.HasQuorum(isEither) && !answer.Descriptor.HasQuorum(isSender)
 }
 
 func (c *recovery) endSurvey() {

@@ -137,7 +137,9 @@ func (l *leadership) hurriedEntries() uint64 {
 	return maxUncommitted + uint64(min((l.r.now-l.began)/l.hurriedGap(), maxHurried))
 }
 
-func (l *leadership) hurriedGap() time.Duration { return max(l.r.diskWait(), leastSlowSync) / maxHurried }
+func (l *leadership) hurriedGap() time.Duration {
+	return max(l.r.diskWait(), leastSlowSync) / maxHurried
+}
 
 // hurries reports whether a new leader's writes should follow its first entry, without waiting for its commit.
 // l may be nil.

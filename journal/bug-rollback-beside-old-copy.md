@@ -1,0 +1,16 @@
+# A volume that was rolled back beside an old copy lost a write
+
+**How it showed.** A and B confirmed a write while C was down. A's volume was rolled back, and B's files were restored. The three served the old count.
+
+**Found by.** [Random stories](histories-checked.md) in the simulator.
+
+**Cause.** B knew that it might have forgotten, and would not vouch for A. But it took A's own answer, and then elected C.
+
+**Fix.** A replica that is known to have lost something takes no answer from another that is recovering, if the two are a majority. An empty disk was already treated so.
+
+**What failed.** Keeping B from answering until it had caught up changed nothing, since B and C did not need A.
+
+**Test.** Scenario `rollback-beside-old-copy`.
+
+**Cost.** With three replicas, a crash while another node has yet to recover from an old copy or a damaged log now waits for `larch recover --excuse`.
+The last release served there. `known-issue-crash-beside-old-copy-waits` is expected to fail.
