@@ -7,13 +7,13 @@ Each has a test that is expected to fail: a scenario named `known-issue-` and th
 | Bug | The history that goes wrong | The one that looks the same |
 |---|---|---|
 | `several-volumes-rolled-back` | All volumes are snapshotted, a write is confirmed, and all are rolled back. | The power fails at the moment of the snapshots. |
-| `fall-back-past-excuse` | B moves, A is excused, and B and C write. C dies, and B falls back to a machine that has kept its mark. | B's process stops for a while, and C dies meanwhile. |
+| [`fall-back-past-excuse`](bug-fall-back-past-excuse.md) | B moves, A is excused on a false word that the old machine is off, and B and C write. C dies, and B falls back to a machine that has kept its mark. | B's process stops for a while, and C dies meanwhile. |
 | `founder-back-to-when-alone` | A founder moves, and its cluster grows. It falls back to its first machine, where nobody reaches it. | A cluster of one restarts. |
 | `unheard-original-is-called-moved` | With one replica, A is copied, and takes a write while cut off from all others. The copy is started with `--moved`. | A is cut off, takes no write, and is moved. |
 | `given-up-majority-takes-writes` | The operator gives up A and B, which are only cut off. | To A and B, C has died. To C and the command, A and B have. |
-| `given-up-nodes-serve-old-counts` | A and B are given up while off, and start again out of C's reach. | All three stopped, and C has not come back. |
+| `given-up-nodes-serve-old-counts` | A and B are given up while their processes are stopped, and start again with their marks, out of C's reach. | All three stopped, and C has not come back. |
 | [`recover-loses-part-of-a-sale`](bug-recover-loses-part-of-a-sale.md) | A cart sells a and z. A recovery loses its record and the line on a. | The cart sells only z. |
-| `clone-answers-for-production` | Clones of the volumes run apart, and are then put at their originals' addresses. | The cluster moves, and moves back. |
+| `clone-answers-for-production` | Clones of all volumes run apart, and are then put at their originals' addresses. | The cluster moves, and moves back. |
 | [`memory-image`](bug-memory-image.md), whose page names its test | A machine is resumed from an image, while the other holder of a write is away. | It was paused, and nothing was written. |
 | [`removed-majority-trusts-token`](bug-removed-majority-trusts-token.md), likewise, and `cut-off-majority-keeps-token`: `TestAMajorityThatIsCutOffFromTheDirectoryRefusesARevokedToken` | A token is revoked while a range's majority is cut off from the directory. | The directory's nodes are down, and nothing is revoked. |
 
@@ -26,10 +26,12 @@ Some of these could be closed by refusing in both histories. Two of those rules 
 - **Given-up nodes.** A lease from every node would fence them, and stop the cluster whenever one node died. The command's
   [last look](bug-recover-commits-past-returned-nodes.md) narrows one window, and does nothing against a partition.
 - **Given-up nodes that return.** We had a node that starts, or was long away, hear every neighbour before it serves. No restart beside a dead node
-  can then serve, and 77 scenarios failed. A fall-back past an excuse would need the same rule.
+  can then serve, and 77 scenarios failed. To let an unused mark lapse, and have `larch recover` outwait that,
+  would cost only long stops beside a dead node. It is untried.
 - **A founder.** We had a node serve nothing until it hears another. A cluster of one can then not restart, and 36 scenarios failed.
 - **Clones.** Tying a folder to its address would stop every pod whose volume follows it.
-- **Tokens behind a partition.** A lease from the directory would make every range depend on the directory's majority.
+- **Tokens behind a partition.** A lease from the directory would make every range depend on the directory's majority. `token revoke` could
+  instead fail while two removed nodes are silent, until an operator says that they are wiped. That is untried.
 
 Three such bugs were worth their price: [a rollback past an excuse](bug-rollback-past-excuse.md), [one beside an old copy](bug-rollback-beside-old-copy.md),
 and [a token that a recovery revived](bug-recover-revives-revoked-token.md).
@@ -50,3 +52,6 @@ show that an excuse ends the wait.
 
 The last four twins take two old disks or more, which is beyond what Larch promises. So those waits could be ended, at the price
 of a silent loss where an operator is now asked. We kept the waits.
+
+`rollback-after-answering-waits` is alike only in today's protocol, where an answer names entries without handing them over. If A stored them first, it could
+serve rightly in both histories. That is untried.

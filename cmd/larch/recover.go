@@ -61,7 +61,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		Cluster: cluster.Everyone(ctx, c.NewCluster),
 		Options: recovery.Options{
 			OnlyExcuse: c.Excuse, Restored: c.Restored, NewCluster: c.NewCluster, EmptyLostKeys: c.EmptyLostKeys,
-			Clones: c.Clones, Silence: cmp.Or(c.Silence, directory.GiveUpAfter),
+			Clones: c.Clones, MachinesAreOff: c.Yes, Silence: cmp.Or(c.Silence, directory.GiveUpAfter),
 		},
 		Say: func(progress string) { fmt.Fprintln(os.Stderr, progress) },
 		Confirm: func(p *recovery.Proposal) bool {
@@ -158,7 +158,8 @@ type proposalView struct {
 	Obstacle  string            `json:"obstacle,omitempty"`
 	MayRemain string            `json:"may_remain,omitempty"`
 
-	RevokesTokens bool `json:"revokes_tokens,omitempty"`
+	Moved         []keyspace.NodeID `json:"moved,omitempty"` // whose old machines must be off
+	RevokesTokens bool              `json:"revokes_tokens,omitempty"`
 }
 
 type givenUpView struct {
@@ -199,6 +200,7 @@ func viewOf(p *recovery.Proposal) proposalView {
 		for _, e := range p.Excuses {
 			nodes[e.Node], ranges[e.Range] = true, true
 		}
+		v.Moved = p.Moved
 		v.Action, v.Nodes, v.Ranges = "excuse", slices.Sorted(maps.Keys(nodes)), len(ranges)
 	case p.Plan != nil:
 		v.Action, v.Ranges = "lineage", len(p.Plan.Kept)
@@ -248,6 +250,9 @@ func (v proposalView) print(out io.Writer) {
 			nodes, plural(v.Ranges, "range"))
 	case "lineage":
 		v.printPlan(out)
+	}
+	if len(v.Moved) > 0 {
+		fmt.Fprintf(out, "The machine that %s has left must have been switched off or rebooted since.\n", recovery.Names(v.Moved))
 	}
 	if v.MayRemain != "" {
 		fmt.Fprintln(out, "Other ranges have no majority yet. The excuse may bring them back; if not, the next round says so.")
@@ -319,7 +324,9 @@ func (v proposalView) givesUpNodes() bool { return len(v.GivenUp) > 0 && v.Clust
 
 func confirm(ctx context.Context, v proposalView) bool {
 	word := confirmLineage
-	if v.Action == "excuse" {
+	if len(v.Moved) > 0 {
+		word = confirmGivenUp
+	} else if v.Action == "excuse" {
 		word = confirmExcuse
 	} else if v.givesUpNodes() {
 		word = confirmGivenUp

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"crypto/sha256"
 	"errors"
 	"slices"
 	"strings"
@@ -24,7 +25,21 @@ func Merge(copies ...[]command.Record) *Cache {
 // Membership returns the records that say who the nodes are, and where. None of them is a secret.
 func (c *Cache) Membership() []command.Record {
 	return slices.Concat(c.Records(settingsName), c.Records(nodePrefix),
-		c.Records(addressPrefix), c.Records(disownedPrefix))
+		c.Records(addressPrefix), c.Records(disownedPrefix), c.Records(separationName))
+}
+
+// separationName names the record that the last recovery left, if it made a separate cluster of copies.
+const separationName = "separation"
+
+// Separation returns that record, for copies at some addresses.
+func Separation(addrs []string) command.Record {
+	digest := sha256.Sum256([]byte(strings.Join(addrs, ",")))
+	return command.Record{Name: separationName, Epoch: 1, Value: string(digest[:])}
+}
+
+// WasSeparatedAt reports whether the last recovery made a separate cluster of copies at just those addresses.
+func (c *Cache) WasSeparatedAt(addrs []string) bool {
+	return c.Record(separationName).Value == Separation(addrs).Value
 }
 
 // Refound returns the records, other than those of ranges, with which a directory goes on from c. It has the given
@@ -32,7 +47,7 @@ func (c *Cache) Membership() []command.Record {
 // two directories that go on from the same one.
 func (c *Cache) Refound(nodes []Node, newRanges int, random uint64) (records []command.Record, first keyspace.RangeID) {
 	// What c says of addresses and incarnations is spent, since the nodes' new records have the present ones.
-	spent := []string{nodePrefix, addressPrefix, incarnationPrefix, disownedPrefix, rangePrefix, blocksName}
+	spent := []string{nodePrefix, addressPrefix, incarnationPrefix, disownedPrefix, rangePrefix, blocksName, separationName}
 	for _, rec := range c.Records("") {
 		if !slices.ContainsFunc(spent, func(prefix string) bool { return strings.HasPrefix(rec.Name, prefix) }) {
 			records = append(records, rec)

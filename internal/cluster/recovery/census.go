@@ -114,6 +114,13 @@ func (c *census) absent() (nodes []directory.Node) {
 	return nodes
 }
 
+func (c *census) addrs() (addrs []string) {
+	for _, r := range c.reports {
+		addrs = append(addrs, r.Addr)
+	}
+	return addrs
+}
+
 // views returns the ranges in order of id.
 func (c *census) views() []*rangeView {
 	return slices.SortedFunc(maps.Values(c.ranges), func(a, b *rangeView) int { return cmp.Compare(a.desc.ID, b.desc.ID) })

@@ -80,6 +80,9 @@ func (c *census) draft(cluster uint64, lineage keyspace.Lineage, o Options) *Pla
 	var first keyspace.RangeID
 	p.Records, first = c.directory.Refound(c.nodesAfter(p, o), len(p.Founded), uint64(lineage))
 	p.Records = c.withNextTicks(p.Records, ticks.Reading{})
+	if o.NewCluster {
+		p.Records = append(p.Records, directory.Separation(c.addrs()))
+	}
 	for i, f := range p.Founded[1:] {
 		f.Range.ID = first + keyspace.RangeID(i)
 	}

@@ -22,6 +22,8 @@ var ErrMaybeRestored = errors.New("if a disk has been rolled back, run larch rec
 type Options struct {
 	// OnlyExcuse rules out a new lineage, and so any loss.
 	OnlyExcuse bool
+	// MachinesAreOff is the operator's word that no node will run again on a machine that it has left.
+	MachinesAreOff bool
 	// Restored says that the folders are this cluster's own, but may have been moved or put back to backups. The cluster
 	// then keeps its id, folders from different times are accepted, and no log that is in doubt counts towards a majority.
 	Restored bool
@@ -58,6 +60,9 @@ type Proposal struct {
 	Cluster uint64
 	// Excuses end the waits of ranges that have a majority.
 	Excuses []keyspace.Excuse
+	// Moved is the nodes that the Excuses would let go on, though the machines that they have left may still have their
+	// marks. If one fell back to that, it could make a majority with the excused.
+	Moved []keyspace.NodeID
 	// Plan foresees a new lineage. The one that counts is made when the nodes have frozen, and never risks more.
 	Plan *Plan
 	// GivenUp is the nodes that Plan leaves out, and Separate says that Plan gives the cluster a new id.
@@ -105,6 +110,12 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 		return p, nil
 	}
 	if o.NewCluster && !o.Clones && !c.onlyCopies() {
+		if c.directory.WasSeparatedAt(c.addrs()) { // by a run that was interrupted, and that this one repeats
+			if p.Obstacle = c.assess().obstacle(); p.Obstacle != nil {
+				p.patience = electionPatience
+			}
+			return p, nil
+		}
 		return nil, errors.New("some of these folders are not copies, as far as they know; " +
 			"if all are clones of whole volumes, add --clones")
 	}
@@ -145,6 +156,7 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 	}
 	if p.Plan == nil && mayExcuse {
 		p.Excuses = n.excuses
+		p.checkMachines(o)
 	}
 	if len(p.Excuses) > 0 {
 		p.awaitTickets()
@@ -156,6 +168,20 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 		p.Obstacle = nil
 	}
 	return p, nil
+}
+
+// checkMachines sets p.Moved. It withdraws the excuses if they need a word that the operator will not be asked for.
+func (p *Proposal) checkMachines(o Options) {
+	for _, r := range p.census.reports {
+		if r.LeftMachine && len(p.Excuses) > 0 {
+			p.Moved = append(p.Moved, r.ID)
+		}
+	}
+	if len(p.Moved) > 0 && o.OnlyExcuse && !o.MachinesAreOff {
+		p.Obstacle = fmt.Errorf("%s has moved to another machine, and writes would be lost if it ever ran on the old one "+
+			"again: switch that off or reboot it, and then run larch recover --excuse --yes", Names(p.Moved))
+		p.Excuses, p.Moved = nil, nil
+	}
 }
 
 // awaitTickets puts off the excuses until every node will take them.

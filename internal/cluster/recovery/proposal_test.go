@@ -283,3 +283,24 @@ func FuzzDecoding(f *testing.F) {
 		}
 	})
 }
+
+func TestANewClusterIsMadeOnlyOnceAtTheSameAddresses(t *testing.T) {
+	f, o := newFleet(1), Options{NewCluster: true}
+	f.hold(1, describe(2, 1, "", "", 1), 1, 5)
+	f[1].Provenance = datadir.Copied
+	s, _ := f.Survey()
+	first, err := propose(s, o, Head{Cluster: 9})
+	if err != nil || first.Plan == nil {
+		t.Fatalf("the first run proposes %+v (%v)", first, err)
+	}
+	f[1].Provenance, f[1].Records = datadir.Settled, directory.Merge(first.Plan.Records).Membership()
+	s, _ = f.Survey()
+	if again, err := propose(s, o, Head{Cluster: 11}); err != nil || !again.Idle() {
+		t.Errorf("its repeat proposes %+v (%v)", again, err)
+	}
+	f[1].Addr = "elsewhere"
+	s, _ = f.Survey()
+	if _, err := propose(s, o, Head{Cluster: 11}); err == nil {
+		t.Error("a clone of the new cluster passes for it")
+	}
+}

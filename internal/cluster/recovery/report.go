@@ -18,6 +18,8 @@ type Report struct {
 	directory.Node // its ID, Addr, Zone and Store
 	directory.Past
 	Provenance datadir.Provenance
+	// LeftMachine is datadir.Store.LeftMachine.
+	LeftMachine bool
 	// AnsweredAt is where the survey found the node, and so where orders go. It is not encoded. Addr is only what the
 	// node advertises, and a copy may advertise its original's.
 	AnsweredAt string
@@ -67,7 +69,7 @@ func (r *Report) Append(b []byte) []byte {
 	b = wire.Bytes(wire.Bytes(wire.Uint(wire.Fixed(b, r.Cluster), r.ID), r.Addr), r.Zone)
 	b = wire.Bool(wire.Uint(r.Past.Append(r.Store.Append(b)), r.Provenance), r.Running)
 	b = r.Prepared.append(wire.Uint(wire.Uint(b, r.Freeze.Nonce), r.Freeze.By))
-	b = wire.List(wire.Int(b, r.Uptime), r.Heard, func(h Hearing, b []byte) []byte {
+	b = wire.List(wire.Int(appendFlag(b, r.LeftMachine), r.Uptime), r.Heard, func(h Hearing, b []byte) []byte {
 		return wire.Int(wire.Uint(b, h.Node), h.Ago)
 	})
 	b = wire.List(wire.List(b, r.Records, command.Record.Append), r.Holdings, Holding.append)
@@ -83,7 +85,7 @@ func DecodeReport(b []byte) (*Report, error) {
 	r.Store, r.Past = keyspace.ReadStoreID(&in), directory.ReadPast(&in)
 	r.Provenance, r.Running = datadir.Provenance(in.Uint()), in.Bool()
 	r.Freeze.Nonce, r.Freeze.By, r.Prepared = in.Uint(), keyspace.Lineage(in.Uint()), readHead(&in)
-	r.Uptime = time.Duration(in.Int())
+	r.LeftMachine, r.Uptime = readFlag(&in), time.Duration(in.Int())
 	r.Heard = wire.ReadList(&in, func(in *wire.Reader) Hearing {
 		return Hearing{keyspace.NodeID(in.Uint()), time.Duration(in.Int())}
 	})
@@ -97,24 +99,32 @@ func DecodeReport(b []byte) (*Report, error) {
 	return r, in.Err()
 }
 
-// damagedTag is an optional field of a holding. A command that does not know it refuses the report, as it must.
-const damagedTag byte = 1
+// flagTag is the one optional field of a report, and of a holding. A command that does not know it refuses the report.
+const flagTag byte = 1
+
+func appendFlag(b []byte, isSet bool) []byte {
+	b, start := wire.BeginOptional(b)
+	return wire.EndOptional(wire.OptionalFlag(b, flagTag, isSet), start)
+}
+
+func readFlag(in *wire.Reader) (isSet bool) {
+	for tag := in.FirstOptional(); tag != wire.EndTag; tag = in.Byte() {
+		if isSet = true; tag != flagTag {
+			in.Fail()
+		}
+	}
+	return isSet
+}
 
 func (h Holding) append(b []byte) []byte {
-	b, start := wire.BeginOptional(h.Latest.Append(h.Range.Append(b)))
-	b = wire.Uint(wire.EndOptional(wire.OptionalFlag(b, damagedTag, h.Damaged), start), h.Replica)
+	b = wire.Uint(appendFlag(h.Latest.Append(h.Range.Append(b)), h.Damaged), h.Replica)
 	b = wire.Uint(wire.Uint(wire.Uint(b, h.End.Index), h.End.Term), h.Recovery)
 	return wire.Bool(wire.Bool(b, h.Leading), h.Waiting)
 }
 
 func readHolding(in *wire.Reader) (h Holding) {
 	h.Range, h.Latest = keyspace.ReadDescriptor(in), keyspace.ReadDescriptor(in)
-	for tag := in.FirstOptional(); tag != wire.EndTag; tag = in.Byte() {
-		if h.Damaged = true; tag != damagedTag {
-			in.Fail()
-		}
-	}
-	h.Replica = keyspace.ReplicaID(in.Uint())
+	h.Damaged, h.Replica = readFlag(in), keyspace.ReplicaID(in.Uint())
 	h.End.Index, h.End.Term, h.Recovery = in.Uint(), in.Uint(), raftlog.Recovery(in.Uint())
 	h.Leading, h.Waiting = in.Bool(), in.Bool()
 	return h

@@ -60,7 +60,7 @@ func (c *Core) Report() (*recovery.Report, error) {
 	self := c.store.Identity()
 	r := &recovery.Report{
 		Cluster: self.Cluster, Node: directory.Node{ID: self.Node, Addr: c.cfg.Addr, Zone: c.cfg.Zone, Store: self.Store},
-		Provenance: c.store.Provenance(), Excuses: c.store.Excuses(),
+		Provenance: c.store.Provenance(), LeftMachine: c.store.LeftMachine(), Excuses: c.store.Excuses(),
 	}
 	r.Freeze, _ = c.store.Frozen()
 	if m := c.Member(); m != nil {
@@ -207,7 +207,7 @@ func replacement(w *directory.Welcome) *datadir.Replacement {
 // settle records, once it is so, that a folder which was copied or relocated has caught up with its cluster.
 func (c *Core) settle(m *Member) {
 	const period = 500 * time.Millisecond
-	if c.store.Provenance() == datadir.Settled {
+	if c.store.Provenance() == datadir.Settled && !c.store.LeftMachine() {
 		return
 	}
 	c.cfg.Runtime.After(period, func() {

@@ -32,7 +32,9 @@ const (
 func (s *Store) Provenance() Provenance { return s.currentLabel().Provenance }
 
 // Settle durably records that all of the folder's replicas have caught up with their ranges.
-func (s *Store) Settle() error { return s.updateLabel(func(l *label) { l.Provenance = Settled }) }
+func (s *Store) Settle() error {
+	return s.updateLabel(func(l *label) { l.Provenance, l.LeftMachine = Settled, false })
+}
 
 // Misplaced says why the folder must take no part in its cluster, if it may be a copy, has been started at another
 // address than its original's, and the operator has not said that the node has moved. Otherwise it returns nil.
