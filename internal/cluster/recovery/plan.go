@@ -80,6 +80,9 @@ func (c *census) draft(cluster uint64, lineage keyspace.Lineage, o Options) *Pla
 	var first keyspace.RangeID
 	p.Records, first = c.directory.Refound(c.nodesAfter(p, o), len(p.Founded), uint64(lineage))
 	p.Records = c.withNextTicks(p.Records, ticks.Reading{})
+	if o.NewCluster {
+		p.Records = append(p.Records, directory.Separation(c.addrs()))
+	}
 	for i, f := range p.Founded[1:] {
 		f.Range.ID = first + keyspace.RangeID(i)
 	}
@@ -196,6 +199,14 @@ func (c *census) foundDirectory(lineage keyspace.Lineage) Founded {
 		f.Loss = NoLoss
 	}
 	return f
+}
+
+func (p *Plan) revokeTokens(o Options) {
+	for i, rec := range p.Records {
+		if value, isToken := o.Revoke(rec); isToken {
+			p.Records[i].Value, p.Records[i].Epoch = value, rec.Epoch+1
+		}
+	}
 }
 
 // hosts chooses the members of a range that no replica gives its keys to, from the n-th survivor on.
