@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -100,4 +101,27 @@ func TestAFollowingBackupThatHasLostItsLastStretchesIsRefused(t *testing.T) {
 		must(t, os.Remove(name))
 	}
 	source.verb("restore --dry-run " + archive).fails("its newest objects are missing")
+}
+
+func TestANodeReportsABadPageThatOnlyABackupReads(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{Nodes: 1, Flags: []string{"--tune", "flush-period=200ms;save-period=100ms;tree-bytes=1"}})
+	c.script("STOCK.ADD k 5 a -> 5")
+	node, spoiled := c.Nodes()[0], map[string]bool{}
+	eventually(t, func() error {
+		runs, _ := filepath.Glob(filepath.Join(node.Data, "state", "runs", "*"))
+		for _, path := range runs {
+			if data, _ := os.ReadFile(path); len(data) > 0 && !spoiled[path] {
+				data[0] ^= 1
+				spoiled[path] = os.WriteFile(path, data, 0o600) == nil
+			}
+		}
+		if c.verb("backup --timeout 2s " + t.TempDir()); node.Running() {
+			return errors.New("the node has not stopped for the damage")
+		}
+		return nil
+	})
+	must(t, node.Spawn())
+	awaitLog(t, node, "a replica's files are damaged")
+	node.Kill()
 }

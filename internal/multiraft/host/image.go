@@ -31,3 +31,10 @@ func (h *Host) AnnounceCommit(id keyspace.RangeID) {
 		g.do((*replica.Replica).RequestHeartbeat)
 	}
 }
+
+// ImageFailed is told why an image could not be read. It treats damage as it would if any other read had met that.
+func (h *Host) ImageFailed(err error) {
+	if statedb.Failed(err) {
+		h.failed(err)
+	}
+}

@@ -200,8 +200,15 @@ func (s service) OpenImage(ctx context.Context, request *adminpb.ImageRequest) (
 	return reply, toStatus(err)
 }
 
-func (s service) ReadImage(_ context.Context, request *adminpb.ImagePartRequest) (*adminpb.ImagePart, error) {
+func (s service) ReadImage(ctx context.Context, request *adminpb.ImagePartRequest) (*adminpb.ImagePart, error) {
+	m, err := member(ctx, s.Core)
+	if err != nil {
+		return nil, err
+	}
 	part, err := s.images.read(request, s.Core.Yield)
+	if err != nil {
+		m.Host.ImageFailed(err)
+	}
 	return part, toStatus(err)
 }
 
