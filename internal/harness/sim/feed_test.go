@@ -108,7 +108,16 @@ func TestOneFullDiskStopsNoReaderThatKeepsUp(t *testing.T) {
 
 func TestAFloodOfLargeValuesStopsNoReaderThatKeepsUp(t *testing.T) {
 	t.Parallel()
-	w := tunedTestCluster(t, 1, host.DefaultTuning(1, 64<<20))
+	if lost := floodBesideReader(t, false); lost != nil {
+		t.Errorf("with memory to spare: %v", lost)
+	}
+	knownissue.Expect(t, "history-gives-way", floodBesideReader(t, true))
+}
+
+func floodBesideReader(t *testing.T, nearsMemoryLimit bool) error {
+	tuning := host.DefaultTuning(1, 64<<20)
+	tuning.NearsMemoryLimit = func() bool { return nearsMemoryLimit }
+	w := tunedTestCluster(t, 1, tuning)
 	f := followFeed(w.Cluster)
 	first := f.first
 	for i := range 300 {
@@ -119,5 +128,5 @@ func TestAFloodOfLargeValuesStopsNoReaderThatKeepsUp(t *testing.T) {
 	if w.Run(5 * time.Second); f.first != first {
 		lost = errors.New("a reader that kept up had to start again")
 	}
-	knownissue.Expect(t, "history-gives-way", lost)
+	return lost
 }

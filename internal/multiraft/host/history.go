@@ -50,13 +50,13 @@ type historyBudget struct {
 }
 
 // isFlooded reports whether large values have lately come faster than the node has the memory to store them twice.
-// Their copies are garbage for the collector, which would fall behind.
+// Their copies are garbage for the collector, which can fall behind. For as long as it does not, any rate will do.
 func (b *historyBudget) isFlooded() bool {
 	const floodShare, pause = 8, 30 * time.Second // one part in so many of the node's memory, each second
 	cfg := &b.host.cfg
 	now, total := cfg.Runtime.Now(), cfg.Store.State.LargeChangeBytes()
 	bearable := float64(max(cfg.MemoryBytes/floodShare, leastShareBytes)) * max(now-b.reviewedAt, janitorPeriod).Seconds()
-	if float64(total-b.largeBytes) > bearable {
+	if float64(total-b.largeBytes) > bearable && cfg.NearsMemoryLimit() {
 		b.floodedUntil = now + pause
 	}
 	b.largeBytes, b.reviewedAt = total, now

@@ -90,6 +90,8 @@ type Tuning struct {
 	Cores       int
 	MemoryBytes int64
 	IDWindow    time.Duration // with which the node would found a cluster
+	// NearsMemoryLimit reports whether the process has little of MemoryBytes left.
+	NearsMemoryLimit func() bool
 
 	TrimEntries         uint64        // a range is due for trimming after this many
 	LogBytes            int64         // beyond this, the log is trimmed whoever needs it
@@ -132,6 +134,7 @@ type Tuning struct {
 func DefaultTuning(cores int, memoryBytes int64) Tuning {
 	return Tuning{
 		Cores: cores, MemoryBytes: memoryBytes, IDWindow: ticks.DefaultWindow,
+		NearsMemoryLimit: func() bool { return true }, // for lack of a measure
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		BusyRate: pace.DefaultBusyRate, SaveBytes: 256 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, DeferFlushCommands: 500, TreeBytes: statedb.DefaultTreeBytes,

@@ -56,5 +56,7 @@ func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) (host.Tuning,
 			logger.Warn("this node holds more than its memory allows for; give it more --memory, or fewer ranges", "live_mib", liveBytes>>20)
 		})
 	}
-	return host.DefaultTuning(runtime.GOMAXPROCS(0), memoryBytes), divider.pool
+	tuning := host.DefaultTuning(runtime.GOMAXPROCS(0), memoryBytes)
+	tuning.NearsMemoryLimit = divider.nearsLimit
+	return tuning, divider.pool
 }
