@@ -1,12 +1,15 @@
 package e2e
 
 import (
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
 )
@@ -105,14 +108,23 @@ func TestAFollowingBackupThatHasLostItsLastStretchesIsRefused(t *testing.T) {
 
 func TestANodeReportsABadPageThatOnlyABackupReads(t *testing.T) {
 	t.Parallel()
-	c := start(t, devcluster.Config{Nodes: 1, Flags: []string{"--tune", "flush-period=200ms;save-period=100ms;tree-bytes=1"}})
-	c.script("STOCK.ADD k 5 a -> 5")
+	c := start(t, devcluster.Config{Flags: []string{"--tune", "flush-period=200ms;save-period=100ms;tree-bytes=1"}})
+	c.verb("split b c d e f").prints() // so that each node is asked for some range
+	for _, key := range []string{"a", "b", "c", "d", "e", "f"} {
+		for i := range 5 { // the middle page is then one that only a copy of the whole file reads
+			value := make([]byte, 16<<10)
+			rand.Read(value)
+			c.script(fmt.Sprintf("SET %s%d %x -> OK", key, i, value))
+		}
+	}
+	c.verify()
+	time.Sleep(3 * time.Second) // for the compactions, which would meet the damage first
 	node, spoiled := c.Nodes()[0], map[string]bool{}
 	eventually(t, func() error {
 		runs, _ := filepath.Glob(filepath.Join(node.Data, "state", "runs", "*"))
 		for _, path := range runs {
-			if data, _ := os.ReadFile(path); len(data) > 0 && !spoiled[path] {
-				data[0] ^= 1
+			if data, _ := os.ReadFile(path); len(data) > 64<<10 && !spoiled[path] {
+				data[len(data)/2] ^= 1
 				spoiled[path] = os.WriteFile(path, data, 0o600) == nil
 			}
 		}
