@@ -16,7 +16,7 @@ Each has a test that is expected to fail: a scenario named `known-issue-` and th
 | [`recover-loses-part-of-a-sale`](bug-recover-loses-part-of-a-sale.md) | A cart sells a and z. A recovery loses its record and the line on a. | The cart sells only z. |
 | `clone-answers-for-production` | Clones of the volumes run apart, and are then put at their originals' addresses. | The cluster moves, and moves back. |
 | [`memory-image`](bug-memory-image.md), whose page names its test | A machine is resumed from an image, while the other holder of a write is away. | It was paused, and nothing was written. |
-| [`removed-majority-trusts-token`](bug-removed-majority-trusts-token.md), likewise, and `cut-off-majority-keeps-token`: `TestAMajorityThatIsCutOffFromTheDirectoryRefusesARevokedToken` | A token is revoked while a range's majority is cut off from the directory. | The directory's nodes are down, and nothing is revoked. |
+| `cut-off-majority-keeps-token`, for which [`revoke` fails](bug-removed-majority-trusts-token.md): `TestAMajorityThatIsCutOffFromTheDirectoryRefusesARevokedToken` | A token is revoked while a range's majority is cut off from the directory. | The directory's nodes are down, and nothing is revoked. |
 | `recover-revives-revoked-token`: `TestARevocationOutlastsTheLossOfAMajority` | A and B confirm a revocation while C is down, and are then lost. | Nothing is revoked. |
 
 ## Where the second history could be given up

@@ -75,13 +75,14 @@ func (c *tokenListCmd) Run(ctx context.Context) error {
 
 type tokenRevokeCmd struct {
 	clusterFlags
-	Name string `arg:"" help:"The token's name."`
+	Name  string `arg:"" help:"The token's name."`
+	Wiped bool   `help:"Say that the removed nodes which larch recover gave up have had their data folders wiped. The cluster remembers that."`
 }
 
 func (c *tokenRevokeCmd) Run(ctx context.Context) error {
 	cluster := c.admin()
 	defer cluster.Close()
-	behind, err := cluster.RevokeToken(ctx, c.Name)
+	behind, err := cluster.RevokeToken(ctx, c.Name, c.Wiped)
 	if err != nil {
 		warnBehind(behind, "go on accepting the token if they are running, and hear each other")
 		return err

@@ -41,6 +41,7 @@ func (c *Cache) Refound(nodes []Node, newRanges int, random uint64) (records []c
 	for _, n := range nodes {
 		records = append(records, n.record(c.Record(nodeName(n.ID)).Epoch+1))
 	}
+	records = append(records, c.newlyGivenUp(nodes)...)
 
 	const lostBlocks = 1 << 12 // more than the directory can have given out since c last heard from it
 	block := c.Record(blocksName).Epoch + lostBlocks + int64(random%lostBlocks)

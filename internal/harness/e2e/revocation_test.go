@@ -380,3 +380,29 @@ func TestARevocationOutlastsTheLossOfAMajority(t *testing.T) {
 	}
 	knownissue.Expect(t, "recover-revives-revoked-token", shown)
 }
+
+func TestARevocationFailsWhileNodesThatWereGivenUpMayServe(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t)
+	c.token("stolen --role admin")
+	admin := " --certs " + c.admin
+	c.verb("verify" + admin).prints()
+	c.Node(1).Kill()
+	c.Node(2).Kill()
+	eventually(t, func() error {
+		if status := c.verb("status" + admin).stdout; !strings.Contains(status, "no majority") {
+			return errors.New(status)
+		}
+		return nil
+	})
+	c.verb("recover --yes " + briefSilence + " --certs " + c.node).prints("Recovered")
+	for range 2 {
+		_, err := c.Add(bounded(t))
+		must(t, err)
+	}
+	for _, node := range []string{"n2", "n3"} {
+		c.verb("node remove " + node + admin).prints("is removed")
+	}
+	c.verb("token revoke stolen"+admin).fails("Not confirmed by", "--wiped")
+	c.verb("token revoke stolen --wiped" + admin).prints("Revoked")
+}

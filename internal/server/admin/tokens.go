@@ -51,6 +51,11 @@ func (s service) PutToken(ctx context.Context, request *adminpb.PutTokenRequest)
 	if request.OnlyEpoch {
 		return &adminpb.PutTokenReply{NextEpoch: old.Epoch + 1}, nil
 	}
+	if request.StraysAreWiped {
+		if err := forgetStrays(ctx, m.Directory); err != nil {
+			return nil, err
+		}
+	}
 	inTurn := request.Epoch == 0 || request.Epoch == old.Epoch+1
 	// The directory itself checks the caller's token, since it may be revoked while this is on its way.
 	var caller directory.Guard
@@ -80,6 +85,15 @@ func (s service) PutToken(ctx context.Context, request *adminpb.PutTokenRequest)
 	return describeChange(m.Directory.Cache, name, caller.Name == name), nil
 }
 
+func forgetStrays(ctx context.Context, d *directory.Directory) error {
+	for _, node := range d.Strays() {
+		if err := await(ctx, func(done func(error)) { d.ForgetStray(node, done) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func describeChange(cache *directory.Cache, name string, own bool) *adminpb.PutTokenReply {
 	// The record lacks a version if it has just been changed again. The cache's covers our change too.
 	reply := &adminpb.PutTokenReply{Version: cmp.Or(cache.Record(name).Version, cache.Version()), Own: own, RemovedAt: map[uint32]uint64{}}
@@ -88,6 +102,9 @@ func describeChange(cache *directory.Cache, name string, own bool) *adminpb.PutT
 		if n.State == directory.Removed {
 			reply.RemovedAt[uint32(n.ID)] = cmp.Or(cache.NodeVersion(n.ID), math.MaxUint64)
 		}
+	}
+	for _, node := range cache.Strays() {
+		reply.Strays = append(reply.Strays, uint32(node))
 	}
 	return reply
 }

@@ -3,6 +3,7 @@ package adminclient
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -23,6 +24,10 @@ const (
 
 // ErrUnconfirmed reports a revocation that has been made, but that some nodes may go on without.
 var ErrUnconfirmed = errors.New("the token is revoked on all other nodes; run this again when those are back, or have all been removed")
+
+// errStrays is the ErrUnconfirmed for nodes that larch recover gave up, whose removal has not stopped them.
+var errStrays = fmt.Errorf("%w; those that larch recover gave up must also have their data folders wiped, "+
+	"and you must then say so with --wiped", ErrUnconfirmed)
 
 // Token describes a token. The cluster does not know the token itself.
 type Token struct {
@@ -48,7 +53,7 @@ func (c *Client) CreateToken(ctx context.Context, name string, g auth.Grant) (to
 	if err != nil {
 		return "", nil, err
 	}
-	change, err := c.putToken(ctx, name, record)
+	change, err := c.putToken(ctx, name, record, false)
 	if err != nil {
 		return "", nil, err
 	}
@@ -61,8 +66,10 @@ func (c *Client) CreateToken(ctx context.Context, name string, g auth.Grant) (to
 //
 // A node that lacks the news stays sure of its tokens only while it hears another that lacks it too. So if
 // all others had it at one moment, and still have it auth.Trust later, then that node has begun to refuse.
-func (c *Client) RevokeToken(ctx context.Context, name string) (behind []keyspace.NodeID, err error) {
-	change, err := c.putToken(ctx, name, "")
+//
+// wiped is the operator's word that the removed nodes which larch recover gave up have lost their folders.
+func (c *Client) RevokeToken(ctx context.Context, name string, wiped bool) (behind []keyspace.NodeID, err error) {
+	change, err := c.putToken(ctx, name, "", wiped)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +81,11 @@ func (c *Client) RevokeToken(ctx context.Context, name string) (behind []keyspac
 		if company := change.company(now); settled && len(company) == 0 && ctx.Err() == nil {
 			return change.members(now), nil
 		} else if settled || round == maxRounds {
-			return nodeIDs(append(company, now...), func(node uint32) bool { return !change.removed(node) || slices.Contains(company, node) }), ErrUnconfirmed
+			if err = ErrUnconfirmed; slices.ContainsFunc(company, change.stray) {
+				err = errStrays
+			}
+			matters := func(node uint32) bool { return !change.removed(node) || slices.Contains(company, node) }
+			return nodeIDs(append(company, now...), matters), err
 		}
 		select {
 		case <-time.After(auth.Trust + auth.TrustMargin):
@@ -95,7 +106,7 @@ type tokenChange struct {
 	heard     map[uint32]uint64 // the latest version of the directory that each is known to have had
 }
 
-func (c *Client) putToken(ctx context.Context, name, record string) (*tokenChange, error) {
+func (c *Client) putToken(ctx context.Context, name, record string, wiped bool) (*tokenChange, error) {
 	// The roster comes first, in case the caller is revoking its own token.
 	r, err := c.fetchRoster(ctx, rosterTimeout)
 	if err != nil {
@@ -105,7 +116,7 @@ func (c *Client) putToken(ctx context.Context, name, record string) (*tokenChang
 	request := &adminpb.PutTokenRequest{Name: name, Record: []byte(record), OnlyEpoch: true}
 	reply, err := callAny(ctx, c, callTimeout, adminpb.AdminClient.PutToken, request)
 	if epoch := reply.GetNextEpoch(); epoch != 0 { // a node of the last release makes the change at once
-		request = &adminpb.PutTokenRequest{Name: name, Record: []byte(record), Epoch: epoch}
+		request = &adminpb.PutTokenRequest{Name: name, Record: []byte(record), Epoch: epoch, StraysAreWiped: wiped}
 		reply, err = callAny(ctx, c, callTimeout, adminpb.AdminClient.PutToken, request)
 	}
 	if err != nil {
@@ -151,13 +162,20 @@ func (t *tokenChange) unconfirmed() []uint32 {
 
 func (t *tokenChange) removed(node uint32) bool { return t.reply.RemovedAt[node] != 0 }
 
+func (t *tokenChange) stray(node uint32) bool { return slices.Contains(t.reply.Strays, node) }
+
 // company returns those of the unconfirmed nodes that may be keeping each other sure of their tokens.
-// A removed node that is silent is taken for stopped, as it should be, unless a member may not know that it was removed.
+// A removed node that is silent can serve nothing, unless it is a stray, or a member may not know that it was removed.
 func (t *tokenChange) company(unconfirmed []uint32) (nodes []uint32) {
 	for _, node := range unconfirmed {
-		_, running := t.confirmed[node]
+		_, answers := t.confirmed[node]
+		mayServe := answers || !t.removed(node) || t.stray(node)
 		for _, other := range unconfirmed {
-			if other != node && (running || !t.removed(node)) && (!t.removed(other) || t.heard[node] < t.reply.RemovedAt[other]) {
+			mayTrust := !t.removed(other) || t.heard[node] < t.reply.RemovedAt[other]
+			if t.stray(node) && !answers { // any other that it hears is a member, and counts by itself
+				mayTrust = t.stray(other)
+			}
+			if other != node && mayServe && mayTrust {
 				nodes = append(nodes, node, other)
 			}
 		}

@@ -37,6 +37,7 @@ func failing(code codes.Code) witness {
 type revocation struct {
 	nodes   map[uint32]witness
 	removed []uint32
+	strays  []uint32
 	late    uint32 // a node that the seed had not heard of
 	own     bool
 }
@@ -44,7 +45,7 @@ type revocation struct {
 func (r revocation) answer(_ context.Context, method string, _, reply any, conn *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
 	var node uint32
 	fmt.Sscanf(conn.Target(), "passthrough:///n%d", &node)
-	change := &adminpb.PutTokenReply{Version: revokedAt, Own: r.own, RemovedAt: map[uint32]uint64{}}
+	change := &adminpb.PutTokenReply{Version: revokedAt, Own: r.own, Strays: r.strays, RemovedAt: map[uint32]uint64{}}
 	for _, id := range r.removed {
 		change.RemovedAt[id] = removedAt
 	}
@@ -103,6 +104,8 @@ func TestARevocationSucceedsOnlyWhenNoNodeCanAcceptTheToken(t *testing.T) {
 		"one of two was removed":                {revocation{nodes: nodes{4: silent, 5: silent}, removed: []uint32{5}}, "[n4 n5] fails"},
 		"and the other had heard of that":       {revocation{nodes: nodes{1: vouching, 4: silent, 5: silent}, removed: []uint32{5}}, "[n4] after a wait"},
 		"two were removed, and are silent":      {revocation{nodes: nodes{4: silent, 5: silent}, removed: []uint32{4, 5}}, "[] after a wait"},
+		"two were given up and removed":         {revocation{nodes: nodes{4: silent, 5: silent}, removed: []uint32{4, 5}, strays: []uint32{4, 5}}, "[n4 n5] fails"},
+		"only one of them had been given up":    {revocation{nodes: nodes{4: silent, 5: silent}, removed: []uint32{4, 5}, strays: []uint32{5}}, "[] after a wait"},
 		"two were removed, and do not know":     {revocation{nodes: nodes{4: stale, 5: stale}, removed: []uint32{4, 5}}, "[n4 n5] fails"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -110,7 +113,7 @@ func TestARevocationSucceedsOnlyWhenNoNodeCanAcceptTheToken(t *testing.T) {
 				client := New([]string{"n1"}, grpc.WithUnaryInterceptor(c.answer))
 				defer client.Close()
 				began := time.Now()
-				behind, err := client.RevokeToken(t.Context(), "stolen")
+				behind, err := client.RevokeToken(t.Context(), "stolen", false)
 				outcome := "at once"
 				switch {
 				case errors.Is(err, ErrUnconfirmed):

@@ -245,7 +245,7 @@ func TestARevocationIsConfirmedOnlyOnceItIsSaved(t *testing.T) {
 	}
 }
 
-// The cluster has recovered their range without them, and removed them. They see what they would if the rest were down.
+// Their range moved away just before they were cut off, and they have been removed since. Their map does not show that.
 func TestTwoRemovedNodesThatWereAMajorityBecomeUnsure(t *testing.T) {
 	l := newListener(t)
 	var shown error

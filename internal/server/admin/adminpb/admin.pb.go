@@ -3586,13 +3586,14 @@ func (x *Token) GetPrefix() []byte {
 }
 
 type PutTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`                         // the role, prefix and hash, as package auth encodes them; empty to revoke
-	Epoch         int64                  `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`                          // that the name's record is to have; zero for the next one, as of when the node takes the request
-	OnlyEpoch     bool                   `protobuf:"varint,4,opt,name=only_epoch,json=onlyEpoch,proto3" json:"only_epoch,omitempty"` // change nothing, and reply only with next_epoch
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Record         []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`                                           // the role, prefix and hash, as package auth encodes them; empty to revoke
+	Epoch          int64                  `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`                                            // that the name's record is to have; zero for the next one, as of when the node takes the request
+	OnlyEpoch      bool                   `protobuf:"varint,4,opt,name=only_epoch,json=onlyEpoch,proto3" json:"only_epoch,omitempty"`                   // change nothing, and reply only with next_epoch
+	StraysAreWiped bool                   `protobuf:"varint,15,opt,name=strays_are_wiped,json=straysAreWiped,proto3" json:"strays_are_wiped,omitempty"` // an operator's word on the strays of a PutTokenReply
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PutTokenRequest) Reset() {
@@ -3653,6 +3654,13 @@ func (x *PutTokenRequest) GetOnlyEpoch() bool {
 	return false
 }
 
+func (x *PutTokenRequest) GetStraysAreWiped() bool {
+	if x != nil {
+		return x.StraysAreWiped
+	}
+	return false
+}
+
 // PutTokenReply is as of after the change. A node that joins later learns of that before it accepts a token.
 type PutTokenReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3661,6 +3669,7 @@ type PutTokenReply struct {
 	Nodes         []*Node                `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                      // removed ones too
 	RemovedAt     map[uint32]uint64      `protobuf:"bytes,4,rep,name=removed_at,json=removedAt,proto3" json:"removed_at,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by node, a version that has its removal
 	NextEpoch     int64                  `protobuf:"varint,5,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`                                                                            // zero if the change has been made
+	Strays        []uint32               `protobuf:"varint,15,rep,packed,name=strays,proto3" json:"strays,omitempty"`                                                                                           // the removed nodes that larch recover had given up, and that may still be serving
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3728,6 +3737,13 @@ func (x *PutTokenReply) GetNextEpoch() int64 {
 		return x.NextEpoch
 	}
 	return 0
+}
+
+func (x *PutTokenReply) GetStrays() []uint32 {
+	if x != nil {
+		return x.Strays
+	}
+	return nil
 }
 
 var File_admin_proto protoreflect.FileDescriptor
@@ -4029,13 +4045,14 @@ const file_admin_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"r\n" +
+	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"\x9c\x01\n" +
 	"\x0fPutTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x03R\x05epoch\x12\x1d\n" +
 	"\n" +
-	"only_epoch\x18\x04 \x01(\bR\tonlyEpoch\"\x91\x02\n" +
+	"only_epoch\x18\x04 \x01(\bR\tonlyEpoch\x12(\n" +
+	"\x10strays_are_wiped\x18\x0f \x01(\bR\x0estraysAreWiped\"\xa9\x02\n" +
 	"\rPutTokenReply\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\bR\x03own\x12*\n" +
@@ -4043,7 +4060,8 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"removed_at\x18\x04 \x03(\v2,.larch.admin.v1.PutTokenReply.RemovedAtEntryR\tremovedAt\x12\x1d\n" +
 	"\n" +
-	"next_epoch\x18\x05 \x01(\x03R\tnextEpoch\x1a<\n" +
+	"next_epoch\x18\x05 \x01(\x03R\tnextEpoch\x12\x16\n" +
+	"\x06strays\x18\x0f \x03(\rR\x06strays\x1a<\n" +
 	"\x0eRemovedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xf7\x0e\n" +

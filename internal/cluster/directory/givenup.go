@@ -1,0 +1,41 @@
+package directory
+
+import (
+	"strconv"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+// A node that is drained or replaced leaves each of its ranges with that range's consent, and can then serve nothing.
+// Nodes that larch recover gives up may still be a majority of their old ranges, and their removal does not change that.
+// So from format 10 the directory remembers them, until an operator says that their folders are gone.
+
+func givenUpName(id keyspace.NodeID) string { return "given-up/" + strconv.FormatUint(uint64(id), 10) }
+
+// newlyGivenUp returns the records for those of a refounded directory's nodes that take no part in it.
+func (c *Cache) newlyGivenUp(nodes []Node) (records []command.Record) {
+	for _, n := range nodes {
+		old, isAbsent := c.Record(givenUpName(n.ID)), n.Gone && n.State != Removed
+		if isAbsent && old.Value == "" && c.Formats().Active >= formats.V10 {
+			records = append(records, command.Record{Name: givenUpName(n.ID), Epoch: old.Epoch + 1, Value: "yes"})
+		}
+	}
+	return records
+}
+
+// Strays returns the removed nodes that larch recover had given up, and that may still be serving their old ranges.
+func (c *Cache) Strays() (nodes []keyspace.NodeID) {
+	for _, n := range c.Fleet().Nodes {
+		if n.State == Removed && n.Gone && c.Record(givenUpName(n.ID)).Value != "" {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	return nodes
+}
+
+// ForgetStray takes an operator's word that a node's folder has been wiped.
+func (d *Directory) ForgetStray(id keyspace.NodeID, done func(error)) {
+	d.Update(givenUpName(id), func(string) (string, error) { return "", nil }, done)
+}
