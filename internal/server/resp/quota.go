@@ -17,6 +17,8 @@ const (
 	maxPendingBytes = 16 << 20
 	// maxUnwrittenBytes is generous because many clients send a whole pipeline before they read any of it.
 	maxUnwrittenBytes = 32 << 20
+	// timelyReplyBytes takes its place for values, while a slow link could keep a plain write's reply beyond a library's timeout.
+	timelyReplyBytes = 1 << 20
 	// leastGets may always be out; see pipeline.getWindow.
 	leastGets = 4
 	// partBytes is what a part costs in memory besides its strings: its keyQueue, and budget.MinReplyBytes.
@@ -110,6 +112,9 @@ func (p *pipeline) enter(t *task) bool {
 		return false
 	}
 	bytes, gets := t.measure()
+	if (gets > 0 || t.lists()) && p.repliesLag() {
+		return false
+	}
 	if gets > 0 && p.gets >= leastGets+p.getWindow && !p.widensForGets() {
 		return false
 	}
@@ -140,14 +145,22 @@ func (p *pipeline) enter(t *task) bool {
 	if t.feed != nil {
 		t.feed.restBytes = t.bytes
 	}
-	if t.doublesIfResent() {
+	switch {
+	case p.patient:
+	case t.doublesIfResent():
 		p.hurried, p.hurriedAt = true, p.now
-	} else if t.overwritesIfResent() {
+	case t.overwritesIfResent():
 		p.overwrites.note(p.now)
 	}
+	p.noteSlowCommand(t)
 	p.gets += gets
 	p.add(t)
 	return true
+}
+
+// repliesLag reports whether no more values may be read for now. A read that has not begun can still be refused in time.
+func (p *pipeline) repliesLag() bool {
+	return p.unwritten >= timelyReplyBytes && (p.hurried || p.mayResendOverwrite())
 }
 
 // widensForGets widens the getWindow if the Gets that fill it have long been without an outcome, though memory is
@@ -226,6 +239,9 @@ func (p *pipeline) claimFor(t *task) bool {
 	case t.valueBytes+needs > p.maxAnswer:
 		t.problem = p.tooLarge("ask for fewer keys at once")
 		return true
+	case p.repliesLag():
+		p.wakeBy(p.due(t))
+		return false
 	case (oldest || p.bytes < maxPendingBytes) && p.account.Try(needs):
 		t.bytes, p.bytes = t.bytes+needs, p.bytes+needs
 		return true
@@ -283,15 +299,20 @@ func (p *pipeline) resume(t *task) {
 			continue
 		}
 		part.command.M = int64(part.needs)
-		if t.problem != "" {
-			if part.command.Op.GetsValue() {
-				p.gets--
-			}
-			part.command = command.Command{Op: command.Exists} // the cheapest way out of its keyQueue
+		if t.problem != "" && part.command.Op.GetsValue() {
+			p.gets--
 		}
 		p.clearShort(part)
-		if q := p.queues.find(part.key, hashKey(part.key)); q.parked && q.head == part {
-			q.parked, p.ready = false, append(p.ready, q)
-		}
+		p.unpark(part)
+	}
+}
+
+// unpark lets a part go that has ceased to wait. If its task has a problem, it will change nothing.
+func (p *pipeline) unpark(part *part) {
+	if part.task.problem != "" {
+		part.command = command.Command{Op: command.Exists} // the cheapest way out of its keyQueue
+	}
+	if q := p.queues.find(part.key, hashKey(part.key)); q.parked && q.head == part {
+		q.parked, p.ready = false, append(p.ready, q)
 	}
 }
