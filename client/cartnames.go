@@ -112,45 +112,47 @@ func splitsCharacter(key string, length int) bool {
 	return length < len(key) && !utf8.RuneStart(key[length]) && utf8.ValidString(key)
 }
 
+// holdUse is what a cart's keys say of its hold.
+type holdUse struct {
+	granted  bool     // something is held or sold
+	unusedOn []string // the keys that have not heard of it
+}
+
 // find gives a cart its Name. It leaves that empty only for a cart that is known to hold nothing: the zero Cart,
 // and one that ReserveCart made of no lines. If it had to ask the keys, it returns what askKeys does.
-func (c *Client) find(ctx context.Context, cart *Cart) (unusedOn []string, err error) {
+func (c *Client) find(ctx context.Context, cart *Cart) (use holdUse, err error) {
 	switch {
 	case cart.Name != "", len(cart.Lines) == 0 && (cart.Hold == "" || cart.madeEmpty):
-		return nil, nil
+		return use, nil
 	case len(cart.Lines) == 0 && !isMadeUp(cart.Hold):
-		return nil, cart.misused("find cart", "", "a hold belongs to its keys; give the cart's Lines, or its Name")
+		return use, cart.misused("find cart", "", "a hold belongs to its keys; give the cart's Lines, or its Name")
 	}
 	if key, err := c.hiddenUse(ctx, *cart, isSingleHold); err != nil || key != "" {
-		return nil, cmp.Or(err, cart.misused("find cart", key, singleHold))
+		return use, cmp.Or(err, cart.misused("find cart", key, singleHold))
 	}
 	cart.Name = cart.usualName()
 	return c.askKeys(ctx, cart)
 }
 
 // askKeys gives a cart the Name under which its hold is used on its keys, if it is. That need not be its usual name,
-// since lines may have been left out. If nothing is held or sold, it returns the keys on which the hold is unused.
-func (c *Client) askKeys(ctx context.Context, cart *Cart) (unusedOn []string, err error) {
+// since lines may have been left out.
+func (c *Client) askKeys(ctx context.Context, cart *Cart) (use holdUse, err error) {
 	if isMadeUp(cart.Hold) {
-		return nil, nil
+		return use, nil
 	}
 	keys, hold := cart.keys(), command.HoldInName(cart.Hold)
 	var misuse error
-	granted := false // a key that was released may lead only to a repeat which was refused
 	err = c.readAll(ctx, keys, func(key string) Op { return StockStatus(key, hold) }, func(i int, res Result) {
 		switch {
 		case res.Status == StatusUnknown:
-			unusedOn = append(unusedOn, keys[i])
+			use.unusedOn = append(use.unusedOn, keys[i])
 		case isSingleHold(res):
 			misuse = cart.misused("find cart", keys[i], singleHold)
-		case res.cart != "" && !granted:
-			cart.Name, granted = res.cart, res.Status != StatusReleased
+		case res.cart != "" && !use.granted: // a key that was released may lead only to a repeat which was refused
+			cart.Name, use.granted = res.cart, res.Status != StatusReleased
 		case res.cart != "" && res.cart != cart.Name && res.Status != StatusReleased:
 			misuse = cart.misused("find cart", keys[i], "these lines were reserved as several carts; end each by itself")
 		}
 	})
-	if granted {
-		unusedOn = nil
-	}
-	return unusedOn, cmp.Or(err, misuse)
+	return use, cmp.Or(err, misuse)
 }

@@ -273,3 +273,14 @@ func TestACartInDoubtIsReleasedUnlessAnotherCallHasIt(t *testing.T) {
 		check(t, s.ReleaseCart(t.Context(), cart))
 	}
 }
+
+// The cart that the release finds may be one of two that are racing for the hold.
+func TestAReleaseBarsEveryKeyThoughItFindsACartOnSome(t *testing.T) {
+	s := newShop(t, "")
+	_, err := s.reserve("order", s.lines[0])
+	check(t, err)
+	check(t, s.ReleaseCart(t.Context(), client.Cart{Hold: "order", Lines: s.lines}))
+	_, err = s.reserve("order", s.lines[1:]...)
+	s.refused(err, client.ErrRefused)
+	s.want("9/0 9/0 9/0")
+}
