@@ -8,6 +8,9 @@
 | After three nodes were added to three full ones, 6 to 9 of 20 ranges refused writes for good. | Balancing evens out what nodes hold, and not their room. | A range whose majority is full is repaired onto a copyset with room. | `TestRangesLeaveFullDisksForNodesThatAreAdded` |
 | A node that kept a dismissed replica filled its disk with log. | Only running replicas and orphans left old segments. | Dismissed and stranded ones are trimmed and carried too. | `TestADismissedReplicaThatIsKeptDoesNotPinItsNodesLog` |
 
+**What failed.** At first a log was carried while its last entries still waited to be applied, and their segment went. One seed in 600 crashed so.
+`TestADismissedReplicasEntriesStayInPlaceUntilTheyAreApplied` has that race.
+
 **Cost.** During a loan, a disk counts as full only at five eighths of its reserve. Writes that outrun even the loan still outdate a snapshot.
 
 **Still open.** With the reserves gone, deletes and sales are refused. To confirm one that is on no majority's disks would lose it at a power cut, and no reserve is safe from another program.

@@ -8,9 +8,12 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/harness/knownissue"
+	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/server/core"
 )
 
 // The disks are 85% used, so their logs are always over budget. Writes go on while a snapshot crosses a slow link.
@@ -52,11 +55,16 @@ func catchUpWithFreeBytes(t *testing.T, free uint64) {
 	}
 }
 
+// newSmallLogs returns a cluster whose logs may have four segments.
+func newSmallLogs(t *testing.T) *smallDisk {
+	tuning := host.DefaultTuning(4, 64<<20)
+	tuning.SavePeriod, tuning.FlushPeriod, tuning.TreeBytes, tuning.LogBytes = 100*time.Millisecond, 500*time.Millisecond, 1, 4<<20
+	return &smallDisk{testCluster: sizedTestCluster(t, 1, tuning, 3, 3), rowBytes: 10}
+}
+
 func TestADismissedReplicaThatIsKeptDoesNotPinItsNodesLog(t *testing.T) {
 	t.Parallel()
-	tuning := host.DefaultTuning(1, 64<<20)
-	tuning.SavePeriod, tuning.FlushPeriod, tuning.TreeBytes, tuning.LogBytes = 100*time.Millisecond, 500*time.Millisecond, 1, 4<<20
-	w := &smallDisk{testCluster: sizedTestCluster(t, 1, tuning, 3, 3), rowBytes: 10}
+	w := newSmallLogs(t)
 	harmed, dead := w.Machines[0], w.Machines[2]
 	w.writeUnder("1/rotten", command.Set, 0, 30)
 	w.Run(2 * time.Second)
@@ -77,8 +85,8 @@ func TestADismissedReplicaThatIsKeptDoesNotPinItsNodesLog(t *testing.T) {
 	if leader, _ := w.Leader(w.RangeOf("1").ID); leader != nil {
 		t.Fatal("the replica has not been dismissed")
 	}
-	if logBytes := harmed.Member().Host.Stats().LogBytes; logBytes > 2*tuning.LogBytes {
-		t.Errorf("the log has %d bytes, and a budget of %d", logBytes, tuning.LogBytes)
+	if logBytes := harmed.Member().Host.Stats().LogBytes; logBytes > 2*w.Config.Host.LogBytes {
+		t.Errorf("the log has %d bytes, and a budget of %d", logBytes, w.Config.Host.LogBytes)
 	}
 }
 
@@ -102,4 +110,41 @@ func TestHoldsEndThoughTheReserveIsGone(t *testing.T) {
 		refusals = fmt.Errorf("%d ranges refuse a release", refused)
 	}
 	knownissue.Expect(t, "no-room-left", refusals)
+}
+
+func TestADismissedReplicasEntriesStayInPlaceUntilTheyAreApplied(t *testing.T) {
+	t.Parallel()
+	w := newSmallLogs(t)
+	defer w.StallRebalancers()()
+	id := w.RangeOf("1").ID
+	leader, _ := w.Leader(id)
+	leaving, staying := w.Machines[leader.ID%3], w.Machines[(leader.ID+1)%3]
+	held := true
+	for range 2 { // before the restart, and after it, when the entries must be read from the disk
+		leaving.Kill()
+		leaving.Set(&cluster.Trap{Event: observe.ApplyStarting, Range: id, Spring: func() error {
+			for process := leaving.Process(); held && process.Alive(); {
+				w.Sleep(100 * time.Millisecond)
+			}
+			return nil
+		}})
+		leaving.Start()
+		w.writeUnder("1/", command.Set, 0, 200)
+	}
+	voters := []keyspace.NodeID{min(leader.ID, staying.ID), max(leader.ID, staying.ID)}
+	for _, c := range []keyspace.Change{
+		{Step: keyspace.EnterJoint, Voters: voters}, {Step: keyspace.LeaveJoint}, {Step: keyspace.RemoveLearner, Node: leaving.ID},
+	} {
+		epoch := w.RangeOf("1").Epoch
+		leader.Do(func(m *core.Member) { m.Host.Change(id, epoch, c, func(error) {}) })
+		w.Run(time.Second)
+	}
+	proof := w.RangeOf("1")
+	leaving.Do(func(m *core.Member) { m.Host.Learn(proof) })
+	w.rowBytes = 20 << 10
+	for range 100 {
+		w.write(command.Set, 0, 10)
+	}
+	held = false
+	w.Require("the replica is erased", time.Minute, func() bool { return leaving.Events[observe.ReplicaRemoved] > 0 })
 }
