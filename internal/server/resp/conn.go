@@ -31,7 +31,10 @@ type conn struct {
 	session
 	input
 
-	next      *task      // has been parsed, and waits for the pipeline to admit it
+	next      *task // has been parsed, and waits for the pipeline to admit it
+	hold      hold  // of next
+	vetted    bool  // next has ended its hold, and counts in the attempt
+	attempt   attempt
 	vouching  chan error // not nil while next has given a token, and waits for the verdict of a second node
 	oldName   string     // from before next, to go back to if that is refused after all
 	lingering bool       // it has quit, and has been sent all its replies
@@ -81,13 +84,14 @@ func (c *conn) Read() error {
 	c.grant, c.denied = c.login.Grant()
 	c.allowForSlowReader()
 	c.collect()
-	c.watchSender()
 	c.noteHeldUpClient()
 	err := c.admit()
 	c.parser.rest()
 	c.submit()
 	c.answer() // what was refused instead
 	c.watchForPause()
+	c.watchSender()
+	c.followAttempt()
 	if c.draining() && !c.quitting {
 		c.quitIfIdle()
 	}
@@ -129,17 +133,17 @@ func (c *conn) admit() (err error) {
 			}
 		case c.next != nil:
 			parts += max(len(c.next.parts), 1)
-			if mayEnter, err := c.awaitRestOfPipeline(); !mayEnter {
+			if mayEnter, err := c.vet(); !mayEnter {
 				return err
 			}
 			binding := c.next.binding
 			if !c.pipeline.admit(c.next) {
-				return nil
+				return c.readAheadOfOverwrites()
 			}
 			if countedAsRefused := c.pipeline.owed.any() && !binding; countedAsRefused {
 				c.name = c.oldName
 			}
-			c.next, commands = nil, commands+1
+			c.next, c.vetted, commands = nil, false, commands+1
 		case c.quitting:
 			return c.linger()
 		default:
@@ -156,6 +160,20 @@ func (c *conn) admit() (err error) {
 	return poller.ErrTurnOver
 }
 
+// vet reports whether c.next may enter the pipeline. It turns a plain write into a refusal if that might apply twice.
+func (c *conn) vet() (mayEnter bool, _ error) {
+	if c.vetted || !c.next.harmsIfResent() {
+		return true, nil
+	}
+	if mayEnter, err := c.awaitRestOfPipeline(); !mayEnter {
+		return false, err
+	}
+	if c.vetted = true; c.next.harmsIfResent() {
+		c.vetPlainWrite()
+	}
+	return true, nil
+}
+
 // linger ends a connection once it has had its replies. The client may still be sending.
 func (c *conn) linger() error {
 	if !c.pipeline.idle() {
@@ -164,16 +182,25 @@ func (c *conn) linger() error {
 	if !c.lingering {
 		c.lingering = true
 		c.Stream.(interface{ CloseWrite() error }).CloseWrite()
-		if c.draining() && c.pipeline.backlog.isDry() {
-			time.AfterFunc(idleLingerTime, c.HangUp)
-		} else {
-			time.AfterFunc(lingerTime, c.HangUp)
-		}
+		time.AfterFunc(c.lingersFor(), c.HangUp)
 	}
 	if _, err := io.Copy(io.Discard, c.Socket); err != nil {
 		return err
 	}
 	return io.EOF
+}
+
+// lingersFor returns for how long the connection stays open after its last reply. A busy client may send again before
+// it reads, and a reset would then cost it the replies to plain writes, which it would resend.
+func (c *conn) lingersFor() time.Duration {
+	p, least := &c.pipeline, lingerTime
+	if c.draining() && p.backlog.isDry() {
+		least = idleLingerTime
+	}
+	if c.resendHarms {
+		return max(least, later(p.silence.since, p.servedAt).Add(DefaultTimeout).Sub(p.now))
+	}
+	return least
 }
 
 // collect takes in answers, and encodes the replies that are due.
@@ -218,7 +245,11 @@ func (c *conn) submit() {
 	}
 	c.cutWaitShort()
 	p.claimForWaiting()
+	p.resumeDeletes()
 	calls = p.dispatch(calls, c.loader.waitsOnOverload(&c.server.loaders, p.parts))
+	if len(p.looked) > 0 { // a last look has just been refused
+		c.Wake()
+	}
 	if len(calls) == 0 {
 		return
 	}
@@ -235,6 +266,7 @@ func (c *conn) Replies(buffer []byte) (replies []byte) {
 		c.writingMemory = replyMemory{}
 		return buffer
 	}
+	c.checkClientAwaitsReplies(c.pipeline.now)
 	replies, c.out, c.writingMemory, c.outMemory = c.out, buffer, c.outMemory, replyMemory{}
 	return replies
 }
@@ -243,6 +275,9 @@ func (c *conn) Replies(buffer []byte) (replies []byte) {
 func (c *conn) Sent() {
 	c.pipeline.releaseReplies(c.writingMemory)
 	c.pipeline.taken(c.writingMemory.served)
+	if p := &c.pipeline; c.attempt.writes.Load() > 0 && time.Since(p.now) > p.timeout.pause() {
+		c.checkClientAwaitsReplies(time.Now()) // the node may have stood still since it last did
+	}
 }
 
 // Welcome implements reactor.Protocol.
@@ -267,6 +302,8 @@ func (c *conn) Close() {
 	c.server.connections.Add(-1)
 	c.loader.count(&c.server.loaders, false)
 	c.forgetDrain()
+	c.lookahead.account.Close()
+	c.server.attempts.end(&c.attempt)
 	if c.alarm != nil {
 		c.alarm.Stop()
 	}

@@ -218,9 +218,74 @@ func TestAPlainWriteWhoseReplyIsLostAppliesOnce(t *testing.T) {
 func TestASetIsNotAppliedIfItsPipelineIsAbandoned(t *testing.T) {
 	t.Parallel()
 	f := new(fake)
-	var shown error
-	if serve(t, f, Config{Timeout: time.Hour}).abandon(t, "SET price old"); f.value("price") != "" {
-		shown = errors.New("it was applied, and its library will send it again")
+	s := serve(t, f, Config{Timeout: time.Hour})
+	s.dial(t).script("SET price new => OK")
+	for _, first := range []string{"SET price old", "DEL price"} {
+		if s.abandon(t, first); f.value("price") != "new" {
+			t.Fatalf("%s was applied, and its library will send it again", first)
+		}
 	}
-	knownissue.Expect(t, "slow-link-resends-sets", shown)
+}
+
+// The library has sent all of it, and reads the replies while the rest lies in the sockets.
+func TestASlowPipelineThatFitsTheSocketsIsNotTakenForALoad(t *testing.T) {
+	t.Parallel()
+	const listings = 4000
+	c := serve(t, sluggish(time.Millisecond), Config{Timeout: time.Second}).dial(t)
+	c.send(append([]string{"SET k v"}, numbered("STOCK.HOLDS slow%d", listings)...)...)
+	for range listings {
+		c.reply()
+	}
+	c.expect("-TRYAGAIN")
+}
+
+func TestAnUrgentWriteEndsTheWaitOfAFeedBeforeIt(t *testing.T) {
+	for _, op := range []command.Op{command.Incr, command.Set, command.Del, command.Commit} {
+		began := time.Now()
+		c := &conn{Conn: &reactor.Conn{Socket: poller.NewConn(new(net.TCPConn))}, server: New(Config{}), next: new(task)}
+		c.pipeline.head = &task{arrived: began, feed: &feedRead{waitEnds: began.Add(time.Minute)}}
+		c.next.add("k", command.Command{Op: op})
+		if c.cutWaitShort(); c.pipeline.head.feed.waitEnds.Sub(began) > time.Second {
+			t.Errorf("%v waits for a minute", op)
+		}
+	}
+}
+
+// The link carries no replies until the pipeline's time is over. Its library would not get through them all.
+func TestLargeReadsBehindAnIncrementAreRefusedWhileTheirRepliesLag(t *testing.T) {
+	t.Parallel()
+	const gets = 30
+	large := strings.Repeat("v", command.MaxValueBytes)
+	c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: lenient.whole()}).dial(t)
+	c.send(append([]string{"INCR n"}, slices.Repeat([]string{"GET large"}, gets)...)...)
+	c.expect("1")
+	time.Sleep(lenient.hurried() + lenient.pause())
+	for range gets - 1 {
+		c.reply()
+	}
+	c.expect("-TRYAGAIN")
+}
+
+func TestAJammedPipelineOfSetsGetsTurnsInWhichToBeFoundDeaf(t *testing.T) {
+	c := &conn{next: new(task)}
+	p := &c.pipeline
+	p.timeout, p.now = timeout(DefaultTimeout), time.Now()
+	p.overwrites.note(p.now)
+	if c.watchSender(); p.wakeAt.IsZero() || p.wakeAt.Sub(p.now) > p.timeout.pause() {
+		t.Errorf("its next turn is at %v", p.wakeAt)
+	}
+}
+
+// A client whose event loop is busy sends before it reads, and must not be reset for that.
+func TestAStoppingPortLingersForAClientThatHasJustWritten(t *testing.T) {
+	for idle, lingers := range map[time.Duration]bool{0: true, time.Minute: false} {
+		c := &conn{server: New(Config{}), resendHarms: true}
+		p := &c.pipeline
+		p.now = time.Now()
+		p.silence.interrupt(p.now.Add(-idle))
+		p.backlog.noteDry(p.now)
+		if c.server.beginDrain(); (c.lingersFor() >= 2*time.Second) != lingers {
+			t.Errorf("after %v of idling, it lingers for %v", idle, c.lingersFor())
+		}
+	}
 }
