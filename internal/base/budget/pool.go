@@ -9,14 +9,19 @@ import (
 // Pool is memory that is granted in the order asked for, so that a large claim is not
 // passed over for ever. One that is larger than the whole pool gets it to itself.
 //
+// A client that has stalled is found only once it has had its turn, and those that stall tend to do so together. So the
+// claims that wait when one is found become doubted. They keep their order, but hold only half the pool between them.
+//
 // Its queue has no bound of its own: each connection or peer has only a few claims in it.
 type Pool struct {
 	limit int
 	turns atomic.Uint64
 
-	mu      sync.Mutex
-	used    int
-	waiting list.List // of *Claim
+	mu           sync.Mutex
+	used         int
+	waiting      list.List // of *Claim
+	doubted      list.List // likewise, and all older
+	doubtedBytes int       // of used
 }
 
 // Claim is a part of a Pool, or a place in its queue.
@@ -25,8 +30,9 @@ type Claim struct {
 	granted func()
 
 	// Under pool.mu.
-	bytes int
-	place *list.Element // nil unless it is waiting
+	bytes   int
+	place   *list.Element // nil unless it is waiting
+	doubted bool
 }
 
 // NewPool returns a Pool of that size.
@@ -46,7 +52,7 @@ func (p *Pool) Used() int {
 func (p *Pool) Waiting() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.waiting.Len()
+	return p.waiting.Len() + p.doubted.Len()
 }
 
 // Turns counts the claims that have been granted after a wait. While it grows, the queue is moving.
@@ -58,7 +64,7 @@ func (p *Pool) Ask(bytes int, granted func()) *Claim {
 	c := &Claim{pool: p, granted: granted, bytes: bytes}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.waiting.Len() == 0 && p.fits(bytes) {
+	if p.next() == nil && p.fits(bytes) {
 		p.used += bytes
 	} else {
 		c.place = p.waiting.PushBack(c)
@@ -103,19 +109,58 @@ func (c *Claim) Keep(bytes int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if c.place != nil {
-		p.waiting.Remove(c.place)
+		c.queue().Remove(c.place)
 		c.place, c.bytes = nil, 0
 	} else if bytes < c.bytes {
-		p.used, c.bytes = p.used-c.bytes+bytes, bytes
+		c.count(bytes - c.bytes)
+		c.bytes = bytes
 	}
+	p.grant()
+}
+
+// Doubt says that the holder of a claim has been found to stall.
+func (p *Pool) Doubt() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	for p.waiting.Len() > 0 {
-		next := p.waiting.Front().Value.(*Claim)
-		if !p.fits(next.bytes) {
-			return
+		c := p.waiting.Remove(p.waiting.Front()).(*Claim)
+		c.doubted, c.place = true, p.doubted.PushBack(c)
+	}
+}
+
+// next returns the claim whose turn it is, or nil.
+func (p *Pool) next() *Claim {
+	if first := p.doubted.Front(); first != nil {
+		if c := first.Value.(*Claim); p.doubtedBytes == 0 || p.doubtedBytes+c.bytes <= p.limit/2 {
+			return c
 		}
-		p.waiting.Remove(next.place)
-		p.used, next.place = p.used+next.bytes, nil
+	}
+	if first := p.waiting.Front(); first != nil {
+		return first.Value.(*Claim)
+	}
+	return nil
+}
+
+func (p *Pool) grant() {
+	for c := p.next(); c != nil && p.fits(c.bytes); c = p.next() {
+		c.queue().Remove(c.place)
+		c.place = nil
+		c.count(c.bytes)
 		p.turns.Add(1)
-		next.granted()
+		c.granted()
+	}
+}
+
+func (c *Claim) queue() *list.List {
+	if c.doubted {
+		return &c.pool.doubted
+	}
+	return &c.pool.waiting
+}
+
+// count notes that c holds so many more bytes.
+func (c *Claim) count(bytes int) {
+	if c.pool.used += bytes; c.doubted {
+		c.pool.doubtedBytes += bytes
 	}
 }

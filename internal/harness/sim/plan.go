@@ -72,7 +72,13 @@ func (p *plan) cutRuns(seed uint64) {
 
 // sizePools gives a third of the seeds no buffer pool, so that reads wait for the disk, and a third one that is always
 // evicting. Like cutRuns, it draws nothing.
-func (p *plan) sizePools(seed uint64) { p.PoolBytes = []int64{0, 16 << 10, 128 << 10}[seed%3] }
+func (p *plan) sizePools(seed uint64) {
+	p.PoolBytes = []int64{0, 16 << 10, 128 << 10}[(seed+seed/pairingSeeds)%3]
+}
+
+// pairingSeeds in a row pair each size of pool with one size of the log's ring, and one of them with carts. The next
+// as many pair them otherwise.
+const pairingSeeds = 1_000_000_000
 
 // shipSaves has the followers of three seeds in four compare their leaders' saves, however few the writes.
 // In the others they seldom have enough, and execute their logs. Like cutRuns, it draws nothing.

@@ -60,6 +60,18 @@ func TestBatch(t *testing.T) {
 	}
 }
 
+// TestBatch has three of the nine pairings.
+func TestEverySizeOfPoolMeetsEverySizeOfRing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow under the race detector")
+	}
+	var seeds []uint64
+	for i := range uint64(6) {
+		seeds = append(seeds, pairingSeeds+i, 2*pairingSeeds+i)
+	}
+	runAll(t, new(Batch), seeds)
+}
+
 func TestSeedsThatOnceFailed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("slow under the race detector")

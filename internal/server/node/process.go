@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"log/slog"
 	"os"
 	"runtime"
@@ -33,13 +34,15 @@ func MachineMemory() int64 {
 }
 
 // FitProcess confines the Go runtime to a node's budget, and returns the tuning and the buffer pool
-// that suit it. Zero cores means all that the budget has room for.
+// that suit it. It uses no more cores than the budget has room for, and zero means all of those.
 // GOGC and GOMEMLIMIT, if set, have the last word.
 func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) (host.Tuning, *bufferpool.Pool) {
-	if cores > 0 {
-		runtime.GOMAXPROCS(cores)
-	} else if affordable := int(max(2, memoryBytes/memoryPerCoreBytes)); affordable < runtime.GOMAXPROCS(0) {
-		runtime.GOMAXPROCS(affordable)
+	affordable := int(max(2, memoryBytes/memoryPerCoreBytes))
+	if cores > affordable {
+		logger.Warn("this node uses fewer cores than --cores allows; give it 128 MiB of --memory for each", "cores", affordable)
+	}
+	if cores > 0 || affordable < runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(min(cmp.Or(cores, affordable), affordable))
 	}
 	budget := memoryBudget(memoryBytes)
 	divider := newMemoryDivider(budget)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"log/slog"
 	"runtime"
 	"runtime/debug"
@@ -9,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
+
+	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 func TestANodeUsesOnlyTheCoresThatItsMemoryAllows(t *testing.T) {
@@ -19,7 +22,8 @@ func TestANodeUsesOnlyTheCoresThatItsMemoryAllows(t *testing.T) {
 		{machine: 32, memoryMiB: 128, want: 2},
 		{machine: 32, memoryMiB: 512, want: 4},
 		{machine: 3, memoryMiB: 512, want: 3},
-		{machine: 32, asked: 8, memoryMiB: 256, want: 8},
+		{machine: 32, asked: 8, memoryMiB: 256, want: 2},
+		{machine: 4, asked: 8, memoryMiB: 2048, want: 8},
 	} {
 		runtime.GOMAXPROCS(c.machine)
 		tuning, _ := FitProcess(c.asked, int64(c.memoryMiB)<<20, slog.Default())
@@ -84,4 +88,17 @@ func residentBytes(t *testing.T) int64 {
 		t.Fatal(err)
 	}
 	return int64(status.RssAnon)
+}
+
+// FitProcess leaves half of the tenth that a node may go over for that overshoot.
+func TestTheSmallestNodeHasRoomForItsCollectorsOvershoot(t *testing.T) {
+	fits := func(m memoryBudget) bool { return m.mostHeap()+m.leastPool()+binaryBytes <= int64(m)/100*105 }
+	if !fits(2 * MinMemoryBytes) {
+		t.Error("a node of twice the least memory has none")
+	}
+	var shown error
+	if !fits(MinMemoryBytes) {
+		shown = errors.New("its heap, its pool and its binary leave none")
+	}
+	knownissue.Expect(t, "cores-overrun-memory", shown)
 }

@@ -1,11 +1,14 @@
 package reactor
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 func TestAFloodGivesWayAtOnceAndOthersAfterTheirTime(t *testing.T) {
@@ -29,4 +32,16 @@ func TestAFloodGivesWayAtOnceAndOthersAfterTheirTime(t *testing.T) {
 		time.Sleep(provingTime)
 		come("10.0.0.2", "3 [1]")
 	})
+}
+
+func TestACallerGetsInBesideAFloodFromItsOwnHost(t *testing.T) {
+	var u Unproven
+	caller := &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}
+	u.add(hostOf(caller), func() {})
+	u.byHost[hostOf(caller)].Front().Value.(*newcomer).came = time.Now().Add(time.Hour) // the flood keeps renewing it
+	var shown error
+	if !u.MakeRoom(caller) {
+		shown = errors.New("it is turned away")
+	}
+	knownissue.Expect(t, "strangers-use-up-connections", shown)
 }

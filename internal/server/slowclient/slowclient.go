@@ -57,6 +57,7 @@ func NewWatcher(b *budget.Budget, timeout time.Duration) *Watcher {
 func (w *Watcher) Watch(socket net.Conn, look func() (Stall, uint64), hangUp func()) (stop func()) {
 	var steps, mark uint64 // of progress, and what had moved at the last
 	stalled := false       // at the last look
+	keepsOthersWaiting := false
 	return w.watchdog.Watch(func() (progress uint64, timeout time.Duration) {
 		stall, moved := look()
 		if stall != None {
@@ -66,9 +67,15 @@ func (w *Watcher) Watch(socket net.Conn, look func() (Stall, uint64), hangUp fun
 			steps, mark = steps+1, moved
 		}
 		stalled = stall != None
+		keepsOthersWaiting = stall == Shared && w.budget.Contended()
 		if stall >= Shared && w.budget.Contended() {
 			return steps, w.timeout / contendedDivisor
 		}
 		return steps, w.timeout
-	}, hangUp)
+	}, func() {
+		if keepsOthersWaiting {
+			w.budget.Requests.Doubt()
+		}
+		hangUp()
+	})
 }
