@@ -35,7 +35,7 @@ type startCmd struct {
 	ClusterID clusterID `help:"Refuse to belong to any cluster but this one. larch status shows the id." name:"cluster-id" placeholder:"ID"`
 	Zone      string    `help:"Failure zone; a range's replicas are spread over zones." placeholder:"NAME"`
 	Memory    byteSize  `help:"Memory budget, such as 8GiB. The default is a quarter of the machine's." placeholder:"SIZE"`
-	Cores     int       `help:"Cores to use. The default is all, up to one for each 128MiB of --memory." placeholder:"N"`
+	Cores     int       `help:"Cores to use, or by default all. A node uses at most one for each 128MiB of --memory, or two." placeholder:"N"`
 	// Certs keeps strangers out. It is off so that a node on loopback needs no set-up: set it on any other address. It cost nothing
 	// that could be measured: 9.0 µs a command against 9.7 without, at 300,000 a second, tokens aside. See journal/security.md.
 	Certs string `help:"Folder made by 'larch cert node'. Every port then uses TLS, and clients need tokens." placeholder:"DIR"`
