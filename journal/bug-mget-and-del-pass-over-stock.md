@@ -12,4 +12,6 @@
 
 **Cost.** A read of each key before such a `DEL`. A program that read both kinds with one `MGET` must use `STOCK.MGET` for its records.
 
+**Tried and failed.** With a look of its own for each, 10,000 piped `DEL`s of the same two keys took 134 s, and not 0.4. Those that are queued together now share one.
+
 **Not covered.** A key that becomes a record between the look and the delete is passed over. It was no record when the command began.

@@ -219,6 +219,7 @@ func (c *conn) collect() {
 }
 
 func (c *conn) answer() {
+	c.pipeline.resumeDeletes()
 	for c.pipeline.answerable() {
 		c.pipeline.head.forbidLateRetry(c.Socket.Gate)
 		c.out = c.pipeline.answer(c.out, &c.outMemory)

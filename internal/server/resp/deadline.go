@@ -127,7 +127,7 @@ func (d *deadlines) dueFrom(arrived time.Time) time.Time {
 // that it reads, and it reads once it has sent all.
 func (d *deadlines) hurriedDue(arrived time.Time) time.Time {
 	due := arrived.Add(d.timeout.hurried())
-	if f := &d.flow; f.long && f.ended {
+	if f := &d.flow; f.cameFirst {
 		latest := arrived.Add(d.timeout.whole() - d.timeout.pause() - f.awaited)
 		return later(due, earlier(d.servedAt.Add(d.timeout.hurried()), latest))
 	}

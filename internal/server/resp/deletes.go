@@ -6,7 +6,7 @@ import (
 )
 
 // A DEL that names a stock record is WRONGTYPE, which promises that nothing has changed. So a DEL of several keys first
-// looks at each of them. A part that has looked keeps its place at the head of its keyQueue until all the others have.
+// looks at each of them. A part that has looked keeps its place in its keyQueue until all the others have.
 // Every keyQueue is in the order sent, so two such commands never wait for each other.
 //
 // A key that becomes a stock record between the look and the delete is passed over.
@@ -41,14 +41,24 @@ const (
 	lookIsDone                  // it waits for the other parts
 )
 
-// takeLook is take for a part whose look has been answered.
-func (p *pipeline) takeLook(part *part, res *command.Result) {
-	if res.Code == command.WrongType {
-		refused := *part
-		refused.status, refused.result = command.Done, *res
-		part.task.problem = refused.failure()
+// takeLook is take for a part whose look has been answered. The answer also serves the parts that were queued by the
+// time it was asked for, up to a write that could change the key's kind. So a hot key's deletes still share calls.
+func (p *pipeline) takeLook(first *part, res *command.Result) {
+	last := p.queues.find(first.key, hashKey(first.key)).lookServes
+	for part := first; part != last.next; part = part.next {
+		if op := part.command.Op; op.Writes() && !op.Plain() {
+			return
+		}
+		if part.look != lookIsDue {
+			continue
+		}
+		if res.Code == command.WrongType {
+			refused := *part
+			refused.status, refused.result = command.Done, *res
+			part.task.problem = refused.failure()
+		}
+		p.endLook(part, lookIsDone)
 	}
-	p.endLook(part, lookIsDone)
 }
 
 // failLook follows the outcome of a part that was refused before it had looked.
@@ -69,7 +79,8 @@ func (p *pipeline) endLook(part *part, state lookState) {
 	}
 }
 
-// resumeDeletes lets the parts go on whose tasks have looked at all their keys.
+// resumeDeletes lets the parts go on whose tasks have looked at all their keys. It precedes any answer,
+// which would release the task.
 func (p *pipeline) resumeDeletes() {
 	for _, t := range p.looked {
 		for i := range t.parts {

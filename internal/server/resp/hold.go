@@ -107,6 +107,7 @@ func (c *conn) awaitEnd() (mayEnter bool, err error) {
 		return c.outwait(), nil
 	case !c.stillSending():
 		c.next.arrived = later(c.next.arrived, p.backlog.since) // a library's wait for replies begins when it has sent all
+		p.flow.cameFirst = !p.resendHarms()
 		if c.closesSoon() {
 			return c.refuseAllWrites(), nil
 		}

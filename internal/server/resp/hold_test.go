@@ -59,7 +59,7 @@ func TestALongLoadOfIncrementsIsNotBegunIfItsClientGivesUp(t *testing.T) {
 func TestRepliesRenewAHurriedPipelineThatHasAllCome(t *testing.T) {
 	began := time.Now()
 	for _, ended := range []bool{false, true} {
-		d := deadlines{timeout: timeout(DefaultTimeout), now: began, hurried: true, flow: flow{long: true, ended: ended}}
+		d := deadlines{timeout: timeout(DefaultTimeout), now: began, hurried: true, flow: flow{cameFirst: ended}}
 		for !d.expired(d.dueFrom(began)) {
 			d.served()
 			d.now = d.now.Add(10 * time.Millisecond)

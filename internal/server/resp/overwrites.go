@@ -107,14 +107,14 @@ func (c *conn) watchSender() {
 // readAheadOfOverwrites is for a turn in which c.next finds no room.
 //
 // A flow that is slow to serve may be one library's pipeline, or those of many callers who keep a shared socket full.
-// So the node takes in all that has been sent, which must then be served in time. What comes later has its own deadline.
+// So the node takes in all that has been sent, which must then be served in time. Only later commands renew that time.
 func (c *conn) readAheadOfOverwrites() (err error) {
-	p, empty := &c.pipeline, len(c.lookahead.early) == 0
+	p := &c.pipeline
 	switch o := &p.overwrites; {
 	case o.lastAt.IsZero(), p.hurried:
 	case !o.deafSince.IsZero():
 		err = c.letSenderFinish()
-	case o.slowToServe && (empty && c.inputBackedUp() || !empty && !p.flow.stoppedBetweenCommands()):
+	case o.slowToServe:
 		err = c.readAhead(maxLookaheadBytes, maxLookaheadCommands)
 	}
 	if err == io.EOF {

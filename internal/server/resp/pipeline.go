@@ -109,6 +109,7 @@ type keyQueue struct {
 
 	inbox        *reactor.Inbox
 	head, tail   *part // in the order sent
+	lookServes   *part // the tail, as of when the call went with a look
 	inFlight     int   // how many of them, from the head, the call carries
 	retries      int   // of the call
 	parked       bool  // the head waits
@@ -311,6 +312,7 @@ func (q *keyQueue) pack() {
 			q.Commands = append(q.Commands, *cmd)
 		}
 		if q.inFlight++; part.look == lookIsDue {
+			q.lookServes = q.tail
 			return // nothing may overtake its delete
 		}
 	}
@@ -451,6 +453,7 @@ func (p *pipeline) finish(part *part, status command.Status, reason string) {
 	if part.look == lookIsDue {
 		p.failLook(part)
 	}
+	part.look = noLook
 	if part.needs > 0 {
 		p.clearShort(part)
 	}

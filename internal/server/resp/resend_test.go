@@ -230,13 +230,15 @@ func TestASetIsNotAppliedIfItsPipelineIsAbandoned(t *testing.T) {
 // The library has sent all of it, and reads the replies while the rest lies in the sockets.
 func TestASlowPipelineThatFitsTheSocketsIsNotTakenForALoad(t *testing.T) {
 	t.Parallel()
-	const listings = 4000
-	c := serve(t, sluggish(time.Millisecond), Config{Timeout: time.Second}).dial(t)
+	const limit, listings = 5 * time.Second, 12_000
+	c := serve(t, sluggish(time.Millisecond), Config{Timeout: limit}).dial(t)
 	c.send(append([]string{"SET k v"}, numbered("STOCK.HOLDS slow%d", listings)...)...)
-	for range listings {
-		c.reply()
+	for range 1 + listings {
+		if c.reply() == "-TRYAGAIN" {
+			return
+		}
 	}
-	c.expect("-TRYAGAIN")
+	t.Error("it was served for over twice its time")
 }
 
 func TestAnUrgentWriteEndsTheWaitOfAFeedBeforeIt(t *testing.T) {

@@ -2,7 +2,9 @@ package resp
 
 import (
 	"math"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -187,4 +189,15 @@ func TestOnFullDisksARefusalIsOnlyForItsOwnCommand(t *testing.T) {
 	c.script("STOCK.RELEASE k x => -TRYAGAIN", "STOCK.COMMIT k h => OK")
 	// A GET ends a request, so this sale waits behind one that is refused.
 	c.script("STOCK.RELEASE k x => -TRYAGAIN", "GET k => -TRYAGAIN", "STOCK.COMMIT k h => OK")
+}
+
+func TestDeletesOfTheSameKeysShareTheirLooks(t *testing.T) {
+	const rounds = 500
+	f := new(fake)
+	var calls atomic.Int32
+	f.divert = func(*command.Call) bool { return calls.Add(1) < 0 }
+	serve(t, f, Config{}).dial(t).script(slices.Repeat([]string{"SET a 1 => OK", "DEL a b => 1", "DEL b stock => -WRONGTYPE"}, rounds)...)
+	if calls.Load() > rounds {
+		t.Errorf("they took %d calls", calls.Load())
+	}
 }
