@@ -4,6 +4,7 @@ package main
 var _ = register([]bug{
 	{name: "returning-pair-serves-at-once", edits: []edit{
 		{"cluster/directory/directory.go", "if d.Established() {", "if false {"},
+		{"cluster/directory/absence.go", "n.Boot != 0 && (n.Live", "n.Boot == 0 || (n.Live"}, // or a start counts as a partition
 	}},
 	{name: "lone-replica-hides-its-wait", edits: []edit{
 		{"multiraft/replica/recovery.go", "if len(nodes) == 0 && c.hopeless() {", "if false {"},
