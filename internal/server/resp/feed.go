@@ -88,11 +88,21 @@ func (c *conn) cutWaitShort() {
 	switch {
 	case c.draining(), p.hurried, p.mayResendOverwrite(): // it would hold up a stop, or have a library resend a write
 		read.waitEnds = time.Time{}
-	case c.next != nil && (c.next.doublesIfResent() || c.hasInputBehindNext()):
+	case c.next != nil && (c.next.isUrgent() || c.hasInputBehindNext()):
 		// A write that has little time is behind it, or may be. Readers that share a connection would spin if they
 		// did not wait at all.
 		read.waitEnds = earlier(read.waitEnds, p.head.arrived.Add(router.FeedPollPeriod))
 	}
+}
+
+// isUrgent reports whether a wait could make a library resend t to some harm, or let the hold expire that t needs.
+func (t *task) isUrgent() bool {
+	if !t.writes() {
+		return false
+	}
+	op := t.parts[0].command.Op
+	needsLiveHold := op == command.Commit || op == command.Extend || op.Cart()
+	return needsLiveHold || t.harmsIfResent()
 }
 
 func (c *conn) hasInputBehindNext() bool {
