@@ -20,6 +20,8 @@ func mendCarts(ctx context.Context, cluster *adminclient.Client, out io.Writer) 
 	}
 	for _, d := range audit.Differences {
 		switch {
+		case d.Ahead:
+			fmt.Fprintf(out, "%v. That key will not sell twice.\n", d)
 		case d.Unsold:
 			fmt.Fprintf(out, "%v. It is applied again.\n", d)
 		case d.Stray():

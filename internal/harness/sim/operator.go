@@ -184,10 +184,10 @@ func (r *run) mayWaitForGood(m *cluster.Machine, s host.Status) bool {
 	return r.harmed != nil && m != r.harmed && slices.Contains(s.Waiting, r.harmed.ID)
 }
 
-// mustOutwaitTicket reports whether larch recover is to do without a machine that the operator has stopped, and that for
+// mustOutwaitTicket reports whether larch recover is to do without a machine that is stopped or emptied, and that for
 // all it can tell still keeps a ticket of a node which waits. It goes by what has happened, not by what the command says.
 func (r *run) mustOutwaitTicket() bool {
-	if !r.recovering || r.harmed == nil || r.harmed.Process() != nil {
+	if !r.recovering || r.harmed == nil || r.harmed.Member() != nil {
 		return false
 	}
 	waits := func(s host.Status) bool { return slices.Contains(s.Waiting, r.harmed.ID) }

@@ -22,6 +22,8 @@ type Difference struct {
 	Cart, Key        string
 	InRecord, InLine int64
 	Unsold           bool
+	// Ahead says that the line has made a sale which the record has lost. It must not be mended, or it would sell again.
+	Ahead bool
 }
 
 // Request is one page of an audit.
@@ -58,12 +60,55 @@ func Run(via command.Submitter, request Request, done func(Findings, error)) {
 //
 // Mend only once the whole audit has ended. While a record is at work, it hides the differences of its other lines.
 func Mend(via command.Submitter, differences []Difference, done func(error)) {
-	p := &page{via: via, done: func(_ Findings, err error) { done(err) }}
-	var requests []command.Request
-	for _, d := range differences {
-		requests = append(requests, one(d.Cart, command.Command{Op: command.CartMend, Value: d.Key}))
+	differences = slices.DeleteFunc(slices.Clone(differences), func(d Difference) bool { return d.Ahead })
+	failures := make([]error, len(differences))
+	var open atomic.Int64
+	open.Store(int64(len(differences)) + 1)
+	ended := func() {
+		if open.Add(-1) == 0 {
+			done(cmp.Or(failures...))
+		}
 	}
-	p.send(requests, func([]command.Result) { done(nil) })
+	for i, d := range differences {
+		p := &page{via: via, done: func(_ Findings, err error) {
+			failures[i] = err
+			ended()
+		}}
+		p.listPartSales(d, "", nil)
+	}
+	ended()
+}
+
+// listPartSales adds to some part sales of a line those from a place among its cart's receipts on, and then mends it.
+func (p *page) listPartSales(d Difference, from string, sales []command.Item) {
+	list := command.Command{Op: command.CartList, Value: from, End: d.Cart + "\x00", N: 1, M: carts.MaxListBytes}
+	p.send([]command.Request{one(d.Cart, list)}, func(results []command.Result) {
+		for _, it := range results[0].Items {
+			if it.Key == d.Key && it.Shortfall != 0 {
+				sales = append(sales, it)
+			}
+		}
+		if next, err := carts.DecodeCursor(results[0].Value); results[0].More && err == nil && next.Key == d.Cart {
+			p.listPartSales(d, next.Name, sales)
+			return
+		}
+		slices.SortFunc(sales, func(a, b command.Item) int { return cmp.Compare(a.M, b.M) })
+		p.mend(d, sales)
+	})
+}
+
+// mend sends a line a late copy of each part sale's write, in order, which it takes only if it has missed the first.
+// The record's own write comes last, since a line takes none that is earlier.
+func (p *page) mend(d Difference, sales []command.Item) {
+	if len(sales) == 0 {
+		mend := one(d.Cart, command.Command{Op: command.CartMend, Value: d.Key})
+		p.send([]command.Request{mend}, func([]command.Result) { p.done(Findings{}, nil) })
+		return
+	}
+	at := command.LogicalTime(sales[0].M)
+	write := carts.Write{Step: at, SoldAt: at, Hold: sales[0].N, Sell: sales[0].Shortfall}
+	again := one(d.Key, command.Command{Op: command.CartLine, ID: d.Cart, Value: string(write.Append(nil))})
+	p.send([]command.Request{again}, func([]command.Result) { p.mend(d, sales[1:]) })
 }
 
 type page struct {
@@ -84,6 +129,11 @@ type suspect struct {
 
 func (s *suspect) agrees() bool {
 	return s.record.Unsettled || s.record.Held == s.line.Held && !s.line.Unsold
+}
+
+func (s *suspect) isAhead() bool {
+	isLater := s.line.Step > s.record.Step || s.line.Step == 0 // or it has been forgotten
+	return s.line.HasSold && s.line.Held < s.record.Held && isLater
 }
 
 func (s *suspect) peekRecord() command.Request {
@@ -120,7 +170,10 @@ func (p *page) compare(list *command.Result) {
 		}
 	}
 	p.sift((*suspect).peekUnlisted, func(s *suspect, other carts.Glimpse) (cleared bool) {
-		return other.Unsettled || other.Held == s.line.Held && !other.Unsold
+		if p.SalesSince != 0 {
+			return !other.Unsold
+		}
+		return other.Unsettled || other.Held == s.line.Held
 	}, p.confirm)
 }
 
@@ -145,8 +198,8 @@ func (p *page) confirm() {
 func (p *page) conclude() {
 	for _, s := range p.suspects {
 		// A line that holds anything is listed too, and is reported only there.
-		if s.listedAsLine || s.line.Held == 0 {
-			found := Difference{s.cart, s.key, s.record.Held, s.line.Held, s.line.Unsold}
+		if s.listedAsLine || s.line.Held == 0 || s.line.Unsold {
+			found := Difference{s.cart, s.key, s.record.Held, s.line.Held, s.line.Unsold, s.isAhead()}
 			p.found.Differences = append(p.found.Differences, found)
 		}
 	}

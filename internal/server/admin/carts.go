@@ -37,7 +37,8 @@ func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditReque
 	}
 	for _, d := range found.Differences {
 		reply.Differences = append(reply.Differences, &adminpb.CartDifference{
-			Cart: []byte(d.Cart), Key: []byte(d.Key), InRecord: d.InRecord, InLine: d.InLine, Unsold: d.Unsold,
+			Cart: []byte(d.Cart), Key: []byte(d.Key), InRecord: d.InRecord, InLine: d.InLine,
+			Unsold: d.Unsold, Ahead: d.Ahead,
 		})
 	}
 	return reply, nil

@@ -27,7 +27,8 @@ type CartDifference struct {
 	Key      string `json:"key"`
 	InRecord int64  `json:"in_record"`
 	InLine   int64  `json:"in_line"`
-	Unsold   bool   `json:"unsold,omitempty"` // the cart was committed, and the key lacks that sale
+	Unsold   bool   `json:"unsold,omitempty"` // the key lacks a sale of the cart
+	Ahead    bool   `json:"ahead,omitempty"`  // the record lacks a sale that the key has made
 
 	foundIn Label
 }
@@ -37,8 +38,11 @@ func (d CartDifference) Stray() bool { return d.InRecord == 0 && !d.Unsold }
 
 // String describes d to a person.
 func (d CartDifference) String() string {
+	if d.Ahead {
+		return fmt.Sprintf("cart %q has lost a sale that %q has made: repeat that, or end the cart", d.Cart, d.Key)
+	}
 	if d.Unsold {
-		return fmt.Sprintf("cart %q was committed, but %q has lost its part of that", d.Cart, d.Key)
+		return fmt.Sprintf("cart %q has made a sale, but %q has lost its part of that", d.Cart, d.Key)
 	}
 	if d.Stray() {
 		return fmt.Sprintf("%q has a stray line of %d for cart %q", d.Key, d.InLine, d.Cart)
@@ -57,14 +61,19 @@ func (c *Client) AuditCarts(ctx context.Context) (*CartAudit, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the carts could not be compared with their lines: %w", err)
 	}
-	slices.SortFunc(a.found.Differences, func(x, y CartDifference) int {
+	slices.Reverse(a.found.Differences) // of a line that both passes have found, the second says more
+	slices.SortStableFunc(a.found.Differences, func(x, y CartDifference) int {
 		return cmp.Or(cmp.Compare(x.Cart, y.Cart), cmp.Compare(x.Key, y.Key))
+	})
+	a.found.Differences = slices.CompactFunc(a.found.Differences, func(x, y CartDifference) bool {
+		return x.Cart == y.Cart && x.Key == y.Key
 	})
 	return &a.found, nil
 }
 
 // MendCarts brings lines back to what their records say, as far as there is stock. It is safe to repeat.
 func (c *Client) MendCarts(ctx context.Context, differences []CartDifference) error {
+	differences = slices.DeleteFunc(slices.Clone(differences), func(d CartDifference) bool { return d.Ahead })
 	for some := range slices.Chunk(differences, adminpb.MaxBatch) {
 		request := &adminpb.CartMendRequest{}
 		for _, d := range some {
@@ -175,7 +184,7 @@ func (a *cartAuditor) take(w cartWork, reply *adminpb.CartAuditReply, err error)
 		a.mayLackSalesSince = min(cmp.Or(a.mayLackSalesSince, since), since)
 	}
 	for _, d := range reply.Differences {
-		found := CartDifference{string(d.Cart), string(d.Key), d.InRecord, d.InLine, d.Unsold, w.in}
+		found := CartDifference{string(d.Cart), string(d.Key), d.InRecord, d.InLine, d.Unsold, d.Ahead, w.in}
 		a.found.Differences = append(a.found.Differences, found)
 	}
 }

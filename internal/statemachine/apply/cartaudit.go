@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/dedup"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -40,9 +41,12 @@ func (m *Machine) listCarts(start string, c *command.Command) (result command.Re
 		return malformed == nil
 	}
 	var err error
-	if since == 0 {
+	switch isOfOneCart := c.End == start+"\x00"; {
+	case since == 0:
 		err = m.trees.Scan(statedb.Carts, bounds, visit)
-	} else {
+	case isOfOneCart:
+		err = m.trees.Scan(statedb.IDs, bounds, visit)
+	default:
 		err = m.trees.ScanSince(bounds, m.clockBefore(since), visit)
 	}
 	if m.meta.FloorHeldUntil != 0 {
@@ -83,17 +87,24 @@ func (m *Machine) clockBefore(at command.LogicalTime) time.Duration {
 	return max(m.meta.Clock-2*max(m.meta.Logical-at, 0).Duration()-time.Hour, 0)
 }
 
-// appendSales appends the items of a CartList for one pair of the IDs, if that is a record which has sold since a time.
+// appendSales appends the items of a CartList for one pair of the IDs, if that is a part sale, or a record
+// which has sold since a time.
 func (m *Machine) appendSales(items []command.Item, name, value []byte, since command.LogicalTime) ([]command.Item, error) {
-	if !statedb.IsCartName(name) || !m.meta.Remembers(name, value) {
+	isReceipt := statedb.IsSaleName(name)
+	if !isReceipt && !statedb.IsCartName(name) || !m.meta.Remembers(name, value) {
 		return items, nil
 	}
-	var r carts.Record
+	cart, _ := statedb.SplitName([]byte(string(name)))
 	_, encoded := dedup.Split(value)
+	if isReceipt {
+		receipt := wire.ReadString(string(encoded))
+		receipt.Fixed() // the digest
+		return carts.ListPartSale(items, cart, &receipt)
+	}
+	var r carts.Record
 	if err := r.Decode(string(encoded)); err != nil || r.SoldAt < since {
 		return items, err
 	}
-	cart, _ := statedb.SplitName([]byte(string(name)))
 	for _, it := range r.Items {
 		if it.Sell != 0 {
 			items = append(items, command.Item{Key: it.Key, Value: cart, M: int64(r.SoldAt)})
@@ -105,13 +116,22 @@ func (m *Machine) appendSales(items []command.Item, name, value []byte, since co
 // peekCart answers a CartPeek.
 func (m *Machine) peekCart(key string, c *command.Command) (command.Result, error) {
 	if c.ID != "" {
-		line, err := m.line(key, c.ID)
-		shelf := carts.Shelf{Line: line, Floor: m.meta.Floor}
-		return carts.Glimpse{Held: line.Held, Unsold: !shelf.MayHaveSold(command.LogicalTime(c.N))}.Result(), err
+		return m.peekLine(key, c.ID, command.LogicalTime(c.N))
 	}
 	r, err := m.loadCart(key)
 	if err != nil {
 		return command.Result{}, err
 	}
 	return carts.Glimpse{Held: r.Held(c.Value), Step: r.Step, Unsettled: !r.Settled()}.Result(), nil
+}
+
+func (m *Machine) peekLine(key, cart string, soldAt command.LogicalTime) (command.Result, error) {
+	line, err := m.line(key, cart)
+	if err != nil {
+		return command.Result{}, err
+	}
+	shelf := carts.Shelf{Line: line, Floor: m.meta.Floor}
+	g := carts.Glimpse{Held: line.Held, Step: line.Time, Unsold: !shelf.MayHaveSold(soldAt)}
+	g.HasSold, err = m.hasSold(key, cart)
+	return g.Result(), err
 }

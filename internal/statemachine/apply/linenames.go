@@ -62,6 +62,20 @@ func (m *Machine) rememberSale(key, cart string) {
 	}
 }
 
+// hasSold reports whether a key remembers a sale by a cart. Before format 10 it remembers none.
+func (m *Machine) hasSold(key, cart string) (bool, error) {
+	if m.meta.Format < formats.V10 {
+		return false, nil
+	}
+	if hold := command.HoldOf(cart); hold != "" {
+		user, err := m.userOfHold(key, hold)
+		return user.cart == cart && user.outcome.Answer != 0, err
+	}
+	m.lineName = statedb.LineName(m.lineName[:0], key, cart)
+	note, err := m.remembered(m.lineName)
+	return note != nil, err
+}
+
 // rememberLine keeps single holds from a cart's name on a key, for the id window.
 func (m *Machine) rememberLine(key, cart string) {
 	m.name = statedb.LineName(m.name[:0], key, cart)

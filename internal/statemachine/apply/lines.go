@@ -43,6 +43,12 @@ func (m *Machine) writeLine(call *command.Call) error {
 		return err
 	}
 	before.HoldTaken = nameTaken || user.bars(c.ID)
+	before.FloorIsHeld = m.meta.FloorHeldUntil != 0
+	if write.Exceeds(before.Line) {
+		if before.HasSold, err = m.hasSold(key, c.ID); err != nil {
+			return err
+		}
+	}
 
 	m.follow(write.Step)
 	after := before

@@ -68,6 +68,9 @@ func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Reques
 	soldPart := verdict == carts.Accepted && q.Op == command.CartSell
 	if soldPart {
 		m.name, m.payload = statedb.SaleName(m.name[:0], call.Key, q.N), wire.Fixed(m.payload[:0], q.Digest)
+		if m.meta.Format >= formats.V10 { // the record forgets them, and a recovery may lose some
+			m.payload = r.AppendPartSale(m.payload)
+		}
 		m.putReceipt(r)
 	}
 	if m.meta.Format < formats.V10 || verdict == carts.Blocked {

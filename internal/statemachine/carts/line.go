@@ -89,6 +89,11 @@ type Shelf struct {
 	Floor command.LogicalTime
 	// DiskFull says that no new line may be stored.
 	DiskFull bool
+	// FloorIsHeld says that the floor must stay, since it shows which sales a recovery has lost. A full disk then stores
+	// empty lines all the same.
+	FloorIsHeld bool
+	// HasSold says that the key remembers a sale by this cart.
+	HasSold bool
 	// HoldTaken says that the cart's name, or the hold in it, is another's on this key, so the line may not grow.
 	HoldTaken bool
 }
@@ -97,11 +102,15 @@ type Shelf struct {
 func (s *Shelf) Take(w Write) Reply {
 	l := &s.Line
 	switch absent := l.Time == 0; {
-	case absent && (s.DiskFull || w.Step < s.Floor):
+	case absent && (s.DiskFull && !s.FloorIsHeld || w.Step < s.Floor):
 		return s.takeWithoutLine(w)
 	case w.Step < l.Time:
 		return Reply{TooOld: true}
+	case absent && s.DiskFull && w.Hold != 0:
+		s.sell(s.withoutResale(w))
+		l.Time, l.Code = w.Step, command.NoSpace
 	case w.Step > l.Time:
+		w = s.withoutResale(w)
 		s.sell(w)
 		l.Time, l.Available = w.Step, 0
 		if l.Code = s.pin(w.Hold); l.Code == command.OK {
@@ -111,6 +120,23 @@ func (s *Shelf) Take(w Write) Reply {
 		}
 	}
 	return Reply{Code: l.Code, Available: l.Available}
+}
+
+// withoutResale takes out of a write what the line has sold already.
+//
+// A line holds all that a write sells and leaves it, unless `larch recover` has lost writes. If the cart has sold here,
+// it is the record that has lost them, and its caller is repeating a sale which the record has forgotten.
+func (s *Shelf) withoutResale(w Write) Write {
+	if s.HasSold && w.Exceeds(s.Line) {
+		w.Hold = min(w.Hold, s.Line.Held)
+		w.Sell = s.Line.Held - w.Hold
+	}
+	return w
+}
+
+// Exceeds reports whether w is a cart's sale that expects a line to hold more than it does.
+func (w Write) Exceeds(l Line) bool {
+	return w.Sell > 0 && w.Cause != command.EventAdjust && w.Sell+w.Hold > l.Held && l.Held >= 0
 }
 
 // verdictOn returns the code with which a line that held so much replies to a write that it has taken.

@@ -35,6 +35,16 @@ func ShortName(b []byte, key string) []byte { return beginName(b, key, shortName
 // IsCartName reports whether CartName made a name.
 func IsCartName(name []byte) bool { return kindOfName(name) == cartName }
 
+// IsSaleName reports whether SaleName made a name.
+func IsSaleName(name []byte) bool {
+	if kindOfName(name) != saleName {
+		return false
+	}
+	rest := wire.Read(name[endOfKey(name)+2:])
+	rest.Int()
+	return !rest.More() // or it is a RefusalName
+}
+
 // IsLineName reports whether LineName made a name.
 func IsLineName(name []byte) bool { return kindOfName(name) == lineName }
 

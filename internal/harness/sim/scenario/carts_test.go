@@ -177,7 +177,7 @@ func (s *story) auditCarts(l line) string {
 				mayLack = append(mayLack, f.MayLackSalesSince)
 			}
 			for _, d := range f.Differences {
-				shown := strings.Replace(fmt.Sprintf("\n%+v", d), " Unsold:false", "", 1)
+				shown := strings.NewReplacer(" Unsold:false", "", " Ahead:false", "").Replace(fmt.Sprintf("\n%+v", d))
 				text, differences = text+shown, append(differences, d)
 			}
 			if err != nil {

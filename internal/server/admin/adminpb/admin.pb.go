@@ -2661,7 +2661,8 @@ type CartDifference struct {
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	InRecord      int64                  `protobuf:"varint,3,opt,name=in_record,json=inRecord,proto3" json:"in_record,omitempty"`
 	InLine        int64                  `protobuf:"varint,4,opt,name=in_line,json=inLine,proto3" json:"in_line,omitempty"`
-	Unsold        bool                   `protobuf:"varint,5,opt,name=unsold,proto3" json:"unsold,omitempty"` // the cart was committed, and the key lacks that sale
+	Unsold        bool                   `protobuf:"varint,5,opt,name=unsold,proto3" json:"unsold,omitempty"` // the key lacks a sale of the cart
+	Ahead         bool                   `protobuf:"varint,6,opt,name=ahead,proto3" json:"ahead,omitempty"`   // the record lacks a sale that the key has made
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2727,6 +2728,13 @@ func (x *CartDifference) GetInLine() int64 {
 func (x *CartDifference) GetUnsold() bool {
 	if x != nil {
 		return x.Unsold
+	}
+	return false
+}
+
+func (x *CartDifference) GetAhead() bool {
+	if x != nil {
+		return x.Ahead
 	}
 	return false
 }
@@ -3959,13 +3967,14 @@ const file_admin_proto_rawDesc = "" +
 	"\x04next\x18\x03 \x01(\v2 .larch.admin.v1.CartAuditRequestR\x04next\x12/\n" +
 	"\x14may_lack_sales_since\x18\x04 \x01(\x03R\x11mayLackSalesSince\"S\n" +
 	"\x0fCartMendRequest\x12@\n" +
-	"\vdifferences\x18\x01 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\"\x84\x01\n" +
+	"\vdifferences\x18\x01 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\"\x9a\x01\n" +
 	"\x0eCartDifference\x12\x12\n" +
 	"\x04cart\x18\x01 \x01(\fR\x04cart\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
 	"\tin_record\x18\x03 \x01(\x03R\binRecord\x12\x17\n" +
 	"\ain_line\x18\x04 \x01(\x03R\x06inLine\x12\x16\n" +
-	"\x06unsold\x18\x05 \x01(\bR\x06unsold\"'\n" +
+	"\x06unsold\x18\x05 \x01(\bR\x06unsold\x12\x14\n" +
+	"\x05ahead\x18\x06 \x01(\bR\x05ahead\"'\n" +
 	"\rVerifyRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\x04R\x06ranges\"B\n" +
 	"\vVerifyReply\x123\n" +
