@@ -52,7 +52,7 @@ var _ = register([]bug{
 		before("statemachine/apply/admin.go", "	right.Bytes /= 2", "right.Floor = 0"),
 	}},
 	{name: "cart-floor-is-ignored", edits: []edit{
-		{cartLine, "(s.DiskFull || w.Step < s.Floor)", "s.DiskFull"},
+		{cartLine, "(s.DiskFull && !s.FloorIsHeld || w.Step < s.Floor)", "s.DiskFull"},
 	}},
 	{name: "cart-write-is-dated-late", edits: []edit{
 		before("statemachine/apply/lines.go", "	m.follow(write.Step)", "write.Step = max(write.Step, m.meta.Logical)"),

@@ -26,10 +26,9 @@ type Machine struct {
 	// Disk may be harmed or replaced while there is no process.
 	Disk *disk.Disk
 	// Damaged excuses the process for stopping over what it finds on the disk, until it has begun a new store.
-	Damaged bool
-	// unclaimedFrom has the keepers of the tickets that the machine could not ask for.
-	unclaimedFrom []datadir.Keeper
-	store         uint64 // the disk id of the store that was last opened, or zero if that failed
+	Damaged   bool
+	unclaimed []unclaimedTicket
+	store     uint64 // the disk id of the store that was last opened, or zero if that failed
 	// Build is the binary that is installed. Refusal is why a process last ended because of its build.
 	Build   formats.Build
 	Refusal error

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -81,7 +82,8 @@ func (l *instance) reclaimMark() {
 				l.machine.Events[MarkForfeited]++
 			}
 			if errors.Is(err, loan.ErrUnclaimed) {
-				l.machine.unclaimedFrom = append(l.machine.unclaimedFrom, lent.Keepers...)
+				left := unclaimedTicket{lent.Keepers, lent.Lender.Store.Disk, l.cluster.Now()}
+				l.machine.unclaimed = append(l.machine.unclaimed, left)
 			}
 			l.open()
 		}))
@@ -125,7 +127,18 @@ func (l *instance) callKeeper(_ uint64, to datadir.Keeper, q loan.Request, done 
 // HasLoan reports whether the machine's folder has lent its mark, and has not been opened since.
 func (m *Machine) HasLoan() bool { return slices.Contains(m.Disk.Files(), dataDir+"/LOAN") }
 
-// LeftTicketWith reports whether the machine has started without a ticket that it had lent to another.
+// An unclaimedTicket is one that a store has started without, at some time.
+type unclaimedTicket struct {
+	keepers []datadir.Keeper
+	store   uint64
+	at      time.Duration
+}
+
+// LeftTicketWith reports whether the machine's store has lately started without a ticket that another machine could
+// return by itself.
 func (m *Machine) LeftTicketWith(keeper *Machine) bool {
-	return slices.ContainsFunc(m.unclaimedFrom, func(k datadir.Keeper) bool { return k.Node == keeper.ID })
+	return slices.ContainsFunc(m.unclaimed, func(t unclaimedTicket) bool {
+		mayBeGood := t.store == m.store && m.cluster.Now() < t.at+loan.LapsedAfter
+		return mayBeGood && len(t.keepers) == 1 && t.keepers[0].Node == keeper.ID
+	})
 }
