@@ -2,6 +2,7 @@ package adminclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -46,11 +47,17 @@ func (c *Client) sendOrder(ctx context.Context, to *recovery.Report, step recove
 		m = adminpb.AdminClient.Excuse
 	case recovery.Prepare:
 		timeout = time.Hour // the node first reads the replicas that it is to keep, or syncs all that a restore has sent it
+		var stop func()
+		ctx, stop = c.whileAnswering(ctx, to.AnsweredAt, callTimeout)
+		defer stop()
 	}
 	ctx = metadata.AppendToOutgoingContext(ctx, adminpb.AddresseeKey, adminpb.Addressee(to.Cluster, to.ID))
 	send := func(bytes []byte, part *adminpb.Part) error {
 		request := &adminpb.RecoveryOrder{Order: bytes, Part: part, Process: to.Process}
 		_, err := call(ctx, c, to.AnsweredAt, timeout, m, request)
+		if cause := context.Cause(ctx); err != nil && errors.Is(cause, errFellSilent) {
+			return fmt.Errorf("n%d at %s %w", to.ID, to.AnsweredAt, cause)
+		}
 		return err
 	}
 	if takesParts := to.Process != 0; !takesParts || len(whole) <= adminpb.MaxPartBytes || step == recovery.Fill {
@@ -63,4 +70,25 @@ func (c *Client) sendOrder(ctx context.Context, to *recovery.Report, step recove
 		}
 	}
 	return nil
+}
+
+var errFellSilent = errors.New("has stopped answering: is it paused, or cut off?")
+
+// whileAnswering returns a context for a call that may rightly take long. It ends if the node leaves a quick call
+// unanswered for so long. A refusal counts as an answer, and a broken connection ends the long call by itself.
+func (c *Client) whileAnswering(ctx context.Context, addr string, patience time.Duration) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for ctx.Err() == nil {
+			silence := time.AfterFunc(patience, func() { cancel(errFellSilent) })
+			// Unlike Identify, this does not wait for an order that the node is obeying.
+			_, _ = call(ctx, c, addr, 2*patience, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{})
+			silence.Stop()
+			select {
+			case <-time.After(patience / 10):
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
 }
