@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/larchkv/larch/client"
@@ -60,6 +61,8 @@ func (c *feedReadCmd) Run(ctx context.Context) error {
 type feedFollowCmd struct {
 	dataFlags
 	feedSpanArgs
+
+	warned bool // of the outage that is under way
 }
 
 func (c *feedFollowCmd) Run(ctx context.Context) error {
@@ -77,9 +80,14 @@ func (c *feedFollowCmd) printNext(ctx context.Context, db *client.Client, cursor
 	const pause = 200 * time.Millisecond
 	next, events, err := db.FeedRead(ctx, cursor, 0, time.Minute)
 	if errors.Is(err, client.ErrTryAgain) {
+		if !c.warned && ctx.Err() == nil {
+			fmt.Fprintf(os.Stderr, "larch: still trying: %v\n", err)
+		}
+		c.warned = true
 		time.Sleep(pause)
 		return next, nil
 	}
+	c.warned = false
 	for i, f := range eventFields(events) {
 		e := events[i]
 		err = c.print(f, func() {
