@@ -32,9 +32,10 @@ func (h *Host) AnnounceCommit(id keyspace.RangeID) {
 	}
 }
 
-// ImageFailed is told why an image could not be read. It treats damage as it would if any other read had met that.
-func (h *Host) ImageFailed(err error) {
-	if statedb.Failed(err) {
-		h.failed(err)
+// ImageFailed is told why a part of an image could not be read, and waits for the disk. It treats damage as any other
+// read would, if the range needs that page. Damage that no range accounts for would cost the node its whole store.
+func (h *Host) ImageFailed(image *statedb.Image, err error) {
+	if statedb.Failed(err) && !h.failed(image.ReadThrough()) {
+		h.cfg.Logger.Warn("a backup cannot copy a file, though the range can be read", "range", image.Meta.Range.ID, "error", err)
 	}
 }

@@ -66,7 +66,9 @@ func (o *openImages) add(image *statedb.Image) (handle uint64, _ error) {
 	return handle, nil
 }
 
-func (o *openImages) read(request *adminpb.ImagePartRequest, yield func()) (*adminpb.ImagePart, error) {
+func (o *openImages) read(
+	request *adminpb.ImagePartRequest, yield func(), failed func(*statedb.Image, error),
+) (*adminpb.ImagePart, error) {
 	o.mu.Lock()
 	open := o.all[request.Handle]
 	o.mu.Unlock()
@@ -81,6 +83,7 @@ func (o *openImages) read(request *adminpb.ImagePartRequest, yield func()) (*adm
 	open.expiry.Reset(imagePatience)
 	if yield(); open.sending == nil || open.number != request.Part {
 		if err := open.load(request.Part, yield); err != nil {
+			failed(open.Image, err)
 			return nil, err
 		}
 	}
@@ -205,10 +208,7 @@ func (s service) ReadImage(ctx context.Context, request *adminpb.ImagePartReques
 	if err != nil {
 		return nil, err
 	}
-	part, err := s.images.read(request, s.Core.Yield)
-	if err != nil {
-		m.Host.ImageFailed(err)
-	}
+	part, err := s.images.read(request, s.Core.Yield, m.Host.ImageFailed)
 	return part, toStatus(err)
 }
 

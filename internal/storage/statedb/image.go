@@ -84,6 +84,16 @@ func (im *Image) Part(part int) (data []byte, _ error) {
 	return data, nil
 }
 
+// ReadThrough reads the pages that the range needs. Its files may have others too, as after a split.
+func (im *Image) ReadThrough() error {
+	for _, t := range imageTrees {
+		if err := im.Each(t, 0, func(_, _ []byte) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // MetaOfOutline decodes only the Meta of an image. It refuses one of a later version than this build's.
 func MetaOfOutline(outline []byte) (Meta, error) {
 	in := wire.Read(outline)
