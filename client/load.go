@@ -68,8 +68,8 @@ func (op Op) loadMarked(mark int64) Op {
 }
 
 // Deadline is a moment in one cluster's future, for StockLoadUntil. It may be saved, and used by any
-// client of that cluster. An outage postpones it. After a restore, or if `larch recover` founds the directory anew,
-// it passes 30 days later, or at the next such event. It passes at once if it had under an hour left, or before format 10.
+// client of that cluster. An outage postpones it. It passes at once if `larch recover` founds the directory anew.
+// It passes at most 30 days after a restore.
 type Deadline int64
 
 // DeadlineIn returns a Deadline about d from now, or at most ten years. It may pass a few minutes sooner.

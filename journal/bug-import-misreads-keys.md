@@ -19,7 +19,7 @@ A capital within a total must begin another word for one.
 **What no rule can find.** One shop has a shelf `01/02/03`. Another has the code `1-2-3`, of which its spreadsheet makes `01/02/03`. Each imports the same bytes into an empty cluster, and only the second should be refused.
 The same holds for dropped zeros. We take such keys, and a dry run counts them as new. So too for a month in a language that is not listed.
 
-**Still open.** The months of some forty languages are now listed, so `2-pro` is refused. But no list can be right for every shop, since two histories give the same bytes and need different answers:
+**Still open.** The months of some forty languages are now listed, so `2-pro` is refused, except under an export's header: the last release exported such keys as they are. But no list can be right for every shop, since two histories give the same bytes and need different answers:
 
 1. A shop adds a product `pro-45`. The row `pro-45;5` must be imported.
 2. It adds `12-45`, which a spreadsheet with Croatian months saves as `pro-45`. The same row must be refused.

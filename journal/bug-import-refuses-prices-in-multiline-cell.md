@@ -4,8 +4,10 @@
 
 **Cause.** Each of the cell's commas was tried as a separator, and anything without letters passed for a count.
 
-**Fix.** A price or a percentage is no count. A comma within a number that follows a space, a bracket or a currency's sign is punctuation, unless one of the row's own separators follows such a number.
+**Fix.** Two digits and a currency's sign are no count, if a digit precedes their comma.
 
-**Limit.** `"10,12,14⏎16,18"` is still refused. It reads as well as two rows, the second with the key 16.
+**What failed.** We first took any comma within a number after a space for punctuation. A second review then had `KETTLE,"Classic 2,5⏎PAN 28,11",6` swallow a row.
+
+**Limit.** So `"Weight: 1,5⏎Height: 2,5"` and `"10,12,14⏎16,18"` are still refused. Each reads as well as two rows with stray quotes.
 
 **Test.** `TestDecimalCommasInACellOfSeveralLinesSeparateNothing`.

@@ -9,9 +9,9 @@
 
 Once the ids and the history are gone, the nodes hold the same in both: a count of 5 and a claimed block.
 
-**Fixed, for a restore and a recovery.** There the ids were forgotten only because a new generation of ticks made every deadline pass at once. From format 10, a range notes which
-deadlines its horizon has leapt over (`ticks.Reprieve`). For 30 days it keeps their records and takes their loads. A deadline that the horizon had passed before is never among
-them, so a load still finds its record or is refused. The cost is one field of `Meta`. A second leap replaces the note, since the ticks between the two may have been forgotten.
+**Fixed, for a restore.** There the ids were forgotten only because a new generation of ticks made every deadline pass at once. From format 10, a restored range notes which
+deadlines it had yet to pass (`ticks.Reprieve`). For 30 days it keeps their records and takes their loads, so a load still finds its record or is refused. The cost is one field of `Meta`.
+We first did so after a recovery too, which [undid sales](bug-rerun-after-recover-undoes-sales.md).
 
 **Open.** After 30 days the two histories stand. Keeping every load's id for good would settle them, at a cost that grows with each nightly import.
 

@@ -24,3 +24,4 @@ with sites 70 ms apart lost writes that had been confirmed up to 68 ms before th
 
 **Test.** TestACutoffKeepsOneCallersOrderThoughWallClocksDiffer, TestTheSkewIsReadFromEveryNode, TestACutoffLeavesOutWhatIsLateAndWhatRestsOnThat and
 TestAStretchEndsOnlyWhereItsDateIsSure. TestRestoresToRandomTimesAcrossOutages checks each caller's order.
+TestACutoffOfTheLastReleasesBackupKeepsWhatWasConfirmedBesideAFarNode is expected to fail.

@@ -9,16 +9,16 @@ const (
 	leastReprieved = time.Hour
 )
 
-// A Reprieve is the deadlines that a horizon has leapt over, on entering a later generation. They passed without
-// any time passing, as in a restore. So they still count, and the records that they date are kept.
+// A Reprieve is the deadlines that a restore has leapt over, by beginning a later generation. They passed without
+// any time passing. So they still count, and the records that they date are kept.
 //
-// A tick is only ever reprieved as the horizon passes it, and so no record that was forgotten can come back.
+// Only ticks beyond the horizon are ever reprieved, and so no record that was forgotten can come back.
 // The zero Reprieve covers nothing.
 type Reprieve struct{ From, To Tick }
 
-// ReprieveBetween returns what a horizon leaps over if it goes on to a later tick.
-func ReprieveBetween(horizon, later Tick) Reprieve {
-	return Reprieve{horizon.Add(leastReprieved), Tick(later.Generation() << generationShift)}.unlessEmpty()
+// ReprieveBeyond returns the deadlines beyond a horizon, up to the end of a tick's generation.
+func ReprieveBeyond(horizon, now Tick) Reprieve {
+	return Reprieve{horizon.Add(leastReprieved), Reading{Now: now}.NextGeneration().Now}.unlessEmpty()
 }
 
 func (r Reprieve) unlessEmpty() Reprieve {
@@ -31,10 +31,10 @@ func (r Reprieve) unlessEmpty() Reprieve {
 // Covers reports whether a deadline is reprieved.
 func (r Reprieve) Covers(deadline Tick) bool { return r.From <= deadline && deadline < r.To }
 
-// After returns what takes r's place when a horizon rises. A second leap ends the reprieve of the first.
-func (r Reprieve) After(horizon, risen Tick) Reprieve {
-	if risen.Generation() > horizon.Generation() || risen >= r.To.Add(ReprieveLength) {
-		return ReprieveBetween(horizon, risen)
+// At returns what is left of r once the count has come to a tick. A further generation ends it.
+func (r Reprieve) At(now Tick) Reprieve {
+	if now > r.To.Add(ReprieveLength) {
+		return Reprieve{}
 	}
 	return r
 }

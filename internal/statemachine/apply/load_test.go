@@ -149,6 +149,8 @@ func TestADeadlineOutlastsANewGenerationOfTicks(t *testing.T) {
 	reading.Now = tickAt(2 * day)
 	load("forgotten", day)
 
+	meta := &n.owner("a").meta
+	meta.Reprieve = ticks.ReprieveBeyond(meta.Horizon, meta.Ticks.Now) // as a restore does
 	founding := reading.NextGeneration()
 	for _, since := range []time.Duration{0, day, ticks.ReprieveLength, ticks.ReprieveLength + day} {
 		reading = founding
@@ -164,6 +166,7 @@ func TestADeadlineOutlastsANewGenerationOfTicks(t *testing.T) {
 		n.expect(n.request("sent", counts), "0")
 		n.expect(n.request("forgotten", counts), "0")
 		n.stored()
+		must(t, n.env.Store.Flush()) // no entry could replay the reprieve
 		n.crash()
 	}
 }

@@ -16,7 +16,6 @@ package dedup
 import (
 	"time"
 
-	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -58,19 +57,14 @@ func (t *Table) Advance(reading ticks.Reading) {
 		return
 	}
 	forgotten, unripe := meta.Marks.Ripen(reading)
-	if meta.Format >= formats.V10 {
-		meta.Reprieve = meta.Reprieve.After(meta.Horizon, reading.Horizon())
-	}
+	meta.Reprieve = meta.Reprieve.At(reading.Now)
 	meta.Ticks, meta.Horizon = reading, max(meta.Horizon, reading.Horizon())
 	meta.Marks, meta.Forgotten = unripe, max(meta.Forgotten, forgotten)
 }
 
 // IsInTime reports whether a deadline has yet to pass. If so, no record that it dates has been forgotten.
 func (t *Table) IsInTime(deadline ticks.Tick) bool {
-	meta := t.meta
-	// The horizon enters a generation some ticks after the count has.
-	awaitsReprieve := meta.Format >= formats.V10 && ticks.ReprieveBetween(meta.Horizon, meta.Ticks.Now).Covers(deadline)
-	return deadline >= meta.Ticks.Now || awaitsReprieve || meta.Reprieve.Covers(deadline)
+	return deadline >= t.meta.Ticks.Now || t.meta.Reprieve.Covers(deadline)
 }
 
 // Record is what has been stored under a name.

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/statemachine/carts"
@@ -74,7 +76,7 @@ func (r *Range) Finish() (*statedb.Image, error) {
 	clock := max(calendar.Round(r.clock)-calendar.Grain+time.Millisecond, old.Within(r.span).Forgotten)
 	image.Meta = statedb.Meta{
 		Range: image.Meta.Range, Clock: clock, Forgotten: old.Forgotten, Horizon: old.Horizon, LastToken: old.LastToken,
-		Reprieve: old.Reprieve,
+		Reprieve: reprieveOf(old),
 		Format:   old.Format, // a leader switches the range again, if the changes were of a later version
 		// The floor can rise without a change. It was no higher than this, and to raise it is always safe.
 		Logical: r.to, Floor: r.to, Trimmed: r.to, Sectors: old.Sectors,
@@ -84,6 +86,17 @@ func (r *Range) Finish() (*statedb.Image, error) {
 		return nil, err
 	}
 	return image, addCarts(image)
+}
+
+// reprieveOf returns the deadlines under which a restored range goes on taking loads.
+//
+// One record stands for all of a load's rows, even after a split. So a range that lacks it must be sure that the load
+// never came, which it cannot be if a recovery may have founded it.
+func reprieveOf(old *statedb.Meta) ticks.Reprieve {
+	if old.Format < formats.V10 || keyspace.GenerationOf(old.Range.Epoch) != 0 {
+		return ticks.Reprieve{}
+	}
+	return ticks.ReprieveBeyond(old.Horizon, old.Ticks.Now)
 }
 
 // addHolds enters an image's live holds in its calendar.

@@ -11,9 +11,11 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/statemachine/carts"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // labelled is a change within the first millisecond of logical time.
@@ -123,4 +125,14 @@ func TestAStretchHasTheWorstSkewSinceTheLast(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The wall clocks agree, and the far leader's cluster time lags. But the last release has not recorded that.
+func TestACutoffOfTheLastReleasesBackupKeepsWhatWasConfirmedBesideAFarNode(t *testing.T) {
+	c := cutter{wallMs: 100, firstLate: 11, skew: skewBefore(nil)}
+	var lost error
+	if c.isLate(&statedb.Change{Key: "near", Time: 12, WallMillis: 80}) {
+		lost = errors.New("a write that was made 20 ms before the time is left out")
+	}
+	knownissue.Expect(t, "restore-cuts-ranges-out-of-order", lost)
 }

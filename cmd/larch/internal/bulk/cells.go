@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -110,48 +111,41 @@ func (l *layout) rowsWithoutQuotes(cells []string, quoted int) (rows int) {
 		if count > quoted { // the surplus separators would be in the quoted cell
 			count += surplus
 		}
-		if surplus >= 0 && l.mayBeCount(strings.TrimSpace(row[count])) {
+		if surplus >= 0 && l.mayBeCount(strings.TrimSpace(row[count])) && !l.endsPrice(row, count) {
 			rows++
 		}
 	}
 	return rows
 }
 
-// hasOnlyProseInQuotes reports whether the text of a well-formed row tells punctuation from separators: every such mark
-// inside its quotes is written as punctuation, and none outside. Swallowed rows would be written as the rest of the row is.
+// splitPrice matches a price with a decimal comma and a currency's sign, at the end of some text.
+var splitPrice = regexp.MustCompile(`\d,\d\d\pZ?\p{Sc}\s*$`)
+
+// endsPrice reports whether a cell is only what the comma of a price such as 1,99 € has cut off, and so no count.
+func (l *layout) endsPrice(row []string, cell int) bool {
+	return cell > 0 && splitPrice.MatchString(row[cell-1]+string(l.separator)+row[cell])
+}
+
+// hasOnlyProseInQuotes reports whether the text of a well-formed row tells punctuation from separators: space or a
+// line's end follows every such mark inside its quotes, and space follows none outside. Swallowed rows would be
+// written as the rest of the row is.
 func (l *layout) hasOnlyProseInQuotes(text string) bool {
 	if l.separator != ',' && l.separator != ';' {
 		return false
 	}
-	quoted, needsDecimals, separatesLikeDecimals := false, false, false
+	quoted := false
 	for i, r := range text {
-		if r == '"' {
+		switch r {
+		case '"':
 			quoted = !quoted
-		}
-		if r != l.separator {
-			continue
-		}
-		next, _ := utf8.DecodeRuneInString(text[i+1:])
-		switch afterNumber := r == ',' && endsWithLoneNumber(text[:i]); {
-		case !quoted && next == ' ':
-			return false
-		case !quoted:
-			separatesLikeDecimals = separatesLikeDecimals || afterNumber
-		case afterNumber && unicode.IsDigit(next):
-			needsDecimals = true
-		case !unicode.IsSpace(next):
-			return false
+		case l.separator:
+			next, _ := utf8.DecodeRuneInString(text[i+1:])
+			if isPunctuation := next == ' ' || quoted && unicode.IsSpace(next); isPunctuation != quoted {
+				return false
+			}
 		}
 	}
-	return !needsDecimals || !separatesLikeDecimals
-}
-
-// endsWithLoneNumber reports whether some text ends with digits that follow a space, a bracket or a currency's sign, as
-// before the comma of "Price 1,99 €". A number that begins a line may as well be a row's key.
-func endsWithLoneNumber(text string) bool {
-	before := strings.TrimRight(text, "0123456789")
-	previous, _ := utf8.DecodeLastRuneInString(before)
-	return len(before) < len(text) && unicode.In(previous, unicode.Zs, unicode.Ps, unicode.Sc)
+	return true
 }
 
 // mayBeBadlyQuoted reports whether the quote that begins some text may have been meant to enclose all of it,

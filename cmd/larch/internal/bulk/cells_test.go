@@ -169,14 +169,14 @@ func TestATypesetApostropheMayBeAGuard(t *testing.T) {
 }
 
 func TestDecimalCommasInACellOfSeveralLinesSeparateNothing(t *testing.T) {
-	for _, title := range []string{
-		"Price 1,99 €\nSale 0,99 €", "1,99 €\r\n0,99 €", "€1,99\n€0,99", "Cotton,100%\nWool,0%",
-		"Weight: 1,5\nHeight: 2,5", "Red, 1,5\nBlue (2,5)",
-	} {
+	for _, title := range []string{"Price 1,99 €\nSale 0,99 €", "1,99€\r\n0,99€"} {
 		wantRead(t, "sku,title,qty\nA,"+inQuotes(title)+",5\n", skuAndQty, "A=5")
 		wantRead(t, "sku,qty,title\n417,5,"+inQuotes(title)+"\n", skuAndQty, "417=5")
 	}
-	for _, rows := range []string{"417,\"Pan 12,5\n418,8\",6\n", "A 1,\"Pan 12,5\nA 2,8\",6\n", "A,\"Pan 12,5\nB,Pot 8\",6\n"} {
+	for _, rows := range []string{
+		"417,\"Pan 12,5\n418,8\",6\n", "A,\"Pan 2,5\nPAN 28,11\",6\n", "A,\"Pan €12,50\nB,Pot 8\",6\n",
+		"A,\",5%\nB,\",6\n", "A,\",50 €\nB,\",6\n",
+	} {
 		wantRefusal(t, "sku,title,qty\n"+rows, skuAndQty, 2, "several rows")
 	}
 }

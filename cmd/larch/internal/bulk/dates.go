@@ -65,11 +65,16 @@ func isDate(key string) bool {
 		return false
 	}
 	match := spelledDate.FindStringSubmatch(key)
-	if match == nil {
+	return match != nil && (plainMonths[match[1]+match[2]] || otherMonths[match[1]+match[2]])
+}
+
+// isWordlikeDate matches 2-pro. Exports have never escaped such a key, so it is doubted only in other files.
+func isWordlikeDate(key string) bool {
+	if len(key) > len("02. Tach. 2024") || byteKinds[key[0]] != digitByte || allDigits(key) {
 		return false
 	}
-	afterDay, month := match[1], match[1]+match[2]
-	return plainMonths[month] || otherMonths[month] || wordlikeMonths[afterDay]
+	match := spelledDate.FindStringSubmatch(key)
+	return match != nil && wordlikeMonths[match[1]]
 }
 
 // isMonthAndNumber matches 2-Mar, Mar-02 and 02. Mrz.

@@ -17,6 +17,8 @@ var (
 	groupedCode = regexp.MustCompile(`^[1-9](\d{0,2}(,\d{3})+|\d?(,\d\d)+,\d{3}|\d{0,2}([.'’ ]\d{3}){4,})$`)
 )
 
+const likeDate = "looks like a code that a spreadsheet took for a date: format its column as text, and fill it again"
+
 // typesetApostrophes are what automatic correction or another keyboard makes of an apostrophe.
 const typesetApostrophes = "’‘‚‛´ʼ′＇"
 
@@ -36,7 +38,7 @@ func doubt(key string) string {
 	case kinds&foreignByte != 0 && isMisdecoded(key):
 		return "looks like UTF-8 that was opened in the wrong encoding, and then saved: open the original as UTF-8"
 	case isDate(key):
-		return "looks like a code that a spreadsheet took for a date: format its column as text, and fill it again"
+		return likeDate
 	case (key[0] == '#' || key[0] == 'E') && spreadsheetError.MatchString(key):
 		return "looks like a spreadsheet's error: mend the formula"
 	case isFormattedNumber(key):

@@ -15,7 +15,7 @@ func TestAKeyThatIsProbablyAnAccidentIsRefused(t *testing.T) {
 		"rounded":     "4.006381333931E12",
 		"as a number": "4.006.381.333.931|4 006 381 333 931",
 		"date": "1/2/2003|01.02.2003|2003-01-02|2-Mar-24|2-set|gen-02|02-out|02.фев|2-Şub|lut-03|3月2日|" +
-			"2-pro|02.led|2-ožu|bře-45|3.veebr|1-јан|2-sau-03",
+			"2-ožu|bře-45|3.veebr|1-јан",
 		"formula":    "Err:502|#NOM?|#¡REF!|#Н/Д|#DIV/0!",
 		"apostrophe": "'KET-2|'47 Brand",
 	} {
@@ -56,5 +56,15 @@ func TestAGuardComesOffAMixedCodeAndTheRecordKeepsItsName(t *testing.T) {
 	wantRead(t, text, format, "north/00417-B=2 north/00418=1")
 	if s := checkedAs(t, format, text); !strings.HasSuffix(s.recordKey(), "/north/") || s.manner == "tidied keys" {
 		t.Errorf("the record is %q, in the manner %q", s.recordKey(), s.manner)
+	}
+}
+
+func TestAWordlikeDateIsRefusedExceptInAnExport(t *testing.T) {
+	for _, key := range []string{"2-pro", "02.led", "2-sau-03"} {
+		wantRefusal(t, "sku;qty\n"+key+";5\n", Format{}, 2, "date")
+	}
+	wantRead(t, "key,on_hand\n13-pro,5\n", Format{}, "13-pro=5")
+	if cell := spelling("13-pro"); string(cell) != "13-pro" {
+		t.Errorf("the key is exported as %s", cell)
 	}
 }

@@ -2,8 +2,10 @@ package bulk
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
@@ -29,4 +31,18 @@ func TestKnownIssueALateImportCannotFinish(t *testing.T) {
 		shown = fmt.Errorf("%d rows stay in doubt", outcome.Doubtful)
 	}
 	knownissue.Expect(t, "late-import-cannot-finish", shown)
+}
+
+func TestKnownIssueARerunWithoutItsRecordUndoesSales(t *testing.T) {
+	t.Parallel()
+	s, source := openShop(t), checked(t, "a,10\n")
+	s.importAll(source, false)
+	s.sell("a", 7)
+	_, err := s.Do(t.Context(), client.Delete(source.recordKey())) // which leaves what a recovery of its range can
+	s.must(err)
+	var shown error
+	if _, _ = Import(t.Context(), s.Client, source, Options{}); !strings.Contains(s.export(), "a,3\n") {
+		shown = fmt.Errorf("the cluster has %q", s.export())
+	}
+	knownissue.Expect(t, "rerun-without-record-undoes-sales", shown)
 }

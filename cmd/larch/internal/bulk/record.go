@@ -13,6 +13,7 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/ticks"
 )
 
 const (
@@ -101,7 +102,7 @@ func (p *progress) fits(blocks []block) bool {
 }
 
 // record is an import's progress as the cluster keeps it. It lives there, not
-// beside the file, so that it is lost only together with the rows.
+// beside the file, so that only a recovery can lose it without the rows.
 type record struct {
 	progress
 	cluster *client.Client
@@ -229,8 +230,22 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 		return nil, fmt.Errorf("%w, which another build made: delete the key %q to set every count afresh",
 			ErrOtherRecord, r.key)
 	}
+	if r.Done < r.Claimed && r.mayHaveLostLoads(ctx) {
+		r.Until = 0
+	}
 	r.Run = client.NewID()
 	return r, nil
+}
+
+// mayHaveLostLoads reports whether larch recover has run since the import last did. It may have lost the id of a load
+// and kept some of its rows, so no block in doubt may be sent again.
+//
+// If the ticks have a new generation too, the ranges judge: the deadline has passed, unless a restore has kept every id.
+func (r *record) mayHaveLostLoads(ctx context.Context) bool {
+	now := *r
+	now.noteActivity(ctx)
+	hasNewLineage := r.Active.Time != 0 && now.Active.Time != 0 && now.Active.Lineage != r.Active.Lineage
+	return hasNewLineage && ticks.Tick(r.Until).Generation() == ticks.Tick(r.cluster.DeadlineIn(0)).Generation()
 }
 
 // isEmpty reports whether the cluster is known to have no key. A token with a prefix cannot find that out.

@@ -34,3 +34,15 @@ func TestAKilledImportFinishesInARestoredCluster(t *testing.T) {
 		t.Errorf("the cluster has %.80q", rows)
 	}
 }
+
+func TestBlocksInDoubtAreNotSentAgainAfterARecovery(t *testing.T) {
+	t.Parallel()
+	s, source := openShop(t), checked(t, catalogue("k", 3*blockRows))
+	rec := s.killedRun(source, resumeLimit).record
+	rec.noteActivity(t.Context())
+	rec.Active.Lineage++ // to the next run, this is as if the cluster's had changed
+	s.must(rec.save())
+	if o := s.importAll(source, false); o.Doubtful != 2*blockRows || o.Imported != blockRows {
+		t.Errorf("%d rows were imported, and %d are in doubt", o.Imported, o.Doubtful)
+	}
+}

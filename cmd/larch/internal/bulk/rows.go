@@ -211,12 +211,9 @@ func (l *layout) mayBeCount(cell string) bool {
 	if cell == "" || l.saysNoCount(cell) {
 		return l.saysNoCount(cell)
 	}
-	isFigure := numberLike.MatchString(cell) || !strings.ContainsFunc(cell, isInNoCount)
+	isFigure := numberLike.MatchString(cell) || !strings.ContainsFunc(cell, unicode.IsLetter)
 	return isFigure || isPlaceholder(cell) || spreadsheetError.MatchString(cell)
 }
-
-// isInNoCount matches a letter, or the sign of a price or a percentage.
-func isInNoCount(r rune) bool { return unicode.In(r, unicode.Letter, unicode.Sc) || r == '%' }
 
 // saysNoCount knows how shops list a product whose stock they do not count. A file of only keys and counts has
 // no reason to leave one empty, and that is how an export ends if it is cut short.
@@ -246,6 +243,8 @@ func (p *parser) keyCell(cells []string, column int) (key string, untidy bool, e
 		why = "may be a key and a count with a decimal comma: use one separator throughout, or quote the key"
 	case p.separator == tab && mayBeBadlyQuoted(key) && !strings.Contains(p.text, inQuotes(cell)):
 		why = "begins with a quote that has no partner: delete that, or double each quote within the key"
+	case isWordlikeDate(key) && !p.quotesAreExact():
+		why = likeDate
 	default:
 		why = doubt(key)
 	}
