@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 func TestANodeThatIsCutOffFromTheDirectoryCallsNoNewTokenWrong(t *testing.T) {
@@ -33,4 +34,14 @@ func TestANodeThatIsCutOffFromTheDirectoryCallsNoNewTokenWrong(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestANodeThatIsCutOffFromTheDirectoryServesANewToken(t *testing.T) {
+	token, _, err := Issue("new", Grant{Role: Read})
+	if err != nil {
+		t.Fatal(err)
+	}
+	gate := Gate{Record: func(string) command.Record { return command.Record{} }, MayLag: func() bool { return true }}
+	_, refusal := gate.Login(nil, token)
+	knownissue.Expect(t, "stale-pair-refuses-new-token", refusal)
 }
