@@ -13,9 +13,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/recovery"
+	"github.com/larchkv/larch/internal/server/auth"
 )
 
 func init() {
@@ -44,6 +46,7 @@ type recoverCmd struct {
 
 	Clones        bool `help:"With --new-cluster: the folders are clones of whole volumes." env:"-"`
 	EmptyLostKeys bool `help:"Let keys that no answering node has begin again empty." env:"-"`
+	KeepTokens    bool `help:"Keep the tokens, though the missing nodes may have revoked some." env:"-"`
 
 	// Silence is shortened only by tests. A node that is paused for less than the default does not ask for news before
 	// it serves.
@@ -58,7 +61,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		Cluster: cluster.Everyone(ctx, c.NewCluster),
 		Options: recovery.Options{
 			OnlyExcuse: c.Excuse, Restored: c.Restored, NewCluster: c.NewCluster, EmptyLostKeys: c.EmptyLostKeys,
-			Clones: c.Clones, Silence: cmp.Or(c.Silence, directory.GiveUpAfter),
+			Clones: c.Clones, MachinesAreOff: c.Yes, Silence: cmp.Or(c.Silence, directory.GiveUpAfter),
 		},
 		Say: func(progress string) { fmt.Fprintln(os.Stderr, progress) },
 		Confirm: func(p *recovery.Proposal) bool {
@@ -70,6 +73,9 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 			rounds = append(rounds, view)
 			return true
 		},
+	}
+	if c.Certs.config != nil && !c.KeepTokens {
+		run.Revoke = revoked
 	}
 	switch {
 	case c.Cancel:
@@ -90,6 +96,12 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return c.print(append([]proposalView{}, rounds...), func() { printOutcome(rounds) })
+}
+
+// revoked is recovery.Options.Revoke.
+func revoked(rec command.Record) (value string, isToken bool) {
+	_, isValid := auth.Describe(rec.Value)
+	return auth.Revoked(rec.Value), isValid && strings.HasPrefix(rec.Name, auth.RecordPrefix)
 }
 
 // mendAfter compares the records of carts with their lines, if any recovery may have lost writes. That need not be
@@ -145,6 +157,9 @@ type proposalView struct {
 	Damaged   []damagedView     `json:"damaged,omitempty"`
 	Obstacle  string            `json:"obstacle,omitempty"`
 	MayRemain string            `json:"may_remain,omitempty"`
+
+	Moved         []keyspace.NodeID `json:"moved,omitempty"` // whose old machines must be off
+	RevokesTokens bool              `json:"revokes_tokens,omitempty"`
 }
 
 type givenUpView struct {
@@ -185,6 +200,7 @@ func viewOf(p *recovery.Proposal) proposalView {
 		for _, e := range p.Excuses {
 			nodes[e.Node], ranges[e.Range] = true, true
 		}
+		v.Moved = p.Moved
 		v.Action, v.Nodes, v.Ranges = "excuse", slices.Sorted(maps.Keys(nodes)), len(ranges)
 	case p.Plan != nil:
 		v.Action, v.Ranges = "lineage", len(p.Plan.Kept)
@@ -194,6 +210,7 @@ func viewOf(p *recovery.Proposal) proposalView {
 }
 
 func (v *proposalView) takePlan(p *recovery.Proposal) {
+	v.RevokesTokens = p.RevokesTokens
 	if p.Separate {
 		v.Cluster = fmt.Sprintf("%x", p.Plan.Cluster)
 	}
@@ -234,6 +251,9 @@ func (v proposalView) print(out io.Writer) {
 	case "lineage":
 		v.printPlan(out)
 	}
+	if len(v.Moved) > 0 {
+		fmt.Fprintf(out, "The machine that %s has left must have been switched off or rebooted since.\n", recovery.Names(v.Moved))
+	}
 	if v.MayRemain != "" {
 		fmt.Fprintln(out, "Other ranges have no majority yet. The excuse may bring them back; if not, the next round says so.")
 	}
@@ -271,6 +291,10 @@ func (v proposalView) printPlan(out io.Writer) {
 			whole++
 		}
 	}
+	if v.RevokesTokens {
+		fmt.Fprintln(out, "Revoked: every token, since a revocation may be lost; clients will need new ones. "+
+			"If you know that none is lost, add --keep-tokens.")
+	}
 	if whole > 0 {
 		fmt.Fprintf(out, "Nothing is lost in %s.\n", plural(whole, "range"))
 	}
@@ -286,6 +310,9 @@ func printOutcome(rounds []proposalView) {
 		if slices.ContainsFunc(v.Founded, func(f foundedView) bool { return f.Loss != noLoss }) {
 			fmt.Fprintln(stdout, "Take stock of the keys at risk, and read larch token list.")
 		}
+		if v.RevokesTokens {
+			fmt.Fprintln(stdout, "Every token has been revoked. Make new ones with larch token create.")
+		}
 		if v.givesUpNodes() {
 			fmt.Fprintln(stdout, "Empty the data folders of the nodes that were given up before they start again.")
 		}
@@ -297,7 +324,9 @@ func (v proposalView) givesUpNodes() bool { return len(v.GivenUp) > 0 && v.Clust
 
 func confirm(ctx context.Context, v proposalView) bool {
 	word := confirmLineage
-	if v.Action == "excuse" {
+	if len(v.Moved) > 0 {
+		word = confirmGivenUp
+	} else if v.Action == "excuse" {
 		word = confirmExcuse
 	} else if v.givesUpNodes() {
 		word = confirmGivenUp
