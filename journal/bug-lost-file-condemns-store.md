@@ -9,6 +9,9 @@
 **Fix.** The store opens without them, and marks the ranges that need them as damaged. A missing table, manifest or marker is corruption, and the node is rebuilt once the others serve without it.
 On real processes, each case was whole again within 5 s. A folder with none of Pebble's files is still left alone, since its disk may not be mounted.
 
+**What failed.** At first such a replica was put on record as lost, so its range stayed down though the files were put back. An independent review found that. It now counts as away until it is erased:
+see `TestARangeServesAgainOnceItsLostFilesArePutBack`. A folder of runs that is wholly empty may be unmounted, and still keeps the whole store from opening.
+
 **Cost.** That start reads the whole state once.
 
 **Tests.** The scenario `two-lost-files`, `TestARangeThatHasLostASaveIsFoundDamagedAndCanBeErased` and `TestTheLossOfAnyOfPebblesFilesIsSurvivedOrCalledCorruption`.

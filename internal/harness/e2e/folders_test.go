@@ -584,10 +584,13 @@ func TestANodeWithDamagedOrMissingRunsIsRebuilt(t *testing.T) {
 		if victim.Start(bounded(t)) != nil { // a node stops when it reads the damage, and is rebuilt at its next start
 			must(t, victim.Start(bounded(t)))
 		}
-		if _, err := os.Stat(aside); err == nil { // either harm costs only the replicas that need those files
-			t.Fatalf("after harm %d to %v, the store has been set aside", i, runs)
+		isConfined := i == 0 // a bad page costs only the replicas that need it
+		if _, err := os.Stat(aside); (err != nil) != isConfined {
+			t.Fatalf("after harm %d to %v, looking for what was set aside gave %v", i, runs, err)
 		}
-		awaitLog(t, victim, "a replica's files are damaged")
+		if isConfined {
+			awaitLog(t, victim, "a replica's files are damaged")
+		}
 		eventually(t, func() error { return c.verb("verify").err })
 		c.script("STOCK.GET k -> [5 0]")
 	}

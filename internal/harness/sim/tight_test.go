@@ -148,3 +148,32 @@ func TestADismissedReplicasEntriesStayInPlaceUntilTheyAreApplied(t *testing.T) {
 	held = false
 	w.Require("the replica is erased", time.Minute, func() bool { return leaving.Events[observe.ReplicaRemoved] > 0 })
 }
+
+func TestARangeServesAgainOnceItsLostFilesArePutBack(t *testing.T) {
+	t.Parallel()
+	w := newSmallLogs(t)
+	w.writeUnder("1/astray", command.Set, 0, 30)
+	w.Run(2 * time.Second)
+	restartAfterRenaming := func(suffix, newSuffix string) {
+		for _, m := range w.Machines {
+			m.Kill()
+			for _, name := range m.Disk.Files() {
+				if stem, ok := strings.CutSuffix(name, suffix); ok && bytes.Contains(m.Disk.Contents(name), []byte("astray")) {
+					if err := m.Disk.Mount(nil).Rename(name, stem+newSuffix); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+			m.Start()
+		}
+		w.Run(10 * time.Second)
+	}
+	restartAfterRenaming(".run", ".away")
+	if refused := w.refusals(w.Machines[0], command.StockAdd); refused != 1 {
+		t.Fatalf("without the files of one range, %d refuse a write", refused)
+	}
+	restartAfterRenaming(".away", ".run")
+	if refused := w.refusals(w.Machines[0], command.StockAdd); refused != 0 {
+		t.Errorf("with all their files, %d ranges refuse a write", refused)
+	}
+}

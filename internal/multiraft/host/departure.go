@@ -33,6 +33,9 @@ type departure struct {
 	reasonToKeep string
 	// damaged says that part of the state cannot be read. It is set before any group starts.
 	damaged bool
+	// mayReturn says that the damage would pass if some files were put back. Such a dismissal is never recorded. So
+	// nobody is told that the replica is lost, and until it is erased it is no more than away.
+	mayReturn bool
 	// recorded says that the log durably bars the dismissed replica from voting. Any goroutine may read it.
 	recorded atomic.Bool
 }
@@ -69,7 +72,7 @@ func (g *group) dismiss(reasonToKeep string) {
 //
 // The state must have been flushed. Or a restart would replay its splits, and their children would inherit the doubt.
 func (g *group) recordDismissal() {
-	if g.phase == dismissed {
+	if g.phase == dismissed && !g.departure.mayReturn {
 		g.log.Recovery = raftlog.Amnesiac
 		g.log.Append(nil, onceSynced(func() { g.departure.recorded.Store(true) }))
 	}

@@ -265,6 +265,7 @@ func Open(cfg Config) (*Host, error) {
 	}
 	for _, g := range groups {
 		g.departure.damaged = slices.Contains(damaged, g.id)
+		g.departure.mayReturn = g.departure.damaged && cfg.Store.DamageMayPass()
 	}
 	for _, g := range groups {
 		g.start(true, false)

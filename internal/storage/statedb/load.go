@@ -148,10 +148,12 @@ func (s *Store) loadFiles() error {
 		Pool:  s.cfg.BufferPool, Recycler: s.recycler,
 	}
 	openFolder := sortedrun.OpenFolder
-	if s.cfg.Salvage {
+	dir := s.cfg.FS.PathJoin(s.cfg.Dir, RunsDir)
+	// An empty folder may only be unmounted. New files would then vanish when the old ones came back.
+	if names, _ := s.cfg.FS.List(dir); s.cfg.Salvage && len(names) > 0 {
 		openFolder = sortedrun.SalvageFolder
 	}
-	folder, runs, err := openFolder(s.fs, s.cfg.FS.PathJoin(s.cfg.Dir, RunsDir), limits, summaries)
+	folder, runs, err := openFolder(s.fs, dir, limits, summaries)
 	if err != nil {
 		return err
 	}
