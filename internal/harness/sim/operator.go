@@ -221,11 +221,8 @@ func (r *run) recoverInEarnest() {
 // clearUp empties the folders that have been given up. If others are frozen, it cancels or finishes the run that froze
 // them.
 func (r *run) clearUp() {
-	for _, m := range r.Machines {
-		if m.Waiting() != nil && m.GivenUpBy(r.latestLineage()) {
-			r.rebuild(m)
-			return
-		}
+	if r.emptyGivenUp() {
+		return
 	}
 	if r.Chance(0.5) {
 		r.recoverInEarnest()
@@ -236,6 +233,17 @@ func (r *run) clearUp() {
 		r.Logf("larch recover --cancel ends: %v", err)
 		r.After(time.Second, func() { r.recovering = false })
 	})
+}
+
+// emptyGivenUp empties a folder that is frozen for having been given up, and reports whether there was one.
+func (r *run) emptyGivenUp() bool {
+	for _, m := range r.Machines {
+		if m.Waiting() != nil && m.GivenUpBy(r.latestLineage()) {
+			r.rebuild(m)
+			return true
+		}
+	}
+	return false
 }
 
 func (r *run) latestLineage() (latest keyspace.Lineage) {

@@ -112,7 +112,10 @@ func Run(seed uint64, trace io.Writer) Result {
 	}
 	r.recover()
 	recovery := r.Now() - r.healedAt
-	r.Settle(r.Now()+repairLimit, r.NeedsRepair)
+	r.Settle(r.Now()+repairLimit, func() error {
+		r.emptyGivenUp() // one that was waiting for its keepers finds that out late
+		return r.NeedsRepair()
+	})
 	if upgrades(seed) {
 		r.finishUpgrade()
 	}
