@@ -2,6 +2,7 @@ package resp
 
 import (
 	"errors"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/knownissue"
+	"github.com/larchkv/larch/internal/network/poller"
 	"github.com/larchkv/larch/internal/server/reactor"
 )
 
@@ -127,4 +129,19 @@ func TestALibrarysPipelineWithASetIsServedHoweverLongItTakes(t *testing.T) {
 		}
 	}
 	knownissue.Expect(t, "long-pipelines-are-refused", shown)
+}
+
+// Its library's timeout for the replies cannot have begun while it took none.
+func TestADeafClientsPipelineHasASecondTimeoutOnceAllOfItHasCome(t *testing.T) {
+	began := time.Now()
+	c := &conn{Conn: &reactor.Conn{Socket: poller.NewConn(new(net.TCPConn))}}
+	p := &c.pipeline
+	p.timeout, p.flow = timeout(DefaultTimeout), flow{long: true, ended: true}
+	p.overwrites = overwrites{firstAt: began, lastAt: began, deafSince: began}
+	for p.now = began; !p.outOfTimeForFlow(); p.now = p.now.Add(10 * time.Millisecond) {
+		c.readAheadOfOverwrites()
+	}
+	if had := p.now.Sub(began); had < 4*time.Second || had >= 2*DefaultTimeout {
+		t.Errorf("it was served for %v", had)
+	}
 }
