@@ -20,12 +20,8 @@ import (
 // If the node has no room or time to find out, a write that a resend would double is refused. A SET or a DEL goes
 // ahead, as it does at once on a link so fast that the node could refuse the rest in time; see overwrites.go.
 
-const (
-	// timelyCommands can be served within a library's timeout. A longer pipeline of increments needs a patient client.
-	timelyCommands = 200_000
-	// fastByteTime is what a byte takes on a fast link, of 50 MB a second.
-	fastByteTime = 20 * time.Nanosecond
-)
+// fastByteTime is what a byte takes on a fast link, of 50 MB a second.
+const fastByteTime = 20 * time.Nanosecond
 
 // hold is the wait of conn.next for the rest of its pipeline.
 type hold struct {
@@ -141,7 +137,7 @@ func (c *conn) needsPatientClient() bool {
 	case p.resendHarms(), c.draining():
 		return false
 	case c.next.doublesIfResent(), l.increments:
-		return l.commands >= timelyCommands
+		return l.commands >= c.server.cfg.TimelyCommands
 	}
 	halfFull := l.size >= min(maxLookaheadBytes, l.account.Most())/2 // the other half is for the proof
 	return p.flow.awaited >= p.timeout.hurried() && (halfFull || l.commands >= maxLookaheadCommands)

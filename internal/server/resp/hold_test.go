@@ -17,13 +17,13 @@ import (
 )
 
 // longLoad is how many increments are too many to serve in a library's time.
-const longLoad = timelyCommands + 10_000
+const longLoad = 2000
 
 // sendLongLoad has the kernel hold all of a load before the node reads any, so that a busy machine leaves no pause in it.
 func sendLongLoad(t *testing.T, f *fake, limit timeout) *rawClient {
 	sent := make(chan struct{})
 	defer close(sent)
-	s := listen(t, Config{Timeout: limit.whole()}, time.Hour, func(*reactor.Conn) { <-sent })
+	s := listen(t, Config{Timeout: limit.whole(), TimelyCommands: 100}, time.Hour, func(*reactor.Conn) { <-sent })
 	s.open(f)
 	c := s.dial(t)
 	if _, err := c.Write([]byte("INCR slow\n" + strings.Repeat("INCR n\n", longLoad))); err != nil {

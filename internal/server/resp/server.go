@@ -31,6 +31,7 @@ import (
 const (
 	DefaultMaxConnections = 10_000
 	DefaultMaxAnswerBytes = 32 << 20
+	DefaultTimelyCommands = 200_000
 	// DefaultTimeout ends before the three seconds for which most versions of go-redis wait.
 	DefaultTimeout = 2500 * time.Millisecond
 )
@@ -59,6 +60,8 @@ type Config struct {
 	MaxAnswerBytes int
 	// Timeout is how long a command may wait while nothing on its connection moves; see deadline.go.
 	Timeout time.Duration
+	// TimelyCommands can be served within a library's timeout. A longer pipeline of increments needs a patient client; see hold.go.
+	TimelyCommands int
 }
 
 // Server serves Redis clients.
@@ -82,6 +85,7 @@ func New(cfg Config) *Server {
 	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
 	cfg.MaxAnswerBytes = cmp.Or(cfg.MaxAnswerBytes, DefaultMaxAnswerBytes)
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
+	cfg.TimelyCommands = cmp.Or(cfg.TimelyCommands, DefaultTimelyCommands)
 	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
 	s := &Server{cfg: cfg, started: time.Now()}
 	s.attempts = attempts{
