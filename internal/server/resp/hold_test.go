@@ -2,6 +2,7 @@ package resp
 
 import (
 	"errors"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,17 +12,18 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/knownissue"
+	"github.com/larchkv/larch/internal/network/poller"
 	"github.com/larchkv/larch/internal/server/reactor"
 )
 
 // longLoad is how many increments are too many to serve in a library's time.
-const longLoad = timelyCommands + 10_000
+const longLoad = 2000
 
 // sendLongLoad has the kernel hold all of a load before the node reads any, so that a busy machine leaves no pause in it.
 func sendLongLoad(t *testing.T, f *fake, limit timeout) *rawClient {
 	sent := make(chan struct{})
 	defer close(sent)
-	s := listen(t, Config{Timeout: limit.whole()}, time.Hour, func(*reactor.Conn) { <-sent })
+	s := listen(t, Config{Timeout: limit.whole(), TimelyCommands: 100}, time.Hour, func(*reactor.Conn) { <-sent })
 	s.open(f)
 	c := s.dial(t)
 	if _, err := c.Write([]byte("INCR slow\n" + strings.Repeat("INCR n\n", longLoad))); err != nil {
@@ -127,4 +129,19 @@ func TestALibrarysPipelineWithASetIsServedHoweverLongItTakes(t *testing.T) {
 		}
 	}
 	knownissue.Expect(t, "long-pipelines-are-refused", shown)
+}
+
+// Its library's timeout for the replies cannot have begun while it took none.
+func TestADeafClientsPipelineHasASecondTimeoutOnceAllOfItHasCome(t *testing.T) {
+	began := time.Now()
+	c := &conn{Conn: &reactor.Conn{Socket: poller.NewConn(new(net.TCPConn))}}
+	p := &c.pipeline
+	p.timeout, p.flow = timeout(DefaultTimeout), flow{long: true, ended: true}
+	p.overwrites = overwrites{firstAt: began, lastAt: began, deafSince: began}
+	for p.now = began; !p.outOfTimeForFlow(); p.now = p.now.Add(10 * time.Millisecond) {
+		c.readAheadOfOverwrites()
+	}
+	if had := p.now.Sub(began); had < 4*time.Second || had >= 2*DefaultTimeout {
+		t.Errorf("it was served for %v", had)
+	}
 }
