@@ -8,7 +8,9 @@
 
 **Fix.** It looks again once all have saved the plan. If a missing node answers, it abandons the plan, and thaws the survivors and whoever froze on hearing of it.
 
-**Test.** Scenario `recover-looks-after-deciding`.
+**What failed.** If the command had stood still too, its connections repeated their old refusals. Each look now dials anew, and one that took long is repeated.
+
+**Tests.** Scenario `recover-looks-after-deciding`, and `TestEachLookForASilentNodeDialsIt`.
 
 **Cost.** One more survey while the cluster is frozen.
 

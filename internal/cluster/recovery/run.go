@@ -257,14 +257,19 @@ func (r *Run) planFrozen(s Survey, confirmed *Proposal) (*Proposal, error) {
 // checkStillSilent looks once more for the nodes that a prepared plan gives up. Preparing takes as long as the slowest
 // survivor does, and a majority that has returned meanwhile may have confirmed writes.
 func (r *Run) checkStillSilent(p *Proposal) error {
-	if len(p.silent) == 0 {
-		return nil
+	// A look that took long may have been cut short by a pause of this process. But so do all, if the reports are large.
+	const maxLooks, longLook = 3, 3 * time.Second
+	for looks := 0; looks < maxLooks && len(p.silent) > 0; looks++ {
+		began := r.Cluster.Now()
+		s, err := r.survey()
+		if slices.ContainsFunc(s.Reports, func(n *Report) bool { return slices.Contains(p.silent, n.ID) }) {
+			return errReturned
+		}
+		if err != nil || r.Cluster.Now().Sub(began) < longLook {
+			return err
+		}
 	}
-	s, err := r.survey()
-	if slices.ContainsFunc(s.Reports, func(n *Report) bool { return slices.Contains(p.silent, n.ID) }) {
-		return errReturned
-	}
-	return err
+	return nil
 }
 
 // abandon thaws the nodes that a run has frozen, when it has told none to commit.

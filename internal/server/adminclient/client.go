@@ -134,6 +134,16 @@ func (c *Client) Close() {
 	clear(c.conns)
 }
 
+// hangUp closes the connection to one address, if there is one.
+func (c *Client) hangUp(addr string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if conn := c.conns[addr]; conn != nil {
+		conn.Close()
+		delete(c.conns, addr)
+	}
+}
+
 func (c *Client) conn(addr string) (*grpc.ClientConn, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

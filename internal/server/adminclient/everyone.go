@@ -184,6 +184,9 @@ func (c *Client) report(
 	defer cancel()
 	who, err := c.Identify(brief, addr)
 	if err != nil {
+		if ctx.Err() == nil {
+			c.hangUp(addr) // or the next call might be given this failure again, without a new dial
+		}
 		return nil, who, err
 	}
 	report, err := c.readReport(ctx, addr)
