@@ -14,6 +14,7 @@ These are the nodes' peaks under 15 s of values of 1 MiB, on four crowded cores.
 | 512 MiB | 350 to 355 | 353 to 361 |
 
 We kept the rule for a node that is short, since an idle machine once gave 288 MiB for 256 without it.
+On 32 idle cores, three alternating runs of each gave peaks of 185 to 193 MiB of 256 before the change, and 186 to 191 after it.
 
 **Not fixed.** On a full disk, keeping the history means refusing sales. Near the limit of memory it could be kept by slowing large writes, but Redis libraries resend what is slow.
 Sharing each value between its row and its change has not been tried. A follower whose history kept breaking warned only once, and now warns again after each `--timeout`. That warning has no test.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
 )
 
@@ -25,6 +26,9 @@ func TestAKilledImportFinishesInARestoredCluster(t *testing.T) {
 
 	restored := openShop(t)
 	restored.verb("restore", archive)
+	// The client has yet to hear of the restored cluster's ticks, and is told to try again until it has.
+	_, err := persist(t.Context(), restored.Client, client.Delete("probe"))
+	restored.must(err)
 	restored.sell("k000001", 4) // by which time the horizon has entered the new generation
 	if o := restored.importAll(source, false); o.Imported != o.Rows {
 		t.Errorf("%d of %d rows were imported, and %d are in doubt", o.Imported, o.Rows, o.Doubtful)
