@@ -12,6 +12,8 @@ On real processes, each case was whole again within 5 s. A folder with none of P
 **What failed.** At first such a replica was put on record as lost, so its range stayed down though the files were put back. An independent review found that. It now counts as away until it is erased:
 see `TestARangeServesAgainOnceItsLostFilesArePutBack`. A folder of runs that is wholly empty may be unmounted, and still keeps the whole store from opening.
 
+A review also found that damage to a range's only voter still condemned the store, so that `larch recover` emptied its sound ranges too. It no longer does: see the scenario `sole-replica-loses-a-file`.
+
 **Cost.** That start reads the whole state once.
 
 **Tests.** The scenario `two-lost-files`, `TestARangeThatHasLostASaveIsFoundDamagedAndCanBeErased` and `TestTheLossOfAnyOfPebblesFilesIsSurvivedOrCalledCorruption`.

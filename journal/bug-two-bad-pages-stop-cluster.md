@@ -9,7 +9,7 @@
 **Fix.** The node still stops when it meets the page. Its next start reads through every range, and [dismisses](bug-returning-node-erases-last-copy.md) only those that fail.
 They are not compacted or absorbed, and are erased once their keys are served elsewhere. While it has one, a node refuses to be frozen by `larch recover`, which might otherwise keep that replica.
 
-**What still condemns a whole store.** Corruption in Pebble's own files, which all ranges share. Damage to a range's only voter. A report that no range bears out, since memory is then suspect.
+**What still condemns a whole store.** Corruption in Pebble's own files, which all ranges share. A report that no range bears out, since memory is then suspect.
 Two such nodes of three still wait for `larch recover`. Their logs and the third node's state may have every write between them, but such a store has lost its tombstones too,
 and we did not try to keep its log.
 

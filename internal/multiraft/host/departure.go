@@ -33,8 +33,8 @@ type departure struct {
 	reasonToKeep string
 	// damaged says that part of the state cannot be read. It is set before any group starts.
 	damaged bool
-	// mayReturn says that the damage would pass if some files were put back. Such a dismissal is never recorded. So
-	// nobody is told that the replica is lost, and until it is erased it is no more than away.
+	// mayReturn says that the damage would pass if some files were put back, or that only so could the range serve again.
+	// Such a dismissal is never recorded. So nobody is told that the replica is lost, and it counts only as away.
 	mayReturn bool
 	// recorded says that the log durably bars the dismissed replica from voting. Any goroutine may read it.
 	recorded atomic.Bool

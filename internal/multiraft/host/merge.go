@@ -40,6 +40,8 @@ var (
 		"try again when fewer are", ErrUnmergeable)
 	errManySectors = fmt.Errorf("%w: they have lately been made of too many others; try again in an id window",
 		ErrUnmergeable)
+	errMending = fmt.Errorf("%w: one has lately been recovered, and its lost sales could no longer be found; "+
+		"try again in a quarter of an hour", ErrUnmergeable)
 )
 
 const (
@@ -146,6 +148,9 @@ func (g *group) inspect(mark *ticks.Mark, mustLeap bool, done func(error)) {
 		switch {
 		case machine == nil || err != nil:
 			done(ErrNoReplica)
+		case machine.Meta().FloorHeldUntil != 0: // the merged range would have the higher of the two floors
+			g.do((*replica.Replica).TellTime) // only an entry ends that period
+			done(errMending)
 		case !isQuick:
 			done(errManyHolds)
 		case len(machine.Meta().Sectors) >= maxSectors/2:

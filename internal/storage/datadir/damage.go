@@ -81,15 +81,12 @@ func (s *Store) salvage(cause error) error {
 	}
 	// Damage seldom comes alone, and each page that was left for later would stop the node again.
 	s.cfg.Logger.Warn("reading every range, to find which are damaged", "ranges", len(s.Metas))
-	_, frozen := s.Frozen()
 	found := map[keyspace.RangeID]bool{}
 	for i := range s.Metas {
 		d := s.Metas[i].Range
 		switch isDamaged, err := s.State.Range(d.ID).FindDamage(&s.Metas[i]); {
 		case err != nil:
 			return explain(err)
-		case isDamaged && d.Voters() == 1 && !frozen: // nothing but larch recover could replace it
-			return cause
 		case isDamaged:
 			found[d.ID] = true
 		}
