@@ -72,7 +72,7 @@ func (r *run) excuseHastily() {
 	r.later(r.Between(0, time.Second), func() {
 		crashed.LosePower()
 		crashed.Start()
-		o := r.operator(recovery.Options{OnlyExcuse: true})
+		o := r.operator(recovery.Options{OnlyExcuse: true, MachinesAreOff: true})
 		o.Reaches = func() []*cluster.Machine { return without(r.Machines, away) }
 		o.Confirm = func(*recovery.Proposal) bool { return r.injecting }
 		o.Interrupted = r.meddle
@@ -184,10 +184,10 @@ func (r *run) mayWaitForGood(m *cluster.Machine, s host.Status) bool {
 	return r.harmed != nil && m != r.harmed && slices.Contains(s.Waiting, r.harmed.ID)
 }
 
-// mustOutwaitTicket reports whether larch recover is to do without a machine that the operator has stopped, and that for
+// mustOutwaitTicket reports whether larch recover is to do without a machine that is stopped or emptied, and that for
 // all it can tell still keeps a ticket of a node which waits. It goes by what has happened, not by what the command says.
 func (r *run) mustOutwaitTicket() bool {
-	if !r.recovering || r.harmed == nil || r.harmed.Process() != nil {
+	if !r.recovering || r.harmed == nil || r.harmed.Member() != nil {
 		return false
 	}
 	waits := func(s host.Status) bool { return slices.Contains(s.Waiting, r.harmed.ID) }
@@ -221,11 +221,8 @@ func (r *run) recoverInEarnest() {
 // clearUp empties the folders that have been given up. If others are frozen, it cancels or finishes the run that froze
 // them.
 func (r *run) clearUp() {
-	for _, m := range r.Machines {
-		if m.Waiting() != nil && m.GivenUpBy(r.latestLineage()) {
-			r.rebuild(m)
-			return
-		}
+	if r.emptyGivenUp() {
+		return
 	}
 	if r.Chance(0.5) {
 		r.recoverInEarnest()
@@ -236,6 +233,17 @@ func (r *run) clearUp() {
 		r.Logf("larch recover --cancel ends: %v", err)
 		r.After(time.Second, func() { r.recovering = false })
 	})
+}
+
+// emptyGivenUp empties a folder that is frozen for having been given up, and reports whether there was one.
+func (r *run) emptyGivenUp() bool {
+	for _, m := range r.Machines {
+		if m.Waiting() != nil && m.GivenUpBy(r.latestLineage()) {
+			r.rebuild(m)
+			return true
+		}
+	}
+	return false
 }
 
 func (r *run) latestLineage() (latest keyspace.Lineage) {

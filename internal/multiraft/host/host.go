@@ -90,6 +90,8 @@ type Tuning struct {
 	Cores       int
 	MemoryBytes int64
 	IDWindow    time.Duration // with which the node would found a cluster
+	// NearsMemoryLimit reports whether the process has little of MemoryBytes left.
+	NearsMemoryLimit func() bool
 
 	TrimEntries         uint64        // a range is due for trimming after this many
 	LogBytes            int64         // beyond this, the log is trimmed whoever needs it
@@ -132,7 +134,8 @@ type Tuning struct {
 func DefaultTuning(cores int, memoryBytes int64) Tuning {
 	return Tuning{
 		Cores: cores, MemoryBytes: memoryBytes, IDWindow: ticks.DefaultWindow,
-		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
+		NearsMemoryLimit: func() bool { return true }, // for lack of a measure
+		TrimEntries:      10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		BusyRate: pace.DefaultBusyRate, SaveBytes: 256 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, DeferFlushCommands: 500, TreeBytes: statedb.DefaultTreeBytes,
 		CompareRangeRate: 25, CompareNodeRate: 2000, PipelineCommands: lookaheadWrites,
@@ -262,6 +265,7 @@ func Open(cfg Config) (*Host, error) {
 	}
 	for _, g := range groups {
 		g.departure.damaged = slices.Contains(damaged, g.id)
+		g.departure.mayReturn = g.departure.damaged && cfg.Store.DamageMayPass()
 	}
 	for _, g := range groups {
 		g.start(true, false)

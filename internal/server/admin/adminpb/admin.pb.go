@@ -2661,7 +2661,8 @@ type CartDifference struct {
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	InRecord      int64                  `protobuf:"varint,3,opt,name=in_record,json=inRecord,proto3" json:"in_record,omitempty"`
 	InLine        int64                  `protobuf:"varint,4,opt,name=in_line,json=inLine,proto3" json:"in_line,omitempty"`
-	Unsold        bool                   `protobuf:"varint,5,opt,name=unsold,proto3" json:"unsold,omitempty"` // the cart was committed, and the key lacks that sale
+	Unsold        bool                   `protobuf:"varint,5,opt,name=unsold,proto3" json:"unsold,omitempty"` // the key lacks a sale of the cart
+	Ahead         bool                   `protobuf:"varint,6,opt,name=ahead,proto3" json:"ahead,omitempty"`   // the record lacks a sale that the key has made
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2727,6 +2728,13 @@ func (x *CartDifference) GetInLine() int64 {
 func (x *CartDifference) GetUnsold() bool {
 	if x != nil {
 		return x.Unsold
+	}
+	return false
+}
+
+func (x *CartDifference) GetAhead() bool {
+	if x != nil {
+		return x.Ahead
 	}
 	return false
 }
@@ -3586,13 +3594,14 @@ func (x *Token) GetPrefix() []byte {
 }
 
 type PutTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`                         // the role, prefix and hash, as package auth encodes them; empty to revoke
-	Epoch         int64                  `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`                          // that the name's record is to have; zero for the next one, as of when the node takes the request
-	OnlyEpoch     bool                   `protobuf:"varint,4,opt,name=only_epoch,json=onlyEpoch,proto3" json:"only_epoch,omitempty"` // change nothing, and reply only with next_epoch
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Record         []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`                                           // the role, prefix and hash, as package auth encodes them; empty to revoke
+	Epoch          int64                  `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`                                            // that the name's record is to have; zero for the next one, as of when the node takes the request
+	OnlyEpoch      bool                   `protobuf:"varint,4,opt,name=only_epoch,json=onlyEpoch,proto3" json:"only_epoch,omitempty"`                   // change nothing, and reply only with next_epoch
+	StraysAreWiped bool                   `protobuf:"varint,15,opt,name=strays_are_wiped,json=straysAreWiped,proto3" json:"strays_are_wiped,omitempty"` // an operator's word on the strays of a PutTokenReply
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PutTokenRequest) Reset() {
@@ -3653,6 +3662,13 @@ func (x *PutTokenRequest) GetOnlyEpoch() bool {
 	return false
 }
 
+func (x *PutTokenRequest) GetStraysAreWiped() bool {
+	if x != nil {
+		return x.StraysAreWiped
+	}
+	return false
+}
+
 // PutTokenReply is as of after the change. A node that joins later learns of that before it accepts a token.
 type PutTokenReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3661,6 +3677,7 @@ type PutTokenReply struct {
 	Nodes         []*Node                `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                      // removed ones too
 	RemovedAt     map[uint32]uint64      `protobuf:"bytes,4,rep,name=removed_at,json=removedAt,proto3" json:"removed_at,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by node, a version that has its removal
 	NextEpoch     int64                  `protobuf:"varint,5,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`                                                                            // zero if the change has been made
+	Strays        []uint32               `protobuf:"varint,15,rep,packed,name=strays,proto3" json:"strays,omitempty"`                                                                                           // the removed nodes that larch recover had given up, and that may still be serving
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3728,6 +3745,13 @@ func (x *PutTokenReply) GetNextEpoch() int64 {
 		return x.NextEpoch
 	}
 	return 0
+}
+
+func (x *PutTokenReply) GetStrays() []uint32 {
+	if x != nil {
+		return x.Strays
+	}
+	return nil
 }
 
 var File_admin_proto protoreflect.FileDescriptor
@@ -3959,13 +3983,14 @@ const file_admin_proto_rawDesc = "" +
 	"\x04next\x18\x03 \x01(\v2 .larch.admin.v1.CartAuditRequestR\x04next\x12/\n" +
 	"\x14may_lack_sales_since\x18\x04 \x01(\x03R\x11mayLackSalesSince\"S\n" +
 	"\x0fCartMendRequest\x12@\n" +
-	"\vdifferences\x18\x01 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\"\x84\x01\n" +
+	"\vdifferences\x18\x01 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\"\x9a\x01\n" +
 	"\x0eCartDifference\x12\x12\n" +
 	"\x04cart\x18\x01 \x01(\fR\x04cart\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
 	"\tin_record\x18\x03 \x01(\x03R\binRecord\x12\x17\n" +
 	"\ain_line\x18\x04 \x01(\x03R\x06inLine\x12\x16\n" +
-	"\x06unsold\x18\x05 \x01(\bR\x06unsold\"'\n" +
+	"\x06unsold\x18\x05 \x01(\bR\x06unsold\x12\x14\n" +
+	"\x05ahead\x18\x06 \x01(\bR\x05ahead\"'\n" +
 	"\rVerifyRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\x04R\x06ranges\"B\n" +
 	"\vVerifyReply\x123\n" +
@@ -4029,13 +4054,14 @@ const file_admin_proto_rawDesc = "" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"r\n" +
+	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"\x9c\x01\n" +
 	"\x0fPutTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x03R\x05epoch\x12\x1d\n" +
 	"\n" +
-	"only_epoch\x18\x04 \x01(\bR\tonlyEpoch\"\x91\x02\n" +
+	"only_epoch\x18\x04 \x01(\bR\tonlyEpoch\x12(\n" +
+	"\x10strays_are_wiped\x18\x0f \x01(\bR\x0estraysAreWiped\"\xa9\x02\n" +
 	"\rPutTokenReply\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\bR\x03own\x12*\n" +
@@ -4043,7 +4069,8 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"removed_at\x18\x04 \x03(\v2,.larch.admin.v1.PutTokenReply.RemovedAtEntryR\tremovedAt\x12\x1d\n" +
 	"\n" +
-	"next_epoch\x18\x05 \x01(\x03R\tnextEpoch\x1a<\n" +
+	"next_epoch\x18\x05 \x01(\x03R\tnextEpoch\x12\x16\n" +
+	"\x06strays\x18\x0f \x03(\rR\x06strays\x1a<\n" +
 	"\x0eRemovedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xf7\x0e\n" +
