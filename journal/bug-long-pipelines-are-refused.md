@@ -41,4 +41,5 @@ Behind a proxy that keeps everything, an `INCR` then counted twice. Now the node
 **Open.** A library's pipeline of `SET`s that takes longer than its timeouts still has its rest refused. Take go-redis, and redis-py without a timeout, with the same
 bytes. Until the first gives up, both send and read alike. Once a write is applied, the first must be refused in time, and the second should be served. To outwait them first would
 serve the second, but then go-redis would get nothing of pipelines that it gets served today. Increments are also still refused if fewer than 200,000 take over 2.5 s to come or 2.25 s to serve,
-or if the node has no memory to keep the whole load, compressed, or it takes over 10 s more to come. `TestALibrarysPipelineWithASetIsServedHoweverLongItTakes` is expected to fail.
+or if the node has no memory to keep the whole load, compressed, or it takes over 10 s more to come. A load that waits, and ends with a half close, is refused wholly: until a reply is sent, that looks just like a hang-up.
+`TestALibrarysPipelineWithASetIsServedHoweverLongItTakes` is expected to fail.
