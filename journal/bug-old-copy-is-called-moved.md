@@ -11,6 +11,7 @@ It also served at once if the one seed that it asked had restarted.
 more than the copy has, and all have been running since. See `witnesses` in package `directory`.
 
 **What failed.** Counting the word only for the process that was given `--moved` left the seed that had restarted.
+Confirming at once let an original that was only paused wake and serve, so a move now takes 22 s.
 
 **Tests.** Scenario `old-copy-is-called-moved`, and `TestAMoveCoversNoLossButTheCopying`.
 

@@ -9,8 +9,11 @@
 **Fix.** A replica that is known to have lost something takes no answer from another that is recovering, if the two are a majority. An empty disk was already treated so.
 
 **What failed.** Keeping B from answering until it had caught up changed nothing, since B and C did not need A.
+The rule at first had no exception, so a power cut to all three waited for an operator if one lost its log. It now yields when all the others are in doubt.
 
-**Test.** Scenario `rollback-beside-old-copy`.
+**Test.** Scenarios `rollback-beside-old-copy` and `power-cut-beside-old-copy`.
 
 **Cost.** With three replicas, a crash while another node has yet to recover from an old copy or a damaged log now waits for `larch recover --excuse`.
 The last release served there. `known-issue-crash-beside-old-copy-waits` is expected to fail.
+
+**Open.** The write is still lost if C has lost power too. `known-issue-rollback-beside-old-copy` is expected to fail.

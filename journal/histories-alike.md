@@ -7,6 +7,7 @@ Each has a test that is expected to fail: a scenario named `known-issue-` and th
 | Bug | The history that goes wrong | The one that looks the same |
 |---|---|---|
 | `several-volumes-rolled-back` | All volumes are snapshotted, a write is confirmed, and all are rolled back. | The power fails at the moment of the snapshots. |
+| [`rollback-beside-old-copy`](bug-rollback-beside-old-copy.md) | A and B confirm a write while C is off. A's volume is rolled back, and B's files are restored. | Nothing is written. All lose power, and B's files are restored. |
 | [`fall-back-past-excuse`](bug-fall-back-past-excuse.md) | B moves, A is excused on a false word that the old machine is off, and B and C write. C dies, and B falls back to a machine that has kept its mark. | B's process stops for a while, and C dies meanwhile. |
 | `founder-back-to-when-alone` | A founder moves, and its cluster grows. It falls back to its first machine, where nobody reaches it. | A cluster of one restarts. |
 | `unheard-original-is-called-moved` | With one replica, A is copied, and takes a write while cut off from all others. The copy is started with `--moved`. | A is cut off, takes no write, and is moved. |

@@ -21,6 +21,9 @@ import (
 //   - none has heard the original come further than this folder;
 //   - one has heard it in the incarnation from which this folder was copied;
 //   - all have been running since that one last did, so that none can have forgotten a later run.
+//
+// The original may only have been paused when it was copied. So the check also lasts for longer than any pause after
+// which a node serves without asking its neighbours.
 type witnesses struct {
 	d *Directory
 
@@ -66,7 +69,9 @@ func (w *witnesses) tick() {
 			d.cfg.Network.Send(n.ID, peer.Directory, wire.Int(b, d.cfg.Runtime.Now()))
 		}
 	}
-	w.confirmed.Store(allAnswered && d.Version() >= w.latestVersion && bearOut(accounts, d.cfg.History))
+	hasListened := allAnswered && d.Version() >= w.latestVersion
+	hasOutwaited := d.cfg.Runtime.Now() > d.openedAt+notableAbsence+notableAbsence/10
+	w.confirmed.Store(hasListened && hasOutwaited && bearOut(accounts, d.cfg.History))
 }
 
 // bearOut applies the rule to the accounts of all other nodes.

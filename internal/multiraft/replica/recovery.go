@@ -29,7 +29,7 @@ const recoveryRequestPeriod = 500 * time.Millisecond
 // Recovering replicas answer each other, so a range recovers from a total power
 // cut by itself. One that is known to have lost something does not answer: two
 // such could otherwise agree that a write never happened. Nor does it take the answer
-// of another that is recovering, if the two are a majority.
+// of another that is recovering, if the two are a majority, unless all are.
 //
 // The answers count only if their senders had met each other's present incarnations. Otherwise one
 // of them could go on committing with an earlier copy of another, after both had answered.
@@ -76,6 +76,8 @@ type survey struct {
 	met      map[keyspace.ReplicaID]fence.Incarnations // what each last knew of the members, itself included
 	askAt    time.Duration
 
+	unreliable map[keyspace.ReplicaID]bool // by their latest answers: see cannotRelyOn
+
 	normal map[keyspace.ReplicaID]response // the latest from members that are not recovering themselves
 	// beyond is zero in the first round. In the second it is the term that the members are to move to.
 	beyond uint64
@@ -117,7 +119,7 @@ func (c *recovery) beginSurvey() {
 		answered: map[keyspace.ReplicaID]raftlog.EntryID{}, lost: map[keyspace.ReplicaID]bool{},
 		met: map[keyspace.ReplicaID]fence.Incarnations{}, passedOn: map[keyspace.ReplicaID]keyspace.NodeID{},
 		normal: map[keyspace.ReplicaID]response{}, voted: map[keyspace.ReplicaID]bool{},
-		awaitAllUntil: r.now + recoveryRequestPeriod,
+		unreliable: map[keyspace.ReplicaID]bool{}, awaitAllUntil: r.now + recoveryRequestPeriod,
 	}
 }
 
@@ -136,6 +138,7 @@ func (c *recovery) noteLost(id keyspace.ReplicaID) {
 func (c *recovery) unheard() (members []keyspace.Member) {
 	for _, m := range c.survey.members.Members {
 		_, answered := c.survey.answered[m.Replica]
+		answered = answered && (!c.survey.unreliable[m.Replica] || c.allAreInDoubt())
 		dispensable := m.Learner && c.survey.lost[m.Replica] || c.r.host.Waived(m.Replica)
 		if m.Replica != c.r.self && !dispensable && (!answered || c.survey.outdated(m)) {
 			members = append(members, m)
@@ -311,9 +314,7 @@ func (c *recovery) takeResponse(m *Message) {
 	if !c.sharesWaivers(m) {
 		return
 	}
-	if c.cannotRelyOn(m) {
-		return
-	}
+	s.unreliable[m.From] = c.cannotRelyOn(m)
 	s.met[m.From] = m.Incarnations
 	if sender, member := m.Descriptor.Member(m.From); member && !sender.Learner {
 		s.voted[m.From] = true
@@ -337,6 +338,14 @@ func (c *recovery) cannotRelyOn(answer *Message) bool {
 	isSender := func(m keyspace.Member) bool { return m.Replica == answer.From }
 	isEither := func(m keyspace.Member) bool { return isSender(m) || m.Replica == c.r.self }
 	return answer.Descriptor.HasQuorum(isEither) && !answer.Descriptor.HasQuorum(isSender)
+}
+
+// allAreInDoubt reports whether every other voter's answer is unreliable. That is a power cut to all with one bad disk,
+// from which a range must recover by itself, and no better answer can come.
+func (c *recovery) allAreInDoubt() bool {
+	return !slices.ContainsFunc(c.survey.members.Members, func(m keyspace.Member) bool {
+		return !m.Learner && m.Replica != c.r.self && !c.survey.unreliable[m.Replica]
+	})
 }
 
 func (c *recovery) endSurvey() {
