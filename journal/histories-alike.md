@@ -45,6 +45,7 @@ show that an excuse ends the wait.
 | Bug | The history that waits | The one in which serving would lose a write |
 |---|---|---|
 | `crash-beside-dead-node-waits` | A is dead, and B crashes. | A and B confirm a write that C misses. A dies, and B's volume is rolled back. |
+| `keeper-restart-makes-a-crash` | B reboots as planned, while A dies and B's keeper restarts. | B had got its mark back, and had confirmed a write with A. Its volume is then rolled back. |
 | `lone-survivor-waits-again`, which needs `larch recover` | A recovery leaves a range one voter, and that crashes. | The range has grown and taken a write, and the voter's volume is rolled back. |
 | `crash-beside-old-copy-waits` | B returns on old files, and A crashes. | A and B confirm a write that C misses. B's files are restored, and A's volume is rolled back. |
 | `crash-after-fall-back-waits`, and `lone-witness-stays-out`, in which only C waits | B falls back to an old machine, and C crashes. | B and C confirm a write that A misses. B falls back, and C's volume is rolled back. |
