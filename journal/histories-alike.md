@@ -7,6 +7,7 @@ Each has a test that is expected to fail: a scenario named `known-issue-` and th
 | Bug | The history that goes wrong | The one that looks the same |
 |---|---|---|
 | `several-volumes-rolled-back` | All volumes are snapshotted, a write is confirmed, and all are rolled back. | The power fails at the moment of the snapshots. |
+| [`rollback-beside-old-copy`](bug-rollback-beside-old-copy.md) | A and B confirm a write while C is off. A's volume is rolled back, and B's files are restored. | Nothing is written. All lose power, and B's files are restored. |
 | [`fall-back-past-excuse`](bug-fall-back-past-excuse.md) | B moves, A is excused on a false word that the old machine is off, and B and C write. C dies, and B falls back to a machine that has kept its mark. | B's process stops for a while, and C dies meanwhile. |
 | `founder-back-to-when-alone` | A founder moves, and its cluster grows. It falls back to its first machine, where nobody reaches it. | A cluster of one restarts. |
 | `unheard-original-is-called-moved` | With one replica, A is copied, and takes a write while cut off from all others. The copy is started with `--moved`. | A is cut off, takes no write, and is moved. |
@@ -44,6 +45,7 @@ show that an excuse ends the wait.
 | Bug | The history that waits | The one in which serving would lose a write |
 |---|---|---|
 | `crash-beside-dead-node-waits` | A is dead, and B crashes. | A and B confirm a write that C misses. A dies, and B's volume is rolled back. |
+| `keeper-restart-makes-a-crash` | B reboots as planned, while A dies and B's keeper restarts. | B had got its mark back, and had confirmed a write with A. Its volume is then rolled back. |
 | `lone-survivor-waits-again`, which needs `larch recover` | A recovery leaves a range one voter, and that crashes. | The range has grown and taken a write, and the voter's volume is rolled back. |
 | `crash-beside-old-copy-waits` | B returns on old files, and A crashes. | A and B confirm a write that C misses. B's files are restored, and A's volume is rolled back. |
 | `crash-after-fall-back-waits`, and `lone-witness-stays-out`, in which only C waits | B falls back to an old machine, and C crashes. | B and C confirm a write that A misses. B falls back, and C's volume is rolled back. |
