@@ -65,6 +65,7 @@ type leadership struct {
 type follower struct {
 	keyspace.Member
 	match, commit  uint64
+	mustReach      uint64 // the commit when we began to lead it, or when its node last came or went
 	live, full     bool
 	low, exhausted bool // its reserve is
 	stalled        bool
@@ -112,7 +113,7 @@ func (l *leadership) syncFollowers() {
 		if m.Replica == l.r.self {
 			continue
 		}
-		f := follower{live: true, liveAt: l.r.now}
+		f := follower{live: true, liveAt: l.r.now, mustReach: l.r.log.Commit}
 		if old := l.follower(m.Replica); old != nil {
 			f = *old
 		}
@@ -391,7 +392,7 @@ func (l *leadership) reviewFollowers() {
 		if n.Live != f.live || n.Boot != f.boot && f.boot != 0 {
 			// Messages have been lost, and a restart forgets the commit index.
 			r.rawNode().ReportUnreachable(uint64(f.Replica))
-			f.commit, f.silentSince = 0, 0
+			f.commit, f.silentSince, f.mustReach = 0, 0, r.log.Commit
 			f.catchUp.doubt(n.Boot != f.boot)
 			l.heartbeatSoon, l.retell, l.idleTicks = l.heartbeatSoon || n.Live, l.retell || n.Live, 0
 		}

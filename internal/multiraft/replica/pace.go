@@ -19,9 +19,17 @@ func (p *pace) noteMatch(match, last uint64, now time.Duration) {
 	}
 }
 
-// keepsUp reports whether a follower is current, or lacks only what has been made within maxLag.
+// keepsUp reports whether a follower has all that it missed while it was away, and lacks only a few small entries,
+// or what has been made within maxLag. Operators stop other nodes on the strength of this.
 func (l *leadership) keepsUp(f *follower) bool {
+	const maxLackedBytes = 1 << 20
 	r := l.r
+	if f.match < f.mustReach {
+		return false
+	}
+	if l.current(f) && r.log.BytesAfter(min(f.match, r.log.Commit))-r.log.BytesAfter(r.log.Commit) <= maxLackedBytes {
+		return true
+	}
 	keepsPace := f.pace.timely && r.now <= f.pace.setAt+maxLag
-	return l.current(f) || keepsPace && f.reachable() && !f.full && !r.snapshots[f.Replica]
+	return keepsPace && f.reachable() && !f.full && !r.snapshots[f.Replica]
 }

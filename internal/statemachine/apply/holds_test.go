@@ -358,3 +358,14 @@ func TestAnIndexThatHoldsMoreThanItsRowIsAnError(t *testing.T) {
 		t.Errorf("the row was settled as %+v", got)
 	}
 }
+
+func TestALongHoldAllowsForACrystalFromFormat10(t *testing.T) {
+	n := stocked(t, "k").switchedToFormat10()
+	n.send(n.request("k", command.Command{Op: command.Reserve, ID: "h", N: 1, M: (24 * time.Hour).Milliseconds()}))
+	for i, wait := range []time.Duration{24*time.Hour + 8*time.Second, time.Second} {
+		n.pass(wait)
+		if held := n.send(n.request("k", counts)).Results[0].Held; held != int64(1-i) {
+			t.Errorf("at %v, %d are held", n.now, held)
+		}
+	}
+}
