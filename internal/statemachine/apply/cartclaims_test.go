@@ -87,3 +87,16 @@ func TestAReaderWithAPrefixSeesNoForeignKeyInAnEvent(t *testing.T) {
 		t.Errorf("the events have the ids %s", got)
 	}
 }
+
+func TestARepeatedAbandonWaitsUntilTheLinesAreFree(t *testing.T) {
+	n := stocked(t, "k").switchedToFormat10()
+	reserve, abandon := withLines(command.CartReserve, 1, "k", 1), command.Command{Op: command.CartAbandon, ID: "a"}
+	reserve.ID = abandon.ID
+	n.expectOfCart("cart", reserve, "0")
+	for range 2 {
+		if n.send(n.request("cart", abandon)).Status == command.Done {
+			t.Fatal("it was answered while a line was held")
+		}
+	}
+	n.expectOfCart("cart", abandon, "0")
+}

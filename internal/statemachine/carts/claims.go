@@ -35,6 +35,9 @@ func (c *Claims) note(q *Request, madeCart bool) {
 
 // abandon drops a claim. Like a release, it cuts in.
 func (r *Record) abandon(q *Request, at Moment) (command.Result, Verdict) {
+	if r.State.Ended() && !r.Settled() { // its caller is to hear only once the lines are free
+		return command.Result{}, Blocked
+	}
 	place := slices.Index(r.Claims[:], q.Claim)
 	if place < 0 || r.State != command.CartOpen {
 		return answer(command.OK)
