@@ -13,7 +13,7 @@ import (
 // Serials show a gap in the log, but not that its oldest segments have gone. So the name of an empty file says where the
 // log begins. Invariant: no segment is retired until a later number is durable in that name. A new name takes no space.
 
-const beginningPrefix = ".from-"
+const beginningPrefix = "from-"
 
 func (s *segments) beginningPath(number uint32) string {
 	return s.cfg.FS.PathJoin(s.cfg.Dir, fmt.Sprint(beginningPrefix, number))
