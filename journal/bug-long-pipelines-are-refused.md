@@ -36,7 +36,11 @@ Behind a proxy that keeps everything, an `INCR` then counted twice. Now the node
 - `redis-cli --pipe` ends with a blank line and an `ECHO`. To go by that is to guess the library again.
 - Serving everything, and [recognising the copy](bug-copy-returns-to-its-node.md), would count twice behind a balancer.
 
-**Cost.** A long load of increments begins 5 to 11 s late. go-redis gets its own timeouts for one, with nothing applied, where it got refusals for a part.
+**Cost.** A long load of increments begins 5 to 11 s late.
+
+**The fix caused a double.** An independent review gave go-redis a timeout of 12 s behind a balancer. It passed for patient, timed out while it was served, and counted four times.
+Now only a connection's first request after `AUTH` is outwaited for its increments (`TestAClientThatHasAwaitedEarlierRepliesIsNotOutwaited`). A client that sends no handshake, has such a timeout and resends
+to another node can still count twice.
 
 **Open.** A library's pipeline of `SET`s that takes longer than its timeouts still has its rest refused. Take go-redis, and redis-py without a timeout, with the same
 bytes. Until the first gives up, both send and read alike. Once a write is applied, the first must be refused in time, and the second should be served. To outwait them first would

@@ -35,6 +35,8 @@ type conn struct {
 	hold      hold  // of next
 	vetted    bool  // next has ended its hold, and counts in the attempt
 	attempt   attempt
+	commanded bool       // the client has sent something other than AUTH
+	converses bool       // it did so before its present flow
 	vouching  chan error // not nil while next has given a token, and waits for the verdict of a second node
 	oldName   string     // from before next, to go back to if that is refused after all
 	lingering bool       // it has quit, and has been sent all its replies

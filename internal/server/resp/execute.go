@@ -48,6 +48,7 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 	if c.server.cfg.Gate != nil && triesToAuthenticate(name, args) { // whatever then goes wrong with it
 		c.login, c.grant, c.denied = nobody, auth.Grant{}, auth.ErrNoToken
 	}
+	c.commanded = c.commanded || !strings.EqualFold(name, "AUTH")
 	switch v := findVerb(name); {
 	case c.inMulti && !strings.EqualFold(name, "QUIT") || v == nil && strings.EqualFold(name, "MULTI"):
 		c.abortTransaction(t, name) // first, so that no other refusal lets the commands behind it through

@@ -137,7 +137,8 @@ func (c *conn) needsPatientClient() bool {
 	case p.resendHarms(), c.draining():
 		return false
 	case c.next.doublesIfResent(), l.increments:
-		return l.commands >= c.server.cfg.TimelyCommands
+		// A client that awaits one request after another may have any timeout for each, which the wait could all but use up.
+		return !c.converses && l.commands >= c.server.cfg.TimelyCommands
 	}
 	halfFull := l.size >= min(maxLookaheadBytes, l.account.Most())/2 // the other half is for the proof
 	return p.flow.awaited >= p.timeout.hurried() && (halfFull || l.commands >= maxLookaheadCommands)

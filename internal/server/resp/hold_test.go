@@ -145,3 +145,12 @@ func TestADeafClientsPipelineHasASecondTimeoutOnceAllOfItHasCome(t *testing.T) {
 		t.Errorf("it was served for %v", had)
 	}
 }
+
+// Its timeout may end just after the wait, with a part of the pipeline applied.
+func TestAClientThatHasAwaitedEarlierRepliesIsNotOutwaited(t *testing.T) {
+	t.Parallel()
+	c := serve(t, new(fake), Config{Timeout: time.Hour, TimelyCommands: 100}).dial(t)
+	c.script("PING => PONG")
+	c.Write([]byte(strings.Repeat("INCR n\n", longLoad)))
+	c.expect("1")
+}

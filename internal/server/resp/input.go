@@ -91,6 +91,7 @@ func (c *conn) receive(into *parser, space []byte) ([]byte, error) {
 	arrived, allAnswered := c.Socket.Arrived(), p.idle() && c.next == nil
 	if wasLong := p.flow.long; p.followFlow(n, arrived, allAnswered) {
 		p.overwrites.endFlow(allAnswered)
+		c.converses = c.commanded
 		if allAnswered {
 			c.attempt.endPipeline(!wasLong || arrived.Sub(p.silence.since) >= p.timeout.pause())
 		}

@@ -233,12 +233,11 @@ func TestASlowPipelineThatFitsTheSocketsIsNotTakenForALoad(t *testing.T) {
 	const limit, listings = 5 * time.Second, 12_000
 	c := serve(t, sluggish(time.Millisecond), Config{Timeout: limit}).dial(t)
 	c.send(append([]string{"SET k v"}, numbered("STOCK.HOLDS slow%d", listings)...)...)
-	for range 1 + listings {
-		if c.reply() == "-TRYAGAIN" {
-			return
-		}
+	c.expect("OK")
+	for range listings - 1 {
+		c.reply()
 	}
-	t.Error("it was served for over twice its time")
+	c.expect("-TRYAGAIN")
 }
 
 func TestAnUrgentWriteEndsTheWaitOfAFeedBeforeIt(t *testing.T) {

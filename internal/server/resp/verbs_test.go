@@ -127,7 +127,7 @@ func TestErrorCodes(t *testing.T) {
 		{"INCR unknown => -UNKNOWN"},
 		{"GET unknown => -TRYAGAIN", "MGET a down => -TRYAGAIN"},
 		{"DEL missing down => -TRYAGAIN", "DEL missing stock => -WRONGTYPE", "DEL write-down write-unknown => -UNKNOWN"},
-		{"SET a 1 => OK", "DEL a down => -TRYAGAIN", "DEL stock a down => -WRONGTYPE", "GET a => 1", "DEL a write-down => -UNKNOWN"},
+		{"SET a 1 => OK", "DEL a down => -TRYAGAIN", "DEL a unknown => -TRYAGAIN", "DEL stock a down => -WRONGTYPE", "GET a => 1", "DEL a write-down => -UNKNOWN"},
 	} {
 		s.dial(t).script(lines...)
 	}
