@@ -216,7 +216,8 @@ func (c *Cluster) Init(ctx context.Context) error {
 	} else if err := c.separateCopies(ctx); err != nil {
 		return err
 	}
-	if err := c.each(ctx, (*Node).AwaitReady); err != nil {
+	// A removed node exits if its seed knows of that. If it hears only later, it goes on running.
+	if err := c.each(ctx, func(n *Node, ctx context.Context) error { return n.awaitReady(ctx, true) }); err != nil {
 		return err
 	}
 	if err := client.AwaitAvailable(ctx, live); err != nil {

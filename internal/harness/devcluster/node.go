@@ -210,12 +210,14 @@ func (n *Node) Spawn() error {
 }
 
 // AwaitReady waits until the node is a member of its cluster, has caught up and takes commands, as /readyz would say.
-func (n *Node) AwaitReady(ctx context.Context) error {
+func (n *Node) AwaitReady(ctx context.Context) error { return n.awaitReady(ctx, false) }
+
+func (n *Node) awaitReady(ctx context.Context, orRemoved bool) error {
 	return n.await(ctx, "ready", func(who adminclient.Identity) bool {
 		if who.Node != 0 {
 			n.id.Store(uint32(who.Node))
 		}
-		return who.Ready
+		return who.Ready || orRemoved && who.Removed
 	})
 }
 

@@ -139,10 +139,11 @@ func awaitEach(ctx context.Context, n int, start func(i int, done func(error))) 
 func (s service) Identify(context.Context, *adminpb.Empty) (*adminpb.Identity, error) {
 	ready := s.Ready() // first, so that a ready node's profile has its id
 	profile, err := s.Core.Profile()
+	m := s.Core.Member()
 	return &adminpb.Identity{
 		Profile: adminpb.EncodeProfile(profile), Pid: int64(os.Getpid()), Ready: ready,
 		UptimeNs: int64(time.Since(s.Began)), MovedFrom: s.MovedFrom, WaitsAsCopy: s.Core.WaitsAsCopy(),
-		WallNs: time.Now().UnixNano(),
+		WallNs: time.Now().UnixNano(), Removed: m != nil && m.Removed(m.Node),
 	}, toStatus(err)
 }
 

@@ -32,6 +32,7 @@ type Identity struct {
 	MovedFrom string        // where its folder had last run, if the process began at another address
 	// WaitsAsCopy says that its folder is a copy, so that it is not the node which the Profile names.
 	WaitsAsCopy bool
+	Removed     bool // it has heard that it was removed, and so will never be ready
 }
 
 // Identify asks one node who it is.
@@ -44,7 +45,7 @@ func (c *Client) Identify(ctx context.Context, addr string) (Identity, error) {
 	return Identity{
 		Profile: profile, PID: int(reply.Pid), Ready: reply.Ready,
 		Format: reply.Profile.GetFormat(), Uptime: time.Duration(reply.UptimeNs), MovedFrom: reply.MovedFrom,
-		WaitsAsCopy: reply.WaitsAsCopy,
+		WaitsAsCopy: reply.WaitsAsCopy, Removed: reply.Removed,
 	}, err
 }
 

@@ -732,6 +732,7 @@ type Identity struct {
 	MovedFrom     string                 `protobuf:"bytes,5,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"`           // where its folder had last run, if the process began at another address
 	WaitsAsCopy   bool                   `protobuf:"varint,20,opt,name=waits_as_copy,json=waitsAsCopy,proto3" json:"waits_as_copy,omitempty"` // its folder is a copy, so it is not the node that its profile names
 	WallNs        int64                  `protobuf:"varint,30,opt,name=wall_ns,json=wallNs,proto3" json:"wall_ns,omitempty"`                  // its wall clock, since 1970; zero in the last release
+	Removed       bool                   `protobuf:"varint,31,opt,name=removed,proto3" json:"removed,omitempty"`                              // it has heard that it was removed, and so will never be ready
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +814,13 @@ func (x *Identity) GetWallNs() int64 {
 		return x.WallNs
 	}
 	return 0
+}
+
+func (x *Identity) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
 }
 
 type PrepareRequest struct {
@@ -3812,7 +3820,7 @@ const file_admin_proto_rawDesc = "" +
 	"idWindowNs\x12\x12\n" +
 	"\x04past\x18\v \x01(\fR\x04past\x12\x16\n" +
 	"\x06format\x18\f \x01(\x04R\x06formatJ\x04\b\n" +
-	"\x10\v\"\xde\x01\n" +
+	"\x10\v\"\xf8\x01\n" +
 	"\bIdentity\x121\n" +
 	"\aprofile\x18\x01 \x01(\v2\x17.larch.admin.v1.ProfileR\aprofile\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12\x14\n" +
@@ -3821,7 +3829,8 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"moved_from\x18\x05 \x01(\tR\tmovedFrom\x12\"\n" +
 	"\rwaits_as_copy\x18\x14 \x01(\bR\vwaitsAsCopy\x12\x17\n" +
-	"\awall_ns\x18\x1e \x01(\x03R\x06wallNs\"E\n" +
+	"\awall_ns\x18\x1e \x01(\x03R\x06wallNs\x12\x18\n" +
+	"\aremoved\x18\x1f \x01(\bR\aremoved\"E\n" +
 	"\x0ePrepareRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12\x1f\n" +
 	"\vleast_nodes\x18\x02 \x01(\rR\n" +
