@@ -47,3 +47,9 @@ bytes. Until the first gives up, both send and read alike. Once a write is appli
 serve the second, but then go-redis would get nothing of pipelines that it gets served today. Increments are also still refused if fewer than 200,000 take over 2.5 s to come or 2.25 s to serve,
 or if the node has no memory to keep the whole load, compressed, or it takes over 10 s more to come. A load that waits, and ends with a half close, is refused wholly: until a reply is sent, that looks just like a hang-up.
 `TestALibrarysPipelineWithASetIsServedHoweverLongItTakes` is expected to fail.
+
+An independent review found two more loads that d5ea168d served. Each has a test that is expected to fail.
+
+- One large read, listing or cart before 600,000 piped `SET`s has 128,000 to 397,000 of them refused: `TestOneLargeReadLeavesALoadItsTime`.
+- A long load that ends by an interrupt, a half close or `QUIT`, and is run again within 20 s, is taken for a library's copy and gets `UNKNOWN`: `TestALoadThatIsRunAgainIsNoCopy`.
+  Exempting clients that had read replies while sending 8 MiB was tried, and undone. go-redis passed for one through a pause, and its copy undid another client's `SET`. A safe fix must compare the writes.

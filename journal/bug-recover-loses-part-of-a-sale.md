@@ -24,4 +24,4 @@ The audit at the end of `larch recover` names each such cart, and its record mak
 
 **Open.** If the record's range lost the cart too, [no survivor knows of the missing line](histories-alike.md). `known-issue-recover-loses-part-of-a-sale` is expected to fail.
 A caller who then runs that whole cart again sells the surviving line twice.
-Nor is a sale found whose record is older than the id window, one that no audit reaches within those 15 minutes or before its range merges (`known-issue-merge-hides-a-lost-sale`), or a part sale whose line was written again before the audit.
+Nor is a sale found whose record is older than the id window, one that no audit reaches within those 15 minutes, or a part sale whose line was written again before the audit.

@@ -540,3 +540,52 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [`redis-cli --pipe` with a million `INCRBY`s did not end](bug-refusals-flood-a-piped-load.md)
 - [`recover` erased sound copies for one with a bad page](bug-recover-erases-sound-copy-for-rotten-one.md)
 - [A test of a stopping port took an error for a cut connection](bug-stopping-port-test-takes-errors-for-a-cut.md)
+
+## Found or narrowed since d5ea168d
+
+Each page says what is mended, and what stays open.
+
+- [A backup met a bad page, and nobody was told](bug-backup-hides-bad-page.md)
+- [A backup of 20,000 ranges had not ended after five minutes](bug-backup-of-many-ranges-crawls.md)
+- [An overloaded node did ever less, and a busy stop still refuses](bug-busy-stop-refuses.md)
+- [A run of chaos failed because one cart was too large to judge](bug-cart-could-not-be-judged.md)
+- [A cart stays held past its ttl while its record's range has no majority (open)](bug-cart-stays-held-without-its-record.md)
+- [A paused or starved node applied both copies of a library's write](bug-copy-returns-to-its-node.md)
+- [A node with many cores and little memory went far beyond `--memory`](bug-cores-overrun-memory.md)
+- [With one replica, damage to one range cost all of its node's ranges](bug-damaged-only-replica-stops-node.md)
+- [`larch dev` could wait for ever on a removed node](bug-dev-awaits-removed-node.md)
+- [A node that fell back to its old machine made a majority with an excused one](bug-fall-back-past-excuse.md)
+- [A `CommitCart` that found no cart sells on its repeat (open)](bug-go-refused-commit-sells-on-repeat.md)
+- [`ReleaseCart` succeeded while a racing cart under its hold stayed held](bug-go-release-misses-racing-cart.md)
+- [`ReserveCart` said `ErrStale` after half a second](bug-go-reserve-cart-stale-on-full-disk.md)
+- [An import refused a description of several lines that had decimal commas](bug-import-refuses-prices-in-multiline-cell.md)
+- [Large writes waited behind a crowd of stalled connections](bug-large-writes-wait-behind-stalled-crowd.md)
+- [A long chain of missed splits cost a round trip for each](bug-long-chain-of-splits.md)
+- [A healthy cluster refused long pipelines of plain writes](bug-long-pipelines-are-refused.md)
+- [A lost file cost a whole store, or needed an operator](bug-lost-file-condemns-store.md)
+- [A merge hid the sales that a recovery had lost](bug-merge-ends-mend-period.md)
+- [MGET showed a stock record as missing, and DEL passed over it](bug-mget-and-del-pass-over-stock.md)
+- [An interrupted `recover --new-cluster` failed on every rerun](bug-new-cluster-rerun-never-succeeds.md)
+- [Disks that were all but full repeated snapshots, and full ones kept their ranges](bug-no-room-left.md)
+- [Larch's own pace kept a large node behind](bug-pace-keeps-big-node-behind.md)
+- [After a recovery, a range could never split or change its members](bug-parent-awaits-replaced-child.md)
+- [`recover` went on though the missing nodes had returned while it prepared](bug-recover-commits-past-returned-nodes.md)
+- [`recover` lost part of a sale, and did not say so](bug-recover-loses-part-of-a-sale.md)
+- [`recover` revived a revoked token](bug-recover-revives-revoked-token.md)
+- [`larch recover` waited an hour for a paused node, with the cluster frozen](bug-recover-waits-an-hour-on-paused-survivor.md)
+- [Two removed replicas kept three ranges from serving](bug-removed-replicas-wait-in-a-circle.md)
+- [Replies that were ready in time did not reach their library](bug-replies-miss-their-library.md)
+- [After a recovery, a killed import undid sales](bug-rerun-after-recover-undoes-sales.md)
+- [An import whose record a recovery has lost starts afresh (open)](bug-rerun-without-record-undoes-sales.md)
+- [A restore to a time lacked earlier writes](bug-restore-to-stops-too-early.md)
+- [A volume that was rolled back beside an old copy lost a write](bug-rollback-beside-old-copy.md)
+- [A pipeline that its library had sent whole passed for a bulk load](bug-sent-pipeline-passes-for-load.md)
+- [Two slow survivors split their votes again and again](bug-slow-survivors-split-votes.md)
+- [On slow disks, a planned stop ran writes out of time](bug-slow-sync-stop-gives-unknown.md)
+- [`larch status` did not notice keys that no range holds](bug-status-misses-unheld-keys.md)
+- [A node that had just been rebuilt set its folder aside again](bug-successor-taken-for-old-folder.md)
+- [Each merge left a tombstone in memory](bug-tombstones-grow-for-ever.md)
+- [`status --wait` passed while a node lacked most of what it had missed](bug-wait-passes-far-behind.md)
+- [Histories that no node can tell apart](histories-alike.md)
+- [Four old limits and sightings stay as they are](old-limits-of-carts.md)
+- [Four reports of slowness, looked at again](slow-spots-rechecked.md)

@@ -300,3 +300,18 @@ Independent reviews read most of these, and found them as strict but for the fol
 - `FuzzExportedKey` excuses any space at a key's end. `TestWaitingCommandsKeepNoMoreThanTheyHaveClaimed` has a wait without a limit of its own.
 - A slow pipeline of `SET`s is no longer required to be served whole. No scenario now has a wrong row on which three replicas agree.
 - The mutant `old-folder-replaces-its-witness` removes two guards at once.
+
+The first of those has since been mended, and so has the flood of reset calls. Independent reviews then read the later changes, and found them as strict but for these.
+
+| Test | How it asks less |
+|---|---|
+| The simulator's minute | It grows by 198 s if a waiting node's only keeper is stopped or emptied. It then does so for every range. |
+| The simulator's operator | It confirms giving up an emptied node again, and empties a node that learns late that it was given up. The second has had no review. |
+| Scenario `only-replica-moves` | A lone node needs `larch recover` again, as in d5ea168d. Three stories of `--moved` wait 30 s, not 10, which has had no review. |
+| Scenario `recover-completes-a-sale` | Its id window is an hour. |
+| `TestAnyFlippedBitOfTheManifest…` | A missing table now counts as corruption. |
+| `TestADeadlineIsNeverEarlyAndShowsItsWholeTTL` | In format 10 a hold may be 0.01% late. |
+| `TestAMadeUpHoldShowsOnly…` | It covers only made-up holds. The server hides other names. |
+
+The scripts in `audit/staged` replace seven that reached no verdict. Five were seen to fail on a mutant or an old build. `repeat-behind-full-socket` fails on the old build, but passes on this one
+with its guards removed. `small-calls-pin-large-messages` survived the one mutant that was tried. `recover-then-heal-erases-range` now lets an operator cancel the recovery.

@@ -216,19 +216,12 @@ func (c *conn) beginAttempt() {
 	all.expect(a, a.since.Add(p.timeout.hurried()))
 }
 
-// resendsNothing reports whether the client has outwaited every library, or has read its replies while it sent more than
-// sockets hold. When such a load hangs up it has been stopped, or has sent all, and the next is not its copy.
-func (d *deadlines) resendsNothing() bool {
-	const provenLoadBytes = 8 << 20
-	return d.patient || d.overwrites.isLoad() && d.flow.bytes >= provenLoadBytes
-}
-
 // followAttempt ends each turn. Replies renew the time of some libraries, but others allow one timeout for them all.
 func (c *conn) followAttempt() {
 	a, p, all := &c.attempt, &c.pipeline, &c.server.attempts
 	switch {
 	case a.writes.Load() == 0:
-	case c.caughtUp() && p.idle(), p.resendsNothing():
+	case c.caughtUp() && p.idle():
 		a.impatientAt.Store(0)
 	case !a.impatientBy(p.now.Sub(all.epoch)):
 		all.expect(a, earlier(later(a.since, p.servedAt).Add(p.timeout.hurried()), a.since.Add(p.timeout.whole())))

@@ -67,22 +67,3 @@ func TestAWriteIsNotBegunAfterItsClientHasGivenUp(t *testing.T) {
 		t.Error("it was applied all the same")
 	}
 }
-
-func TestALoadThatIsRunAgainIsNoCopy(t *testing.T) {
-	for client, d := range map[string]deadlines{
-		"library": {overwrites: overwrites{loading: true}, flow: flow{bytes: loadBytes}},
-		"load":    {overwrites: overwrites{loading: true}, flow: flow{bytes: 16 * loadBytes}},
-		"patient": {patient: true},
-	} {
-		c := &conn{server: New(Config{}), next: new(task)}
-		all := &c.server.attempts
-		c.pipeline.deadlines = d
-		c.attempt.writes.Store(1)
-		all.expect(&c.attempt, all.epoch)
-		c.followAttempt()
-		all.end(&c.attempt)
-		if expected := len(all.lost) > 0; expected != (client == "library") {
-			t.Errorf("after a %s has hung up, its copy is expected: %v", client, expected)
-		}
-	}
-}

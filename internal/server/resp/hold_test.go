@@ -154,3 +154,30 @@ func TestAClientThatHasAwaitedEarlierRepliesIsNotOutwaited(t *testing.T) {
 	c.Write([]byte(strings.Repeat("INCR n\n", longLoad)))
 	c.expect("1")
 }
+
+func TestALoadThatIsRunAgainIsNoCopy(t *testing.T) {
+	c := &conn{server: New(Config{}), next: new(task)}
+	all := &c.server.attempts
+	c.pipeline.deadlines = deadlines{overwrites: overwrites{loading: true}, flow: flow{bytes: 16 * loadBytes}}
+	c.attempt.writes.Store(1)
+	all.expect(&c.attempt, all.epoch)
+	c.followAttempt()
+	all.end(&c.attempt)
+	var shown error
+	if all.begunByEarlierCopy(c.attempt.head.Load()) > 0 {
+		shown = errors.New("its first writes would get UNKNOWN")
+	}
+	knownissue.Expect(t, "long-pipelines-are-refused", shown)
+}
+
+func TestOneLargeReadLeavesALoadItsTime(t *testing.T) {
+	var p pipeline
+	p.readsLarge = true
+	p.noteSlowCommand(new(task))
+	p.readsLarge, p.overwrites.loading, p.flow.bytes = false, true, 16*loadBytes
+	var shown error
+	if !p.overwrites.isLoad() {
+		shown = errors.New("all of it has a library's deadline")
+	}
+	knownissue.Expect(t, "long-pipelines-are-refused", shown)
+}
