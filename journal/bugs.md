@@ -31,17 +31,9 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 - [In two seeds a replica stayed recovering](bug-two-seeds-stay-recovering.md)
 - [With one replica, an old copy that is called moved serves its old counts](bug-old-copy-is-called-moved.md)
 - [Carts that fall due in a crowd expire late](bug-crowd-of-carts-expires-late.md)
-- [A fast crystal ends a long hold early (open)](bug-fast-oscillator-ends-hold.md)
-- [A commit of all that was reserved succeeds after a commit of part](bug-go-commit-all-confirms-part-sale.md)
-- [An order that the last release's client had released was sold by the new one](bug-go-upgrade-renames-carts.md)
 - [The history is cut under a reader that keeps up (open)](bug-history-gives-way.md)
 - [A killed import cannot finish once its ids may be forgotten (open)](bug-late-import-cannot-finish.md)
-- [A write that waited out the id window can get `TRYAGAIN`](bug-late-tryagain-invites-double.md)
 - [A Redis library resends a plain write whose reply was lost](bug-library-resends-after-lost-reply.md)
-- [Two racing undos report the same keys (open)](bug-racing-undos-report-twice.md)
-- [A restore could have a caller's later command without the earlier (open for `--to`)](bug-restore-cuts-ranges-out-of-order.md)
-- [A pipeline of SETs that its library cannot send in time applies twice](bug-slow-link-resends-sets.md)
-- [A late change of the id window can follow a later one that kept its value](bug-late-window-change-outlives-reset.md)
 
 ## Not mended, but stated
 
@@ -589,3 +581,11 @@ Each page says what is mended, and what stays open.
 - [Histories that no node can tell apart](histories-alike.md)
 - [Four old limits and sightings stay as they are](old-limits-of-carts.md)
 - [Four reports of slowness, looked at again](slow-spots-rechecked.md)
+- [A fast crystal ended a long hold early](bug-fast-oscillator-ends-hold.md)
+- [A commit of all that was reserved succeeded after a commit of part](bug-go-commit-all-confirms-part-sale.md)
+- [Two releases' clients gave one cart two names](bug-go-upgrade-renames-carts.md)
+- [A write that waited out the id window could get `TRYAGAIN`](bug-late-tryagain-invites-double.md)
+- [Two racing undos reported the same keys](bug-racing-undos-report-twice.md)
+- [A restore could have a caller's later command without the earlier](bug-restore-cuts-ranges-out-of-order.md)
+- [A pipeline of SETs that its library could not send in time applied twice](bug-slow-link-resends-sets.md)
+- [A late change of the id window followed a later one that kept its value](bug-late-window-change-outlives-reset.md)
