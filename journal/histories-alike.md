@@ -10,7 +10,6 @@ Each has a test that is expected to fail: a scenario named `known-issue-` and th
 | [`rollback-beside-old-copy`](bug-rollback-beside-old-copy.md) | A and B confirm a write while C is off. A's volume is rolled back, and B's files are restored. | Nothing is written. All lose power, and B's files are restored. |
 | [`fall-back-past-excuse`](bug-fall-back-past-excuse.md) | B moves, A is excused on a false word that the old machine is off, and B and C write. C dies, and B falls back to a machine that has kept its mark. | B's process stops for a while, and C dies meanwhile. |
 | `founder-back-to-when-alone` | A founder moves, and its cluster grows. It falls back to its first machine, where nobody reaches it. | A cluster of one restarts. |
-| `unheard-original-is-called-moved` | With one replica, A is copied, and takes a write while cut off from all others. The copy is started with `--moved`. | A is cut off, takes no write, and is moved. |
 | `given-up-majority-takes-writes` | The operator gives up A and B, which are only cut off. | To A and B, C has died. To C and the command, A and B have. |
 | `given-up-nodes-serve-old-counts` | A and B are given up while their processes are stopped, and start again with their marks, out of C's reach. | All three stopped, and C has not come back. |
 | [`recover-loses-part-of-a-sale`](bug-recover-loses-part-of-a-sale.md) | A cart sells a and z. A recovery loses its record and the line on a. | The cart sells only z. |

@@ -22,10 +22,13 @@ import (
 //   - one has heard it in the incarnation from which this folder was copied;
 //   - all have been running since that one last did, so that none can have forgotten a later run.
 //
-// The original may only have been paused when it was copied. So the check also lasts for longer than any pause after
-// which a node serves without asking its neighbours.
+// That suffices only for a folder that was offered, since no later run of that one serves unheard: see offer.
 type witnesses struct {
 	d *Directory
+
+	// exempt is the nodes that had left the cluster before the folder was copied. One that has left since may have
+	// heard a later run.
+	exempt map[keyspace.NodeID]bool
 
 	wanted    atomic.Bool // a replica waits for the outcome
 	confirmed atomic.Bool
@@ -50,6 +53,18 @@ func (d *Directory) MoveConfirmed() bool {
 	return d.witnesses.confirmed.Load()
 }
 
+func (w *witnesses) open(d *Directory) {
+	w.d, w.accounts, w.exempt = d, map[keyspace.NodeID]account{}, map[keyspace.NodeID]bool{}
+	for _, n := range d.Fleet().Nodes {
+		w.exempt[n.ID] = !d.mayWitness(n)
+	}
+}
+
+// mayWitness reports whether a node is another one that is still in the cluster.
+func (d *Directory) mayWitness(n Node) bool {
+	return n.ID != d.cfg.Self.ID && n.State != Removed && !n.Gone
+}
+
 func (w *witnesses) tick() {
 	d := w.d
 	if !w.wanted.Load() || w.confirmed.Load() || d.Formats().Active < formats.V10 {
@@ -63,15 +78,14 @@ func (w *witnesses) tick() {
 		switch a, answered := w.accounts[n.ID]; {
 		case answered:
 			accounts = append(accounts, a)
-		case n.ID != d.cfg.Self.ID && n.State != Removed && !n.Gone:
+		case d.mayWitness(n) || !w.exempt[n.ID]:
 			allAnswered = false
 			b := wire.Uint(wire.Uint([]byte{inquiryMessage}, d.cfg.Self.Store.Incarnation), d.cfg.Liveness.Boot())
 			d.cfg.Network.Send(n.ID, peer.Directory, wire.Int(b, d.cfg.Runtime.Now()))
 		}
 	}
 	hasListened := allAnswered && d.Version() >= w.latestVersion
-	hasOutwaited := d.cfg.Runtime.Now() > d.openedAt+notableAbsence+notableAbsence/10
-	w.confirmed.Store(hasListened && hasOutwaited && bearOut(accounts, d.cfg.History))
+	w.confirmed.Store(hasListened && bearOut(accounts, d.cfg.History))
 }
 
 // bearOut applies the rule to the accounts of all other nodes.

@@ -280,6 +280,8 @@ func (c *census) assessRange(v *rangeView, n *needs) {
 		}
 	case v.loneVoterInDoubt() && (c.directory.Fleet().Replicas != 1 || !v.whole()):
 		n.lost = append(n.lost, name)
+	case v.loneVoterInDoubt() && len(excuses) == 0 && len(c.absent()) > 0: // it waits to be heard by those that are away
+		n.lost = append(n.lost, name)
 	case v.whole() && slices.ContainsFunc(excuses, func(e keyspace.Excuse) bool { return !v.inForce(e) }):
 		n.excuses = append(n.excuses, excuses...)
 	case v.whole():

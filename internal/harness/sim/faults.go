@@ -159,12 +159,13 @@ func (r *run) shutDown() {
 			if m.Member() != member {
 				return
 			}
-			m.Kill()
-			if r.injecting {
-				r.fault(m.Start, "%v is shut down", m)
-			} else {
-				r.After(0, m.Start)
-			}
+			m.Exit(func() {
+				if r.injecting {
+					r.fault(m.Start, "%v is shut down", m)
+				} else {
+					r.After(0, m.Start)
+				}
+			})
 		})
 	})
 }

@@ -103,6 +103,7 @@ func (m *Member) openDirectory(c *Core, network peer.Network) (err error) {
 		Runtime: m.rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence, Files: s, Logger: cfg.Logger,
 		Lineage: m.Lineage, History: s.History(), GivenUp: c.giveUp, Replaced: func(w directory.Welcome) { c.reopen(&w) },
 		Moved: cfg.Moved, FolderFormat: s.Format, AwaitsAnswerFrom: m.AwaitsAnswerFrom,
+		MoveIsOffered: s.MoveIsOffered(), WithdrawOffer: c.withdrawOffer,
 	})
 	if err != nil || !m.Directory.Established() { // a folder that has lost its cache knows of no version
 		return err

@@ -166,6 +166,21 @@ func (cfg *Config) allow(cluster uint64) error {
 	return fmt.Errorf("%w: the --cluster-id of %s is %x, not %x", directory.ErrOtherCluster, cfg.Addr, cfg.Cluster, cluster)
 }
 
+// OfferMove lets a copy of the folder go on as this node, if ranges have no other replica to recover from. The runtime
+// must have stopped.
+func (c *Core) OfferMove() {
+	if m := c.Member(); m == nil || !m.Directory.ShouldOfferMove() {
+		return
+	}
+	if err := c.store.OfferMove(); err != nil {
+		c.cfg.Logger.Warn("could not note this stop, so a copy of this folder will need larch recover --restored", "error", err)
+	}
+}
+
+func (c *Core) withdrawOffer() {
+	c.labeller.Submit(sched.Func(func() { _ = c.store.WithdrawOffer() })) // or the next start must be heard too
+}
+
 // Close releases the data folder. The runtime must have stopped.
 func (c *Core) Close() error { return c.store.Close() }
 

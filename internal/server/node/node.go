@@ -317,6 +317,9 @@ func (n *node) stop(exiting bool) error {
 		}
 		n.closeAPIs()
 		n.runtime.Stop()
+		if exiting {
+			n.core.OfferMove()
+		}
 		stopped <- n.closeStore(loan)
 	}()
 	select {

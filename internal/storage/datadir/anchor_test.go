@@ -155,18 +155,21 @@ func TestALabelWithoutAnAddressGoesFirstByTheListOfNodes(t *testing.T) {
 }
 
 func TestAMoveCoversNoLossButTheCopying(t *testing.T) {
-	for _, hadLost := range []bool{false, true} {
+	for _, was := range []struct{ offered, lost bool }{{true, false}, {true, true}, {false, false}} {
 		m := newMachine(t)
-		if hadLost {
+		if was.lost {
 			m.Logs[0].Recovery = raftlog.Amnesiac
 			m.acknowledge("after the loss")
+		}
+		if was.offered {
+			must(t, m.OfferMove())
 		}
 		m.stop()
 		m.copyFiles()
 		for _, m.moved = range []bool{false, true, false} {
 			m.expect(Copied, raftlog.Amnesiac)
-			if got := m.MovedWhole(); got != (m.moved && !hadLost) {
-				t.Errorf("said to have moved: %v, with an earlier loss: %v, MovedWhole is %v", m.moved, hadLost, got)
+			if got := m.MovedWhole(); got != (m.moved && was.offered && !was.lost) {
+				t.Errorf("said to have moved: %v, of a folder that was %+v, MovedWhole is %v", m.moved, was, got)
 			}
 			m.stop()
 		}

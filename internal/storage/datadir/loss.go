@@ -34,7 +34,7 @@ func (s *Store) forgetLoss() error {
 // before any replica can come, and the newest batch is never released. So the log's files have been deleted or wiped.
 func (s *Store) logIsMissing() bool { return s.Log.Serial() == 0 && len(s.Metas) > 0 }
 
-// beginLog gives an empty log its first batch, which makes and drops the log of an id that no range has.
+// beginLog gives the log a batch, which makes and drops the log of an id that no range has.
 func (s *Store) beginLog() { s.Log.NewRange(0, 0, statedb.InitialApplied, raftlog.Normal).Drop() }
 
 // hasAmnesiacLog reports whether some replica has yet to make good a loss.
