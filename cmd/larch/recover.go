@@ -252,7 +252,7 @@ func (v proposalView) print(out io.Writer) {
 		v.printPlan(out)
 	}
 	if len(v.Moved) > 0 {
-		fmt.Fprintf(out, "The machine that %s has left must have been switched off or rebooted since.\n", recovery.Names(v.Moved))
+		fmt.Fprintf(out, "The machine on which %s ran before must have been switched off or rebooted since.\n", recovery.Names(v.Moved))
 	}
 	if v.MayRemain != "" {
 		fmt.Fprintln(out, "Other ranges have no majority yet. The excuse may bring them back; if not, the next round says so.")

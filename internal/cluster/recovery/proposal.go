@@ -178,8 +178,8 @@ func (p *Proposal) checkMachines(o Options) {
 		}
 	}
 	if len(p.Moved) > 0 && o.OnlyExcuse && !o.MachinesAreOff {
-		p.Obstacle = fmt.Errorf("%s has moved to another machine, and writes would be lost if it ever ran on the old one "+
-			"again: switch that off or reboot it, and then run larch recover --excuse --yes", Names(p.Moved))
+		p.Obstacle = fmt.Errorf("%s may have moved to another machine, and writes would be lost if it ever ran on the old "+
+			"one again: see that it has been off or rebooted, and run larch recover --excuse --yes", Names(p.Moved))
 		p.Excuses, p.Moved = nil, nil
 	}
 }
