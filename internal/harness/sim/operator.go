@@ -196,6 +196,19 @@ func (r *run) mustOutwaitTicket() bool {
 	})
 }
 
+// awaitsExcuse reports whether a replica of a range waits for the harmed machine. So may a replica that has missed the
+// split or the merge that made the range, and still holds its keys.
+func (r *run) awaitsExcuse(d *keyspace.Descriptor) bool {
+	waits := func(s host.Status) bool {
+		sharesKeys := !d.IsDirectory() && !s.Range.IsDirectory() && s.Range.Overlaps(d.Span)
+		return (s.Range.ID == d.ID || sharesKeys) && slices.Contains(s.Waiting, r.harmed.ID)
+	}
+	return slices.ContainsFunc(r.Machines, func(m *cluster.Machine) bool {
+		_, isMember := d.On(m.ID)
+		return isMember && slices.ContainsFunc(m.Replicas(), waits)
+	})
+}
+
 // recoverInEarnest does as the command says. If that is to stop a node, the node is the one whose disk was harmed.
 func (r *run) recoverInEarnest() {
 	o := r.operator(recovery.Options{})

@@ -14,6 +14,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -222,15 +223,34 @@ func (r *run) recover() {
 		return trouble()
 	})
 	if mustOutwait { // see the scenario rollback-past-excuse, in which an earlier excuse loses a write
+		r.settleBesideTicket(deadline)
 		r.Settle(deadline+loan.LapsedAfter, trouble)
 	}
 }
 
+// settleBesideTicket holds the ranges that need no excuse to the usual deadline.
+func (r *run) settleBesideTicket(deadline time.Duration) {
+	others := func() []*keyspace.Descriptor { return slices.DeleteFunc(slices.Clone(r.Ranges()), r.awaitsExcuse) }
+	write := r.probeSome(others, r.NewClient(), command.Del)
+	r.Settle(deadline, func() error {
+		for _, d := range others() {
+			if err := r.LaggingIn(d, r.harmed); err != nil {
+				return err
+			}
+		}
+		return write()
+	})
+}
+
 // probe returns a function that sends a command to each range which has yet to answer one, and fails until all have.
 func (r *run) probe(via command.Submitter, op command.Op) func() error {
+	return r.probeSome(r.Ranges, via, op)
+}
+
+func (r *run) probeSome(ranges func() []*keyspace.Descriptor, via command.Submitter, op command.Op) func() error {
 	asked, open := map[keyspace.RangeID]bool{}, 0
 	return func() error {
-		for _, d := range r.Ranges() {
+		for _, d := range ranges() {
 			if d.IsDirectory() || asked[d.ID] {
 				continue
 			}

@@ -55,16 +55,25 @@ func (c *Cluster) Lagging() error {
 			}
 			next = d.End
 		}
-		leader, led := c.Leader(d.ID)
-		if leader == nil || led.Committed < led.Last {
-			return fmt.Errorf("r%d has no leader that has committed its log", d.ID)
+		if err := c.LaggingIn(d, nil); err != nil {
+			return err
 		}
-		for _, member := range d.Members {
-			m := c.Machine(member.Node)
-			s, ok := m.Replica(d.ID)
-			if m.Process() != nil && (!ok || s.Replica != member.Replica || s.Recovering || s.Applied < led.Committed) {
-				return fmt.Errorf("%v is not current in %v", m, d)
-			}
+	}
+	return nil
+}
+
+// LaggingIn is Lagging for one range. It passes over one machine's replica, unless that machine is nil.
+func (c *Cluster) LaggingIn(d *keyspace.Descriptor, apartFrom *Machine) error {
+	leader, led := c.Leader(d.ID)
+	if leader == nil || led.Committed < led.Last {
+		return fmt.Errorf("r%d has no leader that has committed its log", d.ID)
+	}
+	for _, member := range d.Members {
+		m := c.Machine(member.Node)
+		s, ok := m.Replica(d.ID)
+		isCurrent := ok && s.Replica == member.Replica && !s.Recovering && s.Applied >= led.Committed
+		if m != apartFrom && m.Process() != nil && !isCurrent {
+			return fmt.Errorf("%v is not current in %v", m, d)
 		}
 	}
 	return nil
