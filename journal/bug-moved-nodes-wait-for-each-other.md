@@ -17,4 +17,4 @@ We rejected forgetting a member's answer when its next incarnation gives a lower
 `larch recover --excuse`, and passed. Where the rollback comes with a reboot, the node does not know that its disk is old, and only `--restored` helps.
 `larch status` did not name that, and now does when every awaited node is running.
 
-**Test.** The scenario `rollback-after-answering` stages the case, its remedy and its twin.
+**Test.** The scenario `known-issue-rollback-after-answering-waits` stages the case, its remedy and its twin. [Most of the wait was mended later](bug-rollback-after-answering-waits.md).

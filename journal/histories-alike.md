@@ -49,10 +49,7 @@ show that an excuse ends the wait.
 | `crash-beside-old-copy-waits` | B returns on old files, and A crashes. | A and B confirm a write that C misses. B's files are restored, and A's volume is rolled back. |
 | `crash-after-fall-back-waits`, and `lone-witness-stays-out`, in which only C waits | B falls back to an old machine, and C crashes. | B and C confirm a write that A misses. B falls back, and C's volume is rolled back. |
 | `two-old-copies-and-crash-wait` | Of five, A and B return on old files, and C crashes. | Only those three have a write, and C's volume is rolled back. |
-| `rollback-after-answering-waits`, in scenario `rollback-after-answering`, which needs `--restored` | C tells a rebooted A of entries that nobody else had, and is rolled back. | A had acknowledged them, and was rolled back too. |
+| [`rollback-after-answering-waits`](bug-rollback-after-answering-waits.md), which needs `--restored` | C tells a rebooted A of entries that nobody else had, and is rolled back before A has copied them. | A had acknowledged them, and was rolled back too. |
 
 The last four twins take two old disks or more, which is beyond what Larch promises. So those waits could be ended, at the price
 of a silent loss where an operator is now asked. We kept the waits.
-
-`rollback-after-answering-waits` is alike only in today's protocol, where an answer names entries without handing them over. If A stored them first, it could
-serve rightly in both histories. That is untried.

@@ -70,6 +70,11 @@ func (r *Replica) OfferCommitted(request *Message) {
 func (r *Replica) sendMissed(request *Message, after, last uint64) {
 	reply := request.Reply(Missed)
 	reply.Raft = forgeAppend(r.log, r.log.Term, after, last)
+	r.sendWithoutLeading(reply)
+}
+
+// sendWithoutLeading sends a reply that has a forged append, whose entries may have yet to be fetched.
+func (r *Replica) sendWithoutLeading(reply Message) {
 	if entries := reply.Raft.Entries; raftlog.NeedFetch(entries) {
 		r.host.CatchUp(reply, r.log.Fetch(entries), int(raftlog.Weight(entries)))
 	} else {

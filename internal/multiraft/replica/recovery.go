@@ -78,6 +78,10 @@ type survey struct {
 
 	unreliable map[keyspace.ReplicaID]bool // by their latest answers: see cannotRelyOn
 
+	// tailGrewAt is when the survey began, or last brought us entries. For both, see askForNamedTail.
+	tailGrewAt      time.Duration
+	mayAskForTailAt map[keyspace.ReplicaID]time.Duration
+
 	normal map[keyspace.ReplicaID]response // the latest from members that are not recovering themselves
 	// beyond is zero in the first round. In the second it is the term that the members are to move to.
 	beyond uint64
@@ -120,6 +124,7 @@ func (c *recovery) beginSurvey() {
 		met: map[keyspace.ReplicaID]fence.Incarnations{}, passedOn: map[keyspace.ReplicaID]keyspace.NodeID{},
 		normal: map[keyspace.ReplicaID]response{}, voted: map[keyspace.ReplicaID]bool{},
 		unreliable: map[keyspace.ReplicaID]bool{}, awaitAllUntil: r.now + recoveryRequestPeriod,
+		tailGrewAt: r.now, mayAskForTailAt: map[keyspace.ReplicaID]time.Duration{},
 	}
 }
 
@@ -326,6 +331,9 @@ func (c *recovery) takeResponse(m *Message) {
 	}
 	if m.Normal {
 		s.normal[m.From] = response{originOf(m), m.Term, m.Descriptor.Epoch}
+	}
+	if len(c.unheard()) > 0 {
+		c.r.askForNamedTail(m)
 	}
 }
 
