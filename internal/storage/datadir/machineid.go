@@ -43,7 +43,7 @@ func (s *Store) LeftMachine() bool { return s.currentLabel().LeftMachine }
 // checkMachine notes in the label on which machine the folder now runs. A label of an older build names none.
 func (s *Store) checkMachine(found condition) {
 	l, here := &s.label, s.cfg.Machine
-	if mayHaveMoved := l.Machine != here; mayHaveMoved && found == unverified && l.adopted() {
+	if hasMoved := l.Machine != 0 && l.Machine != here; hasMoved && found == unverified && l.adopted() {
 		l.LeftMachine = true
 	}
 	l.Machine = here
