@@ -7,14 +7,16 @@
 **Cause.** `revoke` took any removed node that is silent for stopped.
 
 **Fix.** The two nodes cannot know: they see just what they would if all the others were down. But the cluster knows that it gave them up, and failing is a true answer whatever they are doing.
-From format 10 a recovery records the nodes that it gives up. While two of those have neither returned nor confirmed, `revoke` names them and fails, removed or not, until the operator says with `--wiped` that their folders are gone.
+A recovery records the disks that it gives up. While any of those has neither returned nor confirmed, `revoke` names it and fails, removed or not, until the operator says with `--wiped` that its folder is gone.
 
 **What was dropped.** Having every node refuse all tokens once the directory has been down for some time: the loss of two machines would stop the shop.
 Counting every silent removed node: any cluster that had retired two machines would need the operator's word.
 
-**Cost.** One more flag, once after such a recovery. A recovery in format 9 leaves no record.
+A second review found two gaps in the first fix. It counted only pairs, though the directory's only voter vouches for itself. And it recorded nothing before format 10.
+
+**Cost.** One more flag, once after such a recovery. A recovery by the last release's command leaves no record.
 
 **What stays open.** If a range moved away from two nodes so shortly before a partition that their map does not show it, they keep each other sure of their tokens after an ordinary removal.
 They have no majority of that range, and so serve no key, but their metrics and console take the token.
 
-**Tests.** `TestARevocationFailsWhileNodesThatWereGivenUpMayServe` and `TestARevocationSucceedsOnlyWhenNoNodeCanAcceptTheToken`. `TestTwoRemovedNodesThatWereAMajorityBecomeUnsure` is expected to fail.
+**Tests.** `TestADiskThatWasGivenUpIsAStrayInAnyFormat`, `TestARevocationFailsWhileNodesThatWereGivenUpMayServe` and `TestARevocationSucceedsOnlyWhenNoNodeCanAcceptTheToken`. `TestTwoRemovedNodesThatWereAMajorityBecomeUnsure` is expected to fail.

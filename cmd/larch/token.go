@@ -76,7 +76,7 @@ func (c *tokenListCmd) Run(ctx context.Context) error {
 type tokenRevokeCmd struct {
 	clusterFlags
 	Name  string `arg:"" help:"The token's name."`
-	Wiped bool   `help:"Say that the removed nodes which larch recover gave up have had their data folders wiped. The cluster remembers that."`
+	Wiped bool   `help:"Say that the nodes which larch recover gave up have had their data folders wiped. The cluster remembers that."`
 }
 
 func (c *tokenRevokeCmd) Run(ctx context.Context) error {
@@ -84,7 +84,7 @@ func (c *tokenRevokeCmd) Run(ctx context.Context) error {
 	defer cluster.Close()
 	behind, err := cluster.RevokeToken(ctx, c.Name, c.Wiped)
 	if err != nil {
-		warnBehind(behind, "go on accepting the token if they are running, and hear each other")
+		warnBehind(behind, "may go on accepting the token if they are running")
 		return err
 	}
 	warnBehind(behind, "accepts no token until it has heard of this")

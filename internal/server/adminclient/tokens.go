@@ -67,7 +67,7 @@ func (c *Client) CreateToken(ctx context.Context, name string, g auth.Grant) (to
 // A node that lacks the news stays sure of its tokens only while it hears another that lacks it too. So if
 // all others had it at one moment, and still have it auth.Trust later, then that node has begun to refuse.
 //
-// wiped is the operator's word that the removed nodes which larch recover gave up have lost their folders.
+// wiped is the operator's word that the nodes which larch recover gave up have lost their folders.
 func (c *Client) RevokeToken(ctx context.Context, name string, wiped bool) (behind []keyspace.NodeID, err error) {
 	change, err := c.putToken(ctx, name, "", wiped)
 	if err != nil {
@@ -165,16 +165,18 @@ func (t *tokenChange) removed(node uint32) bool { return t.reply.RemovedAt[node]
 func (t *tokenChange) stray(node uint32) bool { return slices.Contains(t.reply.Strays, node) }
 
 // company returns those of the unconfirmed nodes that may be keeping each other sure of their tokens.
-// A removed node that is silent can serve nothing, unless it is a stray, or a member may not know that it was removed.
+// A removed node that is silent can serve nothing, unless a member may not know that it was removed.
+// A stray needs no company, since it may have been the directory's only voter.
 func (t *tokenChange) company(unconfirmed []uint32) (nodes []uint32) {
 	for _, node := range unconfirmed {
+		if t.stray(node) {
+			nodes = append(nodes, node)
+			continue
+		}
 		_, answers := t.confirmed[node]
-		mayServe := answers || !t.removed(node) || t.stray(node)
+		mayServe := answers || !t.removed(node)
 		for _, other := range unconfirmed {
 			mayTrust := !t.removed(other) || t.heard[node] < t.reply.RemovedAt[other]
-			if t.stray(node) && !answers { // any other that it hears is a member, and counts by itself
-				mayTrust = t.stray(other)
-			}
 			if other != node && mayServe && mayTrust {
 				nodes = append(nodes, node, other)
 			}

@@ -3685,7 +3685,7 @@ type PutTokenReply struct {
 	Nodes         []*Node                `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                      // removed ones too
 	RemovedAt     map[uint32]uint64      `protobuf:"bytes,4,rep,name=removed_at,json=removedAt,proto3" json:"removed_at,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by node, a version that has its removal
 	NextEpoch     int64                  `protobuf:"varint,5,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`                                                                            // zero if the change has been made
-	Strays        []uint32               `protobuf:"varint,15,rep,packed,name=strays,proto3" json:"strays,omitempty"`                                                                                           // the removed nodes that larch recover had given up, and that may still be serving
+	Strays        []uint32               `protobuf:"varint,15,rep,packed,name=strays,proto3" json:"strays,omitempty"`                                                                                           // the nodes that larch recover had given up, and that may still be serving
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
