@@ -289,3 +289,16 @@ func (c *census) tiles() (tiles []tile) {
 	}
 	return tiles
 }
+
+// allRemoved reports whether some reports show that each of some nodes has left the cluster.
+func allRemoved(reports []*Report, nodes ...keyspace.NodeID) bool {
+	var copies [][]command.Record
+	for _, r := range reports {
+		copies = append(copies, r.Records)
+	}
+	fleet := directory.Merge(copies...).Fleet()
+	return !slices.ContainsFunc(nodes, func(id keyspace.NodeID) bool {
+		n, _ := fleet.Node(id)
+		return n.State != directory.Removed
+	})
+}

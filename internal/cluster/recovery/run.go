@@ -75,7 +75,7 @@ func (r *Run) Recover() error {
 		}
 		for _, earlier := range heard {
 			// The operator has not given that node up, and it may be the only member of what has just been recovered.
-			if p.census.report(earlier.ID) == nil {
+			if p.census.report(earlier.ID) == nil && !allRemoved(p.census.reports, earlier.ID) {
 				return fmt.Errorf("n%d fell silent during this run: wait for that to end, and run larch recover again", earlier.ID)
 			}
 		}
@@ -323,14 +323,22 @@ func (r *Run) awaitRunning(nodes []keyspace.NodeID, lineage keyspace.Lineage) er
 	return nil
 }
 
-// await returns the first survey in which each of some nodes is ready.
+// await returns the first survey in which each of some nodes is ready. It does without a removed node that has fallen
+// silent, since that exits as soon as a seed tells it of its removal.
 func (r *Run) await(nodes []keyspace.NodeID, ready func(*Report) bool) (Survey, error) {
-	for deadline := r.Cluster.Now().Add(restartLimit); ; {
+	hopefulAt := r.Cluster.Now()
+	for deadline := hopefulAt.Add(restartLimit); ; {
 		s, _ := r.Cluster.Survey() // all may be restarting at once
 		late := slices.DeleteFunc(slices.Clone(nodes), func(id keyspace.NodeID) bool {
 			return slices.ContainsFunc(s.Reports, func(n *Report) bool { return n.ID == id && ready(n) })
 		})
 		if len(late) == 0 {
+			return s, nil
+		}
+		isLate := func(n *Report) bool { return slices.Contains(late, n.ID) }
+		if len(s.Unready) > 0 || slices.ContainsFunc(s.Reports, isLate) || !allRemoved(s.Reports, late...) {
+			hopefulAt = r.Cluster.Now()
+		} else if r.Cluster.Now().Sub(hopefulAt) > startPatience {
 			return s, nil
 		}
 		if r.Cluster.Now().After(deadline) {

@@ -240,7 +240,12 @@ func (c *Cluster) separateCopies(ctx context.Context) error {
 	if err != nil || slices.ContainsFunc(found.Reports, isOriginal) {
 		return nil // whatever is wrong, the wait for the nodes will say
 	}
-	return run.Recover()
+	for range c.Nodes() { // a run gives up if a removed node exits in the middle of it
+		if err = run.Recover(); err == nil || !slices.ContainsFunc(c.Nodes(), (*Node).removed) {
+			break
+		}
+	}
+	return err
 }
 
 // initializedBefore waits until the nodes listen, and reports whether an earlier init ran to its end. If so, an empty folder joins by itself.

@@ -289,6 +289,12 @@ func TestDevResumesWithoutARemovedNodeAndWithAnEmptiedFolder(t *testing.T) {
 	larch(t, "", "status", "--wait", waitLimit.String(), "--addr", addr).prints()
 	interrupt(t, dev)
 
+	copied := t.TempDir()
+	must(t, os.CopyFS(copied, os.DirFS(dir)))
+	dev, ofCopy := startDev(t, copied)
+	larch(t, "", "stock", "get", "k", "--addr", ofCopy.Nodes[0].Addr).prints("3 on hand")
+	interrupt(t, dev)
+
 	must(t, os.RemoveAll(manifest.Nodes[1].Data))
 	dev, _ = startDev(t, dir)
 	larch(t, "", "stock", "get", "k", "--addr", manifest.Nodes[1].Addr).prints("3 on hand")
