@@ -42,7 +42,7 @@ n1 and n2 were serving. Without n2, nobody would.
 
 So this seed needs an operator, as [a crash while another machine is away](../docs/recovery.md#a-crash-while-another-machine-is-away) does. The simulator's acted only on
 ranges without a leader. It now also acts when a node both waits for the harmed machine and refuses its folder.
-An independent review found that **looser**, which it is: the seed passes only by it. That wait is not mended, and is among [the known issues](../docs/known-issues.md).
+An independent review found that **looser**, which it is: the seed passes only by it. That wait [was mended later](bug-lone-witness-stays-out.md).
 
 A witness that could reach the directory's leader still published at once, [and its ranges then stopped](bug-returning-node-stops-serving-majority.md).
 

@@ -47,7 +47,7 @@ show that an excuse ends the wait.
 | `keeper-restart-makes-a-crash` | B reboots as planned, while A dies and B's keeper restarts. | B had got its mark back, and had confirmed a write with A. Its volume is then rolled back. |
 | `lone-survivor-waits-again`, which needs `larch recover` | A recovery leaves a range one voter, and that crashes. | The range has grown and taken a write, and the voter's volume is rolled back. |
 | `crash-beside-old-copy-waits` | B returns on old files, and A crashes. | A and B confirm a write that C misses. B's files are restored, and A's volume is rolled back. |
-| `crash-after-fall-back-waits`, and `lone-witness-stays-out`, in which only C waits | B falls back to an old machine, and C crashes. | B and C confirm a write that A misses. B falls back, and C's volume is rolled back. |
+| `crash-after-fall-back-waits` | B falls back to an old machine, and C crashes. | B and C confirm a write that A misses. B falls back, and C's volume is rolled back. |
 | `two-old-copies-and-crash-wait` | Of five, A and B return on old files, and C crashes. | Only those three have a write, and C's volume is rolled back. |
 | [`rollback-after-answering-waits`](bug-rollback-after-answering-waits.md), which needs `--restored` | C tells a rebooted A of entries that nobody else had, and is rolled back before A has copied them. | A had acknowledged them, and was rolled back too. |
 

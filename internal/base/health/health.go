@@ -29,7 +29,7 @@ type State struct {
 	// Starved means that it is kept from running for much of the time, whether or not the others are too.
 	Starved bool
 	// DeadLink means that some neighbour answers the node only through a third. Raft's messages take that detour only
-	// after some seconds; see package relay.
+	// after some seconds; see package relay. It is also set while the node and another refuse each other's histories.
 	DeadLink bool
 	// Uninformed means that the node has yet to catch up with the directory, and may have missed a revocation. It can
 	// vouch for no access token, so a range that it led would refuse them all.

@@ -53,6 +53,10 @@ func (m *Member) Silent() (nodes []keyspace.NodeID) {
 	return nodes
 }
 
+// hasDeadLink reports whether some running node cannot be reached directly, though others may reach it. That includes one
+// with which this node disputes a history. Only a leader that both hear can bring its replicas up to date.
+func (m *Member) hasDeadLink() bool { return m.Relay.HasDeadLink() || len(m.Directory.Disputes()) > 0 }
+
 // AwaitsAnswerFrom reports whether any of this node's replicas cannot recover without another node.
 func (m *Member) AwaitsAnswerFrom(node keyspace.NodeID) bool {
 	return slices.ContainsFunc(m.Host.Replicas(), func(s host.Status) bool { return slices.Contains(s.Waiting, node) })
