@@ -29,6 +29,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -55,11 +56,12 @@ const DefaultTimeout = 10 * time.Second
 type Option func(*options)
 
 type options struct {
-	tls        *tls.Config
-	token      string
-	clusterID  string
-	timeout    time.Duration
-	maxPending int
+	tls           *tls.Config
+	token         string
+	clusterID     string
+	timeout       time.Duration
+	maxPending    int
+	routerRuntime sched.Runtime // if set, the router waits by its clock
 }
 
 // WithTLS encrypts every connection. Without it they are in the clear, as a node on loopback expects.
@@ -127,7 +129,8 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	c.rounds = pace.NewClient(c.runtime, c.time.Clock)
 	c.links.client, c.watchdog = c, watchdog.New(watchPeriod)
 	c.router = router.New(router.Config{
-		Runtime: c.runtime, Ticks: c.time.Ticks, Links: &c.links, Timeout: c.timeout, MaxCalls: c.maxPending,
+		Runtime: cmp.Or[sched.Runtime](c.routerRuntime, c.runtime),
+		Ticks:   c.time.Ticks, Links: &c.links, Timeout: c.timeout, MaxCalls: c.maxPending,
 	})
 
 	// No command exists before this succeeds, so none is stamped before a tick has been heard.

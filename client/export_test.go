@@ -2,6 +2,7 @@ package client
 
 import (
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -23,3 +24,6 @@ func (c *Client) AwaitCartsInDoubt() {
 		<-g.(*giveUp).done
 	}
 }
+
+// WithRouterRuntime has a client await its answers by another clock.
+func WithRouterRuntime(rt sched.Runtime) Option { return func(o *options) { o.routerRuntime = rt } }

@@ -12,6 +12,7 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
 )
 
 func TestALeaderThatIsUnsureOfItsTokensIsReachedThroughAFollower(t *testing.T) {
@@ -34,8 +35,19 @@ func TestALeaderThatIsUnsureOfItsTokensIsReachedThroughAFollower(t *testing.T) {
 	}
 }
 
+// linkClock goes by the bytes that narrow links have carried, and otherwise only creeps. By it they keep their rate,
+// and nodes answer promptly, however busy the machine is.
+type linkClock struct {
+	*sched.System
+	bytes atomic.Int64
+}
+
+func (c *linkClock) Now() time.Duration {
+	return time.Duration(c.bytes.Load())*5*time.Microsecond + c.System.Now()/50
+}
+
 // narrow returns an address that leads to another at 200 KB a second, each way.
-func narrow(t *testing.T, address string) string {
+func narrow(t *testing.T, address string, carried *atomic.Int64) string {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	t.Cleanup(func() { l.Close() })
@@ -46,6 +58,7 @@ func narrow(t *testing.T, address string) string {
 			if _, failed := to.Write(buffer[:n]); err != nil || failed != nil {
 				return
 			}
+			carried.Add(int64(n))
 		}
 	}
 	go func() {
@@ -66,7 +79,7 @@ func TestDialCrossesANarrowLinkToALargeCluster(t *testing.T) {
 	t.Parallel()
 	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) { answer(c, command.Result{}) })
 	f.publishRanges(250, 1000)
-	c, err := client.Dial(t.Context(), []string{narrow(t, f.addrs[0])}, client.WithToken(fakeToken), client.WithTimeout(30*time.Second))
+	c, err := client.Dial(t.Context(), []string{narrow(t, f.addrs[0], new(atomic.Int64))}, client.WithToken(fakeToken), client.WithTimeout(30*time.Second))
 	check(t, err)
 	defer c.Close()
 	if c.IDWindow() == 0 {
@@ -93,15 +106,17 @@ func TestALargeValueCrossesANarrowLinkOnce(t *testing.T) {
 			answer(c, command.Result{More: true, N: int64(len(value))})
 		}
 	})
-	c := f.dial(t)
+	clock := &linkClock{System: sched.NewSystem()}
+	defer clock.Stop()
+	c, err := client.Dial(t.Context(), f.addrs[:1], client.WithToken(fakeToken), client.WithTimeout(30*time.Second), client.WithRouterRuntime(clock))
+	check(t, err)
+	defer c.Close()
 	addresses := map[keyspace.NodeID]string{}
 	for i, address := range f.addrs {
-		addresses[keyspace.NodeID(i+1)] = narrow(t, address)
+		addresses[keyspace.NodeID(i+1)] = narrow(t, address, &clock.bytes)
 	}
 	client.Readdress(c, addresses)
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	_, _, err := c.Get(ctx, "k")
+	_, _, err = c.Get(t.Context(), "k")
 	if check(t, err); copies.Load() != 1 {
 		t.Errorf("the value was sent %d times", copies.Load())
 	}

@@ -37,9 +37,12 @@ type Listener struct {
 }
 
 // Listen wraps a listener that comes straight from net.Listen.
-func Listen(inner net.Listener) *Listener {
+func Listen(inner net.Listener) *Listener { return ListenBy(inner, cadence.Sleep) }
+
+// ListenBy is Listen with another way to wait for the next pulse, as virtual time needs.
+func ListenBy(inner net.Listener, sleep func(time.Duration)) *Listener {
 	l := &Listener{inner: inner.(*net.TCPListener), opened: time.Now()}
-	go l.run()
+	go l.run(sleep)
 	return l
 }
 
@@ -63,9 +66,9 @@ func (l *Listener) reading() ticks.Reading {
 }
 
 // run gives pulses until the listener and all its connections are closed.
-func (l *Listener) run() {
+func (l *Listener) run(sleep func(time.Duration)) {
 	for open := 0; open > 0 || !l.closed.Load(); open = l.pulse() {
-		cadence.Sleep(ticks.PulsePeriod)
+		sleep(ticks.PulsePeriod)
 	}
 }
 

@@ -30,6 +30,20 @@ type Poller struct {
 
 // New returns a Poller that looks at its sockets once in a round.
 func New(rounds Rounds) *Poller {
+	p := NewManual(rounds)
+	if p.gate == nil {
+		return p
+	}
+	gate, _ := p.gate.SyscallConn() // it fails only for a nil file
+	go gate.Read(func(uintptr) bool {
+		p.gateOpened()
+		return false // until the gate is closed
+	})
+	return p
+}
+
+// NewManual returns a Poller that looks at its sockets only in Poll.
+func NewManual(rounds Rounds) *Poller {
 	p := &Poller{rounds: rounds, conns: map[int32]*Conn{}}
 	var errs [2]error
 	p.sockets, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -40,11 +54,6 @@ func New(rounds Rounds) *Poller {
 		return p
 	}
 	p.gate = os.NewFile(uintptr(p.gateFD), "gate")
-	gate, _ := p.gate.SyscallConn() // it fails only for a nil file
-	go gate.Read(func(uintptr) bool {
-		p.gateOpened()
-		return false // until the gate is closed
-	})
 	return p
 }
 
@@ -63,10 +72,13 @@ func (p *Poller) gateOpened() {
 // prompt is the task of looking at the sockets while there are no rounds. The gate then stays armed.
 type prompt Poller
 
-func (p *prompt) Run() {
+func (p *prompt) Run() { (*Poller)(p).Poll() }
+
+// Poll wakes the sockets that are ready, and reports whether there were any.
+func (p *Poller) Poll() (found bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	(*Poller)(p).look()
+	return p.look()
 }
 
 func (p *Poller) arm(op int) error {

@@ -80,7 +80,16 @@ type oneAtATime struct{ queue *sched.Queue }
 func (p oneAtATime) Submit(t sched.Task) { p.queue.Do(t.Run) }
 
 // New returns a Reactor that knows no rounds until Open.
-func New(stalls *slowclient.Watcher) *Reactor {
+func New(stalls *slowclient.Watcher) *Reactor { return withPoller(stalls, poller.New) }
+
+// NewManual returns a Reactor that notices its sockets only in poll. None of its goroutines waits in the kernel, so it
+// can run in virtual time.
+func NewManual(stalls *slowclient.Watcher) (_ *Reactor, poll func() (found bool)) {
+	r := withPoller(stalls, poller.NewManual)
+	return r, r.poller.Poll
+}
+
+func withPoller(stalls *slowclient.Watcher, newPoller func(poller.Rounds) *poller.Poller) *Reactor {
 	r := &Reactor{stalls: stalls, tls: certs.NewServer(math.MaxInt)} // a connection keeps its place while it waits
 	workers := func() sched.Pool { return r.rounds.Load().workers }
 	r.ordinary.pool, r.ordinary.few, r.ordinary.most = workers, fewTurns, maxTurns
@@ -88,7 +97,7 @@ func New(stalls *slowclient.Watcher) *Reactor {
 	aside := oneAtATime{sched.NewQueue(goroutines{})}
 	r.strangers.pool, r.strangers.most = func() sched.Pool { return aside }, 1
 	r.Open(goroutines{}, new(pace.Ticker))
-	r.poller = poller.New((*polling)(r))
+	r.poller = newPoller((*polling)(r))
 	return r
 }
 

@@ -47,94 +47,100 @@ func numbered(format string, n int) (commands []string) {
 // A second wait, in any queue, would double the time.
 func TestOneDeadlineRunsThroughEveryQueue(t *testing.T) {
 	t.Parallel()
-	const timeout = 4 * time.Second // longer than the default, which leaves a busy machine more room
-	const limit = 2*timeout - time.Second/4
-	large := strings.Repeat("v", command.MaxValueBytes)
-	f, memory := sluggish(timeout/4), budget.New(tinyNodeBytes)
-	f.values = map[string]string{"large": large}
-	defer memory.Requests.Ask(memory.Requests.Limit(), nil).Release()
-	defer memory.Replies.Ask(memory.Replies.Limit(), nil).Release()
-	ample, starved := serve(t, f, Config{Timeout: timeout}), serve(t, f, Config{Timeout: timeout, Budget: memory})
+	inVirtualTime(t, func(t *testing.T) {
+		const timeout = 4 * time.Second
+		const limit = 2*timeout - time.Second/4
+		large := strings.Repeat("v", command.MaxValueBytes)
+		f, memory := sluggish(timeout/4), budget.New(tinyNodeBytes)
+		f.values = map[string]string{"large": large}
+		defer memory.Requests.Ask(memory.Requests.Limit(), nil).Release()
+		defer memory.Replies.Ask(memory.Replies.Limit(), nil).Release()
+		ample, starved := serve(t, f, Config{Timeout: timeout}), serve(t, f, Config{Timeout: timeout, Budget: memory})
 
-	failures := make(chan string)
-	tests := map[string]struct {
-		server   testServer
-		commands []string
-		last     string
-	}{
-		"listings":            {ample, numbered("RANGE down%d z", 4), "-TRYAGAIN"},
-		"behind a listing":    {ample, []string{"SET down v", "RANGE a b", "INCR untried"}, "-TRYAGAIN"},
-		"slow listings":       {ample, append([]string{"INCR n"}, numbered("STOCK.HOLDS slow%d", 8)...), "-TRYAGAIN"},
-		"after a slowed read": {ample, slices.Concat([]string{"STOCK.HOLDS slow"}, numbered("GET down%d", 8), []string{"INCR untried"}), "-TRYAGAIN"},
-		"one key":             {ample, slices.Repeat([]string{"INCR slow", "GET slow"}, 8), "-TRYAGAIN"},
-		"gets of one key":     {ample, append(slices.Repeat([]string{"GET down"}, 24), "SET well v"), "OK"},
-		"gets of many keys":   {ample, append(numbered("GET down%d", 24), "GET none"), "nil"},
-		"memory for a value":  {starved, []string{"SET k " + large, "SET k " + large, "PING"}, "PONG"},
-		"memory for a reply":  {starved, []string{"INCR m", "GET large", "GET large"}, "-TRYAGAIN"},
-		"a lone reader":       {starved, []string{"GET large"}, "-TRYAGAIN"},
-	}
-	for name, test := range tests {
-		c, input := test.server.dial(t), encode(test.commands...)
-		go func() {
-			began, last := time.Now(), ""
-			go c.Write(input)
-			for range test.commands {
-				last = c.reply()
-			}
-			if took := time.Since(began); took > limit || last != test.last {
-				failures <- fmt.Sprintf("%s: the last reply was %.20s, after %v", name, last, took)
-			} else {
-				failures <- ""
-			}
-		}()
-	}
-	for range tests {
-		if failure := <-failures; failure != "" {
-			t.Error(failure)
+		failures := make(chan string)
+		tests := map[string]struct {
+			server   testServer
+			commands []string
+			last     string
+		}{
+			"listings":            {ample, numbered("RANGE down%d z", 4), "-TRYAGAIN"},
+			"behind a listing":    {ample, []string{"SET down v", "RANGE a b", "INCR untried"}, "-TRYAGAIN"},
+			"slow listings":       {ample, append([]string{"INCR n"}, numbered("STOCK.HOLDS slow%d", 8)...), "-TRYAGAIN"},
+			"after a slowed read": {ample, slices.Concat([]string{"STOCK.HOLDS slow"}, numbered("GET down%d", 8), []string{"INCR untried"}), "-TRYAGAIN"},
+			"one key":             {ample, slices.Repeat([]string{"INCR slow", "GET slow"}, 8), "-TRYAGAIN"},
+			"gets of one key":     {ample, append(slices.Repeat([]string{"GET down"}, 24), "SET well v"), "OK"},
+			"gets of many keys":   {ample, append(numbered("GET down%d", 24), "GET none"), "nil"},
+			"memory for a value":  {starved, []string{"SET k " + large, "SET k " + large, "PING"}, "PONG"},
+			"memory for a reply":  {starved, []string{"INCR m", "GET large", "GET large"}, "-TRYAGAIN"},
+			"a lone reader":       {starved, []string{"GET large"}, "-TRYAGAIN"},
 		}
-	}
-	if memory.Waiting() > 0 {
-		t.Error("a refused command has kept its place")
-	}
-	ample.dial(t).script("GET untried => nil")
+		for name, test := range tests {
+			c, input := test.server.dial(t), encode(test.commands...)
+			go func() {
+				began, last := time.Now(), ""
+				go c.Write(input)
+				for range test.commands {
+					last = c.reply()
+				}
+				if took := time.Since(began); took > limit || last != test.last {
+					failures <- fmt.Sprintf("%s: the last reply was %.20s, after %v", name, last, took)
+				} else {
+					failures <- ""
+				}
+			}()
+		}
+		for range tests {
+			if failure := <-failures; failure != "" {
+				t.Error(failure)
+			}
+		}
+		if memory.Waiting() > 0 {
+			t.Error("a refused command has kept its place")
+		}
+		ample.dial(t).script("GET untried => nil")
+	})
 }
 
-// What follows the first calls lies in the sockets until those have used up its time. A busy machine is slow to refuse it, but tries none of it.
+// What follows the first calls lies in the sockets until those have used up its time.
 func TestWhatWaitedInTheSocketGetsNoSecondDeadline(t *testing.T) {
 	t.Parallel()
-	const commands, timeout = 8 * maxPendingParts, 2 * time.Second
-	var first sync.Once
-	var due time.Time
-	var tried atomic.Int64
-	f := sluggish(0)
-	down := f.divert
-	f.divert = func(c *command.Call) bool {
-		first.Do(func() { due = time.Now().Add(c.Timeout) })
-		if time.Now().After(due) && c.Timeout > timeout/2 {
-			tried.Add(1)
+	inVirtualTime(t, func(t *testing.T) {
+		const commands, timeout = 8 * maxPendingParts, 2 * time.Second
+		var first sync.Once
+		var due time.Time
+		var tried atomic.Int64
+		f := sluggish(0)
+		down := f.divert
+		f.divert = func(c *command.Call) bool {
+			first.Do(func() { due = time.Now().Add(c.Timeout) })
+			if time.Now().After(due) && c.Timeout > timeout/2 {
+				tried.Add(1)
+			}
+			return down(c)
 		}
-		return down(c)
-	}
-	c := serve(t, f, Config{Timeout: timeout}).dial(t)
-	go c.Write(encode(numbered("INCR down%d", commands)...))
-	c.expect(slices.Repeat([]string{"-TRYAGAIN"}, commands)...)
-	if n := tried.Load(); n > 0 {
-		t.Errorf("%d commands were given time anew", n)
-	}
+		c := serve(t, f, Config{Timeout: timeout}).dial(t)
+		go c.Write(encode(numbered("INCR down%d", commands)...))
+		c.expect(slices.Repeat([]string{"-TRYAGAIN"}, commands)...)
+		if n := tried.Load(); n > 0 {
+			t.Errorf("%d commands were given time anew", n)
+		}
+	})
 }
 
 // Its callers each await their reply, but some command is always in the socket.
 func TestABusySharedConnectionIsNotTakenForOneLongPipeline(t *testing.T) {
 	t.Parallel()
-	const callers, timeout = 8, 4 * time.Second
-	c := serve(t, sluggish(10*time.Millisecond), Config{Timeout: timeout}).dial(t)
-	for range callers {
-		c.send("STOCK.HOLDS slow", "SET k v")
-	}
-	for began := time.Now(); time.Since(began) < timeout+timeout/8; {
-		c.expect("[]", "OK")
-		c.send("STOCK.HOLDS slow", "SET k v")
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		const callers, timeout = 8, 4 * time.Second
+		c := serve(t, sluggish(10*time.Millisecond), Config{Timeout: timeout}).dial(t)
+		for range callers {
+			c.send("STOCK.HOLDS slow", "SET k v")
+		}
+		for began := time.Now(); time.Since(began) < timeout+timeout/8; {
+			c.expect("[]", "OK")
+			c.send("STOCK.HOLDS slow", "SET k v")
+		}
+	})
 }
 
 // The pipeline is long enough for a bulk load before its first reply, and is served steadily for longer than its deadline.
@@ -178,35 +184,41 @@ func TestGoRedisIsAnsweredInTimeThoughItGivesNoName(t *testing.T) {
 }
 
 func TestOnlyAWriteThatAResendWouldDoubleIsHurriedWhoeverSendsIt(t *testing.T) {
-	f, given := timeouts()
-	s := serve(t, f, Config{Timeout: time.Hour})
-	greetings := []string{"PING", "info", "hello 3", "client setinfo lib-name go-redis", "CLIENT SETINFO LIB-NAME ioredis"}
-	for line, want := range map[string]bool{
-		"incr n": true, "INCR n": true, "DECRBY n 2": true, "setnx k v": true, "SET k v IFEQ w": true,
-		"set k v": false, "del k": false, "get k": false, "STOCK.ADD k 1 id": false, "stock.commit k hold": false,
-	} {
-		for _, greeting := range greetings {
-			c := s.dial(t)
-			c.send(greeting, line)
-			if has := <-given; (has <= time.Hour/3) != want {
-				t.Errorf("after %s, %s was given %v of an hour", greeting, line, has)
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		f, given := timeouts()
+		s := serve(t, f, Config{Timeout: time.Hour})
+		greetings := []string{"PING", "info", "hello 3", "client setinfo lib-name go-redis", "CLIENT SETINFO LIB-NAME ioredis"}
+		for line, want := range map[string]bool{
+			"incr n": true, "INCR n": true, "DECRBY n 2": true, "setnx k v": true, "SET k v IFEQ w": true,
+			"set k v": false, "del k": false, "get k": false, "STOCK.ADD k 1 id": false, "stock.commit k hold": false,
+		} {
+			for _, greeting := range greetings {
+				c := s.dial(t)
+				c.send(greeting, line)
+				if has := <-given; (has <= time.Hour/3) != want {
+					t.Errorf("after %s, %s was given %v of an hour", greeting, line, has)
+				}
 			}
 		}
-	}
+	})
 }
 
 // A library that is still sending hears nothing, though its machine takes the replies.
 func TestNothingRenewsTheDeadlineOfAHurriedPipeline(t *testing.T) {
-	began := time.Now().Add(-time.Second / 2)
-	d := deadlines{timeout: timeout(DefaultTimeout), now: began, hurried: true, hurriedAt: began}
-	d.backlog = backlog{since: began, commands: 1 << 20}
-	d.received(1<<30, began, false, false)
-	d.now = time.Now()
-	d.served()
-	d.taken(1)
-	if has := d.dueFrom(d.backlog.since).Sub(began); has != DefaultTimeout/3 {
-		t.Errorf("its next command has until %v", has)
-	}
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		began := time.Now().Add(-time.Second / 2)
+		d := deadlines{timeout: timeout(DefaultTimeout), now: began, hurried: true, hurriedAt: began}
+		d.backlog = backlog{since: began, commands: 1 << 20}
+		d.received(1<<30, began, false, false)
+		d.now = time.Now()
+		d.served()
+		d.taken(1)
+		if has := d.dueFrom(d.backlog.since).Sub(began); has != DefaultTimeout/3 {
+			t.Errorf("its next command has until %v", has)
+		}
+	})
 }
 
 func TestForHowLongAWriteHurriesItsConnection(t *testing.T) {
@@ -256,32 +268,34 @@ func TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom(t *testing.T) {
 	for first, local := range map[string]string{"SET n 1": "CLIENT SETNAME late", "CLIENT SETINFO LIB-NAME go-redis": "ECHO OK", "SET n 1 NX": "ECHO OK"} {
 		t.Run(first, func(t *testing.T) {
 			t.Parallel()
-			memory := budget.New(tinyNodeBytes)
-			others := memory.TryPool.Open(0)
-			others.Force(tinyNodeBytes)
-			defer others.Close()
-			c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: 4 * time.Second, Budget: memory}).dial(t)
-			c.socket.SetWriteBuffer(64 << 10)
-			pipeline := encode(slices.Concat([]string{first}, slices.Repeat([]string{"GET large"}, gets),
-				[]string{"SET k " + large + " IFEQ " + large}, slices.Repeat([]string{"SET k " + large[:2<<10], "PING", local, "NONSENSE"}, sets), []string{"ECHO end"})...)
-			head := len(encode(first)) + 1 // a conditional SET would be refused if it were seen to begin so long a pipeline
-			c.Write(pipeline[:head])
-			c.expect("OK")
-			if _, err := c.Write(pipeline[head:]); err != nil {
-				t.Fatal(err)
-			}
-			set := "OK" // the last of them may be served, once the client has begun to read
-			if hurried := strings.HasSuffix(first, "NX"); hurried {
-				set = "-TRYAGAIN"
-			}
-			for _, inTime := range slices.Concat(slices.Repeat([]string{large}, gets), []string{"-TRYAGAIN"}, slices.Repeat([]string{set, "PONG", "OK", "-ERR"}, sets)) {
-				if got := c.reply(); got != inTime && got != "-TRYAGAIN" {
-					t.Fatalf("got %.20q, want %.20q", got, inTime)
+			inVirtualTime(t, func(t *testing.T) {
+				memory := budget.New(tinyNodeBytes)
+				others := memory.TryPool.Open(0)
+				others.Force(tinyNodeBytes)
+				defer others.Close()
+				c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: 4 * time.Second, Budget: memory}).dial(t)
+				c.socket.SetWriteBuffer(64 << 10)
+				pipeline := encode(slices.Concat([]string{first}, slices.Repeat([]string{"GET large"}, gets),
+					[]string{"SET k " + large + " IFEQ " + large}, slices.Repeat([]string{"SET k " + large[:2<<10], "PING", local, "NONSENSE"}, sets), []string{"ECHO end"})...)
+				head := len(encode(first)) + 1 // a conditional SET would be refused if it were seen to begin so long a pipeline
+				c.Write(pipeline[:head])
+				c.expect("OK")
+				if _, err := c.Write(pipeline[head:]); err != nil {
+					t.Fatal(err)
 				}
-			}
-			if got := c.reply(); got != "end" {
-				t.Errorf("redis-cli --pipe would never see its end, but %q", got)
-			}
+				set := "OK" // the last of them may be served, once the client has begun to read
+				if hurried := strings.HasSuffix(first, "NX"); hurried {
+					set = "-TRYAGAIN"
+				}
+				for _, inTime := range slices.Concat(slices.Repeat([]string{large}, gets), []string{"-TRYAGAIN"}, slices.Repeat([]string{set, "PONG", "OK", "-ERR"}, sets)) {
+					if got := c.reply(); got != inTime && got != "-TRYAGAIN" {
+						t.Fatalf("got %.20q, want %.20q", got, inTime)
+					}
+				}
+				if got := c.reply(); got != "end" {
+					t.Errorf("redis-cli --pipe would never see its end, but %q", got)
+				}
+			})
 		})
 	}
 }
@@ -289,22 +303,24 @@ func TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom(t *testing.T) {
 // Late commands are counted for only one timeout, so a pause that gave the rest a new deadline would leave it unread.
 func TestAPipelineWhoseRepliesFindNoRoomIsReadOnAfterAPause(t *testing.T) {
 	t.Parallel()
-	const limit = timeout(4 * time.Second)
-	large := strings.Repeat("v", command.MaxValueBytes)
-	memory := budget.New(tinyNodeBytes)
-	others := memory.TryPool.Open(0)
-	others.Force(tinyNodeBytes)
-	defer others.Close()
-	c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: limit.whole(), Budget: memory}).dial(t)
-	c.socket.SetWriteBuffer(128 << 10)
-	c.send(slices.Repeat([]string{"GET large"}, 12)...)
-	half := encode(slices.Repeat([]string{"SET k " + large[:2<<10]}, 4000)...)
-	for range 2 {
-		if _, err := c.Write(half); err != nil {
-			t.Fatal(err)
+	inVirtualTime(t, func(t *testing.T) {
+		const limit = timeout(4 * time.Second)
+		large := strings.Repeat("v", command.MaxValueBytes)
+		memory := budget.New(tinyNodeBytes)
+		others := memory.TryPool.Open(0)
+		others.Force(tinyNodeBytes)
+		defer others.Close()
+		c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: limit.whole(), Budget: memory}).dial(t)
+		c.socket.SetWriteBuffer(128 << 10)
+		c.send(slices.Repeat([]string{"GET large"}, 12)...)
+		half := encode(slices.Repeat([]string{"SET k " + large[:2<<10]}, 4000)...)
+		for range 2 {
+			if _, err := c.Write(half); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(3 * limit.pause() / 2)
 		}
-		time.Sleep(3 * limit.pause() / 2)
-	}
+	})
 }
 
 func TestWhatIsCountedAsRefusedHasChangedNothingAndHasAnEnd(t *testing.T) {
@@ -335,250 +351,266 @@ func TestWhatIsCountedAsRefusedHasChangedNothingAndHasAnEnd(t *testing.T) {
 
 func TestAnOldWriteDoesNotHurryTheReadsOfABusyConnection(t *testing.T) {
 	t.Parallel()
-	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
-	c.hurry()
-	for began := time.Now(); time.Since(began) < timeout(DefaultTimeout).longestSending(); {
-		time.Sleep(25 * time.Millisecond)
-		c.script("ping => PONG")
-	}
-	c.script(numbered("STOCK.HOLDS slow%d => []", 8)...)
+	inVirtualTime(t, func(t *testing.T) {
+		c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
+		c.hurry()
+		for began := time.Now(); time.Since(began) < timeout(DefaultTimeout).longestSending(); {
+			time.Sleep(25 * time.Millisecond)
+			c.script("ping => PONG")
+		}
+		c.script(numbered("STOCK.HOLDS slow%d => []", 8)...)
+	})
 }
 
 func TestAPipelineThatIsSafeToRepeatIsSlowedAndNotRefused(t *testing.T) {
 	t.Parallel()
-	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
-	c.script("client setinfo lib-name go-redis => OK")
-	round := []string{"get k => nil", "STOCK.ADD s 1 id => 0", "STOCK.HOLDS slow => []", "exists k => 0"}
-	c.script(slices.Repeat(round, 32)...)
+	inVirtualTime(t, func(t *testing.T) {
+		c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
+		c.script("client setinfo lib-name go-redis => OK")
+		round := []string{"get k => nil", "STOCK.ADD s 1 id => 0", "STOCK.HOLDS slow => []", "exists k => 0"}
+		c.script(slices.Repeat(round, 32)...)
+	})
 }
 
 func TestAClientThatIsSlowToTakeItsRepliesIsNotRefused(t *testing.T) {
 	t.Parallel()
-	const gets = 64
-	large := strings.Repeat("v", command.MaxValueBytes)
-	c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: DefaultTimeout}).dial(t)
-	c.send(slices.Repeat([]string{"GET large", "STOCK.HOLDS k"}, gets)...)
-	time.Sleep(2 * DefaultTimeout)
-	c.expect(slices.Repeat([]string{large, "[]"}, gets)...)
+	inVirtualTime(t, func(t *testing.T) {
+		const gets = 64
+		large := strings.Repeat("v", command.MaxValueBytes)
+		c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: DefaultTimeout}).dial(t)
+		c.send(slices.Repeat([]string{"GET large", "STOCK.HOLDS k"}, gets)...)
+		time.Sleep(2 * DefaultTimeout)
+		c.expect(slices.Repeat([]string{large, "[]"}, gets)...)
+	})
 }
 
 func TestAPauseInALibrarysPipelineDoesNotHideItsWrite(t *testing.T) {
 	t.Parallel()
-	const reads = 24
-	for end := time.Now().Add(testTimeout); time.Now().Before(end); {
+	inVirtualTime(t, func(t *testing.T) {
+		const reads = 24
 		c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
-		began := time.Now()
 		c.script("CLIENT SETINFO LIB-NAME go-redis => OK")
 		c.hurry()
 		time.Sleep(50 * time.Millisecond)
 		c.send(numbered("STOCK.HOLDS slow%d", reads)...)
-		if time.Since(began) >= timeout(DefaultTimeout).pause() {
-			continue // a busy machine has stretched the pause into one that ends a pipeline
-		}
 		for range reads - 1 {
 			c.reply()
 		}
 		c.expect("-TRYAGAIN")
 		return
-	}
-	t.Fatal("the machine is too busy to leave a short pause")
+	})
 }
 
 func TestAPipelineThatOnlyReadsIsSlowedAndNotRefused(t *testing.T) {
 	t.Parallel()
-	const reads = 32
-	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
-	c.hurry()
-	time.Sleep(2 * timeout(DefaultTimeout).pause())
-	c.script(append(numbered("STOCK.HOLDS slow%d => []", reads), "INCR n => -TRYAGAIN")...)
+	inVirtualTime(t, func(t *testing.T) {
+		const reads = 32
+		c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
+		c.hurry()
+		time.Sleep(2 * timeout(DefaultTimeout).pause())
+		c.script(append(numbered("STOCK.HOLDS slow%d => []", reads), "INCR n => -TRYAGAIN")...)
+	})
 }
 
 func TestAReaderWaitsInAQueueForMemoryThatMovesUnlessItHasWritten(t *testing.T) {
 	t.Parallel()
-	large, memory := strings.Repeat("v", command.MaxValueBytes), budget.New(tinyNodeBytes)
-	var ahead []*budget.Claim
-	for range 32 {
-		ahead = append(ahead, memory.Replies.Ask(memory.Replies.Limit(), func() {}))
-	}
-	s := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: DefaultTimeout, Budget: memory})
-	reader, writer := s.dial(t), s.dial(t)
-	reader.send("GET large", "GET large")
-	writer.send("INCR n", "GET large")
-	for _, claim := range ahead {
-		time.Sleep(DefaultTimeout / 16)
-		claim.Release()
-	}
-	reader.expect(large, large)
-	writer.expect("1", "-TRYAGAIN")
+	inVirtualTime(t, func(t *testing.T) {
+		large, memory := strings.Repeat("v", command.MaxValueBytes), budget.New(tinyNodeBytes)
+		var ahead []*budget.Claim
+		for range 32 {
+			ahead = append(ahead, memory.Replies.Ask(memory.Replies.Limit(), func() {}))
+		}
+		s := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: DefaultTimeout, Budget: memory})
+		reader, writer := s.dial(t), s.dial(t)
+		reader.send("GET large", "GET large")
+		writer.send("INCR n", "GET large")
+		for _, claim := range ahead {
+			time.Sleep(DefaultTimeout / 16)
+			claim.Release()
+		}
+		reader.expect(large, large)
+		writer.expect("1", "-TRYAGAIN")
+	})
 }
 
 func TestASharedConnectionThatKeepsItsSocketFullIsNeverLate(t *testing.T) {
 	t.Parallel()
-	const callers, timeout = 16, 4 * time.Second
-	c, set := serve(t, sluggish(2*time.Millisecond), Config{Timeout: timeout}).dial(t), "SET k "+strings.Repeat("v", 6<<10)
-	for range callers {
-		c.send("STOCK.HOLDS slow", set)
-	}
-	for began := time.Now(); time.Since(began) < timeout+timeout/8; {
-		c.expect("[]", "OK")
-		c.send("STOCK.HOLDS slow", set)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		const callers, timeout = 16, 4 * time.Second
+		c, set := serve(t, sluggish(2*time.Millisecond), Config{Timeout: timeout}).dial(t), "SET k "+strings.Repeat("v", 6<<10)
+		for range callers {
+			c.send("STOCK.HOLDS slow", set)
+		}
+		for began := time.Now(); time.Since(began) < timeout+timeout/8; {
+			c.expect("[]", "OK")
+			c.send("STOCK.HOLDS slow", set)
+		}
+	})
 }
 
 func TestASharedConnectionWhoseCallersAreSlowToServeIsNeverLate(t *testing.T) {
 	t.Parallel()
-	const callers, timeout = 64, 4 * time.Second // a round of them takes a third of that
-	c, set := serve(t, sluggish(20*time.Millisecond), Config{Timeout: timeout}).dial(t), "SET k "+strings.Repeat("v", 1500)
-	for range callers {
-		c.send("STOCK.HOLDS slow", set)
-	}
-	for began := time.Now(); time.Since(began) < 2*timeout; c.send("STOCK.HOLDS slow", set) {
-		c.expect("[]", "OK")
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		const callers, timeout = 64, 4 * time.Second // a round of them takes a third of that
+		c, set := serve(t, sluggish(20*time.Millisecond), Config{Timeout: timeout}).dial(t), "SET k "+strings.Repeat("v", 1500)
+		for range callers {
+			c.send("STOCK.HOLDS slow", set)
+		}
+		for began := time.Now(); time.Since(began) < 2*timeout; c.send("STOCK.HOLDS slow", set) {
+			c.expect("[]", "OK")
+		}
+	})
 }
 
 func TestHowABacklogIsDated(t *testing.T) {
-	const patience = DefaultTimeout / 3
-	began := time.Now()
-	var d deadlines
-	pass := func(wait time.Duration) { d.now = d.now.Add(wait) }
-	read := func(commands int) {
-		d.received(32*commands, began, false, false)
-		d.backlog.commands += commands
-	}
-	readFresh := func() { d.received(1, d.now, false, false) }
-	runDry := func() { d.backlog.noteDry(d.now) }
-	late := func() bool { return d.expired(d.dueFrom(d.backlog.since)) }
-	for name, story := range map[string]func() bool{
-		"a hurried one is late although it is served": func() bool {
-			read(8 * maxPendingParts)
-			pass(patience)
-			d.served()
-			return late()
-		},
-		"any other is not": func() bool {
-			d.hurried = false
-			read(8 * maxPendingParts)
-			pass(DefaultTimeout)
-			d.served()
-			return !late()
-		},
-		"an overdue one stays so, across a dry moment, until there has been time to refuse all of it": func() bool {
-			read(8 * maxPendingParts)
-			pass(patience)
-			late()
-			runDry()
-			pass(time.Millisecond)
-			read(1)
-			stays := late()
-			pass(DefaultTimeout / 2)
-			runDry()
-			read(1)
-			return stays && !late()
-		},
-		"one that had all been read does not count against the next": func() bool {
-			read(maxPendingParts)
-			runDry()
-			pass(patience)
-			late()
-			readFresh()
-			return !late()
-		},
-		"a connection that the node keeps up with is not taken for one pipeline": func() bool {
-			for range 20 {
-				runDry()
-				pass(patience / 10)
-				if d.received(2*fullSocketBytes, d.now, false, false); late() {
-					return false
-				}
-			}
-			return true
-		},
-		"a hurried one stays overdue, however long it takes to refuse": func() bool {
-			read(1 << 20)
-			pass(patience)
-			late()
-			pass(DefaultTimeout)
-			read(1)
-			readFresh()
-			return late()
-		},
-		"a bulk load that has met an outage goes on after a while": func() bool {
-			d.hurried = false
-			read(8 * maxPendingParts)
-			pass(DefaultTimeout)
-			refused := late()
-			pass(DefaultTimeout)
-			read(1)
-			return refused && !late()
-		},
-		"what follows a full socket is as old, until that has long had room": func() bool {
-			read(16)
-			pass(patience)
-			read(maxPendingParts)
-			readFresh()
-			stays := late()
-			pass(DefaultTimeout / 4)
-			readFresh()
-			return stays && !late()
-		},
-		"a wait for memory counts, and a slow sender's own time does not": func() bool {
-			read(1)
-			pass(patience / 2)
-			runDry()
-			pass(DefaultTimeout)
-			d.received(1, d.now, true, false)
-			early := late()
-			pass(patience/2 + 1)
-			return !early && late()
-		},
-	} {
-		d = deadlines{timeout: timeout(DefaultTimeout), now: began, hurried: true, hurriedAt: began}
-		runDry()
-		if !story() {
-			t.Errorf("it is untrue that %s", name)
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		const patience = DefaultTimeout / 3
+		began := time.Now()
+		var d deadlines
+		pass := func(wait time.Duration) { d.now = d.now.Add(wait) }
+		read := func(commands int) {
+			d.received(32*commands, began, false, false)
+			d.backlog.commands += commands
 		}
-	}
+		readFresh := func() { d.received(1, d.now, false, false) }
+		runDry := func() { d.backlog.noteDry(d.now) }
+		late := func() bool { return d.expired(d.dueFrom(d.backlog.since)) }
+		for name, story := range map[string]func() bool{
+			"a hurried one is late although it is served": func() bool {
+				read(8 * maxPendingParts)
+				pass(patience)
+				d.served()
+				return late()
+			},
+			"any other is not": func() bool {
+				d.hurried = false
+				read(8 * maxPendingParts)
+				pass(DefaultTimeout)
+				d.served()
+				return !late()
+			},
+			"an overdue one stays so, across a dry moment, until there has been time to refuse all of it": func() bool {
+				read(8 * maxPendingParts)
+				pass(patience)
+				late()
+				runDry()
+				pass(time.Millisecond)
+				read(1)
+				stays := late()
+				pass(DefaultTimeout / 2)
+				runDry()
+				read(1)
+				return stays && !late()
+			},
+			"one that had all been read does not count against the next": func() bool {
+				read(maxPendingParts)
+				runDry()
+				pass(patience)
+				late()
+				readFresh()
+				return !late()
+			},
+			"a connection that the node keeps up with is not taken for one pipeline": func() bool {
+				for range 20 {
+					runDry()
+					pass(patience / 10)
+					if d.received(2*fullSocketBytes, d.now, false, false); late() {
+						return false
+					}
+				}
+				return true
+			},
+			"a hurried one stays overdue, however long it takes to refuse": func() bool {
+				read(1 << 20)
+				pass(patience)
+				late()
+				pass(DefaultTimeout)
+				read(1)
+				readFresh()
+				return late()
+			},
+			"a bulk load that has met an outage goes on after a while": func() bool {
+				d.hurried = false
+				read(8 * maxPendingParts)
+				pass(DefaultTimeout)
+				refused := late()
+				pass(DefaultTimeout)
+				read(1)
+				return refused && !late()
+			},
+			"what follows a full socket is as old, until that has long had room": func() bool {
+				read(16)
+				pass(patience)
+				read(maxPendingParts)
+				readFresh()
+				stays := late()
+				pass(DefaultTimeout / 4)
+				readFresh()
+				return stays && !late()
+			},
+			"a wait for memory counts, and a slow sender's own time does not": func() bool {
+				read(1)
+				pass(patience / 2)
+				runDry()
+				pass(DefaultTimeout)
+				d.received(1, d.now, true, false)
+				early := late()
+				pass(patience/2 + 1)
+				return !early && late()
+			},
+		} {
+			d = deadlines{timeout: timeout(DefaultTimeout), now: began, hurried: true, hurriedAt: began}
+			runDry()
+			if !story() {
+				t.Errorf("it is untrue that %s", name)
+			}
+		}
+	})
 }
 
 // A library may keep a repeat until its handshake is answered. So the connection stays open for that to come.
 func TestAConnectionThatHasSleptIsReadUntilItsWritesAreRefusedAndThenClosed(t *testing.T) {
 	t.Parallel()
-	s := serve(t, new(fake), Config{})
-	slept := s.dial(t)
-	slept.script("SET k v => OK")
-	s.tick(5)
-	slept.script("SET k v => OK")
-	s.tick(6)
-	time.Sleep(2500 * time.Millisecond)
-	slept.script("PING => PONG", "EXISTS k => 1")
-	slept.send("DEL k")
-	rest, err := io.ReadAll(slept.r)
-	if want := "-" + tryAgain + gate.FrozenReason + "\r\n"; string(rest) != want || err != nil {
-		t.Errorf("the connection ended with %q, %v", rest, err)
-	}
-	s.dial(t).script("DEL k => 1")
+	inVirtualTime(t, func(t *testing.T) {
+		s := serve(t, new(fake), Config{})
+		slept := s.dial(t)
+		slept.script("SET k v => OK")
+		s.tick(5)
+		slept.script("SET k v => OK")
+		s.tick(6)
+		time.Sleep(2500 * time.Millisecond)
+		slept.script("PING => PONG", "EXISTS k => 1")
+		slept.send("DEL k")
+		rest, err := io.ReadAll(slept.r)
+		if want := "-" + tryAgain + gate.FrozenReason + "\r\n"; string(rest) != want || err != nil {
+			t.Errorf("the connection ended with %q, %v", rest, err)
+		}
+		s.dial(t).script("DEL k => 1")
+	})
 }
 
 // Across a network, the rest of a pipeline comes a round trip after the node has made room for it. The socket is
 // dry meanwhile, although it is the node that holds the pipeline up.
 func TestAHurriedPipelineKeepsItsDeadlineWhileItsSocketRefills(t *testing.T) {
 	t.Parallel()
-	const timeout, socketfuls = 4 * time.Second, 32 // they would take twice the timeout
-	c := serve(t, sluggish(timeout/32), Config{Timeout: timeout}).dial(t)
-	sets := numbered("SET k%d "+strings.Repeat("v", 2000), 30)
-	socketful := slices.Concat([]string{"INCR n", "STOCK.HOLDS slow"}, sets, []string{"EXISTS slow"})
-	unread := 0
-	for range socketfuls {
-		c.send(socketful...)
-		// Once all but the last command has been answered, the node has emptied its socket.
-		for unread += len(socketful); unread > 1; unread-- {
-			if c.reply() == "-TRYAGAIN" {
-				return
+	inVirtualTime(t, func(t *testing.T) {
+		const timeout, socketfuls = 4 * time.Second, 32 // they would take twice the timeout
+		c := serve(t, sluggish(timeout/32), Config{Timeout: timeout}).dial(t)
+		sets := numbered("SET k%d "+strings.Repeat("v", 2000), 30)
+		socketful := slices.Concat([]string{"INCR n", "STOCK.HOLDS slow"}, sets, []string{"EXISTS slow"})
+		unread := 0
+		for range socketfuls {
+			c.send(socketful...)
+			// Once all but the last command has been answered, the node has emptied its socket.
+			for unread += len(socketful); unread > 1; unread-- {
+				if c.reply() == "-TRYAGAIN" {
+					return
+				}
 			}
 		}
-	}
-	t.Error("each socketful had a deadline of its own")
+		t.Error("each socketful had a deadline of its own")
+	})
 }
 
 func TestTheNodesOwnDelayIsNotTakenForItsClientsPause(t *testing.T) {
@@ -594,30 +626,34 @@ func TestTheNodesOwnDelayIsNotTakenForItsClientsPause(t *testing.T) {
 // The client is a library that is slow to send one pipeline, and whose machine takes the small replies meanwhile.
 func TestAWriteCountsForAsLongAsItsPipelineKeepsComing(t *testing.T) {
 	t.Parallel()
-	const whole = 10 * time.Second // so that a busy machine leaves no pause
-	f, given := timeouts()
-	c := serve(t, f, Config{Timeout: whole}).dial(t)
-	c.script("INCR n => 1")
-	<-given
-	for began := time.Now(); time.Since(began) < whole/2; time.Sleep(10 * time.Millisecond) {
-		c.script("PING => PONG")
-	}
-	c.send("GET n")
-	if has := <-given; has > timeout(whole).hurried() {
-		t.Errorf("the pipeline's last read was given %v", has)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		const whole = 10 * time.Second
+		f, given := timeouts()
+		c := serve(t, f, Config{Timeout: whole}).dial(t)
+		c.script("INCR n => 1")
+		<-given
+		for began := time.Now(); time.Since(began) < whole/2; time.Sleep(10 * time.Millisecond) {
+			c.script("PING => PONG")
+		}
+		c.send("GET n")
+		if has := <-given; has > timeout(whole).hurried() {
+			t.Errorf("the pipeline's last read was given %v", has)
+		}
+	})
 }
 
 // The increment's reply would wait behind the read's for longer than its library does.
 func TestAnIncrementIsNotBegunBehindAReadThatHasLonger(t *testing.T) {
 	t.Parallel()
-	f := new(fake)
-	held := f.hold(func(c *command.Call) bool { return c.Key == "slow" })
-	c := serve(t, f, Config{Timeout: DefaultTimeout}).dial(t)
-	c.send("GET slow")
-	read := next(t, held)
-	c.send("INCR n")
-	time.Sleep(DefaultTimeout)
-	f.finish(read)
-	c.expect("nil", "-TRYAGAIN")
+	inVirtualTime(t, func(t *testing.T) {
+		f := new(fake)
+		held := f.hold(func(c *command.Call) bool { return c.Key == "slow" })
+		c := serve(t, f, Config{Timeout: DefaultTimeout}).dial(t)
+		c.send("GET slow")
+		read := next(t, held)
+		c.send("INCR n")
+		time.Sleep(DefaultTimeout)
+		f.finish(read)
+		c.expect("nil", "-TRYAGAIN")
+	})
 }

@@ -197,12 +197,20 @@ func listen(t testing.TB, cfg Config, patience time.Duration, meddlers ...func(*
 	if err != nil {
 		t.Fatal(err)
 	}
-	s, rt := New(cfg), sched.NewSystem()
-	gates, heard := gate.Listen(l), ticks.NewHeard(ticks.Founding(ticks.DefaultWindow))
+	s := New(cfg)
+	gates, heard := gate.ListenBy(l, time.Sleep), ticks.NewHeard(ticks.Founding(ticks.DefaultWindow))
 	gates.Follow(heard)
 	l = gates
-	clients := reactor.New(slowclient.NewWatcher(s.cfg.Budget, patience))
-	clients.Open(rt.MainPool("main", 2), new(pace.Ticker))
+	var clients *reactor.Reactor
+	if network, stalls := virtualNetworkOf(t), slowclient.NewWatcher(s.cfg.Budget, patience); network != nil {
+		clients, l = network.serve(l, stalls)
+		meddlers = append(meddlers, func(c *reactor.Conn) { network.add(c.Socket) })
+	} else {
+		rt := sched.NewSystem()
+		t.Cleanup(rt.Stop)
+		clients = reactor.New(stalls)
+		clients.Open(rt.MainPool("main", 2), new(pace.Ticker))
+	}
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		clients.Serve(l, func(c *reactor.Conn) reactor.Protocol {
@@ -216,7 +224,6 @@ func listen(t testing.TB, cfg Config, patience time.Duration, meddlers ...func(*
 		l.Close()
 		serving.Wait()
 		clients.Close()
-		rt.Stop()
 		for began := time.Now(); s.cfg.Budget.Used() != 0 && time.Since(began) < testTimeout; {
 			time.Sleep(time.Millisecond) // a closed connection keeps its memory until its last call is answered
 		}
@@ -239,14 +246,21 @@ type rawClient struct {
 type socket struct {
 	*net.TCPConn
 	timeout time.Duration
+	network *virtualNetwork // nil in real time
 }
 
 func (s *socket) Read(b []byte) (int, error) {
+	if s.network != nil {
+		return s.network.read(s, b)
+	}
 	s.SetReadDeadline(time.Now().Add(s.timeout))
 	return s.TCPConn.Read(b)
 }
 
 func (s *socket) Write(b []byte) (written int, _ error) {
+	if s.network != nil {
+		return s.network.write(s, b)
+	}
 	for {
 		s.SetWriteDeadline(time.Now().Add(s.timeout))
 		n, err := s.TCPConn.Write(b[written:])
@@ -262,7 +276,10 @@ func (s testServer) dial(t *testing.T) *rawClient {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close() })
-	sock := &socket{conn.(*net.TCPConn), testTimeout}
+	sock := &socket{conn.(*net.TCPConn), testTimeout, virtualNetworkOf(t)}
+	if sock.network != nil {
+		sock.network.connect(sock)
+	}
 	return &rawClient{sock, sock, t, bufio.NewReader(sock)}
 }
 

@@ -22,20 +22,22 @@ func refusedFlow(t *testing.T) (c *rawClient, rest []byte) {
 // A flood of refusals would keep redis-cli --pipe busy for minutes. A slow machine only lowers the rate.
 func TestARefusedLoadIsNotFlooded(t *testing.T) {
 	t.Parallel()
-	const increments, mostBytesPerSecond = 100_000, 10e6
-	c, rest := refusedFlow(t)
-	load := slices.Concat(rest, slices.Repeat(encode("INCR n"), increments))
-	began, bytes, replies := time.Now(), 0, bufio.NewReader(c.socket)
-	go c.Write(load)
-	for range 1 + increments {
-		reply, err := replies.ReadSlice('\n')
-		if bytes += len(reply); err != nil {
-			t.Fatal(err)
+	inVirtualTime(t, func(t *testing.T) {
+		const increments, mostBytesPerSecond = 100_000, 10e6
+		c, rest := refusedFlow(t)
+		load := slices.Concat(rest, slices.Repeat(encode("INCR n"), increments))
+		began, bytes, replies := time.Now(), 0, bufio.NewReader(c.socket)
+		go c.Write(load)
+		for range 1 + increments {
+			reply, err := replies.ReadSlice('\n')
+			if bytes += len(reply); err != nil {
+				t.Fatal(err)
+			}
 		}
-	}
-	if rate := float64(bytes) / time.Since(began).Seconds(); rate > mostBytesPerSecond {
-		t.Errorf("the refusals came at %.0f MB a second", rate/1e6)
-	}
+		if rate := float64(bytes) / time.Since(began).Seconds(); rate > mostBytesPerSecond {
+			t.Errorf("the refusals came at %.0f MB a second", rate/1e6)
+		}
+	})
 }
 
 // To be slowed may make its library send it again.

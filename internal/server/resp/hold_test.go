@@ -35,41 +35,48 @@ func sendLongLoad(t *testing.T, f *fake, limit timeout) *rawClient {
 
 func TestALongLoadOfIncrementsIsServedIfItsClientOutwaitsEveryLibrary(t *testing.T) {
 	t.Parallel()
-	const limit = timeout(10 * time.Second)
-	c := sendLongLoad(t, sluggish(limit.hurried()+limit.pause()), limit)
-	c.expect("1")
-	for i := range longLoad {
-		if got := c.reply(); got != strconv.Itoa(i+1) {
-			t.Fatalf("increment %d was answered %s", i+1, got)
+	inVirtualTime(t, func(t *testing.T) {
+		const limit = timeout(10 * time.Second)
+		c := sendLongLoad(t, sluggish(limit.hurried()+limit.pause()), limit)
+		c.expect("1")
+		for i := range longLoad {
+			if got := c.reply(); got != strconv.Itoa(i+1) {
+				t.Fatalf("increment %d was answered %s", i+1, got)
+			}
 		}
-	}
+	})
 }
 
 // Like go-redis, the client sends it all, and gives up on the replies.
 func TestALongLoadOfIncrementsIsNotBegunIfItsClientGivesUp(t *testing.T) {
 	t.Parallel()
-	const limit = timeout(8 * time.Second)
-	f := new(fake)
-	c := sendLongLoad(t, f, limit)
-	time.Sleep(limit.whole() + limit.hurried())
-	c.socket.CloseWrite()
-	if c.expect("-TRYAGAIN", "-TRYAGAIN"); f.value("n") != "" {
-		t.Error("it was applied all the same")
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		const limit = timeout(8 * time.Second)
+		f := new(fake)
+		c := sendLongLoad(t, f, limit)
+		time.Sleep(limit.whole() + limit.hurried())
+		c.socket.CloseWrite()
+		if c.expect("-TRYAGAIN", "-TRYAGAIN"); f.value("n") != "" {
+			t.Error("it was applied all the same")
+		}
+	})
 }
 
 func TestRepliesRenewAHurriedPipelineThatHasAllCome(t *testing.T) {
-	began := time.Now()
-	for _, ended := range []bool{false, true} {
-		d := deadlines{timeout: timeout(DefaultTimeout), now: began, hurried: true, flow: flow{cameFirst: ended}}
-		for !d.expired(d.dueFrom(began)) {
-			d.served()
-			d.now = d.now.Add(10 * time.Millisecond)
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		began := time.Now()
+		for _, ended := range []bool{false, true} {
+			d := deadlines{timeout: timeout(DefaultTimeout), now: began, hurried: true, flow: flow{cameFirst: ended}}
+			for !d.expired(d.dueFrom(began)) {
+				d.served()
+				d.now = d.now.Add(10 * time.Millisecond)
+			}
+			if had := d.now.Sub(began); had >= DefaultTimeout || (had > 2*time.Second) != ended {
+				t.Errorf("all has come: %v; it was served for %v", ended, had)
+			}
 		}
-		if had := d.now.Sub(began); had >= DefaultTimeout || (had > 2*time.Second) != ended {
-			t.Errorf("all has come: %v; it was served for %v", ended, had)
-		}
-	}
+	})
 }
 
 func TestPiecesThatBuffersHaveCutDoNotEndAFlow(t *testing.T) {
@@ -85,50 +92,56 @@ func TestPiecesThatBuffersHaveCutDoNotEndAFlow(t *testing.T) {
 
 func TestAStoppingPortBeginsNoWriteOfAPipelineThatItWillCut(t *testing.T) {
 	t.Parallel()
-	f := new(fake)
-	s := serve(t, f, Config{Timeout: DefaultTimeout})
-	c, ping := s.dial(t), encode("PING")
-	c.Write(slices.Concat(ping, ping[:5]))
-	c.expect("PONG")
-	s.beginDrain()
-	var draining sync.WaitGroup
-	draining.Go(s.Drain)
-	pipeline := slices.Concat(ping[5:], encode(numbered("SET k%d v", 400)...))
-	c.Write(pipeline[:len(pipeline)-3])
-	if draining.Wait(); f.value("k0") != "" {
-		t.Error("a SET was applied, and its library will send it to another node")
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		f := new(fake)
+		s := serve(t, f, Config{Timeout: DefaultTimeout})
+		c, ping := s.dial(t), encode("PING")
+		c.Write(slices.Concat(ping, ping[:5]))
+		c.expect("PONG")
+		s.beginDrain()
+		var draining sync.WaitGroup
+		draining.Go(s.Drain)
+		pipeline := slices.Concat(ping[5:], encode(numbered("SET k%d v", 400)...))
+		c.Write(pipeline[:len(pipeline)-3])
+		if draining.Wait(); f.value("k0") != "" {
+			t.Error("a SET was applied, and its library will send it to another node")
+		}
+	})
 }
 
 // The client stalls between two commands of one pipeline, until its timeout. It looks like one that awaits a reply.
 func TestAWriteIsNotAppliedIfItsClientStallsBehindIt(t *testing.T) {
 	t.Parallel()
-	f := new(fake)
-	held := f.hold(func(*command.Call) bool { return true })
-	serve(t, f, Config{Timeout: time.Hour}).dial(t).send("INCR n")
-	var shown error
-	select {
-	case call := <-held:
-		f.finish(call)
-		shown = errors.New("it was applied, and its library will send it again")
-	case <-time.After(testTimeout):
-	}
-	knownissue.Expect(t, "library-resends-after-lost-reply", shown)
+	inVirtualTime(t, func(t *testing.T) {
+		f := new(fake)
+		held := f.hold(func(*command.Call) bool { return true })
+		serve(t, f, Config{Timeout: time.Hour}).dial(t).send("INCR n")
+		var shown error
+		select {
+		case call := <-held:
+			f.finish(call)
+			shown = errors.New("it was applied, and its library will send it again")
+		case <-time.After(testTimeout):
+		}
+		knownissue.Expect(t, "library-resends-after-lost-reply", shown)
+	})
 }
 
 // The client may be a library whose timeout is about to end, or one that has none.
 func TestALibrarysPipelineWithASetIsServedHoweverLongItTakes(t *testing.T) {
 	t.Parallel()
-	const listings = 32
-	c := serve(t, sluggish(time.Second/8), Config{Timeout: time.Second}).dial(t)
-	c.send(append([]string{"SET k v"}, numbered("STOCK.HOLDS slow%d", listings)...)...)
-	var shown error
-	for range 1 + listings {
-		if c.reply() == "-TRYAGAIN" {
-			shown = errors.New("a healthy node refused its rest")
+	inVirtualTime(t, func(t *testing.T) {
+		const listings = 32
+		c := serve(t, sluggish(time.Second/8), Config{Timeout: time.Second}).dial(t)
+		c.send(append([]string{"SET k v"}, numbered("STOCK.HOLDS slow%d", listings)...)...)
+		var shown error
+		for range 1 + listings {
+			if c.reply() == "-TRYAGAIN" {
+				shown = errors.New("a healthy node refused its rest")
+			}
 		}
-	}
-	knownissue.Expect(t, "long-pipelines-are-refused", shown)
+		knownissue.Expect(t, "long-pipelines-are-refused", shown)
+	})
 }
 
 // Its library's timeout for the replies cannot have begun while it took none.
@@ -149,10 +162,12 @@ func TestADeafClientsPipelineHasASecondTimeoutOnceAllOfItHasCome(t *testing.T) {
 // Its timeout may end just after the wait, with a part of the pipeline applied.
 func TestAClientThatHasAwaitedEarlierRepliesIsNotOutwaited(t *testing.T) {
 	t.Parallel()
-	c := serve(t, new(fake), Config{Timeout: time.Hour, TimelyCommands: 100}).dial(t)
-	c.script("PING => PONG")
-	c.Write([]byte(strings.Repeat("INCR n\n", longLoad)))
-	c.expect("1")
+	inVirtualTime(t, func(t *testing.T) {
+		c := serve(t, new(fake), Config{Timeout: time.Hour, TimelyCommands: 100}).dial(t)
+		c.script("PING => PONG")
+		c.Write([]byte(strings.Repeat("INCR n\n", longLoad)))
+		c.expect("1")
+	})
 }
 
 func TestALoadThatIsRunAgainIsNoCopy(t *testing.T) {

@@ -80,22 +80,25 @@ func TestClientMaySendALongPipelineBeforeReading(t *testing.T) {
 }
 
 func TestClientsThatNeverReadAreBounded(t *testing.T) {
-	s := serveImpatiently(t, new(fake), Config{Budget: budget.New(128 << 20)}, 2*time.Second)
-	modest := s.dial(t)
-	modest.script("SET big " + strings.Repeat("v", 1<<20) + " => OK")
-	flood := encode(slices.Repeat([]string{"GET big"}, 1000)...)
-	for range 8 {
-		c := s.dial(t)
-		c.script("PING => PONG")
-		go func() {
-			for err := error(nil); err == nil; {
-				_, err = c.Write(flood)
-			}
-		}()
-	}
-	eventually(t, "they are all closed", func() bool {
-		modest.script("SET small 1 => OK")
-		return s.Connections() == 1
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		s := serveImpatiently(t, new(fake), Config{Budget: budget.New(128 << 20)}, 2*time.Second)
+		modest := s.dial(t)
+		modest.script("SET big " + strings.Repeat("v", 1<<20) + " => OK")
+		flood := encode(slices.Repeat([]string{"GET big"}, 1000)...)
+		for range 8 {
+			c := s.dial(t)
+			c.script("PING => PONG")
+			go func() {
+				for err := error(nil); err == nil; {
+					_, err = c.Write(flood)
+				}
+			}()
+		}
+		eventually(t, "they are all closed", func() bool {
+			modest.script("SET small 1 => OK")
+			return s.Connections() == 1
+		})
 	})
 }
 

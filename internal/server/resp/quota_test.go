@@ -71,30 +71,33 @@ func TestAnAnswerHasALimit(t *testing.T) {
 }
 
 func TestThoseWhoStallMakeWayAndASlowReaderDoesNot(t *testing.T) {
-	const gets = 12
-	memory := budget.New(tinyNodeBytes)
-	s := serveImpatiently(t, new(fake), Config{Budget: memory}, 6*time.Second)
-	value := strings.Repeat("v", command.MaxValueBytes)
-	set, flood := encode("SET big "+value), encode(slices.Repeat([]string{"GET big"}, gets)...)
-	slow, prompt := s.dial(t), s.dial(t)
-	prompt.script("SET big " + value + " => OK")
-	s.dial(t).Write(flood)
-	s.dial(t).Write(set[:len(set)/16])
-	slow.Write(flood)
-	eventually(t, "somebody is waiting", memory.Contended)
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		const gets = 12
+		memory := budget.New(tinyNodeBytes)
+		s := serveImpatiently(t, new(fake), Config{Budget: memory}, 6*time.Second)
+		value := strings.Repeat("v", command.MaxValueBytes)
+		set, flood := encode("SET big "+value), encode(slices.Repeat([]string{"GET big"}, gets)...)
+		slow, prompt := s.dial(t), s.dial(t)
+		prompt.script("SET big " + value + " => OK")
+		s.dial(t).Write(flood)
+		s.dial(t).Write(set[:len(set)/16])
+		slow.Write(flood)
+		eventually(t, "somebody is waiting", memory.Contended)
 
-	var reader sync.WaitGroup
-	defer reader.Wait()
-	reader.Go(func() {
-		for range gets * 8 {
-			if _, err := io.CopyN(io.Discard, slow, command.MaxValueBytes/8); err != nil {
-				t.Error("the slow reader was dropped:", err)
-				return
+		var reader sync.WaitGroup
+		defer reader.Wait()
+		reader.Go(func() {
+			for range gets * 8 {
+				if _, err := io.CopyN(io.Discard, slow, command.MaxValueBytes/8); err != nil {
+					t.Error("the slow reader was dropped:", err)
+					return
+				}
+				time.Sleep(25 * time.Millisecond)
 			}
-			time.Sleep(25 * time.Millisecond)
-		}
+		})
+		prompt.script("SET other "+value+" => OK", "GET other => "+value)
 	})
-	prompt.script("SET other "+value+" => OK", "GET other => "+value)
 }
 
 func TestReadsThatFindALeaderOverloadedGoAgain(t *testing.T) {

@@ -42,98 +42,110 @@ func (s testServer) abandon(t *testing.T, first string) {
 
 func TestAnIncrementIsNotAppliedIfItsPipelineIsAbandoned(t *testing.T) {
 	t.Parallel()
-	f := new(fake)
-	s := serve(t, f, Config{Timeout: time.Hour})
-	for _, first := range []string{"INCR n", "DECRBY n 2", "SET n 1 NX"} {
-		if s.abandon(t, first); f.value("n") != "" {
-			t.Fatalf("%s was applied, and its library will send it again", first)
+	inVirtualTime(t, func(t *testing.T) {
+		f := new(fake)
+		s := serve(t, f, Config{Timeout: time.Hour})
+		for _, first := range []string{"INCR n", "DECRBY n 2", "SET n 1 NX"} {
+			if s.abandon(t, first); f.value("n") != "" {
+				t.Fatalf("%s was applied, and its library will send it again", first)
+			}
 		}
-	}
+	})
 }
 
 func TestAnIncrementIsAppliedOnceItsPipelineHasCome(t *testing.T) {
 	t.Parallel()
-	const rounds = 300
-	c := serve(t, new(fake), Config{Timeout: time.Hour}).dial(t)
-	var commands, replies []string
-	for i := range rounds {
-		value := strings.Repeat(strconv.Itoa(i%10), 1+100*i)
-		commands, replies = append(commands, "INCR n", "SET k "+value, "GET k"), append(replies, strconv.Itoa(i+1), "OK", value)
-	}
-	for piece := range slices.Chunk(encode(commands...), 32<<10) {
-		c.Write(piece)
-	}
-	c.expect(replies...)
-	c.script("DECRBY n 300 => 0")
+	inVirtualTime(t, func(t *testing.T) {
+		const rounds = 300
+		c := serve(t, new(fake), Config{Timeout: time.Hour}).dial(t)
+		var commands, replies []string
+		for i := range rounds {
+			value := strings.Repeat(strconv.Itoa(i%10), 1+100*i)
+			commands, replies = append(commands, "INCR n", "SET k "+value, "GET k"), append(replies, strconv.Itoa(i+1), "OK", value)
+		}
+		for piece := range slices.Chunk(encode(commands...), 32<<10) {
+			c.Write(piece)
+		}
+		c.expect(replies...)
+		c.script("DECRBY n 300 => 0")
+	})
 }
 
 func TestAnIncrementIsRefusedIfItsPipelineIsTooLongOrTooSlow(t *testing.T) {
 	t.Parallel()
-	large := "SET k " + strings.Repeat("v", command.MaxValueBytes)
-	for limit, sets := range map[time.Duration]int{time.Hour: 2 + maxLookaheadBytes/command.MaxValueBytes, time.Second: 1} {
-		f := new(fake)
-		c := serve(t, f, Config{Timeout: limit}).dial(t)
-		pipeline := encode(append([]string{"INCR n"}, slices.Repeat([]string{large}, sets)...)...)
-		c.Write(pipeline[:len(pipeline)-3])
-		if c.expect("-TRYAGAIN"); f.value("n") != "" {
-			t.Error("it was applied all the same")
+	inVirtualTime(t, func(t *testing.T) {
+		large := "SET k " + strings.Repeat("v", command.MaxValueBytes)
+		for limit, sets := range map[time.Duration]int{time.Hour: 2 + maxLookaheadBytes/command.MaxValueBytes, time.Second: 1} {
+			f := new(fake)
+			c := serve(t, f, Config{Timeout: limit}).dial(t)
+			pipeline := encode(append([]string{"INCR n"}, slices.Repeat([]string{large}, sets)...)...)
+			c.Write(pipeline[:len(pipeline)-3])
+			if c.expect("-TRYAGAIN"); f.value("n") != "" {
+				t.Error("it was applied all the same")
+			}
 		}
-	}
+	})
 }
 
 // Its library may have handed it to a proxy long ago, and have given up on the replies since.
 func TestAnIncrementAtTheEndOfASlowPipelineIsRefused(t *testing.T) {
 	t.Parallel()
-	const limit = time.Second
-	c, echo := serve(t, new(fake), Config{Timeout: limit}).dial(t), strings.Repeat("v", 2*segmentBytes)
-	pipeline := encode("ECHO "+echo, "INCR n")
-	c.Write(pipeline[:len(pipeline)-3])
-	c.expect(echo)
-	time.Sleep(3 * limit)
-	c.Write(pipeline[len(pipeline)-3:])
-	c.expect("-TRYAGAIN")
-	c.hurry()
+	inVirtualTime(t, func(t *testing.T) {
+		const limit = time.Second
+		c, echo := serve(t, new(fake), Config{Timeout: limit}).dial(t), strings.Repeat("v", 2*segmentBytes)
+		pipeline := encode("ECHO "+echo, "INCR n")
+		c.Write(pipeline[:len(pipeline)-3])
+		c.expect(echo)
+		time.Sleep(3 * limit)
+		c.Write(pipeline[len(pipeline)-3:])
+		c.expect("-TRYAGAIN")
+		c.hurry()
+	})
 }
 
 // Like go-redis, the client reads nothing until it has sent everything.
 func TestACommandThatChangesTheSessionJamsNoPipeline(t *testing.T) {
 	t.Parallel()
-	const gets, sets = 12, 8000
-	large, memory := strings.Repeat("v", command.MaxValueBytes), budget.New(tinyNodeBytes)
-	others := memory.TryPool.Open(0)
-	others.Force(tinyNodeBytes)
-	defer others.Close()
-	c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: DefaultTimeout, Budget: memory}).dial(t)
-	c.socket.SetWriteBuffer(64 << 10)
-	if _, err := c.Write(encode(slices.Concat(slices.Repeat([]string{"GET large"}, gets),
-		[]string{"AUTH anything", "MULTI", "EXEC", "HELLO 3"}, slices.Repeat([]string{"SET k " + large[:2<<10]}, sets))...)); err != nil {
-		t.Fatal(err)
-	}
-	for range gets {
-		c.reply()
-	}
-	if c.expect("OK", "OK", "-EXECABORT"); !strings.HasPrefix(c.reply(), "[server larch") {
-		t.Error("HELLO did not get its own reply")
-	}
-	for range sets {
-		if got := c.reply(); got != "OK" && got != "-TRYAGAIN" {
-			t.Fatalf("a SET was answered %.20q", got)
+	inVirtualTime(t, func(t *testing.T) {
+		const gets, sets = 12, 8000
+		large, memory := strings.Repeat("v", command.MaxValueBytes), budget.New(tinyNodeBytes)
+		others := memory.TryPool.Open(0)
+		others.Force(tinyNodeBytes)
+		defer others.Close()
+		c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: DefaultTimeout, Budget: memory}).dial(t)
+		c.socket.SetWriteBuffer(64 << 10)
+		if _, err := c.Write(encode(slices.Concat(slices.Repeat([]string{"GET large"}, gets),
+			[]string{"AUTH anything", "MULTI", "EXEC", "HELLO 3"}, slices.Repeat([]string{"SET k " + large[:2<<10]}, sets))...)); err != nil {
+			t.Fatal(err)
 		}
-	}
+		for range gets {
+			c.reply()
+		}
+		if c.expect("OK", "OK", "-EXECABORT"); !strings.HasPrefix(c.reply(), "[server larch") {
+			t.Error("HELLO did not get its own reply")
+		}
+		for range sets {
+			if got := c.reply(); got != "OK" && got != "-TRYAGAIN" {
+				t.Fatalf("a SET was answered %.20q", got)
+			}
+		}
+	})
 }
 
 // The listings would take twice the timeout.
 func TestProgressDoesNotRenewTheDeadlineOfAPipelineThatOverwrites(t *testing.T) {
 	t.Parallel()
-	const listings = 32
-	for _, first := range []string{"SET k v", "DEL k"} {
-		c := serve(t, sluggish(time.Second/16), Config{Timeout: time.Second}).dial(t)
-		c.send(append([]string{first}, numbered("STOCK.HOLDS slow%d", listings)...)...)
-		for range listings {
-			c.reply()
+	inVirtualTime(t, func(t *testing.T) {
+		const listings = 32
+		for _, first := range []string{"SET k v", "DEL k"} {
+			c := serve(t, sluggish(time.Second/16), Config{Timeout: time.Second}).dial(t)
+			c.send(append([]string{first}, numbered("STOCK.HOLDS slow%d", listings)...)...)
+			for range listings {
+				c.reply()
+			}
+			c.expect("-TRYAGAIN")
 		}
-		c.expect("-TRYAGAIN")
-	}
+	})
 }
 
 // Both clients send without end. The replies to the first fill its socket, and those to the second are taken.
@@ -175,17 +187,19 @@ func TestAnEndlessPipelineOfSetsIsRefusedOnlyIfItsClientDoesNotRead(t *testing.T
 // A proxy passes the pipeline on for longer than any library takes to send one.
 func TestAStoppingPortReadsASlowPipelineToItsEnd(t *testing.T) {
 	t.Parallel()
-	s := serve(t, new(fake), Config{Timeout: DefaultTimeout})
-	c, rest := s.dial(t), encode("PING")
-	c.hurry()
-	c.Write(slices.Concat(rest, rest[:5]))
-	c.expect("PONG")
-	var draining sync.WaitGroup
-	draining.Go(s.Drain)
-	time.Sleep(timeout(DefaultTimeout).longestSending() + time.Second)
-	c.Write(rest[5:])
-	c.expect("PONG", "closed")
-	draining.Wait()
+	inVirtualTime(t, func(t *testing.T) {
+		s := serve(t, new(fake), Config{Timeout: DefaultTimeout})
+		c, rest := s.dial(t), encode("PING")
+		c.hurry()
+		c.Write(slices.Concat(rest, rest[:5]))
+		c.expect("PONG")
+		var draining sync.WaitGroup
+		draining.Go(s.Drain)
+		time.Sleep(timeout(DefaultTimeout).longestSending() + time.Second)
+		c.Write(rest[5:])
+		c.expect("PONG", "closed")
+		draining.Wait()
+	})
 }
 
 // The first copy's reply is lost, as when its node dies or stands still. No node can tell the second from a new command.
@@ -217,27 +231,31 @@ func TestAPlainWriteWhoseReplyIsLostAppliesOnce(t *testing.T) {
 
 func TestASetIsNotAppliedIfItsPipelineIsAbandoned(t *testing.T) {
 	t.Parallel()
-	f := new(fake)
-	s := serve(t, f, Config{Timeout: time.Hour})
-	s.dial(t).script("SET price new => OK")
-	for _, first := range []string{"SET price old", "DEL price"} {
-		if s.abandon(t, first); f.value("price") != "new" {
-			t.Fatalf("%s was applied, and its library will send it again", first)
+	inVirtualTime(t, func(t *testing.T) {
+		f := new(fake)
+		s := serve(t, f, Config{Timeout: time.Hour})
+		s.dial(t).script("SET price new => OK")
+		for _, first := range []string{"SET price old", "DEL price"} {
+			if s.abandon(t, first); f.value("price") != "new" {
+				t.Fatalf("%s was applied, and its library will send it again", first)
+			}
 		}
-	}
+	})
 }
 
 // The library has sent all of it, and reads the replies while the rest lies in the sockets.
 func TestASlowPipelineThatFitsTheSocketsIsNotTakenForALoad(t *testing.T) {
 	t.Parallel()
-	const limit, listings = 5 * time.Second, 12_000
-	c := serve(t, sluggish(time.Millisecond), Config{Timeout: limit}).dial(t)
-	c.send(append([]string{"SET k v"}, numbered("STOCK.HOLDS slow%d", listings)...)...)
-	c.expect("OK")
-	for range listings - 1 {
-		c.reply()
-	}
-	c.expect("-TRYAGAIN")
+	inVirtualTime(t, func(t *testing.T) {
+		const limit, listings = 5 * time.Second, 12_000
+		c := serve(t, sluggish(time.Millisecond), Config{Timeout: limit}).dial(t)
+		c.send(append([]string{"SET k v"}, numbered("STOCK.HOLDS slow%d", listings)...)...)
+		c.expect("OK")
+		for range listings - 1 {
+			c.reply()
+		}
+		c.expect("-TRYAGAIN")
+	})
 }
 
 func TestAnUrgentWriteEndsTheWaitOfAFeedBeforeIt(t *testing.T) {
@@ -255,16 +273,18 @@ func TestAnUrgentWriteEndsTheWaitOfAFeedBeforeIt(t *testing.T) {
 // The link carries no replies until the pipeline's time is over. Its library would not get through them all.
 func TestLargeReadsBehindAnIncrementAreRefusedWhileTheirRepliesLag(t *testing.T) {
 	t.Parallel()
-	const gets = 30
-	large := strings.Repeat("v", command.MaxValueBytes)
-	c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: lenient.whole()}).dial(t)
-	c.send(append([]string{"INCR n"}, slices.Repeat([]string{"GET large"}, gets)...)...)
-	c.expect("1")
-	time.Sleep(lenient.hurried() + lenient.pause())
-	for range gets - 1 {
-		c.reply()
-	}
-	c.expect("-TRYAGAIN")
+	inVirtualTime(t, func(t *testing.T) {
+		const gets = 30
+		large := strings.Repeat("v", command.MaxValueBytes)
+		c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: lenient.whole()}).dial(t)
+		c.send(append([]string{"INCR n"}, slices.Repeat([]string{"GET large"}, gets)...)...)
+		c.expect("1")
+		time.Sleep(lenient.hurried() + lenient.pause())
+		for range gets - 1 {
+			c.reply()
+		}
+		c.expect("-TRYAGAIN")
+	})
 }
 
 func TestAJammedPipelineOfSetsGetsTurnsInWhichToBeFoundDeaf(t *testing.T) {

@@ -38,32 +38,36 @@ func (s *overlookedSocket) sendOverlooked(c *rawClient, command string, meanwhil
 
 func TestAStoppingPortDoesNotTakeUnnoticedInputForSilence(t *testing.T) {
 	t.Parallel()
-	var socket overlookedSocket
-	s := listen(t, Config{Timeout: time.Hour}, slowclient.DefaultTimeout, socket.adopt)
-	s.open(new(fake))
-	c := s.dial(t)
-	c.hurry()
-	var draining sync.WaitGroup
-	socket.sendOverlooked(c, "INCR n", func() {
-		draining.Go(s.Drain)
-		time.Sleep(2 * shortPause)
+	inVirtualTime(t, func(t *testing.T) {
+		var socket overlookedSocket
+		s := listen(t, Config{Timeout: time.Hour}, slowclient.DefaultTimeout, socket.adopt)
+		s.open(new(fake))
+		c := s.dial(t)
+		c.hurry()
+		var draining sync.WaitGroup
+		socket.sendOverlooked(c, "INCR n", func() {
+			draining.Go(s.Drain)
+			time.Sleep(2 * shortPause)
+		})
+		c.expect("2", "closed")
+		draining.Wait()
 	})
-	c.expect("2", "closed")
-	draining.Wait()
 }
 
 func TestAWriteHurriesWhatFollowsItHoweverLateThatIsNoticed(t *testing.T) {
 	t.Parallel()
-	const limit = timeout(30 * time.Second) // so that a busy machine leaves no pause
-	var socket overlookedSocket
-	f, given := timeouts()
-	s := listen(t, Config{Timeout: limit.whole()}, slowclient.DefaultTimeout, socket.adopt)
-	s.open(f)
-	c := s.dial(t)
-	c.hurry()
-	<-given
-	socket.sendOverlooked(c, "EXISTS n", func() { time.Sleep(limit.pause() + limit.pause()/8) })
-	if has := <-given; has > limit.hurried() {
-		t.Errorf("the pipeline's next command was given %v", has)
-	}
+	inVirtualTime(t, func(t *testing.T) {
+		const limit = timeout(30 * time.Second)
+		var socket overlookedSocket
+		f, given := timeouts()
+		s := listen(t, Config{Timeout: limit.whole()}, slowclient.DefaultTimeout, socket.adopt)
+		s.open(f)
+		c := s.dial(t)
+		c.hurry()
+		<-given
+		socket.sendOverlooked(c, "EXISTS n", func() { time.Sleep(limit.pause() + limit.pause()/8) })
+		if has := <-given; has > limit.hurried() {
+			t.Errorf("the pipeline's next command was given %v", has)
+		}
+	})
 }
