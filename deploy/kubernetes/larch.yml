@@ -23,7 +23,8 @@ spec:
     - {name: grpc, port: 7400}
     - {name: redis, port: 7401}
 ---
-# A pod is ready only once its replicas have caught up, so a drain waits for that before it evicts the next.
+# A pod becomes ready once its replicas have caught up, so a drain waits for that before it evicts the next.
+# It stays ready if it falls behind later: see docs/install.md.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: {name: larch, namespace: larch}
