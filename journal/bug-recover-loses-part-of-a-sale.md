@@ -14,7 +14,7 @@ The audit at the end of `larch recover` names each such cart, and its record mak
 - A full disk raised the held floor at the first mend, which hid the other lost sales. It now stores those empty lines.
 - A record forgets a part sale once it is noted. Its receipt now has the writes, and a mend sends them again.
 - If it was the record that had lost a sale, the mend reserved the sold key again, and the caller's repeat sold it twice. Such a line is now named and left alone.
-  Where a cart has sold before, it sells no more than its line holds.
+  [Its key knows the repeat](bug-recover-confuses-sales.md).
 
 **Rejected.** Applying the lost sales while the nodes are frozen would put every recent cart into the plan. Remembering the gap for good would need a rule for merges.
 
@@ -23,5 +23,4 @@ The audit at the end of `larch recover` names each such cart, and its record mak
 **Cost.** Those ranges keep their empty lines for 15 minutes, which slows `STOCK.HOLDS` of a busy key. It takes format 10.
 
 **Open.** If the record's range lost the cart too, [no survivor knows of the missing line](histories-alike.md). `known-issue-recover-loses-part-of-a-sale` is expected to fail.
-A caller who then runs that whole cart again sells the surviving line twice.
-Nor is a sale found whose record is older than the id window, one that no audit reaches within those 15 minutes, or a part sale whose line was written again before the audit.
+Nor is a sale found whose record is older than the id window, or one that no audit reaches within those 15 minutes.

@@ -89,7 +89,7 @@ var _ = register([]bug{
 		{cartLine, "w.SoldAt = r.SoldAt", "w.SoldAt = r.Step"},
 	}},
 	{name: "cart-forgotten-line-sells-again", edits: []edit{
-		{cartLine, " || s.Line.Time == 0 && soldAt < s.Floor", ""},
+		{"statemachine/carts/sales.go", " || s.Line.Time == 0 && soldAt < s.Floor", ""},
 	}},
 	{name: "cart-forgets-part-sale", edits: []edit{
 		{"statemachine/apply/receipts.go", "verdict == carts.Accepted && q.Op == command.CartSell", "false"},

@@ -95,6 +95,7 @@ func (r *Replicas) lastReplica(d *keyspace.Descriptor) keyspace.ReplicaID {
 
 func (r *Replicas) begin(f Founding) error {
 	meta := statedb.Meta{Range: f.Range, Applied: statedb.InitialApplied, Format: f.Format}
+	meta.AddGap()
 	if err := r.store.State.Stage(meta).Install(); err != nil || len(f.Records) == 0 {
 		return err
 	}

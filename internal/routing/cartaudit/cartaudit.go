@@ -22,7 +22,7 @@ type Difference struct {
 	Cart, Key        string
 	InRecord, InLine int64
 	Unsold           bool
-	// Ahead says that the line has made a sale which the record has lost. It must not be mended, or it would sell again.
+	// Ahead says that the line has made a sale which the record has lost. It rightly holds less, and is not mended.
 	Ahead bool
 }
 
@@ -81,10 +81,12 @@ func Mend(via command.Submitter, differences []Difference, done func(error)) {
 
 // listPartSales adds to some part sales of a line those from a place among its cart's receipts on, and then mends it.
 func (p *page) listPartSales(d Difference, from string, sales []command.Item) {
-	list := command.Command{Op: command.CartList, Value: from, End: d.Cart + "\x00", N: 1, M: carts.MaxListBytes}
+	list := command.Command{
+		Op: command.CartList, Expect: d.Key, Value: from, End: d.Cart + "\x00", N: 1, M: carts.MaxListBytes,
+	}
 	p.send([]command.Request{one(d.Cart, list)}, func(results []command.Result) {
 		for _, it := range results[0].Items {
-			if it.Key == d.Key && it.Shortfall != 0 {
+			if it.M != 0 { // the last release answers with other items
 				sales = append(sales, it)
 			}
 		}
@@ -97,17 +99,15 @@ func (p *page) listPartSales(d Difference, from string, sales []command.Item) {
 	})
 }
 
-// mend sends a line a late copy of each part sale's write, in order, which it takes only if it has missed the first.
-// The record's own write comes last, since a line takes none that is earlier.
+// mend sends a line a late copy of each part sale's write, in order, which sells only if the line has missed the first.
+// The record's own write comes last, and leaves the line holding what it should.
 func (p *page) mend(d Difference, sales []command.Item) {
 	if len(sales) == 0 {
 		mend := one(d.Cart, command.Command{Op: command.CartMend, Value: d.Key})
 		p.send([]command.Request{mend}, func([]command.Result) { p.done(Findings{}, nil) })
 		return
 	}
-	at := command.LogicalTime(sales[0].M)
-	write := carts.Write{Step: at, SoldAt: at, Hold: sales[0].N, Sell: sales[0].Shortfall}
-	again := one(d.Key, command.Command{Op: command.CartLine, ID: d.Cart, Value: string(write.Append(nil))})
+	again := one(d.Key, command.Command{Op: command.CartLine, ID: d.Cart, Value: sales[0].Value})
 	p.send([]command.Request{again}, func([]command.Result) { p.mend(d, sales[1:]) })
 }
 
@@ -128,16 +128,20 @@ type suspect struct {
 }
 
 func (s *suspect) agrees() bool {
-	return s.record.Unsettled || s.record.Held == s.line.Held && !s.line.Unsold
+	if s.soldAt != 0 {
+		return !s.line.Unsold
+	}
+	return s.record.Held == s.line.Held
 }
 
 func (s *suspect) isAhead() bool {
-	isLater := s.line.Step > s.record.Step || s.line.Step == 0 // or it has been forgotten
-	return s.line.HasSold && s.line.Held < s.record.Held && isLater
+	// If the record's last step was a sale, a line that has taken it holds less only for an earlier one that was lost.
+	knowsMore := s.line.SoldAt > s.record.SoldAt || s.line.SoldAt == s.record.Step
+	return s.soldAt == 0 && s.record.SoldAt != 0 && knowsMore && s.line.Held < s.record.Held
 }
 
 func (s *suspect) peekRecord() command.Request {
-	return one(s.cart, command.Command{Op: command.CartPeek, Value: s.key})
+	return one(s.cart, command.Command{Op: command.CartPeek, Value: s.key, N: s.soldAt})
 }
 
 func (s *suspect) peekLine() command.Request {
@@ -187,7 +191,8 @@ func (p *page) confirm() {
 		s.line = line
 		return s.agrees()
 	}
-	hasMoved := func(s *suspect, record carts.Glimpse) bool { return record != s.record }
+	// A sale that the record no longer owed must have been made, whatever the cart has done since.
+	hasMoved := func(s *suspect, record carts.Glimpse) bool { return s.soldAt == 0 && record != s.record }
 	p.sift((*suspect).peekRecord, noteRecord, func() {
 		p.sift((*suspect).peekLine, noteLine, func() {
 			p.sift((*suspect).peekRecord, hasMoved, p.conclude)

@@ -109,6 +109,7 @@ func (m *Machine) Dissolve(tail []*pb.Entry, pieces []*keyspace.Descriptor, tomb
 		return err
 	}
 	m.holdFloor()
+	m.meta.AddGap()
 	had := m.meta.Range.Span
 	children := make([]statedb.Meta, len(pieces))
 	for i, d := range pieces {

@@ -33,7 +33,7 @@ func (m *Machine) listCarts(start string, c *command.Command) (result command.Re
 		if since == 0 {
 			result.Items, malformed = appendListed(result.Items, name, value)
 		} else {
-			result.Items, malformed = m.appendSales(result.Items, name, value, since)
+			result.Items, malformed = m.appendSales(result.Items, name, value, c)
 		}
 		for i := before; i < len(result.Items); i++ {
 			bytes += result.Items[i].Size()
@@ -41,7 +41,7 @@ func (m *Machine) listCarts(start string, c *command.Command) (result command.Re
 		return malformed == nil
 	}
 	var err error
-	switch isOfOneCart := c.End == start+"\x00"; {
+	switch isOfOneCart := c.Expect != ""; {
 	case since == 0:
 		err = m.trees.Scan(statedb.Carts, bounds, visit)
 	case isOfOneCart:
@@ -89,9 +89,9 @@ func (m *Machine) clockBefore(at command.LogicalTime) time.Duration {
 
 // appendSales appends the items of a CartList for one pair of the IDs, if that is a part sale, or a record
 // which has sold since a time.
-func (m *Machine) appendSales(items []command.Item, name, value []byte, since command.LogicalTime) ([]command.Item, error) {
-	isReceipt := statedb.IsSaleName(name)
-	if !isReceipt && !statedb.IsCartName(name) || !m.meta.Remembers(name, value) {
+func (m *Machine) appendSales(items []command.Item, name, value []byte, c *command.Command) ([]command.Item, error) {
+	isReceipt, isRecord := statedb.IsSaleName(name), statedb.IsCartName(name) && c.Expect == ""
+	if !isReceipt && !isRecord || !m.meta.Remembers(name, value) {
 		return items, nil
 	}
 	cart, _ := statedb.SplitName([]byte(string(name)))
@@ -99,10 +99,10 @@ func (m *Machine) appendSales(items []command.Item, name, value []byte, since co
 	if isReceipt {
 		receipt := wire.ReadString(string(encoded))
 		receipt.Fixed() // the digest
-		return carts.ListPartSale(items, cart, &receipt)
+		return carts.ListPartSale(items, cart, c.Expect, &receipt)
 	}
 	var r carts.Record
-	if err := r.Decode(string(encoded)); err != nil || r.SoldAt < since {
+	if err := r.Decode(string(encoded)); err != nil || r.SoldAt < command.LogicalTime(c.N) {
 		return items, err
 	}
 	for _, it := range r.Items {
@@ -122,7 +122,7 @@ func (m *Machine) peekCart(key string, c *command.Command) (command.Result, erro
 	if err != nil {
 		return command.Result{}, err
 	}
-	return carts.Glimpse{Held: r.Held(c.Value), Step: r.Step, Unsettled: !r.Settled()}.Result(), nil
+	return r.Glimpse(c.Value, command.LogicalTime(c.N)).Result(), nil
 }
 
 func (m *Machine) peekLine(key, cart string, soldAt command.LogicalTime) (command.Result, error) {
@@ -130,8 +130,8 @@ func (m *Machine) peekLine(key, cart string, soldAt command.LogicalTime) (comman
 	if err != nil {
 		return command.Result{}, err
 	}
-	shelf := carts.Shelf{Line: line, Floor: m.meta.Floor}
-	g := carts.Glimpse{Held: line.Held, Step: line.Time, Unsold: !shelf.MayHaveSold(soldAt)}
-	g.HasSold, err = m.hasSold(key, cart)
+	memo, err := m.memoOfLine(key, cart)
+	shelf := carts.Shelf{Line: line, Floor: m.meta.Floor, Sales: memo.sales, ListsSince: m.listsSalesSince(key)}
+	g := carts.Glimpse{Held: line.Held, SoldAt: memo.sales.Latest(), Unsold: !shelf.MayHaveSold(soldAt)}
 	return g.Result(), err
 }

@@ -5,7 +5,6 @@ import (
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/rules"
-	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // This file keeps single holds and the lines of carts apart. A key lists both as holds, so from format 10 a name on a
@@ -23,15 +22,15 @@ func (m *Machine) namesLine(key string, c *command.Command, row rules.Row) (bool
 	if namesHold := c.Op.OnHold() || c.Op == command.Reserve && keepsApart; !namesHold {
 		return false, nil
 	}
-	if isLine, err := m.pins(key, c.ID, row); isLine || err != nil || !keepsApart {
-		if isLine && c.Op == command.Reserve { // its repeat must be refused too, however the cart ends
-			m.rememberLine(key, c.ID)
-		}
-		return isLine, err
+	isLine, err := m.pins(key, c.ID, row)
+	if err != nil {
+		return false, err
 	}
-	m.lineName = statedb.LineName(m.lineName[:0], key, c.ID)
-	note, err := m.remembered(m.lineName)
-	return note != nil, err
+	memo, err := m.memoOfLine(key, c.ID)
+	if isLine && c.Op == command.Reserve && err == nil { // its repeat must be refused too, however the cart ends
+		m.putMemo(key, c.ID, lineMemo{true, memo.sales})
+	}
+	return isLine || memo.barsHolds, err
 }
 
 // userOfDigest returns the cart that uses a hold which is too long for its name, or the zero holdUser.
@@ -54,31 +53,8 @@ func (m *Machine) isNameOfSingleHold(key, cart string, line carts.Line, w carts.
 	return user.outcome.Op == command.Reserve || user.outcome.Op == command.Release, err
 }
 
-// rememberSale notes for the id window that a cart has sold some of a key, since its line is soon forgotten.
+// saleBarsHolds reports whether a sale keeps single holds from the cart's name on its key, for the id window.
 // A cart whose name ends in a hold is known to its callers by that, which recordHold keeps.
-func (m *Machine) rememberSale(key, cart string) {
-	if m.meta.Format >= formats.V10 && command.HoldOf(cart) == "" {
-		m.rememberLine(key, cart)
-	}
-}
-
-// hasSold reports whether a key remembers a sale by a cart. Before format 10 it remembers none.
-func (m *Machine) hasSold(key, cart string) (bool, error) {
-	if m.meta.Format < formats.V10 {
-		return false, nil
-	}
-	if hold := command.HoldOf(cart); hold != "" {
-		user, err := m.userOfHold(key, hold)
-		return user.cart == cart && user.outcome.Answer != 0, err
-	}
-	m.lineName = statedb.LineName(m.lineName[:0], key, cart)
-	note, err := m.remembered(m.lineName)
-	return note != nil, err
-}
-
-// rememberLine keeps single holds from a cart's name on a key, for the id window.
-func (m *Machine) rememberLine(key, cart string) {
-	m.name = statedb.LineName(m.name[:0], key, cart)
-	m.dedup.Put(m.name, []byte{byte(rules.Committed)})
-	m.dedup.NoteNew(m.name)
+func saleBarsHolds(cart string, w carts.Write) bool {
+	return w.Cause != command.EventAdjust && command.HoldOf(cart) == ""
 }

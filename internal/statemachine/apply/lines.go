@@ -44,10 +44,12 @@ func (m *Machine) writeLine(call *command.Call) error {
 	}
 	before.HoldTaken = nameTaken || user.bars(c.ID)
 	before.FloorIsHeld = m.meta.FloorHeldUntil != 0
-	if write.Exceeds(before.Line) {
-		if before.HasSold, err = m.hasSold(key, c.ID); err != nil {
+	var memo lineMemo
+	if write.NeedsSales() {
+		if memo, err = m.memoOfLine(key, c.ID); err != nil {
 			return err
 		}
+		before.Sales, before.ListsSince = memo.sales, m.listsSalesSince(key)
 	}
 
 	m.follow(write.Step)
@@ -55,10 +57,10 @@ func (m *Machine) writeLine(call *command.Call) error {
 	reply := after.Take(write)
 	if m.meta.Floor = after.Floor; after.Line != before.Line {
 		m.putLine(key, c.ID, after.Line)
-		m.recordHold(key, c.ID, user, write, &before, &after)
 	}
-	if write.Event(before.Row, after.Row) == command.EventCommit {
-		m.rememberSale(key, c.ID)
+	m.recordHold(key, c.ID, user, write, &before, &after)
+	if !slices.Equal(after.Sales, before.Sales) {
+		m.putMemo(key, c.ID, lineMemo{memo.barsHolds || saleBarsHolds(c.ID, write), after.Sales})
 	}
 	if after.Row != before.Row {
 		m.changeRow(key, before.Row, after.Row)

@@ -85,6 +85,7 @@ func (a *Lookahead) add(trees *statedb.Range, lastToken ticks.Tick, call *comman
 	case first.Op == command.CartLine:
 		a.trees.Add(trees, statedb.Rows, wire.ViewBytes(key))
 		a.addName(trees, statedb.Carts, statedb.LineName(a.name, key, first.ID))
+		a.addName(trees, statedb.IDs, statedb.LineName(a.name, key, first.ID))
 		if hold := command.HoldOf(first.ID); hold != "" {
 			a.addName(trees, statedb.IDs, statedb.Name(a.name, key, hold))
 		}

@@ -140,6 +140,7 @@ func mergedMeta(left, right *statedb.Meta) statedb.Meta {
 		merged.Sectors = statedb.JoinSectors(left, right)
 	}
 	merged.DropSpentSectors()
+	merged.Gaps = statedb.JoinGaps(left.Gaps, right.Gaps)
 
 	merged.Bytes, merged.Estimated = left.Bytes+right.Bytes, left.Estimated || right.Estimated
 	merged.RowSum, merged.RowOffset = left.RowSum+right.RowSum, left.RowOffset+right.RowOffset

@@ -23,6 +23,7 @@ func (m *Machine) upgrade(to formats.Version) (Effect, error) {
 	m.meta.Format = to
 	// Each version's migration of the range's state goes here.
 	if to == formats.V10 {
+		m.meta.Floor = max(m.meta.Floor, m.meta.Logical) // so that keys list every sale from the floor on
 		if err := m.adoptReceipts(); err != nil {
 			return Effect{}, err
 		}

@@ -13,11 +13,12 @@ import (
 // can still tell which sales it has missed, the result's N is the earliest time at which one may have been decided.
 //
 // A CartList with such an N lists instead the finished records' sales since then, and the part sales. An item's M is
-// the SoldAt. That of a part sale has the Write's Hold as its N, and its Sell as its Shortfall. The part sales of an open
-// cart are sure to be listed only if the list is of that one key.
+// the SoldAt. If the list is of one cart, and has a key in Expect, it has all that cart's part sales of that key instead,
+// each with its Write as its Value.
 //
 // A CartPeek with an ID reads that cart's line on the request's key, and N is such a SoldAt, or zero. Otherwise it reads
-// what the request's cart says of the key in Value. The answer is a Glimpse.
+// what the request's cart says of the key in Value, and with an N it is Unsettled only if it still owes that sale.
+// The answer is a Glimpse.
 
 // MaxListBytes bounds the answer to a CartList.
 const MaxListBytes = 512 << 10
@@ -43,8 +44,9 @@ type Glimpse struct {
 	Held int64
 	// Unsold says that a line has not made the sale that it was asked about.
 	Unsold bool
-	// HasSold says that a line's key remembers a sale by the cart. Step is then the line's time.
-	HasSold bool
+	// SoldAt is the time of the cart's last sale that a line's key remembers. Of a record, it is the time after which
+	// that may have lost sales, or zero.
+	SoldAt command.LogicalTime
 	// These are of a record. While it is settled and stays at one step, none of its lines may change.
 	Step      command.LogicalTime
 	Unsettled bool
@@ -52,38 +54,55 @@ type Glimpse struct {
 
 // Result returns g as the answer to a CartPeek.
 func (g Glimpse) Result() command.Result {
-	res := command.Result{N: g.Held, Held: int64(g.Step), Found: g.Unsettled, More: g.Unsold}
-	if g.HasSold {
-		res.Shortfall = 1
-	}
-	return res
+	return command.Result{N: g.Held, Held: int64(g.Step), Found: g.Unsettled, More: g.Unsold, Shortfall: int64(g.SoldAt)}
 }
 
 // GlimpseOf undoes Glimpse.Result.
 func GlimpseOf(res *command.Result) Glimpse {
 	return Glimpse{
-		Held: res.N, Step: command.LogicalTime(res.Held), Unsettled: res.Found, Unsold: res.More, HasSold: res.Shortfall != 0,
+		Held: res.N, Step: command.LogicalTime(res.Held), Unsettled: res.Found, Unsold: res.More,
+		SoldAt: command.LogicalTime(res.Shortfall),
 	}
+}
+
+// Glimpse returns the record's word on a key, and on the sale of some time, if that is not zero.
+func (r *Record) Glimpse(key string, soldAt command.LogicalTime) Glimpse {
+	g := Glimpse{Held: r.Held(key), Step: r.Step, Unsettled: !r.Settled()}
+	if i, found := r.find(key); soldAt != 0 {
+		g.Unsettled = g.Unsettled && found && r.WriteTo(i).SoldAt == soldAt
+	}
+	if r.LostAfter != 0 {
+		g.SoldAt = max(r.LostAfter, r.SoldAt)
+	}
+	return g
 }
 
 // AppendPartSale encodes the writes of the part sale that r has just decided, for its receipt.
 func (r *Record) AppendPartSale(b []byte) []byte {
-	b = wire.Int(b, r.SoldAt)
-	for _, it := range r.Items {
+	var write []byte
+	for i, it := range r.Items {
 		if it.Sell != 0 {
-			b = wire.Int(wire.Int(wire.Bytes(b, it.Key), it.Held), it.Sell)
+			write = r.WriteTo(i).Append(write[:0])
+			b = wire.Bytes(wire.Bytes(b, it.Key), write)
 		}
 	}
 	return b
 }
 
-// ListPartSale appends the items of a CartList for what AppendPartSale wrote. A receipt of format 9 has none.
-func ListPartSale(items []command.Item, cart string, in *wire.Reader) ([]command.Item, error) {
-	if !in.More() {
-		return items, in.Err()
-	}
-	for soldAt := in.Int(); in.More() && in.Err() == nil; {
-		items = append(items, command.Item{Key: in.Text(), Value: cart, N: in.Int(), M: soldAt, Shortfall: in.Int()})
+// ListPartSale appends the items of a CartList, whose Expect is ofKey, for what AppendPartSale wrote.
+// A receipt of format 9 has none.
+func ListPartSale(items []command.Item, cart, ofKey string, in *wire.Reader) ([]command.Item, error) {
+	for in.More() && in.Err() == nil {
+		key, encoded := in.Text(), in.Text()
+		write, err := DecodeWrite(encoded)
+		switch {
+		case err != nil:
+			return items, err
+		case ofKey == "":
+			items = append(items, command.Item{Key: key, Value: cart, M: int64(write.SoldAt)})
+		case ofKey == key:
+			items = append(items, command.Item{Key: key, Value: encoded, M: int64(write.SoldAt)})
+		}
 	}
 	return items, in.Err()
 }

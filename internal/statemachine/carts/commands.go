@@ -229,6 +229,7 @@ func (r *Record) commit(q *Request, at Moment) (command.Result, Verdict) {
 	case q.N != r.InForce.Number || !r.holds(q.Lines):
 		return answer(command.Mismatch)
 	}
+	r.noteReserve(at)
 	r.InForce = q.version()
 	if len(q.Lines) == 0 {
 		r.sellAll(at)
@@ -268,6 +269,7 @@ func (r *Record) sell(q *Request, at Moment) (command.Result, Verdict) {
 		r.spend(q.version(), command.Mismatch, "")
 		return answer(command.Mismatch)
 	}
+	r.noteReserve(at)
 	r.spend(q.version(), command.OK, "")
 	r.sellLines(q.Lines, at)
 	return command.Result{}, Accepted

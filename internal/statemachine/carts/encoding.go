@@ -16,7 +16,8 @@ const (
 	isErasing
 	hasClaims
 	hasLeftovers
-	allFlags = 1<<iota - 1
+	hasReserve
+	hasLostAfter
 )
 
 func (r *Record) flags() (flags byte) {
@@ -38,6 +39,12 @@ func (r *Record) flags() (flags byte) {
 	if r.Leftovers != "" {
 		flags |= hasLeftovers
 	}
+	if r.Reserve != (Version{}) {
+		flags |= hasReserve
+	}
+	if r.LostAfter != 0 {
+		flags |= hasLostAfter
+	}
 	return flags
 }
 
@@ -52,6 +59,12 @@ func (r *Record) Append(b []byte) []byte {
 	}
 	if flags&hasLeftovers != 0 {
 		b = wire.Bytes(b, r.Leftovers)
+	}
+	if flags&hasReserve != 0 {
+		b = r.Reserve.append(b)
+	}
+	if flags&hasLostAfter != 0 {
+		b = wire.Int(b, r.LostAfter)
 	}
 	b = wire.Int(wire.Int(b, r.Step), r.Step-r.SoldAt)
 	b = r.Tried.append(r.InForce.append(b))
@@ -75,9 +88,6 @@ func (r *Record) Decode(data string) error {
 	in := wire.ReadString(data)
 	r.State = command.ReadCartState(&in)
 	flags := in.Byte()
-	if flags&^allFlags != 0 {
-		in.Fail()
-	}
 	if flags&hasAsker != 0 {
 		r.Asker = Asker{command.Token{Sender: in.Fixed(), Serial: in.Uint()}, ticks.Tick(in.Uint())}
 	}
@@ -86,6 +96,12 @@ func (r *Record) Decode(data string) error {
 	}
 	if flags&hasLeftovers != 0 {
 		r.Leftovers = command.Leftovers(in.Text())
+	}
+	if flags&hasReserve != 0 {
+		r.Reserve = readVersion(&in)
+	}
+	if flags&hasLostAfter != 0 {
+		r.LostAfter = readTime(&in)
 	}
 	r.Adjustment, r.HasReceipts, r.Step = flags&isAdjustment != 0, flags&hasReceipts != 0, readTime(&in)
 	r.Erasing, r.SoldAt = flags&isErasing != 0, r.Step-readTime(&in)
@@ -196,12 +212,16 @@ func DecodeLine(data []byte) (Line, error) {
 
 // Append encodes w, as the Value of a CartLine.
 func (w Write) Append(b []byte) []byte {
-	isOfFormat10 := w.Asked != 0 || w.Withdraws
+	hasOrder := w.Order != Order{} || w.LostAfter != 0
+	isOfFormat10 := w.Asked != 0 || w.Withdraws || hasOrder
 	if b = append(wire.Int(wire.Int(b, w.Step), w.Hold), byte(w.Cause)); w.Sell != 0 || isOfFormat10 {
 		b = wire.Int(wire.Int(b, w.Sell), w.Step-w.SoldAt)
 	}
 	if isOfFormat10 {
 		b = wire.Bool(wire.Int(b, w.Asked), w.Withdraws)
+	}
+	if hasOrder {
+		b = wire.Int(w.Order.append(b), w.LostAfter)
 	}
 	return b
 }
@@ -217,7 +237,32 @@ func DecodeWrite(data string) (Write, error) {
 	if in.More() {
 		w.Asked, w.Withdraws = readQuantity(&in), in.Bool()
 	}
+	if in.More() {
+		w.Order, w.LostAfter = readOrder(&in), readTime(&in)
+	}
 	return w, in.Err()
+}
+
+func (o Order) append(b []byte) []byte {
+	return wire.Bool(o.Sale.append(o.Reserve.append(b)), o.Commits)
+}
+
+func readOrder(in *wire.Reader) Order { return Order{readVersion(in), readVersion(in), in.Bool()} }
+
+// Append encodes s.
+func (s Sales) Append(b []byte) []byte {
+	for _, sale := range s {
+		b = wire.Int(wire.Int(sale.Order.append(b), sale.At), sale.Left)
+	}
+	return b
+}
+
+// ReadSales decodes the rest of its input.
+func ReadSales(in *wire.Reader) (s Sales) {
+	for in.More() && in.Err() == nil {
+		s = append(s, Sale{readOrder(in), readTime(in), readQuantity(in)})
+	}
+	return s
 }
 
 // Result returns r as the answer to a CartLine.

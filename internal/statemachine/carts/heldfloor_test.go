@@ -1,6 +1,7 @@
 package carts
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -14,7 +15,7 @@ func TestAFullDiskLeavesAHeldFloorAlone(t *testing.T) {
 		s := Shelf{Floor: 10, DiskFull: true, FloorIsHeld: true}
 		reply := s.Take(c.write)
 		once := s
-		if s.Take(c.write); reply.Code != c.want || s.Floor != 10 || s != once {
+		if s.Take(c.write); reply.Code != c.want || s.Floor != 10 || !reflect.DeepEqual(s, once) {
 			t.Errorf("%+v got %+v and left %+v, and its copy left %+v", c.write, reply, once, s)
 		}
 	}

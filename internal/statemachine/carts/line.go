@@ -35,6 +35,9 @@ type Write struct {
 	Asked int64
 	// Withdraws says that the write undoes a change that is to leave no trace.
 	Withdraws bool
+	Order
+	// LostAfter is the record's.
+	LostAfter command.LogicalTime
 }
 
 // Event returns the kind of event that w is, given how it has changed the counts of its row.
@@ -69,7 +72,7 @@ func (r *Record) WriteTo(place int) Write {
 	if r.State.Ended() {
 		w.Hold, w.Asked = 0, it.Want
 	}
-	w.Withdraws = r.Erasing
+	w.Withdraws, w.Order, w.LostAfter = r.Erasing, r.order(it), r.LostAfter
 	if w.Sell != 0 {
 		w.SoldAt = r.SoldAt
 	}
@@ -92,14 +95,19 @@ type Shelf struct {
 	// FloorIsHeld says that the floor must stay, since it shows which sales a recovery has lost. A full disk then stores
 	// empty lines all the same.
 	FloorIsHeld bool
-	// HasSold says that the key remembers a sale by this cart.
-	HasSold bool
+	// Sales are those that the key remembers of the cart. Only a write that NeedsSales reads them.
+	Sales Sales
+	// ListsSince, unless it is zero, says that the range may have lost sales, and that the key still remembers all that
+	// it has made of those which were decided from this time on.
+	ListsSince command.LogicalTime
 	// HoldTaken says that the cart's name, or the hold in it, is another's on this key, so the line may not grow.
 	HoldTaken bool
 }
 
 // Take applies a write to the line and its row. The caller fills in the reply's Time.
 func (s *Shelf) Take(w Write) Reply {
+	w = s.withoutLostSales(w)
+	s.sell(w)
 	l := &s.Line
 	switch absent := l.Time == 0; {
 	case absent && (s.DiskFull && !s.FloorIsHeld || w.Step < s.Floor):
@@ -107,11 +115,8 @@ func (s *Shelf) Take(w Write) Reply {
 	case w.Step < l.Time:
 		return Reply{TooOld: true}
 	case absent && s.DiskFull && w.Hold != 0:
-		s.sell(s.withoutResale(w))
 		l.Time, l.Code = w.Step, command.NoSpace
 	case w.Step > l.Time:
-		w = s.withoutResale(w)
-		s.sell(w)
 		l.Time, l.Available = w.Step, 0
 		if l.Code = s.pin(w.Hold); l.Code == command.OK {
 			l.Code, l.Held = w.verdictOn(l.Held), w.Hold
@@ -122,22 +127,8 @@ func (s *Shelf) Take(w Write) Reply {
 	return Reply{Code: l.Code, Available: l.Available}
 }
 
-// withoutResale takes out of a write what the line has sold already.
-//
-// A line holds all that a write sells and leaves it, unless `larch recover` has lost writes. If the cart has sold here,
-// it is the record that has lost them, and its caller is repeating a sale which the record has forgotten.
-func (s *Shelf) withoutResale(w Write) Write {
-	if s.HasSold && w.Exceeds(s.Line) {
-		w.Hold = min(w.Hold, s.Line.Held)
-		w.Sell = s.Line.Held - w.Hold
-	}
-	return w
-}
-
-// Exceeds reports whether w is a cart's sale that expects a line to hold more than it does.
-func (w Write) Exceeds(l Line) bool {
-	return w.Sell > 0 && w.Cause != command.EventAdjust && w.Sell+w.Hold > l.Held && l.Held >= 0
-}
+// NeedsSales reports whether what w does can depend on a Shelf's Sales.
+func (w Write) NeedsSales() bool { return w.Sell != 0 || w.LostAfter != 0 }
 
 // verdictOn returns the code with which a line that held so much replies to a write that it has taken.
 func (w Write) verdictOn(held int64) command.Code {
@@ -158,7 +149,6 @@ func (s *Shelf) pin(hold int64) command.Code {
 // takeWithoutLine is for a write that may make no line. The floor then does the work of an empty line: it bars
 // the copies of this write, and all earlier ones.
 func (s *Shelf) takeWithoutLine(w Write) Reply {
-	s.sell(w)
 	s.Floor = max(s.Floor, w.Step+1)
 	switch {
 	case w.Hold == 0:
@@ -167,17 +157,4 @@ func (s *Shelf) takeWithoutLine(w Write) Reply {
 		return Reply{Code: command.NoSpace}
 	}
 	return Reply{TooOld: true}
-}
-
-// sell makes a write's sale, unless the line may have made it already. The line always holds enough, except after
-// `larch recover` has lost writes. The goods are sold all the same, so the rest is then taken as a till would take it.
-func (s *Shelf) sell(w Write) {
-	if w.Sell != 0 && !s.MayHaveSold(w.SoldAt) {
-		s.Line.Held = s.Row.SellPinned(s.Line.Held, w.Sell)
-	}
-}
-
-// MayHaveSold reports whether the line may have made the sale that was decided at some time.
-func (s *Shelf) MayHaveSold(soldAt command.LogicalTime) bool {
-	return soldAt <= s.Line.Time || s.Line.Time == 0 && soldAt < s.Floor
 }

@@ -135,6 +135,10 @@ func newModel(in instance) *model {
 }
 
 func (m *model) addCall(verb string, op command.Op, version int64, asked quantities) {
+	m.calls = append(m.calls, call{fmt.Sprintf("%s version %d %v", verb, version, asked), request(op, version, asked), asked})
+}
+
+func request(op command.Op, version int64, asked quantities) carts.Request {
 	var lines []byte
 	for k, n := range asked {
 		if n != 0 {
@@ -142,7 +146,7 @@ func (m *model) addCall(verb string, op command.Op, version int64, asked quantit
 		}
 	}
 	q, _ := carts.NewRequest(&command.Command{Op: op, N: version, M: 1, Value: string(lines)}, nil)
-	m.calls = append(m.calls, call{fmt.Sprintf("%s version %d %v", verb, version, asked), q, asked})
+	return q
 }
 
 // change applies one write to the record, which goes through its encoding, and sends what it then owes.

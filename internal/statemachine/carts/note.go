@@ -89,8 +89,9 @@ func (r *Record) grant(at Moment) {
 	}
 	r.spend(r.Change, command.OK, "")
 	r.Step, r.Deadline = at.Time, max(r.Deadline, r.ChangeDeadline)
-	r.Change, r.ChangeDeadline = Version{}, 0
+	r.Change, r.ChangeDeadline, r.Reserve = Version{}, 0, Version{}
 	if r.Adjustment {
+		r.noteReserve(at)
 		r.sellAll(at)
 		r.end(command.CartCommitted, at)
 	}

@@ -50,6 +50,10 @@ type Record struct {
 	Claims Claims
 	// Leftovers is what the cart's commit released.
 	Leftovers command.Leftovers
+	// Reserve is the last reserve that was granted, once a sale has replaced it as the version in force.
+	Reserve Version
+	// LostAfter, unless it is zero, says that the lines may have made sales after that time which the record has lost.
+	LostAfter command.LogicalTime
 }
 
 // Asker identifies a request, of which Larch may still send copies. The zero Asker is none.

@@ -60,6 +60,7 @@ func (t *Table) Advance(reading ticks.Reading) {
 	meta.Reprieve = meta.Reprieve.At(reading.Now)
 	meta.Ticks, meta.Horizon = reading, max(meta.Horizon, reading.Horizon())
 	meta.Marks, meta.Forgotten = unripe, max(meta.Forgotten, forgotten)
+	meta.DropSpentGaps()
 }
 
 // IsInTime reports whether a deadline has yet to pass. If so, no record that it dates has been forgotten.

@@ -58,6 +58,8 @@ type Meta struct {
 	Floor command.LogicalTime
 	// FloorHeldUntil, unless it is zero, is the logical time until which Floor does not follow. A recovery sets it.
 	FloorHeldUntil command.LogicalTime
+	// Gaps are where recoveries may have lost writes. The slice is replaced, never changed.
+	Gaps []Gap
 	// Trimmed is the logical time after which the History has every change. It never goes back.
 	// Both halves of a split begin with it.
 	Trimmed command.LogicalTime
@@ -106,6 +108,7 @@ const (
 	frozenForTag
 	floorHeldTag
 	reprieveTag
+	gapTag // once for each
 )
 
 // formatTag is written first, so that a build which cannot read the rest can still say why.
@@ -137,6 +140,9 @@ func (m *Meta) Append(b []byte) []byte {
 	b = wire.OptionalUint(b, logicalTag, m.Logical)
 	b = wire.OptionalUint(b, floorTag, m.Floor)
 	b = wire.OptionalUint(b, floorHeldTag, m.FloorHeldUntil)
+	for _, g := range m.Gaps {
+		b = g.append(append(b, gapTag))
+	}
 	b = wire.OptionalUint(b, trimmedTag, m.Trimmed)
 	b = wire.OptionalUint(b, rowSumTag, m.RowSum)
 	b = wire.OptionalUint(b, confirmedTag, m.Confirmed)
@@ -203,6 +209,8 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 		m.Floor = command.LogicalTime(r.Uint())
 	case floorHeldTag:
 		m.FloorHeldUntil = command.LogicalTime(r.Uint())
+	case gapTag:
+		m.Gaps = append(m.Gaps, readGap(r))
 	case trimmedTag:
 		m.Trimmed = command.LogicalTime(r.Uint())
 	case rowSumTag:

@@ -1,0 +1,69 @@
+package statedb
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// Gap says that some keys went on from a state which may have lacked their latest writes. It counts until they may
+// have forgotten an id that was stored after that, which takes at least the id window.
+type Gap struct {
+	keyspace.Span
+	// Logical and Clock are those of that state.
+	Logical command.LogicalTime
+	Clock   time.Duration
+}
+
+// AddGap notes that the range may have had writes which this state lacks. Format 9 notes nothing.
+func (m *Meta) AddGap() {
+	if m.Format >= formats.V10 && !m.Range.IsDirectory() {
+		m.Gaps = JoinGaps(m.Gaps, []Gap{{m.Range.Span, max(m.Logical, 1), m.Clock}})
+	}
+}
+
+// JoinGaps returns a new slice with the gaps of both.
+func JoinGaps(a, b []Gap) []Gap {
+	joined := slices.Clone(a)
+	for _, g := range b {
+		if !slices.Contains(a, g) {
+			joined = append(joined, g)
+		}
+	}
+	return joined
+}
+
+// DropSpentGaps forgets the gaps that no longer count for any key.
+func (m *Meta) DropSpentGaps() {
+	if isSpent := func(g Gap) bool { return g.Clock < m.Forgotten }; slices.ContainsFunc(m.Gaps, isSpent) {
+		m.Gaps = JoinGaps(nil, slices.DeleteFunc(slices.Clone(m.Gaps), isSpent))
+	}
+}
+
+// LostAfter returns the logical time of the earliest gap that counts for a key, or zero.
+func (m *Meta) LostAfter(key string) (after command.LogicalTime) {
+	for _, g := range m.Gaps {
+		if isEarliest := after == 0 || g.Logical < after; isEarliest && g.Contains(key) && m.RemembersSince(key, g.Clock) {
+			after = g.Logical
+		}
+	}
+	return after
+}
+
+// RemembersSince reports whether a key still has every id that was stored from a time of the range's clock on.
+func (m *Meta) RemembersSince(key string, clock time.Duration) bool {
+	return m.At(key).Forgotten <= clock
+}
+
+func (g Gap) append(b []byte) []byte {
+	return wire.Int(wire.Int(wire.Bytes(wire.Bytes(b, g.Start), g.End), g.Logical), g.Clock)
+}
+
+func readGap(r *wire.Reader) Gap {
+	span := keyspace.Span{Start: string(r.Bytes()), End: string(r.Bytes())}
+	return Gap{span, command.LogicalTime(r.Int()), time.Duration(r.Int())}
+}

@@ -1,0 +1,28 @@
+# After a recovery, a key dropped a cart's sale or made it twice
+
+**Found by.** An independent review of [the fix for lost part sales](bug-recover-loses-part-of-a-sale.md).
+
+**How it showed.**
+
+- A cart sold a part, grew and sold again. A key that had lost the last two steps was mended to sell 1 of 10.
+- A record lost a change and a part sale. Their repeats sold a sound key twice. So did a cart or an adjustment whose whole record was lost.
+- A key lost a part sale, and took the cart's next write before the audit. The sale was then never found.
+
+**Cause.** A line knew a sale only by its time. A repeat gets a new time, and a later write hides a missing one. The first fix guessed from quantities,
+but a write expects more than the line holds whichever side has lost writes.
+
+**Fix.** A key lists each sale of a cart for the id window: its time, the caller's version, the reserve that it came from, and what it left. A recovery leaves a *gap* in each
+range that it founds. A record there tells its lines since when it may lack sales, and they take out of its writes what they have sold since.
+A recovered key goes by its list, and not by its line's time. A gap ends when its range forgets an id that was stored after it, so a name that is used again is never taken for a repeat.
+The audit also finds a lost part sale while its cart is busy with another step.
+
+**Rejected.** A running total for each line drops a new sale that follows a lost one, and restarts when a line is sold out. Comparing versions in every cluster would
+drop the sale of a reused name, which a key may remember a little longer than the record's range. Having the audit teach the record comes too late for a caller that is already retrying.
+
+**Tests.** `TestARecoveryNeitherLosesNorDoublesASale` sets the record and a key back to each pair of moments, in every history of up to four commands.
+Also `TestACallerNeedNotRepeatWhatItsRecordHasLost`, `TestANameThatIsUsedAgainAfterARecoveryIsNoRepeat`, and scenario `recover-sells-once`.
+
+**Cost.** It takes format 10. Each sold line costs one more look-up, and about 30 bytes in its write and for the id window. For an adjustment, or a cart that is named after a hold,
+that is one more id a line. A record that has sold is 10 bytes longer.
+
+**Limits.** A key lists a name's last 64 sales, and counts any earlier one as made. A new sale with the version and the lines of a lost one is its repeat.
