@@ -143,7 +143,9 @@ func (p *Poller) Watch(c *Conn, w sched.Waker) error {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.lastID++
+	for p.lastID++; p.conns[p.lastID] != nil; { // ids come round again
+		p.lastID++
+	}
 	id := p.lastID
 	c.raw, _ = file.SyscallConn()
 	c.Gate.Watch(c.raw)

@@ -25,6 +25,21 @@ func (r rounds) Period() time.Duration { return time.Duration(r) }
 func (r rounds) Next(w sched.Waker)    { time.AfterFunc(r.Period(), w.Wake) }
 func (rounds) Join(t sched.Task)       { t.Run() }
 
+// connect returns a socket and its other end, which are closed after the test.
+func connect(t *testing.T) (*Conn, *net.TCPConn) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer l.Close()
+	other, err := net.Dial("tcp", l.Addr().String())
+	check(t, err)
+	t.Cleanup(func() { other.Close() })
+	socket, err := l.Accept()
+	check(t, err)
+	c := NewConn(socket)
+	t.Cleanup(func() { c.Close() })
+	return c, other.(*net.TCPConn)
+}
+
 // eachWay runs a test on a watched socket and its other end, with and without the platform's own poller.
 func eachWay(t *testing.T, test func(t *testing.T, c *Conn, ready pace.Alarm, other *net.TCPConn)) {
 	p, paced := New(rounds(0)), New(rounds(time.Millisecond))
@@ -36,18 +51,10 @@ func eachWay(t *testing.T, test func(t *testing.T, c *Conn, ready pace.Alarm, ot
 		"alone":     func(c *Conn, w sched.Waker) error { return c.watchAlone(w, sched.Waker.Wake) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			l, err := net.Listen("tcp", "127.0.0.1:0")
-			check(t, err)
-			defer l.Close()
-			other, err := net.Dial("tcp", l.Addr().String())
-			check(t, err)
-			defer other.Close()
-			socket, err := l.Accept()
-			check(t, err)
-			c, ready := NewConn(socket), pace.NewAlarm()
-			defer c.Close()
+			c, other := connect(t)
+			ready := pace.NewAlarm()
 			check(t, watch(c, ready))
-			test(t, c, ready, other.(*net.TCPConn))
+			test(t, c, ready, other)
 		})
 	}
 }
