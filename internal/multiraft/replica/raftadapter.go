@@ -76,15 +76,25 @@ func forgeAppend(log *raftlog.Range, term, after, last uint64) *pb.Message {
 	}
 }
 
+// forgeAppendOfLeader makes raft take the append of a peer that does not lead, which plays the leader of our term.
+// The caller must then have raft forget its leader.
+//
+// It relies on raft believing any sender of an append in its own term.
+func forgeAppendOfLeader(m *pb.Message, term uint64) *pb.Message {
+	return &pb.Message{
+		Type: pb.MsgApp.Enum(), From: m.From, Term: &term,
+		Index: m.Index, LogTerm: m.LogTerm, Commit: m.Commit, Entries: m.Entries,
+	}
+}
+
 // forgeAppendOfNobody makes raft take an append that no leader has sent, in the later of its sender's term and ours.
 // The caller must then have raft forget its leader.
 //
 // It relies on raft taking an append from itself, and on a follower ignoring the acknowledgement that it so gets.
 func forgeAppendOfNobody(m *pb.Message, self keyspace.ReplicaID, term uint64) *pb.Message {
-	return &pb.Message{
-		Type: pb.MsgApp.Enum(), From: new(uint64(self)), Term: new(max(term, m.GetTerm())),
-		Index: m.Index, LogTerm: m.LogTerm, Commit: m.Commit, Entries: m.Entries,
-	}
+	m = forgeAppendOfLeader(m, max(term, m.GetTerm()))
+	m.From = new(uint64(self))
+	return m
 }
 
 // forgedLeaderContext marks the heartbeat of forgeLeader. Real heartbeats have no context, since reads do without raft.

@@ -175,13 +175,34 @@ func TestRaftCommitsWithItsOffersUnansweredAndStandsOnlyOnceToldThatAChangeIsApp
 	}
 }
 
+func TestAForgedAppendIsTakenFromAPeerThatDoesNotLead(t *testing.T) {
+	b, term := newBareRaft(t), new(uint64(5))
+	b.step(forgeLaterTerm(7))
+	entries := []*pb.Entry{{Index: new(uint64(11)), Term: term}}
+	tail := &pb.Message{From: new(uint64(2)), Term: term, Index: new(uint64(10)), LogTerm: term, Entries: entries}
+	b.step(forgeAppendOfLeader(tail, 7))
+	if last, _ := b.log.LastIndex(); last != 11 || b.BasicStatus().GetTerm() != 7 {
+		t.Errorf("the log ends at %d, and raft stands at %v", last, b.BasicStatus())
+	}
+}
+
 func TestNoOtherFileForgesAMessage(t *testing.T) {
-	forgery := regexp.MustCompile(`[sS]tep\(&pb\.Message\{`)
+	step := regexp.MustCompile(`\.[sS]tep\((.*)`)
+	var unforged []string
 	names, _ := filepath.Glob("*.go")
 	for _, name := range names {
 		code, err := os.ReadFile(name)
-		if err != nil || !strings.HasSuffix(name, "_test.go") && forgery.Match(code) {
-			t.Errorf("%s gives raft a message of its own making, which belongs in raftadapter.go (%v)", name, err)
+		if err != nil {
+			t.Fatal(err)
 		}
+		for _, call := range step.FindAllStringSubmatch(string(code), -1) {
+			if !strings.HasSuffix(name, "_test.go") && !strings.HasPrefix(call[1], "forge") {
+				unforged = append(unforged, name)
+			}
+		}
+	}
+	// Each of these passes on a message as it came, from a peer or from raft itself.
+	if want := []string{"fastpath_check.go", "ready.go", "ready.go", "replica.go"}; !slices.Equal(unforged, want) {
+		t.Errorf("raft gets messages that raftadapter.go has not made in %v, and should only in %v", unforged, want)
 	}
 }

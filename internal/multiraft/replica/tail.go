@@ -54,8 +54,7 @@ func (r *Replica) takeTail(m *Message) {
 	last := entries[len(entries)-1]
 	// An entry of our own term may be a live leader's, and is left for that one to send.
 	if end := (raftlog.EntryID{Index: last.GetIndex(), Term: last.GetTerm()}); r.log.Last().Before(end) && end.Term < r.log.Term {
-		m.Raft.Term = new(r.log.Term) // raft takes entries only from a leader, so the sender plays one for an instant
-		r.step(m.Raft)
+		r.step(forgeAppendOfLeader(m.Raft, r.log.Term))
 		r.election.forgetLeader()
 	}
 }
