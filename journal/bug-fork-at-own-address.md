@@ -24,4 +24,4 @@ To stand by on such evidence fails as it did for [a survivor that has moved](bug
 
 **Closed** by [keeping two histories apart](two-histories.md). A recovered copy has another cluster id. A recovered clone at its
 original's address cannot be told from a survivor, so nodes that know nothing against it freeze. They erase nothing, and `larch
-recover --cancel` thaws them. Scenario: `fork-at-own-address`.
+recover --cancel` thaws them. That wait stays open, and the scenario `fork-at-own-address` expects it to fail.

@@ -21,4 +21,4 @@ Each node now records its mount point in the directory. An empty folder that thi
 A pause between one rebuild and the next was rejected: no length is right, and it would delay every honest replacement of two disks in turn.
 
 **What stays.** A node in a container cannot see its host's mounts. There the story is that of two new disks which are then both taken away, and the third node cannot know that they took no write without it.
-The wait is the price of never serving an old count. The scenario `rebuilt-disks-taken-away` has both twins.
+The wait is the price of never serving an old count. The scenario `rebuilt-disks-taken-away` has both twins, and expects the first to fail.
