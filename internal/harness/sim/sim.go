@@ -114,6 +114,11 @@ func Run(seed uint64, trace io.Writer) Result {
 	recovery := r.Now() - r.healedAt
 	r.Settle(r.Now()+repairLimit, func() error {
 		r.emptyGivenUp() // one that was waiting for its keepers finds that out late
+		for _, m := range r.Machines {
+			if m.Process() != nil && m.Member() == nil {
+				return fmt.Errorf("%v runs, but is no member", m)
+			}
+		}
 		return r.NeedsRepair()
 	})
 	if upgrades(seed) {
