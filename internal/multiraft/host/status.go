@@ -43,6 +43,15 @@ func (h *Host) Replicas() []Status {
 	return all
 }
 
+// EachReplica is Replicas as an iterator, which keeps no list of them.
+func (h *Host) EachReplica(yield func(Status) bool) {
+	for _, g := range h.ranges.all() {
+		if !yield(g.status()) {
+			return
+		}
+	}
+}
+
 // Replica describes one local replica.
 func (h *Host) Replica(id keyspace.RangeID) (Status, bool) {
 	if g := h.ranges.group(id); g != nil {

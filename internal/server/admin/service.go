@@ -9,9 +9,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -53,7 +55,7 @@ type Node struct {
 // Register adds the Admin and Membership services to a server.
 func Register(server grpc.ServiceRegistrar, n Node) {
 	adminpb.RegisterAdminServer(server, service{
-		Node: n, images: new(openImages), transfers: new(transfers), process: rand.Uint64() | 1,
+		Node: n, images: new(openImages), transfers: new(transfers), listing: new(sync.Mutex), process: rand.Uint64() | 1,
 	})
 	adminpb.RegisterMembershipServer(server, membership{core: n.Core})
 }
@@ -66,6 +68,8 @@ type service struct {
 	Node
 	images    *openImages
 	transfers *transfers
+	// listing lets one call at a time decode all of the directory's ranges.
+	listing *sync.Mutex
 	// process tells this opening of the folder from any other, and from a copy that shares its cluster and node.
 	process uint64
 }
@@ -186,13 +190,19 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 		}
 	}
 	if request.WithRanges {
-		except := setOf(request.Except)
 		reply.HasGaps = m.Directory.MayHaveGaps()
+		s.listing.Lock()
+		defer s.listing.Unlock()
+		if err := ctx.Err(); err != nil {
+			return nil, status.FromContextError(err).Err()
+		}
+		except, page := setOf(request.Except), newPage(ctx, request.From)
 		for _, d := range m.Directory.Ranges() {
-			if !except[uint64(d.ID)] {
-				reply.Ranges = append(reply.Ranges, adminpb.EncodeRange(d))
+			if !except[uint64(d.ID)] && page.covers(d) {
+				page.offer(d, listedBytes(d), func() { reply.Ranges = append(reply.Ranges, adminpb.EncodeRange(d)) })
 			}
 		}
+		reply.Next = page.write()
 	}
 	return reply, nil
 }
@@ -201,7 +211,7 @@ func encodeNode(n directory.Node) *adminpb.Node {
 	return &adminpb.Node{Id: uint32(n.ID), Addr: n.Addr, Zone: n.Zone, State: n.State.String()}
 }
 
-func (s service) Summarize(ctx context.Context, _ *adminpb.Empty) (*adminpb.Summary, error) {
+func (s service) Summarize(ctx context.Context, request *adminpb.SummaryRequest) (*adminpb.Summary, error) {
 	m, err := member(ctx, s.Core)
 	if err != nil {
 		return nil, err
@@ -226,18 +236,20 @@ func (s service) Summarize(ctx context.Context, _ *adminpb.Empty) (*adminpb.Summ
 	for _, node := range m.Directory.Disputes() {
 		reply.Disputed = append(reply.Disputed, uint32(node))
 	}
-	wanted := m.Directory.Fleet().Replicas
-	for _, r := range m.Host.Replicas() {
+	wanted, page := m.Directory.Fleet().Replicas, newPage(ctx, request.From)
+	for r := range m.Host.EachReplica {
 		if !r.Range.IsDirectory() {
 			reply.Replicas++
 		}
-		if r.Leading {
-			reply.Led = append(reply.Led, uint64(r.Range.ID))
+		d := r.Range
+		if r.Leading && page.covers(d) {
+			page.offer(d, idBytes, func() { reply.Led = append(reply.Led, uint64(d.ID)) })
 		}
-		if troubled(r, wanted) {
-			reply.Troubled = append(reply.Troubled, adminpb.EncodeRange(r.Range))
+		if troubled(r, wanted) && page.covers(d) {
+			page.offer(d, listedBytes(d), func() { reply.Troubled = append(reply.Troubled, adminpb.EncodeRange(d)) })
 		}
 	}
+	reply.Next = page.write()
 	return reply, nil
 }
 
@@ -268,26 +280,29 @@ func (s service) ListReplicas(ctx context.Context, filter *adminpb.ReplicaFilter
 	}
 	ranges, nodes := setOf(filter.Ranges), setOf(filter.SharedWith)
 	shared := func(m keyspace.Member) bool { return nodes[uint32(m.Node)] }
-	reply := &adminpb.ReplicaList{}
-	for _, r := range candidates(m.Host, filter) {
-		if filter.All || filter.Leading && r.Leading || ranges[uint64(r.Range.ID)] || slices.ContainsFunc(r.Range.Members, shared) {
-			reply.Replicas = append(reply.Replicas, encodeReplica(m.Node, r))
+	reply, page := &adminpb.ReplicaList{}, newPage(ctx, filter.From)
+	for r := range candidates(m.Host, filter) {
+		named := ranges[uint64(r.Range.ID)] || slices.ContainsFunc(r.Range.Members, shared)
+		if selected := filter.All || filter.Leading && r.Leading || named; selected && page.covers(r.Range) {
+			page.offer(r.Range, listedBytes(r.Range), func() { reply.Replicas = append(reply.Replicas, encodeReplica(m.Node, r)) })
 		}
 	}
+	reply.Next = page.write()
 	return reply, nil
 }
 
 // candidates spares a node the look at every replica, if the filter only names a few.
-func candidates(host *host.Host, filter *adminpb.ReplicaFilter) (some []host.Status) {
+func candidates(h *host.Host, filter *adminpb.ReplicaFilter) iter.Seq[host.Status] {
 	if filter.All || filter.Leading || len(filter.SharedWith) > 0 {
-		return host.Replicas()
+		return h.EachReplica
 	}
-	for id := range setOf(filter.Ranges) {
-		if r, ok := host.Replica(keyspace.RangeID(id)); ok {
-			some = append(some, r)
+	return func(yield func(host.Status) bool) {
+		for id := range setOf(filter.Ranges) {
+			if r, ok := h.Replica(keyspace.RangeID(id)); ok && !yield(r) {
+				return
+			}
 		}
 	}
-	return some
 }
 
 func (s service) ReportTraffic(ctx context.Context, _ *adminpb.Empty) (*adminpb.TrafficReport, error) {
@@ -303,15 +318,29 @@ func (s service) Verify(ctx context.Context, request *adminpb.VerifyRequest) (*a
 	if err != nil {
 		return nil, err
 	}
-	reply := &adminpb.VerifyReply{Verdicts: make([]*adminpb.Verdict, len(request.Ranges))}
+	type outcome struct {
+		host.Verdict
+		err error
+	}
+	outcomes := make([]outcome, min(len(request.Ranges), adminpb.MaxBatch))
 	err = awaitEach(ctx, len(request.Ranges), func(i int, done func(error)) {
 		m.Host.Verify(keyspace.RangeID(request.Ranges[i]), true, func(v host.Verdict, err error) {
-			reply.Verdicts[i] = encodeVerdict(v, err)
+			outcomes[i] = outcome{v, err}
 			done(nil)
 		})
 	})
 	if err != nil {
 		return nil, err
+	}
+	bytes, reply := 0, &adminpb.VerifyReply{}
+	for _, o := range outcomes {
+		bytes += listedBytes(o.Range)
+	}
+	if err := claimReply(ctx, bytes); err != nil {
+		return nil, err
+	}
+	for _, o := range outcomes {
+		reply.Verdicts = append(reply.Verdicts, encodeVerdict(o.Verdict, o.err))
 	}
 	return reply, nil
 }

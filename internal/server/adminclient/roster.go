@@ -139,7 +139,7 @@ func (r *roster) callRoll(ctx context.Context, timeout time.Duration) {
 	expected := maps.Clone(r.nodes)
 	maps.DeleteFunc(expected, func(id uint32, _ *adminpb.Node) bool { return r.absent[id] != nil || r.present[id] != nil })
 	inParallel(expected, func(id uint32, _ *adminpb.Node) {
-		summary, err := ask(ctx, r, id, timeout, adminpb.AdminClient.Summarize, &adminpb.Empty{})
+		summary, err := ask(ctx, r, id, timeout, wholeSummary, &adminpb.SummaryRequest{})
 		mu.Lock()
 		defer mu.Unlock()
 		if err != nil {
@@ -173,11 +173,11 @@ func (r *roster) published(ctx context.Context, except []uint64) ([]*adminpb.Ran
 func (r *roster) directoryWithRanges(ctx context.Context, except []uint64) (*adminpb.DirectoryReply, error) {
 	request := &adminpb.DirectoryRequest{WithRanges: true, Except: except, CaughtUp: r.caughtUp}
 	if r.present[r.ahead] != nil {
-		if dir, err := ask(ctx, r, r.ahead, callTimeout, adminpb.AdminClient.Directory, request); err == nil {
+		if dir, err := ask(ctx, r, r.ahead, callTimeout, wholeDirectory, request); err == nil {
 			return dir, nil
 		}
 	}
-	return callAny(ctx, r.client, callTimeout, adminpb.AdminClient.Directory, request)
+	return callAny(ctx, r.client, callTimeout, wholeDirectory, request)
 }
 
 // gather asks each present node for the replicas that its filter selects, and
@@ -186,7 +186,7 @@ func (r *roster) gather(ctx context.Context, known []*adminpb.Range, filter func
 	var mu sync.Mutex
 	var replicas []*adminpb.Replica
 	inParallel(maps.Clone(r.present), func(node uint32, _ *adminpb.Summary) {
-		list, err := ask(ctx, r, node, callTimeout, adminpb.AdminClient.ListReplicas, filter(node))
+		list, err := ask(ctx, r, node, callTimeout, wholeReplicaList, filter(node))
 		mu.Lock()
 		defer mu.Unlock()
 		if err != nil {

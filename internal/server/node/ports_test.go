@@ -57,7 +57,7 @@ func TestANodeWithACorruptStoreBoundsItsCallers(t *testing.T) {
 		t.Cleanup(func() { conn.Close() })
 		ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), header...), patience)
 		defer cancel()
-		_, err = adminpb.NewAdminClient(conn).Summarize(ctx, &adminpb.Empty{})
+		_, err = adminpb.NewAdminClient(conn).Summarize(ctx, &adminpb.SummaryRequest{})
 		return conn, status.Code(err)
 	}
 	first, code := call(time.Minute, "large", strings.Repeat("x", 100_000))

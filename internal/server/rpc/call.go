@@ -161,6 +161,13 @@ func (k *Call) Claim(bytes int) bool {
 	return true
 }
 
+// MostClaimable is for k's goroutine. It returns about what Claim would grant if nobody else had anything.
+func (k *Call) MostClaimable() int {
+	k.conn.mu.Lock()
+	defer k.conn.mu.Unlock()
+	return k.conn.account.Most()
+}
+
 // ReserveReply is for k's goroutine. It waits for the memory of a large reply, and returns nil if ctx ends first.
 func (k *Call) ReserveReply(ctx context.Context, bytes int) *Reservation {
 	if k.kept != nil { // only this goroutine sets it

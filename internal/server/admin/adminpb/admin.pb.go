@@ -1027,18 +1027,75 @@ func (x *Welcome) GetOutrun() bool {
 	return false
 }
 
+// Place is a place in a list of ranges, which is in order of their first keys and then of their ids.
+//
+// A request with a place asks for one page, from there on. The first page's place is empty. The reply has the place of
+// the next page, unless it is the last. Format 9 knows no pages: it asks without a place, and answers with the whole list.
+type Place struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	Range         uint64                 `protobuf:"varint,2,opt,name=range,proto3" json:"range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Place) Reset() {
+	*x = Place{}
+	mi := &file_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Place) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Place) ProtoMessage() {}
+
+func (x *Place) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Place.ProtoReflect.Descriptor instead.
+func (*Place) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Place) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Place) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
 type DirectoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WithRanges    bool                   `protobuf:"varint,1,opt,name=with_ranges,json=withRanges,proto3" json:"with_ranges,omitempty"`
 	Except        []uint64               `protobuf:"varint,2,rep,packed,name=except,proto3" json:"except,omitempty"`              // ranges to leave out
 	CaughtUp      bool                   `protobuf:"varint,9,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"` // the reply must have every change that was made before the request
+	From          *Place                 `protobuf:"bytes,10,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectoryRequest) Reset() {
 	*x = DirectoryRequest{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1107,7 @@ func (x *DirectoryRequest) String() string {
 func (*DirectoryRequest) ProtoMessage() {}
 
 func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1120,7 @@ func (x *DirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryRequest.ProtoReflect.Descriptor instead.
 func (*DirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DirectoryRequest) GetWithRanges() bool {
@@ -1087,6 +1144,13 @@ func (x *DirectoryRequest) GetCaughtUp() bool {
 	return false
 }
 
+func (x *DirectoryRequest) GetFrom() *Place {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
 type DirectoryReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -1098,13 +1162,14 @@ type DirectoryReply struct {
 	Node          uint32                 `protobuf:"varint,7,opt,name=node,proto3" json:"node,omitempty"`                                    // that answers
 	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                              // up to which its copy has followed the directory
 	HasGaps       bool                   `protobuf:"varint,10,opt,name=has_gaps,json=hasGaps,proto3" json:"has_gaps,omitempty"`              // with the ranges: some keys may lie in none, counting those that are left out
+	Next          *Place                 `protobuf:"bytes,11,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectoryReply) Reset() {
 	*x = DirectoryReply{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1181,7 @@ func (x *DirectoryReply) String() string {
 func (*DirectoryReply) ProtoMessage() {}
 
 func (x *DirectoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1194,7 @@ func (x *DirectoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryReply.ProtoReflect.Descriptor instead.
 func (*DirectoryReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DirectoryReply) GetCluster() uint64 {
@@ -1195,6 +1260,13 @@ func (x *DirectoryReply) GetHasGaps() bool {
 	return false
 }
 
+func (x *DirectoryReply) GetNext() *Place {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 type Node struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1207,7 +1279,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1291,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1304,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Node) GetId() uint32 {
@@ -1278,7 +1350,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1362,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1375,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Range) GetId() uint64 {
@@ -1368,7 +1440,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1452,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1465,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Member) GetReplica() uint64 {
@@ -1431,6 +1503,50 @@ func (x *Member) GetLeaving() bool {
 	return false
 }
 
+type SummaryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          *Place                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"` // in led and troubled; every page has the other fields whole
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SummaryRequest) Reset() {
+	*x = SummaryRequest{}
+	mi := &file_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SummaryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SummaryRequest) ProtoMessage() {}
+
+func (x *SummaryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SummaryRequest.ProtoReflect.Descriptor instead.
+func (*SummaryRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SummaryRequest) GetFrom() *Place {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
 type Summary struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Resp           string                 `protobuf:"bytes,1,opt,name=resp,proto3" json:"resp,omitempty"`
@@ -1454,13 +1570,14 @@ type Summary struct {
 	IdBytes        int64                  `protobuf:"varint,30,opt,name=id_bytes,json=idBytes,proto3" json:"id_bytes,omitempty"`                       // of state_bytes
 	IdsOutgrowDisk *IDForecast            `protobuf:"bytes,31,opt,name=ids_outgrow_disk,json=idsOutgrowDisk,proto3" json:"ids_outgrow_disk,omitempty"` // absent unless they will
 	Build          *Build                 `protobuf:"bytes,50,opt,name=build,proto3" json:"build,omitempty"`
+	Next           *Place                 `protobuf:"bytes,51,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1589,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1602,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Summary) GetResp() string {
@@ -1635,6 +1752,13 @@ func (x *Summary) GetBuild() *Build {
 	return nil
 }
 
+func (x *Summary) GetNext() *Place {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
 // Build is what a node runs, and how far it has come with an upgrade. The versions are package formats's.
 type Build struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -1650,7 +1774,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1786,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1799,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Build) GetName() string {
@@ -1729,7 +1853,7 @@ type FinalizeRequest struct {
 
 func (x *FinalizeRequest) Reset() {
 	*x = FinalizeRequest{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1865,7 @@ func (x *FinalizeRequest) String() string {
 func (*FinalizeRequest) ProtoMessage() {}
 
 func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1878,7 @@ func (x *FinalizeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FinalizeRequest) GetVersion() uint32 {
@@ -1775,7 +1899,7 @@ type IDForecast struct {
 
 func (x *IDForecast) Reset() {
 	*x = IDForecast{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1911,7 @@ func (x *IDForecast) String() string {
 func (*IDForecast) ProtoMessage() {}
 
 func (x *IDForecast) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1924,7 @@ func (x *IDForecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IDForecast.ProtoReflect.Descriptor instead.
 func (*IDForecast) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IDForecast) GetFullInNs() int64 {
@@ -1829,7 +1953,7 @@ type Problem struct {
 
 func (x *Problem) Reset() {
 	*x = Problem{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1965,7 @@ func (x *Problem) String() string {
 func (*Problem) ProtoMessage() {}
 
 func (x *Problem) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1978,7 @@ func (x *Problem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Problem.ProtoReflect.Descriptor instead.
 func (*Problem) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Problem) GetWhy() string {
@@ -1885,13 +2009,14 @@ type ReplicaFilter struct {
 	Leading       bool                   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
 	Ranges        []uint64               `protobuf:"varint,3,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
 	SharedWith    []uint32               `protobuf:"varint,4,rep,packed,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"` // the range has a member on one of these nodes
+	From          *Place                 `protobuf:"bytes,5,opt,name=from,proto3" json:"from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaFilter) Reset() {
 	*x = ReplicaFilter{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1903,7 +2028,7 @@ func (x *ReplicaFilter) String() string {
 func (*ReplicaFilter) ProtoMessage() {}
 
 func (x *ReplicaFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1916,7 +2041,7 @@ func (x *ReplicaFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFilter.ProtoReflect.Descriptor instead.
 func (*ReplicaFilter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaFilter) GetAll() bool {
@@ -1947,16 +2072,24 @@ func (x *ReplicaFilter) GetSharedWith() []uint32 {
 	return nil
 }
 
+func (x *ReplicaFilter) GetFrom() *Place {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
 type ReplicaList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Replicas      []*Replica             `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Next          *Place                 `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaList) Reset() {
 	*x = ReplicaList{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2101,7 @@ func (x *ReplicaList) String() string {
 func (*ReplicaList) ProtoMessage() {}
 
 func (x *ReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,12 +2114,19 @@ func (x *ReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaList.ProtoReflect.Descriptor instead.
 func (*ReplicaList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaList) GetReplicas() []*Replica {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *ReplicaList) GetNext() *Place {
+	if x != nil {
+		return x.Next
 	}
 	return nil
 }
@@ -2018,7 +2158,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2170,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2183,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Replica) GetRange() *Range {
@@ -2195,7 +2335,7 @@ type TrafficReport struct {
 
 func (x *TrafficReport) Reset() {
 	*x = TrafficReport{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2347,7 @@ func (x *TrafficReport) String() string {
 func (*TrafficReport) ProtoMessage() {}
 
 func (x *TrafficReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2360,7 @@ func (x *TrafficReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
 func (*TrafficReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TrafficReport) GetRefused() float32 {
@@ -2276,7 +2416,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2288,7 +2428,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2301,7 +2441,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HotKey) GetKey() []byte {
@@ -2337,7 +2477,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2489,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2502,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Bucket) GetStage() string {
@@ -2396,7 +2536,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2548,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[31]
+	mi := &file_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2561,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{31}
+	return file_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SplitRequest) GetKeys() [][]byte {
@@ -2447,7 +2587,7 @@ type SplitReply struct {
 
 func (x *SplitReply) Reset() {
 	*x = SplitReply{}
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2599,7 @@ func (x *SplitReply) String() string {
 func (*SplitReply) ProtoMessage() {}
 
 func (x *SplitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[32]
+	mi := &file_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2612,7 @@ func (x *SplitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReply.ProtoReflect.Descriptor instead.
 func (*SplitReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{32}
+	return file_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SplitReply) GetErrors() []string {
@@ -2494,7 +2634,7 @@ type CartAuditRequest struct {
 
 func (x *CartAuditRequest) Reset() {
 	*x = CartAuditRequest{}
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2646,7 @@ func (x *CartAuditRequest) String() string {
 func (*CartAuditRequest) ProtoMessage() {}
 
 func (x *CartAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[33]
+	mi := &file_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2659,7 @@ func (x *CartAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartAuditRequest.ProtoReflect.Descriptor instead.
 func (*CartAuditRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{33}
+	return file_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CartAuditRequest) GetStart() []byte {
@@ -2562,7 +2702,7 @@ type CartAuditReply struct {
 
 func (x *CartAuditReply) Reset() {
 	*x = CartAuditReply{}
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2714,7 @@ func (x *CartAuditReply) String() string {
 func (*CartAuditReply) ProtoMessage() {}
 
 func (x *CartAuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[34]
+	mi := &file_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2727,7 @@ func (x *CartAuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartAuditReply.ProtoReflect.Descriptor instead.
 func (*CartAuditReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{34}
+	return file_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CartAuditReply) GetLines() int64 {
@@ -2627,7 +2767,7 @@ type CartMendRequest struct {
 
 func (x *CartMendRequest) Reset() {
 	*x = CartMendRequest{}
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2779,7 @@ func (x *CartMendRequest) String() string {
 func (*CartMendRequest) ProtoMessage() {}
 
 func (x *CartMendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[35]
+	mi := &file_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2792,7 @@ func (x *CartMendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartMendRequest.ProtoReflect.Descriptor instead.
 func (*CartMendRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{35}
+	return file_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CartMendRequest) GetDifferences() []*CartDifference {
@@ -2677,7 +2817,7 @@ type CartDifference struct {
 
 func (x *CartDifference) Reset() {
 	*x = CartDifference{}
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2829,7 @@ func (x *CartDifference) String() string {
 func (*CartDifference) ProtoMessage() {}
 
 func (x *CartDifference) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[36]
+	mi := &file_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2842,7 @@ func (x *CartDifference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CartDifference.ProtoReflect.Descriptor instead.
 func (*CartDifference) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{36}
+	return file_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CartDifference) GetCart() []byte {
@@ -2756,7 +2896,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2908,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[37]
+	mi := &file_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2921,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{37}
+	return file_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *VerifyRequest) GetRanges() []uint64 {
@@ -2800,7 +2940,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2952,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[38]
+	mi := &file_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2965,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{38}
+	return file_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *VerifyReply) GetVerdicts() []*Verdict {
@@ -2848,7 +2988,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +3000,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[39]
+	mi := &file_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +3013,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{39}
+	return file_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Verdict) GetError() string {
@@ -2923,7 +3063,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2935,7 +3075,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[40]
+	mi := &file_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2948,7 +3088,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{40}
+	return file_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Part) GetWhole() uint64 {
@@ -2982,7 +3122,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3134,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[41]
+	mi := &file_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3147,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{41}
+	return file_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReportRequest) GetInParts() bool {
@@ -3036,7 +3176,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3188,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[42]
+	mi := &file_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3201,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{42}
+	return file_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RecoveryReport) GetReport() []byte {
@@ -3103,7 +3243,7 @@ type RecoveryOrder struct {
 
 func (x *RecoveryOrder) Reset() {
 	*x = RecoveryOrder{}
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3255,7 @@ func (x *RecoveryOrder) String() string {
 func (*RecoveryOrder) ProtoMessage() {}
 
 func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[43]
+	mi := &file_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3268,7 @@ func (x *RecoveryOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryOrder.ProtoReflect.Descriptor instead.
 func (*RecoveryOrder) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{43}
+	return file_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RecoveryOrder) GetOrder() []byte {
@@ -3163,7 +3303,7 @@ type NodeStateRequest struct {
 
 func (x *NodeStateRequest) Reset() {
 	*x = NodeStateRequest{}
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3175,7 +3315,7 @@ func (x *NodeStateRequest) String() string {
 func (*NodeStateRequest) ProtoMessage() {}
 
 func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[44]
+	mi := &file_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3188,7 +3328,7 @@ func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateRequest.ProtoReflect.Descriptor instead.
 func (*NodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{44}
+	return file_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NodeStateRequest) GetNode() uint32 {
@@ -3221,7 +3361,7 @@ type NodeStateReply struct {
 
 func (x *NodeStateReply) Reset() {
 	*x = NodeStateReply{}
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3233,7 +3373,7 @@ func (x *NodeStateReply) String() string {
 func (*NodeStateReply) ProtoMessage() {}
 
 func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[45]
+	mi := &file_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +3386,7 @@ func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateReply.ProtoReflect.Descriptor instead.
 func (*NodeStateReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{45}
+	return file_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NodeStateReply) GetNextTurn() int64 {
@@ -3265,7 +3405,7 @@ type SettingFilter struct {
 
 func (x *SettingFilter) Reset() {
 	*x = SettingFilter{}
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3417,7 @@ func (x *SettingFilter) String() string {
 func (*SettingFilter) ProtoMessage() {}
 
 func (x *SettingFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[46]
+	mi := &file_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3430,7 @@ func (x *SettingFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingFilter.ProtoReflect.Descriptor instead.
 func (*SettingFilter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{46}
+	return file_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SettingFilter) GetName() string {
@@ -3309,7 +3449,7 @@ type SettingList struct {
 
 func (x *SettingList) Reset() {
 	*x = SettingList{}
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3321,7 +3461,7 @@ func (x *SettingList) String() string {
 func (*SettingList) ProtoMessage() {}
 
 func (x *SettingList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[47]
+	mi := &file_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3334,7 +3474,7 @@ func (x *SettingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingList.ProtoReflect.Descriptor instead.
 func (*SettingList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{47}
+	return file_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SettingList) GetSettings() []*Setting {
@@ -3358,7 +3498,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3510,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[48]
+	mi := &file_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3523,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{48}
+	return file_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Setting) GetName() string {
@@ -3432,7 +3572,7 @@ type SettingChange struct {
 
 func (x *SettingChange) Reset() {
 	*x = SettingChange{}
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3444,7 +3584,7 @@ func (x *SettingChange) String() string {
 func (*SettingChange) ProtoMessage() {}
 
 func (x *SettingChange) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[49]
+	mi := &file_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +3597,7 @@ func (x *SettingChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingChange.ProtoReflect.Descriptor instead.
 func (*SettingChange) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{49}
+	return file_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SettingChange) GetName() string {
@@ -3492,7 +3632,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3504,7 +3644,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[50]
+	mi := &file_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3517,7 +3657,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{50}
+	return file_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -3552,7 +3692,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3564,7 +3704,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[51]
+	mi := &file_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3577,7 +3717,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{51}
+	return file_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Token) GetName() string {
@@ -3614,7 +3754,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3766,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3779,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{52}
+	return file_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -3692,7 +3832,7 @@ type PutTokenReply struct {
 
 func (x *PutTokenReply) Reset() {
 	*x = PutTokenReply{}
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3844,7 @@ func (x *PutTokenReply) String() string {
 func (*PutTokenReply) ProtoMessage() {}
 
 func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +3857,7 @@ func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenReply.ProtoReflect.Descriptor instead.
 func (*PutTokenReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{53}
+	return file_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *PutTokenReply) GetVersion() uint64 {
@@ -3846,12 +3986,17 @@ const file_admin_proto_rawDesc = "" +
 	"\x04addr\x18\x06 \x01(\tR\x04addr\x12\x18\n" +
 	"\arefusal\x18\a \x01(\tR\arefusal\x12\x18\n" +
 	"\areplace\x18\b \x01(\bR\areplace\x12\x16\n" +
-	"\x06outrun\x18\t \x01(\bR\x06outrun\"h\n" +
+	"\x06outrun\x18\t \x01(\bR\x06outrun\"3\n" +
+	"\x05Place\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x14\n" +
+	"\x05range\x18\x02 \x01(\x04R\x05range\"\x93\x01\n" +
 	"\x10DirectoryRequest\x12\x1f\n" +
 	"\vwith_ranges\x18\x01 \x01(\bR\n" +
 	"withRanges\x12\x16\n" +
 	"\x06except\x18\x02 \x03(\x04R\x06except\x12\x1b\n" +
-	"\tcaught_up\x18\t \x01(\bR\bcaughtUp\"\xb7\x02\n" +
+	"\tcaught_up\x18\t \x01(\bR\bcaughtUp\x12)\n" +
+	"\x04from\x18\n" +
+	" \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\"\xe2\x02\n" +
 	"\x0eDirectoryReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12*\n" +
@@ -3863,7 +4008,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x04node\x18\a \x01(\rR\x04node\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12\x19\n" +
 	"\bhas_gaps\x18\n" +
-	" \x01(\bR\ahasGapsJ\x04\b\t\x10\n" +
+	" \x01(\bR\ahasGaps\x12)\n" +
+	"\x04next\x18\v \x01(\v2\x15.larch.admin.v1.PlaceR\x04nextJ\x04\b\t\x10\n" +
 	"\"T\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -3884,7 +4030,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
 	"\alearner\x18\x03 \x01(\bR\alearner\x12\x18\n" +
 	"\ajoining\x18\x04 \x01(\bR\ajoining\x12\x18\n" +
-	"\aleaving\x18\x05 \x01(\bR\aleaving\"\xb5\x05\n" +
+	"\aleaving\x18\x05 \x01(\bR\aleaving\";\n" +
+	"\x0eSummaryRequest\x12)\n" +
+	"\x04from\x18\x01 \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\"\xe0\x05\n" +
 	"\aSummary\x12\x12\n" +
 	"\x04resp\x18\x01 \x01(\tR\x04resp\x12\x12\n" +
 	"\x04http\x18\x02 \x01(\tR\x04http\x12\x1a\n" +
@@ -3909,7 +4057,8 @@ const file_admin_proto_rawDesc = "" +
 	"\bdisputed\x18\x15 \x03(\rR\bdisputed\x12\x19\n" +
 	"\bid_bytes\x18\x1e \x01(\x03R\aidBytes\x12D\n" +
 	"\x10ids_outgrow_disk\x18\x1f \x01(\v2\x1a.larch.admin.v1.IDForecastR\x0eidsOutgrowDisk\x12+\n" +
-	"\x05build\x182 \x01(\v2\x15.larch.admin.v1.BuildR\x05build\"\xa9\x01\n" +
+	"\x05build\x182 \x01(\v2\x15.larch.admin.v1.BuildR\x05build\x12)\n" +
+	"\x04next\x183 \x01(\v2\x15.larch.admin.v1.PlaceR\x04next\"\xa9\x01\n" +
 	"\x05Build\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\rR\x06newest\x12\x16\n" +
@@ -3927,15 +4076,17 @@ const file_admin_proto_rawDesc = "" +
 	"\aProblem\x12\x10\n" +
 	"\x03why\x18\x01 \x01(\tR\x03why\x12\x16\n" +
 	"\x06advice\x18\x02 \x01(\tR\x06advice\x12\x12\n" +
-	"\x04kind\x18\t \x01(\tR\x04kind\"t\n" +
+	"\x04kind\x18\t \x01(\tR\x04kind\"\x9f\x01\n" +
 	"\rReplicaFilter\x12\x10\n" +
 	"\x03all\x18\x01 \x01(\bR\x03all\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
 	"\x06ranges\x18\x03 \x03(\x04R\x06ranges\x12\x1f\n" +
 	"\vshared_with\x18\x04 \x03(\rR\n" +
-	"sharedWith\"B\n" +
+	"sharedWith\x12)\n" +
+	"\x04from\x18\x05 \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\"m\n" +
 	"\vReplicaList\x123\n" +
-	"\breplicas\x18\x01 \x03(\v2\x17.larch.admin.v1.ReplicaR\breplicas\"\xfa\x03\n" +
+	"\breplicas\x18\x01 \x03(\v2\x17.larch.admin.v1.ReplicaR\breplicas\x12)\n" +
+	"\x04next\x18\x02 \x01(\v2\x15.larch.admin.v1.PlaceR\x04next\"\xfa\x03\n" +
 	"\aReplica\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.larch.admin.v1.RangeR\x05range\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -4082,13 +4233,13 @@ const file_admin_proto_rawDesc = "" +
 	"\x06strays\x18\x0f \x03(\rR\x06strays\x1a<\n" +
 	"\x0eRemovedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xf7\x0e\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x80\x0f\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
 	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
 	"\tBootstrap\x12 .larch.admin.v1.BootstrapRequest\x1a\x15.larch.admin.v1.Empty\x12M\n" +
-	"\tDirectory\x12 .larch.admin.v1.DirectoryRequest\x1a\x1e.larch.admin.v1.DirectoryReply\x12;\n" +
-	"\tSummarize\x12\x15.larch.admin.v1.Empty\x1a\x17.larch.admin.v1.Summary\x12J\n" +
+	"\tDirectory\x12 .larch.admin.v1.DirectoryRequest\x1a\x1e.larch.admin.v1.DirectoryReply\x12D\n" +
+	"\tSummarize\x12\x1e.larch.admin.v1.SummaryRequest\x1a\x17.larch.admin.v1.Summary\x12J\n" +
 	"\fListReplicas\x12\x1d.larch.admin.v1.ReplicaFilter\x1a\x1b.larch.admin.v1.ReplicaList\x12E\n" +
 	"\rReportTraffic\x12\x15.larch.admin.v1.Empty\x1a\x1d.larch.admin.v1.TrafficReport\x12A\n" +
 	"\x05Split\x12\x1c.larch.admin.v1.SplitRequest\x1a\x1a.larch.admin.v1.SplitReply\x12A\n" +
@@ -4132,7 +4283,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_admin_proto_goTypes = []any{
 	(*LoanRequest)(nil),      // 0: larch.admin.v1.LoanRequest
 	(*LoanReply)(nil),        // 1: larch.admin.v1.LoanReply
@@ -4149,139 +4300,147 @@ var file_admin_proto_goTypes = []any{
 	(*PrepareRequest)(nil),   // 12: larch.admin.v1.PrepareRequest
 	(*BootstrapRequest)(nil), // 13: larch.admin.v1.BootstrapRequest
 	(*Welcome)(nil),          // 14: larch.admin.v1.Welcome
-	(*DirectoryRequest)(nil), // 15: larch.admin.v1.DirectoryRequest
-	(*DirectoryReply)(nil),   // 16: larch.admin.v1.DirectoryReply
-	(*Node)(nil),             // 17: larch.admin.v1.Node
-	(*Range)(nil),            // 18: larch.admin.v1.Range
-	(*Member)(nil),           // 19: larch.admin.v1.Member
-	(*Summary)(nil),          // 20: larch.admin.v1.Summary
-	(*Build)(nil),            // 21: larch.admin.v1.Build
-	(*FinalizeRequest)(nil),  // 22: larch.admin.v1.FinalizeRequest
-	(*IDForecast)(nil),       // 23: larch.admin.v1.IDForecast
-	(*Problem)(nil),          // 24: larch.admin.v1.Problem
-	(*ReplicaFilter)(nil),    // 25: larch.admin.v1.ReplicaFilter
-	(*ReplicaList)(nil),      // 26: larch.admin.v1.ReplicaList
-	(*Replica)(nil),          // 27: larch.admin.v1.Replica
-	(*TrafficReport)(nil),    // 28: larch.admin.v1.TrafficReport
-	(*HotKey)(nil),           // 29: larch.admin.v1.HotKey
-	(*Bucket)(nil),           // 30: larch.admin.v1.Bucket
-	(*SplitRequest)(nil),     // 31: larch.admin.v1.SplitRequest
-	(*SplitReply)(nil),       // 32: larch.admin.v1.SplitReply
-	(*CartAuditRequest)(nil), // 33: larch.admin.v1.CartAuditRequest
-	(*CartAuditReply)(nil),   // 34: larch.admin.v1.CartAuditReply
-	(*CartMendRequest)(nil),  // 35: larch.admin.v1.CartMendRequest
-	(*CartDifference)(nil),   // 36: larch.admin.v1.CartDifference
-	(*VerifyRequest)(nil),    // 37: larch.admin.v1.VerifyRequest
-	(*VerifyReply)(nil),      // 38: larch.admin.v1.VerifyReply
-	(*Verdict)(nil),          // 39: larch.admin.v1.Verdict
-	(*Part)(nil),             // 40: larch.admin.v1.Part
-	(*ReportRequest)(nil),    // 41: larch.admin.v1.ReportRequest
-	(*RecoveryReport)(nil),   // 42: larch.admin.v1.RecoveryReport
-	(*RecoveryOrder)(nil),    // 43: larch.admin.v1.RecoveryOrder
-	(*NodeStateRequest)(nil), // 44: larch.admin.v1.NodeStateRequest
-	(*NodeStateReply)(nil),   // 45: larch.admin.v1.NodeStateReply
-	(*SettingFilter)(nil),    // 46: larch.admin.v1.SettingFilter
-	(*SettingList)(nil),      // 47: larch.admin.v1.SettingList
-	(*Setting)(nil),          // 48: larch.admin.v1.Setting
-	(*SettingChange)(nil),    // 49: larch.admin.v1.SettingChange
-	(*TokenList)(nil),        // 50: larch.admin.v1.TokenList
-	(*Token)(nil),            // 51: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),  // 52: larch.admin.v1.PutTokenRequest
-	(*PutTokenReply)(nil),    // 53: larch.admin.v1.PutTokenReply
-	nil,                      // 54: larch.admin.v1.Verdict.SumsEntry
-	nil,                      // 55: larch.admin.v1.TokenList.HeardEntry
-	nil,                      // 56: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	(*Place)(nil),            // 15: larch.admin.v1.Place
+	(*DirectoryRequest)(nil), // 16: larch.admin.v1.DirectoryRequest
+	(*DirectoryReply)(nil),   // 17: larch.admin.v1.DirectoryReply
+	(*Node)(nil),             // 18: larch.admin.v1.Node
+	(*Range)(nil),            // 19: larch.admin.v1.Range
+	(*Member)(nil),           // 20: larch.admin.v1.Member
+	(*SummaryRequest)(nil),   // 21: larch.admin.v1.SummaryRequest
+	(*Summary)(nil),          // 22: larch.admin.v1.Summary
+	(*Build)(nil),            // 23: larch.admin.v1.Build
+	(*FinalizeRequest)(nil),  // 24: larch.admin.v1.FinalizeRequest
+	(*IDForecast)(nil),       // 25: larch.admin.v1.IDForecast
+	(*Problem)(nil),          // 26: larch.admin.v1.Problem
+	(*ReplicaFilter)(nil),    // 27: larch.admin.v1.ReplicaFilter
+	(*ReplicaList)(nil),      // 28: larch.admin.v1.ReplicaList
+	(*Replica)(nil),          // 29: larch.admin.v1.Replica
+	(*TrafficReport)(nil),    // 30: larch.admin.v1.TrafficReport
+	(*HotKey)(nil),           // 31: larch.admin.v1.HotKey
+	(*Bucket)(nil),           // 32: larch.admin.v1.Bucket
+	(*SplitRequest)(nil),     // 33: larch.admin.v1.SplitRequest
+	(*SplitReply)(nil),       // 34: larch.admin.v1.SplitReply
+	(*CartAuditRequest)(nil), // 35: larch.admin.v1.CartAuditRequest
+	(*CartAuditReply)(nil),   // 36: larch.admin.v1.CartAuditReply
+	(*CartMendRequest)(nil),  // 37: larch.admin.v1.CartMendRequest
+	(*CartDifference)(nil),   // 38: larch.admin.v1.CartDifference
+	(*VerifyRequest)(nil),    // 39: larch.admin.v1.VerifyRequest
+	(*VerifyReply)(nil),      // 40: larch.admin.v1.VerifyReply
+	(*Verdict)(nil),          // 41: larch.admin.v1.Verdict
+	(*Part)(nil),             // 42: larch.admin.v1.Part
+	(*ReportRequest)(nil),    // 43: larch.admin.v1.ReportRequest
+	(*RecoveryReport)(nil),   // 44: larch.admin.v1.RecoveryReport
+	(*RecoveryOrder)(nil),    // 45: larch.admin.v1.RecoveryOrder
+	(*NodeStateRequest)(nil), // 46: larch.admin.v1.NodeStateRequest
+	(*NodeStateReply)(nil),   // 47: larch.admin.v1.NodeStateReply
+	(*SettingFilter)(nil),    // 48: larch.admin.v1.SettingFilter
+	(*SettingList)(nil),      // 49: larch.admin.v1.SettingList
+	(*Setting)(nil),          // 50: larch.admin.v1.Setting
+	(*SettingChange)(nil),    // 51: larch.admin.v1.SettingChange
+	(*TokenList)(nil),        // 52: larch.admin.v1.TokenList
+	(*Token)(nil),            // 53: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),  // 54: larch.admin.v1.PutTokenRequest
+	(*PutTokenReply)(nil),    // 55: larch.admin.v1.PutTokenReply
+	nil,                      // 56: larch.admin.v1.Verdict.SumsEntry
+	nil,                      // 57: larch.admin.v1.TokenList.HeardEntry
+	nil,                      // 58: larch.admin.v1.PutTokenReply.RemovedAtEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	10, // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
-	17, // 1: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
-	18, // 2: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
-	19, // 3: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
-	18, // 4: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
-	24, // 5: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
-	23, // 6: larch.admin.v1.Summary.ids_outgrow_disk:type_name -> larch.admin.v1.IDForecast
-	21, // 7: larch.admin.v1.Summary.build:type_name -> larch.admin.v1.Build
-	27, // 8: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
-	18, // 9: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
-	29, // 10: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
-	30, // 11: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
-	36, // 12: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
-	33, // 13: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
-	36, // 14: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
-	39, // 15: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	18, // 16: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	54, // 17: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	40, // 18: larch.admin.v1.ReportRequest.next:type_name -> larch.admin.v1.Part
-	40, // 19: larch.admin.v1.RecoveryReport.part:type_name -> larch.admin.v1.Part
-	40, // 20: larch.admin.v1.RecoveryOrder.part:type_name -> larch.admin.v1.Part
-	48, // 21: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
-	51, // 22: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	55, // 23: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	17, // 24: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	56, // 25: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	2,  // 26: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	12, // 27: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	13, // 28: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	15, // 29: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	2,  // 30: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	25, // 31: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	2,  // 32: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	31, // 33: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	31, // 34: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
-	37, // 35: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	33, // 36: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
-	35, // 37: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
-	41, // 38: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.ReportRequest
-	43, // 39: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
-	43, // 40: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
-	3,  // 41: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
-	3,  // 42: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
-	5,  // 43: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
-	5,  // 44: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
-	7,  // 45: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
-	9,  // 46: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
-	44, // 47: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	46, // 48: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
-	49, // 49: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
-	22, // 50: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
-	2,  // 51: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	52, // 52: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	10, // 53: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	0,  // 54: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	11, // 55: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	2,  // 56: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	2,  // 57: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	16, // 58: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	20, // 59: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	26, // 60: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	28, // 61: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	32, // 62: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	32, // 63: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
-	38, // 64: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	34, // 65: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
-	2,  // 66: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
-	42, // 67: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
-	2,  // 68: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
-	2,  // 69: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	3,  // 70: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
-	4,  // 71: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
-	6,  // 72: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
-	2,  // 73: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
-	8,  // 74: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
-	2,  // 75: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
-	45, // 76: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	47, // 77: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
-	48, // 78: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
-	2,  // 79: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
-	50, // 80: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	53, // 81: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	14, // 82: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	1,  // 83: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	55, // [55:84] is the sub-list for method output_type
-	26, // [26:55] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	15, // 1: larch.admin.v1.DirectoryRequest.from:type_name -> larch.admin.v1.Place
+	18, // 2: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
+	19, // 3: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
+	15, // 4: larch.admin.v1.DirectoryReply.next:type_name -> larch.admin.v1.Place
+	20, // 5: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
+	15, // 6: larch.admin.v1.SummaryRequest.from:type_name -> larch.admin.v1.Place
+	19, // 7: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
+	26, // 8: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
+	25, // 9: larch.admin.v1.Summary.ids_outgrow_disk:type_name -> larch.admin.v1.IDForecast
+	23, // 10: larch.admin.v1.Summary.build:type_name -> larch.admin.v1.Build
+	15, // 11: larch.admin.v1.Summary.next:type_name -> larch.admin.v1.Place
+	15, // 12: larch.admin.v1.ReplicaFilter.from:type_name -> larch.admin.v1.Place
+	29, // 13: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
+	15, // 14: larch.admin.v1.ReplicaList.next:type_name -> larch.admin.v1.Place
+	19, // 15: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
+	31, // 16: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
+	32, // 17: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
+	38, // 18: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
+	35, // 19: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
+	38, // 20: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
+	41, // 21: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	19, // 22: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	56, // 23: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	42, // 24: larch.admin.v1.ReportRequest.next:type_name -> larch.admin.v1.Part
+	42, // 25: larch.admin.v1.RecoveryReport.part:type_name -> larch.admin.v1.Part
+	42, // 26: larch.admin.v1.RecoveryOrder.part:type_name -> larch.admin.v1.Part
+	50, // 27: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
+	53, // 28: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	57, // 29: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	18, // 30: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	58, // 31: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	2,  // 32: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	12, // 33: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	13, // 34: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	16, // 35: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	21, // 36: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.SummaryRequest
+	27, // 37: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	2,  // 38: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	33, // 39: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	33, // 40: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
+	39, // 41: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	35, // 42: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
+	37, // 43: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
+	43, // 44: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.ReportRequest
+	45, // 45: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
+	45, // 46: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
+	3,  // 47: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
+	3,  // 48: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
+	5,  // 49: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
+	5,  // 50: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
+	7,  // 51: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
+	9,  // 52: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
+	46, // 53: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	48, // 54: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
+	51, // 55: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
+	24, // 56: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
+	2,  // 57: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	54, // 58: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	10, // 59: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	0,  // 60: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	11, // 61: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	2,  // 62: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	2,  // 63: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	17, // 64: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	22, // 65: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	28, // 66: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	30, // 67: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	34, // 68: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	34, // 69: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
+	40, // 70: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	36, // 71: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	2,  // 72: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
+	44, // 73: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
+	2,  // 74: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
+	2,  // 75: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	3,  // 76: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
+	4,  // 77: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
+	6,  // 78: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
+	2,  // 79: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
+	8,  // 80: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
+	2,  // 81: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
+	47, // 82: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	49, // 83: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
+	50, // 84: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
+	2,  // 85: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
+	52, // 86: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	55, // 87: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	14, // 88: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	1,  // 89: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	61, // [61:90] is the sub-list for method output_type
+	32, // [32:61] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -4295,7 +4454,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   57,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -65,7 +65,7 @@ type AdminClient interface {
 	// Directory reads the node's copy of the directory.
 	Directory(ctx context.Context, in *DirectoryRequest, opts ...grpc.CallOption) (*DirectoryReply, error)
 	// Summarize is small however many replicas the node has, as long as they are well.
-	Summarize(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Summary, error)
+	Summarize(ctx context.Context, in *SummaryRequest, opts ...grpc.CallOption) (*Summary, error)
 	ListReplicas(ctx context.Context, in *ReplicaFilter, opts ...grpc.CallOption) (*ReplicaList, error)
 	// ReportTraffic measures the node's traffic since it was last asked.
 	ReportTraffic(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TrafficReport, error)
@@ -153,7 +153,7 @@ func (c *adminClient) Directory(ctx context.Context, in *DirectoryRequest, opts 
 	return out, nil
 }
 
-func (c *adminClient) Summarize(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Summary, error) {
+func (c *adminClient) Summarize(ctx context.Context, in *SummaryRequest, opts ...grpc.CallOption) (*Summary, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Summary)
 	err := c.cc.Invoke(ctx, Admin_Summarize_FullMethodName, in, out, cOpts...)
@@ -400,7 +400,7 @@ type AdminServer interface {
 	// Directory reads the node's copy of the directory.
 	Directory(context.Context, *DirectoryRequest) (*DirectoryReply, error)
 	// Summarize is small however many replicas the node has, as long as they are well.
-	Summarize(context.Context, *Empty) (*Summary, error)
+	Summarize(context.Context, *SummaryRequest) (*Summary, error)
 	ListReplicas(context.Context, *ReplicaFilter) (*ReplicaList, error)
 	// ReportTraffic measures the node's traffic since it was last asked.
 	ReportTraffic(context.Context, *Empty) (*TrafficReport, error)
@@ -460,7 +460,7 @@ func (UnimplementedAdminServer) Bootstrap(context.Context, *BootstrapRequest) (*
 func (UnimplementedAdminServer) Directory(context.Context, *DirectoryRequest) (*DirectoryReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Directory not implemented")
 }
-func (UnimplementedAdminServer) Summarize(context.Context, *Empty) (*Summary, error) {
+func (UnimplementedAdminServer) Summarize(context.Context, *SummaryRequest) (*Summary, error) {
 	return nil, status.Error(codes.Unimplemented, "method Summarize not implemented")
 }
 func (UnimplementedAdminServer) ListReplicas(context.Context, *ReplicaFilter) (*ReplicaList, error) {
@@ -623,7 +623,7 @@ func _Admin_Directory_Handler(srv interface{}, ctx context.Context, dec func(int
 }
 
 func _Admin_Summarize_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(SummaryRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -635,7 +635,7 @@ func _Admin_Summarize_Handler(srv interface{}, ctx context.Context, dec func(int
 		FullMethod: Admin_Summarize_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).Summarize(ctx, req.(*Empty))
+		return srv.(AdminServer).Summarize(ctx, req.(*SummaryRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
