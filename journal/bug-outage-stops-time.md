@@ -1,6 +1,6 @@
 # Holds and ids last longer by the time for which all of their range's machines were off
 
-This was open where every machine of a range reboots. Scenario `known-issue-outage-stops-time` shows that, and is expected to fail. Other outages are mended.
+This is open where every machine of a range reboots, or its followers are paused while its leader dies. Scenario `known-issue-outage-stops-time` shows that, and is expected to fail. Other outages are mended.
 
 **How it showed.** Every node was down for a minute. Afterwards a hold of 10 s was still live, and a name that was past its window of 8 s still got its first answer.
 
@@ -51,4 +51,5 @@ Making it after just a second did so as disks turned slow, and `TestReadsOfABusy
   We tried lifting the bound, and both passed. But three full entries of reserves on a key of 1 KB then made a list of 17 MiB. It is written with each save, and goes in a snapshot's first message, which cannot pass 16 MiB.
   So a replica could not be rebuilt from that state.
 
-**Closed.** By [ticks](ticks.md), as a rule: faults can lengthen a hold. No hold is postponed or listed any more. Scenario `faults-can-lengthen-holds`.
+**Since [ticks](ticks.md)** no hold is postponed or listed any more. The stories above are now in scenario `faults-can-lengthen-holds`, which requires that no such hold ends early.
+`known-issue-outage-stops-time` has two of them, and requires that the holds end on time.

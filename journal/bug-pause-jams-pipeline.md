@@ -9,4 +9,6 @@ Its commands were not late until the counting had ended, so the node read no mor
 
 **Test.** `TestAPipelineWhoseRepliesFindNoRoomIsReadOnAfterAPause`.
 
-**Not covered.** A pipeline that takes more than that one timeout to send its rest still jams.
+**Still open.** The counting now lasts for 30 s, or one timeout while others wait for memory. A pipeline that takes longer to send its rest still jams.
+To count for ever would let a client keep its replies' memory for ever, by sending and never reading. The node cannot tell that client from one that will read in the end.
+`TestAPipelineIsReadOnHoweverLongItTakesToSend` is expected to fail.

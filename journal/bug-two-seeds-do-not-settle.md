@@ -14,3 +14,6 @@
   The simulator now allows for it only where it has itself seen a ticket left with the node that is excused. That showed one needless wait: a node with two such tickets forgot their keepers.
 - In 70001285 a node that had just been emptied and rebuilt [set its folder aside again](bug-successor-taken-for-old-folder.md).
 - In 70004896 the simulator took the workload for idle while a burst had yet to be sent. It now counts those requests.
+
+**Two later seeds** were traced. 75005040 is [a missed move](bug-missed-move-taken-for-clones.md). In 76005428, `larch recover` gave up a node that was still waiting for its keepers, all of which had moved.
+The node rightly froze when it had opened its folder, but the simulator's operator had left by then. It now stays until every running node is a member.

@@ -579,7 +579,7 @@ Each page says what is mended, and what stays open.
 - [Each merge left a tombstone in memory](bug-tombstones-grow-for-ever.md)
 - [`status --wait` passed while a node lacked most of what it had missed](bug-wait-passes-far-behind.md)
 - [Histories that no node can tell apart](histories-alike.md)
-- [Four old limits and sightings stay as they are](old-limits-of-carts.md)
+- [Six faults of early builds were never reproduced](bug-old-sightings.md)
 - [Four reports of slowness, looked at again](slow-spots-rechecked.md)
 - [A fast crystal ended a long hold early](bug-fast-oscillator-ends-hold.md)
 - [A commit of all that was reserved succeeded after a commit of part](bug-go-commit-all-confirms-part-sale.md)

@@ -79,7 +79,8 @@ type shop struct {
 	sold map[string]int64
 	// These are of the present trial. A reserve is timed from when it was due.
 	reserves, commits []time.Duration
-	turnedAway        int
+	// These count the warm-up's carts too, since an overloaded trial can end before it has timed any.
+	soldCarts, turnedAway int
 }
 
 func (s *shop) load(ctx context.Context) {
@@ -114,7 +115,7 @@ func drawCart() (lines []client.Line) {
 
 // trial offers carts at a rate, prints their latencies, and reports whether the cluster kept up.
 func (s *shop) trial(ctx context.Context, rate float64) (keptUp bool) {
-	s.reserves, s.commits, s.turnedAway = nil, nil, 0
+	s.reserves, s.commits, s.soldCarts, s.turnedAway = nil, nil, 0, 0
 	var checkouts sync.WaitGroup
 	open, due := make(chan struct{}, maxOpen), time.Now()
 	timedFrom, end := due.Add(warmup), due.Add(warmup+*duration)
@@ -131,7 +132,7 @@ func (s *shop) trial(ctx context.Context, rate float64) (keptUp bool) {
 	checkouts.Wait()
 	keptUp = !due.Before(end) && s.turnedAway <= len(s.commits)/100
 	fmt.Printf("%6.0f carts/s: reserve %s, commit %s; %d sold, %d turned away; kept up: %v\n",
-		rate, percentiles(s.reserves), percentiles(s.commits), len(s.commits), s.turnedAway, keptUp)
+		rate, percentiles(s.reserves), percentiles(s.commits), s.soldCarts, s.turnedAway, keptUp)
 	return keptUp
 }
 
@@ -144,19 +145,31 @@ func (s *shop) checkOut(ctx context.Context, due time.Time, timed bool) {
 			time.Sleep(rand.N(100 * time.Millisecond))
 		}
 	}
-	committed := time.Now()
 	if err != nil && !errors.Is(err, client.ErrTryAgain) {
 		log.Fatal(err)
 	}
+	s.record(checkout{cart: cart, granted: granted, timed: timed, reserve: reserved.Sub(due), commit: time.Since(reserved)})
+}
+
+// A checkout is how one cart has fared.
+type checkout struct {
+	cart            client.Cart
+	granted, timed  bool
+	reserve, commit time.Duration
+}
+
+func (s *shop) record(c checkout) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, l := range cart.Lines {
+	for _, l := range c.cart.Lines {
 		s.sold[l.Key] += l.Quantity
 	}
-	if !granted {
+	if !c.granted {
 		s.turnedAway++
-	} else if timed {
-		s.reserves, s.commits = append(s.reserves, reserved.Sub(due)), append(s.commits, committed.Sub(reserved))
+		return
+	}
+	if s.soldCarts++; c.timed {
+		s.reserves, s.commits = append(s.reserves, c.reserve), append(s.commits, c.commit)
 	}
 }
 
