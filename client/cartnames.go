@@ -23,7 +23,7 @@ import (
 //   - A caller's hold follows one of the keys and command.HoldMark. The cluster then lets each key use it once, and notes
 //     on each which cart did. So the hold belongs to its keys, like any other, and each of them leads to the cart. See
 //     also command.ShownName. Clients of different releases repeat each other's calls, so this name must never change.
-const madeUpMark = "#cart="
+const madeUpMark = command.MadeUpMark
 
 func isMadeUp(hold string) bool {
 	mark := strings.LastIndex(hold, madeUpMark)
@@ -143,14 +143,14 @@ func (c *Client) askKeys(ctx context.Context, cart *Cart) (use holdUse, err erro
 	keys, hold := cart.keys(), command.HoldInName(cart.Hold)
 	var misuse error
 	err = c.readAll(ctx, keys, func(key string) Op { return StockStatus(key, hold) }, func(i int, res Result) {
-		switch {
+		switch isInUse := res.Status != StatusReleased && res.Status != StatusExpired; {
 		case res.Status == StatusUnknown:
 			use.unusedOn = append(use.unusedOn, keys[i])
 		case isSingleHold(res):
 			misuse = cart.misused("find cart", keys[i], singleHold)
 		case res.cart != "" && !use.granted: // a key that was released may lead only to a repeat which was refused
-			cart.Name, use.granted = res.cart, res.Status != StatusReleased
-		case res.cart != "" && res.cart != cart.Name && res.Status != StatusReleased:
+			cart.Name, use.granted = res.cart, isInUse
+		case res.cart != "" && res.cart != cart.Name && isInUse:
 			misuse = cart.misused("find cart", keys[i], "these lines were reserved as several carts; end each by itself")
 		}
 	})

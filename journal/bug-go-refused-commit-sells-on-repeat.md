@@ -14,4 +14,7 @@ in the second history. Refusing the reserve would fail every order whose payment
 **What is mended.** A commit in doubt could arrive late, and sell after its repeat had got `ErrNoHold`, with no further call. The client now sends no commit for a cart that it has not seen.
 So after `ErrNoHold` only a later call can sell, and that says so. A commit by keys with quantities costs one more read.
 
-**Tests.** `TestNoCommitIsSentForACartThatWasNotFound`, and `TestACommitThatFoundNoCartStaysRefused`, which is expected to fail.
+The exception used to go by the cart's name, so `CART.COMMIT` and `CART.SELL` of a `#hold=` name sold on their repeats too, by any interface. Those have versions, and now stay refused.
+Only the commit of a `CommitCart` is marked as an inquiry. A node marks it for the last release's client.
+
+**Tests.** `TestOnlyAnInquiryLeavesItsRefusalUnrecorded`, `TestTheLastReleasesCommitCartIsAnInquiry`, `TestNoCommitIsSentForACartThatWasNotFound`, and `TestACommitThatFoundNoCartStaysRefused`, which is expected to fail.

@@ -147,7 +147,7 @@ func (s cartState) after(o *Op, rememberedFrom time.Duration) (states []any) {
 			// An early sale stays refused.
 			refusal := "|" + o.summed() + " " + reply + "|"
 			if end.cameEarly(o) && !strings.Contains(end.early, refusal) {
-				if end.state == "nil" && (o.Call <= rememberedFrom || strings.Contains(o.Words[1], "#hold=")) {
+				if end.state == "nil" && o.Call <= rememberedFrom {
 					states = append(states, end)
 				}
 				end.early += refusal

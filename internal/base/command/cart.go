@@ -29,7 +29,7 @@ const (
 
 	CartReserve Op = 64 // N (version), M (ttl in ms), Value (all the lines; none empties the cart)
 	CartExtend  Op = 65 // M (ttl in ms)
-	CartCommit  Op = 66 // N (the version in force), Value (the lines to sell; none sells all)
+	CartCommit  Op = 66 // N (the version in force), Value (the lines to sell; none sells all), End (see MarkInquiry)
 	CartSell    Op = 67 // N (a new version), Value (the lines to sell)
 	CartRelease Op = 68
 	StockAdjust Op = 69 // Value (lines whose quantities are deltas)

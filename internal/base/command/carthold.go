@@ -43,3 +43,15 @@ func ShownName(cart, prefix string) string {
 func (o Op) ShowsCarts() bool {
 	return o == Holds || o == StockStatus || o == StockHistory || o == FeedSweep
 }
+
+// MadeUpMark is in the name of a Go client's Cart whose hold is that name itself.
+const MadeUpMark = "#cart="
+
+const inquiry = "?"
+
+// MarkInquiry marks a CartCommit whose NoHold is not to bind its repeats. That is for the Go client's CommitCart.
+// Its caller has no higher version to sell under, and may ask by a commit whether a cart was sold before reserving it.
+func (c *Command) MarkInquiry() { c.End = inquiry }
+
+// IsInquiry reports whether MarkInquiry has marked c.
+func (c *Command) IsInquiry() bool { return c.Op == CartCommit && c.End == inquiry }

@@ -205,9 +205,6 @@ func (c cart) sale(o *cartOp, run func(cart, *cartOp) []cartOutcome) []cartOutco
 	case c.beforeVersion.has(o.arguments):
 		return c.answers(command.Mismatch)
 	case c.state == command.NoCart:
-		if command.HoldOf(o.Key) != "" { // as for a single hold, nothing is recorded
-			break
-		}
 		if bound.beforeCart.add(o.arguments); o.Format10 && o.outlastsWait {
 			return bound.answers(command.NoHold)
 		}

@@ -102,3 +102,13 @@ func TestALineIsFreeTwoSecondsAfterItsTTLHoweverBusyItsDriver(t *testing.T) {
 	}
 	knownissue.Expect(t, "crowd-of-carts-expires-late", late)
 }
+
+func TestTheHoldOfAnExpiredCartIsExpired(t *testing.T) {
+	n, cart := stocked(t, "k").switchedToFormat10(), "cart#hold=h"
+	n.expectOfCart(cart, withLines(command.CartReserve, 1, "k", 3), "0")
+	n.pass(time.Hour + 3*time.Second)
+	n.expectOfCart(cart, withLines(command.CartCommit, 1), "EXPIRED")
+	n.expect(n.request("k", command.Command{Op: command.StockStatus, ID: "h"}), fmt.Sprint(int(command.IDExpired)))
+	n.expect(n.request("k", command.Command{Op: command.Reserve, ID: "h", N: 1, M: 1000}), "CONFLICT")
+	n.expectReplayToAgree()
+}

@@ -66,8 +66,10 @@ func (m *Machine) recordHold(key, cart string, u holdUser, w carts.Write, before
 	case w.Withdraws && isFirstUse:
 		m.trees.Put(statedb.IDs, m.name, nil)
 		return
+	case w.Cause == command.EventExpire && m.meta.Format >= formats.V10:
+		outcome.Fate = rules.Expired
 	default:
-		outcome.Fate = rules.Released // a line is not told whether its cart was released or has expired
+		outcome.Fate = rules.Released
 	}
 	m.payload = append(outcome.Append(m.payload[:0]), cart...)
 	if after.Line.Held != 0 {

@@ -76,11 +76,9 @@ func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Reques
 	if m.meta.Format < formats.V10 || verdict == carts.Blocked {
 		return result, verdict
 	}
-	// A cart that is named after a hold has one version, so a receipt could make it unsellable. As for a single hold,
-	// its caller may ask by a commit whether it was sold, and reserve it if not.
-	asksAfterHold := result.Code == command.NoHold && command.HoldOf(call.Key) != ""
+	onlyAsks := result.Code == command.NoHold && q.IsInquiry()
 	newlyRefused := result.Code != command.OK && q.Refusal == command.OK
-	if newlyRefused && !asksAfterHold && r.ForgetsRefusal(q) {
+	if newlyRefused && !onlyAsks && r.ForgetsRefusal(q) {
 		m.putRefusal(call.Key, r, q, result.Code)
 	}
 	if q.Op == command.CartAbandon && q.Refusal == command.OK && !r.State.Ended() { // its reserve may be on its way

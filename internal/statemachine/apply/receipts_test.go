@@ -115,3 +115,17 @@ func TestCartsKeepTheRulesOfFormat9UntilTheSwitch(t *testing.T) {
 	}
 	n.expectReplayToAgree()
 }
+
+func TestOnlyAnInquiryLeavesItsRefusalUnrecorded(t *testing.T) {
+	commit, inquiry := withLines(command.CartCommit, 1), withLines(command.CartCommit, 1)
+	inquiry.MarkInquiry()
+	for sale, want := range map[command.Command]string{
+		commit: "NOHOLD", withLines(command.CartSell, 2, "k", 1): "NOHOLD", inquiry: "0",
+	} {
+		n, cart := stocked(t, "k").switchedToFormat10(), "cart#hold=h"
+		n.expectOfCart(cart, sale, "NOHOLD")
+		n.expectOfCart(cart, withLines(command.CartReserve, 1, "k", 2), "0")
+		n.expectOfCart(cart, sale, want)
+		n.expectReplayToAgree()
+	}
+}
