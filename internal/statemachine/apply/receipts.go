@@ -63,7 +63,11 @@ func (m *Machine) putRefusal(cart string, r *carts.Record, q *carts.Request, cod
 
 // runOnCart runs a caller's write on the record that was loaded last, and stores what its repeats will need.
 func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Request) (command.Result, carts.Verdict) {
-	asker, tried, itsAnswer := r.Asker, r.Tried.Number, r.Outcome(command.CartReserve)
+	// Only a settled record has an answer for its asker, and only such a one tries another version.
+	asker, tried, wasSettled, itsAnswer := r.Asker, r.Tried.Number, r.Settled(), command.Result{}
+	if wasSettled {
+		itsAnswer = r.Outcome(command.CartReserve)
+	}
 	result, verdict := r.Run(q, m.moment())
 	soldPart := verdict == carts.Accepted && q.Op == command.CartSell
 	if soldPart {
@@ -84,7 +88,8 @@ func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Reques
 	if q.Op == command.CartAbandon && q.Refusal == command.OK && !r.State.Ended() { // its reserve may be on its way
 		m.putRefusal(call.Key, r, q, command.Released)
 	}
-	if triesVersion := max(r.Tried.Number, r.Change.Number) > tried; triesVersion && r.State == command.CartOpen {
+	triesVersion := wasSettled && max(r.Tried.Number, r.Change.Number) > tried
+	if triesVersion && r.State == command.CartOpen {
 		m.answerAsker(call.Key, asker, itsAnswer)
 		if r.Asker = (carts.Asker{}); q.Op == command.CartReserve && call.Token != (command.Token{}) {
 			r.Asker = carts.Asker{Token: call.Token, Stamp: call.Stamp}

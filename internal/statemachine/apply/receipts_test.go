@@ -129,3 +129,22 @@ func TestOnlyAnInquiryLeavesItsRefusalUnrecorded(t *testing.T) {
 		n.expectReplayToAgree()
 	}
 }
+
+func TestNoOtherCommandAnswersAReserveThatIsUndecided(t *testing.T) {
+	for _, other := range []command.Command{
+		{Op: command.CartAbandon, ID: "another call"}, withLines(command.StockAdjust, 0, "k", 1),
+		{Op: command.CartExtend, M: 1000}, withLines(command.CartCommit, 1), withLines(command.CartSell, 3, "k", 1),
+	} {
+		for quantities, want := range map[[2]int]string{{1, 1000}: "INSUFFICIENT", {1000, 1}: "0"} {
+			n := stocked(t, "k").switchedToFormat10()
+			n.send(n.request("cart", withLines(command.CartReserve, 1, "k", quantities[0])))
+			n.drive("cart")
+			reserve := n.request("cart", withLines(command.CartReserve, 2, "k", quantities[1]))
+			reserve.Token = command.Token{Sender: 1, Serial: 1}
+			n.send(reserve)
+			n.send(n.request("cart", other))
+			n.drive("cart")
+			n.expect(reserve, want)
+		}
+	}
+}

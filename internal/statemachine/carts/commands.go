@@ -2,6 +2,7 @@ package carts
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -119,6 +120,9 @@ func (r *Record) ForgetsRefusal(q *Request) bool {
 
 // Outcome returns the answer to a request that was Accepted, from the record as it stands when it is next Settled.
 func (r *Record) Outcome(op command.Op) command.Result {
+	if !r.Settled() {
+		panic(fmt.Sprintf("a caller is answered from a record that is not settled: %+v", *r))
+	}
 	switch {
 	case op != command.CartReserve && op != command.StockAdjust: // the others were decided when they were accepted
 		return command.Result{}
