@@ -10,8 +10,9 @@
 
 **What failed.** Keeping B from answering until it had caught up changed nothing, since B and C did not need A.
 The rule at first had no exception, so a power cut to all three waited for an operator if one lost its log. It now yields when all the others are in doubt.
+That exception at first also required each of them to make a majority with the old copy, which in a joint range not all do. An independent review found those ranges leaderless.
 
-**Test.** Scenarios `rollback-beside-old-copy` and `power-cut-beside-old-copy`.
+**Test.** Scenarios `rollback-beside-old-copy`, `power-cut-beside-old-copy` and `power-cut-in-move-beside-old-copy`.
 
 **Cost.** With three replicas, a crash while another node has yet to recover from an old copy or a damaged log now waits for `larch recover --excuse`.
 The last release served there. `known-issue-crash-beside-old-copy-waits` is expected to fail.

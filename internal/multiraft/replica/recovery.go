@@ -76,7 +76,8 @@ type survey struct {
 	met      map[keyspace.ReplicaID]fence.Incarnations // what each last knew of the members, itself included
 	askAt    time.Duration
 
-	unreliable map[keyspace.ReplicaID]bool // by their latest answers: see cannotRelyOn
+	inDoubt    map[keyspace.ReplicaID]bool // they are recovering too, by their latest answers
+	unreliable map[keyspace.ReplicaID]bool // and make a majority with us: see cannotRelyOn
 
 	// tailGrewAt is when the survey began, or last brought us entries. For both, see askForNamedTail.
 	tailGrewAt      time.Duration
@@ -123,8 +124,9 @@ func (c *recovery) beginSurvey() {
 		answered: map[keyspace.ReplicaID]raftlog.EntryID{}, lost: map[keyspace.ReplicaID]bool{},
 		met: map[keyspace.ReplicaID]fence.Incarnations{}, passedOn: map[keyspace.ReplicaID]keyspace.NodeID{},
 		normal: map[keyspace.ReplicaID]response{}, voted: map[keyspace.ReplicaID]bool{},
-		unreliable: map[keyspace.ReplicaID]bool{}, awaitAllUntil: r.now + recoveryRequestPeriod,
-		tailGrewAt: r.now, mayAskForTailAt: map[keyspace.ReplicaID]time.Duration{},
+		inDoubt: map[keyspace.ReplicaID]bool{}, unreliable: map[keyspace.ReplicaID]bool{},
+		awaitAllUntil: r.now + recoveryRequestPeriod,
+		tailGrewAt:    r.now, mayAskForTailAt: map[keyspace.ReplicaID]time.Duration{},
 	}
 }
 
@@ -319,7 +321,7 @@ func (c *recovery) takeResponse(m *Message) {
 	if !c.sharesWaivers(m) {
 		return
 	}
-	s.unreliable[m.From] = c.cannotRelyOn(m)
+	s.inDoubt[m.From], s.unreliable[m.From] = !m.Normal, c.cannotRelyOn(m)
 	s.met[m.From] = m.Incarnations
 	if sender, member := m.Descriptor.Member(m.From); member && !sender.Learner {
 		s.voted[m.From] = true
@@ -348,11 +350,11 @@ func (c *recovery) cannotRelyOn(answer *Message) bool {
 	return answer.Descriptor.HasQuorum(isEither) && !answer.Descriptor.HasQuorum(isSender)
 }
 
-// allAreInDoubt reports whether every other voter's answer is unreliable. That is a power cut to all with one bad disk,
-// from which a range must recover by itself, and no better answer can come.
+// allAreInDoubt reports whether every other voter has answered that it is recovering too. That is a power cut to all
+// with one bad disk, from which a range must recover by itself, and no better answer can come.
 func (c *recovery) allAreInDoubt() bool {
 	return !slices.ContainsFunc(c.survey.members.Members, func(m keyspace.Member) bool {
-		return !m.Learner && m.Replica != c.r.self && !c.survey.unreliable[m.Replica]
+		return !m.Learner && m.Replica != c.r.self && !c.survey.inDoubt[m.Replica]
 	})
 }
 
