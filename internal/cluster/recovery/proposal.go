@@ -202,7 +202,10 @@ func (s Survey) latestLineage() (current []*Report, unfinished []keyspace.NodeID
 		return nil, nil, errors.New("no node of the cluster answers")
 	}
 	latest := slices.MaxFunc(reports, func(a, b *Report) int { return cmp.Compare(a.Lineage, b.Lineage) })
+	fleet := directory.Merge(latest.Records).Fleet()
+	var withoutPlan []keyspace.NodeID // the latest lineage counts on them, but they can no longer enter it
 	for _, r := range reports {
+		listed, isListed := fleet.Node(r.ID)
 		switch {
 		case r.Lineage == latest.Lineage && len(current) > 0 && current[len(current)-1].ID == r.ID:
 			return nil, nil, fmt.Errorf("n%d answers both at %s and at %s: stop the one that runs on a copy of its folder",
@@ -215,9 +218,24 @@ func (s Survey) latestLineage() (current []*Report, unfinished []keyspace.NodeID
 			return nil, nil, fmt.Errorf("an earlier larch recover went on with n%d at %s and without n%d at %s, "+
 				"and both answer: "+
 				"stop the nodes of the side that is not wanted", latest.ID, latest.Addr, r.ID, r.Addr)
+		case isListed && !listed.Gone && listed.Store.Disk == r.Store.Disk:
+			withoutPlan = append(withoutPlan, r.ID)
 		}
 	}
+	if len(withoutPlan) > len(current)+len(unfinished) {
+		return nil, nil, &AbandonedPlanError{Entered: nodesOf(current), Others: withoutPlan}
+	}
 	return current, unfinished, nil
+}
+
+// An AbandonedPlanError says that a few nodes have carried out a plan which most of its nodes no longer have. A later run
+// has given up the few and was interrupted, or else the others are back on old folders. Only the operator knows which.
+type AbandonedPlanError struct{ Entered, Others []keyspace.NodeID }
+
+func (e *AbandonedPlanError) Error() string {
+	return fmt.Sprintf("an earlier larch recover took effect on %s, and can no longer do so on %s: stop the side that is "+
+		"not wanted, and run larch recover again; if a later run was to give up %[1]s, that is the side to stop",
+		Names(e.Entered), Names(e.Others))
 }
 
 // needs sorts the keys that are not served by what would bring them back.

@@ -69,6 +69,7 @@ var _ = register([]bug{
 	}},
 	{name: "recovery-response-hides-new-member", edits: []edit{
 		{"multiraft/replica/recovery.go", "if r.log.HasChange(", "if false && r.log.HasChange("},
+		{"multiraft/replica/recovery.go", "c.r.askForNamedTail(m)", ""}, // or the entries show the member
 	}},
 	{name: "trim-to-undurable-index", edits: []edit{
 		before("multiraft/host/applier_entries.go", "a.announced = saved", "g.durable.Store(saved)"),

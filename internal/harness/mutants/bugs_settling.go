@@ -8,6 +8,7 @@ var _ = register([]bug{
 	}},
 	{name: "witness-cannot-publish", edits: []edit{
 		{"cluster/directory/incarnations.go", "neighbour != 0", "false"},
+		{"server/core/neighbours.go", " || len(m.Directory.Disputes()) > 0", ""}, // or the old folder hands over
 	}},
 	{name: "recovering-witness-stops-the-range", edits: []edit{
 		{"cluster/directory/incarnations.go", "&& d.cfg.AwaitsAnswerFrom(node)", "&& false"},

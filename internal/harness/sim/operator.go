@@ -214,7 +214,12 @@ func (r *run) recoverInEarnest() {
 	o := r.operator(recovery.Options{})
 	o.Confirm = func(p *recovery.Proposal) bool { return !p.Separate && (r.harmed != nil || r.losesNothing(p)) }
 	r.runRecover(o, func(err error) {
+		var abandoned *recovery.AbandonedPlanError
 		switch {
+		case errors.As(err, &abandoned):
+			for _, id := range abandoned.Entered {
+				r.rebuild(r.Machine(id))
+			}
 		case errors.Is(err, recovery.ErrNotConfirmed), // all have rebooted at new addresses
 			errors.Is(err, recovery.ErrMaybeRestored) && r.harmed != nil:
 			o.Restored = true
