@@ -15,7 +15,7 @@
 **Tests** are in `attempts_test.go`. On real nodes, four pauses and five spells of starvation doubled nothing. Of about 195,000 `INCR`s, 40 got `UNKNOWN`.
 
 **Cost.** One system call for each pipeline with a plain write. After such a hang-up, equal writes from that host get `UNKNOWN` for about a second, and otherwise the first within 20 s does.
-That includes the beginning of a load that is interrupted and run again at once.
+That includes the beginning of a load that is interrupted and run again at once, unless [its end shows it to be one](bug-guard-refuses-loads.md).
 
 **Wrong guesses.** That writes in a paused node's socket were already refused as late: the poller dated them from when it woke. And that
 [the two histories](bug-library-resends-after-lost-reply.md) covered every pause. A node that wakes can see that its reply was not awaited.

@@ -6,7 +6,7 @@
 
 **Cause.** Any client might be a library that will time out and send everything again, so each had the shortest library's time.
 
-**Fix.** Three things can be seen without knowing the library.
+**First fix.** Three things can be seen without knowing the library.
 
 | What the node sees | What follows |
 |---|---|
@@ -36,20 +36,13 @@ Behind a proxy that keeps everything, an `INCR` then counted twice. Now the node
 - `redis-cli --pipe` ends with a blank line and an `ECHO`. To go by that is to guess the library again.
 - Serving everything, and [recognising the copy](bug-copy-returns-to-its-node.md), would count twice behind a balancer.
 
-**Cost.** A long load of increments begins 5 to 11 s late.
+**Cost.** A long load of increments began 5 to 11 s late.
 
 **The fix caused a double.** An independent review gave go-redis a timeout of 12 s behind a balancer. It passed for patient, timed out while it was served, and counted four times.
-Now only a connection's first request after `AUTH` is outwaited for its increments (`TestAClientThatHasAwaitedEarlierRepliesIsNotOutwaited`). A client that sends no handshake, has such a timeout and resends
-to another node can still count twice.
+No wait can exclude a longer timeout, so increments are no longer outwaited: the first row now holds only for slow pipelines of `SET`s.
+[A load is known by its end](bug-guard-refuses-loads.md) after all.
 
 **Open.** A library's pipeline of `SET`s that takes longer than its timeouts still has its rest refused. Take go-redis, and redis-py without a timeout, with the same
 bytes. Until the first gives up, both send and read alike. Once a write is applied, the first must be refused in time, and the second should be served. To outwait them first would
-serve the second, but then go-redis would get nothing of pipelines that it gets served today. Increments are also still refused if fewer than 200,000 take over 2.5 s to come or 2.25 s to serve,
-or if the node has no memory to keep the whole load, compressed, or it takes over 10 s more to come. A load that waits, and ends with a half close, is refused wholly: until a reply is sent, that looks just like a hang-up.
+serve the second, but then go-redis would get nothing of pipelines that it gets served today.
 `TestALibrarysPipelineWithASetIsServedHoweverLongItTakes` is expected to fail.
-
-An independent review found two more loads that d5ea168d served. Each has a test that is expected to fail.
-
-- One large read, listing or cart before 600,000 piped `SET`s has 128,000 to 397,000 of them refused: `TestOneLargeReadLeavesALoadItsTime`.
-- A long load that ends by an interrupt, a half close or `QUIT`, and is run again within 20 s, is taken for a library's copy and gets `UNKNOWN`: `TestALoadThatIsRunAgainIsNoCopy`.
-  Exempting clients that had read replies while sending 8 MiB was tried, and undone. go-redis passed for one through a pause, and its copy undid another client's `SET`. A safe fix must compare the writes.

@@ -16,7 +16,7 @@ A slow one that is too long to keep is left untouched until every library would 
 
 **Cost.** A pipeline of `SET`s of over 1 KiB waits 0.5 ms for each kilobyte, up to 250 ms, as one of `INCR`s does. On a slow link its first reply comes when all of it has,
 or after 10 s, and later if its client is outwaited. One connection of `redis-benchmark -t set -P 1000` had 12,000 and 14,000 a second, where format 9 had 21,000 and 26,000,
-on three crowded cores. With larger values it is worse, since a connection that awaits pipelines of under 1 MiB moves at most 2 MB a second: an independent review measured 5 to 24 times less than format 9.
+on three crowded cores. With larger values it is worse, since a connection that awaits pipelines of under 1 MiB moves at most 2 MB a second: an independent review measured 5 to 24 times less than format 9. [Most of that was won back](bug-guard-refuses-loads.md).
 
 **Not covered.** The `SET`s go ahead if a megabyte has come at 50 MB a second, if the pipeline stalls for 2.5 s or is still coming after 10 s, or if the node has no memory to read ahead.
 To refuse those would refuse bulk loads. Their copy is [recognised by the same node](bug-copy-returns-to-its-node.md), but [not by another](bug-library-resends-after-lost-reply.md).

@@ -31,7 +31,7 @@ type attempt struct {
 	host   netip.Addr
 
 	head   atomic.Uint64 // a hash of the host and the first write
-	writes atomic.Int64  // that have been begun, here or by an earlier copy
+	writes atomic.Int64  // up to the last that has been begun, here or by an earlier copy
 	// impatientAt is from when a library may give up, by the clock of attempts. It is zero while the client is owed nothing.
 	impatientAt atomic.Int64
 	abandoned   atomic.Bool // the client has given up, so no more of its plain writes are begun
@@ -39,6 +39,8 @@ type attempt struct {
 	// These are the connection's own.
 	since   time.Time // when the pipeline began to arrive
 	repeats int64     // how many of the coming writes an earlier copy has begun
+	headed  bool      // head is this pipeline's
+	vetted  int64     // its writes so far, with those that were refused
 	listed  bool      // it has been put in attempts.open
 }
 
@@ -49,8 +51,8 @@ func (a *attempt) hungUp() bool {
 
 // endPipeline precedes input that follows all the replies. certain is false if that may only be the rest of a long pipeline.
 func (a *attempt) endPipeline(certain bool) {
-	if a.listed && (certain || a.repeats == 0) {
-		a.repeats = 0
+	if a.headed && (certain || a.repeats == 0) {
+		a.repeats, a.vetted, a.headed = 0, 0, false
 		a.writes.Store(0)
 		a.impatientAt.Store(0)
 	}
@@ -131,8 +133,9 @@ func (s *attempts) expect(a *attempt, impatientAt time.Time) {
 	}
 }
 
-// begunByEarlierCopy returns how many writes were begun of a lost attempt with that head.
-func (s *attempts) begunByEarlierCopy(head uint64) (writes int64) {
+// begunByEarlierCopy returns how many writes were begun of a lost attempt with that head. If takes is set, one
+// such attempt now counts as having had its copy.
+func (s *attempts) begunByEarlierCopy(head uint64, takes bool) (writes int64) {
 	if int64(s.now()) < s.nextSweep.Load() && !s.troubled.Load() {
 		return 0
 	}
@@ -151,7 +154,7 @@ func (s *attempts) begunByEarlierCopy(head uint64) (writes int64) {
 	for _, l := range lost {
 		writes = max(writes, l.writes)
 	}
-	if i := slices.IndexFunc(lost, func(l lostAttempt) bool { return !l.copied }); i >= 0 {
+	if i := slices.IndexFunc(lost, func(l lostAttempt) bool { return !l.copied }); takes && i >= 0 {
 		lost[i].copied = true
 	}
 	return writes
@@ -179,30 +182,11 @@ func (s *attempts) end(a *attempt) {
 	delete(s.open, a)
 }
 
-// vetPlainWrite turns c.next into a refusal if an earlier copy of it has been begun, or a later one may be.
-func (c *conn) vetPlainWrite() {
+// noteFirstWrite precedes the hold of each plain write. A lost attempt may be forgotten during that hold, and
+// another be found, so a copy is looked for both before and after.
+func (c *conn) noteFirstWrite() {
 	a := &c.attempt
-	if a.writes.Load() == 0 && !a.abandoned.Load() {
-		c.beginAttempt()
-	}
-	a.writes.Add(1)
-	switch {
-	case a.abandoned.Load():
-		a.writes.Add(-1)
-		c.next.replaceBy(abandonedReply)
-	case a.repeats > 0:
-		a.repeats--
-		c.next.replaceBy(copyReply)
-	}
-}
-
-// beginAttempt takes the first plain write of a pipeline. Only the kernel knows for how long that has waited, if the
-// node has stood still.
-func (c *conn) beginAttempt() {
-	a, p, all := &c.attempt, &c.pipeline, &c.server.attempts
-	hungUp, silent := rawconn.Peer(c.Socket)
-	if hungUp && silent >= p.timeout.hurried() {
-		a.abandoned.Store(true)
+	if a.headed {
 		return
 	}
 	type write struct {
@@ -211,8 +195,49 @@ func (c *conn) beginAttempt() {
 		command command.Command
 	}
 	head := maphash.Comparable(headSeed, write{a.host, c.next.parts[0].key, c.next.parts[0].command})
-	a.repeats, a.since = all.begunByEarlierCopy(head), earlier(p.flow.firstAt, p.now.Add(-silent))
+	a.repeats, a.headed = c.server.attempts.begunByEarlierCopy(head, false), true
 	a.head.Store(head)
+}
+
+// vetPlainWrite turns c.next into a refusal if an earlier copy of it has been begun, or a later one may be. Its hold
+// may have refused it already, but TRYAGAIN is not true of a copy.
+func (c *conn) vetPlainWrite() {
+	a := &c.attempt
+	if a.vetted++; a.vetted == 1 {
+		a.repeats = max(a.repeats, c.server.attempts.begunByEarlierCopy(a.head.Load(), !c.pipeline.neverResends))
+	}
+	if c.pipeline.neverResends {
+		a.repeats = 0
+	}
+	if refused := !c.next.writes(); refused && a.repeats == 0 {
+		return
+	}
+	if a.writes.Load() == 0 && !a.abandoned.Load() {
+		c.beginAttempt()
+	}
+	switch before := a.writes.Swap(a.vetted); {
+	case a.repeats > 0:
+		a.repeats--
+		c.next.replaceBy(copyReply)
+	case a.abandoned.Load():
+		a.writes.Store(before)
+		c.next.replaceBy(abandonedReply)
+	}
+}
+
+// beginAttempt takes the first plain write of a pipeline. Only the kernel knows for how long that has waited, if the
+// node has stood still.
+func (c *conn) beginAttempt() {
+	a, p, all := &c.attempt, &c.pipeline, &c.server.attempts
+	if p.neverResends {
+		return
+	}
+	hungUp, silent := rawconn.Peer(c.Socket)
+	if hungUp && silent >= p.timeout.hurried() {
+		a.abandoned.Store(true)
+		return
+	}
+	a.since = earlier(p.flow.firstAt, p.now.Add(-silent))
 	all.expect(a, a.since.Add(p.timeout.hurried()))
 }
 
@@ -221,7 +246,7 @@ func (c *conn) followAttempt() {
 	a, p, all := &c.attempt, &c.pipeline, &c.server.attempts
 	switch {
 	case a.writes.Load() == 0:
-	case c.caughtUp() && p.idle():
+	case c.caughtUp() && p.idle(), p.neverResends:
 		a.impatientAt.Store(0)
 	case !a.impatientBy(p.now.Sub(all.epoch)):
 		all.expect(a, earlier(later(a.since, p.servedAt).Add(p.timeout.hurried()), a.since.Add(p.timeout.whole())))

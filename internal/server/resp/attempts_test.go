@@ -1,11 +1,14 @@
 package resp
 
 import (
+	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/server/reactor"
 	"github.com/larchkv/larch/internal/server/slowclient"
 )
@@ -70,4 +73,64 @@ func TestAWriteIsNotBegunAfterItsClientHasGivenUp(t *testing.T) {
 	if c.expect("-TRYAGAIN"); f.value("price") != "" {
 		t.Error("it was applied all the same")
 	}
+}
+
+// giveUpOn has a library time out on a pipeline whose writes are applied.
+func (s testServer) giveUpOn(t *testing.T, writes ...string) {
+	c := s.dial(t)
+	c.send(append(writes, "GET down")...)
+	time.Sleep(timeout(s.cfg.Timeout).whole() / 2)
+	c.socket.CloseWrite()
+	for c.reply() != "closed" {
+	}
+}
+
+func TestALoadThatIsRunAgainIsNoCopy(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		s, sets := serve(t, sluggish(0), Config{Timeout: DefaultTimeout}), numbered("SET k%d v", 100)
+		s.giveUpOn(t, sets...)
+		load, library := s.dial(t), s.dial(t)
+		load.Write(append(encode(sets...), pipeTrailer...))
+		load.expect(slices.Repeat([]string{"OK"}, len(sets))...)
+		time.Sleep(DefaultTimeout)
+		library.send(sets...)
+		library.expect(slices.Repeat([]string{"-UNKNOWN"}, len(sets))...)
+	})
+}
+
+// TRYAGAIN would say that the first copy was not applied either.
+func TestACopyThatIsRefusedIsStillUnknown(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		s, sets := serve(t, sluggish(0), Config{Timeout: DefaultTimeout, TimelyCommands: 10}), numbered("SET k%d v", 2000)
+		s.giveUpOn(t, slices.Clone(sets[:2])...)
+		c := s.dial(t)
+		c.send(sets...)
+		c.expect("-UNKNOWN", "-UNKNOWN", "-TRYAGAIN")
+	})
+}
+
+func TestALoadThatHasQuitHasNotGivenUp(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		s := serve(t, sluggish(DefaultTimeout/2), Config{Timeout: DefaultTimeout})
+		s.dial(t).script("SET slow v => OK", "QUIT => OK")
+		time.Sleep(DefaultTimeout)
+		s.dial(t).script("SET slow v => OK")
+	})
+}
+
+func TestAProgramThatIsInterruptedAndRunAgainSendsNoCopy(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		s := serve(t, sluggish(0), Config{Timeout: DefaultTimeout})
+		s.giveUpOn(t, "SET k v")
+		c := s.dial(t)
+		var shown error
+		if c.send("SET k v"); c.reply() != "OK" {
+			shown = errors.New("it was taken for its library's copy")
+		}
+		knownissue.Expect(t, "long-pipelines-are-refused", shown)
+	})
 }

@@ -167,12 +167,12 @@ func (c *conn) vet() (mayEnter bool, _ error) {
 	if c.vetted || !c.next.harmsIfResent() {
 		return true, nil
 	}
+	c.noteFirstWrite()
 	if mayEnter, err := c.awaitRestOfPipeline(); !mayEnter {
 		return false, err
 	}
-	if c.vetted = true; c.next.harmsIfResent() {
-		c.vetPlainWrite()
-	}
+	c.vetted = true
+	c.vetPlainWrite()
 	return true, nil
 }
 

@@ -17,7 +17,7 @@ import (
 //     long pipeline has come, each reply renews that third, within the whole timeout.
 //   - If the pipeline has any other SET or a DEL, each command has the whole timeout from its arrival, unless the
 //     client shows itself to be a bulk load; see overwrites.go.
-//   - Any other connection is only slowed, as is one whose client has proved patient.
+//   - Any other connection is only slowed, as is one whose client never resends.
 //     A command is refused only when it has waited for the whole timeout, and
 //     nothing on its connection has moved in that time.
 //
@@ -67,6 +67,8 @@ type deadlines struct {
 	now        time.Time // as of this turn
 	wakeAt     time.Time // when the connection needs a turn, if nothing else gives it one
 
+	fastFlowBytes int // of the longest flow that came fast and was seen to end, up to loadBytes
+
 	// hurried is set when a write that a resend would double enters the pipeline, which last happened at hurriedAt.
 	// It is cleared when input comes that cannot belong to the same pipeline of the client's; see received.
 	hurried   bool
@@ -75,8 +77,10 @@ type deadlines struct {
 	// round trip after the node has emptied it, so for a while a dry socket does not show that the pipeline has ended.
 	heldUpAt time.Time
 
-	// patient is set for good once the client has outwaited every library. Its writes then count as safe to repeat.
+	// patient is set for good once the client has outwaited every library's default timeout. Its SETs and DELs are then only slowed.
 	patient bool
+	// neverResends is set for good once the client has shown that it is no library; see loads.go. It is then patient, and never hurried.
+	neverResends bool
 
 	servedAt time.Time // when a command last got its reply from its range
 	movedAt  time.Time // when the connection last made progress
@@ -138,7 +142,7 @@ func (d *deadlines) hurriedDue(arrived time.Time) time.Time {
 func (p *pipeline) due(t *task) time.Time {
 	bulkyRead := t.lists() || p.readsLarge && !t.writes()
 	switch {
-	case t.doublesIfResent() && !p.patient:
+	case t.doublesIfResent() && !p.neverResends:
 		return p.hurriedDue(t.arrived)
 	case bulkyRead && !p.hurried:
 		return p.dueFrom(t.arrived).Add(p.timeout.whole() / 2)
@@ -152,7 +156,7 @@ func (d *deadlines) slack() time.Duration { return d.timeout.hurried() / 8 }
 // wouldOutstay reports whether t is a write that a resend would double, and whose reply could be kept well past its
 // deadline by calls that have already gone with a later one. Such a write must not begin until those are answered.
 func (p *pipeline) wouldOutstay(t *task) bool {
-	hurries := t.doublesIfResent() && !p.patient
+	hurries := t.doublesIfResent() && !p.neverResends
 	return hurries && p.head != nil && p.lastDue.Sub(p.due(t)) > p.slack()
 }
 

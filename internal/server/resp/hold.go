@@ -2,7 +2,6 @@ package resp
 
 import (
 	"io"
-	"math"
 	"time"
 
 	"github.com/larchkv/larch/internal/sys/rawconn"
@@ -14,8 +13,9 @@ import (
 //
 //   - The pipeline has come in time, and is short enough to answer in time. It is served, with deadlines.
 //   - The client has given up. None of its plain writes is begun.
-//   - The client is patient: it is still there after its connection has stood still for longer than any library waits.
-//     It has no timeout that would make it resend, so it is served to the end, however long that takes.
+//   - The pipeline ends as no library's does; see loads.go. It is served to the end, however long that takes.
+//   - The client is patient: it is still there after its connection has stood still for longer than any library waits
+//     by default. Its SETs and DELs are served to the end. Its increments are not, since it may have a longer timeout.
 //
 // If the node has no room or time to find out, a write that a resend would double is refused. A SET or a DEL goes
 // ahead, as it does at once on a link so fast that the node could refuse the rest in time; see overwrites.go.
@@ -36,6 +36,7 @@ type holdPhase uint8
 const (
 	notHeld     holdPhase = iota
 	awaitingEnd           // the node reads ahead
+	seekingLoad           // it reads further than it could serve a library
 	outwaiting            // it reads nothing, until any library would have given up
 	proving               // it reads ahead again, since a hang-up waits behind all that was sent before it
 )
@@ -56,6 +57,8 @@ func (c *conn) awaitRestOfPipeline() (mayEnter bool, err error) {
 		mayEnter, err = c.beginHold()
 	case awaitingEnd:
 		mayEnter, err = c.awaitEnd()
+	case seekingLoad:
+		mayEnter, err = c.seekEndOfLoad()
 	case outwaiting:
 		mayEnter = c.outwait()
 	case proving:
@@ -71,7 +74,7 @@ func (c *conn) beginHold() (mayEnter bool, _ error) {
 	p, f := &c.pipeline, &c.pipeline.flow
 	alone := f.commands == 1 && !c.parser.midCommand() && len(c.lookahead.early) == 0
 	switch doubles := c.next.doublesIfResent(); {
-	case p.patient, !f.long, c.attempt.abandoned.Load():
+	case p.neverResends, p.patient && !doubles, !f.long, c.attempt.abandoned.Load():
 		return true, nil
 	case alone:
 		f.ended = true
@@ -92,22 +95,25 @@ func (c *conn) awaitEnd() (mayEnter bool, err error) {
 		giveUpAt = c.hold.since.Add(p.timeout.whole())
 	}
 	if p.now.Before(giveUpAt) {
-		err = c.readAhead(maxLookaheadBytes, maxLookaheadCommands)
+		err = c.readAheadOfLibrary()
 	}
 	fastLink := l.bytes >= loadBytes && p.flow.awaited < time.Duration(l.bytes)*fastByteTime
 	switch {
 	case c.gaveUpWhileHeld(err):
 		c.attempt.abandoned.Store(true)
+	case err == nil && c.mustBeLoad():
+		c.hold = hold{phase: seekingLoad, since: p.now}
+		return c.seekEndOfLoad()
 	case err != io.EOF && c.needsPatientClient():
 		c.hold = hold{phase: outwaiting, since: p.now}
 		return c.outwait(), nil
-	case !c.stillSending():
+	case !c.stillSending(), !doubles && c.presumeFlowEnded():
 		c.next.arrived = later(c.next.arrived, p.backlog.since) // a library's wait for replies begins when it has sent all
 		p.flow.cameFirst = !p.resendHarms()
 		if c.closesSoon() {
 			return c.refuseAllWrites(), nil
 		}
-	case err == nil, err == io.EOF, fastLink && !doubles && !l.increments && !c.draining():
+	case err == nil, err == io.EOF, fastLink && !c.increments() && !c.mayBeRerun() && !c.draining():
 		return c.endHoldInDoubt(), nil
 	default:
 		p.wakeBy(giveUpAt)
@@ -130,18 +136,47 @@ func (c *conn) gaveUpWhileHeld(err error) bool {
 	return err == io.EOF && c.stoppedMidCommand() || mayHaveTimedOut && (err == io.EOF || c.attempt.hungUp())
 }
 
+// increments reports whether the held pipeline is known to have a write that a resend would double.
+func (c *conn) increments() bool { return c.next.doublesIfResent() || c.lookahead.increments }
+
+// mayBeRerun reports whether the held pipeline begins like a library's copy, but may be a load that is run again.
+func (c *conn) mayBeRerun() bool { return c.attempt.repeats > 0 && c.mayBeLoad() }
+
+// mustBeLoad is for a pipeline that is too long or too slow for a library. It reports whether to read on, since only
+// the end of a load could get its writes served.
+func (c *conn) mustBeLoad() bool {
+	p := &c.pipeline
+	if stalled := p.now.Sub(p.silence.since) >= p.timeout.hurried(); stalled || p.resendHarms() || p.flow.ended {
+		return false
+	}
+	tooManyOrTooSlow := c.lookahead.commands >= c.server.cfg.TimelyCommands || p.now.Sub(c.hold.since) >= p.timeout.whole()
+	return c.mayBeRerun() || c.mayBeLoad() && c.increments() && tooManyOrTooSlow
+}
+
+// seekEndOfLoad uses up a library's time. So unless the pipeline ends as a load does, none of its plain writes is begun.
+func (c *conn) seekEndOfLoad() (mayEnter bool, err error) {
+	p, giveUpAt := &c.pipeline, c.readsAheadUntil()
+	if p.now.Before(giveUpAt) {
+		err = c.readAheadToEnd()
+	}
+	switch {
+	case p.neverResends && !c.draining():
+		return true, nil
+	case err == nil, err == io.EOF, c.draining(), !c.stillSending():
+		return c.refuseAllWrites(), nil
+	}
+	p.wakeBy(giveUpAt)
+	return false, err
+}
+
 // needsPatientClient reports whether the pipeline cannot be served in a library's time, and may safely be kept waiting.
 func (c *conn) needsPatientClient() bool {
 	p, l := &c.pipeline, &c.lookahead
-	switch {
-	case p.resendHarms(), c.draining():
+	if p.resendHarms() || c.draining() || p.patient || c.increments() {
 		return false
-	case c.next.doublesIfResent(), l.increments:
-		// A client that awaits one request after another may have any timeout for each, which the wait could all but use up.
-		return !c.converses && l.commands >= c.server.cfg.TimelyCommands
 	}
 	halfFull := l.size >= min(maxLookaheadBytes, l.account.Most())/2 // the other half is for the proof
-	return p.flow.awaited >= p.timeout.hurried() && (halfFull || l.commands >= maxLookaheadCommands)
+	return p.flow.awaited >= p.timeout.hurried() && (halfFull || l.commands >= c.server.cfg.TimelyCommands)
 }
 
 func (c *conn) outwait() (mayEnter bool) {
@@ -169,7 +204,7 @@ func (c *conn) outwait() (mayEnter bool) {
 func (c *conn) provePatience() (mayEnter bool, err error) {
 	p, giveUpAt := &c.pipeline, c.readsAheadUntil()
 	if p.now.Before(giveUpAt) {
-		err = c.readAhead(math.MaxInt, math.MaxInt)
+		err = c.readAheadToEnd()
 	}
 	switch {
 	case c.gaveUpWhileHeld(err):

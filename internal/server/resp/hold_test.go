@@ -19,45 +19,96 @@ import (
 // longLoad is how many increments are too many to serve in a library's time.
 const longLoad = 2000
 
+// pipeTrailer is how redis-cli --pipe ends.
+const pipeTrailer = "\r\n*2\r\n$4\r\nECHO\r\n$20\r\n01234567890123456789\r\n"
+
 // sendLongLoad has the kernel hold all of a load before the node reads any, so that a busy machine leaves no pause in it.
-func sendLongLoad(t *testing.T, f *fake, limit timeout) *rawClient {
+func sendLongLoad(t *testing.T, f *fake, limit timeout, end string) *rawClient {
 	sent := make(chan struct{})
 	defer close(sent)
 	s := listen(t, Config{Timeout: limit.whole(), TimelyCommands: 100}, time.Hour, func(*reactor.Conn) { <-sent })
 	s.open(f)
 	c := s.dial(t)
-	if _, err := c.Write([]byte("INCR slow\n" + strings.Repeat("INCR n\n", longLoad))); err != nil {
+	if _, err := c.Write([]byte("INCR slow\n" + strings.Repeat("INCR n\n", longLoad) + end)); err != nil {
 		t.Fatal(err)
 	}
 	c.socket.timeout = 10 * limit.whole()
 	return c
 }
 
-func TestALongLoadOfIncrementsIsServedIfItsClientOutwaitsEveryLibrary(t *testing.T) {
+func TestALongLoadOfIncrementsIsServedIfItEndsAsNoLibrarysDoes(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T) {
-		const limit = timeout(10 * time.Second)
-		c := sendLongLoad(t, sluggish(limit.hurried()+limit.pause()), limit)
-		c.expect("1")
-		for i := range longLoad {
-			if got := c.reply(); got != strconv.Itoa(i+1) {
-				t.Fatalf("increment %d was answered %s", i+1, got)
+		const limit = timeout(DefaultTimeout)
+		for _, end := range []string{pipeTrailer, ""} {
+			c := sendLongLoad(t, sluggish(limit.hurried()+limit.pause()), limit, end)
+			if end == "" {
+				c.socket.CloseWrite()
+			}
+			c.expect("1")
+			for i := range longLoad {
+				if got := c.reply(); got != strconv.Itoa(i+1) {
+					t.Fatalf("increment %d was answered %s", i+1, got)
+				}
 			}
 		}
 	})
 }
 
-// Like go-redis, the client sends it all, and gives up on the replies.
-func TestALongLoadOfIncrementsIsNotBegunIfItsClientGivesUp(t *testing.T) {
+// The client has sent no greeting, and may have a timeout of any length. Its last command may be any.
+func TestALongPipelineOfIncrementsIsNotBegunHoweverLongItsClientWaits(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T) {
-		const limit = timeout(8 * time.Second)
+		for _, end := range []string{"", string(encode("PING", "ECHO 01234567890123456789"))} {
+			f, began := new(fake), time.Now()
+			sendLongLoad(t, f, timeout(DefaultTimeout), end).expect(slices.Repeat([]string{"-TRYAGAIN"}, 1+longLoad)...)
+			if took := time.Since(began); f.value("n") != "" || took > time.Second {
+				t.Errorf("after %v the count is %q", took, f.value("n"))
+			}
+		}
+	})
+}
+
+// The node stands still before it accepts the connection, and the library hangs up meanwhile.
+func TestAHangUpThatTheNodeFindsOnWakingEndsNoLoad(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
 		f := new(fake)
-		c := sendLongLoad(t, f, limit)
-		time.Sleep(limit.whole() + limit.hurried())
+		s := listen(t, Config{Timeout: DefaultTimeout, TimelyCommands: 100}, time.Hour, func(*reactor.Conn) { time.Sleep(2 * time.Second) })
+		s.open(f)
+		c := s.dial(t)
+		c.Write([]byte(strings.Repeat("INCR n\n", longLoad)))
+		time.Sleep(time.Second)
 		c.socket.CloseWrite()
 		if c.expect("-TRYAGAIN", "-TRYAGAIN"); f.value("n") != "" {
 			t.Error("it was applied all the same")
+		}
+	})
+}
+
+func TestPipelinesOfSetsDoNotEachWaitForASlowLink(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		f := new(fake)
+		c := serve(t, f, Config{Timeout: DefaultTimeout}).dial(t)
+		sets := numbered("SET k%d "+strings.Repeat("v", 500)+" => OK", 50)
+		c.script(sets...)
+		began := time.Now()
+		for i := range 20 {
+			c.script(sets[i%2:]...)
+		}
+		if took := time.Since(began); took > 20*time.Millisecond {
+			t.Errorf("twenty pipelines took %v", took)
+		}
+		for _, unfamiliar := range [][]string{numbered("SET m%d "+strings.Repeat("v", 500), 100), numbered("INCR n%d", 100)} {
+			c.send(unfamiliar...)
+			time.Sleep(time.Millisecond / 2)
+			if f.value(strings.Fields(unfamiliar[0])[1]) != "" {
+				t.Errorf("%.10s did not wait", unfamiliar[0])
+			}
+			for range unfamiliar {
+				c.reply()
+			}
 		}
 	})
 }
@@ -159,40 +210,65 @@ func TestADeafClientsPipelineHasASecondTimeoutOnceAllOfItHasCome(t *testing.T) {
 	}
 }
 
-// Its timeout may end just after the wait, with a part of the pipeline applied.
 func TestAClientThatHasAwaitedEarlierRepliesIsNotOutwaited(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T) {
-		c := serve(t, new(fake), Config{Timeout: time.Hour, TimelyCommands: 100}).dial(t)
+		c := serve(t, new(fake), Config{Timeout: time.Hour, TimelyCommands: 2 * longLoad}).dial(t)
 		c.script("PING => PONG")
 		c.Write([]byte(strings.Repeat("INCR n\n", longLoad)))
 		c.expect("1")
 	})
 }
 
-func TestALoadThatIsRunAgainIsNoCopy(t *testing.T) {
-	c := &conn{server: New(Config{}), next: new(task)}
-	all := &c.server.attempts
-	c.pipeline.deadlines = deadlines{overwrites: overwrites{loading: true}, flow: flow{bytes: 16 * loadBytes}}
-	c.attempt.writes.Store(1)
-	all.expect(&c.attempt, all.epoch)
-	c.followAttempt()
-	all.end(&c.attempt)
-	var shown error
-	if all.begunByEarlierCopy(c.attempt.head.Load()) > 0 {
-		shown = errors.New("its first writes would get UNKNOWN")
+func TestOneLargeReadLeavesALoadItsTime(t *testing.T) {
+	p := pipeline{readsLarge: true}
+	for _, op := range append([]command.Op{command.Get}, slices.Repeat([]command.Op{command.Set}, 100)...) {
+		next := new(task)
+		next.add("k", command.Command{Op: op})
+		p.noteSlowCommand(next)
 	}
-	knownissue.Expect(t, "long-pipelines-are-refused", shown)
+	if p.overwrites.loading = true; !p.overwrites.isLoad() {
+		t.Error("all of it has a library's deadline")
+	}
 }
 
-func TestOneLargeReadLeavesALoadItsTime(t *testing.T) {
-	var p pipeline
-	p.readsLarge = true
-	p.noteSlowCommand(new(task))
-	p.readsLarge, p.overwrites.loading, p.flow.bytes = false, true, 16*loadBytes
-	var shown error
-	if !p.overwrites.isLoad() {
-		shown = errors.New("all of it has a library's deadline")
-	}
-	knownissue.Expect(t, "long-pipelines-are-refused", shown)
+func TestAPipedLoadIsServedWhateverItReads(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		const listings = 64
+		c := serve(t, sluggish(time.Second/8), Config{Timeout: time.Second}).dial(t)
+		c.Write(slices.Concat(encode("SET k v"), encode(numbered("STOCK.HOLDS slow%d", listings)...), encode("SET k w"), []byte(pipeTrailer)))
+		c.expect(slices.Concat([]string{"OK"}, slices.Repeat([]string{"[]"}, listings), []string{"OK"})...)
+	})
+}
+
+// A proxy that passes on a library's pipeline, and then its hang-up, sends the same.
+func TestASlowLoadIsServedThoughItEndsWithAHalfClose(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		c := serve(t, new(fake), Config{Timeout: DefaultTimeout}).dial(t)
+		for piece := range slices.Chunk(encode(numbered("SET k%03d v", 200)...), 1201) {
+			time.Sleep(time.Second)
+			c.Write(piece)
+		}
+		c.socket.CloseWrite()
+		var shown error
+		if c.reply() != "OK" {
+			shown = errors.New("it was refused")
+		}
+		knownissue.Expect(t, "long-pipelines-are-refused", shown)
+	})
+}
+
+func TestAConnectionsFirstPipelineIsServedAtOnce(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		began := time.Now()
+		serve(t, new(fake), Config{Timeout: DefaultTimeout}).dial(t).script(numbered("SET k%d v => OK", 1000)...)
+		var shown error
+		if time.Since(began) > 5*time.Millisecond {
+			shown = errors.New("it waited for a silence")
+		}
+		knownissue.Expect(t, "long-pipelines-are-refused", shown)
+	})
 }

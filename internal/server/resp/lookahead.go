@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"io"
+	"math"
 	"strings"
 
 	"github.com/klauspost/compress/s2"
@@ -16,10 +17,8 @@ import (
 
 const (
 	// A pipeline is read ahead by at most so much, and only with memory that the node can spare.
-	// To prove a client patient it is read further, as long as it takes no more memory when compressed.
-	// More commands could not all be answered, if only with refusals, within a library's timeout.
-	maxLookaheadBytes    = 64 << 20
-	maxLookaheadCommands = 400_000
+	// What may be a load is read further, as long as it takes no more memory when compressed.
+	maxLookaheadBytes = 64 << 20
 	// earlyInputBytes is what an earlyInput costs in memory besides its text.
 	earlyInputBytes = 128
 )
@@ -35,6 +34,7 @@ type lookahead struct {
 	// scout finds where the commands of that input end, and keeps none. It is nil unless the latest read was its own.
 	scout      *parser
 	increments bool // it has noticed one
+	tail       tail // of what it has been given
 }
 
 type earlyInput struct {
@@ -59,12 +59,22 @@ func (l *lookahead) notice(name string) {
 // stoppedMidCommand reports whether the input that has been read from the socket ends within a command.
 func (in *input) stoppedMidCommand() bool { return cmp.Or(in.lookahead.scout, &in.parser).midCommand() }
 
+// readAheadOfLibrary reads no more than can be answered, if only with refusals, within a library's timeout.
+func (c *conn) readAheadOfLibrary() error {
+	return c.readAhead(maxLookaheadBytes, c.server.cfg.TimelyCommands)
+}
+
+// readAheadToEnd reads as much as there is memory for.
+func (c *conn) readAheadToEnd() error { return c.readAhead(math.MaxInt, math.MaxInt) }
+
 // readAhead reads until the socket fails to give more, and returns that error. It returns nil if there is no more
 // room, or it has so many bytes or commands. The parser must be between two commands.
 func (c *conn) readAhead(maxBytes, maxCommands int) error {
 	p, l := &c.pipeline, &c.lookahead
 	if l.scout == nil {
 		l.scout = &parser{buf: bytes.Clone(c.parser.buf)}
+		l.tail = tail{}
+		l.tail.add(c.parser.buf)
 	}
 	for {
 		commands, framed := l.scout.skim(l.notice)
@@ -89,11 +99,12 @@ func (c *conn) readAhead(maxBytes, maxCommands int) error {
 		if len(text) == 0 {
 			l.account.Release(claimed)
 			p.flow.ended = p.flow.ended || err == io.EOF && !l.scout.midCommand()
-			if err == nil {
-				err = poller.ErrTurnOver
+			if err == io.EOF || err == poller.ErrNotReady {
+				c.noteEndOfLoad(err == io.EOF)
 			}
-			return err
+			return cmp.Or(err, poller.ErrTurnOver)
 		}
+		l.tail.add(text)
 		kept := earlyInput{size: earlyInputBytes, stamp: c.Socket.Gate.Stamp(), cameBy: c.Socket.Gate.Arrival()}
 		if skipped && len(text) <= len(skippedText) {
 			kept.text = skippedText[:len(text)]

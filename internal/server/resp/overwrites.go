@@ -17,12 +17,15 @@ import (
 // loadBytes in one flow are more than the sockets of a new connection hold, so their sender waits for the node.
 const loadBytes = 1 << 20
 
+// fewSlowCommands cannot make a pipeline outlast its library by their number.
+const fewSlowCommands = 4
+
 // overwrites is what a connection knows of the SETs and DELs in its client's current pipeline.
 type overwrites struct {
 	firstAt, lastAt time.Time // when they entered the pipeline, or zero if there are none
 	lookedAt        time.Time // when watchSender last asked the kernel
 	loading         bool      // the client is sending far more than the sockets hold, and is not known to be deaf
-	slowToServe     bool      // the flow has commands of which a socketful can outlast a library
+	slowCommands    int       // in the flow, of a kind of which a socketful can outlast a library
 	taken           uint64    // the bytes of replies that its machine had acknowledged by then
 	untakenSince    time.Time // from when replies have waited, and that number has stood still
 	// deafSince is not zero once the client is known to send without reading. All that is left of its flow then counts
@@ -45,14 +48,16 @@ func (o *overwrites) note(now time.Time) {
 
 // isLoad reports whether the flow may take as long as it needs. A library whose whole pipeline fits in the sockets
 // also reads its replies while input is waiting, so that must be of a kind that the node gets through in time.
-func (o *overwrites) isLoad() bool { return o.loading && !o.slowToServe }
+func (o *overwrites) isLoad() bool { return o.loading && !o.slowToServe() }
+
+func (o *overwrites) slowToServe() bool { return o.slowCommands > fewSlowCommands }
 
 // noteSlowCommand takes a task that enters the pipeline.
 func (p *pipeline) noteSlowCommand(t *task) {
 	o := &p.overwrites
-	if slow := t.lists() || p.readsLarge || len(t.parts) > 0 && t.parts[0].command.Op.Cart(); slow {
-		outlastedLibraries := o.loading && p.now.Sub(o.firstAt) > 2*p.timeout.longestSending()
-		o.slowToServe = o.slowToServe || !outlastedLibraries
+	slow := t.lists() || p.readsLarge && !t.writes() || len(t.parts) > 0 && t.parts[0].command.Op.Cart()
+	if outlastedLibraries := o.loading && p.now.Sub(o.firstAt) > 2*p.timeout.longestSending(); slow && !outlastedLibraries {
+		o.slowCommands += len(t.parts)
 	}
 }
 
@@ -114,8 +119,10 @@ func (c *conn) readAheadOfOverwrites() (err error) {
 	case o.lastAt.IsZero(), p.hurried:
 	case !o.deafSince.IsZero():
 		err = c.letSenderFinish()
-	case o.slowToServe:
-		err = c.readAhead(maxLookaheadBytes, maxLookaheadCommands)
+	case o.slowToServe() && c.mayBeLoad():
+		err = c.readAheadToEnd()
+	case o.slowToServe():
+		err = c.readAheadOfLibrary()
 	}
 	if err == io.EOF {
 		return nil // the parser will come to it
@@ -142,7 +149,7 @@ func (c *conn) letSenderFinish() error {
 	}
 	var err error
 	if c.stillSending() {
-		err = c.readAhead(maxLookaheadBytes, maxLookaheadCommands)
+		err = c.readAheadOfLibrary()
 	}
 	if o.finished = !c.stillSending(); o.finished {
 		o.deafSince = o.deafUntil

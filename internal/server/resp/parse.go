@@ -50,6 +50,8 @@ type parser struct {
 	// borrowed is the chunkPool's buffer in which buf lies, or nil. One that fills up is left to the collector.
 	borrowed *chunk
 
+	sawBlankLine bool // between two commands
+
 	// The command so far.
 	args     []string
 	missing  int  // arguments still to come
@@ -137,6 +139,7 @@ func (p *parser) next(maxBytes int) ([]string, error) {
 			if whole, err := p.inline(); !whole || len(p.args) > 0 {
 				return p.args, err
 			}
+			p.sawBlankLine = true
 			continue
 		}
 		n, whole, err := p.header('*')

@@ -146,10 +146,10 @@ func (p *pipeline) enter(t *task) bool {
 		t.feed.restBytes = t.bytes
 	}
 	switch {
-	case p.patient:
+	case p.neverResends:
 	case t.doublesIfResent():
 		p.hurried, p.hurriedAt = true, p.now
-	case t.overwritesIfResent():
+	case t.overwritesIfResent() && !p.patient:
 		p.overwrites.note(p.now)
 	}
 	p.noteSlowCommand(t)

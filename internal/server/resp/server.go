@@ -31,7 +31,7 @@ import (
 const (
 	DefaultMaxConnections = 10_000
 	DefaultMaxAnswerBytes = 32 << 20
-	DefaultTimelyCommands = 200_000
+	DefaultTimelyCommands = 400_000
 	// DefaultTimeout ends before the three seconds for which most versions of go-redis wait.
 	DefaultTimeout = 2500 * time.Millisecond
 )
@@ -60,7 +60,7 @@ type Config struct {
 	MaxAnswerBytes int
 	// Timeout is how long a command may wait while nothing on its connection moves; see deadline.go.
 	Timeout time.Duration
-	// TimelyCommands can be served within a library's timeout. A longer pipeline of increments needs a patient client; see hold.go.
+	// TimelyCommands can be answered, if only with refusals, within a library's timeout; see hold.go.
 	TimelyCommands int
 }
 

@@ -162,6 +162,7 @@ func (c *conn) setName(name string) { c.name = strings.Clone(name[:min(len(name)
 
 func (c *conn) quit([]string) ([]byte, error) {
 	c.quitting = true
+	c.pipeline.backlog.noteDry(c.pipeline.now) // nothing behind this is owed a reply
 	return ok, nil
 }
 
