@@ -115,3 +115,36 @@ func TestCartsKeepTheRulesOfFormat9UntilTheSwitch(t *testing.T) {
 	}
 	n.expectReplayToAgree()
 }
+
+func TestOnlyAnInquiryLeavesItsRefusalUnrecorded(t *testing.T) {
+	commit, inquiry := withLines(command.CartCommit, 1), withLines(command.CartCommit, 1)
+	inquiry.MarkInquiry()
+	for sale, want := range map[command.Command]string{
+		commit: "NOHOLD", withLines(command.CartSell, 2, "k", 1): "NOHOLD", inquiry: "0",
+	} {
+		n, cart := stocked(t, "k").switchedToFormat10(), "cart#hold=h"
+		n.expectOfCart(cart, sale, "NOHOLD")
+		n.expectOfCart(cart, withLines(command.CartReserve, 1, "k", 2), "0")
+		n.expectOfCart(cart, sale, want)
+		n.expectReplayToAgree()
+	}
+}
+
+func TestNoOtherCommandAnswersAReserveThatIsUndecided(t *testing.T) {
+	for _, other := range []command.Command{
+		{Op: command.CartAbandon, ID: "another call"}, withLines(command.StockAdjust, 0, "k", 1),
+		{Op: command.CartExtend, M: 1000}, withLines(command.CartCommit, 1), withLines(command.CartSell, 3, "k", 1),
+	} {
+		for quantities, want := range map[[2]int]string{{1, 1000}: "INSUFFICIENT", {1000, 1}: "0"} {
+			n := stocked(t, "k").switchedToFormat10()
+			n.send(n.request("cart", withLines(command.CartReserve, 1, "k", quantities[0])))
+			n.drive("cart")
+			reserve := n.request("cart", withLines(command.CartReserve, 2, "k", quantities[1]))
+			reserve.Token = command.Token{Sender: 1, Serial: 1}
+			n.send(reserve)
+			n.send(n.request("cart", other))
+			n.drive("cart")
+			n.expect(reserve, want)
+		}
+	}
+}
