@@ -397,7 +397,6 @@ func TestAPauseInALibrarysPipelineDoesNotHideItsWrite(t *testing.T) {
 			c.reply()
 		}
 		c.expect("-TRYAGAIN")
-		return
 	})
 }
 
