@@ -68,8 +68,8 @@ func (op Op) loadMarked(mark int64) Op {
 }
 
 // Deadline is a moment in one cluster's future, for StockLoadUntil. It may be saved, and used by any
-// client of that cluster. An outage postpones it. It passes at once if `larch recover` founds the directory anew.
-// It passes at most 30 days after a restore.
+// client of that cluster. An outage postpones it. It passes at once for the keys that `larch recover` says are at risk.
+// Before `larch upgrade finalize`, any recovery or restore ends it for all keys.
 type Deadline int64
 
 // DeadlineIn returns a Deadline about d from now, or at most ten years. It may pass a few minutes sooner.

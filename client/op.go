@@ -198,7 +198,7 @@ func (r *Result) fill(op command.Op, res *command.Result) {
 	case op == command.StockLoad:
 		r.N, r.rowCodes = res.N, strings.Clone(res.Value)
 	case op == command.Get && res.Found:
-		r.Found, r.Value = true, []byte(res.Value)
+		r.Found, r.Value, r.N = true, []byte(res.Value), res.N
 	default:
 		r.Found, r.N = res.Found, res.N
 	}

@@ -9,10 +9,11 @@
 
 Once the ids and the history are gone, the nodes hold the same in both: a count of 5 and a claimed block.
 
-**Fixed, for a restore.** There the ids were forgotten only because a new generation of ticks made every deadline pass at once. From format 10, a restored range notes which
-deadlines it had yet to pass (`ticks.Reprieve`). For 30 days it keeps their records and takes their loads, so a load still finds its record or is refused. The cost is one field of `Meta`.
-We first did so after a recovery too, which [undid sales](bug-rerun-after-recover-undoes-sales.md).
+**Fixed, for restores and for the ranges in which a recovery loses nothing.** There the ids were forgotten only because a new generation of ticks made every deadline pass at once.
+From format 10, a range that meets a new generation notes which deadlines it had yet to pass (`ticks.Reprieve`), and each keeps the time that it had left, for up to eight generations.
+We first did so in every range, which [undid sales](bug-rerun-after-recover-undoes-sales.md). A range that may have lost writes now knows that (`Meta.LostIn`), and refuses earlier deadlines.
 
-**Open.** After 30 days the two histories stand. Keeping every load's id for good would settle them, at a cost that grows with each nightly import.
+**Open.** After 30 days, and where the id may be lost, the two histories stand. Keeping every load's id for good would settle the first, at a cost that grows with each nightly import.
 
-**Tests.** `TestAKilledImportFinishesInARestoredCluster` and `TestADeadlineOutlastsANewGenerationOfTicks`. `TestKnownIssueALateImportCannotFinish` is expected to fail.
+**Tests.** `TestAKilledImportFinishesInARestoredCluster`, `TestAKilledImportFinishesAfterASecondRestore` and `TestADeadlineOutlastsANewGenerationOfTicks`.
+`TestKnownIssueALateImportCannotFinish` and `TestKnownIssueAnImportCannotFinishWhereARecoveryMayHaveLostWrites` are expected to fail.

@@ -4,9 +4,8 @@
 
 **Cause.** One id, under a block's first key, stands for all its rows. A range split within a block in doubt, and the recovery lost the left half. The rerun found no id, and set the right half again.
 
-**Fix.** An import that finds a new lineage names its blocks in doubt, and does not send them. If the directory is new too, the ranges refuse them. Only a restore lets their deadline
-last, and only in ranges that no recovery can have founded.
+**Fix.** A range in which a recovery may have lost writes refuses every load with an earlier deadline, and the import names those rows. An import that finds a new lineage without new ticks sends no block in doubt.
 
-**Cost.** After any recovery with a new lineage, those rows must be counted again. The import learns the lineage from the feed, and goes on as before if it cannot start one.
+**Cost.** Those rows must be counted again.
 
-**Test.** `TestBlocksInDoubtAreNotSentAgainAfterARecovery`.
+**Tests.** `TestADeadlineOutlastsANewGenerationOfTicks` and `TestBlocksInDoubtAreNotSentAgainAfterARecovery`.

@@ -90,7 +90,8 @@ func (c *importCmd) Run(ctx context.Context) error {
 	}
 	forbidden := errors.Is(err, client.ErrForbidden) || errors.Is(err, adminclient.ErrForbidden)
 	switch {
-	case forbidden, errors.Is(err, bulk.ErrOtherRecord): // the same command would fare no better
+	case forbidden, errors.Is(err, bulk.ErrOtherRecord), errors.Is(err, bulk.ErrRecordMayBeLost):
+		// The same command would fare no better.
 	case err != nil && c.Again && outcome.Begun:
 		// This run or another may have finished it, and the same command would then start afresh.
 		err = fmt.Errorf("%w; run it without --again to go on", err)

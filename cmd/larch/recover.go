@@ -184,6 +184,11 @@ type foundedView struct {
 
 const noLoss, laterWrites, everything = "none", "later writes", "everything"
 
+func (f foundedView) mayLoseImports() bool {
+	records := keyspace.Span{Start: keyspace.ImportPrefix, End: keyspace.ImportPrefix + "\xff"}
+	return !f.Directory && f.Loss != noLoss && records.Overlaps(keyspace.Span{Start: f.Start, End: f.End})
+}
+
 func viewOf(p *recovery.Proposal) proposalView {
 	v := proposalView{Action: "none", Nodes: []keyspace.NodeID{}}
 	if p.Obstacle != nil {
@@ -309,6 +314,10 @@ func printOutcome(rounds []proposalView) {
 	for _, v := range rounds {
 		if slices.ContainsFunc(v.Founded, func(f foundedView) bool { return f.Loss != noLoss }) {
 			fmt.Fprintln(stdout, "Take stock of the keys at risk, and read larch token list.")
+		}
+		if slices.ContainsFunc(v.Founded, foundedView.mayLoseImports) {
+			fmt.Fprintln(stdout, "The records of imports are at risk, so larch import will refuse to change counts "+
+				"until it is told that its file is current. Scheduled imports too: the refusal says what to do.")
 		}
 		if v.RevokesTokens {
 			fmt.Fprintln(stdout, "Every token has been revoked. Make new ones with larch token create.")

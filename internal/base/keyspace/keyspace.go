@@ -32,6 +32,10 @@ const ToolPrefix = "~larch/"
 // the start that all of the file's keys share, so that a token which may write those may write the record.
 const ImportPrefix = ToolPrefix + "import/"
 
+// ImportsSettledKey holds an operator's word that no import from before a recovery will be run again.
+// Its value is the generation of ticks that the recovery began. Every token may read it.
+const ImportsSettledKey = ToolPrefix + "imports-settled"
+
 // StoreID names the contents of a node's data folder.
 type StoreID struct {
 	// Disk is drawn when the folder is first used. An emptied folder gets another.

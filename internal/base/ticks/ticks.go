@@ -37,6 +37,9 @@ const (
 // Two ticks of different generations say nothing of the time between them.
 func (t Tick) Generation() uint64 { return uint64(t >> generationShift) }
 
+// FirstOf returns the tick below which all are of earlier generations.
+func FirstOf(generation uint64) Tick { return Tick(generation << generationShift) }
+
 // Add returns the tick that comes at least d after t. d must not be negative.
 func (t Tick) Add(d time.Duration) Tick { return t + Tick((d+time.Millisecond-1)/time.Millisecond) }
 
@@ -45,7 +48,7 @@ func (t Tick) Sub(earlier Tick) time.Duration { return time.Duration(t-earlier) 
 
 // String shows the generation and the count.
 func (t Tick) String() string {
-	return fmt.Sprintf("g%d+%v", t.Generation(), t.Sub(Tick(t.Generation()<<generationShift)))
+	return fmt.Sprintf("g%d+%v", t.Generation(), t.Sub(FirstOf(t.Generation())))
 }
 
 // The id window's default and limits.
@@ -113,7 +116,7 @@ func (r Reading) WithWindow(window time.Duration) Reading {
 // NextGeneration returns the reading with which a directory must begin if it may have lost ticks. It is above all
 // of r's generation, whoever has heard them. Counting on from an old copy would let a mark take an early tick.
 func (r Reading) NextGeneration() Reading {
-	first := Tick((r.Now.Generation() + 1) << generationShift)
+	first := FirstOf(r.Now.Generation() + 1)
 	return Reading{Now: first, Window: r.Window, Since: first}
 }
 

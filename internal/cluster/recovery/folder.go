@@ -11,6 +11,7 @@ import (
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/ticker"
 	"github.com/larchkv/larch/internal/multiraft/dormant"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
@@ -225,7 +226,9 @@ func (f *Folder) Resume() error {
 }
 
 func (p *Plan) foundingsOn(node keyspace.NodeID, content []command.Record) (mine []dormant.Founding) {
-	active := directory.Merge(p.Records).Formats().Active
+	founded := directory.Merge(p.Records)
+	active := founded.Formats().Active
+	first, _ := ticker.Parse(founded.Record(ticker.RecordName))
 	for _, f := range p.Founded {
 		if _, member := f.Range.On(node); !member {
 			continue
@@ -233,6 +236,8 @@ func (p *Plan) foundingsOn(node keyspace.NodeID, content []command.Record) (mine
 		founding := dormant.Founding{Range: f.Range, From: f.From, Format: active}
 		if f.Range.IsDirectory() {
 			founding.Records = content
+		} else if f.Loss != NoLoss {
+			founding.LostIn = first.Now.Generation()
 		}
 		mine = append(mine, founding)
 	}

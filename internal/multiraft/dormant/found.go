@@ -19,6 +19,8 @@ type Founding struct {
 	// From is the range whose replica here gives it its keys, with that replica's whole log applied.
 	// If it is zero, the range begins empty.
 	From keyspace.RangeID
+	// LostIn is as in statedb.Meta, or zero if the range has every write that was acknowledged.
+	LostIn uint64
 	// Format is the version of a range that begins empty.
 	Format formats.Version
 	// Records are the first content of the directory, if it is that.
@@ -34,10 +36,10 @@ func (r *Replicas) Found(foundings []Founding, keep func(*keyspace.Descriptor) b
 		present[meta.Range.ID] = meta.Range.Epoch
 	}
 	founded := map[keyspace.RangeID]bool{}
-	pieces := map[keyspace.RangeID][]*keyspace.Descriptor{}
+	pieces := map[keyspace.RangeID][]apply.Piece{}
 	for _, f := range foundings {
 		if founded[f.Range.ID] = present[f.Range.ID] == f.Range.Epoch; !founded[f.Range.ID] && f.From != 0 {
-			pieces[f.From] = append(pieces[f.From], f.Range)
+			pieces[f.From] = append(pieces[f.From], apply.Piece{Descriptor: f.Range, LostIn: f.LostIn})
 		}
 	}
 
@@ -64,7 +66,7 @@ func (r *Replicas) Found(foundings []Founding, keep func(*keyspace.Descriptor) b
 	return r.finish()
 }
 
-func (r *Replicas) dissolve(meta statedb.Meta, pieces []*keyspace.Descriptor) error {
+func (r *Replicas) dissolve(meta statedb.Meta, pieces []apply.Piece) error {
 	m, err := apply.Open(&r.env, meta)
 	if isOnlyErased := len(pieces) == 0; err != nil && !(isOnlyErased && statedb.Corrupt(err)) {
 		return err
@@ -95,6 +97,7 @@ func (r *Replicas) lastReplica(d *keyspace.Descriptor) keyspace.ReplicaID {
 
 func (r *Replicas) begin(f Founding) error {
 	meta := statedb.Meta{Range: f.Range, Applied: statedb.InitialApplied, Format: f.Format}
+	meta.NoteLoss(f.LostIn)
 	if err := r.store.State.Stage(meta).Install(); err != nil || len(f.Records) == 0 {
 		return err
 	}

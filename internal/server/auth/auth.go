@@ -125,6 +125,9 @@ func (g Grant) Permit(key string, c *command.Command) error {
 	if g.ownsImportRecord(key) && (c.Op == command.Get || c.Op == command.Set || c.Op == command.Del) {
 		return nil
 	}
+	if key == keyspace.ImportsSettledKey && c.Op == command.Get {
+		return nil
+	}
 	// The keys of a load lie between its first and its last.
 	if !strings.HasPrefix(key, g.Prefix) || c.Op == command.StockLoad && !strings.HasPrefix(c.End, g.Prefix) {
 		return fmt.Errorf("the token allows only keys that start with %q", g.Prefix)

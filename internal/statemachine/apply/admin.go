@@ -96,12 +96,18 @@ func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 	return Effect{Range: left.Range, Child: newMachine(m.env, right, trees)}, nil
 }
 
+// A Piece is a new range that takes some keys of a dissolved one.
+type Piece struct {
+	*keyspace.Descriptor
+	LostIn uint64 // as in statedb.Meta, or zero if it has every write that was acknowledged
+}
+
 // Dissolve ends the range outside its log, and makes new ranges of some parts of its keys. It is the operator's last
 // resort, for a range that will not come back by itself. The replica's id is left on a tombstone.
 //
 // The new ranges begin with no log, so tail, the rest of this range's, is applied first. If a crash comes between the
 // two batches, the new ranges exist beside a remnant of this one, and Dissolve without any pieces finishes the work.
-func (m *Machine) Dissolve(tail []*pb.Entry, pieces []*keyspace.Descriptor, tombstone keyspace.ReplicaID) error {
+func (m *Machine) Dissolve(tail []*pb.Entry, pieces []Piece, tombstone keyspace.ReplicaID) error {
 	if len(pieces) == 0 {
 		return m.Erase(tombstone)
 	}
@@ -116,7 +122,8 @@ func (m *Machine) Dissolve(tail []*pb.Entry, pieces []*keyspace.Descriptor, tomb
 			panic(fmt.Sprintf("%v cannot give its keys to %v", m.meta.Range, d))
 		}
 		children[i] = m.meta
-		children[i].Range, children[i].Applied, children[i].Child = d, statedb.InitialApplied, 0
+		children[i].Range, children[i].Applied, children[i].Child = d.Descriptor, statedb.InitialApplied, 0
+		children[i].NoteLoss(d.LostIn)
 		children[i].Estimated = m.meta.Estimated || d.Span != had
 		children[i].RowOffsetKnown = m.meta.RowOffsetKnown && d.Span == had
 	}

@@ -149,14 +149,15 @@ func TestADeadlineOutlastsANewGenerationOfTicks(t *testing.T) {
 	reading.Now = tickAt(2 * day)
 	load("forgotten", day)
 
-	meta := &n.owner("a").meta
-	meta.Reprieve = ticks.ReprieveBeyond(meta.Horizon, meta.Ticks.Now) // as a restore does
-	founding := reading.NextGeneration()
-	for _, since := range []time.Duration{0, day, ticks.ReprieveLength, ticks.ReprieveLength + day} {
-		reading = founding
-		reading.Now = founding.Now.Add(since)
+	const left = 28 * day
+	var counted time.Duration
+	for i, since := range []time.Duration{0, day, 2 * day, left, left + time.Second} {
+		if i%2 == 0 {
+			reading = reading.NextGeneration()
+		}
+		reading.Now, counted = reading.Now.Add(since-counted), since
 		want := []command.Code{command.OK, command.OK, command.Expired}
-		if since > ticks.ReprieveLength {
+		if since > left {
 			want[0], want[1] = command.Expired, command.Expired
 		}
 		got := []command.Code{load("sent", 30*day), load(fmt.Sprint("unsent", since), 30*day), load("forgotten", day)}
@@ -166,7 +167,14 @@ func TestADeadlineOutlastsANewGenerationOfTicks(t *testing.T) {
 		n.expect(n.request("sent", counts), "0")
 		n.expect(n.request("forgotten", counts), "0")
 		n.stored()
-		must(t, n.env.Store.Flush()) // no entry could replay the reprieve
 		n.crash()
+	}
+	if got := load("kept", 40*day); got != command.OK {
+		t.Errorf("a load with days left got %v", got)
+	}
+	reading = reading.NextGeneration()
+	n.owner("a").meta.NoteLoss(reading.Now.Generation())
+	if got := load("lost", 40*day); got != command.Expired {
+		t.Errorf("a load whose record a recovery may have lost got %v", got)
 	}
 }

@@ -197,6 +197,7 @@ func (m *Machine) advanceTime(h entry.Header) {
 	}
 	m.diskFull, m.meta.Format8 = h.Full, ""
 	m.hasRoomForBars = !h.Full || h.RoomForBars
+	lastEntry := m.meta.Logical
 	m.advanceClock(h.Elapsed)
 	m.followHint(h.Now)
 	m.followWindow(h)
@@ -204,7 +205,7 @@ func (m *Machine) advanceTime(h entry.Header) {
 		m.dedup.AddMark(h.Mark)
 	}
 	window := m.meta.Ticks.Window
-	m.dedup.Advance(h.Ticks)
+	m.dedup.Advance(h.Ticks, (m.meta.Logical - lastEntry).Duration())
 	if window != 0 && window != m.meta.Ticks.Window {
 		m.recordSettings()
 	}

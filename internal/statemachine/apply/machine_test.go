@@ -113,7 +113,10 @@ func TestPiecesHaveTheWritesThatTheRestOfTheLogTook(t *testing.T) {
 
 	m := survivor.machines[0]
 	d := m.Meta().Range
-	pieces := []*keyspace.Descriptor{{ID: 8, Span: keyspace.Span{End: "m"}}, {ID: 9, Span: keyspace.Span{Start: "t"}}}
+	pieces := []Piece{
+		{Descriptor: &keyspace.Descriptor{ID: 8, Span: keyspace.Span{End: "m"}}},
+		{Descriptor: &keyspace.Descriptor{ID: 9, Span: keyspace.Span{Start: "t"}}},
+	}
 	survivor.onEvent = func(e observe.Event) {
 		if e == observe.StateSaved {
 			t.Error("what may never be committed was saved under the old descriptor")

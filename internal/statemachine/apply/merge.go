@@ -109,8 +109,8 @@ func (m *Machine) upgradeTo(format formats.Version) (err error) {
 // shareTicks brings the dedup tables of two ranges to the same tick, and gives each its mark.
 // It returns the highest Forgotten among their keys.
 func (m *Machine) shareTicks(right *Machine, terms *entry.MergeTerms) time.Duration {
-	m.dedup.Advance(right.meta.Ticks)
-	right.dedup.Advance(m.meta.Ticks)
+	m.dedup.Advance(right.meta.Ticks, 0)
+	right.dedup.Advance(m.meta.Ticks, 0)
 	forgotten := max(m.meta.Within(keyspace.Span{}).Forgotten, right.meta.Within(keyspace.Span{}).Forgotten)
 	m.dedup.Stretch(terms.LeftMark, forgotten)
 	right.dedup.Stretch(terms.RightMark, forgotten)
@@ -127,6 +127,7 @@ func mergedMeta(left, right *statedb.Meta) statedb.Meta {
 	merged.Horizon, merged.LastToken = max(left.Horizon, right.Horizon), max(left.LastToken, right.LastToken)
 	merged.Logical, merged.Floor = max(left.Logical, right.Logical), max(left.Floor, right.Floor)
 	merged.Confirmed = max(left.Confirmed, right.Confirmed)
+	merged.LostIn = max(left.LostIn, right.LostIn)
 	merged.Reprieve = left.Reprieve.Meet(right.Reprieve) // likewise the narrower
 
 	// To raise one of these would lose ids or events.

@@ -33,7 +33,7 @@ type Outcome uint8
 const (
 	Found     Outcome = iota
 	NeedsDisk         // it was not to wait
-	// NeedsMachine says that the range is changing, that the row is large and unsaved,
+	// NeedsMachine says that the range is changing, that the row is large and unsaved or an import's record,
 	// or that some of its holds have expired, or should have.
 	NeedsMachine
 )
@@ -99,6 +99,9 @@ func (r *Reader) lookUp(reads []RowRead, wait bool) {
 func (r *Reader) answer(place int, read *RowRead, now time.Duration) (Outcome, error) {
 	s, call, before := read.Rows, read.Call, r.before[place]
 	if ownedKey := before.desc != nil && before.desc.Contains(call.Key); !ownedKey || s.current.Load() != before.desc {
+		return NeedsMachine, nil
+	}
+	if readsImportRecord(call) {
 		return NeedsMachine, nil
 	}
 	value, err := r.finder.Row(place)

@@ -7,7 +7,7 @@
 //     It counts until a mark that covers that time has ripened; see package ticks.
 //   - A request's token has the request's stamp, and a load with a deadline has that.
 //     It counts until the horizon passes that tick, and from then on every copy is refused.
-//     A new generation of ticks does not end a deadline at once; see ticks.Reprieve.
+//     A new generation of ticks does not end a deadline; see ticks.Reprieve.
 //
 // Nothing deletes a record: compactions leave it out once it is forgotten. Replicas compact at
 // different times, so from then on it must not be found, even where it is still stored.
@@ -51,19 +51,27 @@ func (t *Table) AddMark(mark ticks.Mark) {
 
 // Advance takes an entry's reading of the ticks. If that is news, it moves the horizon,
 // and in the same step forgets what only a stamp below the horizon could need.
-func (t *Table) Advance(reading ticks.Reading) {
+// idle is the logical time since the range's entry before.
+func (t *Table) Advance(reading ticks.Reading, idle time.Duration) {
 	meta := t.meta
 	if reading.Now <= meta.Ticks.Now {
 		return
 	}
 	forgotten, unripe := meta.Marks.Ripen(reading)
-	meta.Reprieve = meta.Reprieve.At(reading.Now)
+	if generation := reading.Now.Generation(); generation == meta.Ticks.Now.Generation() {
+		meta.Reprieve = meta.Reprieve.After(reading.Now.Sub(meta.Ticks.Now))
+	} else {
+		meta.Reprieve = meta.ReprieveAfter(max(idle, reading.Now.Sub(ticks.FirstOf(generation))))
+	}
 	meta.Ticks, meta.Horizon = reading, max(meta.Horizon, reading.Horizon())
 	meta.Marks, meta.Forgotten = unripe, max(meta.Forgotten, forgotten)
 }
 
-// IsInTime reports whether a deadline has yet to pass. If so, no record that it dates has been forgotten.
+// IsInTime reports whether a deadline has yet to pass. If so, no record that it dates has been forgotten or lost.
 func (t *Table) IsInTime(deadline ticks.Tick) bool {
+	if deadline.Generation() < t.meta.LostIn {
+		return false
+	}
 	return deadline >= t.meta.Ticks.Now || t.meta.Reprieve.Covers(deadline)
 }
 

@@ -48,7 +48,7 @@ func (f *fixture) pass(d time.Duration) {
 	f.meta.Clock += d
 	for range d / f.directory.Period() {
 		f.directory = f.directory.Next()
-		f.Advance(f.directory)
+		f.Advance(f.directory, 0)
 	}
 }
 
@@ -94,7 +94,7 @@ func TestAnOldReadingChangesNothing(t *testing.T) {
 	old := f.directory
 	f.pass(2 * window)
 	before := f.meta.Append(nil)
-	if f.Advance(old); !bytes.Equal(f.meta.Append(nil), before) {
+	if f.Advance(old, 0); !bytes.Equal(f.meta.Append(nil), before) {
 		t.Errorf("a leader that has heard little leaves %+v", f.meta)
 	}
 }

@@ -9,9 +9,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/statemachine/carts"
@@ -76,8 +74,8 @@ func (r *Range) Finish() (*statedb.Image, error) {
 	clock := max(calendar.Round(r.clock)-calendar.Grain+time.Millisecond, old.Within(r.span).Forgotten)
 	image.Meta = statedb.Meta{
 		Range: image.Meta.Range, Clock: clock, Forgotten: old.Forgotten, Horizon: old.Horizon, LastToken: old.LastToken,
-		Reprieve: reprieveOf(old, (r.to - old.Logical).Duration()),
-		Format:   old.Format, // a leader switches the range again, if the changes were of a later version
+		Reprieve: old.ReprieveAfter(max(0, r.to-old.Logical).Duration()), LostIn: old.LostIn,
+		Format: old.Format, // a leader switches the range again, if the changes were of a later version
 		// The floor can rise without a change. It was no higher than this, and to raise it is always safe.
 		Logical: r.to, Floor: r.to, Trimmed: r.to, Sectors: old.Sectors,
 		Bytes: max(old.Bytes, changedBytes), Estimated: old.Estimated || len(r.rowBytes) > 0 || r.span != old.Range.Span,
@@ -86,17 +84,6 @@ func (r *Range) Finish() (*statedb.Image, error) {
 		return nil, err
 	}
 	return image, addCarts(image)
-}
-
-// reprieveOf returns the deadlines under which a restored range goes on taking loads, so long after its image.
-//
-// One record stands for all of a load's rows, even after a split. So a range that lacks it must be sure that the load
-// never came, which it cannot be if a recovery may have founded it.
-func reprieveOf(old *statedb.Meta, since time.Duration) ticks.Reprieve {
-	if old.Format < formats.V10 || keyspace.GenerationOf(old.Range.Epoch) != 0 {
-		return ticks.Reprieve{}
-	}
-	return ticks.ReprieveBeyond(old.Horizon.Add(since), old.Ticks.Now)
 }
 
 // addHolds enters an image's live holds in its calendar.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/formats"
-	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -13,20 +12,19 @@ import (
 func TestWhichDeadlinesOutlastARestore(t *testing.T) {
 	const day = 24 * time.Hour
 	before, deadline := ticks.Founding(day), ticks.First.Add(day)
-	restore := func(format formats.Version, founded keyspace.Generation, since time.Duration) ticks.Reprieve {
-		d := &keyspace.Descriptor{Epoch: founded.First()}
-		return reprieveOf(&statedb.Meta{Range: d, Format: format, Ticks: before, Horizon: before.Now}, since)
+	restore := func(format formats.Version, heard ticks.Reading, had ticks.Reprieve, since time.Duration) ticks.Reprieve {
+		return (&statedb.Meta{Format: format, Ticks: heard, Horizon: before.Now, Reprieve: had}).ReprieveAfter(since)
 	}
-	after, granted := before.NextGeneration(), restore(formats.V10, 0, time.Hour)
-	if !granted.At(after.Now).Meet(granted).Covers(deadline) {
-		t.Error("a restore has ended the deadline")
+	after, granted := before.NextGeneration(), restore(formats.V10, before, nil, time.Hour)
+	if !restore(formats.V10, after, granted, time.Hour).Meet(granted).Covers(deadline) {
+		t.Error("two restores have ended the deadline")
 	}
 	for why, r := range map[string]ticks.Reprieve{
-		"had passed since the base":        restore(formats.V10, 0, 2*day),
-		"is of format 9":                   restore(formats.V9, 0, 0),
-		"is of a recovered range":          restore(formats.V10, 1, 0),
-		"has met a further generation":     granted.At(after.NextGeneration().Now),
-		"had passed in a merged neighbour": granted.Meet(ticks.Reprieve{}),
+		"had passed since the base":           restore(formats.V10, before, nil, 2*day),
+		"had passed since the second base":    restore(formats.V10, after, granted, day),
+		"is of format 9":                      restore(formats.V9, before, nil, 0),
+		"a recovery had ended under format 9": restore(formats.V10, after, nil, 0),
+		"had passed in a merged neighbour":    granted.Meet(nil),
 	} {
 		if r.Covers(deadline) {
 			t.Errorf("a deadline lasts that %s", why)

@@ -64,6 +64,9 @@ type Meta struct {
 	// Confirmed is the logical time of the last load that found a count right. Such rows may have no events.
 	// Both halves of a split begin with it.
 	Confirmed command.LogicalTime
+	// LostIn names the latest recovery that may have lost writes of any of the range's keys, by the generation of ticks
+	// that it began. It outlasts splits, merges and restores. It is zero if there was none, and before format 10.
+	LostIn uint64
 	// Sectors are the keys for which Forgotten or Trimmed is higher, since a merge. The slice is replaced, never changed.
 	Sectors []Sector
 
@@ -105,7 +108,8 @@ const (
 	sectorTag // once for each
 	frozenForTag
 	floorHeldTag
-	reprieveTag
+	reprieveTag // once for each span
+	lostInTag
 )
 
 // formatTag is written first, so that a build which cannot read the rest can still say why.
@@ -127,8 +131,8 @@ func (m *Meta) Append(b []byte) []byte {
 		b = m.Ticks.Append(append(b, ticksTag))
 	}
 	b = wire.OptionalUint(b, horizonTag, m.Horizon)
-	if m.Reprieve != (ticks.Reprieve{}) {
-		b = wire.Uint(wire.Uint(append(b, reprieveTag), m.Reprieve.From), m.Reprieve.To)
+	for _, s := range m.Reprieve {
+		b = wire.Uint(wire.Uint(append(b, reprieveTag), s.From), s.To)
 	}
 	for _, mark := range m.Marks {
 		b = mark.Append(append(b, markTag))
@@ -140,6 +144,7 @@ func (m *Meta) Append(b []byte) []byte {
 	b = wire.OptionalUint(b, trimmedTag, m.Trimmed)
 	b = wire.OptionalUint(b, rowSumTag, m.RowSum)
 	b = wire.OptionalUint(b, confirmedTag, m.Confirmed)
+	b = wire.OptionalUint(b, lostInTag, m.LostIn)
 	if m.RowOffsetKnown {
 		b = wire.Uint(append(b, rowOffsetTag), m.RowOffset)
 	}
@@ -150,6 +155,22 @@ func (m *Meta) Append(b []byte) []byte {
 	b = wire.OptionalUint(b, versionTag, m.Version)
 	b = wire.OptionalBytes(b, format8Tag, m.Format8)
 	return append(b, wire.EndTag)
+}
+
+// ReprieveAfter returns the deadlines that have yet to pass, if the range meets a new generation of ticks so long
+// after its last entry.
+func (m *Meta) ReprieveAfter(idle time.Duration) ticks.Reprieve {
+	if hasHeard := m.Ticks.Now != 0; hasHeard && m.Format >= formats.V10 {
+		return m.Reprieve.With(max(m.Ticks.Now, m.Horizon)).After(idle)
+	}
+	return m.Reprieve.After(idle)
+}
+
+// NoteLoss raises LostIn, in the first Meta of a range that a recovery has founded.
+func (m *Meta) NoteLoss(lostIn uint64) {
+	if m.Format >= formats.V10 {
+		m.LostIn = max(m.LostIn, lostIn)
+	}
 }
 
 // Clone returns a copy that shares only the descriptor, which never changes.
@@ -192,7 +213,7 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 	case horizonTag:
 		m.Horizon = ticks.Tick(r.Uint())
 	case reprieveTag:
-		m.Reprieve = ticks.Reprieve{From: ticks.Tick(r.Uint()), To: ticks.Tick(r.Uint())}
+		m.Reprieve = append(m.Reprieve, ticks.Span{From: ticks.Tick(r.Uint()), To: ticks.Tick(r.Uint())})
 	case markTag:
 		m.Marks = append(m.Marks, ticks.ReadMark(r))
 	case lastTokenTag:
@@ -209,6 +230,8 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 		m.RowSum = r.Uint()
 	case confirmedTag:
 		m.Confirmed = command.LogicalTime(r.Uint())
+	case lostInTag:
+		m.LostIn = r.Uint()
 	case rowOffsetTag:
 		m.RowOffset, m.RowOffsetKnown = r.Uint(), true
 	case sectorTag:

@@ -2,10 +2,8 @@ package bulk
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
-	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
@@ -33,16 +31,14 @@ func TestKnownIssueALateImportCannotFinish(t *testing.T) {
 	knownissue.Expect(t, "late-import-cannot-finish", shown)
 }
 
-func TestKnownIssueARerunWithoutItsRecordUndoesSales(t *testing.T) {
+func TestKnownIssueAnImportCannotFinishWhereARecoveryMayHaveLostWrites(t *testing.T) {
 	t.Parallel()
-	s, source := openShop(t), checked(t, "a,10\n")
-	s.importAll(source, false)
-	s.sell("a", 7)
-	_, err := s.Do(t.Context(), client.Delete(source.recordKey())) // which leaves what a recovery of its range can
-	s.must(err)
+	s, disaster := openDoomedShop(t)
+	source := checked(t, catalogue("k", 3*blockRows))
+	s.killedRun(source, resumeLimit)
 	var shown error
-	if _, _ = Import(t.Context(), s.Client, source, Options{}); !strings.Contains(s.export(), "a,3\n") {
-		shown = fmt.Errorf("the cluster has %q", s.export())
+	if outcome, _ := disaster().importNaming(source); outcome.Doubtful > 0 {
+		shown = fmt.Errorf("%d rows stay in doubt", outcome.Doubtful)
 	}
-	knownissue.Expect(t, "rerun-without-record-undoes-sales", shown)
+	knownissue.Expect(t, "late-import-cannot-finish", shown)
 }

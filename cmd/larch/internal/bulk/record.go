@@ -39,6 +39,9 @@ type progress struct {
 	Claimed int             `json:"claimed"`
 	Until   client.Deadline `json:"deadline"` // the deadline of the blocks in doubt
 
+	// TrueSince is the latest recovery after which Claimed is known to be right; see lost.go.
+	TrueSince int64 `json:"true_since,omitempty"`
+
 	// First says that the cluster was empty when the import began, so that its rows need no events.
 	First bool `json:"first,omitempty"`
 
@@ -102,7 +105,7 @@ func (p *progress) fits(blocks []block) bool {
 }
 
 // record is an import's progress as the cluster keeps it. It lives there, not
-// beside the file, so that only a recovery can lose it without the rows.
+// beside the file, so that only a recovery can lose it without the rows; see lost.go.
 type record struct {
 	progress
 	cluster *client.Client
@@ -182,6 +185,7 @@ func findRecord(ctx context.Context, cluster *client.Client, source *Source) (st
 	if err != nil {
 		return "", client.Result{}, err
 	}
+	var missing client.Result
 	// Earlier builds may have left several records of one import. The one that they went on with comes first.
 	for _, key := range append([]string{source.recordKeyEndingIn(source.exactStart), source.recordKey()}, others...) {
 		res, err := cluster.Do(ctx, client.Get(key))
@@ -189,8 +193,9 @@ func findRecord(ctx context.Context, cluster *client.Client, source *Source) (st
 		if res.Found || err != nil && !isOutOfReach {
 			return key, res, err
 		}
+		missing.N = max(missing.N, res.N)
 	}
-	return source.recordKey(), client.Result{}, nil
+	return source.recordKey(), missing, nil
 }
 
 // listRecordKeys returns the keys under a prefix that ends in a slash.
@@ -230,6 +235,13 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 		return nil, fmt.Errorf("%w, which another build made: delete the key %q to set every count afresh",
 			ErrOtherRecord, r.key)
 	}
+	lostIn := res.N // as the range tells it with each of its imports' records, found or not
+	if !again {
+		if err := r.checkUnclaimed(ctx, source, lostIn); err != nil {
+			return nil, err
+		}
+	}
+	r.TrueSince = lostIn
 	if r.Done < r.Claimed && r.mayHaveLostLoads(ctx) {
 		r.Until = 0
 	}
@@ -240,7 +252,7 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 // mayHaveLostLoads reports whether larch recover has run since the import last did. It may have lost the id of a load
 // and kept some of its rows, so no block in doubt may be sent again.
 //
-// If the ticks have a new generation too, the ranges judge: the deadline has passed, unless a restore has kept every id.
+// If the ticks have a new generation too, the ranges judge: the deadline has passed in those that may have lost ids.
 func (r *record) mayHaveLostLoads(ctx context.Context) bool {
 	now := *r
 	now.noteActivity(ctx)

@@ -50,3 +50,21 @@ func TestBlocksInDoubtAreNotSentAgainAfterARecovery(t *testing.T) {
 		t.Errorf("%d rows were imported, and %d are in doubt", o.Imported, o.Doubtful)
 	}
 }
+
+func TestAKilledImportFinishesAfterASecondRestore(t *testing.T) {
+	t.Parallel()
+	s, source := openShop(t), checked(t, catalogue("k", 3*blockRows))
+	s.killedRun(source, resumeLimit)
+	for range 2 {
+		archive := t.TempDir()
+		s.verb("backup", archive)
+		s = openShop(t)
+		s.verb("restore", archive)
+		_, err := persist(t.Context(), s.Client, client.Delete("probe"))
+		s.must(err)
+	}
+	s.sell("k000000", 3)
+	if o := s.importAll(source, false); o.Imported != o.Rows || !strings.Contains(s.export(), "k000000,7\n") {
+		t.Errorf("%d of %d rows were imported, and the cluster has %.60q", o.Imported, o.Rows, s.export())
+	}
+}
