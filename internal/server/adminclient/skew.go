@@ -13,8 +13,8 @@ import (
 // clockSamples is how often each node's wall clock is read. The quickest answer counts.
 const clockSamples = 3
 
-// ErrClockUntold says that a node is of the last release, which does not tell its wall clock.
-var ErrClockUntold = errors.New("a node does not tell its wall clock")
+// errClockUntold says that a node is of the last release, which does not tell its wall clock.
+var errClockUntold = errors.New("a node does not tell its wall clock")
 
 // An offset is how far a node's wall clock is ahead of ours, give or take half a round trip.
 type offset struct{ ahead, doubt time.Duration }
@@ -34,11 +34,9 @@ func (c *Client) ClockSkew(ctx context.Context) (time.Duration, error) {
 		defer mu.Unlock()
 		if failure == nil {
 			offsets = append(offsets, found)
-		} else if errors.Is(failure, ErrClockUntold) {
-			err = failure
 		}
 	})
-	return skewOf(offsets), err
+	return skewOf(offsets), nil
 }
 
 func (r *roster) readClock(ctx context.Context, node uint32) (offset, error) {
@@ -50,7 +48,7 @@ func (r *roster) readClock(ctx context.Context, node uint32) (offset, error) {
 			return best, err
 		}
 		if identity.WallNs == 0 {
-			return best, ErrClockUntold
+			return best, errClockUntold
 		}
 		if doubt := time.Since(asked) / 2; doubt < best.doubt {
 			best = offset{time.Unix(0, identity.WallNs).Sub(asked) - doubt, doubt}

@@ -13,7 +13,6 @@ import (
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
-	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -111,14 +110,14 @@ func TestACutoffKeepsOneCallersOrderThoughWallClocksDiffer(t *testing.T) {
 
 func TestAStretchHasTheWorstSkewSinceTheLast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		skews := []time.Duration{3, 9, 2, 0, 0}
-		failures := []error{3: errors.New("no node answers"), 4: adminclient.ErrClockUntold}
+		skews := []time.Duration{3, 9, 2, 0, 7}
+		failures := []error{3: errors.New("no node answers"), 4: nil}
 		m := startSkewMeter(t.Context(), func(context.Context) (skew time.Duration, err error) {
 			skew, skews, err, failures = skews[0], skews[1:], failures[0], failures[1:]
 			return skew, err
 		})
 		time.Sleep(stretchLength + stretchLength/2)
-		for _, want := range []time.Duration{9, 2, assumedSkew} {
+		for _, want := range []time.Duration{9, 2, 7} {
 			time.Sleep(stretchLength)
 			if got := m.take(); got != want {
 				t.Errorf("got %v, not %v", got, want)
@@ -130,9 +129,17 @@ func TestAStretchHasTheWorstSkewSinceTheLast(t *testing.T) {
 // The wall clocks agree, and the far leader's cluster time lags. But the last release has not recorded that.
 func TestACutoffOfTheLastReleasesBackupKeepsWhatWasConfirmedBesideAFarNode(t *testing.T) {
 	c := cutter{wallMs: 100, firstLate: 11, skew: skewBefore(nil)}
-	var lost error
 	if c.isLate(&statedb.Change{Key: "near", Time: 12, WallMillis: 80}) {
-		lost = errors.New("a write that was made 20 ms before the time is left out")
+		t.Error("a write that was made 20 ms before the time is left out")
 	}
-	knownissue.Expect(t, "restore-cuts-ranges-out-of-order", lost)
+}
+
+// The archive is the same as above. But here the first leader's wall clock is fast, and one caller has sent both writes.
+func TestKnownIssueACutoffOfTheLastReleasesBackupTrustsWrongClocks(t *testing.T) {
+	c := cutter{wallMs: 100, firstLate: 11, skew: skewBefore(nil)}
+	var shown error
+	if !c.isLate(&statedb.Change{Key: "second", Time: 12, WallMillis: 80}) {
+		shown = errors.New("a caller's second write is kept without its first")
+	}
+	knownissue.Expect(t, "restore-cuts-ranges-out-of-order", shown)
 }

@@ -4,18 +4,15 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"sync"
 	"time"
-
-	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 // This file has each stretch say how far apart the nodes' wall clocks were. The changes cannot: a leader whose wall
 // clock is ahead labels them just as one does whose cluster time is behind. See cutoff.go for its use.
-
-// assumedSkew stands in where the last release has written the stretch, or runs on a node.
-const assumedSkew = 100 * time.Millisecond
+//
+// Clocks that were not measured, as by the last release, are taken to agree. To assume any skew would leave out writes
+// that were confirmed in time, even where the clocks are right.
 
 // skewFrame begins a frame of eight bytes that zstd skips, so that the last release can read a batch that has one.
 var skewFrame = []byte{0x51, 0x2a, 0x4d, 0x18, 8, 0, 0, 0}
@@ -29,7 +26,7 @@ func skewBefore(batch []byte) time.Duration {
 	if rest, found := bytes.CutPrefix(batch, skewFrame); found && len(rest) >= 8 {
 		return time.Duration(binary.LittleEndian.Uint64(rest))
 	}
-	return assumedSkew
+	return 0
 }
 
 // A skewMeter measures on a goroutine of its own, so that a frozen node does not hold up the history.
@@ -42,7 +39,7 @@ type skewMeter struct {
 
 // startSkewMeter returns a meter that runs until ctx ends.
 func startSkewMeter(ctx context.Context, measure func(context.Context) (time.Duration, error)) *skewMeter {
-	m := &skewMeter{tried: make(chan struct{}), latest: assumedSkew}
+	m := &skewMeter{tried: make(chan struct{})}
 	go func() {
 		m.note(measure(ctx))
 		close(m.tried)
@@ -59,8 +56,6 @@ func (m *skewMeter) note(skew time.Duration, err error) {
 	defer m.mu.Unlock()
 	if err == nil {
 		m.latest = skew
-	} else if errors.Is(err, adminclient.ErrClockUntold) {
-		m.latest = max(skew, assumedSkew)
 	}
 	m.worst = max(m.worst, m.latest)
 }
