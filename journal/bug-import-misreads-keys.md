@@ -24,4 +24,5 @@ The same holds for dropped zeros. We take such keys, and a dry run counts them a
 1. A shop adds a product `pro-45`. The row `pro-45;5` must be imported.
 2. It adds `12-45`, which a spreadsheet with Croatian months saves as `pro-45`. The same row must be refused.
 
-Codes that begin with `pro` or `led` are far commoner than such dates, so we take them. `TestKnownIssueADateThatIsAlsoACommonCodeBecomesAKey` is expected to fail.
+Codes that begin with `pro` or `led` are far commoner than such dates, so we take them. But if the key is new, and the cluster has a code that would give it and the file has not, the file is refused
+(`TestADateIsRefusedWhereTheClusterHasItsCode`). That covers the first 10,000 such rows, and leaves products that are new. `TestKnownIssueADateThatIsAlsoACommonCodeBecomesAKey` is expected to fail.

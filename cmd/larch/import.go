@@ -64,7 +64,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	if err := source.CheckTidied(ctx, cluster); err != nil {
+	if err := source.CheckKeys(ctx, cluster); err != nil {
 		return c.refusal(err)
 	}
 	if c.DryRun {

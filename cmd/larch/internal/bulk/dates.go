@@ -26,10 +26,12 @@ var (
 		квіт трав черв серп жовт лист груд сту сак кра чэр ліп жні кас ліс сне яну юни юли
 		јан феб мај јун јул сеп нов ное дец қаң ақп нау сәу мам мау шіл там қыр қаз қар жел
 		იან თებ მარ აპრ მაი ივნ ივლ აგვ სექ ოქტ ნოე დეკ հնվ փտվ մրտ ապր մյս հնս հլս օգս սեպ հոկ նոյ դեկ`)
-	// wordlikeMonths often begin real codes, such as pro-12 and led-40. They make a date only after a day.
-	wordlikeMonths = wordSet(`tra kol stu pro led dub sau saus vas bal bir birž lie rgp rgs spl spal lap grd avg sen
-		pri gush sht tet urt ots api eka uzt abu ira urr aza abe ag Ion Maw Gor Medi Hyd Tach Ean Beal Fra Lul Ott
-		Ene Abr Hun Hul Ago Nob Dis Mac Avg Sen`)
+	// wordlikeMonths often begin real codes, such as pro-12 and led-40. They make a date only after a day,
+	// or as datelike.go says.
+	wordlikeMonths = numbered(
+		"led sau saus urt Ion Ean Ene", "vas ots Fra", "Maw Mac", "tra dub bal pri api Abr", "Beal", "bir birž eka Hun",
+		"lie uzt Gor Lul Hul", "kol rgp avg gush abu ag Ago Avg", "rgs sen sht ira Medi Sen", "spl spal tet urr Hyd Ott",
+		"stu lap aza Tach Nob", "pro grd abe Dis")
 )
 
 const (
@@ -54,6 +56,17 @@ func wordSet(words string) map[string]bool {
 	return set
 }
 
+// numbered takes the words for each month in turn, and returns the month of each word.
+func numbered(months ...string) map[string]int {
+	numbers := map[string]int{}
+	for i, words := range months {
+		for word := range strings.FieldsSeq(words) {
+			numbers[word] = i + 1
+		}
+	}
+	return numbers
+}
+
 func isDate(key string) bool {
 	beginsWithDigit := byteKinds[key[0]] == digitByte
 	switch {
@@ -74,7 +87,7 @@ func isWordlikeDate(key string) bool {
 		return false
 	}
 	match := spelledDate.FindStringSubmatch(key)
-	return match != nil && wordlikeMonths[match[1]]
+	return match != nil && wordlikeMonths[match[1]] != 0
 }
 
 // isMonthAndNumber matches 2-Mar, Mar-02 and 02. Mrz.

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -8,10 +9,11 @@ import (
 )
 
 func TestKnownIssueADateThatIsAlsoACommonCodeBecomesAKey(t *testing.T) {
+	t.Parallel()
 	var shown error
-	// This may be the code 12-45, taken for December 1945: prosinac, in Croatian.
-	if got, err := read(t, "sku;qty\npro-45;5\n", Format{}, testPieceBytes); err == nil {
-		shown = fmt.Errorf("the file was read as %s", got)
+	// This may be a new product's code 12-45, taken for December 1945: prosinac, in Croatian.
+	if checked(t, "sku;qty\npro-45;5\n").CheckKeys(t.Context(), openShop(t).Client) == nil {
+		shown = errors.New("the key was taken")
 	}
 	knownissue.Expect(t, "import-misreads-keys", shown)
 }

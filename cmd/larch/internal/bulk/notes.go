@@ -21,7 +21,8 @@ type Notes struct {
 	// Tidied rows had space or a spreadsheet's guard around their keys.
 	Tidied Tally `json:"tidied"`
 
-	untidy []row // the first tidied rows, with their keys as they were written
+	datelike []datelike // the first rows whose keys may be dates
+	untidy   []row      // the first tidied rows, with their keys as they were written
 	// guardedCodes says that a guard was taken off a mixed code, which earlier builds left on and so sorted elsewhere.
 	guardedCodes bool
 
@@ -75,12 +76,13 @@ func (n *Notes) extend(later Notes) {
 	n.guardedCodes = n.guardedCodes || later.guardedCodes
 	n.tidyStart.extend(later.tidyStart)
 	n.exactStart.extend(later.exactStart)
+	n.datelike = append(n.datelike, later.datelike[:min(len(later.datelike), maxDatelike-len(n.datelike))]...)
 	n.untidy = append(n.untidy, later.untidy[:min(len(later.untidy), maxUntidy-len(n.untidy))]...)
 }
 
-// CheckTidied refuses a file in which a key was tidied although the cluster has stock under it as it was written.
+// checkTidied refuses a file in which a key was tidied although the cluster has stock under it as it was written.
 // Such a row may mean either key.
-func (n *Notes) CheckTidied(ctx context.Context, cluster *client.Client) error {
+func (n *Notes) checkTidied(ctx context.Context, cluster *client.Client) error {
 	for i, found := range lookUp(ctx, cluster, n.untidy) {
 		if found.unknown() {
 			return found.err

@@ -165,6 +165,7 @@ func (p *parser) add(cells []string) error {
 		return err
 	}
 	untidy := false
+	var dateCell string
 	for _, part := range p.key {
 		text := part.text
 		if text == "" {
@@ -173,6 +174,9 @@ func (p *parser) add(cells []string) error {
 				return err
 			}
 			untidy = untidy || cellUntidy
+			if !p.ExactKeys && !cellUntidy && codesBehind(text) != nil {
+				dateCell = text
+			}
 		}
 		if text == "" {
 			return fmt.Errorf("the row has a count, but nothing under %q to make its key of", p.columns[part.column])
@@ -182,6 +186,11 @@ func (p *parser) add(cells []string) error {
 	key := p.rows.add(count, p.line)
 	if len(key) > command.MaxKeyBytes {
 		return fmt.Errorf("a key must be 1 to %d bytes long, not %d", command.MaxKeyBytes, len(key))
+	}
+	if dateCell != "" && len(p.notes.datelike) < maxDatelike {
+		written := row{line: p.line}
+		written.Key = string(key)
+		p.notes.datelike = append(p.notes.datelike, datelike{written, strings.Clone(dateCell)})
 	}
 	if untidy {
 		p.noteUntidy(cells, wire.View(key))
