@@ -101,13 +101,17 @@ func (c *census) head(cluster uint64, lineage keyspace.Lineage) Head {
 // heard of. If the ranges are restored, and have heard another cluster's ticks, the generation is later than that one's
 // too, and the id window is the longer of the two.
 func (c *census) withNextTicks(records []command.Record, restored ticks.Reading) []command.Record {
-	latest, recorded := ticker.Parse(c.directory.Record(ticker.RecordName))
-	if !recorded {
-		latest = ticks.Founding(c.directory.Fleet().IDWindow)
-	}
+	latest := c.ticks()
 	latest.Now, latest.Window = max(latest.Now, restored.Now), max(latest.Window, restored.Window)
 	records = slices.DeleteFunc(records, func(rec command.Record) bool { return rec.Name == ticker.RecordName })
 	return append(records, ticker.NextGeneration(latest))
+}
+
+func (c *census) ticks() ticks.Reading {
+	if latest, recorded := ticker.Parse(c.directory.Record(ticker.RecordName)); recorded {
+		return latest
+	}
+	return ticks.Founding(c.directory.Fleet().IDWindow)
 }
 
 // staysWith reports whether a tile's keys belong to one of some ranges. Its holding may have them only from before a

@@ -64,6 +64,10 @@ func (r *Run) Restore(b Backup) error {
 	if err := r.awaitRunning(nodesOf(frozen), lineage); err != nil {
 		return err
 	}
+	if own := before.ticks().Window; own < b.Ticks.Window {
+		r.Say(fmt.Sprintf("So that no repeat counts twice, the id window grows from %v to the backup's %v.",
+			own, b.Ticks.Window))
+	}
 	// This waits for the elections, so that the cluster serves when the command ends.
 	if p, err := r.Propose(); err != nil || !p.Idle() || p.Obstacle != nil {
 		r.Say("Some ranges have no leader yet; see larch status.")

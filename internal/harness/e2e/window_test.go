@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
@@ -101,4 +103,18 @@ func TestAPauseIsJudgedByTheClustersIDWindow(t *testing.T) {
 		}
 	}
 	c.script("STOCK.GET sku -> [0 0]")
+}
+
+func TestKnownIssueARestoreChangesTheIDWindow(t *testing.T) {
+	t.Parallel()
+	source, archive := start(t, devcluster.Config{Nodes: 1, Flags: []string{"--id-window", "3h"}}), t.TempDir()
+	source.script("STOCK.ADD k 1 delivery -> 1")
+	source.verb("backup " + archive).prints()
+	c := start(t, devcluster.Config{Nodes: 1, Flags: []string{"--id-window", "1h"}})
+	c.verb("restore " + archive).prints("the id window grows from 1h0m0s to the backup's 3h0m0s")
+	var shown error
+	if !strings.Contains(c.verb("status").stdout, "an id window of 1h") {
+		shown = errors.New("the id window has changed without larch config set")
+	}
+	knownissue.Expect(t, "restore-lengthens-id-window", shown)
 }

@@ -57,7 +57,7 @@ var _ = register([]bug{
 		{"base/ticks/ticks.go", "Since: r.Now + 1", "Since: r.Since"},
 	}},
 	{name: "recovered-directory-counts-on", edits: []edit{
-		{"base/ticks/ticks.go", "Tick((r.Now.Generation() + 1) << generationShift)", "r.Now + 1"},
+		{"base/ticks/ticks.go", "FirstOf(r.Now.Generation() + 1)", "r.Now + 1"},
 	}},
 	{name: "marks-outlive-their-generation", edits: []edit{
 		{"base/ticks/marks.go", "mark.Generation() < r.Now.Generation()", "false"},
