@@ -2,6 +2,7 @@ package carts
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -119,6 +120,9 @@ func (r *Record) ForgetsRefusal(q *Request) bool {
 
 // Outcome returns the answer to a request that was Accepted, from the record as it stands when it is next Settled.
 func (r *Record) Outcome(op command.Op) command.Result {
+	if !r.Settled() {
+		panic(fmt.Sprintf("a caller is answered from a record that is not settled: %+v", *r))
+	}
 	switch {
 	case op != command.CartReserve && op != command.StockAdjust: // the others were decided when they were accepted
 		return command.Result{}
@@ -229,6 +233,7 @@ func (r *Record) commit(q *Request, at Moment) (command.Result, Verdict) {
 	case q.N != r.InForce.Number || !r.holds(q.Lines):
 		return answer(command.Mismatch)
 	}
+	r.noteReserve(at)
 	r.InForce = q.version()
 	if len(q.Lines) == 0 {
 		r.sellAll(at)
@@ -268,6 +273,7 @@ func (r *Record) sell(q *Request, at Moment) (command.Result, Verdict) {
 		r.spend(q.version(), command.Mismatch, "")
 		return answer(command.Mismatch)
 	}
+	r.noteReserve(at)
 	r.spend(q.version(), command.OK, "")
 	r.sellLines(q.Lines, at)
 	return command.Result{}, Accepted
