@@ -10,3 +10,4 @@ confirmed writes on the other lines' keys. A line goes only with the step that i
 It costs one more reading of the last stretches when early and late changes overlap, which was not timed.
 
 **Test.** TestATimeBeforeAnOutageHasEveryEarlierWrite, TestACutoffLeavesOutWhatIsLateAndWhatRestsOnThat and TestRestoresToRandomTimesAcrossOutages.
+That last test needs room on the disk. Of 105 runs, nine at a time on one core, it failed in just the four during which another program had filled it: the restore rightly refused.

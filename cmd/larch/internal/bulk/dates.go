@@ -43,6 +43,9 @@ var (
 	// spelledDate matches 2-set, 2-Mar-24 and set-02, with any word for the month.
 	spelledDate = regexp.MustCompile(`^(?:` + dayPattern + `(?:-|\. ?)(\pL+)\.?(?:[-. ](?:\d\d|` + yearPattern + `))?` +
 		`|(\pL+)\.?[-.]\d\d)$`)
+	// monthAndDay matches text that ends as January 8, 2027 begins.
+	monthAndDay = regexp.MustCompile(`(?i)\b(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|` +
+		`sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)\.? ` + dayPattern + `(st|nd|rd|th)?$`)
 	// numericDate matches 1/2/2003, 2003-01-02 and 3月2日. With a short year, as in 01-02-03, a shelf is likelier.
 	numericDate = regexp.MustCompile(`^(?:` + dayPattern + `[-./]` + dayPattern + `[-./]` + yearPattern +
 		`|` + yearPattern + `[-./]` + dayPattern + `[-./]` + dayPattern + `|\d\d?[月월] ?\d\d?[日일])$`)
@@ -88,6 +91,17 @@ func isWordlikeDate(key string) bool {
 	}
 	match := spelledDate.FindStringSubmatch(key)
 	return match != nil && wordlikeMonths[match[1]] != 0
+}
+
+// isMidnight matches 2027-03-02 00:00:00, as a program writes a spreadsheet's date. Exports do not escape that either.
+func isMidnight(key string) bool {
+	day, found := strings.CutSuffix(key, "00:00:00")
+	return found && numericDate.MatchString(strings.TrimRight(day, " T"))
+}
+
+// splitsDate reports whether the comma between two cells is that of a date, as in January 8, 2027.
+func splitsDate(before, after string) bool {
+	return strings.HasPrefix(after, " 20") && len(strings.TrimSpace(after)) == len("2027") && monthAndDay.MatchString(before)
 }
 
 // isMonthAndNumber matches 2-Mar, Mar-02 and 02. Mrz.

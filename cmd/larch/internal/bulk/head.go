@@ -88,6 +88,9 @@ func findLayout(text []byte, format Format) (*layout, []Title, error) {
 		l, err := layoutWithoutHeader(head, declared, format)
 		return l, nil, err
 	}
+	if strings.Contains(head[place].Text, "\r") {
+		return nil, nil, LineError{l.headerLine, "the file has two kinds of line ends: save it with one"}
+	}
 	l.likeExport = bytes.HasPrefix(text, []byte(exportHeader))
 	var titles []Title
 	for _, above := range head[:place] {

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 )
@@ -68,4 +69,29 @@ func TestAFirstLineThatMayBeAHeadingIsNoProduct(t *testing.T) {
 	}
 	wantRead(t, "piano,417\n", Format{}, "piano=417")
 	wantRead(t, "Art.-Nr.;417\nA1;5\n", Format{Count: "417"}, "A1=5")
+}
+
+func TestASecondHeaderIsNoRowWhereStoresHaveNumbers(t *testing.T) {
+	const text = "SKU,417,418\nKET-1,12,3\n\n%s\nPAN-3,90,5\n"
+	for _, exact := range []bool{false, true} {
+		format := Format{Key: "{SKU}", Count: "417", ExactKeys: exact}
+		for _, second := range []string{"Item,418,417", "SKU,419,420", "Art.-Nr.,417,418", "Ware,418,417"} {
+			wantRefusal(t, fmt.Sprintf(text, second), format, 4, "another table")
+		}
+		wantRead(t, fmt.Sprintf(text, "SKU,417,418\nCUP-2,418,417"), format, "CUP-2=418 KET-1=12 PAN-3=90")
+	}
+}
+
+func TestADatedTitleIsNoRowWhereverItStands(t *testing.T) {
+	wantRefusal(t, "Stock on January 8, 2027\ncup,1\n", Format{}, 1, "title")
+	wantRefusal(t, "SKU,Stock\ncup,1\nPrinted Jan. 8th, 2027\n", Format{ExactKeys: true}, 3, "title")
+	wantRefusal(t, "SKU,Stock\n2027-03-02 00:00:00,4\n", Format{}, 2, "date")
+	wantRead(t, "SKU,Stock\nKettle 12, 2000\n", Format{}, "Kettle 12=2000")
+}
+
+func TestLoneReturnsEndLinesWithExactKeysToo(t *testing.T) {
+	const text = "SKU,Stock,Price\rKET-1,12,20\r2-Mar,7,3\r"
+	format := Format{Key: "SKU", Count: "Stock", ExactKeys: true}
+	wantRead(t, text, format, "2-Mar=7 KET-1=12")
+	wantRefusal(t, "North\n"+text, format, 2, "line ends")
 }

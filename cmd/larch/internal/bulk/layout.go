@@ -31,6 +31,8 @@ type layout struct {
 	width      int      // how many cells the header has, with the empty ones at its end
 	key        template
 	count      int // the column
+	// numberedCount says that a number names that column, as it may a store. Another header can then pass for a row.
+	numberedCount bool
 	// likeExport says that the file begins exactly as an export does. Exports once wrote every key as it was,
 	// so in such a file what looks like an accident may be part of a key.
 	likeExport bool
@@ -45,6 +47,7 @@ func layoutUnder(names reading, format Format) (l *layout, err error) {
 		Format: format, separator: names.separator, headerLine: names.line, columns: names.cells, width: names.width,
 	}
 	l.key, l.count, err = chooseColumns(l.columns, format)
+	l.numberedCount = err == nil && numberLike.MatchString(l.columns[l.count])
 	return l, err
 }
 

@@ -39,6 +39,8 @@ type cutter struct {
 	size   int // bounds a piece
 	room   int // the least that a piece is given, within that bound
 
+	keepsReturns bool // a lone return may be part of a key, and ends no line
+
 	rest   []byte // has been read, and begins the next piece
 	passed int    // how many bytes the pieces so far have had
 	lines  int    // how many have ended in the pieces so far
@@ -79,7 +81,10 @@ func (c *cutter) next() (piece, error) {
 		return piece{}, err
 	}
 	p := piece{text: buffer, above: c.lines, last: last}
-	if !c.format.ExactKeys {
+	if c.passed == 0 {
+		c.keepsReturns = c.format.ExactKeys && !firstLineEndsWithReturn(p.text)
+	}
+	if !c.keepsReturns {
 		replaceLoneReturns(p.text, p.last)
 	}
 	if !p.last {
@@ -153,6 +158,13 @@ func (p piece) endsWithLine() bool {
 		return p.above > 0
 	}
 	return bytes.HasSuffix(p.text, newline)
+}
+
+// firstLineEndsWithReturn reports whether text's first line break is a lone return that is not between quotes.
+func firstLineEndsWithReturn(text []byte) bool {
+	first, _, _ := bytes.Cut(text, newline)
+	before, after, _ := bytes.Cut(first, []byte{'\r'})
+	return len(after) > 0 && bytes.Count(before, quote)%2 == 0
 }
 
 // replaceLoneReturns turns the line ends of Excel's "CSV (Macintosh)", which package csv does not know, into line

@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -124,11 +125,15 @@ func (p *parser) take(cells []string) error {
 	if isEmpty := len(cells) == 1 && cells[0] == ""; isEmpty || p.line == p.headerLine {
 		return nil
 	}
+	const anotherHeader = "this is the header of another table: import each table by itself"
+	if p.numberedCount && p.mayHeadStores(cells) && !p.isFiller(cells) {
+		return LineError{p.line, anotherHeader}
+	}
 	switch err := p.add(cells); {
 	case err == nil || p.isFiller(cells):
 		return nil
 	case p.isAnotherHeader():
-		return LineError{p.line, "this is the header of another table: import each table by itself"}
+		return LineError{p.line, anotherHeader}
 	default:
 		return LineError{p.line, err.Error()}
 	}
@@ -139,6 +144,33 @@ func (p *parser) isAnotherHeader() bool {
 	return slices.ContainsFunc(readingsOf([]byte(p.text), p.line), func(r reading) bool {
 		return slices.ContainsFunc(r.cells, namesProducts) && len(columnsLike(r.cells, countNames)) > 0
 	})
+}
+
+// mayHeadStores reports whether a row has a column's name for a part of its key, or a word beside the numbers of all
+// the header's stores.
+func (p *parser) mayHeadStores(cells []string) bool {
+	hasOnlyWords := true
+	for _, part := range p.key {
+		if part.text != "" || part.column >= len(cells) {
+			continue
+		}
+		if cell := strings.TrimSpace(cells[part.column]); kindsIn(cell)&digitByte != 0 {
+			hasOnlyWords = false
+		} else if cell == p.columns[part.column] || namesProducts(cell) || numberingNames.MatchString(cell) {
+			return true
+		}
+	}
+	const fewestDigits = 3 // shorter numbers are often counts too
+	stores := 0
+	for _, name := range p.columns {
+		if hasOnlyWords && allDigits(name) {
+			if len(name) < fewestDigits || !slices.Contains(cells, name) {
+				return false
+			}
+			stores++
+		}
+	}
+	return stores > 1
 }
 
 // isFiller reports whether a row is empty, is a rule of dashes, or repeats the header as joined files do.
@@ -159,6 +191,9 @@ func (p *parser) add(cells []string) error {
 	if p.saysNoCount(countCell) {
 		p.notes.Uncounted.add(p.line)
 		return nil
+	}
+	if p.separator == ',' && p.count > 0 && splitsDate(cells[p.count-1], cells[p.count]) {
+		return errors.New("this may be a title that ends with a date: delete the line, or else the space before its count")
 	}
 	count, err := parseCount(countCell, p.DecimalMark)
 	if err != nil {
@@ -252,7 +287,7 @@ func (p *parser) keyCell(cells []string, column int) (key string, untidy bool, e
 		why = "may be a key and a count with a decimal comma: use one separator throughout, or quote the key"
 	case p.separator == tab && mayBeBadlyQuoted(key) && !strings.Contains(p.text, inQuotes(cell)):
 		why = "begins with a quote that has no partner: delete that, or double each quote within the key"
-	case isWordlikeDate(key) && !p.quotesAreExact():
+	case (isWordlikeDate(key) || isMidnight(key)) && !p.quotesAreExact():
 		why = likeDate
 	default:
 		why = doubt(key)
