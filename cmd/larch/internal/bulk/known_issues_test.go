@@ -1,19 +1,19 @@
 package bulk
 
 import (
+	"errors"
 	"fmt"
-	"strings"
 	"testing"
 
-	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 func TestKnownIssueADateThatIsAlsoACommonCodeBecomesAKey(t *testing.T) {
+	t.Parallel()
 	var shown error
-	// This may be the code 12-45, taken for December 1945: prosinac, in Croatian.
-	if got, err := read(t, "sku;qty\npro-45;5\n", Format{}, testPieceBytes); err == nil {
-		shown = fmt.Errorf("the file was read as %s", got)
+	// This may be a new product's code 12-45, taken for December 1945: prosinac, in Croatian.
+	if checked(t, "sku;qty\npro-45;5\n").CheckKeys(t.Context(), openShop(t).Client) == nil {
+		shown = errors.New("the key was taken")
 	}
 	knownissue.Expect(t, "import-misreads-keys", shown)
 }
@@ -33,16 +33,14 @@ func TestKnownIssueALateImportCannotFinish(t *testing.T) {
 	knownissue.Expect(t, "late-import-cannot-finish", shown)
 }
 
-func TestKnownIssueARerunWithoutItsRecordUndoesSales(t *testing.T) {
+func TestKnownIssueAnImportCannotFinishWhereARecoveryMayHaveLostWrites(t *testing.T) {
 	t.Parallel()
-	s, source := openShop(t), checked(t, "a,10\n")
-	s.importAll(source, false)
-	s.sell("a", 7)
-	_, err := s.Do(t.Context(), client.Delete(source.recordKey())) // which leaves what a recovery of its range can
-	s.must(err)
+	s, disaster := openDoomedShop(t)
+	source := checked(t, catalogue("k", 3*blockRows))
+	s.killedRun(source, resumeLimit)
 	var shown error
-	if _, _ = Import(t.Context(), s.Client, source, Options{}); !strings.Contains(s.export(), "a,3\n") {
-		shown = fmt.Errorf("the cluster has %q", s.export())
+	if outcome, _ := disaster().importNaming(source); outcome.Doubtful > 0 {
+		shown = fmt.Errorf("%d rows stay in doubt", outcome.Doubtful)
 	}
-	knownissue.Expect(t, "rerun-without-record-undoes-sales", shown)
+	knownissue.Expect(t, "late-import-cannot-finish", shown)
 }
