@@ -66,6 +66,7 @@ func (c *Cache) place(rec command.Record) bool {
 		c.bounds.byStart.Delete(other.Start)
 		c.bounds.noteEnded(old.Name)
 		c.byVersion.Delete(old.Version)
+		c.early.Delete(old.Name)
 		delete(c.ranges, old.Name)
 	}
 	c.bounds.byStart.Set(d.Start, d)

@@ -27,7 +27,9 @@ type Cache struct {
 	ranges     map[string]command.Record
 	bounds     bounds
 	byVersion  btree.Map[uint64, string]
-	listeners  []func([]command.Record)
+	// early names the user ranges whose records have no version yet, and so are not in byVersion.
+	early     btree.Set[string]
+	listeners []func([]command.Record)
 }
 
 // NewCache returns an empty Cache.
@@ -143,6 +145,31 @@ func (c *Cache) everything() ([]command.Record, uint64) {
 func (c *Cache) Changes(since uint64, maxBytes int) (records []command.Record, through uint64) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
+	return c.changes(since, maxBytes)
+}
+
+// ChangesAndEarly is Changes for a client. A range's record that has no version yet has displaced those which Changes
+// would have shown for its keys. So the last page also has such records, up to a quarter of maxBytes more.
+// all says that nothing is left out.
+func (c *Cache) ChangesAndEarly(since uint64, maxBytes int) (records []command.Record, through uint64, all bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	records, through = c.changes(since, maxBytes)
+	if all = through == c.Version(); !all || since > through { // a caller that is ahead may be of a later lineage
+		return records, through, all
+	}
+	maxBytes /= 4
+	c.early.Scan(func(name string) bool {
+		if all = maxBytes > 0; all {
+			rec := c.ranges[name]
+			records, maxBytes = append(records, rec), maxBytes-len(rec.Name)-len(rec.Value)
+		}
+		return all
+	})
+	return records, through, all
+}
+
+func (c *Cache) changes(since uint64, maxBytes int) (records []command.Record, through uint64) {
 	through = c.Version()
 	c.byVersion.Ascend(since+1, func(version uint64, name string) bool {
 		if version > through {
@@ -203,6 +230,9 @@ func (c *Cache) put(rec command.Record) bool {
 		c.essentials.Set(rec.Name, rec)
 	} else {
 		c.ranges[rec.Name] = rec
+		if c.early.Delete(rec.Name); rec.Version == 0 {
+			c.early.Insert(rec.Name)
+		}
 	}
 	return true
 }

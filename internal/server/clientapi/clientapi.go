@@ -35,8 +35,8 @@ import (
 
 const (
 	topologyPageBytes = 512 << 10
-	// topologyCopies is how much larger than its records a page is while it is being made.
-	topologyCopies = 2
+	// topologyClaimBytes has room for a last page, which may be a quarter longer, and for a copy while it is being made.
+	topologyClaimBytes = 2 * (topologyPageBytes + topologyPageBytes/4)
 
 	notJoined = "this node has not joined a cluster yet; a new cluster needs `larch init`"
 )
@@ -162,14 +162,14 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 	if !a.HasNews() { // a new client would stamp its writes with an old tick, and have them refused
 		return nil, failure(command.Unavailable, "this node has not heard from the others since it started")
 	}
-	records, through := a.Directory.Changes(in.GetSince(), rpc.SmallBytes)
-	if through < a.Directory.Version() {
-		page := a.call.ReserveReply(ctx, topologyCopies*topologyPageBytes)
+	records, through, all := a.Directory.ChangesAndEarly(in.GetSince(), rpc.SmallBytes)
+	if !all {
+		page := a.call.ReserveReply(ctx, topologyClaimBytes)
 		if page == nil {
 			return nil, status.FromContextError(ctx.Err()).Err()
 		}
-		a.call.Keep(page, topologyCopies*topologyPageBytes)
-		records, through = a.Directory.Changes(in.GetSince(), topologyPageBytes)
+		a.call.Keep(page, topologyClaimBytes)
+		records, through, _ = a.Directory.ChangesAndEarly(in.GetSince(), topologyPageBytes)
 	}
 	heard := a.Time.Ticks.Reading()
 	out := &larchpb.TopologyResponse{
