@@ -14,5 +14,7 @@
 **Cost.** During a loan, a disk counts as full only at five eighths of its reserve. Writes that outrun even the loan still outdate a snapshot.
 
 **Still open.** With the reserves gone, deletes and sales are refused. To confirm one that is on no majority's disks would lose it at a power cut, and no reserve is safe from another program.
-A voter whose disk cannot hold its range stays behind, and one whose state may be a write's second copy [does not erase it](headroom.md). We did not try moving a range off one full node, while its majority has room.
-`TestHoldsEndThoughTheReserveIsGone` and `TestAVoterWhoseDiskIsTooSmallForItsRangeCatchesUp` are expected to fail.
+A voter whose disk cannot hold its range stays behind, and one whose state may be a write's second copy [does not erase it](headroom.md).
+We tried moving a range off one full voter that is behind, while its majority has room. As soon as that node had room, balancing filled it again: members changed 251 times a minute,
+and it still lagged. That would need balancing to know each node's room, and not only whether it has any.
+`TestHoldsEndThoughTheReserveIsGone`, `TestRangesLeaveAFullVoterThatIsBehindAndComeToRest` and `TestAVoterWhoseDiskIsTooSmallForItsRangeCatchesUp` are expected to fail.
