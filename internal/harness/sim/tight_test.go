@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -175,5 +176,59 @@ func TestARangeServesAgainOnceItsLostFilesArePutBack(t *testing.T) {
 	restartAfterRenaming(".away", ".run")
 	if refused := w.refusals(w.Machines[0], command.StockAdd); refused != 0 {
 		t.Errorf("with all their files, %d ranges refuse a write", refused)
+	}
+}
+
+func TestARangeServesAgainOnceItsBadPagesAreSoundAndTheirReportsDeleted(t *testing.T) {
+	t.Parallel()
+	w := newSmallLogs(t)
+	w.writeUnder("1/rotten", command.Set, 0, 30)
+	w.Run(2 * time.Second)
+	harmed := w.Machines[:2]
+	flipRows := func(m *cluster.Machine, name string, at int) {
+		m.Damaged = true
+		m.Disk.FlipBitAt(name, 8*at)
+	}
+	var mends []func()
+	for _, m := range harmed {
+		m.Kill()
+		for _, name := range m.Disk.Files() {
+			if at := bytes.Index(m.Disk.Contents(name), []byte("rotten")); at >= 0 && strings.HasSuffix(name, ".run") {
+				flipRows(m, name, at)
+				mends = append(mends, func() {
+					if slices.Contains(m.Disk.Files(), name) {
+						flipRows(m, name, at)
+					}
+				})
+			}
+		}
+		m.Start()
+	}
+	id := w.RangeOf("1").ID
+	w.Require("both have restarted with their reports", time.Minute, func() bool {
+		if leader, _ := w.Leader(id); leader != nil {
+			leader.Do(func(m *core.Member) { m.Host.Verify(id, true, func(host.Verdict, error) {}) })
+		}
+		return !slices.ContainsFunc(harmed, func(m *cluster.Machine) bool {
+			s, _ := m.Replica(id)
+			return !s.Damaged
+		})
+	})
+	w.Run(10 * time.Second)
+	for _, m := range harmed {
+		m.Kill()
+	}
+	for _, mend := range mends {
+		mend()
+	}
+	for _, m := range harmed {
+		if err := m.Disk.Mount(nil).Remove("/data/DAMAGED"); err != nil {
+			t.Fatal(err)
+		}
+		m.Start()
+	}
+	w.Run(10 * time.Second)
+	if refused := w.refusals(w.Machines[2], command.StockAdd); refused != 0 {
+		t.Errorf("with sound pages, %d ranges refuse a write", refused)
 	}
 }

@@ -32,10 +32,10 @@ type departure struct {
 	// reasonToKeep, unless it is empty, has a copy of the state kept aside.
 	reasonToKeep string
 	// damaged says that part of the state cannot be read. It is set before any group starts.
+	//
+	// Damage may pass, as when files are put back, so such a dismissal is never recorded. Until the replica is erased,
+	// nobody is told that it is lost, and it counts only as away.
 	damaged bool
-	// mayReturn says that the damage would pass if some files were put back, or that only so could the range serve again.
-	// Such a dismissal is never recorded. So nobody is told that the replica is lost, and it counts only as away.
-	mayReturn bool
 	// recorded says that the log durably bars the dismissed replica from voting. Any goroutine may read it.
 	recorded atomic.Bool
 }
@@ -72,7 +72,7 @@ func (g *group) dismiss(reasonToKeep string) {
 //
 // The state must have been flushed. Or a restart would replay its splits, and their children would inherit the doubt.
 func (g *group) recordDismissal() {
-	if g.phase == dismissed && !g.departure.mayReturn {
+	if g.phase == dismissed && !g.departure.damaged {
 		g.log.Recovery = raftlog.Amnesiac
 		g.log.Append(nil, onceSynced(func() { g.departure.recorded.Store(true) }))
 	}

@@ -265,7 +265,6 @@ func Open(cfg Config) (*Host, error) {
 	}
 	for _, g := range groups {
 		g.departure.damaged = slices.Contains(damaged, g.id)
-		g.departure.mayReturn = g.departure.damaged && (cfg.Store.DamageMayPass() || g.desc.Load().Voters() == 1)
 	}
 	for _, g := range groups {
 		g.start(true, false)

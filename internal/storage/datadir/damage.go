@@ -121,14 +121,6 @@ func (s *Store) Damaged() []keyspace.RangeID {
 	return slices.Sorted(maps.Keys(s.damage.ranges))
 }
 
-// DamageMayPass reports whether no damage has been put on record. The damaged ranges then lack only files, and are
-// whole again at the next start if those are put back.
-func (s *Store) DamageMayPass() bool {
-	s.damage.mu.Lock()
-	defer s.damage.mu.Unlock()
-	return s.damage.report == ""
-}
-
 // NoteDiscarded says that a damaged state is being erased. The report goes with the last of them. It waits for the disk.
 func (s *Store) NoteDiscarded(id keyspace.RangeID) error {
 	d := &s.damage

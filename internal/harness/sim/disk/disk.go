@@ -99,7 +99,16 @@ func (d *Disk) FlipBit(file string, seed uint64) {
 	for used > 1 && n.data[used-1] == 0 {
 		used--
 	}
-	bit := dice(seed, file).IntN(8 * used)
+	n.flip(dice(seed, file).IntN(8 * used))
+}
+
+// FlipBitAt damages a chosen bit of one of Files, or mends it again.
+func (d *Disk) FlipBitAt(file string, bit int) {
+	defer d.lock()()
+	d.root.lookup(file).flip(bit)
+}
+
+func (n *inode) flip(bit int) {
 	n.data[bit/8] ^= 1 << (bit % 8)
 	if bit/8 < len(n.durable) {
 		n.durable[bit/8] ^= 1 << (bit % 8)
