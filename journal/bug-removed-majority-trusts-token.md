@@ -16,5 +16,7 @@ Counting every silent removed node: any cluster that had retired two machines wo
 
 **What stays open.** If a range moved away from two nodes so shortly before a partition that their map does not show it, they keep each other sure of their tokens after an ordinary removal.
 They have no majority of that range, and so serve no key, but their metrics and console take the token.
+Two ways were weighed and not built. Going by a node's own replica in place of its map leaves the case in which that replica had lagged.
+Requiring some range with a leader would let one slow election, while the directory is down, refuse every token until the directory is back.
 
 **Tests.** `TestARevocationFailsWhileNodesThatWereGivenUpMayServe` and `TestARevocationSucceedsOnlyWhenNoNodeCanAcceptTheToken`. `TestTwoRemovedNodesThatWereAMajorityBecomeUnsure` is expected to fail.

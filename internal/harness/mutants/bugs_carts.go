@@ -28,7 +28,7 @@ var _ = register([]bug{
 		{cartRecord, "if grows(it.Held, it.Want) {", "if grows(0, it.Want) {"},
 	}},
 	{name: "cart-commit-skips-the-replies", edits: []edit{
-		before(cartCommands, "	switch {\n	case r.State != command.NoCart &&",
+		before(cartCommands, "	switch {\n	case r.vanishing() &&",
 			"if q.Op == command.CartCommit && q.N == r.Change.Number { r.grant(at); r.conclude() }"),
 	}},
 	{name: "cart-answers-at-commit-point", edits: []edit{
@@ -114,7 +114,7 @@ var _ = register([]bug{
 		{"routing/cartdriver/stalls.go", "st.adopt(e.appointment.led)", ""},
 	}},
 	{name: "cart-expires-once-withdrawn", unit: "statemachine/apply", edits: []edit{
-		{cartRecord, "r.Tried.Number == 0 && !r.changing();", "r.Void();"},
+		{cartRecord, "|| r.vanishing() {", "|| r.Void() {"},
 	}},
 	{name: "cart-ending-forgets-change", edits: []edit{
 		{cartRecord, "if r.changing() && !r.Adjustment {", "if false {"},

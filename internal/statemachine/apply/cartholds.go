@@ -49,7 +49,8 @@ func (m *Machine) userOfHold(key, hold string) (u holdUser, err error) {
 // recordHold brings a key's id into line with what a write has done to a cart's line there.
 func (m *Machine) recordHold(key, cart string, u holdUser, w carts.Write, before, after *carts.Shelf) {
 	hold := command.HoldOf(cart)
-	isUnchanged := after.Line.Held == before.Line.Held && after.Row.Count == before.Row.Count
+	sellsByForce := after.Row.Count != before.Row.Count && m.meta.Format >= formats.V10 // as a mend may
+	isUnchanged := after.Line.Held == before.Line.Held && !sellsByForce
 	if hold == "" || u.bars(cart) || isUnchanged {
 		return
 	}

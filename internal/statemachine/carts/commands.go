@@ -80,6 +80,8 @@ func (r *Record) Run(q *Request, at Moment) (command.Result, Verdict) {
 
 func (r *Record) run(q *Request, at Moment) (command.Result, Verdict) {
 	switch {
+	case r.vanishing() && q.Op != command.CartRelease && at.Format >= formats.V10: // the name is about to be unused
+		return command.Result{}, Blocked
 	case r.State != command.NoCart && r.Adjustment != (q.Op == command.StockAdjust):
 		return answer(command.Conflict)
 	case q.Op == command.CartRelease && !r.State.Ended():

@@ -328,7 +328,7 @@ func (m *model) next(from world, visit func(step string, to world)) {
 			done(c.name)
 		}
 	}
-	if m.mends && w.record != 0 && w.repeats < mostRepeats {
+	if m.mends && w.repeats < mostRepeats {
 		w.repeats++
 		m.change(&w, func(r *carts.Record, at carts.Moment) { r.Mend(keyNames[0], at) })
 		done("key 0 is mended, though nothing was lost")

@@ -117,11 +117,16 @@ func (r *Record) Void() bool { return !r.State.Ended() && r.Tried.Number == 0 &&
 
 func (r *Record) changing() bool { return r.Change.Number != 0 }
 
+// vanishing reports whether the record only has lines to free, and will then be Void.
+func (r *Record) vanishing() bool {
+	return r.State == command.CartOpen && r.Tried.Number == 0 && !r.changing()
+}
+
 // Expiry returns the last moment at which the cart is open, or zero if it is not open. The caller of a change
 // can be answered before the note is applied, so the deadline that a change asks for counts from its beginning.
 // A cart whose only change has been withdrawn does not expire, since that would leave a trace of the attempt.
 func (r *Record) Expiry() time.Duration {
-	if vanishing := r.Tried.Number == 0 && !r.changing(); r.State != command.CartOpen || vanishing {
+	if r.State != command.CartOpen || r.vanishing() {
 		return 0
 	}
 	return max(r.Deadline, r.ChangeDeadline)
@@ -186,13 +191,18 @@ func (r *Record) decideCutShort(mayBeGranted bool) {
 }
 
 // Mend has the record write to one key's line again, whether or not it knows of that line. That changes nothing unless
-// `larch recover` has lost writes. An unknown cart is recorded as released. A change that is under way is left alone,
-// since its caller may have been told OK on the replies that it has had.
+// `larch recover` has lost writes. A change that is under way is left alone, since its caller may have been told OK on
+// the replies that it has had.
+//
+// An unknown cart vanishes again once its lines are free. It may have sold some keys, and only running it again can
+// sell the others. Format 9 records it as released.
 func (r *Record) Mend(key string, at Moment) {
 	if r.changing() {
 		return
 	}
-	if r.State == command.NoCart {
+	if r.State == command.NoCart && at.Format >= formats.V10 {
+		r.State = command.CartOpen
+	} else if r.State == command.NoCart {
 		r.State = command.CartReleased
 	}
 	r.decideCutShort(true) // a line that has taken the ending could not answer a second time

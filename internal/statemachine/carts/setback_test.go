@@ -80,7 +80,8 @@ func (s *run) change(apply func(*carts.Record, carts.Moment)) {
 	r := s.load()
 	r.MayHaveLost(s.lostAfter)
 	s.now++
-	if apply(r, carts.Moment{Time: s.now, Format: formats.V10}); !r.Void() {
+	apply(r, carts.Moment{Time: s.now, Format: formats.V10})
+	if s.record = ""; !r.Void() {
 		s.record = string(r.Append(nil))
 	}
 	s.pass()
@@ -130,9 +131,7 @@ func (s *run) send(orders ...order) (code command.Code) {
 
 // mend does to both lines what package cartaudit does to one that differs.
 func (s *run) mend() {
-	if s.drive(); s.record == "" {
-		return
-	}
+	s.drive()
 	for _, key := range keyNames {
 		for _, version := range slices.Sorted(maps.Keys(s.receipts)) {
 			in := wire.ReadString(s.receipts[version].writes)
@@ -263,6 +262,16 @@ func TestACallerNeedNotRepeatWhatItsRecordHasLost(t *testing.T) {
 		after := before.setBack(&survivor, nil)
 		if code := after.send(c.then...); code != c.code || after.counts() != [keys][2]int64{{c.sold}, {c.sold}} {
 			t.Errorf("%+v: got %v and %v", c, code, after.counts())
+		}
+	}
+}
+
+func TestAnyRepeatWaitsWhileTheLinesOfALostRecordAreFreed(t *testing.T) {
+	for _, op := range []command.Op{command.CartReserve, command.StockAdjust} {
+		r, q, at := new(carts.Record), request(op, 1, quantities{1, 1}), carts.Moment{Time: 1, Format: formats.V10}
+		r.Mend("a", at)
+		if result, verdict := r.Run(&q, at); verdict != carts.Blocked {
+			t.Errorf("op %d got %v", op, result.Code)
 		}
 	}
 }
