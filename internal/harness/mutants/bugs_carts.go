@@ -90,6 +90,7 @@ var _ = register([]bug{
 	}},
 	{name: "cart-forgotten-line-sells-again", edits: []edit{
 		{"statemachine/carts/sales.go", " || s.Line.Time == 0 && soldAt < s.Floor", ""},
+		{"statemachine/carts/sales.go", "if s.Sales.hasTime(soldAt) {", "if s.Sales = nil; false {"},
 	}},
 	{name: "cart-forgets-part-sale", edits: []edit{
 		{"statemachine/apply/receipts.go", "verdict == carts.Accepted && q.Op == command.CartSell", "false"},
