@@ -6,7 +6,7 @@ import "bytes"
 // show that no library sent it. Such a pipeline is never resent, so it is served whole, and is nobody's copy:
 //
 //   - redis-cli --pipe ends with a blank line and an ECHO of 20 bytes. No library sends a blank line.
-//   - nc -N shuts its side of the connection, sooner after connecting than any library gives up.
+//   - nc -N awaits no greeting, and shuts its side of the connection sooner after connecting than any library gives up.
 
 const (
 	pipeTrailerStart = "\r\n*2\r\n$4\r\nECHO\r\n$20\r\n"
@@ -25,7 +25,7 @@ func (t *tail) add(text []byte) {
 func (c *conn) noteEndOfLoad(closed bool) {
 	p, l := &c.pipeline, &c.lookahead
 	piped := l.scout.sawBlankLine && bytes.HasPrefix(l.tail[:], []byte(pipeTrailerStart))
-	closedAtOnce := closed && c.Socket.Gate.YoungerThan(p.timeout.hurried())
+	closedAtOnce := closed && !c.converses && c.Socket.Gate.YoungerThan(p.timeout.hurried())
 	if (piped || closedAtOnce) && !l.scout.midCommand() && !p.neverResends {
 		p.neverResends, p.patient, p.flow.ended = true, true, true
 		p.hurried, p.overwrites, p.movedAt = false, overwrites{}, p.now
