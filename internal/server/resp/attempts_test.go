@@ -134,17 +134,3 @@ func TestAProgramThatIsInterruptedAndRunAgainSendsNoCopy(t *testing.T) {
 		knownissue.Expect(t, "long-pipelines-are-refused", shown)
 	})
 }
-
-// The caller's own deadline ends just after its library has sent the copy.
-func TestACopyIsNoLoadThoughItsLibraryHangsUpAtOnce(t *testing.T) {
-	t.Parallel()
-	inVirtualTime(t, func(t *testing.T) {
-		s, sets := serve(t, sluggish(0), Config{Timeout: DefaultTimeout}), numbered("SET k%d v", 100)
-		s.giveUpOn(t, sets...)
-		c := s.dial(t)
-		c.script("CLIENT SETINFO LIB-NAME go-redis => OK")
-		c.send(sets...)
-		c.socket.CloseWrite()
-		c.expect("-UNKNOWN")
-	})
-}

@@ -272,3 +272,15 @@ func TestAConnectionsFirstPipelineIsServedAtOnce(t *testing.T) {
 		knownissue.Expect(t, "long-pipelines-are-refused", shown)
 	})
 }
+
+// The caller's own deadline may end just after its library has sent a copy.
+func TestAPipelineIsNoLoadThoughItsLibraryHangsUpAtOnce(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		c := serve(t, sluggish(DefaultTimeout/2), Config{Timeout: DefaultTimeout}).dial(t)
+		c.script("CLIENT SETINFO LIB-NAME go-redis => OK")
+		c.send(numbered("INCR slow%d", 100)...)
+		c.socket.CloseWrite()
+		c.expect("-TRYAGAIN")
+	})
+}
