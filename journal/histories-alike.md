@@ -26,12 +26,13 @@ Some of these could be closed by refusing in both histories. Two of those rules 
 - **Given-up nodes.** A lease from every node would fence them, and stop the cluster whenever one node died. The command's
   [last look](bug-recover-commits-past-returned-nodes.md) narrows one window, and does nothing against a partition.
 - **Given-up nodes that return.** We had a node that starts, or was long away, hear every neighbour before it serves. No restart beside a dead node
-  can then serve, and 77 scenarios failed. To let an unused mark lapse, and have `larch recover` outwait that,
-  would cost only long stops beside a dead node. It is untried.
+  can then serve, and 77 scenarios failed. We also had the simulator's marks lapse after 20 s without a process, which `larch recover` outwaits already.
+  The given-up pair then serves nothing, but any longer stop beside a dead node waits for an operator, and 29 other scenarios failed. A lapse of minutes would put those minutes into every
+  recovery. Either would also end the fall-back past an excuse, if that waited as long. Neither stops nodes that were only cut off.
 - **A founder.** We had a node serve nothing until it hears another. A cluster of one can then not restart, and 36 scenarios failed.
 - **Clones.** Tying a folder to its address would stop every pod whose volume follows it.
-- **Tokens behind a partition.** A lease from the directory would make every range depend on the directory's majority. `token revoke` could
-  instead fail while two removed nodes are silent, until an operator says that they are wiped. That is untried.
+- **Tokens behind a partition.** A lease from the directory would make every range depend on the directory's majority. `token revoke`
+  [fails instead](bug-removed-majority-trusts-token.md), until an operator says that the nodes which were given up are wiped.
 
 Three such bugs were worth their price: [a rollback past an excuse](bug-rollback-past-excuse.md), [one beside an old copy](bug-rollback-beside-old-copy.md),
 and [a token that a recovery revived](bug-recover-revives-revoked-token.md).

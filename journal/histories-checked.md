@@ -70,4 +70,4 @@ Rolling reboots of 18 nodes, `roll.sh` and real volume snapshots were not run.
 
 **A story that the simulator cannot finish.** One random story ended with "n3 came up as n6". A staging clone of n1 had come home while n3 was down, and brought the
 address of n3's clone. When n3 was later emptied, no member had its address on record, so it joined under a new id. That is what the directory should do with such an applicant,
-but the simulator's machines keep their ids, so it stopped there. Nothing had been lost up to that point. The twelve stories of `make test` change with the code, and may meet this again.
+but the simulator's machines keep their ids, so it stopped there. Nothing had been lost up to that point. It recurred in one story of 2,500, so the stories now empty no folder that is listed at another address.

@@ -23,4 +23,10 @@ var _ = register([]bug{
 	{name: "stranded-replica-keeps-the-merge", edits: []edit{
 		{"multiraft/host/absorb.go", "g.stopped.OfferCommitted(m)", ""},
 	}},
+	{name: "any-copy-counts-as-offered", edits: []edit{
+		{"storage/datadir/move.go", "s.label.OfferedAt != 0 && s.label.OfferedAt == s.Log.Serial()", "true"},
+	}},
+	{name: "offered-folder-serves-unheard", edits: []edit{
+		{"cluster/directory/directory.go", "d.offer.stands.Store(cfg.MoveIsOffered)", ""},
+	}},
 })

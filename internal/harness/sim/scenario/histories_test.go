@@ -242,15 +242,27 @@ func (r *randomStory) replaceDiskOrAddress(m *cluster.Machine) {
 	isOtherMember := func(other *cluster.Machine) bool { return other != m && other.Ready() }
 	if r.readdresses {
 		r.restartAfter("readdress", m)
-	} else if slices.ContainsFunc(r.Machines, isOtherMember) {
+	} else if slices.ContainsFunc(r.Machines, isOtherMember) && !r.isListedElsewhere(m) {
 		r.restartAfter("empty-disk", m)
 	}
+}
+
+// isListedElsewhere reports whether a clone that came home has given some member another address for a machine. An empty
+// folder there would rightly join as a new node, which a simulated machine cannot become.
+func (r *randomStory) isListedElsewhere(m *cluster.Machine) bool {
+	return slices.ContainsFunc(r.Machines, func(other *cluster.Machine) bool {
+		if !other.Ready() {
+			return false
+		}
+		n, isListed := other.Member().Directory.Fleet().Node(m.ID)
+		return isListed && n.Addr != m.Addr
+	})
 }
 
 // rebuildGivenUp empties the folders of the nodes that were given up, and starts them.
 func (r *randomStory) rebuildGivenUp() {
 	for _, m := range r.Machines {
-		if m.Scrapped && !r.readdresses {
+		if m.Scrapped && !r.readdresses && !r.isListedElsewhere(m) {
 			m.Scrapped = false
 			r.do("rebuild %v", m)
 		}
