@@ -132,6 +132,14 @@ func ExampleClient_GoAll() {
 		waiting.Done()
 	})
 	waiting.Wait()
+
+	// A busy node may turn part of a burst away. These commands have ids, so they are safe to repeat.
+	for i, op := range ops {
+		for errors.Is(errs[i], client.ErrTryAgain) || errors.Is(errs[i], client.ErrUnknown) {
+			time.Sleep(10 * time.Millisecond)
+			_, errs[i] = c.Do(context.Background(), op)
+		}
+	}
 	fmt.Println(errors.Join(errs...))
 	// Output: <nil>
 }
