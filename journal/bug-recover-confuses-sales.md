@@ -25,5 +25,7 @@ On five real nodes, 12,773 carts and adjustments ran while a survivor lagged, an
 
 **Cost.** It takes format 10. Each sold line costs one more look-up, and about 30 bytes in its write and for the id window. For an adjustment, or a cart that is named after a hold,
 that is one more id a line. A record that has sold is 10 bytes longer.
+No cost in CPU showed under `larch bench --local --carts --keys 200000 --rate 60000 --duration 15s`, in turns on 32 AMD EPYC cores: 110, 130 and 133 µs a command before, and 129, 120 and 127 after.
+That catalogue fits in memory, and its carts have plain names.
 
 **Limits.** A key lists a name's last 64 sales, and counts any earlier one as made. A new sale with the version and the lines of a lost one is its repeat.

@@ -10,7 +10,7 @@ const (
 // These bugs each break one rule of the protocol of carts.
 var _ = register([]bug{
 	{name: "cart-line-expires-by-itself", edits: []edit{
-		before(cartLine, "	l := &s.Line\n	switch", `if s.Line.Held != 0 && s.Line.Time < s.Floor {
+		before(cartLine, "	w = s.withoutLostSales(w)", `if s.Line.Held != 0 && s.Line.Time < s.Floor {
 			s.Row.Pin(s.Line.Held, 0)
 			s.Line.Held, w.Sell = 0, 0
 		}`),
