@@ -10,7 +10,6 @@ Each has a test that is expected to fail: a scenario named `known-issue-` and th
 | [`rollback-beside-old-copy`](bug-rollback-beside-old-copy.md) | A and B confirm a write while C is off. A's volume is rolled back, and B's files are restored. | Nothing is written. All lose power, and B's files are restored. |
 | [`fall-back-past-excuse`](bug-fall-back-past-excuse.md) | B moves, A is excused on a false word that the old machine is off, and B and C write. C dies, and B falls back to a machine that has kept its mark. | B's process stops for a while, and C dies meanwhile. |
 | `founder-back-to-when-alone` | A founder moves, and its cluster grows. It falls back to its first machine, where nobody reaches it. | A cluster of one restarts. |
-| `unheard-original-is-called-moved` | With one replica, A is copied, and takes a write while cut off from all others. The copy is started with `--moved`. | A is cut off, takes no write, and is moved. |
 | `given-up-majority-takes-writes` | The operator gives up A and B, which are only cut off. | To A and B, C has died. To C and the command, A and B have. |
 | `given-up-nodes-serve-old-counts` | A and B are given up while their processes are stopped, and start again with their marks, out of C's reach. | All three stopped, and C has not come back. |
 | [`recover-loses-part-of-a-sale`](bug-recover-loses-part-of-a-sale.md) | A cart sells a and z. A recovery loses its record and the line on a. | The cart sells only z. |
@@ -48,12 +47,9 @@ show that an excuse ends the wait.
 | `keeper-restart-makes-a-crash` | B reboots as planned, while A dies and B's keeper restarts. | B had got its mark back, and had confirmed a write with A. Its volume is then rolled back. |
 | `lone-survivor-waits-again`, which needs `larch recover` | A recovery leaves a range one voter, and that crashes. | The range has grown and taken a write, and the voter's volume is rolled back. |
 | `crash-beside-old-copy-waits` | B returns on old files, and A crashes. | A and B confirm a write that C misses. B's files are restored, and A's volume is rolled back. |
-| `crash-after-fall-back-waits`, and `lone-witness-stays-out`, in which only C waits | B falls back to an old machine, and C crashes. | B and C confirm a write that A misses. B falls back, and C's volume is rolled back. |
+| `crash-after-fall-back-waits` | B falls back to an old machine, and C crashes. | B and C confirm a write that A misses. B falls back, and C's volume is rolled back. |
 | `two-old-copies-and-crash-wait` | Of five, A and B return on old files, and C crashes. | Only those three have a write, and C's volume is rolled back. |
-| `rollback-after-answering-waits`, in scenario `rollback-after-answering`, which needs `--restored` | C tells a rebooted A of entries that nobody else had, and is rolled back. | A had acknowledged them, and was rolled back too. |
+| [`rollback-after-answering-waits`](bug-rollback-after-answering-waits.md), which needs `--restored` | C tells a rebooted A of entries that nobody else had, and is rolled back before A has copied them. | A had acknowledged them, and was rolled back too. |
 
 The last four twins take two old disks or more, which is beyond what Larch promises. So those waits could be ended, at the price
 of a silent loss where an operator is now asked. We kept the waits.
-
-`rollback-after-answering-waits` is alike only in today's protocol, where an answer names entries without handing them over. If A stored them first, it could
-serve rightly in both histories. That is untried.

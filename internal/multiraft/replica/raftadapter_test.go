@@ -180,7 +180,7 @@ func TestAForgedAppendIsTakenFromAPeerThatDoesNotLead(t *testing.T) {
 	b.step(forgeLaterTerm(7))
 	entries := []*pb.Entry{{Index: new(uint64(11)), Term: term}}
 	tail := &pb.Message{From: new(uint64(2)), Term: term, Index: new(uint64(10)), LogTerm: term, Entries: entries}
-	b.step(forgeAppendOfLeader(tail, 7))
+	b.step(forgeAppendOfNobody(tail, 1, 7))
 	if last, _ := b.log.LastIndex(); last != 11 || b.BasicStatus().GetTerm() != 7 {
 		t.Errorf("the log ends at %d, and raft stands at %v", last, b.BasicStatus())
 	}
