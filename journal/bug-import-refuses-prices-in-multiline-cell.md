@@ -10,4 +10,4 @@
 
 **Limit.** So `"Weight: 1,5⏎Height: 2,5"` and `"10,12,14⏎16,18"` are still refused. Each reads as well as two rows with stray quotes.
 
-**Test.** `TestDecimalCommasInACellOfSeveralLinesSeparateNothing`.
+**Test.** `TestDecimalCommasInACellOfSeveralLinesSeparateNothing`. `TestKnownIssueACellOfSeveralLinesWithDecimalCommasIsRefused` is expected to fail.

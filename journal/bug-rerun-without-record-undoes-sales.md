@@ -22,4 +22,4 @@ The importer then sends no unclaimed block, unless none of those keys has a coun
 - Lasting ids on a sample of the rows miss a recovery that keeps only other rows.
 - A key as the recovery's note would show in the scans of clusters that never import.
 
-**Test.** `TestARerunWhoseRecordARecoveryHasLostUndoesNoSale`.
+**Test.** `TestARerunWhoseRecordARecoveryHasLostUndoesNoSale`. `TestKnownIssueANewFileIsRefusedAfterARecovery` and `TestKnownIssueFormat9TellsAnImportOfNoLoss` are expected to fail.

@@ -9,3 +9,5 @@ The halves of a split in a backup's last 15 s shared a clock, so a hold with 3,6
 archive's format is the same. The restore takes the longest window since its base. For a cluster of format 9 the backup still lists the ranges every 15 s.
 
 **Test.** TestARestoreKnowsOfAnUpgradeAndALongerIDWindowSinceItsBase and TestTheHalvesOfASplitAreRestoredWithTheirOwnClocks.
+
+**Open under format 9**, whose history has no such notices. `TestKnownIssueFormat9RestoresTheHalvesOfALateSplitWithOneClock` is expected to fail.

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -10,7 +11,9 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 )
 
@@ -177,4 +180,18 @@ func TestADeadlineOutlastsANewGenerationOfTicks(t *testing.T) {
 	if got := load("lost", 40*day); got != command.Expired {
 		t.Errorf("a load whose record a recovery may have lost got %v", got)
 	}
+}
+
+func TestKnownIssueFormat9TellsAnImportOfNoLoss(t *testing.T) {
+	n := newNode(t, 1<<20)
+	get := n.request(keyspace.ImportPrefix+"lost/", command.Command{Op: command.Get})
+	n.owner(get.Key).meta.NoteLoss(1)
+	var shown error
+	if n.send(get).Results[0].N == 0 {
+		shown = errors.New("a record that may be lost reads like one that never was")
+	}
+	n.switchedToFormat10()
+	n.owner(get.Key).meta.NoteLoss(2)
+	n.expect(get, "2")
+	knownissue.Expect(t, "rerun-without-record-undoes-sales", shown)
 }

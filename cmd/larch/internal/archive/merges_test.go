@@ -2,6 +2,7 @@ package archive
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -17,6 +18,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
@@ -56,10 +58,18 @@ func TestEveryKeyIsRestoredAsItWasAcrossMerges(t *testing.T) {
 	}
 }
 
-// The backup ends just after a split, and after an outage that has stopped the clock of one half.
 func TestTheHalvesOfASplitAreRestoredWithTheirOwnClocks(t *testing.T) {
+	must(t, restoreAfterSplit(t, formats.V10))
+}
+
+func TestKnownIssueFormat9RestoresTheHalvesOfALateSplitWithOneClock(t *testing.T) {
+	knownissue.Expect(t, "restore-forgets-longer-id-window", restoreAfterSplit(t, formats.V9))
+}
+
+// The backup ends just after a split, and after an outage that has stopped the clock of one half.
+func restoreAfterSplit(t *testing.T, format formats.Version) (wrong error) {
 	for stopped, running := range map[string]string{"a": "f", "f": "a"} {
-		s := newSource(t, 0)
+		s := newSourceOf(t, 0, format)
 		s.pass()
 		s.takeBase(s.pass)
 		s.pass()
@@ -78,8 +88,9 @@ func TestTheHalvesOfASplitAreRestoredWithTheirOwnClocks(t *testing.T) {
 			t.Fatalf("the hold on %s has %d ms left", stopped, left)
 		}
 		s.seal()
-		s.checkRestore(at, want)
+		wrong = errors.Join(wrong, s.compareRestore(at, want))
 	}
+	return wrong
 }
 
 func TestARestoreKnowsOfAnUpgradeAndALongerIDWindowSinceItsBase(t *testing.T) {
@@ -317,11 +328,16 @@ func (s *source) seal() {
 }
 
 func (s *source) checkRestore(at time.Duration, want map[string]keyState) {
+	must(s.t, s.compareRestore(at, want))
+}
+
+func (s *source) compareRestore(at time.Duration, want map[string]keyState) (wrong error) {
 	for key, got := range s.restore(time.UnixMilli(at.Milliseconds())).states() {
 		if !got.keeps(want[key]) {
-			s.t.Errorf("at %v, %s had %+v, and is restored with %+v", at, key, want[key], got)
+			wrong = errors.Join(wrong, fmt.Errorf("at %v, %s had %+v, and is restored with %+v", at, key, want[key], got))
 		}
 	}
+	return wrong
 }
 
 func (s *source) restore(to time.Time) *ranges {

@@ -44,3 +44,19 @@ func TestKnownIssueAnImportCannotFinishWhereARecoveryMayHaveLostWrites(t *testin
 	}
 	knownissue.Expect(t, "late-import-cannot-finish", shown)
 }
+
+func TestKnownIssueANewFileIsRefusedAfterARecovery(t *testing.T) {
+	t.Parallel()
+	s, disaster := openDoomedShop(t)
+	s.must(s.StockSet(t.Context(), "a", 3, "count"))
+	_, err := Import(t.Context(), disaster().Client, checked(t, "a,10\n"), Options{})
+	if !errors.Is(err, ErrRecordMayBeLost) {
+		s.must(err)
+	}
+	knownissue.Expect(t, "rerun-without-record-undoes-sales", err)
+}
+
+func TestKnownIssueACellOfSeveralLinesWithDecimalCommasIsRefused(t *testing.T) {
+	_, err := read(t, "sku,title,qty\nA,\"Weight: 1,5\nHeight: 2,5\",5\n", skuAndQty, testPieceBytes)
+	knownissue.Expect(t, "import-refuses-prices-in-multiline-cell", err)
+}
