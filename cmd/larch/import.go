@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/cmd/larch/internal/bulk"
 	"github.com/larchkv/larch/internal/server/adminclient"
@@ -46,11 +48,11 @@ var errSkipped = statusError{3, errors.New("these contents were imported before,
 	"A scheduled feed should give each file its own --id, such as its date")}
 
 // Validate is called by kong.
-func (c *importCmd) Validate() error {
+func (c *importCmd) Validate(line *kong.Context) error {
 	if !slices.Contains([]string{"", ".", ","}, c.DecimalMark) {
 		return fmt.Errorf("--decimal-mark must be a point or a comma, not %q", c.DecimalMark)
 	}
-	return nil
+	return refuseEmpty(line, "id", "key", "count")
 }
 
 func (c *importCmd) Run(ctx context.Context) error {

@@ -105,3 +105,16 @@ func TestAnIDWindowThatWouldOverflowIsRefused(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAnEmptyWordChoosesNoImportAndNoTime(t *testing.T) {
+	for _, given := range []string{
+		"undo", "undo --id", "undo --backup", "import f --id", "import f --key", "import f --count", "restore b --to",
+	} {
+		if _, err := newParser().Parse(append(strings.Fields(given), "")); err == nil {
+			t.Errorf("larch %s '' is taken", given)
+		}
+	}
+	if _, err := newParser().Parse([]string{"undo"}); err != nil {
+		t.Error(err)
+	}
+}

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/cmd/larch/internal/bulk"
 	"github.com/larchkv/larch/internal/base/command"
@@ -32,6 +34,26 @@ type undoCmd struct {
 	DryRun bool   `help:"Show the plan, and neither ask nor act." xor:"consent"`
 	Yes    bool   `help:"Act without asking." xor:"consent" env:"-"`
 	Backup string `help:"A backup that has the history which the cluster no longer keeps." placeholder:"URL"`
+}
+
+// Validate is called by kong.
+func (c *undoCmd) Validate(line *kong.Context) error {
+	return refuseEmpty(line, "import", "id", "backup")
+}
+
+// refuseEmpty fails if the command line gives one of these flags or arguments an empty word, as a variable that is not
+// set does. That must not pass for leaving it out.
+func refuseEmpty(line *kong.Context, names ...string) error {
+	for _, step := range line.Path {
+		given := step.Positional
+		if step.Flag != nil {
+			given = step.Flag.Value
+		}
+		if given != nil && slices.Contains(names, given.Name) && given.Target.String() == "" {
+			return fmt.Errorf("%s is empty: give it a value, or leave it out", given.ShortSummary())
+		}
+	}
+	return nil
 }
 
 func (c *undoCmd) Run(ctx context.Context) error {

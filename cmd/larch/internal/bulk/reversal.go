@@ -33,6 +33,7 @@ type trace struct {
 	reversed     *client.Stock // as the undo's addition left it, or nil before that
 	reversedHere bool          // the range has said that this run's addition was no repeat
 	recounted    bool          // by a stock-take or a deletion
+	overflowed   bool          // the range has refused the addition, for good
 	reimported   []string      // by the imports with these ids, which have not been reversed here
 }
 
@@ -130,6 +131,8 @@ func (t *trace) whySkipped(key string, confirmers []confirmer) string {
 		return "has been counted or deleted since"
 	case len(t.reimported) > 0:
 		return "has been imported again since"
+	case t.overflowed, (t.count-t.delta < t.count) != (t.delta > 0):
+		return "would get a count that does not fit in 64 bits"
 	}
 	for _, other := range confirmers {
 		if other.Contains(key) {

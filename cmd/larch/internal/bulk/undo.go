@@ -233,6 +233,10 @@ func (u *Undo) reverse(ctx context.Context, r *Reversal) error {
 	if err == nil && !res.Found {
 		u.keys[r.Key].reversedHere = true
 	}
+	if errors.Is(err, client.ErrOverflow) {
+		u.keys[r.Key].overflowed = true
+		return nil
+	}
 	if errors.Is(err, client.ErrMismatch) || errors.Is(err, client.ErrStale) {
 		return nil // the feed will say whether the key has been counted, or reversed
 	}

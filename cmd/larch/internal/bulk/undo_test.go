@@ -332,3 +332,17 @@ func TestALoneUndoReportsAKeyWhoseAnswerItLost(t *testing.T) {
 		t.Errorf("the only run reports %+v", plan[0])
 	}
 }
+
+func TestUndoNamesAKeyThatWouldOverflowAndReversesTheRest(t *testing.T) {
+	t.Parallel()
+	s := openShop(t)
+	s.importAll(take(t, "first", "a,9223372036854775800\nb,1\n"), false)
+	s.importAll(take(t, "bad", "a,1\nb,50\n"), false)
+	_, err := s.StockAdd(t.Context(), "a", 99, "delivery")
+	s.must(err)
+	plan, err := beginUndo(t, s, "bad").Apply(t.Context())
+	if s.must(err); plan[0].Skipped == "" {
+		t.Errorf("the undo reports %+v", plan)
+	}
+	wantRows(t, s, "a,100\nb,1\n")
+}
