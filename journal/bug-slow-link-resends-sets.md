@@ -20,3 +20,6 @@ on three crowded cores. With larger values it is worse, since a connection that 
 
 **Not covered.** The `SET`s go ahead if a megabyte has come at 50 MB a second, if the pipeline stalls for 2.5 s or is still coming after 10 s, or if the node has no memory to read ahead.
 To refuse those would refuse bulk loads. Their copy is [recognised by the same node](bug-copy-returns-to-its-node.md), but [not by another](bug-library-resends-after-lost-reply.md).
+
+The hold can itself cause a copy. Behind a proxy that took 40 MB in 3.6 s and passed them on in 7 s, go-redis timed out in three runs of four on three crowded cores, probably since the `SET`s were begun only at the end.
+To refuse every pipeline that took over 2.5 s to come would close that, but would also refuse all those on a slow link with no proxy, whose timeouts for replies have yet to begin.
