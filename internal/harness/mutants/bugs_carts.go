@@ -28,7 +28,7 @@ var _ = register([]bug{
 		{cartRecord, "if grows(it.Held, it.Want) {", "if grows(0, it.Want) {"},
 	}},
 	{name: "cart-commit-skips-the-replies", edits: []edit{
-		before(cartCommands, "	switch {\n	case r.State != command.NoCart &&",
+		before(cartCommands, "	switch {\n	case r.vanishing() &&",
 			"if q.Op == command.CartCommit && q.N == r.Change.Number { r.grant(at); r.conclude() }"),
 	}},
 	{name: "cart-answers-at-commit-point", edits: []edit{
@@ -90,6 +90,7 @@ var _ = register([]bug{
 	}},
 	{name: "cart-forgotten-line-sells-again", edits: []edit{
 		{"statemachine/carts/sales.go", " || s.Line.Time == 0 && soldAt < s.Floor", ""},
+		{"statemachine/carts/sales.go", "if s.Sales.hasTime(soldAt) {", "if s.Sales = nil; false {"},
 	}},
 	{name: "cart-forgets-part-sale", edits: []edit{
 		{"statemachine/apply/receipts.go", "verdict == carts.Accepted && q.Op == command.CartSell", "false"},
@@ -114,7 +115,7 @@ var _ = register([]bug{
 		{"routing/cartdriver/stalls.go", "st.adopt(e.appointment.led)", ""},
 	}},
 	{name: "cart-expires-once-withdrawn", unit: "statemachine/apply", edits: []edit{
-		{cartRecord, "r.Tried.Number == 0 && !r.changing();", "r.Void();"},
+		{cartRecord, "|| r.vanishing() {", "|| r.Void() {"},
 	}},
 	{name: "cart-ending-forgets-change", edits: []edit{
 		{cartRecord, "if r.changing() && !r.Adjustment {", "if false {"},

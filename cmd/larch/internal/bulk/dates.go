@@ -26,10 +26,12 @@ var (
 		квіт трав черв серп жовт лист груд сту сак кра чэр ліп жні кас ліс сне яну юни юли
 		јан феб мај јун јул сеп нов ное дец қаң ақп нау сәу мам мау шіл там қыр қаз қар жел
 		იან თებ მარ აპრ მაი ივნ ივლ აგვ სექ ოქტ ნოე დეკ հնվ փտվ մրտ ապր մյս հնս հլս օգս սեպ հոկ նոյ դեկ`)
-	// wordlikeMonths often begin real codes, such as pro-12 and led-40. They make a date only after a day.
-	wordlikeMonths = wordSet(`tra kol stu pro led dub sau saus vas bal bir birž lie rgp rgs spl spal lap grd avg sen
-		pri gush sht tet urt ots api eka uzt abu ira urr aza abe ag Ion Maw Gor Medi Hyd Tach Ean Beal Fra Lul Ott
-		Ene Abr Hun Hul Ago Nob Dis Mac Avg Sen`)
+	// wordlikeMonths often begin real codes, such as pro-12 and led-40. They make a date only after a day,
+	// or as datelike.go says.
+	wordlikeMonths = numbered(
+		"led sau saus urt Ion Ean Ene", "vas ots Fra", "Maw Mac", "tra dub bal pri api Abr", "Beal", "bir birž eka Hun",
+		"lie uzt Gor Lul Hul", "kol rgp avg gush abu ag Ago Avg", "rgs sen sht ira Medi Sen", "spl spal tet urr Hyd Ott",
+		"stu lap aza Tach Nob", "pro grd abe Dis")
 )
 
 const (
@@ -41,6 +43,9 @@ var (
 	// spelledDate matches 2-set, 2-Mar-24 and set-02, with any word for the month.
 	spelledDate = regexp.MustCompile(`^(?:` + dayPattern + `(?:-|\. ?)(\pL+)\.?(?:[-. ](?:\d\d|` + yearPattern + `))?` +
 		`|(\pL+)\.?[-.]\d\d)$`)
+	// monthAndDay matches text that ends as January 8, 2027 begins.
+	monthAndDay = regexp.MustCompile(`(?i)\b(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|` +
+		`sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)\.? ` + dayPattern + `(st|nd|rd|th)?$`)
 	// numericDate matches 1/2/2003, 2003-01-02 and 3月2日. With a short year, as in 01-02-03, a shelf is likelier.
 	numericDate = regexp.MustCompile(`^(?:` + dayPattern + `[-./]` + dayPattern + `[-./]` + yearPattern +
 		`|` + yearPattern + `[-./]` + dayPattern + `[-./]` + dayPattern + `|\d\d?[月월] ?\d\d?[日일])$`)
@@ -52,6 +57,17 @@ func wordSet(words string) map[string]bool {
 		set[word] = true
 	}
 	return set
+}
+
+// numbered takes the words for each month in turn, and returns the month of each word.
+func numbered(months ...string) map[string]int {
+	numbers := map[string]int{}
+	for i, words := range months {
+		for word := range strings.FieldsSeq(words) {
+			numbers[word] = i + 1
+		}
+	}
+	return numbers
 }
 
 func isDate(key string) bool {
@@ -74,7 +90,18 @@ func isWordlikeDate(key string) bool {
 		return false
 	}
 	match := spelledDate.FindStringSubmatch(key)
-	return match != nil && wordlikeMonths[match[1]]
+	return match != nil && wordlikeMonths[match[1]] != 0
+}
+
+// isMidnight matches 2027-03-02 00:00:00, as a program writes a spreadsheet's date. Exports do not escape that either.
+func isMidnight(key string) bool {
+	day, found := strings.CutSuffix(key, "00:00:00")
+	return found && numericDate.MatchString(strings.TrimRight(day, " T"))
+}
+
+// splitsDate reports whether the comma between two cells is that of a date, as in January 8, 2027.
+func splitsDate(before, after string) bool {
+	return strings.HasPrefix(after, " 20") && len(strings.TrimSpace(after)) == len("2027") && monthAndDay.MatchString(before)
 }
 
 // isMonthAndNumber matches 2-Mar, Mar-02 and 02. Mrz.
