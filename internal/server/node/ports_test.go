@@ -44,13 +44,16 @@ func TestAnOpenConsoleOnLoopbackAnswersOnlyToItsOwnNames(t *testing.T) {
 
 func TestANodeWithACorruptStoreBoundsItsCallers(t *testing.T) {
 	const places = 2
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
+	serve := func() (addr string) {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(new(security).serveCorrupt(l, places))
+		return l.Addr().String()
 	}
-	defer new(security).serveCorrupt(l, places)()
-	call := func(patience time.Duration, header ...string) (*grpc.ClientConn, codes.Code) {
-		conn, err := grpc.NewClient(l.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	call := func(addr string, patience time.Duration, header ...string) codes.Code {
+		conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -58,19 +61,18 @@ func TestANodeWithACorruptStoreBoundsItsCallers(t *testing.T) {
 		ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), header...), patience)
 		defer cancel()
 		_, err = adminpb.NewAdminClient(conn).Summarize(ctx, &adminpb.SummaryRequest{})
-		return conn, status.Code(err)
+		return status.Code(err)
 	}
-	first, code := call(time.Minute, "large", strings.Repeat("x", 100_000))
-	if code == codes.DataLoss {
+	if call(serve(), time.Minute, "large", strings.Repeat("x", 100_000)) == codes.DataLoss {
 		t.Error("it took headers of 100 KB")
 	}
-	first.Close()
+	addr := serve() // another, since a closed connection gives up its place only a moment later
 	for range places {
-		if _, code := call(time.Minute); code != codes.DataLoss {
+		if code := call(addr, time.Minute); code != codes.DataLoss {
 			t.Fatal("a call was answered", code)
 		}
 	}
-	if _, code := call(300 * time.Millisecond); code == codes.DataLoss {
+	if call(addr, 300*time.Millisecond) == codes.DataLoss {
 		t.Error("it took one connection too many")
 	}
 }
