@@ -16,7 +16,6 @@
 
 - Increments are never outwaited. The node reads ahead for an end that no library sends (`resp/loads.go`): the blank line and `ECHO` of `redis-cli --pipe`, or a half close on a
   connection younger than any library's timeout. Such a pipeline has no deadline and is nobody's copy. If the node has read further than it could serve a library, and finds no such end, it begins no plain write.
-- Only reads count as large reads, and four slow commands leave a load its time.
 - A client that has sent `QUIT` and been answered has not given up.
 - `SET`s skip the silence if their connection has already brought about as much at once, and this pipeline stops between two commands. Increments always wait.
 - By reading: a copy that its own hold refused got `TRYAGAIN`, though the first had been applied. Copies are now looked for before the hold too, and get `UNKNOWN`.
@@ -35,10 +34,18 @@ One run each, with the nodes and the client on three cores:
 **Wrong guesses.** That to go by `redis-cli`'s last bytes is to guess the library again. A wrong guess of a library doubles a write, but a missed end only refuses one.
 And that a client which takes its replies is no library: its machine takes them.
 
+**The fix caused two bugs**, which an independent review found. It let a load have four slow commands, but one `FEED.READ` that waits outlasts any library, whose copy then undid a write.
+That allowance is gone (`TestOneFeedDoesNotKeepALibrarysSetsWaiting`). And a `SET` that skipped the silence left the `INCR` behind it only 0.83 s (`TestEachMixedPipelineHasAsLongAsTheFirst`).
+
+The same review found an older one. go-redis with a timeout of 200 ms hung up during the silence, which passed for the pipeline's end, and an `INCR` counted four times.
+A close that comes 42 ms or more after the last command now means that the client gave up (`TestAPipelineIsNotBegunIfAShortTimeoutEndsDuringItsHold`). That program gets only timeouts, where d5ea168d served it.
+A timeout that ends just after the silence, while the pipeline is served, can still count twice.
+
 **Cost.** A slow link may by chance cut a pipeline between two commands, within a size that it has passed at once before. Its first `SET`s are then begun, as all were in d5ea168d.
 
 **Open.** Each has a test that is expected to fail.
 
 - A load that takes over 2.5 s to come and then half closes is refused. A proxy that passes on an abandoned pipeline and its hang-up sends the same bytes at the same times.
-- A program that is interrupted and run again sends just what its library's copy would, and gets `UNKNOWN`. So does a piped load whose end the node has no memory to reach.
+- A program that is interrupted and run again sends just what its library's copy would, and gets `UNKNOWN`. So does a piped load whose end the node has no memory to reach, and its rest is refused.
+- Such a load is also refused in part if it has a listing, a cart or a large read.
 - A connection's first pipeline of a size, and every one with increments, still waits for the silence.

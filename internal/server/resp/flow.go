@@ -79,7 +79,7 @@ func (d *deadlines) followFlow(bytes int, arrived time.Time, allAnswered bool) (
 	if begins && !f.presumedEnded && f.cameFast() {
 		d.fastFlowBytes = max(d.fastFlowBytes, min(f.bytes, loadBytes))
 	}
-	if f.presumedEnded = false; begins {
+	if f.presumedEnded, f.cameFirst = false, false; begins {
 		*f = flow{firstAt: d.now, resumedAt: d.now}
 	}
 	if f.stoppedBetweenCommands() {

@@ -107,9 +107,9 @@ func (c *conn) awaitEnd() (mayEnter bool, err error) {
 	case err != io.EOF && c.needsPatientClient():
 		c.hold = hold{phase: outwaiting, since: p.now}
 		return c.outwait(), nil
-	case !c.stillSending(), !doubles && c.presumeFlowEnded():
+	case !c.stillSending(), !c.increments() && c.presumeFlowEnded():
 		c.next.arrived = later(c.next.arrived, p.backlog.since) // a library's wait for replies begins when it has sent all
-		p.flow.cameFirst = !p.resendHarms()
+		p.flow.cameFirst = p.flow.cameFirst || !p.resendHarms()
 		if c.closesSoon() {
 			return c.refuseAllWrites(), nil
 		}
@@ -133,7 +133,7 @@ func (c *conn) readsAheadUntil() time.Time {
 func (c *conn) gaveUpWhileHeld(err error) bool {
 	p := &c.pipeline
 	mayHaveTimedOut := c.hold.phase == proving || p.now.Sub(c.hold.since) >= p.timeout.whole()
-	return err == io.EOF && c.stoppedMidCommand() || mayHaveTimedOut && (err == io.EOF || c.attempt.hungUp())
+	return err == io.EOF && (c.stoppedMidCommand() || p.closedAfterWaiting()) || mayHaveTimedOut && (err == io.EOF || c.attempt.hungUp())
 }
 
 // increments reports whether the held pipeline is known to have a write that a resend would double.

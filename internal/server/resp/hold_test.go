@@ -220,6 +220,7 @@ func TestAClientThatHasAwaitedEarlierRepliesIsNotOutwaited(t *testing.T) {
 	})
 }
 
+// The load is too large for the node to see its end.
 func TestOneLargeReadLeavesALoadItsTime(t *testing.T) {
 	p := pipeline{readsLarge: true}
 	for _, op := range append([]command.Op{command.Get}, slices.Repeat([]command.Op{command.Set}, 100)...) {
@@ -227,9 +228,11 @@ func TestOneLargeReadLeavesALoadItsTime(t *testing.T) {
 		next.add("k", command.Command{Op: op})
 		p.noteSlowCommand(next)
 	}
+	var shown error
 	if p.overwrites.loading = true; !p.overwrites.isLoad() {
-		t.Error("all of it has a library's deadline")
+		shown = errors.New("all of it has a library's deadline")
 	}
+	knownissue.Expect(t, "long-pipelines-are-refused", shown)
 }
 
 func TestAPipedLoadIsServedWhateverItReads(t *testing.T) {
@@ -282,5 +285,46 @@ func TestAPipelineIsNoLoadThoughItsLibraryHangsUpAtOnce(t *testing.T) {
 		c.send(numbered("INCR slow%d", 100)...)
 		c.socket.CloseWrite()
 		c.expect("-TRYAGAIN")
+	})
+}
+
+func TestOneFeedDoesNotKeepALibrarysSetsWaiting(t *testing.T) {
+	var p pipeline
+	p.timeout, p.now = timeout(DefaultTimeout), time.Now()
+	p.overwrites = overwrites{firstAt: p.now, lastAt: p.now, loading: true}
+	read := new(task)
+	read.addFeedRead(feedRead{waitEnds: p.now.Add(time.Minute)}, command.DefaultFeedLimit)
+	if p.noteSlowCommand(read); !p.mayResendOverwrite() {
+		t.Error("nothing would cut its wait short")
+	}
+}
+
+func TestEachMixedPipelineHasAsLongAsTheFirst(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		for _, hurries := range []string{"INCRBY n 0 => 0", "SETNX k w => 0"} {
+			c := serve(t, sluggish(15*time.Millisecond), Config{Timeout: DefaultTimeout}).dial(t)
+			for range 3 {
+				c.script(append([]string{"SET k v => OK", hurries}, numbered("STOCK.HOLDS slow%d => []", 100)...)...)
+				time.Sleep(time.Second)
+			}
+		}
+	})
+}
+
+func TestAPipelineIsNotBegunIfAShortTimeoutEndsDuringItsHold(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		for _, greeting := range [][]string{nil, {"PING => PONG"}} {
+			f := new(fake)
+			c := serve(t, f, Config{Timeout: DefaultTimeout}).dial(t)
+			c.script(greeting...)
+			c.send(append([]string{"INCR n"}, numbered("SET k%d "+strings.Repeat("v", 1000), 600)...)...)
+			time.Sleep(50 * time.Millisecond)
+			c.socket.CloseWrite()
+			if c.expect("-TRYAGAIN", "-TRYAGAIN"); f.value("n") != "" {
+				t.Error("it was applied, and its library will send it again")
+			}
+		}
 	})
 }

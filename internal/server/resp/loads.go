@@ -25,7 +25,7 @@ func (t *tail) add(text []byte) {
 func (c *conn) noteEndOfLoad(closed bool) {
 	p, l := &c.pipeline, &c.lookahead
 	piped := l.scout.sawBlankLine && bytes.HasPrefix(l.tail[:], []byte(pipeTrailerStart))
-	closedAtOnce := closed && !c.converses && c.Socket.Gate.YoungerThan(p.timeout.hurried())
+	closedAtOnce := closed && !p.closedAfterWaiting() && !c.converses && c.Socket.Gate.YoungerThan(p.timeout.hurried())
 	if (piped || closedAtOnce) && !l.scout.midCommand() && !p.neverResends {
 		p.neverResends, p.patient, p.flow.ended = true, true, true
 		p.hurried, p.overwrites, p.movedAt = false, overwrites{}, p.now
@@ -34,3 +34,9 @@ func (c *conn) noteEndOfLoad(closed bool) {
 
 // mayBeLoad reports whether it is worth reading far ahead for such an end. Most libraries first await the replies to a greeting.
 func (c *conn) mayBeLoad() bool { return !c.converses && !c.draining() }
+
+// closedAfterWaiting is for the turn that finds the input closed. A half close follows the last command at once. After
+// 42 ms it is more likely that a short timeout has ended.
+func (d *deadlines) closedAfterWaiting() bool {
+	return d.now.Sub(d.silence.since) >= d.timeout.pause()/6
+}

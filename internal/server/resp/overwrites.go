@@ -17,15 +17,12 @@ import (
 // loadBytes in one flow are more than the sockets of a new connection hold, so their sender waits for the node.
 const loadBytes = 1 << 20
 
-// fewSlowCommands cannot make a pipeline outlast its library by their number.
-const fewSlowCommands = 4
-
 // overwrites is what a connection knows of the SETs and DELs in its client's current pipeline.
 type overwrites struct {
 	firstAt, lastAt time.Time // when they entered the pipeline, or zero if there are none
 	lookedAt        time.Time // when watchSender last asked the kernel
 	loading         bool      // the client is sending far more than the sockets hold, and is not known to be deaf
-	slowCommands    int       // in the flow, of a kind of which a socketful can outlast a library
+	slowToServe     bool      // the flow has commands of which a socketful can outlast a library
 	taken           uint64    // the bytes of replies that its machine had acknowledged by then
 	untakenSince    time.Time // from when replies have waited, and that number has stood still
 	// deafSince is not zero once the client is known to send without reading. All that is left of its flow then counts
@@ -48,16 +45,14 @@ func (o *overwrites) note(now time.Time) {
 
 // isLoad reports whether the flow may take as long as it needs. A library whose whole pipeline fits in the sockets
 // also reads its replies while input is waiting, so that must be of a kind that the node gets through in time.
-func (o *overwrites) isLoad() bool { return o.loading && !o.slowToServe() }
-
-func (o *overwrites) slowToServe() bool { return o.slowCommands > fewSlowCommands }
+func (o *overwrites) isLoad() bool { return o.loading && !o.slowToServe }
 
 // noteSlowCommand takes a task that enters the pipeline.
 func (p *pipeline) noteSlowCommand(t *task) {
 	o := &p.overwrites
-	slow := t.lists() || p.readsLarge && !t.writes() || len(t.parts) > 0 && t.parts[0].command.Op.Cart()
-	if outlastedLibraries := o.loading && p.now.Sub(o.firstAt) > 2*p.timeout.longestSending(); slow && !outlastedLibraries {
-		o.slowCommands += len(t.parts)
+	if slow := t.lists() || p.readsLarge || len(t.parts) > 0 && t.parts[0].command.Op.Cart(); slow {
+		outlastedLibraries := o.loading && p.now.Sub(o.firstAt) > 2*p.timeout.longestSending()
+		o.slowToServe = o.slowToServe || !outlastedLibraries
 	}
 }
 
@@ -119,9 +114,9 @@ func (c *conn) readAheadOfOverwrites() (err error) {
 	case o.lastAt.IsZero(), p.hurried:
 	case !o.deafSince.IsZero():
 		err = c.letSenderFinish()
-	case o.slowToServe() && c.mayBeLoad():
+	case o.slowToServe && c.mayBeLoad():
 		err = c.readAheadToEnd()
-	case o.slowToServe():
+	case o.slowToServe:
 		err = c.readAheadOfLibrary()
 	}
 	if err == io.EOF {
