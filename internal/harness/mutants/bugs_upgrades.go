@@ -20,7 +20,7 @@ var _ = register([]bug{
 	{name: "joins-race-with-finalizing", edits: []edit{
 		{"cluster/directory/formats.go", "return Guard{formatsName, value},", "return Guard{},"},
 	}},
-	{name: "handshake-ignores-the-format", edits: []edit{
+	{name: "handshake-ignores-the-format", unit: "cluster/directory", edits: []edit{
 		{"cluster/directory/formats.go", "adjacent && common >= active", "adjacent || common >= active"},
 	}},
 
