@@ -9,6 +9,8 @@
 | `South on January 8, 2027`, not above the first header | A product with 2,027 on hand | Only the file's head knew such dates. | Any row is refused whose count is the year of a date in its key. |
 | `2027-03-02 00:00:00`, from pandas | A new product | No form of date had a time. | It is refused, except in an export. |
 
+A second review added `8 January, 2027`, `3/2/2027 0:00` and `EAN13,418,417`. These rules know forms, so a title in a form that they lack still passes for a row.
+
 **Cost.** A product that is called `Item` cannot be imported from a table of numbered stores.
 
 **Tests.** `TestLoneReturnsEndLinesWithExactKeysToo`, `TestASecondHeaderIsNoRowWhereStoresHaveNumbers` and `TestADatedTitleIsNoRowWhereverItStands`.

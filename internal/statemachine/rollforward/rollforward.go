@@ -74,7 +74,7 @@ func (r *Range) Finish() (*statedb.Image, error) {
 	clock := max(calendar.Round(r.clock)-calendar.Grain+time.Millisecond, old.Within(r.span).Forgotten)
 	image.Meta = statedb.Meta{
 		Range: image.Meta.Range, Clock: clock, Forgotten: old.Forgotten, Horizon: old.Horizon, LastToken: old.LastToken,
-		Reprieve: old.ReprieveAfter(max(0, r.to-old.Logical).Duration()), LostIn: old.LostIn,
+		Reprieve: old.ReprieveAfter(max(0, r.to-old.Logical).Duration()), LostIn: old.LostIn, Gaps: old.Gaps,
 		Format: old.Format, // a leader switches the range again, if the changes were of a later version
 		// The floor can rise without a change. It was no higher than this, and to raise it is always safe.
 		Logical: r.to, Floor: r.to, Trimmed: r.to, Sectors: old.Sectors,

@@ -93,6 +93,20 @@ func restoreAfterSplit(t *testing.T, format formats.Version) (wrong error) {
 	return wrong
 }
 
+func TestARestoreKnowsWhatARecoveryMayHaveLost(t *testing.T) {
+	s := newSource(t, 0)
+	s.pass()
+	recovered := s.owner("a").Meta()
+	recovered.AddGap()
+	recovered.NoteLoss(1)
+	s.pass()
+	s.takeBase(s.pass)
+	s.seal()
+	if got := s.restore(time.Time{}).owner("a").Meta(); got.LostAfter("a") != recovered.LostAfter("a") || got.LostIn != 1 {
+		t.Errorf("the restored range has %+v", got)
+	}
+}
+
 func TestARestoreKnowsOfAnUpgradeAndALongerIDWindowSinceItsBase(t *testing.T) {
 	s := newSourceOf(t, 0, formats.V9)
 	tell := func(reading ticks.Reading) {

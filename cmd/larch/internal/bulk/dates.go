@@ -43,9 +43,11 @@ var (
 	// spelledDate matches 2-set, 2-Mar-24 and set-02, with any word for the month.
 	spelledDate = regexp.MustCompile(`^(?:` + dayPattern + `(?:-|\. ?)(\pL+)\.?(?:[-. ](?:\d\d|` + yearPattern + `))?` +
 		`|(\pL+)\.?[-.]\d\d)$`)
-	// monthAndDay matches text that ends as January 8, 2027 begins.
+	// monthAndDay matches text that ends with January, or January 8.
 	monthAndDay = regexp.MustCompile(`(?i)\b(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|` +
-		`sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)\.? ` + dayPattern + `(st|nd|rd|th)?$`)
+		`sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)\.?( ` + dayPattern + `(st|nd|rd|th)?)?$`)
+	// timeOfDay matches the end of 3/2/2027 0:00 and of 2027-03-02T00:00:00.000Z.
+	timeOfDay = regexp.MustCompile(`[ T]\d\d?(:\d\d){1,2}(\.\d+)?(Z| [AP]M)?$`)
 	// numericDate matches 1/2/2003, 2003-01-02 and 3月2日. With a short year, as in 01-02-03, a shelf is likelier.
 	numericDate = regexp.MustCompile(`^(?:` + dayPattern + `[-./]` + dayPattern + `[-./]` + yearPattern +
 		`|` + yearPattern + `[-./]` + dayPattern + `[-./]` + dayPattern + `|\d\d?[月월] ?\d\d?[日일])$`)
@@ -93,10 +95,10 @@ func isWordlikeDate(key string) bool {
 	return match != nil && wordlikeMonths[match[1]] != 0
 }
 
-// isMidnight matches 2027-03-02 00:00:00, as a program writes a spreadsheet's date. Exports do not escape that either.
-func isMidnight(key string) bool {
-	day, found := strings.CutSuffix(key, "00:00:00")
-	return found && numericDate.MatchString(strings.TrimRight(day, " T"))
+// isDateAndTime matches 2027-03-02 00:00:00, as a program writes a spreadsheet's date. Exports do not escape that either.
+func isDateAndTime(key string) bool {
+	mayBe := byteKinds[key[0]] == digitByte && strings.Contains(key, ":") && strings.ContainsAny(key, " T")
+	return mayBe && numericDate.MatchString(timeOfDay.ReplaceAllString(key, ""))
 }
 
 // splitsDate reports whether the comma between two cells is that of a date, as in January 8, 2027.

@@ -75,7 +75,7 @@ func TestASecondHeaderIsNoRowWhereStoresHaveNumbers(t *testing.T) {
 	const text = "SKU,417,418\nKET-1,12,3\n\n%s\nPAN-3,90,5\n"
 	for _, exact := range []bool{false, true} {
 		format := Format{Key: "{SKU}", Count: "417", ExactKeys: exact}
-		for _, second := range []string{"Item,418,417", "SKU,419,420", "Art.-Nr.,417,418", "Ware,418,417"} {
+		for _, second := range []string{"Item,418,417", "SKU,419,420", "Art.-Nr.,417,418", "Ware,418,417", "EAN13,418,417"} {
 			wantRefusal(t, fmt.Sprintf(text, second), format, 4, "another table")
 		}
 		wantRead(t, fmt.Sprintf(text, "SKU,417,418\nCUP-2,418,417"), format, "CUP-2=418 KET-1=12 PAN-3=90")
@@ -85,6 +85,8 @@ func TestASecondHeaderIsNoRowWhereStoresHaveNumbers(t *testing.T) {
 func TestADatedTitleIsNoRowWhereverItStands(t *testing.T) {
 	wantRefusal(t, "Stock on January 8, 2027\ncup,1\n", Format{}, 1, "title")
 	wantRefusal(t, "SKU,Stock\ncup,1\nPrinted Jan. 8th, 2027\n", Format{ExactKeys: true}, 3, "title")
+	wantRefusal(t, "SKU,Stock\nPrinted 8 January, 2027\n", Format{}, 2, "title")
+	wantRefusal(t, "SKU,Stock\n3/2/2027 0:00,4\n", Format{}, 2, "date")
 	wantRefusal(t, "SKU,Stock\n2027-03-02 00:00:00,4\n", Format{}, 2, "date")
 	wantRead(t, "SKU,Stock\nKettle 12, 2000\n", Format{}, "Kettle 12=2000")
 }

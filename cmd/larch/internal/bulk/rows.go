@@ -155,7 +155,8 @@ func (p *parser) mayHeadStores(cells []string) bool {
 			continue
 		}
 		if cell := strings.TrimSpace(cells[part.column]); kindsIn(cell)&digitByte != 0 {
-			hasOnlyWords = false
+			word := strings.TrimRightFunc(cell, unicode.IsDigit) // as of EAN13
+			hasOnlyWords = hasOnlyWords && len(cell)-len(word) <= len("13") && namesProducts(word)
 		} else if cell == p.columns[part.column] || namesProducts(cell) || numberingNames.MatchString(cell) {
 			return true
 		}
@@ -287,7 +288,7 @@ func (p *parser) keyCell(cells []string, column int) (key string, untidy bool, e
 		why = "may be a key and a count with a decimal comma: use one separator throughout, or quote the key"
 	case p.separator == tab && mayBeBadlyQuoted(key) && !strings.Contains(p.text, inQuotes(cell)):
 		why = "begins with a quote that has no partner: delete that, or double each quote within the key"
-	case (isWordlikeDate(key) || isMidnight(key)) && !p.quotesAreExact():
+	case (isWordlikeDate(key) || isDateAndTime(key)) && !p.quotesAreExact():
 		why = likeDate
 	default:
 		why = doubt(key)
