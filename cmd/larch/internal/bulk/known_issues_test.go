@@ -60,3 +60,11 @@ func TestKnownIssueACellOfSeveralLinesWithDecimalCommasIsRefused(t *testing.T) {
 	_, err := read(t, "sku,title,qty\nA,\"Weight: 1,5\nHeight: 2,5\",5\n", skuAndQty, testPieceBytes)
 	knownissue.Expect(t, "import-refuses-prices-in-multiline-cell", err)
 }
+
+func TestKnownIssueATitleThatReadsAsARowBecomesAKey(t *testing.T) {
+	var shown error
+	if got, err := read(t, "sku,qty\ncup,1\nSpring range, 2027\n", Format{}, testPieceBytes); err == nil {
+		shown = fmt.Errorf("the file was read as %s", got)
+	}
+	knownissue.Expect(t, "import-takes-headings-for-rows", shown)
+}
