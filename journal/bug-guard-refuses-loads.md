@@ -17,7 +17,6 @@
 - Increments are never outwaited. The node reads ahead for an end that no library sends (`resp/loads.go`): the blank line and `ECHO` of `redis-cli --pipe`, or a half close on a
   connection younger than any library's timeout. Such a pipeline has no deadline and is nobody's copy. If the node has read further than it could serve a library, and finds no such end, it begins no plain write.
 - A client that has sent `QUIT` and been answered has not given up.
-- `SET`s skip the silence if their connection has already brought about as much at once, and this pipeline stops between two commands. Increments always wait.
 - By reading: a copy that its own hold refused got `TRYAGAIN`, though the first had been applied. Copies are now looked for before the hold too, and get `UNKNOWN`.
 
 One run each, with the nodes and the client on three cores:
@@ -27,7 +26,6 @@ One run each, with the nodes and the client on three cores:
 | 1,000,000 piped `INCRBY`s, one node | half done after 39 s | 4.6 s |
 | A `GET` and 600,000 piped `SET`s | refused in part | 4.4 s |
 | 250,000 `INCR`s and a half close | refused | 1.5 s |
-| 100 `SET`s of 4 KB, median | 213 ms | 9 ms |
 
 **Tests** are in `hold_test.go` and `attempts_test.go`.
 
@@ -41,11 +39,12 @@ The same review found an older one. go-redis with a timeout of 200 ms hung up du
 A close that comes 42 ms or more after the last command now means that the client gave up (`TestAPipelineIsNotBegunIfAShortTimeoutEndsDuringItsHold`). That program gets only timeouts, where d5ea168d served it.
 A timeout that ends just after the silence, while the pipeline is served, can still count twice.
 
-**Cost.** A slow link may by chance cut a pipeline between two commands, within a size that it has passed at once before. Its first `SET`s are then begun, as all were in d5ea168d.
+**Tried and undone.** `SET`s skipped the silence if their connection had already brought about as much at once. The 212 ms fell to 9. But a link that slowed could cut a pipeline between two commands, by chance,
+and its copy then undid another client's write on the same node. A lower bound on the size would only make that rarer. So the fifth bug stays.
 
 **Open.** Each has a test that is expected to fail.
 
 - A load that takes over 2.5 s to come and then half closes is refused. A proxy that passes on an abandoned pipeline and its hang-up sends the same bytes at the same times.
 - A program that is interrupted and run again sends just what its library's copy would, and gets `UNKNOWN`. So does a piped load whose end the node has no memory to reach, and its rest is refused.
 - Such a load is also refused in part if it has a listing, a cart or a large read.
-- A connection's first pipeline of a size, and every one with increments, still waits for the silence.
+- Every pipeline of over 1 KiB with a plain write still waits for the silence.

@@ -22,4 +22,6 @@ on three crowded cores. With larger values it is worse, since a connection that 
 To refuse those would refuse bulk loads. Their copy is [recognised by the same node](bug-copy-returns-to-its-node.md), but [not by another](bug-library-resends-after-lost-reply.md).
 
 The hold can itself cause a copy. Behind a proxy that took 40 MB in 3.6 s and passed them on in 7 s, go-redis timed out in three runs of four on three crowded cores, probably since the `SET`s were begun only at the end.
+A pipeline that is too slow for its increment now has all its plain writes refused as they come (`TestAPipelineThatIsTooSlowForItsIncrementHasNoSetBegun`).
+One of only `SET`s is still held, and `TestASlowPipelineOfSetsIsAnsweredAsItComes` is expected to fail.
 To refuse every pipeline that took over 2.5 s to come would close that, but would also refuse all those on a slow link with no proxy, whose timeouts for replies have yet to begin.

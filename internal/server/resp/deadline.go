@@ -67,8 +67,6 @@ type deadlines struct {
 	now        time.Time // as of this turn
 	wakeAt     time.Time // when the connection needs a turn, if nothing else gives it one
 
-	fastFlowBytes int // of the longest flow that came fast and was seen to end, up to loadBytes
-
 	// hurried is set when a write that a resend would double enters the pipeline, which last happened at hurriedAt.
 	// It is cleared when input comes that cannot belong to the same pipeline of the client's; see received.
 	hurried   bool

@@ -35,12 +35,11 @@ type flow struct {
 
 	refusals refusals
 
-	pieceBytes    int  // that have come since the socket last ran dry
-	wholePieces   int  // how many of the latest pieces have ended between two commands
-	long          bool // some piece has had segmentBytes
-	cameFirst     bool // it had ended before any plain write of its pipeline was begun
-	presumedEnded bool // see presumeFlowEnded
-	ended         bool // all of it has been read, and any more input begins another flow
+	pieceBytes  int  // that have come since the socket last ran dry
+	wholePieces int  // how many of the latest pieces have ended between two commands
+	long        bool // some piece has had segmentBytes
+	cameFirst   bool // it had ended before any plain write of its pipeline was begun
+	ended       bool // all of it has been read, and any more input begins another flow
 }
 
 // noteDry notes that the socket has nothing more.
@@ -75,11 +74,7 @@ func (d *deadlines) flowEndsAt() time.Time {
 func (d *deadlines) followFlow(bytes int, arrived time.Time, allAnswered bool) (begins bool) {
 	f := &d.flow
 	begins = f.bytes == 0 || f.ended || f.stoppedBetweenCommands() && !arrived.Before(d.flowEndsAt())
-	begins = begins || f.presumedEnded && allAnswered
-	if begins && !f.presumedEnded && f.cameFast() {
-		d.fastFlowBytes = max(d.fastFlowBytes, min(f.bytes, loadBytes))
-	}
-	if f.presumedEnded, f.cameFirst = false, false; begins {
+	if begins {
 		*f = flow{firstAt: d.now, resumedAt: d.now}
 	}
 	if f.stoppedBetweenCommands() {
@@ -105,17 +100,4 @@ func (c *conn) stillSending() bool {
 	}
 	p.flow.ended = p.flow.stoppedBetweenCommands() && c.silentUntil(p.flowEndsAt())
 	return !p.flow.ended
-}
-
-// cameFast reports whether the node has hardly had to wait for the flow's pieces.
-func (f *flow) cameFast() bool { return f.awaited < time.Duration(f.bytes)*fastByteTime }
-
-// presumeFlowEnded spares SETs and DELs the silence that allows for a slow link, if this link has been seen to bring
-// a flow of about this size at once. It would not have cut this one, unless a buffer's size divides it. The silence
-// need then be only as long as the flow's own gaps.
-func (c *conn) presumeFlowEnded() bool {
-	p, f := &c.pipeline, &c.pipeline.flow
-	familiar := f.bytes == p.fastFlowBytes || f.bytes <= p.fastFlowBytes*5/4 && f.bytes%bufferBytes != 0
-	f.presumedEnded = familiar && f.stoppedBetweenCommands() && (f.cameFast() || c.silentUntil(p.silence.since.Add(f.awaited)))
-	return f.presumedEnded
 }

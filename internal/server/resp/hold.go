@@ -17,8 +17,9 @@ import (
 //   - The client is patient: it is still there after its connection has stood still for longer than any library waits
 //     by default. Its SETs and DELs are served to the end. Its increments are not, since it may have a longer timeout.
 //
-// If the node has no room or time to find out, a write that a resend would double is refused. A SET or a DEL goes
-// ahead, as it does at once on a link so fast that the node could refuse the rest in time; see overwrites.go.
+// If the node has no room or time to find out, a write that a resend would double is refused. So are all the plain writes of its
+// pipeline, if time is what ran out. Otherwise a SET or a DEL goes ahead,
+// as it does at once on a link so fast that the node could refuse the rest in time; see overwrites.go.
 
 // fastByteTime is what a byte takes on a fast link, of 50 MB a second.
 const fastByteTime = 20 * time.Nanosecond
@@ -107,12 +108,14 @@ func (c *conn) awaitEnd() (mayEnter bool, err error) {
 	case err != io.EOF && c.needsPatientClient():
 		c.hold = hold{phase: outwaiting, since: p.now}
 		return c.outwait(), nil
-	case !c.stillSending(), !c.increments() && c.presumeFlowEnded():
+	case !c.stillSending():
 		c.next.arrived = later(c.next.arrived, p.backlog.since) // a library's wait for replies begins when it has sent all
-		p.flow.cameFirst = p.flow.cameFirst || !p.resendHarms()
+		p.flow.cameFirst = !p.resendHarms()
 		if c.closesSoon() {
 			return c.refuseAllWrites(), nil
 		}
+	case doubles && !p.now.Before(giveUpAt): // to hold its SETs as well, and then serve them, could outlast its library
+		return c.refuseAllWrites(), nil
 	case err == nil, err == io.EOF, fastLink && !c.increments() && !c.mayBeRerun() && !c.draining():
 		return c.endHoldInDoubt(), nil
 	default:

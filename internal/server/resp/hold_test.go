@@ -86,30 +86,38 @@ func TestAHangUpThatTheNodeFindsOnWakingEndsNoLoad(t *testing.T) {
 	})
 }
 
-func TestPipelinesOfSetsDoNotEachWaitForASlowLink(t *testing.T) {
+// slowPipeline sends the first command and many SETs over three seconds, but for the last piece, which it returns.
+func slowPipeline(c *rawClient, first string) (rest []byte) {
+	rest = encode(append([]string{first}, numbered("SET k%03d v", 200)...)...)
+	for range 3 {
+		c.Write(rest[:1201])
+		rest = rest[1201:]
+		time.Sleep(time.Second)
+	}
+	return rest
+}
+
+// A proxy may have taken all of it long ago, so its library has no time left for the SETs.
+func TestAPipelineThatIsTooSlowForItsIncrementHasNoSetBegun(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T) {
-		f := new(fake)
-		c := serve(t, f, Config{Timeout: DefaultTimeout}).dial(t)
-		sets := numbered("SET k%d "+strings.Repeat("v", 500)+" => OK", 50)
-		c.script(sets...)
-		began := time.Now()
-		for i := range 20 {
-			c.script(sets[i%2:]...)
+		c := serve(t, new(fake), Config{Timeout: DefaultTimeout}).dial(t)
+		c.script("PING => PONG")
+		c.Write(slowPipeline(c, "INCR n"))
+		c.expect(slices.Repeat([]string{"-TRYAGAIN"}, 201)...)
+	})
+}
+
+func TestASlowPipelineOfSetsIsAnsweredAsItComes(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		c := serve(t, new(fake), Config{Timeout: DefaultTimeout}).dial(t)
+		slowPipeline(c, "SET k v")
+		var shown error
+		if c.socket.timeout = time.Millisecond; c.reply() == "timeout" {
+			shown = errors.New("it is held, while behind a proxy its library's timeout runs")
 		}
-		if took := time.Since(began); took > 20*time.Millisecond {
-			t.Errorf("twenty pipelines took %v", took)
-		}
-		for _, unfamiliar := range [][]string{numbered("SET m%d "+strings.Repeat("v", 500), 100), numbered("INCR n%d", 100)} {
-			c.send(unfamiliar...)
-			time.Sleep(time.Millisecond / 2)
-			if f.value(strings.Fields(unfamiliar[0])[1]) != "" {
-				t.Errorf("%.10s did not wait", unfamiliar[0])
-			}
-			for range unfamiliar {
-				c.reply()
-			}
-		}
+		knownissue.Expect(t, "library-resends-after-lost-reply", shown)
 	})
 }
 
@@ -263,7 +271,7 @@ func TestASlowLoadIsServedThoughItEndsWithAHalfClose(t *testing.T) {
 	})
 }
 
-func TestAConnectionsFirstPipelineIsServedAtOnce(t *testing.T) {
+func TestAPipelineOfSetsIsServedAtOnce(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T) {
 		began := time.Now()
