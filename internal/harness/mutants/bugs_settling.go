@@ -8,6 +8,7 @@ var _ = register([]bug{
 	}},
 	{name: "witness-cannot-publish", edits: []edit{
 		{"cluster/directory/incarnations.go", "neighbour != 0", "false"},
+		{"server/core/neighbours.go", " || len(m.Directory.Disputes()) > 0", ""}, // or the old folder hands over
 	}},
 	{name: "recovering-witness-stops-the-range", edits: []edit{
 		{"cluster/directory/incarnations.go", "&& d.cfg.AwaitsAnswerFrom(node)", "&& false"},
@@ -21,5 +22,11 @@ var _ = register([]bug{
 	}},
 	{name: "stranded-replica-keeps-the-merge", edits: []edit{
 		{"multiraft/host/absorb.go", "g.stopped.OfferCommitted(m)", ""},
+	}},
+	{name: "any-copy-counts-as-offered", edits: []edit{
+		{"storage/datadir/move.go", "s.label.OfferedAt != 0 && s.label.OfferedAt == s.Log.Serial()", "true"},
+	}},
+	{name: "offered-folder-serves-unheard", edits: []edit{
+		{"cluster/directory/directory.go", "d.offer.stands.Store(cfg.MoveIsOffered)", ""},
 	}},
 })
