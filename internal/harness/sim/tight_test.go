@@ -232,3 +232,35 @@ func TestARangeServesAgainOnceItsBadPagesAreSoundAndTheirReportsDeleted(t *testi
 		t.Errorf("with sound pages, %d ranges refuse a write", refused)
 	}
 }
+
+func TestAPowerCutToAllHealsThoughOneNodeHasLostAFile(t *testing.T) {
+	t.Parallel()
+	w := newSmallLogs(t)
+	w.writeUnder("1/astray", command.Set, 0, 30)
+	refusalsAfterCut := func(losesFiles bool) int {
+		w.Run(2 * time.Second)
+		for _, m := range w.Machines {
+			m.LosePower()
+		}
+		harmed := w.Machines[0]
+		for _, name := range harmed.Disk.Files() {
+			if losesFiles && strings.HasSuffix(name, ".run") && bytes.Contains(harmed.Disk.Contents(name), []byte("astray")) {
+				harmed.Disk.Lose(name)
+				harmed.Damaged = true
+			}
+		}
+		for _, m := range w.Machines {
+			m.Start()
+		}
+		w.Run(time.Minute)
+		return w.refusals(w.Machines[2], command.StockAdd)
+	}
+	if refused := refusalsAfterCut(false); refused > 0 {
+		t.Fatalf("with all their files, %d ranges refuse a write", refused)
+	}
+	var waits error
+	if refused := refusalsAfterCut(true); refused > 0 {
+		waits = fmt.Errorf("%d ranges refuse a write", refused)
+	}
+	knownissue.Expect(t, "power-cut-with-bad-page-waits", waits)
+}
