@@ -7,12 +7,12 @@
 **Cause.** `revoke` took any removed node that is silent for stopped.
 
 **Fix.** The two nodes cannot know: they see just what they would if all the others were down. But the cluster knows that it gave them up, and failing is a true answer whatever they are doing.
-A recovery records the disks that it gives up. While any of those has neither returned nor confirmed, `revoke` names it and fails, removed or not, until the operator says with `--wiped` that its folder is gone.
+A recovery records the nodes that it gives up. `revoke` names them and fails, removed or not, until the operator says with `--wiped` that their folders are gone.
 
 **What was dropped.** Having every node refuse all tokens once the directory has been down for some time: the loss of two machines would stop the shop.
 Counting every silent removed node: any cluster that had retired two machines would need the operator's word.
 
-A second review found two gaps in the first fix. It counted only pairs, though the directory's only voter vouches for itself. And it recorded nothing before format 10.
+A second review found two gaps in the first fix. It counted only pairs, though the directory's only voter vouches for itself. And it recorded nothing before format 10. A third found that we then took a successor at the same address for proof of a wiping.
 
 **Cost.** One more flag, once after such a recovery. A recovery by the last release's command leaves no record.
 

@@ -9,18 +9,17 @@ import (
 
 // A node that is drained or replaced leaves each of its ranges with that range's consent, and can then serve nothing.
 // Nodes that larch recover gives up may still be a majority of their old ranges, and their removal does not change that.
-// So the directory remembers their disks, until an operator says that their folders are gone.
+// Nor does an empty folder in their place, which may be on another machine. So the directory remembers them,
+// until an operator says that their folders are gone.
 
 func givenUpName(id keyspace.NodeID) string { return "given-up/" + strconv.FormatUint(uint64(id), 10) }
-
-func diskOf(n Node) string { return strconv.FormatUint(n.Store.Disk, 16) }
 
 // newlyGivenUp returns the records for those of a refounded directory's nodes that take no part in it.
 func (c *Cache) newlyGivenUp(nodes []Node) (records []command.Record) {
 	for _, n := range nodes {
 		old, isAbsent := c.Record(givenUpName(n.ID)), n.Gone && n.State != Removed
-		if isAbsent && old.Value != diskOf(n) {
-			records = append(records, command.Record{Name: givenUpName(n.ID), Epoch: old.Epoch + 1, Value: diskOf(n)})
+		if isAbsent && old.Value == "" {
+			records = append(records, command.Record{Name: givenUpName(n.ID), Epoch: old.Epoch + 1, Value: "yes"})
 		}
 	}
 	return records
@@ -29,7 +28,7 @@ func (c *Cache) newlyGivenUp(nodes []Node) (records []command.Record) {
 // Strays returns the nodes that larch recover had given up, and that may still be serving their old ranges.
 func (c *Cache) Strays() (nodes []keyspace.NodeID) {
 	for _, n := range c.Fleet().Nodes {
-		if n.Gone && c.Record(givenUpName(n.ID)).Value == diskOf(n) {
+		if c.Record(givenUpName(n.ID)).Value != "" {
 			nodes = append(nodes, n.ID)
 		}
 	}

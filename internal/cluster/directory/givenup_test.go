@@ -14,9 +14,9 @@ func TestADiskThatWasGivenUpIsAStrayInAnyFormat(t *testing.T) {
 	if got := c.Strays(); !slices.Equal(got, []keyspace.NodeID{2}) {
 		t.Errorf("after the recovery, the strays are %v", got)
 	}
-	givenUp.Store.Disk++
+	givenUp.Store.Disk, givenUp.Gone = 8, false
 	c.applyUnversioned(givenUp.record(9))
-	if got := c.Strays(); len(got) > 0 {
-		t.Errorf("%v has been rebuilt, and is a stray for being away again", got)
+	if got := c.Strays(); !slices.Equal(got, []keyspace.NodeID{2}) {
+		t.Errorf("once another disk has taken its place, the strays are %v", got)
 	}
 }

@@ -166,13 +166,11 @@ func (t *tokenChange) stray(node uint32) bool { return slices.Contains(t.reply.S
 
 // company returns those of the unconfirmed nodes that may be keeping each other sure of their tokens.
 // A removed node that is silent can serve nothing, unless a member may not know that it was removed.
-// A stray needs no company, since it may have been the directory's only voter.
-func (t *tokenChange) company(unconfirmed []uint32) (nodes []uint32) {
+// A stray needs no company, since it may have been the directory's only voter. It counts even if its id has
+// confirmed, since that may be a successor on another machine.
+func (t *tokenChange) company(unconfirmed []uint32) []uint32 {
+	nodes := slices.Clone(t.reply.Strays)
 	for _, node := range unconfirmed {
-		if t.stray(node) {
-			nodes = append(nodes, node)
-			continue
-		}
 		_, answers := t.confirmed[node]
 		mayServe := answers || !t.removed(node)
 		for _, other := range unconfirmed {

@@ -106,6 +106,7 @@ func TestARevocationSucceedsOnlyWhenNoNodeCanAcceptTheToken(t *testing.T) {
 		"two were removed, and are silent":      {revocation{nodes: nodes{4: silent, 5: silent}, removed: []uint32{4, 5}}, "[] after a wait"},
 		"two were given up and removed":         {revocation{nodes: nodes{4: silent, 5: silent}, removed: []uint32{4, 5}, strays: []uint32{4, 5}}, "[n4 n5] fails"},
 		"only one of them had been given up":    {revocation{nodes: nodes{4: silent, 5: silent}, removed: []uint32{4, 5}, strays: []uint32{5}}, "[n5] fails"},
+		"one was given up, and has a successor": {revocation{strays: []uint32{5}}, "[n5] fails"},
 		"one was given up, and is still listed": {revocation{nodes: nodes{5: silent}, strays: []uint32{5}}, "[n5] fails"},
 		"two were removed, and do not know":     {revocation{nodes: nodes{4: stale, 5: stale}, removed: []uint32{4, 5}}, "[n4 n5] fails"},
 	} {
