@@ -17,3 +17,6 @@
 
 **Two later seeds** were traced. 75005040 is [a missed move](bug-missed-move-taken-for-clones.md). In 76005428, `larch recover` gave up a node that was still waiting for its keepers, all of which had moved.
 The node rightly froze when it had opened its folder, but the simulator's operator had left by then. It now stays until every running node is a member.
+
+**Not traced:** seed 201 at `8ba88c06`. After a power cut, one replica waited for a learner whose removal it lacked, and the other two waited for it. A waiting replica
+[now copies such an entry](bug-rollback-after-answering-waits.md), but we have not shown that this ends that wait.

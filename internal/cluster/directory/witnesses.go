@@ -124,5 +124,9 @@ func (w *witnesses) hear(from keyspace.NodeID, boot uint64, r *wire.Reader) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if _, isRepeat := w.accounts[from]; !isRepeat && w.d.cfg.History.Lacks(a.heard) {
+		w.d.cfg.Logger.Error("this copy is outdated, since its original has run on, and to go on from it would lose writes; "+
+			"stop it, start the original, and run larch recover --restored", "witness", from)
+	}
 	w.accounts[from], w.latestVersion = a, max(w.latestVersion, version)
 }
