@@ -16,6 +16,15 @@ range that it founds. A record there tells its lines since when it may lack sale
 A recovered key goes by its list, and not by its line's time. A gap ends when its range forgets an id that was stored after it, so a name that is used again is never taken for a repeat.
 The audit also finds a lost part sale while its cart is busy with another step. A mend no longer records an unknown cart as released, which refused the repeats that would complete it.
 
+**What a review of this fix found.**
+
+- A new reserve asked only the lines that grew by the record's count, so a sold-out key was granted. A record in doubt now asks every line (`TestARecordThatMayHaveLostASaleAsksEveryLineForAReserve`).
+  It asks for enough for either outcome, so a line that has lost a sale may refuse even to shrink if stock is short.
+- A cart that was run again with another ttl was a conflict. A key now knows a reserve by its version and quantities.
+- A retry of a lost sale got `NOHOLD`, which was recorded, and barred running the cart again. That retry and a sale that has overtaken its reserve are the same request to the same state,
+  so in a gap neither is recorded. `TestALostCartCanBeRunAgainAfterARetryOrWithAnotherTTL` has both.
+- A restore dropped the gaps, so repeats sold twice there (`TestARestoreKeepsTheGapsOfARecovery`).
+
 **Rejected.** A running total for each line drops a new sale that follows a lost one, and restarts when a line is sold out. Comparing versions in every cluster would
 drop the sale of a reused name, which a key may remember a little longer than the record's range. Having the audit teach the record comes too late for a caller that is already retrying.
 

@@ -1,9 +1,12 @@
 package apply
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/knownissue"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 func TestANameThatIsUsedAgainAfterARecoveryIsNoRepeat(t *testing.T) {
@@ -19,4 +22,58 @@ func TestANameThatIsUsedAgainAfterARecoveryIsNoRepeat(t *testing.T) {
 		n.send(n.request("a", add(want, 1)))
 		meta.Forgotten = meta.Clock
 	}
+}
+
+// loseCommands runs some commands, and sets their cart's record back to before them, as a recovery may.
+func (n *node) loseCommands(cart string, commands ...command.Command) {
+	m, name := n.owner(cart), statedb.CartName(nil, cart)
+	var record []byte
+	must(n.t, m.trees.Get(statedb.Carts, name, func(value []byte) error {
+		record = append(record, value...)
+		return nil
+	}))
+	survivor := m.meta
+	for _, c := range commands {
+		n.expectOfCart(cart, c, "0")
+		m.trees.Put(statedb.IDs, statedb.SaleName(nil, cart, c.N), nil)
+	}
+	m.trees.Put(statedb.Carts, name, record)
+	m.trees.Put(statedb.IDs, name, nil)
+	survivor.AddGap()
+	m.meta.Gaps = survivor.Gaps
+}
+
+func TestALostCartCanBeRunAgainAfterARetryOrWithAnotherTTL(t *testing.T) {
+	for _, retries := range []bool{true, false} {
+		n := stocked(t, "k").switchedToFormat10()
+		reserve, commit := withLines(command.CartReserve, 1, "k", 5), withLines(command.CartCommit, 1)
+		if n.loseCommands("cart", reserve, commit); retries {
+			n.expectOfCart("cart", commit, "NOHOLD")
+		} else {
+			reserve.M--
+		}
+		n.expectOfCart("cart", reserve, "0")
+		n.expectOfCart("cart", commit, "0")
+		n.expect(n.request("k", counts), "95")
+	}
+}
+
+func TestARecordThatMayHaveLostASaleAsksEveryLineForAReserve(t *testing.T) {
+	n := stocked(t, "k").switchedToFormat10()
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 100), "0")
+	n.loseCommands("cart", withLines(command.CartSell, 2, "k", 100))
+	n.expectOfCart("cart", withLines(command.CartReserve, 3, "k", 100), "INSUFFICIENT")
+}
+
+func TestAnEarlySaleStaysRefusedAfterARecovery(t *testing.T) {
+	n, commit := stocked(t, "k").switchedToFormat10(), withLines(command.CartCommit, 1)
+	n.owner("cart").meta.AddGap()
+	n.expectOfCart("cart", commit, "NOHOLD")
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
+	n.send(n.request("cart", commit))
+	var wrong error
+	if n.drive("cart"); n.shownCart("cart").State == command.CartCommitted {
+		wrong = errors.New("the repeat sold the cart")
+	}
+	knownissue.Expect(t, "go-refused-commit-sells-on-repeat", wrong)
 }

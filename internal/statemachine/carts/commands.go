@@ -204,7 +204,8 @@ func (r *Record) beginChange(at Moment) (command.Result, Verdict) {
 	}
 	for i := range r.Items {
 		it := &r.Items[i]
-		it.Owed = it.target() != it.Held
+		mayHoldLess := r.LostAfter != 0 && it.Want != 0 // than the record says, by a sale that it has lost
+		it.Owed = it.target() != it.Held || mayHoldLess
 	}
 	r.Step, r.Withdrawn = at.Time, false
 	if r.Settled() {

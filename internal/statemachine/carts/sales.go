@@ -83,22 +83,39 @@ func (r *Record) MayHaveLost(after command.LogicalTime) {
 
 // noteReserve precedes a sale, which takes the place of the reserve as the version in force.
 func (r *Record) noteReserve(at Moment) {
-	if r.Reserve == (Version{}) && at.Format >= formats.V10 {
-		r.Reserve = r.InForce
+	if at.Format >= formats.V10 {
+		r.Reserve = r.reserveAtStake()
 	}
+}
+
+// reserveAtStake returns the reserve that is being asked for, or else the last that was granted.
+// Its digest is of the quantities alone, since a caller may run a lost cart again with another ttl.
+func (r *Record) reserveAtStake() Version {
+	reserve, quantity := r.InForce, func(it *Item) int64 { return it.Held }
+	if r.changing() {
+		reserve, quantity = r.Change, func(it *Item) int64 { return it.Want }
+	} else if r.Reserve != (Version{}) {
+		return r.Reserve
+	}
+	if r.Adjustment { // which has no ttl
+		return reserve
+	}
+	const multiplier = 0x9e3779b97f4a7c15
+	reserve.Digest = 1
+	for i := range r.Items {
+		if n := quantity(&r.Items[i]); n != 0 {
+			reserve.Digest = (reserve.Digest + 2*Digest(n)) * multiplier
+		}
+	}
+	return reserve
 }
 
 // order returns the Order of the write to an item. A key has use for it only if it sells, or the record is in doubt.
 func (r *Record) order(it *Item) Order {
-	o := Order{Reserve: r.Reserve}
-	switch isNamedSale := it.Sell != 0 && r.Reserve != (Version{}); {
-	case !isNamedSale && r.LostAfter == 0:
+	if isNamedSale := it.Sell != 0 && r.Reserve != (Version{}); !isNamedSale && r.LostAfter == 0 {
 		return Order{}
-	case r.changing():
-		o.Reserve = r.Change
-	case r.Reserve == (Version{}):
-		o.Reserve = r.InForce
 	}
+	o := Order{Reserve: r.reserveAtStake()}
 	if it.Sell != 0 {
 		o.Sale, o.Commits = r.InForce, r.State == command.CartCommitted
 	}

@@ -253,6 +253,7 @@ func TestACallerNeedNotRepeatWhatItsRecordHasLost(t *testing.T) {
 		{[]order{reserve(2, 4), sell(3, 2)}, []order{commit(1, 0)}, command.OK, 4},
 		{[]order{reserve(2, 7), commit(2, 0)}, []order{commit(1, 0)}, command.OK, 7},
 		{[]order{commit(1, 0)}, []order{reserve(2, 7)}, command.Conflict, 5},
+		{[]order{commit(1, 0)}, []order{reserve(2, 3)}, command.Conflict, 5},
 		{many, append(slices.Clip(many), order{op: command.CartRelease}), command.OK, carts.MaxSales + 6},
 	} {
 		before := run{shop: newShop()}
