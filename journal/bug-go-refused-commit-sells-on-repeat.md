@@ -18,5 +18,3 @@ The exception used to go by the cart's name, so `CART.COMMIT` and `CART.SELL` of
 Only the commit of a `CommitCart` is marked as an inquiry. A node marks it for the last release's client.
 
 **Tests.** `TestOnlyAnInquiryLeavesItsRefusalUnrecorded`, `TestTheLastReleasesCommitCartIsAnInquiry`, `TestNoCommitIsSentForACartThatWasNotFound`, and `TestACommitThatFoundNoCartStaysRefused`, which is expected to fail.
-
-**After a recovery** no early sale is recorded for the id window, since [it may repeat a lost one](bug-recover-confuses-sales.md). `TestAnEarlySaleStaysRefusedAfterARecovery` is expected to fail.

@@ -22,7 +22,8 @@ The audit also finds a lost part sale while its cart is busy with another step. 
   It asks for enough for either outcome, so a line that has lost a sale may refuse even to shrink if stock is short.
 - A cart that was run again with another ttl was a conflict. A key now knows a reserve by its version and quantities.
 - A retry of a lost sale got `NOHOLD`, which was recorded, and barred running the cart again. That retry and a sale that has overtaken its reserve are the same request to the same state,
-  so in a gap neither is recorded. `TestALostCartCanBeRunAgainAfterARetryOrWithAnotherTTL` has both.
+  so both are recorded, and the refusal is lifted once a line replies that it has made a sale which the record lacks.
+  Recording neither would have let refused sales through after a recovery that lost nothing. `TestALostCartCanBeRunAgainAfterARetryOrWithAnotherTTL` has both.
 - A restore dropped the gaps, so repeats sold twice there (`TestARestoreKeepsTheGapsOfARecovery`).
 
 **Rejected.** A running total for each line drops a new sale that follows a lost one, and restarts when a line is sold out. Comparing versions in every cluster would

@@ -1,11 +1,9 @@
 package apply
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -65,15 +63,10 @@ func TestARecordThatMayHaveLostASaleAsksEveryLineForAReserve(t *testing.T) {
 	n.expectOfCart("cart", withLines(command.CartReserve, 3, "k", 100), "INSUFFICIENT")
 }
 
-func TestAnEarlySaleStaysRefusedAfterARecovery(t *testing.T) {
+func TestAnEarlySaleStaysRefusedAfterARecoveryThatLostNoSale(t *testing.T) {
 	n, commit := stocked(t, "k").switchedToFormat10(), withLines(command.CartCommit, 1)
 	n.owner("cart").meta.AddGap()
 	n.expectOfCart("cart", commit, "NOHOLD")
 	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
-	n.send(n.request("cart", commit))
-	var wrong error
-	if n.drive("cart"); n.shownCart("cart").State == command.CartCommitted {
-		wrong = errors.New("the repeat sold the cart")
-	}
-	knownissue.Expect(t, "go-refused-commit-sells-on-repeat", wrong)
+	n.expectOfCart("cart", commit, "NOHOLD")
 }

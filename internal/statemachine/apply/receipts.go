@@ -82,9 +82,7 @@ func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Reques
 	}
 	onlyAsks := result.Code == command.NoHold && q.IsInquiry()
 	newlyRefused := result.Code != command.OK && q.Refusal == command.OK
-	// After a recovery, a sale that seems early may repeat one that was confirmed, and that some keys have made.
-	mustStayOpen := onlyAsks || r.LostAfter != 0
-	if newlyRefused && !mustStayOpen && r.ForgetsRefusal(q) {
+	if newlyRefused && !onlyAsks && r.ForgetsRefusal(q) {
 		m.putRefusal(call.Key, r, q, result.Code)
 	}
 	if q.Op == command.CartAbandon && q.Refusal == command.OK && !r.State.Ended() { // its reserve may be on its way

@@ -89,7 +89,7 @@ func (r *Record) run(q *Request, at Moment) (command.Result, Verdict) {
 		return command.Result{}, Accepted
 	case !r.Settled():
 		return command.Result{}, Blocked
-	case q.Refusal != command.OK && !r.State.Ended():
+	case q.Refusal != command.OK && !r.State.Ended() && !r.mayHaveLostOriginal(q):
 		return answer(q.Refusal)
 	}
 	switch q.Op {

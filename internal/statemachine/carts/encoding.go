@@ -64,7 +64,7 @@ func (r *Record) Append(b []byte) []byte {
 		b = r.Reserve.append(b)
 	}
 	if flags&hasLostAfter != 0 {
-		b = wire.Int(b, r.LostAfter)
+		b = wire.Bool(wire.Int(b, r.LostAfter), r.HasLostSale)
 	}
 	b = wire.Int(wire.Int(b, r.Step), r.Step-r.SoldAt)
 	b = r.Tried.append(r.InForce.append(b))
@@ -101,7 +101,7 @@ func (r *Record) Decode(data string) error {
 		r.Reserve = readVersion(&in)
 	}
 	if flags&hasLostAfter != 0 {
-		r.LostAfter = readTime(&in)
+		r.LostAfter, r.HasLostSale = readTime(&in), in.Bool()
 	}
 	r.Adjustment, r.HasReceipts, r.Step = flags&isAdjustment != 0, flags&hasReceipts != 0, readTime(&in)
 	r.Erasing, r.SoldAt = flags&isErasing != 0, r.Step-readTime(&in)
@@ -267,19 +267,25 @@ func ReadSales(in *wire.Reader) (s Sales) {
 
 // Result returns r as the answer to a CartLine.
 func (r Reply) Result() command.Result {
-	return command.Result{Code: r.Code, Found: r.TooOld, N: r.Available, Held: int64(r.Time)}
+	return command.Result{Code: r.Code, Found: r.TooOld, N: r.Available, Held: int64(r.Time), Shortfall: r.SoldUpTo}
 }
 
 // ReplyOf undoes Reply.Result.
 func ReplyOf(res *command.Result) Reply {
-	return Reply{Code: res.Code, TooOld: res.Found, Available: res.N, Time: command.LogicalTime(res.Held)}
+	return Reply{Code: res.Code, TooOld: res.Found, Available: res.N, Time: command.LogicalTime(res.Held), SoldUpTo: res.Shortfall}
 }
+
+// soldUpToPlace is the place under which a note has its SoldUpTo, after its refusals. Format 9 has none.
+const soldUpToPlace = -1
 
 // Append encodes n, as the Value of a CartNote.
 func (n *Note) Append(b []byte) []byte {
 	b = wire.Bool(wire.Int(wire.Int(b, n.Step), n.Latest), n.TooOld)
 	for _, r := range n.Refusals {
 		b = wire.Int(append(wire.Int(b, r.Place), byte(r.Code)), r.Available)
+	}
+	if n.SoldUpTo != 0 {
+		b = wire.Int(wire.Int(b, soldUpToPlace), n.SoldUpTo)
 	}
 	return b
 }
@@ -289,7 +295,11 @@ func DecodeNote(data string) (Note, error) {
 	in := wire.ReadString(data)
 	n := Note{Step: readTime(&in), Latest: readTime(&in), TooOld: in.Bool()}
 	for in.More() {
-		n.Refusals = append(n.Refusals, Refusal{int(in.Int()), readCode(&in), in.Int()})
+		if place := int(in.Int()); place == soldUpToPlace {
+			n.SoldUpTo = in.Int()
+		} else {
+			n.Refusals = append(n.Refusals, Refusal{place, readCode(&in), in.Int()})
+		}
 	}
 	return n, in.Err()
 }

@@ -63,6 +63,8 @@ type Reply struct {
 	// Code says why the line could not grow, and Available how much it could have held.
 	Code      command.Code
 	Available int64
+	// SoldUpTo is, for a record in doubt, the highest version under which the key has sold. A commit counts as the highest of all.
+	SoldUpTo int64
 }
 
 // WriteTo returns what the record's step says to the line at a place among its Items.
@@ -106,6 +108,14 @@ type Shelf struct {
 
 // Take applies a write to the line and its row. The caller fills in the reply's Time.
 func (s *Shelf) Take(w Write) Reply {
+	reply := s.take(w)
+	if w.LostAfter != 0 {
+		reply.SoldUpTo = s.Sales.after(w.LostAfter).highestVersion()
+	}
+	return reply
+}
+
+func (s *Shelf) take(w Write) Reply {
 	w = s.withoutLostSales(w)
 	s.sell(w)
 	l := &s.Line

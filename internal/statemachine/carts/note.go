@@ -16,6 +16,7 @@ type Note struct {
 	// TooOld says that some line would not take a write of that step's time.
 	TooOld   bool
 	Refusals []Refusal
+	SoldUpTo int64 // the highest of the replies
 }
 
 // Refusal is a line that could not grow.
@@ -28,6 +29,7 @@ type Refusal struct {
 // Add takes in the reply of the line at a place among the record's Items.
 func (n *Note) Add(place int, reply Reply) {
 	n.Latest, n.TooOld = max(n.Latest, reply.Time), n.TooOld || reply.TooOld
+	n.SoldUpTo = max(n.SoldUpTo, reply.SoldUpTo)
 	if reply.Code != command.OK {
 		n.Refusals = append(n.Refusals, Refusal{place, reply.Code, reply.Available})
 	}
@@ -60,6 +62,9 @@ func (n *Note) code() command.Code {
 func (r *Record) Take(n *Note, at Moment) {
 	if at.Time <= n.Latest {
 		panic(fmt.Sprintf("the note %+v is applied at logical time %d, which is not after its replies", *n, at.Time))
+	}
+	if n.Step == r.Step && r.State == command.CartOpen && n.SoldUpTo > r.Tried.Number {
+		r.HasLostSale = true
 	}
 	switch {
 	case n.Step != r.Step || r.Settled():

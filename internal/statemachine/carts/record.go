@@ -54,6 +54,9 @@ type Record struct {
 	Reserve Version
 	// LostAfter, unless it is zero, says that the lines may have made sales after that time which the record has lost.
 	LostAfter command.LogicalTime
+	// HasLostSale says that a line has shown one. A sale that was refused as too early may have been its repeat,
+	// so such refusals no longer stand.
+	HasLostSale bool
 }
 
 // Asker identifies a request, of which Larch may still send copies. The zero Asker is none.

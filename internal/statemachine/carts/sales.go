@@ -63,6 +63,15 @@ func (s Sales) hasVersion(v Version) bool {
 		slices.ContainsFunc(s, func(made Sale) bool { return made.Sale == v })
 }
 
+func (s Sales) highestVersion() (highest int64) {
+	for _, made := range s {
+		if highest = max(highest, made.Sale.Number); made.Commits {
+			return math.MaxInt64
+		}
+	}
+	return highest
+}
+
 // with returns a copy of the list that has one more sale.
 func (s Sales) with(sale Sale) Sales {
 	place := len(s) - len(s.after(sale.At))
@@ -80,6 +89,8 @@ func (r *Record) MayHaveLost(after command.LogicalTime) {
 		r.LostAfter = after
 	}
 }
+
+func (r *Record) mayHaveLostOriginal(q *Request) bool { return r.HasLostSale && q.Sells() }
 
 // noteReserve precedes a sale, which takes the place of the reserve as the version in force.
 func (r *Record) noteReserve(at Moment) {
