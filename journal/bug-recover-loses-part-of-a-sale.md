@@ -24,3 +24,9 @@ The audit at the end of `larch recover` names each such cart, and its record mak
 
 **Open.** If the record's range lost the cart too, [no survivor knows of the missing line](histories-alike.md). `known-issue-recover-loses-part-of-a-sale` is expected to fail.
 Nor is a sale found whose record is older than the id window, or one that no audit reaches within those 15 minutes.
+
+An independent review found three more cases, each with a test in `apply/linesales_test.go` that is expected to fail.
+
+- In format 9 a key lists no sales, so a repeat sells twice. That format must apply entries as the last release does.
+- After the id window a key has forgotten a lost part sale, and the cart's commit sells those units again. Keeping the list while the line holds units was weighed and not built: it would miss a line that is sold out.
+- A cart that is run again can be `INSUFFICIENT` for units that it sold under a later reserve. The key cannot tell that repeat from a new reserve under the same version, which must not be granted without stock.

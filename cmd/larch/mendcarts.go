@@ -21,7 +21,7 @@ func mendCarts(ctx context.Context, cluster *adminclient.Client, out io.Writer) 
 	for _, d := range audit.Differences {
 		switch {
 		case d.Ahead:
-			fmt.Fprintf(out, "%v. That key will not sell twice.\n", d)
+			fmt.Fprintf(out, "%v. Within the id window, that key will not sell twice.\n", d)
 		case d.Unsold:
 			fmt.Fprintf(out, "%v. It is applied again.\n", d)
 		case d.Stray():

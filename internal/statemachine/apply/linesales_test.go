@@ -1,9 +1,11 @@
 package apply
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -69,4 +71,42 @@ func TestAnEarlySaleStaysRefusedAfterARecoveryThatLostNoSale(t *testing.T) {
 	n.expectOfCart("cart", commit, "NOHOLD")
 	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
 	n.expectOfCart("cart", commit, "NOHOLD")
+}
+
+// expectLostSaleToBeMiscounted runs some commands of a cart, after which its key k should have 95.
+func (n *node) expectLostSaleToBeMiscounted(commands ...command.Command) {
+	for _, c := range commands {
+		n.send(n.request("cart", c))
+		n.drive("cart")
+	}
+	var wrong error
+	if count := n.send(n.request("k", counts)).Results[0].N; count != 95 {
+		wrong = fmt.Errorf("5 of 100 were sold, and %d are left", count)
+	}
+	knownissue.Expect(n.t, "recover-loses-part-of-a-sale", wrong)
+}
+
+func TestALostSaleCountsOnceAfterTheIDWindow(t *testing.T) {
+	n := stocked(t, "k").switchedToFormat10()
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
+	n.loseCommands("cart", withLines(command.CartSell, 2, "k", 2))
+	n.outwaitTheWindow()
+	n.expectLostSaleToBeMiscounted(withLines(command.CartCommit, 1))
+}
+
+func TestALostSaleCountsOnceInFormat9(t *testing.T) {
+	n := stocked(t, "k")
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
+	n.loseCommands("cart", withLines(command.CartCommit, 1))
+	n.expectLostSaleToBeMiscounted(withLines(command.CartCommit, 1))
+}
+
+func TestALostCartIsNotShortOfWhatItSoldUnderALaterReserve(t *testing.T) {
+	n := stocked(t, "k", "l").switchedToFormat10()
+	cart := []command.Command{
+		withLines(command.CartReserve, 1, "k", 5, "l", 100), withLines(command.CartSell, 2, "k", 5),
+		withLines(command.CartReserve, 3, "l", 100), withLines(command.CartSell, 4, "l", 100),
+	}
+	n.loseCommands("cart", cart...)
+	n.expectLostSaleToBeMiscounted(cart...)
 }

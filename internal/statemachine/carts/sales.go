@@ -182,6 +182,9 @@ func (s *Shelf) sell(w Write) {
 	if w.SoldAt == 0 || s.MayHaveSold(w.SoldAt) {
 		return
 	}
+	if w.Sell == 0 && len(s.Sales) == MaxSales { // a repeat then takes its original's place
+		s.Sales = slices.DeleteFunc(slices.Clone(s.Sales), func(made Sale) bool { return made.Sale == w.Sale })
+	}
 	if w.Sell != 0 || len(s.Sales) < MaxSales { // repeats must not push out the sales that have yet to be repeated
 		s.Sales = s.Sales.with(Sale{w.Order, w.SoldAt, w.Hold})
 	}

@@ -276,3 +276,16 @@ func TestAnyRepeatWaitsWhileTheLinesOfALostRecordAreFreed(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullListKnowsTheTimesOfRepeats(t *testing.T) {
+	s := carts.Shelf{Row: rules.Row{Kind: rules.Stock, Count: stock}, ListsSince: 1}
+	for i := range int64(2 * carts.MaxSales) {
+		at, sale := command.LogicalTime(i+2), carts.Order{Sale: carts.Version{Number: 1 + i%carts.MaxSales}}
+		if s.Take(carts.Write{Step: at, SoldAt: at, Sell: 1, Order: sale, LostAfter: 1}); !s.MayHaveSold(at) {
+			t.Fatalf("sale %d counts as lost", i)
+		}
+	}
+	if sold := stock - s.Row.Count; sold != carts.MaxSales {
+		t.Errorf("%d were sold", sold)
+	}
+}
