@@ -25,7 +25,7 @@ The audit also finds a lost part sale while its cart is busy with another step. 
   so both are recorded, and the refusal is lifted once a line replies that it has made a sale which the record lacks.
   Recording neither would have let refused sales through after a recovery that lost nothing. `TestALostCartCanBeRunAgainAfterARetryOrWithAnotherTTL` has both.
 - A full list left repeats out, so the audit called them lost. A repeat now takes its original's place (`TestAFullListKnowsTheTimesOfRepeats`).
-- A restore dropped the gaps, so repeats sold twice there (`TestARestoreKeepsTheGapsOfARecovery`).
+- [A restore dropped the gaps](bug-restore-forgets-recovery-gaps.md).
 
 **Rejected.** A running total for each line drops a new sale that follows a lost one, and restarts when a line is sold out. Comparing versions in every cluster would
 drop the sale of a reused name, which a key may remember a little longer than the record's range. Having the audit teach the record comes too late for a caller that is already retrying.

@@ -107,6 +107,6 @@ func TestALostCartIsNotShortOfWhatItSoldUnderALaterReserve(t *testing.T) {
 		withLines(command.CartReserve, 1, "k", 5, "l", 100), withLines(command.CartSell, 2, "k", 5),
 		withLines(command.CartReserve, 3, "l", 100), withLines(command.CartSell, 4, "l", 100),
 	}
-	n.loseCommands("cart", cart...)
+	n.loseCommands("cart", cart[2:]...) // k has lost its part too
 	n.expectLostSaleToBeMiscounted(cart...)
 }

@@ -77,7 +77,7 @@ func (r *Range) Finish() (*statedb.Image, error) {
 		Reprieve: old.ReprieveAfter(max(0, r.to-old.Logical).Duration()), LostIn: old.LostIn, Gaps: old.Gaps,
 		Format: old.Format, // a leader switches the range again, if the changes were of a later version
 		// The floor can rise without a change. It was no higher than this, and to raise it is always safe.
-		Logical: r.to, Floor: r.to, Trimmed: r.to, Sectors: old.Sectors, Gaps: old.Gaps,
+		Logical: r.to, Floor: r.to, Trimmed: r.to, Sectors: old.Sectors,
 		Bytes: max(old.Bytes, changedBytes), Estimated: old.Estimated || len(r.rowBytes) > 0 || r.span != old.Range.Span,
 	}
 	if err := addHolds(image); err != nil {
