@@ -305,9 +305,9 @@ The first of those has since been mended, and so has the flood of reset calls. I
 
 | Test | How it asks less |
 |---|---|
-| The simulator's minute | It grows by 198 s if a waiting node's only keeper is stopped or emptied. It then does so for every range. |
-| The simulator's operator | It confirms giving up an emptied node again, and empties a node that learns late that it was given up. The second has had no review. |
-| Scenario `only-replica-moves` | A lone node needs `larch recover` again, as in d5ea168d. Three stories of `--moved` wait 30 s, not 10, which has had no review. |
+| The simulator's minute | It grows by 198 s if a waiting node's only keeper is stopped or emptied. Ranges that await no excuse keep the minute. |
+| The simulator's operator | It confirms giving up an emptied node again, and empties a node that learns late that it was given up. |
+| Scenario `only-replica-moves` | A lone node needs `larch recover` again, as in d5ea168d. Its move now follows a planned stop, and it takes the wait of an unheard node for right. |
 | Scenario `recover-completes-a-sale` | Its id window is an hour. |
 | `TestAnyFlippedBitOfTheManifest…` | A missing table now counts as corruption. |
 | `TestADeadlineIsNeverEarlyAndShowsItsWholeTTL` | In format 10 a hold may be 0.01% late. |
@@ -315,3 +315,15 @@ The first of those has since been mended, and so has the flood of reset calls. I
 
 The scripts in `audit/staged` replace seven that reached no verdict. Five were seen to fail on a mutant or an old build. `repeat-behind-full-socket` fails on the old build, but passes on this one
 with its guards removed. `small-calls-pin-large-messages` survived the one mutant that was tried. `recover-then-heal-erases-range` now lets an operator cancel the recovery.
+
+Independent reviews read the changes after `8ba88c06` too, and found them as strict or stricter but for these.
+
+| Test | How it asks less |
+|---|---|
+| The Redis port's tests of deadlines | They run [in virtual time](bug-timing-tests-starve.md), and no longer check real speed. |
+| `TestALargeValueCrossesANarrowLinkOnce` | Its 30 s are by the link's clock, so a stalled client fails only by the timeout of the whole run. The fake node answers probes. |
+| `ExampleClient_GoAll` | It repeats what an overloaded node turns away, which had failed it on a crowded machine. Another test holds `GoAll` to its answers. |
+| `TestTheSkewIsReadFromEveryNode`, and the cutoff of the last release's backups | Clocks that were not measured are taken to agree. That [trades one fault for a rarer one](bug-restore-cuts-ranges-out-of-order.md). |
+| `TestWhichDeadlinesOutlastARestore` | It calls the range's rule, and no longer the restore's code. |
+| Scenario `fall-back-leads-the-directory` | It needs no operator, but allows 30 s more for the repair. |
+| Three mutants | Each also removes a newer guard that hid it: `cart-forgotten-line-sells-again`, `recovery-response-hides-new-member` and `witness-cannot-publish`. |
