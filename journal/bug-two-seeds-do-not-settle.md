@@ -20,3 +20,6 @@ The node rightly froze when it had opened its folder, but the simulator's operat
 
 **Not traced:** seed 201 at `8ba88c06`. After a power cut, one replica waited for a learner whose removal it lacked, and the other two waited for it. A waiting replica
 [now copies such an entry](bug-rollback-after-answering-waits.md), but we have not shown that this ends that wait.
+
+**Open:** seed 78023957, a relative of [the abandoned plan](bug-abandoned-plan-gives-up-majority.md). A recovery took effect on n1 alone, and a second, interrupted run had n3 and n4 drop its plan.
+A third finished it on n2, and excused n3. Every key is then served, but n3 and n4 stay frozen until their folders are emptied, and the command succeeds without saying so. It has no scenario.
