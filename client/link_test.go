@@ -116,7 +116,9 @@ func TestALargeValueCrossesANarrowLinkOnce(t *testing.T) {
 		addresses[keyspace.NodeID(i+1)] = narrow(t, address, &clock.bytes)
 	}
 	client.Readdress(c, addresses)
-	_, _, err = c.Get(t.Context(), "k")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer time.AfterFunc(5*time.Minute, cancel).Stop() // the clock of a dead link only creeps
+	_, _, err = c.Get(ctx, "k")
 	if check(t, err); copies.Load() != 1 {
 		t.Errorf("the value was sent %d times", copies.Load())
 	}

@@ -48,3 +48,4 @@ and its copy then undid another client's write on the same node. A lower bound o
 - A program that is interrupted and run again sends just what its library's copy would, and gets `UNKNOWN`. So does a piped load whose end the node has no memory to reach, and its rest is refused.
 - Such a load is also refused in part if it has a listing, a cart or a large read.
 - Every pipeline of over 1 KiB with a plain write still waits for the silence.
+- A piped load of `INCR`s whose source pauses, or exits late, is taken for a library's, and past 400,000 is refused wholly. Awaiting its end for 2.5 s served it, but delayed other clients' refusals by as much, and was not kept.

@@ -336,3 +336,42 @@ func TestAPipelineIsNotBegunIfAShortTimeoutEndsDuringItsHold(t *testing.T) {
 		}
 	})
 }
+
+// redis-cli sends its last bytes only when its source has exited.
+func TestALoadIsServedThoughItsEndComesLate(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		c := sendLongLoad(t, new(fake), timeout(DefaultTimeout), "")
+		time.Sleep(time.Second)
+		c.Write([]byte(pipeTrailer))
+		var shown error
+		if c.reply() != "1" {
+			shown = errors.New("it was refused")
+		}
+		knownissue.Expect(t, "long-pipelines-are-refused", shown)
+	})
+}
+
+func TestALongSlowPipelineOfSetsIsServedOnlyIfItsClientOutwaitsEveryLibrary(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		const sets, listings = 200, 8
+		for _, givesUp := range []bool{false, true} {
+			f := sluggish(time.Second)
+			c := serve(t, f, Config{Timeout: DefaultTimeout, TimelyCommands: 100}).dial(t)
+			pipeline := encode(append(numbered("SET k%03d v", sets), numbered("STOCK.HOLDS slow%d", listings)...)...)
+			c.Write(pipeline[:1201])
+			time.Sleep(time.Second)
+			c.Write(pipeline[1201:])
+			if time.Sleep(5 * time.Second); f.value("k000") != "" {
+				t.Fatal("it was begun while a library could still give up")
+			}
+			if givesUp {
+				c.socket.CloseWrite()
+				c.expect(slices.Repeat([]string{"-TRYAGAIN"}, sets)...)
+			} else {
+				c.expect(append(slices.Repeat([]string{"OK"}, sets), slices.Repeat([]string{"[]"}, listings)...)...)
+			}
+		}
+	})
+}
