@@ -63,6 +63,15 @@ func (s Sales) hasVersion(v Version) bool {
 		slices.ContainsFunc(s, func(made Sale) bool { return made.Sale == v })
 }
 
+func (s Sales) highestVersion() (highest int64) {
+	for _, made := range s {
+		if highest = max(highest, made.Sale.Number); made.Commits {
+			return math.MaxInt64
+		}
+	}
+	return highest
+}
+
 // with returns a copy of the list that has one more sale.
 func (s Sales) with(sale Sale) Sales {
 	place := len(s) - len(s.after(sale.At))
@@ -81,24 +90,43 @@ func (r *Record) MayHaveLost(after command.LogicalTime) {
 	}
 }
 
+func (r *Record) mayHaveLostOriginal(q *Request) bool { return r.HasLostSale && q.Sells() }
+
 // noteReserve precedes a sale, which takes the place of the reserve as the version in force.
 func (r *Record) noteReserve(at Moment) {
-	if r.Reserve == (Version{}) && at.Format >= formats.V10 {
-		r.Reserve = r.InForce
+	if at.Format >= formats.V10 {
+		r.Reserve = r.reserveAtStake()
 	}
+}
+
+// reserveAtStake returns the reserve that is being asked for, or else the last that was granted.
+// Its digest is of the quantities alone, since a caller may run a lost cart again with another ttl.
+func (r *Record) reserveAtStake() Version {
+	reserve, quantity := r.InForce, func(it *Item) int64 { return it.Held }
+	if r.changing() {
+		reserve, quantity = r.Change, func(it *Item) int64 { return it.Want }
+	} else if r.Reserve != (Version{}) {
+		return r.Reserve
+	}
+	if r.Adjustment { // which has no ttl
+		return reserve
+	}
+	const multiplier = 0x9e3779b97f4a7c15
+	reserve.Digest = 1
+	for i := range r.Items {
+		if n := quantity(&r.Items[i]); n != 0 {
+			reserve.Digest = (reserve.Digest + 2*Digest(n)) * multiplier
+		}
+	}
+	return reserve
 }
 
 // order returns the Order of the write to an item. A key has use for it only if it sells, or the record is in doubt.
 func (r *Record) order(it *Item) Order {
-	o := Order{Reserve: r.Reserve}
-	switch isNamedSale := it.Sell != 0 && r.Reserve != (Version{}); {
-	case !isNamedSale && r.LostAfter == 0:
+	if isNamedSale := it.Sell != 0 && r.Reserve != (Version{}); !isNamedSale && r.LostAfter == 0 {
 		return Order{}
-	case r.changing():
-		o.Reserve = r.Change
-	case r.Reserve == (Version{}):
-		o.Reserve = r.InForce
 	}
+	o := Order{Reserve: r.reserveAtStake()}
 	if it.Sell != 0 {
 		o.Sale, o.Commits = r.InForce, r.State == command.CartCommitted
 	}
@@ -153,6 +181,9 @@ func (s *Shelf) MayHaveSold(soldAt command.LogicalTime) bool {
 func (s *Shelf) sell(w Write) {
 	if w.SoldAt == 0 || s.MayHaveSold(w.SoldAt) {
 		return
+	}
+	if w.Sell == 0 && len(s.Sales) == MaxSales { // a repeat then takes its original's place
+		s.Sales = slices.DeleteFunc(slices.Clone(s.Sales), func(made Sale) bool { return made.Sale == w.Sale })
 	}
 	if w.Sell != 0 || len(s.Sales) < MaxSales { // repeats must not push out the sales that have yet to be repeated
 		s.Sales = s.Sales.with(Sale{w.Order, w.SoldAt, w.Hold})

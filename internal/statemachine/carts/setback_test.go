@@ -253,6 +253,7 @@ func TestACallerNeedNotRepeatWhatItsRecordHasLost(t *testing.T) {
 		{[]order{reserve(2, 4), sell(3, 2)}, []order{commit(1, 0)}, command.OK, 4},
 		{[]order{reserve(2, 7), commit(2, 0)}, []order{commit(1, 0)}, command.OK, 7},
 		{[]order{commit(1, 0)}, []order{reserve(2, 7)}, command.Conflict, 5},
+		{[]order{commit(1, 0)}, []order{reserve(2, 3)}, command.Conflict, 5},
 		{many, append(slices.Clip(many), order{op: command.CartRelease}), command.OK, carts.MaxSales + 6},
 	} {
 		before := run{shop: newShop()}
@@ -273,5 +274,18 @@ func TestAnyRepeatWaitsWhileTheLinesOfALostRecordAreFreed(t *testing.T) {
 		if result, verdict := r.Run(&q, at); verdict != carts.Blocked {
 			t.Errorf("op %d got %v", op, result.Code)
 		}
+	}
+}
+
+func TestAFullListKnowsTheTimesOfRepeats(t *testing.T) {
+	s := carts.Shelf{Row: rules.Row{Kind: rules.Stock, Count: stock}, ListsSince: 1}
+	for i := range int64(2 * carts.MaxSales) {
+		at, sale := command.LogicalTime(i+2), carts.Order{Sale: carts.Version{Number: 1 + i%carts.MaxSales}}
+		if s.Take(carts.Write{Step: at, SoldAt: at, Sell: 1, Order: sale, LostAfter: 1}); !s.MayHaveSold(at) {
+			t.Fatalf("sale %d counts as lost", i)
+		}
+	}
+	if sold := stock - s.Row.Count; sold != carts.MaxSales {
+		t.Errorf("%d were sold", sold)
 	}
 }
