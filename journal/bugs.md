@@ -24,25 +24,62 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 
 ## Open
 
-[Known issues](../docs/known-issues.md) says what to do about these.
+[The README](../README.md#known-issues) lists these, worst first. Many are mended in part, and each page says what remains.
+Some [cannot be mended](histories-alike.md).
 
-- [Ranges wait when both survivors lose power during `larch recover`](bug-survivors-lose-power-in-recover.md)
-- [In two more seeds the cluster does not settle](bug-two-seeds-do-not-settle.md)
-- [In two seeds a replica stayed recovering](bug-two-seeds-stay-recovering.md)
-- [With one replica, an old copy that is called moved serves its old counts](bug-old-copy-is-called-moved.md)
+- [A corrupt store in `aside/` kept its node from being rebuilt](bug-aside-blocks-rebuild.md)
+- [A backup reused a file that had rotted, and could not be restored](bug-backup-trusts-rotten-file.md)
+- [An overloaded node did ever less, and a busy stop still refuses](bug-busy-stop-refuses.md)
+- [A cart stays held past its ttl while its record's range has no majority](bug-cart-stays-held-without-its-record.md)
+- [A node with many cores and little memory went far beyond `--memory`](bug-cores-overrun-memory.md)
+- [With one replica, a crash just after a move needs `larch recover`](bug-crash-after-move-needs-recover.md)
 - [Carts that fall due in a crowd expire late](bug-crowd-of-carts-expires-late.md)
-- [The history is cut under a reader that keeps up (open)](bug-history-gives-way.md)
-- [A killed import cannot finish once its ids may be forgotten (open)](bug-late-import-cannot-finish.md)
+- [A node that fell back to its old machine made a majority with an excused one](bug-fall-back-past-excuse.md)
+- [A fast crystal ended a long hold early](bug-fast-oscillator-ends-hold.md)
+- [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](bug-fork-at-own-address.md)
+- [A `CommitCart` that found no cart sells on its repeat](bug-go-refused-commit-sells-on-repeat.md)
+- [The history is cut under a reader that keeps up](bug-history-gives-way.md)
+- [An import took spoiled keys for new products](bug-import-misreads-keys.md)
+- [An import refused a description of several lines that had decimal commas](bug-import-refuses-prices-in-multiline-cell.md)
+- [An import took headings for rows, and rows for a heading](bug-import-takes-headings-for-rows.md)
+- [A planned reboot counts as a crash if its keepers restart](bug-keeper-restart-makes-a-crash.md)
+- [A killed import cannot finish once its ids may be forgotten](bug-late-import-cannot-finish.md)
 - [A Redis library resends a plain write whose reply was lost](bug-library-resends-after-lost-reply.md)
-
-## Not mended, but stated
-
-These need an operator to break [an assumption](../docs/recovery.md#what-larch-assumes-of-you).
-
-- [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
+- [The answers to `status`, `ranges` and `verify` lay outside `--memory`](bug-lists-outgrow-memory.md)
+- [A healthy cluster refused long pipelines of plain writes](bug-long-pipelines-are-refused.md)
 - [A machine that is resumed from an image of its memory trusts its old disk](bug-memory-image.md)
-- [Removed nodes that were a range's majority go on accepting a revoked token](bug-removed-majority-trusts-token.md)
-- [A volume that is rolled back to before an excuse makes a majority with the excused node](bug-rollback-past-excuse.md)
+- [A node that has missed a move takes the others for clones](bug-missed-move-taken-for-clones.md)
+- [Two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
+- [Disks that were all but full repeated snapshots, and full ones kept their ranges](bug-no-room-left.md)
+- [With one replica, a node waits after a planned stop until another hears it](bug-offer-waits-for-a-witness.md)
+- [Six faults of early builds were never reproduced](bug-old-sightings.md)
+- [One range can delay others](bug-one-range-delays-others.md)
+- [Holds and ids last longer by the time for which all of their range's machines were off](bug-outage-stops-time.md)
+- [A node that panicked while its standard error was blocked never ended](bug-panic-with-blocked-log-hangs.md)
+- [A pause in a jammed pipeline left it and the node waiting for each other](bug-pause-jams-pipeline.md)
+- [After a power cut to all, one bad page keeps its range waiting](bug-power-cut-with-bad-page-waits.md)
+- [`recover` lost part of a sale, and did not say so](bug-recover-loses-part-of-a-sale.md)
+- [With one replica, a copy that is not believed shuts out its original](bug-refused-copy-locks-out-original.md)
+- [`token revoke` succeeded while removed nodes went on accepting the token](bug-removed-majority-trusts-token.md)
+- [An import whose record a recovery had lost started afresh](bug-rerun-without-record-undoes-sales.md)
+- [A restore could have a caller's later command without the earlier](bug-restore-cuts-ranges-out-of-order.md)
+- [A restore missed what had changed in a range's Meta since the base](bug-restore-forgets-longer-id-window.md)
+- [A restore changes the id window, which only `config set` should](bug-restore-lengthens-id-window.md)
+- [Three running nodes held out for entries that nobody had](bug-rollback-after-answering-waits.md)
+- [A volume that was rolled back beside an old copy lost a write](bug-rollback-beside-old-copy.md)
+- [A follower of 256 MiB took 341 while it caught up with large values](bug-slow-follower-overruns-memory.md)
+- [A pipeline of SETs that its library could not send in time applied twice](bug-slow-link-resends-sets.md)
+- [On slow disks, a planned stop ran writes out of time](bug-slow-sync-stop-gives-unknown.md)
+- [Two nodes that were cut off made the Go client give up on a new token](bug-stale-pair-refuses-new-token.md)
+- [Callers without a token could take every place](bug-strangers-use-up-connections.md)
+- [Each merge left a tombstone in memory](bug-tombstones-grow-for-ever.md)
+- [After a split, `Topology` left out a range](bug-topology-has-holes.md)
+- [Two sound nodes wait beside two on old folders](bug-two-against-two.md)
+- [One bad page on each of two nodes stopped every range](bug-two-bad-pages-stop-cluster.md)
+- [In two more seeds the cluster does not settle](bug-two-seeds-do-not-settle.md)
+- [The upgrade from format 8 changes an id window, and leaves carts as single holds](bug-upgrade-changes-window-and-carts.md)
+
+## Now limits
 
 These were narrowed, and what remains of each is now [a limit](../docs/known-issues.md#limits) of the contract.
 
@@ -50,8 +87,6 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A command that is dated early can find a name that is past its window](bug-early-date-keeps-name.md)
 - [A library can keep a command through an outage, and send it again after the id window](bug-library-resends-after-window.md)
 - [A very long pipeline can outlast its library's timeout](bug-long-pipeline-outlasts-library.md)
-- [Holds and ids last longer by the time for which all of their range's machines were off](bug-outage-stops-time.md)
-- [Two nodes that were cut off made the Go client give up on a new token](bug-stale-pair-refuses-new-token.md)
 
 ## Mended
 
@@ -127,7 +162,6 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [Under large writes a follower took minutes to catch up](bug-follower-never-gains.md)
 - [Followers of a range with a trickle of entries were behind more than half of the time](bug-followers-stay-an-entry-behind.md)
 - [A client with a good token was turned away if it showed another authority's certificate](bug-foreign-certificate-bars-token.md)
-- [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](bug-fork-at-own-address.md)
 - [A recovered copy is believed by a node that has no majority, and has not seen the original go further](bug-fork-meets-lone-seed.md)
 - [A recovered copy is believed by nodes that are just back, and have not seen the original go further](bug-fork-meets-seeds-just-back.md)
 - [Fixes changed both formats, and left their numbers as they were](bug-formats-changed-unannounced.md)
@@ -221,7 +255,6 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A mark inside the data folder went back with it](bug-marks-inside-data.md)
 - [A write was trusted to one member of its range, which had slept with its sender](bug-member-slept-too.md)
 - [A merge could postpone any number of holds](bug-merge-leaps-without-bound.md)
-- [Two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
 - [Two moved nodes seemed to wait for each other beside a disk that was put back](bug-moved-nodes-wait-for-each-other.md)
 - [Lost nodes that return ignore a survivor that has a new address, and serve their old counts](bug-moved-survivor-ignored.md)
 - [`ms_left` could promise more than a hold had](bug-ms-left-overstates.md)
@@ -254,7 +287,6 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A node that had stood still broke its Redis connections, on which libraries repeat what was applied](bug-pause-breaks-connections.md)
 - [A pause in a pipeline hid its write, and go-redis sent it again](bug-pause-hides-write.md)
 - [A pause of the leader in a merge ended the right range's holds early](bug-pause-in-merge-ends-holds-early.md)
-- [A pause in a jammed pipeline left it and the node waiting for each other](bug-pause-jams-pipeline.md)
 - [Holds were late by a pause of the followers, if their leader died meanwhile](bug-paused-followers-lose-time.md)
 - [`larch recover` dropped an acknowledged write that the survivor had in its log](bug-pieces-drop-log-tail.md)
 - [A long pipeline's deadline began again, and go-redis sent it twice](bug-pipeline-deadline-begins-again.md)
@@ -346,7 +378,6 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [Holds ended early while a time daemon slewed the clock](bug-slewed-clock-ends-hold.md)
 - [`ReserveCart` succeeded though a line had lapsed while another was awaited](bug-slow-cart-has-lapsed-line.md)
 - [CommitCart sold part of a cart whose line had lapsed while another was awaited](bug-slow-cart-partly-sold.md)
-- [A follower of 256 MiB took 341 while it caught up with large values](bug-slow-follower-overruns-memory.md)
 - [A node that was slow to refuse a pipeline gave the rest of it a second deadline](bug-slow-refusals-renew-deadline.md)
 - [A shared Redis connection is still taken for a pipeline if its callers are slow to serve](bug-slow-shared-connection-refused.md)
 - [A hold that was granted as slow disks recovered ran seconds late](bug-slow-spell-lengthens-holds.md)
@@ -422,7 +453,6 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [An import took the rows above a header for titles, and said nothing](bug-import-drops-rows-above-header.md)
 - [An import that began in an outage could never be undone](bug-import-in-outage-cannot-be-undone.md)
 - [An import left a spreadsheet's guard on a code with letters](bug-import-keeps-guard-on-mixed-sku.md)
-- [An import took spoiled keys for new products](bug-import-misreads-keys.md)
 - [An import refused sound files with tabs, and let stray quotes swallow rows in others](bug-import-refuses-ordinary-tab-files.md)
 - [An import refused an export](bug-import-refuses-own-export.md)
 - [An import cut rows at their decimal commas](bug-import-splits-at-decimal-comma.md)
@@ -430,7 +460,6 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [An undo left keys short, and said that none was](bug-undo-hides-short-keys.md)
 - [An undo reversed keys that the Go client had counted since](bug-undo-overrides-go-stock-take.md)
 - [An undo that woke after the id window took its keys back twice](bug-woken-undo-takes-back-twice.md)
-- [A backup reused a file that had rotted, and could not be restored](bug-backup-trusts-rotten-file.md)
 - [Two clusters claimed one prefix](bug-backup-two-clusters-one-prefix.md)
 - [A folder that had joined no cluster was too old for the next build](bug-blank-folder-too-old.md)
 - [A backup followed into a folder that had gone](bug-follow-outlives-its-archive.md)
@@ -503,7 +532,6 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A refused transfer left a key in a mirror](bug-refused-transfer-leaves-key-in-mirror.md)
 - [Ranges moved onto a node that had been removed](bug-removed-node-takes-only-copies.md)
 - [A rerun under another build missed the import's record](bug-rerun-after-upgrade-undoes-sales.md)
-- [A restore missed what had changed in a range's Meta since the base](bug-restore-forgets-longer-id-window.md)
 - [A restore to a time had a later mistake](bug-restore-to-has-later-writes.md)
 - [A returning node erased the last copy of its ranges](bug-returning-node-erases-last-copy.md)
 - [A node's return stopped a cluster that was serving](bug-returning-node-stops-serving-majority.md)
@@ -514,19 +542,15 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A cart's line was taken for a single hold](bug-single-hold-shares-carts-name.md)
 - [The only current node set its data aside](bug-sound-node-sets-itself-aside.md)
 - [Any token saw the keys at which ranges are split](bug-split-keys-leak.md)
-- [Callers without a token could take every place](bug-strangers-use-up-connections.md)
 - [On tight disks, snapshots were outdated as they arrived](bug-tight-disks-repeat-snapshots.md)
 - [Transfers expired with both keys in reach](bug-transfer-expires-with-keys-in-reach.md)
 - [A cart that got `TRYAGAIN` spent its hold](bug-tryagain-cart-spends-hold-name.md)
-- [One bad page on each of two nodes stopped every range](bug-two-bad-pages-stop-cluster.md)
 - [Small unfinished gRPC calls were never closed](bug-unfinished-grpc-calls.md)
 - [A node did not start under a parent that it could not list](bug-unlistable-parent-stops-node.md)
 - [`larch verify` failed on a sound cluster during merges](bug-verify-fails-among-merges.md)
 - [Readers that waited on a quiet feed hung, kept memory, and stretched deadlines](bug-waiting-readers.md)
-- [A corrupt store in `aside/` kept its node from being rebuilt](bug-aside-blocks-rebuild.md)
 - [The mutants' runner passed over a seed that failed on the real code](bug-mutants-hide-failing-seed.md)
 - [A disk that was full only at a sync ended the node](bug-no-space-at-sync-exits.md)
-- [A node that panicked while its standard error was blocked never ended](bug-panic-with-blocked-log-hangs.md)
 - [A repeated `larch recover` waited for ever on nodes of the last release](bug-recover-waits-for-ever-on-released-nodes.md)
 - [A lone `INCR` was refused after large values](bug-lone-incr-refused-after-large-values.md)
 - [`redis-cli --pipe` with a million `INCRBY`s did not end](bug-refusals-flood-a-piped-load.md)
@@ -539,53 +563,54 @@ Each page says what is mended, and what stays open.
 
 - [A backup met a bad page, and nobody was told](bug-backup-hides-bad-page.md)
 - [A backup of 20,000 ranges had not ended after five minutes](bug-backup-of-many-ranges-crawls.md)
-- [An overloaded node did ever less, and a busy stop still refuses](bug-busy-stop-refuses.md)
 - [A run of chaos failed because one cart was too large to judge](bug-cart-could-not-be-judged.md)
-- [A cart stays held past its ttl while its record's range has no majority (open)](bug-cart-stays-held-without-its-record.md)
 - [A paused or starved node applied both copies of a library's write](bug-copy-returns-to-its-node.md)
-- [A node with many cores and little memory went far beyond `--memory`](bug-cores-overrun-memory.md)
 - [With one replica, damage to one range cost all of its node's ranges](bug-damaged-only-replica-stops-node.md)
 - [`larch dev` could wait for ever on a removed node](bug-dev-awaits-removed-node.md)
-- [A node that fell back to its old machine made a majority with an excused one](bug-fall-back-past-excuse.md)
-- [A `CommitCart` that found no cart sells on its repeat (open)](bug-go-refused-commit-sells-on-repeat.md)
 - [`ReleaseCart` succeeded while a racing cart under its hold stayed held](bug-go-release-misses-racing-cart.md)
 - [`ReserveCart` said `ErrStale` after half a second](bug-go-reserve-cart-stale-on-full-disk.md)
-- [An import refused a description of several lines that had decimal commas](bug-import-refuses-prices-in-multiline-cell.md)
 - [Large writes waited behind a crowd of stalled connections](bug-large-writes-wait-behind-stalled-crowd.md)
 - [A long chain of missed splits cost a round trip for each](bug-long-chain-of-splits.md)
-- [A healthy cluster refused long pipelines of plain writes](bug-long-pipelines-are-refused.md)
 - [A lost file cost a whole store, or needed an operator](bug-lost-file-condemns-store.md)
 - [A merge hid the sales that a recovery had lost](bug-merge-ends-mend-period.md)
 - [MGET showed a stock record as missing, and DEL passed over it](bug-mget-and-del-pass-over-stock.md)
 - [An interrupted `recover --new-cluster` failed on every rerun](bug-new-cluster-rerun-never-succeeds.md)
-- [Disks that were all but full repeated snapshots, and full ones kept their ranges](bug-no-room-left.md)
 - [Larch's own pace kept a large node behind](bug-pace-keeps-big-node-behind.md)
 - [After a recovery, a range could never split or change its members](bug-parent-awaits-replaced-child.md)
 - [`recover` went on though the missing nodes had returned while it prepared](bug-recover-commits-past-returned-nodes.md)
-- [`recover` lost part of a sale, and did not say so](bug-recover-loses-part-of-a-sale.md)
 - [`recover` revived a revoked token](bug-recover-revives-revoked-token.md)
 - [`larch recover` waited an hour for a paused node, with the cluster frozen](bug-recover-waits-an-hour-on-paused-survivor.md)
 - [Two removed replicas kept three ranges from serving](bug-removed-replicas-wait-in-a-circle.md)
 - [Replies that were ready in time did not reach their library](bug-replies-miss-their-library.md)
 - [After a recovery, a killed import undid sales](bug-rerun-after-recover-undoes-sales.md)
-- [An import whose record a recovery has lost starts afresh (open)](bug-rerun-without-record-undoes-sales.md)
 - [A restore to a time lacked earlier writes](bug-restore-to-stops-too-early.md)
-- [A volume that was rolled back beside an old copy lost a write](bug-rollback-beside-old-copy.md)
 - [A pipeline that its library had sent whole passed for a bulk load](bug-sent-pipeline-passes-for-load.md)
 - [Two slow survivors split their votes again and again](bug-slow-survivors-split-votes.md)
-- [On slow disks, a planned stop ran writes out of time](bug-slow-sync-stop-gives-unknown.md)
 - [`larch status` did not notice keys that no range holds](bug-status-misses-unheld-keys.md)
 - [A node that had just been rebuilt set its folder aside again](bug-successor-taken-for-old-folder.md)
-- [Each merge left a tombstone in memory](bug-tombstones-grow-for-ever.md)
 - [`status --wait` passed while a node lacked most of what it had missed](bug-wait-passes-far-behind.md)
 - [Histories that no node can tell apart](histories-alike.md)
-- [Six faults of early builds were never reproduced](bug-old-sightings.md)
 - [Four reports of slowness, looked at again](slow-spots-rechecked.md)
-- [A fast crystal ended a long hold early](bug-fast-oscillator-ends-hold.md)
 - [A commit of all that was reserved succeeded after a commit of part](bug-go-commit-all-confirms-part-sale.md)
 - [Two releases' clients gave one cart two names](bug-go-upgrade-renames-carts.md)
 - [A write that waited out the id window could get `TRYAGAIN`](bug-late-tryagain-invites-double.md)
 - [Two racing undos reported the same keys](bug-racing-undos-report-twice.md)
-- [A restore could have a caller's later command without the earlier](bug-restore-cuts-ranges-out-of-order.md)
-- [A pipeline of SETs that its library could not send in time applied twice](bug-slow-link-resends-sets.md)
 - [A late change of the id window followed a later one that kept its value](bug-late-window-change-outlives-reset.md)
+- [After two interrupted runs, `larch recover` proposed to give up four nodes of five](bug-abandoned-plan-gives-up-majority.md)
+- [An overloaded trial of carts said that it had sold nothing](bug-cart-run-sold-nothing.md)
+- [`larch dev` hung on a copy of a folder with a removed node](bug-dev-copy-with-removed-node-hangs.md)
+- [An undo took an empty id for none, and stopped for good at a huge count](bug-empty-id-undoes-latest-import.md)
+- [`STOCK.STATUS` called an expired cart's hold released](bug-expired-line-shows-released.md)
+- [The guard against resent pipelines refused loads, slowed SETs and doubled an increment](bug-guard-refuses-loads.md)
+- [A rebooted node stayed out, since it alone had met a later run of the leader](bug-lone-witness-stays-out.md)
+- [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
+- [Replicas stayed lost after their bad pages had passed](bug-mended-pages-stay-lost.md)
+- [With one replica, an old copy that was called moved served its old counts](bug-old-copy-is-called-moved.md)
+- [After a recovery, a key dropped a cart's sale or made it twice](bug-recover-confuses-sales.md)
+- [After a recovery and then a restore, a repeated sale counted twice](bug-restore-forgets-recovery-gaps.md)
+- [A volume that was rolled back to before an excuse made a majority with the excused node](bug-rollback-past-excuse.md)
+- [After 2^32 connections, an old one could hang](bug-socket-ids-come-round.md)
+- [A cart with a sold-out line was told `OK`](bug-sold-out-cart-is-granted.md)
+- [Ranges wait when both survivors lose power during `larch recover`](bug-survivors-lose-power-in-recover.md)
+- [Tests of deadlines failed on a starved machine](bug-timing-tests-starve.md)
+- [In two seeds a replica stayed recovering](bug-two-seeds-stay-recovering.md)
