@@ -4,7 +4,7 @@ Each entry records one decision: the problem, what was tried, the numbers, and w
 superseded, and most use [earlier names](the-house.md#old-and-new-names) for things. [The architecture](../docs/architecture.md) says what is true today.
 
 [Bugs](bugs.md) have entries of their own: how each showed, its cause, its fix and what that cost. [The tests that changed with them](changed-tests.md) were reviewed.
-[What the fixes since d5ea168d cost](cost-of-format-10.md) has a page.
+[What the fixes since d5ea168d cost](cost-of-format-10.md) has a page, and so have [the stated limits of security](stated-limits-of-security.md).
 
 ## Raft, storage and time
 

@@ -20,7 +20,7 @@ The three nodes now peak at 221 to 234 MiB.
 
 **Found by.** An independent review.
 
-**Open again since d5ea168d.** On a crowded machine, the same case took a node of 256 MiB to between 262 and 302 MiB, and over its tenth in seven runs of twelve.
+**Open again since d5ea168d.** On a crowded machine, the same case took a node of 256 MiB to between 262 and 302 MiB, and over its tenth in six runs of eleven.
 It is now a node that takes the flood, and not the slow follower. d5ea168d peaked at 237 to 256 in three runs.
 We suspected that [the history gives way later](bug-history-gives-way.md). With it giving way at once on such nodes, the peaks were 262, 264, 265, 267 and 296.
 So that is at most part of the cause, and the change was not kept. No test in the repository shows this.
