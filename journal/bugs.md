@@ -25,7 +25,7 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 ## Open
 
 [The README](../README.md#known-issues) lists these, worst first. Many are mended in part, and each page says what remains.
-Some [cannot be mended](histories-alike.md).
+Eleven more share [the page on histories that look alike](histories-alike.md).
 
 - [A corrupt store in `aside/` kept its node from being rebuilt](bug-aside-blocks-rebuild.md)
 - [A backup reused a file that had rotted, and could not be restored](bug-backup-trusts-rotten-file.md)
