@@ -12,6 +12,6 @@
 A second review added `8 January, 2027`, `3/2/2027 0:00` and `EAN13,418,417`. These rules know forms, so a title in a form that they lack still passes for a row.
 `Spring range, 2027` is a footer in one shop and a product in another. `TestKnownIssueATitleThatReadsAsARowBecomesAKey` is expected to fail.
 
-**Cost.** A product that is called `Item` cannot be imported from a table of numbered stores.
+**Cost.** We first refused any time of day, and so time slots. Now only a slot at midnight needs `--exact-keys`. A product that is called `Item` cannot be imported from a table of numbered stores.
 
 **Tests.** `TestLoneReturnsEndLinesWithExactKeysToo`, `TestASecondHeaderIsNoRowWhereStoresHaveNumbers` and `TestADatedTitleIsNoRowWhereverItStands`.

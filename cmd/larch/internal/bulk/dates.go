@@ -44,10 +44,11 @@ var (
 	spelledDate = regexp.MustCompile(`^(?:` + dayPattern + `(?:-|\. ?)(\pL+)\.?(?:[-. ](?:\d\d|` + yearPattern + `))?` +
 		`|(\pL+)\.?[-.]\d\d)$`)
 	// monthAndDay matches text that ends with January, or January 8.
-	monthAndDay = regexp.MustCompile(`(?i)\b(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|` +
+	monthAndDay = regexp.MustCompile(`(?i)(^| )(jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|` +
 		`sep(t|tember)?|oct(ober)?|(nov|dec)(ember)?)\.?( ` + dayPattern + `(st|nd|rd|th)?)?$`)
 	// timeOfDay matches the end of 3/2/2027 0:00 and of 2027-03-02T00:00:00.000Z.
-	timeOfDay = regexp.MustCompile(`[ T]\d\d?(:\d\d){1,2}(\.\d+)?(Z| [AP]M)?$`)
+	// A key with any time but midnight is a slot.
+	timeOfDay = regexp.MustCompile(`[ T](00?(:00){1,2}(\.0+)?Z?|12(:00){1,2} AM)$`)
 	// numericDate matches 1/2/2003, 2003-01-02 and 3月2日. With a short year, as in 01-02-03, a shelf is likelier.
 	numericDate = regexp.MustCompile(`^(?:` + dayPattern + `[-./]` + dayPattern + `[-./]` + yearPattern +
 		`|` + yearPattern + `[-./]` + dayPattern + `[-./]` + dayPattern + `|\d\d?[月월] ?\d\d?[日일])$`)

@@ -89,6 +89,7 @@ func TestADatedTitleIsNoRowWhereverItStands(t *testing.T) {
 	wantRefusal(t, "SKU,Stock\n3/2/2027 0:00,4\n", Format{}, 2, "date")
 	wantRefusal(t, "SKU,Stock\n2027-03-02 00:00:00,4\n", Format{}, 2, "date")
 	wantRead(t, "SKU,Stock\nKettle 12, 2000\n", Format{}, "Kettle 12=2000")
+	wantRead(t, "SKU,Stock\n2027-03-02T19:30,4\nBOX-MAY, 2000\n", Format{}, "2027-03-02T19:30=4 BOX-MAY=2000")
 }
 
 func TestLoneReturnsEndLinesWithExactKeysToo(t *testing.T) {
