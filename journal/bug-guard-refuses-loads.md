@@ -37,6 +37,7 @@ That allowance is gone (`TestOneFeedDoesNotKeepALibrarysSetsWaiting`). And a `SE
 
 The same review found an older one. go-redis with a timeout of 200 ms hung up during the silence, which passed for the pipeline's end, and an `INCR` counted four times.
 A close that comes 42 ms or more after the last command now means that the client gave up (`TestAPipelineIsNotBegunIfAShortTimeoutEndsDuringItsHold`). That program gets only timeouts, where d5ea168d served it.
+At first the node's own delay counted too, and prompt half closes were refused (`TestTheNodesOwnDelayDoesNotMakeAHalfCloseLate`).
 A timeout that ends just after the silence, while the pipeline is served, can still count twice.
 
 **Tried and undone.** `SET`s skipped the silence if their connection had already brought about as much at once. The 212 ms fell to 9. But a link that slowed could cut a pipeline between two commands, by chance,

@@ -136,7 +136,7 @@ func (c *conn) readsAheadUntil() time.Time {
 func (c *conn) gaveUpWhileHeld(err error) bool {
 	p := &c.pipeline
 	mayHaveTimedOut := c.hold.phase == proving || p.now.Sub(c.hold.since) >= p.timeout.whole()
-	return err == io.EOF && (c.stoppedMidCommand() || p.closedAfterWaiting()) || mayHaveTimedOut && (err == io.EOF || c.attempt.hungUp())
+	return err == io.EOF && (c.stoppedMidCommand() || c.closedAfterWaiting()) || mayHaveTimedOut && (err == io.EOF || c.attempt.hungUp())
 }
 
 // increments reports whether the held pipeline is known to have a write that a resend would double.

@@ -375,3 +375,14 @@ func TestALongSlowPipelineOfSetsIsServedOnlyIfItsClientOutwaitsEveryLibrary(t *t
 		}
 	})
 }
+
+func TestTheNodesOwnDelayDoesNotMakeAHalfCloseLate(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		const listings = 100
+		c := serve(t, sluggish(time.Millisecond), Config{Timeout: DefaultTimeout}).dial(t)
+		c.send(append(numbered("STOCK.HOLDS slow%d", listings), "SET k v")...)
+		c.socket.CloseWrite()
+		c.expect(append(slices.Repeat([]string{"[]"}, listings), "OK")...)
+	})
+}

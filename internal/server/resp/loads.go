@@ -25,7 +25,7 @@ func (t *tail) add(text []byte) {
 func (c *conn) noteEndOfLoad(closed bool) {
 	p, l := &c.pipeline, &c.lookahead
 	piped := l.scout.sawBlankLine && bytes.HasPrefix(l.tail[:], []byte(pipeTrailerStart))
-	closedAtOnce := closed && !p.closedAfterWaiting() && !c.converses && c.Socket.Gate.YoungerThan(p.timeout.hurried())
+	closedAtOnce := closed && !c.closedAfterWaiting() && !c.converses && c.Socket.Gate.YoungerThan(p.timeout.hurried())
 	if (piped || closedAtOnce) && !l.scout.midCommand() && !p.neverResends {
 		p.neverResends, p.patient, p.flow.ended = true, true, true
 		p.hurried, p.overwrites, p.movedAt = false, overwrites{}, p.now
@@ -36,7 +36,8 @@ func (c *conn) noteEndOfLoad(closed bool) {
 func (c *conn) mayBeLoad() bool { return !c.converses && !c.draining() }
 
 // closedAfterWaiting is for the turn that finds the input closed. A half close follows the last command at once. After
-// 42 ms it is more likely that a short timeout has ended.
-func (d *deadlines) closedAfterWaiting() bool {
-	return d.now.Sub(d.silence.since) >= d.timeout.pause()/6
+// 42 ms it is more likely that a short timeout has ended. Only time in a hold counts, since before that the node was not looking.
+func (c *conn) closedAfterWaiting() bool {
+	p := &c.pipeline
+	return c.hold.phase != notHeld && p.now.Sub(later(p.silence.since, c.hold.since)) >= p.timeout.pause()/6
 }
