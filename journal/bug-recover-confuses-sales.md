@@ -19,8 +19,9 @@ The audit also finds a lost part sale while its cart is busy with another step. 
 **What a review of this fix found.**
 
 - A new reserve asked only the lines that grew by the record's count, so a sold-out key was granted. A record in doubt now asks every line (`TestARecordThatMayHaveLostASaleAsksEveryLineForAReserve`).
-  It asks for enough for either outcome, so a line that has lost a sale may refuse even to shrink if stock is short.
-- A cart that was run again with another ttl was a conflict. A key now knows a reserve by its version and quantities.
+  It asks for enough for either outcome, so a line that has lost a sale may refuse even to shrink if stock is short. That is open: `TestKnownIssueACartCannotShrinkToWhatALostSaleLeft`.
+- A cart that was run again with another ttl was a conflict. A key now knows a reserve by its version and lines.
+  We first left out the keys, so that other keys passed for a rerun (`TestAReserveOfOtherKeysIsNotTakenForALostCartsRerun`).
 - A retry of a lost sale got `NOHOLD`, which was recorded, and barred running the cart again. That retry and a sale that has overtaken its reserve are the same request to the same state,
   so both are recorded, and the refusal is lifted once a line replies that it has made a sale which the record lacks.
   Recording neither would have let refused sales through after a recovery that lost nothing. `TestALostCartCanBeRunAgainAfterARetryOrWithAnotherTTL` has both.

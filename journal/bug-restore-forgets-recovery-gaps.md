@@ -7,3 +7,6 @@
 **Fix.** The gaps are restored too. The 15 minutes in which lost sales can be mended are not: a restore ends them.
 
 **Test.** `TestARestoreKnowsWhatARecoveryMayHaveLost`.
+
+**What that fix broke.** A restore takes its gaps from the base, and so revived one that had since been spent. A later cart under a reused name then took the earlier one's commit for its own, and sold nothing.
+A second review found that. A record that began after a gap, and was not told of it then, is now never told (`TestAGapThatARestoreRevivesDoesNotConcernALaterCart`).

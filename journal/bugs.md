@@ -78,6 +78,7 @@ Eleven more share [the page on histories that look alike](histories-alike.md).
 - [One bad page on each of two nodes stopped every range](bug-two-bad-pages-stop-cluster.md)
 - [In two more seeds the cluster does not settle](bug-two-seeds-do-not-settle.md)
 - [The upgrade from format 8 changes an id window, and leaves carts as single holds](bug-upgrade-changes-window-and-carts.md)
+- [After a recovery, a key dropped a cart's sale or made it twice](bug-recover-confuses-sales.md)
 
 ## Now limits
 
@@ -606,7 +607,6 @@ Each page says what is mended, and what stays open.
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
 - [Replicas stayed lost after their bad pages had passed](bug-mended-pages-stay-lost.md)
 - [With one replica, an old copy that was called moved served its old counts](bug-old-copy-is-called-moved.md)
-- [After a recovery, a key dropped a cart's sale or made it twice](bug-recover-confuses-sales.md)
 - [After a recovery and then a restore, a repeated sale counted twice](bug-restore-forgets-recovery-gaps.md)
 - [A volume that was rolled back to before an excuse made a majority with the excused node](bug-rollback-past-excuse.md)
 - [After 2^32 connections, an old one could hang](bug-socket-ids-come-round.md)

@@ -110,3 +110,34 @@ func TestALostCartIsNotShortOfWhatItSoldUnderALaterReserve(t *testing.T) {
 	n.loseCommands("cart", cart[2:]...) // k has lost its part too
 	n.expectLostSaleToBeMiscounted(cart...)
 }
+
+func TestAReserveOfOtherKeysIsNotTakenForALostCartsRerun(t *testing.T) {
+	n := stocked(t, "b", "c", "d").switchedToFormat10()
+	n.loseCommands("cart", withLines(command.CartReserve, 1, "b", 100, "c", 1), withLines(command.CartCommit, 1))
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "b", 100, "d", 1), "CONFLICT")
+}
+
+func TestAGapThatARestoreRevivesDoesNotConcernALaterCart(t *testing.T) {
+	n := stocked(t, "k").switchedToFormat10()
+	reserve, commit := withLines(command.CartReserve, 1, "k", 5), withLines(command.CartCommit, 1)
+	n.loseCommands("cart", reserve, commit)
+	meta := &n.owner("cart").meta
+	spent := meta.Gaps
+	meta.Gaps = nil
+	n.expectOfCart("cart", reserve, "0")
+	meta.Gaps = spent
+	n.expectOfCart("cart", commit, "0")
+	n.expect(n.request("k", counts), "90")
+}
+
+func TestKnownIssueACartCannotShrinkToWhatALostSaleLeft(t *testing.T) {
+	n := stocked(t, "k").switchedToFormat10()
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 100), "0")
+	n.loseCommands("cart", withLines(command.CartSell, 2, "k", 60))
+	n.send(n.request("cart", withLines(command.CartReserve, 3, "k", 40)))
+	var wrong error
+	if n.drive("cart"); n.shownCart("cart").Version != 3 {
+		wrong = fmt.Errorf("the reserve of what the line holds was refused: %+v", n.shownCart("cart"))
+	}
+	knownissue.Expect(t, "recover-confuses-sales", wrong)
+}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
 )
@@ -84,8 +86,9 @@ func (s Sales) with(sale Sale) Sales {
 
 // MayHaveLost tells a cart that has not ended of the time after which its range may have lost writes, or zero.
 // The range must not have forgotten any record since then. So every later sale under this name is this cart's.
+// A record that has taken a later step unwarned began after that gap was spent, though a restore may have revived it.
 func (r *Record) MayHaveLost(after command.LogicalTime) {
-	if r.LostAfter == 0 && !r.State.Ended() {
+	if r.LostAfter == 0 && !r.State.Ended() && r.Step <= after {
 		r.LostAfter = after
 	}
 }
@@ -100,7 +103,7 @@ func (r *Record) noteReserve(at Moment) {
 }
 
 // reserveAtStake returns the reserve that is being asked for, or else the last that was granted.
-// Its digest is of the quantities alone, since a caller may run a lost cart again with another ttl.
+// Its digest is of the lines alone, since a caller may run a lost cart again with another ttl.
 func (r *Record) reserveAtStake() Version {
 	reserve, quantity := r.InForce, func(it *Item) int64 { return it.Held }
 	if r.changing() {
@@ -111,11 +114,10 @@ func (r *Record) reserveAtStake() Version {
 	if r.Adjustment { // which has no ttl
 		return reserve
 	}
-	const multiplier = 0x9e3779b97f4a7c15
 	reserve.Digest = 1
 	for i := range r.Items {
 		if n := quantity(&r.Items[i]); n != 0 {
-			reserve.Digest = (reserve.Digest + 2*Digest(n)) * multiplier
+			reserve.Digest = Digest(mix(xxh3.HashStringSeed(r.Items[i].Key, uint64(reserve.Digest)), n) | 1)
 		}
 	}
 	return reserve
