@@ -19,7 +19,10 @@ The audit also finds a lost part sale while its cart is busy with another step. 
 **What a review of this fix found.**
 
 - A new reserve asked only the lines that grew by the record's count, so a sold-out key was granted. A record in doubt now asks every line (`TestARecordThatMayHaveLostASaleAsksEveryLineForAReserve`).
-  It asks for enough for either outcome, so a line that has lost a sale may refuse even to shrink if stock is short. That is open: `TestKnownIssueACartCannotShrinkToWhatALostSaleLeft`.
+- A change asked each line for enough for either outcome, by the record's outdated count. So a cart could not shrink if stock was short. Worse, a refused change left a line
+  with what a lost sale had taken, which passed for a lost reserve, and the commit sold that again. A record in doubt now says what the change wants. The line grows no further than that,
+  and remembers what it held until the change is decided. `TestARefusedChangeLeavesTheLinesAsARecoveryLeftThem` tries every history of up to four commands; see also `TestACartCanShrinkToWhatALostSaleLeft`.
+  Ignoring what a line holds would need no such memory, but would drop the sales of a reserve that was granted and then lost.
 - A cart that was run again with another ttl was a conflict. A key now knows a reserve by its version and lines.
   We first left out the keys, so that other keys passed for a rerun (`TestAReserveOfOtherKeysIsNotTakenForALostCartsRerun`).
 - A retry of a lost sale got `NOHOLD`, which was recorded, and barred running the cart again. That retry and a sale that has overtaken its reserve are the same request to the same state,

@@ -78,7 +78,6 @@ Eleven more share [the page on histories that look alike](histories-alike.md).
 - [One bad page on each of two nodes stopped every range](bug-two-bad-pages-stop-cluster.md)
 - [In two more seeds the cluster does not settle](bug-two-seeds-do-not-settle.md)
 - [The upgrade from format 8 changes an id window, and leaves carts as single holds](bug-upgrade-changes-window-and-carts.md)
-- [After a recovery, a key dropped a cart's sale or made it twice](bug-recover-confuses-sales.md)
 
 ## Now limits
 
@@ -305,6 +304,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A reboot while another machine is away leaves their ranges waiting](bug-reboot-while-one-away.md)
 - [A rebuilt replica that fell behind before it voted stayed a learner](bug-rebuilt-replica-stays-learner.md)
 - [`larch recover` gave one lost range's keys to two nodes](bug-recover-carves-twice.md)
+- [After a recovery, a key dropped a cart's sale or made it twice](bug-recover-confuses-sales.md)
 - [Once production had been recovered, an older staging copy was no longer known for one](bug-recover-disarms-fork-check.md)
 - [`larch recover` said that it kept the best log, and lost it](bug-recover-drops-best-log.md)
 - [`larch recover` emptied keys that the survivor had, and no plan said so](bug-recover-empties-kept-keys.md)

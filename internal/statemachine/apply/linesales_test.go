@@ -130,14 +130,23 @@ func TestAGapThatARestoreRevivesDoesNotConcernALaterCart(t *testing.T) {
 	n.expect(n.request("k", counts), "90")
 }
 
-func TestKnownIssueACartCannotShrinkToWhatALostSaleLeft(t *testing.T) {
+func TestACartCanShrinkToWhatALostSaleLeft(t *testing.T) {
 	n := stocked(t, "k").switchedToFormat10()
 	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 100), "0")
 	n.loseCommands("cart", withLines(command.CartSell, 2, "k", 60))
-	n.send(n.request("cart", withLines(command.CartReserve, 3, "k", 40)))
-	var wrong error
-	if n.drive("cart"); n.shownCart("cart").Version != 3 {
-		wrong = fmt.Errorf("the reserve of what the line holds was refused: %+v", n.shownCart("cart"))
+	n.expectOfCart("cart", withLines(command.CartReserve, 3, "k", 40), "0")
+	n.expectOfCart("cart", withLines(command.CartCommit, 3, "k", 30), "0")
+	n.expect(n.request("k", counts), "10")
+}
+
+func TestARefusedChangeDoesNotBringBackWhatALostSaleTook(t *testing.T) {
+	for _, want := range []int{1, 5, 9} {
+		n := stocked(t, "k", "l").switchedToFormat10()
+		n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
+		n.loseCommands("cart", withLines(command.CartSell, 2, "k", 2))
+		n.send(n.request("cart", withLines(command.CartReserve, 3, "k", want, "l", 101)))
+		n.drive("cart")
+		n.expectOfCart("cart", withLines(command.CartCommit, 1), "0")
+		n.expect(n.request("k", counts), "95")
 	}
-	knownissue.Expect(t, "recover-confuses-sales", wrong)
 }

@@ -194,8 +194,11 @@ func readQuantity(in *wire.Reader) int64 {
 
 // Append encodes l.
 func (l Line) Append(b []byte) []byte {
-	if b = wire.Int(wire.Int(b, l.Time), l.Held); l.Code != command.OK {
+	if b = wire.Int(wire.Int(b, l.Time), l.Held); l.Code != command.OK || l.Change != 0 {
 		b = wire.Int(append(b, byte(l.Code)), l.Available)
+	}
+	if l.Change != 0 {
+		b = wire.Int(wire.Int(b, l.Change), l.Before)
 	}
 	return b
 }
@@ -206,6 +209,9 @@ func DecodeLine(data []byte) (Line, error) {
 	l := Line{Time: readTime(&in), Held: readQuantity(&in)}
 	if in.More() {
 		l.Code, l.Available = readCode(&in), in.Int()
+	}
+	if in.More() {
+		l.Change, l.Before = in.Int(), readQuantity(&in)
 	}
 	return l, in.Err()
 }
@@ -223,6 +229,9 @@ func (w Write) Append(b []byte) []byte {
 	if hasOrder {
 		b = wire.Int(w.Order.append(b), w.LostAfter)
 	}
+	if w.Want != 0 {
+		b = wire.Int(b, w.Want)
+	}
 	return b
 }
 
@@ -239,6 +248,9 @@ func DecodeWrite(data string) (Write, error) {
 	}
 	if in.More() {
 		w.Order, w.LostAfter = readOrder(&in), readTime(&in)
+	}
+	if in.More() {
+		w.Want = readQuantity(&in)
 	}
 	return w, in.Err()
 }

@@ -15,6 +15,27 @@ type Line struct {
 	// Code and Available are its reply to that write.
 	Code      command.Code
 	Available int64
+	// Change, unless it is zero, says that a record in doubt asked for Held under a version that may yet be refused.
+	// Before is what the line held until then.
+	Change, Before int64
+}
+
+// heldUnder returns what the line holds for the reserve that is in force, as far as w shows which that is.
+func (l *Line) heldUnder(w Write) int64 {
+	isRefused, isUndecided := w.Reserve.Number < l.Change, w.Want != 0 && w.Reserve.Number == l.Change
+	if isRefused || isUndecided {
+		return l.Before
+	}
+	return l.Held
+}
+
+// grant has the line hold what w says.
+func (l *Line) grant(w Write) {
+	granted := Line{Time: w.Step, Held: w.Hold, Code: w.verdictOn(l.Held)}
+	if w.Want != 0 {
+		granted.Change, granted.Before = w.Reserve.Number, l.heldUnder(w)
+	}
+	*l = granted
 }
 
 // Write is a record's word on one line. It says what the line must hold, and not by how much to change, so a later
@@ -38,6 +59,8 @@ type Write struct {
 	Order
 	// LostAfter is the record's.
 	LostAfter command.LogicalTime
+	// Want is, for a record in doubt, what an undecided change asks for. The rest of Hold may have been sold.
+	Want int64
 }
 
 // Event returns the kind of event that w is, given how it has changed the counts of its row.
@@ -77,6 +100,9 @@ func (r *Record) WriteTo(place int) Write {
 	w.Withdraws, w.Order, w.LostAfter = r.Erasing, r.order(it), r.LostAfter
 	if w.Sell != 0 {
 		w.SoldAt = r.SoldAt
+	}
+	if r.LostAfter != 0 && r.changing() && !r.Adjustment {
+		w.Want = it.Want
 	}
 	if r.Adjustment {
 		w.Cause = command.EventAdjust
@@ -129,7 +155,7 @@ func (s *Shelf) take(w Write) Reply {
 	case w.Step > l.Time:
 		l.Time, l.Available = w.Step, 0
 		if l.Code = s.pin(w.Hold); l.Code == command.OK {
-			l.Code, l.Held = w.verdictOn(l.Held), w.Hold
+			l.grant(w)
 		} else {
 			l.Available = s.Row.Available() + max(l.Held, 0)
 		}

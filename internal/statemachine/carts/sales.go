@@ -156,8 +156,11 @@ func (s *Shelf) withoutLostSales(w Write) Write {
 			left = min(left, made.Left)
 		}
 	}
-	left = max(left, s.Line.Held) // which a lost reserve may have raised
+	held := s.Line.heldUnder(w)
+	left = max(left, held) // which a lost reserve may have raised
 	switch {
+	case w.Want != 0:
+		w.Hold = max(w.Want, min(w.Hold, held))
 	case w.Sell != 0 && sales.hasVersion(w.Sale) && !w.Commits:
 		w.Sell = 0
 	case w.Commits:

@@ -251,6 +251,8 @@ func TestACallerNeedNotRepeatWhatItsRecordHasLost(t *testing.T) {
 		{[]order{sell(2, 2)}, []order{reserve(3, 5), commit(3, 0)}, command.OK, 7},
 		{[]order{sell(2, 2), sell(3, 1)}, []order{reserve(2, 8), commit(2, 0)}, command.OK, 11},
 		{[]order{reserve(2, 4), sell(3, 2)}, []order{commit(1, 0)}, command.OK, 4},
+		{[]order{reserve(3, 4), sell(4, 2)}, []order{reserve(2, 8), commit(2, 0)}, command.OK, 10},
+		{[]order{sell(2, 4), reserve(3, 10)}, []order{sell(4, 3), commit(4, 2)}, command.OK, 9},
 		{[]order{reserve(2, 7), commit(2, 0)}, []order{commit(1, 0)}, command.OK, 7},
 		{[]order{commit(1, 0)}, []order{reserve(2, 7)}, command.Conflict, 5},
 		{[]order{commit(1, 0)}, []order{reserve(2, 3)}, command.Conflict, 5},
@@ -265,6 +267,27 @@ func TestACallerNeedNotRepeatWhatItsRecordHasLost(t *testing.T) {
 			t.Errorf("%+v: got %v and %v", c, code, after.counts())
 		}
 	}
+}
+
+// The record alone is set back, and one key then refuses a change. The other is asked for less, as much, or more.
+func TestARefusedChangeLeavesTheLinesAsARecoveryLeftThem(t *testing.T) {
+	eachHistory(nil, quantities{}, 4, func(history []order) {
+		moments := []shop{newShop()}
+		before := run{shop: newShop(), moments: &moments}
+		before.send(history...)
+		for r := range moments {
+			for want := range int8(8) {
+				after := before.setBack(&moments[r], nil)
+				after.mend()
+				soldOut := &after.shelves[1].Row
+				soldOut.Count = soldOut.Held
+				mended := after.counts()
+				if code := after.send(order{command.CartReserve, 9, quantities{want, 9}}); code == command.OK || after.counts() != mended {
+					t.Fatalf("%v, with the record back at %d: a change to %d got %v, and left %v, not %v", history, r, want, code, after.counts(), mended)
+				}
+			}
+		}
+	})
 }
 
 func TestAnyRepeatWaitsWhileTheLinesOfALostRecordAreFreed(t *testing.T) {
