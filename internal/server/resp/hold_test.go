@@ -218,7 +218,7 @@ func TestADeafClientsPipelineHasASecondTimeoutOnceAllOfItHasCome(t *testing.T) {
 	}
 }
 
-func TestAClientThatHasAwaitedEarlierRepliesIsNotOutwaited(t *testing.T) {
+func TestALongPipelineOfIncrementsIsBegunIfItCanBeTimely(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T) {
 		c := serve(t, new(fake), Config{Timeout: time.Hour, TimelyCommands: 2 * longLoad}).dial(t)
