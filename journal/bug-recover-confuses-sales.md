@@ -23,6 +23,8 @@ The audit also finds a lost part sale while its cart is busy with another step. 
   with what a lost sale had taken, which passed for a lost reserve, and the commit sold that again. A record in doubt now says what the change wants. The line grows no further than that,
   and remembers what it held until the change is decided. `TestARefusedChangeLeavesTheLinesAsARecoveryLeftThem` tries every history of up to four commands; see also `TestACartCanShrinkToWhatALostSaleLeft`.
   Ignoring what a line holds would need no such memory, but would drop the sales of a reserve that was granted and then lost.
+  At first a line heard nothing of a grant, and took one that a second recovery had lost for a refusal. So a change in doubt now costs a second write to each line (`TestAGrantThatASecondRecoveryLosesIsNotTakenForARefusal`).
+- A sale under a lost reserve capped only commits, so any other write brought its units back. It now caps all but a new change.
 - A cart that was run again with another ttl was a conflict. A key now knows a reserve by its version and lines.
   We first left out the keys, so that other keys passed for a rerun (`TestAReserveOfOtherKeysIsNotTakenForALostCartsRerun`).
 - A retry of a lost sale got `NOHOLD`, which was recorded, and barred running the cart again. That retry and a sale that has overtaken its reserve are the same request to the same state,

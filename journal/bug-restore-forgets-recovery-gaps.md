@@ -10,3 +10,4 @@
 
 **What that fix broke.** A restore takes its gaps from the base, and so revived one that had since been spent. A later cart under a reused name then took the earlier one's commit for its own, and sold nothing.
 A second review found that. A record that began after a gap, and was not told of it then, is now never told (`TestAGapThatARestoreRevivesDoesNotConcernALaterCart`).
+That rule at first let a revived gap hide a later one (`TestAGapThatARestoreRevivesHidesNoLaterOne`).

@@ -61,6 +61,7 @@ Eleven more share [the page on histories that look alike](histories-alike.md).
 - [`recover` lost part of a sale, and did not say so](bug-recover-loses-part-of-a-sale.md)
 - [With one replica, a copy that is not believed shuts out its original](bug-refused-copy-locks-out-original.md)
 - [`token revoke` succeeded while removed nodes went on accepting the token](bug-removed-majority-trusts-token.md)
+- [The rerun of a lost cart is granted a reserve that had been refused](bug-rerun-grants-refused-reserve.md)
 - [An import whose record a recovery had lost started afresh](bug-rerun-without-record-undoes-sales.md)
 - [A restore could have a caller's later command without the earlier](bug-restore-cuts-ranges-out-of-order.md)
 - [A restore missed what had changed in a range's Meta since the base](bug-restore-forgets-longer-id-window.md)
@@ -352,6 +353,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [Nodes that keep standing still or losing touch serve nothing while a neighbour is dead](bug-repeated-stalls-never-serve.md)
 - [No test aimed at the moments at which a hold or an id changes](bug-replicas-agree-with-a-model.md)
 - [A write that committed late was applied again if its leader had restarted meanwhile](bug-restart-then-late-commit.md)
+- [After a restore, a part sale under a reused name said `OK` and sold nothing](bug-restore-revives-sale-receipts.md)
 - [A node that had been restored from its own backup was shunned, and `larch recover` refused to act](bug-restored-node-shunned.md)
 - [After a restore from backups of different ages, nodes were taken for copies on their own folders](bug-restored-nodes-disowned.md)
 - [Nodes that returned after `larch recover` led a child beside the parent that had taken its keys back](bug-returning-nodes-own-keys-twice.md)

@@ -321,9 +321,12 @@ Independent reviews read the changes after `8ba88c06` too, and found them as str
 | Test | How it asks less |
 |---|---|
 | The Redis port's tests of deadlines | They run [in virtual time](bug-timing-tests-starve.md), and no longer check real speed. |
-| `TestALargeValueCrossesANarrowLinkOnce` | Its 30 s are by the link's clock, so a stalled client fails only by the timeout of the whole run. The fake node answers probes. |
+| `TestALargeValueCrossesANarrowLinkOnce` | Its 30 s are by the link's clock, and it has five minutes of real time. The fake node answers probes. |
 | `ExampleClient_GoAll` | It repeats what an overloaded node turns away, which had failed it on a crowded machine. Another test holds `GoAll` to its answers. |
 | `TestTheSkewIsReadFromEveryNode`, and the cutoff of the last release's backups | Clocks that were not measured are taken to agree. That [trades one fault for a rarer one](bug-restore-cuts-ranges-out-of-order.md). |
 | `TestWhichDeadlinesOutlastARestore` | It calls the range's rule, and no longer the restore's code. |
 | Scenario `fall-back-leads-the-directory` | It needs no operator, but allows 30 s more for the repair. |
 | Three mutants | Each also removes a newer guard that hid it: `cart-forgotten-line-sells-again`, `recovery-response-hides-new-member` and `witness-cannot-publish`. |
+| `TestPipelinesOfSetsDoNotEachWaitForASlowLink`, `TestOneLargeReadLeavesALoadItsTime` | Their fixes let a resend apply twice, and were undone. The first is now the expected failure `TestAPipelineOfSetsIsServedAtOnce`, and the second is expected to fail too. |
+| `TestRandomHistories` | It empties no folder while any member lists another address for its machine, since a simulated machine cannot join under a new id. That leaves out an emptied node after a clone has come home. |
+| The simulator's operator | After an abandoned plan, it empties the nodes that had entered it. |

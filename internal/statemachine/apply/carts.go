@@ -58,7 +58,8 @@ func (m *Machine) loadCart(name string) (*carts.Record, error) {
 	if err := s.record.Decode(wire.View(s.stored)); err != nil { // not a panic: it may have come in a snapshot
 		return nil, fmt.Errorf("r%d: cart %q: %w", m.meta.Range.ID, name, err)
 	}
-	s.record.MayHaveLost(m.meta.LostAfter(name))
+	// A record that has taken a step unwarned began after the earlier gaps were spent, though a restore may have revived them.
+	s.record.MayHaveLost(m.meta.LostAfter(name, s.record.Step))
 	s.expiry = s.record.Expiry()
 	return &s.record, nil
 }

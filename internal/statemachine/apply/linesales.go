@@ -41,7 +41,7 @@ func (m *Machine) putMemo(key, cart string, memo lineMemo) {
 
 // listsSalesSince returns a key's Shelf.ListsSince.
 func (m *Machine) listsSalesSince(key string) command.LogicalTime {
-	switch lostAfter := m.meta.LostAfter(key); {
+	switch lostAfter := m.meta.LostAfter(key, 0); {
 	case m.meta.FloorHeldUntil == 0 || lostAfter == 0:
 		return 0
 	case m.meta.RemembersSince(key, m.clockBefore(m.meta.Floor)): // a sale that was on its way is earlier than the gap

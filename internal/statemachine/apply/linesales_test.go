@@ -140,13 +140,48 @@ func TestACartCanShrinkToWhatALostSaleLeft(t *testing.T) {
 }
 
 func TestARefusedChangeDoesNotBringBackWhatALostSaleTook(t *testing.T) {
+	lost := []command.Command{withLines(command.CartReserve, 2, "k", 5), withLines(command.CartSell, 3, "k", 2)}
 	for _, want := range []int{1, 5, 9} {
-		n := stocked(t, "k", "l").switchedToFormat10()
-		n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
-		n.loseCommands("cart", withLines(command.CartSell, 2, "k", 2))
-		n.send(n.request("cart", withLines(command.CartReserve, 3, "k", want, "l", 101)))
-		n.drive("cart")
-		n.expectOfCart("cart", withLines(command.CartCommit, 1), "0")
-		n.expect(n.request("k", counts), "95")
+		for from := range lost {
+			n := stocked(t, "k", "l").switchedToFormat10()
+			n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
+			n.loseCommands("cart", lost[from:]...)
+			n.send(n.request("cart", withLines(command.CartReserve, 4, "k", want, "l", 101)))
+			n.drive("cart")
+			n.expectOfCart("cart", withLines(command.CartCommit, 1), "0")
+			n.expect(n.request("k", counts), "95")
+		}
 	}
+}
+
+func TestAGrantThatASecondRecoveryLosesIsNotTakenForARefusal(t *testing.T) {
+	n := stocked(t, "k").switchedToFormat10()
+	n.owner("cart").meta.AddGap()
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
+	n.loseCommands("cart", withLines(command.CartSell, 2, "k", 4), withLines(command.CartReserve, 3, "k", 5))
+	n.expectOfCart("cart", withLines(command.CartCommit, 1), "0")
+	n.expect(n.request("k", counts), "91")
+}
+
+func TestAGapThatARestoreRevivesHidesNoLaterOne(t *testing.T) {
+	n, commit := stocked(t, "k").switchedToFormat10(), withLines(command.CartCommit, 1)
+	meta := &n.owner("cart").meta
+	base := *meta
+	base.AddGap()
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
+	meta.Gaps = base.Gaps
+	n.loseCommands("cart", commit)
+	n.expectOfCart("cart", commit, "0")
+	n.expect(n.request("k", counts), "95")
+}
+
+func TestKnownIssueTheRerunOfALostCartIsGrantedWhatWasRefused(t *testing.T) {
+	n := stocked(t, "k").switchedToFormat10()
+	n.loseCommands("cart", withLines(command.CartReserve, 2, "k", 5), withLines(command.CartCommit, 2))
+	n.send(n.request("cart", withLines(command.CartReserve, 1, "k", 101)))
+	var wrong error
+	if n.drive("cart"); n.shownCart("cart").Version == 1 {
+		wrong = fmt.Errorf("the key never had that much: %+v", n.shownCart("cart"))
+	}
+	knownissue.Expect(t, "rerun-grants-refused-reserve", wrong)
 }

@@ -101,7 +101,7 @@ func (r *Record) WriteTo(place int) Write {
 	if w.Sell != 0 {
 		w.SoldAt = r.SoldAt
 	}
-	if r.LostAfter != 0 && r.changing() && !r.Adjustment {
+	if r.tellsWant() {
 		w.Want = it.Want
 	}
 	if r.Adjustment {
@@ -111,6 +111,9 @@ func (r *Record) WriteTo(place int) Write {
 	}
 	return w
 }
+
+// tellsWant reports whether the lines are told that their write is for an undecided change. They are then told its outcome too.
+func (r *Record) tellsWant() bool { return r.LostAfter != 0 && r.changing() && !r.Adjustment }
 
 // Shelf is what a Write sees of a key's range, and may change.
 type Shelf struct {

@@ -87,7 +87,8 @@ func (r *Record) Take(n *Note, at Moment) {
 func (r *Record) grant(at Moment) {
 	for i := range r.Items {
 		it := &r.Items[i]
-		it.Held, it.Want, it.Owed = it.Want, 0, it.target() != it.Want
+		awaitsOutcome := r.tellsWant() && it.Want != 0
+		it.Held, it.Want, it.Owed = it.Want, 0, it.target() != it.Want || awaitsOutcome
 	}
 	if r.InForce.Number == 0 { // the ttl of a version that was refused does not count
 		r.Deadline = 0

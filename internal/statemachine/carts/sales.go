@@ -86,9 +86,8 @@ func (s Sales) with(sale Sale) Sales {
 
 // MayHaveLost tells a cart that has not ended of the time after which its range may have lost writes, or zero.
 // The range must not have forgotten any record since then. So every later sale under this name is this cart's.
-// A record that has taken a later step unwarned began after that gap was spent, though a restore may have revived it.
 func (r *Record) MayHaveLost(after command.LogicalTime) {
-	if r.LostAfter == 0 && !r.State.Ended() && r.Step <= after {
+	if r.LostAfter == 0 && !r.State.Ended() {
 		r.LostAfter = after
 	}
 }
@@ -152,7 +151,7 @@ func (s *Shelf) withoutLostSales(w Write) Write {
 		case made.Commits:
 			w.Sell, w.Hold = 0, 0
 			return w
-		case isSame, isReplaced && w.Commits:
+		case isSame, isReplaced && w.Want == 0:
 			left = min(left, made.Left)
 		}
 	}

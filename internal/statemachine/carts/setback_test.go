@@ -253,6 +253,8 @@ func TestACallerNeedNotRepeatWhatItsRecordHasLost(t *testing.T) {
 		{[]order{reserve(2, 4), sell(3, 2)}, []order{commit(1, 0)}, command.OK, 4},
 		{[]order{reserve(3, 4), sell(4, 2)}, []order{reserve(2, 8), commit(2, 0)}, command.OK, 10},
 		{[]order{sell(2, 4), reserve(3, 10)}, []order{sell(4, 3), commit(4, 2)}, command.OK, 9},
+		{[]order{reserve(2, 5), sell(3, 2)}, []order{sell(4, 1), commit(4, 0)}, command.OK, 5},
+		{[]order{reserve(2, 5), sell(3, 2), sell(4, 1)}, []order{sell(4, 1), commit(4, 0)}, command.OK, 5},
 		{[]order{reserve(2, 7), commit(2, 0)}, []order{commit(1, 0)}, command.OK, 7},
 		{[]order{commit(1, 0)}, []order{reserve(2, 7)}, command.Conflict, 5},
 		{[]order{commit(1, 0)}, []order{reserve(2, 3)}, command.Conflict, 5},

@@ -5,6 +5,7 @@
 package rollforward
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -32,6 +33,7 @@ type Range struct {
 	overlay  statedb.Overlay
 	clock    time.Duration
 	rowBytes map[string]int64 // of the rows that have changed
+	reuses   reuses
 }
 
 // Begin starts from the keys that an image has in a span. The image must be no later than the time.
@@ -39,7 +41,10 @@ func Begin(base *statedb.Image, span keyspace.Span, to command.LogicalTime) *Ran
 	if base.Meta.Logical > to || !base.Meta.Range.Covers(span) {
 		panic(fmt.Sprintf("%v at time %d cannot give %v at time %d", base.Meta.Range, base.Meta.Logical, span, to))
 	}
-	return &Range{base: base, span: span, to: to, clock: base.Meta.Clock, rowBytes: map[string]int64{}}
+	return &Range{
+		base: base, span: span, to: to, clock: base.Meta.Clock,
+		rowBytes: map[string]int64{}, reuses: reuses{names: map[string]nameUse{}},
+	}
 }
 
 // Add takes an item of an ArchiveSweep, and ignores it unless it concerns the range. Each key's must come in order.
@@ -53,11 +58,14 @@ func (r *Range) Add(item command.Item) error {
 		return err
 	}
 	r.clock = max(r.clock, change.Clock)
-	return change.Puts(func(t statedb.Tree, name, value []byte) {
+	var malformed error
+	err = change.Puts(func(t statedb.Tree, name, value []byte) {
 		if r.overlay.Put(t, name, value); t == statedb.Rows {
 			r.rowBytes[string(name)] = apply.RowSize(name, value)
 		}
+		malformed = cmp.Or(malformed, r.reuses.note(t, name, value))
 	})
+	return cmp.Or(err, malformed)
 }
 
 // Finish returns the state with which the range can begin in another cluster, once all its changes have been added.
@@ -70,10 +78,14 @@ func (r *Range) Finish() (*statedb.Image, error) {
 	for _, bytes := range r.rowBytes {
 		changedBytes += bytes
 	}
+	forgotten, err := r.reuses.forgottenSince(r.base.With(r.span, &statedb.Overlay{}))
+	if err != nil {
+		return nil, err
+	}
 	// A merge may have turned the clock back within its Grain, which shows in no change.
-	clock := max(calendar.Round(r.clock)-calendar.Grain+time.Millisecond, old.Within(r.span).Forgotten)
+	clock := max(calendar.Round(r.clock)-calendar.Grain+time.Millisecond, old.Within(r.span).Forgotten, forgotten)
 	image.Meta = statedb.Meta{
-		Range: image.Meta.Range, Clock: clock, Forgotten: old.Forgotten, Horizon: old.Horizon, LastToken: old.LastToken,
+		Range: image.Meta.Range, Clock: clock, Forgotten: forgotten, Horizon: old.Horizon, LastToken: old.LastToken,
 		Reprieve: old.ReprieveAfter(max(0, r.to-old.Logical).Duration()), LostIn: old.LostIn, Gaps: old.Gaps,
 		Format: old.Format, // a leader switches the range again, if the changes were of a later version
 		// The floor can rise without a change. It was no higher than this, and to raise it is always safe.

@@ -44,10 +44,11 @@ func (m *Meta) DropSpentGaps() {
 	}
 }
 
-// LostAfter returns the logical time of the earliest gap that counts for a key, or zero.
-func (m *Meta) LostAfter(key string) (after command.LogicalTime) {
+// LostAfter returns the logical time of the earliest gap that counts for a key, from some time on, or zero.
+func (m *Meta) LostAfter(key string, from command.LogicalTime) (after command.LogicalTime) {
 	for _, g := range m.Gaps {
-		if isEarliest := after == 0 || g.Logical < after; isEarliest && g.Contains(key) && m.RemembersSince(key, g.Clock) {
+		isEarliest := g.Logical >= from && (after == 0 || g.Logical < after)
+		if isEarliest && g.Contains(key) && m.RemembersSince(key, g.Clock) {
 			after = g.Logical
 		}
 	}

@@ -102,7 +102,7 @@ func TestARestoreKnowsWhatARecoveryMayHaveLost(t *testing.T) {
 	s.pass()
 	s.takeBase(s.pass)
 	s.seal()
-	if got := s.restore(time.Time{}).owner("a").Meta(); got.LostAfter("a") != recovered.LostAfter("a") || got.LostIn != 1 {
+	if got := s.restore(time.Time{}).owner("a").Meta(); got.LostAfter("a", 0) != recovered.LostAfter("a", 0) || got.LostIn != 1 {
 		t.Errorf("the restored range has %+v", got)
 	}
 }
