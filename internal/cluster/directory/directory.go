@@ -54,6 +54,10 @@ type Config struct {
 	// MoveIsOffered is datadir.Store.MoveIsOffered. If so, WithdrawOffer is called once that is safe. It must not block.
 	MoveIsOffered bool
 	WithdrawOffer func()
+	// IsCopy, if set, reports whether the folder is a copy of the files that has yet to catch up. Outdated is then told of
+	// each node that has heard its original come further. Neither may block.
+	IsCopy   func() bool
+	Outdated func()
 	// GivenUp is told, once, of a later lineage that has gone on without the node. The node must then freeze.
 	GivenUp func(by keyspace.Lineage)
 	// Replaced is told, once, that the cluster will never hear this folder again, and serves every range without it. The

@@ -23,6 +23,9 @@ import (
 //   - all have been running since that one last did, so that none can have forgotten a later run.
 //
 // That suffices only for a folder that was offered, since no later run of that one serves unheard: see offer.
+//
+// Where ranges have one replica, any other copy asks too. It cannot be borne out, but it can be disproved, and larch recover
+// must know of that before it goes on from the copy.
 type witnesses struct {
 	d *Directory
 
@@ -55,6 +58,7 @@ func (d *Directory) MoveConfirmed() bool {
 
 func (w *witnesses) open(d *Directory) {
 	w.d, w.accounts, w.exempt = d, map[keyspace.NodeID]account{}, map[keyspace.NodeID]bool{}
+	w.exempt[d.cfg.Self.ID] = true // the saved list of nodes may lack even this one
 	for _, n := range d.Fleet().Nodes {
 		w.exempt[n.ID] = !d.mayWitness(n)
 	}
@@ -65,9 +69,15 @@ func (d *Directory) mayWitness(n Node) bool {
 	return n.ID != d.cfg.Self.ID && n.State != Removed && !n.Gone
 }
 
+// matters reports whether anything depends on what the other nodes have heard.
+func (w *witnesses) matters() bool {
+	isCopy := w.d.cfg.IsCopy != nil && w.d.cfg.IsCopy()
+	return w.wanted.Load() || isCopy && w.d.Fleet().Replicas == 1
+}
+
 func (w *witnesses) tick() {
 	d := w.d
-	if !w.wanted.Load() || w.confirmed.Load() || d.Formats().Active < formats.V10 {
+	if !w.matters() || w.confirmed.Load() || d.Formats().Active < formats.V10 {
 		return // before that format, the others may not know the message
 	}
 	w.mu.Lock()
@@ -127,6 +137,7 @@ func (w *witnesses) hear(from keyspace.NodeID, boot uint64, r *wire.Reader) {
 	if _, isRepeat := w.accounts[from]; !isRepeat && w.d.cfg.History.Lacks(a.heard) {
 		w.d.cfg.Logger.Error("this copy is outdated, since its original has run on, and to go on from it would lose writes; "+
 			"stop it, start the original, and run larch recover --restored", "witness", from)
+		w.d.cfg.Outdated()
 	}
 	w.accounts[from], w.latestVersion = a, max(w.latestVersion, version)
 }

@@ -131,6 +131,11 @@ func (c *census) onlyCopies() bool {
 	return !slices.ContainsFunc(c.reports, func(r *Report) bool { return r.Provenance == datadir.Settled })
 }
 
+// outdated returns the nodes whose folders are copies that another node has disproved.
+func (c *census) outdated() []keyspace.NodeID {
+	return nodesOf(slices.DeleteFunc(slices.Clone(c.reports), func(r *Report) bool { return !r.Outdated }))
+}
+
 // outlived looks for a witness that knows a report's node by an incarnation which its folder never had. If there is
 // one, it also returns the latest incarnation that anybody knows of that node. Otherwise it returns zeros.
 func (c *census) outlived(r *Report) (latest keyspace.Incarnation, witness keyspace.NodeID) {

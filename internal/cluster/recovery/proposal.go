@@ -33,6 +33,8 @@ type Options struct {
 	Clones bool
 	// EmptyLostKeys allows keys that no survivor has to begin again empty.
 	EmptyLostKeys bool
+	// LoseLaterWrites allows the cluster to go on from a copy whose original is known to have come further.
+	LoseLaterWrites bool
 	// Revoke returns the value that a record of the directory has once it is revoked, if it is that of a valid token.
 	// If it is nil, tokens are kept, on the operator's word that the directory has lost no revocation.
 	Revoke func(command.Record) (value string, isToken bool)
@@ -369,11 +371,15 @@ func (p *Proposal) planLineage(s Survey, o Options, drawn Head) {
 			gone = append(gone, "keys "+f.Range.Span.String())
 		}
 	}
-	lastCopies := c.passedOver(plan, Everything)
+	lastCopies, outdated := c.passedOver(plan, Everything), c.outdated()
 	switch {
 	case c.directory.Fleet().Replicas == 0:
 		p.Obstacle = errors.New("no node that answers has the cluster's settings: " +
 			"start one that has been a member for longer")
+	case len(outdated) > 0 && !o.NewCluster && !o.LoseLaterWrites:
+		p.Obstacle = fmt.Errorf("the folder of %s is an outdated copy. Its original ran on after the copying, and the writes "+
+			"that it confirmed since would be lost. Stop the copy, start the original, and run larch recover --restored; "+
+			"or if the original is gone for good, add --lose-later-writes", Names(outdated))
 	case len(lastCopies) > 0 && !o.EmptyLostKeys:
 		p.Obstacle = fmt.Errorf("n%d's replica of %s is damaged, and no node that answers has a sound one. Start one that has; "+
 			"or else copy n%[1]d's folder, and add --empty-lost-keys", lastCopies[0].Node, Name(lastCopies[0].Range))

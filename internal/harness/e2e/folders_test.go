@@ -198,6 +198,32 @@ func TestACopyOfTheFilesRunsAtANewAddressOnlyIfItIsSaidToHaveMoved(t *testing.T)
 	larch(t, "", "stock", "get", "k", "--addr", copied.Addr).prints("1 on hand")
 }
 
+func TestAnOutdatedCopyOfAnOnlyReplicaIsNeitherAdvisedNorRecoveredUnasked(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{Nodes: 2, Replicas: 1})
+	c.script("STOCK.ADD k 1 a -> 1")
+	n1 := c.Node(0)
+	n1.Kill()
+	copied := cloneOf(t, n1)
+	copied.Data, copied.Flags = copiedElsewhere(t, n1).Data, append(copied.Flags, "--moved")
+	must(t, n1.Start(bounded(t)))
+	c.await("STOCK.ADD k 10 b", "11")
+	c.verify()
+	n1.Kill()
+	spawn(t, copied)
+	awaitLog(t, copied, "this copy is outdated")
+	eventually(t, func() error {
+		said := larch(t, "", "status", "--addr", copied.Addr).stdout
+		if !strings.Contains(said, "outdated copy") || strings.Contains(said, "--restored") {
+			return fmt.Errorf("larch status says: %s", said)
+		}
+		return nil
+	})
+	larch(t, "", "recover", "--restored", "--yes", "--addr", copied.Addr).fails("outdated copy", "--lose-later-writes")
+	larch(t, "", "recover", "--restored", "--yes", "--lose-later-writes", "--addr", copied.Addr).prints("Recovered")
+	larch(t, "", "stock", "get", "k", "--addr", copied.Addr).prints("1 on hand")
+}
+
 func TestCopiesBecomeAClusterOfTheirOwnBesideTheirOriginals(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{})

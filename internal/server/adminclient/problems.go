@@ -15,20 +15,22 @@ const (
 	adviceOnSpace     = "free some space there, or bring the missing nodes back"
 	adviceOnRecovery  = "bring the awaited nodes back with their disks, or end the wait with `larch recover --excuse`"
 	adviceOnDispute   = "stop the node that runs on an old folder, and then end the wait with `larch recover --excuse`"
-	adviceOnLoneVoter = "if that lasts, go on from its disk with `larch recover --restored`"
+	adviceOnLoneVoter = "if that lasts, see that it runs on its latest folder, and go on from that with `larch recover --restored`"
+	adviceOnOutdated  = "first stop the node that runs on an outdated copy, and start its original"
 	adviceOnOldDisk   = "if that lasts, end the wait with `larch recover --excuse`, " +
 		"or if that cannot and a disk has been rolled back, with `larch recover --restored`"
 )
 
 // adviseOnWait says how to end a wait for some nodes. One that runs, and yet is waited for, has lost a part of its log.
 func (r *roster) adviseOnWait(o *outage) string {
+	if o.hasLoneVoter && r.anyNodeHas("outdated-copy") {
+		return adviceOnOutdated
+	}
 	if o.hasLoneVoter {
 		return adviceOnLoneVoter // no excuse helps that one
 	}
-	for _, summary := range r.present {
-		if slices.ContainsFunc(summary.Problems, func(p *adminpb.Problem) bool { return p.Kind == "other-history" }) {
-			return adviceOnDispute // larch recover refuses while both sides answer
-		}
+	if r.anyNodeHas("other-history") {
+		return adviceOnDispute // larch recover refuses while both sides answer
 	}
 	for node := range o.needed {
 		if r.present[node] == nil {
@@ -36,6 +38,16 @@ func (r *roster) adviseOnWait(o *outage) string {
 		}
 	}
 	return adviceOnOldDisk
+}
+
+// anyNodeHas reports whether some node says that it has a problem of that kind.
+func (r *roster) anyNodeHas(kind string) bool {
+	for _, summary := range r.present {
+		if slices.ContainsFunc(summary.Problems, func(p *adminpb.Problem) bool { return p.Kind == kind }) {
+			return true
+		}
+	}
+	return false
 }
 
 // maxNamed bounds the nodes that one sentence names. The rest are counted.

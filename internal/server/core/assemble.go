@@ -30,7 +30,7 @@ import (
 // messages register with the Mux as they are made, and the network delivers nothing until Config.OnMember.
 func assemble(c *Core) (*Member, error) {
 	cfg, s, rt := c.cfg, c.store, c.cfg.Runtime
-	m := &Member{Identity: s.Identity(), Clock: clustertime.NewClock(rt), rt: rt}
+	m := &Member{Identity: s.Identity(), Clock: clustertime.NewClock(rt), rt: rt, folder: s}
 	m.Ticks = ticks.NewHeard(ticks.Founding(cmp.Or(s.IDWindow(), cfg.Host.IDWindow)))
 	m.Workers, m.Rounds = rt.MainPool("step", max(2, cfg.Host.Cores)), pace.NewNode(rt, m.Clock, cfg.Host.BusyRate)
 	m.Relay = relay.New(relay.Config{Self: m.Node, Runtime: rt, Network: cfg.Connect(m.Identity, registry{m}), Mux: cfg.Mux, Addr: cfg.Addr, Registry: registry{m}})
@@ -103,7 +103,7 @@ func (m *Member) openDirectory(c *Core, network peer.Network) (err error) {
 		Runtime: m.rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence, Files: s, Logger: cfg.Logger,
 		Lineage: m.Lineage, History: s.History(), GivenUp: c.giveUp, Replaced: func(w directory.Welcome) { c.reopen(&w) },
 		Moved: cfg.Moved, FolderFormat: s.Format, AwaitsAnswerFrom: m.AwaitsAnswerFrom,
-		MoveIsOffered: s.MoveIsOffered(), WithdrawOffer: c.withdrawOffer,
+		MoveIsOffered: s.MoveIsOffered(), WithdrawOffer: c.withdrawOffer, IsCopy: c.isCopy, Outdated: c.noteOutdated,
 	})
 	if err != nil || !m.Directory.Established() { // a folder that has lost its cache knows of no version
 		return err

@@ -181,6 +181,16 @@ func (c *Core) withdrawOffer() {
 	c.labeller.Submit(sched.Func(func() { _ = c.store.WithdrawOffer() })) // or the next start must be heard too
 }
 
+func (c *Core) isCopy() bool { return c.store.Provenance() == datadir.Copied }
+
+func (c *Core) noteOutdated() {
+	c.labeller.Submit(sched.Func(func() {
+		if err := c.store.NoteOutdated(); err != nil {
+			c.store.Fail(err) // or larch recover could go on from this folder unwarned
+		}
+	}))
+}
+
 // Close releases the data folder. The runtime must have stopped.
 func (c *Core) Close() error { return c.store.Close() }
 

@@ -61,6 +61,7 @@ func (c *Core) Report() (*recovery.Report, error) {
 	r := &recovery.Report{
 		Cluster: self.Cluster, Node: directory.Node{ID: self.Node, Addr: c.cfg.Addr, Zone: c.cfg.Zone, Store: self.Store},
 		Provenance: c.store.Provenance(), LeftMachine: c.store.LeftMachine(), Excuses: c.store.Excuses(),
+		Outdated: c.store.Outdated(),
 	}
 	r.Freeze, _ = c.store.Frozen()
 	if m := c.Member(); m != nil {

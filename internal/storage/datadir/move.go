@@ -36,6 +36,15 @@ func (s *Store) WithdrawOffer() error {
 	return s.updateLabel(func(l *label) { l.OfferedAt = 0 })
 }
 
+// NoteOutdated durably records that another node has heard this copy's original come further. That node forgets it at
+// its next restart. The note lasts for as long as the folder counts as a copy.
+func (s *Store) NoteOutdated() error {
+	return s.updateLabel(func(l *label) { l.Outdated = l.Provenance == Copied })
+}
+
+// Outdated reports whether the folder has that note. It does not block.
+func (s *Store) Outdated() bool { return s.currentLabel().Outdated }
+
 // judgeCopying is for a folder that is about to begin an incarnation. lost says that it has a note of a loss, or no log.
 func (s *Store) judgeCopying(lost bool) copying {
 	isAsOffered := s.label.OfferedAt != 0 && s.label.OfferedAt == s.Log.Serial()
