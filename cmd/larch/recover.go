@@ -92,10 +92,17 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		return errors.New("not confirmed, so nothing changed; --yes confirms without asking")
 	} else if errors.Is(err, context.Canceled) && len(rounds) > 0 {
 		return fmt.Errorf("%w. The recovery is not finished until larch recover succeeds", err)
+	} else if errors.As(err, new(*recovery.LeftOutError)) {
+		return errors.Join(c.conclude(ctx, run.Outcome, rounds), err) // carts can be mended only for so long
 	} else if err != nil {
 		return err
 	}
-	if err := c.mendAfter(ctx, run.Outcome); err != nil {
+	return c.conclude(ctx, run.Outcome, rounds)
+}
+
+// conclude ends a run after which every key is served.
+func (c *recoverCmd) conclude(ctx context.Context, outcome recovery.Head, rounds []proposalView) error {
+	if err := c.mendAfter(ctx, outcome); err != nil {
 		return err
 	}
 	return c.print(append([]proposalView{}, rounds...), func() { printOutcome(rounds) })

@@ -102,7 +102,7 @@ func (p *Proposal) Idle() bool { return len(p.Excuses) == 0 && p.Plan == nil && 
 // propose decides what a survey calls for. It is a pure function. drawn has the ids for a new cluster and a new
 // lineage.
 func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
-	current, unfinished, err := s.latestLineage()
+	current, unfinished, withoutPlan, err := s.latestLineage()
 	if err != nil {
 		return nil, err
 	}
@@ -126,6 +126,9 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 	dispute := c.dispute()
 	switch {
 	case n.served() && !o.NewCluster:
+		if len(withoutPlan) > 0 {
+			p.Obstacle = &LeftOutError{Nodes: withoutPlan}
+		}
 		return p, nil
 	case dispute != nil && !o.Restored && !o.NewCluster:
 		return nil, dispute
@@ -197,27 +200,26 @@ func (p *Proposal) awaitTickets() {
 }
 
 // latestLineage returns the reports of the latest lineage, and the nodes that are prepared for it and have yet to enter
-// it.
-func (s Survey) latestLineage() (current []*Report, unfinished []keyspace.NodeID, _ error) {
+// it. withoutPlan is the nodes on which it counts, but which can no longer enter it.
+func (s Survey) latestLineage() (current []*Report, unfinished, withoutPlan []keyspace.NodeID, _ error) {
 	reports := slices.SortedStableFunc(slices.Values(s.Reports), byNode)
 	if len(reports) == 0 {
-		return nil, nil, errors.New("no node of the cluster answers")
+		return nil, nil, nil, errors.New("no node of the cluster answers")
 	}
 	latest := slices.MaxFunc(reports, func(a, b *Report) int { return cmp.Compare(a.Lineage, b.Lineage) })
 	fleet := directory.Merge(latest.Records).Fleet()
-	var withoutPlan []keyspace.NodeID // the latest lineage counts on them, but they can no longer enter it
 	for _, r := range reports {
 		listed, isListed := fleet.Node(r.ID)
 		switch {
 		case r.Lineage == latest.Lineage && len(current) > 0 && current[len(current)-1].ID == r.ID:
-			return nil, nil, fmt.Errorf("n%d answers both at %s and at %s: stop the one that runs on a copy of its folder",
+			return nil, nil, nil, fmt.Errorf("n%d answers both at %s and at %s: stop the one that runs on a copy of its folder",
 				r.ID, current[len(current)-1].AnsweredAt, r.AnsweredAt)
 		case r.Lineage == latest.Lineage:
 			current = append(current, r)
 		case r.Prepared.Lineage == latest.Lineage:
 			unfinished = append(unfinished, r.ID)
 		case r.Running:
-			return nil, nil, fmt.Errorf("an earlier larch recover went on with n%d at %s and without n%d at %s, "+
+			return nil, nil, nil, fmt.Errorf("an earlier larch recover went on with n%d at %s and without n%d at %s, "+
 				"and both answer: "+
 				"stop the nodes of the side that is not wanted", latest.ID, latest.Addr, r.ID, r.Addr)
 		case isListed && !listed.Gone && listed.Store.Disk == r.Store.Disk:
@@ -225,9 +227,9 @@ func (s Survey) latestLineage() (current []*Report, unfinished []keyspace.NodeID
 		}
 	}
 	if len(withoutPlan) > len(current)+len(unfinished) {
-		return nil, nil, &AbandonedPlanError{Entered: nodesOf(current), Others: withoutPlan}
+		return nil, nil, nil, &AbandonedPlanError{Entered: nodesOf(current), Others: withoutPlan}
 	}
-	return current, unfinished, nil
+	return current, unfinished, withoutPlan, nil
 }
 
 // An AbandonedPlanError says that a few nodes have carried out a plan which most of its nodes no longer have. A later run
@@ -238,6 +240,15 @@ func (e *AbandonedPlanError) Error() string {
 	return fmt.Sprintf("an earlier larch recover took effect on %s, and can no longer do so on %s: stop the side that is "+
 		"not wanted, and run larch recover again; if a later run was to give up %[1]s, that is the side to stop",
 		Names(e.Entered), Names(e.Others))
+}
+
+// A LeftOutError says that every key is served, but that some nodes will never take part again, though no plan has given
+// them up. An interrupted run had them drop the plan that the others have carried out, or they are back on old folders.
+type LeftOutError struct{ Nodes []keyspace.NodeID }
+
+func (e *LeftOutError) Error() string {
+	return fmt.Sprintf("every key is served, but %s will stay frozen, having missed an earlier recovery: "+
+		"stop each, empty its data folder and start it with --join", Names(e.Nodes))
 }
 
 // needs sorts the keys that are not served by what would bring them back.

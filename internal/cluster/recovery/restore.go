@@ -85,7 +85,7 @@ func (r *Run) resumeEmpty(before *census, abandoned keyspace.Lineage) bool {
 
 // vacancy returns the census of a cluster that a backup of the source may fill, or says why it may not.
 func (s Survey) vacancy(source uint64) (*census, error) {
-	current, unfinished, err := s.latestLineage()
+	current, unfinished, _, err := s.latestLineage()
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ type Run struct {
 	Confirm func(*Proposal) bool
 	// Say tells the operator of progress.
 	Say func(string)
-	// Outcome has the cluster and the lineage that serve, once Recover has succeeded.
+	// Outcome has the cluster and the lineage that serve, once Recover has returned nil or a LeftOutError.
 	Outcome Head
 
 	watch watch
@@ -61,7 +61,7 @@ type Run struct {
 }
 
 // Recover proposes and carries out remedies until none is left. A range that comes back may bring others to light.
-// It fails unless every key is then served.
+// It fails unless every key is then served, and every node that answers runs or has been given up.
 func (r *Run) Recover() error {
 	var heard []*Report // by the last round that did anything
 	for range maxRounds {

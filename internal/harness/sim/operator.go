@@ -215,7 +215,12 @@ func (r *run) recoverInEarnest() {
 	o.Confirm = func(p *recovery.Proposal) bool { return !p.Separate && (r.harmed != nil || r.losesNothing(p)) }
 	r.runRecover(o, func(err error) {
 		var abandoned *recovery.AbandonedPlanError
+		var leftOut *recovery.LeftOutError
 		switch {
+		case errors.As(err, &leftOut):
+			for _, id := range leftOut.Nodes {
+				r.rebuild(r.Machine(id))
+			}
 		case errors.As(err, &abandoned):
 			for _, id := range abandoned.Entered {
 				r.rebuild(r.Machine(id))
