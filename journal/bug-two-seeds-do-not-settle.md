@@ -21,12 +21,10 @@ The node rightly froze when it had opened its folder, but the simulator's operat
 **Not traced:** seed 201 at `8ba88c06`. After a power cut, one replica waited for a learner whose removal it lacked, and the other two waited for it. A waiting replica
 [now copies such an entry](bug-rollback-after-answering-waits.md), but we have not shown that this ends that wait.
 
-**Open:** seed 78023957, a relative of [the abandoned plan](bug-abandoned-plan-gives-up-majority.md). A recovery took effect on n1 alone, and a second, interrupted run had n3 and n4 drop its plan.
-A third finished it on n2, and excused n3. Every key is then served, but n3 and n4 stay frozen until their folders are emptied, and the command succeeds without saying so. It has no scenario.
-**Two more still fail,** and have no test of their own. Neither reported a loss or a wrong answer before it stopped.
+**Three seeds of `b0963714`** are traced, and each has a scenario. None reported a loss or a wrong answer.
 
-- **79010161 has two faults at once.** While one node's disk hung, another read a page that had been damaged earlier, and a range with both had no majority. The simulator allows for such a second fault
-  only if it costs the whole store, and a bad page now costs one replica.
-- **79015201 was still moving a range when its minute ended.** A crash beside a dead node kept a split's child waiting for 27 s, until the operator excused that node. The parent then added two learners,
-  which took their snapshots but were dropped 30 s later. A new learner caught up at once. Both nodes had crashed while that move waited. So they probably began as recovering, by a consent from before the crash,
-  and waited for the dead node. That last step is inferred, and not shown.
+- In 78023957, `larch recover` [succeeded while two nodes stayed frozen](bug-recover-leaves-nodes-frozen.md).
+- In 79015201, [two learners waited for a dead node](bug-crashed-learner-delays-repair.md). That is open.
+- 79010161 has two faults at once, and is no bug of the store. While one node's disk hung, another read a page that had been damaged earlier, and a range with both had no majority.
+  The scenario `bad-page-meets-hung-disk` shows that it serves again, with the right count, once the disk works. The simulator [allows for such a second fault](bug-lasting-fault-meets-damage.md)
+  only if it costs the whole store, and a bad page now costs one replica. That check is unchanged, so another seed may fail in the same way.

@@ -76,6 +76,7 @@ Eleven more share [the page on histories that look alike](histories-alike.md).
 - [After a split, `Topology` left out a range](bug-topology-has-holes.md)
 - [Two sound nodes wait beside two on old folders](bug-two-against-two.md)
 - [One bad page on each of two nodes stopped every range](bug-two-bad-pages-stop-cluster.md)
+- [A learner that has crashed waits for the dead node that it is to replace](bug-crashed-learner-delays-repair.md)
 - [In two more seeds the cluster does not settle](bug-two-seeds-do-not-settle.md)
 - [The upgrade from format 8 changes an id window, and leaves carts as single holds](bug-upgrade-changes-window-and-carts.md)
 
@@ -555,6 +556,8 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A repeated `larch recover` waited for ever on nodes of the last release](bug-recover-waits-for-ever-on-released-nodes.md)
 - [A lone `INCR` was refused after large values](bug-lone-incr-refused-after-large-values.md)
 - [`redis-cli --pipe` with a million `INCRBY`s did not end](bug-refusals-flood-a-piped-load.md)
+- [With one replica, `recover --restored` went on from a copy that was known to be outdated](bug-recover-takes-outdated-copy.md)
+- [`recover` succeeded while nodes stayed frozen](bug-recover-leaves-nodes-frozen.md)
 - [`recover` erased sound copies for one with a bad page](bug-recover-erases-sound-copy-for-rotten-one.md)
 - [A test of a stopping port took an error for a cut connection](bug-stopping-port-test-takes-errors-for-a-cut.md)
 

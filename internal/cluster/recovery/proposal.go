@@ -126,8 +126,9 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 	dispute := c.dispute()
 	switch {
 	case n.served() && !o.NewCluster:
-		if len(withoutPlan) > 0 {
-			p.Obstacle = &LeftOutError{Nodes: withoutPlan}
+		hasEntered := func(id keyspace.NodeID) bool { return c.report(id) != nil } // then only a copy of it is left out
+		if leftOut := slices.DeleteFunc(withoutPlan, hasEntered); len(leftOut) > 0 {
+			p.Obstacle = &LeftOutError{Nodes: leftOut}
 		}
 		return p, nil
 	case dispute != nil && !o.Restored && !o.NewCluster:

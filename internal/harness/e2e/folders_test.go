@@ -214,7 +214,7 @@ func TestAnOutdatedCopyOfAnOnlyReplicaIsNeitherAdvisedNorRecoveredUnasked(t *tes
 	awaitLog(t, copied, "this copy is outdated")
 	eventually(t, func() error {
 		said := larch(t, "", "status", "--addr", copied.Addr).stdout
-		if !strings.Contains(said, "outdated copy") || strings.Contains(said, "--restored") {
+		if !strings.Contains(said, "stop the outdated copy, start its original") {
 			return fmt.Errorf("larch status says: %s", said)
 		}
 		return nil

@@ -16,7 +16,7 @@ const (
 	adviceOnRecovery  = "bring the awaited nodes back with their disks, or end the wait with `larch recover --excuse`"
 	adviceOnDispute   = "stop the node that runs on an old folder, and then end the wait with `larch recover --excuse`"
 	adviceOnLoneVoter = "if that lasts, see that it runs on its latest folder, and go on from that with `larch recover --restored`"
-	adviceOnOutdated  = "first stop the node that runs on an outdated copy, and start its original"
+	adviceOnOutdated  = "stop the outdated copy, start its original, and only then run `larch recover --restored`"
 	adviceOnOldDisk   = "if that lasts, end the wait with `larch recover --excuse`, " +
 		"or if that cannot and a disk has been rolled back, with `larch recover --restored`"
 )
