@@ -114,6 +114,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A repeat of a sold cart succeeded with quantities that nobody had checked](bug-changed-repeat-succeeds.md)
 - [Several checks excused what they should have caught](bug-checks-that-could-not-fail.md)
 - [The command line read a number with a leading zero as octal](bug-cli-reads-octal.md)
+- [`larch stock add KEY -1 --force true` took `true` for the id](bug-cli-takes-true-for-id.md)
 - [A running Go client kept the removals and moves that `larch recover` had given up](bug-client-ignores-recover.md)
 - [A Go client that reached none of a range's replicas was refused its keys](bug-client-reaches-no-member.md)
 - [A suspension of the nodes hid one of a Go client, or of most other nodes](bug-client-sleeps-in-turn.md)

@@ -1,0 +1,13 @@
+# `larch stock add KEY -1 --force true` took `true` for the id
+
+**Found by** an independent review of the clients. d5ea168d has it too.
+
+**How it showed.** Five confirmed sales removed one unit. `--force false` forced.
+
+**Cause.** A switch takes a value only after `=`, so the word fell to the optional id.
+
+**Fix.** `true`, `false`, `yes` and `no` are refused as an id that follows a switch. A number is still an id there.
+
+**Test.** `TestAFlagsValueIsNotTakenForAnID`.
+
+**Cost.** Such an id must come before the switch.
