@@ -17,3 +17,6 @@ We first did so in every range, which [undid sales](bug-rerun-after-recover-undo
 
 **Tests.** `TestAKilledImportFinishesInARestoredCluster`, `TestAKilledImportFinishesAfterASecondRestore` and `TestADeadlineOutlastsANewGenerationOfTicks`.
 `TestKnownIssueALateImportCannotFinish` and `TestKnownIssueAnImportCannotFinishWhereARecoveryMayHaveLostWrites` are expected to fail.
+
+An independent review of backups found the same after a restore whose base is from before `larch upgrade finalize`, though the import began later.
+A restore judges by its base's format whether deadlines go on. That lasts until the next base, and no fix was tried.

@@ -30,6 +30,8 @@ The audit also finds a lost part sale while its cart is busy with another step. 
 - A retry of a lost sale got `NOHOLD`, which was recorded, and barred running the cart again. That retry and a sale that has overtaken its reserve are the same request to the same state,
   so both are recorded, and the refusal is lifted once a line replies that it has made a sale which the record lacks.
   Recording neither would have let refused sales through after a recovery that lost nothing. `TestALostCartCanBeRunAgainAfterARetryOrWithAnotherTTL` has both.
+  A part sale in doubt asks every line too, or it would miss a commit that only another key has (`TestALostCommitCanBeRepeatedAfterThePartSaleOfAnotherKey`).
+  If no range has the sale, nothing tells the two apart, and the caller needs a higher version. d5ea168d took the repeat. `TestKnownIssueTheRetryOfASaleThatEveryRangeHasLostBarsItsRepeat` is expected to fail.
 - A full list left repeats out, so the audit called them lost. A repeat now takes its original's place (`TestAFullListKnowsTheTimesOfRepeats`).
 - [A restore dropped the gaps](bug-restore-forgets-recovery-gaps.md).
 

@@ -23,3 +23,5 @@ The importer then sends no unclaimed block, unless none of those keys has a coun
 - A key as the recovery's note would show in the scans of clusters that never import.
 
 **Test.** `TestARerunWhoseRecordARecoveryHasLostUndoesNoSale`. `TestKnownIssueANewFileIsRefusedAfterARecovery` and `TestKnownIssueFormat9TellsAnImportOfNoLoss` are expected to fail.
+
+The guard is in the command, so the last release's `larch import` lacks it on any cluster. An independent review found that, and that `larch recover` promised the guard before format 10 too. It now says when it holds.

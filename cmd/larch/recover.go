@@ -326,8 +326,9 @@ func printOutcome(rounds []proposalView) {
 			fmt.Fprintln(stdout, "Take stock of the keys at risk, and read larch token list.")
 		}
 		if slices.ContainsFunc(v.Founded, foundedView.mayLoseImports) {
-			fmt.Fprintln(stdout, "The records of imports are at risk, so larch import will refuse to change counts "+
-				"until it is told that its file is current. Scheduled imports too: the refusal says what to do.")
+			fmt.Fprintln(stdout, "The records of imports are at risk, so repeating an old import could undo sales. "+
+				"If the cluster's upgrade had been finalized, this build's larch import will refuse to change counts "+
+				"until it is told that its file is current. Otherwise, stop any job that retries an import.")
 		}
 		if v.RevokesTokens {
 			fmt.Fprintln(stdout, "Every token has been revoked. Make new ones with larch token create.")

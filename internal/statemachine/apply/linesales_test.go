@@ -185,3 +185,21 @@ func TestKnownIssueTheRerunOfALostCartIsGrantedWhatWasRefused(t *testing.T) {
 	}
 	knownissue.Expect(t, "rerun-grants-refused-reserve", wrong)
 }
+
+func TestALostCommitCanBeRepeatedAfterThePartSaleOfAnotherKey(t *testing.T) {
+	n, commit := stocked(t, "k", "l").switchedToFormat10(), withLines(command.CartCommit, 2, "l", 3)
+	sale := withLines(command.CartSell, 2, "k", 4)
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 4, "l", 3), "0")
+	n.loseCommands("cart", sale, commit)
+	n.expectOfCart("cart", commit, "MISMATCH")
+	n.expectOfCart("cart", sale, "0")
+	n.expectOfCart("cart", commit, "0")
+	n.expect(n.request("k", counts), "96")
+	n.expect(n.request("l", counts), "97")
+}
+
+func TestKnownIssueTheRetryOfASaleThatEveryRangeHasLostBarsItsRepeat(t *testing.T) {
+	n, commit := stocked(t, "k").switchedToFormat10(), withLines(command.CartCommit, 1)
+	n.owner("cart").meta.AddGap()
+	n.expectLostSaleToBeMiscounted(commit, withLines(command.CartReserve, 1, "k", 5), commit)
+}

@@ -279,6 +279,11 @@ func (r *Record) sell(q *Request, at Moment) (command.Result, Verdict) {
 	r.noteReserve(at)
 	r.spend(q.version(), command.OK, "")
 	r.sellLines(q.Lines, at)
+	if r.LostAfter != 0 { // any line may show a lost sale, whose repeat must not stay refused
+		for i := range r.Items {
+			r.Items[i].Owed = true
+		}
+	}
 	return command.Result{}, Accepted
 }
 
