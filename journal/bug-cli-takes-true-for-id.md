@@ -10,4 +10,6 @@
 
 **Test.** `TestAFlagsValueIsNotTakenForAnID`.
 
+**What failed.** A check of the parsed line passed its test, and failed the script: a negative number has the arguments reordered.
+
 **Cost.** Such an id must come before the switch.

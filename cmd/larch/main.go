@@ -128,7 +128,7 @@ func main() {
 		args = []string{"--help"}
 	}
 	parser := newParser()
-	chosen, err := parser.Parse(allowNegatives(parser.Model, args))
+	chosen, err := parse(parser, args)
 	parser.FatalIfErrorf(err)
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -49,19 +47,6 @@ func (a idArg) id() string {
 		return ""
 	}
 	return string(*a.ID)
-}
-
-// Validate refuses the likes of `--force true`. The word would be the id, and every later change a repeat of the first.
-func (a idArg) Validate(given *kong.Context) error {
-	if !slices.Contains([]string{"true", "false", "yes", "no"}, strings.ToLower(a.id())) {
-		return nil
-	}
-	for i, step := range given.Path[1:] {
-		if flag := given.Path[i].Flag; flag != nil && flag.IsBool() && step.Positional != nil && step.Positional.Name == "id" {
-			return fmt.Errorf("write --%s=%s; or if that word is the id, put it before the flag", flag.Name, a.id())
-		}
-	}
-	return nil
 }
 
 // givenName is an id or a hold that stands on the command line.

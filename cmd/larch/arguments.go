@@ -1,12 +1,32 @@
 package main
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/alecthomas/kong"
 )
+
+// parse reads a command line. It refuses the likes of `--force true` where that word would be the id,
+// and every later change a repeat of the first.
+func parse(parser *kong.Kong, args []string) (*kong.Context, error) {
+	chosen, err := parser.Parse(allowNegatives(parser.Model, args))
+	if err != nil {
+		return nil, err
+	}
+	verb, hasID := verbOf(chosen).(interface{ id() string })
+	if !hasID || !slices.Contains([]string{"true", "false", "yes", "no"}, strings.ToLower(verb.id())) {
+		return chosen, nil
+	}
+	for _, flag := range chosen.Flags() {
+		if i := slices.Index(args[:len(args)-1], "--"+flag.Name); i >= 0 && flag.IsBool() && args[i+1] == verb.id() {
+			return nil, fmt.Errorf("write --%s=%s; or if that word is the id, put it before the flag", flag.Name, verb.id())
+		}
+	}
+	return chosen, nil
+}
 
 var negativeNumber = regexp.MustCompile(`^-[0-9]+$`)
 
