@@ -22,7 +22,8 @@ const (
 
 // Options adjust an import.
 type Options struct {
-	// Again starts afresh if an import of the same file has finished. An unfinished one is still continued.
+	// Again starts afresh if an import of the same file has finished, or began before a recovery or a restore.
+	// Any other is still continued.
 	Again bool
 	// Prepare, if set, is called before the first row is sent, if there is any to send.
 	Prepare func(context.Context) error

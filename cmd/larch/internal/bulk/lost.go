@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
@@ -13,10 +14,38 @@ import (
 //
 // The record lies in one range, and the rows in others, which may have lost nothing. So a block that the record does not
 // claim may yet have been set, and sold from. A new file and one whose record is lost look the same, and only the
-// operator can tell them apart.
+// operator can tell them apart. Likewise a block that the record has passed may be lost, though the record is not.
 
 // ErrRecordMayBeLost is why an import does not begin. The same command would fare no better.
 var ErrRecordMayBeLost = errors.New("larch recover may have lost the record of an earlier import of this file")
+
+// isOver reports whether Options.Again must begin a new stock-take, because going on with the record's could not leave
+// every row set. That is so if it has ended, or began before a recovery. The feed cannot tell a restore from a recovery.
+func (r *record) isOver(ctx context.Context, lostIn int64) (bool, error) {
+	if r.Done >= r.Blocks || r.Undone || lostIn > r.TrueSince {
+		return true, nil
+	}
+	began, known := r.firstLineage()
+	if !known {
+		return false, nil
+	}
+	started, err := startFeed(ctx, r.cluster, keyspace.Span{Start: r.key, End: r.key + "\x00"})
+	if err != nil {
+		return false, fmt.Errorf("looking for a recovery since an earlier import: %w", err)
+	}
+	now, err := command.ParseCursor(started)
+	return now.Lineage != began, err
+}
+
+// firstLineage returns the earliest of the feed's lineages that the record names. Each run overwrites that of Active.
+func (p *progress) firstLineage() (lineage uint64, known bool) {
+	if p.Origin != nil {
+		if began, err := command.ParseCursor(p.Origin.Cursor); err == nil {
+			return began.Lineage, true
+		}
+	}
+	return p.Active.Lineage, p.Active.Time != 0
+}
 
 // checkUnclaimed fails if an earlier run may have set some of the blocks that the record does not claim.
 // lostIn is the latest recovery that may have lost writes of the record's key, or zero.

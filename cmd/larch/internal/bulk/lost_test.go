@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -74,5 +75,52 @@ func TestARerunWhoseRecordARecoveryHasLostUndoesNoSale(t *testing.T) {
 	restored.verb(strings.Fields(strings.ReplaceAll(remedy, "'", ""))...)
 	if o := restored.importAll(checked(t, "a,5\n"), false); o.Imported != 1 {
 		t.Errorf("after the operator's word, a new file gave %+v", o)
+	}
+}
+
+func TestAgainSetsEveryRowOfAnImportThatBeganBeforeARecovery(t *testing.T) {
+	t.Parallel()
+	s, disaster := openDoomedShop(t)
+	stopped := errors.New("stopped")
+	stopEarly := func(source *Source, again bool) {
+		opts := Options{Again: again, Prepare: func(context.Context) error { return stopped }}
+		if _, err := Import(t.Context(), s.Client, source, opts); !errors.Is(err, stopped) {
+			t.Fatal(err)
+		}
+	}
+	stopAfterABlock := func(source *Source, again bool) {
+		stopEarly(source, again)
+		rec, err := openRecord(t.Context(), s.Client, source, false)
+		s.must(err)
+		rec.Until = s.DeadlineIn(resumeLimit)
+		m := &importer{cluster: s.Client, source: source, record: rec, answered: map[int][]stretch{}}
+		s.must(m.sendUpTo(t.Context(), 1, false))
+	}
+	var sources []*Source
+	for _, prefix := range []string{"a", "b", "c"} {
+		source := checked(t, catalogue(prefix, 2*blockRows))
+		stopAfterABlock(source, false)
+		// This leaves what a recovery does if the row's range goes on from a replica that is behind.
+		s.must(s.StockSet(t.Context(), source.blocks[0].first, 0, "loss"))
+		sources = append(sources, source)
+	}
+
+	s = disaster()
+	stopEarly(sources[1], false) // a run since the recovery does not vouch for the rows from before it
+	for _, source := range sources[:2] {
+		foreseen, err := DryRun(t.Context(), s.Client, source, true)
+		s.must(err)
+		o := s.importAll(source, true)
+		if foreseen.Earlier != 0 || o.Imported != o.Rows || !strings.Contains(s.export(), source.blocks[0].first+",10\n") {
+			t.Errorf("--again set %d of %d rows, and its dry run left out %d", o.Imported, o.Rows, foreseen.Earlier)
+		}
+	}
+
+	// A stock-take that began after the recovery is still continued.
+	stopAfterABlock(sources[2], true)
+	_, err := s.StockAdd(t.Context(), "c000000", -3, "sale")
+	s.must(err)
+	if o := s.importAll(sources[2], true); o.Earlier != blockRows || !strings.Contains(s.export(), "c000000,7\n") {
+		t.Errorf("a retry with --again gave %+v", o)
 	}
 }

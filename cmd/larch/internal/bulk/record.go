@@ -210,7 +210,8 @@ func listRecordKeys(ctx context.Context, cluster *client.Client, prefix string) 
 	return keys, nil
 }
 
-// openRecord never drops an unfinished record: the rows behind it may have been sold from.
+// openRecord keeps an unfinished record, since the rows behind it may have been sold from. Only again drops one, and
+// only if a recovery may have lost those rows.
 func openRecord(ctx context.Context, cluster *client.Client, source *Source, again bool) (*record, error) {
 	key, res, err := findRecord(ctx, cluster, source)
 	if err != nil {
@@ -218,8 +219,18 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 	}
 	r := &record{cluster: cluster, key: key, stored: res.Value}
 	unreadable := json.Unmarshal(res.Value, &r.progress) != nil || r.Done < 0 || r.ID == "" || r.Run == ""
+	lostIn := res.N // as the range tells it with each of its imports' records, found or not
+	afresh := !res.Found
+	if res.Found && again && !unreadable {
+		if afresh, err = r.isOver(ctx, lostIn); err != nil {
+			return nil, err
+		}
+	}
 	switch {
-	case !res.Found, again && !unreadable && (r.Done >= r.Blocks || r.Undone):
+	case afresh:
+		if r.mayBeRunning() { // Replaced has no blocks in doubt, so its time must follow its loads
+			r.noteActivity(ctx)
+		}
 		r.progress = progress{
 			ID: client.NewID(), Blocks: len(source.blocks), Manner: source.manner,
 			Replaced: r.standing(), EarlierIDs: r.latestIDs(),
@@ -235,7 +246,6 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 		return nil, fmt.Errorf("%w, which another build made: delete the key %q to set every count afresh",
 			ErrOtherRecord, r.key)
 	}
-	lostIn := res.N // as the range tells it with each of its imports' records, found or not
 	if !again {
 		if err := r.checkUnclaimed(ctx, source, lostIn); err != nil {
 			return nil, err
