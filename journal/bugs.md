@@ -507,6 +507,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [Two of gRPC's errors were unlike the schema](bug-grpc-errors-unlike-schema.md)
 - [Imports misjudged quotes, headings and typeset apostrophes](bug-import-misjudges-quotes.md)
 - [An interrupted `larch recover` left stock held for good](bug-interrupted-recover-leaves-carts.md)
+- [`larch recover` left the stray lines of busy carts held](bug-busy-cart-keeps-stray-line.md)
 - [After a recovery, `import --again` left out the lost rows](bug-again-leaves-lost-rows.md)
 - [A write in doubt could end as `ERR`](bug-invalid-ends-call-in-doubt.md)
 - [A late copy of an operator's command undid a later one](bug-late-token-copy-undoes-rotation.md)

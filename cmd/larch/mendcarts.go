@@ -1,34 +1,160 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"time"
 
 	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
+const (
+	// mendPause lets a mend's writes arrive before the next audit.
+	mendPause = 100 * time.Millisecond
+	// sightingsToBelieve is how many audits in a row must find an unclear line alike, before it is taken to differ.
+	sightingsToBelieve = 3
+	// A mending gives up once minIdleAudits in a row have settled no line, and have taken mendPatience. It waits only for
+	// stockPatience if all that is left needs stock, since there may be none.
+	minIdleAudits = sightingsToBelieve + 2
+	mendPatience  = 30 * time.Second
+	stockPatience = 2 * time.Second
+)
+
+// A cartKeeper is an adminclient.Client, or a test's stand-in for one.
+type cartKeeper interface {
+	AuditCarts(context.Context) (*adminclient.CartAudit, error)
+	MendCarts(context.Context, []adminclient.CartDifference) error
+}
+
+type cartLine struct{ cart, key string }
+
+// sighting is what the latest audit found of a line.
+type sighting struct {
+	adminclient.CartDifference
+	alike    int  // how many audits in a row have found just that
+	believed bool // the line differs, and does not only await a write
+}
+
+// lacksStock reports whether the line can be mended only if its key has units to spare.
+func (s sighting) lacksStock() bool { return !s.Unsold && s.InLine < s.InRecord && !s.Stray() }
+
+// cartMending is a mendCarts under way.
+type cartMending struct {
+	out     io.Writer
+	pending map[cartLine]sighting // nil before the first audit
+	named   map[cartLine]bool
+}
+
 // mendCarts brings the lines of carts back to what their records say, after a recovery that may have lost either.
 // It names every one that differed, since whoever owns those orders should look at them.
-func mendCarts(ctx context.Context, cluster *adminclient.Client, out io.Writer) error {
-	audit, err := cluster.AuditCarts(ctx)
-	if err == nil {
-		err = cluster.MendCarts(ctx, audit.Differences)
-	}
-	if err != nil {
-		return fmt.Errorf("%w; run larch verify --mend-carts once every range has a leader", err)
-	}
-	for _, d := range audit.Differences {
+//
+// A cart that is in use can ignore a mend, and keep an audit from being sure. So a line is done with only when an audit
+// no longer finds it, even as unclear.
+func mendCarts(ctx context.Context, cluster cartKeeper, out io.Writer) error {
+	m := &cartMending{out: out, named: map[cartLine]bool{}}
+	err := m.run(ctx, cluster)
+	for _, s := range inCartOrder(m.pending) {
 		switch {
-		case d.Ahead:
-			fmt.Fprintf(out, "%v. Within the id window, that key will not sell twice.\n", d)
-		case d.Unsold:
-			fmt.Fprintf(out, "%v. It is applied again.\n", d)
-		case d.Stray():
-			fmt.Fprintf(out, "%v. It is released, or sold if the cart was committed.\n", d)
+		case !s.believed:
+		case s.lacksStock() && err == nil:
+			fmt.Fprintf(out, "%v. It stays so: run larch verify --mend-carts once the key has stock.\n", s)
 		default:
-			fmt.Fprintf(out, "%v. It is made to hold that again, if there is stock.\n", d)
+			fmt.Fprintf(out, "%v. It may not have been mended.\n", s)
 		}
 	}
-	return nil
+	return err
+}
+
+func (m *cartMending) run(ctx context.Context, cluster cartKeeper) error {
+	const advice = "%w; run larch verify --mend-carts once every range has a leader"
+	for idleAudits, idleSince := 0, time.Now(); ; time.Sleep(mendPause) {
+		audit, err := cluster.AuditCarts(ctx)
+		if err != nil {
+			return fmt.Errorf(advice, err)
+		}
+		if idleAudits++; m.note(audit) {
+			idleAudits, idleSince = 0, time.Now()
+		}
+		var due []adminclient.CartDifference
+		mendable := 0
+		for _, s := range inCartOrder(m.pending) {
+			if s.believed {
+				due = append(due, s.CartDifference)
+			}
+			if !s.lacksStock() {
+				mendable++
+			}
+		}
+		hasWaited := func(d time.Duration) bool { return idleAudits >= minIdleAudits && time.Since(idleSince) >= d }
+		switch {
+		case len(m.pending) == 0, mendable == 0 && hasWaited(stockPatience):
+			return nil
+		case mendable > 0 && hasWaited(mendPatience):
+			return fmt.Errorf("%s of carts could not be mended; run larch verify --mend-carts when those carts are at rest",
+				plural(mendable, "line"))
+		}
+		if err := cluster.MendCarts(ctx, due); err != nil {
+			return fmt.Errorf(advice, err)
+		}
+	}
+}
+
+// note takes in an audit, and names the lines that are done with. It reports whether the mending has advanced.
+func (m *cartMending) note(audit *adminclient.CartAudit) (advanced bool) {
+	isFirst, found := m.pending == nil, map[cartLine]sighting{}
+	for _, d := range audit.Unclear {
+		// Traffic makes new unclear lines for ever. One that a recovery has left is there from the first audit on.
+		line := cartLine{d.Cart, d.Key}
+		if s, isPending := m.pending[line]; isPending || isFirst {
+			if s.InRecord != d.InRecord || s.InLine != d.InLine {
+				s.alike = 0
+			}
+			found[line] = sighting{d, s.alike + 1, s.believed || s.alike+1 >= sightingsToBelieve}
+		}
+	}
+	for _, d := range audit.Differences {
+		found[cartLine{d.Cart, d.Key}] = sighting{CartDifference: d, believed: true}
+	}
+	for _, s := range inCartOrder(m.pending) {
+		if _, remains := found[cartLine{s.Cart, s.Key}]; !remains {
+			advanced = m.name(s) || advanced
+		}
+	}
+	for _, s := range inCartOrder(found) {
+		if s.Ahead && s.believed { // which is not to be mended
+			m.name(s)
+			delete(found, cartLine{s.Cart, s.Key})
+		}
+	}
+	m.pending = found
+	return advanced || isFirst
+}
+
+// name says what has become of a line that differed, and reports whether that is news.
+func (m *cartMending) name(s sighting) bool {
+	line := cartLine{s.Cart, s.Key}
+	if !s.believed || m.named[line] {
+		return false
+	}
+	switch m.named[line] = true; {
+	case s.Ahead:
+		fmt.Fprintf(m.out, "%v. Within the id window, that key will not sell twice.\n", s)
+	case s.Unsold:
+		fmt.Fprintf(m.out, "%v. It is applied again.\n", s)
+	case s.Stray():
+		fmt.Fprintf(m.out, "%v. It is released, or sold if the cart was committed.\n", s)
+	default:
+		fmt.Fprintf(m.out, "%v. It is made to hold that again, if there is stock.\n", s)
+	}
+	return true
+}
+
+func inCartOrder(lines map[cartLine]sighting) []sighting {
+	return slices.SortedFunc(maps.Values(lines), func(a, b sighting) int {
+		return cmp.Or(cmp.Compare(a.Cart, b.Cart), cmp.Compare(a.Key, b.Key))
+	})
 }

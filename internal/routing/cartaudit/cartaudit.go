@@ -2,7 +2,8 @@
 //
 // The two lie in different ranges, and cannot be read at one moment. But while a record is settled and stays at one
 // step, none of its lines may change. So a difference counts only if the line was read between two reads of the record
-// that both found it so. Traffic can thus hide a difference for a moment, and can never make one.
+// that both found it so. Traffic can thus never make one. It can keep one from being confirmed, for as long as it lasts,
+// so a busy cart's line that was seen neither to agree nor to change is reported apart, as unclear.
 //
 // Records and lines differ only after `larch recover` has lost writes, or if Larch has a bug.
 package cartaudit
@@ -38,7 +39,9 @@ type Request struct {
 type Findings struct {
 	Lines       int // that the page's keys have
 	Differences []Difference
-	Next        *carts.Cursor // nil at the end
+	// Unclear lines seemed to differ while their records were at work. Most only await a write, or its note.
+	Unclear []Difference
+	Next    *carts.Cursor // nil at the end
 	// MayLackSalesSince is not zero if the page's range has lately been recovered. All keys should then be audited again,
 	// with the earliest such time for SalesSince.
 	MayLackSalesSince command.LogicalTime
@@ -57,8 +60,9 @@ func Run(via command.Submitter, request Request, done func(Findings, error)) {
 
 // Mend has the record of each line that differs write to it again. That frees what the record does not know of, makes
 // a sale that the line has lost, and reserves what it lacks if there is stock. It does not wait for those writes.
+// A record in the midst of a change does nothing, so only another audit shows that a line has been mended.
 //
-// Mend only once the whole audit has ended. While a record is at work, it hides the differences of its other lines.
+// Mend only once the whole audit has ended. While a record is at work, no difference of its other lines is confirmed.
 func Mend(via command.Submitter, differences []Difference, done func(error)) {
 	differences = slices.DeleteFunc(slices.Clone(differences), func(d Difference) bool { return d.Ahead })
 	failures := make([]error, len(differences))
@@ -125,6 +129,8 @@ type suspect struct {
 	listedAsLine bool
 	record, line carts.Glimpse
 	soldAt       int64 // as the record was listed
+	lineChanged  bool  // between two reads
+	busy         bool  // the record was at work while the line was read
 }
 
 func (s *suspect) agrees() bool {
@@ -168,7 +174,9 @@ func (p *page) compare(list *command.Result) {
 	p.found.MayLackSalesSince = command.LogicalTime(list.N)
 	for _, it := range list.Items {
 		listed := carts.Glimpse{Held: it.N}
-		p.suspects = append(p.suspects, suspect{it.Value, it.Key, it.Stock, listed, listed, it.M})
+		p.suspects = append(p.suspects, suspect{
+			cart: it.Value, key: it.Key, listedAsLine: it.Stock, record: listed, line: listed, soldAt: it.M,
+		})
 		if it.Stock {
 			p.found.Lines++
 		}
@@ -177,7 +185,12 @@ func (p *page) compare(list *command.Result) {
 		if p.SalesSince != 0 {
 			return !other.Unsold
 		}
-		return other.Unsettled || other.Held == s.line.Held
+		if s.listedAsLine {
+			s.record = other
+		} else {
+			s.line = other
+		}
+		return s.agrees()
 	}, p.confirm)
 }
 
@@ -185,17 +198,23 @@ func (p *page) compare(list *command.Result) {
 func (p *page) confirm() {
 	noteRecord := func(s *suspect, record carts.Glimpse) (cleared bool) {
 		s.record = record
-		return record.Unsettled
+		return record.Unsettled && s.soldAt != 0
 	}
 	noteLine := func(s *suspect, line carts.Glimpse) (cleared bool) {
-		s.line = line
+		s.line, s.lineChanged = line, line.Held != s.line.Held
 		return s.agrees()
 	}
-	// A sale that the record no longer owed must have been made, whatever the cart has done since.
-	hasMoved := func(s *suspect, record carts.Glimpse) bool { return s.soldAt == 0 && record != s.record }
+	noteWork := func(s *suspect, record carts.Glimpse) (cleared bool) {
+		// A sale that the record no longer owed must have been made, whatever the cart has done since.
+		if s.busy = s.soldAt == 0 && (record.Unsettled || record != s.record); !s.busy {
+			return false
+		}
+		s.record = record
+		return s.agrees() || s.lineChanged // a write says all that a line must hold, so any write mends it
+	}
 	p.sift((*suspect).peekRecord, noteRecord, func() {
 		p.sift((*suspect).peekLine, noteLine, func() {
-			p.sift((*suspect).peekRecord, hasMoved, p.conclude)
+			p.sift((*suspect).peekRecord, noteWork, p.conclude)
 		})
 	})
 }
@@ -205,7 +224,11 @@ func (p *page) conclude() {
 		// A line that holds anything is listed too, and is reported only there.
 		if s.listedAsLine || s.line.Held == 0 || s.line.Unsold {
 			found := Difference{s.cart, s.key, s.record.Held, s.line.Held, s.line.Unsold, s.isAhead()}
-			p.found.Differences = append(p.found.Differences, found)
+			if s.busy {
+				p.found.Unclear = append(p.found.Unclear, found)
+			} else {
+				p.found.Differences = append(p.found.Differences, found)
+			}
 		}
 	}
 	p.done(p.found, nil)

@@ -35,13 +35,18 @@ func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditReque
 			Start: []byte(next.Key), Name: []byte(next.Name), End: request.End, SalesSince: request.SalesSince,
 		}
 	}
-	for _, d := range found.Differences {
-		reply.Differences = append(reply.Differences, &adminpb.CartDifference{
+	reply.Differences, reply.Unclear = encodeDifferences(found.Differences), encodeDifferences(found.Unclear)
+	return reply, nil
+}
+
+func encodeDifferences(differences []cartaudit.Difference) (encoded []*adminpb.CartDifference) {
+	for _, d := range differences {
+		encoded = append(encoded, &adminpb.CartDifference{
 			Cart: []byte(d.Cart), Key: []byte(d.Key), InRecord: d.InRecord, InLine: d.InLine,
 			Unsold: d.Unsold, Ahead: d.Ahead,
 		})
 	}
-	return reply, nil
+	return encoded
 }
 
 func (s service) MendCarts(ctx context.Context, request *adminpb.CartMendRequest) (*adminpb.Empty, error) {

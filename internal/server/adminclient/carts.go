@@ -19,6 +19,8 @@ const cartPageTimeout = 30 * time.Second
 type CartAudit struct {
 	Lines       int64            `json:"lines"` // that were compared with their carts' records
 	Differences []CartDifference `json:"differences"`
+	// Unclear lines seemed to differ while their carts were busy. Traffic alone makes these, for a moment each.
+	Unclear []CartDifference `json:"-"`
 }
 
 // CartDifference is a line that does not hold what its cart's record says. Only a recovery that lost writes makes one.
@@ -72,6 +74,7 @@ func (c *Client) AuditCarts(ctx context.Context) (*CartAudit, error) {
 }
 
 // MendCarts brings lines back to what their records say, as far as there is stock. It is safe to repeat.
+// A cart in the midst of a change is passed over, so only another audit shows what has been mended.
 func (c *Client) MendCarts(ctx context.Context, differences []CartDifference) error {
 	differences = slices.DeleteFunc(slices.Clone(differences), func(d CartDifference) bool { return d.Ahead })
 	for some := range slices.Chunk(differences, adminpb.MaxBatch) {
@@ -186,6 +189,10 @@ func (a *cartAuditor) take(w cartWork, reply *adminpb.CartAuditReply, err error)
 	for _, d := range reply.Differences {
 		found := CartDifference{string(d.Cart), string(d.Key), d.InRecord, d.InLine, d.Unsold, d.Ahead, w.in}
 		a.found.Differences = append(a.found.Differences, found)
+	}
+	for _, d := range reply.Unclear {
+		found := CartDifference{string(d.Cart), string(d.Key), d.InRecord, d.InLine, d.Unsold, d.Ahead, w.in}
+		a.found.Unclear = append(a.found.Unclear, found)
 	}
 }
 
