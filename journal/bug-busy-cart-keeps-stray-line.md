@@ -17,3 +17,6 @@ the command cannot tell a key without stock from a cart that has ignored every m
 
 **Tests.** `TestABusyRecordLeavesALineUnclearUnlessThatAgreesOrChanges` and `TestMendingOutlastsBusyCartsOrSaysThatItDidNot`.
 On real processes all 400 lines are now named and freed, also if the callers never pause.
+
+**The same mistake elsewhere.** A range did not list a record that was at work, so a line that the key had lost could stay unreserved: 1 of 400, with only the fix above.
+Such records are now listed. `TestARecordIsListedWhileItChanges` shows it.

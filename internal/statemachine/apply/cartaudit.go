@@ -70,7 +70,7 @@ func appendListed(items []command.Item, name, value []byte) ([]command.Item, err
 		return items, nil
 	}
 	var r carts.Record
-	if err := r.Decode(string(encoded)); err != nil || !r.Settled() {
+	if err := r.Decode(string(encoded)); err != nil {
 		return items, err
 	}
 	for _, it := range r.Items {

@@ -8,7 +8,7 @@ import (
 // This file is the two reads by which package cartaudit compares records with lines.
 //
 // A CartList goes on from the request's key up to End, and its Value is a Cursor's Name. Each of its Items has a stock
-// key, a cart's name as its Value, and a quantity. It is a line if Stock is set, and otherwise what a settled record
+// key, a cart's name as its Value, and a quantity. It is a line if Stock is set, and otherwise what a record
 // says of one. If there is More, the result's Value is the next Cursor. If the range has lately been recovered, and
 // can still tell which sales it has missed, the result's N is the earliest time at which one may have been decided.
 //
