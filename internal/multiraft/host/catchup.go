@@ -50,6 +50,8 @@ func (g *group) CatchUp(m replica.Message, fetch *raftlog.Fetch, pacedBytes int)
 			}
 		})
 		c.host.cfg.Network.Send(m.Node, peer.CatchUp, c.host.encode(nil, &m))
+		// The line and the group's inbox still refer to the message. A busy node would hold one for each of its ranges.
+		m.Raft.Entries = nil
 	}
 	c.line.Do(func() {
 		rt.After(c.delay(pacedBytes), func() { c.line.Do(send) })

@@ -18,6 +18,10 @@ const (
 	ampleLimitPercent = 140
 	// tightLimitPercent will do, at more cost, if it keeps the process within its memory.
 	tightLimitPercent = 125
+
+	// A live heap that is too large for the ceiling counts as a passing peak for peakSamples in a row, unless it is more
+	// than peakPercent of the ceiling. No amount of collecting would then keep the process within its memory.
+	peakSamples, peakPercent = 10, 110
 )
 
 // LeastRoomBytes is how much garbage a heap with so many live bytes should at least have room for.
@@ -47,16 +51,13 @@ func Pace(limitBytes func() int64) {
 // The collector would otherwise run without a pause and free nothing, and a node
 // that is starved like that falls behind, which takes more memory still.
 //
-// The limit stops at ceilingBytes for as long as that leaves tightLimitPercent of the live heap.
+// The limit stops at ceilingBytes for as long as that leaves tightLimitPercent of the live heap, and during a passing peak.
 // warn is called each time that the limit rises past warnBytes.
 func AdjustLimit(limitBytes func() int64, ceilingBytes, warnBytes int64, warn func(liveBytes int64)) {
+	rule := limitRule{ceilingBytes: ceilingBytes}
 	for limit := limitBytes(); ; cadence.Sleep(time.Second) {
 		live := LiveBytes()
-		wanted := live * ampleLimitPercent / 100
-		if live*tightLimitPercent/100 <= ceilingBytes {
-			wanted = min(wanted, ceilingBytes)
-		}
-		wanted = max(wanted, limitBytes())
+		wanted := max(rule.next(live), limitBytes())
 		if wanted > warnBytes && limit <= warnBytes {
 			warn(live)
 		}
@@ -65,6 +66,29 @@ func AdjustLimit(limitBytes func() int64, ceilingBytes, warnBytes int64, warn fu
 			debug.SetMemoryLimit(limit)
 		}
 	}
+}
+
+// limitRule works out the limit that each sample of the live heap calls for.
+//
+// Under a flood, a node's queues now and then fill together, and drain again because it refuses writes. A limit that
+// followed such a peak past the ceiling would be filled with garbage at once, and the process would overrun its memory.
+type limitRule struct {
+	ceilingBytes int64
+	// crampedSamples is how many samples in a row had less than tightLimitPercent under the ceiling.
+	crampedSamples int
+}
+
+func (r *limitRule) next(liveBytes int64) (limitBytes int64) {
+	if liveBytes*tightLimitPercent/100 > r.ceilingBytes {
+		r.crampedSamples++
+	} else {
+		r.crampedSamples = 0
+	}
+	ampleBytes := liveBytes * ampleLimitPercent / 100
+	if outgrown := r.crampedSamples > peakSamples || liveBytes > r.ceilingBytes*peakPercent/100; outgrown {
+		return ampleBytes
+	}
+	return min(ampleBytes, r.ceilingBytes)
 }
 
 // LiveBytes returns what the last collection found live.

@@ -1,0 +1,31 @@
+package gcpace
+
+import "testing"
+
+// ceilingMiB is that of a node of 256 MiB.
+const ceilingMiB = 196
+
+func TestAPassingPeakDoesNotLiftTheLimitPastTheCeiling(t *testing.T) {
+	rule := limitRule{ceilingBytes: ceilingMiB << 20}
+	for range 3 * peakSamples {
+		for _, liveMiB := range []int64{140, 170, 179, 209, 166} { // as under a flood of large values
+			if limitMiB := rule.next(liveMiB<<20) >> 20; limitMiB != ceilingMiB {
+				t.Fatalf("with %d MiB live, the limit is %d", liveMiB, limitMiB)
+			}
+		}
+	}
+}
+
+func TestAHeapThatHasOutgrownTheCeilingIsNotStarved(t *testing.T) {
+	for liveMiB, waits := range map[int64]int{160: peakSamples, 210: peakSamples, 220: 0} {
+		rule := limitRule{ceilingBytes: ceilingMiB << 20}
+		for range waits {
+			rule.next(liveMiB << 20)
+		}
+		for range 3 * peakSamples {
+			if limitMiB := rule.next(liveMiB<<20) >> 20; limitMiB != liveMiB*ampleLimitPercent/100 {
+				t.Fatalf("with %d MiB live for good, the limit is %d", liveMiB, limitMiB)
+			}
+		}
+	}
+}
