@@ -17,6 +17,10 @@ import (
 func (r *run) planHarm() {
 	m := r.Any()
 	r.harmed = m
+	if r.plan.harmsOnlyARun {
+		r.later(r.Between(0, r.plan.length), func() { r.harmOnlyARun(m) })
+		return
+	}
 	if len(r.Machines) > r.plan.mostReplicas && r.Chance(0.25) {
 		r.drained = true // or the rest might be too few
 		r.After(r.Between(0, r.plan.length-time.Millisecond), func() { r.scrap(m) })
@@ -133,8 +137,7 @@ func (r *run) scrap(m *cluster.Machine) {
 
 func (r *run) harm(m *cluster.Machine, old *disk.Disk) {
 	world.Pick(r.World, m.Kill, m.LosePower)()
-	files := withoutSuperseded(m.Disk.Files())
-	runs := slices.DeleteFunc(slices.Clone(files), func(file string) bool { return !strings.HasPrefix(file, cluster.RunsDir) })
+	files, runs := withoutSuperseded(m.Disk.Files()), runFiles(m)
 	if len(runs) > 0 && r.Chance(0.25) {
 		r.harmRun(m, world.Pick(r.World, runs...))
 		return
@@ -158,6 +161,10 @@ func (r *run) harm(m *cluster.Machine, old *disk.Disk) {
 		m.Disk.Free = m.Disk.Size / 2
 		r.Logf("FAULT: %v's disk is put back to an old %s", m, as)
 	}
+}
+
+func runFiles(m *cluster.Machine) []string {
+	return slices.DeleteFunc(m.Disk.Files(), func(file string) bool { return !strings.HasPrefix(file, cluster.RunsDir) })
 }
 
 // withoutSuperseded leaves out of some sorted files all but Pebble's last manifest and options. Nothing reads the

@@ -25,6 +25,8 @@ type plan struct {
 	// several of one kind in a row, which an even mix of all would seldom give.
 	faultKinds, adminKinds []func(*run)
 	harms                  bool // one machine's disk comes back wrong
+	harmsOnlyARun          bool
+	aims                   []func(*run) // see takeAim
 	// The setting of replicas stays within these bounds.
 	fewestReplicas, mostReplicas int
 }

@@ -85,6 +85,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	r.plan.RecentLogBytes = [...]int{1, 2 << 10, 32 << 10}[seed%3]
 	r.plan.Host.ContendOneIn = [...]uint64{0, 100, 0, 8}[seed%4]
 	r.plan.Host.NoFastPath = seed%10 == 6 // raft alone must keep every promise too
+	r.plan.takeAim(seed)
 	r.plan.cutRuns(seed)
 	r.plan.sizePools(seed)
 	r.plan.allowResizing(seed)
@@ -132,6 +133,9 @@ func Run(seed uint64, trace io.Writer) Result {
 	if r.Config.Replicas > 1 && mergesRanges(seed) && r.plan.trimsSoon() {
 		r.skipMerge()
 	}
+	if r.Config.Replicas > 1 && mergesUnequalClocks(seed) {
+		r.mergeUnequalClocks()
+	}
 	r.inspect()
 	r.restoreWholeRun()
 	r.Require("larch recover ends", repairLimit, func() bool { return !r.recovering })
@@ -167,6 +171,9 @@ func (r *run) runFaults() {
 	}
 	if r.shop != nil {
 		r.openShop()
+	}
+	for _, aim := range p.aims {
+		aim(r)
 	}
 	r.planRestores()
 	r.Run(p.length)

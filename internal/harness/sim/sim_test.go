@@ -40,17 +40,14 @@ func TestBatch(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a batch large enough to reach every rare event is slow under the race detector")
 	}
-	// The rarest events come in one seed of 75, and any change of the code draws every seed anew. So about one batch
-	// in ten would miss one by chance, and goes on instead.
-	const seedsAtATime, maxSeeds = 200, 600
-	batch := new(Batch)
-	for batch.Err() != nil && batch.Seeds < maxSeeds && !t.Failed() {
-		var seeds []uint64
-		for i := range seedsAtATime {
-			seeds = append(seeds, uint64(batch.Seeds+i+1))
-		}
-		runAll(t, batch, seeds)
+	// Any change of the code draws every seed anew. The rarest events come in about one seed of twenty, so fewer than one
+	// batch in a thousand misses one by chance. If one is missed, the simulator's reach has shrunk: see aims.go.
+	var seeds []uint64
+	for seed := range uint64(200) {
+		seeds = append(seeds, seed+1)
 	}
+	batch := new(Batch)
+	runAll(t, batch, seeds)
 	batch.Print(t.Output())
 	if err := batch.Err(); err != nil {
 		t.Error(err)

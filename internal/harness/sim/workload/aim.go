@@ -36,6 +36,15 @@ func (w *Workload) WriteAt(m *cluster.Machine, name string) {
 	}
 }
 
+// HoldIn asks for one unit of each product within a span, for as long as a hold may last.
+func (w *Workload) HoldIn(span keyspace.Span) {
+	for _, k := range w.keys {
+		if k.stock && span.Contains(k.name) && k.unknown < maxUnknown {
+			w.start(k, []command.Command{{Op: command.Reserve, ID: w.newID(), N: 1, M: LongestHold.Milliseconds()}}, nil)
+		}
+	}
+}
+
 func (w *Workload) named(name string) *key {
 	return w.keys[slices.IndexFunc(w.keys, func(k *key) bool { return k.name == name })]
 }
