@@ -20,7 +20,36 @@ The three nodes now peak at 221 to 234 MiB.
 
 **Found by.** An independent review.
 
-**Open again since d5ea168d.** On a crowded machine, the same case took a node of 256 MiB to between 262 and 302 MiB, and over its tenth in six runs of eleven.
-It is now a node that takes the flood, and not the slow follower. d5ea168d peaked at 237 to 256 in three runs.
-We suspected that [the history gives way later](bug-history-gives-way.md). With it giving way at once on such nodes, the peaks were 262, 264, 265, 267 and 296.
-So that is at most part of the cause, and the change was not kept. No test in the repository shows this.
+## It came back, on the node that takes the flood
+
+On a crowded machine, the same case took a leader of 256 MiB to between 262 and 302, and over its tenth (281) in six runs of eleven.
+
+**Causes.** They come from the collector's trace, and from heap profiles taken when it reported a peak.
+
+1. The live heap swings between 80 and 200 MiB every few seconds. One sample above 157 lifted the collector's limit past the node's ceiling, to 140% of that sample,
+   and garbage filled the room at once.
+2. A leader kept the entries that it had sent to catch a follower up, until its line of such sends and the range's inbox had been worked off. Profiles showed up to
+   13 MiB of those, and only the number of ranges bounded them.
+
+d5ea168d has both faults. It probably meets them less often because its [history gives way sooner](bug-history-gives-way.md), so that values are stored once and not twice.
+
+**Fix.** The limit stays at the ceiling until the live heap has been too large for over ten samples in a row, or is a tenth above the ceiling. Entries are let go once they are sent.
+
+These are the highest nodes' peaks. Most runs were made two at a time, on six crowded cores.
+
+| Build | Peaks, MiB |
+|---|---|
+| d5ea168d | 222, 226, 250, 259, 269, 274 |
+| Before the fix | 265, 274, 277, 285, 293 |
+| With the rule for the limit alone | Eleven from 237 to 266, and one of 335 |
+| With both | 232, 235, 236, 242, 247, 249, 250, 250 |
+
+The run of 335 had 238 MiB live, and no profile was taken of it. We blame the second cause, since that was the only part of the profiles for which we found no bound.
+
+**Tests.** `TestAPassingPeakDoesNotLiftTheLimitPastTheCeiling` and `TestALeaderKeepsNoEntriesThatItHasSentToCatchUp`. Each was seen to fail without its part of the fix.
+
+**Cost.** A node that really outgrows its memory collects hard for ten seconds before its limit rises and it warns.
+
+**Tried and failed.** With the history giving way at once on such nodes, the peaks were 262, 264, 265, 267 and 296. That change was not kept.
+
+**Left as it is.** Up to 37 MiB of a peak are batches that were given to Pebble. Its queue of memtables is resliced after a flush, so it seems to keep flushed ones for a while.

@@ -216,7 +216,7 @@ Three independent reviews read these. [That of the hot path](review-of-the-hot-p
 | `TestOnlyAConnectionThatNeverCalls…` | **Looser:** a connection idles for 3 s, and not 20 minutes. The server has no timer for idle connections. |
 | `TestIDsAreMerged…` | Looser, and only about speed. |
 | `TestAStoppingPortCloses…` | Looser only when the client has measured a pause of its own. Sound. |
-| `TestBatch` | It runs up to 600 seeds if the first 200 miss a rare event, so an event can become three times rarer unnoticed. Seeds 1 to 200 missed two at once, which chance hardly explains. 800 others reached `run-harmed` 18 times and `cart-step-too-old` 10. We did not compare those rates with the earlier build's. |
+| `TestBatch` | It runs up to 600 seeds if the first 200 miss a rare event, so an event can become three times rarer unnoticed. Seeds 1 to 200 missed two at once, which chance hardly explains. 800 others reached `run-harmed` 18 times and `cart-step-too-old` 10. It is [strict again](#testbatch-is-strict-again). |
 | The two tests of a write in doubt | Each had come to accept the other's status. Mended. |
 | `TestARevocationIsConfirmed…`, `TestALookUpNeverGoesBack…`, the overlong key, and the feed on real processes | Stricter. |
 
@@ -327,3 +327,24 @@ Independent reviews read the changes after `8ba88c06` too, and found them as str
 | `TestWhichDeadlinesOutlastARestore` | It calls the range's rule, and no longer the restore's code. |
 | Scenario `fall-back-leads-the-directory` | It needs no operator, but allows 30 s more for the repair. |
 | Three mutants | Each also removes a newer guard that hid it: `cart-forgotten-line-sells-again`, `recovery-response-hides-new-member` and `witness-cannot-publish`. |
+
+## TestBatch is strict again
+
+Seeds 1 to 200 must again reach every rare event. These are the seeds from 1 to 1,000 that reach each of the rarest.
+
+| Event | 950f4fe | d5ea168d | Before the aims | With them |
+|---|--:|--:|--:|--:|
+| `cart-step-too-old` | | 18 | 11 | 71 |
+| `holds-postponed` | | 45 | 20 | 120 |
+| `run-harmed` | 29 | 18 | 23 | 66 |
+| `stale-refused` | 324 | 36 | 24 | 67 |
+| `build-refused` | | 43 | 42 | 65 |
+| `save-late` | | 65 | 53 | 55 |
+
+So the reach had shrunk for `holds-postponed` and `stale-refused`, though 950f4fe refused stale writes by other rules. The other differences are within chance.
+At those rates about one batch in seven missed an event. [Faults that aim at the first five](../internal/harness/sim/aims.go) are now added to fixed shares of the seeds,
+whose other faults stay. Of the seeds that had no harmed disk, one in eleven gains a harmed run, and so loses the hasty recoveries and forgotten mounts that harm rules out.
+By these rates, a change that draws every seed anew fails the test by chance less than once in 10,000 times.
+
+Two aims failed: a partition of 11 s, with or without frozen clocks, seldom caught a cart between two steps, and frozen clocks among the other faults seldom met a merge.
+Nobody but its author has checked this change yet.
