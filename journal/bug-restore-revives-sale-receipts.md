@@ -7,9 +7,13 @@
 **Cause.** No change says what its range has forgotten, so a restore remembers all that its base did. The old cart's receipts came back beside the new cart's record.
 So did a recovery's spent gap, which made a later commit sell nothing.
 
-**Fix.** An ending is final, so a record that follows an ended one proves that the range had forgotten that far. The restore forgets as far (`rollforward/reuse.go`). That needs no new format, and mends the last release's backups too.
+**Fix.** An ending is final, and so is having receipts. A record that lacks either after one that had it is therefore another cart's, and the restore drops that name's earlier receipts (`rollforward/reuse.go`).
+That mends the last release's backups too. A name that has only refusals now keeps their time, by which it knows a spent gap.
 
-**Test.** `TestARestoreForgetsACartWhoseNameWasUsedAgain`. The simulator requires that no restore forgets more than the real range had.
+**What failed.** We first had the whole range forget as far as the old cart. A second review showed that format 9 can hide a split, so that the slower half forgot ids of half a second before.
+It also found that a restore no longer cut at a merge beyond its cutoff, as d5ea168d did, which shortened that half's carts by 55 s.
+
+**Tests.** `TestARestoreGivesNoCartTheReceiptsOfAnEarlierOne`, `TestAGapThatARestoreRevivesDoesNotConcernANameThatWasRefusedSince` and `TestALaterMergeShowsFormat9WhereClocksHadParted`.
 
 **Cost.** A restore reads a range's ids once more, if any of its carts has changed since the base.
 

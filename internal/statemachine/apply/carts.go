@@ -85,7 +85,11 @@ func (m *Machine) storeCart(name string, waiter *command.Call) error {
 			m.dedup.Put(m.name, s.encoded)
 			m.dedup.NoteNew(m.name)
 		} else if r.HasReceipts { // there is no cart, but one that takes this name must find them
-			m.dedup.Put(m.name, (&carts.Record{HasReceipts: true}).Append(nil))
+			void := carts.Record{HasReceipts: true}
+			if r.LostAfter == 0 { // no gap so far concerns this name; see loadCart
+				void.Step = m.meta.Logical
+			}
+			m.dedup.Put(m.name, void.Append(nil))
 		}
 		if s.listed {
 			m.trees.Put(statedb.Carts, m.name, nil)

@@ -203,3 +203,17 @@ func TestKnownIssueTheRetryOfASaleThatEveryRangeHasLostBarsItsRepeat(t *testing.
 	n.owner("cart").meta.AddGap()
 	n.expectLostSaleToBeMiscounted(commit, withLines(command.CartReserve, 1, "k", 5), commit)
 }
+
+func TestAGapThatARestoreRevivesDoesNotConcernANameThatWasRefusedSince(t *testing.T) {
+	n := stocked(t, "k").switchedToFormat10()
+	reserve, commit := withLines(command.CartReserve, 1, "k", 5), withLines(command.CartCommit, 1)
+	n.loseCommands("cart", reserve, commit)
+	meta := &n.owner("cart").meta
+	spent := meta.Gaps
+	meta.Gaps = nil
+	n.expectOfCart("cart", withLines(command.CartSell, 2, "k", 1), "NOHOLD")
+	meta.Gaps = spent
+	n.expectOfCart("cart", reserve, "0")
+	n.expectOfCart("cart", commit, "0")
+	n.expect(n.request("k", counts), "90")
+}

@@ -1,6 +1,9 @@
 package rollforward
 
 import (
+	"bytes"
+	"maps"
+	"strings"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/wire"
@@ -8,60 +11,80 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// reuses finds how much a range must have forgotten, which no change says. To remember more is harmless unless a
-// cart's name has been used again: the new cart would inherit the old one's receipts. But an ending is final,
-// so a record that follows an ended one, and has not ended, proves that the range had forgotten that far.
-type reuses struct {
-	names     map[string]nameUse // of the carts that have changed
-	forgotten time.Duration
-	record    carts.Record
-}
+// reuses finds the carts' names that have been used again, by name.
+//
+// No change says what its range has forgotten, so a restore remembers all that its base did. A new cart would thus
+// inherit the receipts of the last one under its name. Only those are dropped: other keys may have had another clock.
+type reuses map[string]nameUse
 
 type nameUse struct {
-	beganUnended bool // in its first change
-	hasEnded     bool // by its last change
-	endedAt      time.Duration
+	first, last sighting      // among the changes
+	forgotten   time.Duration // receipts from before this are of an earlier use
 }
 
-// note takes a pair that a change has put.
-func (u *reuses) note(t statedb.Tree, name, value []byte) error {
+// sighting is what shows in a stored record of which use of its name it is.
+type sighting struct {
+	ended, hasReceipts bool
+	timestamp          time.Duration
+}
+
+func sight(value []byte) (sighting, error) {
+	var r carts.Record
+	timestamp, encoded := statedb.SplitTimestamp(value)
+	err := r.Decode(wire.View(encoded))
+	return sighting{r.State.Ended(), r.HasReceipts, timestamp}, err
+}
+
+// compare takes two records in a row. An ending is final, and so is having receipts, until the record is forgotten.
+func (u *nameUse) compare(earlier, later sighting) {
+	isAnother := earlier.ended && !later.ended || earlier.hasReceipts && !later.hasReceipts
+	if isAnother && earlier.timestamp != statedb.Forever {
+		u.forgotten = max(u.forgotten, earlier.timestamp+1)
+	}
+}
+
+// note takes a pair that a change of a key has put.
+func (r reuses) note(key string, t statedb.Tree, name, value []byte) error {
 	if t == statedb.Rows || len(value) == 0 || !statedb.IsCartName(name) {
 		return nil
 	}
-	timestamp, encoded := statedb.SplitTimestamp(value)
-	if err := u.record.Decode(wire.View(encoded)); err != nil {
-		return err
+	next, err := sight(value)
+	use, seen := r[key]
+	if !seen {
+		use.first = next
 	}
-	use, seen := u.names[string(name)]
-	if !u.record.State.Ended() {
-		if use.hasEnded {
-			u.forget(use.endedAt)
-		}
-		use = nameUse{beganUnended: use.beganUnended || !seen}
-	} else if t == statedb.IDs {
-		use.hasEnded, use.endedAt = true, timestamp
-	}
-	u.names[string(name)] = use
-	return nil
+	use.compare(use.last, next)
+	use.last = next
+	r[strings.Clone(key)] = use
+	return err
 }
 
-func (u *reuses) forget(timestamp time.Duration) { u.forgotten = max(u.forgotten, timestamp+1) }
-
-// forgottenSince returns the least that the range's Forgotten can have been after the changes to a base.
-func (u *reuses) forgottenSince(base *statedb.Image) (time.Duration, error) {
-	var err error
-	if len(u.names) > 0 {
-		err = base.Each(statedb.IDs, 0, func(name, value []byte) error {
-			if !u.names[string(name)].beganUnended {
-				return nil
-			}
-			timestamp, encoded := statedb.SplitTimestamp(value)
-			err := u.record.Decode(wire.View(encoded))
-			if u.record.State.Ended() {
-				u.forget(timestamp)
-			}
-			return err
-		})
+// dropOldReceipts has an overlay with all the changes to a base delete the receipts of earlier uses.
+func (r reuses) dropOldReceipts(base *statedb.Image, overlay *statedb.Overlay) error {
+	if len(r) == 0 {
+		return nil
 	}
-	return max(base.Meta.Forgotten, u.forgotten), err
+	err := base.Each(statedb.IDs, 0, func(name, value []byte) error {
+		cart, _ := statedb.SplitName(name)
+		use, changed := r[cart]
+		if !changed || !statedb.IsCartName(name) {
+			return nil
+		}
+		inBase, err := sight(value)
+		use.compare(inBase, use.first)
+		r[strings.Clone(cart)] = use
+		return err
+	})
+	maps.DeleteFunc(r, func(_ string, use nameUse) bool { return use.forgotten == 0 })
+	if err != nil || len(r) == 0 {
+		return err
+	}
+	return base.With(base.Meta.Range.Span, overlay).Each(statedb.IDs, 0, func(name, value []byte) error {
+		cart, _ := statedb.SplitName(name)
+		timestamp, _ := statedb.SplitTimestamp(value)
+		if timestamp < r[cart].forgotten && bytes.HasPrefix(name, statedb.ReceiptBounds(cart).Lower) {
+			overlay.Put(statedb.IDs, name, nil)
+		}
+		return nil
+	})
 }

@@ -43,7 +43,7 @@ func Begin(base *statedb.Image, span keyspace.Span, to command.LogicalTime) *Ran
 	}
 	return &Range{
 		base: base, span: span, to: to, clock: base.Meta.Clock,
-		rowBytes: map[string]int64{}, reuses: reuses{names: map[string]nameUse{}},
+		rowBytes: map[string]int64{}, reuses: reuses{},
 	}
 }
 
@@ -63,7 +63,7 @@ func (r *Range) Add(item command.Item) error {
 		if r.overlay.Put(t, name, value); t == statedb.Rows {
 			r.rowBytes[string(name)] = apply.RowSize(name, value)
 		}
-		malformed = cmp.Or(malformed, r.reuses.note(t, name, value))
+		malformed = cmp.Or(malformed, r.reuses.note(item.Key, t, name, value))
 	})
 	return cmp.Or(err, malformed)
 }
@@ -73,19 +73,18 @@ func (r *Range) Add(item command.Item) error {
 // That cluster's ticks must be of a later generation. The state has no marks, so its ids last for another id window.
 // Its clock goes on from the last change, so each hold and cart has at least the time that it had left.
 func (r *Range) Finish() (*statedb.Image, error) {
+	if err := r.reuses.dropOldReceipts(r.base.With(r.span, &statedb.Overlay{}), &r.overlay); err != nil {
+		return nil, err
+	}
 	image, old := r.base.With(r.span, &r.overlay), &r.base.Meta
 	var changedBytes int64
 	for _, bytes := range r.rowBytes {
 		changedBytes += bytes
 	}
-	forgotten, err := r.reuses.forgottenSince(r.base.With(r.span, &statedb.Overlay{}))
-	if err != nil {
-		return nil, err
-	}
 	// A merge may have turned the clock back within its Grain, which shows in no change.
-	clock := max(calendar.Round(r.clock)-calendar.Grain+time.Millisecond, old.Within(r.span).Forgotten, forgotten)
+	clock := max(calendar.Round(r.clock)-calendar.Grain+time.Millisecond, old.Within(r.span).Forgotten)
 	image.Meta = statedb.Meta{
-		Range: image.Meta.Range, Clock: clock, Forgotten: forgotten, Horizon: old.Horizon, LastToken: old.LastToken,
+		Range: image.Meta.Range, Clock: clock, Forgotten: old.Forgotten, Horizon: old.Horizon, LastToken: old.LastToken,
 		Reprieve: old.ReprieveAfter(max(0, r.to-old.Logical).Duration()), LostIn: old.LostIn, Gaps: old.Gaps,
 		Format: old.Format, // a leader switches the range again, if the changes were of a later version
 		// The floor can rise without a change. It was no higher than this, and to raise it is always safe.

@@ -59,15 +59,19 @@ func TestEveryKeyIsRestoredAsItWasAcrossMerges(t *testing.T) {
 }
 
 func TestTheHalvesOfASplitAreRestoredWithTheirOwnClocks(t *testing.T) {
-	must(t, restoreAfterSplit(t, formats.V10))
+	must(t, restoreAfterSplit(t, formats.V10, false))
 }
 
 func TestKnownIssueFormat9RestoresTheHalvesOfALateSplitWithOneClock(t *testing.T) {
-	knownissue.Expect(t, "restore-forgets-longer-id-window", restoreAfterSplit(t, formats.V9))
+	knownissue.Expect(t, "restore-forgets-longer-id-window", restoreAfterSplit(t, formats.V9, false))
 }
 
-// The backup ends just after a split, and after an outage that has stopped the clock of one half.
-func restoreAfterSplit(t *testing.T, format formats.Version) (wrong error) {
+func TestALaterMergeShowsFormat9WhereClocksHadParted(t *testing.T) {
+	must(t, restoreAfterSplit(t, formats.V9, true))
+}
+
+// The restore is to just after a split, and after an outage that has stopped the clock of one half.
+func restoreAfterSplit(t *testing.T, format formats.Version, mergesLater bool) (wrong error) {
 	for stopped, running := range map[string]string{"a": "f", "f": "a"} {
 		s := newSourceOf(t, 0, format)
 		s.pass()
@@ -86,6 +90,10 @@ func restoreAfterSplit(t *testing.T, format formats.Version) (wrong error) {
 		at, want := s.now, s.states()
 		if left := want[stopped].millisLeft["hold"]; left < time.Hour.Milliseconds() {
 			t.Fatalf("the hold on %s has %d ms left", stopped, left)
+		}
+		if mergesLater {
+			s.now += time.Second
+			s.merge(s.owner("a"), s.owner("f"))
 		}
 		s.seal()
 		wrong = errors.Join(wrong, s.compareRestore(at, want))

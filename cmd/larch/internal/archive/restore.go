@@ -119,12 +119,13 @@ func (m *Moment) readHistory(ctx context.Context, to time.Time, chain []entry) e
 		if m.idWindow = max(m.idWindow, notice.IDWindow); notice.Split && change.Time <= m.logical {
 			bounds = append(bounds, strings.Clone(change.Key))
 		}
+		if leapt { // even beyond the cutoff, since in format 9 nothing else may show the earlier split
+			bounds = append(bounds, span.Start, span.End)
+		}
 		if err := cmp.Or(err, badLeap, badNotice); err != nil || !m.keeps(change.Key, change.Time) {
 			return err
 		}
-		if m.format = max(m.format, notice.Format); leapt {
-			bounds = append(bounds, span.Start, span.End)
-		}
+		m.format = max(m.format, notice.Format)
 		next := sort.Search(len(m.pieces), func(i int) bool { return m.pieces[i].Start > item.Key })
 		return m.changes.add(next-1, item)
 	})
