@@ -37,11 +37,12 @@ type attempt struct {
 	abandoned   atomic.Bool // the client has given up, so no more of its plain writes are begun
 
 	// These are the connection's own.
-	since   time.Time // when the pipeline began to arrive
-	repeats int64     // how many of the coming writes an earlier copy has begun
-	headed  bool      // head is this pipeline's
-	vetted  int64     // its writes so far, with those that were refused
-	listed  bool      // it has been put in attempts.open
+	patientUntil time.Time     // what impatientAt is set to while the client is owed replies
+	unread       time.Duration // for how long a long pipeline had lain in the socket before the node began to read it
+	repeats      int64         // how many of the coming writes an earlier copy has begun
+	headed       bool          // head is this pipeline's
+	vetted       int64         // its writes so far, with those that were refused
+	listed       bool          // it has been put in attempts.open
 }
 
 func (a *attempt) hungUp() bool {
@@ -197,6 +198,10 @@ func (c *conn) noteFirstWrite() {
 	head := maphash.Comparable(headSeed, write{a.host, c.next.parts[0].key, c.next.parts[0].command})
 	a.repeats, a.headed = c.server.attempts.begunByEarlierCopy(head, false), true
 	a.head.Store(head)
+	if a.unread = 0; c.pipeline.flow.long { // the hold lets the rest in, and the kernel then dates only that
+		_, silent := rawconn.Peer(c.Socket)
+		a.unread = max(silent-time.Since(c.pipeline.flow.firstAt), 0)
+	}
 }
 
 // vetPlainWrite turns c.next into a refusal if an earlier copy of it has been begun, or a later one may be. Its hold
@@ -212,10 +217,11 @@ func (c *conn) vetPlainWrite() {
 	if refused := !c.next.writes(); refused && a.repeats == 0 {
 		return
 	}
-	if a.writes.Load() == 0 && !a.abandoned.Load() {
+	if a.writes.Load() == 0 {
 		c.beginAttempt()
 	}
-	switch before := a.writes.Swap(a.vetted); {
+	begun := a.vetted + max(a.repeats-1, 0) // a copy may be cut short before it gets as far as an earlier one did
+	switch before := a.writes.Swap(begun); {
 	case a.repeats > 0:
 		a.repeats--
 		c.next.replaceBy(copyReply)
@@ -229,27 +235,37 @@ func (c *conn) vetPlainWrite() {
 // node has stood still.
 func (c *conn) beginAttempt() {
 	a, p, all := &c.attempt, &c.pipeline, &c.server.attempts
-	if p.neverResends {
+	isCopy := a.repeats > 0
+	if p.neverResends || a.abandoned.Load() && !isCopy {
 		return
 	}
 	hungUp, silent := rawconn.Peer(c.Socket)
-	if hungUp && silent >= p.timeout.hurried() {
+	if hungUp && max(silent, a.unread) >= p.timeout.hurried() {
 		a.abandoned.Store(true)
-		return
 	}
-	a.since = earlier(p.flow.firstAt, p.now.Add(-silent))
-	all.expect(a, a.since.Add(p.timeout.hurried()))
+	// A copy takes the place of the lost attempt, so it must be remembered in turn if it is cut short. The age of a long
+	// one may be hidden. But a prompt half close must not count, or its sender would be taken for a copy for ever.
+	mayBeCutShort := a.abandoned.Load() || p.flow.long && !hungUp
+	switch {
+	case isCopy && mayBeCutShort:
+		a.patientUntil = p.now
+	case a.abandoned.Load():
+		return
+	default:
+		a.patientUntil = earlier(p.flow.firstAt.Add(-a.unread), p.now.Add(-silent)).Add(p.timeout.hurried())
+	}
+	all.expect(a, a.patientUntil)
 }
 
-// followAttempt ends each turn. Replies renew the time of some libraries, but others allow one timeout for them all.
+// followAttempt ends each turn. Replies do not renew a client's patience, since go-redis has one timeout for them all.
 func (c *conn) followAttempt() {
 	a, p, all := &c.attempt, &c.pipeline, &c.server.attempts
 	switch {
 	case a.writes.Load() == 0:
 	case c.caughtUp() && p.idle(), p.neverResends:
 		a.impatientAt.Store(0)
-	case !a.impatientBy(p.now.Sub(all.epoch)):
-		all.expect(a, earlier(later(a.since, p.servedAt).Add(p.timeout.hurried()), a.since.Add(p.timeout.whole())))
+	case a.impatientAt.Load() == 0:
+		all.expect(a, a.patientUntil)
 	}
 }
 

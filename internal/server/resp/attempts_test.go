@@ -134,3 +134,89 @@ func TestAProgramThatIsInterruptedAndRunAgainSendsNoCopy(t *testing.T) {
 		knownissue.Expect(t, "long-pipelines-are-refused", shown)
 	})
 }
+
+// withOverdueReads has f answer for the key "overdue" after 2 s, whatever the deadline, as a starved node would.
+func withOverdueReads(f *fake) *fake {
+	divert := f.divert
+	f.divert = func(c *command.Call) bool {
+		if c.Key != "overdue" {
+			return divert(c)
+		}
+		time.AfterFunc(2*time.Second, func() { f.finish(c) })
+		return true
+	}
+	return f
+}
+
+// try sends a pipeline on a new connection, and hangs up after a time.
+func (s testServer) try(t *testing.T, pipeline []string, patience time.Duration) {
+	c := s.dial(t)
+	c.script("PING => PONG")
+	c.send(pipeline...)
+	time.Sleep(patience)
+	c.Close()
+}
+
+// A node that has stood still sees little of a try before its library gives up on it.
+func TestACopyThatIsCutShortLeavesTheNextOneKnown(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		f := withOverdueReads(sluggish(10 * time.Millisecond))
+		s := serve(t, f, Config{Timeout: DefaultTimeout})
+		s.try(t, append(numbered("INCR n%d", 50), "GET overdue"), time.Second)
+		var pipeline []string
+		for _, increment := range numbered("INCR n%d", 50) {
+			pipeline = append(pipeline, increment, "STOCK.HOLDS slow")
+		}
+		for _, patience := range []time.Duration{100 * time.Millisecond, 100 * time.Millisecond, DefaultTimeout} {
+			time.Sleep(DefaultTimeout)
+			s.try(t, pipeline, patience)
+		}
+		for _, key := range numbered("n%d", 50) {
+			if got := f.value(key); got != "1" {
+				t.Fatalf("%s is %q", key, got)
+			}
+		}
+	})
+}
+
+func TestAClientThatHangsUpWhileRepliesFlowHasGivenUp(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		s := serve(t, sluggish(10*time.Millisecond), Config{Timeout: DefaultTimeout})
+		s.try(t, append([]string{"SET price old"}, numbered("STOCK.HOLDS slow%d", 200)...), time.Second)
+		s.dial(t).script("SET price old => -UNKNOWN")
+	})
+}
+
+// sendDuringPause has the node stand still for as long as a library may wait. The end of the long pipeline comes only
+// once the node reads again, as it does behind a full socket.
+func sendDuringPause(t *testing.T, f *fake, write string) (testServer, *rawClient) {
+	wake := make(chan struct{})
+	s := listen(t, Config{Timeout: lenient.whole()}, slowclient.DefaultTimeout, func(*reactor.Conn) { <-wake })
+	s.open(f)
+	c, pipeline := s.dial(t), encode(append([]string{"PING", write}, numbered("SET k%d v", 100)...)...)
+	c.Write(pipeline[:len(pipeline)-3])
+	time.Sleep(lenient.hurried() + lenient.pause())
+	close(wake)
+	c.expect("PONG")
+	c.Write(pipeline[len(pipeline)-3:])
+	return s, c
+}
+
+func TestTheWaitInAPausedNodesSocketCountsTowardsTheDeadline(t *testing.T) {
+	t.Parallel()
+	_, c := sendDuringPause(t, new(fake), "INCR n")
+	c.expect("-TRYAGAIN")
+}
+
+func TestTheWaitInAPausedNodesSocketCountsTowardsGivingUp(t *testing.T) {
+	t.Parallel()
+	f := new(fake)
+	var calls atomic.Int32
+	held := f.hold(func(c *command.Call) bool { return c.Key == "price" && calls.Add(1) == 1 })
+	s, first := sendDuringPause(t, f, "SET price old")
+	defer f.finish(next(t, held))
+	first.Close()
+	s.dial(t).script("SET price old => -UNKNOWN")
+}

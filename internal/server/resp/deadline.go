@@ -13,8 +13,8 @@ import (
 //
 //   - A connection is hurried while its current pipeline has a write that a resend would double. Each command is then
 //     answered or refused within a third of the timeout from its arrival, which is inside the shortest default timeout
-//     of any well-known library. Such a write also waits for the rest of its pipeline; see hold.go. Once all of a
-//     long pipeline has come, each reply renews that third, within the whole timeout.
+//     of any well-known library. Such a write also waits for the rest of its pipeline; see hold.go. Replies do not
+//     renew that third, because go-redis has one timeout for all the replies to a pipeline.
 //   - If the pipeline has any other SET or a DEL, each command has the whole timeout from its arrival, unless the
 //     client shows itself to be a bulk load; see overwrites.go.
 //   - Any other connection is only slowed, as is one whose client never resends.
@@ -116,7 +116,7 @@ func (d *deadlines) patience() time.Duration {
 func (d *deadlines) dueFrom(arrived time.Time) time.Time {
 	switch deafSince := d.overwrites.deafSince; {
 	case d.hurried:
-		return d.hurriedDue(arrived)
+		return arrived.Add(d.timeout.hurried())
 	case !deafSince.IsZero():
 		arrived = deafSince
 	case !d.mayResendOverwrite():
@@ -125,23 +125,12 @@ func (d *deadlines) dueFrom(arrived time.Time) time.Time {
 	return arrived.Add(d.patience())
 }
 
-// hurriedDue is dueFrom for a hurried connection. The library with the shortest timeout starts it anew with each reply
-// that it reads, and it reads once it has sent all.
-func (d *deadlines) hurriedDue(arrived time.Time) time.Time {
-	due := arrived.Add(d.timeout.hurried())
-	if f := &d.flow; f.cameFirst {
-		latest := arrived.Add(d.timeout.whole() - d.timeout.pause() - f.awaited)
-		return later(due, earlier(d.servedAt.Add(d.timeout.hurried()), latest))
-	}
-	return due
-}
-
 // due returns t's deadline. Unless the connection is hurried, listings and large values have half as long again.
 func (p *pipeline) due(t *task) time.Time {
 	bulkyRead := t.lists() || p.readsLarge && !t.writes()
 	switch {
 	case t.doublesIfResent() && !p.neverResends:
-		return p.hurriedDue(t.arrived)
+		return t.arrived.Add(p.timeout.hurried())
 	case bulkyRead && !p.hurried:
 		return p.dueFrom(t.arrived).Add(p.timeout.whole() / 2)
 	}

@@ -38,7 +38,6 @@ type flow struct {
 	pieceBytes  int  // that have come since the socket last ran dry
 	wholePieces int  // how many of the latest pieces have ended between two commands
 	long        bool // some piece has had segmentBytes
-	cameFirst   bool // it had ended before any plain write of its pipeline was begun
 	ended       bool // all of it has been read, and any more input begins another flow
 }
 

@@ -24,6 +24,9 @@ import (
 // fastByteTime is what a byte takes on a fast link, of 50 MB a second.
 const fastByteTime = 20 * time.Nanosecond
 
+// refusalTime is what it takes for the node to refuse a command, and for its library to read that, on a busy machine.
+const refusalTime = 2500 * time.Nanosecond
+
 // hold is the wait of conn.next for the rest of its pipeline.
 type hold struct {
 	phase   holdPhase
@@ -109,8 +112,7 @@ func (c *conn) awaitEnd() (mayEnter bool, err error) {
 		c.hold = hold{phase: outwaiting, since: p.now}
 		return c.outwait(), nil
 	case !c.stillSending():
-		c.next.arrived = later(c.next.arrived, p.backlog.since) // a library's wait for replies begins when it has sent all
-		p.flow.cameFirst = !p.resendHarms()
+		c.dateHeldPipeline()
 		if c.closesSoon() {
 			return c.refuseAllWrites(), nil
 		}
@@ -123,6 +125,23 @@ func (c *conn) awaitEnd() (mayEnter bool, err error) {
 		return false, err
 	}
 	return true, nil
+}
+
+// dateHeldPipeline is for one that has all come. A library's wait for replies began when it had sent all, which may have
+// been while the node stood still. That wait must also cover the refusal of all that has been read ahead, so a
+// pipeline with increments counts as older by the time that those refusals take.
+func (c *conn) dateHeldPipeline() {
+	p := &c.pipeline
+	var older time.Duration
+	if c.attempt.unread >= p.timeout.hurried() {
+		older = c.attempt.unread
+	}
+	if c.increments() && !p.neverResends {
+		older += time.Duration(c.lookahead.commands) * refusalTime
+		p.hurried, p.hurriedAt = true, p.now // its increments may all be too late to enter, and the rest must not outstay them
+	}
+	c.next.arrived = later(c.next.arrived, p.backlog.since).Add(-older)
+	p.backlog.since = p.backlog.since.Add(-older)
 }
 
 // readsAheadUntil returns when the present phase ends, unless more input comes.

@@ -121,21 +121,34 @@ func TestASlowPipelineOfSetsIsAnsweredAsItComes(t *testing.T) {
 	})
 }
 
-func TestRepliesRenewAHurriedPipelineThatHasAllCome(t *testing.T) {
+// go-redis has one timeout for all the replies, and its copy may go to a node that cannot recognise it.
+func TestRepliesDoNotRenewAHurriedPipeline(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T) {
-		began := time.Now()
-		for _, ended := range []bool{false, true} {
-			d := deadlines{timeout: timeout(DefaultTimeout), now: began, hurried: true, flow: flow{cameFirst: ended}}
-			for !d.expired(d.dueFrom(began)) {
-				d.served()
-				d.now = d.now.Add(10 * time.Millisecond)
-			}
-			if had := d.now.Sub(began); had >= DefaultTimeout || (had > 2*time.Second) != ended {
-				t.Errorf("all has come: %v; it was served for %v", ended, had)
-			}
+		const listings = 200
+		c, began := serve(t, sluggish(15*time.Millisecond), Config{Timeout: DefaultTimeout}).dial(t), time.Now()
+		c.send(append([]string{"INCR n"}, numbered("STOCK.HOLDS slow%d", listings)...)...)
+		c.expect("1")
+		for range listings {
+			c.reply()
+		}
+		if took := time.Since(began); took >= time.Second {
+			t.Errorf("its last reply came after %v", took)
 		}
 	})
+}
+
+func TestAPipelineThatWasReadAheadLeavesTimeToRefuseItsRest(t *testing.T) {
+	began, c := time.Now(), &conn{next: new(task)}
+	c.next.add("n", command.Command{Op: command.Incr})
+	p := &c.pipeline
+	p.timeout, p.backlog.since, c.lookahead.commands = timeout(DefaultTimeout), began, 300_000
+	c.dateHeldPipeline()
+	for _, arrived := range []time.Time{c.next.arrived, p.backlog.since} {
+		if has := p.dueFrom(arrived).Sub(began); has > time.Second/2 {
+			t.Errorf("it is served for %v of its library's second", has)
+		}
+	}
 }
 
 func TestPiecesThatBuffersHaveCutDoNotEndAFlow(t *testing.T) {
@@ -311,7 +324,7 @@ func TestEachMixedPipelineHasAsLongAsTheFirst(t *testing.T) {
 	t.Parallel()
 	inVirtualTime(t, func(t *testing.T) {
 		for _, hurries := range []string{"INCRBY n 0 => 0", "SETNX k w => 0"} {
-			c := serve(t, sluggish(15*time.Millisecond), Config{Timeout: DefaultTimeout}).dial(t)
+			c := serve(t, sluggish(7*time.Millisecond), Config{Timeout: DefaultTimeout}).dial(t)
 			for range 3 {
 				c.script(append([]string{"SET k v => OK", hurries}, numbered("STOCK.HOLDS slow%d => []", 100)...)...)
 				time.Sleep(time.Second)
