@@ -1,6 +1,6 @@
 # A healthy cluster refused long pipelines of plain writes
 
-**Mended for increments, and narrowed for `SET`s. Found by** an independent review of [the fix for resent pipelines](bug-pipelines-are-resent.md), which made it worse.
+**Mended for piped increments, and narrowed for `SET`s. Found by** an independent review of [the fix for resent pipelines](bug-pipelines-are-resent.md), which made it worse.
 
 **How it showed.** `redis-cli --pipe` had 14,340 of 50,000 `INCRBY`s refused, and all of a million. go-redis had 184,449 of 400,000 `SET`s refused.
 
@@ -42,7 +42,9 @@ Behind a proxy that keeps everything, an `INCR` then counted twice. Now the node
 No wait can exclude a longer timeout, so increments are no longer outwaited: the first row now holds only for slow pipelines of `SET`s.
 [A load is known by its end](bug-guard-refuses-loads.md) after all.
 
-**Open.** A library's pipeline of `SET`s that takes longer than its timeouts still has its rest refused. Take go-redis, and redis-py without a timeout, with the same
+**The second row caused one too**, since go-redis has one timeout for all replies. [It is undone](bug-same-node-misses-copy.md), and increments have 0.83 s again.
+
+**Open.** A library's pipeline of increments or `SET`s that takes longer than its timeouts still has its rest refused. Take go-redis, and redis-py without a timeout, with the same
 bytes. Until the first gives up, both send and read alike. Once a write is applied, the first must be refused in time, and the second should be served. To outwait them first would
 serve the second, but then go-redis would get nothing of pipelines that it gets served today.
 `TestALibrarysPipelineWithASetIsServedHoweverLongItTakes` is expected to fail.

@@ -603,6 +603,7 @@ Each page says what is mended, and what stays open.
 - [An undo took an empty id for none, and stopped for good at a huge count](bug-empty-id-undoes-latest-import.md)
 - [`STOCK.STATUS` called an expired cart's hold released](bug-expired-line-shows-released.md)
 - [The guard against resent pipelines refused loads, slowed SETs and doubled an increment](bug-guard-refuses-loads.md)
+- [The same node applied go-redis's copy of a pipeline](bug-same-node-misses-copy.md)
 - [A rebooted node stayed out, since it alone had met a later run of the leader](bug-lone-witness-stays-out.md)
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
 - [Replicas stayed lost after their bad pages had passed](bug-mended-pages-stay-lost.md)

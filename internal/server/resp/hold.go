@@ -132,16 +132,19 @@ func (c *conn) awaitEnd() (mayEnter bool, err error) {
 // pipeline with increments counts as older by the time that those refusals take.
 func (c *conn) dateHeldPipeline() {
 	p := &c.pipeline
+	c.next.arrived = later(c.next.arrived, p.backlog.since)
+	if p.neverResends || p.late(c.next) {
+		return
+	}
 	var older time.Duration
 	if c.attempt.unread >= p.timeout.hurried() {
 		older = c.attempt.unread
 	}
-	if c.increments() && !p.neverResends {
+	if c.increments() {
 		older += time.Duration(c.lookahead.commands) * refusalTime
-		p.hurried, p.hurriedAt = true, p.now // its increments may all be too late to enter, and the rest must not outstay them
+		p.hurried, p.hurriedAt = true, p.now // its increments may now all be too late to enter, and the rest must not outstay them
 	}
-	c.next.arrived = later(c.next.arrived, p.backlog.since).Add(-older)
-	p.backlog.since = p.backlog.since.Add(-older)
+	c.next.arrived, p.backlog.since = c.next.arrived.Add(-older), p.backlog.since.Add(-older)
 }
 
 // readsAheadUntil returns when the present phase ends, unless more input comes.
