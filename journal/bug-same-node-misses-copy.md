@@ -10,6 +10,8 @@
 | 2 | Two pauses of 5 s | Twice | A copy that was cut short was remembered only as far as it had been read, and the original was forgotten. |
 | 3 | Sent during a pause of 4 s, or resent during one of 11 s | Twice; the first once on d5ea168d | The kernel was asked for the pipeline's age after the node had let its rest in, so it seemed new. |
 
+With `SET`s in place of the `INCR`s, the third undid another client's confirmed write, on d5ea168d too.
+
 **Fix** (`internal/server/resp`).
 
 - Both renewals are deleted. Recognising the copy would not have been enough, since behind a balancer it goes to another node.
@@ -37,4 +39,5 @@ The first replaces a test that demanded the renewal. `TestEachMixedPipelineHasAs
 Of 300,000 it serves none. `redis-cli --pipe` from a file is still served whole.
 
 **Not covered.** [A lost reply](bug-library-resends-after-lost-reply.md): the link drops it, or the node is paused after it has applied writes and the copy goes to another. The second doubles on d5ea168d too.
+By reading, a pipeline of over 1 MiB of `SET`s that was sent during a pause is still begun on a fast link, so only the same node refuses its copy.
 A machine that needs over 3 µs for a refusal can still outlast a timeout of 1 s.
