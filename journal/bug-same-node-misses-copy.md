@@ -34,10 +34,12 @@ And that an earlier deadline is always safe: once every increment was late, none
 **Tests.** `TestRepliesDoNotRenewAHurriedPipeline`, `TestAPipelineThatWasReadAheadLeavesTimeToRefuseItsRest`, `TestAClientThatHangsUpWhileRepliesFlowHasGivenUp`,
 `TestACopyThatIsCutShortLeavesTheNextOneKnown` and the two `TestTheWaitInAPausedNodesSocket` tests each fail without the fix.
 The first replaces a test that demanded the renewal. `TestEachMixedPipelineHasAsLongAsTheFirst` relied on it too, and its pipelines now take 0.7 s, and not 1.5.
+`TestAnIncrementCountsTwiceOnlyIfALibrarySentItTwice` could not parse the missing key when a woken node refused every increment, so it now sets the key to 0 first.
 
 **Cost.** More of a library's long pipeline of increments is refused. Of 150,000 `INCR`s d5ea168d served all, and the fix 8,000 to 31,000, when the machine was about twice as busy.
 Of 300,000 it serves none. `redis-cli --pipe` from a file is still served whole.
 
 **Not covered.** [A lost reply](bug-library-resends-after-lost-reply.md): the link drops it, or the node is paused after it has applied writes and the copy goes to another. The second doubles on d5ea168d too.
+A proxy that hides the hang-up hides the copy too.
 By reading, a pipeline of over 1 MiB of `SET`s that was sent during a pause is still begun on a fast link, so only the same node refuses its copy.
 A machine that needs over 3 µs for a refusal can still outlast a timeout of 1 s.

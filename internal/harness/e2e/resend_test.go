@@ -23,6 +23,7 @@ func TestAnIncrementCountsTwiceOnlyIfALibrarySentItTwice(t *testing.T) {
 	const increments = 1000
 	c := start(t, devcluster.Config{})
 	for key, maxRetries := range map[string]int{"default": 0, "unrepeated": -1} {
+		c.send("SET", key, "0") // every increment may be refused
 		tap := startWiretap(t, c.Node(0).Resp)
 		library := redis.NewClient(&redis.Options{Addr: tap.addr, MaxRetries: maxRetries})
 		pipeline := library.Pipeline()
