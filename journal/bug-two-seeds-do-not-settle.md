@@ -28,3 +28,5 @@ The node rightly froze when it had opened its folder, but the simulator's operat
 - 79010161 has two faults at once, and is no bug of the store. While one node's disk hung, another read a page that had been damaged earlier, and a range with both had no majority.
   The scenario `bad-page-meets-hung-disk` shows that it serves again, with the right count, once the disk works. The simulator [allows for such a second fault](bug-lasting-fault-meets-damage.md)
   only if it costs the whole store, and a bad page now costs one replica. That check is unchanged, so another seed may fail in the same way.
+
+Seed 81005349 of `6d91f669` was [a needless wait for a ticket](bug-excuse-outwaits-distant-keeper.md).

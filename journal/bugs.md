@@ -563,6 +563,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [`redis-cli --pipe` with a million `INCRBY`s did not end](bug-refusals-flood-a-piped-load.md)
 - [With one replica, `recover --restored` went on from a copy that was known to be outdated](bug-recover-takes-outdated-copy.md)
 - [`recover` succeeded while nodes stayed frozen](bug-recover-leaves-nodes-frozen.md)
+- [`larch recover` waited three minutes for a ticket whose keeper was up](bug-excuse-outwaits-distant-keeper.md)
 - [`recover` erased sound copies for one with a bad page](bug-recover-erases-sound-copy-for-rotten-one.md)
 - [A test of a stopping port took an error for a cut connection](bug-stopping-port-test-takes-errors-for-a-cut.md)
 

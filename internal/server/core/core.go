@@ -81,6 +81,8 @@ type Core struct {
 	// ticketLapsedAt is when an unclaimed ticket is sure to have lapsed, or zero if there is none.
 	ticketLapsedAt time.Duration
 	ticketKeepers  [][]datadir.Keeper
+	// informedKeepers is those of ticketKeepers that have heard our present incarnation. It only grows, and mu guards it.
+	informedKeepers []keyspace.NodeID
 
 	mu sync.Mutex // orders the two phases of a bootstrap, joining, and the steps of a recovery
 }

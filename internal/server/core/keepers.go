@@ -10,6 +10,7 @@ import (
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/loan"
 	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
@@ -78,16 +79,17 @@ func (c *Core) outwaitTicket() {
 }
 
 // ticketLasts returns for how much longer the node may take no excuse. Once none of its replicas waits for a member,
-// the ticket is harmless.
+// the ticket is harmless. The caller holds c.mu.
 func (c *Core) ticketLasts(m *Member) time.Duration {
 	left := c.ticketLapsedAt - c.cfg.Runtime.Now()
 	if left <= 0 || !slices.ContainsFunc(m.Host.Replicas(), func(s host.Status) bool { return len(s.Waiting) > 0 }) {
 		return 0
 	}
+	c.informKeepers(m)
 	for _, keepers := range c.ticketKeepers {
 		informed := 0
-		for _, echo := range m.Liveness.Echoes() {
-			if slices.ContainsFunc(keepers, func(k datadir.Keeper) bool { return k.Node == echo.Node }) {
+		for _, k := range keepers {
+			if slices.Contains(c.informedKeepers, k.Node) {
 				informed++
 			}
 		}
@@ -96,4 +98,19 @@ func (c *Core) ticketLasts(m *Member) time.Duration {
 		}
 	}
 	return 0
+}
+
+// informKeepers notes the keepers of unclaimed tickets that have echoed a heartbeat, and has heartbeats sent to the
+// rest. A keeper that shares no range with this node might otherwise never hear of its new incarnation.
+func (c *Core) informKeepers(m *Member) {
+	echoes := m.Liveness.Echoes()
+	for _, k := range slices.Concat(c.ticketKeepers...) {
+		switch {
+		case slices.Contains(c.informedKeepers, k.Node):
+		case slices.ContainsFunc(echoes, func(e liveness.Echo) bool { return e.Node == k.Node }):
+			c.informedKeepers = append(c.informedKeepers, k.Node)
+		case m.belongs(k.Node):
+			m.Liveness.Watch(k.Node)
+		}
+	}
 }
