@@ -78,6 +78,7 @@ Eleven more share [the page on histories that look alike](histories-alike.md).
 - [Two sound nodes wait beside two on old folders](bug-two-against-two.md)
 - [One bad page on each of two nodes stopped every range](bug-two-bad-pages-stop-cluster.md)
 - [A learner that has crashed waits for the dead node that it is to replace](bug-crashed-learner-delays-repair.md)
+- [A restore that is cancelled from elsewhere waits five minutes](bug-cancelled-restore-waits.md)
 - [In two more seeds the cluster does not settle](bug-two-seeds-do-not-settle.md)
 - [The upgrade from format 8 changes an id window, and leaves carts as single holds](bug-upgrade-changes-window-and-carts.md)
 
