@@ -13,3 +13,5 @@ since every run overwrites the lineage in `Active`. If it cannot learn the prese
 **What stays.** A run without `--again` does not set rows that a recovery has lost. It cannot tell a lost row from one that was sold from, and `larch recover` has named those keys as at risk.
 
 **Test.** `TestAgainSetsEveryRowOfAnImportThatBeganBeforeARecovery`. On real processes, the case above now sets all 1,500,000 rows.
+
+**What failed.** It first asked for the lineage at the record's key, which a token with a prefix may not follow. An independent review found that.

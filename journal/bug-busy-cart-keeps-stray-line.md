@@ -20,3 +20,6 @@ On real processes all 400 lines are now named and freed, also if the callers nev
 
 **The same mistake elsewhere.** A range did not list a record that was at work, so a line that the key had lost could stay unreserved: 1 of 400, with only the fix above.
 Such records are now listed. `TestARecordIsListedWhileItChanges` shows it.
+
+**What a review of this fix found.** Sound carts that alternate between two quantities were called broken, so a line that no audit was sure of is now only said to be right.
+And a busy cart's missing line was blamed on stock after 2 s. That now takes an audit that finds the cart at rest. Recovering 45,000 damaged carts took 40 s, against 21 s before, in one run each.

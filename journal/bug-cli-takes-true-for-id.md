@@ -6,7 +6,7 @@
 
 **Cause.** A switch takes a value only after `=`, so the word fell to the optional id.
 
-**Fix.** `true`, `false`, `yes` and `no` are refused as an id that follows a switch. A number is still an id there.
+**Fix.** `true`, `yes`, `y`, `on`, `1` and their opposites are refused as an id that follows a switch.
 
 **Test.** `TestAFlagsValueIsNotTakenForAnID`.
 

@@ -18,3 +18,6 @@ It also found that a restore no longer cut at a merge beyond its cutoff, as d5ea
 **Cost.** A restore reads a range's ids once more, if any of its carts has changed since the base.
 
 **Not covered.** A name or an id that was forgotten, and not yet used again, can still come back with its old answer. An id is promised to last at least the window, and not to end then.
+
+**Open.** Nothing shows a reuse if both uses begin with a refused sale, so the first one's `NOHOLD` comes back. Nor in format 9, if the second use is only a release. A change would have to say what its range had forgotten, which is untried.
+`TestARestoreGivesNoCartTheReceiptsOfAnEarlierOne` expects its last case to fail.

@@ -41,5 +41,11 @@ Of 300,000 it serves none. `redis-cli --pipe` from a file is still served whole.
 
 **Not covered.** [A lost reply](bug-library-resends-after-lost-reply.md): the link drops it, or the node is paused after it has applied writes and the copy goes to another. The second doubles on d5ea168d too.
 A proxy that hides the hang-up hides the copy too.
-By reading, a pipeline of over 1 MiB of `SET`s that was sent during a pause is still begun on a fast link, so only the same node refuses its copy.
+A pipeline of over 1 MiB of `SET`s that was sent during a pause is still begun on a fast link. A review saw the same node apply the copy of 40,000 in 4 runs of 21, and we do not know why it missed the hang-up.
 A machine that needs over 3 µs for a refusal can still outlast a timeout of 1 s.
+
+**What a review of this fix found.**
+
+- Reads before the first write emptied the socket, and so hid the pipeline's age. The kernel is now asked as a flow becomes long, which costs a system call for reads too (`TestReadsBeforeTheFirstWriteDoNotHideTheWaitInTheSocket`).
+- A job that hangs up at its first `UNKNOWN` looks like a copy that was cut short, and is refused until it rests for 20 s. And a connection refuses even reads for 0.2 to 0.4 s after a pipeline that had waited out a pause. Both stay, since the doubles were worse.
+- The longest pipeline of `INCR`s that go-redis got served whole was 20,000 in each of three rounds, against 60,000 to 130,000 on d5ea168d, in turns on four busy cores.

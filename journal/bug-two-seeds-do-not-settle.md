@@ -30,3 +30,4 @@ The node rightly froze when it had opened its folder, but the simulator's operat
   only if it costs the whole store, and a bad page now costs one replica. That check is unchanged, so another seed may fail in the same way.
 
 Seed 81005349 of `6d91f669` was [a needless wait for a ticket](bug-excuse-outwaits-distant-keeper.md).
+Seed 83000828 of `587fcdb9` seems to be the simulator's mistake: it still expects a descriptor of an abandoned plan, whose only node the operator has emptied. It has no scenario.

@@ -66,6 +66,7 @@ Eleven more share [the page on histories that look alike](histories-alike.md).
 - [A restore could have a caller's later command without the earlier](bug-restore-cuts-ranges-out-of-order.md)
 - [A restore missed what had changed in a range's Meta since the base](bug-restore-forgets-longer-id-window.md)
 - [A restore changes the id window, which only `config set` should](bug-restore-lengthens-id-window.md)
+- [After a restore, a part sale under a reused name said `OK` and sold nothing](bug-restore-revives-sale-receipts.md)
 - [Three running nodes held out for entries that nobody had](bug-rollback-after-answering-waits.md)
 - [A volume that was rolled back beside an old copy lost a write](bug-rollback-beside-old-copy.md)
 - [A follower of 256 MiB took 341 while it caught up with large values](bug-slow-follower-overruns-memory.md)
@@ -356,7 +357,6 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [Nodes that keep standing still or losing touch serve nothing while a neighbour is dead](bug-repeated-stalls-never-serve.md)
 - [No test aimed at the moments at which a hold or an id changes](bug-replicas-agree-with-a-model.md)
 - [A write that committed late was applied again if its leader had restarted meanwhile](bug-restart-then-late-commit.md)
-- [After a restore, a part sale under a reused name said `OK` and sold nothing](bug-restore-revives-sale-receipts.md)
 - [A node that had been restored from its own backup was shunned, and `larch recover` refused to act](bug-restored-node-shunned.md)
 - [After a restore from backups of different ages, nodes were taken for copies on their own folders](bug-restored-nodes-disowned.md)
 - [Nodes that returned after `larch recover` led a child beside the parent that had taken its keys back](bug-returning-nodes-own-keys-twice.md)

@@ -329,7 +329,9 @@ Independent reviews read the changes after `8ba88c06` too, and found them as str
 | Three mutants | Each also removes a newer guard that hid it: `cart-forgotten-line-sells-again`, `recovery-response-hides-new-member` and `witness-cannot-publish`. |
 | `TestPipelinesOfSetsDoNotEachWaitForASlowLink`, `TestOneLargeReadLeavesALoadItsTime` | Their fixes let a resend apply twice, and were undone. The first is now the expected failure `TestAPipelineOfSetsIsServedAtOnce`, and the second is expected to fail too. |
 | `TestRandomHistories` | It empties no folder while any member lists another address for its machine, since a simulated machine cannot join under a new id. That leaves out an emptied node after a clone has come home. |
-| The simulator's operator | After an abandoned plan, it empties the nodes that had entered it. |
+| The simulator's operator | After an abandoned plan, it empties the nodes that had entered it. It also empties nodes that a later freeze has left out. |
+| `TestEachMixedPipelineHasAsLongAsTheFirst` | Its pipelines take 0.7 s, and not 1.5. It no longer catches the bug for which it was written, whose code is gone. |
+| `TestAnIncrementCountsTwiceOnlyIfALibrarySentItTwice` | It can pass with every increment refused. |
 
 ## TestBatch is strict again
 
@@ -350,4 +352,4 @@ whose other faults stay. Of the seeds that had no harmed disk, one in eleven gai
 By these rates, a change that draws every seed anew fails the test by chance less than once in 10,000 times.
 
 Two aims failed: a partition of 11 s, with or without frozen clocks, seldom caught a cart between two steps, and frozen clocks among the other faults seldom met a merge.
-Nobody but its author has checked this change yet.
+An independent review found the test stricter. But in those seeds the operator also confirms a recovery without checking that it loses nothing, even if no run came to be harmed.

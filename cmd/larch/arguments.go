@@ -9,6 +9,8 @@ import (
 	"github.com/alecthomas/kong"
 )
 
+var switchValues = []string{"true", "false", "yes", "no", "y", "n", "on", "off", "1", "0"}
+
 // parse reads a command line. It refuses the likes of `--force true` where that word would be the id,
 // and every later change a repeat of the first.
 func parse(parser *kong.Kong, args []string) (*kong.Context, error) {
@@ -17,12 +19,14 @@ func parse(parser *kong.Kong, args []string) (*kong.Context, error) {
 		return nil, err
 	}
 	verb, hasID := verbOf(chosen).(interface{ id() string })
-	if !hasID || !slices.Contains([]string{"true", "false", "yes", "no"}, strings.ToLower(verb.id())) {
+	if !hasID || !slices.Contains(switchValues, strings.ToLower(verb.id())) {
 		return chosen, nil
 	}
 	for _, flag := range chosen.Flags() {
-		if i := slices.Index(args[:len(args)-1], "--"+flag.Name); i >= 0 && flag.IsBool() && args[i+1] == verb.id() {
-			return nil, fmt.Errorf("write --%s=%s; or if that word is the id, put it before the flag", flag.Name, verb.id())
+		for i, arg := range args[1:] {
+			if flag.IsBool() && args[i] == "--"+flag.Name && arg == verb.id() {
+				return nil, fmt.Errorf("--%s takes no separate value; if %q is the id, put the flag last", flag.Name, arg)
+			}
 		}
 	}
 	return chosen, nil

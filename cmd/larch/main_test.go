@@ -122,6 +122,7 @@ func TestAnEmptyWordChoosesNoImportAndNoTime(t *testing.T) {
 func TestAFlagsValueIsNotTakenForAnID(t *testing.T) {
 	for given, isSound := range map[string]bool{
 		"stock add k -1 --force true": false, "stock add k 1 --force False": false, "stock set k 1 --json yes": false,
+		"stock add k -1 --force 1": false, "stock add k -1 --force --force true": false, "stock add k --force 1": true,
 		"stock add k 1 --force=true": true, "stock add k 1 --force sale7": true, "stock add k 1 true --force": true,
 	} {
 		if _, err := parse(newParser(), strings.Fields(given)); (err == nil) != isSound {

@@ -37,10 +37,14 @@ type sighting struct {
 	adminclient.CartDifference
 	alike    int  // how many audits in a row have found just that
 	believed bool // the line differs, and does not only await a write
+	atRest   bool // the audit found its cart so, and is sure
+	proven   bool // some audit has been sure
 }
 
-// lacksStock reports whether the line can be mended only if its key has units to spare.
-func (s sighting) lacksStock() bool { return !s.Unsold && s.InLine < s.InRecord && !s.Stray() }
+// lacksStock reports whether the line can be mended only if its key has units to spare. A busy cart may rather have ignored its mends.
+func (s sighting) lacksStock() bool {
+	return s.atRest && !s.Unsold && s.InLine < s.InRecord && !s.Stray()
+}
 
 // cartMending is a mendCarts under way.
 type cartMending struct {
@@ -113,11 +117,11 @@ func (m *cartMending) note(audit *adminclient.CartAudit) (advanced bool) {
 			if s.InRecord != d.InRecord || s.InLine != d.InLine {
 				s.alike = 0
 			}
-			found[line] = sighting{d, s.alike + 1, s.believed || s.alike+1 >= sightingsToBelieve}
+			found[line] = sighting{d, s.alike + 1, s.believed || s.alike+1 >= sightingsToBelieve, false, s.proven}
 		}
 	}
 	for _, d := range audit.Differences {
-		found[cartLine{d.Cart, d.Key}] = sighting{CartDifference: d, believed: true}
+		found[cartLine{d.Cart, d.Key}] = sighting{CartDifference: d, believed: true, atRest: true, proven: true}
 	}
 	for _, s := range inCartOrder(m.pending) {
 		if _, remains := found[cartLine{s.Cart, s.Key}]; !remains {
@@ -143,6 +147,8 @@ func (m *cartMending) name(s sighting) bool {
 	switch m.named[line] = true; {
 	case s.Ahead:
 		fmt.Fprintf(m.out, "%v. Within the id window, that key will not sell twice.\n", s)
+	case !s.proven: // traffic alone can look alike several times
+		fmt.Fprintf(m.out, "cart %q was too busy to tell whether its line on %q was broken. That line is right now.\n", s.Cart, s.Key)
 	case s.Unsold:
 		fmt.Fprintf(m.out, "%v. It is applied again.\n", s)
 	case s.Stray():

@@ -54,10 +54,12 @@ func TestMendingOutlastsBusyCartsOrSaysThatItDidNot(t *testing.T) {
 	}{
 		{shop: busyShop{line: stray}, says: "It is released", mended: true},
 		{shop: busyShop{line: stray, ignored: 50}, says: "It is released", mended: true},
-		{shop: busyShop{line: stray, ignored: 50, unclear: true}, says: "It is released", mended: true},
+		{shop: busyShop{line: stray, ignored: 50, unclear: true}, says: "is right now", mended: true},
 		{shop: busyShop{line: stray, ignored: always}, says: "not have been mended", fails: true},
 		{shop: busyShop{line: stray, ignored: always, unclear: true}, says: "not have been mended", fails: true},
-		{shop: busyShop{line: lacking, ignored: 5, unclear: true}, says: "hold that again", mended: true},
+		{shop: busyShop{line: lacking, ignored: 5, unclear: true}, says: "is right now", mended: true},
+		{shop: busyShop{line: lacking, ignored: 5}, says: "hold that again", mended: true},
+		{shop: busyShop{line: lacking, ignored: always, unclear: true}, says: "not have been mended", fails: true},
 		{shop: busyShop{line: lacking, ignored: always}, says: "It stays so"},
 		{shop: busyShop{line: ahead, unclear: true}, says: "will not sell twice"},
 	} {

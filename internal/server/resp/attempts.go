@@ -198,10 +198,7 @@ func (c *conn) noteFirstWrite() {
 	head := maphash.Comparable(headSeed, write{a.host, c.next.parts[0].key, c.next.parts[0].command})
 	a.repeats, a.headed = c.server.attempts.begunByEarlierCopy(head, false), true
 	a.head.Store(head)
-	if a.unread = 0; c.pipeline.flow.long { // the hold lets the rest in, and the kernel then dates only that
-		_, silent := rawconn.Peer(c.Socket)
-		a.unread = max(silent-time.Since(c.pipeline.flow.firstAt), 0)
-	}
+	a.unread, c.pipeline.flow.unread = c.pipeline.flow.unread, 0 // a flow can go on into later pipelines
 }
 
 // vetPlainWrite turns c.next into a refusal if an earlier copy of it has been begun, or a later one may be. Its hold

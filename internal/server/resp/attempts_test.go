@@ -191,11 +191,11 @@ func TestAClientThatHangsUpWhileRepliesFlowHasGivenUp(t *testing.T) {
 
 // sendDuringPause has the node stand still for as long as a library may wait. The end of the long pipeline comes only
 // once the node reads again, as it does behind a full socket.
-func sendDuringPause(t *testing.T, f *fake, write string) (testServer, *rawClient) {
+func sendDuringPause(t *testing.T, f *fake, commands []string) (testServer, *rawClient) {
 	wake := make(chan struct{})
 	s := listen(t, Config{Timeout: lenient.whole()}, slowclient.DefaultTimeout, func(*reactor.Conn) { <-wake })
 	s.open(f)
-	c, pipeline := s.dial(t), encode(append([]string{"PING", write}, numbered("SET k%d v", 100)...)...)
+	c, pipeline := s.dial(t), encode(append([]string{"PING"}, commands...)...)
 	c.Write(pipeline[:len(pipeline)-3])
 	time.Sleep(lenient.hurried() + lenient.pause())
 	close(wake)
@@ -204,9 +204,13 @@ func sendDuringPause(t *testing.T, f *fake, write string) (testServer, *rawClien
 	return s, c
 }
 
+func beforeManySets(write string) []string {
+	return append([]string{write}, numbered("SET k%d v", 100)...)
+}
+
 func TestTheWaitInAPausedNodesSocketCountsTowardsTheDeadline(t *testing.T) {
 	t.Parallel()
-	_, c := sendDuringPause(t, new(fake), "INCR n")
+	_, c := sendDuringPause(t, new(fake), beforeManySets("INCR n"))
 	c.expect("-TRYAGAIN")
 }
 
@@ -215,8 +219,14 @@ func TestTheWaitInAPausedNodesSocketCountsTowardsGivingUp(t *testing.T) {
 	f := new(fake)
 	var calls atomic.Int32
 	held := f.hold(func(c *command.Call) bool { return c.Key == "price" && calls.Add(1) == 1 })
-	s, first := sendDuringPause(t, f, "SET price old")
+	s, first := sendDuringPause(t, f, beforeManySets("SET price old"))
 	defer f.finish(next(t, held))
 	first.Close()
 	s.dial(t).script("SET price old => -UNKNOWN")
+}
+
+func TestReadsBeforeTheFirstWriteDoNotHideTheWaitInTheSocket(t *testing.T) {
+	t.Parallel()
+	_, c := sendDuringPause(t, new(fake), append(slices.Repeat([]string{"PING"}, 200), "INCR n"))
+	c.expect(append(slices.Repeat([]string{"PONG"}, 200), "-TRYAGAIN")...)
 }

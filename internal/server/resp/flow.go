@@ -33,6 +33,9 @@ type flow struct {
 	commandsBefore int
 	awaitedBefore  time.Duration
 
+	// unread is for how long a long flow had lain in the socket before firstAt, until a plain write takes that over.
+	unread time.Duration
+
 	refusals refusals
 
 	pieceBytes  int  // that have come since the socket last ran dry

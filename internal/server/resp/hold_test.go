@@ -132,7 +132,7 @@ func TestRepliesDoNotRenewAHurriedPipeline(t *testing.T) {
 		for range listings {
 			c.reply()
 		}
-		if took := time.Since(began); took >= time.Second {
+		if took := time.Since(began); took < 3*time.Second/4 || took >= time.Second {
 			t.Errorf("its last reply came after %v", took)
 		}
 	})

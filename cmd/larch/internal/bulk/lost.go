@@ -29,7 +29,11 @@ func (r *record) isOver(ctx context.Context, lostIn int64) (bool, error) {
 	if !known {
 		return false, nil
 	}
-	started, err := startFeed(ctx, r.cluster, keyspace.Span{Start: r.key, End: r.key + "\x00"})
+	span := keyspace.Span{Start: r.key, End: r.key + "\x00"}
+	if r.Origin != nil { // a token with a prefix may follow only its own keys
+		span = r.Origin.span()
+	}
+	started, err := startFeed(ctx, r.cluster, span)
 	if err != nil {
 		return false, fmt.Errorf("looking for a recovery since an earlier import: %w", err)
 	}
