@@ -15,5 +15,6 @@ Two more mistakes showed on the way. A range could move onto the copy, which the
 
 **Cost.** Going on from one node's backup needs that flag, even if the later syncs held no client's write. The report has a new optional field, which is set only in format 10.
 
-**What is left.** There is no disproof if all who heard the original have restarted, if the copy cannot talk to them, or before format 10. The command then only warns that later writes are lost.
+**What is left.** There is no disproof if all who heard the original have restarted, if a network partition keeps the copy from them, or before format 10. The command then only warns that later writes are lost.
+Copies that [take no part](bug-recover-takes-copy-from-before-reboot.md) or [hold no replica](bug-empty-outdated-copy-takes-ranges.md) needed rules of their own.
 The copy still [shuts out its original](bug-refused-copy-locks-out-original.md).

@@ -563,6 +563,9 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [`redis-cli --pipe` with a million `INCRBY`s did not end](bug-refusals-flood-a-piped-load.md)
 - [With one replica, `recover --restored` went on from a copy that was known to be outdated](bug-recover-takes-outdated-copy.md)
 - [`recover` succeeded while nodes stayed frozen](bug-recover-leaves-nodes-frozen.md)
+- [With one replica, an outdated copy that held no replica took ranges](bug-empty-outdated-copy-takes-ranges.md)
+- [With one replica, `recover --restored` went on from a copy that could not ask its witnesses](bug-recover-takes-copy-from-before-reboot.md)
+- [`recover` said that no node had keys which frozen nodes held](bug-recover-ignores-frozen-half.md)
 - [`recover` erased sound copies for one with a bad page](bug-recover-erases-sound-copy-for-rotten-one.md)
 - [A test of a stopping port took an error for a cut connection](bug-stopping-port-test-takes-errors-for-a-cut.md)
 

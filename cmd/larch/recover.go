@@ -48,7 +48,7 @@ type recoverCmd struct {
 	EmptyLostKeys bool `help:"Let keys that no answering node has begin again empty." env:"-"`
 	KeepTokens    bool `help:"Keep the tokens, though the missing nodes may have revoked some." env:"-"`
 
-	LoseLaterWrites bool `help:"Go on from a copy that is known to be outdated." env:"-"`
+	LoseLaterWrites bool `help:"Go on from a copy that is or may be outdated." env:"-"`
 
 	// Silence is shortened only by tests. A node that is paused for less than the default does not ask for news before
 	// it serves.

@@ -82,6 +82,8 @@ type Proposal struct {
 	MayRemain error
 
 	census *census
+	// leftOut is the nodes that answer, and on which the latest lineage counts, but which can no longer enter it.
+	leftOut []keyspace.NodeID
 	// patience is for how long what is wrong should be given to pass by itself.
 	patience time.Duration
 	// wait is for how much longer the nodes that are given up must stay silent.
@@ -122,13 +124,14 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 			"if all are clones of whole volumes, add --clones")
 	}
 
+	hasEntered := func(id keyspace.NodeID) bool { return c.report(id) != nil } // then only a copy of it is left out
+	p.leftOut = slices.DeleteFunc(withoutPlan, hasEntered)
 	n := c.assess()
 	dispute := c.dispute()
 	switch {
 	case n.served() && !o.NewCluster:
-		hasEntered := func(id keyspace.NodeID) bool { return c.report(id) != nil } // then only a copy of it is left out
-		if leftOut := slices.DeleteFunc(withoutPlan, hasEntered); len(leftOut) > 0 {
-			p.Obstacle = &LeftOutError{Nodes: leftOut}
+		if len(p.leftOut) > 0 {
+			p.Obstacle = &LeftOutError{Nodes: p.leftOut}
 		}
 		return p, nil
 	case dispute != nil && !o.Restored && !o.NewCluster:
@@ -384,14 +387,30 @@ func (p *Proposal) planLineage(s Survey, o Options, drawn Head) {
 		}
 	}
 	lastCopies, outdated := c.passedOver(plan, Everything), c.outdated()
+	superseded, unchecked := c.doubtfulCopies()
+	takesAnyCopy := o.NewCluster || o.LoseLaterWrites
 	switch {
 	case c.directory.Fleet().Replicas == 0:
 		p.Obstacle = errors.New("no node that answers has the cluster's settings: " +
 			"start one that has been a member for longer")
-	case len(outdated) > 0 && !o.NewCluster && !o.LoseLaterWrites:
+	case len(outdated) > 0 && !takesAnyCopy:
 		p.Obstacle = fmt.Errorf("the folder of %s is an outdated copy. Its original ran on after the copying, and the writes "+
 			"that it confirmed since would be lost. Stop the copy, start the original, and run larch recover --restored; "+
 			"or if the original is gone for good, add --lose-later-writes", Names(outdated))
+	case len(superseded) > 0 && !takesAnyCopy:
+		p.Obstacle = fmt.Errorf("the folder of %s may be an outdated copy. The node has run on another folder since the "+
+			"copying, and any writes that it confirmed there would be lost. Stop the copy, start the original, and run "+
+			"larch recover --restored; or if no later folder is left, add --lose-later-writes", Names(superseded))
+	case len(unchecked) > 0 && !takesAnyCopy:
+		p.patience = max(p.patience, startPatience)
+		p.Obstacle = fmt.Errorf("the folder of %s is a copy that has not been checked. It takes no part in the cluster, "+
+			"so it cannot ask whether its original ran on. Start it with --moved, and run larch recover again; "+
+			"or if no later folder is left, add --lose-later-writes", Names(unchecked))
+	case len(gone) > 0 && len(p.leftOut) > 0 && !o.EmptyLostKeys:
+		p.Obstacle = fmt.Errorf("an earlier larch recover took effect on %s and can no longer do so on %s, which may "+
+			"have the only replicas of some keys. To keep %s, stop %[1]s and run larch recover again, which loses any "+
+			"writes since that recovery; or to go on without those keys, add --empty-lost-keys",
+			Names(nodesOf(c.reports)), Names(p.leftOut), some(gone))
 	case len(lastCopies) > 0 && !o.EmptyLostKeys:
 		p.Obstacle = fmt.Errorf("n%d's replica of %s is damaged, and no node that answers has a sound one. Start one that has; "+
 			"or else copy n%[1]d's folder, and add --empty-lost-keys", lastCopies[0].Node, Name(lastCopies[0].Range))

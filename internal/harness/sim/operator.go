@@ -219,7 +219,7 @@ func (r *run) recoverInEarnest() {
 		switch {
 		case errors.As(err, &leftOut):
 			for _, id := range leftOut.Nodes {
-				r.rebuild(r.Machine(id))
+				r.rebuildLeftOut(r.Machine(id))
 			}
 		case errors.As(err, &abandoned):
 			for _, id := range abandoned.Entered {
@@ -239,6 +239,16 @@ func (r *run) recoverInEarnest() {
 			})
 		}
 	})
+}
+
+// rebuildLeftOut empties a folder that the command says will stay frozen. It first checks that against what has happened,
+// since a rebuild would hide a node that has lost its plan for no reason, or that the command has named by mistake.
+func (r *run) rebuildLeftOut(m *cluster.Machine) {
+	if m != r.harmed && !m.WasFrozenAfterPlan(r.latestLineage()) {
+		r.Failf("larch recover says that %v has dropped the plan, but it has had no later freeze and no old folder", m)
+		return
+	}
+	r.rebuild(m)
 }
 
 // clearUp empties the folders that have been given up. If others are frozen, it cancels or finishes the run that froze

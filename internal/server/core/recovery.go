@@ -215,7 +215,9 @@ func (c *Core) settle(m *Member) {
 		c.labeller.Submit(sched.Func(func() {
 			recorded, _ := m.Directory.Fleet().Node(m.Node)
 			behind := func(s host.Status) bool { return s.Recovering || s.Term == 0 }
-			if recorded.Store == m.Store && !slices.ContainsFunc(m.Host.Replicas(), behind) {
+			// With one replica there is nobody to catch up from, so a disproof stands even if the copy holds no replica.
+			staysOutdated := m.Outdated() && m.Directory.Fleet().Replicas == 1
+			if recorded.Store == m.Store && !staysOutdated && !slices.ContainsFunc(m.Host.Replicas(), behind) {
 				_ = c.store.Settle() // on a full disk it is tried again
 			}
 			c.settle(m)

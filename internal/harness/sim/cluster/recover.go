@@ -183,6 +183,13 @@ func (m *Machine) GivenUpBy(lineage keyspace.Lineage) bool {
 	return m.lineage < lineage && !planned
 }
 
+// WasFrozenAfterPlan reports whether the machine was sent a lineage's plan, and later an order to freeze, which voids it.
+func (m *Machine) WasFrozenAfterPlan(lineage keyspace.Lineage) bool {
+	planned := slices.IndexFunc(m.orders, func(o recovery.Order) bool { return o.Plan != nil && o.Plan.Lineage == lineage })
+	isFreeze := func(o recovery.Order) bool { return o.Step == recovery.Freeze }
+	return planned >= 0 && slices.ContainsFunc(m.orders[planned:], isFreeze)
+}
+
 // Lineage returns that of the machine's folder, when it was last opened.
 func (m *Machine) Lineage() keyspace.Lineage { return m.lineage }
 

@@ -57,6 +57,7 @@ var verbs = map[string]func(*story, line) string{
 	"twin":           (*story).twin,
 	"fall-back":      func(s *story, l line) string { s.machine(l, 0).FallBackTo(arg(l, "to", cluster.FirstBox)); return "" },
 	"readdress":      each(func(s *story, m *cluster.Machine) { s.Readdress(m) }),
+	"omit-moved":     each(func(_ *story, m *cluster.Machine) { m.Moved = false }), // readdress implies that flag
 	"swap-addresses": func(s *story, l line) string { s.SwapAddresses(s.machine(l, 0), s.machine(l, 1)); return "" },
 	"stage":          (*story).stage,
 	"ask-copy":       func(s *story, l line) string { s.machine(l, 0).Ask(s.Staged[0]); return "" },
