@@ -80,6 +80,7 @@ Eleven more share [the page on histories that look alike](histories-alike.md).
 - [A learner that has crashed waits for the dead node that it is to replace](bug-crashed-learner-delays-repair.md)
 - [In two more seeds the cluster does not settle](bug-two-seeds-do-not-settle.md)
 - [The upgrade from format 8 changes an id window, and leaves carts as single holds](bug-upgrade-changes-window-and-carts.md)
+- [`STOCK.HOLDS` on a popular key lists a set of holds that never existed](bug-holds-listing-not-linearizable.md)
 
 ## Now limits
 
@@ -535,6 +536,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A refused commit sold on its repeat](bug-refused-commit-sells-on-repeat.md)
 - [A refused row of a load had the status `APPLIED`](bug-refused-load-row-shows-applied.md)
 - [A refused transfer left a key in a mirror](bug-refused-transfer-leaves-key-in-mirror.md)
+- [A refused transfer made a missing key answer `WRONGTYPE`](bug-refused-transfer-makes-wrongtype.md)
 - [Ranges moved onto a node that had been removed](bug-removed-node-takes-only-copies.md)
 - [A rerun under another build missed the import's record](bug-rerun-after-upgrade-undoes-sales.md)
 - [A restore to a time had a later mistake](bug-restore-to-has-later-writes.md)

@@ -119,6 +119,10 @@ func (m *Machine) writeOnce(call *command.Call) error {
 
 // writeFirst runs the writes of a request whose token is new, unless it must be refused.
 func (m *Machine) writeFirst(call *command.Call, row *rules.Row) error {
+	if m.awaitsCredit(call, *row) {
+		call.Status, call.Reason = command.Unavailable, "an adjustment that may create this key is under way"
+		return nil
+	}
 	did, err := m.runWrites(call, row)
 	switch {
 	case err != nil:
@@ -215,7 +219,7 @@ func (m *Machine) writeRow(key string, c *command.Command, row *rules.Row) (resu
 	m.recordPart(key)
 	old := *row
 	if c.Op.Plain() {
-		result = rules.WritePlain(c, row)
+		result = m.writePlain(c, row)
 	} else if result, err = m.writeStock(key, c, row); err != nil {
 		return result, err
 	}

@@ -131,7 +131,7 @@ func Read(c *command.Command, row Row) command.Result {
 		return command.Result{Found: row.Exists()}
 	case op == command.Get && !c.Fits(len(row.Value)):
 		return command.Result{Found: true, More: true, N: int64(len(row.Value))}
-	case op == command.Get && row.Kind != Stock:
+	case op == command.Get && (row.Kind == Plain || !row.Exists()):
 		return command.Result{Found: row.Kind == Plain, Value: row.Value}
 	case op == command.StockGet && row.Kind != Plain:
 		return command.Result{N: row.OnHand(), Held: row.Held, Shortfall: row.Shortfall()}
