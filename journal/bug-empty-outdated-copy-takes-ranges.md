@@ -3,7 +3,7 @@
 **How it showed.** n3 was copied while it held no replica, and then gained ranges. The copy logged that it was outdated, but `larch status` did not say so, and two ranges moved onto it.
 Each folder then had the only replica of some keys. After `--empty-lost-keys`, 2 of 8 keys read 0 for a confirmed 40.
 
-**Found by.** An independent tester, on real processes.
+**Found by.** An independent review, on real processes.
 
 **Cause.** A copy settled once none of its replicas was behind, which is true of none. That erased the disproof.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** On a key with 60,000 sales and 600 live holds, 46 of 291 answers had no hold of a shopper who always had one.
 
-**Found by.** An independent tester of the core.
+**Found by.** An independent review of the core.
 
 **Cause.** A page ends after 20,000 ids, 10,000 holds or about 1 MiB. `router.Listing` joins pages, each of which is a read of its own.
 

@@ -2,7 +2,7 @@
 
 **How it showed.** Of four nodes, two entered a recovery, and an interrupted run had the other two drop its plan. Each later run said to start those two, which were running, or to add `--empty-lost-keys`.
 
-**Found by.** An independent tester, on real processes.
+**Found by.** An independent review, on real processes.
 
 **Cause.** Nodes without the plan were named only if they [outnumbered the rest](bug-abandoned-plan-gives-up-majority.md), or if [every key was served](bug-recover-leaves-nodes-frozen.md). Otherwise they counted as absent.
 

@@ -3,7 +3,7 @@
 **How it showed.** n3 was copied and ran on. Either its machine rebooted since, or the copy started at a new address without `--moved`.
 `larch recover --restored` succeeded, and 3 of 8 keys read 100 after a confirmed 40.
 
-**Found by.** An independent tester, on real processes.
+**Found by.** An independent review, on real processes.
 
 **Cause.** A [disproof](bug-recover-takes-outdated-copy.md) travels over the peer protocol, in which such a copy takes no part.
 

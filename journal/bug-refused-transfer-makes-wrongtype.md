@@ -2,7 +2,7 @@
 
 **How it showed.** Beside refused transfers to a missing key, over a third of `GET`, `MGET`, `DEL` and `SET XX` on it were `WRONGTYPE`.
 
-**Found by.** An independent tester of the core.
+**Found by.** An independent review of the core.
 
 **Cause.** Plain commands took a credit's provisional row for a stock record.
 
