@@ -14,4 +14,4 @@ since every run overwrites the lineage in `Active`. If it cannot learn the prese
 
 **Test.** `TestAgainSetsEveryRowOfAnImportThatBeganBeforeARecovery`. On real processes, the case above now sets all 1,500,000 rows.
 
-**What failed.** It first asked for the lineage at the record's key, which a token with a prefix may not follow. An independent review found that.
+**What failed.** It first asked for the lineage at the record's key, which a token with a prefix may not follow. An independent review found that (`TestATokenWithAPrefixGoesOnWithAnUnfinishedStockTake`).

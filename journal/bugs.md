@@ -147,6 +147,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A recovery waited for ever for a member that had answered](bug-directory-stays-recovering.md)
 - [A disk error in a flush, a compaction or a snapshot did not stop the node](bug-disk-error-does-not-stop-node.md)
 - [In a large cluster, a suspension of distant nodes could hide another](bug-distant-nodes-sleep-in-turn.md)
+- [A test of the benchmark's ledger failed on starved cores](bug-doctored-store-tells-no-lie.md)
 - [Reads of a range that was down starved those of healthy ranges, over gRPC](bug-down-range-starves-grpc-reads.md)
 - [Large writes to a range that was down starved those of healthy ranges](bug-down-range-starves-large-writes.md)
 - [No leadership could be transferred while every disk was slow](bug-drain-on-slow-disks.md)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -208,12 +209,6 @@ func TestDoctoredStoreIsCaught(t *testing.T) {
 			}
 			return f.apply(key, c)
 		},
-		"a repeat is granted after its release": func(f *fake, key string, c command.Command) command.Result {
-			if known := f.at(key).ids[c.ID]; c.Op == command.Reserve && known != nil && known.ending == command.Released {
-				return known.first
-			}
-			return f.apply(key, c)
-		},
 		"stale reads while holds live": func(f *fake, key string, c command.Command) command.Result {
 			res := f.apply(key, c)
 			if old, ok := stale[key]; c.Op == command.StockGet {
@@ -236,6 +231,32 @@ func TestDoctoredStoreIsCaught(t *testing.T) {
 				t.Error("nothing was found wrong")
 			}
 		})
+	}
+}
+
+// A lane repeats one of its last few writes, and on a starved machine a released reserve is seldom still among those.
+// So this goes by the lies that have been told, and not by the commands. One that races its release cannot be noticed.
+func TestARepeatThatIsGrantedAfterItsReleaseIsCaught(t *testing.T) {
+	var lies atomic.Int64
+	f := newFake(t)
+	f.mu.Lock()
+	f.doctor = func(f *fake, key string, c command.Command) command.Result {
+		if known := f.at(key).ids[c.ID]; c.Op == command.Reserve && known != nil && known.ending == command.Released {
+			lies.Add(1)
+			return known.first
+		}
+		return f.apply(key, c)
+	}
+	f.mu.Unlock()
+	b := newBench(t, f, Config{Profile: Uniform, Catalogue: NewCatalogue(500)})
+	must(t, b.Load(t.Context()))
+	for tradeUntilWrong(t, b) == nil {
+		if t.Logf("%d lies have gone unnoticed", lies.Load()); lies.Load() >= 20 {
+			t.Fatal("nothing was found wrong")
+		}
+	}
+	if lies.Load() == 0 {
+		t.Error("an honest store was found wrong")
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -234,6 +235,18 @@ func TestWriteTokenImportsWithinItsPrefix(t *testing.T) {
 		t.Errorf("after a refused import: %q", got)
 	}
 	c.feed(mixed, "import -"+writer).prints("Imported 2 of 2 rows")
+}
+
+func TestATokenWithAPrefixGoesOnWithAnUnfinishedStockTake(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t)
+	as := func(token string) string { return " --certs " + c.ca + " --token " + c.token(token) }
+	writer, till := as("writer --role write"), as("till --role write --prefix s1/")
+	c.feed("s1/a,1\n", "import -"+till).prints()
+	key := regexp.MustCompile(`~larch/import/[^\s"]+`).FindString(c.verb("scan ~larch/import/" + writer).prints().stdout)
+	record := strings.TrimSpace(c.verb("get " + key + writer).prints(`"done":1,"claimed":1`).stdout)
+	c.verb("put " + key + " " + strings.Replace(record, `"done":1,"claimed":1`, `"done":0,"claimed":0`, 1) + writer).prints()
+	c.feed("s1/a,1\n", "import - --again"+till).prints("Imported 1 of 1")
 }
 
 // requireNowhereOnDisk looks through the nodes' data and logs.
