@@ -6,7 +6,9 @@
 
 **Cause.** Plain commands took a credit's provisional row for a stock record.
 
-**Fix.** Reads see a missing key. From format 10 so do `DEL`, `SET XX` and `SET IFEQ`, and a request that would create a value is refused as
-unavailable until the credit is settled. That costs it retries. In format 9 plain writes stay `WRONGTYPE`, since replicas store their answers.
+**Fix.** Reads see a missing key. From format 10 so do `DEL`, `SET XX` and `SET IFEQ`. In format 9 plain writes stay `WRONGTYPE`, since replicas store their answers.
 
 **Test.** `TestACreditThatIsUndecidedGivesItsKeyNoType`.
+
+**Open.** A write that would create the key is still `WRONGTYPE`. We refused it as unavailable, so that its router would ask again. A review found that the router then took the whole range for leaderless,
+and refused other keys. With a cause that avoids that, overlapping transfers would still starve the write, so we undid it. `TestKnownIssueACreditThatIsUndecidedRefusesANewValue` is expected to fail.

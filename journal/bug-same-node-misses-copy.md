@@ -47,5 +47,6 @@ A machine that needs over 3 µs for a refusal can still outlast a timeout of 1 s
 **What a review of this fix found.**
 
 - Reads before the first write emptied the socket, and so hid the pipeline's age. The kernel is now asked as a flow becomes long, which costs a system call for reads too (`TestReadsBeforeTheFirstWriteDoNotHideTheWaitInTheSocket`).
+  That age at first passed on to the next request (`TestReadsThatWaitedInTheSocketDoNotAgeTheNextWrite`).
 - A job that hangs up at its first `UNKNOWN` looks like a copy that was cut short, and is refused until it rests for 20 s. And a connection refuses even reads for 0.2 to 0.4 s after a pipeline that had waited out a pause. Both stay, since the doubles were worse.
 - The longest pipeline of `INCR`s that go-redis got served whole was 20,000 in each of three rounds, against 60,000 to 130,000 on d5ea168d, in turns on four busy cores.

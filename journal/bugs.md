@@ -60,6 +60,7 @@ Eleven more share [the page on histories that look alike](histories-alike.md).
 - [After a power cut to all, one bad page keeps its range waiting](bug-power-cut-with-bad-page-waits.md)
 - [`recover` lost part of a sale, and did not say so](bug-recover-loses-part-of-a-sale.md)
 - [With one replica, a copy that is not believed shuts out its original](bug-refused-copy-locks-out-original.md)
+- [A refused transfer made a missing key answer `WRONGTYPE`](bug-refused-transfer-makes-wrongtype.md)
 - [`token revoke` succeeded while removed nodes went on accepting the token](bug-removed-majority-trusts-token.md)
 - [The rerun of a lost cart is granted a reserve that had been refused](bug-rerun-grants-refused-reserve.md)
 - [An import whose record a recovery had lost started afresh](bug-rerun-without-record-undoes-sales.md)
@@ -540,7 +541,6 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A refused commit sold on its repeat](bug-refused-commit-sells-on-repeat.md)
 - [A refused row of a load had the status `APPLIED`](bug-refused-load-row-shows-applied.md)
 - [A refused transfer left a key in a mirror](bug-refused-transfer-leaves-key-in-mirror.md)
-- [A refused transfer made a missing key answer `WRONGTYPE`](bug-refused-transfer-makes-wrongtype.md)
 - [Ranges moved onto a node that had been removed](bug-removed-node-takes-only-copies.md)
 - [A rerun under another build missed the import's record](bug-rerun-after-upgrade-undoes-sales.md)
 - [A restore to a time had a later mistake](bug-restore-to-has-later-writes.md)

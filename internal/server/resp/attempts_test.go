@@ -230,3 +230,10 @@ func TestReadsBeforeTheFirstWriteDoNotHideTheWaitInTheSocket(t *testing.T) {
 	_, c := sendDuringPause(t, new(fake), append(slices.Repeat([]string{"PING"}, 200), "INCR n"))
 	c.expect(append(slices.Repeat([]string{"PONG"}, 200), "-TRYAGAIN")...)
 }
+
+func TestReadsThatWaitedInTheSocketDoNotAgeTheNextWrite(t *testing.T) {
+	t.Parallel()
+	_, c := sendDuringPause(t, new(fake), slices.Repeat([]string{"PING"}, 4000))
+	c.expect(slices.Repeat([]string{"PONG"}, 4000)...)
+	c.script("INCR n => 1")
+}

@@ -90,6 +90,9 @@ func (c *conn) receive(into *parser, space []byte) ([]byte, error) {
 		return nil, err
 	}
 	arrived, allAnswered := c.Socket.Arrived(), p.idle() && c.next == nil
+	if allAnswered && p.flow.stoppedBetweenCommands() { // what had waited was a request of its own
+		p.flow.unread = 0
+	}
 	wasLong := p.flow.long
 	begins := p.followFlow(n, arrived, allAnswered)
 	if p.flow.long && (begins || !wasLong) { // more reads would let the rest in, and the kernel then dates only that

@@ -15,24 +15,7 @@ func createsValue(c *command.Command) bool {
 	return c.Op == command.Incr || c.Op == command.Set && setsMissing
 }
 
-// awaitsCredit reports whether a request could come to create a value on a provisional row. The right answer depends
-// on how the adjustment ends, so this copy is refused whole, and its router sends another.
-func (m *Machine) awaitsCredit(call *command.Call, row rules.Row) bool {
-	if row.Incoming == 0 || m.meta.Format < formats.V10 {
-		return false
-	}
-	mayBeProvisional := row.Provisional
-	for i := range call.Commands {
-		c := &call.Commands[i]
-		if mayBeProvisional && createsValue(c) {
-			return true
-		}
-		mayBeProvisional = mayBeProvisional || c.Op == command.StockDel
-	}
-	return false
-}
-
-// writePlain runs a Set, Del or Incr of a request that awaits no credit.
+// writePlain runs a Set, Del or Incr.
 func (m *Machine) writePlain(c *command.Command, row *rules.Row) command.Result {
 	if row.Provisional && !createsValue(c) && m.meta.Format >= formats.V10 {
 		return command.Result{}

@@ -119,10 +119,6 @@ func (m *Machine) writeOnce(call *command.Call) error {
 
 // writeFirst runs the writes of a request whose token is new, unless it must be refused.
 func (m *Machine) writeFirst(call *command.Call, row *rules.Row) error {
-	if m.awaitsCredit(call, *row) {
-		call.Status, call.Reason = command.Unavailable, "an adjustment that may create this key is under way"
-		return nil
-	}
 	did, err := m.runWrites(call, row)
 	switch {
 	case err != nil:
