@@ -15,3 +15,6 @@ The client's router is given a clock that goes by the bytes that the narrow link
 **What failed.** Waiting until every byte was acknowledged took 40 ms of real time for each step. The test compares what one end has sent with what the other has received.
 
 **Cost.** Three entry points for tests: `reactor.NewManual`, `gate.ListenBy` and the client's `routerRuntime`. Tests that use go-redis, or the kernel's own clock, stay in real time.
+
+**Real time leaked in** through the kernel's word on how long input had lain unread. A test process that stood still for a second had a pipeline refused as too old.
+With such stalls injected, `TestAStoppingPortClosesBetweenTwoPipelines` failed 160 of 195 runs. Under the virtual clock that age is now zero.

@@ -236,7 +236,7 @@ func (c *conn) beginAttempt() {
 	if p.neverResends || a.abandoned.Load() && !isCopy {
 		return
 	}
-	hungUp, silent := rawconn.Peer(c.Socket)
+	hungUp, silent := c.server.peer(c.Socket)
 	if hungUp && max(silent, a.unread) >= p.timeout.hurried() {
 		a.abandoned.Store(true)
 	}

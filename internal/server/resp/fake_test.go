@@ -204,6 +204,7 @@ func listen(t testing.TB, cfg Config, patience time.Duration, meddlers ...func(*
 	var clients *reactor.Reactor
 	if network, stalls := virtualNetworkOf(t), slowclient.NewWatcher(s.cfg.Budget, patience); network != nil {
 		clients, l = network.serve(l, stalls)
+		s.peer = virtualPeer
 		meddlers = append(meddlers, func(c *reactor.Conn) { network.add(c.Socket) })
 	} else {
 		rt := sched.NewSystem()

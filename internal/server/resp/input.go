@@ -7,7 +7,6 @@ import (
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/network/poller"
-	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
 // smallCommandBytes is the size, parts included, up to which a command is read without a claim of its own.
@@ -96,7 +95,7 @@ func (c *conn) receive(into *parser, space []byte) ([]byte, error) {
 	wasLong := p.flow.long
 	begins := p.followFlow(n, arrived, allAnswered)
 	if p.flow.long && (begins || !wasLong) { // more reads would let the rest in, and the kernel then dates only that
-		_, silent := rawconn.Peer(c.Socket)
+		_, silent := c.server.peer(c.Socket)
 		p.flow.unread = max(silent-time.Since(p.flow.firstAt), 0)
 	}
 	if begins {

@@ -25,6 +25,7 @@ import (
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/reactor"
+	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
 // Defaults for Config.
@@ -75,6 +76,8 @@ type Server struct {
 	turnedAway            atomic.Uint64
 	loaders               atomic.Int32 // connections; see loader
 	attempts              attempts
+	// peer is rawconn.Peer, except under a clock that the kernel does not share.
+	peer func(net.Conn) (hungUp bool, silent time.Duration)
 
 	drainBegun context.Context // ends when Drain is called
 	beginDrain context.CancelFunc
@@ -87,7 +90,7 @@ func New(cfg Config) *Server {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.TimelyCommands = cmp.Or(cfg.TimelyCommands, DefaultTimelyCommands)
 	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
-	s := &Server{cfg: cfg, started: time.Now()}
+	s := &Server{cfg: cfg, started: time.Now(), peer: rawconn.Peer}
 	s.attempts = attempts{
 		epoch: s.started, timeout: timeout(cfg.Timeout),
 		open: map[*attempt]bool{}, suspects: map[uint64][]*attempt{}, lost: map[uint64][]lostAttempt{},
