@@ -32,3 +32,4 @@ The node rightly froze when it had opened its folder, but the simulator's operat
 Seed 81005349 of `6d91f669` was [a needless wait for a ticket](bug-excuse-outwaits-distant-keeper.md).
 Seed 83000828 of `587fcdb9` seems to be the simulator's mistake: it still expects a descriptor of an abandoned plan, whose only node the operator has emptied. It has no scenario.
 Seed 84002651 of `8b12bb82` is not traced. While one disk crawled, another node restarted on a clone of its folder, and a range then elected nobody in time. It has no scenario.
+Nor are the three that failed of 10,000 at `b24bd939`. Seed 85003076 ends with the same message. In 85003125 and 85004490, a node has not heard that an upgrade was finalized.

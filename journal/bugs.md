@@ -407,6 +407,7 @@ These were narrowed, and what remains of each is now [a limit](../docs/known-iss
 - [A starved node applied timely gRPC repeats again](bug-starved-grpc-counts-twice.md)
 - [Changes of nodes' states could land late, or pass the check for too few nodes together](bug-state-changes-race.md)
 - [`larch status` said nothing of a node that refused every token](bug-status-silent-on-refused-tokens.md)
+- [`status --wait` reported a timeout in place of a refusal](bug-status-wait-forgets-refusal.md)
 - [A stock-take that ended before its first row was dropped, or advised undoing sales](bug-stock-take-recorded-late.md)
 - [The new planned stop cut pipelines in half, which libraries send again](bug-stop-cuts-pipeline-again.md)
 - [A node that was told to stop cut off a pipeline that was still coming, and it counted twice](bug-stop-cuts-pipeline.md)

@@ -383,8 +383,8 @@ func (c *Client) await(ctx context.Context, object func(*Status) error) error {
 			if objection == nil {
 				return nil
 			}
-		} else if objection == nil || ctx.Err() == nil {
-			objection = err
+		} else if objection == nil || ctx.Err() == nil && !errors.Is(objection, ErrRefused) {
+			objection = err // a refusal stays, since the last try can time out just before ctx says so
 		}
 		if err := pause(ctx); err != nil {
 			return fmt.Errorf("%w: %w", context.Cause(ctx), objection)
