@@ -3,7 +3,7 @@
 **Problem.** Someone who knew Raft, TiKV and CockroachDB met 63 folders side by side, whose order showed only in a test. Many ideas that the field has a name for
 had one that only we used, and "room" meant three things. The README did not say that steady-state replication is our own code.
 
-**Choice.** The packages are in [ten groups](../docs/architecture.md#the-ten-groups), and a group imports only those below it. A thing that the field has a name for gets that name, and
+**Choice.** The packages are in [ten groups](../docs/architecture.md#the-groups-of-packages), and a group imports only those below it. A thing that the field has a name for gets that name, and
 [the glossary](../docs/glossary.md) explains the few that are left. No behaviour changed, and the names that clients depend on stayed.
 
 ## Why this order

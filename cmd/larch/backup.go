@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchkv/larch/cmd/larch/internal/archive"
-	"github.com/larchkv/larch/cmd/larch/internal/objects"
+	"github.com/larchkv/larch/internal/ops/archive"
+	"github.com/larchkv/larch/internal/ops/objects"
 )
 
 func init() {

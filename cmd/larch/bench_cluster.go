@@ -15,8 +15,8 @@ import (
 	"github.com/larchkv/larch/internal/harness/bench/fault"
 	"github.com/larchkv/larch/internal/harness/bench/target"
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/server/adminclient"
-	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/network/auth"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 // benchClusterFlags choose the cluster that is measured: --addr, --cluster or --local.

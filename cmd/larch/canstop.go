@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 // canStopPeriod lies between two questions under --wait.

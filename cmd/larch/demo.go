@@ -17,7 +17,7 @@ import (
 	"github.com/larchkv/larch/internal/harness/bench"
 	"github.com/larchkv/larch/internal/harness/bench/target"
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 func init() {

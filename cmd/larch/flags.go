@@ -11,8 +11,8 @@ import (
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/network/certs"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 	"github.com/larchkv/larch/internal/routing/seeds"
-	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 // clusterFlags are embedded by every verb that talks to a cluster.

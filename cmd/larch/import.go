@@ -13,8 +13,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/larchkv/larch/client"
-	"github.com/larchkv/larch/cmd/larch/internal/bulk"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
+	"github.com/larchkv/larch/internal/ops/bulk"
 )
 
 func init() {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/larchkv/larch/cmd/larch/internal/bulk"
+	"github.com/larchkv/larch/internal/ops/bulk"
 )
 
 func printImport(o bulk.Outcome, rate int64) {

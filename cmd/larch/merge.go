@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 func init() {

@@ -17,7 +17,8 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/recovery"
-	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/network/auth"
+	"github.com/larchkv/larch/internal/ops/cartmend"
 )
 
 func init() {
@@ -123,7 +124,7 @@ func (c *recoverCmd) mendAfter(ctx context.Context, outcome recovery.Head) error
 	cluster := c.admin()
 	defer cluster.Close()
 	cluster.Pin(outcome.Cluster)
-	return mendCarts(ctx, cluster, c.commentary())
+	return cartmend.Run(ctx, cluster, c.commentary())
 }
 
 // commentary is where a proposal is shown. With --json, the standard output is one document.

@@ -6,9 +6,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/larchkv/larch/cmd/larch/internal/archive"
-	"github.com/larchkv/larch/cmd/larch/internal/objects"
 	"github.com/larchkv/larch/internal/cluster/recovery"
+	"github.com/larchkv/larch/internal/ops/archive"
+	"github.com/larchkv/larch/internal/ops/objects"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 

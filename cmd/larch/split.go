@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 func init() { register(operating, "split", "Split ranges, so that each key starts one.", &splitCmd{}) }

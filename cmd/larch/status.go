@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 func init() {

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/network/auth"
 )
 
 func init() {

@@ -14,8 +14,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/larchkv/larch/client"
-	"github.com/larchkv/larch/cmd/larch/internal/bulk"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/ops/bulk"
 	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )

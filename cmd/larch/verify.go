@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"time"
+
+	"github.com/larchkv/larch/internal/ops/cartmend"
 )
 
 func init() {
@@ -35,7 +37,7 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 		}
 	}
 	if c.MendCarts {
-		if err := mendCarts(ctx, cluster, os.Stderr); err != nil {
+		if err := cartmend.Run(ctx, cluster, os.Stderr); err != nil {
 			return err
 		}
 	}

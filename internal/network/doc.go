@@ -1,6 +1,7 @@
 // Package network has the connections, and knows who answers on them.
 //
 //   - peer is the interface between nodes, and transport implements it over TCP, with certs for TLS.
+//   - auth says who a caller is, and what its access token allows.
 //   - liveness tells which peers are live, slow or down, and watchdog which connections are stuck.
 //   - pace sets the period of a busy node's rounds, in which poller finds the sockets that are ready.
 //   - gate stamps what Redis and gRPC clients send with a tick from before it came.

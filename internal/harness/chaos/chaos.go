@@ -26,7 +26,7 @@ import (
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/harness/chaos/traffic"
 	"github.com/larchkv/larch/internal/harness/check"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 // goClients is how many Go clients share the traffic. Each has its own idea of who leads.

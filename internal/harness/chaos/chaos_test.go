@@ -13,7 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/harness/check"
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 func mustPass(t *testing.T, cfg Config) {

@@ -17,7 +17,7 @@ import (
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/harness/chaos/links"
 	"github.com/larchkv/larch/internal/harness/chaos/traffic"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 // fault is a way to harm a cluster. What inject does to nodes and links is undone when it returns.

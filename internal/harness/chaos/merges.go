@@ -9,7 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/harness/chaos/links"
 	"github.com/larchkv/larch/internal/harness/chaos/traffic"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 // splitAndMerge makes a boundary beside a key, which nothing else makes, and removes it again after a while.

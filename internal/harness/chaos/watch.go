@@ -14,7 +14,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 const (

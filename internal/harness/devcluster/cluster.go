@@ -29,7 +29,7 @@ import (
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/network/certs"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 	"github.com/larchkv/larch/internal/server/node"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )

@@ -9,7 +9,7 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 // spareNodes returns stopped nodes of no cluster, whose addresses are free until the test ends.

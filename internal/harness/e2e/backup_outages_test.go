@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 // A courier delivers one unit to each of two keys in turn, and records when each command was sent and confirmed.

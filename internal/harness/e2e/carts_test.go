@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 // Each store has a range, and a cart with a line in every store. One node's ranges are then lost, so the other

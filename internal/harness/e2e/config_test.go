@@ -13,8 +13,8 @@ import (
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
-	"github.com/larchkv/larch/internal/server/admin/adminpb"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminpb"
 )
 
 func TestTheIDWindowIsGivenToInitAndChangedWhileTheClusterServes(t *testing.T) {

@@ -21,7 +21,7 @@ import (
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 // waitLimit is the longest that Larch promises anything to take.

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 func (c *cluster) awaitProblem(phrase string) {

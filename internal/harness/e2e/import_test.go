@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 // isSkipped requires the failure of an import whose rows were all set before.

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 func TestNoAnswerToAnOperatorGrowsWithTheCluster(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 func TestMergeKeepsWhatBothRangesHad(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 	larchpb "github.com/larchkv/larch/proto"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 func TestTheReplicasGoToFiveAndBackWhileTheClusterServes(t *testing.T) {

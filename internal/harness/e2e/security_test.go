@@ -25,8 +25,8 @@ import (
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
 	"github.com/larchkv/larch/internal/network/certs"
-	"github.com/larchkv/larch/internal/server/admin/adminpb"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminpb"
 	larchpb "github.com/larchkv/larch/proto"
 )
 

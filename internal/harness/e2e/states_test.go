@@ -11,8 +11,8 @@ import (
 
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/server/admin/adminpb"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminpb"
 )
 
 func TestALateCopyOfADrainDoesNotUndoAnActivation(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/knownissue"
-	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/ops/adminpb"
 )
 
 func (c *cluster) restartWithWindow(n *devcluster.Node, window string) {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 func TestASnapshotReachesAFollowerWithQueuedEntries(t *testing.T) {

@@ -15,7 +15,7 @@ const module = "github.com/larchkv/larch/"
 // import its own group and later ones. Within a group, the compiler's ban on cycles is enough.
 var groups = strings.Fields(`
 	audit examples cmd harness
-	server client proto
+	server ops client proto
 	routing cluster multiraft statemachine storage network base sys`)
 
 func depth(path string) int {

@@ -21,7 +21,7 @@ var _ = register([]bug{
 	}},
 })
 
-const archivePackage = "../cmd/larch/internal/archive"
+const archivePackage = "ops/archive"
 
 // These give one clock to both halves of a split, so that a restore shortens the holds of the slower.
 var _ = register([]bug{

@@ -43,7 +43,7 @@ type checker struct {
 
 func newChecker(t *testing.T) *checker {
 	list, err := exec.Command("go", "list", "-export", "-deps", "-f={{.ImportPath}} {{.Export}}",
-		"../../...", "../../../cmd/larch/internal/...").Output()
+		"../../...").Output()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/ops/adminpb"
 	"github.com/larchkv/larch/internal/routing/cartaudit"
-	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 )
 

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/server/admin/adminpb"
-	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/network/auth"
+	"github.com/larchkv/larch/internal/ops/adminpb"
 )
 
 func TestALateCopyChangesNoLaterTokenOfItsName(t *testing.T) {

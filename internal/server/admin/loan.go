@@ -5,7 +5,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/loan"
-	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/ops/adminpb"
 )
 
 func (s membership) Loan(ctx context.Context, request *adminpb.LoanRequest) (*adminpb.LoanReply, error) {

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/larchkv/larch/internal/cluster/recovery"
-	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/ops/adminpb"
 )
 
 func (s service) Report(_ context.Context, request *adminpb.ReportRequest) (*adminpb.RecoveryReport, error) {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/ops/adminpb"
 	"github.com/larchkv/larch/internal/server/core"
 )
 

@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/server/admin/adminpb"
-	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/network/auth"
+	"github.com/larchkv/larch/internal/ops/adminpb"
 )
 
 func (s service) ListTokens(ctx context.Context, _ *adminpb.Empty) (*adminpb.TokenList, error) {

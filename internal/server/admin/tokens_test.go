@@ -14,9 +14,9 @@ import (
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/network/peer"
-	"github.com/larchkv/larch/internal/server/admin/adminpb"
-	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/ops/adminpb"
 	"github.com/larchkv/larch/internal/server/core"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/ops/adminpb"
 )
 
 const (

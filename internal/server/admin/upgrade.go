@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/larchkv/larch/internal/base/formats"
-	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/ops/adminpb"
 	"github.com/larchkv/larch/internal/server/core"
 )
 

@@ -24,11 +24,11 @@ import (
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/network/pace"
+	"github.com/larchkv/larch/internal/ops/adminpb"
 	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/router"
-	"github.com/larchkv/larch/internal/server/admin/adminpb"
-	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/rpc"
 	larchpb "github.com/larchkv/larch/proto"
 )

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/server/rpc"
 	larchpb "github.com/larchkv/larch/proto"
 )

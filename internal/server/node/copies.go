@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 

@@ -18,8 +18,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"github.com/larchkv/larch/internal/server/admin/adminpb"
-	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/network/auth"
+	"github.com/larchkv/larch/internal/ops/adminpb"
 )
 
 func TestAnOpenConsoleOnLoopbackAnswersOnlyToItsOwnNames(t *testing.T) {

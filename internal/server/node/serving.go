@@ -8,7 +8,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/server/core"
 )
 

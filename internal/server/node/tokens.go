@@ -14,8 +14,8 @@ import (
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/network/liveness"
-	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/core"
 )
 

@@ -15,8 +15,8 @@ import (
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/network/gate"
-	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/slowclient"
 )
 

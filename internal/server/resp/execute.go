@@ -5,9 +5,9 @@ import (
 	"strings"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/network/gate"
 	"github.com/larchkv/larch/internal/routing/router"
-	"github.com/larchkv/larch/internal/server/auth"
 )
 
 const (

@@ -17,8 +17,8 @@ import (
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/network/certs"
-	"github.com/larchkv/larch/internal/server/auth"
 )
 
 func TestGarbageGetsAnErrorAndAClose(t *testing.T) {

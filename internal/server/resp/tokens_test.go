@@ -8,7 +8,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/network/auth"
 )
 
 // tokenRecords stands for the directory.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/network/auth"
 )
 
 func TestPlainValues(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/network/pace"
-	"github.com/larchkv/larch/internal/server/auth"
 )
 
 // The tests of each bound go by its constant. This holds the constants to internal/server/README.md.

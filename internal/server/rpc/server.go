@@ -25,9 +25,9 @@ import (
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/network/transport"
-	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/slowclient"
 )
 

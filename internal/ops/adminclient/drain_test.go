@@ -1,0 +1,68 @@
+package adminclient
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchkv/larch/internal/ops/adminpb"
+)
+
+func TestADrainThatMovesNothingEndsAtItsTimeout(t *testing.T) {
+	dir := &adminpb.DirectoryReply{Cluster: 1, Replicas: 3, Ranges: []*adminpb.Range{bounded(2, "", "", 3)}}
+	for id := uint32(1); id <= 4; id++ {
+		dir.Nodes = append(dir.Nodes, &adminpb.Node{Id: id, Addr: fmt.Sprint("n", id), State: "active"})
+	}
+	for name, hung := range map[string]string{"for no reason that shows": "", "while a node hangs": adminpb.Admin_ListReplicas_FullMethodName} {
+		synctest.Test(t, func(t *testing.T) {
+			client := New([]string{"n1"}, grpc.WithUnaryInterceptor(func(ctx context.Context, method string, _, reply any, _ *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+				switch method {
+				case hung:
+					<-ctx.Done()
+				case adminpb.Admin_Directory_FullMethodName:
+					proto.Merge(reply.(proto.Message), dir)
+				}
+				return ctx.Err()
+			}))
+			defer client.Close()
+			client.ProgressTimeout = 10 * time.Second
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			began := time.Now()
+			err := client.Drain(ctx, 3, func(DrainProgress) {})
+			if took := time.Since(began); !strings.Contains(fmt.Sprint(err), "draining") || took < client.ProgressTimeout || took > client.ProgressTimeout+seedTimeout {
+				t.Errorf("%s, it ended after %v with %v", name, took, err)
+			}
+		})
+	}
+}
+
+func TestADrainEndsThoughTheNodeCannotEraseWhatHasLeftIt(t *testing.T) {
+	before, after := bounded(2, "", "", 4), bounded(2, "", "", 3)
+	after.Epoch++
+	dir := &adminpb.DirectoryReply{Cluster: 1, Replicas: 3, Ranges: []*adminpb.Range{after}}
+	for id := uint32(1); id <= 4; id++ {
+		dir.Nodes = append(dir.Nodes, &adminpb.Node{Id: id, Addr: fmt.Sprint("n", id), State: "active"})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		client := New([]string{"n1"}, grpc.WithUnaryInterceptor(func(_ context.Context, method string, _, reply any, _ *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+			switch method {
+			case adminpb.Admin_ListReplicas_FullMethodName:
+				proto.Merge(reply.(proto.Message), &adminpb.ReplicaList{Replicas: []*adminpb.Replica{replicaOf(before, 4, 1, 1)}})
+			case adminpb.Admin_Directory_FullMethodName:
+				proto.Merge(reply.(proto.Message), dir)
+			}
+			return nil
+		}))
+		defer client.Close()
+		if err := client.Drain(t.Context(), 4, func(DrainProgress) {}); err != nil {
+			t.Error(err)
+		}
+	})
+}

@@ -1,0 +1,169 @@
+// Package cartmend brings the lines of carts back to what their records say, after a recovery that may have lost either.
+package cartmend
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/larchkv/larch/internal/ops/adminclient"
+)
+
+const (
+	// mendPause lets a mend's writes arrive before the next audit.
+	mendPause = 100 * time.Millisecond
+	// sightingsToBelieve is how many audits in a row must find an unclear line alike, before it is taken to differ.
+	sightingsToBelieve = 3
+	// A mending gives up once minIdleAudits in a row have settled no line, and have taken mendPatience. It waits only for
+	// stockPatience if all that is left needs stock, since there may be none.
+	minIdleAudits = sightingsToBelieve + 2
+	mendPatience  = 30 * time.Second
+	stockPatience = 2 * time.Second
+)
+
+// A Cluster is an adminclient.Client, or a test's stand-in for one.
+type Cluster interface {
+	AuditCarts(context.Context) (*adminclient.CartAudit, error)
+	MendCarts(context.Context, []adminclient.CartDifference) error
+}
+
+type cartLine struct{ cart, key string }
+
+// sighting is what the latest audit found of a line.
+type sighting struct {
+	adminclient.CartDifference
+	alike    int  // how many audits in a row have found just that
+	believed bool // the line differs, and does not only await a write
+	atRest   bool // the audit found its cart so, and is sure
+	proven   bool // some audit has been sure
+}
+
+// lacksStock reports whether the line can be mended only if its key has units to spare. A busy cart may rather have ignored its mends.
+func (s sighting) lacksStock() bool {
+	return s.atRest && !s.Unsold && s.InLine < s.InRecord && !s.Stray()
+}
+
+// cartMending is a Run under way.
+type cartMending struct {
+	out     io.Writer
+	pending map[cartLine]sighting // nil before the first audit
+	named   map[cartLine]bool
+}
+
+// Run brings the lines of carts back to what their records say, after a recovery that may have lost either.
+// It names every one that differed, since whoever owns those orders should look at them.
+//
+// A cart that is in use can ignore a mend, and keep an audit from being sure. So a line is done with only when an audit
+// no longer finds it, even as unclear.
+func Run(ctx context.Context, cluster Cluster, out io.Writer) error {
+	m := &cartMending{out: out, named: map[cartLine]bool{}}
+	err := m.run(ctx, cluster)
+	for _, s := range inCartOrder(m.pending) {
+		switch {
+		case !s.believed:
+		case s.lacksStock() && err == nil:
+			fmt.Fprintf(out, "%v. It stays so: run larch verify --mend-carts once the key has stock.\n", s)
+		default:
+			fmt.Fprintf(out, "%v. It may not have been mended.\n", s)
+		}
+	}
+	return err
+}
+
+func (m *cartMending) run(ctx context.Context, cluster Cluster) error {
+	const advice = "%w; run larch verify --mend-carts once every range has a leader"
+	for idleAudits, idleSince := 0, time.Now(); ; time.Sleep(mendPause) {
+		audit, err := cluster.AuditCarts(ctx)
+		if err != nil {
+			return fmt.Errorf(advice, err)
+		}
+		if idleAudits++; m.note(audit) {
+			idleAudits, idleSince = 0, time.Now()
+		}
+		var due []adminclient.CartDifference
+		mendable := 0
+		for _, s := range inCartOrder(m.pending) {
+			if s.believed {
+				due = append(due, s.CartDifference)
+			}
+			if !s.lacksStock() {
+				mendable++
+			}
+		}
+		hasWaited := func(d time.Duration) bool { return idleAudits >= minIdleAudits && time.Since(idleSince) >= d }
+		switch {
+		case len(m.pending) == 0, mendable == 0 && hasWaited(stockPatience):
+			return nil
+		case mendable > 0 && hasWaited(mendPatience):
+			return fmt.Errorf("%s of carts could not be mended; run larch verify --mend-carts when those carts are at rest",
+				english.Plural(mendable, "line", ""))
+		}
+		if err := cluster.MendCarts(ctx, due); err != nil {
+			return fmt.Errorf(advice, err)
+		}
+	}
+}
+
+// note takes in an audit, and names the lines that are done with. It reports whether the mending has advanced.
+func (m *cartMending) note(audit *adminclient.CartAudit) (advanced bool) {
+	isFirst, found := m.pending == nil, map[cartLine]sighting{}
+	for _, d := range audit.Unclear {
+		// Traffic makes new unclear lines for ever. One that a recovery has left is there from the first audit on.
+		line := cartLine{d.Cart, d.Key}
+		if s, isPending := m.pending[line]; isPending || isFirst {
+			if s.InRecord != d.InRecord || s.InLine != d.InLine {
+				s.alike = 0
+			}
+			found[line] = sighting{d, s.alike + 1, s.believed || s.alike+1 >= sightingsToBelieve, false, s.proven}
+		}
+	}
+	for _, d := range audit.Differences {
+		found[cartLine{d.Cart, d.Key}] = sighting{CartDifference: d, believed: true, atRest: true, proven: true}
+	}
+	for _, s := range inCartOrder(m.pending) {
+		if _, remains := found[cartLine{s.Cart, s.Key}]; !remains {
+			advanced = m.name(s) || advanced
+		}
+	}
+	for _, s := range inCartOrder(found) {
+		if s.Ahead && s.believed { // which is not to be mended
+			m.name(s)
+			delete(found, cartLine{s.Cart, s.Key})
+		}
+	}
+	m.pending = found
+	return advanced || isFirst
+}
+
+// name says what has become of a line that differed, and reports whether that is news.
+func (m *cartMending) name(s sighting) bool {
+	line := cartLine{s.Cart, s.Key}
+	if !s.believed || m.named[line] {
+		return false
+	}
+	switch m.named[line] = true; {
+	case s.Ahead:
+		fmt.Fprintf(m.out, "%v. Within the id window, that key will not sell twice.\n", s)
+	case !s.proven: // traffic alone can look alike several times
+		fmt.Fprintf(m.out, "cart %q was too busy to tell whether its line on %q was broken. That line is right now.\n", s.Cart, s.Key)
+	case s.Unsold:
+		fmt.Fprintf(m.out, "%v. It is applied again.\n", s)
+	case s.Stray():
+		fmt.Fprintf(m.out, "%v. It is released, or sold if the cart was committed.\n", s)
+	default:
+		fmt.Fprintf(m.out, "%v. It is made to hold that again, if there is stock.\n", s)
+	}
+	return true
+}
+
+func inCartOrder(lines map[cartLine]sighting) []sighting {
+	return slices.SortedFunc(maps.Values(lines), func(a, b sighting) int {
+		return cmp.Or(cmp.Compare(a.Cart, b.Cart), cmp.Compare(a.Key, b.Key))
+	})
+}
