@@ -227,7 +227,7 @@ func TestACommitOfAllIsRefusedAfterACommitOfPart(t *testing.T) {
 	s.want("7/0 8/0 9/0")
 }
 
-// See journal/bug-go-refused-commit-sells-on-repeat.md for why this and the test of an early commit cannot both pass.
+// See journal/bugs/go-refused-commit-sells-on-repeat.md for why this and the test of an early commit cannot both pass.
 func TestACommitThatFoundNoCartStaysRefused(t *testing.T) {
 	s := newShop(t, "")
 	byKeys := client.Cart{Hold: "order", Lines: s.lines}

@@ -3,8 +3,22 @@
 Each entry records one decision: the problem, what was tried, the numbers, and what we got wrong. Entries are history. Some have been
 superseded, and most use [earlier names](the-house.md#old-and-new-names) for things. [The architecture](../docs/architecture.md) says what is true today.
 
-[Bugs](bugs.md) have entries of their own: how each showed, its cause, its fix and what that cost. [The tests that changed with them](changed-tests.md) were reviewed.
+[Bugs](bugs/README.md) have entries of their own: how each showed, its cause, its fix and what that cost. [The tests that changed with them](changed-tests.md) were reviewed.
 [What the fixes since d5ea168d cost](cost-of-format-10.md) has a page, and so have [the stated limits of security](stated-limits-of-security.md).
+Designs that lost are kept as [patches](patches), each named by the entry that measured it.
+
+## Read these ten first
+
+1. [All ranges share one log](shared-log.md), and so one sync.
+2. [Installing a snapshot restarts the replica](snapshot-is-a-restart.md), so no queue or cache outlives it.
+3. [Steady-state replication is Larch's own code](without-raft.md), and raft makes every other decision.
+4. [Reads are confirmed by a majority](leases.md), and no answer rests on a clock.
+5. [An id is remembered by the directory's ticks](ticks.md), which is how a command applies once.
+6. [Each range has trees of its own, in files](rows-in-files.md), so that rows can outgrow memory.
+7. [A cart is one record that decides](carts-in-the-server.md), and its lines take no locks.
+8. [A replica whose disk is unverified asks every other member before it votes](old-disks.md).
+9. [Every folder is closed to the old build before anything new is written](rolling-upgrades.md).
+10. [Whole clusters of the production code run in a deterministic simulator](simulator.md).
 
 ## Raft, storage and time
 

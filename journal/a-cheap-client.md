@@ -3,7 +3,7 @@
 **Problem.** In a full run of the shop the Go client and the generator took 42 µs a command, more than the three nodes, and gave
 out first. The goal was 10 µs, with the same blocking calls, deadlines and checks.
 
-**Measuring.** No node could yet answer fast enough, so the generator ran against [a stub](stub-node.patch) that keeps stock in
+**Measuring.** No node could yet answer fast enough, so the generator ran against [a stub](patches/stub-node.patch) that keeps stock in
 maps, answers after 1 ms, and sets a period of 3 ms. It had 48 clients, 500 ranges and 900 million keys. Trials lasted two to four
 seconds on five pinned cores of a shared VM, and no answer was wrong. Unless it says otherwise, a figure is from a single trial.
 
@@ -57,6 +57,6 @@ On a node, a call that is submitted in a batch costs the router 0.42 µs, and no
 
 | Design | Result |
 |---|---|
-| [Callers only queue, and 16 are routed together](gathered-calls.patch), or at the round's tick | 11.6 and 10.8 µs against 11.9 and 11.4, and no gain for a single client. That does not pay for a second path. |
+| [Callers only queue, and 16 are routed together](patches/gathered-calls.patch), or at the round's tick | 11.6 and 10.8 µs against 11.9 and 11.4, and no gain for a single client. That does not pay for a second path. |
 | The client names the range | Not built. The node would still check the bounds, and the index takes 70 ns. |
 | Parking through the runtime's private functions | Not built. It would save one miss for each sleep, and tie users' programs to one version of Go. |

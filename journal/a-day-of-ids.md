@@ -8,7 +8,7 @@ Beyond that share whole indexes are evicted, and a write waits while one is read
 ## How to store them
 
 Four of the fleet's ranges, with four simulated days of ids and their files in the page cache. Times varied up to twofold.
-[The patch](ids-as-digests.patch), for 950f4fe, has the experiment and the design that lost. Each row adds to the one above.
+[The patch](patches/ids-as-digests.patch), for 950f4fe, has the experiment and the design that lost. Each row adds to the one above.
 
 | | MB a range | Index and filters, KB | Bytes written an id | Saves and merges, µs an id | A new id's look-up, µs |
 |---|--:|--:|--:|--:|--:|

@@ -61,7 +61,7 @@ The Python audit found no violation in 13 of its 19 scenarios, each run alone, s
 
 ## Before 950f4fe was released
 
-The release has the product's code of `578a274`: later commits touched only tests, the simulator and documents. `3b779c7` lacks only [its one fix](bug-recover-overlooks-hidden-node.md), to the plans of `larch recover`.
+The release has the product's code of `578a274`: later commits touched only tests, the simulator and documents. `3b779c7` lacks only [its one fix](bugs/recover-overlooks-hidden-node.md), to the plans of `larch recover`.
 These checks shared one busy machine with 32 cores.
 
 | Check | On | What it covered | Result |
@@ -70,12 +70,12 @@ These checks shared one busy machine with 32 cores.
 | `make soak` | `578a274` | An hour, with 932 faults, 3,960 splits and 4.4 million answers | Passed |
 | `make full-size` and `make fuzz` | `578a274` | Four tests, and 16 fuzzers for 20 s each | Passed |
 | `make demo` and `make test` | `578a274` | A fresh clone with empty caches, on two cores and without root | Passed, in 2 and 47 minutes |
-| The simulator | `3b779c7` | 50,000 new seeds | Two failed: for [a mistake of its own](bug-simulator-skips-handshake.md), and for [a wait that is a known issue](bug-reboot-beside-new-learner.md) |
+| The simulator | `3b779c7` | 50,000 new seeds | Two failed: for [a mistake of its own](bugs/simulator-skips-handshake.md), and for [a wait that is a known issue](bugs/reboot-beside-new-learner.md) |
 | `make mutants` | `3b779c7` | All 185 | All were caught |
-| `make promises` and the recorder that it grew from, run by an independent review | `3b779c7` | Each in all six shapes, with 199 faults and 9.6 million answers between them, and all 33 trials. It left out a reboot after an empty disk, and it excuses or does not stage the other known issues | No answer was wrong. One trial failed, for [refused writes](bug-long-pause-refuses-batches.md). A script that it reran found [a new token denied behind a cut](bug-stale-pair-refuses-new-token.md). |
+| `make promises` and the recorder that it grew from, run by an independent review | `3b779c7` | Each in all six shapes, with 199 faults and 9.6 million answers between them, and all 33 trials. It left out a reboot after an empty disk, and it excuses or does not stage the other known issues | No answer was wrong. One trial failed, for [refused writes](bugs/long-pause-refuses-batches.md). A script that it reran found [a new token denied behind a cut](bugs/stale-pair-refuses-new-token.md). |
 | The reproductions of independent reviews | `578a274` | 87 scripts, three times, with real losses of unsynced data among them | The same 81 passed each time. Five are known issues, and one can no longer bring about the stranded range that it begins with |
-| Those of an earlier review | `578a274` | 13 scripts | 12 passed. One stops in its set-up, for [a refused write](bug-start-refuses-new-connections.md). |
-| `make test`, again and again | From `9e06380` on | Thirteen runs, most of them on busy cores | Four failed, for three tests that were wrong: [one of the transport](bug-transport-test-starves.md), and [two that raced](bug-two-more-tests-race.md). The five since all were mended passed. |
+| Those of an earlier review | `578a274` | 13 scripts | 12 passed. One stops in its set-up, for [a refused write](bugs/start-refuses-new-connections.md). |
+| `make test`, again and again | From `9e06380` on | Thirteen runs, most of them on busy cores | Four failed, for three tests that were wrong: [one of the transport](bugs/transport-test-starves.md), and [two that raced](bugs/two-more-tests-race.md). The five since all were mended passed. |
 
 Wrong clocks on real machines and [faults on separate machines](../docs/faults.md) were last run on earlier builds. See also [what is known to be broken](../docs/known-issues.md).
 Most of the independent attacks on the last fixes found something, so more bugs are likely, above all around copies of folders, `larch recover` and the dating of commands.
@@ -85,10 +85,10 @@ short pause, and to do so after outages had set the cluster's time back. All thr
 
 ## Since the serving path was rewritten
 
-On `4e6cdf9` the audit, with seed 660771, failed two scenarios: for [a bug](bug-new-disk-distrusts-its-cluster.md) and for [a mistake of its own](bug-audit-reboots-nothing.md). Both passed once those were mended.
+On `4e6cdf9` the audit, with seed 660771, failed two scenarios: for [a bug](bugs/new-disk-distrusts-its-cluster.md) and for [a mistake of its own](bugs/audit-reboots-nothing.md). Both passed once those were mended.
 The soak passed there, with 935 faults. On `b66c1c0` four of 180 mutants survived, and each was given a test.
 
-**The whole audit passed on `4f1d1d7`.** Independent reviews afterwards found [some seventy bugs](bugs.md) that it had missed.
+**The whole audit passed on `4f1d1d7`.** Independent reviews afterwards found [some seventy bugs](bugs/README.md) that it had missed.
 
 | Check | What it covered | Result |
 |---|---|---|

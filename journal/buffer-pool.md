@@ -8,7 +8,7 @@ All figures are from one shared VM of 2.6 GHz, and are single trials unless they
 
 ## Where the pages are
 
-[This program](page-sources.patch) reaches random pages of 1,000 bytes among 1 GB of cached files, 32 at a time. These are three trials.
+[This program](patches/page-sources.patch) reaches random pages of 1,000 bytes among 1 GB of cached files, 32 at a time. These are three trials.
 
 | | ns a page | |
 |---|--:|---|

@@ -1,7 +1,7 @@
 # A roll asks whether one node can stop, and not whether the cluster is whole
 
 **Problem.** `roll.sh` went by `larch status --wait`, which fails while any node is down. Among 120 machines one often is, so no machine could be patched.
-An orchestrator went by `/readyz`, which [passed on a node that was cut off](bug-ready-while-cut-off.md).
+An orchestrator went by `/readyz`, which [passed on a node that was cut off](bugs/ready-while-cut-off.md).
 
 | Option | |
 |---|---|

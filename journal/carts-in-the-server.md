@@ -2,7 +2,7 @@
 
 **Problem.** Checkout is the main job, and it could not be done rightly with single holds. A checkout that crashed and resumed late sold one line of three.
 Shipping one unit of three beside a rival lost the paid-for rest in 71 of 300 tries, and raising a quantity lost the hold in 114 of 300. A transfer was two
-commands, and could stop between them. The Go client imitated carts with claims, and still had [two](bug-unclaimed-sale-meets-release.md) [wrong answers](bug-refused-repeat-keeps-added-line.md).
+commands, and could stop between them. The Go client imitated carts with claims, and still had [two](bugs/unclaimed-sale-meets-release.md) [wrong answers](bugs/refused-repeat-keeps-added-line.md).
 
 | Option | Verdict, by argument |
 |---|---|

@@ -12,7 +12,7 @@ Changes that only follow a renamed function or a new format, or only add cases, 
 | Scenario `needless-catch-up` | A link is cut, so that the leader stays. Before that, a fix of catching up had changed what its steps lead to. | It passed with its bug put back. It is staged anew, and has the mutant `needless-fetch-holds-up-writes`. |
 | Scenario `forgotten-vote` | Nothing in it. But its candidate had come to stand again on waking, before it read the vote. | The mutant `forgotten-vote-counts` survived. The candidate's clock now stands too, and six seeds of six catch it. |
 | Scenarios `state-goes-back` and `compaction-meets-snapshot` | Nothing in them, but their draws had shifted. | The mutant `mark-ignores-tombstones` survived them, and so did a snapshot that the fast path drops. Each has a seed that reaches its case again, and a mutant that shows when it does not. |
-| [The flood test](bug-flood-test-fails-on-busy-cores.md) | Refusals after a wait of 1.5 s no longer counted, since starved cores cause them. | With a bug put in, it excused 2,183 of 2,317 refusals. The readers must now also meet the old bound, in one round of as many as fit. Tried. |
+| [The flood test](bugs/flood-test-fails-on-busy-cores.md) | Refusals after a wait of 1.5 s no longer counted, since starved cores cause them. | With a bug put in, it excused 2,183 of 2,317 refusals. The readers must now also meet the old bound, in one round of as many as fit. Tried. |
 | `TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom` | Other local commands took the place of its `PING`. | That had been a bug of its own, and is back beside them. |
 | The simulator's operator | It runs `larch recover`, and came to do so for any range on or just after one that had been recovered without need. | Too wide. It now steps in only where a replica waits for a harmed or a halted one, which is narrower than at first. |
 
@@ -22,29 +22,29 @@ Changes that only follow a renamed function or a new format, or only add cases, 
 |---|---|---|
 | `harness/check`, `rules`, the models, `audit/contract.py`, `audit/shelves` | A refusal for the wrong type or for overflow is remembered, as the contract now says. | Stricter. |
 | `TestKilledImportKeepsSales` | It allows no row in doubt, and adds a row that sold out, one that was deleted and a run that wakes. | Stricter. Tried. |
-| `TestRecoverReformsTheDirectoryFirstAndCarvesNext` | It is now `TestRecoverCarvesFirstAndReformsTheDirectoryLast`. [The order that it required lost keys](bug-directory-first-erases-kept-keys.md). A later review judged it: see the end of this page. | The old order was the bug. One run must still do all, and no node may be left to ask a lost directory for an id. Tried. |
-| `FuzzRecovery` | [A whole batch that is not understood](bug-make-fuzz-fails.md) is no damage, and must be left alone. | The old test was wrong. Nothing else is excused. |
+| `TestRecoverReformsTheDirectoryFirstAndCarvesNext` | It is now `TestRecoverCarvesFirstAndReformsTheDirectoryLast`. [The order that it required lost keys](bugs/directory-first-erases-kept-keys.md). A later review judged it: see the end of this page. | The old order was the bug. One run must still do all, and no node may be left to ask a lost directory for an id. Tried. |
+| `FuzzRecovery` | [A whole batch that is not understood](bugs/make-fuzz-fails.md) is no damage, and must be left alone. | The old test was wrong. Nothing else is excused. |
 | `TestFind` | One seed of two is no longer believed, so its cases have two. | The old case was the bug. Tried. |
-| `TestErrorCodes` | [A `DEL` of both kinds](bug-del-of-both-kinds.md) gives its count. `UNKNOWN` is still required where a key is out of reach. | The old case was the bug. |
+| `TestErrorCodes` | [A `DEL` of both kinds](bugs/del-of-both-kinds.md) gives its count. `UNKNOWN` is still required where a key is out of reach. | The old case was the bug. |
 | `TestNothingOfARefusedTransactionRuns`, `TestBadInputChangesNothing` | `MULTI` answers `OK`, and `EXEC` refuses. | Still nothing may run. |
 | `TestRecoveryPlans`, scenario `lost-for-good` | A reform is the one remedy left. The scenario now requires repair too. | As strict. |
 | Scenario `recover-crashes` | A sole member that has rebooted needs the operator again. | Its mutant is still caught. |
 | Scenario `late-look-up` | Messages are held where a link was cut. | Tried. |
-| Scenario `late-commit` | The repeat goes through a node, since [a Go client's first write after a long outage](bug-suspended-node-after-outage.md) is now refused. | A recorded cost. Its mutants are still caught. |
+| Scenario `late-commit` | The repeat goes through a node, since [a Go client's first write after a long outage](bugs/suspended-node-after-outage.md) is now refused. | A recorded cost. Its mutants are still caught. |
 | Scenarios `known-issue-fork-…`, `known-issue-outage-stops-time`, `forgotten-stays-forgotten` | They restart or reboot more machines, since the milder stories are mended. One now shows a wrong count where it showed `TRYAGAIN`. | Each still requires an exact output. |
 | `old-disk-beside-new-disk`, `TestRecoverARangeThatHasNoReplicaLeft`, `TestANodeThatHasLostItsListOfNodesAsksForSeeds` | They await an event, still the rebalancer and pause a node, so that their stories take place. | The verdicts are unchanged. |
 | `TestNoWriteAppliesTwiceWhileClocksDisagree` | It gains a reboot, since a restart no longer loses time. | Tried: 8 seeds of 40 fail, and 10 did. |
 | The simulator's `Damaged`, `Machine.PutBack`, `awaitExpiry` | Only corruption excuses a stop, until a new store is begun; an old copy is not one. A late stop excuses no hold. | Stricter. |
 | The simulator's audit, seeds and `forgetMounts` | Terms count within a generation. A node asks neither itself nor across a cut. No mount is forgotten on a machine that has moved and come back. | They follow the real node. New faults shift every seed's story, so `failed-seeds` replays none of its failures. |
-| The simulator's last burst | [It first waits for open requests to end](bug-seed-sends-nothing.md), or it might send nothing. | The old check was wrong. They must end, and the burst be answered, each within the old limit. |
-| Chaos, `devcluster`, the bench's outage test, `inTime` | [Excuses and skips are gone](bug-checks-that-could-not-fail.md). `inTime` repeats only a set-up, and never a verdict. | Stricter. |
+| The simulator's last burst | [It first waits for open requests to end](bugs/seed-sends-nothing.md), or it might send nothing. | The old check was wrong. They must end, and the burst be answered, each within the old limit. |
+| Chaos, `devcluster`, the bench's outage test, `inTime` | [Excuses and skips are gone](bugs/checks-that-could-not-fail.md). `inTime` repeats only a set-up, and never a verdict. | Stricter. |
 | `resp`'s `fake_test.go` and `TestPipelineEqualsOneAtATime` | The server's deadline is long, and the client's is for each read and write. | The port had no deadline of its own when these were written. The package passes with the default one too. |
 | `resp`'s limits | A command too large to keep is skipped at any length. Timestamps come from `pauseguard`, whose `Lag` and its test are gone. | `TestInputKeepsItsAgeHoweverTheProcessRuns` and the test of the pulse hold the same. |
 | `TestWhatWaitedInTheSocketGetsNoSecondDeadline` | It counts the commands that were given time anew, where a case had timed the last reply. | Tried. It no longer bounds how long refusing takes. |
 | `TestRefusedCallsLeaveNothingBehind` | Its one connection is not closed for lack of a token. | As strict: closing would free what it looks for. |
 | `TestAConnectionHasFewCallsWithSmallHeaders` | Calls beyond 1,024 are refused, where those beyond 128 were held back. | Tried, with a limit too low and too high. |
-| `TestRunningNodesAcceptTokensWithoutTheDirectory` | It leaves two nodes that hold a range's majority. | [The old story was a bug](bug-removed-nodes-trust-each-other.md), and now must be refused. Tried. |
-| `TestHoldsBeyondTheirMemoryAreSpilledAndNotRefused` | [As many holds, in batches of 125](bug-holds-test-fails-under-load.md) and not 500. | The old test forbade a refusal for load that is allowed. It still allows none. |
+| `TestRunningNodesAcceptTokensWithoutTheDirectory` | It leaves two nodes that hold a range's majority. | [The old story was a bug](bugs/removed-nodes-trust-each-other.md), and now must be refused. Tried. |
+| `TestHoldsBeyondTheirMemoryAreSpilledAndNotRefused` | [As many holds, in batches of 125](bugs/holds-test-fails-under-load.md) and not 500. | The old test forbade a refusal for load that is allowed. It still allows none. |
 | `TestAStoreWithLimitedCompactionsGivesSpaceBack` | It waits for Pebble's deletions. | The bound is unchanged. |
 | `TestNoLeadershipGoesToADiskThatStallsOnAndOff` | It asks for the transfer when the disk looks well, and allows a tenth of the wait. | Stricter. Tried. |
 | Mutants | `slow-range-loses-time` went since no scenario shows it now, and `manifest-does-not-wait-for-room` since its test ends in a panic. | A unit test fails for each. Tried. |
@@ -55,43 +55,43 @@ Those who attacked each later fix also judged the tests that it changed.
 
 | Test | What changed, and why | Verdict |
 |---|---|---|
-| Four tests of trust in cluster time | [That mechanism is gone](bug-unseen-suspension-trusts-token.md), and tests of vouching took their place. | Weaker at first: two bugs of six passed. Each of those now has a test. |
-| `TestTheRoomNeededIsThatOfTheLargestFamily` | Removed, with [the room that it held](bug-overwrites-fill-small-disk.md). | Nothing as strict took its place, and two bugs came of that: see [the first](bug-no-room-for-snapshot.md), which has tests of its own. |
+| Four tests of trust in cluster time | [That mechanism is gone](bugs/unseen-suspension-trusts-token.md), and tests of vouching took their place. | Weaker at first: two bugs of six passed. Each of those now has a test. |
+| `TestTheRoomNeededIsThatOfTheLargestFamily` | Removed, with [the room that it held](bugs/overwrites-fill-small-disk.md). | Nothing as strict took its place, and two bugs came of that: see [the first](bugs/no-room-for-snapshot.md), which has tests of its own. |
 | `TestACopyThatWasNeverReformedIsStillKnownAfterTheClustersReform` | An expected failure became an ordinary test. | Slightly weaker at first. It now checks the copy's own address too, and is stricter. Each condition of `shunnedBy` has since been given a test. |
-| Scenario `old-disk-of-only-member` | Its last story expects a wait. | Stricter about old counts, but it reverses a check of service. That is [a known issue](bug-only-voter-restart-waits.md) with a test. |
+| Scenario `old-disk-of-only-member` | Its last story expects a wait. | Stricter about old counts, but it reverses a check of service. That is [a known issue](bugs/only-voter-restart-waits.md) with a test. |
 | Scenarios `hold-after-slow-disks`, `outage-is-counted` | A read that had expected a late hold expects it expired. | As strict. Tried. |
 | The expected failures for deletes in a large range, overwrites, a client that sleeps, a client that reaches no member, a full disk beside a dead link, a flood of resets and a full shared connection | They became ordinary tests, or were replaced by some. | As strict, or stricter. Tried. The flood's no longer requires that a client which is still there is closed. |
 | `TestWhatComesFirstAfterAStandstillMayHaveBeenSentDuringIt` | Doubt ends with the first command, and not the first bytes. | As strict. Tried. The Redis port's part had no test, and now has. |
-| `TestMetricsFeedTheAlerts` | [It had read in the five seconds before tokens were refused](bug-outage-pages-nobody.md). | As strict, and it now requires the refusal. |
+| `TestMetricsFeedTheAlerts` | [It had read in the five seconds before tokens were refused](bugs/outage-pages-nobody.md). | As strict, and it now requires the refusal. |
 | The fixture of `replica` | It allows a snapshot to be offered to a full follower. | As strict for any other. Nothing bounded those offers at first; now the test of a full follower does. |
 | `TestConnectionsAwaitingAccept`, `TestAPauseIsJudgedByTheClustersIDWindow` | Connections that waited through a pause are accepted, and closed once it is known whose they are. | As strict for an operator's calls. Tried. The second now covers streams and joins too. A peer's connection has since been given a test of its own. |
-| The simulator's lasting fault | [It requires no service once earlier damage is a second fault](bug-lasting-fault-meets-damage.md). | The old check was wrong. The excuse was used in none of 2,000 seeds, though it is a little wider than it need be. Tried. |
+| The simulator's lasting fault | [It requires no service once earlier damage is a second fault](bugs/lasting-fault-meets-damage.md). | The old check was wrong. The excuse was used in none of 2,000 seeds, though it is a little wider than it need be. Tried. |
 | Mutants `fast-leader-drops-snapshot`, `client-ignores-silence`, `leader-quiesces-on-laggard` | All three had come to survive. The first's scenario has a seed that reaches its case again. The second had become only half of its bug. The third is first caught by seed 1388, so the hunt goes on for 3,000. | As strict. Our first changes to the last two were weaker, and these are the review's. |
-| `TestALateCopyOfACreationDoesNotUndoARevocation`, `TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn` | [They could fail on busy cores](bug-two-tests-race-their-set-up.md). | The first is as strict. Tried. A retry had made the second weaker, and is gone again; only its set-up differs. |
-| Scenario `recover-frees-stranded` | The learner's answers are held until it is dead. The story had reached its case only because one voter's log had not synced the demotion, and [one more write to the directory](bug-copy-in-originals-place.md) changed that. | As strict. It expects the same, and now holds for 60 seeds of 60. |
-| Scenario `forked-copy` | It has a third story, since [stays](bug-copy-in-originals-place.md) now keep out the second's copy too, and `seed-believes-news-of-live-nodes` had come to survive. | Stricter. |
+| `TestALateCopyOfACreationDoesNotUndoARevocation`, `TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn` | [They could fail on busy cores](bugs/two-tests-race-their-set-up.md). | The first is as strict. Tried. A retry had made the second weaker, and is gone again; only its set-up differs. |
+| Scenario `recover-frees-stranded` | The learner's answers are held until it is dead. The story had reached its case only because one voter's log had not synced the demotion, and [one more write to the directory](bugs/copy-in-originals-place.md) changed that. | As strict. It expects the same, and now holds for 60 seeds of 60. |
+| Scenario `forked-copy` | It has a third story, since [stays](bugs/copy-in-originals-place.md) now keep out the second's copy too, and `seed-believes-news-of-live-nodes` had come to survive. | Stricter. |
 | `TestACopyIsNotHeardAtItsOriginalsAddress` | An expected failure became an ordinary test, in which the copy has really run. | Weaker at first: it had lost the case of a seed and a copy that had seen moves. That has a test of its own again, as has what is left of the bug. |
-| `TestAFollowerThatIsReplacedKeepsTheRoomThatItHasFreed` | An expected failure became an ordinary test. It had made the disk smaller to stand for a second range, which no node could prevent. Now a second range really catches up. | A fair replacement; it fails without [the kept room](bug-freed-room-is-taken.md). |
-| `TestADrainEndsThoughEveryDiskIsSlow` | Its expected failure at 1.3 s became an ordinary case, with [the fix](bug-drain-on-stalled-disks.md). | Stricter. |
-| `TestACopyIsNotHeardAtItsOriginalsAddress`, again | Its case without the directory is now an expected failure, since [the rule that met it was undone](bug-restored-node-shunned.md). | Weaker, and a known issue. A review agrees. |
-| The same, and `TestADirectoryThatWasPutBackHearsALaterFolder` | The case of a listener that has restarted went to the expected failure, since [its rule was undone too](bug-later-backups-disowned.md). The second no longer has a range that needs the folder. The copy that dials only other copies now shows its history when it first asks, as a real one does. | The first is weaker, and a known issue. The second is stricter. A review agrees. |
+| `TestAFollowerThatIsReplacedKeepsTheRoomThatItHasFreed` | An expected failure became an ordinary test. It had made the disk smaller to stand for a second range, which no node could prevent. Now a second range really catches up. | A fair replacement; it fails without [the kept room](bugs/freed-room-is-taken.md). |
+| `TestADrainEndsThoughEveryDiskIsSlow` | Its expected failure at 1.3 s became an ordinary case, with [the fix](bugs/drain-on-stalled-disks.md). | Stricter. |
+| `TestACopyIsNotHeardAtItsOriginalsAddress`, again | Its case without the directory is now an expected failure, since [the rule that met it was undone](bugs/restored-node-shunned.md). | Weaker, and a known issue. A review agrees. |
+| The same, and `TestADirectoryThatWasPutBackHearsALaterFolder` | The case of a listener that has restarted went to the expected failure, since [its rule was undone too](bugs/later-backups-disowned.md). The second no longer has a range that needs the folder. The copy that dials only other copies now shows its history when it first asks, as a real one does. | The first is weaker, and a known issue. The second is stricter. A review agrees. |
 | `audit/promises` | Six excuses are gone. A connection that was turned away counts as never sent, and the trial of many lagging replicas flushes often. | As strict, or stricter. |
-| `TestALibrarysHabitShowsByItsNameOrItsSpelling`, `TestRedisRbIsKnownThoughItBeginsWithInfo` | A plain write after `info` has [the shorter deadline](bug-ruby-taken-for-ioredis.md). The expected failure became an ordinary test, on a connection. | As strict, but they missed [a case](bug-ruby-blocked-in-write.md). |
-| `TestWhatAStandstillHeldUpKeepsItsAgeWhileItCrossesANarrowLink` | Its expected failure became an ordinary part, and it has [a narrower link still](bug-backlog-on-narrower-link.md). | Stricter. |
-| `TestATokenThatHasTakenEveryPlaceCanBeRevoked` | Its expected failure [became an ordinary check](bug-admin-token-kept-out.md). An admin's token then takes the spare places too, before the certificate revokes. | Stricter. Tried. |
-| `TestAnOverlongKeyGetsAnErrorThoughCallsHaveNoMemoryLeft` | Its set-up is shared with [a new test](bug-overlong-key-closes-connection.md). It expects the same failure. | As strict. |
-| The audit's reboot | It changed the first `--marks` of two, and so [rebooted nothing](bug-audit-reboots-nothing.md). | Stricter. |
-| `TestWhatBeganWithInfoHasItsTimeFromItsLastReply` | A reply that waits for the client [no longer gives a write more time](bug-ruby-blocked-in-write.md). It had demanded the bug. | Stricter. Tried. |
-| `TestWhatARefusedHandshakeHeldUpIsAsOldAsThat`, `TestWhatALibraryKeptThroughARestartIsAsOldAsThat`, `TestALockoutIsSoonOver`, `TestASteadyClientIsNotTakenForABacklogForLong` | The first two make their hour by [a standstill](bug-lockout-forgets-pause.md), and no longer by setting fields. The third moved with the lockout. The last has a window as short as its standstill, so that it still reaches the doubt. They demand the same. | As strict. Tried. |
+| `TestALibrarysHabitShowsByItsNameOrItsSpelling`, `TestRedisRbIsKnownThoughItBeginsWithInfo` | A plain write after `info` has [the shorter deadline](bugs/ruby-taken-for-ioredis.md). The expected failure became an ordinary test, on a connection. | As strict, but they missed [a case](bugs/ruby-blocked-in-write.md). |
+| `TestWhatAStandstillHeldUpKeepsItsAgeWhileItCrossesANarrowLink` | Its expected failure became an ordinary part, and it has [a narrower link still](bugs/backlog-on-narrower-link.md). | Stricter. |
+| `TestATokenThatHasTakenEveryPlaceCanBeRevoked` | Its expected failure [became an ordinary check](bugs/admin-token-kept-out.md). An admin's token then takes the spare places too, before the certificate revokes. | Stricter. Tried. |
+| `TestAnOverlongKeyGetsAnErrorThoughCallsHaveNoMemoryLeft` | Its set-up is shared with [a new test](bugs/overlong-key-closes-connection.md). It expects the same failure. | As strict. |
+| The audit's reboot | It changed the first `--marks` of two, and so [rebooted nothing](bugs/audit-reboots-nothing.md). | Stricter. |
+| `TestWhatBeganWithInfoHasItsTimeFromItsLastReply` | A reply that waits for the client [no longer gives a write more time](bugs/ruby-blocked-in-write.md). It had demanded the bug. | Stricter. Tried. |
+| `TestWhatARefusedHandshakeHeldUpIsAsOldAsThat`, `TestWhatALibraryKeptThroughARestartIsAsOldAsThat`, `TestALockoutIsSoonOver`, `TestASteadyClientIsNotTakenForABacklogForLong` | The first two make their hour by [a standstill](bugs/lockout-forgets-pause.md), and no longer by setting fields. The third moved with the lockout. The last has a window as short as its standstill, so that it still reaches the doubt. They demand the same. | As strict. Tried. |
 
 A scenario can stop reaching its case without a line of it changing, and then passes. Only `make mutants` shows that, so run it after any change to timing or to the draws.
 
 `TestNoWriteAppliesTwiceThoughItsNodeSleepsAfterDistantOnes` was an expected failure, and is now an ordinary test of the same thirty seeds; a short run takes two.
 
 `TestKindsOfError` and `TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn` demand the same errors as before. Their fake nodes now have a window of an hour, and only the router keeps that of 4 s,
-so that [a stop of the process](bug-late-survey-makes-client-leap.md) does not make the clock leap. They passed with stops of 0.5 to 6 s, where four runs of eight had failed. An independent review has found them as strict.
+so that [a stop of the process](bugs/late-survey-makes-client-leap.md) does not make the clock leap. They passed with stops of 0.5 to 6 s, where four runs of eight had failed. An independent review has found them as strict.
 
-These changed with [the list of pending entries](bug-lost-refund.md). An independent review has found them as strict.
+These changed with [the list of pending entries](bugs/lost-refund.md). An independent review has found them as strict.
 
 - The scenarios' `extend` now heeds its `ttl`. `known-issue-lost-refund`, and the second and third stories of `known-issue-outage-stops-time`, became ordinary stories with the same lines.
 - `TestReplicasAgreeWithAModel` draws which entries a stamp calls settled and effective, where it drew names and refunds. Its model keeps every ttl of a hold, and treats entries that are older than a tenth of a window as settled.
@@ -100,41 +100,41 @@ These changed with [the list of pending entries](bug-lost-refund.md). An indepen
 - `rules.Deadline` no longer takes the old deadline, and the check of that is gone. So `TestADeadlineIsNeverEarlyAndNeverMovesBack` is now `TestADeadlineIsNeverEarlyAndShowsItsWholeTTL`.
   The model, and the mutant `extension-shortens`, hold that an extension shortens nothing.
 
-For a while the mutant `survivor-keeps-time-to-itself` took the survivor's time out of [its vote](bug-paused-followers-lose-time.md) as well as its recovery response.
+For a while the mutant `survivor-keeps-time-to-itself` took the survivor's time out of [its vote](bugs/paused-followers-lose-time.md) as well as its recovery response.
 It again takes only the response, and `outage-is-counted` has a new story in which the survivor is a learner.
 
-`TestHoldsAndIDsCountFromTheLastReadThatMissedThem` has gained [more kinds of fault](bug-paused-followers-lose-time.md), so its six seeds draw other stories. It loosens no check.
+`TestHoldsAndIDsCountFromTheLastReadThatMissedThem` has gained [more kinds of fault](bugs/paused-followers-lose-time.md), so its six seeds draw other stories. It loosens no check.
 
 `TestWhatBeganWithInfoHasItsTimeFromItsLastReply` and `TestACartThatIsReservedAgainIsWholeOrReleased` have each gained a case. An independent review has found them as strict.
 
-The simulator's Pebble [no longer flushes by itself](bug-simulated-pebble-flushes.md).
+The simulator's Pebble [no longer flushes by itself](bugs/simulated-pebble-flushes.md).
 
 Four mutants had come to survive, since fixes shifted the simulator's draws and timing: `fast-leader-drops-snapshot`,
 `fast-follower-passes-a-change`, `leader-quiesces-on-laggard` and `needless-fetch-holds-up-writes`. Their edits and their scenarios
 are unchanged. Each is now caught by a new test in the replica's package, which forces its case.
 
-Two fixes were undone, for [lost writes](bug-copy-outruns-proof.md) and [a double count](bug-old-write-hurries-reads.md). Their new tests became expected failures, and one that held an exception to the first went with it. The first has since been mended.
+Two fixes were undone, for [lost writes](bugs/copy-outruns-proof.md) and [a double count](bugs/old-write-hurries-reads.md). Their new tests became expected failures, and one that held an exception to the first went with it. The first has since been mended.
 
-`TestANodeIsBehindOnlyForWritesThatBeganInALapse` now requires that a node [is behind until it is first heard of](bug-lag-hides-suspension.md), where it required the opposite. That is a lapse, so the test waits two windows before its next.
+`TestANodeIsBehindOnlyForWritesThatBeganInALapse` now requires that a node [is behind until it is first heard of](bugs/lag-hides-suspension.md), where it required the opposite. That is a lapse, so the test waits two windows before its next.
 `TestALateRepeatIsKnownThoughItsNodeSleepsUnheard` repeats later, and has more cases.
 
-`TestWhatALibraryKeptWhileANodeWithTokensWasFullIsAsOldAsThat` is now an ordinary test, with the same check. Its comment asked that a fix let no stranger have others' writes refused. [The fix does let one, and says why](bug-full-node-holds-repeat.md).
+`TestWhatALibraryKeptWhileANodeWithTokensWasFullIsAsOldAsThat` is now an ordinary test, with the same check. Its comment asked that a fix let no stranger have others' writes refused. [The fix does let one, and says why](bugs/full-node-holds-repeat.md).
 
-`TestANodeThatIsJustBackWaitsForAnothersProof` and `TestANodeThatHearsMostOfItsDirectoryServesNothingWhileItDoubtsAnother` were expected to fail, and are ordinary tests now that [their bugs](bug-copy-outruns-proof.md) are mended. The second also asks that the wait ends.
+`TestANodeThatIsJustBackWaitsForAnothersProof` and `TestANodeThatHearsMostOfItsDirectoryServesNothingWhileItDoubtsAnother` were expected to fail, and are ordinary tests now that [their bugs](bugs/copy-outruns-proof.md) are mended. The second also asks that the wait ends.
 
-A named `ReserveCart` [sends nothing if its context has already ended](bug-cancelled-cart-waits.md). So the two cases of `TestACartThatIsReservedAgainIsWholeOrReleased` whose context has ended now want that error, where they wanted success. They still allow no release.
-`TestACartsReleasesAndSalesWaitOutAnOverload` lets [a sale's claim](bug-failed-reserve-meets-sale.md) pass, so that its refusals still meet the commit.
+A named `ReserveCart` [sends nothing if its context has already ended](bugs/cancelled-cart-waits.md). So the two cases of `TestACartThatIsReservedAgainIsWholeOrReleased` whose context has ended now want that error, where they wanted success. They still allow no release.
+`TestACartsReleasesAndSalesWaitOutAnOverload` lets [a sale's claim](bugs/failed-reserve-meets-sale.md) pass, so that its refusals still meet the commit.
 The two tests of open bugs in carts are ordinary ones now. Their fake goes by the real rules, and they check the counts.
-`TestANamedCartThatIsCancelledFailsAndIsReleased` is gone, since what it demanded [split sales](bug-cart-claims-did-harm.md). `TestACancelledRepeatReleasesNothing` demands the opposite.
+`TestANamedCartThatIsCancelledFailsAndIsReleased` is gone, since what it demanded [split sales](bugs/cart-claims-did-harm.md). `TestACancelledRepeatReleasesNothing` demands the opposite.
 
-The tests of package certs now shake hands through `certs.Server`, as every port does, since that [judges a client's certificate](bug-foreign-certificate-bars-token.md). Their checks are the same.
+The tests of package certs now shake hands through `certs.Server`, as every port does, since that [judges a client's certificate](bugs/foreign-certificate-bars-token.md). Their checks are the same.
 
 The story of a hold that takes effect during a stall has moved from `known-issue-outage-stops-time` to `only-what-waited-is-postponed`, since it is mended. It is otherwise unchanged.
 
-The scenarios no longer catch `no-witness-needed`, `one-witness-is-enough`, `a-majority-of-witnesses-is-enough` and `only-restarts-are-doubted`. [What was heard of the clocks](bug-lag-hides-suspension.md) now stops those copies too.
+The scenarios no longer catch `no-witness-needed`, `one-witness-is-enough`, `a-majority-of-witnesses-is-enough` and `only-restarts-are-doubted`. [What was heard of the clocks](bugs/lag-hides-suspension.md) now stops those copies too.
 Their edits and the scenarios are unchanged. Each is caught by `TestAClockLeapsForANodeThatReturnsUnlessEnoughWitnessesAnswer`.
 
-`TestACartThatIsReservedAgainIsWholeOrReleased` wanted a repeat of a sold cart to succeed though one reserve was unanswered. [That was a wrong answer](bug-changed-repeat-succeeds.md). The case now wants `ErrPartlySold`, still with no release, and a new one wants success when all are answered.
+`TestACartThatIsReservedAgainIsWholeOrReleased` wanted a repeat of a sold cart to succeed though one reserve was unanswered. [That was a wrong answer](bugs/changed-repeat-succeeds.md). The case now wants `ErrPartlySold`, still with no release, and a new one wants success when all are answered.
 An independent review found that as strict, and the earlier changes to the tests of carts sound.
 
 ## Since `0ee2d1f`
@@ -157,12 +157,12 @@ An independent review read every change since then to a test that already existe
 | `TestACartsReleasesAndSalesWaitOutAnOverload` | It lets a sale's claim pass. | As strict for commits. Tried. No test of carts fails if the claim itself gives up under an overload, which was the fifteenth bug. Such a sale would sell nothing. |
 | The model of `audit/promises` | An addition that overflows must be `ERR`. | Stricter, with a doctored record. |
 
-`TestAFullFollowerTakesASnapshotOnlyIfItsRangeNeedsIt` has a disk and rows three times as large, since [a small disk now keeps all of its room for the ends of holds](bug-full-follower-refuses-needed-snapshot.md). Its checks are the same.
+`TestAFullFollowerTakesASnapshotOnlyIfItsRangeNeedsIt` has a disk and rows three times as large, since [a small disk now keeps all of its room for the ends of holds](bugs/full-follower-refuses-needed-snapshot.md). Its checks are the same.
 
-`TestMessagesArriveWholeAndInOrder` [no longer runs its sender's watchdog](bug-transport-test-starves.md). `TestRecoverCarvesFirstAndReformsTheDirectoryLast` at first missed carvings that overlapped reforms, as another review found, and now does not.
+`TestMessagesArriveWholeAndInOrder` [no longer runs its sender's watchdog](bugs/transport-test-starves.md). `TestRecoverCarvesFirstAndReformsTheDirectoryLast` at first missed carvings that overlapped reforms, as another review found, and now does not.
 
-The simulator [no longer delivers a message that has had no handshake](bug-simulator-skips-handshake.md).
-`TestAnOutageExcusesNoHoldAtTheAudit`, and the check for leaks that ends each test of the Redis port, [no longer race](bug-two-more-tests-race.md).
+The simulator [no longer delivers a message that has had no handshake](bugs/simulator-skips-handshake.md).
+`TestAnOutageExcusesNoHoldAtTheAudit`, and the check for leaks that ends each test of the Redis port, [no longer race](bugs/two-more-tests-race.md).
 
 ## The deadline rule, the planned stop and the importer
 
@@ -203,7 +203,7 @@ A second independent review read these changes. It did not run them against plan
 | The mutants `extension-leaves-indexed-row` and `swap-leaves-indexed-row` | The code that they broke is gone. `write-leaves-row-unsettled` breaks the rule that replaced it. |
 | `TestTheFirstNewEntryDropsWhatOnlyOldEntriesNeed…` | As strict for rows and ids. It checks the kind of the names that the tree of carts gains, but not which keys they list. |
 | The simulator's seeds, with a reader of the feed | The old failed seeds are now other runs, so they no longer show that their bugs stay mended. |
-| `TestRetailByGRPCAndUnderACheckoutsToken` | As strict for tokens. **But its new connections avoid [an open bug](bug-unknown-write-bars-key-on-full-disks.md)**, and that bug's test has only the way in by full disks. |
+| `TestRetailByGRPCAndUnderACheckoutsToken` | As strict for tokens. **But its new connections avoid [an open bug](bugs/unknown-write-bars-key-on-full-disks.md)**, and that bug's test has only the way in by full disks. |
 
 ## With the redesigned path
 
@@ -226,7 +226,7 @@ An independent review read the diff of every test, scenario, check and mutant th
 
 | Test | Verdict |
 |---|---|
-| Two mutants | They [did not compile](bug-mutants-that-did-not-compile.md). Mended. |
+| Two mutants | They [did not compile](bugs/mutants-that-did-not-compile.md). Mended. |
 | `recover-at-once` | The loser's error is luck, but any failure had come to count as "carried out no plan". The survivors must now also share one lineage. On 1 seed of 30 the second operator won, with a plan that gave up a node which the first had just restarted. It said so, and lost nothing. |
 | `TestAnUntouchedHoldsExpiryReachesTheFeedInTime` | Holds made after the first survey had replaced those made before it. It now has both. |
 | The test of raft's own check on changes of members | That check is off, and no mutant showed that ours is tested. `two-changes-at-once` does. |
@@ -247,7 +247,7 @@ which had been handed to unit tests when 300 seeds no longer met them. All four 
 | The bench's doctored stores | On a starved machine the ledger got up to 100 audits, where it had ten. | Ten audits, with 3,000 commands before each, however many trials those take. |
 | `TestASaleMultiplies…` | Its script no longer called `Stages.Begin`, which nothing else tested. | It calls it, and is excused only if it has measured that it was late. `TestAStageBeginsAtAWholeSecondOfItsTrial` tests `Begin` in virtual time. |
 | `holds-lost-in-split` | No whole cluster had to show it. | Scenario `holds-of-an-idle-child`: after a power cut, the hold outlasts its ttl. Seven seeds of seven catch it. A hold of 3 s did not. |
-| `held-recount` | Likewise. | Scenario [`recount-beside-an-expiry`](bug-held-recount.md). |
+| `held-recount` | Likewise. | Scenario [`recount-beside-an-expiry`](bugs/held-recount.md). |
 | `stop-cuts-busy-pipeline` | It once escaped under load. Its test excuses a client that the machine has paused. | That test stays, and a second one holds the clock. |
 
 ## Before the release
@@ -257,7 +257,7 @@ An independent review read each change from `d5ea168d` to `4c7d79fe`, and ran no
 | Test | Verdict |
 |---|---|
 | The simulator's watchdog | **Looser:** a seed gets five minutes of processor time, where it had two by the wall clock. One that is stuck in a system call is never stopped. Loops still fail, and deadlocks fail sooner. |
-| The simulator's operator | **Looser:** it ends [one more kind of wait](bug-two-seeds-stay-recovering.md), and seed 1969 passed only by that. |
+| The simulator's operator | **Looser:** it ends [one more kind of wait](bugs/two-seeds-stay-recovering.md), and seed 1969 passed only by that. |
 | `TestSeedsThatStayRecovering`, deleted | Two scenarios hold what was mended. **Looser** for the wait that remains, which no test now expects to fail. |
 | The audit's `many-holds` | **Looser, rightly:** the old check refused an answer that a repeated reserve may get. `EXPIRED` passes only after the whole ttl, and the hold must stay gone. It does not ask whether there was a repeat. |
 | Scenario `stranded-replica-passes-merge-on` | **Looser** than its first version: the write after the heal had 3 s, and now has the usual minute, after a wait for a leader. A stalled snapshot makes the story itself surer. |
@@ -281,7 +281,7 @@ Of the changes before the release, the simulator's looser watchdog and operator 
 |---|---|
 | Scenario `old-disk-new-members` | It stalls the rebalancers, one of which took back the learner that the story adds by hand. |
 | Scenario `upgrade-leader-has-not-switched` | It sends two writes 20 ms apart, since it asks for their order. |
-| Two tests that failed on starved cores | [See their page](bug-two-tests-fail-on-starved-cores.md). |
+| Two tests that failed on starved cores | [See their page](bugs/two-tests-fail-on-starved-cores.md). |
 | Scenarios `recover-meets-members-after-*` | They run 30 s longer before the freeze, since `recover` now watches for that long. |
 | Scenario `clones-come-home` | A clone that cannot be told from a last witness must keep its data and serve nothing. It was required to set itself aside. |
 | `TestProposals`, and two tests of `recover` on real processes | They required keys to be emptied beside an empty folder. They require a refusal, and then give the flag. |
@@ -291,7 +291,7 @@ Of the changes before the release, the simulator's looser watchdog and operator 
 | `TestMovingSalesLeaveNoRangesBehind` | It takes its two counts at one moment. |
 | Three tests of Redis pipelines | They required a jam behind `AUTH`, or took `SET` and `DEL` for safe to repeat. |
 | The model of `apply` | A load's status is that of its first row. |
-| `TestMessagesArriveWholeAndInOrder` | [Its limit measured the machine](bug-transport-test-starves.md). A stall now has three minutes, not 20 s. |
+| `TestMessagesArriveWholeAndInOrder` | [Its limit measured the machine](bugs/transport-test-starves.md). A stall now has three minutes, not 20 s. |
 | `TestANodeWithDamagedOrMissingRunsIsRebuilt` | After flipped bits it requires that nothing is set aside. |
 
 Independent reviews read most of these, and found them as strict but for the following.
@@ -320,10 +320,10 @@ Independent reviews read the changes after `8ba88c06` too, and found them as str
 
 | Test | How it asks less |
 |---|---|
-| The Redis port's tests of deadlines | They run [in virtual time](bug-timing-tests-starve.md), and no longer check real speed. |
+| The Redis port's tests of deadlines | They run [in virtual time](bugs/timing-tests-starve.md), and no longer check real speed. |
 | `TestALargeValueCrossesANarrowLinkOnce` | Its 30 s are by the link's clock, and it has five minutes of real time. The fake node answers probes. |
 | `ExampleClient_GoAll` | It repeats what an overloaded node turns away, which had failed it on a crowded machine. Another test holds `GoAll` to its answers. |
-| `TestTheSkewIsReadFromEveryNode`, and the cutoff of the last release's backups | Clocks that were not measured are taken to agree. That [trades one fault for a rarer one](bug-restore-cuts-ranges-out-of-order.md). |
+| `TestTheSkewIsReadFromEveryNode`, and the cutoff of the last release's backups | Clocks that were not measured are taken to agree. That [trades one fault for a rarer one](bugs/restore-cuts-ranges-out-of-order.md). |
 | `TestWhichDeadlinesOutlastARestore` | It calls the range's rule, and no longer the restore's code. |
 | Scenario `fall-back-leads-the-directory` | It needs no operator, but allows 30 s more for the repair. |
 | Three mutants | Each also removes a newer guard that hid it: `cart-forgotten-line-sells-again`, `recovery-response-hides-new-member` and `witness-cannot-publish`. |

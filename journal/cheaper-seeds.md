@@ -1,6 +1,6 @@
 # Making a seed cheaper
 
-> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](unlanded-speed-work.patch).
+> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](patches/unlanded-speed-work.patch).
 
 **The problem.** A release should pass 100,000 new seeds. A seed [once cost 0.14 core-seconds](simulator.md), and had come to cost 1.5 or more: it has twice the faults and
 twice the simulated time, a storage engine of our own, and raft as a second judge of the fast paths. We wanted 0.5, without simulating or checking less.

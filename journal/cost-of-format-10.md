@@ -30,5 +30,5 @@ Each run of the third series then timed the Go client's carts on a new `larch de
 So carts are about twice as slow at 32,000 a second. At 48,000 the new build fell behind in its first run.
 
 Not measured: the highest rate that holds, the forty minutes, and the fixes after `3740f1d1`. The Redis port was tried only on a busy machine, where one connection's
-pipelines of 1,000 `INCR`s fell from between 42,000 and 113,000 a second to between 22,000 and 26,000, since each now [waits for its end](bug-pipelines-are-resent.md).
-So do pipelines of `SET`s: in one run each of `redis-benchmark -c 1 -P 100`, they fell from 110,000 a second to 20,000, and with values of 4 KiB from 11,100 to 470. [A way round that wait](bug-guard-refuses-loads.md) let a resend undo a write, and was undone.
+pipelines of 1,000 `INCR`s fell from between 42,000 and 113,000 a second to between 22,000 and 26,000, since each now [waits for its end](bugs/pipelines-are-resent.md).
+So do pipelines of `SET`s: in one run each of `redis-benchmark -c 1 -P 100`, they fell from 110,000 a second to 20,000, and with values of 4 KiB from 11,100 to 470. [A way round that wait](bugs/guard-refuses-loads.md) let a resend undo a write, and was undone.

@@ -8,7 +8,7 @@ trouble in turn. It says what Larch does about it, what `larch status` shows mea
 we measured it. [Operations](../docs/operations.md) says what to do about each, and [Chaos](../docs/testing.md#larch-chaos) how the answers are checked.
 
 The callers are those of [`larch bench --profile larchmont`](../docs/performance.md#measure-it-yourself): each gives an attempt 250 ms, and most give up
-after three. Independent audits took most of the figures, on builds that have today's storage and serving path, but from before [the bugs were mended](bugs.md); older ones are marked as from an earlier build. [The journal](earlier-figures.md#the-builds-behind-the-page-on-faults) names each commit.
+after three. Independent audits took most of the figures, on builds that have today's storage and serving path, but from before [the bugs were mended](bugs/README.md); older ones are marked as from an earlier build. [The journal](earlier-figures.md#the-builds-behind-the-page-on-faults) names each commit.
 Unless a section says otherwise, they used two clusters, each of three four-core VMs and an eight-core one for twelve clients, with 20 million keys in about 200 ranges. **No answer was wrong.**
 
 These VMs are noisy, and their network is slow: with no fault, a second's p99 was mostly 20 to 70 ms, so they did not dependably hold any rate by the 20 ms rule.
@@ -109,7 +109,7 @@ A node that is frozen, cut off or unpowered resets no connection, so it can only
 the followers of its ranges stand for election. A client, or a node that routes for one, avoids it after 400 ms without an answer of any kind, however
 soon each caller gives up. A leader that clients can reach but its followers cannot sends those clients on. When a disk stalls, its node transfers its leaderships after
 a second, or after 400 ms if commands are waiting for that disk too. If its last sync and those of most of its neighbours all took over half a second, that much is allowed besides.
-Such a cluster drains and repairs, slowly, but moves nothing for balance. If one of its disks hangs, that node's ranges take [tens of seconds](bug-hung-disk-among-slow-keeps-ranges.md) to get other leaders.
+Such a cluster drains and repairs, slowly, but moves nothing for balance. If one of its disks hangs, that node's ranges take [tens of seconds](bugs/hung-disk-among-slow-keeps-ranges.md) to get other leaders.
 
 Each fault lasted eight or ten seconds. Three runs were on a new cluster, and the rest on one that had been overloaded before; those in which the node led nothing are left out.
 The disk stalled on the cluster of 100 million rows, at 84,000 commands a second.
@@ -179,9 +179,9 @@ If half of it is too little to compact the store's journal, the difference is ad
 | Up to 12 MiB | takes no entries but those that tell the time, by which ids are forgotten. What it cannot write waits for room, also at a start, and it does not exit |
 
 A follower that has fallen behind in this way is offered snapshots, and takes one that is smaller than its state, so deletes reach it too.
-A voter of a range in which no majority has space [takes a larger one as well](bug-full-follower-refuses-needed-snapshot.md), if the whole of it leaves half of the room that is kept for deletes and the ends of holds. One of 48 KiB or less need leave only 12 MiB of that. On a disk below 480 MiB, each leaves all of it. If a snapshot would fit only in place of that state,
-[the replica is removed and added anew](bug-no-room-for-snapshot.md), provided that a majority works without it and, for a voter on a full disk, that the range has shrunk by an eighth.
-[The room that it frees is kept](bug-freed-room-is-taken.md) from the node's other ranges until it votes again.
+A voter of a range in which no majority has space [takes a larger one as well](bugs/full-follower-refuses-needed-snapshot.md), if the whole of it leaves half of the room that is kept for deletes and the ends of holds. One of 48 KiB or less need leave only 12 MiB of that. On a disk below 480 MiB, each leaves all of it. If a snapshot would fit only in place of that state,
+[the replica is removed and added anew](bugs/no-room-for-snapshot.md), provided that a majority works without it and, for a voter on a full disk, that the range has shrunk by an eighth.
+[The room that it frees is kept](bugs/freed-room-is-taken.md) from the node's other ranges until it votes again.
 
 A range refuses a write only when no majority of its replicas has room. Even then it takes `DEL`, `STOCK.DEL`, `STOCK.EXTEND`,
 `STOCK.COMMIT` and `STOCK.RELEASE`, so carts that are held can still be sold. One of those that would free nothing and concerns no live hold,
@@ -206,7 +206,7 @@ with other benchmarks, and the third run was slow before its fault began.
 that the disks were full, out of 7,500 that were offered. The rest were refused, and all were taken again within a second of the space being freed.
 
 **Every disk, filled by Larch.** We wrote 20 KB values under random keys to three 512 MiB disks, until they had been refused for ten seconds. A hold was then
-extended, one committed and one released, and 30% of the keys were deleted. None of that was refused. Disks as small as these now [take less](bug-one-range-wedges-full-disks.md), about 220 MiB.
+extended, one committed and one released, and 30% of the keys were deleted. None of that was refused. Disks as small as these now [take less](bugs/one-range-wedges-full-disks.md), about 220 MiB.
 
 | Run | Values stored | Deleted | Writes were taken again after | Largest store 15 s later |
 |---|--:|--:|--:|--:|

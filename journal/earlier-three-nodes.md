@@ -7,7 +7,7 @@ In Larchmont's shop, with 900 million rows a node, three nodes of four cores hav
 **No rate has been held for the full 40 minutes**, which is the test that counts: [seven attempts](#forty-minutes) have missed or been stopped. With a smaller shop, side by side, Larch held 400,000 a second and Redis 225,000.
 
 A rate **holds** if the p99 of reads and of writes, counted from when a command was due, are both at most 20 ms. Every write is synced, every read is linearizable, and every answer is checked.
-No run on this page had a wrong one. All are of builds from before [the bugs were mended](bugs.md), which cost about 3% more CPU. [Benchmarking](../docs/performance.md#measure-it-yourself) describes the traffic, and [Faults](earlier-faults.md) has the latency through each kind of trouble on a machine.
+No run on this page had a wrong one. All are of builds from before [the bugs were mended](bugs/README.md), which cost about 3% more CPU. [Benchmarking](../docs/performance.md#measure-it-yourself) describes the traffic, and [Faults](earlier-faults.md) has the latency through each kind of trouble on a machine.
 *The previous design* below is Larch before it kept rows in files and worked in rounds. [The journal](earlier-performance.md) names the commit behind each figure, and has all the earlier runs.
 
 ## Beside the floor, Redis, PostgreSQL and etcd

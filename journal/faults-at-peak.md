@@ -91,7 +91,7 @@ These are single runs on two-core nodes with 10 million rows and 500 ranges, in 
 The booted node spent a third of its own time clearing fresh memory.
 
 A rebooted replica keeps off its fast path until it has applied all that it missed. Meanwhile it acknowledges each entry through raft, and its leader makes a new `RawNode` each time.
-[A patch](fast-path-takes-rafts-acknowledgements.patch) has the leader's fast path count those. That cut the 0.55 to 0.30, but callers saw no gain (run 21), so we left the commit path alone.
+[A patch](patches/fast-path-takes-rafts-acknowledgements.patch) has the leader's fast path count those. That cut the 0.55 to 0.30, but callers saw no gain (run 21), so we left the commit path alone.
 
 ## What is left
 

@@ -45,7 +45,7 @@ The p99 at 200,000/s was 20 to 28 ms in the clear, so that is about what they ho
 
 ## Options that lost
 
-**Giving up the processor during a sync** ([the patch](sync-hands-off.patch)). A goroutine keeps its processor in a system call until Go's monitor takes it, and on a busy node the monitor looks only every 10 ms.
+**Giving up the processor during a sync** ([the patch](patches/sync-hands-off.patch)). A goroutine keeps its processor in a system call until Go's monitor takes it, and on a busy node the monitor looks only every 10 ms.
 In traces of an overloaded two-core node, goroutines were runnable beside an unused processor for 20% of the time, and for 10 to 12% with the patch. But the syncing thread then had to win a core back from the kernel:
 the median sync went from 0.8 ms to 2.0 and 2.9. Asking the kernel for a short time slice did not mend that. Three four-core nodes at 560,000/s, in phases of 2 s taken in turn:
 

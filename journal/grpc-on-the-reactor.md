@@ -11,7 +11,7 @@ rebuilt meanwhile, so the last two rows of the first table include some of its g
 | Server | Generator | Offered/s | p99 of writes, ms | Nodes' CPU, µs a call |
 |---|---|--:|--:|--:|
 | The library's, as released | The library's client | 15,000; 25,000; 40,000 | 15; 26; 74 | 283; 170; 122 |
-| The library's, tuned ([patch](grpc-in-the-library.patch)) | The same, with fixed windows and kept goroutines | 30,000; 35,000 | 82; 61, 87, and one collapse | 163; 131 |
+| The library's, tuned ([patch](patches/grpc-in-the-library.patch)) | The same, with fixed windows and kept goroutines | 30,000; 35,000 | 82; 61, 87, and one collapse | 163; 131 |
 | **On the reactor** | The same | 30,000; 45,000 | 12; 18 | 140; 92 |
 | | Bare frames | 60,000; 90,000; 120,000 | 15; 45; 18 | 71; 46; 37 |
 
@@ -43,7 +43,7 @@ system calls were 8% of its profile. It held no more than before.
 calls, health and reflection. Ours are the streams, the windows and the goodbye, in the connection's turn. That replaces code
 which followed the library's frames behind its back, to learn a request's size and when a reply had left, and which gave
 each call a context of its own so as to stop a timer that the library leaked. It also closed
-[a bug](bug-overlong-key-closes-connection.md) that could not be mended from outside.
+[a bug](bugs/overlong-key-closes-connection.md) that could not be mended from outside.
 
 | Not chosen | Why |
 |---|---|

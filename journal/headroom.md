@@ -14,11 +14,11 @@ We set out to delete the levels too, and did not. This is by the record of earli
 
 | Without the step between | What happened |
 |---|---|
-| Logging, reclaiming and freeing | [Deletes took the room to compact them](bug-deletes-take-last-byte.md), and declined entries stopped the range's time. |
-| Copying the journal and reclaiming | [A journal could never shrink](bug-deletes-wedge-squeezed-disk.md). |
+| Logging, reclaiming and freeing | [Deletes took the room to compact them](bugs/deletes-take-last-byte.md), and declined entries stopped the range's time. |
+| Copying the journal and reclaiming | [A journal could never shrink](bugs/deletes-wedge-squeezed-disk.md). |
 | Freeing and recording | The ids of deletes keep sales waiting for a day: `TestTheLastOfTheReserveIsKeptForTheEndsOfHolds`. |
 | Recording and following | A full follower spends on growth what it needs [once another node is full too](full-disks.md). |
-| Growing and tidying | Leaderships come and go with every flush, and [a merge makes the disk full](bug-overwrites-fill-small-disk.md). |
+| Growing and tidying | Leaderships come and go with every flush, and [a merge makes the disk full](bugs/overwrites-fill-small-disk.md). |
 
 So the numbers are as they were. Passes, the back-off to a full follower and the `Needed` of an append also stay, since small disks and that promise rest on them.
 

@@ -14,11 +14,11 @@ Within those, the review knows of no loss.
 | A copy of a folder of the previous release kept the cluster's id through `recover`, and froze production. | Reading; real processes | Mended |
 | `recover --cancel` thawed given-up nodes while the survivor answered, and they served old counts. | Reading | Mended |
 | A plan said that nothing was lost from a lone voter whose folder was from before its range grew. | Reading | Mended |
-| While the directory was down, nodes that had not been cloned believed a clone, and served staging's counts. | Reading | [Mended](bug-copies-come-home.md), at the price of a wait. |
+| While the directory was down, nodes that had not been cloned believed a clone, and served staging's counts. | Reading | [Mended](bugs/copies-come-home.md), at the price of a wait. |
 | Clones of all the volumes could never get an id of their own. | Reading | Mended: `--clones` |
 | `recover --restored` did nothing if two disputing nodes could both vote. | Random stories | Mended |
 | The manual named an admin's certificate for `recover`, which needs a node's. `status` told a survivor to start the given-up nodes. | Real processes | Mended |
-| [A rollback to before an excuse](bug-rollback-past-excuse.md) loses writes. With a lent mark, this is new. | Reading | Assumed away |
+| [A rollback to before an excuse](bugs/rollback-past-excuse.md) loses writes. With a lent mark, this is new. | Reading | Assumed away |
 | Given-up nodes that were off serve old counts when started, if they are all of a range's members. | Random stories | Assumed away |
 | One rollback beside one old copy of files loses a write without warning. | Random stories | Assumed away |
 | A running staging cluster's node at a production address answers for staging, as in the previous release. | Random stories | Assumed away |
@@ -37,7 +37,7 @@ It missed three other mutants of seven in 200 stories, and caught `founded-range
 It has no carts or tokens. Reading found the worst faults.
 
 **Real processes.** 26 reproductions of earlier bugs in copies, disks and `recover` were run, with clones for copies where a copy
-now just waits. 24 passed. [Mounts lost in turn](bug-mounts-lost-in-turn.md) still waits, and one could no longer strand a range.
+now just waits. 24 passed. [Mounts lost in turn](bugs/mounts-lost-in-turn.md) still waits, and one could no longer strand a range.
 One run each also showed that:
 
 - `can-stop` answered rightly with all up, beside a dead node, and beside a crashed one. A planned reboot beside a dead node served again.

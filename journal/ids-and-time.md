@@ -60,15 +60,15 @@ without a survivor, and copies held up for up to twelve windows (`TestNoWriteApp
 before the cure applied a write twice in 14 of its 40 seeds, and the code after it in none. Nor did 1,000 longer seeds, or
 500 that stopped machines' clocks instead of restarting them. Of 500 that did both, one applied a write twice: a node
 outlived the others' restart unheard, and was then suspended for 13 s with a command in hand. No clock in the cluster
-measured that pause, and it was a stated limit until [it was mended](bug-suspended-node-after-outage.md). [A narrower one is open](bug-majority-sleeps-after-leap.md).
+measured that pause, and it was a stated limit until [it was mended](bugs/suspended-node-after-outage.md). [A narrower one is open](bugs/majority-sleeps-after-leap.md).
 
 **A pause that was too short.** Redis commands and plain gRPC calls are dated when they are read, so a node that has stood
 still for half a window closes its connections unread. We took any shorter pause for harmless. The same review found that it
 is not: a repeat sent at 0.9 of the window, to a node paused for 0.4 of one, was dated past the window's end and applied
 again, on real processes at the first try. The audit had sent such repeats, but paused for 0.9 of a window or more. Closing
 connections after any pause of a second would punish every busy machine, so a node now moves its dates back by the length
-of its recent standstills (then `pause.Listener.Lag`, and [now each socket's own record](bug-two-pauses-count-twice.md)). We took an early date for safe, as one that only shortens the time left for retries. It applies nothing twice, but it
-[can find a name that is past its window](bug-early-date-keeps-name.md), and a new command is then answered and not applied.
+of its recent standstills (then `pause.Listener.Lag`, and [now each socket's own record](bugs/two-pauses-count-twice.md)). We took an early date for safe, as one that only shortens the time left for retries. It applies nothing twice, but it
+[can find a name that is past its window](bugs/early-date-keeps-name.md), and a new command is then answered and not applied.
 It also got a command three seconds old refused as `STALE`, which `larch chaos` caught. The router now says that only of a
 call that it has itself held for a window, and otherwise `TRYAGAIN` or `UNKNOWN`.
 
@@ -86,4 +86,4 @@ was gone from the disk, which takes two windows. Our first mend refused every re
 Now the receipt itself is revoked, and only a request that would have seen it is refused (`df42a2e`).
 
 **Superseded.** The generations are gone: each id is dated, and [merges drop it](rows-in-files.md). The two clocks remain. A write's date still never changes, but a copy of it
-[is made older](bug-lag-hides-suspension.md) if its range's clocks were behind. And a pause [no longer closes Redis connections](bug-pause-breaks-connections.md).
+[is made older](bugs/lag-hides-suspension.md) if its range's clocks were behind. And a pause [no longer closes Redis connections](bugs/pause-breaks-connections.md).

@@ -87,7 +87,7 @@ An independent review then measured CPU time for sorted files: medians in ms of 
 | A million with Cyrillic | 477, 910 | 402, 563 |
 | A million of three words | 472, 663 | 390, 433 |
 
-The test for totals had taken a third of the last two. The second column also has [more checks](bug-import-takes-leavings-for-keys.md). So sorted files then cost 10 to 45% more CPU than they did.
+The test for totals had taken a third of the last two. The second column also has [more checks](bugs/import-takes-leavings-for-keys.md). So sorted files then cost 10 to 45% more CPU than they did.
 To parse in parts only a file of one large piece gained nothing (9.5, 398, 346, 592 and 496 ms), and was dropped.
 
 ### Closing the gap

@@ -1,13 +1,13 @@
 # Busy followers install their leader's saves
 
-> Followers [now execute every entry](bug-damaged-leader-row-spreads.md), and only compare the saves.
+> Followers [now execute every entry](bugs/damaged-leader-row-spreads.md), and only compare the saves.
 
 **Problem.** Each of three replicas looked up the row and the id, ran the rules, filled memtables, recorded history, sorted and packed.
 In the shop at 80,000 commands a second, on nodes of two cores, followers' applying took 2.71 of a node's 12.0 CPU-seconds, and leaders' 1.61.
 
 | Option | Followers still do | |
 |---|---|---|
-| The leader sends what its look-ups found ([patch](followers-use-hints.patch), against 950f4fe) | Rules, memtables, history, sorting, packing, merges | In an earlier study it saved about 3 µs of 50 a command. We did not time it again. |
+| The leader sends what its look-ups found ([patch](patches/followers-use-hints.patch), against 950f4fe) | Rules, memtables, history, sorting, packing, merges | In an earlier study it saved about 3 µs of 50 a command. We did not time it again. |
 | The leader executes before it proposes, and logs the results | Memtables, sorting, packing, merges | Not built. It needs roll-back, and joins committing to applying. |
 | **The leader sends its saves** | Merges | Chosen. Followers' applying fell from 2.71 to 0.44 CPU-seconds in the same trial, one run each. |
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A move added its new voter before it dropped the old one. For that moment the range had four voters, two of them in one zone. When that zone was killed during moves,
-[11 to 60 ranges of 1,000 stopped](bug-zone-lost-during-move.md). Going from three replicas to five would have taken every range through four voters too.
+[11 to 60 ranges of 1,000 stopped](bugs/zone-lost-during-move.md). Going from three replicas to five would have taken every range through four voters too.
 
 ## The options
 

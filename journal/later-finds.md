@@ -1,6 +1,6 @@
 # Bugs that later reviews found in d5ea168d
 
-Each was repeated on real processes. [A patch](later-finds.patch) keeps their scripts. [The list of bugs](bugs.md) says what became of them.
+Each was repeated on real processes. [A patch](patches/later-finds.patch) keeps their scripts. [The list of bugs](bugs/README.md) says what became of them.
 
 ## cut-off-undo-takes-back-twice
 

@@ -3,13 +3,13 @@
 **Problem.** A reboot loses the machine's mark, so each replica waits for every other member before it votes. An independent review killed one machine and rebooted another
 in good order. That left 48 of 48 ranges unavailable on three nodes, and 11 of 56 on six. Among 120 machines one is often dead, and all must be patched.
 
-**Wrong guess.** [Our notes on that bug](bug-reboot-while-one-away.md) proved that no fix was possible: an intact disk and a rolled-back one lead to the same files and the same messages.
+**Wrong guess.** [Our notes on that bug](bugs/reboot-while-one-away.md) proved that no fix was possible: an intact disk and a rolled-back one lead to the same files and the same messages.
 The proof assumes that the node did nothing before it went down. Other nodes' memory is as safe from a disk's snapshot as the machine's own.
 
 | Option | |
 |---|---|
-| Write the mark to disk at a clean stop | It is rolled back with the disk, and [has lost writes](bug-marks-inside-data.md). |
-| Let a node answer for a replica that it lacks | [It lost writes](bug-reboot-after-new-disk.md) when a member had merely been removed. |
+| Write the mark to disk at a clean stop | It is rolled back with the disk, and [has lost writes](bugs/marks-inside-data.md). |
+| Let a node answer for a replica that it lacks | [It lost writes](bugs/reboot-after-new-disk.md) when a member had merely been removed. |
 | Demote the dead member first | The range then stops if another fails and the dead one returns. |
 | Record the stop in the directory | On three nodes with one dead, the directory has no majority until the rebooted node votes. |
 | **Leave a ticket in the memory of a few other nodes** | Chosen. The argument is about one node's incarnation and mentions no range, so no change of members can upset it. |
@@ -64,5 +64,5 @@ Scenarios catch three more: `tickets-outlive-recover`, `copy-counts-as-original`
 
 - A reboot whose keepers restart or die meanwhile counts as a crash. On three nodes that takes just one other node, where a restart of the process would have cost nothing.
 - A clone of the stopped node's volume that starts first, and can reach the keepers, gets the mark. It is then the node, as if the volume had moved.
-- [Two nodes that were both rebuilt without their disks](bug-mounts-lost-in-turn.md) still need an operator.
+- [Two nodes that were both rebuilt without their disks](bugs/mounts-lost-in-turn.md) still need an operator.
 - The unit's `ExecStop` has been run against a stand-in for `systemctl`, and never in a real shutdown.

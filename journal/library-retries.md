@@ -25,7 +25,7 @@ We then read the retry rules of the other libraries, and found two more answers 
 Jedis, Lettuce, node-redis and ioredis act on no error of ours, except in their cluster clients, which do not work with Larch. For Jedis, Lettuce and
 recent redis-py we read the source and ran nothing.
 
-**Mended later,** by [one deadline](bug-refusal-outlasts-library-timeout.md), which also lifted the 64 MiB. No wording helps when no answer comes. Our deadline of five seconds equals the default timeout of go-redis, so a range without a majority
+**Mended later,** by [one deadline](bugs/refusal-outlasts-library-timeout.md), which also lifted the 64 MiB. No wording helps when no answer comes. Our deadline of five seconds equals the default timeout of go-redis, so a range without a majority
 still makes it repeat a pipeline. A shorter deadline would not be enough, since commands on one key wait in turn, and older versions give up after three seconds.
 [The reference](../docs/commands.md#what-client-libraries-repeat) names the settings.
 

@@ -1,6 +1,6 @@
 # A large value goes round a narrow link once it cannot cross in time
 
-**Problem.** The Go client left [a lone value on a crawling link](bug-lone-value-stays-on-narrow-link.md), since a second copy halves the rate if the narrow part is its own.
+**Problem.** The Go client left [a lone value on a crawling link](bugs/lone-value-stays-on-narrow-link.md), since a second copy halves the rate if the narrow part is its own.
 
 | Option | Verdict |
 |---|---|

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A node that had missed [a chain of splits](bug-chain-of-splits-catches-up-slowly.md) got each child only from that child's parent, and only once the parent had a leader.
+A node that had missed [a chain of splits](bugs/chain-of-splits-catches-up-slowly.md) got each child only from that child's parent, and only once the parent had a leader.
 If the ranges needed that node for their majority, every generation waited for a recovery and an election. Sixty took 11 s, and a thousand over 100 s.
 
 ## The options
@@ -30,9 +30,9 @@ That last case did not show the bug at all, perhaps since small disks trim their
 
 - We had taken "one at a time" for the fault, and looked for ways to get all the children at once. The fault was the cost of a step.
 - We expected no snapshot at all where the logs reach. One or two in a hundred still come, presumably offered for a missing child just before its split.
-  That was [not as harmless as we thought](bug-late-snapshot-skips-a-chain.md).
+  That was [not as harmless as we thought](bugs/late-snapshot-skips-a-chain.md).
 
 ## What is left
 
 The replay is still serial. At a round trip of 30 ms, a chain of 2,000 would take the whole minute. The second option above would mend that, for very long chains alone.
-It was [mended otherwise](bug-long-chain-of-splits.md).
+It was [mended otherwise](bugs/long-chain-of-splits.md).

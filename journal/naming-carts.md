@@ -1,7 +1,7 @@
 # A Go cart is named after one of its keys, and its hold is an id on each
 
 **The problem.** `ReserveCart`, `CommitCart` and `ReleaseCart` built carts from single holds, with claims and probes, and had
-[two](bug-unclaimed-sale-meets-release.md) [open](bug-refused-repeat-keeps-added-line.md) wrong answers. They now use the cluster's carts. But the names differ:
+[two](bugs/unclaimed-sale-meets-release.md) [open](bugs/refused-repeat-keeps-added-line.md) wrong answers. They now use the cluster's carts. But the names differ:
 
 - A hold belongs to its keys. Two stores may both use `order-1`, and the Go example used `cart-7` on new keys at each run.
 - A cart's name belongs to the cluster, and must begin with the token's prefix.

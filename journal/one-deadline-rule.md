@@ -14,7 +14,7 @@ Three open bugs were healthy traffic that a guess refused, and a fourth was an `
 A conditional `SET` counts too. Its second copy fails against its first, and a caller that compares and sets then makes its change twice.
 
 **When is a write answered?** Not when the socket takes its reply, since a library reads none until it has sent everything. And
-[no rule can tell](bug-old-write-hurries-reads.md) a busy shared connection from a library that is slow to send one pipeline. So two bounds decide.
+[no rule can tell](bugs/old-write-hurries-reads.md) a busy shared connection from a library that is slow to send one pipeline. So two bounds decide.
 The write counts until the client has paused for 250 ms with nothing owed, which is more than one retransmission. On a connection that never pauses it counts for 5 s.
 
 The dating of a backlog stays: what comes behind a full socket is as old as what filled it. Without that, a long pipeline gets a new deadline for each socketful.

@@ -21,8 +21,8 @@ The listener closes first, because a refused connection leaves no doubt and an a
 **Measured.** The writer above is refused 0 times in four stops, and its connection closes after 0.4 s. Behind HAProxy 2.6, twelve callers of go-redis sent 376,386 `INCR`s and `STOCK.ADD`s,
 singly and in pipelines, through a restart of all three nodes. Every reply was the next count.
 
-**Limit.** A connection that is never idle is cut after 3.3 s ([later 5 s](bug-stop-cuts-pipeline-again.md)). What it had sent and the node had not read fails in a library that repeats nothing, such as node-redis.
+**Limit.** A connection that is never idle is cut after 3.3 s ([later 5 s](bugs/stop-cuts-pipeline-again.md)). What it had sent and the node had not read fails in a library that repeats nothing, such as node-redis.
 
 **Wrong guess.** That writes had to be refused for connections to become quiet. Nearly every connection is idle many times a second. They are only never all idle at once.
 
-**Later.** On a loaded machine some stops still left an `INCR` in doubt, because [the leaving leader spoiled the election](bug-leaving-leader-spoils-election.md).
+**Later.** On a loaded machine some stops still left an `INCR` in doubt, because [the leaving leader spoiled the election](bugs/leaving-leader-spoils-election.md).

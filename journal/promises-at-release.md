@@ -1,6 +1,6 @@
 # The promises, checked on the code that is released
 
-> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](unlanded-speed-work.patch).
+> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](patches/unlanded-speed-work.patch).
 
 An independent review ran [the recorder](../audit/promises) on `a124f0c3`, after the last changes to admission, the leader's fast path and healing.
 **It saw no lost write, no wrong answer and no crash.** One load run of seven failed, for one late call. No run was repeated.

@@ -1,6 +1,6 @@
 # A node refuses only while it has other work, and a busy range returns to its fast path
 
-> These changes landed later, with [new figures](bug-busy-stop-refuses.md).
+> These changes landed later, with [new figures](bugs/busy-stop-refuses.md).
 
 **The problem.** A cluster that fell behind answered far less than it could hold: [221,000 to 410,000 commands a second](three-times-the-rate.md) where it had held 1,050,000.
 So a boot or a planned stop at peak became [seconds of refusals](faults-at-peak.md). We found two causes and mended both.
@@ -102,7 +102,7 @@ Each is one trial on one-core nodes at 480,000, which differ by a fifth anyway. 
 | And routers send 1.15 times what is served, not 1.5 | 305,000 | 60,000 |
 | Or batches have 2,000 calls, and a backlog is refused even with none under way | 235,000 | 163,000 |
 
-- Letting [any of raft's acknowledgements](fast-path-takes-rafts-acknowledgements.patch) commit on the fast path showed no gain again: 205,000 given up at the power cut, and 39,000 at the boot.
+- Letting [any of raft's acknowledgements](patches/fast-path-takes-rafts-acknowledgements.patch) commit on the fast path showed no gain again: 205,000 given up at the power cut, and 39,000 at the boot.
 - At first every range waited for its commit. With slow disks, a scenario's write then ended `UNKNOWN`. Noting late acknowledgements in every range swapped the answers of two concurrent writes in another.
   Quiet ranges need neither, so both now apply only to busy ones. No test was changed.
 - **We guessed that refusals were dear.** With two refused for every three admitted, reading requests and admitting them were a tenth of a node's profile.

@@ -1,6 +1,6 @@
 # A restore is a recovery whose ranges come from a backup
 
-> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](unlanded-speed-work.patch).
+> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](patches/unlanded-speed-work.patch).
 
 **Problem.** A restore replaces every range of a running cluster, and needs ticks of a later generation. If it is interrupted, the cluster must not serve half of the
 stock as if the rest were sold out.
@@ -52,7 +52,7 @@ The mutants are `split-is-not-recorded` and `restore-ignores-splits`.
 
 **Left open.** A restore does not resume, and starts over. It places replicas on consecutive nodes, so the rebalancer then moves some for zones and copysets.
 The history does not say who asked for a split, so an operator's boundary since the base can be restored as an automatic one.
-A caller's separate commands on two ranges, such as an import's rows and its record, are cut in order [only as far as the clocks agree](bug-restore-cuts-ranges-out-of-order.md).
+A caller's separate commands on two ranges, such as an import's rows and its record, are cut in order [only as far as the clocks agree](bugs/restore-cuts-ranges-out-of-order.md).
 
 ## At the shop's full size
 

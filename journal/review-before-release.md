@@ -1,6 +1,6 @@
 # An independent review before the release
 
-> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](unlanded-speed-work.patch).
+> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](patches/unlanded-speed-work.patch).
 
 It covered saves that outlast a term, a starved run's wrong tallies, and backups and the feed across merges. It found one bug, in none of the places that it suspected.
 

@@ -6,8 +6,8 @@ A model that wrote none of it read that code, and ran it on real processes. The 
 
 **The result.** No write was lost or applied twice, no answer was wrong, no hold ended early, and no data race was reported. There were two faults:
 
-- [A network reader fell behind beside a busy pool](bug-reader-falls-behind-busy-pool.md), and its node took live peers for dead.
-- [The directory's replicas differed after an upgrade](bug-upgrade-divides-directory.md) from 950f4fe.
+- [A network reader fell behind beside a busy pool](bugs/reader-falls-behind-busy-pool.md), and its node took live peers for dead.
+- [The directory's replicas differed after an upgrade](bugs/upgrade-divides-directory.md) from 950f4fe.
 
 ## What was run
 

@@ -1,6 +1,6 @@
 # An aged node's tail comes from collections and bursts of expiries
 
-> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](unlanded-speed-work.patch).
+> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](patches/unlanded-speed-work.patch).
 
 ## The problem
 
@@ -42,7 +42,7 @@ A trace showed all four processors taken for 78% of the time, while only 3.2 cor
 That looked like 15% more capacity for nothing. **It was the opposite.** A goroutine that has given its processor up returns through Go's global queue,
 which a busy processor seldom reads. A sync's p90 went from 1.1 ms to 5.3. Keeping the processor is the only priority that Go offers.
 
-Each row is the median of six to eight turns. [One patch](scheduling-for-the-tail.patch) has all of these, by their bits.
+Each row is the median of six to eight turns. [One patch](patches/scheduling-for-the-tail.patch) has all of these, by their bits.
 
 | At 650,000, in minute 10 | Median write, ms | Its p99 |
 |---|--:|--:|

@@ -58,8 +58,8 @@ What the bulk did cost was room, since the heap was given half as much again as 
 
 | | Result |
 |---|---|
-| [Syncs give up their processor at once](syncs-that-give-up-their-processors.patch) | Switched every 10 s in one trial, the nodes took 9.27 cores with it and 9.09 without. Go's monitor fell from 0.024 of a core to 0.012. The latencies were too noisy to tell. |
-| [Work of low priority pauses during a marking](pause-while-marking.patch) | With a collection forced every 2 s, and switched every 8, the median second's p99 was 59 ms with it and 64 without, which is within the noise. In the trace such work had mostly stopped anyway. |
+| [Syncs give up their processor at once](patches/syncs-that-give-up-their-processors.patch) | Switched every 10 s in one trial, the nodes took 9.27 cores with it and 9.09 without. Go's monitor fell from 0.024 of a core to 0.012. The latencies were too noisy to tell. |
+| [Work of low priority pauses during a marking](patches/pause-while-marking.patch) | With a collection forced every 2 s, and switched every 8, the median second's p99 was 59 ms with it and 64 without, which is within the noise. In the trace such work had mostly stopped anyway. |
 
 Both [lost again](the-aged-tail.md) on an aged store.
 

@@ -1,6 +1,6 @@
 # The redesigned path, measured beside 950f4fe and Redis
 
-> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](unlanded-speed-work.patch).
+> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](patches/unlanded-speed-work.patch).
 
 **The problem.** 950f4fe had just held the shop at 250,000 commands a second for 40 minutes, at 33 µs a command, and its profile was flat.
 The goal was three times that rate at 12 µs, and twice Redis's. So each stage was redesigned, and [the index](README.md#speed) has an entry for each.

@@ -41,7 +41,7 @@ We thought of giving it a new gate after the drain, and closing nothing. A backl
 ## The range's clock
 
 Margins, refunds, regains and stalls made a ttl count from when its entry took effect. A caller cannot use that, since a slow reply looks like a slow commit. They are gone, with the list of pending holds that
-could outgrow a snapshot's first message. Three of the six stories in which a hold was late remain, and [paused followers](bug-paused-followers-lose-time.md) lose time again.
+could outgrow a snapshot's first message. Three of the six stories in which a hold was late remain, and [paused followers](bugs/paused-followers-lose-time.md) lose time again.
 
 ## What we got wrong
 

@@ -1,6 +1,6 @@
 # In a merge the slower clock leaps, and each side keeps what it has forgotten
 
-> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](unlanded-speed-work.patch).
+> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](patches/unlanded-speed-work.patch).
 
 **Problem.** Holds, ids and marks are dated by their range's clock, which loses whatever time no replica measured. Two neighbours differ by
 milliseconds after some transfers, and by hours if one was idle before a power cut. A day's ids cannot be rewritten in one batch.

@@ -23,7 +23,7 @@ With both calls within 20 ms, 950f4fe held 4,000 carts a second, and with the ho
 16,000 in five runs of six, and 12,000 in the other. So the goal of twice as many is met in short trials.
 
 **All of that gain is the commit's.** A reserve holds about the same rate as before, and its median is 1.4 to 7 ms longer, since it has a second round.
-Nor is overload graceful in either build. One of the six new runs [seemed to sell nothing](bug-cart-run-sold-nothing.md) in its trial at 48,000 a second, and two old ones ended with an error.
+Nor is overload graceful in either build. One of the six new runs [seemed to sell nothing](bugs/cart-run-sold-nothing.md) in its trial at 48,000 a second, and two old ones ended with an error.
 Every run that reached its audit had every count right.
 
 The plain traffic of `larch bench --local --rate 100000 --duration 8s` cost the same in that sitting: 35.0, 35.3 and 33.3 µs a command for 950f4fe,

@@ -1,6 +1,6 @@
 # Trying release 0.1 as a buyer would
 
-> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](unlanded-speed-work.patch).
+> Figures and changes after `d5ea168d` on this page are of code that did not land: see [the patch](patches/unlanded-speed-work.patch).
 
 **The problem.** The tests send what the authors expect. An independent review followed the manual instead, on clusters of one to five
 small nodes on loopback, and made the mistakes that people make.

@@ -31,7 +31,7 @@ type startCmd struct {
 	Advertise string    `help:"Address at which others reach --listen, if it differs." placeholder:"HOST:PORT"`
 	Join      addresses `help:"Nodes to ask for admission to their cluster." placeholder:"HOST:PORT"`
 	// ClusterID keeps a new node out of another cluster that a wrong --join names. It is off since the id exists only
-	// after larch init: set it from then on. There is no gain to measure. See journal/bug-stranger-answers-first.md.
+	// after larch init: set it from then on. There is no gain to measure. See journal/bugs/stranger-answers-first.md.
 	ClusterID clusterID `help:"Refuse to belong to any cluster but this one. larch status shows the id." name:"cluster-id" placeholder:"ID"`
 	Zone      string    `help:"Failure zone; a range's replicas are spread over zones." placeholder:"NAME"`
 	Memory    byteSize  `help:"Memory budget, such as 8GiB. The default is a quarter of the machine's." placeholder:"SIZE"`

@@ -33,7 +33,7 @@ type statusCmd struct {
 	clusterFlags
 	troublesFlags
 	// Wait makes status the gate between two restarts: set it in any roll. It is off so that status answers
-	// at once in an outage. There is no gain to measure. See journal/bug-ready-while-cut-off.md.
+	// at once in an outage. There is no gain to measure. See journal/bugs/ready-while-cut-off.md.
 	Wait time.Duration `help:"Wait up to this long for every node to be live and no range troubled, and fail otherwise." placeholder:"DURATION"`
 }
 

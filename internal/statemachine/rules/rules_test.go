@@ -232,7 +232,7 @@ func TestAHoldOutlastsAnOrdinaryCrystal(t *testing.T) {
 	}
 }
 
-// See journal/bug-fast-oscillator-ends-hold.md for why this and the test above cannot both pass.
+// See journal/bugs/fast-oscillator-ends-hold.md for why this and the test above cannot both pass.
 func TestAHoldOfADayExpiresWithinTwoSeconds(t *testing.T) {
 	const ttl = 24 * time.Hour
 	var shown error

@@ -1,23 +1,0 @@
-# An overloaded node did ever less, and a busy stop still refuses
-
-**How it showed.** Under overload, answers fell below the rate that the cluster had held. A planned stop at the peak [had commands refused](faults-at-peak.md) for seconds.
-
-**Found by.** `larch bench --fault roll,overload`.
-
-**Cause and fix.** Admission shrank its limit for waits that refusing does not shorten, and a busy range stayed on its dearer path. [Another page](refusing-without-idling.md) has both.
-
-Three one-core nodes had a million rows in 200 ranges. The builds took turns, four times, on a machine that ran nothing else. They differed in these two changes alone, and no answer was wrong.
-
-| In thousands | Before | After |
-|---|---|---|
-| Answers a second, with 510,000 offered | 145, 151, 195, 225 | 192, 218, 265, 247 |
-| Attempts that timed out then | 56, 70, 56, 103 | 335, 375, 194, 240 |
-| Commands given up in three planned reboots, at 170,000 a second | 1,711, 1,324, 598, 165 | 610, 83, 87, 93 |
-| The same at 220,000 | 3,005, 2,840, 2,183, 1,332 | 2,232, 1,991, 1,028, 1,373 |
-
-**Cost.** The queue is longer, so more attempts time out in an overload.
-
-**Still open.** A busy stop refuses fewer commands, and not none. Where two nodes cannot do the work of three, no fix exists but to refuse the stop. At 170,000 they can: the first reboot of a run mostly cost little.
-The later ones come while the node before has only just returned, and we did not trace them.
-
-**Tests.** Those in `goodput_test.go` and `reentry_test.go`. `TestAPlannedStopOfABusyNodeRefusesNothing` is expected to fail, and shows only the lack of capacity.

@@ -1,35 +1,0 @@
-# In two more seeds the cluster does not settle
-
-**How it shows.** At `a124f0c3`, seeds 32004666 and 32005302 have not settled a minute after their faults. Each names a replica of the directory that is not current.
-
-**Found by.** The 36,487 new seeds before the release. [One other](bug-survivors-lose-power-in-recover.md) failed.
-
-**Cause.** Not traced. The replica that is named need not be the one at fault.
-
-**Test.** None yet. The seeds were of code that did not land, so it needs a scenario.
-
-**With the fixes of format 10,** 10 of the 6,000 seeds from 70000000 failed. Any change moves them.
-
-- Eight did not settle. Two were [a circle of removed replicas](bug-removed-replicas-wait-in-a-circle.md). In the other six, `larch recover` was waiting three minutes for a lent mark to lapse. Leaving that wait out of the simulator's minute was tried, and undone, since it would excuse a needless wait too.
-  The simulator now allows for it only where it has itself seen a ticket left with the node that is excused. That showed one needless wait: a node with two such tickets forgot their keepers.
-- In 70001285 a node that had just been emptied and rebuilt [set its folder aside again](bug-successor-taken-for-old-folder.md).
-- In 70004896 the simulator took the workload for idle while a burst had yet to be sent. It now counts those requests.
-
-**Two later seeds** were traced. 75005040 is [a missed move](bug-missed-move-taken-for-clones.md). In 76005428, `larch recover` gave up a node that was still waiting for its keepers, all of which had moved.
-The node rightly froze when it had opened its folder, but the simulator's operator had left by then. It now stays until every running node is a member.
-
-**Not traced:** seed 201 at `8ba88c06`. After a power cut, one replica waited for a learner whose removal it lacked, and the other two waited for it. A waiting replica
-[now copies such an entry](bug-rollback-after-answering-waits.md), but we have not shown that this ends that wait.
-
-**Three seeds of `b0963714`** are traced, and each has a scenario. None reported a loss or a wrong answer.
-
-- In 78023957, `larch recover` [succeeded while two nodes stayed frozen](bug-recover-leaves-nodes-frozen.md).
-- In 79015201, [two learners waited for a dead node](bug-crashed-learner-delays-repair.md). That is open.
-- 79010161 has two faults at once, and is no bug of the store. While one node's disk hung, another read a page that had been damaged earlier, and a range with both had no majority.
-  The scenario `bad-page-meets-hung-disk` shows that it serves again, with the right count, once the disk works. The simulator [allows for such a second fault](bug-lasting-fault-meets-damage.md)
-  only if it costs the whole store, and a bad page now costs one replica. That check is unchanged, so another seed may fail in the same way.
-
-Seed 81005349 of `6d91f669` was [a needless wait for a ticket](bug-excuse-outwaits-distant-keeper.md).
-Seed 83000828 of `587fcdb9` seems to be the simulator's mistake: it still expects a descriptor of an abandoned plan, whose only node the operator has emptied. It has no scenario.
-Seed 84002651 of `8b12bb82` is not traced. While one disk crawled, another node restarted on a clone of its folder, and a range then elected nobody in time. It has no scenario.
-Nor are the three that failed of 10,000 at `b24bd939`. Seed 85003076 ends with the same message. In 85003125 and 85004490, a node has not heard that an upgrade was finalized.

@@ -1,634 +1,0 @@
-# Bugs
-
-Independent reviews reproduced about seventy bugs in commit `3ab6a5b`, on which `make test`, the simulator and the soak all passed. More were found
-while those were mended, and by attacks on the fixes. Each entry says how the bug showed, its cause, its fix, its test, and what the fix cost.
-
-Together the fixes raised the disk format from 5 to 8 and the nodes' wire format from 6 to 9. A folder or a node of an older kind is refused.
-Other pages say what became of [the documented limits](limits.md), of [the suspicions](suspected.md) and of [the tests that changed](changed-tests.md).
-
-They cost about 3% of a node's CPU. The two builds took turns three times on an otherwise idle VM with 32 AMD EPYC cores, under
-`larch bench --local --rate 100000 --duration 20s`. The highest rate that holds was not measured again.
-
-| | CPU µs a command | p99 of reads, ms | p99 of writes, ms | Rows loaded, in thousands a second |
-|---|---|---|---|---|
-| `3ab6a5b` | 35.8, 36.0, 36.0 | 5.1, 4.2, 4.2 | 6.0, 5.2, 5.1 | 373, 746, 765 |
-| `c8e8eab`, with nearly all the fixes | 36.1, 37.1, 37.5 | 4.2, 4.6, 4.6 | 5.2, 5.5, 5.5 | 684, 714, 707 |
-
-A later sitting, in the same way, gave 35.3, 34.0 and 34.3 µs for `3ab6a5b`, and 35.3, 35.2 and 35.1 for `9761f8c`; the p99 was the same within the runs' spread. That is without tokens, which
-[now cost a round trip](bug-unseen-suspension-trusts-token.md), and with a catalogue too small to show [the smaller files](bug-range-larger-than-room-left.md).
-
-A third gave 35.3, 33.6 and 35.3 µs for `3ab6a5b`, and 35.2, 36.4 and 35.3 for `1c65fba`.
-
-The last gave 33.7, 32.6 and 31.9 µs for `3ab6a5b`, and 31.9, 34.3 and 33.9 for `3b779c7`, which is 4% more by the medians. The p99 of writes was 32.0, 10.7 and 9.7 ms, against 22.4, 13.8 and 11.5.
-The machine's host was taking CPU away from both builds in that sitting, and neither held the rate in its first run. The bench does not use the Go client's carts, which [now take half as many writes again](bug-failed-reserve-meets-sale.md).
-
-## Open
-
-[The README](../README.md#known-issues) lists these, worst first. Many are mended in part, and each page says what remains.
-Eleven more share [the page on histories that look alike](histories-alike.md).
-
-- [A corrupt store in `aside/` kept its node from being rebuilt](bug-aside-blocks-rebuild.md)
-- [A backup reused a file that had rotted, and could not be restored](bug-backup-trusts-rotten-file.md)
-- [An overloaded node did ever less, and a busy stop still refuses](bug-busy-stop-refuses.md)
-- [A cart stays held past its ttl while its record's range has no majority](bug-cart-stays-held-without-its-record.md)
-- [A node with many cores and little memory went far beyond `--memory`](bug-cores-overrun-memory.md)
-- [With one replica, a crash just after a move needs `larch recover`](bug-crash-after-move-needs-recover.md)
-- [Carts that fall due in a crowd expire late](bug-crowd-of-carts-expires-late.md)
-- [A node that fell back to its old machine made a majority with an excused one](bug-fall-back-past-excuse.md)
-- [A fast crystal ended a long hold early](bug-fast-oscillator-ends-hold.md)
-- [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](bug-fork-at-own-address.md)
-- [A `CommitCart` that found no cart sells on its repeat](bug-go-refused-commit-sells-on-repeat.md)
-- [The history is cut under a reader that keeps up](bug-history-gives-way.md)
-- [An import took spoiled keys for new products](bug-import-misreads-keys.md)
-- [An import refused a description of several lines that had decimal commas](bug-import-refuses-prices-in-multiline-cell.md)
-- [An import took headings for rows, and rows for a heading](bug-import-takes-headings-for-rows.md)
-- [A planned reboot counts as a crash if its keepers restart](bug-keeper-restart-makes-a-crash.md)
-- [A killed import cannot finish once its ids may be forgotten](bug-late-import-cannot-finish.md)
-- [A Redis library resends a plain write whose reply was lost](bug-library-resends-after-lost-reply.md)
-- [The answers to `status`, `ranges` and `verify` lay outside `--memory`](bug-lists-outgrow-memory.md)
-- [A healthy cluster refused long pipelines of plain writes](bug-long-pipelines-are-refused.md)
-- [A machine that is resumed from an image of its memory trusts its old disk](bug-memory-image.md)
-- [A node that has missed a move takes the others for clones](bug-missed-move-taken-for-clones.md)
-- [Two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
-- [Disks that were all but full repeated snapshots, and full ones kept their ranges](bug-no-room-left.md)
-- [With one replica, a node waits after a planned stop until another hears it](bug-offer-waits-for-a-witness.md)
-- [Six faults of early builds were never reproduced](bug-old-sightings.md)
-- [One range can delay others](bug-one-range-delays-others.md)
-- [Holds and ids last longer by the time for which all of their range's machines were off](bug-outage-stops-time.md)
-- [A node that panicked while its standard error was blocked never ended](bug-panic-with-blocked-log-hangs.md)
-- [A pause in a jammed pipeline left it and the node waiting for each other](bug-pause-jams-pipeline.md)
-- [After a power cut to all, one bad page keeps its range waiting](bug-power-cut-with-bad-page-waits.md)
-- [`recover` lost part of a sale, and did not say so](bug-recover-loses-part-of-a-sale.md)
-- [With one replica, a copy that is not believed shuts out its original](bug-refused-copy-locks-out-original.md)
-- [A refused transfer made a missing key answer `WRONGTYPE`](bug-refused-transfer-makes-wrongtype.md)
-- [`token revoke` succeeded while removed nodes went on accepting the token](bug-removed-majority-trusts-token.md)
-- [The rerun of a lost cart is granted a reserve that had been refused](bug-rerun-grants-refused-reserve.md)
-- [An import whose record a recovery had lost started afresh](bug-rerun-without-record-undoes-sales.md)
-- [A restore could have a caller's later command without the earlier](bug-restore-cuts-ranges-out-of-order.md)
-- [A restore missed what had changed in a range's Meta since the base](bug-restore-forgets-longer-id-window.md)
-- [A restore changes the id window, which only `config set` should](bug-restore-lengthens-id-window.md)
-- [After a restore, a part sale under a reused name said `OK` and sold nothing](bug-restore-revives-sale-receipts.md)
-- [Three running nodes held out for entries that nobody had](bug-rollback-after-answering-waits.md)
-- [A volume that was rolled back beside an old copy lost a write](bug-rollback-beside-old-copy.md)
-- [A follower of 256 MiB took 341 while it caught up with large values](bug-slow-follower-overruns-memory.md)
-- [A pipeline of SETs that its library could not send in time applied twice](bug-slow-link-resends-sets.md)
-- [On slow disks, a planned stop ran writes out of time](bug-slow-sync-stop-gives-unknown.md)
-- [Two nodes that were cut off made the Go client give up on a new token](bug-stale-pair-refuses-new-token.md)
-- [Callers without a token could take every place](bug-strangers-use-up-connections.md)
-- [Each merge left a tombstone in memory](bug-tombstones-grow-for-ever.md)
-- [After a split, `Topology` left out a range](bug-topology-has-holes.md)
-- [Two sound nodes wait beside two on old folders](bug-two-against-two.md)
-- [One bad page on each of two nodes stopped every range](bug-two-bad-pages-stop-cluster.md)
-- [A learner that has crashed waits for the dead node that it is to replace](bug-crashed-learner-delays-repair.md)
-- [A restore that is cancelled from elsewhere waits five minutes](bug-cancelled-restore-waits.md)
-- [In two more seeds the cluster does not settle](bug-two-seeds-do-not-settle.md)
-- [The upgrade from format 8 changes an id window, and leaves carts as single holds](bug-upgrade-changes-window-and-carts.md)
-- [`STOCK.HOLDS` on a popular key lists a set of holds that never existed](bug-holds-listing-not-linearizable.md)
-
-## Now limits
-
-These were narrowed, and what remains of each is now [a limit](../docs/known-issues.md#limits) of the contract.
-
-- [What a standstill held up looks new if it takes over two minutes to cross its link](bug-backlog-crosses-slow-link.md)
-- [A command that is dated early can find a name that is past its window](bug-early-date-keeps-name.md)
-- [A library can keep a command through an outage, and send it again after the id window](bug-library-resends-after-window.md)
-- [A very long pipeline can outlast its library's timeout](bug-long-pipeline-outlasts-library.md)
-
-## Mended
-
-- [A node that returned after `larch recover` undid later writes, and differed from the others](bug-absent-node-diverges-after-recover.md)
-- [`larch node activate` through a node that was behind succeeded, and changed nothing](bug-activate-through-stale-node.md)
-- [A token that had taken every place kept out an admin who had no certificate](bug-admin-token-kept-out.md)
-- [Copies in `aside/` filled the disks of nodes that returned after `larch recover`](bug-aside-fills-disk.md)
-- [The audit's reboot left the node its mark](bug-audit-reboots-nothing.md)
-- [The audit's relays fell behind on busy cores, and it blamed the nodes](bug-audit-relay-starves.md)
-- [What a standstill held up looked new after a second on a link of under 2 Mbit/s](bug-backlog-on-narrower-link.md)
-- [Repeats that waited behind a paused node's socket looked new after a narrow link](bug-backlog-outlasts-doubt.md)
-- [A node whose standard error was blocked stopped looking after its disk](bug-blocked-log-stops-node.md)
-- [A brief pause had a steady client refused for a minute](bug-brief-pause-refuses-batches.md)
-- [With a short id window, a brief pause can have large batches refused for minutes](bug-brief-pause-refuses-large-batches.md)
-- [A callback that retried a refusal killed its program with a stack overflow](bug-callback-retry-overflows.md)
-- [A named `ReserveCart` that was cancelled waited out its whole deadline](bug-cancelled-cart-waits.md)
-- [A cancelled scan read its page's request while the router wrote to it](bug-cancelled-scan-races.md)
-- [A cancelled `ReserveCart` succeeded without a line or split a sale, and a failed one kept its stock on full disks](bug-cart-claims-did-harm.md)
-- [In a rush, a cart that had failed left its lines held](bug-cart-under-rush.md)
-- [A carving that needed an id kept `larch recover` from every other range, if the directory was lost](bug-carving-blocks-recover.md)
-- [A follower behind a narrow link was sent the same entries again and again](bug-catch-up-floods-its-link.md)
-- [A node that missed a chain of splits gets the children one at a time](bug-chain-of-splits-catches-up-slowly.md)
-- [A repeat of a sold cart succeeded with quantities that nobody had checked](bug-changed-repeat-succeeds.md)
-- [Several checks excused what they should have caught](bug-checks-that-could-not-fail.md)
-- [The command line read a number with a leading zero as octal](bug-cli-reads-octal.md)
-- [`larch stock add KEY -1 --force true` took `true` for the id](bug-cli-takes-true-for-id.md)
-- [A running Go client kept the removals and moves that `larch recover` had given up](bug-client-ignores-recover.md)
-- [A Go client that reached none of a range's replicas was refused its keys](bug-client-reaches-no-member.md)
-- [A suspension of the nodes hid one of a Go client, or of most other nodes](bug-client-sleeps-in-turn.md)
-- [The Go client stayed on a narrow link to a leader that it could have gone round](bug-client-stays-on-narrow-link.md)
-- [A node trusted a range's other members though their clocks were far behind](bug-clocks-part-without-silence.md)
-- [Machines that were cloned before `init` shared a disk id](bug-cloned-empty-folder.md)
-- [When their logs' reader went away, stopping one node killed the others](bug-closed-log-kills-cluster.md)
-- [A web page could read the console of a node on loopback](bug-console-checks-no-host.md)
-- [Folders from a cluster of copies are heard at their originals' addresses by a node that can prove nothing](bug-copies-come-home.md)
-- [A copy took the place of a member that was only cut off, for good](bug-copy-displaces-cut-off-node.md)
-- [Folders from a cluster of copies were heard at their originals' addresses](bug-copy-in-originals-place.md)
-- [A node that had just restarted believed a copy before the others could prove it one](bug-copy-outruns-proof.md)
-- [A node that waited with a corrupt store served gRPC with no limits](bug-corrupt-node-serves-without-limits.md)
-- [The leader's fast path reported a match that it had not counted](bug-cross-check-meets-catch-up.md)
-- [A node that was cut off from all its peers refused every command, and no problem was listed](bug-cut-off-node-not-listed.md)
-- [A node that had lost its list of nodes stayed cut off in silence](bug-damaged-node-list.md)
-- [Snapshots for a dead node kept those for a live one waiting](bug-dead-node-holds-up-snapshots.md)
-- [A DEL of a plain value and a stock record answered UNKNOWN](bug-del-of-both-kinds.md)
-- [On full disks, deletes freed no space](bug-deletes-free-no-space.md)
-- [A burst of deletes on full disks took the room that was needed to compact them](bug-deletes-take-last-byte.md)
-- [A burst of deletes could leave a disk that something else had nearly filled exhausted for good](bug-deletes-wedge-squeezed-disk.md)
-- [`larch dev` did not resume a cluster that had lost a node or a folder](bug-dev-cannot-resume.md)
-- [A copy of a `larch dev` folder kept the original, and then itself, from resuming](bug-dev-copy-stops-both.md)
-- [`Dial` never ended on a narrow link to a large cluster](bug-dial-on-narrow-link.md)
-- [`larch recover --range 1` can have a replica erased that a later run would go on from](bug-directory-alone-erases-replica.md)
-- [`larch recover` had the replicas erased that its plan went on from](bug-directory-first-erases-kept-keys.md)
-- [A recovery waited for ever for a member that had answered](bug-directory-stays-recovering.md)
-- [A disk error in a flush, a compaction or a snapshot did not stop the node](bug-disk-error-does-not-stop-node.md)
-- [In a large cluster, a suspension of distant nodes could hide another](bug-distant-nodes-sleep-in-turn.md)
-- [A test of the benchmark's ledger failed on starved cores](bug-doctored-store-tells-no-lie.md)
-- [Reads of a range that was down starved those of healthy ranges, over gRPC](bug-down-range-starves-grpc-reads.md)
-- [Large writes to a range that was down starved those of healthy ranges](bug-down-range-starves-large-writes.md)
-- [No leadership could be transferred while every disk was slow](bug-drain-on-slow-disks.md)
-- [A drain did not end while every disk took over a second to sync](bug-drain-on-stalled-disks.md)
-- [A node that had been drained was given a range's only replica](bug-drained-node-takes-replica.md)
-- [Holds that expired among longer ones gave no space back](bug-expired-holds-keep-space.md)
-- [A hold was seen late while its range was slow to write](bug-expiry-needs-an-entry.md)
-- [`larch export` replaced a link, a pipe or a device with a file](bug-export-replaces-link.md)
-- [On full disks, writes that were pipelined with an extension used up the reserve](bug-extend-drains-reserve.md)
-- [Extending holds used up the reserve of full disks for good](bug-extensions-wedge-full-disks.md)
-- [A part of an export was imported as the whole](bug-failed-export-imports-as-whole.md)
-- [A `larch recover` that had failed erased later writes, once its survivor's disk had room](bug-failed-recover-strikes-later.md)
-- [A `ReserveCart` that failed released lines from under a sale](bug-failed-reserve-meets-sale.md)
-- [One flipped bit in Pebble's manifest made a node exit at every start](bug-flipped-manifest-not-rebuilt.md)
-- [A flood of gRPC calls that were reset outlasted its sender](bug-flood-outlasts-flooder.md)
-- [Strangers that had gone kept the probes waiting](bug-flood-outlasts-its-probes.md)
-- [The flood test failed on busy cores, and passed a crowd that was wholly refused](bug-flood-test-fails-on-busy-cores.md)
-- [A node panicked if its disk failed just as the store synced its folder](bug-folder-sync-panics.md)
-- [Under large writes a follower took minutes to catch up](bug-follower-never-gains.md)
-- [Followers of a range with a trickle of entries were behind more than half of the time](bug-followers-stay-an-entry-behind.md)
-- [A client with a good token was turned away if it showed another authority's certificate](bug-foreign-certificate-bars-token.md)
-- [A recovered copy is believed by a node that has no majority, and has not seen the original go further](bug-fork-meets-lone-seed.md)
-- [A recovered copy is believed by nodes that are just back, and have not seen the original go further](bug-fork-meets-seeds-just-back.md)
-- [Fixes changed both formats, and left their numbers as they were](bug-formats-changed-unannounced.md)
-- [A replica that was removed to make room for itself did not always get that room](bug-freed-room-is-taken.md)
-- [With the survivors frozen, `recover` gave up a node that was only restarting](bug-frozen-survivor-vouches-at-once.md)
-- [A full disk beside a dead link refused writes, though two nodes had space](bug-full-disk-beside-dead-link.md)
-- [A node with a full disk confirmed a revocation, and forgot it](bug-full-disk-forgets-revocation.md)
-- [A full follower left the entries to a member that was lost](bug-full-follower-counts-lost-member.md)
-- [Leaders sent a full follower the same entries again and again](bug-full-follower-is-flooded.md)
-- [A full follower refused a small snapshot, though its range could not do without it](bug-full-follower-refuses-needed-snapshot.md)
-- [A full leader handed its ranges to nodes that could accept no token](bug-full-leader-yields-to-uninformed.md)
-- [What ioredis kept while a full node with tokens turned it away counted twice](bug-full-node-holds-repeat.md)
-- [A shared Redis connection whose socket was always full was refused every few seconds](bug-full-shared-connection-refused.md)
-- [A full voter that has fallen behind a large range does not catch up](bug-full-voter-stays-behind.md)
-- [`larch get` let a value drive the terminal](bug-get-prints-escapes.md)
-- [GETs of a key that was down held up their pipeline for 30 s](bug-gets-stall-pipeline.md)
-- [Two nodes that `larch recover` had given up served before they heard of it, with no cut](bug-given-up-pair-serves-at-once.md)
-- [A node that returned after `larch recover` brought back the tokens of the directory that had been given up](bug-given-up-token-returns.md)
-- [A token for one prefix stalled a node through gRPC](bug-grpc-flood-stalls-node.md)
-- [Repeats that gRPC's limit on calls held back were applied again](bug-grpc-limit-holds-repeats-back.md)
-- [A token that was refused over gRPC had no reason](bug-grpc-refusal-lacks-reason.md)
-- [A woken node closed its gRPC connections, and the repeats behind them came again as new](bug-grpc-resends-after-pause.md)
-- [A crash in the middle of `larch recover` left a replica that had applied uncommitted entries](bug-half-a-reform.md)
-- [Unfinished TLS messages took a node to three times its memory](bug-half-handshakes-exhaust-memory.md)
-- [A crash after `larch recover` had halted a replica left its earlier child waiting too](bug-halt-spreads-to-child.md)
-- [A repeat that waited for a stopped node to answer its handshake counted twice](bug-handshake-holds-repeat.md)
-- [A stranger's handshakes kept peers, probes and clients out](bug-handshakes-keep-peers-out.md)
-- [A quiet product with holds of mixed ttls could be oversold, with no fault](bug-held-recount.md)
-- [Short stalls of a range added up in all of its holds](bug-hiccups-add-up-in-holds.md)
-- [A hold was cut short if its leader stalled before applying it, and was then replaced](bug-hold-behind-stalled-leader.md)
-- [A restart made holds late by far more than the outage](bug-hold-outlasts-restart.md)
-- [The test of spilled holds failed under heavy load, once with UNKNOWN](bug-holds-test-fails-under-load.md)
-- [The longest id window remembered nothing](bug-huge-id-window.md)
-- [A disk that hung among slow ones kept its ranges](bug-hung-disk-among-slow-keeps-ranges.md)
-- [A follower with a hung disk stopped reads beside a healthy majority](bug-hung-disk-vetoes-reads.md)
-- [A leader with a hung disk never stepped down if no follower could take over](bug-hung-leader-keeps-leading.md)
-- [`larch node drain` of a node with a hung disk never ended](bug-hung-node-never-drains.md)
-- [A node whose reads hung, while its syncs went on, kept its ranges](bug-hung-reads-keep-leading.md)
-- [After a long pause a node had gRPC clients send their calls anew, and repeats counted twice](bug-idle-goaway-repeats-calls.md)
-- [A stock-take that had been taken over advised a command that undid sales](bug-import-advises-another-stock-take.md)
-- [An import that was run again with `--exact-keys` undid sales](bug-import-flag-renames-record.md)
-- [Rows that an import had refused before it was killed were never reported](bug-import-forgets-refused-rows.md)
-- [An import took half a count from a pipe whose writer had died](bug-import-of-a-cut-stream.md)
-- [An import took what reports and databases leave in a file for keys and counts](bug-import-takes-leavings-for-keys.md)
-- [A killed import, run again after half the id window, brought back stock that had sold out](bug-import-undoes-sold-out.md)
-- [A stored row with impossible counts was shown, or made the node panic](bug-impossible-counts-in-snapshot.md)
-- [`larch init` on a machine with a new disk founded a second cluster](bug-init-on-a-new-disk.md)
-- [`larch init` on a new disk founds a second cluster, if no seed has answered](bug-init-without-seeds.md)
-- [An inline command stored other bytes than it does in Redis](bug-inline-quotes-store-other-bytes.md)
-- [Nodes stayed frozen after an interrupted recover: the simulator's mistake](bug-interrupted-freeze-stays.md)
-- [A journal that is larger than all the room left gives none of its garbage back](bug-journal-larger-than-room-left.md)
-- [The room kept for a rebuilt replica kept it from being sent again](bug-kept-room-bars-its-own-learner.md)
-- [A stranger stalled the cluster by asking TLS for new keys](bug-key-updates-stall-cluster.md)
-- [Clocks that were behind by little, or had not been heard, hid a suspension](bug-lag-hides-suspension.md)
-- [A large SET waited for minutes behind senders that had stalled](bug-large-set-behind-stalled-senders.md)
-- [A node without a free byte exited, and could not start](bug-last-byte-stops-node.md)
-- [The simulator expected a range to serve with two replicas of three out](bug-lasting-fault-meets-damage.md)
-- [A command whose answer took half a second was never answered](bug-late-answers.md)
-- [A write that committed long after it was stamped had its id forgotten at once, and its hold cut short](bug-late-commit-forgets-id.md)
-- [A compaction from before a split could strand every replica at a merge](bug-late-compaction-strands-merge.md)
-- [A command that came with a late handshake was refused as too old](bug-late-handshake-refuses-command.md)
-- [An import that was resumed or woken late undid sales, or left rows unset and succeeded](bug-late-import-restocks.md)
-- [A killed import, run again after half the id window, left rows unset and succeeded](bug-late-import-skips-rows.md)
-- [Nodes that had joined while the survivor was down never accepted `larch recover`, and served their old counts for good](bug-late-joiners-ignore-recover.md)
-- [One late snapshot had a node copy the rest of a chain of splits](bug-late-snapshot-skips-a-chain.md)
-- [A Go client heard of its nodes too seldom, and its clock leapt for nothing](bug-late-survey-makes-client-leap.md)
-- [At a restore of all nodes, those with the later backups were taken for copies](bug-later-backups-disowned.md)
-- [An idle leader whose followers had both lost their replicas went on looking well, and `larch recover` passed it over](bug-leader-of-lost-replicas.md)
-- [When a long cut heals, busy connections to healthy nodes have their writes refused](bug-leap-refuses-batches.md)
-- [A node's return made the others refuse tokens for a moment](bug-leap-refuses-tokens.md)
-- [A stopping leader spoiled its successor's election](bug-leaving-leader-spoils-election.md)
-- [On a full disk, one record of an import kept a whole file of forgotten ids](bug-load-record-keeps-forgotten-ids.md)
-- [What ioredis kept counted twice if its node was paused, or if it had a certificate](bug-lockout-forgets-pause.md)
-- [A backup from when a node was alone serves its old counts, if it has no `--join` and nobody dials it](bug-lone-backup-without-seeds.md)
-- [A lone replica with a damaged log served nothing, and there was "nothing to recover"](bug-lone-replica-wedged.md)
-- [A Go client's lone large value stays on a narrow link](bug-lone-value-stays-on-narrow-link.md)
-- [Holds that ended freed no space, if their range's ids were larger than the room left](bug-long-holds-wedge-full-disks.md)
-- [A disk that was nine tenths free refused a snapshot of 33 MiB](bug-long-key-blocks-snapshot.md)
-- [After a pause of an id window, a connection that brings batches is refused for two minutes](bug-long-pause-refuses-batches.md)
-- [A long pipeline from go-redis timed out, and counted four times](bug-long-pipeline-counts-four-times.md)
-- [Scans with the longest bounds closed their gRPC connection](bug-long-scan-closes-connection.md)
-- [A Go client with the longest timeout gave up at the first refusal](bug-longest-timeout-overflows.md)
-- [A data folder that already existed kept a loose mode](bug-loose-data-folder.md)
-- [Verbs succeeded though their output was lost](bug-lost-output-succeeds.md)
-- [A range that had lost every replica blocked its keys, and the new disk, for ever](bug-lost-range-blocks-new-disk.md)
-- [A reform that a restart has lost leaves its range waiting, though every node is up](bug-lost-reform-leaves-all-waiting.md)
-- [A hold that was granted on slow disks could keep a margin that it did not need](bug-lost-refund.md)
-- [A majority that is suspended just after a leap can apply a late repeat twice](bug-majority-sleeps-after-leap.md)
-- [`make fuzz` failed within a second of reaching `FuzzRecovery`](bug-make-fuzz-fails.md)
-- [Another user could make a node overwrite any of its files](bug-marks-folder-of-another-user.md)
-- [A mark inside the data folder went back with it](bug-marks-inside-data.md)
-- [A write was trusted to one member of its range, which had slept with its sender](bug-member-slept-too.md)
-- [A merge could postpone any number of holds](bug-merge-leaps-without-bound.md)
-- [Two moved nodes seemed to wait for each other beside a disk that was put back](bug-moved-nodes-wait-for-each-other.md)
-- [Lost nodes that return ignore a survivor that has a new address, and serve their old counts](bug-moved-survivor-ignored.md)
-- [`ms_left` could promise more than a hold had](bug-ms-left-overstates.md)
-- [Two mutants no longer compiled, and every test passed](bug-mutants-that-did-not-compile.md)
-- [A named `ReserveCart` lost its deadline, and could still release part of a sale](bug-named-cart-loses-deadline.md)
-- [Behind a narrow link, the Go client never finished what gRPC did](bug-narrow-link-starves-client.md)
-- [A follower put off catching up though its range could not commit without it](bug-needed-follower-puts-off-entries.md)
-- [A node was admitted to a cluster of another format, and could talk to nobody](bug-new-build-joins-old-cluster.md)
-- [A node with a new disk took its own cluster for a stranger](bug-new-disk-distrusts-its-cluster.md)
-- [New neighbours can make cluster time leap, and writes are refused](bug-new-neighbours-make-time-leap.md)
-- [A node that was added to a full cluster got no replica](bug-new-node-relieves-no-full-one.md)
-- [Nodes that `larch recover` had given up took a node that had joined since for a stray copy](bug-newcomer-called-a-fork.md)
-- [A full follower never caught up, though the deletes that it had missed would have left it half empty](bug-no-room-for-snapshot.md)
-- [Numbers and flags were not read as Redis reads them](bug-numbers-unlike-redis.md)
-- [A founder that was restored from a backup of when it was alone served its old counts, for good](bug-old-disk-of-only-member.md)
-- [A node on an old disk vouched for a revoked token](bug-old-disk-vouches.md)
-- [A mark that was rolled back with its disk was believed](bug-old-disk-with-its-mark.md)
-- [A long pipeline with a plain write is refused, if its ioredis gives no name](bug-old-ioredis-pipeline-refused.md)
-- [One old write has a busy connection's reads refused](bug-old-write-hurries-reads.md)
-- [One dead link made two nodes refuse a third of the keys for good](bug-one-dead-link.md)
-- [One DNS name for all the nodes counted as one seed](bug-one-name-one-seed.md)
-- [On small disks that were filled through one range, deletes freed no space](bug-one-range-wedges-full-disks.md)
-- [A range's only voter waits for silent seeds, though only its process has restarted](bug-only-voter-restart-waits.md)
-- [An old folder from when its node was a range's only voter served its old counts](bug-only-voter-trusts-its-mark.md)
-- [The loss of most nodes paged nobody](bug-outage-pages-nobody.md)
-- [Two exports to one file left it damaged, and the first succeeded](bug-overlapping-exports.md)
-- [Many gRPC calls with overlong keys closed their connection](bug-overlong-key-closes-connection.md)
-- [A small disk with one large range counted as full with half of it free](bug-overwrites-fill-small-disk.md)
-- [Nodes that were given up served for a moment while they doubted those that had rebooted since](bug-pair-doubts-rebooted-nodes.md)
-- [A node that had stood still broke its Redis connections, on which libraries repeat what was applied](bug-pause-breaks-connections.md)
-- [A pause in a pipeline hid its write, and go-redis sent it again](bug-pause-hides-write.md)
-- [A pause of the leader in a merge ended the right range's holds early](bug-pause-in-merge-ends-holds-early.md)
-- [Holds were late by a pause of the followers, if their leader died meanwhile](bug-paused-followers-lose-time.md)
-- [`larch recover` dropped an acknowledged write that the survivor had in its log](bug-pieces-drop-log-tail.md)
-- [A long pipeline's deadline began again, and go-redis sent it twice](bug-pipeline-deadline-begins-again.md)
-- [After a power cut, ranges with two voters and a learner never elected a leader](bug-power-cut-strands-two-voters.md)
-- [A test's node could find its own port in use](bug-probe-keeps-its-port.md)
-- [If something else took the room that a range needed, deletes in it freed no space](bug-range-larger-than-room-left.md)
-- [A node that was short of CPU took its live peers for dead](bug-reader-falls-behind-busy-pool.md)
-- [`/readyz` passed on a node that has heard from nobody](bug-ready-while-cut-off.md)
-- [A reboot just after a new disk has been admitted leaves its ranges waiting](bug-reboot-after-disk-replaced.md)
-- [A reboot just after another node has lost its disk leaves their ranges waiting](bug-reboot-after-new-disk.md)
-- [A reboot beside a disk that was full to the last byte stopped every range](bug-reboot-beside-full-disk.md)
-- [A reboot beside a full node that has missed a split leaves the children waiting](bug-reboot-beside-missed-split.md)
-- [A rebooted voter waits for a learner that never got its replica](bug-reboot-beside-new-learner.md)
-- [A reboot beside a disk that can write nothing leaves their ranges waiting](bug-reboot-beside-unwritable-disk.md)
-- [A reboot while another machine is away leaves their ranges waiting](bug-reboot-while-one-away.md)
-- [A rebuilt replica that fell behind before it voted stayed a learner](bug-rebuilt-replica-stays-learner.md)
-- [`larch recover` gave one lost range's keys to two nodes](bug-recover-carves-twice.md)
-- [After a recovery, a key dropped a cart's sale or made it twice](bug-recover-confuses-sales.md)
-- [Once production had been recovered, an older staging copy was no longer known for one](bug-recover-disarms-fork-check.md)
-- [`larch recover` said that it kept the best log, and lost it](bug-recover-drops-best-log.md)
-- [`larch recover` emptied keys that the survivor had, and no plan said so](bug-recover-empties-kept-keys.md)
-- [`larch recover --yes` could give up its own survivor, if that restarted between rounds](bug-recover-gives-up-restarting-survivor.md)
-- [`larch recover` went on from a copy that the cluster had turned away](bug-recover-goes-on-from-copy.md)
-- [`larch recover` went on from a stale node, though a running one had every write](bug-recover-ignores-new-node.md)
-- [`recover` kept a frozen range that a merge had already absorbed](bug-recover-keeps-absorbed-range.md)
-- [A child that the survivor had never seen stayed in the directory after `larch recover`](bug-recover-leaves-ghost-range.md)
-- [`larch recover` could have to be run twice, if a piece needed an id](bug-recover-needs-two-runs.md)
-- [`larch recover` went on from a stale node that had just started, before a newer member had found it](bug-recover-outruns-newcomer.md)
-- [`larch recover` gave up writes that a running node had, if only the operator could not reach it](bug-recover-overlooks-hidden-node.md)
-- [`larch recover` said that no replica was left of keys which a running node had](bug-recover-overlooks-stale-parent.md)
-- [`larch recover` from behind a firewall reformed ranges that had leaders](bug-recover-overrules-live-leader.md)
-- [`larch recover` panicked if a removed node was still running](bug-recover-panics-on-removed-node.md)
-- [`larch recover --range` said that every range had a leader, during an outage](bug-recover-range-says-all-is-well.md)
-- [`larch recover` took back the keys of a child that was running where only the operator could not reach it](bug-recover-reclaims-hidden-child.md)
-- [`larch recover` behind a cut had every replica of a range erased when the cut healed](bug-recover-then-heal-erases-range.md)
-- [A copy on which `larch recover` had been run overruled nodes that had gone on with its original](bug-recovered-copy-overrules-cluster.md)
-- [A survivor that the lost majority had removed exited with the only copy](bug-recovered-survivor-was-removed.md)
-- [`larch recover` created a lost range anew over its children, which had leaders and were erased](bug-recreate-erases-live-children.md)
-- [A socket that ran dry while it refilled gave a pipeline a new deadline](bug-refill-renews-deadline.md)
-- [`larch recover` erased the writes of members that had returned while it waited for a halt](bug-reform-after-slow-halt.md)
-- [A survivor that had stood still erased the writes of members that had returned meanwhile](bug-reform-after-standstill.md)
-- [A folder from copies whose directory had been reformed was heard at its original's address](bug-reformed-staging-comes-home.md)
-- [A refusal came later than go-redis's timeout, so it sent the pipeline again](bug-refusal-outlasts-library-timeout.md)
-- [Commands that waited in a pipeline kept memory that nothing counted](bug-refused-commands-exhaust-memory.md)
-- [A recovered copy that the cluster had turned away served its old counts](bug-refused-copy-serves.md)
-- [One restart of its node ended Bun's Redis client for good](bug-refused-handshake-ends-client.md)
-- [What ioredis kept while its handshakes were refused counted twice](bug-refused-handshakes-hold-repeat.md)
-- [After a refused `MULTI`, go-redis gave one key's count for another](bug-refused-multi-shifts-replies.md)
-- [A refused repeat keeps the lines that it added, if the cart's sale begins meanwhile](bug-refused-repeat-keeps-added-line.md)
-- [A transaction was refused, and yet applied in part](bug-refused-transaction-applies.md)
-- [Writes that were refused kept a range's holds from expiring](bug-refused-writes-stop-expiry.md)
-- [After a restart on disks with no room, a range could not be read](bug-regain-on-full-disks.md)
-- [The replicas of a rebooted node could rejoin in bunches](bug-rejoining-replicas-bunch.md)
-- [`larch node remove` believed a copy that the cluster had shut out](bug-remove-believes-copy.md)
-- [`larch node remove` outlasted its `--timeout`](bug-remove-outlasts-timeout.md)
-- [Lost nodes that had been removed served their old counts for good, though their seeds knew better](bug-removed-majority-serves-on.md)
-- [A removed node kept a cut-off member sure of a revoked token](bug-removed-node-keeps-revoked-token-alive.md)
-- [Two removed nodes kept each other sure of a revoked token](bug-removed-nodes-trust-each-other.md)
-- [A renewed intermediate certificate was ignored](bug-renewed-intermediate-ignored.md)
-- [A repeat that waited on the caller's machine, behind a socket that the node did not read, was applied again](bug-repeat-behind-full-socket.md)
-- [`ReserveCart` reported a cart as held though one line was not](bug-repeated-cart-half-held.md)
-- [A repeated `ReserveCart` released part of a cart](bug-repeated-cart-releases-part.md)
-- [Nodes that keep standing still or losing touch serve nothing while a neighbour is dead](bug-repeated-stalls-never-serve.md)
-- [No test aimed at the moments at which a hold or an id changes](bug-replicas-agree-with-a-model.md)
-- [A write that committed late was applied again if its leader had restarted meanwhile](bug-restart-then-late-commit.md)
-- [A node that had been restored from its own backup was shunned, and `larch recover` refused to act](bug-restored-node-shunned.md)
-- [After a restore from backups of different ages, nodes were taken for copies on their own folders](bug-restored-nodes-disowned.md)
-- [Nodes that returned after `larch recover` led a child beside the parent that had taken its keys back](bug-returning-nodes-own-keys-twice.md)
-- [A node that returned after `larch recover` told two new ones that they were old copies](bug-reused-id-inherits-past.md)
-- [`token revoke` took any refusal for a confirmation](bug-revoke-takes-refusal-for-consent.md)
-- [A revoked token kept its connections, and the memory for large requests](bug-revoked-token-blocks-large-writes.md)
-- [A revoked token went on reading and writing through the Redis port](bug-revoked-token-reads-on.md)
-- [redis-rb sent a pipeline twice while replies waited for it](bug-ruby-blocked-in-write.md)
-- [redis-rb gave up before the deadline, and a library could lose its name](bug-ruby-gives-up-first.md)
-- [redis-rb sent a pipeline twice after its machine had taken a reply](bug-ruby-socket-takes-reply.md)
-- [redis-rb was taken for ioredis if its first command was `info`](bug-ruby-taken-for-ioredis.md)
-- [The files of one run changed their order at a restart](bug-run-files-change-order.md)
-- [A Go client's scan was refused for good after an outage](bug-scan-stuck-after-leap.md)
-- [Of two runs of `larch recover` at once, the slower halted the replica that the other had just reformed](bug-second-recover-halts-survivor.md)
-- [One seed could give two runs of the simulator](bug-seed-gives-two-traces.md)
-- [A seed failed for want of answers to commands that it had never sent](bug-seed-sends-nothing.md)
-- [Seeds with a file for each row seemed to hang](bug-seeds-with-many-files-seem-to-hang.md)
-- [A write in doubt was taken for settled while its range could still apply it](bug-settled-before-its-range.md)
-- [A Redis connection that many callers shared was refused every few seconds](bug-shared-connection-refused.md)
-- [A table of Pebble's that was cut short made a node exit at every start](bug-short-table-not-rebuilt.md)
-- [A token for one prefix kept Raft waiting with cheap commands](bug-short-turns-stall-raft.md)
-- [A leader that was cut off could cost a command more than a second](bug-silent-node-costs-a-second.md)
-- [A seed failed once in fifty runs](bug-simulated-pebble-flushes.md)
-- [The simulator delivered a message that had had no handshake](bug-simulator-skips-handshake.md)
-- [Holds ended early while a time daemon slewed the clock](bug-slewed-clock-ends-hold.md)
-- [`ReserveCart` succeeded though a line had lapsed while another was awaited](bug-slow-cart-has-lapsed-line.md)
-- [CommitCart sold part of a cart whose line had lapsed while another was awaited](bug-slow-cart-partly-sold.md)
-- [A node that was slow to refuse a pipeline gave the rest of it a second deadline](bug-slow-refusals-renew-deadline.md)
-- [A shared Redis connection is still taken for a pipeline if its callers are slow to serve](bug-slow-shared-connection-refused.md)
-- [A hold that was granted as slow disks recovered ran seconds late](bug-slow-spell-lengthens-holds.md)
-- [With a slow disk in a bare majority, some ranges held election after election](bug-slow-voter-splits-the-vote.md)
-- [No election ended while a voter that it needed had a slow disk](bug-slow-voter-stops-elections.md)
-- [A small call kept its whole message in memory, uncounted](bug-small-calls-pin-large-messages.md)
-- [Snapshots could take the whole reserve](bug-snapshots-ignore-quota.md)
-- [Splits used up half-full disks, and deletes then freed nothing](bug-split-fills-disk.md)
-- [Each split made the holds of its right half a few milliseconds late](bug-splits-delay-expiry.md)
-- [Splitting under a megabyte of rows filled empty disks, for good](bug-splits-journal-the-parent-again.md)
-- [One staging node with production's `--join` replaced production's counts with its own](bug-staging-folder-rewrites-production.md)
-- [A staging cluster made from one folder with `larch recover` replaced production's counts](bug-staging-from-one-folder.md)
-- [A node that was added to a staging copy stopped production](bug-staging-newcomer.md)
-- [One staging node with production's `--join` stopped production for good](bug-staging-node-stops-production.md)
-- [A hold that ran out during a stall had its name forgotten early](bug-stall-uses-up-a-window.md)
-- [Brief stalls added up to a lockout](bug-stalls-add-up-to-lockout.md)
-- [A node that refused handshakes as it started refuses new connections' first writes](bug-start-refuses-new-connections.md)
-- [A starved node applied timely gRPC repeats again](bug-starved-grpc-counts-twice.md)
-- [Changes of nodes' states could land late, or pass the check for too few nodes together](bug-state-changes-race.md)
-- [`larch status` said nothing of a node that refused every token](bug-status-silent-on-refused-tokens.md)
-- [`status --wait` reported a timeout in place of a refusal](bug-status-wait-forgets-refusal.md)
-- [A stock-take that ended before its first row was dropped, or advised undoing sales](bug-stock-take-recorded-late.md)
-- [The new planned stop cut pipelines in half, which libraries send again](bug-stop-cuts-pipeline-again.md)
-- [A node that was told to stop cut off a pipeline that was still coming, and it counted twice](bug-stop-cuts-pipeline.md)
-- [A node that was told to stop left writes unanswered, which libraries send again](bug-stop-leaves-writes-unanswered.md)
-- [A stranded follower that installed saves crashed its node](bug-stranded-follower-holds-entries.md)
-- [A stranded replica kept the only live copy of its merge to itself](bug-stranded-replica-keeps-merge.md)
-- [Another cluster was believed when the right seeds were slow](bug-stranger-answers-first.md)
-- [Lines of spaces from a stranger stopped every write](bug-stranger-stalls-cluster.md)
-- [Strangers took the memory with which clients work ahead](bug-strangers-take-shared-memory.md)
-- [A node that could not save its state kept its ranges](bug-stuck-state-keeps-leading.md)
-- [A node that was cut off and swapping stayed sure of its tokens](bug-stuttering-node-trusts-revoked-token.md)
-- [One suspension hid another, and what the second sleeper held was applied again](bug-suspended-in-turn.md)
-- [A suspended machine woke sure of its tokens](bug-suspended-machine-trusts-revoked-token.md)
-- [An outage hid a suspension, and what the sleeper held was applied again](bug-suspended-node-after-outage.md)
-- [Commands that lay in a suspended node's sockets were timestamped after its clock had caught up](bug-suspended-node-reads-late.md)
-- [A witness that had been suspended too vouched for a sleeper's clock](bug-suspended-together.md)
-- [A test's time limit included building the binary](bug-test-limit-counts-the-build.md)
-- [A test listed a simulated disk while Pebble's cleaner changed it](bug-test-lists-a-mounted-disk.md)
-- [A test of disk space counted files that Pebble was about to delete](bug-test-outruns-pebbles-cleaner.md)
-- [Cluster time went unrecorded while the directory had no majority, and a sleeper's write then applied twice](bug-time-without-directory.md)
-- [Streams and gRPC judged a token before a command waited, and kept its connection](bug-token-judged-too-early.md)
-- [A token that had taken every place could not be revoked](bug-token-keeps-admin-out.md)
-- [A test of the transport failed on busy cores](bug-transport-test-starves.md)
-- [What ioredis kept while a full node turned it away counted twice](bug-turned-away-holds-repeat.md)
-- [Two more tests raced their own set-up or ending](bug-two-more-tests-race.md)
-- [Input that waited through two pauses in a row looked younger than it was](bug-two-pauses-count-twice.md)
-- [Two tests failed now and then on busy cores](bug-two-tests-race-their-set-up.md)
-- [A `ReserveCart` that fails can release lines from under a sale that has no claims](bug-unclaimed-sale-meets-release.md)
-- [An undo misses an import that ran beside the undone one and was cut short](bug-undo-misses-concurrent-import.md)
-- [A rebooted node led ranges for which it could accept no token](bug-uninformed-leader-blocks-range.md)
-- [On full disks, a write in doubt bars its key on its Redis connection](bug-unknown-write-bars-key-on-full-disks.md)
-- [A busy node took its own delay for a client's silence](bug-unnoticed-input-is-silence.md)
-- [Two nodes that had been unplugged took a survivor that had rebooted for a copy, and served before they heard it](bug-unplugged-pair-doubts-survivor.md)
-- [Two nodes that `larch recover` had given up served before they heard of it, if they had been unplugged](bug-unplugged-pair-serves-at-once.md)
-- [A short pipeline and the node waited for each other, until go-redis sent it again](bug-unread-replies-jam-pipeline.md)
-- [After `larch recover`, an older staging copy that was never reformed was admitted](bug-unreformed-copy-after-recover.md)
-- [A machine whose clocks had all stopped applied the writes of a revoked token](bug-unseen-suspension-applies-revoked-writes.md)
-- [A machine that woke with all its clocks stopped trusted its old tokens for five seconds](bug-unseen-suspension-trusts-token.md)
-- [A running Go client was refused the ranges of a leader that was unsure of its tokens](bug-unsure-leader-refuses-client.md)
-- [After an upgrade, the directory's replicas differed](bug-upgrade-divides-directory.md)
-- [A stored value could pass for a batch of the log](bug-value-poisons-log.md)
-- [The verbs believed a seed that was cut off or behind](bug-verbs-believe-first-seed.md)
-- [`larch verify` ran for minutes beyond its timeout](bug-verify-ignores-timeout.md)
-- [`larch verify` ran for five minutes in silence if a range could take no entry](bug-verify-waits-on-full-disks.md)
-- [A suspended import that woke after another run had finished undid sales](bug-woken-import-undoes-sales.md)
-- [A delivery that was refused for the wrong type, or for overflow, applied when a late copy came](bug-wrongtype-forgotten.md)
-- [A zone that fails while a replica moves within it stops that range](bug-zone-lost-during-move.md)
-
-## Mended since d5ea168d
-
-[Later reviews](later-finds.md) found some of these.
-
-- [An import took the rows above a header for titles, and said nothing](bug-import-drops-rows-above-header.md)
-- [An import that began in an outage could never be undone](bug-import-in-outage-cannot-be-undone.md)
-- [An import left a spreadsheet's guard on a code with letters](bug-import-keeps-guard-on-mixed-sku.md)
-- [An import refused sound files with tabs, and let stray quotes swallow rows in others](bug-import-refuses-ordinary-tab-files.md)
-- [An import refused an export](bug-import-refuses-own-export.md)
-- [An import cut rows at their decimal commas](bug-import-splits-at-decimal-comma.md)
-- [An import took a title for a header, and swapped keys and counts](bug-import-swaps-key-and-count.md)
-- [An undo left keys short, and said that none was](bug-undo-hides-short-keys.md)
-- [An undo reversed keys that the Go client had counted since](bug-undo-overrides-go-stock-take.md)
-- [An undo that woke after the id window took its keys back twice](bug-woken-undo-takes-back-twice.md)
-- [Two clusters claimed one prefix](bug-backup-two-clusters-one-prefix.md)
-- [A folder that had joined no cluster was too old for the next build](bug-blank-folder-too-old.md)
-- [A backup followed into a folder that had gone](bug-follow-outlives-its-archive.md)
-- [With the survivors frozen, `recover` gave up a node that was only restarting](bug-frozen-survivor-vouches-at-once.md)
-- [The remedy for damaged history named no time](bug-history-remedy-names-no-time.md)
-- [A kill made a node forget that its log was damaged](bug-kill-forgets-damaged-log.md)
-- [`recover` kept a frozen range that a merge had already absorbed](bug-recover-keeps-absorbed-range.md)
-- [One broken body ended a restore](bug-s3-cut-body-ends-restore.md)
-- [One stalled listing held a backup](bug-s3-listing-hangs-backup.md)
-- [A start deleted an operator's files in the log's folder](bug-start-deletes-files-in-log.md)
-- [A stranded replica kept the only live copy of its merge to itself](bug-stranded-replica-keeps-merge.md)
-- [Two tests failed on starved cores](bug-two-tests-fail-on-starved-cores.md)
-- [The backup's age was fresh though the data had no backup](bug-backup-age-without-backup.md)
-- [Folders from backups of different times erased the last copies](bug-backups-erase-last-copy.md)
-- [A busy range could not move beside a distant follower](bug-busy-range-never-drains.md)
-- [A Go cart's name showed another store's key](bug-cart-names-leak-foreign-keys.md)
-- [One node's catching up erased the cluster's history](bug-catch-up-erases-history.md)
-- [`larch get` added a newline in a pipe](bug-cli-get-adds-newline.md)
-- [`--json` mangled ids that are not UTF-8](bug-cli-json-mangles-names.md)
-- [`FORCE` was taken for an id](bug-cli-takes-force-for-id.md)
-- [A row that was damaged on a busy leader became everybody's](bug-damaged-leader-row-spreads.md)
-- [A dry run used only part of the import's record](bug-dry-run-ignores-record.md)
-- [An empty folder succeeded a node that had just taken a range's only replica](bug-empty-folder-after-unpublished-move.md)
-- [An ended cart showed a version that was never granted](bug-ended-cart-shows-ungranted-version.md)
-- [`larch recover --excuse` called ranges beyond mending, and then mended them](bug-excuse-says-cannot-be-mended.md)
-- [An expired certificate was reported as a node that does not speak gRPC](bug-expired-certificate-misnamed.md)
-- [Merges failed beside a distant node, and each failure lengthened holds](bug-failed-merges-stop-the-clock.md)
-- [A backup followed on after its storage had gone back in time](bug-follow-outlives-its-base.md)
-- [A following backup stalled beside a frozen node, and lost a cluster that had moved](bug-follow-stalls-on-one-dead-node.md)
-- [A reader of the feed was trimmed while it was catching up](bug-gaining-reader-is-trimmed.md)
-- [A `CommitCart` that found no cart made it unsellable](bug-go-cart-unsellable-after-early-commit.md)
-- [The Go client confirmed what it had not done to a cart without lines](bug-go-cart-without-lines-says-ok.md)
-- [Keys alone could not commit a cart with a product twice](bug-go-commit-by-keys-refuses-repeated-key.md)
-- [A commit by keys sold one unit of five](bug-go-commit-by-keys-sells-one.md)
-- [A `ReleaseCart` that came first barred nothing](bug-go-early-release-cart-bars-nothing.md)
-- [A confirmed cart was released by an earlier call](bug-go-granted-cart-released-behind-caller.md)
-- [A caller's hold was taken for a cart's name](bug-go-hold-with-cart-mark.md)
-- [A lone `StockGetMany` exceeded `WithMaxPending`](bug-go-lone-call-exceeds-max-pending.md)
-- [A hold of over 40 bytes sold twice on a key](bug-go-long-hold-sells-twice.md)
-- [`ReserveCart` outlasted its deadline](bug-go-reserve-cart-outlasts-deadline.md)
-- [A repeat of `ReserveCart` was refused while its cart held the units](bug-go-reserve-cart-repeat-conflicts.md)
-- [`ReserveCart` sold an order twice after `ErrStale`](bug-go-reserve-cart-restamps-stale-repeat.md)
-- [A reserve that was granted got `MISMATCH`](bug-granted-cart-told-mismatch.md)
-- [Two of gRPC's errors were unlike the schema](bug-grpc-errors-unlike-schema.md)
-- [Imports misjudged quotes, headings and typeset apostrophes](bug-import-misjudges-quotes.md)
-- [An interrupted `larch recover` left stock held for good](bug-interrupted-recover-leaves-carts.md)
-- [`larch recover` left the stray lines of busy carts held](bug-busy-cart-keeps-stray-line.md)
-- [After a recovery, `import --again` left out the lost rows](bug-again-leaves-lost-rows.md)
-- [A write in doubt could end as `ERR`](bug-invalid-ends-call-in-doubt.md)
-- [A late copy of an operator's command undid a later one](bug-late-token-copy-undoes-rotation.md)
-- [A log that had lost its oldest segment passed for whole](bug-lost-oldest-segment-unnoticed.md)
-- [A returning node dropped its merged replicas one at a time](bug-merged-ranges-linger.md)
-- [`status` and the console showed ranges that had been merged away](bug-merged-ranges-still-shown.md)
-- [The example mirror died on large plain values](bug-mirror-dies-on-plain-values.md)
-- [With one replica, a moved node stopped its ranges](bug-moved-node-stops-its-ranges.md)
-- [`larch recover --new-cluster` froze the original cluster](bug-new-cluster-freezes-original.md)
-- [A disk without inodes stopped commits and deletes](bug-no-inodes-stop-commits.md)
-- [A node could hold a repeat past the id window without reading it](bug-node-holds-repeat-outside-socket.md)
-- [A folder of format 8 was refused if its node had crashed during `larch recover`](bug-old-folder-in-mid-recover.md)
-- [A copy of format 8 displaced its original, and an original was taken for a copy](bug-old-format-copy-takes-over.md)
-- [An open order forgot its shipment](bug-open-order-forgets-its-shipment.md)
-- [With no fault, or at a planned stop, a library sent an applied pipeline again](bug-pipelines-are-resent.md)
-- [A planned stop beside a split refused commands](bug-planned-stop-beside-split-refuses.md)
-- [Pruning deleted a file of a paused follower](bug-prune-spoils-paused-follower.md)
-- [A reboot made a folder forget that it had lost whole replicas](bug-reboot-forgets-lost-replicas.md)
-- [`larch recover` emptied keys without `--empty-lost-keys`](bug-recover-empties-keys-unasked.md)
-- [`larch recover` gave up a running node within three seconds](bug-recover-gives-up-live-node.md)
-- [At 20,000 ranges, neither `larch recover` nor `larch restore` worked](bug-recover-plan-too-large.md)
-- [A revoked token fell back to the caller's certificate](bug-redis-bad-token-keeps-certificate.md)
-- [A refused commit sold on its repeat](bug-refused-commit-sells-on-repeat.md)
-- [A refused row of a load had the status `APPLIED`](bug-refused-load-row-shows-applied.md)
-- [A refused transfer left a key in a mirror](bug-refused-transfer-leaves-key-in-mirror.md)
-- [Ranges moved onto a node that had been removed](bug-removed-node-takes-only-copies.md)
-- [A rerun under another build missed the import's record](bug-rerun-after-upgrade-undoes-sales.md)
-- [A restore to a time had a later mistake](bug-restore-to-has-later-writes.md)
-- [A returning node erased the last copy of its ranges](bug-returning-node-erases-last-copy.md)
-- [A node's return stopped a cluster that was serving](bug-returning-node-stops-serving-majority.md)
-- [`roll.sh` probed a node by the name that only ssh knows](bug-roll-fails-with-ssh-name.md)
-- [Sectors doubled until merges were refused](bug-sectors-double-until-merges-stop.md)
-- [`config set` and `status --wait` succeeded before a setting held](bug-setting-returns-before-it-holds.md)
-- [A repeat that outlasted a shortened id window was told to retry](bug-shortened-window-invites-double.md)
-- [A cart's line was taken for a single hold](bug-single-hold-shares-carts-name.md)
-- [The only current node set its data aside](bug-sound-node-sets-itself-aside.md)
-- [Any token saw the keys at which ranges are split](bug-split-keys-leak.md)
-- [On tight disks, snapshots were outdated as they arrived](bug-tight-disks-repeat-snapshots.md)
-- [Transfers expired with both keys in reach](bug-transfer-expires-with-keys-in-reach.md)
-- [A cart that got `TRYAGAIN` spent its hold](bug-tryagain-cart-spends-hold-name.md)
-- [Small unfinished gRPC calls were never closed](bug-unfinished-grpc-calls.md)
-- [A node did not start under a parent that it could not list](bug-unlistable-parent-stops-node.md)
-- [`larch verify` failed on a sound cluster during merges](bug-verify-fails-among-merges.md)
-- [Readers that waited on a quiet feed hung, kept memory, and stretched deadlines](bug-waiting-readers.md)
-- [The mutants' runner passed over a seed that failed on the real code](bug-mutants-hide-failing-seed.md)
-- [A disk that was full only at a sync ended the node](bug-no-space-at-sync-exits.md)
-- [A repeated `larch recover` waited for ever on nodes of the last release](bug-recover-waits-for-ever-on-released-nodes.md)
-- [A lone `INCR` was refused after large values](bug-lone-incr-refused-after-large-values.md)
-- [`redis-cli --pipe` with a million `INCRBY`s did not end](bug-refusals-flood-a-piped-load.md)
-- [With one replica, `recover --restored` went on from a copy that was known to be outdated](bug-recover-takes-outdated-copy.md)
-- [`recover` succeeded while nodes stayed frozen](bug-recover-leaves-nodes-frozen.md)
-- [`larch recover` waited three minutes for a ticket whose keeper was up](bug-excuse-outwaits-distant-keeper.md)
-- [With one replica, an outdated copy that held no replica took ranges](bug-empty-outdated-copy-takes-ranges.md)
-- [With one replica, `recover --restored` went on from a copy that could not ask its witnesses](bug-recover-takes-copy-from-before-reboot.md)
-- [`recover` said that no node had keys which frozen nodes held](bug-recover-ignores-frozen-half.md)
-- [`recover` erased sound copies for one with a bad page](bug-recover-erases-sound-copy-for-rotten-one.md)
-- [A test of a stopping port took an error for a cut connection](bug-stopping-port-test-takes-errors-for-a-cut.md)
-
-## Found or narrowed since d5ea168d
-
-Each page says what is mended, and what stays open.
-
-- [A backup met a bad page, and nobody was told](bug-backup-hides-bad-page.md)
-- [A backup of 20,000 ranges had not ended after five minutes](bug-backup-of-many-ranges-crawls.md)
-- [A run of chaos failed because one cart was too large to judge](bug-cart-could-not-be-judged.md)
-- [A paused or starved node applied both copies of a library's write](bug-copy-returns-to-its-node.md)
-- [With one replica, damage to one range cost all of its node's ranges](bug-damaged-only-replica-stops-node.md)
-- [`larch dev` could wait for ever on a removed node](bug-dev-awaits-removed-node.md)
-- [`ReleaseCart` succeeded while a racing cart under its hold stayed held](bug-go-release-misses-racing-cart.md)
-- [`ReserveCart` said `ErrStale` after half a second](bug-go-reserve-cart-stale-on-full-disk.md)
-- [Large writes waited behind a crowd of stalled connections](bug-large-writes-wait-behind-stalled-crowd.md)
-- [A long chain of missed splits cost a round trip for each](bug-long-chain-of-splits.md)
-- [A lost file cost a whole store, or needed an operator](bug-lost-file-condemns-store.md)
-- [A merge hid the sales that a recovery had lost](bug-merge-ends-mend-period.md)
-- [MGET showed a stock record as missing, and DEL passed over it](bug-mget-and-del-pass-over-stock.md)
-- [An interrupted `recover --new-cluster` failed on every rerun](bug-new-cluster-rerun-never-succeeds.md)
-- [Larch's own pace kept a large node behind](bug-pace-keeps-big-node-behind.md)
-- [After a recovery, a range could never split or change its members](bug-parent-awaits-replaced-child.md)
-- [`recover` went on though the missing nodes had returned while it prepared](bug-recover-commits-past-returned-nodes.md)
-- [`recover` revived a revoked token](bug-recover-revives-revoked-token.md)
-- [`larch recover` waited an hour for a paused node, with the cluster frozen](bug-recover-waits-an-hour-on-paused-survivor.md)
-- [Two removed replicas kept three ranges from serving](bug-removed-replicas-wait-in-a-circle.md)
-- [Replies that were ready in time did not reach their library](bug-replies-miss-their-library.md)
-- [After a recovery, a killed import undid sales](bug-rerun-after-recover-undoes-sales.md)
-- [A restore to a time lacked earlier writes](bug-restore-to-stops-too-early.md)
-- [A pipeline that its library had sent whole passed for a bulk load](bug-sent-pipeline-passes-for-load.md)
-- [Two slow survivors split their votes again and again](bug-slow-survivors-split-votes.md)
-- [`larch status` did not notice keys that no range holds](bug-status-misses-unheld-keys.md)
-- [A node that had just been rebuilt set its folder aside again](bug-successor-taken-for-old-folder.md)
-- [`status --wait` passed while a node lacked most of what it had missed](bug-wait-passes-far-behind.md)
-- [Histories that no node can tell apart](histories-alike.md)
-- [Four reports of slowness, looked at again](slow-spots-rechecked.md)
-- [A commit of all that was reserved succeeded after a commit of part](bug-go-commit-all-confirms-part-sale.md)
-- [Two releases' clients gave one cart two names](bug-go-upgrade-renames-carts.md)
-- [A write that waited out the id window could get `TRYAGAIN`](bug-late-tryagain-invites-double.md)
-- [Two racing undos reported the same keys](bug-racing-undos-report-twice.md)
-- [A late change of the id window followed a later one that kept its value](bug-late-window-change-outlives-reset.md)
-- [After two interrupted runs, `larch recover` proposed to give up four nodes of five](bug-abandoned-plan-gives-up-majority.md)
-- [An overloaded trial of carts said that it had sold nothing](bug-cart-run-sold-nothing.md)
-- [`larch dev` hung on a copy of a folder with a removed node](bug-dev-copy-with-removed-node-hangs.md)
-- [An undo took an empty id for none, and stopped for good at a huge count](bug-empty-id-undoes-latest-import.md)
-- [`STOCK.STATUS` called an expired cart's hold released](bug-expired-line-shows-released.md)
-- [The guard against resent pipelines refused loads, slowed SETs and doubled an increment](bug-guard-refuses-loads.md)
-- [The same node applied go-redis's copy of a pipeline](bug-same-node-misses-copy.md)
-- [A rebooted node stayed out, since it alone had met a later run of the leader](bug-lone-witness-stays-out.md)
-- [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
-- [Replicas stayed lost after their bad pages had passed](bug-mended-pages-stay-lost.md)
-- [With one replica, an old copy that was called moved served its old counts](bug-old-copy-is-called-moved.md)
-- [After a recovery and then a restore, a repeated sale counted twice](bug-restore-forgets-recovery-gaps.md)
-- [A volume that was rolled back to before an excuse made a majority with the excused node](bug-rollback-past-excuse.md)
-- [After 2^32 connections, an old one could hang](bug-socket-ids-come-round.md)
-- [A cart with a sold-out line was told `OK`](bug-sold-out-cart-is-granted.md)
-- [Ranges wait when both survivors lose power during `larch recover`](bug-survivors-lose-power-in-recover.md)
-- [Tests of deadlines failed on a starved machine](bug-timing-tests-starve.md)
-- [In two seeds a replica stayed recovering](bug-two-seeds-stay-recovering.md)
