@@ -29,8 +29,11 @@ const (
 	// losing data. CHANGELOG.md says which fixes wait for it.
 	V10
 
+	// V11 changes how carts are applied and stored, and what a range records for recoveries and restores.
+	V11
+
 	// Latest is the version of the release that this source is, or will be.
-	Latest = V10
+	Latest = V11
 )
 
 const firstNumber = 9
