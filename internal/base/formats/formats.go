@@ -1,6 +1,8 @@
 // Package formats numbers the versions of all that Larch stores and sends, and of its rules for applying entries.
 //
-// A build speaks its own version and the one before. What it writes never depends on which build it is:
+// A build reads every version up to its own, so it opens whatever any earlier release stored. It speaks, which is to
+// say talks with nodes and Go clients of, only its own version and the one before. What it writes never depends on
+// which build it is:
 //
 //	a range's entries, state and rules   go by the version in the range's Meta, which only an entry of its log raises
 //	messages between nodes, and records  go by the cluster's active version, which the directory holds
@@ -8,7 +10,7 @@
 //	a Go client's stream                 goes by the version that its two ends agreed on
 //
 // Whatever is new in a version must say so itself, by a tag, a flag or a kind of its own. Nodes hear of a version at
-// different times, so a reader takes both of its versions at any time. Package upgrade raises the first three.
+// different times, so a reader takes any of its versions at any time. Package upgrade raises the first three.
 package formats
 
 import (
@@ -55,11 +57,14 @@ type Build Version
 // Newest returns the version that b brings.
 func (b Build) Newest() Version { return Version(b) }
 
-// Oldest returns the version from which b can upgrade a cluster.
+// Oldest returns the version of the oldest build with which b talks.
 func (b Build) Oldest() Version { return max(b.Newest(), V9+1) - 1 }
 
-// Speaks reports whether b can read and write a version.
+// Speaks reports whether b talks with nodes and clients in a version.
 func (b Build) Speaks(v Version) bool { return b.Oldest() <= v && v <= b.Newest() }
+
+// Reads reports whether b can open, apply and go on writing stored data of a version.
+func (b Build) Reads(v Version) bool { return v <= b.Newest() }
 
 // Agree returns the newest version that two builds both speak, and reports whether there is one.
 func (b Build) Agree(other Build) (Version, bool) {
@@ -75,19 +80,14 @@ func (b Build) String() string {
 	return fmt.Sprintf("formats %v and %v", b.Oldest(), b.Newest())
 }
 
-// ErrWrongBuild refuses a build that does not speak the version of a folder, a range or a cluster.
+// ErrWrongBuild refuses a build that is older than a folder, a range or a cluster, or too far from another build.
 var ErrWrongBuild = errors.New("wrong build of Larch")
 
-// Check says why b cannot work with something that is of a version, in words for an operator, or returns nil.
+// Check returns nil if b reads a version. Otherwise it says, in words for an operator, why b cannot use the subject.
 func (b Build) Check(subject string, v Version) error {
-	switch {
-	case v > b.Newest():
-		return fmt.Errorf("%w: %s has been upgraded to format %v, and this build speaks only %v; "+
-			"run the newer build, since there is no way back from larch upgrade finalize", ErrWrongBuild, subject, v, b)
-	case v < b.Oldest():
-		return fmt.Errorf("%w: %s is still of format %v, and this build speaks only %v; "+
-			"first upgrade to the release that brought format %v, and run larch upgrade finalize",
-			ErrWrongBuild, subject, v, b, v+1)
+	if b.Reads(v) {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%w: %s has been upgraded to format %v, and this build speaks only %v; "+
+		"run the newer build, since there is no way back from larch upgrade finalize", ErrWrongBuild, subject, v, b)
 }

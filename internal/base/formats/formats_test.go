@@ -6,9 +6,9 @@ import (
 	"testing"
 )
 
-func TestABuildSpeaksItsOwnVersionAndTheOneBefore(t *testing.T) {
-	build := Build(V9 + 2)
-	refusals := map[Version]string{V9: "brought format 10", V9 + 1: "", V9 + 2: "", V9 + 3: "run the newer build"}
+func TestABuildReadsEveryVersionUpToItsOwn(t *testing.T) {
+	build := Build(V11)
+	refusals := map[Version]string{V9: "", V10: "", V11: "", V11 + 1: "run the newer build"}
 	for v, advice := range refusals {
 		err := build.Check("it", v)
 		if errors.Is(err, ErrWrongBuild) != (advice != "") || err != nil && !strings.Contains(err.Error(), advice) {

@@ -16,7 +16,7 @@ const formatsName = "formats"
 type Formats struct {
 	// Active is the version in which nodes write to each other, and to which ranges switch.
 	Active formats.Version
-	// Target is the version that a node must speak to join. It is ahead of Active while an upgrade is being finalized.
+	// Target is the version that a node must read to join. It is ahead of Active while an upgrade is being finalized.
 	Target formats.Version
 }
 
@@ -24,12 +24,7 @@ type Formats struct {
 func (f Formats) Finalizing() bool { return f.Target > f.Active }
 
 // Admit says why a build may not join the cluster, or returns nil.
-func (f Formats) Admit(build formats.Build) error {
-	if err := build.Check("the cluster", f.Target); err != nil {
-		return err
-	}
-	return build.Check("the cluster", f.Active)
-}
+func (f Formats) Admit(build formats.Build) error { return build.Check("the cluster", f.Target) }
 
 func (f Formats) encode() string { return string(wire.Uint(wire.Uint(nil, f.Active), f.Target)) }
 
@@ -62,6 +57,18 @@ func (c *Cache) admissionGuard(build formats.Build) (Guard, error) {
 	return Guard{formatsName, value}, parseFormats(value).Admit(build)
 }
 
+// checkNewcomer says why the build of a node that asks to join could not talk with this one, or returns nil.
+func (d *Directory) checkNewcomer(p Profile) error {
+	if _, adjacent := d.cfg.Self.Build.Agree(p.Build); adjacent {
+		return nil
+	}
+	return fmt.Errorf("%w: %s speaks %v, and %s %v; %s",
+		formats.ErrWrongBuild, p.Addr, p.Build, d.cfg.Self.Addr, d.cfg.Self.Build, runOneBuild)
+}
+
+// runOneBuild is the advice for two builds that cannot talk.
+const runOneBuild = "stop the nodes that run the older build, and start them with the newer one"
+
 // negotiate is the part of a handshake that compares builds. Each node must be able to read what the other writes.
 //
 // A link has no version of its own. A message may be queued before its link exists, or be relayed, and the node at the
@@ -71,8 +78,8 @@ func (d *Directory) negotiate(node keyspace.NodeID, theirs Past) error {
 	if common, adjacent := d.cfg.Self.Build.Agree(theirs.Build); adjacent && common >= active {
 		return nil
 	}
-	return fmt.Errorf("%w: n%d speaks %v and n%d %v, in a cluster of format %v; run the cluster's build on both",
-		formats.ErrWrongBuild, node, theirs.Build, d.cfg.Self.ID, d.cfg.Self.Build, active)
+	return fmt.Errorf("%w: n%d speaks %v and n%d %v, in a cluster of format %v; %s",
+		formats.ErrWrongBuild, node, theirs.Build, d.cfg.Self.ID, d.cfg.Self.Build, active, runOneBuild)
 }
 
 // Formats returns those with which the cluster begins: the newest version that all its first nodes speak.

@@ -78,6 +78,8 @@ func (d *Directory) Admit(p Profile, done func(Welcome, error)) {
 		done(Welcome{}, p.Build.Check("the cluster", d.Formats().Active))
 	case p.Cluster != 0:
 		d.readmit(p, done)
+	case d.checkNewcomer(p) != nil:
+		done(Welcome{}, d.checkNewcomer(p))
 	case ok:
 		d.succeed(known, p, done)
 	default:

@@ -140,17 +140,11 @@ func (r *Run) freezeAndFill(before *census, lineage keyspace.Lineage, b Backup) 
 	return c.reports, r.sendInTurn(c.reports, Order{Step: Prepare, Plan: plan})
 }
 
-// checkFormat says why the cluster cannot take a range of a version. One of the version before is switched by its leader.
+// checkFormat says why the cluster cannot take a range of a version. An older range is switched by its leader.
 func (c *census) checkFormat(v formats.Version) error {
 	if active := c.directory.Formats().Active; v > active {
 		return fmt.Errorf("the backup is of format %v, and the cluster of format %v: "+
 			"upgrade the cluster, and run larch upgrade finalize", v, active)
-	}
-	for _, r := range c.reports {
-		if !r.Past.Build.Speaks(v) {
-			return fmt.Errorf("the backup is of format %v, and n%d speaks only %v: "+
-				"restore into a cluster of the release that made the backup, and upgrade that", v, r.ID, r.Past.Build)
-		}
 	}
 	return nil
 }

@@ -1,13 +1,16 @@
-// Package upgrade takes a cluster from one version of the formats to the next, while it serves.
+// Package upgrade takes a cluster to the version of the formats that its build brings, while it serves.
 //
-// Until an operator finalizes, a new build writes only what the build before it can read, so either may run on any
-// folder. Finalizing has four steps. The operator takes the first, and the cluster takes the rest, whoever crashes.
+// Until an operator finalizes, a new build stores only what the cluster's version allows, so the build before it may
+// still run on any folder. Finalizing has four steps. The operator takes the first, and the cluster takes the rest, whoever crashes.
 //
 //  1. The directory's Target is raised. From then on no older build can join.
 //  2. Each node that hears of the Target raises its folder's label, so that no older build can open the folder again.
 //     Only then does its record in the directory say so.
 //  3. When every node's record does, the directory's leader makes the Target the Active version.
-//  4. Each leader that hears of that switches its ranges, by an entry in each one's log.
+//  4. Each leader that hears of that switches its ranges, by an entry in each one's log for each version on the way.
+//
+// The first three steps may skip versions, as when the last upgrade was never finalized. A range skips none, so it goes
+// through every migration in order.
 //
 // So nothing new is written before every folder is closed to the older build. A node that is down, or has gone back to
 // the older build, holds up step 3 until it runs the newer one or is removed. The cluster serves meanwhile.
@@ -35,7 +38,7 @@ import (
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
-// period is how often a node looks for its next step, once finalizing has begun.
+// period is how often a node looks for its next step. Ranges of an older version can appear at any time, by a restore.
 const period = 250 * time.Millisecond
 
 // ErrOlderNodes refuses to finalize while some node is not known to run the newer build.
@@ -58,7 +61,6 @@ type Upgrader struct {
 	steps *sched.Serial
 
 	active     atomic.Uint32
-	polling    bool        // belongs to steps
 	publishing atomic.Bool // a change of the directory's Formats is under way
 }
 
@@ -66,25 +68,19 @@ type Upgrader struct {
 func New(cfg Config) *Upgrader {
 	u := &Upgrader{cfg: cfg}
 	u.steps = sched.NewSerial(cfg.Labeller, u.step)
-	u.active.Store(uint32(max(cfg.Directory.Formats().Active, cfg.Store.Build().Oldest())))
+	u.active.Store(uint32(cfg.Directory.Formats().Active))
 	return u
 }
 
-// Start has u follow the directory, which must have started. That costs nothing until finalizing begins.
+// Start has u follow the directory, which must have started.
 func (u *Upgrader) Start() {
 	u.cfg.Directory.OnChange(func(records []command.Record) {
 		if slices.ContainsFunc(records, directory.ConcernsFormats) {
 			u.steps.Wake()
 		}
 	})
-	if u.hasBegun() {
-		u.steps.Wake()
-	}
-}
-
-// hasBegun reports whether the node knows of an upgrade beyond its build's oldest version, finished or not.
-func (u *Upgrader) hasBegun() bool {
-	return max(u.cfg.Directory.Formats().Target, u.cfg.Store.Format()) > u.cfg.Store.Build().Oldest()
+	sched.Every(u.cfg.Runtime, period, u.steps.Wake)
+	u.steps.Wake()
 }
 
 // Active returns the version in which the node must write its messages and records. It is cheap.
@@ -119,10 +115,6 @@ func (u *Upgrader) nodes(match func(directory.Node) bool) (names []string) {
 // step does whatever is this node's to do next. What fails is tried again by the next.
 func (u *Upgrader) step() {
 	cluster, folder, build := u.cfg.Directory.Formats(), u.cfg.Store.Format(), u.cfg.Store.Build()
-	if !u.polling && u.hasBegun() {
-		u.polling = true
-		sched.Every(u.cfg.Runtime, period, u.steps.Wake)
-	}
 	switch {
 	case cluster.Active > build.Newest():
 		u.cfg.Store.Fail(build.Check("the cluster", cluster.Active))
@@ -130,14 +122,14 @@ func (u *Upgrader) step() {
 		// This node holds the upgrade up, and so can go on serving.
 	case cluster.Target > folder:
 		u.upgradeFolder(cluster.Target)
-	case folder > max(cluster.Target, build.Oldest()):
+	case folder > cluster.Target:
 		// The label proves that finalizing began, though larch recover may have founded a directory that has not heard.
 		u.publish(func(done func(error)) { u.cfg.Directory.RaiseFormats(directory.Formats{Target: folder}, done) })
 	case cluster.Finalizing():
 		if u.mayActivate(cluster.Target) {
 			u.publish(func(done func(error)) { u.activate(cluster.Target, done) })
 		}
-	case cluster.Active == build.Newest():
+	default:
 		if was := formats.Version(u.active.Swap(uint32(cluster.Active))); was != cluster.Active {
 			u.cfg.Logger.Info("the cluster's upgrade is finalized", "format", cluster.Active.Number())
 		}

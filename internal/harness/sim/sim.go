@@ -92,6 +92,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	r.plan.shipSaves(seed)
 	r.plan.pipelineApplying(seed)
 	r.plan.mergeSoon(seed)
+	r.plan.chooseBuilds(seed)
 	w.Logf("seed %d: %+v", seed, r.plan)
 	r.Cluster = cluster.Bootstrap(w, r.plan.Config)
 	r.load = workload.New(r.Cluster, r.plan.keys)

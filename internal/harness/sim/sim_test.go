@@ -118,7 +118,7 @@ func runAll(t *testing.T, batch *Batch, seeds []uint64) {
 // replayCommand returns what runs a seed as this build does. make sim has the invariants, with which an upgrade changes
 // what the nodes write, and so the run.
 func replayCommand(seed uint64) string {
-	if upgrades(seed) && !formats.Rehearsing {
+	if rehearses(seed) && !formats.Rehearsing {
 		return fmt.Sprint("go run ./internal/harness/sim/cmd/sim seed ", seed)
 	}
 	return fmt.Sprint("make sim SEED=", seed)

@@ -192,7 +192,9 @@ type Host struct {
 	health     localHealth
 	neighbours neighbourChanges
 
-	// mayHaveOldRanges is false only while every replica here has switched to the build's newest version.
+	// wantedFormat is the version that UpgradeRanges was last given.
+	wantedFormat atomic.Uint32
+	// mayHaveOldRanges is false only while every replica here has switched to wantedFormat.
 	mayHaveOldRanges atomic.Bool
 }
 

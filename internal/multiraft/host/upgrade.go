@@ -26,20 +26,22 @@ func (a *applier) showFormat(v formats.Version) {
 	if v != a.group.Format() {
 		a.format.applied.Store(uint32(v))
 	}
-	if v < h.cfg.Build.Newest() && !h.mayHaveOldRanges.Load() {
+	if v < formats.Version(h.wantedFormat.Load()) && !h.mayHaveOldRanges.Load() {
 		h.mayHaveOldRanges.Store(true)
 	}
 }
 
-// UpgradeRanges has some of the ranges led here switch to a version, which must be the cluster's active one. It is to
-// be called again and again, since leaderships move and proposals fail, and is free once all here have switched.
+// UpgradeRanges has some of the ranges led here switch to their next version, on the way to the cluster's active one.
+// Call it again and again, since leaderships move and proposals fail. It is free once all here have switched.
 func (h *Host) UpgradeRanges(to formats.Version) {
-	if !h.mayHaveOldRanges.Swap(false) {
+	isNews := h.wantedFormat.Swap(uint32(to)) != uint32(to)
+	if !h.mayHaveOldRanges.Swap(false) && !isNews {
 		return
 	}
 	proposed := 0
 	for _, g := range h.ranges.all() {
-		if g.Format() >= to {
+		next := g.Format() + 1
+		if next > to {
 			continue
 		}
 		h.mayHaveOldRanges.Store(true)
@@ -47,7 +49,7 @@ func (h *Host) UpgradeRanges(to formats.Version) {
 			proposed++
 			done := func(error) { g.applier.format.switching.Store(false) }
 			within(g, done, func(r *replica.Replica) {
-				r.ProposeAdmin(entry.AdminCommand{Kind: entry.Upgrade, Epoch: r.Range().Epoch, Format: to}, done)
+				r.ProposeAdmin(entry.AdminCommand{Kind: entry.Upgrade, Epoch: r.Range().Epoch, Format: next}, done)
 			})
 		}
 	}
@@ -55,9 +57,6 @@ func (h *Host) UpgradeRanges(to formats.Version) {
 
 // ReplicasBefore counts the replicas here that have yet to switch to a version.
 func (h *Host) ReplicasBefore(v formats.Version) (count int) {
-	if v <= h.cfg.Build.Oldest() {
-		return 0
-	}
 	for _, g := range h.ranges.all() {
 		if g.Format() < v {
 			count++

@@ -97,7 +97,7 @@ func (r *receiver) handleChunk(in *incoming, body *wire.Reader) {
 	if in.wanted == 0 {
 		meta := statedb.ReadMeta(body)
 		incarnations := fence.ReadIncarnations(body)
-		if body.Err() != nil || !in.fits(meta.Range) || !r.cfg.Build.Speaks(meta.Format) {
+		if body.Err() != nil || !in.fits(meta.Range) || !r.cfg.Build.Reads(meta.Format) {
 			r.finish(in, Failed)
 			return
 		}

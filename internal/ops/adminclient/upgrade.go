@@ -74,14 +74,16 @@ func formatOf(build *adminpb.Build) int {
 	return formats.Version(build.Newest).Number()
 }
 
-// problems has a sentence if only some nodes have left formatWithoutBuild. To the nodes that looks like a partition.
+// problems has a sentence if some nodes run a build that is too old to talk with the newest. To the nodes themselves
+// that looks like a partition.
 func (u upgrade) problems() []string {
-	leftOut := u.nodesWhose(func(b *adminpb.Build) bool { return formatOf(b) == formatWithoutBuild })
+	oldest := formats.Build(u.newest).Oldest().Number()
+	leftOut := u.nodesWhose(func(b *adminpb.Build) bool { return formatOf(b) < oldest })
 	if len(leftOut) == 0 || len(leftOut) == len(u.present) {
 		return nil
 	}
-	return []string{fmt.Sprintf("On %s, the build is of format %d, and cannot talk to the other nodes: "+
-		"restart each with the new build.", someNames(leftOut), formatWithoutBuild)}
+	return []string{fmt.Sprintf("On %s, the build is from before format %d, and cannot talk to the other nodes: "+
+		"restart each with the new build.", someNames(leftOut), oldest)}
 }
 
 // warnings has a sentence if an upgrade has been begun and not finished.

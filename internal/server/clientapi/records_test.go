@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/routing/stream"
 	"github.com/larchkv/larch/internal/server/clientapi"
@@ -46,7 +47,7 @@ func newForger(t *testing.T, node *clientapi.Node, messageBytes uint32) *forger 
 	var keys bytes.Buffer
 	conn := tls.Client(socket, &tls.Config{InsecureSkipVerify: true, KeyLogWriter: &keys})
 	in := stream.NewReader(conn)
-	_, err = conn.Write(stream.Hello{}.Append(nil))
+	_, err = conn.Write(stream.Hello{Build: formats.ThisBuild}.Append(nil))
 	check(t, err)
 	_, err = in.Welcome()
 	check(t, err)

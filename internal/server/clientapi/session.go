@@ -4,7 +4,6 @@ import (
 	"io"
 
 	"github.com/larchkv/larch/internal/base/budget"
-	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/network/poller"
 	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/stream"
@@ -32,7 +31,6 @@ type session struct {
 	server   *call.Server // nil unless the client was welcome
 	standing Standing     // nil if anyone may do anything
 	access   access       // as last judged
-	format   formats.Version
 
 	account budget.Account   // for the server's calls, and the messages that they lie in
 	latest  int              // bytes of the latest message, which is counted with the connection, or has the claim

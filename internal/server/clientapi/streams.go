@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
@@ -65,7 +64,7 @@ func (st *session) Greet() bool {
 		return false
 	}
 	rawconn.LimitUnsent(c.Socket, unsentBytes)
-	st.access.Node, st.standing, st.format = a, standing, welcome.Format
+	st.access.Node, st.standing = a, standing
 	st.server = call.NewServer(call.ServerConfig{
 		Runtime: a.Runtime, Time: a.Time, Rounds: a.Rounds, Host: st, Locate: a.Router.Locate, Permit: st.check,
 		Unsure: command.Unreachable, // so that the client goes through another node, as it would if its stream had been refused
@@ -82,19 +81,9 @@ func (st *session) judge() {
 	}
 }
 
+// check judges by the permit of the moment, which judge replaces.
 func (st *session) check(q *command.Request) (status command.Status, reason string) {
-	if st.format < formats.V10 {
-		markInquiry(q)
-	}
 	return st.access.check(q)
-}
-
-// markInquiry marks the commit of a CommitCart, which a client of format 9 shows only by its cart's name.
-func markInquiry(q *command.Request) {
-	isCommit := len(q.Commands) == 1 && q.Commands[0].Op == command.CartCommit
-	if isCommit && (command.HoldOf(q.Key) != "" || strings.Contains(q.Key, command.MadeUpMark)) {
-		q.Commands[0].MarkInquiry()
-	}
 }
 
 // Submit implements command.Submitter, for the session's server.

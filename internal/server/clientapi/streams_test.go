@@ -337,20 +337,14 @@ func TestAStreamAgreesOnAFormatOnlyWithAnAdjacentBuild(t *testing.T) {
 	}
 }
 
-func TestTheLastReleasesCommitCartIsAnInquiry(t *testing.T) {
-	node := newNode(t, func(c *command.Call) { go answer(c, command.Result{Found: c.Commands[0].IsInquiry()}) })
-	address := setup{node: node}.listen(t)
-	for _, build := range []formats.Build{formats.Build(formats.V9), formats.ThisBuild} {
-		s := openStreamAs(t, stream.Magic, address, stream.Hello{Build: build})
-		for _, name := range []string{"plain", "k#hold=h", "k#cart=id"} {
-			s.ask(name, command.Command{Op: command.CartCommit, N: 1})
-		}
-		s.send()
-		check(t, s.conn.CloseWrite())
-		for _, c := range s.finish() {
-			if want := build != formats.ThisBuild && c.Key != "plain"; c.Status != command.Done || c.Results[0].Found != want {
-				t.Errorf("the commit of %q by a client of %v is %v: %+v", c.Key, build, c.Status, c.Results)
-			}
-		}
+func TestAClientOfFormat10IsServedAndOneOfFormat9IsToldToRebuild(t *testing.T) {
+	address := setup{node: newNode(t, nil)}.listen(t)
+	last := openStreamAs(t, stream.Magic, address, stream.Hello{Build: formats.Build(formats.V10)}).welcome
+	if last.Status != command.Done || last.Format != formats.V10 {
+		t.Errorf("a client of format 10 is answered %+v", last)
+	}
+	older := openStreamAs(t, stream.Magic, address, stream.Hello{Build: formats.Build(formats.V9)}).welcome
+	if older.Status != command.Forbidden || !strings.Contains(older.Reason, "rebuild the program") {
+		t.Errorf("a client of format 9 is answered %+v", older)
 	}
 }

@@ -21,7 +21,8 @@ func (m *Machine) upgrade(to formats.Version) (Effect, error) {
 		return Effect{}, err
 	}
 	m.meta.Format = to
-	// Each version's migration of the range's state goes here.
+	// Each version's migration of the range's state goes here. A range that is several versions behind comes here once
+	// for each of them, so a migration may rely on all those before it.
 	if to == formats.V10 {
 		m.meta.Floor = max(m.meta.Floor, m.meta.Logical) // so that keys list every sale from the floor on
 		if err := m.adoptReceipts(); err != nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// The label's Format is the latest version of which the folder may hold anything. A build that does not speak that
+// The label's Format is the latest version of which the folder may hold anything. A build that does not read that
 // version refuses the folder, and leaves it as it is. Opening a folder never raises it, so that going back to the build
 // before is only a restart. It rises when the folder joins a cluster, and when that finalizes an upgrade.
 
@@ -32,15 +32,11 @@ func (s *Store) RaiseFormat(to formats.Version) error {
 	return s.updateLabel(func(l *label) { l.Format = to.Number() })
 }
 
-// CheckFormat refuses a folder that a build does not speak, and changes nothing. Open finds all else that is wrong.
+// CheckFormat refuses a folder that a build does not read, and changes nothing. Open finds all else that is wrong.
 func (d Folder) CheckFormat(build formats.Build) error {
 	var saved struct{ Format int } // all that every version's label is sure to have
 	data, _ := d.ReadFile(labelFile)
 	if json.Unmarshal(data, &saved) != nil {
-		return nil
-	}
-	var whole label
-	if json.Unmarshal(data, &whole) == nil && whole.isBlankFromBefore(build) {
 		return nil
 	}
 	if v, known := formats.Numbered(saved.Format); known {
@@ -49,18 +45,8 @@ func (d Folder) CheckFormat(build formats.Build) error {
 	return nil
 }
 
-// isBlankFromBefore reports whether the folder is too old for a build only in name. It has joined no cluster, so it
-// holds nothing to upgrade, and no finalizing would ever raise its version.
-func (l label) isBlankFromBefore(build formats.Build) bool {
-	v, known := formats.Numbered(l.Format)
-	return known && v < build.Oldest() && !l.adopted()
-}
-
 // checkLabelFormat is CheckFormat for a label that has been read, and converted if it is the Predecessor's.
 func (s *Store) checkLabelFormat() error {
-	if s.label.isBlankFromBefore(s.cfg.Build) {
-		s.label.Format = s.cfg.Build.Oldest().Number()
-	}
 	v, known := formats.Numbered(s.label.Format)
 	if !known {
 		return fmt.Errorf("its format is %d, and this build speaks only %v; run the version of Larch that wrote it",
@@ -69,10 +55,10 @@ func (s *Store) checkLabelFormat() error {
 	return s.cfg.Build.Check("the data folder", v)
 }
 
-// checkRangeFormats refuses a folder in which some replica has yet to finish the upgrade before this build's.
+// checkRangeFormats refuses a folder in which some replica is of a later version than this build.
 func (s *Store) checkRangeFormats(metas []statedb.Meta) error {
 	for i := range metas {
-		if meta := &metas[i]; !s.cfg.Build.Speaks(meta.Format) {
+		if meta := &metas[i]; !s.cfg.Build.Reads(meta.Format) {
 			return s.cfg.Build.Check(fmt.Sprint("its replica of r", meta.Range.ID), meta.Format)
 		}
 	}

@@ -23,7 +23,10 @@ import (
 // Config describes a cluster and its machines.
 type Config struct {
 	Nodes, Replicas, Zones int
-	Build                  formats.Build // that is installed on each new machine
+	// Build is installed on each new machine, and NewBuild is the one to which an operator upgrades. Every build runs
+	// this source, which goes by the versions that its nodes and ranges are at.
+	// If NewBuild is zero, they are the builds of formats.Latest and formats.Rehearsal.
+	Build, NewBuild formats.Build
 
 	Host         host.Tuning
 	Rebalancer   rebalancer.Tuning
@@ -48,6 +51,8 @@ type Cluster struct {
 	Net      *network.Network
 	Machines []*Machine // Machines[i] is node i+1
 	Staged   []*Machine // the copies that Stage made last
+	// Founder is the build with which the cluster was bootstrapped.
+	Founder formats.Build
 	// Tampered says that a replica's state was altered on purpose, so that checksums may differ.
 	Tampered bool
 	// HoldUp is for how long each request that a client now sends is held up on its way.
@@ -67,8 +72,11 @@ func Bootstrap(w *world.World, cfg Config) *Cluster {
 	cfg.Host.CrossCheck = true
 	c := &Cluster{World: w, Config: cfg, Net: network.New(w, cfg.Conditions)}
 	c.Net.Addr = func(id keyspace.NodeID) string { return c.Machine(id).Addr }
-	c.Config.Build = max(cfg.Build, OldBuild)
-	c.mayBeFinalized = c.Config.Build > OldBuild
+	if cfg.NewBuild == 0 {
+		c.Config.Build, c.Config.NewBuild = formats.Build(formats.Latest), formats.Build(formats.Rehearsal)
+	}
+	c.Founder = c.Config.Build
+	c.mayBeFinalized = c.Founder == c.Config.NewBuild
 	c.audit.start(c)
 	for range cfg.Nodes {
 		c.Add().Start()

@@ -10,19 +10,13 @@ import (
 	"github.com/larchkv/larch/internal/server/core"
 )
 
-// The builds that a machine can run. They differ in what they write only if formats.Rehearsing.
-const (
-	OldBuild = formats.Build(formats.Latest)
-	NewBuild = formats.Build(formats.Rehearsal)
-)
-
 // BuildRefused is counted beside a node's own events, when its process ends because of its build.
 const BuildRefused observe.Event = "build-refused"
 
 // Finalize is larch upgrade finalize, given to one node. done is not called if that node is down, or dies.
-func (c *Cluster) Finalize(via *Machine, done func(error)) {
+func (c *Cluster) Finalize(via *Machine, to formats.Build, done func(error)) {
 	c.mayBeFinalized = true
-	via.Do(func(m *core.Member) { m.Upgrader.Finalize(NewBuild.Newest(), done) })
+	via.Do(func(m *core.Member) { m.Upgrader.Finalize(to.Newest(), done) })
 }
 
 // RunningBuild returns that of the machine's process, which must be a member. Build takes effect only at a start.
@@ -37,7 +31,7 @@ func (l *instance) exitIfRefused(err error) bool {
 		return false
 	}
 	c, m := l.cluster, l.machine
-	if !c.mayBeFinalized && m.Build <= NewBuild {
+	if _, talks := c.Founder.Agree(m.Build); talks && !c.mayBeFinalized {
 		c.Failf("%v cannot go back to its old build, though no upgrade was finalized: %w", m, err)
 	}
 	c.Logf("%v exits: %v", m, err)
@@ -52,14 +46,15 @@ func (l *instance) exitIfRefused(err error) bool {
 
 // auditFormats requires that nothing new is stored or sent until an operator has asked to finalize.
 func (a *audit) auditFormats(m *Machine) {
-	if a.c.mayBeFinalized || m.Member() == nil || m.RunningBuild() == OldBuild {
+	if a.c.mayBeFinalized || m.Member() == nil || m.RunningBuild() == a.c.Founder {
 		return
 	}
-	if m.FolderFormat() > formats.Latest || m.Member().Upgrader.Active() > formats.Latest {
+	founded := a.c.Founder.Newest()
+	if m.FolderFormat() > founded || m.Member().Upgrader.Active() > founded {
 		a.c.Failf("%v has gone on to the next format, though no upgrade was finalized", m)
 	}
 	for _, s := range m.Replicas() {
-		if s.Format > formats.Latest {
+		if s.Format > founded {
 			a.c.Failf("%v has switched r%d, though no upgrade was finalized", m, s.Range.ID)
 		}
 	}
@@ -72,7 +67,7 @@ func (a *audit) auditFormats(m *Machine) {
 
 // Unfinalized says which running node or replica has yet to switch to the NewBuild's version, or returns nil.
 func (c *Cluster) Unfinalized() error {
-	to := NewBuild.Newest()
+	to := c.Config.NewBuild.Newest()
 	for _, m := range c.Machines {
 		switch member := m.Member(); {
 		case m.Process() == nil:

@@ -86,10 +86,13 @@
 //	ask-copy n1                             have a member ask the first of those copies, as if its --join named that
 //	fall-back n1 [to=a]                     kill it, and return to the folder and marks that it left there
 //
-//	install old|new|newer n1...             give them that build, and restart in turn those that run; with none, new machines
-//	finalize [via=n1] | await-finalized     begin larch upgrade finalize; wait until every running replica has switched
+//	install old|new|newer|10 n1...          give them that build, and restart in turn those that run; with none, new machines
+//	finalize [via= to=] | await-finalized   begin larch upgrade finalize; wait until every running replica has switched
 //	formats | await-refusal n1              each node's versions; why its process ended because of its build
 //	hold-gossip [off] | heard n1            lose what nodes tell each other of the directory; whether any takes n1 for live
+//
+// A story whose name begins with upgrade- is told twice: with this release as old and formats.Rehearsal as new, and with
+// the last release as old and this one as new. "cluster from=10" makes old that format and new this release, in any story.
 //
 //	incr                                    INCR
 //	  ... stamped-by=n1                     with any write: give it that node's tick, and hand it to the leader

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/harness/knownissue"
@@ -30,31 +32,39 @@ func TestScenarios(t *testing.T) {
 			t.Skip("500 ranges are slow under the race detector")
 		}
 		t.Parallel()
-		var s *story
-		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
-			l := line{t, d}
-			if d.Cmd == "cluster" {
-				if s != nil {
-					s.Close()
-				}
-				s = newStory(l)
-			}
-			s.Logf("%s: %s %v", d.Pos, d.Cmd, d.CmdArgs)
-			verb := verbs[d.Cmd]
-			if verb == nil {
-				d.Fatalf(t, "unknown command %s", d.Cmd)
-			}
-			out := verb(s, l)
-			if err := s.Failure(); err != nil {
-				d.Fatalf(t, "%v", err)
-			}
-			if l.HasArg("or") && out == arg(l, "or", "") {
-				return d.Expected
-			}
-			return l.excuse(cmp.Or(out, "ok"))
-		})
-		s.Close()
+		tell(t, path, formats.Latest)
+		if strings.HasPrefix(filepath.Base(path), "upgrade-") {
+			t.Run("from the last release", func(t *testing.T) { tell(t, path, formats.Latest-1) })
+		}
 	})
+}
+
+// tell runs a story. Its clusters are founded in the version called old, unless they name another.
+func tell(t *testing.T, path string, old formats.Version) {
+	var s *story
+	datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+		l := line{t, d}
+		if d.Cmd == "cluster" {
+			if s != nil {
+				s.Close()
+			}
+			s = newStoryFrom(l, old)
+		}
+		s.Logf("%s: %s %v", d.Pos, d.Cmd, d.CmdArgs)
+		verb := verbs[d.Cmd]
+		if verb == nil {
+			d.Fatalf(t, "unknown command %s", d.Cmd)
+		}
+		out := verb(s, l)
+		if err := s.Failure(); err != nil {
+			d.Fatalf(t, "%v", err)
+		}
+		if l.HasArg("or") && out == arg(l, "or", "") {
+			return d.Expected
+		}
+		return l.excuse(cmp.Or(out, "ok"))
+	})
+	s.Close()
 }
 
 // excuse lets a line with known-issue=(NAME, OUTPUT) print OUTPUT, and not yet what it should.
@@ -78,6 +88,7 @@ func (l line) excuse(out string) string {
 type story struct {
 	*cluster.Cluster
 	stamping
+	releases   releases
 	client     *cluster.Client
 	began      time.Duration
 	ids        int
@@ -90,7 +101,10 @@ type story struct {
 	copies   map[*cluster.Machine]*disk.Disk
 }
 
-func newStory(l line) *story {
+func newStory(l line) *story { return newStoryFrom(l, formats.Latest) }
+
+func newStoryFrom(l line, old formats.Version) *story {
+	releases := chooseReleases(l, old)
 	var trace io.Writer
 	if testing.Verbose() {
 		trace = l.t.Output()
@@ -120,12 +134,12 @@ func newStory(l line) *story {
 	c := cluster.Bootstrap(world.New(arg[uint64](l, "seed", 1), trace), cluster.Config{
 		Nodes: arg(l, "nodes", 3), Replicas: arg(l, "replicas", 3), Zones: 1, Host: host, Rebalancer: balancing,
 		SegmentBytes: arg[int64](l, "segment-bytes", 64<<10), Conditions: network.Conditions{Delay: time.Millisecond},
-		Build:          builds[arg(l, "build", "old")],
+		Build: releases.build(l, arg(l, "build", "old")), NewBuild: releases.build(l, "new"),
 		RecentLogBytes: arg(l, "recent-log-bytes", 0),
 		Latency:        50 * time.Microsecond, SyncTime: time.Millisecond,
 	})
 	return &story{
-		Cluster: c, began: c.Now(), client: c.NewClient(), holds: map[[2]keyspace.NodeID]func(){},
+		Cluster: c, releases: releases, began: c.Now(), client: c.NewClient(), holds: map[[2]keyspace.NodeID]func(){},
 		unstalls: map[*cluster.Machine][]func(){}, copies: map[*cluster.Machine]*disk.Disk{},
 	}
 }

@@ -2,11 +2,11 @@ package scenario
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/formats"
-	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/network/peer"
 )
 
@@ -17,15 +17,39 @@ func init() {
 	verbs["await-finalized"] = func(s *story, _ line) string { s.Settle(s.Now()+limit, s.Unfinalized); return "" }
 }
 
-var builds = map[string]formats.Build{"old": cluster.OldBuild, "new": cluster.NewBuild, "newer": cluster.NewBuild + 1}
+// releases are the versions that a story calls old and new. The one after new is called newer.
+type releases struct{ old, new formats.Version }
 
-// versionNames keep the stories true when a release adds a version.
-var versionNames = strings.NewReplacer(
-	cluster.OldBuild.String(), "format old",
-	(formats.Latest + 2).String(), "newer", (formats.Latest + 1).String(), "new", formats.Latest.String(), "old")
+// chooseReleases reads a cluster's line. With from=N, old is that format, and new is the one that this source brings.
+func chooseReleases(l line, old formats.Version) releases {
+	if l.HasArg("from") {
+		from, _ := formats.Numbered(arg(l, "from", 0))
+		return releases{from, formats.Latest}
+	}
+	return releases{old, old + 1}
+}
+
+// build returns the one that is called by a name, or by the number of its format.
+func (r releases) build(l line, name string) formats.Build {
+	if v, named := map[string]formats.Version{"old": r.old, "new": r.new, "newer": r.new + 1}[name]; named {
+		return formats.Build(v)
+	}
+	number, _ := strconv.Atoi(name)
+	v, known := formats.Numbered(number)
+	if !known {
+		l.Fatalf(l.t, "unknown build %s", name)
+	}
+	return formats.Build(v)
+}
+
+// rename puts the versions' names for their numbers, which keeps the stories true when a release adds a version.
+func (r releases) rename(text string) string {
+	return strings.NewReplacer(formats.Build(r.old).String(), "format old",
+		(r.new + 1).String(), "newer", r.new.String(), "new", r.old.String(), "old").Replace(text)
+}
 
 func (s *story) install(l line) string {
-	build := builds[l.word(0)]
+	build := s.releases.build(l, l.word(0))
 	if len(l.CmdArgs) == 1 {
 		s.Config.Build = build
 	}
@@ -43,9 +67,9 @@ func (s *story) install(l line) string {
 
 func (s *story) finalize(l line) (outcome string) {
 	answered := false
-	s.Finalize(s.named(arg(l, "via", "n1")), func(err error) {
+	s.Finalize(s.named(arg(l, "via", "n1")), s.releases.build(l, arg(l, "to", "new")), func(err error) {
 		if answered = true; err != nil {
-			outcome = versionNames.Replace(err.Error())
+			outcome = s.releases.rename(err.Error())
 		}
 	})
 	s.Require("an answer comes", limit, func() bool { return answered })
@@ -66,7 +90,7 @@ func (s *story) formats(l line) string {
 		}
 		out.WriteString("\n")
 	}
-	return versionNames.Replace(out.String())
+	return s.releases.rename(out.String())
 }
 
 func (s *story) awaitRefusal(l line) string {
@@ -74,7 +98,7 @@ func (s *story) awaitRefusal(l line) string {
 	s.Require("the node's build is refused", limit, func() bool { return m.Refusal != nil })
 	reason, _, _ := strings.Cut(fmt.Sprint(m.Refusal), ";")
 	m.Refusal = nil
-	return versionNames.Replace(reason)
+	return s.releases.rename(reason)
 }
 
 // holdGossip keeps the directory's changes from the nodes that have no replica of it.

@@ -133,7 +133,7 @@ func (w *Workload) NoneHeld(since int) error {
 // Check judges the history. No request may be under way.
 func (w *Workload) Check() error {
 	for i := range w.history {
-		w.history[i].Format10 = true // the simulator has no older build
+		w.history[i].Format10 = true // no seed begins with an older format
 	}
 	return check.History(w.history, check.Options{IDWindow: w.c.Config.Host.IDWindow}).Err()
 }
