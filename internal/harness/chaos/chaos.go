@@ -173,6 +173,7 @@ func (r *run) round(ctx context.Context, number int) (last bool, err error) {
 	cfg := traffic.Config{
 		Prefix: prefix, Seed: r.random.Uint64(), Rate: r.Rate, IDWindow: r.IDWindow, Began: r.ledger.began,
 		Clients: r.clients, Redis: r.watcher.redisAddrs, TLS: r.TLS, Token: r.Token, Format10: r.format10,
+		PlainCounters: r.lab != nil,
 	}
 	shopPrefix := "chaos/carts/" + prefix // where no scan of the other keys reaches
 	loadFeed, shopFeed := r.followFeed(ctx, prefix), r.followFeed(ctx, shopPrefix)

@@ -106,6 +106,7 @@ func openLab(ctx context.Context, r *run, abort context.CancelCauseFunc) (_ *lab
 	l.cluster, err = devcluster.Start(starting, devcluster.Config{
 		Dir: dir, Binary: r.Binary, Nodes: r.Nodes, Replicas: r.Replicas, MemoryBytes: nodeMemoryBytes, Cores: nodeCores,
 		Flags: append([]string{"--id-window", r.IDWindow.String()}, eagerFlags...), Customize: l.customize,
+		Env: []string{"LARCH_PLAIN_COUNTERS=true"}, // safe, since the traffic's Redis callers never resend an increment
 	})
 	if err != nil {
 		l.network.Close()

@@ -50,6 +50,8 @@ type Config struct {
 	Redis   func() []string // the addresses of the Redis ports
 	TLS     *tls.Config     // for those; nil for plain TCP
 	Token   string
+	// PlainCounters says that the Redis ports accept INCRBY. Without it, only the Go clients increment.
+	PlainCounters bool
 }
 
 // api is a way into the cluster. It leaves an op that got no answer as it found it, Unknown.
@@ -233,8 +235,12 @@ func (c *caller) useKey(ctx context.Context) {
 	if c.api.pipelines() && c.random.IntN(3) == 0 {
 		commands = commands[:2+c.random.IntN(3)]
 	}
+	_, isRedis := c.api.(*redisAPI)
 	for i := range commands {
 		commands[i] = k.next(c.random, c.cfg.IDWindow/4)
+		if commands[i].Op == command.Incr && isRedis && !c.cfg.PlainCounters {
+			commands[i] = k.read()
+		}
 	}
 	var unsettledAt time.Duration
 	for _, o := range c.attempt(ctx, k.name, commands...) {
