@@ -165,7 +165,7 @@ func (c *Cluster) start(nodes ...*Node) {
 		}
 		log, err := os.OpenFile(n.data+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 		must(err == nil, err)
-		cmd.Stderr, cmd.Env = log, c.env()
+		cmd.Stderr, cmd.Env = log, append(c.env(), "LARCH_PLAIN_COUNTERS=true") // the tallies use INCRBY
 		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: uint32(n.port)}, Pdeathsig: syscall.SIGKILL}
 		gone := make(chan bool)
 		if n.sleeper == nil {

@@ -121,30 +121,34 @@ func (quiet) Printf(context.Context, string, ...any) {}
 
 func init() { redis.SetLogger(quiet{}) }
 
-// library sends a pipeline of increments, so many to each of four keys, through go-redis at its defaults. That repeats them if its node is stopped or paused,
-// which is no fault of Larch's. Otherwise each applies once at most, whatever befalls the other nodes.
+// library sends a pipeline that adds one, so many times, to each of four keys, through go-redis at its defaults.
+// The library sends the pipeline again if its connection breaks or times out. A STOCK.ADD must still count once within
+// the id window. An INCR may then count again, but no refusal may make the library send one again.
 func (l *Load) library(r *rand.Rand, n *Node, library *redis.Client, each int) {
-	harms, pipe := n.harmed(), library.Pipeline()
+	ctx, harms, pipe, hasIDs := context.Background(), n.harmed(), library.Pipeline(), r.IntN(2) == 0
 	for range 4 {
 		key := l.fresh(r, "#library")
-		for range each {
-			pipe.Incr(context.Background(), key)
+		for id := range each {
+			if hasIDs {
+				pipe.Do(ctx, "STOCK.ADD", key, 1, id)
+			} else {
+				pipe.Incr(ctx, key)
+			}
 		}
 	}
 	sent := now()
-	commands, _ := pipe.Exec(context.Background())
-	undisturbed := n.undisturbed(harms)
-	if took := now() - sent; undisturbed && each > 1 && took > library.Options().ReadTimeout { // it excuses nothing
-		say("   go-redis waited %v for %s, and so may have repeated %s", took, n.name, commands[0].Args()[1])
-	}
+	commands, _ := pipe.Exec(ctx)
+	took := now() - sent
+	mayBeResent := !n.undisturbed(harms) || took > library.Options().ReadTimeout
+	mayCountAgain := mayBeResent && (!hasIDs || took > l.Window)
 	for _, c := range commands {
 		l.tally(c.Args()[1].(string), func(t *Tally) {
 			if c.Err() == nil {
 				t.Acked++
-			} else if !strings.HasPrefix(c.Err().Error(), "TRYAGAIN") {
+			} else if mayBeResent || !strings.HasPrefix(c.Err().Error(), "TRYAGAIN") {
 				t.Unknown++
 			}
-			if !undisturbed {
+			if mayCountAgain {
 				t.Unknown += int64(library.Options().MaxRetries)
 			}
 		})
@@ -157,7 +161,6 @@ type Checkout struct {
 	reserve, commit error
 	lapsed          bool // the cart was released before the sale
 	repeated        bool // and the cart was then reserved again
-	unreleased      bool // the client said that the cluster did not answer its release of a cart in doubt
 	lines           int
 	sold, held      int
 }
@@ -167,7 +170,7 @@ func unsure(err error) bool {
 }
 
 // checkout reserves a cart across ranges and sells it. A line may be out of stock, or the cart released or sold first.
-// The reservation may be given up by its context, or repeated under its name.
+// The reservation may be given up by its context and then released, or repeated after its release.
 func (l *Load) checkout(r *rand.Rand) {
 	ctx, twist := context.Background(), pick(r, "", "", "short", "lapse", "begun", "hurry", "repeat")
 	var lines []client.Line
@@ -182,26 +185,33 @@ func (l *Load) checkout(r *rand.Rand) {
 	}
 	start, k := now(), Checkout{key: lines[0].Key, lines: len(lines), lapsed: twist == "lapse"}
 	ttl := map[bool]time.Duration{true: time.Hour, false: between(r, time.Millisecond, time.Second)}[twist != ""]
-	reserve := l.client.ReserveCart
+	cart, reserving := l.fresh(r, "~checkout"), ctx
 	if twist == "hurry" {
-		reserve = l.reserveInAHurry(between(r, 0, 10*time.Millisecond), &k)
+		var cancel context.CancelFunc
+		reserving, cancel = context.WithTimeout(ctx, between(r, 0, 10*time.Millisecond))
+		defer cancel()
 	}
-	cart, err := reserve(ctx, pick(r, "", "named"), ttl, lines...)
+	release := func() error { return l.client.CartRelease(ctx, cart) }
+	commit := func() error { return l.client.CartCommit(ctx, cart, 1) }
+	err := l.client.CartReserve(reserving, cart, 1, ttl, lines...)
+	if inDoubt := err != nil && (unsure(err) || reserving.Err() != nil); inDoubt && release() != nil {
+		return
+	}
 	if twist == "repeat" && err == nil {
-		if l.client.ReleaseCart(ctx, cart) != nil {
+		if release() != nil {
 			return
 		}
-		if _, err = l.client.ReserveCart(ctx, cart.Hold, ttl, lines...); now() > start+l.Window {
+		if err = l.client.CartReserve(ctx, cart, 1, ttl, lines...); now() > start+l.Window {
 			return // the release may have been forgotten
 		}
 		k.repeated = true
 	}
 	if k.reserve = err; err == nil {
 		time.Sleep(between(r, 0, time.Second))
-		if twist == "lapse" && l.client.ReleaseCart(ctx, cart) != nil || twist == "begun" && l.client.CommitCart(ctx, cart) != nil {
+		if twist == "lapse" && release() != nil || twist == "begun" && commit() != nil {
 			return
 		}
-		for k.commit = l.client.CommitCart(ctx, cart); unsure(k.commit); k.commit = l.client.CommitCart(ctx, cart) {
+		for k.commit = commit(); unsure(k.commit); k.commit = commit() {
 			if l.ctx.Err() != nil {
 				return
 			}
@@ -221,29 +231,10 @@ func (l *Load) checkout(r *rand.Rand) {
 	l.judge("P53", "cart", k.sound(), "%+v at %v: %v, %v", k, now(), k.reserve, k.commit)
 }
 
-type reserveCart = func(context.Context, string, time.Duration, ...client.Line) (client.Cart, error)
-
-// reserveInAHurry returns a ReserveCart that is cancelled after a while. It has a client of its own, since only Close
-// waits for the release that such a call leaves behind.
-func (l *Load) reserveInAHurry(patience time.Duration, k *Checkout) reserveCart {
-	return func(ctx context.Context, hold string, ttl time.Duration, lines ...client.Line) (client.Cart, error) {
-		c, err := l.dialClient(ctx, l.token)
-		if err != nil {
-			return client.Cart{}, err
-		}
-		defer func() { k.unreleased = c.Close() != nil }()
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		time.AfterFunc(patience, cancel)
-		return c.ReserveCart(ctx, hold, ttl, lines...)
-	}
-}
-
 func (k Checkout) sound() bool {
 	switch {
 	case k.reserve != nil:
-		releaseFailed := k.unreleased || strings.Contains(k.reserve.Error(), "cart release")
-		return k.sold == 0 && (k.held == 0 || releaseFailed)
+		return k.sold == 0 && k.held == 0
 	case k.repeated:
 		return false
 	case k.commit != nil:
