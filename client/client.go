@@ -21,7 +21,7 @@
 //   - [ErrRefused], and a particular one such as [ErrInsufficient]: the answer is no.
 //   - [ErrTryAgain]: not applied, and never will be. Retry when you like.
 //   - [ErrUnknown]: a write may have been applied. Retry with the same id.
-//   - [ErrStale]: a write may have been applied, too long ago to tell. Do not retry.
+//   - [ErrStale]: a write may have been applied, and Larch can no longer tell. Do not retry.
 //   - [ErrInvalid], [ErrUnauthenticated], [ErrForbidden], [ErrClosed]: mend the program.
 //
 // That holds too when a context ends: the error says whether the command can
@@ -84,8 +84,6 @@ func WithMaxPending(n int) Option { return func(o *options) { o.maxPending = n }
 
 // Client is a connection to a cluster.
 type Client struct {
-	givingUp sync.Map // of a *giveUp by the name of its cart
-
 	options
 	seeds    []string
 	cluster  uint64 // set by Dial
@@ -148,16 +146,12 @@ func (c *Client) IDWindow() time.Duration { return c.time.Ticks.Reading().Window
 
 // Close ends the commands that are under way, with ErrUnknown or ErrClosed, and
 // closes all connections. It must not be called from a callback.
-//
-// It first waits, for at most DefaultTimeout, until the carts that ReserveCart left in doubt
-// have been released. Its error names those that may not have been.
 func (c *Client) Close() error {
-	err := c.finishGivingUp()
 	c.links.close()
 	c.router.Close()
 	c.running.Wait()
 	c.runtime.Stop()
-	return err
+	return nil
 }
 
 // Do runs op and waits for its answer.

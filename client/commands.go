@@ -130,9 +130,6 @@ func (c *Client) Commit(ctx context.Context, key, hold string) error {
 // Release gives a hold up, also one that has expired, was refused or has not yet
 // arrived. It is refused with ErrCommitted.
 func (c *Client) Release(ctx context.Context, key, hold string) error {
-	if err := c.refuseHiddenLine(ctx, key, hold); err != nil {
-		return err
-	}
 	_, err := c.Do(ctx, Release(key, hold))
 	return err
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -15,9 +16,9 @@ var (
 	// ErrUnknown means that a write may have been applied, or may yet be. A stock
 	// command is safe to retry with the same id, which is in Error.ID.
 	ErrUnknown = errors.New("the outcome is unknown")
-	// ErrStale means that a write was held up for longer than the cluster's id
-	// window. An earlier copy may have been applied. Do not retry.
-	ErrStale = errors.New("held up for longer than the id window; it may have been applied, so do not retry")
+	// ErrStale means that Larch can no longer tell whether an earlier copy of a write was applied. Either the write was
+	// held up for longer than the cluster's id window, or `larch recover` has lost writes of its cart. Do not retry.
+	ErrStale = errors.New("it may have been applied, so do not retry")
 
 	// ErrInvalid means bad input. Nothing changed.
 	ErrInvalid = errors.New("invalid command")
@@ -140,7 +141,6 @@ var opNames = map[command.Op]string{
 	command.StockAdjust: "stock adjust", command.CartGet: "cart get", command.CartReserve: "cart reserve",
 	command.CartExtend: "cart extend", command.CartCommit: "cart commit", command.CartSell: "cart sell",
 	command.CartRelease: "cart release", command.StockHistory: "stock history", command.FeedSweep: "feed",
-	command.CartAbandon: "cart release",
 }
 
 // failure returns how a finished call failed, or nil. cause is what cut it short, if anything did.
@@ -150,16 +150,20 @@ func (c *Client) failure(call *command.Call, cause error) error {
 	}
 	cmd := &call.Commands[0]
 	e := &Error{Op: opNames[cmd.Op], Key: call.Key, ID: cmd.ID, detail: call.Reason}
-	if cmd.Op.Cart() { // a claim is no id for the caller to retry with
-		e.ID = ""
-	}
 	switch call.Status {
 	case command.Done:
-		e.Err, e.advice, e.Shortages = refusal(call.Results[0].Code), call.Results[0].Explain(cmd), shortagesOf(call)
+		switch res := &call.Results[0]; res.Code {
+		case command.Lost:
+			e.Err, e.detail = ErrStale, res.Code.Advice()
+		case command.Undecided:
+			e.Err, e.detail = ErrTryAgain, res.Code.Advice()
+		default:
+			e.Err, e.advice, e.Shortages = refusal(res.Code), res.Explain(cmd), shortagesOf(call)
+		}
 	case command.Unknown:
 		e.Err, e.cause = ErrUnknown, cause
 	case command.Stale:
-		e.Err = ErrStale
+		e.Err, e.detail = ErrStale, cmp.Or(e.detail, "it was held up for longer than the id window")
 	case command.Invalid:
 		e.Err = ErrInvalid
 	case command.Unauthenticated:

@@ -69,25 +69,25 @@ func ExampleClient_StockAdd() {
 	// 24 <nil>
 }
 
-func ExampleClient_ReserveCart() {
+func ExampleClient_CartReserve() {
 	ctx, c := context.Background(), connect()
 	defer c.Close()
 	if err := c.StockSet(ctx, "store/17/cup", 6, ""); err != nil {
 		log.Fatal(err)
 	}
 
+	cart := "store/17/cart/" + client.NewID()
 	cups, saucers := client.Line{Key: "store/17/cup", Quantity: 4}, client.Line{Key: "store/17/saucer", Quantity: 4}
-	_, err := c.ReserveCart(ctx, "", time.Minute, cups, saucers)
+	err := c.CartReserve(ctx, cart, 1, time.Minute, cups, saucers)
 	if e, ok := errors.AsType[*client.Error](err); ok && errors.Is(e, client.ErrInsufficient) {
-		fmt.Println("short of", e.Key)
+		fmt.Println("short of", e.Shortages[0].Key)
 	}
 
-	// No cups are held, so they can be had by themselves.
-	cart, err := c.ReserveCart(ctx, "", time.Minute, cups)
-	if err != nil {
+	// No cups are held, so the next version can have them by themselves.
+	if err := c.CartReserve(ctx, cart, 2, time.Minute, cups); err != nil {
 		log.Fatal(err)
 	}
-	fmt.Println(c.CommitCart(ctx, cart))
+	fmt.Println(c.CartCommit(ctx, cart, 2))
 	// Output:
 	// short of store/17/saucer
 	// <nil>

@@ -18,12 +18,5 @@ func NodesAfter(c *Client, pages ...*larchpb.TopologyResponse) map[keyspace.Node
 // Readdress has a client dial the nodes elsewhere, until their records change.
 func Readdress(c *Client, addresses map[keyspace.NodeID]string) { c.links.setAddresses(addresses) }
 
-// AwaitCartsInDoubt waits for the work that calls of ReserveCart have left behind.
-func (c *Client) AwaitCartsInDoubt() {
-	for g := range c.givingUp.Range {
-		<-g.(*giveUp).done
-	}
-}
-
 // WithRouterRuntime has a client await its answers by another clock.
 func WithRouterRuntime(rt sched.Runtime) Option { return func(o *options) { o.routerRuntime = rt } }

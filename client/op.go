@@ -27,9 +27,7 @@ type Result struct {
 	Status Status
 	Cart   *CartRecord
 
-	rowCodes  string
-	leftovers command.Leftovers
-	cart      string // that uses the hold of a StockStatus
+	rowCodes string
 }
 
 // Stock is a key's counts. Always, 0 <= Held <= OnHand.
@@ -192,9 +190,9 @@ func (r *Result) fill(op command.Op, res *command.Result) {
 	case op == command.StockGet:
 		r.Stock = Stock{OnHand: res.N, Held: res.Held, Shortfall: res.Shortfall}
 	case op == command.StockStatus:
-		r.Status, r.cart = Status(res.N), strings.Clone(res.Value)
+		r.Status = Status(res.N)
 	case op == command.CartGet && res.Found:
-		r.Found, r.Cart, r.leftovers = true, cartRecordOf(res), res.Leftovers()
+		r.Found, r.Cart = true, cartRecordOf(res)
 	case op == command.StockLoad:
 		r.N, r.rowCodes = res.N, strings.Clone(res.Value)
 	case op == command.Get && res.Found:

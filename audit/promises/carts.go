@@ -201,9 +201,6 @@ func (s *Shop) insist(r *rand.Rand, format string, args ...any) string {
 // checkout takes one cart through a few commands. It may walk away at any of them, and never come back.
 func (s *Shop) checkout(r *rand.Rand) {
 	cart := s.fresh(r)
-	if r.IntN(3) == 0 { // as the Go client names a cart that uses a hold on each of its keys
-		cart += "#hold=h" + cart[2:]
-	}
 	keys := []string{hotProduct, hotProduct, product(r.IntN(products)), product(r.IntN(products))}
 	var own []string
 	if r.IntN(2) == 0 {

@@ -1,4 +1,4 @@
-# A `CommitCart` that found no cart sells on its repeat (open)
+# A `CommitCart` that found no cart sells on its repeat
 
 **How it shows.** `CommitCart` by hold and keys gets `ErrNoHold`. `ReserveCart` then makes the cart, and the same commit sells it.
 
@@ -18,3 +18,6 @@ The exception used to go by the cart's name, so `CART.COMMIT` and `CART.SELL` of
 Only the commit of a `CommitCart` is marked as an inquiry. A node marks it for the last release's client.
 
 **Tests.** `TestOnlyAnInquiryLeavesItsRefusalUnrecorded`, `TestTheLastReleasesCommitCartIsAnInquiry`, `TestNoCommitIsSentForACartThatWasNotFound`, and `TestACommitThatFoundNoCartStaysRefused`, which is expected to fail.
+
+**Ended** by deleting that API: two histories could not be told apart because its calls had no versions. From format 11 a range ignores the mark of an inquiry, so the last release's client is bound too.
+`TestACommitThatFoundNoCartStaysRefused` and `TestTheCartsOfTheFormerAPICanBeEndedButNotBegun` pass.

@@ -30,3 +30,6 @@ An independent review found three more cases, each with a test in `apply/linesal
 - In format 9 a key lists no sales, so a repeat sells twice. That format must apply entries as the last release does.
 - After the id window a key has forgotten a lost part sale, and the cart's commit sells those units again. Keeping the list while the line holds units was weighed and not built: it would miss a line that is sold out.
 - A cart that is run again can be `INSUFFICIENT` for units that it sold under a later reserve. The key cannot tell that repeat from a new reserve under the same version, which must not be granted without stock.
+
+**From format 11** [a cart that has lost a sale ends with one error](../carts-in-doubt.md), and `larch recover` lists it. None of these cases then sells twice, and the half-made sale is named
+(scenario `recover-names-a-half-made-sale`). The three expected failures remain for ranges that have yet to be finalized.

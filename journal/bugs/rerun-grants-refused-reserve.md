@@ -11,3 +11,5 @@ That replaces the lines, so the part sale after it gets `MISMATCH`, and the key 
 To tell them apart, a key would have to keep its refusals for the id window. A sold-out product would then store a record for every shopper who missed it. That is untried.
 
 **Test.** `TestKnownIssueTheRerunOfALostCartIsGrantedWhatWasRefused`, which is expected to fail. Leaving refused reserves out of a rerun avoids it.
+
+**From format 11** [the rerun is granted nothing](../carts-in-doubt.md): `TestTheRerunOfALostCartIsGrantedNothing`. The expected failure remains for ranges that have yet to be finalized.

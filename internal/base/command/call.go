@@ -244,12 +244,30 @@ type Reply struct {
 	Leader keyspace.NodeID      // with Redirect: its leader, or zero
 }
 
-// StatusOf returns the fate of one of the request's commands. On full disks some may be refused, and the others done.
+// StatusOf returns the fate of one of the request's commands. Some may be refused for now, and the others done.
 func (p *Reply) StatusOf(i int) Status {
-	if p.Status == Done && p.Results[i].Code == NoSpace {
+	switch {
+	case p.Status != Done:
+	case p.Results[i].Code == NoSpace:
 		return DiskFull
+	case p.Results[i].Code == Undecided:
+		return Unavailable
 	}
 	return p.Status
+}
+
+// RewordForFormat10 turns an answer that a Go client of that format cannot decode into the nearest refusal.
+// Such a client sends one command in a request.
+func (p *Reply) RewordForFormat10() {
+	if p.Status != Done || len(p.Results) == 0 {
+		return
+	}
+	switch code := p.Results[0].Code; code {
+	case Lost:
+		p.Status, p.Reason = Invalid, code.Advice()
+	case Undecided:
+		p.Status, p.Cause, p.Reason = Overloaded, Memory, code.Advice()
+	}
 }
 
 // Call is a request on its way to an answer. Whoever it is submitted to owns it

@@ -29,13 +29,14 @@ const (
 
 	CartReserve Op = 64 // N (version), M (ttl in ms), Value (all the lines; none empties the cart)
 	CartExtend  Op = 65 // M (ttl in ms)
-	CartCommit  Op = 66 // N (the version in force), Value (the lines to sell; none sells all), End (see MarkInquiry)
+	CartCommit  Op = 66 // N (the version in force), Value (the lines to sell; none sells all), End (see IsInquiry)
 	CartSell    Op = 67 // N (a new version), Value (the lines to sell)
 	CartRelease Op = 68
 	StockAdjust Op = 69 // Value (lines whose quantities are deltas)
 
 	// CartAbandon says that the caller of a CartReserve has given up waiting for it. Both have in ID a claim, which is new
-	// for each such call. It releases the cart unless another caller may have been told that it has it. New in format 10.
+	// for each such call. It releases the cart unless another caller may have been told that it has it.
+	// Only format 10 has it.
 	CartAbandon Op = 70
 )
 
@@ -248,7 +249,7 @@ func (res *Result) Cart() Cart {
 	return c
 }
 
-// Leftovers says what a commit released. It is empty if that sold all that the cart held, or was made in format 9.
+// Leftovers says what a commit released. It is empty if that sold all that the cart held, or was not made in format 10.
 // Otherwise it has a bit for each line that was sold, in key order, which is set if the cart held more of that key.
 type Leftovers string
 
@@ -263,23 +264,10 @@ func LeftoversOf(inPart []bool) Leftovers {
 	return Leftovers(bits)
 }
 
-// SoldInPart reports whether the cart held more than the line at a place among those that were sold.
-func (l Leftovers) SoldInPart(place int) bool {
-	return place/8 < len(l) && l[place/8]&(1<<(place%8)) != 0
-}
-
 // Items returns l as the Items of the answer to a CartGet. The last release's client would misread it in the Value.
 func (l Leftovers) Items() []Item {
 	if l == "" {
 		return nil
 	}
 	return []Item{{Value: strings.Clone(string(l))}}
-}
-
-// Leftovers undoes Leftovers.Items.
-func (res *Result) Leftovers() Leftovers {
-	if len(res.Items) == 0 {
-		return ""
-	}
-	return Leftovers(strings.Clone(res.Items[0].Value))
 }

@@ -7,6 +7,9 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
+// This file reads what a former API of the Go client left in logs and stores. It had holds in the place of versions.
+// From format 11 no new name may end in a hold, but the carts that have such names can still be ended.
+
 // HoldMark, in the name of a cart, comes before a hold that the cart uses on the key of each of its lines. No other
 // cart or command can then use that hold on those keys, and a StockStatus of it finds the cart from any of them.
 const HoldMark = "#hold="
@@ -30,7 +33,7 @@ func HoldInName(hold string) string {
 	return hex.EncodeToString(digest[:])
 }
 
-// ShownName returns the name by which a reader of the keys under a prefix knows a cart. The Go client names a cart
+// ShownName returns the name by which a reader of the keys under a prefix knows a cart. That API named a cart
 // after any one of its keys, so one whose name ends in a hold and lies outside the prefix goes by that hold alone.
 func ShownName(cart, prefix string) string {
 	if hold := HoldOf(cart); hold != "" && !strings.HasPrefix(cart, prefix) {
@@ -44,14 +47,5 @@ func (o Op) ShowsCarts() bool {
 	return o == Holds || o == StockStatus || o == StockHistory || o == FeedSweep
 }
 
-// MadeUpMark is in the name of a Go client's Cart whose hold is that name itself.
-const MadeUpMark = "#cart="
-
-const inquiry = "?"
-
-// MarkInquiry marks a CartCommit whose NoHold is not to bind its repeats. That is for the Go client's CommitCart.
-// Its caller has no higher version to sell under, and may ask by a commit whether a cart was sold before reserving it.
-func (c *Command) MarkInquiry() { c.End = inquiry }
-
-// IsInquiry reports whether MarkInquiry has marked c.
-func (c *Command) IsInquiry() bool { return c.Op == CartCommit && c.End == inquiry }
+// IsInquiry reports whether c is a commit of that API. In format 10, its NoHold does not bind its repeats.
+func (c *Command) IsInquiry() bool { return c.Op == CartCommit && c.End == "?" }

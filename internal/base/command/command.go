@@ -292,6 +292,13 @@ const (
 	NoSpace
 	// Trimmed refuses a sweep of a history that lacks some of the changes asked for.
 	Trimmed
+
+	// Format 11 adds these two. Callers are told of them as of the Status that has the same word.
+
+	// Lost is the last answer of a cart whose record a recovery may have set back. An earlier copy may have been applied.
+	Lost
+	// Undecided refuses to create a plain value where an adjustment may be about to create a stock record.
+	Undecided
 )
 
 var codeTexts = [...]struct{ word, advice string }{
@@ -308,6 +315,9 @@ var codeTexts = [...]struct{ word, advice string }{
 	Overflow:     {"ERR", "increment or decrement would overflow"},
 	NoSpace:      {"TRYAGAIN", "the range's disks are full"},
 	Trimmed:      {"TRIMMED", "events after this cursor are gone; start a new feed, and read the counts afresh"},
+	Lost: {"STALE", "larch recover may have lost writes of this cart or adjustment, so this may have been applied, " +
+		"in whole or in part; do not retry, and see in STOCK.HISTORY of its keys what was sold"},
+	Undecided: {"TRYAGAIN", "a transfer that is under way may make this key a stock record"},
 }
 
 // String returns the word by which the Redis port reports c.

@@ -18,10 +18,10 @@ func (r *Refusals) Count(c *Call) {
 	}
 }
 
-// AddTo adds the counts to those of each code's word. NoSpace is left out, since it is no answer.
+// AddTo adds the counts to those of each code's word. Those that mean TRYAGAIN are left out, as no answers.
 func (r *Refusals) AddTo(byWord map[string]uint64) {
 	for code := range Code(len(r)) {
-		if code != OK && code != NoSpace {
+		if code != OK && code != NoSpace && code != Undecided {
 			byWord[code.String()] += r[code].Load()
 		}
 	}

@@ -162,11 +162,7 @@ func (c cart) reserve(o *cartOp) []cartOutcome {
 	if c.held.covers(o.lines) {
 		return granted.answers(command.OK)
 	}
-	outcomes := []cartOutcome{{granted, command.OK}, {c.spent(o, command.Insufficient), command.Insufficient}}
-	if command.HoldOf(o.Key) != "" { // judgeHolds says whether another cart can have used it
-		outcomes = append(outcomes, cartOutcome{c.spent(o, command.Conflict), command.Conflict})
-	}
-	return outcomes
+	return []cartOutcome{{granted, command.OK}, {c.spent(o, command.Insufficient), command.Insufficient}}
 }
 
 // adjust takes all the commands on an adjustment's name to be the same.

@@ -65,52 +65,7 @@ func Carts(ops []Op, opts CartOptions) *Report {
 	for _, name := range names {
 		shelves.judgeGrants(carts[name], r.Of(NoOverselling))
 	}
-	judgeHolds(ops, opts.IDWindow, r.Of(CartsEndOnce))
 	return r
-}
-
-// judgeHolds checks the carts whose names end in a hold. Within the id window, only one of those that have the same
-// hold is granted any one key. And a version is not a conflict unless it, or the hold on one of its keys, is asked for
-// by another command.
-func judgeHolds(ops []Op, window time.Duration, v *Verdict) {
-	changes := map[string][]Op{}
-	for _, o := range ops {
-		if hold := command.HoldOf(o.Key); hold != "" && o.Command.Op.HasLines() && o.Command.Op != command.CartCommit {
-			changes[hold] = append(changes[hold], o)
-		}
-	}
-	answered := func(o *Op, code command.Code) bool {
-		return o.Command.Op == command.CartReserve && o.Status == command.Done && o.Result.Code == code
-	}
-	for _, hold := range slices.Sorted(maps.Keys(changes)) {
-		for _, o := range changes[hold] {
-			hasRival := false
-			for _, other := range changes[hold] {
-				contends := other.Key != o.Key && shareAKey(&o.Command, &other.Command)
-				sameVersion := other.Key == o.Key && other.Command.N == o.Command.N && other.Command != o.Command
-				hasRival = hasRival || contends || sameVersion
-				bothGranted := answered(&o, command.OK) && answered(&other, command.OK)
-				if inWindow := max(o.Return, other.Return) < min(o.Call, other.Call)+window; contends && inWindow {
-					if v.Cases++; bothGranted {
-						v.Failf("two carts have used one hold on a key:\n%v\n%v", o, other)
-					}
-				}
-			}
-			if answered(&o, command.Conflict) && !hasRival {
-				v.Failf("%v conflicts with nothing", o)
-			}
-		}
-	}
-}
-
-func shareAKey(a, b *command.Command) bool {
-	asked := wanted(a)
-	for key := range b.Lines() {
-		if asked[key] != 0 {
-			return true
-		}
-	}
-	return false
 }
 
 // inDoubt reports whether o is a write that may take effect at any time after it was sent.

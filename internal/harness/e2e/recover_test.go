@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -47,73 +46,6 @@ func TestRecoverARangeThatHasNoReplicaLeft(t *testing.T) {
 	c.script("STOCK.ADD k 5 b -> 5")
 	c.verify()
 	c.verb("recover").prints("nothing to recover")
-}
-
-func TestRecoverCompletesTheSalesThatSomeKeysHaveLost(t *testing.T) {
-	t.Parallel()
-	c := start(t, devcluster.Config{Nodes: 4})
-	c.verb("split b c d e f g h").prints()
-	stale, current := c.Node(0), c.Node(3)
-	var missed, kept string // the first keys of a range that is not on the current node, and of one that is
-	locate := func() error {
-		var ranges []adminclient.Range
-		c.verb("ranges --json").decode(&ranges)
-		missed, kept = "", ""
-		for _, r := range ranges {
-			isOn := func(n *devcluster.Node) bool {
-				return slices.ContainsFunc(r.Replicas, func(on adminclient.Replica) bool { return on.Node == n.ID() })
-			}
-			switch {
-			case len(r.Replicas) != 3:
-				return errors.New("a range is moving")
-			case isOn(current):
-				kept = r.Start + "/"
-			default:
-				missed = r.Start + "/"
-			}
-		}
-		if missed == "" || kept == "" {
-			return errors.New("the ranges have yet to be spread")
-		}
-		return nil
-	}
-	restartWith := func(tuning string) {
-		for _, n := range c.Nodes() {
-			n.Flags = append(n.Flags, "--tune", tuning)
-		}
-		c.killAll()
-		for _, n := range c.Nodes() {
-			must(t, n.AwaitReady(bounded(t)))
-		}
-	}
-	for isPlaced := false; !isPlaced; isPlaced = locate() == nil {
-		restartWith("still=false")
-		eventually(t, locate)
-		restartWith("still=true")
-	}
-	keys := strings.NewReplacer("MISSED", missed, "KEPT", kept)
-	c.script(keys.Replace("STOCK.ADD MISSED 5 a -> 5\nSTOCK.ADD KEPT 5 a -> 5"))
-	c.verify()
-	stale.Kill()
-	c.script(keys.Replace("CART.RESERVE KEPTcart 1 600000 MISSED 1 KEPT 1 -> OK\nCART.COMMIT KEPTcart 1 -> OK"))
-	eventually(t, func() error {
-		var ranges []adminclient.Range
-		c.verb("ranges --json").decode(&ranges)
-		replicas := ranges[slices.IndexFunc(ranges, func(r adminclient.Range) bool { return r.Start+"/" == kept })].Replicas
-		own := replicas[slices.IndexFunc(replicas, func(r adminclient.Replica) bool { return r.Node == current.ID() })]
-		if slices.ContainsFunc(replicas, func(r adminclient.Replica) bool { return r.Commit > own.Commit }) {
-			return errors.New("the node that is to survive has yet to hear of the sale")
-		}
-		return nil
-	})
-	c.Node(1).Kill()
-	c.Node(2).Kill()
-	spawn(t, stale)
-	eventually(t, func() error { return c.ports[0].Ping(t.Context()).Err() })
-	c.verb("recover --yes " + briefSilence).prints("Recovered")
-	c.verb("recover").prints("nothing to recover")
-	c.await("STOCK.GET "+missed, "[4 0]")
-	c.script("STOCK.GET " + kept + " -> [4 0]")
 }
 
 func TestRecoverAsksANodeThatItsSeedHasNotHeardOf(t *testing.T) {

@@ -177,10 +177,9 @@ func TestRetailByGRPCAndUnderACheckoutsToken(t *testing.T) {
 	if got := verdict(till.CartRelease(ctx, "s/wide")); got != "NOPERM" {
 		t.Errorf("a release by the Go client: %s", got)
 	}
-	for _, hold := range []string{"", "order-1"} {
-		cart, err := till.ReserveCart(ctx, hold, time.Hour, client.Line{Key: "s/a", Quantity: 1})
-		must(t, err)
-		must(t, till.CommitCart(ctx, client.Cart{Hold: cart.Hold, Lines: cart.Lines}))
+	for _, cart := range []string{"s/order-1", "s/order-2"} {
+		must(t, till.CartReserve(ctx, cart, 1, time.Hour, client.Line{Key: "s/a", Quantity: 1}))
+		must(t, till.CartCommit(ctx, cart, 1))
 	}
 	if got := ask(t, port, "STOCK.GET s/a"); got != "[2 1]" {
 		t.Errorf("after two sales, and with the wide cart still open: %s", got)

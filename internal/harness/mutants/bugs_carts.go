@@ -4,6 +4,7 @@ const (
 	cartRecord   = "statemachine/carts/record.go"
 	cartCommands = "statemachine/carts/commands.go"
 	cartNote     = "statemachine/carts/note.go"
+	cartDoubt    = "statemachine/carts/doubt.go"
 	cartLine     = "statemachine/carts/line.go"
 )
 
@@ -28,7 +29,7 @@ var _ = register([]bug{
 		{cartRecord, "if grows(it.Held, it.Want) {", "if grows(0, it.Want) {"},
 	}},
 	{name: "cart-commit-skips-the-replies", edits: []edit{
-		before(cartCommands, "	switch {\n	case r.vanishing() &&",
+		before(cartCommands, "	switch {\n	case r.Checking:",
 			"if q.Op == command.CartCommit && q.N == r.Change.Number { r.grant(at); r.conclude() }"),
 	}},
 	{name: "cart-answers-at-commit-point", edits: []edit{
@@ -63,7 +64,7 @@ var _ = register([]bug{
 			s.driver.hear(f.cart, f.place, carts.Reply{Time: f.step + 1, Code: command.Insufficient})`),
 	}},
 	{name: "cart-old-note-counts", edits: []edit{
-		{cartNote, "case n.Step != r.Step || r.Settled():", "case r.Settled():"},
+		{cartNote, "if n.Step != r.Step || r.Settled() {", "if r.Settled() {"},
 	}},
 	{name: "cart-is-put-away-while-owing", edits: []edit{
 		{cartRecord, "return r.State.Ended() && r.Settled()", "return r.State.Ended()"},
@@ -97,6 +98,25 @@ var _ = register([]bug{
 	}},
 })
 
+// These let a cart sell twice, or deny a sale, after a recovery has set its record back.
+var _ = register([]bug{
+	{name: "cart-in-doubt-checks-no-line", unit: "statemachine/carts", edits: []edit{
+		{cartDoubt, "if len(r.Items) == 0 {", "if true {"},
+	}},
+	{name: "cart-key-hides-lost-sale", unit: "statemachine/carts", edits: []edit{
+		{cartDoubt, "sale.At > d.After &&", "false &&"},
+	}},
+	{name: "cart-takes-own-sale-for-lost", unit: "statemachine/carts", edits: []edit{
+		{cartDoubt, " && sale.Recovery != d.Recovery", ""},
+	}},
+	{name: "cart-line-hides-lost-shrink", unit: "statemachine/carts", edits: []edit{
+		{cartDoubt, "return w.Checks &&", "return false &&"},
+	}},
+	{name: "cart-denies-lost-sale", unit: "statemachine/carts", edits: []edit{
+		{cartDoubt, "needsVersion > r.Tried.Number", "false"},
+	}},
+})
+
 // These break the driver, and what lines do to rows and to full disks.
 var _ = register([]bug{
 	{name: "cart-new-leader-finds-no-work", edits: []edit{
@@ -115,7 +135,7 @@ var _ = register([]bug{
 		{"routing/cartdriver/stalls.go", "st.adopt(e.appointment.led)", ""},
 	}},
 	{name: "cart-expires-once-withdrawn", unit: "statemachine/apply", edits: []edit{
-		{cartRecord, "|| r.vanishing() {", "|| r.Void() {"},
+		{cartRecord, "|| r.vanishing() ||", "|| r.Void() ||"},
 	}},
 	{name: "cart-ending-forgets-change", edits: []edit{
 		{cartRecord, "if r.changing() && !r.Adjustment {", "if false {"},
@@ -123,9 +143,6 @@ var _ = register([]bug{
 	{name: "cart-driver-misses-clock-leap", edits: []edit{
 		{"multiraft/host/carts.go", " && entries[len(entries)-1].GetTerm() == w.Term", ""},
 		{"multiraft/host/carts.go", "a.machine.ClockHasLeapt()", "a.machine.ClockHasLeapt() && false"},
-	}},
-	{name: "cart-hold-serves-two-carts", edits: []edit{
-		{cartLine, "if s.HoldTaken && ", "if false && "},
 	}},
 	{name: "cart-get-does-not-wait", edits: []edit{
 		{"statemachine/apply/carts.go", "case !r.Settled():", "case false:"},

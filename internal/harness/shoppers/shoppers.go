@@ -124,12 +124,9 @@ func (s *Shop) stock() (own []string, deliveries Round) {
 	return own, deliveries
 }
 
-// newCart returns the name of a cart that uses a hold on its keys, unless that is empty.
-func (s *Shop) newCart(hold string) string {
+// newCart returns the name of a cart, and has the audit read that cart.
+func (s *Shop) newCart() string {
 	name := s.newName("cart")
-	if hold != "" {
-		name += command.HoldMark + hold
-	}
 	s.audit = append(s.audit, Action{Key: name, Command: command.Command{Op: command.CartGet}, Attempts: 1})
 	return name
 }
@@ -143,7 +140,7 @@ func (s *Shop) transfer() Visit {
 		command.Line{Key: own[0], Quantity: -a}, command.Line{Key: s.shared(), Quantity: a},
 		command.Line{Key: s.shared(), Quantity: -b}, command.Line{Key: own[1], Quantity: b},
 	)
-	name, adjust := s.newCart(""), command.Command{Op: command.StockAdjust, Value: lines}
+	name, adjust := s.newCart(), command.Command{Op: command.StockAdjust, Value: lines}
 	twice := Round{s.action(name, adjust), s.action(name, adjust)}
 	return Visit{deliveries[:pick(s, 1, 2)], twice[:pick(s, 1, 1, 2)], reads(own)}
 }
@@ -161,18 +158,13 @@ type customer struct {
 
 func (s *Shop) checkout() Visit {
 	own, deliveries := s.stock()
-	hold := pick(s, "", "", s.newName("hold"))
-	c := &customer{Shop: s, cart: s.newCart(hold), own: own, basket: append(slices.Clone(own), s.shared(), s.shared())}
+	c := &customer{Shop: s, cart: s.newCart(), own: own, basket: append(slices.Clone(own), s.shared(), s.shared())}
 	visit := append(Visit{deliveries}, c.rounds(c.reserve())...)
 	for range s.random.IntN(4) {
 		visit = append(visit, c.rounds(pick(s, c.reserve, c.reserve, c.sell, c.sell, c.extend, c.repeat)())...)
 	}
 	if abandons := s.random.IntN(4) == 0; !abandons {
 		visit = append(visit, c.rounds(pick(s, c.commit, c.commit, c.release)())...)
-	}
-	if hold != "" && s.random.IntN(2) == 0 { // the checkout is run again, and makes a second cart with the same hold
-		again := &customer{Shop: s, cart: s.newCart(hold), own: own, basket: c.basket}
-		visit = slices.Concat(visit, again.rounds(again.reserve()), again.rounds(again.commit()))
 	}
 	return visit
 }

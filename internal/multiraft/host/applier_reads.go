@@ -47,6 +47,9 @@ func (a *applier) answer(j job) error {
 		a.read = append(a.read, read)
 	case command.Forbidden:
 		call.Finish(call.Status)
+	case command.Overloaded: // its cart has yet to be checked after a recovery
+		a.updateDriver()
+		call.Finish(call.Status)
 	default:
 		g.host.reroute(g, call)
 	}

@@ -24,6 +24,7 @@ type CartDriver interface {
 type cartDuty struct {
 	leading bool
 	span    keyspace.Span
+	format  formats.Version
 }
 
 // beginCartWork precedes the applying of a Work. The driver takes a range on with the entry that begins the leader's
@@ -45,7 +46,7 @@ func (a *applier) endCartWork() {
 }
 
 func (a *applier) leadCarts() {
-	a.carts = cartDuty{leading: true, span: a.machine.Meta().Range.Span}
+	a.carts = cartDuty{leading: true, span: a.machine.Meta().Range.Span, format: a.machine.Meta().Format}
 	a.machine.ReportCarts(true)
 	a.group.host.cfg.Carts.Lead(a.group.id, a.surveyCarts)
 }
@@ -70,17 +71,18 @@ func (a *applier) deposed() {
 
 // waitsForCart reports whether a call that has been applied or read is the driver's to finish.
 func (a *applier) waitsForCart(c *command.Call) bool {
-	return c.Cause == command.Unsettled && a.carts.leading
+	return c.Cause == command.Unsettled && c.Status != command.Overloaded && a.carts.leading
 }
 
 // updateDriver passes on what the machine has done to carts, with the calls that wait for them.
-// After a split, the driver begins afresh with the keys that are left.
+// After a split, the driver begins afresh with the keys that are left. So it does after a switch of formats, which may
+// give records work to do.
 func (a *applier) updateDriver() {
 	g := a.group
 	a.machine.CartUpdates(func(updates []carts.Update, tally carts.Tally) {
 		g.host.cfg.Carts.Update(g.id, updates, tally)
 	})
-	if a.carts.leading && a.carts.span != a.machine.Meta().Range.Span {
+	if meta := a.machine.Meta(); a.carts.leading && (a.carts.span != meta.Range.Span || a.carts.format != meta.Format) {
 		a.leadCarts()
 	}
 }

@@ -21,6 +21,9 @@ type CartAudit struct {
 	Differences []CartDifference `json:"differences"`
 	// Unclear lines seemed to differ while their carts were busy. Traffic alone makes these, for a moment each.
 	Unclear []CartDifference `json:"-"`
+	// Lost has the carts that a recovery of the last 15 minutes has left for a person to look at.
+	// For each, it has the keys that have sold for it since just before that recovery, in order.
+	Lost map[string][]string `json:"lost,omitempty"`
 }
 
 // CartDifference is a line that does not hold what its cart's record says. Only a recovery that lost writes makes one.
@@ -29,19 +32,23 @@ type CartDifference struct {
 	Key      string `json:"key"`
 	InRecord int64  `json:"in_record"`
 	InLine   int64  `json:"in_line"`
-	Unsold   bool   `json:"unsold,omitempty"` // the key lacks a sale of the cart
-	Ahead    bool   `json:"ahead,omitempty"`  // the record lacks a sale that the key has made
+	Unsold   bool   `json:"unsold,omitempty"`    // the key lacks a sale of the cart
+	LostSale bool   `json:"lost_sale,omitempty"` // the record lacks a sale that the key has made
+	Ahead    bool   `json:"ahead,omitempty"`     // so does a record of format 10, which cannot be mended
 
 	foundIn Label
 }
 
 // Stray reports whether the line holds something for a cart that does not know of it. Otherwise the cart is broken.
-func (d CartDifference) Stray() bool { return d.InRecord == 0 && !d.Unsold }
+func (d CartDifference) Stray() bool { return d.InRecord == 0 && !d.Unsold && !d.LostSale }
 
 // String describes d to a person.
 func (d CartDifference) String() string {
 	if d.Ahead {
 		return fmt.Sprintf("cart %q has lost a sale that %q has made: repeat that, or end the cart", d.Cart, d.Key)
+	}
+	if d.LostSale {
+		return fmt.Sprintf("cart %q has lost a sale that %q has made", d.Cart, d.Key)
 	}
 	if d.Unsold {
 		return fmt.Sprintf("cart %q has made a sale, but %q has lost its part of that", d.Cart, d.Key)
@@ -55,7 +62,7 @@ func (d CartDifference) String() string {
 // AuditCarts compares the record of every cart with its lines, and every line with its record.
 // Traffic causes no false alarm.
 func (c *Client) AuditCarts(ctx context.Context) (*CartAudit, error) {
-	a := &cartAuditor{found: CartAudit{Differences: []CartDifference{}}, progress: time.Now()}
+	a := newCartAuditor()
 	err := a.pass(ctx, c, &adminpb.CartAuditRequest{})
 	if err == nil && a.mayLackSalesSince != 0 {
 		err = a.pass(ctx, c, &adminpb.CartAuditRequest{SalesSince: a.mayLackSalesSince})
@@ -70,7 +77,39 @@ func (c *Client) AuditCarts(ctx context.Context) (*CartAudit, error) {
 	a.found.Differences = slices.CompactFunc(a.found.Differences, func(x, y CartDifference) bool {
 		return x.Cart == y.Cart && x.Key == y.Key
 	})
+	for cart, keys := range a.found.Lost {
+		slices.Sort(keys)
+		a.found.Lost[cart] = slices.Compact(keys)
+	}
 	return &a.found, nil
+}
+
+// clarifyCarts audits an audit's unclear lines again, until each has been seen to agree or to differ. It leaves in
+// Unclear those that are still so once none has become clear for the ProgressTimeout.
+func (c *Client) clarifyCarts(ctx context.Context, audit *CartAudit) error {
+	for advanced := time.Now(); len(audit.Unclear) > 0 && time.Since(advanced) < c.ProgressTimeout; {
+		if err := pause(ctx); err != nil {
+			return err
+		}
+		unclear, keys := map[[2]string]bool{}, map[string]bool{}
+		for _, d := range audit.Unclear { // a line is listed under its key, or else under its cart's name
+			unclear[[2]string{d.Cart, d.Key}], keys[d.Cart], keys[d.Key] = true, true, true
+		}
+		var requests []*adminpb.CartAuditRequest
+		for key := range keys {
+			requests = append(requests, &adminpb.CartAuditRequest{Start: []byte(key), End: []byte(key + "\x00")})
+		}
+		again := newCartAuditor()
+		if err := again.pass(ctx, c, requests...); err != nil {
+			return fmt.Errorf("the busy carts could not be compared with their lines: %w", err)
+		}
+		wasClear := func(d CartDifference) bool { return !unclear[[2]string{d.Cart, d.Key}] }
+		audit.Differences = append(audit.Differences, slices.DeleteFunc(again.found.Differences, wasClear)...)
+		if audit.Unclear = slices.DeleteFunc(again.found.Unclear, wasClear); len(audit.Unclear) < len(unclear) {
+			advanced = time.Now()
+		}
+	}
+	return nil
 }
 
 // MendCarts brings lines back to what their records say, as far as there is stock. It is safe to repeat.
@@ -111,9 +150,13 @@ type cartAuditor struct {
 	mayLackSalesSince int64 // the earliest that any page has said, or zero
 }
 
-// pass audits all keys once.
-func (a *cartAuditor) pass(ctx context.Context, c *Client, all *adminpb.CartAuditRequest) error {
-	for a.left = []*adminpb.CartAuditRequest{all}; ; {
+func newCartAuditor() *cartAuditor {
+	return &cartAuditor{found: CartAudit{Differences: []CartDifference{}, Lost: map[string][]string{}}, progress: time.Now()}
+}
+
+// pass audits some keys once.
+func (a *cartAuditor) pass(ctx context.Context, c *Client, keys ...*adminpb.CartAuditRequest) error {
+	for a.left = keys; ; {
 		r, err := c.fetchRoster(ctx, rosterTimeout)
 		if a.failure = err; err == nil {
 			a.round(ctx, r)
@@ -186,14 +229,25 @@ func (a *cartAuditor) take(w cartWork, reply *adminpb.CartAuditReply, err error)
 	if since := reply.MayLackSalesSince; since != 0 {
 		a.mayLackSalesSince = min(cmp.Or(a.mayLackSalesSince, since), since)
 	}
-	for _, d := range reply.Differences {
-		found := CartDifference{string(d.Cart), string(d.Key), d.InRecord, d.InLine, d.Unsold, d.Ahead, w.in}
-		a.found.Differences = append(a.found.Differences, found)
+	a.found.Differences = appendDifferences(a.found.Differences, reply.Differences, w.in)
+	a.found.Unclear = appendDifferences(a.found.Unclear, reply.Unclear, w.in)
+	for _, loss := range reply.Losses {
+		keys := a.found.Lost[string(loss.Cart)]
+		if len(loss.Key) > 0 {
+			keys = append(keys, string(loss.Key))
+		}
+		a.found.Lost[string(loss.Cart)] = keys
 	}
-	for _, d := range reply.Unclear {
-		found := CartDifference{string(d.Cart), string(d.Key), d.InRecord, d.InLine, d.Unsold, d.Ahead, w.in}
-		a.found.Unclear = append(a.found.Unclear, found)
+}
+
+func appendDifferences(to []CartDifference, found []*adminpb.CartDifference, in Label) []CartDifference {
+	for _, d := range found {
+		to = append(to, CartDifference{
+			Cart: string(d.Cart), Key: string(d.Key), InRecord: d.InRecord, InLine: d.InLine,
+			Unsold: d.Unsold, LostSale: d.LostSale, Ahead: d.Ahead, foundIn: in,
+		})
 	}
+	return to
 }
 
 // verifyCarts adds an audit of the carts to a verification that has found nothing wrong so far.
@@ -202,6 +256,9 @@ func (c *Client) verifyCarts(ctx context.Context, v *Verification) {
 		return
 	}
 	audit, err := c.AuditCarts(ctx)
+	if err == nil {
+		err = c.clarifyCarts(ctx, audit)
+	}
 	if err != nil {
 		v.OK, v.Problems = false, append(v.Problems, Trouble{Why: err.Error()})
 		return
@@ -209,6 +266,10 @@ func (c *Client) verifyCarts(ctx context.Context, v *Verification) {
 	const advice = "run larch verify --mend-carts; a cart stays broken until its keys have stock, or it ends"
 	for _, d := range audit.Differences {
 		v.Problems = append(v.Problems, Trouble{Label: d.foundIn, Why: d.String(), Advice: advice})
+	}
+	for _, d := range audit.Unclear {
+		why := fmt.Sprintf("cart %q was too busy for its line on %q to be checked", d.Cart, d.Key)
+		v.Problems = append(v.Problems, Trouble{Label: d.foundIn, Why: why, Advice: "run larch verify when that cart is at rest"})
 	}
 	v.OK, v.CartLines = len(v.Problems) == 0, audit.Lines
 }

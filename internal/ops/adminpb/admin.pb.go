@@ -2697,6 +2697,7 @@ type CartAuditReply struct {
 	Next              *CartAuditRequest      `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`                                                         // absent after the last page
 	MayLackSalesSince int64                  `protobuf:"varint,4,opt,name=may_lack_sales_since,json=mayLackSalesSince,proto3" json:"may_lack_sales_since,omitempty"` // see cartaudit.Findings
 	Unclear           []*CartDifference      `protobuf:"bytes,5,rep,name=unclear,proto3" json:"unclear,omitempty"`                                                   // likewise
+	Losses            []*CartDifference      `protobuf:"bytes,6,rep,name=losses,proto3" json:"losses,omitempty"`                                                     // likewise, with only a cart and perhaps a key
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -2766,6 +2767,13 @@ func (x *CartAuditReply) GetUnclear() []*CartDifference {
 	return nil
 }
 
+func (x *CartAuditReply) GetLosses() []*CartDifference {
+	if x != nil {
+		return x.Losses
+	}
+	return nil
+}
+
 type CartMendRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Differences   []*CartDifference      `protobuf:"bytes,1,rep,name=differences,proto3" json:"differences,omitempty"`
@@ -2817,8 +2825,9 @@ type CartDifference struct {
 	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	InRecord      int64                  `protobuf:"varint,3,opt,name=in_record,json=inRecord,proto3" json:"in_record,omitempty"`
 	InLine        int64                  `protobuf:"varint,4,opt,name=in_line,json=inLine,proto3" json:"in_line,omitempty"`
-	Unsold        bool                   `protobuf:"varint,5,opt,name=unsold,proto3" json:"unsold,omitempty"` // the key lacks a sale of the cart
-	Ahead         bool                   `protobuf:"varint,6,opt,name=ahead,proto3" json:"ahead,omitempty"`   // the record lacks a sale that the key has made
+	Unsold        bool                   `protobuf:"varint,5,opt,name=unsold,proto3" json:"unsold,omitempty"`                     // the key lacks a sale of the cart
+	Ahead         bool                   `protobuf:"varint,6,opt,name=ahead,proto3" json:"ahead,omitempty"`                       // a record of format 10 lacks a sale that the key has made
+	LostSale      bool                   `protobuf:"varint,7,opt,name=lost_sale,json=lostSale,proto3" json:"lost_sale,omitempty"` // so does a later record, which a mend ends
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2891,6 +2900,13 @@ func (x *CartDifference) GetUnsold() bool {
 func (x *CartDifference) GetAhead() bool {
 	if x != nil {
 		return x.Ahead
+	}
+	return false
+}
+
+func (x *CartDifference) GetLostSale() bool {
+	if x != nil {
+		return x.LostSale
 	}
 	return false
 }
@@ -4144,22 +4160,24 @@ const file_admin_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x1f\n" +
 	"\vsales_since\x18\x04 \x01(\x03R\n" +
-	"salesSince\"\x89\x02\n" +
+	"salesSince\"\xc1\x02\n" +
 	"\x0eCartAuditReply\x12\x14\n" +
 	"\x05lines\x18\x01 \x01(\x03R\x05lines\x12@\n" +
 	"\vdifferences\x18\x02 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\x124\n" +
 	"\x04next\x18\x03 \x01(\v2 .larch.admin.v1.CartAuditRequestR\x04next\x12/\n" +
 	"\x14may_lack_sales_since\x18\x04 \x01(\x03R\x11mayLackSalesSince\x128\n" +
-	"\aunclear\x18\x05 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\aunclear\"S\n" +
+	"\aunclear\x18\x05 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\aunclear\x126\n" +
+	"\x06losses\x18\x06 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\x06losses\"S\n" +
 	"\x0fCartMendRequest\x12@\n" +
-	"\vdifferences\x18\x01 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\"\x9a\x01\n" +
+	"\vdifferences\x18\x01 \x03(\v2\x1e.larch.admin.v1.CartDifferenceR\vdifferences\"\xb7\x01\n" +
 	"\x0eCartDifference\x12\x12\n" +
 	"\x04cart\x18\x01 \x01(\fR\x04cart\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
 	"\tin_record\x18\x03 \x01(\x03R\binRecord\x12\x17\n" +
 	"\ain_line\x18\x04 \x01(\x03R\x06inLine\x12\x16\n" +
 	"\x06unsold\x18\x05 \x01(\bR\x06unsold\x12\x14\n" +
-	"\x05ahead\x18\x06 \x01(\bR\x05ahead\"'\n" +
+	"\x05ahead\x18\x06 \x01(\bR\x05ahead\x12\x1b\n" +
+	"\tlost_sale\x18\a \x01(\bR\blostSale\"'\n" +
 	"\rVerifyRequest\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\x04R\x06ranges\"B\n" +
 	"\vVerifyReply\x123\n" +
@@ -4376,81 +4394,82 @@ var file_admin_proto_depIdxs = []int32{
 	38, // 18: larch.admin.v1.CartAuditReply.differences:type_name -> larch.admin.v1.CartDifference
 	35, // 19: larch.admin.v1.CartAuditReply.next:type_name -> larch.admin.v1.CartAuditRequest
 	38, // 20: larch.admin.v1.CartAuditReply.unclear:type_name -> larch.admin.v1.CartDifference
-	38, // 21: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
-	41, // 22: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	19, // 23: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	56, // 24: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	42, // 25: larch.admin.v1.ReportRequest.next:type_name -> larch.admin.v1.Part
-	42, // 26: larch.admin.v1.RecoveryReport.part:type_name -> larch.admin.v1.Part
-	42, // 27: larch.admin.v1.RecoveryOrder.part:type_name -> larch.admin.v1.Part
-	50, // 28: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
-	53, // 29: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	57, // 30: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	18, // 31: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	58, // 32: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	2,  // 33: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	12, // 34: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	13, // 35: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	16, // 36: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	21, // 37: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.SummaryRequest
-	27, // 38: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	2,  // 39: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	33, // 40: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	33, // 41: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
-	39, // 42: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	35, // 43: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
-	37, // 44: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
-	43, // 45: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.ReportRequest
-	45, // 46: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
-	45, // 47: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
-	3,  // 48: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
-	3,  // 49: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
-	5,  // 50: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
-	5,  // 51: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
-	7,  // 52: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
-	9,  // 53: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
-	46, // 54: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	48, // 55: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
-	51, // 56: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
-	24, // 57: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
-	2,  // 58: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	54, // 59: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	10, // 60: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	0,  // 61: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	11, // 62: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	2,  // 63: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	2,  // 64: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	17, // 65: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	22, // 66: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	28, // 67: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	30, // 68: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	34, // 69: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	34, // 70: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
-	40, // 71: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	36, // 72: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
-	2,  // 73: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
-	44, // 74: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
-	2,  // 75: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
-	2,  // 76: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	3,  // 77: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
-	4,  // 78: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
-	6,  // 79: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
-	2,  // 80: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
-	8,  // 81: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
-	2,  // 82: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
-	47, // 83: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	49, // 84: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
-	50, // 85: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
-	2,  // 86: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
-	52, // 87: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	55, // 88: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	14, // 89: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	1,  // 90: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	62, // [62:91] is the sub-list for method output_type
-	33, // [33:62] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	38, // 21: larch.admin.v1.CartAuditReply.losses:type_name -> larch.admin.v1.CartDifference
+	38, // 22: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
+	41, // 23: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	19, // 24: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	56, // 25: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	42, // 26: larch.admin.v1.ReportRequest.next:type_name -> larch.admin.v1.Part
+	42, // 27: larch.admin.v1.RecoveryReport.part:type_name -> larch.admin.v1.Part
+	42, // 28: larch.admin.v1.RecoveryOrder.part:type_name -> larch.admin.v1.Part
+	50, // 29: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
+	53, // 30: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	57, // 31: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	18, // 32: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	58, // 33: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	2,  // 34: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	12, // 35: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	13, // 36: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	16, // 37: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	21, // 38: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.SummaryRequest
+	27, // 39: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	2,  // 40: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	33, // 41: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	33, // 42: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
+	39, // 43: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	35, // 44: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
+	37, // 45: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
+	43, // 46: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.ReportRequest
+	45, // 47: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
+	45, // 48: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
+	3,  // 49: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
+	3,  // 50: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
+	5,  // 51: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
+	5,  // 52: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
+	7,  // 53: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
+	9,  // 54: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
+	46, // 55: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	48, // 56: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
+	51, // 57: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
+	24, // 58: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
+	2,  // 59: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	54, // 60: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	10, // 61: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	0,  // 62: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	11, // 63: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	2,  // 64: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	2,  // 65: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	17, // 66: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	22, // 67: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	28, // 68: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	30, // 69: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	34, // 70: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	34, // 71: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
+	40, // 72: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	36, // 73: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	2,  // 74: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
+	44, // 75: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
+	2,  // 76: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
+	2,  // 77: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	3,  // 78: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
+	4,  // 79: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
+	6,  // 80: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
+	2,  // 81: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
+	8,  // 82: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
+	2,  // 83: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
+	47, // 84: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	49, // 85: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
+	50, // 86: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
+	2,  // 87: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
+	52, // 88: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	55, // 89: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	14, // 90: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	1,  // 91: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	63, // [63:92] is the sub-list for method output_type
+	34, // [34:63] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }

@@ -54,6 +54,7 @@ type cartMending struct {
 	out     io.Writer
 	pending map[cartLine]sighting // nil before the first audit
 	named   map[cartLine]bool
+	lost    map[string][]string // as the audits have found them; see adminclient.CartAudit
 }
 
 // Run brings the lines of carts back to what their records say, after a recovery that may have lost either.
@@ -62,7 +63,7 @@ type cartMending struct {
 // A cart that is in use can ignore a mend, and keep an audit from being sure. So a line is done with only when an audit
 // no longer finds it, even as unclear.
 func Run(ctx context.Context, cluster Cluster, out io.Writer) error {
-	m := &cartMending{out: out, named: map[cartLine]bool{}}
+	m := &cartMending{out: out, named: map[cartLine]bool{}, lost: map[string][]string{}}
 	err := m.run(ctx, cluster)
 	for _, s := range inCartOrder(m.pending) {
 		switch {
@@ -73,7 +74,24 @@ func Run(ctx context.Context, cluster Cluster, out io.Writer) error {
 			fmt.Fprintf(out, "%v. It may not have been mended.\n", s)
 		}
 	}
+	m.listLost()
 	return err
+}
+
+// listLost names the carts that a person must look at.
+func (m *cartMending) listLost() {
+	if len(m.lost) == 0 {
+		return
+	}
+	fmt.Fprintln(m.out, "The recovery has lost writes of these carts and adjustments, so each may be sold only in part. "+
+		"Compare its order with larch stock history of its keys.")
+	for _, cart := range slices.Sorted(maps.Keys(m.lost)) {
+		if keys := m.lost[cart]; len(keys) > 0 {
+			fmt.Fprintf(m.out, "  cart %q has sold on %q\n", cart, keys)
+		} else {
+			fmt.Fprintf(m.out, "  cart %q has no recent sale that a key remembers\n", cart)
+		}
+	}
 }
 
 func (m *cartMending) run(ctx context.Context, cluster Cluster) error {
@@ -112,6 +130,7 @@ func (m *cartMending) run(ctx context.Context, cluster Cluster) error {
 
 // note takes in an audit, and names the lines that are done with. It reports whether the mending has advanced.
 func (m *cartMending) note(audit *adminclient.CartAudit) (advanced bool) {
+	maps.Copy(m.lost, audit.Lost)
 	isFirst, found := m.pending == nil, map[cartLine]sighting{}
 	for _, d := range audit.Unclear {
 		// Traffic makes new unclear lines for ever. One that a recovery has left is there from the first audit on.
@@ -147,9 +166,13 @@ func (m *cartMending) name(s sighting) bool {
 	if !s.believed || m.named[line] {
 		return false
 	}
+	_, isLost := m.lost[s.Cart]
 	switch m.named[line] = true; {
+	case isLost && !s.Ahead: // it is listed at the end
 	case s.Ahead:
 		fmt.Fprintf(m.out, "%v. Within the id window, that key will not sell twice.\n", s)
+	case s.LostSale:
+		fmt.Fprintf(m.out, "%v. The cart is ended.\n", s)
 	case !s.proven: // traffic alone can look alike several times
 		fmt.Fprintf(m.out, "cart %q was too busy to tell whether its line on %q was broken. That line is right now.\n", s.Cart, s.Key)
 	case s.Unsold:

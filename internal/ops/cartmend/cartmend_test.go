@@ -74,3 +74,29 @@ func TestMendingOutlastsBusyCartsOrSaysThatItDidNot(t *testing.T) {
 		})
 	}
 }
+
+// recoveredShop has a cart whose record has lost a sale, until a mend ends it.
+type recoveredShop struct{ ended bool }
+
+func (s *recoveredShop) AuditCarts(context.Context) (*adminclient.CartAudit, error) {
+	if s.ended {
+		return &adminclient.CartAudit{Lost: map[string][]string{"sold": {"k"}, "unsold": nil}}, nil
+	}
+	return &adminclient.CartAudit{Differences: []adminclient.CartDifference{{Cart: "sold", Key: "k", LostSale: true}}}, nil
+}
+
+func (s *recoveredShop) MendCarts(_ context.Context, differences []adminclient.CartDifference) error {
+	s.ended = len(differences) > 0
+	return nil
+}
+
+func TestEachLostCartIsEndedAndListedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var out strings.Builder
+		err := Run(t.Context(), &recoveredShop{}, &out)
+		_, list, _ := strings.Cut(out.String(), "\n")
+		if err != nil || list != "  cart \"sold\" has sold on [\"k\"]\n  cart \"unsold\" has no recent sale that a key remembers\n" {
+			t.Errorf("it said %q, and gave %v", &out, err)
+		}
+	})
+}

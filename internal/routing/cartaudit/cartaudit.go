@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 )
 
@@ -23,15 +24,23 @@ type Difference struct {
 	Cart, Key        string
 	InRecord, InLine int64
 	Unsold           bool
-	// Ahead says that the line has made a sale which the record has lost. It rightly holds less, and is not mended.
+	// LostSale says that the key has made a sale which the record has lost. A mend ends the cart as lost.
+	LostSale bool
+	// Ahead says the same of a record of format 10. Its line rightly holds less, and is not mended.
 	Ahead bool
+}
+
+// Loss is a cart that a person must look at, since no mend can make its record and its keys agree on what was sold.
+type Loss struct {
+	Cart string
+	Key  string // one that has made a sale for the cart, or empty
 }
 
 // Request is one page of an audit.
 type Request struct {
 	From carts.Cursor
 	End  string // the key before which the audit ends, or empty
-	// SalesSince, unless it is zero, has the page compare finished carts instead: those that have sold since then.
+	// SalesSince, unless it is zero, has the page compare sales instead: those that records and keys have made since then.
 	SalesSince command.LogicalTime
 }
 
@@ -41,6 +50,7 @@ type Findings struct {
 	Differences []Difference
 	// Unclear lines seemed to differ while their records were at work. Most only await a write, or its note.
 	Unclear []Difference
+	Losses  []Loss
 	Next    *carts.Cursor // nil at the end
 	// MayLackSalesSince is not zero if the page's range has lately been recovered. All keys should then be audited again,
 	// with the earliest such time for SalesSince.
@@ -89,11 +99,7 @@ func (p *page) listPartSales(d Difference, from string, sales []command.Item) {
 		Op: command.CartList, Expect: d.Key, Value: from, End: d.Cart + "\x00", N: 1, M: carts.MaxListBytes,
 	}
 	p.send([]command.Request{one(d.Cart, list)}, func(results []command.Result) {
-		for _, it := range results[0].Items {
-			if it.M != 0 { // the last release answers with other items
-				sales = append(sales, it)
-			}
-		}
+		sales = append(sales, results[0].Items...)
 		if next, err := carts.DecodeCursor(results[0].Value); results[0].More && err == nil && next.Key == d.Cart {
 			p.listPartSales(d, next.Name, sales)
 			return
@@ -172,15 +178,47 @@ func (p *page) compare(list *command.Result) {
 		p.found.Next = &next
 	}
 	p.found.MayLackSalesSince = command.LogicalTime(list.N)
+	var salesOfKeys []command.Item
 	for _, it := range list.Items {
-		listed := carts.Glimpse{Held: it.N}
-		p.suspects = append(p.suspects, suspect{
-			cart: it.Value, key: it.Key, listedAsLine: it.Stock, record: listed, line: listed, soldAt: it.M,
-		})
-		if it.Stock {
-			p.found.Lines++
+		switch listed := (carts.Glimpse{Held: it.N}); {
+		case carts.IsLostItem(&it):
+			p.found.Losses = append(p.found.Losses, Loss{Cart: it.Value})
+		case it.Stock && p.SalesSince != 0:
+			salesOfKeys = append(salesOfKeys, it)
+		default:
+			p.suspects = append(p.suspects, suspect{
+				cart: it.Value, key: it.Key, listedAsLine: it.Stock, record: listed, line: listed, soldAt: it.M,
+			})
+			if it.Stock {
+				p.found.Lines++
+			}
 		}
 	}
+	p.findLostSales(salesOfKeys, p.compareSuspects)
+}
+
+// findLostSales asks the records whether they have the sales that the page's keys remember, and then goes on.
+// One look is enough, since a record decides a sale before any key makes it.
+func (p *page) findLostSales(sales []command.Item, then func()) {
+	requests := make([]command.Request, len(sales))
+	for i, it := range sales {
+		sale := carts.LastSale{At: command.LogicalTime(it.M), Recovery: keyspace.Generation(it.N)}
+		requests[i] = one(it.Value, command.Command{Op: command.CartPeek, Value: it.Key, Expect: string(sale.Append(nil))})
+	}
+	p.send(requests, func(results []command.Result) {
+		for i, it := range sales {
+			switch carts.GlimpseOf(&results[i]).Knowledge {
+			case carts.LacksSale:
+				p.found.Differences = append(p.found.Differences, Difference{Cart: it.Value, Key: it.Key, LostSale: true})
+			case carts.CannotMend:
+				p.found.Losses = append(p.found.Losses, Loss{it.Value, it.Key})
+			}
+		}
+		then()
+	})
+}
+
+func (p *page) compareSuspects() {
 	p.sift((*suspect).peekUnlisted, func(s *suspect, other carts.Glimpse) (cleared bool) {
 		if p.SalesSince != 0 {
 			return !other.Unsold
@@ -223,7 +261,10 @@ func (p *page) conclude() {
 	for _, s := range p.suspects {
 		// A line that holds anything is listed too, and is reported only there.
 		if s.listedAsLine || s.line.Held == 0 || s.line.Unsold {
-			found := Difference{s.cart, s.key, s.record.Held, s.line.Held, s.line.Unsold, s.isAhead()}
+			found := Difference{
+				Cart: s.cart, Key: s.key, InRecord: s.record.Held, InLine: s.line.Held,
+				Unsold: s.line.Unsold, Ahead: s.isAhead(),
+			}
 			if s.busy {
 				p.found.Unclear = append(p.found.Unclear, found)
 			} else {

@@ -34,9 +34,6 @@ type appointment struct {
 
 const unscheduled = -1
 
-// atOnce is a time that has passed. Zero would mean never.
-const atOnce time.Duration = 1
-
 // agenda is a heap of appointments, with the earliest first.
 type agenda struct {
 	heap  []*appointment
@@ -206,7 +203,7 @@ func (d *Driver) takeUnsettled(led *ledRange, s *carts.Survey) (rest string) {
 			return name
 		}
 		if led.carts[name] == nil {
-			d.reschedule(led, carts.Appointment{Subject: carts.Subject{Key: name}, Due: atOnce})
+			d.reschedule(led, carts.Appointment{Subject: carts.Subject{Key: name}, Due: carts.AtOnce})
 		}
 	}
 	return s.NextUnsettled

@@ -36,6 +36,9 @@ func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditReque
 		}
 	}
 	reply.Differences, reply.Unclear = encodeDifferences(found.Differences), encodeDifferences(found.Unclear)
+	for _, loss := range found.Losses {
+		reply.Losses = append(reply.Losses, &adminpb.CartDifference{Cart: []byte(loss.Cart), Key: []byte(loss.Key)})
+	}
 	return reply, nil
 }
 
@@ -43,7 +46,7 @@ func encodeDifferences(differences []cartaudit.Difference) (encoded []*adminpb.C
 	for _, d := range differences {
 		encoded = append(encoded, &adminpb.CartDifference{
 			Cart: []byte(d.Cart), Key: []byte(d.Key), InRecord: d.InRecord, InLine: d.InLine,
-			Unsold: d.Unsold, Ahead: d.Ahead,
+			Unsold: d.Unsold, Ahead: d.Ahead, LostSale: d.LostSale,
 		})
 	}
 	return encoded

@@ -48,8 +48,13 @@ func errorOf(c *command.Call) error {
 		return failure(c.Status, c.Reason)
 	}
 	res := &c.Results[0]
-	if res.Code == command.OK {
+	switch res.Code {
+	case command.OK:
 		return nil
+	case command.Lost:
+		return Report(codes.OutOfRange, "STALE", res.Code.Advice())
+	case command.Undecided:
+		return failure(command.Unavailable, res.Code.Advice())
 	}
 	return Report(codes.FailedPrecondition, res.Code.String(), abridge(res.Explain(&c.Commands[0])))
 }

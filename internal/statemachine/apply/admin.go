@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/statemachine/entry"
@@ -115,6 +116,7 @@ func (m *Machine) Dissolve(tail []*pb.Entry, pieces []Piece, tombstone keyspace.
 		return err
 	}
 	m.holdFloor()
+	earlierGaps := m.meta.Gaps
 	m.meta.AddGap()
 	had := m.meta.Range.Span
 	children := make([]statedb.Meta, len(pieces))
@@ -125,6 +127,9 @@ func (m *Machine) Dissolve(tail []*pb.Entry, pieces []Piece, tombstone keyspace.
 		children[i] = m.meta
 		children[i].Range, children[i].Applied, children[i].Child = d.Descriptor, statedb.InitialApplied, 0
 		children[i].NoteLoss(d.LostIn)
+		if d.LostIn == 0 && m.meta.Format >= formats.V11 { // its carts have no cause for doubt
+			children[i].Gaps = earlierGaps
+		}
 		children[i].Estimated = m.meta.Estimated || d.Span != had
 		children[i].RowOffsetKnown = m.meta.RowOffsetKnown && d.Span == had
 	}

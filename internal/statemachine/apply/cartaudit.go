@@ -73,6 +73,9 @@ func appendListed(items []command.Item, name, value []byte) ([]command.Item, err
 	if err := r.Decode(string(encoded)); err != nil {
 		return items, err
 	}
+	if r.Lost {
+		items = append(items, carts.LostItem(key))
+	}
 	for _, it := range r.Items {
 		items = append(items, command.Item{Key: it.Key, Value: key, N: it.Held})
 	}
@@ -87,26 +90,41 @@ func (m *Machine) clockBefore(at command.LogicalTime) time.Duration {
 	return max(m.meta.Clock-2*max(m.meta.Logical-at, 0).Duration()-time.Hour, 0)
 }
 
-// appendSales appends the items of a CartList for one pair of the IDs, if that is a part sale, or a record
-// which has sold since a time.
+// appendSales appends the items of a CartList for one pair of the IDs, if that is a part sale, or else a finished record
+// or a key's memo that has sold since a time.
 func (m *Machine) appendSales(items []command.Item, name, value []byte, c *command.Command) ([]command.Item, error) {
-	isReceipt, isRecord := statedb.IsSaleName(name), statedb.IsCartName(name) && c.Expect == ""
-	if !isReceipt && !isRecord || !m.meta.Remembers(name, value) {
+	isOfAllCarts, since := c.Expect == "", command.LogicalTime(c.N)
+	isListed := statedb.IsSaleName(name) || isOfAllCarts && (statedb.IsCartName(name) || statedb.IsLineName(name))
+	if !isListed || !m.meta.Remembers(name, value) {
 		return items, nil
 	}
-	cart, _ := statedb.SplitName([]byte(string(name)))
+	key, cart := statedb.SplitName([]byte(string(name)))
 	_, encoded := dedup.Split(value)
-	if isReceipt {
+	switch {
+	case statedb.IsSaleName(name):
 		receipt := wire.ReadString(string(encoded))
 		receipt.Fixed() // the digest
-		return carts.ListPartSale(items, cart, c.Expect, &receipt)
+		return carts.ListPartSale(items, key, c.Expect, &receipt)
+	case statedb.IsCartName(name):
+		return appendFinished(items, key, string(encoded), since)
 	}
+	memo, err := decodeMemo(encoded)
+	if soldAt := memo.sales.Latest(); soldAt >= since {
+		items = append(items, command.Item{Key: key, Value: cart, N: int64(memo.soldUnder), M: int64(soldAt), Stock: true})
+	}
+	return items, err
+}
+
+func appendFinished(items []command.Item, cart, encoded string, since command.LogicalTime) ([]command.Item, error) {
 	var r carts.Record
-	if err := r.Decode(string(encoded)); err != nil || r.SoldAt < command.LogicalTime(c.N) {
+	if err := r.Decode(encoded); err != nil {
 		return items, err
 	}
+	if r.Lost && r.Step >= since {
+		items = append(items, carts.LostItem(cart))
+	}
 	for _, it := range r.Items {
-		if it.Sell != 0 {
+		if it.Sell != 0 && r.SoldAt >= since {
 			items = append(items, command.Item{Key: it.Key, Value: cart, M: int64(r.SoldAt)})
 		}
 	}
@@ -122,7 +140,11 @@ func (m *Machine) peekCart(key string, c *command.Command) (command.Result, erro
 	if err != nil {
 		return command.Result{}, err
 	}
-	return r.Glimpse(c.Value, command.LogicalTime(c.N)).Result(), nil
+	glimpse := r.Glimpse(c.Value, command.LogicalTime(c.N))
+	if sale, err := carts.DecodeLastSale(c.Expect); err == nil {
+		glimpse.Knowledge = r.KnowledgeOf(sale)
+	}
+	return glimpse.Result(), nil
 }
 
 func (m *Machine) peekLine(key, cart string, soldAt command.LogicalTime) (command.Result, error) {

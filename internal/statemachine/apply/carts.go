@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/carts"
@@ -20,12 +22,14 @@ import (
 
 // cartScratch is the record that a machine is working on. Its memory serves the next one too.
 type cartScratch struct {
-	record  carts.Record
-	stored  []byte        // its encoding when it was loaded, in which its strings lie
-	expiry  time.Duration // its Expiry at that time
-	listed  bool          // it was in the tree of carts
-	encoded []byte        // what it has been stored as since
-	lines   []command.Line
+	record carts.Record
+	stored []byte        // its encoding when it was loaded, in which its strings lie
+	expiry time.Duration // its Expiry at that time
+	listed bool          // it was in the tree of carts
+	// unchecked says that the record has begun to check its lines as it was loaded, which has yet to be stored.
+	unchecked bool
+	encoded   []byte // what it has been stored as since
+	lines     []command.Line
 
 	// entryBytes is the size of the records that the entry at entryIndex has worked on so far.
 	entryIndex uint64
@@ -58,10 +62,25 @@ func (m *Machine) loadCart(name string) (*carts.Record, error) {
 	if err := s.record.Decode(wire.View(s.stored)); err != nil { // not a panic: it may have come in a snapshot
 		return nil, fmt.Errorf("r%d: cart %q: %w", m.meta.Range.ID, name, err)
 	}
-	// A record that has taken a step unwarned began after the earlier gaps were spent, though a restore may have revived them.
-	s.record.MayHaveLost(m.meta.LostAfter(name, s.record.Step))
-	s.expiry = s.record.Expiry()
+	s.expiry, s.unchecked = s.record.Expiry(), false
+	if m.meta.Format < formats.V11 {
+		s.record.MayHaveLost(m.meta.LostAfter(name, s.record.Step))
+	} else if doubt, isNew := newDoubt(&m.meta, name, &s.record); isNew {
+		s.unchecked = s.record.Distrust(doubt, m.moment())
+	}
 	return &s.record, nil
+}
+
+// newDoubt returns what a stored record has yet to be told of the writes that its range may have lost.
+//
+// A gap concerns only a record whose last step is no later. One that has taken a later step has been told already,
+// or began after the gap was spent, though a restore may have revived the gap. Format 10 had doubts of its own kind.
+func newDoubt(meta *statedb.Meta, name string, r *carts.Record) (_ carts.Doubt, isNew bool) {
+	after := meta.LostAfter(name, r.Step)
+	if r.State == command.CartOpen { // it has had its name ever since, however long ago that was
+		after = meta.FirstGapFrom(name, r.Step)
+	}
+	return carts.Doubt{After: after, Recovery: keyspace.GenerationOf(meta.Range.Epoch)}, after != 0 || r.LostAfter != 0
 }
 
 // storeCart writes back the record that was loaded last, if it has changed, and tells the driver of it.
@@ -86,7 +105,7 @@ func (m *Machine) storeCart(name string, waiter *command.Call) error {
 			m.dedup.NoteNew(m.name)
 		} else if r.HasReceipts { // there is no cart, but one that takes this name must find them
 			void := carts.Record{HasReceipts: true}
-			if r.LostAfter == 0 { // no gap so far concerns this name; see loadCart
+			if r.LostAfter == 0 && r.Doubt == (carts.Doubt{}) { // no gap so far concerns this name; see newDoubt
 				void.Step = m.meta.Logical
 			}
 			m.dedup.Put(m.name, void.Append(nil))
@@ -143,7 +162,7 @@ func (m *Machine) writeCart(call *command.Call) error {
 		m.barIfInDoubt(call)
 		return nil
 	}
-	if m.putsOff(call) {
+	if m.putsOff(call) || m.refusesVersionlessAPI(call, r) {
 		return nil
 	}
 	if m.diskFull && (r.State == command.NoCart || q.Op.Grows()) { // it would take space, and give none back
@@ -169,6 +188,18 @@ func (m *Machine) writeCart(call *command.Call) error {
 		waiter, call.Status, call.Cause = call, command.Unknown, command.Unsettled
 	}
 	return m.storeCart(call.Key, waiter)
+}
+
+// refusesVersionlessAPI refuses what only the Go client's former cart API sent. The carts that it made can still be ended.
+func (m *Machine) refusesVersionlessAPI(call *command.Call, r *carts.Record) bool {
+	op := call.Commands[0].Op
+	isNewName := r.State == command.NoCart && op.Grows()
+	if m.meta.Format < formats.V11 || op != command.CartAbandon && !(isNewName && command.HoldOf(call.Key) != "") {
+		return false
+	}
+	call.Status, call.Reason = command.Invalid, "since larch upgrade finalize, a new name may not end in "+
+		command.HoldMark+"NAME; in Go, replace ReserveCart with CartReserve, which takes a name and a version"
+	return true
 }
 
 // A command of a few bytes can rewrite a record of 260 KB, and set as much on its way to the lines. So an entry works
@@ -245,10 +276,16 @@ func (m *Machine) readCart(call *command.Call, began time.Duration) (command.Res
 	switch {
 	case err != nil || r.State == command.NoCart || forbids(call, r):
 		return command.Result{}, err
+	case m.carts.unchecked: // the driver cannot take a waiter for a step that is not in the log
+		call.Status, call.Cause = command.Overloaded, command.Unsettled
+		m.reportUnchecked(call.Key)
+		return command.Result{}, nil
 	case !r.Settled():
 		call.Status, call.Cause = command.Unavailable, command.Unsettled
 		m.reportCart(call.Key, m.carts.stored, call)
 		return command.Result{}, nil
+	case r.Lost:
+		return command.Result{Code: command.Lost}, nil
 	case r.Expiry() != 0 && r.Expiry() < m.shared.overdue(began):
 		return command.Result{}, errOverdue
 	}

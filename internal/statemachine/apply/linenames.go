@@ -28,7 +28,8 @@ func (m *Machine) namesLine(key string, c *command.Command, row rules.Row) (bool
 	}
 	memo, err := m.memoOfLine(key, c.ID)
 	if isLine && c.Op == command.Reserve && err == nil { // its repeat must be refused too, however the cart ends
-		m.putMemo(key, c.ID, lineMemo{true, memo.sales})
+		memo.barsHolds = true
+		m.putMemo(key, c.ID, memo)
 	}
 	return isLine || memo.barsHolds, err
 }

@@ -49,7 +49,7 @@ func (m *Machine) writeLine(call *command.Call) error {
 		if memo, err = m.memoOfLine(key, c.ID); err != nil {
 			return err
 		}
-		before.Sales, before.ListsSince = memo.sales, m.listsSalesSince(key)
+		before.Sales, before.SoldUnder, before.ListsSince = memo.sales, memo.soldUnder, m.listsSalesSince(key)
 	}
 
 	m.follow(write.Step)
@@ -60,7 +60,10 @@ func (m *Machine) writeLine(call *command.Call) error {
 	}
 	m.recordHold(key, c.ID, user, write, &before, &after)
 	if !slices.Equal(after.Sales, before.Sales) {
-		m.putMemo(key, c.ID, lineMemo{memo.barsHolds || saleBarsHolds(c.ID, write), after.Sales})
+		m.putMemo(key, c.ID, lineMemo{
+			barsHolds: memo.barsHolds || saleBarsHolds(c.ID, write),
+			sales:     after.Sales, soldUnder: after.SoldUnder, onlyTimes: m.listsOnlyTimes(write),
+		})
 	}
 	if after.Row != before.Row {
 		m.changeRow(key, before.Row, after.Row)

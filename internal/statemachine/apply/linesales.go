@@ -3,6 +3,7 @@ package apply
 import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -13,6 +14,43 @@ import (
 type lineMemo struct {
 	barsHolds bool // no single hold may take the cart's name
 	sales     carts.Sales
+	soldUnder keyspace.Generation // see carts.Shelf
+	// onlyTimes says that the memo has format 11's form. Format 10's has each sale's Order, and no soldUnder.
+	onlyTimes bool
+}
+
+// The flags in a memo's first byte.
+const (
+	memoBarsHolds = 1 << iota
+	memoHasOnlyTimes
+)
+
+func (memo lineMemo) append(b []byte) []byte {
+	var flags byte
+	if memo.barsHolds {
+		flags = memoBarsHolds
+	}
+	if memo.onlyTimes {
+		return memo.sales.AppendTimes(wire.Uint(append(b, flags|memoHasOnlyTimes), memo.soldUnder))
+	}
+	return memo.sales.Append(append(b, flags))
+}
+
+func decodeMemo(stored []byte) (memo lineMemo, _ error) {
+	in := wire.Read(stored)
+	flags := in.Byte()
+	if memo.barsHolds, memo.onlyTimes = flags&memoBarsHolds != 0, flags&memoHasOnlyTimes != 0; memo.onlyTimes {
+		memo.soldUnder, memo.sales = keyspace.Generation(in.Uint()), carts.ReadTimesOfSales(&in)
+	} else {
+		memo.sales = carts.ReadSales(&in)
+	}
+	return memo, in.Err()
+}
+
+// listsOnlyTimes reports whether a write's sale is remembered in format 11's form. The record's range and the key's
+// switch formats at different moments, and each record needs what its own format has the key remember.
+func (m *Machine) listsOnlyTimes(w carts.Write) bool {
+	return w.Doubt != carts.Doubt{} || m.meta.Format >= formats.V11 && w.Order == carts.Order{}
 }
 
 func (m *Machine) memoOfLine(key, cart string) (memo lineMemo, err error) {
@@ -24,9 +62,7 @@ func (m *Machine) memoOfLine(key, cart string) (memo lineMemo, err error) {
 	if stored == nil || err != nil {
 		return memo, err
 	}
-	in := wire.Read(stored)
-	memo = lineMemo{in.Bool(), carts.ReadSales(&in)}
-	return memo, in.Err()
+	return decodeMemo(stored)
 }
 
 func (m *Machine) putMemo(key, cart string, memo lineMemo) {
@@ -34,7 +70,7 @@ func (m *Machine) putMemo(key, cart string, memo lineMemo) {
 		return
 	}
 	m.name = statedb.LineName(m.name[:0], key, cart)
-	m.payload = memo.sales.Append(wire.Bool(m.payload[:0], memo.barsHolds))
+	m.payload = memo.append(m.payload[:0])
 	m.dedup.Put(m.name, m.payload)
 	m.dedup.NoteNew(m.name)
 }

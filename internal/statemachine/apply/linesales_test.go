@@ -5,9 +5,13 @@ import (
 	"testing"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
+
+// This file is about a range that a recovery sets back before its cluster is finalized. Such a range must go on applying
+// entries as its release did, with that release's bugs. doubt_test.go has the same cases in format 11.
 
 func TestANameThatIsUsedAgainAfterARecoveryIsNoRepeat(t *testing.T) {
 	n := stocked(t, "k").switchedToFormat10()
@@ -41,6 +45,9 @@ func (n *node) loseCommands(cart string, commands ...command.Command) {
 	m.trees.Put(statedb.IDs, name, nil)
 	survivor.AddGap()
 	m.meta.Gaps = survivor.Gaps
+	founded := *m.meta.Range
+	founded.Epoch = (keyspace.GenerationOf(founded.Epoch) + 1).First()
+	m.meta.Range = &founded
 }
 
 func TestALostCartCanBeRunAgainAfterARetryOrWithAnotherTTL(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -68,6 +69,13 @@ func (m *Machine) reportCart(name string, encoded []byte, waiter *command.Call) 
 	u := carts.Update{Record: both[len(name):], Waiter: waiter}
 	u.Key, u.Due = both[:len(name)], dueAt(m.news.origin, m.carts.record.Expiry())
 	m.news.updates = append(m.news.updates, u)
+}
+
+// reportUnchecked has the driver tend the record that was loaded last at once, which stores its check.
+func (m *Machine) reportUnchecked(name string) {
+	if m.reportCart(name, m.carts.stored, nil); m.news.wanted {
+		m.news.updates[len(m.news.updates)-1].Due = carts.AtOnce
+	}
 }
 
 // reportListedKey tells when a key should next be settled.
@@ -156,7 +164,7 @@ func (s *Surveyor) take(name, value []byte) error {
 		s.found.Base.OpenCarts++
 	}
 	switch from := s.scope.UnsettledFrom; {
-	case s.record.Settled() || from == "" || key < from:
+	case !s.hasWork(key) || from == "" || key < from:
 	case len(s.found.Unsettled) < maxSurveyed:
 		s.found.Unsettled = append(s.found.Unsettled, strings.Clone(key))
 	case s.found.NextUnsettled == "":
@@ -164,6 +172,12 @@ func (s *Surveyor) take(name, value []byte) error {
 	}
 	s.consider(carts.Subject{Key: key}, s.record.Expiry())
 	return err
+}
+
+// hasWork reports whether the record that was decoded last owes a write, or will once it is loaded.
+func (s *Surveyor) hasWork(name string) bool {
+	_, hasNewDoubt := newDoubt(&s.view.Meta, name, &s.record)
+	return !s.record.Settled() || hasNewDoubt && s.view.Meta.Format >= formats.V11 && len(s.record.Items) > 0
 }
 
 func (s *Surveyor) consider(subject carts.Subject, expiry time.Duration) {

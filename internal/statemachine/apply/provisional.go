@@ -7,7 +7,8 @@ import (
 )
 
 // A provisional row is a missing key to callers, but no plain value may take its place: its credit has been granted.
-// Before format 10, every plain write to one is WrongType.
+// Whether the key becomes a stock record is not known until the adjustment is decided, so such a write is told to try
+// again. Format 10 answers it with WrongType, and format 9 answers every plain write so.
 
 // createsValue reports whether c would store a plain value at a missing key.
 func createsValue(c *command.Command) bool {
@@ -17,8 +18,12 @@ func createsValue(c *command.Command) bool {
 
 // writePlain runs a Set, Del or Incr.
 func (m *Machine) writePlain(c *command.Command, row *rules.Row) command.Result {
-	if row.Provisional && !createsValue(c) && m.meta.Format >= formats.V10 {
+	switch {
+	case !row.Provisional:
+	case !createsValue(c) && m.meta.Format >= formats.V10:
 		return command.Result{}
+	case m.meta.Format >= formats.V11:
+		return command.Result{Code: command.Undecided}
 	}
 	return rules.WritePlain(c, row)
 }

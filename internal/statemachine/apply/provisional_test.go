@@ -1,11 +1,10 @@
 package apply
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/harness/knownissue"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 )
 
@@ -29,14 +28,19 @@ func TestACreditThatIsUndecidedGivesItsKeyNoType(t *testing.T) {
 	n.expectReplayToAgree()
 }
 
-func TestKnownIssueACreditThatIsUndecidedRefusesANewValue(t *testing.T) {
-	n := newNode(t, 1<<20).switchedToFormat10()
-	n.credit("new", 1000, 5)
-	var shown error
-	if call := n.send(n.request("new", command.Command{Op: command.Incr, N: 1})); call.Status == command.Done {
-		shown = fmt.Errorf("a key that may never exist answers %v", call.Results[0].Code)
+func TestANewValueBesideAnUndecidedCreditIsToldToTryAgain(t *testing.T) {
+	for format, want := range map[formats.Version]string{formats.V10: "WRONGTYPE", formats.V11: "TRYAGAIN"} {
+		n := newNode(t, 1<<20).switchedTo(format)
+		n.credit("new", 1000, 5)
+		refused := n.request("new", command.Command{Op: command.Incr, N: 1})
+		refused.Token = command.Token{Sender: 1, Serial: 1}
+		n.expect(refused, want)
+		n.expect(n.request("new", command.Command{Op: command.Set, Value: "v"}), want)
+		n.credit("new", 2000, 0)
+		n.expect(refused, want) // a late copy of an attempt that was refused
+		n.expect(n.request("new", command.Command{Op: command.Incr, N: 1}), "1")
+		n.expectReplayToAgree()
 	}
-	knownissue.Expect(t, "refused-transfer-makes-wrongtype", shown)
 }
 
 func TestFormat9RefusesPlainWritesBesideACreditAsItsReleaseDoes(t *testing.T) {

@@ -80,7 +80,7 @@ func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Reques
 	if m.meta.Format < formats.V10 || verdict == carts.Blocked {
 		return result, verdict
 	}
-	onlyAsks := result.Code == command.NoHold && q.IsInquiry()
+	onlyAsks := result.Code == command.NoHold && q.IsInquiry() && m.meta.Format == formats.V10
 	newlyRefused := result.Code != command.OK && q.Refusal == command.OK
 	if newlyRefused && !onlyAsks && r.ForgetsRefusal(q) {
 		m.putRefusal(call.Key, r, q, result.Code)

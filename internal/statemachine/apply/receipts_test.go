@@ -10,11 +10,16 @@ import (
 )
 
 // switchedToFormat10 switches all of the node's ranges.
-func (n *node) switchedToFormat10() *node {
+func (n *node) switchedToFormat10() *node { return n.switchedTo(formats.V10) }
+
+// switchedTo takes every range through each format up to one.
+func (n *node) switchedTo(format formats.Version) *node {
 	for _, m := range n.machines {
-		o := entry.AdminCommand{Kind: entry.Upgrade, Epoch: m.Meta().Range.Epoch, Format: formats.V10}
-		if n.commit(m, o.Append(nil, n.header(m)), nil); m.Meta().Format != formats.V10 {
-			n.t.Fatalf("%v has not switched", m.Meta().Range)
+		for next := m.Meta().Format + 1; next <= format; next++ {
+			o := entry.AdminCommand{Kind: entry.Upgrade, Epoch: m.Meta().Range.Epoch, Format: next}
+			if n.commit(m, o.Append(nil, n.header(m)), nil); m.Meta().Format != next {
+				n.t.Fatalf("%v has not switched", m.Meta().Range)
+			}
 		}
 	}
 	return n
@@ -116,9 +121,9 @@ func TestCartsKeepTheRulesOfFormat9UntilTheSwitch(t *testing.T) {
 	n.expectReplayToAgree()
 }
 
-func TestOnlyAnInquiryLeavesItsRefusalUnrecorded(t *testing.T) {
+func TestInFormat10OnlyAnInquiryLeavesItsRefusalUnrecorded(t *testing.T) {
 	commit, inquiry := withLines(command.CartCommit, 1), withLines(command.CartCommit, 1)
-	inquiry.MarkInquiry()
+	inquiry.End = "?"
 	for sale, want := range map[command.Command]string{
 		commit: "NOHOLD", withLines(command.CartSell, 2, "k", 1): "NOHOLD", inquiry: "0",
 	} {

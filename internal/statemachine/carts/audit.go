@@ -2,6 +2,7 @@ package carts
 
 import (
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
@@ -14,11 +15,12 @@ import (
 //
 // A CartList with such an N lists instead the finished records' sales since then, and the part sales. An item's M is
 // the SoldAt. If the list is of one cart, and has a key in Expect, it has all that cart's part sales of that key instead,
-// each with its Write as its Value.
+// each with its Write as its Value. Otherwise it also has the last sale that each key remembers of each cart, with Stock
+// set and its Recovery in N. Either kind of list has a LostItem for each record that is Lost.
 //
 // A CartPeek with an ID reads that cart's line on the request's key, and N is such a SoldAt, or zero. Otherwise it reads
 // what the request's cart says of the key in Value, and with an N it is Unsettled only if it still owes that sale.
-// The answer is a Glimpse.
+// With a LastSale in Expect, it says whether the record lacks that. The answer is a Glimpse.
 
 // MaxListBytes bounds the answer to a CartList.
 const MaxListBytes = 512 << 10
@@ -39,6 +41,44 @@ func DecodeCursor(data string) (Cursor, error) {
 	return c, in.Err()
 }
 
+// LostItem returns the item of a CartList that names a cart which is Lost.
+func LostItem(cart string) command.Item { return command.Item{Key: cart, Value: cart, Shortfall: 1} }
+
+// IsLostItem reports whether LostItem made an item.
+func IsLostItem(it *command.Item) bool { return it.Shortfall != 0 }
+
+// Append encodes s.
+func (s LastSale) Append(b []byte) []byte { return wire.Uint(wire.Int(b, s.At), s.Recovery) }
+
+// DecodeLastSale decodes a LastSale.
+func DecodeLastSale(data string) (LastSale, error) {
+	in := wire.ReadString(data)
+	return LastSale{readTime(&in), keyspace.Generation(in.Uint())}, in.Err()
+}
+
+// Knowledge is what a record knows of a sale that one of its keys remembers.
+type Knowledge uint8
+
+const (
+	// NoLossKnown means that the record has the sale, or has been forgotten in the ordinary way.
+	NoLossKnown Knowledge = iota
+	// LacksSale means that the record has lost the sale, and will be Lost once it writes to that key.
+	LacksSale
+	// CannotMend means that the cart is Lost, or that its record has lost the sale and is of format 10.
+	CannotMend
+)
+
+// KnowledgeOf returns what the record knows of a key's last sale.
+func (r *Record) KnowledgeOf(sale LastSale) Knowledge {
+	switch {
+	case r.Lost, r.LostAfter != 0 && max(r.LostAfter, r.SoldAt) < sale.At:
+		return CannotMend
+	case r.Doubt.lacks(sale):
+		return LacksSale
+	}
+	return NoLossKnown
+}
+
 // Glimpse is one side's word on what a cart holds of a key.
 type Glimpse struct {
 	Held int64
@@ -50,19 +90,28 @@ type Glimpse struct {
 	// These are of a record. While it is settled and stays at one step, none of its lines may change.
 	Step      command.LogicalTime
 	Unsettled bool
+	Knowledge Knowledge // of the sale that it was asked about
 }
 
 // Result returns g as the answer to a CartPeek.
 func (g Glimpse) Result() command.Result {
-	return command.Result{N: g.Held, Held: int64(g.Step), Found: g.Unsettled, More: g.Unsold, Shortfall: int64(g.SoldAt)}
+	res := command.Result{N: g.Held, Held: int64(g.Step), Found: g.Unsettled, More: g.Unsold, Shortfall: int64(g.SoldAt)}
+	if g.Knowledge != NoLossKnown {
+		res.Value = string([]byte{byte(g.Knowledge)})
+	}
+	return res
 }
 
 // GlimpseOf undoes Glimpse.Result.
 func GlimpseOf(res *command.Result) Glimpse {
-	return Glimpse{
+	g := Glimpse{
 		Held: res.N, Step: command.LogicalTime(res.Held), Unsettled: res.Found, Unsold: res.More,
 		SoldAt: command.LogicalTime(res.Shortfall),
 	}
+	if res.Value != "" {
+		g.Knowledge = Knowledge(res.Value[0])
+	}
+	return g
 }
 
 // Glimpse returns the record's word on a key, and on the sale of some time, if that is not zero.

@@ -6,7 +6,9 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 )
 
-// This file lets a caller give up a reserve whose outcome it does not know, though others may repeat that reserve.
+// Only format 10 has claims, and this file must not change. They served a Go API that had no versions.
+//
+// A claim lets a caller give up a reserve whose outcome it does not know, though others may repeat that reserve.
 // Its release may arrive at any time, so only the record can tell whether anybody relies on the cart by then.
 //
 // Invariant: while a record has Claims, no caller has been answered OK but those who made them. So the cart is released

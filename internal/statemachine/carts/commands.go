@@ -72,7 +72,7 @@ func (r *Record) Run(q *Request, at Moment) (command.Result, Verdict) {
 	}
 	wasUnused := r.State == command.NoCart
 	result, verdict := r.run(q, at)
-	if mayBeOK := verdict != Blocked && result.Code == command.OK; mayBeOK && at.Format >= formats.V10 {
+	if mayBeOK := verdict != Blocked && result.Code == command.OK; mayBeOK && at.Format == formats.V10 {
 		r.Claims.note(q, wasUnused)
 	}
 	return result, verdict
@@ -80,11 +80,16 @@ func (r *Record) Run(q *Request, at Moment) (command.Result, Verdict) {
 
 func (r *Record) run(q *Request, at Moment) (command.Result, Verdict) {
 	switch {
+	case r.Checking:
+		return command.Result{}, Blocked
+	case r.Lost && r.Settled() && q.Sale != q.Digest: // a part sale that the record has kept was made all the same
+		return answer(command.Lost)
 	case r.vanishing() && q.Op != command.CartRelease && at.Format >= formats.V10: // the name is about to be unused
 		return command.Result{}, Blocked
 	case r.State != command.NoCart && r.Adjustment != (q.Op == command.StockAdjust):
 		return answer(command.Conflict)
 	case q.Op == command.CartRelease && !r.State.Ended():
+		r.Lost = r.State == command.NoCart && r.Doubt != Doubt{} // it may have been sold, and has no key to ask
 		r.end(command.CartReleased, at)
 		return command.Result{}, Accepted
 	case !r.Settled():
@@ -126,6 +131,8 @@ func (r *Record) Outcome(op command.Op) command.Result {
 		panic(fmt.Sprintf("a caller is answered from a record that is not settled: %+v", *r))
 	}
 	switch {
+	case r.Lost:
+		return command.Result{Code: command.Lost}
 	case op != command.CartReserve && op != command.StockAdjust: // the others were decided when they were accepted
 		return command.Result{}
 	case op == command.CartReserve && r.State.Ended(), r.State == command.CartExpired:
@@ -231,10 +238,12 @@ func (r *Record) commit(q *Request, at Moment) (command.Result, Verdict) {
 		return answer(command.OK)
 	case r.State == command.CartCommitted:
 		return answer(command.Conflict)
-	case r.State != command.CartOpen:
+	case r.State.Ended():
 		return answer(endings[r.State])
+	case r.State == command.NoCart:
+		return answer(r.refuseSale(command.NoHold, q.N))
 	case q.N != r.InForce.Number || !r.holds(q.Lines):
-		return answer(command.Mismatch)
+		return answer(r.refuseSale(command.Mismatch, q.N))
 	}
 	r.noteReserve(at)
 	r.InForce = q.version()
@@ -250,7 +259,7 @@ func (r *Record) commit(q *Request, at Moment) (command.Result, Verdict) {
 
 // noteLeftovers records what a commit, whose lines have been sold, is about to release.
 func (r *Record) noteLeftovers(sold []command.Line, at Moment) {
-	if at.Format < formats.V10 || !slices.ContainsFunc(r.Items, func(it Item) bool { return it.Held != 0 }) {
+	if at.Format != formats.V10 || !slices.ContainsFunc(r.Items, func(it Item) bool { return it.Held != 0 }) {
 		return
 	}
 	inPart := make([]bool, len(sold))
@@ -268,13 +277,15 @@ func (r *Record) sell(q *Request, at Moment) (command.Result, Verdict) {
 		return answer(command.OK)
 	case q.Sale != 0:
 		return answer(command.Conflict)
-	case r.State != command.CartOpen:
+	case r.State.Ended():
 		return answer(endings[r.State])
+	case r.State == command.NoCart:
+		return answer(r.refuseSale(command.NoHold, q.N))
 	case q.N <= r.Tried.Number:
 		return r.repeat(q)
 	case !r.holds(q.Lines):
-		r.spend(q.version(), command.Mismatch, "")
-		return answer(command.Mismatch)
+		r.spend(q.version(), r.refuseSale(command.Mismatch, q.N-1), "")
+		return answer(r.Refusal)
 	}
 	r.noteReserve(at)
 	r.spend(q.version(), command.OK, "")

@@ -22,7 +22,8 @@
 //  8. An empty line is forgotten once its range's floor has passed its time, and a write from before the floor makes
 //     no line. A record that is told that its step is too old repeats the step at a later time.
 //  9. An ended record is forgotten only when it owes nothing.
-//  10. After a recovery has lost writes, a key knows a sale by its caller's version, and not by its time (see Sales).
+//  10. A record that a recovery may have set back asks its lines before it decides anything. If one has taken a write
+//     that the record has lost, the cart ends with a final error, and sells nothing more (see Doubt).
 //
 // An adjustment is a cart whose note commits it. Its credits are lines of negative quantity, which reserve room
 // below the largest count, so that no line can fail once it is committed.

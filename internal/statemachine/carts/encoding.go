@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
 )
@@ -17,8 +18,41 @@ const (
 	hasClaims
 	hasLeftovers
 	hasReserve
-	hasLostAfter
+	hasDoubt
 )
+
+// The flags that follow the time of a doubt. Format 10 has only the first.
+const (
+	hasLostSale = 1 << iota
+	hasRecovery
+	isChecking
+	isLost
+)
+
+func flagIf(condition bool, flag byte) byte {
+	if condition {
+		return flag
+	}
+	return 0
+}
+
+func (r *Record) appendDoubt(b []byte) []byte {
+	if r.Doubt == (Doubt{}) {
+		return append(wire.Int(b, r.LostAfter), flagIf(r.HasLostSale, hasLostSale))
+	}
+	flags := hasRecovery | flagIf(r.Checking, isChecking) | flagIf(r.Lost, isLost)
+	return wire.Uint(append(wire.Int(b, r.Doubt.After), flags), r.Doubt.Recovery)
+}
+
+func (r *Record) readDoubt(in *wire.Reader) {
+	after, flags := readTime(in), in.Byte()
+	if flags&hasRecovery == 0 {
+		r.LostAfter, r.HasLostSale = after, flags&hasLostSale != 0
+		return
+	}
+	r.Doubt = Doubt{after, keyspace.Generation(in.Uint())}
+	r.Checking, r.Lost = flags&isChecking != 0, flags&isLost != 0
+}
 
 func (r *Record) flags() (flags byte) {
 	if r.Adjustment {
@@ -42,8 +76,8 @@ func (r *Record) flags() (flags byte) {
 	if r.Reserve != (Version{}) {
 		flags |= hasReserve
 	}
-	if r.LostAfter != 0 {
-		flags |= hasLostAfter
+	if r.Doubt != (Doubt{}) || r.LostAfter != 0 {
+		flags |= hasDoubt
 	}
 	return flags
 }
@@ -63,8 +97,8 @@ func (r *Record) Append(b []byte) []byte {
 	if flags&hasReserve != 0 {
 		b = r.Reserve.append(b)
 	}
-	if flags&hasLostAfter != 0 {
-		b = wire.Bool(wire.Int(b, r.LostAfter), r.HasLostSale)
+	if flags&hasDoubt != 0 {
+		b = r.appendDoubt(b)
 	}
 	b = wire.Int(wire.Int(b, r.Step), r.Step-r.SoldAt)
 	b = r.Tried.append(r.InForce.append(b))
@@ -100,8 +134,8 @@ func (r *Record) Decode(data string) error {
 	if flags&hasReserve != 0 {
 		r.Reserve = readVersion(&in)
 	}
-	if flags&hasLostAfter != 0 {
-		r.LostAfter, r.HasLostSale = readTime(&in), in.Bool()
+	if flags&hasDoubt != 0 {
+		r.readDoubt(&in)
 	}
 	r.Adjustment, r.HasReceipts, r.Step = flags&isAdjustment != 0, flags&hasReceipts != 0, readTime(&in)
 	r.Erasing, r.SoldAt = flags&isErasing != 0, r.Step-readTime(&in)
@@ -170,7 +204,7 @@ func readMillis(in *wire.Reader) time.Duration { return time.Duration(in.Int()) 
 
 func readCode(in *wire.Reader) command.Code {
 	code := command.Code(in.Byte())
-	if code > command.NoSpace {
+	if code > command.NoSpace && code != command.Lost {
 		in.Fail()
 	}
 	return code
@@ -218,7 +252,8 @@ func DecodeLine(data []byte) (Line, error) {
 
 // Append encodes w, as the Value of a CartLine.
 func (w Write) Append(b []byte) []byte {
-	hasOrder := w.Order != Order{} || w.LostAfter != 0
+	inDoubt := w.Doubt != Doubt{}
+	hasOrder := w.Order != Order{} || w.LostAfter != 0 || inDoubt
 	isOfFormat10 := w.Asked != 0 || w.Withdraws || hasOrder
 	if b = append(wire.Int(wire.Int(b, w.Step), w.Hold), byte(w.Cause)); w.Sell != 0 || isOfFormat10 {
 		b = wire.Int(wire.Int(b, w.Sell), w.Step-w.SoldAt)
@@ -229,8 +264,11 @@ func (w Write) Append(b []byte) []byte {
 	if hasOrder {
 		b = wire.Int(w.Order.append(b), w.LostAfter)
 	}
-	if w.Want != 0 {
+	if w.Want != 0 || inDoubt {
 		b = wire.Int(b, w.Want)
+	}
+	if inDoubt {
+		b = wire.Bool(wire.Uint(wire.Int(b, w.Doubt.After), w.Doubt.Recovery), w.Checks)
 	}
 	return b
 }
@@ -252,6 +290,9 @@ func DecodeWrite(data string) (Write, error) {
 	if in.More() {
 		w.Want = readQuantity(&in)
 	}
+	if in.More() {
+		w.Doubt, w.Checks = Doubt{readTime(&in), keyspace.Generation(in.Uint())}, in.Bool()
+	}
 	return w, in.Err()
 }
 
@@ -261,7 +302,25 @@ func (o Order) append(b []byte) []byte {
 
 func readOrder(in *wire.Reader) Order { return Order{readVersion(in), readVersion(in), in.Bool()} }
 
-// Append encodes s.
+// AppendTimes encodes s as format 11 does, with only the time of each sale.
+func (s Sales) AppendTimes(b []byte) []byte {
+	var last command.LogicalTime
+	for _, sale := range s {
+		b, last = wire.Int(b, sale.At-last), sale.At
+	}
+	return b
+}
+
+// ReadTimesOfSales undoes AppendTimes, with the rest of its input. A recovery can take a record back to format 10,
+// which must then sell nothing more on this key. So each sale counts as a commit for that format.
+func ReadTimesOfSales(in *wire.Reader) (s Sales) {
+	for in.More() && in.Err() == nil {
+		s = append(s, Sale{At: s.Latest() + readTime(in), Order: Order{Commits: true}})
+	}
+	return s
+}
+
+// Append encodes s as format 10 does.
 func (s Sales) Append(b []byte) []byte {
 	for _, sale := range s {
 		b = wire.Int(wire.Int(sale.Order.append(b), sale.At), sale.Left)
@@ -272,7 +331,7 @@ func (s Sales) Append(b []byte) []byte {
 // ReadSales decodes the rest of its input.
 func ReadSales(in *wire.Reader) (s Sales) {
 	for in.More() && in.Err() == nil {
-		s = append(s, Sale{readOrder(in), readTime(in), readQuantity(in)})
+		s = append(s, Sale{Order: readOrder(in), At: readTime(in), Left: readQuantity(in)})
 	}
 	return s
 }

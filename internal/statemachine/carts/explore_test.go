@@ -39,7 +39,7 @@ func TestEveryStateIsSafeAndCanBeFinished(t *testing.T) {
 			if !*large {
 				t.Parallel()
 			}
-			for _, in.format = range []formats.Version{formats.V9, formats.V10} {
+			for _, in.format = range []formats.Version{formats.V9, formats.V10, formats.V11} {
 				explore(t, newModel(in))
 			}
 		})

@@ -2,6 +2,7 @@ package carts
 
 import (
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 )
 
@@ -15,18 +16,9 @@ type Line struct {
 	// Code and Available are its reply to that write.
 	Code      command.Code
 	Available int64
-	// Change, unless it is zero, says that a record in doubt asked for Held under a version that may yet be refused.
-	// Before is what the line held until then.
+	// Only format 10 sets these. Change, unless it is zero, says that a record in doubt asked for Held under a version
+	// that may yet be refused. Before is what the line held until then.
 	Change, Before int64
-}
-
-// heldUnder returns what the line holds for the reserve that is in force, as far as w shows which that is.
-func (l *Line) heldUnder(w Write) int64 {
-	isRefused, isUndecided := w.Reserve.Number < l.Change, w.Want != 0 && w.Reserve.Number == l.Change
-	if isRefused || isUndecided {
-		return l.Before
-	}
-	return l.Held
 }
 
 // grant has the line hold what w says.
@@ -49,13 +41,17 @@ type Write struct {
 	// Cause is EventAdjust for an adjustment, EventExpire for a cart that has expired, and otherwise zero.
 	Cause command.EventKind
 
-	// These are new in format 10.
-
 	// Asked, unless it is zero, is what a change wanted of the line before this ending cut it short.
 	// A line that does not hold that much takes the write all the same, and replies Insufficient.
 	Asked int64
 	// Withdraws says that the write undoes a change that is to leave no trace.
 	Withdraws bool
+	// Doubt is the record's, and Checks says that the record is Checking.
+	Doubt  Doubt
+	Checks bool
+
+	// Only a record of format 10 sets the rest.
+
 	Order
 	// LostAfter is the record's.
 	LostAfter command.LogicalTime
@@ -86,7 +82,8 @@ type Reply struct {
 	// Code says why the line could not grow, and Available how much it could have held.
 	Code      command.Code
 	Available int64
-	// SoldUpTo is, for a record in doubt, the highest version under which the key has sold. A commit counts as the highest of all.
+	// SoldUpTo is, for a record of format 10 that is in doubt, the highest version under which the key has sold.
+	// A commit counts as the highest of all.
 	SoldUpTo int64
 }
 
@@ -98,6 +95,7 @@ func (r *Record) WriteTo(place int) Write {
 		w.Hold, w.Asked = 0, it.Want
 	}
 	w.Withdraws, w.Order, w.LostAfter = r.Erasing, r.order(it), r.LostAfter
+	w.Doubt, w.Checks = r.Doubt, r.Checking
 	if w.Sell != 0 {
 		w.SoldAt = r.SoldAt
 	}
@@ -112,9 +110,6 @@ func (r *Record) WriteTo(place int) Write {
 	return w
 }
 
-// tellsWant reports whether the lines are told that their write is for an undecided change. They are then told its outcome too.
-func (r *Record) tellsWant() bool { return r.LostAfter != 0 && r.changing() && !r.Adjustment }
-
 // Shelf is what a Write sees of a key's range, and may change.
 type Shelf struct {
 	Row  rules.Row
@@ -128,6 +123,8 @@ type Shelf struct {
 	FloorIsHeld bool
 	// Sales are those that the key remembers of the cart. Only a write that NeedsSales reads them.
 	Sales Sales
+	// SoldUnder is the Recovery of the LastSale.
+	SoldUnder keyspace.Generation
 	// ListsSince, unless it is zero, says that the range may have lost sales, and that the key still remembers all that
 	// it has made of those which were decided from this time on.
 	ListsSince command.LogicalTime
@@ -137,7 +134,17 @@ type Shelf struct {
 
 // Take applies a write to the line and its row. The caller fills in the reply's Time.
 func (s *Shelf) Take(w Write) Reply {
+	hasLostSale := w.Doubt.lacks(s.LastSale())
+	if hasLostSale { // the cart is bound to end, so the line may as well be freed at once
+		w.Hold, w.Checks = 0, false
+		if w.SoldAt > w.Doubt.After {
+			w.Sell, w.SoldAt = 0, 0
+		}
+	}
 	reply := s.take(w)
+	if hasLostSale {
+		reply.Code = command.Lost
+	}
 	if w.LostAfter != 0 {
 		reply.SoldUpTo = s.Sales.after(w.LostAfter).highestVersion()
 	}
@@ -155,6 +162,8 @@ func (s *Shelf) take(w Write) Reply {
 		return Reply{TooOld: true}
 	case absent && s.DiskFull && w.Hold != 0:
 		l.Time, l.Code = w.Step, command.NoSpace
+	case w.Step > l.Time && s.showsLostShrink(w):
+		l.Time, l.Code = w.Step, command.Lost
 	case w.Step > l.Time:
 		l.Time, l.Available = w.Step, 0
 		if l.Code = s.pin(w.Hold); l.Code == command.OK {
@@ -167,7 +176,7 @@ func (s *Shelf) take(w Write) Reply {
 }
 
 // NeedsSales reports whether what w does can depend on a Shelf's Sales.
-func (w Write) NeedsSales() bool { return w.Sell != 0 || w.LostAfter != 0 }
+func (w Write) NeedsSales() bool { return w.Sell != 0 || w.Doubt != Doubt{} || w.LostAfter != 0 }
 
 // verdictOn returns the code with which a line that held so much replies to a write that it has taken.
 func (w Write) verdictOn(held int64) command.Code {

@@ -26,6 +26,9 @@ type Appointment struct {
 	Due time.Duration // or zero, for never
 }
 
+// AtOnce is a Due that has passed. Zero would mean never.
+const AtOnce time.Duration = 1
+
 // Update is a subject as a command has left it. It shares no memory with the range.
 type Update struct {
 	Appointment

@@ -66,9 +66,14 @@ func (r *Record) Take(n *Note, at Moment) {
 	if n.Step == r.Step && r.State == command.CartOpen && n.SoldUpTo > r.Tried.Number {
 		r.HasLostSale = true
 	}
-	switch {
-	case n.Step != r.Step || r.Settled():
+	if n.Step != r.Step || r.Settled() {
 		return
+	}
+	isLost := r.showsLoss(n)
+	r.Lost, r.Checking = r.Lost || isLost, r.Checking && n.TooOld
+	switch {
+	case isLost && r.State == command.CartOpen:
+		r.lose(at)
 	case r.changing() && len(n.Refusals) > 0:
 		r.refuse(n, at)
 	case n.TooOld:

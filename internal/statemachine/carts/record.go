@@ -46,6 +46,17 @@ type Record struct {
 	HasReceipts bool
 	// Asker is the request that began the open cart's last change, until another version is tried.
 	Asker Asker
+
+	// Doubt is set once the record's range may have lost some of its writes; see doubt.go.
+	Doubt Doubt
+	// Checking says that the step which is owed asks every line whether it has taken such a write.
+	// Nothing cuts in on that step, since a later write would destroy what the lines have to show.
+	Checking bool
+	// Lost says that a line has shown one. The cart has then ended, whatever its State says of how.
+	Lost bool
+
+	// Only format 10 sets the rest.
+
 	// Claims are all the calls that may be told that they have the open cart, or none if those are not known.
 	Claims Claims
 	// Leftovers is what the cart's commit released.
@@ -128,8 +139,9 @@ func (r *Record) vanishing() bool {
 // Expiry returns the last moment at which the cart is open, or zero if it is not open. The caller of a change
 // can be answered before the note is applied, so the deadline that a change asks for counts from its beginning.
 // A cart whose only change has been withdrawn does not expire, since that would leave a trace of the attempt.
+// Nor does one that is checking its lines.
 func (r *Record) Expiry() time.Duration {
-	if r.State != command.CartOpen || r.vanishing() {
+	if r.State != command.CartOpen || r.vanishing() || r.Checking {
 		return 0
 	}
 	return max(r.Deadline, r.ChangeDeadline)
@@ -197,10 +209,10 @@ func (r *Record) decideCutShort(mayBeGranted bool) {
 // `larch recover` has lost writes. A change that is under way is left alone, since its caller may have been told OK on
 // the replies that it has had.
 //
-// An unknown cart vanishes again once its lines are free. It may have sold some keys, and only running it again can
-// sell the others. Format 9 records it as released.
+// An unknown cart vanishes again once its lines are free, unless one of them shows that it is lost.
+// Format 9 records it as released.
 func (r *Record) Mend(key string, at Moment) {
-	if r.changing() {
+	if r.changing() || r.Checking {
 		return
 	}
 	if r.State == command.NoCart && at.Format >= formats.V10 {
@@ -255,6 +267,9 @@ func (r *Record) Check() error {
 	}
 	if !ordered || r.SoldAt > r.Step {
 		return fmt.Errorf("a cart's versions or times are out of order: %+v", *r)
+	}
+	if r.Checking && (r.Settled() || r.State != command.CartOpen) || r.Lost && !r.State.Ended() {
+		return fmt.Errorf("a cart's doubt does not fit its state: %+v", *r)
 	}
 	for i, it := range r.Items {
 		ascends := i == 0 || r.Items[i-1].Key < it.Key

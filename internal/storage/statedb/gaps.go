@@ -37,18 +37,30 @@ func JoinGaps(a, b []Gap) []Gap {
 	return joined
 }
 
-// DropSpentGaps forgets the gaps that no longer count for any key.
+// DropSpentGaps forgets the gaps that no longer count for any key. From format 11 a gap of the range's own keys is kept
+// all the same, since a cart that was open before it may have yet to be told.
 func (m *Meta) DropSpentGaps() {
-	if isSpent := func(g Gap) bool { return g.Clock < m.Forgotten }; slices.ContainsFunc(m.Gaps, isSpent) {
+	isSpent := func(g Gap) bool {
+		return g.Clock < m.Forgotten && (m.Format < formats.V11 || !g.Overlaps(m.Range.Span))
+	}
+	if slices.ContainsFunc(m.Gaps, isSpent) {
 		m.Gaps = JoinGaps(nil, slices.DeleteFunc(slices.Clone(m.Gaps), isSpent))
 	}
 }
 
 // LostAfter returns the logical time of the earliest gap that counts for a key, from some time on, or zero.
-func (m *Meta) LostAfter(key string, from command.LogicalTime) (after command.LogicalTime) {
+func (m *Meta) LostAfter(key string, from command.LogicalTime) command.LogicalTime {
+	return m.earliestGap(func(g Gap) bool { return g.Logical >= from && g.Contains(key) && m.RemembersSince(key, g.Clock) })
+}
+
+// FirstGapFrom is LostAfter, whether or not the gap still counts.
+func (m *Meta) FirstGapFrom(key string, from command.LogicalTime) command.LogicalTime {
+	return m.earliestGap(func(g Gap) bool { return g.Logical >= from && g.Contains(key) })
+}
+
+func (m *Meta) earliestGap(matches func(Gap) bool) (after command.LogicalTime) {
 	for _, g := range m.Gaps {
-		isEarliest := g.Logical >= from && (after == 0 || g.Logical < after)
-		if isEarliest && g.Contains(key) && m.RemembersSince(key, g.Clock) {
+		if (after == 0 || g.Logical < after) && matches(g) {
 			after = g.Logical
 		}
 	}

@@ -84,7 +84,7 @@ func describeCart(call *command.Call) string {
 		left := (time.Duration(cart.MillisLeft) * time.Millisecond).Round(time.Minute)
 		return fmt.Sprintf("%v version=%d tried=%d left=%v %v",
 			cart.State, cart.Version, cart.LastTried, left, cart.Lines)
-	} else if c.Op == command.CartGet {
+	} else if c.Op == command.CartGet && result.Code == command.OK {
 		return "none"
 	}
 	return text
@@ -177,8 +177,11 @@ func (s *story) auditCarts(l line) string {
 				mayLack = append(mayLack, f.MayLackSalesSince)
 			}
 			for _, d := range f.Differences {
-				shown := strings.NewReplacer(" Unsold:false", "", " Ahead:false", "").Replace(fmt.Sprintf("\n%+v", d))
+				shown := strings.NewReplacer(" Unsold:false", "", " LostSale:false", "", " Ahead:false", "").Replace(fmt.Sprintf("\n%+v", d))
 				text, differences = text+shown, append(differences, d)
+			}
+			for _, loss := range f.Losses {
+				text += fmt.Sprintf("\nlost: %+v", loss)
 			}
 			if err != nil {
 				text += "\n" + err.Error()

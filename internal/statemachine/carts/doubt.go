@@ -1,0 +1,96 @@
+package carts
+
+import (
+	"slices"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+// This file keeps a cart from selling twice after `larch recover` has set its record back.
+//
+// A record that may have lost writes is in doubt. It cannot know what it has lost, and does not try to work that out.
+// It asks its keys whether they have taken a write of which it knows nothing. If one has, the cart is lost: it frees
+// its lines, sells nothing more, and answers every command with command.Lost. An operator then looks at the order.
+//
+// The evidence is small. A key remembers, for the id window, when it last sold for the cart, and under which doubt.
+//
+// Invariant: a record in doubt makes no sale on a key which has made a sale that the record has lost.
+
+// Doubt says which of a record's writes may have been lost. The zero Doubt says that none has.
+type Doubt struct {
+	// After is the logical time up to which the record's range has all its writes.
+	After command.LogicalTime
+	// Recovery names the recovery since which the record has had this doubt. The record's own sales carry it, and no
+	// sale that was lost can, so a key tells the two apart without comparing clocks.
+	Recovery keyspace.Generation
+}
+
+// Distrust tells a record that its range may have lost its later writes. A cart that has ended has lost nothing that
+// matters, since it can decide nothing more. Any other begins a step that checks all its lines, and reports true.
+//
+// The range must not have forgotten any record since d.After. So every later sale under this name is this cart's.
+func (r *Record) Distrust(d Doubt, at Moment) (checks bool) {
+	if r.State.Ended() {
+		return false
+	}
+	// What an earlier recovery has lost stays lost, and keys that the record has yet to meet may still show it.
+	for _, earlier := range [...]command.LogicalTime{r.Doubt.After, r.LostAfter} {
+		if earlier != 0 && (d.After == 0 || earlier < d.After) {
+			d.After = earlier
+		}
+	}
+	r.Doubt, r.LostAfter, r.HasLostSale = d, 0, false
+	if len(r.Items) == 0 {
+		return false
+	}
+	for i := range r.Items {
+		r.Items[i].Owed = true
+	}
+	r.Checking, r.Step = true, at.Time
+	return true
+}
+
+// LastSale is what a key remembers of the latest sale that it has made for a cart. The zero LastSale is none.
+type LastSale struct {
+	At       command.LogicalTime
+	Recovery keyspace.Generation // of the Doubt that the record then had
+}
+
+// lacks reports whether a record with this doubt has lost a key's last sale.
+func (d Doubt) lacks(sale LastSale) bool {
+	return d != Doubt{} && sale.At > d.After && sale.Recovery != d.Recovery
+}
+
+// showsLostShrink reports whether the line lacks units which a record that is checking counts on, and may have given
+// them up for a write that the record has lost. This evidence lasts when the key has forgotten the cart's sales.
+// If the line has taken no write since, then it only awaits one, or has been set back itself, and may grow.
+func (s *Shelf) showsLostShrink(w Write) bool {
+	lastWrite := s.Line.Time
+	if isAbsent := lastWrite == 0; isAbsent {
+		lastWrite = s.Floor
+	}
+	return w.Checks && grows(s.Line.Held, w.Hold) && lastWrite > w.Doubt.After
+}
+
+// showsLoss reports whether a note of the record's step means that the cart is lost. A check that any line refuses
+// does: the cart would otherwise go on to sell units that it does not hold.
+func (r *Record) showsLoss(n *Note) bool {
+	saysLost := func(refusal Refusal) bool { return refusal.Code == command.Lost }
+	return slices.ContainsFunc(n.Refusals, saysLost) || r.Checking && len(n.Refusals) > 0
+}
+
+// lose ends an open cart that is Lost. A change that was under way has no answer but that.
+func (r *Record) lose(at Moment) {
+	r.Checking, r.Change = false, Version{}
+	r.end(command.CartReleased, at)
+}
+
+// refuseSale returns the code with which to refuse a sale that does not fit the record. If the sale needs a version
+// that the record has never seen, the record may have lost both that version and the sale's first copy.
+func (r *Record) refuseSale(code command.Code, needsVersion int64) command.Code {
+	if r.Doubt != (Doubt{}) && needsVersion > r.Tried.Number {
+		return command.Lost
+	}
+	return code
+}
