@@ -5,6 +5,7 @@ const (
 	cartCommands = "statemachine/carts/commands.go"
 	cartNote     = "statemachine/carts/note.go"
 	cartDoubt    = "statemachine/carts/doubt.go"
+	cartLocal    = "statemachine/carts/local.go"
 	cartLine     = "statemachine/carts/line.go"
 )
 
@@ -114,6 +115,34 @@ var _ = register([]bug{
 	}},
 	{name: "cart-denies-lost-sale", unit: "statemachine/carts", edits: []edit{
 		{cartDoubt, "needsVersion > r.Tried.Number", "false"},
+	}},
+})
+
+// These break the carts whose lines lie in their records' ranges.
+var _ = register([]bug{
+	{name: "cart-ends-while-adopting", unit: "statemachine/carts", edits: []edit{
+		{cartRecord, "return r.Checking || r.Adopting", "return r.Checking"},
+	}},
+	{name: "cart-split-pins-line-again", unit: "statemachine/carts", edits: []edit{
+		{cartLine, "if w.Adopts && l.Held == 0 {", "if false {"},
+	}},
+	{name: "cart-line-is-adopted-twice", unit: "statemachine/carts", edits: []edit{
+		{cartLine, "if w.Adopts && l.Held == 0 {", "if w.Adopts {"},
+	}},
+	{name: "cart-adoption-is-not-repeated", unit: "statemachine/carts", edits: []edit{
+		{cartNote, "r.Adopting = r.Adopting && n.TooOld", "r.Adopting = false"},
+	}},
+	{name: "cart-stays-embedded-after-split", unit: "statemachine/carts", edits: []edit{
+		{cartLocal, "case r.Embedded && !fitsHome:", "case false:"},
+	}},
+	{name: "cart-mend-repeats-embedded-sale", unit: "statemachine/carts", edits: []edit{
+		{cartLocal, "		r.SoldAt = 0\n", ""},
+	}},
+	{name: "cart-forgets-lines-of-a-sent-change", unit: "statemachine/carts", edits: []edit{
+		{cartLocal, "r.changing() && r.Change != l.change", "r.changing()"},
+	}},
+	{name: "cart-keeps-what-a-refused-change-took", unit: "statemachine/carts", edits: []edit{
+		before(cartLocal, "			l.refuseUnsent(r)", "l.keep(r)"),
 	}},
 })
 

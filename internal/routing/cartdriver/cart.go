@@ -71,11 +71,11 @@ func (d *Driver) follow(led *ledRange, u *carts.Update) {
 
 func (d *Driver) beginStep(c *cart, record *carts.Record, bytes int64) {
 	d.account(c, bytes, 0)
-	d.owedLines.Add(int64(record.Owed() - c.record.Owed()))
+	d.owedLines.Add(int64(record.Awaited() - c.record.Awaited()))
 	copyRecord(&c.record, record)
-	c.note, c.silent = carts.Note{Step: record.Step}, record.Owed()
+	c.note, c.silent = carts.Note{Step: record.Step}, record.Awaited()
 	for i := range record.Items {
-		if record.Items[i].Owed {
+		if record.Items[i].Awaited() {
 			d.sender.add(errand{cart: c, step: record.Step, place: i})
 		}
 	}
@@ -173,7 +173,7 @@ func (d *Driver) dismissOverdueWaiters() {
 func (d *Driver) drop(c *cart) {
 	d.dismiss(c, len(c.waiters))
 	d.account(c, 0, 0)
-	d.owedLines.Add(-int64(c.record.Owed()))
+	d.owedLines.Add(-int64(c.record.Awaited()))
 	delete(c.led.carts, c.name)
 	c.record.Step = 0
 }

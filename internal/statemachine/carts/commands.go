@@ -80,7 +80,7 @@ func (r *Record) Run(q *Request, at Moment) (command.Result, Verdict) {
 
 func (r *Record) run(q *Request, at Moment) (command.Result, Verdict) {
 	switch {
-	case r.Checking:
+	case r.isUninterruptible():
 		return command.Result{}, Blocked
 	case r.Lost && r.Settled() && q.Sale != q.Digest: // a part sale that the record has kept was made all the same
 		return answer(command.Lost)

@@ -82,7 +82,7 @@ func (r *Record) showsLoss(n *Note) bool {
 
 // lose ends an open cart that is Lost. A change that was under way has no answer but that.
 func (r *Record) lose(at Moment) {
-	r.Checking, r.Change = false, Version{}
+	r.Checking, r.Adopting, r.Change = false, false, Version{}
 	r.end(command.CartReleased, at)
 }
 

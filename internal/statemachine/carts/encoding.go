@@ -21,6 +21,13 @@ const (
 	hasDoubt
 )
 
+// The flags in a record's first byte, above its state, and those in the last byte of an item.
+const (
+	stateBits, isEmbedded, isAdopting = 0x07, 0x08, 0x10
+
+	isOwed, isHeard = 1, 2
+)
+
 // The flags that follow the time of a doubt. Format 10 has only the first.
 const (
 	hasLostSale = 1 << iota
@@ -85,7 +92,8 @@ func (r *Record) flags() (flags byte) {
 // Append encodes r. An ended record is kept for the id window, so it leaves out what only an open one has.
 func (r *Record) Append(b []byte) []byte {
 	flags := r.flags()
-	if b = append(b, byte(r.State), flags); flags&hasAsker != 0 {
+	head := byte(r.State) | flagIf(r.Embedded, isEmbedded) | flagIf(r.Adopting, isAdopting)
+	if b = append(b, head, flags); flags&hasAsker != 0 {
 		b = wire.Uint(wire.Uint(wire.Fixed(b, r.Asker.Token.Sender), r.Asker.Token.Serial), r.Asker.Stamp)
 	}
 	if flags&hasClaims != 0 {
@@ -108,7 +116,8 @@ func (r *Record) Append(b []byte) []byte {
 		b = wire.Bool(r.Change.append(b), r.Withdrawn)
 	}
 	for _, it := range r.Items {
-		b = wire.Bool(wire.Int(wire.Int(wire.Int(wire.Bytes(b, it.Key), it.Held), it.Want), it.Sell), it.Owed)
+		b = wire.Int(wire.Int(wire.Int(wire.Bytes(b, it.Key), it.Held), it.Want), it.Sell)
+		b = append(b, flagIf(it.Owed, isOwed)|flagIf(it.Heard, isHeard))
 	}
 	return b
 }
@@ -120,8 +129,11 @@ func (r *Record) Decode(data string) error {
 		return nil
 	}
 	in := wire.ReadString(data)
-	r.State = command.ReadCartState(&in)
-	flags := in.Byte()
+	head, flags := in.Byte(), in.Byte()
+	r.State, r.Embedded, r.Adopting = command.CartState(head&stateBits), head&isEmbedded != 0, head&isAdopting != 0
+	if r.State > command.CartExpired {
+		in.Fail()
+	}
 	if flags&hasAsker != 0 {
 		r.Asker = Asker{command.Token{Sender: in.Fixed(), Serial: in.Uint()}, ticks.Tick(in.Uint())}
 	}
@@ -145,7 +157,10 @@ func (r *Record) Decode(data string) error {
 		r.Change, r.Withdrawn = readVersion(&in), in.Bool()
 	}
 	for in.More() {
-		r.Items = append(r.Items, Item{Key: in.Text(), Held: in.Int(), Want: in.Int(), Sell: in.Int(), Owed: in.Bool()})
+		it := Item{Key: in.Text(), Held: in.Int(), Want: in.Int(), Sell: in.Int()}
+		itemFlags := in.Byte()
+		it.Owed, it.Heard = itemFlags&isOwed != 0, itemFlags&isHeard != 0
+		r.Items = append(r.Items, it)
 	}
 	if in.Err() != nil {
 		return in.Err()
@@ -252,8 +267,8 @@ func DecodeLine(data []byte) (Line, error) {
 
 // Append encodes w, as the Value of a CartLine.
 func (w Write) Append(b []byte) []byte {
-	inDoubt := w.Doubt != Doubt{}
-	hasOrder := w.Order != Order{} || w.LostAfter != 0 || inDoubt
+	isOfFormat11 := w.Doubt != Doubt{} || w.Adopts
+	hasOrder := w.Order != Order{} || w.LostAfter != 0 || isOfFormat11
 	isOfFormat10 := w.Asked != 0 || w.Withdraws || hasOrder
 	if b = append(wire.Int(wire.Int(b, w.Step), w.Hold), byte(w.Cause)); w.Sell != 0 || isOfFormat10 {
 		b = wire.Int(wire.Int(b, w.Sell), w.Step-w.SoldAt)
@@ -264,11 +279,11 @@ func (w Write) Append(b []byte) []byte {
 	if hasOrder {
 		b = wire.Int(w.Order.append(b), w.LostAfter)
 	}
-	if w.Want != 0 || inDoubt {
+	if w.Want != 0 || isOfFormat11 {
 		b = wire.Int(b, w.Want)
 	}
-	if inDoubt {
-		b = wire.Bool(wire.Uint(wire.Int(b, w.Doubt.After), w.Doubt.Recovery), w.Checks)
+	if isOfFormat11 {
+		b = wire.Bool(wire.Bool(wire.Uint(wire.Int(b, w.Doubt.After), w.Doubt.Recovery), w.Checks), w.Adopts)
 	}
 	return b
 }
@@ -291,7 +306,7 @@ func DecodeWrite(data string) (Write, error) {
 		w.Want = readQuantity(&in)
 	}
 	if in.More() {
-		w.Doubt, w.Checks = Doubt{readTime(&in), keyspace.Generation(in.Uint())}, in.Bool()
+		w.Doubt, w.Checks, w.Adopts = Doubt{readTime(&in), keyspace.Generation(in.Uint())}, in.Bool(), in.Bool()
 	}
 	return w, in.Err()
 }

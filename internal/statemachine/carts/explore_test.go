@@ -24,6 +24,18 @@ func TestEveryStateIsSafeAndCanBeFinished(t *testing.T) {
 		{name: "mended", versions: 2, menu: some[1:2], until: 1, sells: true, floors: true, mends: true, sees: "mend"},
 		{name: "backed up", versions: 2, menu: some[2:], until: 1, backups: true, sells: true, adjusts: true},
 	}
+	both, first := [keys]bool{true, true}, [keys]bool{true, false}
+	instances = append(instances, []instance{
+		{name: "one range", together: both, versions: 3, menu: some, until: 9, sells: true, adjusts: true},
+		{name: "one local key", together: first, versions: 3, menu: some, until: 5, sells: true, adjusts: true},
+		{name: "split", together: both, regroupings: 2, versions: 2, menu: some, until: 5, sells: true, sees: "is split off"},
+		{name: "split and floors", together: both, regroupings: 2, versions: 2, menu: some[2:], until: 1, sells: true, floors: true, sees: "step is too old"},
+		{name: "split and full disks", together: both, regroupings: 1, versions: 2, menu: some[:2], until: 4, fullDisks: true},
+		{name: "merged", regroupings: 2, versions: 2, menu: some[:2], until: 4, adjusts: true, sees: "merged in"},
+		{name: "regrouped, name reused", together: first, regroupings: 2, versions: 1, menu: some[1:2], until: 5, reuse: true, floors: true},
+		{name: "split and mended", together: both, regroupings: 1, versions: 2, menu: some[1:2], until: 1, sells: true, floors: true, mends: true, sees: "mend"},
+		{name: "regrouped and backed up", together: first, regroupings: 2, versions: 2, menu: some[2:], until: 1, backups: true, sells: true, adjusts: true},
+	}...)
 	if *large {
 		instances = []instance{
 			{name: "changes and floors", versions: 2, menu: some, until: 3, floors: true, adjusts: true},
@@ -40,7 +52,9 @@ func TestEveryStateIsSafeAndCanBeFinished(t *testing.T) {
 				t.Parallel()
 			}
 			for _, in.format = range []formats.Version{formats.V9, formats.V10, formats.V11} {
-				explore(t, newModel(in))
+				if hasLocalKeys := in.together != [keys]bool{} || in.regroupings > 0; in.format >= formats.V11 || !hasLocalKeys {
+					explore(t, newModel(in))
+				}
 			}
 		})
 	}
@@ -48,7 +62,8 @@ func TestEveryStateIsSafeAndCanBeFinished(t *testing.T) {
 
 // explore searches breadth first, so that a violation comes with a shortest trace. It compares whole states.
 func explore(t *testing.T, m *model) {
-	states, parents, seen := []world{{}}, []int32{0}, map[world]struct{}{{}: {}}
+	first := world{ranges: ranges{local: m.together}}
+	states, parents, seen := []world{first}, []int32{0}, map[world]struct{}{first: {}}
 	saw := m.sees == ""
 	for i := 0; i < len(states); i++ {
 		if violation := m.check(states[i]); violation != "" {

@@ -49,6 +49,8 @@ type Write struct {
 	// Doubt is the record's, and Checks says that the record is Checking.
 	Doubt  Doubt
 	Checks bool
+	// Adopts says that the row has pinned Hold already, for a line that was embedded in the record.
+	Adopts bool
 
 	// Only a record of format 10 sets the rest.
 
@@ -95,7 +97,7 @@ func (r *Record) WriteTo(place int) Write {
 		w.Hold, w.Asked = 0, it.Want
 	}
 	w.Withdraws, w.Order, w.LostAfter = r.Erasing, r.order(it), r.LostAfter
-	w.Doubt, w.Checks = r.Doubt, r.Checking
+	w.Doubt, w.Checks, w.Adopts = r.Doubt, r.Checking, r.Adopting
 	if w.Sell != 0 {
 		w.SoldAt = r.SoldAt
 	}
@@ -114,6 +116,8 @@ func (r *Record) WriteTo(place int) Write {
 type Shelf struct {
 	Row  rules.Row
 	Line Line
+	// IsEmbedded says that the line is stored only in its record, and that the key remembers none of its sales.
+	IsEmbedded bool
 	// Floor is the range's. A line that is absent may have had any time before it.
 	Floor command.LogicalTime
 	// DiskFull says that no new line may be stored.
@@ -141,7 +145,11 @@ func (s *Shelf) Take(w Write) Reply {
 			w.Sell, w.SoldAt = 0, 0
 		}
 	}
+	held := s.Line.Held
 	reply := s.take(w)
+	if s.IsEmbedded {
+		s.Row.Embedded += max(s.Line.Held, 0) - max(held, 0)
+	}
 	if hasLostSale {
 		reply.Code = command.Lost
 	}
@@ -155,16 +163,21 @@ func (s *Shelf) take(w Write) Reply {
 	w = s.withoutLostSales(w)
 	s.sell(w)
 	l := &s.Line
+	lacksRoom := s.DiskFull && !w.Adopts // a cart could not end without its lines
 	switch absent := l.Time == 0; {
-	case absent && (s.DiskFull && !s.FloorIsHeld || w.Step < s.Floor):
+	case absent && (lacksRoom && !s.FloorIsHeld || w.Step < s.Floor):
 		return s.takeWithoutLine(w)
 	case w.Step < l.Time:
 		return Reply{TooOld: true}
-	case absent && s.DiskFull && w.Hold != 0:
+	case absent && lacksRoom && w.Hold != 0:
 		l.Time, l.Code = w.Step, command.NoSpace
 	case w.Step > l.Time && s.showsLostShrink(w):
 		l.Time, l.Code = w.Step, command.Lost
 	case w.Step > l.Time:
+		if w.Adopts && l.Held == 0 { // the row has less only after a recovery, and the line must then grow
+			l.Held = min(w.Hold, s.Row.Embedded)
+			s.Row.Embedded -= l.Held
+		}
 		l.Time, l.Available = w.Step, 0
 		if l.Code = s.pin(w.Hold); l.Code == command.OK {
 			l.grant(w)
@@ -201,7 +214,7 @@ func (s *Shelf) takeWithoutLine(w Write) Reply {
 	switch {
 	case w.Hold == 0:
 		return Reply{}
-	case s.DiskFull:
+	case s.DiskFull && !w.Adopts:
 		return Reply{Code: command.NoSpace}
 	}
 	return Reply{TooOld: true}

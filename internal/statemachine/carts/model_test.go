@@ -3,6 +3,7 @@ package carts_test
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
@@ -16,6 +17,8 @@ import (
 // A write or a reply that has once been sent can arrive at any later time, any number of times, or never. That stands
 // for retries, crashed callers and deposed leaders. Any call can come at any time. An expiry does what a release does.
 // Other traffic on a key appears as chance: a line that must grow may be granted or refused.
+//
+// From format 11 a key may lie in the record's own range. A split can take it away at any moment, and a merge bring it.
 
 const (
 	keys    = 2
@@ -40,8 +43,10 @@ type instance struct {
 	sells, adjusts    bool
 	floors, fullDisks bool // a floor can rise, or a disk be full, at any moment
 	mends             bool
-	reuse             bool // the name is used again once it is forgotten
-	backups           bool // the ranges are cut at one logical time, and go on from there
+	reuse             bool       // the name is used again once it is forgotten
+	together          [keys]bool // the keys that lie in the record's range at first
+	regroupings       int8       // how many splits and merges there may be
+	backups           bool       // the ranges are cut at one logical time, and go on from there
 }
 
 // ranges is the replicated state, and beside it what the checks need to know.
@@ -50,22 +55,25 @@ type ranges struct {
 	clock  int8   // the logical time of the record's range
 	sales  [4]uint8
 	lines  [keys]line
+	local  [keys]bool // the key lies in the record's range
 
-	ordered quantities // what the commands that were accepted have asked to sell
-	repeats int8
-	fault   fault
+	regroupings int8
+	ordered     quantities // what the commands that were accepted have asked to sell
+	repeats     int8
+	fault       fault
 }
 
 type line struct {
 	time, held, floor int8
 	code              command.Code
 	sold              int8
+	embedded          int8 // what the row has pinned for a line that it does not store
 }
 
 type write struct {
-	sent, grows        bool
-	hold, sell, soldAt int8
-	asked              int8
+	sent, grows, adopts bool
+	hold, sell, soldAt  int8
+	asked               int8
 }
 
 // The kinds of reply. Each is shifted by afterCut if the time of its range had passed a backup's cut.
@@ -102,6 +110,8 @@ type model struct {
 	places  map[string]uint32
 	steps   [maxTime][keys][3]string // the names of deliveries, by the state of the shelf
 	scratch carts.Record
+	local   carts.Local
+	soldOut [keys]bool // the local keys that can grant nothing to the present entry
 	encoded []byte
 }
 
@@ -150,12 +160,23 @@ func request(op command.Op, version int64, asked quantities) carts.Request {
 }
 
 // change applies one write to the record, which goes through its encoding, and sends what it then owes.
-func (m *model) change(w *world, apply func(*carts.Record, carts.Moment)) {
+func (m *model) change(w *world, apply func(*carts.Record, carts.Moment), wanted ...command.Line) {
 	before, r := m.records[w.record], &m.scratch
 	items := append(r.Items[:0], before.Items...)
 	*r = *before
 	r.Items = items
-	apply(r, carts.Moment{Time: command.LogicalTime(w.clock + 1), Format: m.format})
+	if at := (carts.Moment{Time: command.LogicalTime(w.clock + 1), Format: m.format}); m.format < formats.V11 {
+		apply(r, at)
+	} else {
+		m.local.Begin(r, r.Step, wanted, home{m, w}, at)
+		apply(r, m.local.Now)
+		m.local.Advance(r)
+		for _, v := range m.local.Visits {
+			if v.Write.Step != 0 {
+				w.store(int(v.Key[0]-'a'), &v.Before, &v.After)
+			}
+		}
+	}
 	w.clock = max(w.clock, int8(r.Step))
 	switch {
 	case r.InForce.Number < before.InForce.Number:
@@ -174,6 +195,22 @@ func (m *model) change(w *world, apply func(*carts.Record, carts.Moment)) {
 		}
 	}
 	m.send(w)
+}
+
+// home is the record's range.
+type home struct {
+	m *model
+	w *world
+}
+
+func (h home) Contains(key string) bool { return key[0]-'a' < keys && h.w.local[key[0]-'a'] }
+
+func (h home) Shelf(key string, _, _ bool) carts.Shelf {
+	k := int(key[0] - 'a')
+	if h.m.soldOut[k] {
+		return h.w.shelf(k, outOfStock, false)
+	}
+	return h.w.shelf(k, inStock, false)
 }
 
 func (m *model) intern(r *carts.Record) uint32 {
@@ -196,9 +233,9 @@ func keyOf(it carts.Item) int { return int(it.Key[0] - 'a') }
 func (m *model) send(w *world) {
 	r := m.records[w.record]
 	for i, it := range r.Items {
-		if sent := r.WriteTo(i); it.Owed {
+		if sent := r.WriteTo(i); it.Awaited() {
 			w.writes[sent.Step][keyOf(it)] = write{
-				sent: true, grows: r.Change.Number != 0,
+				sent: true, grows: r.Change.Number != 0, adopts: sent.Adopts,
 				hold: int8(sent.Hold), sell: int8(sent.Sell), soldAt: int8(sent.SoldAt), asked: int8(sent.Asked),
 			}
 		}
@@ -207,6 +244,16 @@ func (m *model) send(w *world) {
 
 func (m *model) run(w *world, place int) {
 	c := &m.calls[place]
+	var wanted []command.Line
+	if c.Op.Grows() {
+		wanted = c.Lines
+	}
+	wasSettled := m.records[w.record].Settled()
+	defer func() {
+		if wasSettled && w.local == [keys]bool{true, true} && !m.records[w.record].Settled() {
+			w.fault = tookTwoEntries
+		}
+	}()
 	m.change(w, func(r *carts.Record, at carts.Moment) {
 		q, sold := c.Request, c.asked
 		if first := w.sales[q.N]; first != 0 && q.Op == command.CartSell {
@@ -226,7 +273,7 @@ func (m *model) run(w *world, place int) {
 		if q.Op == command.CartSell {
 			w.sales[q.N] = uint8(place)
 		}
-	})
+	}, wanted...)
 }
 
 // The states in which a write can find a shelf.
@@ -241,26 +288,46 @@ func (m *model) deliver(w *world, t int8, k, state int) {
 	if w.crossed[keys] && t > w.backup.clock {
 		w.cross(k)
 	}
-	l, sent := &w.lines[k], w.writes[t][k]
-	pinned, incoming := int64(max(l.held, 0)), int64(max(-l.held, 0))
-	row := rules.Row{Kind: rules.Stock, Count: pinned + 100, Held: pinned, Pinned: pinned, Incoming: incoming}
-	if state == outOfStock && sent.hold < 0 {
+	sent := w.writes[t][k]
+	before := w.shelf(k, state, sent.hold < 0)
+	after := before
+	reply := after.Take(carts.Write{
+		Step: command.LogicalTime(t), Hold: int64(sent.hold), Asked: int64(sent.asked),
+		Sell: int64(sent.sell), SoldAt: command.LogicalTime(sent.soldAt), Adopts: sent.adopts,
+	})
+	w.store(k, &before, &after)
+	m.hear(w, t, k, reply)
+}
+
+// shelf returns that of a key in one of those states. If it is out of stock, it lacks either units or room for a credit.
+func (w *world) shelf(k, state int, forCredit bool) carts.Shelf {
+	l := &w.lines[k]
+	pinned, incoming := int64(max(l.held, 0)+l.embedded), int64(max(-l.held, 0))
+	row := rules.Row{
+		Kind: rules.Stock, Count: pinned + 100, Held: pinned, Pinned: pinned, Embedded: int64(l.embedded), Incoming: incoming,
+	}
+	if state == outOfStock && forCredit {
 		row.Count = math.MaxInt64 - incoming
 	} else if state == outOfStock {
 		row.Count = pinned
 	}
-	s := carts.Shelf{Row: row, Floor: command.LogicalTime(l.floor), DiskFull: state == diskFull}
-	s.Line = carts.Line{Time: command.LogicalTime(l.time), Held: int64(l.held), Code: l.code}
-	reply := s.Take(carts.Write{
-		Step: command.LogicalTime(t), Hold: int64(sent.hold), Asked: int64(sent.asked),
-		Sell: int64(sent.sell), SoldAt: command.LogicalTime(sent.soldAt),
-	})
-	if s.Row.Pinned-s.Row.Incoming != s.Line.Held || s.Row.Held != s.Row.Pinned || !s.Row.CountsValid() {
+	return carts.Shelf{
+		Row: row, Floor: command.LogicalTime(l.floor), DiskFull: state == diskFull,
+		Line: carts.Line{Time: command.LogicalTime(l.time), Held: int64(l.held), Code: l.code},
+	}
+}
+
+// store keeps what writes have done to a key's shelf.
+func (w *world) store(k int, before, after *carts.Shelf) {
+	l, row := &w.lines[k], &after.Row
+	if !after.IsEmbedded {
+		l.time, l.held, l.code = int8(after.Line.Time), int8(after.Line.Held), after.Line.Code
+	}
+	l.floor, l.embedded, l.sold = int8(after.Floor), int8(row.Embedded), l.sold+int8(before.Row.Count-row.Count)
+	if row.Pinned-row.Incoming != int64(l.held+l.embedded) || row.Held != row.Pinned || !row.CountsValid() {
 		w.fault = rowDiffers
 	}
-	*l = line{int8(s.Line.Time), int8(s.Line.Held), int8(s.Floor), s.Line.Code, l.sold + int8(row.Count-s.Row.Count)}
 	l.forget()
-	m.hear(w, t, k, reply)
 }
 
 func (m *model) hear(w *world, t int8, k int, reply carts.Reply) {
@@ -297,6 +364,19 @@ func (w *world) said(t command.LogicalTime, k int) uint8 {
 
 // cross takes a range's logical time past the cut. The backup has the range as it was just before.
 func (w *world) cross(i int) {
+	if i < keys && !w.local[i] {
+		w.crossAlone(i)
+		return
+	}
+	w.crossAlone(keys)
+	for k := range keys {
+		if w.local[k] {
+			w.crossAlone(k)
+		}
+	}
+}
+
+func (w *world) crossAlone(i int) {
 	switch lines := w.backup.lines; {
 	case w.crossed[i]:
 	case i == keys:
@@ -324,15 +404,22 @@ func (m *model) next(from world, visit func(step string, to world)) {
 	}
 	for i, c := range m.calls {
 		if begins := c.Op.Grows() || w.record == 0; !begins || w.clock < m.until {
-			m.run(&w, i)
-			done(c.name)
+			m.eachStock(&w, func() {
+				m.run(&w, i)
+				done(c.name)
+			})
 		}
 	}
 	if m.mends && w.repeats < mostRepeats {
 		w.repeats++
-		m.change(&w, func(r *carts.Record, at carts.Moment) { r.Mend(keyNames[0], at) })
+		m.mend(&w)
 		done("key 0 is mended, though nothing was lost")
 	}
+	if r := m.records[w.record]; r.Embedded && r.State == command.CartOpen {
+		m.change(&w, func(*carts.Record, carts.Moment) {})
+		done("a leader tends the record")
+	}
+	m.regroup(&w, done)
 	m.notes(&w, done)
 	m.lineSteps(&w, done)
 	if m.reuse && m.records[w.record].Finished() {
@@ -345,6 +432,42 @@ func (m *model) next(from world, visit func(step string, to world)) {
 	for i := 0; i <= keys && m.backups && !w.restored; i++ {
 		w.cross(i)
 		done([]string{"key 0 passes the cut", "key 1 passes the cut", "the record passes the cut"}[i])
+	}
+}
+
+// eachStock calls visit for each choice of the local keys that are sold out.
+func (m *model) eachStock(w *world, visit func()) {
+	for _, m.soldOut = range [][keys]bool{{true, true}, {true, false}, {false, true}, {}} {
+		if (w.local[0] || !m.soldOut[0]) && (w.local[1] || !m.soldOut[1]) {
+			visit()
+		}
+	}
+}
+
+func (m *model) mend(w *world) {
+	if m.records[w.record].Embedded { // a key that no range has makes it store its lines
+		m.change(w, func(*carts.Record, carts.Moment) {}, command.Line{Key: "c"})
+	}
+	m.change(w, func(r *carts.Record, at carts.Moment) {
+		r.StoreLines(at)
+		r.Mend(keyNames[0], at)
+	})
+}
+
+// regroup splits a key off the record's range, or merges it into that. Neither looks at carts.
+func (m *model) regroup(w *world, done func(string)) {
+	for k := 0; k < keys && w.regroupings < m.regroupings; k++ {
+		if w.regroupings++; w.local[k] {
+			w.local[k] = false
+			done([]string{"key 0 is split off", "key 1 is split off"}[k])
+			continue
+		}
+		if w.crossed[k] || w.crossed[keys] { // a merged range has the later of the two times
+			w.cross(k)
+			w.cross(keys)
+		}
+		w.local[k] = true
+		done([]string{"key 0 is merged in", "key 1 is merged in"}[k])
 	}
 }
 
@@ -373,8 +496,10 @@ func (m *model) notes(w *world, done func(string)) {
 			if kinds&tooOld != 0 && w.repeats == mostRepeats {
 				continue
 			}
-			m.note(w, [keys]uint8{a, b})
-			done(noteName(kinds))
+			m.eachStock(w, func() {
+				m.note(w, [keys]uint8{a, b})
+				done(noteName(kinds))
+			})
 		}
 	}
 }
@@ -401,7 +526,7 @@ func (m *model) note(w *world, kinds [keys]uint8) {
 			kind >>= afterCut
 		}
 		switch {
-		case !it.Owed:
+		case !it.Awaited():
 		case kind == refused:
 			n.Add(i, carts.Reply{Code: command.Insufficient})
 		case kind == noSpace:
@@ -445,6 +570,7 @@ const (
 	endedTwice
 	deniedSale
 	rowDiffers
+	tookTwoEntries
 )
 
 var faults = [...]string{
@@ -452,6 +578,8 @@ var faults = [...]string{
 	endedTwice: "a cart ended twice",
 	deniedSale: "the repeat of a part sale was refused",
 	rowDiffers: "a row does not agree with its line",
+
+	tookTwoEntries: "a command on a cart within one range was not finished in its entry",
 }
 
 // check returns what is wrong with a state, or with what new leaders make of it if every process then crashes,
@@ -462,7 +590,7 @@ func (m *model) check(w world) string {
 	}
 	w = world{ranges: w.ranges}
 	m.send(&w)
-	for _, expire := range []bool{false, false, false, true} {
+	for _, expire := range []bool{false, false, false, true, true, true} {
 		if expire && m.records[w.record].State == command.CartOpen {
 			m.change(&w, func(r *carts.Record, at carts.Moment) {
 				r.Expire(carts.Moment{Clock: math.MaxInt64, Time: at.Time})
@@ -470,7 +598,7 @@ func (m *model) check(w world) string {
 		}
 		if r := m.records[w.record]; !r.Settled() {
 			for _, it := range r.Items {
-				if it.Owed {
+				if it.Awaited() {
 					m.deliver(&w, int8(r.Step), keyOf(it), inStock)
 				}
 			}
@@ -489,6 +617,10 @@ func (m *model) check(w world) string {
 func (m *model) safe(w *world) string {
 	r := m.records[w.record]
 	for k, l := range w.lines {
+		if l.embedded != 0 && !r.Embedded && !r.Adopting {
+			return "a row has pinned units for a line that nobody has"
+		}
+		l.held += l.embedded
 		ordered, held := abs(w.ordered[k]), abs(int8(r.Held(keyNames[k])))
 		switch {
 		case abs(l.sold) > ordered:
@@ -506,7 +638,7 @@ func (m *model) safe(w *world) string {
 	}
 	if answered := m.answerable(*w); answered != nil {
 		for k, l := range w.lines {
-			if int64(l.held) != answered.Held(keyNames[k]) || l.sold != w.ordered[k] {
+			if int64(l.held+l.embedded) != answered.Held(keyNames[k]) || l.sold != w.ordered[k] {
 				return "a key differs from what the caller was told"
 			}
 		}
@@ -517,15 +649,19 @@ func (m *model) safe(w *world) string {
 // answerable returns the record on which a caller may now be answered, if any. A driver does not wait for a note
 // in which every line says yes.
 func (m *model) answerable(w world) *carts.Record {
-	if r := m.records[w.record]; !r.Settled() {
+	r := m.records[w.record]
+	if !r.Settled() {
 		for k := range keys {
 			if w.writes[r.Step][k].sent && w.said(r.Step, k)&granted == 0 {
 				return nil
 			}
 		}
-		m.note(&w, [keys]uint8{granted, granted})
+		ahead := *r
+		ahead.Items = slices.Clone(r.Items)
+		ahead.Take(&carts.Note{Step: r.Step}, carts.Moment{Time: r.Step + 1})
+		r = &ahead
 	}
-	if r := m.records[w.record]; r.Settled() {
+	if r.Settled() {
 		return r
 	}
 	return nil

@@ -71,6 +71,10 @@ func (r *Record) Take(n *Note, at Moment) {
 	}
 	isLost := r.showsLoss(n)
 	r.Lost, r.Checking = r.Lost || isLost, r.Checking && n.TooOld
+	r.Adopting = r.Adopting && n.TooOld
+	for i := range r.Items {
+		r.Items[i].Heard = false
+	}
 	switch {
 	case isLost && r.State == command.CartOpen:
 		r.lose(at)
@@ -85,6 +89,10 @@ func (r *Record) Take(n *Note, at Moment) {
 		r.decideCutShort(len(n.Refusals) == 0)
 		r.conclude()
 	}
+	r.dropEmptyItems()
+}
+
+func (r *Record) dropEmptyItems() {
 	r.Items = slices.DeleteFunc(r.Items, func(it Item) bool { return it == Item{Key: it.Key} })
 }
 

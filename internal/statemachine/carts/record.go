@@ -47,6 +47,10 @@ type Record struct {
 	// Asker is the request that began the open cart's last change, until another version is tried.
 	Asker Asker
 
+	// Embedded says that no key stores a line for the cart, and Adopting that the step which is owed has each key begin to.
+	// See local.go.
+	Embedded, Adopting bool
+
 	// Doubt is set once the record's range may have lost some of its writes; see doubt.go.
 	Doubt Doubt
 	// Checking says that the step which is owed asks every line whether it has taken such a write.
@@ -89,7 +93,9 @@ type Item struct {
 	Held int64 // under the version in force; zero once the cart has ended
 	Want int64 // under the Change; or, while an ending is owed, what the change that it cut short asked the line for
 	Sell int64 // by a part sale that has yet to be noted, or by the commit
-	Owed bool  // the line has yet to be heard from about the record's Step
+	Owed bool  // the line is written to in the record's Step, whose note has yet to be taken
+	// Heard says that such a line is local, and has said yes already.
+	Heard bool
 }
 
 // target is what the line must hold at this step. While a change is undecided, that is enough for either outcome.
@@ -110,10 +116,13 @@ type Moment struct {
 	Format formats.Version     // the range's
 }
 
-// Owed counts the lines that are owed a write.
-func (r *Record) Owed() (lines int) {
+// Awaited reports whether the driver must send the line its write.
+func (it *Item) Awaited() bool { return it.Owed && !it.Heard }
+
+// Awaited counts the lines to which the driver must send their writes.
+func (r *Record) Awaited() (lines int) {
 	for i := range r.Items {
-		if r.Items[i].Owed {
+		if r.Items[i].Awaited() {
 			lines++
 		}
 	}
@@ -121,7 +130,14 @@ func (r *Record) Owed() (lines int) {
 }
 
 // Settled reports whether the record owes nothing. Its lines then hold exactly what it says.
-func (r *Record) Settled() bool { return r.Owed() == 0 }
+func (r *Record) Settled() bool {
+	for i := range r.Items {
+		if r.Items[i].Owed {
+			return false
+		}
+	}
+	return true
+}
 
 // Finished reports whether the record is kept only to answer repeats, and so may be forgotten like an id.
 func (r *Record) Finished() bool { return r.State.Ended() && r.Settled() }
@@ -131,6 +147,9 @@ func (r *Record) Void() bool { return !r.State.Ended() && r.Tried.Number == 0 &&
 
 func (r *Record) changing() bool { return r.Change.Number != 0 }
 
+// isUninterruptible reports whether not even a release or an expiry may cut in on the record's step.
+func (r *Record) isUninterruptible() bool { return r.Checking || r.Adopting }
+
 // vanishing reports whether the record only has lines to free, and will then be Void.
 func (r *Record) vanishing() bool {
 	return r.State == command.CartOpen && r.Tried.Number == 0 && !r.changing()
@@ -139,9 +158,9 @@ func (r *Record) vanishing() bool {
 // Expiry returns the last moment at which the cart is open, or zero if it is not open. The caller of a change
 // can be answered before the note is applied, so the deadline that a change asks for counts from its beginning.
 // A cart whose only change has been withdrawn does not expire, since that would leave a trace of the attempt.
-// Nor does one that is checking its lines.
+// Nor does one whose step nothing may cut in on.
 func (r *Record) Expiry() time.Duration {
-	if r.State != command.CartOpen || r.vanishing() || r.Checking {
+	if r.State != command.CartOpen || r.vanishing() || r.isUninterruptible() {
 		return 0
 	}
 	return max(r.Deadline, r.ChangeDeadline)
@@ -210,9 +229,9 @@ func (r *Record) decideCutShort(mayBeGranted bool) {
 // the replies that it has had.
 //
 // An unknown cart vanishes again once its lines are free, unless one of them shows that it is lost.
-// Format 9 records it as released.
+// Format 9 records it as released. The record must not be Embedded.
 func (r *Record) Mend(key string, at Moment) {
-	if r.changing() || r.Checking {
+	if r.changing() || r.isUninterruptible() {
 		return
 	}
 	if r.State == command.NoCart && at.Format >= formats.V10 {
@@ -268,8 +287,9 @@ func (r *Record) Check() error {
 	if !ordered || r.SoldAt > r.Step {
 		return fmt.Errorf("a cart's versions or times are out of order: %+v", *r)
 	}
-	if r.Checking && (r.Settled() || r.State != command.CartOpen) || r.Lost && !r.State.Ended() {
-		return fmt.Errorf("a cart's doubt does not fit its state: %+v", *r)
+	isAtWork := r.State == command.CartOpen && !r.Settled()
+	if r.isUninterruptible() && !isAtWork || r.Lost && !r.State.Ended() || r.Embedded && !r.Settled() {
+		return fmt.Errorf("a cart's flags do not fit its state: %+v", *r)
 	}
 	for i, it := range r.Items {
 		ascends := i == 0 || r.Items[i-1].Key < it.Key

@@ -79,6 +79,20 @@ func (s *Shelf) sell(w Write) {
 	if w.SoldAt == 0 || s.MayHaveSold(w.SoldAt) {
 		return
 	}
+	if !s.IsEmbedded {
+		s.list(w)
+	}
+	switch {
+	case w.Sell == 0:
+	case w.Step <= s.Line.Time: // a later write has overtaken it, and freed its units
+		s.Row.SellPinned(0, w.Sell)
+	default:
+		s.Line.Held = s.Row.SellPinned(s.Line.Held, w.Sell)
+	}
+}
+
+// list has the key remember a write's sale. Only format 10 lists one of no units, which it has taken for a repeat.
+func (s *Shelf) list(w Write) {
 	if w.Sell == 0 && len(s.Sales) == MaxSales { // a repeat then takes its original's place
 		s.Sales = slices.DeleteFunc(slices.Clone(s.Sales), func(made Sale) bool { return made.Sale == w.Sale })
 	}
@@ -87,12 +101,5 @@ func (s *Shelf) sell(w Write) {
 	}
 	if s.Sales.Latest() == w.SoldAt {
 		s.SoldUnder = w.Doubt.Recovery
-	}
-	switch {
-	case w.Sell == 0:
-	case w.Step <= s.Line.Time: // a later write has overtaken it, and freed its units
-		s.Row.SellPinned(0, w.Sell)
-	default:
-		s.Line.Held = s.Row.SellPinned(s.Line.Held, w.Sell)
 	}
 }

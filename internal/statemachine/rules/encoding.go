@@ -22,6 +22,9 @@ func (row Row) Append(b []byte) []byte {
 	if row.Pinned != 0 || row.Incoming != 0 || row.Listed { // few rows have these
 		b = wire.Bool(wire.Bool(wire.Int(wire.Int(b, row.Pinned), row.Incoming), row.Provisional), row.Listed)
 	}
+	if row.Embedded != 0 {
+		b = wire.Int(b, row.Embedded)
+	}
 	return b
 }
 
@@ -42,6 +45,9 @@ func DecodeRow(data []byte) (row Row, err error) {
 	}
 	if r.More() {
 		row.Pinned, row.Incoming, row.Provisional, row.Listed = r.Int(), r.Int(), r.Bool(), r.Bool()
+	}
+	if r.More() {
+		row.Embedded = r.Int()
 	}
 	lacksDue := row.Expiring() > 0 && row.Due <= 0
 	if row.Kind != Stock || !row.CountsValid() || lacksDue {

@@ -14,7 +14,7 @@ func (row Row) Expiring() int64 { return row.Held - row.Pinned }
 
 // linesValid reports whether the lines' share of a row fits its counts.
 func (row Row) linesValid() bool {
-	pinnedFits := 0 <= row.Pinned && row.Pinned <= row.Held
+	pinnedFits := 0 <= row.Embedded && row.Embedded <= row.Pinned && row.Pinned <= row.Held
 	incomingFits := 0 <= row.Incoming && row.hasRoomFor(row.Count)
 	onlyForCredits := row.Incoming > 0 && row.Count == 0 && row.Held == 0
 	return pinnedFits && incomingFits && (onlyForCredits || !row.Provisional)

@@ -38,6 +38,8 @@ type Row struct {
 
 	// Pinned is the part of Held that the lines of carts have. It does not expire.
 	Pinned int64
+	// Embedded is the part of Pinned whose lines are stored only in their carts' records.
+	Embedded int64
 	// Incoming is the sum of the credits that adjustments have been granted, and have yet to make.
 	// Invariant: Count + Incoming fits in 64 bits.
 	Incoming int64

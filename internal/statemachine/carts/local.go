@@ -1,0 +1,182 @@
+package carts
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// This file has a record write to the lines that lie in its own range, within the entry that begins their step.
+//
+// A local line takes the same Write as a distant one, by the same rules. Only the delivery differs: it cannot be lost or
+// repeated, and all the replies come at once. So a cart whose keys are all local goes from one settled state to the next
+// in one entry, and no other command sees it in between.
+//
+// Such a cart need not store its lines either, since each holds just what the record says. It is then Embedded.
+// Its rows count those units in Row.Embedded as well as in Row.Pinned.
+//
+// Invariant: an Embedded record is settled between entries.
+//
+// A split does nothing to carts. An Embedded record that finds one of its keys outside its range, or is asked for a
+// distant key, first has each key adopt its line: store it, with units that the row has pinned already. Nothing cuts in on
+// that step. To such a key an absent line could otherwise mean either "never stored" or "emptied and forgotten".
+
+// Range is the range in which a record lies, as it stands before one request.
+type Range interface {
+	Contains(key string) bool
+	// Shelf returns that of a local key. For an embedded line it leaves out the Line, and the Sales unless inDoubt.
+	Shelf(key string, embedded, inDoubt bool) Shelf
+}
+
+// Visit is what one request has done to a local key.
+type Visit struct {
+	Key           string
+	Before, After Shelf
+	// Write is the last that the key took. Its Step is zero if there was none, and the shelves are then not set.
+	Write Write
+
+	embedded int64 // what the line held at first, if it is embedded
+	isLoaded bool
+	trial    Shelf // what After becomes if the step stands
+}
+
+// Local carries one request through the steps that its record's range can take by itself.
+// The caller must then store the record and all the Visits together. The zero Local is ready for Begin.
+type Local struct {
+	// Now is the time of the request's next step. Each step that is concluded here advances it.
+	Now Moment
+	// Visits are in key order.
+	Visits []Visit
+
+	home    Range
+	reached command.LogicalTime // the last step whose local lines have been seen to
+	change  Version             // that was under way before the request
+	note    Note
+}
+
+// Begin starts on a request, for a record that was stored at a step. wanted are the lines that the request may add.
+// It decides whether the record is Embedded, and takes whatever step must come before the request itself.
+func (l *Local) Begin(r *Record, stored command.LogicalTime, wanted []command.Line, home Range, at Moment) {
+	l.Now, l.Visits, l.home, l.reached, l.change = at, l.Visits[:0], home, stored, r.Change
+	fitsHome := !slices.ContainsFunc(wanted, func(line command.Line) bool { return !home.Contains(line.Key) }) &&
+		!slices.ContainsFunc(r.Items, func(it Item) bool { return !home.Contains(it.Key) })
+	switch {
+	case r.State.Ended():
+	case len(r.Items) == 0:
+		r.Embedded = fitsHome
+	case r.Embedded && !fitsHome:
+		r.StoreLines(l.Now)
+	case r.Embedded:
+		for i := range r.Items {
+			l.Visits = append(l.Visits, Visit{Key: r.Items[i].Key, embedded: r.Items[i].Held})
+		}
+	}
+	l.Advance(r)
+}
+
+// StoreLines makes a record that is Embedded an ordinary one. An open cart begins the step in which its keys adopt its
+// lines. One that has ended forgets the time of its sale, so that no later write makes that sale again.
+func (r *Record) StoreLines(at Moment) {
+	switch {
+	case !r.Embedded:
+	case r.State.Ended():
+		r.SoldAt = 0
+	case len(r.Items) > 0:
+		for i := range r.Items {
+			r.Items[i].Owed = true
+		}
+		r.Adopting, r.Step = true, at.Time
+	}
+	r.Embedded = false
+}
+
+// Advance must follow whatever may have begun a step. It writes to that step's local lines. If those are all, it takes
+// their note and goes on with the next step. Otherwise the rest is the driver's.
+func (l *Local) Advance(r *Record) {
+	for r.Step != l.reached && !r.Settled() {
+		l.reached = r.Step
+		l.Now.Time++
+		isUnsent := r.changing() && r.Change != l.change // no write of this change has left the range
+		hasDistant := l.try(r)
+		switch {
+		case isUnsent && len(l.note.Refusals) > 0:
+			l.refuseUnsent(r)
+			continue
+		case !l.note.Foregone() && !r.Embedded: // the driver will ask them all, and have the refusals remembered
+			return
+		}
+		l.keep(r)
+		if hasDistant {
+			return
+		}
+		r.Take(&l.note, l.Now)
+	}
+	if r.Step == l.Now.Time {
+		l.Now.Time++
+	}
+}
+
+// try gathers the replies of the step's local lines, and changes no shelf. It reports whether other lines are owed too.
+func (l *Local) try(r *Record) (hasDistant bool) {
+	l.note = Note{Step: r.Step, Refusals: l.note.Refusals[:0]}
+	for i := range r.Items {
+		it := &r.Items[i]
+		switch it.Heard = false; {
+		case !it.Owed:
+		case !l.home.Contains(it.Key):
+			hasDistant = true
+		default:
+			v := l.visit(r, it.Key)
+			v.trial = v.After
+			l.note.Add(i, v.trial.Take(r.WriteTo(i)))
+		}
+	}
+	return hasDistant
+}
+
+// keep makes what try has found stand.
+func (l *Local) keep(r *Record) {
+	for i := range r.Items {
+		if it := &r.Items[i]; it.Owed && l.home.Contains(it.Key) {
+			v := l.visit(r, it.Key)
+			v.After, v.Write, it.Heard = v.trial, r.WriteTo(i), true
+		}
+	}
+}
+
+// refuseUnsent ends a change that a local line has refused. No line has grown, so none has to go back.
+func (l *Local) refuseUnsent(r *Record) {
+	if r.Take(&l.note, l.Now); r.Lost {
+		return
+	}
+	for i := range r.Items {
+		r.Items[i].Owed = false
+	}
+	r.Erasing = false
+	r.dropEmptyItems()
+}
+
+// visit returns that of a local key, with its shelves. The pointer is valid until the next call.
+func (l *Local) visit(r *Record, key string) *Visit {
+	i, found := slices.BinarySearchFunc(l.Visits, key, func(v Visit, key string) int { return strings.Compare(v.Key, key) })
+	if !found {
+		l.Visits = slices.Insert(l.Visits, i, Visit{Key: key})
+	}
+	v := &l.Visits[i]
+	if !v.isLoaded {
+		v.Before, v.isLoaded = l.home.Shelf(key, r.Embedded, r.Doubt != Doubt{}), true
+		if r.Embedded {
+			v.Before.embed(v.embedded)
+		}
+		v.After = v.Before
+	}
+	return v
+}
+
+// embed gives a shelf the line that only its record has. That is earlier than any write of the request, and can
+// need neither room on the disk nor a floor. It holds less than the record says only after a recovery.
+func (s *Shelf) embed(held int64) {
+	s.Line = Line{Time: -1, Held: min(held, s.Row.Embedded)}
+	s.IsEmbedded, s.ListsSince = true, 0
+}
