@@ -51,6 +51,7 @@ func (c *devCmd) Run(ctx context.Context) error {
 	cluster, err := startLocal(ctx, devcluster.Config{
 		Dir: c.Dir, Nodes: c.Nodes, Replicas: c.Replicas, BasePort: c.BasePort,
 		MemoryBytes: int64(c.Memory), Cores: c.Cores, Flags: append(c.args(), c.StartFlags...),
+		Env: []string{"LARCH_PLAIN_COUNTERS=false"}, // the flags decide, since dev's own may have overruled the variable
 		Customize: func(index int, spec *devcluster.Spec) {
 			// A copy of the whole folder is then on machines of its own, and does not make the original look old.
 			spec.Flags = append([]string{"--marks", filepath.Join(filepath.Dir(spec.Data), "marks")}, spec.Flags...)

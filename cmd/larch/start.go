@@ -74,14 +74,22 @@ type policyFlags struct {
 	IDWindow     time.Duration `help:"The id window of a cluster that is initialized without one. larch config changes it later." default:"24h" name:"id-window"`
 	SplitSize    byteSize      `help:"A range larger than this is split." default:"128MiB"`
 	ReplaceAfter time.Duration `help:"A node absent for this long has its replicas rebuilt elsewhere." default:"10m"`
+	// PlainCounters lets a program that was written for Redis keep its INCRs. It is off since libraries resend a command
+	// whose reply was lost, and one without an id then counts twice. Turn it on where a count may be approximate, or
+	// every client has its retries turned off. It has no effect on speed. See journal/the-redis-port-stops-guessing.md.
+	PlainCounters bool `help:"Allow INCR, DECR, INCRBY and DECRBY on the Redis port. One that a library resends counts twice."`
 }
 
 // args returns the flags that give another process the same policy.
 func (p policyFlags) args() []string {
-	return []string{
+	args := []string{
 		"--id-window", p.IDWindow.String(), "--split-size", strconv.FormatInt(int64(p.SplitSize), 10),
 		"--replace-after", p.ReplaceAfter.String(),
 	}
+	if p.PlainCounters {
+		args = append(args, "--plain-counters")
+	}
+	return args
 }
 
 func (p policyFlags) validate() error {
@@ -118,7 +126,7 @@ func (c *startCmd) Run(ctx context.Context) error {
 	}
 	cfg := node.Config{
 		Dir: c.Data, Listen: c.Listen, Resp: c.Resp, HTTP: c.HTTP, Advertise: c.Advertise, Join: c.Join, Cluster: c.ClusterID.id,
-		Zone: c.Zone, Moved: c.Moved, Certs: c.Certs, Insecure: c.Insecure, MarksDir: c.Marks,
+		Zone: c.Zone, Moved: c.Moved, Certs: c.Certs, Insecure: c.Insecure, MarksDir: c.Marks, PlainCounters: c.PlainCounters,
 		Version: version(), Logger: logger, FlushLog: flushLog,
 		Rebalancer: rebalancer.DefaultTuning(),
 	}

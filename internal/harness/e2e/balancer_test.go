@@ -63,7 +63,7 @@ func (c *cluster) startHAProxy() *redis.Client {
 // Each caller has a key of its own, so every reply shows whether all before it were applied exactly once.
 func TestARollingRestartBehindHAProxyRefusesNoCommandAndLeavesNoneInDoubt(t *testing.T) {
 	t.Parallel()
-	c := start(t, devcluster.Config{})
+	c := start(t, devcluster.Config{Flags: plainCounters})
 	client, ctx := c.startHAProxy(), context.Background()
 	var callers sync.WaitGroup
 	var finished atomic.Bool

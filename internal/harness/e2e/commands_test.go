@@ -79,7 +79,7 @@ func TestStockCommands(t *testing.T) {
 
 func TestPlainCommands(t *testing.T) {
 	t.Parallel()
-	c := start(t, devcluster.Config{})
+	c := start(t, devcluster.Config{Flags: plainCounters})
 	c.verb("split b n").prints()
 	c.script(`
 		GET a                 -> nil

@@ -16,7 +16,7 @@ import (
 
 func TestBadCommandsChangeNothing(t *testing.T) {
 	t.Parallel()
-	c := start(t, devcluster.Config{})
+	c := start(t, devcluster.Config{Flags: plainCounters})
 	c.script(`
 		STOCK.ADD stock 5 a                       -> 5
 		SET plain 9223372036854775807             -> OK

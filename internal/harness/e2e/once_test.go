@@ -195,7 +195,7 @@ func TestGRPCCallsBehindAFullSocketAreNotAppliedAfterAPause(t *testing.T) {
 // A library sends again what a closed connection has left unanswered.
 func TestANodeThatIsToldToStopAnswersEveryWriteThatItHasApplied(t *testing.T) {
 	t.Parallel()
-	c := start(t, devcluster.Config{})
+	c := start(t, devcluster.Config{Flags: plainCounters})
 	var callers sync.WaitGroup
 	var done, unknown atomic.Int64
 	for range 32 {

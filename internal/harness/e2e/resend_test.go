@@ -16,12 +16,14 @@ import (
 	"github.com/larchkv/larch/internal/harness/devcluster"
 )
 
+var plainCounters = []string{"--plain-counters"}
+
 // go-redis sends a pipeline again when it has waited too long for the replies, so an INCR can count twice. Larch's part
 // is that each copy on the wire applies at most once, and as its reply says.
 func TestAnIncrementCountsTwiceOnlyIfALibrarySentItTwice(t *testing.T) {
 	t.Parallel()
 	const increments = 1000
-	c := start(t, devcluster.Config{})
+	c := start(t, devcluster.Config{Flags: plainCounters})
 	for key, maxRetries := range map[string]int{"default": 0, "unrepeated": -1} {
 		c.send("SET", key, "0") // every increment may be refused
 		tap := startWiretap(t, c.Node(0).Resp)

@@ -62,7 +62,7 @@ func TestANodeSaysThatItIgnoresSIGHUPAndAnUnknownSetting(t *testing.T) {
 		}
 		return nil
 	})
-	c.script("INCR n -> 1")
+	c.script("STOCK.ADD n 1 id -> 1")
 }
 
 // The runtime reports SIGABRT as it does a panic: with every goroutine stopped, and straight to standard error.

@@ -227,7 +227,7 @@ func TestEveryWaitEndsInTimeAndHoldsNoMemory(t *testing.T) {
 	}
 }
 
-func TestAWaitForEventsEndsForAnIncrementBehindIt(t *testing.T) {
+func TestAWaitForEventsEndsForAWriteBehindIt(t *testing.T) {
 	t.Parallel()
 	w := waitCase{cluster: start(t, devcluster.Config{Nodes: 1})}
 	for readsBetween := range 2 {
@@ -236,8 +236,7 @@ func TestAWaitForEventsEndsForAnIncrementBehindIt(t *testing.T) {
 		for range readsBetween {
 			pipe.Exists(t.Context(), "n")
 		}
-		pipe.Incr(t.Context(), "n")
-		time.Sleep(time.Second) // so that the last increment no longer hurries the connection
+		pipe.Set(t.Context(), "n", 1, 0)
 		err := w.begin(func(ctx context.Context) error { _, err := pipe.Exec(ctx); return err })()
 		if _, answered := errors.AsType[redis.Error](err); !answered { // a busy machine may have it refused, but soon
 			must(t, err)

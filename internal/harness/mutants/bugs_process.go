@@ -2,20 +2,8 @@ package main
 
 // These bugs let a Redis library send a write twice, or misjudge what a disk or a library has said.
 var _ = register([]bug{
-	{name: "increment-hurries-nothing", unit: "server/resp", edits: []edit{
-		{"server/resp/quota.go", "p.hurried, p.hurriedAt = true, p.now", "p.hurriedAt = p.now"},
-	}},
-	{name: "pause-hides-increment", unit: "server/resp", edits: []edit{
-		{"server/resp/deadline.go", " && d.silence.length() >= d.timeout.pause()", ""},
-	}},
 	{name: "stop-cuts-command", unit: "server/resp", edits: []edit{
-		{"server/resp/drain.go", " || c.parser.midCommand()", ""},
-	}},
-	{name: "stop-cuts-busy-pipeline", unit: "server/resp", edits: []edit{
-		{"server/resp/drain.go", "return p.silence.since.Add(shortPause)", "return p.now"},
-	}},
-	{name: "refill-renews-deadline", unit: "server/resp", edits: []edit{
-		{"server/resp/deadline.go", "p.heldUpAt = p.now", ""},
+		{"server/resp/drain.go", " && !c.parser.midCommand()", ""},
 	}},
 	{name: "failed-sync-taken-for-full-disk", unit: "storage/raftlog", edits: []edit{
 		{"storage/raftlog/segments.go", "if room.Shortage(err) {", "if true {"},

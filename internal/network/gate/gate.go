@@ -27,11 +27,10 @@ const (
 // Gate is the ticks.Gate of one socket. Any goroutine may use it. A nil Gate stamps nothing and never freezes.
 type Gate struct {
 	from        *Listener
-	host        netip.Addr    // the client's
-	madeAfter   time.Duration // the connection was, by the listener's clock
-	frozen      atomic.Bool   // as of the last pulse or Stamp
-	wrote       atomic.Bool   // since it froze
-	cameInSpell atomic.Bool   // its host was being kept out, and it has yet to write
+	host        netip.Addr  // the client's
+	frozen      atomic.Bool // as of the last pulse or Stamp
+	wrote       atomic.Bool // since it froze
+	cameInSpell atomic.Bool // its host was being kept out, and it has yet to write
 	drained     atomic.Bool
 
 	mu           sync.Mutex
@@ -101,9 +100,6 @@ func (g *Gate) Frozen() bool {
 	defer g.mu.Unlock()
 	return g.gate.Frozen(g.from.now())
 }
-
-// YoungerThan reports whether the connection is known to be, even if the node stood still before accepting it.
-func (g *Gate) YoungerThan(age time.Duration) bool { return g != nil && g.from.now()-g.madeAfter < age }
 
 // FrozenReason explains a write that AdmitWrite has refused.
 const FrozenReason = "this node left the connection unread for too long, and is about to close it; retry on a new one"

@@ -133,7 +133,7 @@ func (l *Listener) adopt(socket *net.TCPConn, gate ticks.Gate) *conn {
 	_, inSpell := l.keptOut.spells[host]
 	madeAfter := l.queueEmptyAt
 	l.mu.Unlock()
-	c := &conn{Conn: rawconn.Wrap(socket), socket: socket, gate: &Gate{from: l, host: host, madeAfter: madeAfter, gate: gate, attendedAt: madeAfter}}
+	c := &conn{Conn: rawconn.Wrap(socket), socket: socket, gate: &Gate{from: l, host: host, gate: gate, attendedAt: madeAfter}}
 	c.gate.cameInSpell.Store(inSpell)
 	if raw, err := socket.SyscallConn(); err == nil {
 		c.gate.Watch(raw)

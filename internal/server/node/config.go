@@ -24,6 +24,7 @@ type Config struct {
 	Moved              bool   // see datadir.Config
 	Certs              string // a folder made by `larch cert node`; it turns on TLS and tokens
 	Insecure           bool   // serve off loopback without them
+	PlainCounters      bool   // see resp.Config
 
 	Host         host.Tuning      // with the node's cores and memory
 	BufferPool   *bufferpool.Pool // see FitProcess; if it is nil, the store makes its own

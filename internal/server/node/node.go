@@ -115,7 +115,7 @@ func run(parent context.Context, cfg Config, tenure *tenure, startAnew bool) err
 	n.reactor = reactor.New(n.stalls)
 	defer n.reactor.Close()
 	n.redis = resp.New(resp.Config{
-		Gate: n.gate, TLS: n.apiTLS, Version: cfg.Version,
+		Gate: n.gate, TLS: n.apiTLS, Version: cfg.Version, PlainCounters: cfg.PlainCounters,
 		MaxConnections: n.limits.redis, MakeRoom: n.unproven.redis.MakeRoom, Budget: n.budget,
 		MaxAnswerBytes: maxAnswerBytes(cfg.Host.MemoryBytes),
 	})

@@ -61,11 +61,6 @@ func TestTheDeadlineEndsBeforeGoRedisGivesUp(t *testing.T) {
 	if ours, its := New(Config{}).cfg.Timeout, min(c.Options().ReadTimeout, older); ours+time.Second/2 > its {
 		t.Errorf("the port may take %v, and go-redis waits for %v", ours, its)
 	}
-	const redisRb = time.Second // the shortest default of any well-known library
-	d := deadlines{timeout: timeout(DefaultTimeout)}
-	if ours := d.timeout.hurried() + d.slack(); ours >= redisRb {
-		t.Errorf("a write that a resend would double may take %v, and redis-rb waits for %v", ours, redisRb)
-	}
 }
 
 func TestRueidis(t *testing.T) {

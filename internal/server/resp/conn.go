@@ -18,10 +18,11 @@ const (
 	// turnParts are taken in before the node's other work has a turn.
 	turnParts     = 256
 	resubmitDelay = 50 * time.Millisecond
-	// lingerTime lets a client finish sending, so that a reset does not destroy our last reply.
+	// lingerTime is for how long after its last reply a connection that is ending stays open. A client may send again
+	// before it reads, and a reset would then destroy that reply.
 	lingerTime = time.Second
-	// idleLingerTime takes its place for a client that was not sending, and which may leave a pooled connection open.
-	idleLingerTime = 100 * time.Millisecond
+	// leastLingerTime is for a connection whose last reply was long ago. A pool may never close such a one by itself.
+	leastLingerTime = 100 * time.Millisecond
 )
 
 // conn is the reactor.Protocol of one client.
@@ -31,26 +32,19 @@ type conn struct {
 	session
 	input
 
-	next      *task // has been parsed, and waits for the pipeline to admit it
-	hold      hold  // of next
-	vetted    bool  // next has ended its hold, and counts in the attempt
-	attempt   attempt
-	commanded bool       // the client has sent something other than AUTH
-	converses bool       // it did so before its present flow
+	next      *task      // has been parsed, and waits for the pipeline to admit it
 	vouching  chan error // not nil while next has given a token, and waits for the verdict of a second node
-	oldName   string     // from before next, to go back to if that is refused after all
 	lingering bool       // it has quit, and has been sent all its replies
 	pipeline  pipeline
+	reader    reader
 	loader    loader
 	resendAt  time.Time // when the pipeline's calls that are to go again will, if it has any
 	alarm     *time.Timer
 	alarmAt   time.Time
 
-	movedByLastRead uint64      // Socket.Moved as the last turn ended, so that any more is replies that have been taken
-	bulkAt          time.Time   // when the client last brought bulkBytes at once
-	drainingSince   time.Time   // zero unless the connection is draining
-	resendHarms     bool        // it is draining, and a plain write has been in its pipeline since that began
-	forgetDrain     func() bool // ends the server's duty to wake the connection for a drain
+	acceptedAt    time.Time
+	drainingSince time.Time   // zero unless the connection is draining
+	forgetDrain   func() bool // ends the server's duty to wake the connection for a drain
 
 	out                      []byte      // replies that the reactor has yet to take
 	outMemory, writingMemory replyMemory // held by those, and by the ones that the reactor is writing
@@ -72,7 +66,6 @@ func (c *conn) Greet() bool {
 		} else if err != nil {
 			return false
 		}
-		c.pipeline.backlog.dryAt = c.Secured // a command that came with the handshake is not as old as its connection
 	}
 	if login, err := cfg.Gate.Login(&state, ""); err == nil {
 		c.login = &login
@@ -80,25 +73,22 @@ func (c *conn) Greet() bool {
 	return true
 }
 
-// Read goes on while the socket takes no replies, since many clients send a whole pipeline before they read any of it.
+// Read implements reactor.Protocol. It goes on while the socket takes no replies; see unread.go.
 func (c *conn) Read() error {
 	before := len(c.out)
 	c.grant, c.denied = c.login.Grant()
-	c.allowForSlowReader()
+	c.pipeline.now = time.Now()
+	c.followReader()
 	c.collect()
-	c.noteHeldUpClient()
 	err := c.admit()
 	c.parser.rest()
 	c.submit()
 	c.answer() // what was refused instead
-	c.watchForPause()
-	c.watchSender()
-	c.followAttempt()
 	if c.draining() && !c.quitting {
-		c.quitIfIdle()
+		c.quitIfIdle(err == poller.ErrNotReady)
 	}
 	c.setAlarm()
-	c.movedByLastRead = c.Socket.Moved()
+	c.reader.movedBytes = c.Socket.Moved()
 	if len(c.out) > before {
 		c.Wake() // to write those, or to use the memory that they have freed
 	}
@@ -135,25 +125,17 @@ func (c *conn) admit() (err error) {
 			}
 		case c.next != nil:
 			parts += max(len(c.next.parts), 1)
-			if mayEnter, err := c.vet(); !mayEnter {
+			if taken, err := c.admitNext(); !taken {
 				return err
 			}
-			binding := c.next.binding
-			if !c.pipeline.admit(c.next) {
-				return c.readAheadOfOverwrites()
-			}
-			if countedAsRefused := c.pipeline.owed.any() && !binding; countedAsRefused {
-				c.name = c.oldName
-			}
-			c.next, c.vetted, commands = nil, false, commands+1
+			c.next, commands = nil, commands+1
 		case c.quitting:
 			return c.linger()
 		default:
 			before := c.session
 			c.next, err = c.parse()
-			c.oldName, before.name = before.name, c.name
 			if c.next != nil {
-				c.next.binding = len(c.next.parts) == 0 && c.session != before
+				c.next.changedSession = len(c.next.parts) == 0 && c.session != before
 			} else if !c.quitting {
 				return err
 			}
@@ -162,52 +144,41 @@ func (c *conn) admit() (err error) {
 	return poller.ErrTurnOver
 }
 
-// vet reports whether c.next may enter the pipeline. It turns a plain write into a refusal if that might apply twice.
-func (c *conn) vet() (mayEnter bool, _ error) {
-	if c.vetted || !c.next.harmsIfResent() {
+// admitNext reports whether c.next has been taken, either by the pipeline or to be refused.
+func (c *conn) admitNext() (taken bool, _ error) {
+	p, t := &c.pipeline, c.next
+	if len(t.parts) > 0 && p.late(t) {
+		t.giveUp(c.untried(t, tooLate))
+	}
+	if !p.owed.any() && p.enter(t) {
 		return true, nil
 	}
-	c.noteFirstWrite()
-	if mayEnter, err := c.awaitRestOfPipeline(); !mayEnter {
-		return false, err
+	jammed, err := c.readOn()
+	if jammed {
+		c.refuseToMakeRoom(t)
+	} else if len(t.parts) > 0 {
+		p.wakeBy(p.due(t))
 	}
-	c.vetted = true
-	c.vetPlainWrite()
-	return true, nil
+	return jammed, err
 }
 
-// linger ends a connection once it has had its replies. The client may still be sending.
+// linger ends a connection once it has had its replies. The client may still be sending, and may read nothing until it
+// has finished, so its input is thrown away meanwhile.
 func (c *conn) linger() error {
-	if !c.pipeline.idle() {
-		return nil
-	}
-	if !c.lingering {
+	p := &c.pipeline
+	if p.idle() && !c.lingering {
 		c.lingering = true
 		c.Stream.(interface{ CloseWrite() error }).CloseWrite()
-		time.AfterFunc(c.lingersFor(), c.HangUp)
+		time.AfterFunc(max(leastLingerTime, c.reader.takenAt.Add(lingerTime).Sub(p.now)), c.HangUp)
 	}
-	if _, err := io.Copy(io.Discard, c.Socket); err != nil {
+	if _, err := io.Copy(io.Discard, c.Socket); err != nil || !c.lingering {
 		return err
 	}
 	return io.EOF
 }
 
-// lingersFor returns for how long the connection stays open after its last reply. A busy client may send again before
-// it reads, and a reset would then cost it the replies to plain writes, which it would resend.
-func (c *conn) lingersFor() time.Duration {
-	p, least := &c.pipeline, lingerTime
-	if c.draining() && p.backlog.isDry() {
-		least = idleLingerTime
-	}
-	if c.resendHarms {
-		return max(least, later(p.silence.since, p.servedAt).Add(DefaultTimeout).Sub(p.now))
-	}
-	return least
-}
-
 // collect takes in answers, and encodes the replies that are due.
 func (c *conn) collect() {
-	c.pipeline.now = time.Now()
 	c.pipeline.followPool()
 	settled := c.Inbox.Take(c.settled)
 	for calls := range slices.Chunk(settled, prefetchCalls) {
@@ -264,24 +235,14 @@ func (c *conn) submit() {
 // Replies implements reactor.Protocol.
 func (c *conn) Replies(buffer []byte) (replies []byte) {
 	prefetch.Write(c) // this begins a turn, and one connection among thousands has left the cache since its last
+	c.pipeline.now = time.Now()
 	c.collect()
-	if c.keepsLastReplies() {
-		c.writingMemory = replyMemory{}
-		return buffer
-	}
-	c.checkClientAwaitsReplies(c.pipeline.now)
 	replies, c.out, c.writingMemory, c.outMemory = c.out, buffer, c.outMemory, replyMemory{}
 	return replies
 }
 
 // Sent implements reactor.Protocol.
-func (c *conn) Sent() {
-	c.pipeline.releaseReplies(c.writingMemory)
-	c.pipeline.taken(c.writingMemory.served)
-	if p := &c.pipeline; c.attempt.writes.Load() > 0 && time.Since(p.now) > p.timeout.pause() {
-		c.checkClientAwaitsReplies(time.Now()) // the node may have stood still since it last did
-	}
-}
+func (c *conn) Sent() { c.pipeline.releaseReplies(c.writingMemory) }
 
 // Welcome implements reactor.Protocol.
 func (c *conn) Welcome() bool { return c.login.Welcome() }
@@ -291,7 +252,9 @@ func (c *conn) Stall(reading, writing bool) slowclient.Stall {
 	if c.Socket.Gate.Drained() {
 		c.Wake()
 	}
-	switch p, unfinished := &c.pipeline, reading && c.stoppedMidCommand(); {
+	switch p, unfinished := &c.pipeline, reading && c.parser.midCommand() && !c.quitting; {
+	case writing && (p.request != nil || p.reply != nil) && c.takesNoReplies():
+		return slowclient.Hoarding
 	case unfinished && c.claimed, writing && (p.request != nil || p.reply != nil):
 		return slowclient.Shared
 	case unfinished, writing:
@@ -305,8 +268,7 @@ func (c *conn) Close() {
 	c.server.connections.Add(-1)
 	c.loader.count(&c.server.loaders, false)
 	c.forgetDrain()
-	c.lookahead.account.Close()
-	c.server.attempts.end(&c.attempt)
+	c.spool.account.Close()
 	if c.alarm != nil {
 		c.alarm.Stop()
 	}

@@ -53,7 +53,7 @@ func (c *conn) info(wanted []string) ([]byte, error) {
 			shown = append(shown, string(text))
 		}
 	}
-	return appendTexts(nil, strings.Join(shown, "\r\n")), nil
+	return appendVerbatim(nil, strings.Join(shown, "\r\n"), c.resp3), nil
 }
 
 func (c *conn) commands(args []string) ([]byte, error) {

@@ -63,3 +63,26 @@ func TestWhatLarchLacksIsRefusedWithWhatToDoInstead(t *testing.T) {
 		t.Errorf("a client that was given two addresses: %v", err)
 	}
 }
+
+func TestInfoIsAVerbatimStringOnlyUnderRESP3(t *testing.T) {
+	c := serve(t, new(fake), Config{}).dial(t)
+	for _, test := range [][2]string{
+		{"HELLO 2", "$30\r\n# Cluster\r\ncluster_enabled:0\r\n\r\n"},
+		{"HELLO 3", "=34\r\ntxt:# Cluster\r\ncluster_enabled:0\r\n\r\n"},
+	} {
+		c.send(test[0], "INFO cluster", "PING")
+		c.reply()
+		if got, _ := c.r.ReadString('+'); got != test[1]+"+" {
+			t.Errorf("after %s, INFO gave %q", test[0], got)
+		}
+		c.r.ReadString('\n')
+	}
+}
+
+func TestConfigGetTakesPatterns(t *testing.T) {
+	serve(t, new(fake), Config{}).dial(t).script(
+		"CONFIG GET append* => [appendonly yes]", "CONFIG GET DATA?ASES *bases => [databases 1]",
+		"CONFIG GET [a-d]* => [appendonly yes databases 1]", "CONFIG GET [^sa]* => [databases 1]",
+		"CONFIG GET * => [save  appendonly yes databases 1]", "CONFIG GET max* append [ => []",
+	)
+}

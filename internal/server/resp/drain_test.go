@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/network/poller"
+	"github.com/larchkv/larch/internal/server/reactor"
+	"github.com/larchkv/larch/internal/server/slowclient"
 )
 
 func TestAStoppingPortAnswersAllOfAPipelineThatHasWritten(t *testing.T) {
@@ -54,20 +57,6 @@ func TestAStoppingPortWaitsForThePipelineThatIsStillComing(t *testing.T) {
 			t.Errorf("it would have closed after %v", time.Since(began))
 		}
 		c.expect("1", "closed")
-	})
-}
-
-func TestAStoppingPortWaitsForALongPipelineThatPausesBetweenCommands(t *testing.T) {
-	t.Parallel()
-	inVirtualTime(t, func(t *testing.T) {
-		s := serve(t, new(fake), Config{Timeout: time.Minute})
-		c := s.dial(t)
-		sent := time.Now()
-		c.send(numbered("INCR n%d", 24)...) // one small segment
-		c.expect(slices.Repeat([]string{"1"}, 24)...)
-		if s.Drain(); time.Since(sent) < bulkPause || time.Since(sent) >= time.Minute {
-			t.Errorf("it would have closed %v after the last of it came", time.Since(sent))
-		}
 	})
 }
 
@@ -124,60 +113,92 @@ func TestAStoppingPortAnswersAllThatItRanForAClientThatIsNeverIdle(t *testing.T)
 	})
 }
 
-// A library sends all of a pipeline again unless it has every reply. This one sends pipeline after pipeline, each in
-// pieces with a short pause between them, as on a slow link.
-func TestAStoppingPortClosesBetweenTwoPipelines(t *testing.T) {
-	t.Parallel()
-	const pieces, pause = 20, 10 * time.Millisecond
-	for name, commands := range map[string]int{"command by command": 1, "in full segments": 64} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			inVirtualTime(t, func(t *testing.T) {
-				f := new(fake)
-				s := serve(t, f, Config{Timeout: DefaultTimeout})
-				c := s.dial(t)
-				c.hurry()
-				var draining sync.WaitGroup
-				draining.Go(s.Drain)
-				answered := 1
-				sendPipeline := func() (whole bool) {
-					for range pieces {
-						c.send(slices.Repeat([]string{"INCR n"}, commands)...)
-						time.Sleep(pause)
-					}
-					for i := range pieces * commands {
-						if c.reply() != strconv.Itoa(answered+i+1) {
-							return false
-						}
-					}
-					return true
-				}
-				for sendPipeline() {
-					answered += pieces * commands
-				}
-				draining.Wait()
-				if ran := f.value("n"); ran != strconv.Itoa(answered) || answered == 1 {
-					t.Errorf("%s commands ran, and %d were in pipelines that were answered in full", ran, answered)
-				}
-			})
-		})
-	}
+// overlookedSocket is the one connection of a node whose poller can be kept from running, while its timers still do.
+type overlookedSocket struct {
+	*poller.Conn
+	wake       func()
+	overlooked atomic.Bool
 }
 
-func TestAStoppingPortAwaitsAPauseWhileItKeepsTheLastReplies(t *testing.T) {
-	began := time.Now()
-	lastInput := began.Add(DefaultTimeout)
-	for silent, wantQuit := range map[time.Duration]bool{0: false, shortPause - 1: false, shortPause: true} {
-		c := &conn{drainingSince: began, resendHarms: true, out: []byte(":1\r\n")}
-		p := &c.pipeline
-		p.timeout, p.hurried, p.now = timeout(DefaultTimeout), true, lastInput.Add(silent)
-		p.backlog = backlog{since: began, dryAt: lastInput}
-		p.silence = silence{since: lastInput, until: p.now}
-		if !c.keepsLastReplies() {
-			t.Fatal("a connection that has been busy for a whole timeout of draining is sent its replies")
-		}
-		if quit := c.silentUntil(c.expectsInputUntil()); quit != wantQuit {
-			t.Errorf("after a silence of %v, the pipeline counts as ended: %v", silent, quit)
-		}
+func (s *overlookedSocket) adopt(c *reactor.Conn) { s.Conn, s.wake, c.Stream = c.Socket, c.Wake, s }
+
+func (s *overlookedSocket) Read(b []byte) (int, error) {
+	if s.overlooked.Load() {
+		time.AfterFunc(time.Millisecond, s.wake)
+		return 0, poller.ErrNotReady
 	}
+	return s.Conn.Read(b)
+}
+
+// sendOverlooked sends a command that the node does not notice for a while.
+func (s *overlookedSocket) sendOverlooked(c *rawClient, command string, meanwhile func()) {
+	s.overlooked.Store(true)
+	defer s.overlooked.Store(false)
+	c.send(command)
+	meanwhile()
+}
+
+func TestAStoppingPortDoesNotTakeUnnoticedInputForSilence(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		var socket overlookedSocket
+		s := listen(t, Config{Timeout: time.Hour}, slowclient.DefaultTimeout, socket.adopt)
+		s.open(new(fake))
+		c := s.dial(t)
+		c.script("INCR n => 1")
+		var draining sync.WaitGroup
+		socket.sendOverlooked(c, "INCR n", func() {
+			draining.Go(s.Drain)
+			time.Sleep(time.Second)
+		})
+		c.expect("2", "closed")
+		draining.Wait()
+	})
+}
+
+func TestAStoppingPortReadsASlowPipelineToItsEnd(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		s := serve(t, new(fake), Config{Timeout: DefaultTimeout})
+		c, rest := s.dial(t), encode("PING")
+		c.Write(slices.Concat(rest, rest[:5]))
+		c.expect("PONG")
+		var draining sync.WaitGroup
+		draining.Go(s.Drain)
+		time.Sleep(6 * time.Second)
+		c.Write(rest[5:])
+		c.expect("PONG", "closed")
+		draining.Wait()
+	})
+}
+
+func TestAStoppingPortWaitsForTheFirstCommandOfANewConnection(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		s := serve(t, new(fake), Config{})
+		c := s.dial(t)
+		eventually(t, "it is accepted", func() bool { return s.Connections() == 1 })
+		var draining sync.WaitGroup
+		draining.Go(s.Drain)
+		time.Sleep(firstCommandWait / 2)
+		c.script("SET k v => OK")
+		c.expect("closed")
+		draining.Wait()
+	})
+}
+
+// A client whose event loop is busy sends before it reads, and a reset would destroy the reply that it has yet to read.
+func TestAStoppingPortLingersForAClientThatHasJustBeenAnswered(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		for idle, lingers := range map[time.Duration]bool{10 * time.Millisecond: true, time.Minute: false} {
+			s := serve(t, new(fake), Config{})
+			s.dial(t).send("SET k v")
+			time.Sleep(idle)
+			began := time.Now()
+			if s.Drain(); (time.Since(began) > lingerTime/2) != lingers {
+				t.Errorf("after %v of idling, it lingers for %v", idle, time.Since(began))
+			}
+		}
+	})
 }

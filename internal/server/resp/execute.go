@@ -11,15 +11,19 @@ import (
 )
 
 const (
-	notJoined      = tryAgain + "this node is not part of a cluster yet: run larch init, or start it with --join"
+	notJoined       = tryAgain + "this node is not part of a cluster yet: run larch init, or start it with --join"
+	noPlainCounters = "ERR libraries resend this unasked, so it could count twice; use STOCK.ADD key delta id, " +
+		"or start the node with --plain-counters"
 	noTransactions = "Larch has no transactions, and runs nothing from MULTI until EXEC or DISCARD; send these commands in a plain pipeline"
 )
 
-func frozenRefusal(g *gate.Gate, arrival gate.Arrival) string {
-	if g.Verdict(command.Unavailable, arrival) == command.Stale {
+// untried words the refusal of a command that was not tried. It invites a retry, unless the command is a write that
+// has been here for so long that an earlier copy of it may have been forgotten.
+func (c *conn) untried(t *task, reason string) string {
+	if t.writes() && c.Socket.Gate.Verdict(command.Unavailable, t.cameBy) == command.Stale {
 		return stale
 	}
-	return tryAgain + gate.FrozenReason
+	return tryAgain + reason
 }
 
 // forbidLateRetry lets the gate judge the age of each write that has failed.
@@ -35,10 +39,10 @@ func (t *task) forbidLateRetry(g *gate.Gate) {
 
 func (c *conn) newTask() *task {
 	t := taskPool.Get().(*task)
-	t.arrived, t.stamp, t.login, t.resp3 = c.pipeline.backlog.since, c.stamp, c.login, c.resp3
-	t.cameBy = c.cameBy
-	if endsTheRead := len(c.parser.buf) == 0 && len(c.lookahead.early) == 0 && c.Secured.IsZero(); endsTheRead {
-		t.cameBy = c.cameBy.OfLastByte() // TLS may hold back more of the read
+	t.arrived, t.stamp, t.login, t.resp3 = c.arrival.at, c.arrival.stamp, c.login, c.resp3
+	t.cameBy = c.arrival.cameBy
+	if endsTheRead := len(c.parser.buf) == 0 && !c.spool.any() && c.Secured.IsZero(); endsTheRead {
+		t.cameBy = t.cameBy.OfLastByte() // TLS may hold back more of the read
 	}
 	return t
 }
@@ -48,7 +52,6 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 	if c.server.cfg.Gate != nil && triesToAuthenticate(name, args) { // whatever then goes wrong with it
 		c.login, c.grant, c.denied = nobody, auth.Grant{}, auth.ErrNoToken
 	}
-	c.commanded = c.commanded || !strings.EqualFold(name, "AUTH")
 	switch v := findVerb(name); {
 	case c.inMulti && !strings.EqualFold(name, "QUIT") || v == nil && strings.EqualFold(name, "MULTI"):
 		c.abortTransaction(t, name) // first, so that no other refusal lets the commands behind it through
@@ -56,10 +59,10 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 		// A web page is trying to smuggle commands to us in the body of a request.
 		c.quitting = true
 		t.refuse(protocolError("this is the Redis port, not the HTTP port").Error())
-	case !c.joined && (strings.EqualFold(name, "HELLO") || strings.EqualFold(name, "AUTH")):
+	case !c.arrival.joined && (strings.EqualFold(name, "HELLO") || strings.EqualFold(name, "AUTH")):
 		c.quitting = c.server.cfg.Gate != nil // it knows no tokens, and a library would not send its own again
 		t.refuse(c.refuseHandshake(notJoined))
-	case !c.joined:
+	case !c.arrival.joined:
 		t.refuse(notJoined)
 	case c.denied == auth.ErrUnsure && (v == nil || !v.open):
 		t.refuse(denial(c.denied))
@@ -67,24 +70,23 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 		t.refuse(unknownCommand(name))
 	case c.denied != nil && !v.open:
 		t.refuse(denial(c.denied))
+	case v.counts && !c.server.cfg.PlainCounters:
+		t.refuse(noPlainCounters)
 	case len(args) < v.min || len(args) > v.max:
 		t.refuse(fmt.Sprintf("ERR wrong number of arguments for '%s' command; %s", strings.ToLower(name), v.help(name)))
 	case v.local != nil:
 		var err error
 		t.text, err = v.local(c, args)
-		t.echo = strings.EqualFold(name, "ECHO")
 		if err == errSyntax {
 			t.refuse("ERR syntax error; " + v.help(name))
 		} else if err != nil {
 			t.refuse(err.Error())
 		}
-	case c.pipeline.outOfTimeForFlow():
-		t.replaceBy(lateReply) // unexamined, since millions more may have to be refused before the library gives up
 	default:
 		if problem := c.prepare(t, v, name, args); problem != "" {
 			t.refuse(problem)
 		} else if t.writes() && !c.Socket.Gate.AdmitWrite() {
-			t.refuse(frozenRefusal(c.Socket.Gate, t.cameBy))
+			t.refuse(c.untried(t, gate.FrozenReason))
 		} else if p := &t.parts[0]; p.command.Op.Lists() {
 			p.command.M = int64(router.FirstReplyBytes(c.server.node.Load().Router, p.key, &p.command, firstListingBytes, c.pipeline.maxAnswer))
 		}

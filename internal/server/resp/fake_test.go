@@ -100,6 +100,12 @@ func (f *fake) apply(key string, c command.Command) command.Result {
 	return f.stock
 }
 
+func (f *fake) value(key string) string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.values[key]
+}
+
 // scan gives pages of two rows.
 func (f *fake) scan(start string, c command.Command) (res command.Result) {
 	for _, key := range slices.Sorted(maps.Keys(f.values)) {
@@ -197,6 +203,7 @@ func listen(t testing.TB, cfg Config, patience time.Duration, meddlers ...func(*
 	if err != nil {
 		t.Fatal(err)
 	}
+	cfg.PlainCounters = true // an INCR's reply shows how often it has been applied
 	s := New(cfg)
 	gates, heard := gate.ListenBy(l, time.Sleep), ticks.NewHeard(ticks.Founding(ticks.DefaultWindow))
 	gates.Follow(heard)
@@ -204,7 +211,6 @@ func listen(t testing.TB, cfg Config, patience time.Duration, meddlers ...func(*
 	var clients *reactor.Reactor
 	if network, stalls := virtualNetworkOf(t), slowclient.NewWatcher(s.cfg.Budget, patience); network != nil {
 		clients, l = network.serve(l, stalls)
-		s.peer = virtualPeer
 		meddlers = append(meddlers, func(c *reactor.Conn) { network.add(c.Socket) })
 	} else {
 		rt := sched.NewSystem()
@@ -315,7 +321,7 @@ func (c *rawClient) reply() string {
 		return "null"
 	case line[0] == '$' && n < 0:
 		return "nil"
-	case line[0] == '$':
+	case line[0] == '$', line[0] == '=':
 		b := make([]byte, n+2)
 		io.ReadFull(c.r, b)
 		return string(b[:n])
@@ -354,20 +360,6 @@ func (c *rawClient) script(lines ...string) {
 			c.t.Errorf("%.80s: got %.80s", line, got)
 		}
 	}
-}
-
-// hurry has the first increment of the key n applied, which hurries the connection. A node that stands still for a
-// third of its timeout must refuse that increment, and so the client does as TRYAGAIN says.
-func (c *rawClient) hurry() {
-	c.t.Helper()
-	eventually(c.t, "an increment is applied", func() bool {
-		c.send("INCR n")
-		reply := c.reply()
-		if reply != "1" && reply != "-TRYAGAIN" {
-			c.t.Fatalf("the first increment was answered %s", reply)
-		}
-		return reply == "1"
-	})
 }
 
 func eventually(t *testing.T, what string, ok func() bool) {

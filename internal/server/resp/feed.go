@@ -86,27 +86,17 @@ func (c *conn) cutWaitShort() {
 	}
 	read := p.head.feed
 	switch {
-	case c.draining(), p.hurried, p.mayResendOverwrite(): // it would hold up a stop, or have a library resend a write
+	case c.draining(): // the wait would hold up a stop
 		read.waitEnds = time.Time{}
-	case c.next != nil && (c.next.isUrgent() || c.hasInputBehindNext()):
-		// A write that has little time is behind it, or may be. Readers that share a connection would spin if they
-		// did not wait at all.
+	case c.next != nil && (c.next.writes() || c.hasInputBehindNext()):
+		// A write is behind the read, or may be, and its hold could expire meanwhile. Readers that share a connection
+		// would spin if they did not wait at all.
 		read.waitEnds = earlier(read.waitEnds, p.head.arrived.Add(router.FeedPollPeriod))
 	}
 }
 
-// isUrgent reports whether a wait could make a library resend t to some harm, or let the hold expire that t needs.
-func (t *task) isUrgent() bool {
-	if !t.writes() {
-		return false
-	}
-	op := t.parts[0].command.Op
-	needsLiveHold := op == command.Commit || op == command.Extend || op.Cart()
-	return needsLiveHold || t.harmsIfResent()
-}
-
 func (c *conn) hasInputBehindNext() bool {
-	return c.parser.midCommand() || len(c.lookahead.early) > 0 || rawconn.Unread(c.Socket) > 0
+	return c.parser.midCommand() || c.spool.any() || rawconn.Unread(c.Socket) > 0
 }
 
 // takePoll takes a poll's result, and reports whether that is the answer. Otherwise the read rests.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/network/gate"
-	"github.com/larchkv/larch/internal/network/poller"
 )
 
 // smallCommandBytes is the size, parts included, up to which a command is read without a claim of its own.
@@ -14,16 +13,29 @@ const smallCommandBytes = allowanceBytes
 
 // input is the command that is being read.
 type input struct {
-	parser    parser
-	lookahead lookahead
-	slab      slab
-	args      []string // if it is whole, and waits for memory
-	bytes     int      // that it has from the account
-	claimed   bool     // it has the connQuota's request claim instead
+	parser  parser
+	spool   spool
+	slab    slab
+	args    []string // if it is whole, and waits for memory
+	bytes   int      // that it has from the account
+	claimed bool     // it has the connQuota's request claim instead
 
-	stamp  ticks.Tick   // of its last bytes
-	cameBy gate.Arrival // likewise
+	arrival arrival // of its last bytes
+}
+
+// arrival says when some input reached this machine, by each of the clocks that a command is judged by.
+type arrival struct {
+	at     time.Time    // for its deadline
+	stamp  ticks.Tick   // for the id window, by which a range judges a write
+	cameBy gate.Arrival // for the id window, by which this node judges a refusal; see gate.Gate.Verdict
 	joined bool         // the server was open by then
+}
+
+func (c *conn) arrivalOfLastRead() arrival {
+	return arrival{
+		at:    later(c.Socket.Arrived(), c.Secured), // what came with a handshake is not as old as its connection
+		stamp: c.Socket.Gate.Stamp(), cameBy: c.Socket.Gate.Arrival(), joined: c.server.node.Load() != nil,
+	}
 }
 
 // parse returns the next command's task. If that is nil and so is the error, it waits for memory, or the client has finished.
@@ -43,14 +55,19 @@ func (c *conn) parse() (*task, error) {
 			c.quitting = !skipped
 			return c.refuseCommand(err.Error()), nil
 		}
-		switch ready, problem := c.claimCommand(); {
+		ready, problem := c.claimCommand()
+		if !ready && problem == "" {
+			if jammed, err := c.readOn(); !jammed {
+				return nil, err
+			}
+			problem = tryAgain + repliesUnread
+		}
+		switch {
 		case problem != "" && len(c.args) > 0:
 			return c.refuseCommand(problem), nil
 		case problem != "":
 			c.parser.skip(errSkipped(problem))
 			continue
-		case !ready:
-			return nil, nil
 		case len(c.args) > 0:
 			name, args := c.args[0], c.args[1:]
 			return c.execute(c.endCommand(), name, args), nil
@@ -62,62 +79,21 @@ func (c *conn) parse() (*task, error) {
 	}
 }
 
-// fill gives the parser more input, and stamps it.
+// fill gives the parser more input, and dates it.
 func (c *conn) fill() error {
-	if len(c.lookahead.early) > 0 {
-		c.fillFromLookahead()
+	if c.spool.any() {
+		var n int
+		n, c.arrival = c.spool.read(c.parser.space())
+		c.parser.filled(n)
 		return nil
 	}
-	c.lookahead.scout, c.lookahead.increments = nil, false
-	text, err := c.receive(&c.parser, c.parser.space())
-	if len(text) > 0 {
-		c.joined, c.stamp = c.server.node.Load() != nil, c.Socket.Gate.Stamp()
-		c.cameBy = c.Socket.Gate.Arrival()
-	}
-	return err
-}
-
-// receive reads from the socket into the space of a parser that has had all the earlier input, and returns what came.
-func (c *conn) receive(into *parser, space []byte) ([]byte, error) {
-	p := &c.pipeline
-	n, err := c.Stream.Read(space)
+	n, err := c.Stream.Read(c.parser.space())
 	if n == 0 {
-		if err == poller.ErrNotReady || err == io.EOF {
-			p.backlog.noteDry(p.now)
-			p.flow.noteDry(into.midCommand())
-		}
-		return nil, err
+		return err
 	}
-	arrived, allAnswered := c.Socket.Arrived(), p.idle() && c.next == nil
-	if allAnswered && p.flow.stoppedBetweenCommands() { // what had waited was a request of its own
-		p.flow.unread = 0
-	}
-	wasLong := p.flow.long
-	begins := p.followFlow(n, arrived, allAnswered)
-	if p.flow.long && (begins || !wasLong) { // more reads would let the rest in, and the kernel then dates only that
-		_, silent := c.server.peer(c.Socket)
-		p.flow.unread = max(silent-time.Since(p.flow.firstAt), 0)
-	}
-	if begins {
-		p.overwrites.endFlow(allAnswered)
-		c.converses = c.commanded
-		if allAnswered {
-			c.attempt.endPipeline(!wasLong || arrived.Sub(p.silence.since) >= p.timeout.pause())
-		}
-	}
-	if p.owed.any() {
-		// The client has yet to take its replies, so this is the same pipeline, even after a pause. A new deadline
-		// would fall after admit has ceased to count late commands, and the node would then read no more.
-		p.backlog.extend(n, arrived, p.now)
-	} else {
-		p.received(n, arrived, into.midCommand(), allAnswered)
-	}
-	p.silence.interrupt(time.Now())
-	if n >= bulkBytes {
-		c.bulkAt = p.silence.since
-	}
-	into.filled(n)
-	return space[:n], nil
+	c.parser.filled(n)
+	c.arrival = c.arrivalOfLastRead()
+	return nil
 }
 
 // claimCommand reports whether there is memory for as much of the command as has been announced, or why the command is to have none.
@@ -132,7 +108,7 @@ func (c *conn) claimCommand() (ready bool, problem string) {
 	case p.account.Try(bytes - c.bytes):
 		c.bytes = bytes
 	case !p.idle():
-		return false, p.awaitMemory()
+		return false, c.awaitMemory()
 	default: // it could not wait again while it held this, so it asks for all that the command may come to
 		p.request, c.claimed = p.budget.Requests.Ask(most, p.granted), true
 	}
@@ -140,13 +116,14 @@ func (c *conn) claimCommand() (ready bool, problem string) {
 	if !c.claimed || p.request.Granted() {
 		return true, ""
 	}
-	return false, p.awaitMemory()
+	return false, c.awaitMemory()
 }
 
 // awaitMemory has the command that is being read wait until its deadline, and then returns its refusal.
-func (p *pipeline) awaitMemory() (problem string) {
-	due := p.dueFrom(p.backlog.since)
-	if p.expired(due) {
+func (c *conn) awaitMemory() (problem string) {
+	p := &c.pipeline
+	due := p.dueFrom(c.arrival.at)
+	if !p.now.Before(due) {
 		return tryAgain + tooLate
 	}
 	p.wakeBy(due)
@@ -166,15 +143,13 @@ func (c *conn) unclaimCommand() {
 
 func (c *conn) refuseCommand(problem string) *task {
 	c.unclaimCommand()
-	return c.endCommand().refuse(problem)
+	return c.endCommand().giveUp(problem)
 }
 
 // endCommand returns a task that has the memory of the command.
 func (c *conn) endCommand() *task {
 	t := c.newTask()
 	t.bytes, t.claimed = c.bytes, c.claimed
-	c.pipeline.backlog.commands++
-	c.pipeline.flow.commands++
 	if c.claimed {
 		bytes, _ := c.parser.announced()
 		c.pipeline.request.Keep(bytes)

@@ -50,8 +50,6 @@ type parser struct {
 	// borrowed is the chunkPool's buffer in which buf lies, or nil. One that fills up is left to the collector.
 	borrowed *chunk
 
-	sawBlankLine bool // between two commands
-
 	// The command so far.
 	args     []string
 	missing  int  // arguments still to come
@@ -139,7 +137,6 @@ func (p *parser) next(maxBytes int) ([]string, error) {
 			if whole, err := p.inline(); !whole || len(p.args) > 0 {
 				return p.args, err
 			}
-			p.sawBlankLine = true
 			continue
 		}
 		n, whole, err := p.header('*')
@@ -163,26 +160,6 @@ func (p *parser) next(maxBytes int) ([]string, error) {
 		return nil, err
 	}
 	return p.args, nil
-}
-
-// skim parses all that has come, and only counts the commands. framed is false if the start of the next cannot be found.
-// notice is given the names of those that came in one piece.
-func (p *parser) skim(notice func(name string)) (commands int, framed bool) {
-	for ; ; commands++ {
-		args, err := p.next(maxCommandBytes)
-		if _, lost := err.(protocolError); lost {
-			return commands, false
-		}
-		if err == nil && len(args) == 0 {
-			if p.missing > 0 && p.skipping == nil {
-				p.skip("")
-			}
-			return commands, true
-		}
-		if len(args) > 0 {
-			notice(args[0])
-		}
-	}
 }
 
 func (p *parser) tooLarge(maxBytes int) error {

@@ -42,13 +42,13 @@ type task struct {
 	cameBy  gate.Arrival  // likewise
 	login   *auth.Session // under which it was sent
 	resp3   bool
-	binding bool                       // no refusal can stand for its reply, as when it has changed the session
-	echo    bool                       // it is an ECHO
 	render  func([]byte, *task) []byte // if nil, the reply is text
 	text    []byte
 	problem string // if not empty, the error to answer with
 	next    *task
 	feed    *feedRead // nil unless it reads the feed
+
+	changedSession bool // so no refusal can stand for its reply
 
 	bytes      int  // that it has from the connection's account
 	claimed    bool // it has the connQuota's claims as well
@@ -219,7 +219,7 @@ func (p *pipeline) dispatch(calls []*command.Call, waitOnOverload bool) []*comma
 		}
 		q.pack()
 		q.due = p.due(q.head.task)
-		q.Timeout, p.lastDue = q.due.Sub(p.now), later(p.lastDue, q.due)
+		q.Timeout = q.due.Sub(p.now)
 		q.WaitOnOverload = waitOnOverload || !q.Writes() && (p.readsLarge || !p.sized && q.MaxReplyBytes() > 0)
 		calls = append(calls, &q.Call)
 	}
@@ -476,7 +476,7 @@ func (p *pipeline) answer(out []byte, held *replyMemory) []byte {
 	t, before := p.head, len(out)
 	p.head = t.next
 	if p.head == nil {
-		p.tail, p.lastDue = nil, time.Time{}
+		p.tail = nil
 	}
 	if t.valueBytes > p.maxAnswer {
 		t.problem = p.tooLarge("ask for fewer keys at once")
@@ -488,10 +488,9 @@ func (p *pipeline) answer(out []byte, held *replyMemory) []byte {
 		p.reply.Keep(size)
 	}
 	p.account.Release(t.bytes - kept)
-	*held = replyMemory{held.bytes + size, held.account + kept, held.claims || t.claimed, held.served}
+	*held = replyMemory{held.bytes + size, held.account + kept, held.claims || t.claimed}
 	if t.wasServed() {
-		p.served()
-		held.served++
+		p.movedAt = p.now
 	}
 	p.parts, p.bytes, p.unwritten = p.parts-max(len(t.parts), 1), p.bytes-t.bytes, p.unwritten+size
 	t.release()

@@ -15,10 +15,8 @@ const (
 	// A connection is read no further while it has this many parts without a reply, or this many bytes claimed for them.
 	maxPendingParts = 4096
 	maxPendingBytes = 16 << 20
-	// maxUnwrittenBytes is generous because many clients send a whole pipeline before they read any of it.
+	// maxUnwrittenBytes of replies are kept for a client that reads none until it has sent its whole pipeline.
 	maxUnwrittenBytes = 32 << 20
-	// timelyReplyBytes takes its place for values, while a slow link could keep a plain write's reply beyond a library's timeout.
-	timelyReplyBytes = 1 << 20
 	// leastGets may always be out; see pipeline.getWindow.
 	leastGets = 4
 	// partBytes is what a part costs in memory besides its strings: its keyQueue, and budget.MinReplyBytes.
@@ -51,7 +49,6 @@ type replyMemory struct {
 	bytes   int  // their length
 	account int  // what the account has for them
 	claims  bool // the connQuota's claims are theirs too
-	served  int  // how many of them showed the pipeline to be moving
 }
 
 func (q *connQuota) releaseReplies(m replyMemory) {
@@ -71,50 +68,13 @@ func (q *connQuota) releaseClaims() {
 // idle reports whether every task has been answered, and every answer written.
 func (p *pipeline) idle() bool { return p.head == nil && p.unwritten == 0 && !p.owed.any() }
 
-// admit takes t, unless that must wait.
-//
-// A library reads no reply until it has sent its whole pipeline, so the memory that t waits for may never come free.
-// What is late therefore joins the owed replies, and reading goes on. That has an end, or a client could keep its
-// memory by sending for ever.
-func (p *pipeline) admit(t *task) bool {
-	if len(t.parts) > 0 && p.late(t) {
-		t.replaceBy(lateReply)
-	}
-	if !p.owed.any() {
-		if p.enter(t) {
-			return true
-		}
-		p.owed.since = p.now
-	}
-	if p.late(t) && p.now.Sub(p.owed.since) < p.longestOwing() && p.owed.add(t, &p.account) {
-		p.account.Release(t.bytes)
-		t.release()
-		return true
-	}
-	if due := p.due(t); due.After(p.now) {
-		p.wakeBy(due)
-	}
-	return false
-}
-
-// longestOwing is for how long a client that takes no replies is read on: 30 s, or 2.5 s while others wait for memory.
-func (p *pipeline) longestOwing() time.Duration {
-	if p.budget.Contended() {
-		return p.timeout.whole()
-	}
-	return 12 * p.timeout.whole()
-}
-
 // enter adds t if there is memory for it. A connection that is idle always has: t's input was claimed as it was read.
 func (p *pipeline) enter(t *task) bool {
 	full := p.parts >= maxPendingParts || p.bytes >= maxPendingBytes
-	if p.head != nil && (full || t.lists() || p.head.lists()) || p.unwritten >= maxUnwrittenBytes || p.wouldOutstay(t) {
+	if p.head != nil && (full || t.lists() || p.head.lists()) || p.unwritten >= maxUnwrittenBytes {
 		return false
 	}
 	bytes, gets := t.measure()
-	if (gets > 0 || t.lists()) && p.repliesLag() {
-		return false
-	}
 	if gets > 0 && p.gets >= leastGets+p.getWindow && !p.widensForGets() {
 		return false
 	}
@@ -145,22 +105,9 @@ func (p *pipeline) enter(t *task) bool {
 	if t.feed != nil {
 		t.feed.restBytes = t.bytes
 	}
-	switch {
-	case p.neverResends:
-	case t.doublesIfResent():
-		p.hurried, p.hurriedAt = true, p.now
-	case t.overwritesIfResent() && !p.patient:
-		p.overwrites.note(p.now)
-	}
-	p.noteSlowCommand(t)
 	p.gets += gets
 	p.add(t)
 	return true
-}
-
-// repliesLag reports whether no more values may be read for now. A read that has not begun can still be refused in time.
-func (p *pipeline) repliesLag() bool {
-	return p.unwritten >= timelyReplyBytes && (p.hurried || p.mayResendOverwrite())
 }
 
 // widensForGets widens the getWindow if the Gets that fill it have long been without an outcome, though memory is
@@ -168,14 +115,14 @@ func (p *pipeline) repliesLag() bool {
 func (p *pipeline) widensForGets() bool {
 	const growth = 16
 	if p.widenAt.IsZero() {
-		p.widenAt = p.now.Add(p.patience() / 4)
+		p.widenAt = p.now.Add(p.timeout / 4)
 	}
 	if p.now.Before(p.widenAt) {
 		p.wakeBy(p.widenAt)
 		return false
 	}
 	if p.short > 0 || p.budget.Contended() {
-		p.widenAt = p.now.Add(p.patience() / 4)
+		p.widenAt = p.now.Add(p.timeout / 4)
 		p.wakeBy(p.widenAt)
 		return false
 	}
@@ -239,9 +186,6 @@ func (p *pipeline) claimFor(t *task) bool {
 	case t.valueBytes+needs > p.maxAnswer:
 		t.problem = p.tooLarge("ask for fewer keys at once")
 		return true
-	case p.repliesLag():
-		p.wakeBy(p.due(t))
-		return false
 	case (oldest || p.bytes < maxPendingBytes) && p.account.Try(needs):
 		t.bytes, p.bytes = t.bytes+needs, p.bytes+needs
 		return true
@@ -274,7 +218,7 @@ func (p *pipeline) endsWait(t *task) bool {
 	if !granted && !p.late(t) {
 		p.queued = true
 		p.wakeBy(p.due(t))
-		p.wakeBy(p.now.Add(p.patience() / 8)) // to followPool
+		p.wakeBy(p.now.Add(p.timeout / 8)) // to followPool
 		return false
 	}
 	if p.queued {

@@ -24,6 +24,12 @@ func (t *task) refuse(message string) *task {
 	return t.replaceBy(redcon.AppendError(nil, message))
 }
 
+// giveUp is refuse for a command that the node had no time or memory for. Its reply does not count as progress.
+func (t *task) giveUp(message string) *task {
+	t.replaceBy(nil).problem = message
+	return t
+}
+
 // replaceBy has t do nothing, and be answered with that reply.
 func (t *task) replaceBy(reply []byte) *task {
 	t.parts, t.one, t.render, t.text = nil, [1]part{}, nil, reply
@@ -76,14 +82,14 @@ func (t *task) failure() string {
 	return worst.failure()
 }
 
-// wasServed reports whether t's ranges answered it, be it with a refusal of their own.
+// wasServed reports whether t got a definite answer from its ranges or from the port, even if that is a refusal.
 func (t *task) wasServed() bool {
 	for i := range t.parts {
 		if t.parts[i].status != command.Done {
 			return false
 		}
 	}
-	return len(t.parts) > 0 && t.problem == ""
+	return t.problem == ""
 }
 
 type severity int
@@ -146,6 +152,17 @@ func appendNull(b []byte, resp3 bool) []byte {
 		return append(b, "_\r\n"...)
 	}
 	return redcon.AppendNull(b)
+}
+
+// appendVerbatim appends text for people to read, which RESP2 shows as a bulk string.
+func appendVerbatim(b []byte, text string, resp3 bool) []byte {
+	if !resp3 {
+		return redcon.AppendBulkString(b, text)
+	}
+	start := len(b)
+	b = redcon.AppendBulkString(b, "txt:"+text)
+	b[start] = '='
+	return b
 }
 
 // appendMap starts a map of n pairs, which RESP2 shows as an array.

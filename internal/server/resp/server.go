@@ -4,12 +4,16 @@
 // one key take effect in the order sent, because the connection has at most one
 // request for a key in flight or with an unknown outcome; see pipeline.
 //
+// A pipeline is begun as it arrives, and each command has one deadline; see deadlines. The port does not try to
+// recognise a command that a library has sent again: a write is safe to repeat only if it has an id.
+//
 // Every command gets one reply, and nothing else is ever sent, except for an
 // error that is the last thing on a connection which we are closing.
 //
 // A connection is served in turns; see package reactor. It claims its memory from the
-// node's budget, and is read no further while it waits for that; see connQuota. It is
-// closed only if its client stalls; see package slowclient.
+// node's budget, and is read no further while it waits for that; see connQuota. The exception
+// is a client that sends without reading; see unread.go. A client that stalls is disconnected;
+// see package slowclient.
 package resp
 
 import (
@@ -25,15 +29,13 @@ import (
 	"github.com/larchkv/larch/internal/network/auth"
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/server/reactor"
-	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
 // Defaults for Config.
 const (
 	DefaultMaxConnections = 10_000
 	DefaultMaxAnswerBytes = 32 << 20
-	DefaultTimelyCommands = 400_000
-	// DefaultTimeout ends before the three seconds for which most versions of go-redis wait.
+	// DefaultTimeout outlasts an election, and ends before the three seconds for which most versions of go-redis wait.
 	DefaultTimeout = 2500 * time.Millisecond
 )
 
@@ -59,10 +61,10 @@ type Config struct {
 	Budget   *budget.Budget
 	// MaxAnswerBytes bounds the answer to an MGET, a RANGE or a STOCK.HOLDS.
 	MaxAnswerBytes int
-	// Timeout is how long a command may wait while nothing on its connection moves; see deadline.go.
+	// Timeout is how long a command may wait while nothing on its connection moves; see deadlines.
 	Timeout time.Duration
-	// TimelyCommands can be answered, if only with refusals, within a library's timeout; see hold.go.
-	TimelyCommands int
+	// PlainCounters allows INCR, DECR, INCRBY and DECRBY. They have no id, so each copy that a library sends counts.
+	PlainCounters bool
 }
 
 // Server serves Redis clients.
@@ -75,9 +77,6 @@ type Server struct {
 	commands              atomic.Int64 // that have been read
 	turnedAway            atomic.Uint64
 	loaders               atomic.Int32 // connections; see loader
-	attempts              attempts
-	// peer is rawconn.Peer, except under a clock that the kernel does not share.
-	peer func(net.Conn) (hungUp bool, silent time.Duration)
 
 	drainBegun context.Context // ends when Drain is called
 	beginDrain context.CancelFunc
@@ -88,13 +87,8 @@ func New(cfg Config) *Server {
 	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
 	cfg.MaxAnswerBytes = cmp.Or(cfg.MaxAnswerBytes, DefaultMaxAnswerBytes)
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
-	cfg.TimelyCommands = cmp.Or(cfg.TimelyCommands, DefaultTimelyCommands)
 	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
-	s := &Server{cfg: cfg, started: time.Now(), peer: rawconn.Peer}
-	s.attempts = attempts{
-		epoch: s.started, timeout: timeout(cfg.Timeout),
-		open: map[*attempt]bool{}, suspects: map[uint64][]*attempt{}, lost: map[uint64][]lostAttempt{},
-	}
+	s := &Server{cfg: cfg, started: time.Now()}
 	s.drainBegun, s.beginDrain = context.WithCancel(context.Background())
 	return s
 }
@@ -115,16 +109,13 @@ func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
 		return nil
 	}
 	s.connections.Add(1)
-	c := &conn{Conn: client, server: s}
-	remote, _ := client.Socket.RemoteAddr().(*net.TCPAddr)
-	c.attempt.socket, c.attempt.host = client.Socket, remote.AddrPort().Addr()
+	c := &conn{Conn: client, server: s, acceptedAt: time.Now()}
 	c.session = session{id: s.accepted.Add(1), login: nobody}
 	c.pipeline = pipeline{inbox: &c.Inbox, connQuota: connQuota{
 		budget: s.cfg.Budget, account: s.cfg.Budget.TryPool.Open(allowanceBytes), maxAnswer: s.cfg.MaxAnswerBytes, granted: client.Wake,
 	}}
-	c.lookahead.account = s.cfg.Budget.TryPool.Open(allowanceBytes)
-	c.pipeline.timeout, c.pipeline.backlog.dryAt = timeout(s.cfg.Timeout), time.Now()
-	c.pipeline.silence.interrupt(c.pipeline.backlog.dryAt)
+	c.spool.account = s.cfg.Budget.TryPool.Open(allowanceBytes)
+	c.pipeline.timeout = s.cfg.Timeout
 	c.forgetDrain = context.AfterFunc(s.drainBegun, client.Wake)
 	return c
 }

@@ -3,6 +3,7 @@ package resp
 import (
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
@@ -162,7 +163,6 @@ func (c *conn) setName(name string) { c.name = strings.Clone(name[:min(len(name)
 
 func (c *conn) quit([]string) ([]byte, error) {
 	c.quitting = true
-	c.pipeline.backlog.noteDry(c.pipeline.now) // nothing behind this is owed a reply
 	return ok, nil
 }
 
@@ -214,9 +214,22 @@ func (c *conn) config(args []string) ([]byte, error) {
 	}
 	var found []string
 	for _, s := range settings {
-		if containsFold(args[1:], s[0], "*") {
+		if slices.ContainsFunc(args[1:], func(pattern string) bool { return globMatches(pattern, s[0]) }) {
 			found = append(found, s[:]...)
 		}
 	}
 	return appendTexts(appendMap(nil, len(found)/2, c.resp3), found...), nil
+}
+
+// maxPatternBytes bounds the work of matching. No pattern needs more for names as short as those of the settings.
+const maxPatternBytes = 256
+
+// globMatches reports whether a pattern with *, ? and [...] matches a lower-case name, in any case. A malformed pattern
+// matches nothing.
+func globMatches(pattern, name string) bool {
+	if len(pattern) > maxPatternBytes {
+		return false
+	}
+	matches, _ := path.Match(strings.ToLower(pattern), name)
+	return matches
 }

@@ -91,7 +91,7 @@ func TestAStrangerHasOnlyItsAllowance(t *testing.T) {
 	memory := budget.New(tinyNodeBytes)
 	p := pipeline{connQuota: connQuota{budget: memory, account: memory.TryPool.Open(allowanceBytes)}}
 	for admitted := true; admitted && memory.Used() == 0; {
-		admitted = p.admit((&task{login: nobody}).refuse("NOAUTH"))
+		admitted = p.enter((&task{login: nobody}).refuse("NOAUTH"))
 	}
 	if memory.Used() > 0 || p.parts == 0 {
 		t.Errorf("its %d unread replies have %d bytes of the pool", p.parts, memory.Used())

@@ -19,6 +19,7 @@ type verb struct {
 	// A verb on keys has parse, which gives a task its parts, and render.
 	parse  func(t *task, args []string) error
 	render func([]byte, *task) []byte
+	counts bool // it changes a count without an id, and so needs Config.PlainCounters
 	// Any other has local, which returns the reply. Its errors begin with their code. It keeps no argument.
 	local func(c *conn, args []string) ([]byte, error)
 	open  bool // it needs no authentication
@@ -61,10 +62,10 @@ func init() {
 		"DEL":    {usage: "key [key ...]", min: 1, max: many, parse: parseDel, render: renderFound},
 		"SET":    {usage: "key value [NX | XX | IFEQ value]", min: 2, max: many, parse: parseSet, render: renderStored},
 		"SETNX":  {usage: "key value", min: 2, max: 2, parse: parseSetNX, render: renderFound},
-		"INCR":   {usage: "key", min: 1, max: 1, parse: increment(1), render: renderNumber},
-		"DECR":   {usage: "key", min: 1, max: 1, parse: increment(-1), render: renderNumber},
-		"INCRBY": {usage: "key increment", min: 2, max: 2, parse: increment(1), render: renderNumber},
-		"DECRBY": {usage: "key decrement", min: 2, max: 2, parse: increment(-1), render: renderNumber},
+		"INCR":   {usage: "key", min: 1, max: 1, parse: increment(1), render: renderNumber, counts: true},
+		"DECR":   {usage: "key", min: 1, max: 1, parse: increment(-1), render: renderNumber, counts: true},
+		"INCRBY": {usage: "key increment", min: 2, max: 2, parse: increment(1), render: renderNumber, counts: true},
+		"DECRBY": {usage: "key decrement", min: 2, max: 2, parse: increment(-1), render: renderNumber, counts: true},
 		"RANGE":  {usage: "start end [LIMIT n]", min: 2, max: 4, parse: parseRange, render: renderRows},
 
 		"HELLO":   {usage: "[2 | 3 [AUTH user token] [SETNAME name]]", max: 6, local: (*conn).hello, open: true},
@@ -75,7 +76,7 @@ func init() {
 		"INFO":    {usage: "[section ...]", max: many, local: (*conn).info},
 		"SELECT":  {usage: "0", min: 1, max: 1, local: (*conn).selectDatabase},
 		"CLIENT":  {usage: "ID | GETNAME | SETNAME name | SETINFO name value", min: 1, max: many, local: (*conn).client},
-		"CONFIG":  {usage: "GET name [name ...]", min: 2, max: many, local: (*conn).config},
+		"CONFIG":  {usage: "GET pattern [pattern ...]", min: 2, max: many, local: (*conn).config},
 		"COMMAND": {usage: "[COUNT | LIST | INFO [name ...] | DOCS]", max: many, local: (*conn).commands},
 		"CLUSTER": {max: many, local: (*conn).cluster},
 	}

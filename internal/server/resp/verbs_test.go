@@ -139,7 +139,7 @@ func TestHandshakes(t *testing.T) {
 		"GET a => nil", "HELLO 4 => -NOPROTO",
 		"HELLO 3 SETNAME me => [server larch version 7.0.0 proto 3 id 1 mode standalone role master modules []]",
 		"GET a => null", "CLIENT GETNAME => me", "CLIENT SETINFO LIB-NAME x => OK", "SELECT 0 => OK", "AUTH anything => OK",
-		"CONFIG GET save => [save ]", "COMMAND DOCS => []", "INFO cluster => # Cluster\r\ncluster_enabled:0\r\n", "ECHO x => x",
+		"CONFIG GET save => [save ]", "COMMAND DOCS => []", "INFO cluster => txt:# Cluster\r\ncluster_enabled:0\r\n", "ECHO x => x",
 	)
 	c.Write([]byte("\r\nSET a \"b c\"\r\nget a\nQUIT\r\nPING\r\n"))
 	c.expect("OK", "b c", "OK", "closed")
@@ -200,4 +200,21 @@ func TestDeletesOfTheSameKeysShareTheirLooks(t *testing.T) {
 	if calls.Load() > rounds {
 		t.Errorf("they took %d calls", calls.Load())
 	}
+}
+
+func TestPlainCountersAreRefusedUnlessTheNodeAllowsThem(t *testing.T) {
+	s := serveUnopened(t, Config{})
+	s.cfg.PlainCounters = false
+	s.open(new(fake))
+	c := s.dial(t)
+	c.script("SET n 5 => OK")
+	for _, line := range []string{"INCR n", "decr n", "IncrBy n 2", "DECRBY n 2", "INCR"} {
+		c.send(line)
+		refusal, _ := c.r.ReadString('\n')
+		namesBoth := strings.Contains(refusal, "STOCK.ADD") && strings.Contains(refusal, "--plain-counters")
+		if !strings.HasPrefix(refusal, "-ERR ") || !namesBoth {
+			t.Errorf("%s was answered %q", line, refusal)
+		}
+	}
+	c.script("GET n => 5", "SET n 6 IFEQ 5 => OK", "SETNX n 7 => 0", "DEL n => 1")
 }

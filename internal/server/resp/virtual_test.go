@@ -87,13 +87,6 @@ func (n *virtualNetwork) add(socket net.Conn) {
 	n.sockets = append(n.sockets, socket)
 }
 
-// virtualPeer leaves out for how long input has lain unread, which the kernel measures in real time.
-// The virtual clock moves only once the node has had its turn.
-func virtualPeer(socket net.Conn) (hungUp bool, silent time.Duration) {
-	hungUp, _ = rawconn.Peer(socket)
-	return hungUp, 0
-}
-
 // virtualListener accepts only what it knows to be waiting.
 type virtualListener struct {
 	net.Listener

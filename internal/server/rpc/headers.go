@@ -30,6 +30,7 @@ type headerReader struct {
 	decoder    *hpack.Decoder
 	stream     uint32 // whose headers came last
 	endsStream bool
+	highest    uint32 // of the streams that the client has opened
 	unfinished []byte // their frames so far, if they take several
 
 	fields []hpack.HeaderField
@@ -61,7 +62,9 @@ func (c *conn) takeHeaders(block []byte, last bool) error {
 	if _, err := h.decoder.Write(block); err != nil || h.decoder.Close() != nil {
 		return http2.ConnectionError(http2.ErrCodeCompression)
 	}
-	if c.phase < finishing { // or the client knows that the call was not begun
+	if areTrailers := h.stream <= h.highest; areTrailers { // gRPC's requests have none
+		c.resetStream(h.stream, http2.ErrCodeProtocol)
+	} else if h.highest = h.stream; c.phase < finishing { // or the client knows that the call was not begun
 		c.lastStream = h.stream
 		c.begin(h)
 	}

@@ -126,13 +126,24 @@ func (c *conn) takeFrame(whole []byte) (work int) {
 	if err == nil {
 		err = c.dispatch(frame)
 	}
-	if err != nil {
+	// The Framer also blames the stream for malformed headers. But those go undecoded, which spoils the table of headers
+	// that all streams share.
+	if ofStream, ok := errors.AsType[http2.StreamError](err); ok && http2.FrameType(whole[3]) != http2.FrameHeaders {
+		c.resetStream(ofStream.StreamID, ofStream.Code)
+	} else if err != nil {
 		c.fail(codeOf(err))
 	}
 	if _, isData := frame.(*http2.DataFrame); isData {
 		return 1
 	}
 	return 1 + len(whole)/headerBytesPerFrame
+}
+
+// resetStream ends one call for its client's error, unless its stream is closed already.
+func (c *conn) resetStream(stream uint32, code http2.ErrCode) {
+	if k := c.calls[stream]; k != nil {
+		k.reset(code)
+	}
 }
 
 func codeOf(err error) http2.ErrCode {
@@ -146,7 +157,8 @@ func codeOf(err error) http2.ErrCode {
 func (c *conn) dispatch(frame http2.Frame) error {
 	switch f := frame.(type) {
 	case *http2.HeadersFrame:
-		if f.StreamID%2 == 0 || f.StreamID <= c.in.headers.stream {
+		reopens := f.StreamID <= c.in.headers.highest && !f.StreamEnded() // trailers end their stream
+		if f.StreamID%2 == 0 || reopens {
 			return http2.ConnectionError(http2.ErrCodeProtocol)
 		}
 		c.in.headers.stream, c.in.headers.endsStream = f.StreamID, f.StreamEnded()

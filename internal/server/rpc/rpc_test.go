@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -256,4 +257,46 @@ func FuzzConnection(f *testing.F) {
 			t.Error("the connection never ended")
 		}
 	})
+}
+
+// A proxy may carry many callers' streams on one connection.
+func TestAStreamsErrorEndsOnlyThatStream(t *testing.T) {
+	// The trailers add a field to the table of headers, and the last call refers to that.
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	path := hpack.HeaderField{Name: ":path", Value: echoCommand}
+	check(t, encoder.WriteField(path))
+	trailers := bytes.Clone(block.Bytes())
+	block.Reset()
+	for _, field := range []hpack.HeaderField{path, {Name: ":method", Value: "POST"}, {Name: "content-type", Value: contentType}} {
+		check(t, encoder.WriteField(field))
+	}
+
+	for name, offend := range map[string]func(c *rawClient, stream uint32){
+		"a window update of zero": func(c *rawClient, stream uint32) { c.WriteWindowUpdate(stream, 0) },
+		"trailers": func(c *rawClient, stream uint32) {
+			c.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: trailers[:1], EndStream: true})
+			c.WriteContinuation(stream, true, trailers[1:])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := serve(t, nil)
+			c := s.dial(t)
+			c.AllowIllegalWrites = true
+			offender := c.begin(echoCommand)
+			c.call(echoCommand, "held")
+			bystander := s.nextHeld()
+			offend(c, offender)
+			c.expect("1: PROTOCOL_ERROR")
+			offend(c, offender) // as if it had crossed the reset
+			bystander.Finish(command.Done)
+			c.expect("3: 11 bytes", "3: status 0")
+			if name == "trailers" {
+				c.WriteHeaders(http2.HeadersFrameParam{StreamID: 5, BlockFragment: block.Bytes(), EndHeaders: true})
+				c.WriteData(5, true, message("next"))
+				c.expect("5: 11 bytes", "5: status 0")
+			}
+			c.expectNothing()
+		})
+	}
 }

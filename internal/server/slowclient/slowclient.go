@@ -36,6 +36,9 @@ const (
 	None    Stall = iota // nothing
 	Private              // it delays nobody else
 	Shared               // it keeps a claim on a budget.Pool
+	// Hoarding is Shared, for a client that takes no replies while the node still reads its input. What it sends
+	// counts as progress only until it has kept somebody waiting, or it could keep its claim by sending for ever.
+	Hoarding
 	// Unwelcome is a wait for a first call, or for a valid token, which the client has never had, or has lost. No bytes that it moves count.
 	Unwelcome
 )
@@ -57,17 +60,19 @@ func NewWatcher(b *budget.Budget, timeout time.Duration) *Watcher {
 func (w *Watcher) Watch(socket net.Conn, look func() (Stall, uint64), hangUp func()) (stop func()) {
 	var steps, mark uint64 // of progress, and what had moved at the last
 	stalled := false       // at the last look
-	keepsOthersWaiting := false
+	keepsOthersWaiting, hoardedTooLong := false, false
 	return w.watchdog.Watch(func() (progress uint64, timeout time.Duration) {
 		stall, moved := look()
 		if stall != None {
 			moved = cmp.Or(rawconn.Moved(socket), moved)
 		}
-		if stall == None || !stalled || stall != Unwelcome && moved-mark >= stepBytes {
+		keepsOthersWaiting = (stall == Shared || stall == Hoarding) && w.budget.Contended()
+		hoardedTooLong = stall == Hoarding && (hoardedTooLong || keepsOthersWaiting)
+		bytesCount := stall != Unwelcome && !hoardedTooLong
+		if stall == None || !stalled || bytesCount && moved-mark >= stepBytes {
 			steps, mark = steps+1, moved
 		}
 		stalled = stall != None
-		keepsOthersWaiting = stall == Shared && w.budget.Contended()
 		if stall >= Shared && w.budget.Contended() {
 			return steps, w.timeout / contendedDivisor
 		}

@@ -52,6 +52,8 @@ func TestOnlyAClientThatStallsIsHungUp(t *testing.T) {
 		{"holds memory that nobody waits for", calm, Shared, 0, usual},
 		{"has no valid token, however much it sends", calm, Unwelcome, stepBytes, usual},
 		{"has no valid token, while another waits for memory", contended, Unwelcome, stepBytes, early},
+		{"sends without reading, and keeps nobody waiting", calm, Hoarding, stepBytes, never},
+		{"sends without reading, while another waits for its memory", contended, Hoarding, stepBytes, early},
 		{"holds memory that another waits for", contended, Shared, 0, early},
 	} {
 		if got := looksUntilHangUp(c.budget, c.stall, c.bytesEach); got != c.want {

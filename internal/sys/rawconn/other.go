@@ -12,13 +12,9 @@ const askUnread = 0x4004667f // FIONREAD on macOS and the BSDs
 
 func moved(int) uint64 { return 0 }
 
-func taken(int) uint64 { return 0 }
-
 func unsent(int) int { return 0 }
 
 func received(int) uint64 { return 0 }
-
-func peer(int) (bool, time.Duration) { return false, 0 }
 
 // SinceLastData is not known here.
 func SinceLastData(uintptr) time.Duration { return 0 }

@@ -12,7 +12,6 @@ import (
 	"os"
 	"sync"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,23 +22,10 @@ func Moved(c net.Conn) (bytes uint64) {
 	return bytes
 }
 
-// Taken returns how many bytes c has had acknowledged. It is zero if the kernel does not say.
-func Taken(c net.Conn) (bytes uint64) {
-	control(c, func(fd int) { bytes = taken(fd) })
-	return bytes
-}
-
 // Unsent returns how many bytes have been written to c, and wait for the network to have room. It is zero if the kernel does not say.
 func Unsent(c net.Conn) (bytes int) {
 	control(c, func(fd int) { bytes = unsent(fd) })
 	return bytes
-}
-
-// Peer reports whether the other end has closed c, if only for sending, and for how long no data has come at the least.
-// Both are zero if the kernel does not say.
-func Peer(c net.Conn) (hungUp bool, silent time.Duration) {
-	control(c, func(fd int) { hungUp, silent = peer(fd) })
-	return hungUp, max(silent, 0)
 }
 
 // Unread returns how many bytes could be read from c at once. It is zero unless c is an open socket.

@@ -25,8 +25,6 @@ func moved(fd int) uint64 {
 	return info.Bytes_acked + info.Bytes_received
 }
 
-func taken(fd int) uint64 { return tcpInfo(fd).Bytes_acked }
-
 func unsent(fd int) int {
 	bytes, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQNSD)
 	return bytes
@@ -36,15 +34,8 @@ func received(fd int) uint64 { return tcpInfo(fd).Bytes_received }
 
 // SinceLastData returns a time for which every byte that a socket has received has been there, at the least.
 func SinceLastData(fd uintptr) time.Duration {
-	_, silent := peer(int(fd))
-	return silent
-}
-
-func peer(fd int) (hungUp bool, silent time.Duration) {
 	const kernelGrain = 10 * time.Millisecond
-	info := tcpInfo(fd)
-	hungUp = info.State == unix.BPF_TCP_CLOSE_WAIT || info.State == unix.BPF_TCP_CLOSE
-	return hungUp, time.Duration(info.Last_data_recv)*time.Millisecond - kernelGrain
+	return time.Duration(tcpInfo(int(fd)).Last_data_recv)*time.Millisecond - kernelGrain
 }
 
 // LimitUnsent has a write to c wait while the kernel holds that many bytes which it has yet to send.
