@@ -1,5 +1,7 @@
 # The Redis port hurries a connection for what it has sent, and not for its library
 
+[A later decision](the-redis-port-stops-guessing.md) replaced this one.
+
 **Problem.** A library that times out sends its whole pipeline again, so the port must answer first. It guessed the library from its name and its spelling:
 `set` got 0.8 s and `SET` 2.5 s, and a first `info` changed both. Each guess needed another, down to withholding replies in order to see whether the client was waiting.
 Three open bugs were healthy traffic that a guess refused, and a fourth was an `INCR` in capitals that doubled.

@@ -1,8 +1,8 @@
 # A Redis library resends a plain write whose reply was lost
 
-**Open, and no server can close it. Found by** an independent review of the recorded promises.
+**Ended for counts, and a stated limit for `SET` and `DEL`, as in Redis. Found by** an independent review of the recorded promises.
 
-**How it shows.** go-redis at its defaults sends single `INCR`s. Three kills of its node had 20 to 40 count twice. A paused or starved node [recognises the copy](copy-returns-to-its-node.md), unless that goes to another.
+**How it shows.** go-redis at its defaults sends single `INCR`s. Three kills of its node had 20 to 40 count twice.
 A resent `SET` undoes another client's write, and a resent `SET NX` is refused by its own first copy. Stock commands have ids, and are not harmed.
 
 **Cause.** The write commits, and its node dies or stands still before it has replied. The library connects anew, to any node, and sends the same bytes.
@@ -27,4 +27,6 @@ It then sees the connection close, and `INCR n` on another, just as if that call
 
 [The manual](../../docs/commands.md#what-client-libraries-repeat) has the setting that stops each library's repeats.
 
-**Test.** `TestAPlainWriteWhoseReplyIsLostAppliesOnce` and `TestAWriteIsNotAppliedIfItsClientStallsBehindIt`, which are expected to fail.
+**Fix.** [The port no longer guesses](../the-redis-port-stops-guessing.md). It refuses `INCR` and its kin unless the node has `--plain-counters`, and every copy of another plain write is a command.
+
+**Tests.** `TestNoCountIsWrongThoughLibrariesResend`, `TestPlainCountersAreRefusedUnlessTheNodeAllowsThem` and `TestAnIncrementCountsTwiceOnlyIfALibrarySentItTwice`.

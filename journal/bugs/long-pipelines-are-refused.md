@@ -1,6 +1,6 @@
 # A healthy cluster refused long pipelines of plain writes
 
-**Mended for piped increments, and narrowed for `SET`s. Found by** an independent review of [the fix for resent pipelines](pipelines-are-resent.md), which made it worse.
+**Mended. Found by** an independent review of [the fix for resent pipelines](pipelines-are-resent.md), which made it worse.
 
 **How it showed.** `redis-cli --pipe` had 14,340 of 50,000 `INCRBY`s refused, and all of a million. go-redis had 184,449 of 400,000 `SET`s refused.
 
@@ -25,8 +25,6 @@ One run each, with three nodes and the client on three crowded cores:
 | go-redis, 400,000 `SET`s | 3.0 s | 0 |
 | go-redis, 800,000 `SET`s | 2.9 s | 460,544 |
 
-**Tests** are in `hold_test.go`.
-
 **Tried and failed.** A hang-up waits behind all that was sent before it. At first 8 MiB more input, twice what a kernel keeps, passed for proof that the client was still there.
 Behind a proxy that keeps everything, an `INCR` then counted twice. Now the node must see the end, and compresses what it reads ahead so that it can.
 
@@ -44,7 +42,10 @@ No wait can exclude a longer timeout, so increments are no longer outwaited: the
 
 **The second row caused one too**, since go-redis has one timeout for all replies. [It is undone](same-node-misses-copy.md), and increments have 0.83 s again.
 
-**Open.** A library's pipeline of increments or `SET`s that takes longer than its timeouts still has its rest refused. Take go-redis, and redis-py without a timeout, with the same
+**What that left open.** A library's pipeline of increments or `SET`s that takes longer than its timeouts still has its rest refused. Take go-redis, and redis-py without a timeout, with the same
 bytes. Until the first gives up, both send and read alike. Once a write is applied, the first must be refused in time, and the second should be served. To outwait them first would
 serve the second, but then go-redis would get nothing of pipelines that it gets served today.
-`TestALibrarysPipelineWithASetIsServedHoweverLongItTakes` is expected to fail.
+
+**Last fix.** [The port no longer guesses](../the-redis-port-stops-guessing.md), and all of the above is deleted. Every pipeline is only slowed.
+
+**Tests.** `TestALongPipelineIsSlowedAndNotRefusedWhateverItWrites`, `TestAPipelineIsBegunAsItArrives` and `TestASlowLoadThatEndsWithAHalfCloseIsServed`.

@@ -7,8 +7,10 @@ Its commands were not late until the counting had ended, so the node read no mor
 
 **Fix.** While counted refusals are owed, input belongs to the same backlog.
 
-**Test.** `TestAPipelineWhoseRepliesFindNoRoomIsReadOnAfterAPause`.
-
-**Still open.** The counting now lasts for 30 s, or one timeout while others wait for memory. A pipeline that takes longer to send its rest still jams.
+**What that left open.** The counting lasted for 30 s, or one timeout while others wait for memory. A pipeline that takes longer to send its rest still jammed.
 To count for ever would let a client keep its replies' memory for ever, by sending and never reading. The node cannot tell that client from one that will read in the end.
-`TestAPipelineIsReadOnHoweverLongItTakesToSend` is expected to fail.
+
+**Last fix.** [The port no longer guesses](../the-redis-port-stops-guessing.md), and reads on without end. A client could always keep memory that nobody waits for, by reading slowly.
+So only one that keeps somebody waiting is disconnected.
+
+**Test.** `TestAPipelineThatMemoryCannotHoldIsReadToItsEndAndToldSo`.

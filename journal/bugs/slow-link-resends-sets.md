@@ -1,5 +1,7 @@
 # A pipeline of SETs that its library could not send in time applied twice
 
+**Now a stated limit.** [The port no longer guesses](../the-redis-port-stops-guessing.md), and the fix below is deleted with its tests.
+
 **Found by** reading, while [other resent pipelines](pipelines-are-resent.md) were mended.
 
 **How it showed.** go-redis sent `SET price old`, and then more than its link carries in 5 s. It gave up and sent it all again, which undid what another client had
