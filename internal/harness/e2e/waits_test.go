@@ -227,7 +227,7 @@ func TestEveryWaitEndsInTimeAndHoldsNoMemory(t *testing.T) {
 	}
 }
 
-func TestAWaitForEventsEndsForAWriteBehindIt(t *testing.T) {
+func TestAWaitForEventsEndsForAPlainWriteBehindIt(t *testing.T) {
 	t.Parallel()
 	w := waitCase{cluster: start(t, devcluster.Config{Nodes: 1})}
 	for readsBetween := range 2 {

@@ -88,11 +88,22 @@ func (c *conn) cutWaitShort() {
 	switch {
 	case c.draining(): // the wait would hold up a stop
 		read.waitEnds = time.Time{}
-	case c.next != nil && (c.next.writes() || c.hasInputBehindNext()):
-		// A write is behind the read, or may be, and its hold could expire meanwhile. Readers that share a connection
-		// would spin if they did not wait at all.
+	case c.next != nil && (c.next.isUrgent() || c.hasInputBehindNext()):
+		// An urgent write is behind the read, or may be. Readers that share a connection would spin if they did not
+		// wait at all.
 		read.waitEnds = earlier(read.waitEnds, p.head.arrived.Add(router.FeedPollPeriod))
 	}
+}
+
+// isUrgent reports whether t is a write that a long wait could harm: the hold that it needs could expire, or its library
+// could give up and resend it, though it has no id.
+func (t *task) isUrgent() bool {
+	if !t.writes() {
+		return false
+	}
+	op := t.parts[0].command.Op
+	needsLiveHold := op == command.Commit || op == command.Extend || op.Cart()
+	return needsLiveHold || op.Plain()
 }
 
 func (c *conn) hasInputBehindNext() bool {

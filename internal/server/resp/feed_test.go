@@ -10,8 +10,8 @@ import (
 	"github.com/larchkv/larch/internal/server/reactor"
 )
 
-func TestAWriteEndsTheWaitOfAFeedBeforeIt(t *testing.T) {
-	for _, op := range []command.Op{command.Incr, command.Set, command.Del, command.Commit, command.StockAdd} {
+func TestAnUrgentWriteEndsTheWaitOfAFeedBeforeIt(t *testing.T) {
+	for _, op := range []command.Op{command.Incr, command.Set, command.Del, command.Commit} {
 		began := time.Now()
 		c := &conn{Conn: &reactor.Conn{Socket: poller.NewConn(new(net.TCPConn))}, server: New(Config{}), next: new(task)}
 		c.pipeline.head = &task{arrived: began, feed: &feedRead{waitEnds: began.Add(time.Minute)}}
