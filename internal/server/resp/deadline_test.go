@@ -107,7 +107,7 @@ func TestWhatWaitedInTheSocketGetsNoSecondDeadline(t *testing.T) {
 		down := f.divert
 		f.divert = func(c *command.Call) bool {
 			first.Do(func() { due = time.Now().Add(c.Timeout) })
-			if time.Now().After(due) && c.Timeout > timeout/2 {
+			if !time.Now().Before(due) && c.Timeout > timeout/2 {
 				tried.Add(1)
 			}
 			return down(c)
