@@ -95,8 +95,8 @@ func (c *conn) cutWaitShort() {
 	}
 }
 
-// isUrgent reports whether t is a write that a long wait could harm: the hold that it needs could expire, or its library
-// could give up and resend it, though it has no id.
+// isUrgent reports whether t is a write that a long wait could harm: the hold that it needs could expire, or its
+// library could give up and resend it, though it has no id.
 func (t *task) isUrgent() bool {
 	if !t.writes() {
 		return false
