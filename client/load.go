@@ -21,6 +21,8 @@ type Count struct {
 // number, which is at least one. Send the rest in another StockLoad. Each count
 // that it takes is set or refused by itself: see Result.Refusal.
 //
+// If the load is forced, a count may be negative, and leaves a shortfall. That needs format 11.
+//
 // The id is scoped to the first key. Repeating it with the same counts, with or
 // without a condition, changes nothing and gives the first answer.
 func StockLoad(counts []Count, id string) Op {
@@ -49,6 +51,16 @@ func StockLoadIf(counts []Count, id string, onHand int64) Op {
 func StockLoadUntil(counts []Count, id string, deadline Deadline) Op {
 	op := StockLoad(counts, id)
 	op.command.If, op.command.M = command.IfInTime, int64(deadline)
+	return op
+}
+
+// WithPackedCounts is for larch import, which keeps its rows in the form in which they are sent. It gives a StockLoad or
+// a LoadCheck those rows in place of its counts. lastKey is the greatest of their keys.
+func (op Op) WithPackedCounts(rows, lastKey string) Op {
+	op.command.Value, op.command.End = rows, lastKey
+	for op.key = range op.command.LoadRows() {
+		break
+	}
 	return op
 }
 
@@ -87,3 +99,18 @@ func (r Result) Refusal(i int) error {
 
 // Short reports whether one of the N counts that a forced StockLoad took was set below what is held.
 func (r Result) Short(i int) bool { return (&command.Result{Value: r.rowCodes}).RowShort(i) }
+
+// LoadCheck changes nothing. It takes the counts that a StockLoad would take, and fills N with their number.
+// See Result.Missing and Result.Range. A node of an earlier release refuses it with ErrInvalid.
+func LoadCheck(counts []Count) Op {
+	op := StockLoad(counts, "-")
+	op.command.Op, op.command.ID = command.LoadCheck, ""
+	return op
+}
+
+// Missing reports whether the key of one of the N counts that a LoadCheck took holds neither stock nor a value.
+func (r Result) Missing(i int) bool { return (&command.Result{Value: r.rowCodes}).RowMissing(i) }
+
+// Range describes, for larch import, the range that has answered a LoadCheck. It returns the number of its format, and
+// that of the latest recovery that may have lost some of its writes, or zero. Recoveries and restores count from one.
+func (r Result) Range() (format int, lostIn int64) { return int(r.format), int64(r.lostIn) }

@@ -27,7 +27,8 @@ type Result struct {
 	Status Status
 	Cart   *CartRecord
 
-	rowCodes string
+	rowCodes       string
+	lostIn, format int32 // see Range
 }
 
 // Stock is a key's counts. Always, 0 <= Held <= OnHand.
@@ -195,8 +196,10 @@ func (r *Result) fill(op command.Op, res *command.Result) {
 		r.Found, r.Cart = true, cartRecordOf(res)
 	case op == command.StockLoad:
 		r.N, r.rowCodes = res.N, strings.Clone(res.Value)
+	case op == command.LoadCheck:
+		r.N, r.rowCodes, r.lostIn, r.format = res.N, strings.Clone(res.Value), int32(res.Held), int32(res.Shortfall)
 	case op == command.Get && res.Found:
-		r.Found, r.Value, r.N = true, []byte(res.Value), res.N
+		r.Found, r.Value = true, []byte(res.Value)
 	default:
 		r.Found, r.N = res.Found, res.N
 	}

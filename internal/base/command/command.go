@@ -51,6 +51,10 @@ const (
 
 	StockStatus Op = 7 // ID → N (an IDStatus), Value (the cart that uses the id, if any; see HoldMark)
 
+	// LoadCheck looks at the keys of the rows that a StockLoad with the same Value and End would take.
+	// → N (rows taken), Value (see RowMissing), Held (the range's Meta.LostIn), Shortfall (the number of its format)
+	LoadCheck Op = 15
+
 	Set  Op = 16 // Value, If, Expect → Found (the value was stored)
 	Del  Op = 17 // → Found
 	Incr Op = 18 // by N → N
@@ -66,7 +70,7 @@ const (
 	// It takes the rows up to the end of that key's range.
 	// ID, If, M, Force → N (rows taken), Value (see RowCode and RowShort).
 	// With IfInTime, M is a deadline, which is a tick. The id is remembered until then, and later the load is Expired.
-	// N is FirstLoad, QuietLoad or zero.
+	// N is FirstLoad, QuietLoad or zero. From format 11, the counts of a forced load may be negative.
 	StockLoad Op = 37
 
 	Extend   Op = 38 // ID (hold), M (ttl in ms)
@@ -92,6 +96,9 @@ func (o Op) Bulky() bool { return o.GetsValue() || o.Lists() || o == CartList }
 // GetsValue reports whether the op is a Bulky read whose answer is one Value, which comes whole or not at all.
 func (o Op) GetsValue() bool { return o == Get || o == CartGet }
 
+// HasRows reports whether the op's Value is the rows of a load, whose keys ascend from the request's key to End.
+func (o Op) HasRows() bool { return o == StockLoad || o == LoadCheck }
+
 // Plain reports whether the op writes a plain value, and so has no id from its caller.
 func (o Op) Plain() bool { return o >= Set && o < StockAdd }
 
@@ -112,7 +119,7 @@ func (o Op) Grows() bool {
 // Alone reports whether the op needs more than its key's row, and so has a request to itself.
 func (o Op) Alone() bool {
 	switch o {
-	case Scan, Holds, StockStatus, StockLoad, StockHistory, FeedSweep:
+	case Scan, Holds, StockStatus, StockLoad, LoadCheck, StockHistory, FeedSweep:
 		return true
 	}
 	return o.System() || o.Cart() || o.Internal()
@@ -235,6 +242,9 @@ func (c *Command) validateArguments(key string) error {
 		if c.If > IfEqual {
 			return errors.New("the condition must be NX, XX or IFEQ")
 		}
+		return c.validateImportRecord(key)
+	case LoadCheck:
+		return c.validateLoad(key)
 	case StockSet, StockLoad:
 		if c.N < 0 {
 			return errors.New("the count must not be negative")

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"strings"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
@@ -52,8 +54,8 @@ func (c *Command) validateLoad(key string) error {
 			return fmt.Errorf("a key must be 1 to %d bytes long, not %d", MaxKeyBytes, len(next))
 		case next <= previous:
 			return errors.New("the keys of a load must ascend, and none may appear twice")
-		case count < 0:
-			return errors.New("the count must not be negative")
+		case count < 0 && c.Op == StockLoad && !c.Force:
+			return errors.New("the count must not be negative, unless the load is forced")
 		}
 		previous = next
 	}
@@ -62,6 +64,37 @@ func (c *Command) validateLoad(key string) error {
 	}
 	return nil
 }
+
+// HasNegativeRow reports whether c is a StockLoad that would set some count below zero.
+func (c *Command) HasNegativeRow() bool {
+	if c.Op == StockLoad {
+		for _, count := range c.LoadRows() {
+			if count < 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// ImportRecordStart begins the value of every record that this release's larch import or larch undo writes.
+const ImportRecordStart = `{"rules":11,`
+
+// validateImportRecord refuses the conditional Set with which an earlier release's larch import or larch undo begins.
+// Such a tool may miss the record of an earlier run, or trust one that a recovery has set back, and so undo sales.
+// It sends no row before it has written its record.
+func (c *Command) validateImportRecord(key string) error {
+	if c.If != Always && strings.HasPrefix(key, keyspace.ImportPrefix) && !strings.HasPrefix(c.Value, ImportRecordStart) {
+		return errors.New("this larch import or larch undo is older than the nodes: use the nodes' release")
+	}
+	return nil
+}
+
+// MissingRow marks, in the answer to a LoadCheck, a row whose key holds nothing.
+const MissingRow = 1
+
+// RowMissing reports whether the key of one of the rows that a LoadCheck took holds nothing.
+func (res *Result) RowMissing(i int) bool { return i < len(res.Value) && res.Value[i] == MissingRow }
 
 // ShortRow stands in place of a Code for a row that a forced StockLoad set below what is held.
 const ShortRow = 0x80

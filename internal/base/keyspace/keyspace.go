@@ -33,7 +33,8 @@ const ToolPrefix = "~larch/"
 const ImportPrefix = ToolPrefix + "import/"
 
 // ImportsSettledKey holds an operator's word that no import from before a recovery will be run again.
-// Its value is the generation of ticks that the recovery began. Every token may read it.
+// Its value is the generation of ticks that the recovery began. Every token may read it. Ranges of format 9 keep no note
+// of a loss, so there larch recover stores that number here with a minus sign, until the operator's word replaces it.
 const ImportsSettledKey = ToolPrefix + "imports-settled"
 
 // StoreID names the contents of a node's data folder.

@@ -39,7 +39,7 @@ func (m *memory) Charge(t *Tally, s *Share, c *command.Call) bool {
 	switch op := c.Commands[0].Op; {
 	case op.Bulky():
 		forNode, forRange = forNode-reserveBytes, forRange-reserveBytes
-	case w >= largeCallBytes && op != command.StockLoad:
+	case w >= largeCallBytes && !op.HasRows():
 		forNode, forRange = forNode*3/4-w, forRange-reserveBytes-w
 	}
 	if m.bytes.Load()+t.bytes >= forNode || s.bytes.Load() >= forRange {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/multiraft/admission"
@@ -150,6 +151,9 @@ func (b *batch) admit(v *batchVisit, c *command.Call) bool {
 	case !b.abreast && h.awaitsNews(v.group), c.Deadline != 0 && b.now > c.Deadline:
 		b.refuse(c, command.Unavailable, command.NoCause)
 	case h.refusesCart(v.group, c):
+	case c.Commands[0].Op == command.StockLoad && v.group.Format() < formats.V11 && c.Commands[0].HasNegativeRow():
+		c.Reason = "a negative count needs format 11: run larch upgrade finalize"
+		c.Finish(command.Invalid)
 	case b.quota.Take(c):
 		return true
 	case v.group.leaderNode() == 0 || h.Health().Unfit():

@@ -122,14 +122,15 @@ func (g Grant) Permit(key string, c *command.Command) error {
 	if c.Op.Cart() {
 		return g.confineCart(key, c)
 	}
-	if g.ownsImportRecord(key) && (c.Op == command.Get || c.Op == command.Set || c.Op == command.Del) {
+	checksOneKey := c.Op == command.LoadCheck && c.End == key
+	if g.ownsImportRecord(key) && (c.Op == command.Get || c.Op == command.Set || c.Op == command.Del || checksOneKey) {
 		return nil
 	}
 	if key == keyspace.ImportsSettledKey && c.Op == command.Get {
 		return nil
 	}
 	// The keys of a load lie between its first and its last.
-	if !strings.HasPrefix(key, g.Prefix) || c.Op == command.StockLoad && !strings.HasPrefix(c.End, g.Prefix) {
+	if !strings.HasPrefix(key, g.Prefix) || c.Op.HasRows() && !strings.HasPrefix(c.End, g.Prefix) {
 		return fmt.Errorf("the token allows only keys that start with %q", g.Prefix)
 	}
 	if c.Op == command.StockLoad && c.N == command.FirstLoad { // it would cut short the history of its neighbours' keys

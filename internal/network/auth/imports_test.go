@@ -15,3 +15,16 @@ func TestATokenWithAPrefixMayOnlyReadTheOperatorsWordOnImports(t *testing.T) {
 		}
 	}
 }
+
+func TestATokenWithAPrefixChecksOnlyItsOwnKeysAndRecords(t *testing.T) {
+	store := Grant{Role: Write, Prefix: "north/"}
+	const record = keyspace.ImportPrefix + "0a/north/"
+	for span, allowed := range map[keyspace.Span]bool{
+		{Start: "north/a", End: "north/z"}: true, {Start: "north/a", End: "south/a"}: false,
+		{Start: record, End: record}: true, {Start: record, End: "~z"}: false,
+	} {
+		if err := store.Permit(span.Start, &command.Command{Op: command.LoadCheck, End: span.End}); (err == nil) != allowed {
+			t.Errorf("%v gave %v", span, err)
+		}
+	}
+}

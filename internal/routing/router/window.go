@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/sched"
 )
 
@@ -133,7 +132,7 @@ func (win *window) mayRetry(f *Flight) bool {
 
 // largeBytes returns what f counts towards a window. An import paces its loads for itself.
 func (f *Flight) largeBytes() int {
-	if f.bytes < largeBytes || f.call.Commands[0].Op == command.StockLoad {
+	if f.bytes < largeBytes || f.call.Commands[0].Op.HasRows() {
 		return 0
 	}
 	return f.bytes

@@ -1,8 +1,11 @@
 package apply
 
 import (
+	"bytes"
 	"cmp"
+	"iter"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -57,28 +60,28 @@ func (m *Machine) writeLoad(key string, c *command.Command) (command.Result, err
 
 // setCounts runs a stock-take on each of a load's rows, up to the range's end.
 func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
-	rows := make([]loadRow, 0, command.MaxLoadRows) // a constant size keeps it on the stack
-	for key, count := range c.LoadRows() {
-		if !m.meta.Range.Contains(key) {
-			break
-		}
-		rows = append(rows, loadRow{key: key, count: count})
+	var onStack [command.MaxLoadRows]loadRow
+	rows := onStack[:0]
+	for key, count := range m.ownedRows(c) {
+		rows = rows[:len(rows)+1] // which is cheaper than copying a whole loadRow
+		rows[len(rows)-1].key, rows[len(rows)-1].count = key, count
 	}
-	if err := m.findAll(rows, scanFactor*len(c.Value)); err != nil {
+	if err := m.findOldRows(c, rows); err != nil {
 		return command.Result{}, err
 	}
 	var codes []byte // up to the last row that was refused or short
-	for i, r := range rows {
+	for i := range rows {
+		r := &rows[i]
 		row, set := r.old, command.Command{Op: command.StockSet, N: r.count, If: c.If, M: c.M, Force: c.Force}
 		code := rules.WriteStock(&set, &row, new(rules.Outcome)).Code
-		rows[i].confirmed = code == command.OK && row == r.old
+		r.confirmed = code == command.OK && row == r.old
 		if code == command.OK && row.Shortfall() > 0 {
 			code = command.ShortRow
 		}
 		if code != command.OK {
 			codes = append(append(codes, make([]byte, i-len(codes))...), byte(code))
 		}
-		rows[i].new = row
+		r.new = row
 	}
 	m.putLoaded(c, rows)
 	return command.Result{N: int64(len(rows)), Value: string(codes)}, nil
@@ -132,32 +135,85 @@ type loadRow struct {
 	confirmed bool      // the load has found its count right
 }
 
-// findAll finds what ascending keys hold.
-// Most loads are of adjacent keys, which one scan finds for much less than
-// looking each up. Those that lie more than scanBytes along are looked up.
-func (m *Machine) findAll(rows []loadRow, scanBytes int) (err error) {
-	if len(rows) == 0 {
-		return nil
+// ownedRows yields the keys and counts of a load, up to the range's end.
+func (m *Machine) ownedRows(c *command.Command) iter.Seq2[string, int64] {
+	return func(yield func(string, int64) bool) {
+		for key, count := range c.LoadRows() {
+			if !m.meta.Range.Contains(key) || !yield(key, count) {
+				return
+			}
+		}
 	}
-	ahead, span := rows, keyspace.Span{Start: rows[0].key, End: rows[len(rows)-1].key + "\x00"}
+}
+
+// findOldRows fills in what the keys of a load's rows hold, without their expired holds.
+func (m *Machine) findOldRows(c *command.Command, rows []loadRow) error {
+	keyAt := func(i int) string { return rows[i].key }
+	scanned, err := m.scanFor(c, len(rows), keyAt, func(i int, stored []byte) (err error) {
+		rows[i].old, err = rules.DecodeRow(stored)
+		return err
+	})
+	for i := scanned; i < len(rows) && err == nil; i++ {
+		rows[i].old, err = m.storedRow(rows[i].key)
+	}
+	for i := 0; i < len(rows) && err == nil; i++ {
+		r := &rows[i]
+		if r.old.Value = ""; r.old.Held > 0 {
+			r.old, err = m.storeSettled(r.key, r.old)
+		}
+	}
+	return err
+}
+
+// checkLoad answers a LoadCheck. It decodes no row that it scans, so a key that an adjustment is about to create
+// passes for one that exists.
+func (m *Machine) checkLoad(c *command.Command) (command.Result, error) {
+	keys := make([]string, 0, command.MaxLoadRows)
+	for key := range m.ownedRows(c) {
+		keys = append(keys, key)
+	}
+	marks := bytes.Repeat([]byte{command.MissingRow}, len(keys))
+	scanned, err := m.scanFor(c, len(keys), func(i int) string { return keys[i] }, func(i int, stored []byte) error {
+		if len(stored) > 0 {
+			marks[i] = 0
+		}
+		return nil
+	})
+	for i := scanned; i < len(keys) && err == nil; i++ {
+		var row rules.Row
+		if row, err = m.storedRow(keys[i]); row.Kind != rules.Missing {
+			marks[i] = 0
+		}
+	}
+	return command.Result{
+		N: int64(len(keys)), Value: string(bytes.TrimRight(marks, "\x00")),
+		Held: int64(m.meta.LostIn), Shortfall: int64(m.meta.Format.Number()),
+	}, err
+}
+
+// scanFor visits the stored rows of a load's n ascending keys. Most loads are of adjacent keys, which one scan finds for
+// much less than looking each up. It gives up after scanFactor times the load's size, and returns how many keys it has
+// dealt with. The caller must look up the others.
+func (m *Machine) scanFor(
+	c *command.Command, n int, keyAt func(int) string, visit func(i int, stored []byte) error,
+) (scanned int, err error) {
+	if n == 0 {
+		return 0, nil
+	}
+	span, scanBytes := keyspace.Span{Start: keyAt(0), End: keyAt(n-1) + "\x00"}, scanFactor*len(c.Value)
 	scanErr := m.trees.Scan(statedb.Rows, statedb.Rows.Bounds(span), func(key, value []byte) bool {
-		for ; len(ahead) > 0 && ahead[0].key <= wire.View(key); ahead = ahead[1:] {
-			if ahead[0].key == wire.View(key) {
-				ahead[0].old, err = rules.DecodeRow(value)
-				ahead[0].old.Value = ""
+		for order := -1; scanned < n && order < 0; scanned++ {
+			if order = strings.Compare(keyAt(scanned), wire.View(key)); order > 0 {
+				break
+			} else if order == 0 {
+				err = visit(scanned, value)
 			}
 		}
 		scanBytes -= len(key) + len(value)
 		return scanBytes > 0 && err == nil
 	})
-	for err = cmp.Or(err, scanErr); scanBytes <= 0 && len(ahead) > 0 && err == nil; ahead = ahead[1:] {
-		ahead[0].old, err = m.storedRow(ahead[0].key)
-		ahead[0].old.Value = ""
+	if scanBytes > 0 {
+		scanned = n
 	}
-	for i := 0; i < len(rows) && err == nil; i++ {
-		if r := &rows[i]; r.old.Held > 0 {
-			r.old, err = m.storeSettled(r.key, r.old)
-		}
-	}
-	return err
+	return scanned, cmp.Or(err, scanErr)
 }

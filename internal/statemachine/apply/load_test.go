@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -11,9 +10,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 )
 
@@ -182,16 +179,19 @@ func TestADeadlineOutlastsANewGenerationOfTicks(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFormat9TellsAnImportOfNoLoss(t *testing.T) {
+func TestALoadCheckNamesMissingRowsAndTellsOfALoss(t *testing.T) {
 	n := newNode(t, 1<<20)
-	get := n.request(keyspace.ImportPrefix+"lost/", command.Command{Op: command.Get})
-	n.owner(get.Key).meta.NoteLoss(1)
-	var shown error
-	if n.send(get).Results[0].N == 0 {
-		shown = errors.New("a record that may be lost reads like one that never was")
+	n.send(n.request("b", command.Command{Op: command.Set, Value: strings.Repeat("x", 1000)})) // which ends the scan
+	n.expect(n.request("a", add("restock", 0)), "0")
+	n.expect(n.request("d", add("restock", 5)), "5")
+	check := n.load("check", 1, "a", "aa", "b", "c", "d")
+	check.Commands[0].Op = command.LoadCheck
+	if res := n.send(check).Results[0]; res.N != 5 || res.Value != "\x00\x01\x00\x01" || res.Shortfall != 9 {
+		t.Errorf("in format 9: %+v", res)
 	}
 	n.switchedToFormat10()
-	n.owner(get.Key).meta.NoteLoss(2)
-	n.expect(get, "2")
-	knownissue.Expect(t, "rerun-without-record-undoes-sales", shown)
+	n.owner("a").meta.NoteLoss(2)
+	if res := n.send(check).Results[0]; res.Held != 2 || res.Shortfall != 10 {
+		t.Errorf("after a loss in format 10: %+v", res)
+	}
 }

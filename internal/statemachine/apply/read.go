@@ -29,6 +29,8 @@ func (m *Machine) Read(call *command.Call, began time.Duration) (err error) {
 	switch c := &call.Commands[0]; c.Op {
 	case command.Scan:
 		result, err = m.scan(call.Key, c, began)
+	case command.LoadCheck:
+		result, err = m.checkLoad(c)
 	case command.Holds:
 		result, err = m.listHolds(call.Key, c, began)
 	case command.StockStatus:
@@ -46,7 +48,6 @@ func (m *Machine) Read(call *command.Call, began time.Duration) (err error) {
 		var row rules.Row
 		if row, err = m.shownRow(call.Key, began); err == nil {
 			call.Results = readRow(call.Results, call.Commands, row)
-			m.tellLoss(call)
 			return nil
 		}
 	}
@@ -56,23 +57,6 @@ func (m *Machine) Read(call *command.Call, began time.Duration) (err error) {
 	}
 	call.Results = append(call.Results, result)
 	return err
-}
-
-// tellLoss gives Meta.LostIn as the N of each whole answer to a Get of an import's record. The importer must know
-// whether that record, or its absence, can be trusted.
-func (m *Machine) tellLoss(call *command.Call) {
-	if m.meta.LostIn == 0 || !readsImportRecord(call) {
-		return
-	}
-	for i := range call.Results {
-		if call.Commands[i].Op == command.Get && !call.Results[i].More {
-			call.Results[i].N = int64(m.meta.LostIn)
-		}
-	}
-}
-
-func readsImportRecord(call *command.Call) bool {
-	return strings.HasPrefix(call.Key, keyspace.ImportPrefix)
 }
 
 var errOverdue = errors.New("a hold should have expired")

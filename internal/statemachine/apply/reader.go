@@ -101,9 +101,6 @@ func (r *Reader) answer(place int, read *RowRead, now time.Duration) (Outcome, e
 	if ownedKey := before.desc != nil && before.desc.Contains(call.Key); !ownedKey || s.current.Load() != before.desc {
 		return NeedsMachine, nil
 	}
-	if readsImportRecord(call) {
-		return NeedsMachine, nil
-	}
 	value, err := r.finder.Row(place)
 	switch {
 	case err == nil:

@@ -21,7 +21,10 @@ func (row Row) linesValid() bool {
 }
 
 // hasRoomFor reports whether every credit that has been granted could still be added to a count.
-func (row Row) hasRoomFor(count int64) bool { return count <= math.MaxInt64-row.Incoming }
+// The shortfall that a negative count leaves must fit in 64 bits too.
+func (row Row) hasRoomFor(count int64) bool {
+	return row.Held-math.MaxInt64 <= count && count <= math.MaxInt64-row.Incoming
+}
 
 // Pin changes the quantity of one of the row's lines, or says why it cannot. A line can always shrink.
 func (row *Row) Pin(from, to int64) command.Code {
