@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"slices"
 	"time"
 
@@ -32,7 +33,10 @@ type importCmd struct {
 	ExactKeys bool `help:"Take each key byte for byte: trim nothing, and refuse none for how it looks."`
 	// DryRun shows a wrong template or column before it does harm: turn it on for a new kind of file. It is off since
 	// it imports nothing. See journal/import-files.md.
-	DryRun bool   `help:"Show what would change, and how many keys are new. Change nothing."`
+	DryRun bool `help:"Show what would change, and how many keys are new. Change nothing."`
+	// Create is off since a wrong template or a damaged code would put stock under new keys, and leave the real ones
+	// uncounted: turn it on for a file that has new products. See journal/import-is-told-or-refuses.md.
+	Create bool   `help:"Create the keys that the cluster lacks. A cluster that has no stock yet does not need this."`
 	ID     string `help:"Names this stock-take, as with a feed's date. A file applies once under each id." xor:"again"`
 	// Again makes a file count a second time. It is off since that undoes every sale since the first: turn it on for
 	// a new stock-take with the same contents. There is no gain to measure. See journal/import.md.
@@ -82,17 +86,21 @@ func (c *importCmd) Run(ctx context.Context) error {
 		problems = os.Stderr
 	}
 	outcome, err := bulk.Import(ctx, cluster, source, bulk.Options{
-		Again: c.Again, Progress: bar.show,
+		Again: c.Again, Create: c.Create, Progress: bar.show,
 		Problem: func(p bulk.LineError) { bar.clear(); fmt.Fprintln(problems, p) },
 		Prepare: func(ctx context.Context) error { return c.split(ctx, source) },
 	})
 	bar.clear()
+	if isRefusal(err) {
+		return c.refusal(err)
+	}
 	if errors.Is(err, context.Canceled) {
 		err = errors.New("interrupted")
 	}
 	forbidden := errors.Is(err, client.ErrForbidden) || errors.Is(err, adminclient.ErrForbidden)
 	switch {
-	case forbidden, errors.Is(err, bulk.ErrOtherRecord), errors.Is(err, bulk.ErrRecordMayBeLost):
+	case forbidden, errors.Is(err, bulk.ErrOtherRecord), errors.Is(err, bulk.ErrRecordMayBeLost),
+		errors.Is(err, bulk.ErrBeganBeforeLoss):
 		// The same command would fare no better.
 	case err != nil && c.Again && outcome.Begun:
 		// This run or another may have finished it, and the same command would then start afresh.
@@ -128,11 +136,17 @@ func (c *importCmd) check(ctx context.Context) (source *bulk.Source, err error) 
 		return nil, c.refusal(err)
 	}
 	source.ID, source.File = c.ID, c.File
+	runtime.GC() // or the garbage of sending would pile up on top of the pieces that were sorted
 	return source, nil
 }
 
 func (c *importCmd) refusal(why error) error {
 	return fmt.Errorf("%s: %w; nothing was imported", c.File, why)
+}
+
+// isRefusal reports whether an error is about the file, of which nothing has been sent.
+func isRefusal(err error) bool {
+	return errors.As(err, new(*bulk.UnknownKeys)) || errors.Is(err, bulk.ErrNotFinalized)
 }
 
 // unsetRows is the error of an import that has left rows unset, or nil.
@@ -157,8 +171,12 @@ func skipped(unset error) error {
 
 // preview fails if the import would.
 func (c *importCmd) preview(ctx context.Context, cluster *client.Client, source *bulk.Source) error {
-	p, err := bulk.DryRun(ctx, cluster, source, c.Again)
+	p, err := bulk.DryRun(ctx, cluster, source, bulk.Options{Again: c.Again, Create: c.Create})
 	switch {
+	case errors.As(err, new(*bulk.UnknownKeys)):
+		err = c.refusal(err)
+	case isRefusal(err):
+		return c.refusal(err)
 	case err != nil:
 		return err
 	case p.FinishedEarlier:
@@ -204,17 +222,23 @@ func (c *importCmd) split(ctx context.Context, source *bulk.Source) error {
 		}
 		ranges = max(source.Rows/mostRows, min(ranges, int64(rangesPerNode*status.Live())))
 	}
-	existing, err := operator.Ranges(ctx)
+	starts, err := rangeStarts(ctx, operator)
 	if err != nil {
 		return err
-	}
-	starts := make([]string, len(existing))
-	for i, r := range existing {
-		starts[i] = r.Start
 	}
 	keys := source.SplitKeys(int(ranges), starts)
 	if len(keys) > 0 {
 		fmt.Fprintf(os.Stderr, "splitting off %s ahead of the data\n", plural(len(keys), "range"))
 	}
 	return splitAndSpread(ctx, operator, keys, operator.AwaitReplicas)
+}
+
+// rangeStarts returns the first key of every range, in order.
+func rangeStarts(ctx context.Context, operator *adminclient.Client) ([]string, error) {
+	ranges, err := operator.Ranges(ctx)
+	starts := make([]string, len(ranges))
+	for i, r := range ranges {
+		starts[i] = r.Start
+	}
+	return starts, err
 }

@@ -72,11 +72,33 @@ func printNotes(n bulk.Notes) {
 		fmt.Fprintf(stdout, "Left out %s without a count, the first on line %d.\n",
 			plural(int(t.Rows), "row"), t.FirstLine)
 	}
+	if t := n.Keyless; t.Rows > 0 {
+		fmt.Fprintf(stdout, "Left out %s without a key: %s.\n", plural(int(t.Rows), "row"), linesOf(t))
+	}
+	if t := n.Negative; t.Rows > 0 {
+		fmt.Fprintf(stdout, "Took %s for a shortfall: %s.\n", plural(int(t.Rows), "negative count"), linesOf(t))
+	}
 	if t := n.Tidied; t.Rows > 0 {
 		fmt.Fprintf(stdout,
 			"Took spaces or a spreadsheet's guard off %s, the first on line %d; --exact-keys keeps them.\n",
 			plural(int(t.Rows), "key"), t.FirstLine)
 	}
+}
+
+// linesOf names the lines of some rows, as in "lines 3, 7 and 40 more".
+func linesOf(t bulk.Tally) string {
+	if t.Rows == 1 {
+		return fmt.Sprint("line ", t.FirstLine)
+	}
+	numbers := make([]string, len(t.Lines))
+	for i, line := range t.Lines {
+		numbers[i] = fmt.Sprint(line)
+	}
+	text := "lines " + strings.Join(numbers, ", ")
+	if more := t.Rows - int64(len(t.Lines)); more > 0 {
+		text += fmt.Sprintf(" and %s more", humanize.Comma(more))
+	}
+	return text
 }
 
 // progressBar draws on standard error: in place on a terminal, and otherwise a line now and then.

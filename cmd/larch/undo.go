@@ -85,7 +85,9 @@ func (c *undoCmd) Run(ctx context.Context) error {
 		return errors.New("not confirmed, so nothing changed; --yes confirms without asking")
 	}
 	outcome, err := undo.Apply(ctx)
-	if err != nil {
+	if errors.Is(err, bulk.ErrUndoAcrossRecovery) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("%w; run larch undo --id %s to go on", err, undo.ID)
 	}
 	view = viewOfUndo(undo.PastImport, outcome)
@@ -144,16 +146,20 @@ func (c *undoCmd) readBackup(ctx context.Context, undo *bulk.Undo) error {
 func printImports(imports []bulk.PastImport) {
 	list := newTable("IMPORT", "BEGAN", "FILE", "ID", "ROWS", "STATE")
 	for _, past := range imports {
-		state := "unfinished"
-		if past.Undone {
-			state = "undone"
-		} else if past.Finished {
-			state = "finished"
-		}
 		list.row(legible(past.ID), past.Began.Format(time.RFC3339), legible(past.File),
-			legible(past.Name), past.Rows, state)
+			legible(past.Name), past.Rows, stateOf(past))
 	}
 	list.flush()
+}
+
+func stateOf(past bulk.PastImport) string {
+	switch {
+	case past.Undone:
+		return "undone"
+	case past.Finished:
+		return "finished"
+	}
+	return "unfinished"
 }
 
 // undoView is an undo's plan or outcome, for people and for --json. It has every key that is skipped or short.

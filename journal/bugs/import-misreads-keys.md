@@ -19,10 +19,11 @@ A capital within a total must begin another word for one.
 **What no rule can find.** One shop has a shelf `01/02/03`. Another has the code `1-2-3`, of which its spreadsheet makes `01/02/03`. Each imports the same bytes into an empty cluster, and only the second should be refused.
 The same holds for dropped zeros. We take such keys, and a dry run counts them as new. So too for a month in a language that is not listed.
 
-**Still open.** The months of some forty languages are now listed, so `2-pro` is refused, except under an export's header: the last release exported such keys as they are. But no list can be right for every shop, since two histories give the same bytes and need different answers:
+**The second fix.** We listed the months of some forty languages, so that `2-pro` was refused, except under an export's header: the last release exported such keys as they are. But no list can be right for every shop, since two histories give the same bytes and need different answers:
 
 1. A shop adds a product `pro-45`. The row `pro-45;5` must be imported.
 2. It adds `12-45`, which a spreadsheet with Croatian months saves as `pro-45`. The same row must be refused.
 
-Codes that begin with `pro` or `led` are far commoner than such dates, so we take them. But if the key is new, and the cluster has a code that would give it and the file has not, the file is refused
-(`TestADateIsRefusedWhereTheClusterHasItsCode`). That covers the first 10,000 such rows, and leaves products that are new. `TestKnownIssueADateThatIsAlsoACommonCodeBecomesAKey` is expected to fail.
+**The last fix.** The import [is told](../import-is-told-or-refuses.md) which history it is in: it creates no key without `--create`. The other languages' months, fourteen of the
+code pages, and the look-up of the codes that a date might have been are deleted. In a cluster with no stock, or with `--create`, such a key is taken as written.
+`TestADamagedCodeOrATitleBecomesNoKey` has the forms that the deleted rules knew.

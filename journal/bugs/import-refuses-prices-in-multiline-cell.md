@@ -10,4 +10,7 @@
 
 **Limit.** So `"Weight: 1,5⏎Height: 2,5"` and `"10,12,14⏎16,18"` are still refused. Each reads as well as two rows with stray quotes.
 
+We looked again for a simple rule, and found none. `A,"Weight: 1,5⏎Height: 2,5",5` and `A,"Pan 2,5⏎PAN 28,11",6` differ only in their letters. To take both as valid CSV would
+give the second's `A` a count of 6 in place of 5, and `--create` would not catch that, since no key is new.
+
 **Test.** `TestDecimalCommasInACellOfSeveralLinesSeparateNothing`. `TestKnownIssueACellOfSeveralLinesWithDecimalCommasIsRefused` is expected to fail.

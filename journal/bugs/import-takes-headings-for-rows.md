@@ -10,7 +10,7 @@
 | `2027-03-02 00:00:00`, from pandas | A new product | No form of date had a time. | It is refused, except in an export. |
 
 A second review added `8 January, 2027`, `3/2/2027 0:00` and `EAN13,418,417`. These rules know forms, so a title in a form that they lack still passes for a row.
-`Spring range, 2027` is a footer in one shop and a product in another. `TestKnownIssueATitleThatReadsAsARowBecomesAKey` is expected to fail.
+`Spring range, 2027` is a footer in one shop and a product in another. It is now refused as a key that the cluster lacks, unless the run has `--create` (`TestADamagedCodeOrATitleBecomesNoKey`).
 
 **Cost.** We first refused any time of day, and so time slots. Now only a slot at midnight needs `--exact-keys`. A product that is called `Item` cannot be imported from a table of numbered stores.
 

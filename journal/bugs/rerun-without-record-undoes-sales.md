@@ -22,6 +22,9 @@ The importer then sends no unclaimed block, unless none of those keys has a coun
 - Lasting ids on a sample of the rows miss a recovery that keeps only other rows.
 - A key as the recovery's note would show in the scans of clusters that never import.
 
-**Test.** `TestARerunWhoseRecordARecoveryHasLostUndoesNoSale`. `TestKnownIssueANewFileIsRefusedAfterARecovery` and `TestKnownIssueFormat9TellsAnImportOfNoLoss` are expected to fail.
+**Second fix.** The first left two ways to undo sales: a recovery under format 9, and an earlier release's `larch import`, which lacks the guard.
+Now a range that keeps no note is taken to have lost writes, `larch recover` leaves a note for it in a key, and nodes refuse earlier releases' imports.
+An import whose record survives is no longer continued either. See [the decision](../import-is-told-or-refuses.md#after-a-recovery).
 
-The guard is in the command, so the last release's `larch import` lacks it on any cluster. An independent review found that, and that `larch recover` promised the guard before format 10 too. It now says when it holds.
+**Tests.** `TestARerunWhoseRecordARecoveryHasLostUndoesNoSale`, `TestARerunUndoesNoSaleAfterARecoveryOfFormat9` and `TestAnEarlierReleasesImportCannotWriteItsRecord`.
+`TestKnownIssueANewFileIsRefusedAfterARecovery` is expected to fail.

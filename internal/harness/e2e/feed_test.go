@@ -153,7 +153,7 @@ func TestACursorIsTrimmedByAFirstImportAndByNoHistory(t *testing.T) {
 		t.Errorf("across the first import: %v", err)
 	}
 	c.script("STOCK.HISTORY a -> []")
-	events, err := across(func() { c.feed("b,2\nc,3\nd,4\n", "import -").prints() })
+	events, err := across(func() { c.feed("b,2\nc,3\nd,4\n", "import - --create").prints() })
 	var lines []string
 	for _, e := range events {
 		lines = append(lines, eventLine(e.Key, e.Kind, e.OnHandDelta))

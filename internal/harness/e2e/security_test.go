@@ -228,13 +228,14 @@ func TestWriteTokenImportsWithinItsPrefix(t *testing.T) {
 	as := func(token string) string { return " --certs " + c.ca + " --token " + c.token(token) }
 	writer, till := as("writer --role write"), as("till --role write --prefix s1/")
 	const own, mixed = "s1/a,1\ns1/b,2\n", "s1/c,3\ns1x,4\n"
-	c.feed(own, "import -"+till).prints("Imported 2 of 2 rows")
+	c.feed(own, "import -"+till).fails("--create") // it cannot see that the cluster has no stock
+	c.feed(own, "import - --create"+till).prints("Imported 2 of 2 rows")
 	c.feed(own, "import -"+writer).fails("imported before")
 	c.feed(mixed, "import -"+till).fails(`only keys that start with "s1/"`)
 	if got := c.verb("export" + writer).prints().stdout; got != "key,on_hand\n"+own {
 		t.Errorf("after a refused import: %q", got)
 	}
-	c.feed(mixed, "import -"+writer).prints("Imported 2 of 2 rows")
+	c.feed(mixed, "import - --create"+writer).prints("Imported 2 of 2 rows")
 }
 
 func TestATokenWithAPrefixGoesOnWithAnUnfinishedStockTake(t *testing.T) {
@@ -242,7 +243,7 @@ func TestATokenWithAPrefixGoesOnWithAnUnfinishedStockTake(t *testing.T) {
 	c := startSecure(t)
 	as := func(token string) string { return " --certs " + c.ca + " --token " + c.token(token) }
 	writer, till := as("writer --role write"), as("till --role write --prefix s1/")
-	c.feed("s1/a,1\n", "import -"+till).prints()
+	c.feed("s1/a,1\n", "import - --create"+till).prints()
 	key := regexp.MustCompile(`~larch/import/[^\s"]+`).FindString(c.verb("scan ~larch/import/" + writer).prints().stdout)
 	record := strings.TrimSpace(c.verb("get " + key + writer).prints(`"done":1,"claimed":1`).stdout)
 	c.verb("put " + key + " " + strings.Replace(record, `"done":1,"claimed":1`, `"done":0,"claimed":0`, 1) + writer).prints()

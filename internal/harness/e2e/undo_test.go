@@ -14,7 +14,7 @@ func TestUndoKeepsTheSalesSince(t *testing.T) {
 	c.feed("counted,10\noversold,10\nsame,10\nshort,0\nsold,10\n", "import - --id first").prints()
 	c.verb("split p").prints()
 	c.script("STOCK.ADD short -3 till FORCE -> 0")
-	c.feed("counted,100\nnew,100\noversold,100\nsame,10\nshort,100\nsold,100\n", "import - --id bad").prints()
+	c.feed("counted,100\nnew,100\noversold,100\nsame,10\nshort,100\nsold,100\n", "import - --id bad --create").prints()
 	c.script(`
 		STOCK.SET counted 8 recount -> OK
 		STOCK.ADD oversold -15 sale -> 85

@@ -47,7 +47,7 @@ func catalogue(prefix string, rows int) string {
 }
 
 func TestBadLineIsReportedByNumber(t *testing.T) {
-	for _, bad := range []string{"k", "k,1,2", ",1", "k,-1", "k,1.5", "k,", `"k,1`, `k"x,1`, strings.Repeat("k", 1025) + ",1", "\"two\nlines\",2"} {
+	for _, bad := range []string{"k", "k,1,2", ",x", "k,--1", "k,1.5", "k,", `"k,1`, `k"x,1`, strings.Repeat("k", 1025) + ",1", "\"two\nlines\",2"} {
 		text := "key,on_hand\n\"two\nlines\",1\n\n" + bad + "\nz,1\n"
 		_, err := Check(t.Context(), strings.NewReader(text), Format{ExactKeys: true})
 		if e, ok := errors.AsType[LineError](err); !ok || e.Line != 5 {
@@ -169,9 +169,10 @@ func (s shop) must(err error) {
 	}
 }
 
+// importAll may create keys.
 func (s shop) importAll(source *Source, again bool) Outcome {
 	s.Helper()
-	o, err := Import(s.Context(), s.Client, source, Options{Again: again})
+	o, err := Import(s.Context(), s.Client, source, Options{Again: again, Create: true})
 	s.must(err)
 	return o
 }
@@ -201,6 +202,7 @@ func (s shop) sell(key string, units int64) {
 func (s shop) killedRun(source *Source, left time.Duration) *importer {
 	rec, err := openRecord(s.Context(), s.Client, source, false)
 	s.must(err)
+	s.must(rec.permit(s.Context(), source, true))
 	rec.Claimed, rec.Until = 2, s.DeadlineIn(left)
 	s.must(rec.save())
 	m := &importer{cluster: s.Client, source: source, record: rec, answered: map[int][]stretch{}}
@@ -210,7 +212,8 @@ func (s shop) killedRun(source *Source, left time.Duration) *importer {
 
 // importNaming returns the lines that an import says are not set.
 func (s shop) importNaming(source *Source) (o Outcome, lines []int) {
-	o, err := Import(s.Context(), s.Client, source, Options{Problem: func(p LineError) { lines = append(lines, p.Line) }})
+	name := func(p LineError) { lines = append(lines, p.Line) }
+	o, err := Import(s.Context(), s.Client, source, Options{Create: true, Problem: name})
 	s.must(err)
 	slices.Sort(lines)
 	return o, lines
@@ -397,7 +400,7 @@ func TestARowBelowWhatIsHeldIsForcedAndNamed(t *testing.T) {
 	s.must(s.StockSet(t.Context(), "cups", 9, ""))
 	_, err := s.Reserve(t.Context(), "cups", "cart", 5, time.Hour)
 	s.must(err)
-	if p, err := DryRun(t.Context(), s.Client, source, false); err != nil || p.Short != 1 || p.Changed != 1 {
+	if p, err := DryRun(t.Context(), s.Client, source, Options{Create: true}); err != nil || p.Short != 1 || p.Changed != 1 {
 		t.Errorf("the dry run: %+v, %v", p, err)
 	}
 	for run := range 2 {

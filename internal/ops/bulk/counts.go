@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -23,8 +22,8 @@ var (
 	numberLike = regexp.MustCompile(`^[-+]?\d[\d.,'’\pZ]*([eE][-+]?\d+)?$`)
 	// grouped matches digits in threes, or in India's twos and a three.
 	grouped = regexp.MustCompile(`^[1-9](\d{0,2}(_\d{3})+|\d?(_\d\d)+_\d{3})$`)
-	// oddZero matches zero as SQL Server writes it, or as a small negative number is rounded.
-	oddZero = regexp.MustCompile(`^(-0|-?0?[.,]0+)$`)
+	// oddZero matches zero as SQL Server writes it.
+	oddZero = regexp.MustCompile(`^[.,]0+$`)
 	// exponent matches a number as a spreadsheet shortens it.
 	exponent = regexp.MustCompile(`^(\d)(?:[.,](\d+))?[eE]\+(\d+)$`)
 )
@@ -37,34 +36,51 @@ func parseCount(cell, decimalMark string) (int64, error) {
 			return int64(count), nil
 		}
 	}
+	number, sign := strings.TrimPrefix(cell, "+"), ""
+	if magnitude, isNegative := cutMinus(cell); isNegative {
+		number, sign = magnitude, "-"
+	}
 	whole, fraction, valid := "", "", false
 	for _, n := range notations {
 		if decimalMark != "" && decimalMark != n.decimalMark {
 			continue
 		}
-		w, f, ok := n.split(strings.TrimPrefix(cell, "+"))
+		w, f, ok := n.split(number)
 		if ok && valid && w != whole {
-			return 0, fmt.Errorf("the count %.40q may have decimals or thousands: "+
+			return 0, faultf("the count %.40q may have decimals or thousands: "+
 				"say which mark comes before decimals, with --decimal-mark . or --decimal-mark ,", cell)
 		} else if ok {
 			whole, fraction, valid = w, f, true
 		}
 	}
-	if !valid && oddZero.MatchString(cell) {
+	if !valid && oddZero.MatchString(number) {
 		return 0, nil
 	}
-	if !valid && exponent.MatchString(cell) {
-		parts := exponent.FindStringSubmatch(cell)
+	if !valid && exponent.MatchString(number) {
+		parts := exponent.FindStringSubmatch(number)
 		shift, err := strconv.Atoi(parts[3])
 		if err != nil || shift > len(parts[2]) {
-			return 0, fmt.Errorf("the count %.40q may have been rounded: format its column as whole numbers", cell)
+			return 0, faultf("the count %.40q may have been rounded: format its column as whole numbers", cell)
 		}
 		whole, fraction = parts[1]+parts[2][:shift], strings.TrimRight(parts[2][shift:], "0")
 	}
-	if count, err := strconv.ParseInt(whole, 10, 64); err == nil && fraction == "" {
+	if count, err := strconv.ParseInt(sign+whole, 10, 64); err == nil && fraction == "" {
 		return count, nil
 	}
-	return 0, fmt.Errorf("the count must be a whole number, zero or more, not %.40q", cell)
+	return 0, faultf("the count must be a whole number, not %.40q", cell)
+}
+
+// cutMinus takes the sign off a negative number. That may be a hyphen or a typeset minus before it, a hyphen that a shop
+// has guarded with an apostrophe, a hyphen after it as SAP writes, or an accountant's parentheses.
+func cutMinus(cell string) (magnitude string, isNegative bool) {
+	for _, around := range [...][2]string{{"-", ""}, {"−", ""}, {"'-", ""}, {"", "-"}, {"(", ")"}} {
+		if rest, opened := strings.CutPrefix(cell, around[0]); opened {
+			if magnitude, closed := strings.CutSuffix(rest, around[1]); closed {
+				return magnitude, true
+			}
+		}
+	}
+	return "", false
 }
 
 // split returns a number's digits before its decimal mark, and those after it without the zeros at their end.

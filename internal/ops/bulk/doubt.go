@@ -3,6 +3,9 @@ package bulk
 import (
 	"regexp"
 	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/charmap"
 )
 
 // This file knows the keys that spreadsheets, databases and reports leave in a file by accident.
@@ -53,6 +56,20 @@ func doubt(key string) string {
 		return "begins with an apostrophe, which may be a spreadsheet's guard: if so, delete that"
 	}
 	return ""
+}
+
+// isMisdecoded reports whether a key that is not ASCII is UTF-8 that was opened as Windows-1252, as KÃ¤se is. Sound
+// text in that code page is valid UTF-8 too only where a sign follows one of three characters, as in NESTLÉ® or 2×½.
+func isMisdecoded(key string) bool {
+	saved := make([]byte, 0, 64)
+	for _, r := range key {
+		b, ok := charmap.Windows1252.EncodeRune(r)
+		if !ok {
+			return false
+		}
+		saved = append(saved, b)
+	}
+	return utf8.Valid(saved) && !strings.ContainsAny(key, "É×ß")
 }
 
 // isPlaceholder knows what databases, pandas and spreadsheets write where they have no key to give.

@@ -147,10 +147,6 @@ func TestADoubtfulFileIsRefusedWithItsLineAndCause(t *testing.T) {
 		{saved("1250", ""), Format{}, 2, "whole number"},
 		{saved("KET-2", "4.01235E+12"), Format{}, 3, "rounded"},
 		{saved("KET-2", "2-Mar"), Format{}, 3, "date"},
-		{saved("KET-2", "02. Mrz"), Format{}, 3, "date"},
-		{saved("KET-2", "Okt 12"), Format{}, 3, "date"},
-		{saved("KET-2", "02-févr."), Format{}, 3, "date"},
-		{saved("KET-2", "dic-05"), Format{}, 3, "date"},
 		{saved("KET-2", "KÃ¤se"), Format{}, 3, "wrong encoding"},
 		{saved("KET-2", "Joeâ€™s"), Format{}, 3, "wrong encoding"},
 		{saved("KET-2", "Ñ‡Ð°Ð¹"), Format{}, 3, "wrong encoding"},
@@ -164,7 +160,6 @@ func TestADoubtfulFileIsRefusedWithItsLineAndCause(t *testing.T) {
 		{saved("KET-2", "KET-2\x00"), Format{}, 3, "U+0000"},
 		{saved("KET-2", `" KET-2"`), Format{}, 3, "inside its quotes"},
 		{saved("KET-2", "'=1+1"), Format{}, 3, `write it as "'=1+1"`},
-		{saved("KET-2", " "), Format{}, 3, "nothing under"},
 		{saved("KET-2", "CUP-1 "), Format{}, 3, "also on line 2"},
 		{saved("KET-2,12", "KET-2;12,00"), Format{}, 3, "decimal comma"},
 		{cleanFile + "** TOTAL: **,1262\n", Format{}, 5, "totals"},
@@ -204,7 +199,6 @@ func TestADoubtfulFileIsRefusedWithItsLineAndCause(t *testing.T) {
 		{"sku,qty,qty\na,1,2\n", Format{Key: "sku", Count: "qty"}, 1, "several columns"},
 		{shopifyFile + "pot,Pot, red,POT-3,7,8,9,\n", shopify, 4, "found 8"},
 		{shopifyFile + "pot,Pot,POT-3,north,7,8", shopify, 4, "found 6"},
-		{shopifyFile + "Total,,,north,1200,1250,\n", shopify, 4, `nothing under "SKU"`},
 		{shopifyFile, Format{Key: "SKU", Count: "On hand (new)"}, 2, "another --count"},
 		{"key\ton_hand\ttitle\na\t1\t\"Best pan\nb\t2\tPot 8\"\n", Format{}, 2, "no partner"},
 	} {
@@ -221,7 +215,8 @@ func TestLineEndsAndNotesDoNotDependOnWherePiecesEnd(t *testing.T) {
 			if err != nil {
 				t.Fatalf("%q in pieces of %d: %v", end, size, err)
 			}
-			if s.Close(); s.Rows != 3 || s.Tidied != (Tally{2, 3}) || s.Uncounted != (Tally{2, 5}) {
+			if s.Close(); s.Rows != 3 || !slices.Equal(s.Tidied.Lines, []int{3, 6}) ||
+				!slices.Equal(s.Uncounted.Lines, []int{5, 7}) {
 				t.Errorf("%q in pieces of %d: %d rows, %+v", end, size, s.Rows, s.Notes)
 			}
 		}

@@ -25,6 +25,8 @@ type Options struct {
 	// Again starts afresh if an import of the same file has finished, or began before a recovery or a restore.
 	// Any other is still continued.
 	Again bool
+	// Create lets the import create keys in a cluster that has stock. It holds for the later runs of a stock-take too.
+	Create bool
 	// Prepare, if set, is called before the first row is sent, if there is any to send.
 	Prepare func(context.Context) error
 	// Progress, if set, is told often how many rows are behind it.
@@ -44,7 +46,7 @@ type Outcome struct {
 	Doubtful int64 `json:"doubtful"`
 	// Refused rows were not set, by this run or an earlier one.
 	Refused int64 `json:"refused"`
-	// Short rows were set below what their keys have held, by this run or an earlier one. The holds stand.
+	// Short rows were set below zero or below what their keys have held, by this run or an earlier one. The holds stand.
 	Short int64 `json:"short"`
 	// Unlisted is how many refused or short rows only an earlier run has named, since the record had no room for them.
 	Unlisted int64 `json:"unlisted"`
@@ -77,6 +79,9 @@ type importer struct {
 // is left in doubt. Rows that are not set are in the Outcome, not the error.
 func Import(ctx context.Context, cluster *client.Client, source *Source, opts Options) (Outcome, error) {
 	rec, err := openRecord(ctx, cluster, source, opts.Again)
+	if err == nil {
+		err = rec.permit(ctx, source, opts.Create)
+	}
 	if err != nil {
 		return Outcome{Rows: source.Rows}, err
 	}
@@ -194,45 +199,47 @@ func (m *importer) save() error {
 // the end of a range takes several loads. Each begins where the answer to the
 // last one says, so a later run, told the same answers, sends the same loads.
 func (m *importer) send(i int, inDoubt bool) error {
-	rows, err := m.source.spool.read(m.source.blocks[i])
+	whole, err := m.source.spool.readPacked(m.source.blocks[i])
 	if err != nil {
 		return err
 	}
 	if inDoubt && m.record.Until == 0 {
-		m.tally(i, rows, []stretch{{i, 0, len(rows), tooLate}})
+		m.tally(i, whole, []stretch{{i, 0, whole.rows, tooLate}})
 		return nil
 	}
 	var problems []stretch
-	for from := 0; from < len(rows); {
-		res, err := m.load(rows[from:])
+	for rest := whole; rest.rows > 0; {
+		from := whole.rows - rest.rows
+		res, err := m.load(rest)
 		switch {
 		case errors.Is(err, client.ErrExpired) && inDoubt:
-			problems, from = append(problems, stretch{i, from, len(rows) - from, tooLate}), len(rows)
+			problems, rest = append(problems, stretch{i, from, rest.rows, tooLate}), packedRows{}
 		case errors.Is(err, client.ErrExpired): // the next run settles what is in doubt, and sends the rest in time
-			return errors.New("this run has outlasted its deadline")
+			return errors.New("this run has outlasted its deadline, or a recovery")
 		case err != nil:
-			return fmt.Errorf("line %d: %w", rows[from].line, err)
+			return fmt.Errorf("line %d: %w", rest.unpack()[0].line, err)
 		default:
-			problems, from = appendProblems(problems, i, from, res), from+int(res.N)
+			problems, rest = appendProblems(problems, i, from, res), rest.after(int(res.N))
 		}
 	}
-	m.tally(i, rows, problems)
+	m.tally(i, whole, problems)
 	return nil
 }
 
 // load retries one load until it is answered. Ids are scoped to the key, so one serves for all.
-func (m *importer) load(rows []row) (client.Result, error) {
-	counts := make([]client.Count, len(rows))
-	for i, r := range rows {
-		counts[i] = r.Count
-	}
-	op := client.StockLoadUntil(counts, m.record.ID, m.record.Until).Force().QuietLoad()
+func (m *importer) load(p packedRows) (client.Result, error) {
+	op := client.StockLoadUntil(nil, m.record.ID, m.record.Until).WithPackedCounts(p.counts, p.last).Force().QuietLoad()
 	if m.record.First {
 		op = op.FirstLoad()
 	}
-	res, err := persist(context.Background(), m.cluster, op)
-	if err == nil && (res.N < 1 || res.N > int64(len(rows))) {
-		err = fmt.Errorf("the cluster took %d of %d rows", res.N, len(rows))
+	return sendRows(context.Background(), m.cluster, op, p.rows)
+}
+
+// sendRows retries a load, or the check of one, that has so many rows. The answer is for at least the first.
+func sendRows(ctx context.Context, cluster *client.Client, op client.Op, rows int) (client.Result, error) {
+	res, err := persist(ctx, cluster, op)
+	if err == nil && (res.N < 1 || res.N > int64(rows)) {
+		err = fmt.Errorf("the cluster took %d of %d rows", res.N, rows)
 	}
 	return res, err
 }
@@ -256,10 +263,14 @@ func appendProblems(problems []stretch, block, from int, res client.Result) []st
 }
 
 // tally counts what became of a block's rows.
-func (m *importer) tally(block int, rows []row, problems []stretch) {
+func (m *importer) tally(block int, packed packedRows, problems []stretch) {
+	var rows []row
+	if len(problems) > 0 {
+		rows = packed.unpack()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.outcome.Imported += int64(len(rows))
+	m.outcome.Imported += int64(packed.rows)
 	for _, s := range problems {
 		m.outcome.Imported -= s.unset()
 		m.report(s, rows)
@@ -310,6 +321,9 @@ var reasonTexts = map[reason]string{
 }
 
 func (why reason) about(r row) LineError {
+	if why == short && r.OnHand < 0 {
+		return LineError{r.line, fmt.Sprintf("%.100q is short: its count is %d", r.Key, r.OnHand)}
+	}
 	return LineError{r.line, fmt.Sprintf("%.100q %s", r.Key, cmp.Or(reasonTexts[why], "was refused"))}
 }
 

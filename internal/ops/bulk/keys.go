@@ -35,8 +35,7 @@ func isMixedCode(text string) bool {
 // an apostrophe before a code or a formula, or a formula such as ="00123". Any other cell is returned as it is.
 func unguard(cell string) (key string, escaped bool) {
 	if rest, ok := strings.CutPrefix(cell, "'"); ok && rest != "" {
-		key, err := url.PathUnescape(rest)
-		if err == nil && !strings.ContainsAny(rest, needQuotes) && needsEscape(key) {
+		if key, ok := unescape(cell); ok && needsEscape(key) {
 			return key, true
 		}
 		if allDigits(rest) || isMixedCode(rest) || startsFormula(rest) {
@@ -49,7 +48,18 @@ func unguard(cell string) (key string, escaped bool) {
 	return cell, false
 }
 
-// needsEscape may come to hold for more keys, but never for fewer, or earlier exports would be read otherwise.
+// unescape returns the key that a cell stands for, if the cell has the form of an escaped key.
+func unescape(cell string) (key string, ok bool) {
+	rest, ok := strings.CutPrefix(cell, "'")
+	if !ok || rest == "" || strings.ContainsAny(rest, needQuotes) {
+		return "", false
+	}
+	key, err := url.PathUnescape(rest)
+	return key, err == nil
+}
+
+// needsEscape reports whether an export must escape a key. Earlier releases escaped more keys than these, so in a file
+// that begins as an export does, an import takes any quoted cell of that form for an escaped key.
 func needsEscape(key string) bool {
 	likeGuard := startsFormula(key) || key[0] == '\''
 	return likeGuard || strings.TrimSpace(key) != key || doubt(key) != "" || beginsOrEndsWithTotal(key)

@@ -3,9 +3,8 @@ package bulk
 import (
 	"strings"
 	"testing"
-	"unicode/utf8"
 
-	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
 )
 
 func TestAKeyThatIsProbablyAnAccidentIsRefused(t *testing.T) {
@@ -14,10 +13,9 @@ func TestAKeyThatIsProbablyAnAccidentIsRefused(t *testing.T) {
 		"label":       "TRAILER",
 		"rounded":     "4.006381333931E12",
 		"as a number": "4.006.381.333.931|4 006 381 333 931",
-		"date": "1/2/2003|01.02.2003|2003-01-02|2-Mar-24|2-set|gen-02|02-out|02.фев|2-Şub|lut-03|3月2日|" +
-			"2-ožu|bře-45|3.veebr|1-јан",
-		"formula":    "Err:502|#NOM?|#¡REF!|#Н/Д|#DIV/0!",
-		"apostrophe": "'KET-2|'47 Brand",
+		"date":        "1/2/2003|01.02.2003|2003-01-02|2-Mar-24|2-Mar|02 Sept.|Mar-02|Oct 2",
+		"formula":     "Err:502|#NOM?|#¡REF!|#Н/Д|#DIV/0!",
+		"apostrophe":  "'KET-2|'47 Brand",
 	} {
 		for key := range strings.SplitSeq(keys, "|") {
 			wantRefusal(t, saved("KET-2", key), Format{}, 3, cause)
@@ -34,19 +32,11 @@ func TestSoundKeysAreNotDoubted(t *testing.T) {
 	}
 }
 
-func TestAKeyThatAnyCodePageHasSpoiledIsRefused(t *testing.T) {
-	spoil := func(page encoding.Encoding, keys ...string) {
-		for _, key := range keys {
-			if spoiled, _ := page.NewDecoder().String(key); utf8.ValidString(spoiled) && doubt(spoiled) == "" {
-				t.Errorf("%v makes %q of %q, which passes", page, spoiled, key)
-			}
+func TestAKeyThatWindows1252HasSpoiledIsRefused(t *testing.T) {
+	for _, key := range []string{"Käse", "KÄSE", "north/café", "чай-1", "καφές", "Joe’s", "çay"} {
+		if spoiled, _ := charmap.Windows1252.NewDecoder().String(key); doubt(spoiled) == "" {
+			t.Errorf("%q, which was %q, passes", spoiled, key)
 		}
-	}
-	for _, page := range codePages {
-		spoil(page, "Käse", "KÄSE", "north/café", "Łódź", "чай-1", "καφές", "Joe’s", "קפה", "çay")
-	}
-	for _, page := range wideCodePages {
-		spoil(page, "抹茶", "s1/绿茶", "コーヒー")
 	}
 }
 
@@ -59,12 +49,11 @@ func TestAGuardComesOffAMixedCodeAndTheRecordKeepsItsName(t *testing.T) {
 	}
 }
 
-func TestAWordlikeDateIsRefusedExceptInAnExport(t *testing.T) {
-	for _, key := range []string{"2-pro", "02.led", "2-sau-03"} {
-		wantRefusal(t, "sku;qty\n"+key+";5\n", Format{}, 2, "date")
+func TestAnExportIsReadExactlyThoughItsReleaseEscapedMoreKeys(t *testing.T) {
+	const rows = `"'02.%20Mrz",1` + "\n" + `"'2-set",2` + "\n" + `"'K√§se",3` + "\n" + `"'gen-02",4` + "\n"
+	for _, exact := range []bool{false, true} {
+		wantRead(t, exportHeader+rows, Format{ExactKeys: exact}, "02. Mrz=1 2-set=2 K√§se=3 gen-02=4")
 	}
-	wantRead(t, "key,on_hand\n13-pro,5\n", Format{}, "13-pro=5")
-	if cell := spelling("13-pro"); string(cell) != "13-pro" {
-		t.Errorf("the key is exported as %s", cell)
-	}
+	wantRefusal(t, exportHeader+`"'47 Brand",1`+"\n", Format{}, 2, "apostrophe")
+	wantRefusal(t, "sku,qty\n"+`"'gen-02",1`+"\n", Format{}, 2, "apostrophe")
 }

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"strings"
@@ -24,12 +25,13 @@ func openDoomedShop(t *testing.T) (_ shop, disaster func() shop) {
 	}
 }
 
-func (s shop) refusesForLostRecord(source *Source) error {
+// refuses requires that an import and its dry run fail for a reason, and write nothing.
+func (s shop) refuses(source *Source, why error) error {
 	s.Helper()
-	before := s.export()
-	_, foreseen := DryRun(s.Context(), s.Client, source, false)
-	_, err := Import(s.Context(), s.Client, source, Options{})
-	if !errors.Is(err, ErrRecordMayBeLost) || !errors.Is(foreseen, ErrRecordMayBeLost) || s.export() != before {
+	before := s.everything()
+	_, foreseen := DryRun(s.Context(), s.Client, source, Options{Create: true})
+	_, err := Import(s.Context(), s.Client, source, Options{Create: true})
+	if !errors.Is(err, why) || !errors.Is(foreseen, why) || s.everything() != before {
 		s.Fatalf("the import gave %v, its dry run %v, and the cluster has %.60q", err, foreseen, s.export())
 	}
 	return err
@@ -52,11 +54,9 @@ func TestARerunWhoseRecordARecoveryHasLostUndoesNoSale(t *testing.T) {
 	s.must(errors.Join(err, s.Set(t.Context(), early.key, early.stored)))
 
 	s = disaster()
-	s.refusesForLostRecord(lost)
-	s.refusesForLostRecord(setBack)
-	if o := s.importAll(kept, false); !o.FinishedEarlier {
-		t.Errorf("an import whose record has survived gave %+v", o)
-	}
+	s.refuses(lost, ErrRecordMayBeLost)
+	s.refuses(setBack, ErrBeganBeforeLoss)
+	s.refuses(kept, ErrBeganBeforeLoss) // its rows may be lost, so it must not say that they are in
 	if o := s.importAll(checked(t, "new,1\n"), false); o.Imported != 1 {
 		t.Errorf("a file of new keys gave %+v", o)
 	}
@@ -71,11 +71,12 @@ func TestARerunWhoseRecordARecoveryHasLostUndoesNoSale(t *testing.T) {
 	restored.verb("restore", archive)
 	_, err = persist(t.Context(), restored.Client, client.Delete("probe"))
 	restored.must(err)
-	_, remedy, _ := strings.Cut(restored.refusesForLostRecord(lost).Error(), "with: larch ")
+	_, remedy, _ := strings.Cut(restored.refuses(lost, ErrRecordMayBeLost).Error(), "with: larch ")
 	restored.verb(strings.Fields(strings.ReplaceAll(remedy, "'", ""))...)
 	if o := restored.importAll(checked(t, "a,5\n"), false); o.Imported != 1 {
 		t.Errorf("after the operator's word, a new file gave %+v", o)
 	}
+	restored.refuses(setBack, ErrBeganBeforeLoss)
 }
 
 func TestAgainSetsEveryRowOfAnImportThatBeganBeforeARecovery(t *testing.T) {
@@ -83,7 +84,7 @@ func TestAgainSetsEveryRowOfAnImportThatBeganBeforeARecovery(t *testing.T) {
 	s, disaster := openDoomedShop(t)
 	stopped := errors.New("stopped")
 	stopEarly := func(source *Source, again bool) {
-		opts := Options{Again: again, Prepare: func(context.Context) error { return stopped }}
+		opts := Options{Again: again, Create: true, Prepare: func(context.Context) error { return stopped }}
 		if _, err := Import(t.Context(), s.Client, source, opts); !errors.Is(err, stopped) {
 			t.Fatal(err)
 		}
@@ -106,9 +107,9 @@ func TestAgainSetsEveryRowOfAnImportThatBeganBeforeARecovery(t *testing.T) {
 	}
 
 	s = disaster()
-	stopEarly(sources[1], false) // a run since the recovery does not vouch for the rows from before it
+	s.refuses(sources[1], ErrBeganBeforeLoss)
 	for _, source := range sources[:2] {
-		foreseen, err := DryRun(t.Context(), s.Client, source, true)
+		foreseen, err := DryRun(t.Context(), s.Client, source, Options{Again: true, Create: true})
 		s.must(err)
 		o := s.importAll(source, true)
 		if foreseen.Earlier != 0 || o.Imported != o.Rows || !strings.Contains(s.export(), source.blocks[0].first+",10\n") {
@@ -123,4 +124,56 @@ func TestAgainSetsEveryRowOfAnImportThatBeganBeforeARecovery(t *testing.T) {
 	if o := s.importAll(sources[2], true); o.Earlier != blockRows || !strings.Contains(s.export(), "c000000,7\n") {
 		t.Errorf("a retry with --again gave %+v", o)
 	}
+}
+
+func TestAnImportDoesNotGoOnIfOnlyItsRowsMayBeLost(t *testing.T) {
+	t.Parallel()
+	s, disaster := openDoomedShop(t)
+	source := checked(t, catalogue("k", 3*blockRows))
+	s.must(s.killedRun(source, resumeLimit).save())
+
+	// This leaves what a recovery does in which the records' range has lost nothing.
+	s = disaster()
+	stored, _, err := s.Get(t.Context(), source.recordKey())
+	s.must(err)
+	s.must(s.Set(t.Context(), source.recordKey(), bytes.Replace(stored, []byte(`"done"`), []byte(`"true_since":1,"done"`), 1)))
+	s.refuses(source, ErrBeganBeforeLoss)
+}
+
+func TestARecoveryListsTheImportsFromBeforeIt(t *testing.T) {
+	t.Parallel()
+	s, disaster := openDoomedShop(t)
+	s.importAll(take(t, "before", "a,1\n"), false)
+	if listed, recordsLost, err := AtRisk(t.Context(), s.Client, []string{""}); len(listed) > 0 || recordsLost || err != nil {
+		t.Errorf("before any recovery: %+v, %v, %v", listed, recordsLost, err)
+	}
+	s = disaster()
+	s.importAll(take(t, "after", "b,1\n"), false)
+	listed, recordsLost, err := AtRisk(t.Context(), s.Client, []string{""})
+	if len(listed) != 1 || listed[0].Name != "before" || !recordsLost || err != nil {
+		t.Errorf("after it: %+v, %v, %v", listed, recordsLost, err)
+	}
+}
+
+func TestAnUndoTakesNothingBackAcrossARecovery(t *testing.T) {
+	t.Parallel()
+	s, disaster := openDoomedShop(t)
+	s.importAll(checked(t, "a,10\n"), false)
+	s.importAll(take(t, "bad", "a,50\n"), false)
+	running := beginUndo(t, s, "bad")
+	s.must(running.CatchUp(t.Context()))
+	plan := running.Plan()
+	// This leaves what a recovery does if the row's range goes on from a replica that has missed the import.
+	_, err := s.StockAdd(t.Context(), "a", -40, "loss")
+	s.must(err)
+
+	s = disaster()
+	running.record.cluster = s.Client // as once its own has heard of the recovery
+	_, rerunErr := beginUndo(t, s, "bad").Apply(t.Context())
+	for _, err := range []error{running.reverse(t.Context(), &plan[0]), rerunErr} {
+		if !errors.Is(err, ErrUndoAcrossRecovery) {
+			t.Errorf("got %v", err)
+		}
+	}
+	wantRows(t, s, "a,10\n")
 }

@@ -186,8 +186,8 @@ func replaceLoneReturns(text []byte, endsFile bool) {
 	}
 }
 
-// wholeRows cuts text after its last newline that is not between quotes. Counting quotes is enough to tell, as far
-// as the first malformed row. The cuts after that do not matter, since that row's error is the one reported.
+// wholeRows cuts text after its last newline that is not between quotes. Counting quotes is enough to tell, as far as
+// the first malformed row. That row refuses the file, so a wrong cut after it can at worst name one row too many.
 func wholeRows(text []byte) []byte {
 	for quotes := bytes.Count(text, quote); ; {
 		end := bytes.LastIndexByte(text, '\n')

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -47,11 +46,16 @@ type Change struct {
 	To   int64  `json:"to"`
 }
 
-// DryRun compares a file with the cluster, and writes nothing. again is as in Options.
-func DryRun(ctx context.Context, cluster *client.Client, source *Source, again bool) (Preview, error) {
-	rec, err := openRecord(ctx, cluster, source, again)
+// DryRun compares a file with the cluster, and writes nothing. It fails where Import would refuse the file.
+// With an *UnknownKeys it also returns what the import would do if it had Options.Create.
+func DryRun(ctx context.Context, cluster *client.Client, source *Source, opts Options) (Preview, error) {
+	rec, err := openRecord(ctx, cluster, source, opts.Again)
 	if err != nil {
 		return Preview{}, err
+	}
+	refusal := rec.permit(ctx, source, opts.Create)
+	if _, isForKeys := errors.AsType[*UnknownKeys](refusal); refusal != nil && !isForKeys {
+		return Preview{}, refusal
 	}
 	earlier := &importer{source: source, record: rec}
 	if err := earlier.recall(); err != nil {
@@ -61,7 +65,7 @@ func DryRun(ctx context.Context, cluster *client.Client, source *Source, again b
 	p := Preview{
 		Rows: past.Rows, Earlier: past.Earlier, Refused: past.Refused, Doubtful: past.Doubtful, Short: past.Short,
 		FinishedEarlier: past.FinishedEarlier, Changes: []Change{}, Notes: past.Notes,
-		Problems: firstByLine(past.Problems, func(e LineError) int { return e.Line }),
+		Problems: firstByLine(past.Problems, maxListed, lineOf),
 	}
 	var mu sync.Mutex
 	group, going := errgroup.WithContext(ctx)
@@ -86,7 +90,7 @@ func DryRun(ctx context.Context, cluster *client.Client, source *Source, again b
 			return p.add(rows, found, inDoubt)
 		})
 	}
-	err = cmp.Or(group.Wait(), ctx.Err())
+	err = cmp.Or(group.Wait(), ctx.Err(), refusal)
 	return p, err
 }
 
@@ -117,14 +121,9 @@ func (p *Preview) add(rows []row, found []lookup, inDoubt bool) error {
 			p.Problems = append(p.Problems, short.about(r))
 		}
 	}
-	p.Changes = firstByLine(p.Changes, func(c Change) int { return c.Line })
-	p.Problems = firstByLine(p.Problems, func(e LineError) int { return e.Line })
+	p.Changes = firstByLine(p.Changes, maxListed, func(c Change) int { return c.Line })
+	p.Problems = firstByLine(p.Problems, maxListed, lineOf)
 	return nil
-}
-
-func firstByLine[T any](items []T, line func(T) int) []T {
-	slices.SortFunc(items, func(a, b T) int { return line(a) - line(b) })
-	return items[:min(len(items), maxListed)]
 }
 
 // lookup is what the cluster has under a row's key.

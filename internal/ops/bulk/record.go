@@ -13,7 +13,6 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/base/ticks"
 )
 
 const (
@@ -23,6 +22,8 @@ const (
 	maxStretches = 10_000
 	// maxEarlierIDs does too. An undo skips more keys than it need, if it meets the events of an id that was dropped.
 	maxEarlierIDs = 100
+	// rules is the number in command.ImportRecordStart.
+	rules = 11
 )
 
 // progress is how far an import has come, in blocks. Those before Done have all
@@ -32,6 +33,7 @@ const (
 // is what makes it apply once, so Until may change only while no block is in doubt. Earlier builds kept
 // the deadline in other units, under another name. Their records have no Until, so their blocks in doubt stay so.
 type progress struct {
+	Rules   int             `json:"rules"`  // comes first, as command.ImportRecordStart says
 	ID      string          `json:"id"`     // of every load
 	Run     string          `json:"run"`    // the one that wrote this, so that an earlier one can write no more
 	Blocks  int             `json:"blocks"` // in all
@@ -41,6 +43,9 @@ type progress struct {
 
 	// TrueSince is the latest recovery after which Claimed is known to be right; see lost.go.
 	TrueSince int64 `json:"true_since,omitempty"`
+
+	// KnownOnly says that the stock-take may create no key. Those that earlier releases began may.
+	KnownOnly bool `json:"known_only,omitempty"`
 
 	// First says that the cluster was empty when the import began, so that its rows need no events.
 	First bool `json:"first,omitempty"`
@@ -185,7 +190,6 @@ func findRecord(ctx context.Context, cluster *client.Client, source *Source) (st
 	if err != nil {
 		return "", client.Result{}, err
 	}
-	var missing client.Result
 	// Earlier builds may have left several records of one import. The one that they went on with comes first.
 	for _, key := range append([]string{source.recordKeyEndingIn(source.exactStart), source.recordKey()}, others...) {
 		res, err := cluster.Do(ctx, client.Get(key))
@@ -193,9 +197,8 @@ func findRecord(ctx context.Context, cluster *client.Client, source *Source) (st
 		if res.Found || err != nil && !isOutOfReach {
 			return key, res, err
 		}
-		missing.N = max(missing.N, res.N)
 	}
-	return source.recordKey(), missing, nil
+	return source.recordKey(), client.Result{}, nil
 }
 
 // listRecordKeys returns the keys under a prefix that ends in a slash.
@@ -219,10 +222,13 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 	}
 	r := &record{cluster: cluster, key: key, stored: res.Value}
 	unreadable := json.Unmarshal(res.Value, &r.progress) != nil || r.Done < 0 || r.ID == "" || r.Run == ""
-	lostIn := res.N // as the range tells it with each of its imports' records, found or not
+	lost, err := readLosses(ctx, cluster, key)
+	if err != nil {
+		return nil, err
+	}
 	afresh := !res.Found
 	if res.Found && again && !unreadable {
-		if afresh, err = r.isOver(ctx, lostIn); err != nil {
+		if afresh, err = r.isOver(ctx, lost.latest); err != nil {
 			return nil, err
 		}
 	}
@@ -232,7 +238,7 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 			r.noteActivity(ctx)
 		}
 		r.progress = progress{
-			ID: client.NewID(), Blocks: len(source.blocks), Manner: source.manner,
+			ID: client.NewID(), Blocks: len(source.blocks), Manner: source.manner, KnownOnly: true,
 			Replaced: r.standing(), EarlierIDs: r.latestIDs(),
 		}
 		r.unsent, r.First = true, isEmpty(ctx, cluster)
@@ -246,12 +252,15 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 		return nil, fmt.Errorf("%w, which another build made: delete the key %q to set every count afresh",
 			ErrOtherRecord, r.key)
 	}
-	if !again {
-		if err := r.checkUnclaimed(ctx, source, lostIn); err != nil {
-			return nil, err
-		}
+	if !afresh {
+		err = r.checkNothingLost(ctx, source, lost)
+	} else if !again {
+		err = checkNeverRun(ctx, cluster, source, lost)
 	}
-	r.TrueSince = lostIn
+	if err != nil {
+		return nil, err
+	}
+	r.TrueSince = max(r.TrueSince, lost.latest)
 	if r.Done < r.Claimed && r.mayHaveLostLoads(ctx) {
 		r.Until = 0
 	}
@@ -259,15 +268,13 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 	return r, nil
 }
 
-// mayHaveLostLoads reports whether larch recover has run since the import last did. It may have lost the id of a load
-// and kept some of its rows, so no block in doubt may be sent again.
-//
-// If the ticks have a new generation too, the ranges judge: the deadline has passed in those that may have lost ids.
+// mayHaveLostLoads reports whether, since the import last ran, there has been a recovery that began no generation of
+// ticks, as those of format 9's release could. No range then knows of its loss, so no block in doubt may be sent again.
 func (r *record) mayHaveLostLoads(ctx context.Context) bool {
 	now := *r
 	now.noteActivity(ctx)
 	hasNewLineage := r.Active.Time != 0 && now.Active.Time != 0 && now.Active.Lineage != r.Active.Lineage
-	return hasNewLineage && ticks.Tick(r.Until).Generation() == ticks.Tick(r.cluster.DeadlineIn(0)).Generation()
+	return hasNewLineage && generationOf(r.Until) == latestRecovery(r.cluster)
 }
 
 // isEmpty reports whether the cluster is known to have no key. A token with a prefix cannot find that out.
@@ -293,6 +300,7 @@ func (r *record) pass(problems []stretch) {
 
 // save takes no context: an interrupted import needs it most.
 func (r *record) save() error {
+	r.Rules = rules
 	value, err := json.Marshal(r.progress)
 	if err != nil {
 		return err

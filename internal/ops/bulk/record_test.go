@@ -31,7 +31,7 @@ func TestADryRunGoesByTheWholeRecord(t *testing.T) {
 	source := checked(t, "a,9\nb,2\n")
 	_, err = Import(t.Context(), s.Client, source, Options{})
 	s.must(err)
-	if p, err := DryRun(t.Context(), s.Client, source, false); err != nil || p.Refused != 1 || p.Earlier != 1 {
+	if p, err := DryRun(t.Context(), s.Client, source, Options{}); err != nil || p.Refused != 1 || p.Earlier != 1 {
 		t.Errorf("after a refusal: %+v, %v", p, err)
 	}
 
@@ -41,7 +41,7 @@ func TestADryRunGoesByTheWholeRecord(t *testing.T) {
 	rec.Done, rec.Problems = 0, nil
 	s.must(rec.save())
 	s.importAll(checked(t, "a,5\n"), false)
-	if p, err := DryRun(t.Context(), s.Client, source, false); err != nil || len(p.Changes) > 0 || p.Refused != 1 {
+	if p, err := DryRun(t.Context(), s.Client, source, Options{}); err != nil || len(p.Changes) > 0 || p.Refused != 1 {
 		t.Errorf("after a kill: %+v, %v", p, err)
 	}
 }

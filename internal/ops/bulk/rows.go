@@ -15,10 +15,13 @@ import (
 
 const exactAdvice = "add --exact-keys to take every key as it is written"
 
+var errAnotherHeader = errors.New("this is the header of another table: import each table by itself")
+
 // parser makes rows of one piece of a file.
 type parser struct {
 	*layout
 	rows  *sorter
+	bad   *BadRows
 	notes Notes
 	plain sharedStart // of the keys that need no tidying
 
@@ -37,7 +40,7 @@ func (l *layout) sort(whole piece, w *runWriter) (Notes, error) {
 	var unsorted *sorter
 	for part := range whole.parts(l.separator) {
 		rows := partSorters.get(part)
-		noted, err := l.parse(part, rows)
+		noted, err := l.parse(part, rows, &w.bad)
 		if err == nil && unsorted == nil && !rows.follows(w.previous.Key) {
 			unsorted = pieceSorters.get(whole)
 			err = unsorted.takeBack(w)
@@ -61,9 +64,9 @@ func (l *layout) sort(whole piece, w *runWriter) (Notes, error) {
 	return notes, unsorted.writeTo(w)
 }
 
-// parse adds a piece's rows to a sorter.
-func (l *layout) parse(from piece, rows *sorter) (Notes, error) {
-	p, text := parser{layout: l, rows: rows}, from.text
+// parse adds a piece's sound rows to a sorter, and the others to bad.
+func (l *layout) parse(from piece, rows *sorter, bad *BadRows) (Notes, error) {
+	p, text := parser{layout: l, rows: rows, bad: bad}, from.text
 	if !l.likeExport && !l.ExactKeys && bytes.Contains(text, []byte(byteOrderMark)) {
 		// Each of several files that were joined may begin with a mark.
 		text = bytes.TrimPrefix(text, []byte(byteOrderMark))
@@ -81,20 +84,22 @@ func (l *layout) parse(from piece, rows *sorter) (Notes, error) {
 func (p *parser) read(text string, above int) error {
 	var cells []string
 	for p.line = above + 1; text != ""; {
-		var rest string
-		var err error
-		if cells, rest, err = cutRow(cells[:0], text, byte(p.separator)); err != nil {
-			return LineError{p.line, err.Error()}
+		found, rest, err := cutRow(cells[:0], text, byte(p.separator))
+		if cells = found; err != nil { // nothing says where this row ends, so the next line is taken to begin one
+			_, rest, _ = strings.Cut(text, "\n")
 		}
 		p.text, text = text[:len(text)-len(rest)], rest
 		lastLine := p.line + strings.Count(p.text[:len(p.text)-1], "\n")
 		if lastLine > p.line && p.maySwallowRows(cells) {
-			const why = "a quote here has no partner before line %d, so the lines between may be one cell or several " +
-				"rows: delete the stray quotes, or else the cell's line breaks"
-			return LineError{p.line, fmt.Sprintf(why, lastLine)}
+			err = faultf("a quote here has no partner before line %d, so the lines between may be one cell or several "+
+				"rows: delete the stray quotes, or else the cell's line breaks", lastLine)
+		} else if err == nil {
+			err = p.take(cells)
 		}
-		if err := p.take(cells); err != nil {
-			return err
+		if err != nil {
+			if err := p.bad.add(p.line, err); err != nil {
+				return err
+			}
 		}
 		p.line = lastLine + 1
 	}
@@ -125,17 +130,16 @@ func (p *parser) take(cells []string) error {
 	if isEmpty := len(cells) == 1 && cells[0] == ""; isEmpty || p.line == p.headerLine {
 		return nil
 	}
-	const anotherHeader = "this is the header of another table: import each table by itself"
 	if p.numberedCount && p.mayHeadStores(cells) && !p.isFiller(cells) {
-		return LineError{p.line, anotherHeader}
+		return errAnotherHeader
 	}
 	switch err := p.add(cells); {
 	case err == nil || p.isFiller(cells):
 		return nil
 	case p.isAnotherHeader():
-		return LineError{p.line, anotherHeader}
+		return errAnotherHeader
 	default:
-		return LineError{p.line, err.Error()}
+		return err
 	}
 }
 
@@ -200,8 +204,8 @@ func (p *parser) add(cells []string) error {
 	if err != nil {
 		return err
 	}
-	untidy := false
-	var dateCell string
+	untidy, keyless := false, false
+	p.rows.beginKey()
 	for _, part := range p.key {
 		text := part.text
 		if text == "" {
@@ -209,25 +213,21 @@ func (p *parser) add(cells []string) error {
 			if text, cellUntidy, err = p.keyCell(cells, part.column); err != nil {
 				return err
 			}
-			untidy = untidy || cellUntidy
-			if !p.ExactKeys && !cellUntidy && codesBehind(text) != nil {
-				dateCell = text
-			}
-		}
-		if text == "" {
-			return fmt.Errorf("the row has a count, but nothing under %q to make its key of", p.columns[part.column])
+			untidy, keyless = untidy || cellUntidy, keyless || text == ""
 		}
 		p.rows.extendKey(text)
 	}
-	key := p.rows.add(count, p.line)
-	if len(key) > command.MaxKeyBytes {
-		return fmt.Errorf("a key must be 1 to %d bytes long, not %d", command.MaxKeyBytes, len(key))
+	key := p.rows.nextKey()
+	switch {
+	case keyless:
+		p.notes.Keyless.add(p.line)
+		return nil
+	case len(key) > command.MaxKeyBytes:
+		return faultf("a key must be 1 to %d bytes long, not %d", command.MaxKeyBytes, len(key))
+	case count < 0:
+		p.notes.Negative.add(p.line)
 	}
-	if dateCell != "" && len(p.notes.datelike) < maxDatelike {
-		written := row{line: p.line}
-		written.Key = string(key)
-		p.notes.datelike = append(p.notes.datelike, datelike{written, strings.Clone(dateCell)})
-	}
+	p.rows.add(count, p.line)
 	if untidy {
 		p.noteUntidy(cells, wire.View(key))
 	} else {
@@ -246,7 +246,7 @@ func (p *parser) checkShape(cells []string) error {
 		if !fits && p.wide() {
 			expected = p.width
 		}
-		return fmt.Errorf("expected %d cells with %q between them, but found %d", expected, p.separator, len(cells))
+		return faultf("expected %d cells with %q between them, but found %d", expected, p.separator, len(cells))
 	}
 	return nil
 }
@@ -269,6 +269,11 @@ func (l *layout) saysNoCount(cell string) bool {
 // keyCell returns what a cell adds to its row's key, and whether the cell is untidy, even if it is taken as it is.
 func (p *parser) keyCell(cells []string, column int) (key string, untidy bool, err error) {
 	cell := cells[column]
+	if p.likeExport && strings.HasPrefix(p.text, `"'`) {
+		if key, ok := unescape(cell); ok && string(appendEncoded([]byte("'"), key)) == cell {
+			return key, false, nil
+		}
+	}
 	trimmed := trimSpace(cell)
 	key, escaped := unguard(trimmed)
 	var why string
@@ -280,7 +285,8 @@ func (p *parser) keyCell(cells []string, column int) (key string, untidy bool, e
 	case padded && p.quotesAreExact() && p.beginsWithQuote():
 		why = "has space around it, inside its quotes: delete the space"
 	case guarded && p.likeExport:
-		why = fmt.Sprintf("may stand for %.100q: if so, write it as %s", key, spelling(key))
+		const mayBeGuarded = "the key %.100q may stand for %.100q: if so, write it as %s, or " + exactAdvice
+		return "", false, faultf(mayBeGuarded, cell, key, spelling(key))
 	case escaped, key == "":
 	case strings.EqualFold(key, p.columns[column]) && !p.quotesAreExact():
 		why = "is its column's name, so this may be the header of another table: import each table by itself"
@@ -288,13 +294,13 @@ func (p *parser) keyCell(cells []string, column int) (key string, untidy bool, e
 		why = "may be a key and a count with a decimal comma: use one separator throughout, or quote the key"
 	case p.separator == tab && mayBeBadlyQuoted(key) && !strings.Contains(p.text, inQuotes(cell)):
 		why = "begins with a quote that has no partner: delete that, or double each quote within the key"
-	case (isWordlikeDate(key) || isDateAndTime(key)) && !p.quotesAreExact():
+	case isDateAndTime(key) && !p.quotesAreExact():
 		why = likeDate
 	default:
 		why = doubt(key)
 	}
 	if why != "" {
-		return "", false, fmt.Errorf("the key %.100q %s, or %s", cell, why, exactAdvice)
+		return "", false, fault{why, fmt.Sprintf("the key %.100q %s, or %s", cell, why, exactAdvice)}
 	}
 	return key, len(key) < len(cell), nil
 }

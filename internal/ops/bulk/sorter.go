@@ -46,11 +46,22 @@ func (pool *sorterPool) put(s *sorter) {
 	pool.idle.Put(s)
 }
 
+// beginKey drops what has been given of the key of a row that was never completed.
+func (s *sorter) beginKey() { s.keys = s.keys[:len(s.keys)-len(s.nextKey())] }
+
+// nextKey returns as much of the key of the next row as has been given.
+func (s *sorter) nextKey() []byte {
+	if len(s.rows) == 0 {
+		return s.keys
+	}
+	return s.keys[s.rows[len(s.rows)-1].end:]
+}
+
 // extendKey adds text to the key of the next row.
 func (s *sorter) extendKey(text string) { s.keys = append(s.keys, text...) }
 
-// add completes a row, and returns its key.
-func (s *sorter) add(count int64, line int) []byte {
+// add completes a row.
+func (s *sorter) add(count int64, line int) {
 	r := sortedRow{end: uint32(len(s.keys)), count: count, line: line}
 	if len(s.rows) > 0 {
 		before := s.rows[len(s.rows)-1]
@@ -58,11 +69,11 @@ func (s *sorter) add(count int64, line int) []byte {
 		s.disordered = s.disordered || bytes.Compare(s.key(r), s.key(before)) < 0
 	}
 	s.rows = append(s.rows, r)
-	return s.key(r)
 }
 
 // addAll adds the rows of the next part of a piece.
 func (s *sorter) addAll(part *sorter) {
+	s.beginKey()
 	offset := uint32(len(s.keys))
 	s.keys = append(s.keys, part.keys...)
 	for _, r := range part.rows {

@@ -6,6 +6,9 @@
 // (pieces.go), the first of which decides the layout (head.go, layout.go, columns.go). The pieces are then parsed in
 // parallel (cells.go, rows.go, keys.go, counts.go), sorted, and merged on disk.
 //
+// An import creates no key unasked, except in a cluster that has no stock yet (permission.go). That is what catches a
+// code which a spreadsheet has damaged, so the reader itself refuses only damage that is unmistakable (doubt.go).
+//
 // An import sorts the rows, and sends them a block at a time, as loads. What is
 // in each block depends only on the file's contents.
 //
@@ -41,14 +44,6 @@ const (
 	placeBlocks = 512
 )
 
-// LineError is what is wrong with one row.
-type LineError struct {
-	Line int    `json:"line"`
-	Why  string `json:"why"`
-}
-
-func (e LineError) Error() string { return fmt.Sprintf("line %d: %s", e.Line, e.Why) }
-
 // Source is a file that has been read through, found well formed, and sorted. It must be closed.
 type Source struct {
 	Rows int64 // not counting repeats
@@ -64,7 +59,7 @@ type Source struct {
 	blocks []block // in the order in which they are sent
 }
 
-// Check reads a whole file, so that a bad line is found before anything changes.
+// Check reads a whole file, so that all its bad rows are found before anything changes.
 func Check(ctx context.Context, file io.Reader, format Format) (*Source, error) {
 	return check(ctx, newCutter(file, format, pieceBytes))
 }
@@ -75,11 +70,20 @@ func check(ctx context.Context, file *cutter) (*Source, error) {
 		return nil, err
 	}
 	s := &Source{spool: spool}
-	runs, err := s.sortPieces(ctx, file)
+	var bad BadRows
+	runs, err := s.sortPieces(ctx, file, &bad)
 	if err == nil && !ascending(slices.Concat(runs...)) {
-		runs, err = spool.perform(ctx, mergeParts(runs))
+		runs, err = spool.perform(ctx, mergeParts(runs), &bad)
 	}
-	if err == nil && len(runs) == 0 && s.Uncounted.Rows > 0 {
+	switch {
+	case bad.rows > 0 && err != nil:
+		err = fmt.Errorf("%w; %w", &bad, err)
+	case bad.rows > 0:
+		err = &bad
+	case err != nil || len(runs) > 0:
+	case s.Keyless.Rows > 0:
+		err = LineError{s.Keyless.FirstLine, "neither this row nor any other has a key: choose another --key"}
+	case s.Uncounted.Rows > 0:
 		err = LineError{s.Uncounted.FirstLine, "neither this row nor any other has a count: choose another --count"}
 	}
 	if err != nil {
@@ -92,7 +96,7 @@ func check(ctx context.Context, file *cutter) (*Source, error) {
 }
 
 // sortPieces makes a run of each piece of a file, and fills in the digest and the notes.
-func (s *Source) sortPieces(ctx context.Context, file *cutter) ([][]block, error) {
+func (s *Source) sortPieces(ctx context.Context, file *cutter, bad *BadRows) ([][]block, error) {
 	first, err := file.next()
 	if err != nil {
 		return nil, err
@@ -116,7 +120,7 @@ func (s *Source) sortPieces(ctx context.Context, file *cutter) ([][]block, error
 				return
 			}
 		}
-	})
+	}, bad)
 	for _, noted := range notes {
 		s.extend(*noted)
 	}
@@ -138,9 +142,9 @@ func (s *Source) Close() { s.spool.file.Close() }
 // A job writes rows, in key order, to the spool.
 type job func(*runWriter) error
 
-// perform runs several jobs at once, and returns the run that each wrote.
+// perform runs several jobs at once, and returns the run that each wrote. It adds the rows that they refused to bad.
 // Its error is that of the earliest job to fail, whichever failed soonest.
-func (s *spool) perform(ctx context.Context, jobs iter.Seq[job]) (runs [][]block, err error) {
+func (s *spool) perform(ctx context.Context, jobs iter.Seq[job], bad *BadRows) (runs [][]block, err error) {
 	type outcome struct {
 		runWriter
 		err error
@@ -153,7 +157,7 @@ func (s *spool) perform(ctx context.Context, jobs iter.Seq[job]) (runs [][]block
 		outcomes = append(outcomes, o)
 		group.Go(func() error {
 			o.err = cmp.Or(do(&o.runWriter), o.flush())
-			o.runWriter = runWriter{blocks: o.blocks} // its last row would keep a whole piece in memory
+			o.runWriter = runWriter{blocks: o.blocks, bad: o.bad} // its last row would keep a whole piece in memory
 			return o.err
 		})
 		if going.Err() != nil {
@@ -163,6 +167,7 @@ func (s *spool) perform(ctx context.Context, jobs iter.Seq[job]) (runs [][]block
 	group.Wait()
 	for _, o := range outcomes {
 		err = cmp.Or(err, o.err)
+		bad.extend(o.bad)
 		if len(o.blocks) > 0 {
 			runs = append(runs, o.blocks)
 		}

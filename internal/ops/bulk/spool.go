@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
@@ -36,6 +38,7 @@ func compareRows(a, b row) int {
 type block struct {
 	offset      int64
 	bytes, rows int
+	countBytes  int // of the keys and counts, once decompressed; the steps between the rows' lines follow
 	first, last string
 }
 
@@ -56,22 +59,59 @@ func newSpool() (*spool, error) {
 	return &spool{file: file}, nil
 }
 
-func (s *spool) read(b block) ([]row, error) {
+// packedRows are some ascending rows as the spool has them. Their keys and counts are in the form in which a load
+// carries them, so an import sends them without decoding any, unless it has a row to name.
+type packedRows struct {
+	rows      int
+	counts    string // as command.AppendLoadRow writes them
+	last      string // the greatest key
+	line      int    // to which the first of lineSteps is added
+	lineSteps []byte
+}
+
+func (s *spool) readPacked(b block) (packedRows, error) {
 	data := make([]byte, b.bytes)
 	_, err := s.file.ReadAt(data, b.offset)
 	if err == nil {
 		data, err = s2.Decode(nil, data)
 	}
-	rows, r, line := make([]row, b.rows), wire.Read(data), 0
-	for i := range rows {
-		rows[i].Key, rows[i].OnHand = r.Text(), r.Int()
-		line += int(r.Int())
-		rows[i].line = line
+	if err == nil && len(data) < b.countBytes {
+		err = io.ErrUnexpectedEOF
 	}
-	if err := cmp.Or(err, r.Err()); err != nil {
-		return nil, fmt.Errorf("reading the sorted rows back: %w", err)
+	if err != nil {
+		return packedRows{}, fmt.Errorf("reading the sorted rows back: %w", err)
 	}
-	return rows, nil
+	return packedRows{rows: b.rows, counts: wire.View(data[:b.countBytes]), last: b.last, lineSteps: data[b.countBytes:]}, nil
+}
+
+func (s *spool) read(b block) ([]row, error) {
+	packed, err := s.readPacked(b)
+	return packed.unpack(), err
+}
+
+func (p packedRows) unpack() []row {
+	rows, _ := p.cut(p.rows)
+	return rows
+}
+
+// cut decodes the first n rows, and returns the others as they are.
+func (p packedRows) cut(n int) (first []row, rest packedRows) {
+	first = make([]row, n)
+	counts, steps := wire.ReadString(p.counts), wire.Read(p.lineSteps)
+	for i := range first {
+		p.line += int(steps.Int())
+		first[i] = row{client.Count{Key: counts.Text(), OnHand: counts.Int()}, p.line}
+	}
+	p.rows, p.counts, p.lineSteps = p.rows-n, wire.View(counts.Rest()), steps.Rest()
+	return first, p
+}
+
+// after returns the rows that follow the first n.
+func (p packedRows) after(n int) (rest packedRows) {
+	if n < p.rows {
+		_, rest = p.cut(n)
+	}
+	return rest
 }
 
 // runWriter cuts rows that arrive in order into blocks.
@@ -81,10 +121,11 @@ func (s *spool) read(b block) ([]row, error) {
 type runWriter struct {
 	spool  *spool
 	blocks []block
+	bad    BadRows // that were left out of the blocks
 
-	open                block
-	previous            row
-	encoded, compressed []byte
+	open                          block
+	previous                      row
+	counts, lineSteps, compressed []byte
 }
 
 func (w *runWriter) add(r row) error {
@@ -94,15 +135,15 @@ func (w *runWriter) add(r row) error {
 		}
 		const why = "%.100q is also on line %d: give it one row with its whole count, " +
 			"or add to --key a column that tells the rows apart"
-		return LineError{r.line, fmt.Sprintf(why, r.Key, before.line)}
+		return w.bad.add(r.line, faultf(why, r.Key, before.line))
 	}
 	step := r.line - w.previous.line
 	if w.open.rows == 0 {
 		w.open.first, step = strings.Clone(r.Key), r.line
 	}
-	w.encoded, w.previous = wire.Int(wire.Int(wire.Bytes(w.encoded, r.Key), r.OnHand), step), r
+	w.counts, w.lineSteps, w.previous = command.AppendLoadRow(w.counts, r.Key, r.OnHand), wire.Int(w.lineSteps, step), r
 	w.open.rows++
-	if w.open.rows == blockRows || len(w.encoded) >= blockBytes {
+	if w.open.rows == blockRows || len(w.counts)+len(w.lineSteps) >= blockBytes {
 		return w.flush()
 	}
 	return nil
@@ -113,10 +154,11 @@ func (w *runWriter) flush() error {
 	if b.rows == 0 {
 		return nil
 	}
-	w.compressed = s2.Encode(w.compressed[:cap(w.compressed)], w.encoded)
+	b.countBytes, w.counts = len(w.counts), append(w.counts, w.lineSteps...)
+	w.compressed = s2.Encode(w.compressed[:cap(w.compressed)], w.counts)
 	b.bytes, b.last = len(w.compressed), strings.Clone(w.previous.Key)
 	b.offset = w.spool.size.Add(int64(b.bytes)) - int64(b.bytes)
-	w.blocks, w.open, w.encoded = append(w.blocks, b), block{}, w.encoded[:0]
+	w.blocks, w.open, w.counts, w.lineSteps = append(w.blocks, b), block{}, w.counts[:0], w.lineSteps[:0]
 	if _, err := w.spool.file.WriteAt(w.compressed, b.offset); err != nil {
 		return fmt.Errorf("keeping the sorted rows (TMPDIR says where): %w", err)
 	}

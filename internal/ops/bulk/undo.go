@@ -39,6 +39,11 @@ const (
 // ErrIncomplete refuses an undo that could not know of every change since the import began.
 var ErrIncomplete = errors.New("the history since that import is incomplete")
 
+// ErrUndoAcrossRecovery refuses an undo of an import that began before a recovery or a restore. The same command would
+// fare no better.
+var ErrUndoAcrossRecovery = errors.New("the history since that import is incomplete, since the cluster has been " +
+	"recovered or restored. Nothing says which of its rows, or of an earlier undo's, are left: count its keys again")
+
 // An Undo reverses one import. It is told the events since that began, in order for each key.
 type Undo struct {
 	PastImport
@@ -52,7 +57,8 @@ type Undo struct {
 	firstConfirmed map[string]string
 	recordedIDs    map[string]bool // of all the imports that the cluster has records of
 	keys           map[string]*trace
-	isFirstRun     bool // no other had begun when this one did
+	isFirstRun     bool  // no other had begun when this one did
+	recovery       int64 // the latest that the client had heard of before the undo read the feed
 }
 
 // NewUndo begins to undo one of the imports that PastImports has listed.
@@ -61,6 +67,7 @@ func NewUndo(all []PastImport, chosen int) (*Undo, error) {
 		PastImport: all[chosen], keys: map[string]*trace{},
 		changedRows: map[string]int64{}, firstConfirmed: map[string]string{},
 	}
+	u.recovery = latestRecovery(u.record.cluster)
 	var err error
 	if u.Cursor, err = command.ParseCursor(u.record.Origin.Cursor); err != nil {
 		return nil, ErrIncomplete
@@ -106,7 +113,10 @@ func (u *Undo) readFeed(ctx context.Context) error {
 		return err
 	}
 	now, err := command.ParseCursor(started)
-	for err == nil && (u.Cursor.From < now.From || u.Cursor.Lineage != now.Lineage) {
+	if err == nil && u.Cursor.Lineage != now.Lineage {
+		return ErrUndoAcrossRecovery
+	}
+	for err == nil && u.Cursor.From < now.From {
 		u.Cursor, err = retry(ctx, func() (command.Cursor, error) { return u.readPage(ctx) })
 	}
 	return err
@@ -229,7 +239,14 @@ func (u *Undo) reverseAll(ctx context.Context, reversals []*Reversal) error {
 // reverse forces its addition. If units that never existed have been sold or held, no more of them must be.
 func (u *Undo) reverse(ctx context.Context, r *Reversal) error {
 	add := client.StockAdd(r.Key, r.Delta, undoPrefix+u.ID).Force().UnlessRecounted(int64(u.Cursor.From))
-	res, err := persist(ctx, u.record.cluster, add)
+	res, err := retry(ctx, func() (client.Result, error) {
+		// A recovery may have lost the row that this addition takes back. Ranges refuse a write that was stamped before
+		// the client heard of a recovery, so this check covers all the others.
+		if latestRecovery(u.record.cluster) != u.recovery {
+			return client.Result{}, ErrUndoAcrossRecovery
+		}
+		return u.record.cluster.Do(ctx, add)
+	})
 	if err == nil && !res.Found {
 		u.keys[r.Key].reversedHere = true
 	}
