@@ -124,7 +124,7 @@ func (c *recoverCmd) mendAfter(ctx context.Context, outcome recovery.Head) error
 	cluster := c.admin()
 	defer cluster.Close()
 	cluster.Pin(outcome.Cluster)
-	return cartmend.Run(ctx, cluster, c.commentary())
+	return errors.Join(cartmend.Run(ctx, cluster, c.commentary()), c.listImportsAtRisk(ctx, outcome))
 }
 
 // commentary is where a proposal is shown. With --json, the standard output is one document.
@@ -194,11 +194,6 @@ type foundedView struct {
 }
 
 const noLoss, laterWrites, everything = "none", "later writes", "everything"
-
-func (f foundedView) mayLoseImports() bool {
-	records := keyspace.Span{Start: keyspace.ImportPrefix, End: keyspace.ImportPrefix + "\xff"}
-	return !f.Directory && f.Loss != noLoss && records.Overlaps(keyspace.Span{Start: f.Start, End: f.End})
-}
 
 func viewOf(p *recovery.Proposal) proposalView {
 	v := proposalView{Action: "none", Nodes: []keyspace.NodeID{}}
@@ -325,11 +320,6 @@ func printOutcome(rounds []proposalView) {
 	for _, v := range rounds {
 		if slices.ContainsFunc(v.Founded, func(f foundedView) bool { return f.Loss != noLoss }) {
 			fmt.Fprintln(stdout, "Take stock of the keys at risk, and read larch token list.")
-		}
-		if slices.ContainsFunc(v.Founded, foundedView.mayLoseImports) {
-			fmt.Fprintln(stdout, "The records of imports are at risk, so repeating an old import could undo sales. "+
-				"If the cluster's upgrade had been finalized, this build's larch import will refuse to change counts "+
-				"until it is told that its file is current. Otherwise, stop any job that retries an import.")
 		}
 		if v.RevokesTokens {
 			fmt.Fprintln(stdout, "Every token has been revoked. Make new ones with larch token create.")
