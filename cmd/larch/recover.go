@@ -49,8 +49,6 @@ type recoverCmd struct {
 	EmptyLostKeys bool `help:"Let keys that no answering node has begin again empty." env:"-"`
 	KeepTokens    bool `help:"Keep the tokens, though the missing nodes may have revoked some." env:"-"`
 
-	LoseLaterWrites bool `help:"Go on from a copy that is or may be outdated." env:"-"`
-
 	// Silence is shortened only by tests. A node that is paused for less than the default does not ask for news before
 	// it serves.
 	Silence time.Duration `help:"For how long a node must be silent before it is given up." hidden:"" env:"-"`
@@ -65,7 +63,6 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		Options: recovery.Options{
 			OnlyExcuse: c.Excuse, Restored: c.Restored, NewCluster: c.NewCluster, EmptyLostKeys: c.EmptyLostKeys,
 			Clones: c.Clones, MachinesAreOff: c.Yes, Silence: cmp.Or(c.Silence, directory.GiveUpAfter),
-			LoseLaterWrites: c.LoseLaterWrites,
 		},
 		Say: func(progress string) { fmt.Fprintln(os.Stderr, progress) },
 		Confirm: func(p *recovery.Proposal) bool {

@@ -24,7 +24,7 @@ const (
 // larch recover may have given the node up meanwhile, together with others that return at the same moment. If their
 // machines have kept their marks, they are a majority of their old ranges, and could serve those without anybody else.
 // Any survivor that they meet freezes them, and this wait gives that time to happen. It only limits the harm when the
-// operator was wrong to say that they were switched off. The wait also lasts while an offer stands.
+// operator was wrong to say that they were switched off.
 type absence struct {
 	d *Directory
 
@@ -52,7 +52,7 @@ func (d *Directory) Abreast(byItself bool) bool {
 // mayServeAlone reports whether a range's only voter may serve while it hears nobody. If another node is in service,
 // the range may have grown on to that one since this folder last ran. larch recover can then give that node up.
 func (d *Directory) mayServeAlone() bool {
-	return !d.offer.stands.Load() && (d.Fleet().Replicas == 1 || d.isOnlyNode())
+	return d.Fleet().Replicas == 1 || d.isOnlyNode()
 }
 
 // isOnlyNode reports whether no other node is in service.
@@ -113,15 +113,12 @@ func (a *absence) look() {
 		a.heardAt = now
 	}
 	if a.heardAt == 0 && now >= a.since+newsWait {
-		if !a.alone.Swap(true) && a.d.offer.stands.Load() {
-			cfg.Logger.Warn("this node may have been moved since it stopped, so it serves nothing until another node hears it; " +
-				"start one, or if all are gone for good, run larch recover")
-		}
+		a.alone.Store(true)
 	}
 	// A node without neighbours can have news only from its seeds, unless its cluster is meant to have no second replica.
 	heardAll := heard >= len(cfg.Liveness.All()) && (heard > 0 || a.d.Fleet().Replicas == 1)
 	hasWaited := a.heardAt != 0 && now >= a.heardAt+newsWait
-	if a.d.offer.withdrawIfHeard() && (heardAll || hasWaited) {
+	if heardAll || hasWaited {
 		a.asking.Store(false)
 		return
 	}

@@ -51,13 +51,6 @@ type Config struct {
 	FolderFormat func() formats.Version
 	// AwaitsAnswerFrom reports whether a replica here cannot recover without a node. It must not block.
 	AwaitsAnswerFrom func(keyspace.NodeID) bool
-	// MoveIsOffered is datadir.Store.MoveIsOffered. If so, WithdrawOffer is called once that is safe. It must not block.
-	MoveIsOffered bool
-	WithdrawOffer func()
-	// IsCopy, if set, reports whether the folder is a copy of the files that has yet to catch up. Outdated is then told of
-	// each node that has heard its original come further. Neither may block.
-	IsCopy   func() bool
-	Outdated func()
 	// GivenUp is told, once, of a later lineage that has gone on without the node. The node must then freeze.
 	GivenUp func(by keyspace.Lineage)
 	// Replaced is told, once, that the cluster will never hear this folder again, and serves every range without it. The
@@ -81,8 +74,6 @@ type Directory struct {
 	disputes       disputes
 	doubts         doubts
 	incarnations   incarnations
-	witnesses      witnesses
-	offer          offer
 	givenUp        atomic.Bool          // Config.GivenUp or Config.Replaced has been called
 	recordedAtOpen keyspace.Incarnation // the node's own, in the cache that was loaded
 	movedIn        keyspace.Incarnation // see Past
@@ -110,9 +101,6 @@ func Open(cfg Config) (*Directory, error) {
 	d.movedAtOpen, d.movedIn = own.Addr != cfg.Self.Addr, cache.lastMove(cfg.Self.ID)
 	d.gossip.d, d.saver.d, d.blocks.d, d.joins.d, d.addresses.d, d.absence.d, d.incarnations.d = d, d, d, d, d, d, d
 	d.disputes.d, d.disputes.until = d, map[keyspace.NodeID]time.Duration{}
-	d.witnesses.open(d)
-	d.offer.d = d
-	d.offer.stands.Store(cfg.MoveIsOffered)
 	d.doubts.d, d.doubts.open = d, map[claim]*doubt{}
 	if err := d.saver.load(); err != nil {
 		return nil, err
@@ -135,7 +123,7 @@ func (d *Directory) Start(router command.Submitter) {
 	d.saver.start()
 	d.addresses.claim()
 	now := d.cfg.Runtime.Now()
-	if d.Established() || d.cfg.MoveIsOffered { // or its cluster is only being founded
+	if d.Established() { // or its cluster is only being founded
 		d.absence.end(now, false)
 	}
 	d.absence.ranAt.Store(int64(now))
@@ -168,8 +156,6 @@ func (d *Directory) upkeep() {
 	d.announcing.run(d.announce)
 	d.disputes.review()
 	d.incarnations.tick()
-	d.witnesses.tick()
-	d.offer.tick()
 }
 
 // announce publishes one thing that the directory should have from this node but lacks.

@@ -27,8 +27,7 @@ const (
 	pageMessage                        // since, through, the sender's version, records
 	addressMessage                     // zero, records; see addresses
 	incarnationMessage                 // an incarnation, and the node that was met in it; see incarnations
-	inquiryMessage                     // the sender's incarnation, boot id and time; see witnesses
-	accountMessage                     // that boot id and time, the sender's version, a position and its age, the sender's uptime
+	// Kinds 5 and 6 must not be used again. Nodes of format 10 send them to check a copied folder, and get no answer.
 )
 
 // gossip pulls changes from whichever neighbour's heartbeat shows the latest version.
@@ -63,11 +62,11 @@ func (g *gossip) watchParent(now time.Duration) {
 	n, watched := cfg.Liveness.All()[g.parent]
 	failed := watched && !n.Live && now-n.Since > parentTimeout
 	if g.parent == 0 || failed || now > g.parentUntil {
-		var candidates []keyspace.NodeID
-		for _, n := range g.d.Fleet().Nodes {
-			if n.State != Removed && (!n.Gone || failed) && n.ID != cfg.Self.ID && (failed || n.ID < cfg.Self.ID) {
-				candidates = append(candidates, n.ID)
-			}
+		candidates := g.candidates(failed, failed)
+		if len(candidates) == 0 && g.d.Fleet().Replicas == 1 {
+			// The root of the tree would have no neighbour, since it shares no range. It serves by itself, and without
+			// a neighbour it would never hear that larch recover has gone on without it.
+			candidates = g.candidates(true, false)
 		}
 		g.parent = 0
 		if len(candidates) == 0 {
@@ -81,6 +80,17 @@ func (g *gossip) watchParent(now time.Duration) {
 		g.parentUntil = now + sched.Jitter(cfg.Runtime, lasts)
 	}
 	cfg.Liveness.Watch(g.parent)
+}
+
+// candidates returns the other nodes that may be drawn as a parent.
+func (g *gossip) candidates(withHigherIDs, withGone bool) (ids []keyspace.NodeID) {
+	self := g.d.cfg.Self.ID
+	for _, n := range g.d.Fleet().Nodes {
+		if n.State != Removed && n.ID != self && (withHigherIDs || n.ID < self) && (withGone || !n.Gone) {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
 }
 
 // source picks one of the live neighbours that are furthest ahead, if any is ahead.
@@ -118,10 +128,6 @@ func (g *gossip) receive(from keyspace.NodeID, message []byte) error {
 		if node := keyspace.NodeID(r.Uint()); r.Err() == nil {
 			g.d.incarnations.publish(node, keyspace.Incarnation(since), func(error) {})
 		}
-	case kind == inquiryMessage:
-		g.d.witnesses.answer(from, keyspace.Incarnation(since), &r)
-	case kind == accountMessage:
-		g.d.witnesses.hear(from, since, &r)
 	case kind == pageMessage:
 		through, latest, records := r.Uint(), r.Uint(), readRecords(&r)
 		// A page that starts beyond our version answers an earlier run of this process.

@@ -151,6 +151,17 @@ func unreadable(name string) error {
 	return fmt.Errorf("the file %q in the data folder is damaged, or from a newer version of Larch", name)
 }
 
+// SavedReplicas returns how many replicas a folder's cluster keeps of each range, or zero if the folder does not say.
+// Whatever is wrong with the files is left for Open to find.
+func SavedReplicas(files Files) int {
+	saved, _ := readFile(files, essentialsFile)
+	replicas := Merge(saved.records).Fleet().Replicas
+	if plan, _ := PreparedPlan(files); replicas == 0 && plan != nil { // a founder serves before it has saved its cache
+		return plan.Settings.Replicas
+	}
+	return replicas
+}
+
 // SavedAddr returns the address that SavedNodes has for a node, or "".
 func SavedAddr(files Files, node keyspace.NodeID) string {
 	_, nodes, _ := SavedNodes(files) // whatever is wrong with the file is left for Load to find

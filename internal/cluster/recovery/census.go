@@ -131,31 +131,6 @@ func (c *census) onlyCopies() bool {
 	return !slices.ContainsFunc(c.reports, func(r *Report) bool { return r.Provenance == datadir.Settled })
 }
 
-// outdated returns the nodes whose folders are copies that another node has disproved.
-func (c *census) outdated() []keyspace.NodeID {
-	return nodesOf(slices.DeleteFunc(slices.Clone(c.reports), func(r *Report) bool { return !r.Outdated }))
-}
-
-// doubtfulCopies returns the copies that may be outdated and cannot find out, since they take no part in the cluster.
-// An original has met a run of each superseded node that its folder never had. The unchecked have yet to start their
-// replicas. It returns none if ranges have several replicas, or if every folder is a copy and so none is a witness.
-func (c *census) doubtfulCopies() (superseded, unchecked []keyspace.NodeID) {
-	if c.directory.Fleet().Replicas != 1 || c.onlyCopies() {
-		return nil, nil
-	}
-	for _, r := range c.reports {
-		metOtherRun := func(w *Report) bool { return w.Provenance == datadir.Settled && r.History.Omits(w.Met[r.ID]) }
-		switch {
-		case r.Provenance != datadir.Copied:
-		case slices.ContainsFunc(c.reports, metOtherRun):
-			superseded = append(superseded, r.ID)
-		case !r.Running && !r.Frozen():
-			unchecked = append(unchecked, r.ID)
-		}
-	}
-	return superseded, unchecked
-}
-
 // outlived looks for a witness that knows a report's node by an incarnation which its folder never had. If there is
 // one, it also returns the latest incarnation that anybody knows of that node. Otherwise it returns zeros.
 func (c *census) outlived(r *Report) (latest keyspace.Incarnation, witness keyspace.NodeID) {

@@ -33,8 +33,6 @@ type Options struct {
 	Clones bool
 	// EmptyLostKeys allows keys that no survivor has to begin again empty.
 	EmptyLostKeys bool
-	// LoseLaterWrites allows the cluster to go on from a copy whose original is known to have come further.
-	LoseLaterWrites bool
 	// Revoke returns the value that a record of the directory has once it is revoked, if it is that of a valid token.
 	// If it is nil, tokens are kept, on the operator's word that the directory has lost no revocation.
 	Revoke func(command.Record) (value string, isToken bool)
@@ -386,26 +384,11 @@ func (p *Proposal) planLineage(s Survey, o Options, drawn Head) {
 			gone = append(gone, "keys "+f.Range.Span.String())
 		}
 	}
-	lastCopies, outdated := c.passedOver(plan, Everything), c.outdated()
-	superseded, unchecked := c.doubtfulCopies()
-	takesAnyCopy := o.NewCluster || o.LoseLaterWrites
+	lastCopies := c.passedOver(plan, Everything)
 	switch {
 	case c.directory.Fleet().Replicas == 0:
 		p.Obstacle = errors.New("no node that answers has the cluster's settings: " +
 			"start one that has been a member for longer")
-	case len(outdated) > 0 && !takesAnyCopy:
-		p.Obstacle = fmt.Errorf("the folder of %s is an outdated copy. Its original ran on after the copying, and the writes "+
-			"that it confirmed since would be lost. Stop the copy, start the original, and run larch recover --restored; "+
-			"or if the original is gone for good, add --lose-later-writes", Names(outdated))
-	case len(superseded) > 0 && !takesAnyCopy:
-		p.Obstacle = fmt.Errorf("the folder of %s may be an outdated copy. The node has run on another folder since the "+
-			"copying, and any writes that it confirmed there would be lost. Stop the copy, start the original, and run "+
-			"larch recover --restored; or if no later folder is left, add --lose-later-writes", Names(superseded))
-	case len(unchecked) > 0 && !takesAnyCopy:
-		p.patience = max(p.patience, startPatience)
-		p.Obstacle = fmt.Errorf("the folder of %s is a copy that has not been checked. It takes no part in the cluster, "+
-			"so it cannot ask whether its original ran on. Start it with --moved, and run larch recover again; "+
-			"or if no later folder is left, add --lose-later-writes", Names(unchecked))
 	case len(gone) > 0 && len(p.leftOut) > 0 && !o.EmptyLostKeys:
 		p.Obstacle = fmt.Errorf("an earlier larch recover took effect on %s and can no longer do so on %s, which may "+
 			"have the only replicas of some keys. To keep %s, stop %[1]s and run larch recover again, which loses any "+

@@ -20,8 +20,6 @@ type Report struct {
 	Provenance datadir.Provenance
 	// LeftMachine is datadir.Store.LeftMachine.
 	LeftMachine bool
-	// Outdated is datadir.Store.Outdated.
-	Outdated bool
 	// AnsweredAt is where the survey found the node, and so where orders go. It is not encoded. Addr is only what the
 	// node advertises, and a copy may advertise its original's.
 	AnsweredAt string
@@ -70,7 +68,7 @@ func (r *Report) Frozen() bool { return r.Freeze.Nonce != 0 }
 func (r *Report) Append(b []byte) []byte {
 	b = wire.Bytes(wire.Bytes(wire.Uint(wire.Fixed(b, r.Cluster), r.ID), r.Addr), r.Zone)
 	b = wire.Bool(wire.Uint(r.Past.Append(r.Store.Append(b)), r.Provenance), r.Running)
-	b = r.Prepared.append(wire.Uint(wire.Uint(appendFlag(b, r.Outdated), r.Freeze.Nonce), r.Freeze.By))
+	b = r.Prepared.append(wire.Uint(wire.Uint(b, r.Freeze.Nonce), r.Freeze.By))
 	b = wire.List(wire.Int(appendFlag(b, r.LeftMachine), r.Uptime), r.Heard, func(h Hearing, b []byte) []byte {
 		return wire.Int(wire.Uint(b, h.Node), h.Ago)
 	})
@@ -86,7 +84,7 @@ func DecodeReport(b []byte) (*Report, error) {
 	r.Cluster, r.ID, r.Addr, r.Zone = in.Fixed(), keyspace.NodeID(in.Uint()), in.Text(), in.Text()
 	r.Store, r.Past = keyspace.ReadStoreID(&in), directory.ReadPast(&in)
 	r.Provenance, r.Running = datadir.Provenance(in.Uint()), in.Bool()
-	r.Outdated = readFlag(&in)
+	readFlag(&in) // a node of format 10 may say here that it is an outdated copy, which every copy is now taken to be
 	r.Freeze.Nonce, r.Freeze.By, r.Prepared = in.Uint(), keyspace.Lineage(in.Uint()), readHead(&in)
 	r.LeftMachine, r.Uptime = readFlag(&in), time.Duration(in.Int())
 	r.Heard = wire.ReadList(&in, func(in *wire.Reader) Hearing {

@@ -3,7 +3,7 @@ package main
 // These bugs trust a disk or a history that should not be trusted.
 var _ = register([]bug{
 	{name: "returning-pair-serves-at-once", edits: []edit{
-		{"cluster/directory/directory.go", "if d.Established() || d.cfg.MoveIsOffered {", "if false {"},
+		{"cluster/directory/directory.go", "if d.Established() {", "if false {"},
 		{"cluster/directory/absence.go", "n.Boot != 0 && (n.Live", "n.Boot == 0 || (n.Live"}, // or a start counts as a partition
 	}},
 	{name: "lone-replica-hides-its-wait", edits: []edit{

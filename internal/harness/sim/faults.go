@@ -159,13 +159,12 @@ func (r *run) shutDown() {
 			if m.Member() != member {
 				return
 			}
-			m.Exit(func() {
-				if r.injecting {
-					r.fault(m.Start, "%v is shut down", m)
-				} else {
-					r.After(0, m.Start)
-				}
-			})
+			m.Kill()
+			if r.injecting {
+				r.fault(m.Start, "%v is shut down", m)
+			} else {
+				r.After(0, m.Start)
+			}
 		})
 	})
 }

@@ -377,9 +377,6 @@ func (g *group) Published() *keyspace.Descriptor { return g.host.cfg.RangeOf(g.i
 // Replicated implements replica.Host.
 func (g *group) Replicated() bool { return g.host.cfg.Replicated() }
 
-// MovedWhole implements replica.Host.
-func (g *group) MovedWhole() bool { return g.host.cfg.Store.MovedWhole() && g.host.cfg.MoveConfirmed() }
-
 // EntryCacheFull implements replica.Host.
 func (g *group) EntryCacheFull() bool {
 	return g.host.cfg.Store.Log.CachedBytes() > g.host.cfg.MemoryBytes/entriesShare

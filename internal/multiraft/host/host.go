@@ -73,8 +73,6 @@ type Config struct {
 	Vouch func(command.Credential) command.Status
 	// Replicated reports whether ranges are meant to have more than one replica. It must not block.
 	Replicated func() bool
-	// MoveConfirmed reports whether the other nodes rule out a later folder of this node. It must not block.
-	MoveConfirmed func() bool
 	// Abreast reports whether the node may serve, having listened long enough to know that larch recover did not give
 	// it up while it was away. byItself asks on behalf of a range that has no other voter. It must be cheap.
 	Abreast func(byItself bool) bool

@@ -318,7 +318,6 @@ func (n *node) SavedIncarnation(keyspace.NodeID) keyspace.Incarnation  { return 
 func (n *node) Transferring()                                          {}
 func (n *node) Waived(keyspace.ReplicaID) bool                         { return false }
 func (n *node) Published() *keyspace.Descriptor                        { return nil }
-func (n *node) MovedWhole() bool                                       { return false }
 func (n *node) Replicated() bool                                       { return false }
 func (n *node) LatestIncarnation(keyspace.NodeID) keyspace.Incarnation { return 0 }
 func (n *node) EntryCacheFull() bool                                   { return false }

@@ -219,9 +219,6 @@ func (c *recovery) advance() {
 // have been a quorum by ourselves. That is for an operator to accept.
 func (c *recovery) hopeless() bool {
 	unrestorable := len(c.survey.answered) == 0 || c.survey.members.IsSoleVoter(c.r.self)
-	if c.onlyVoterOf(c.survey.members) && c.r.host.MovedWhole() {
-		unrestorable = false // the operator has accepted it
-	}
 	return c.survey.alone || c.r.log.Recovery == raftlog.Amnesiac && unrestorable || c.excusedTooMany()
 }
 

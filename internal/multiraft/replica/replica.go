@@ -34,8 +34,6 @@ type Host interface {
 	Published() *keyspace.Descriptor
 	// Replicated reports whether the cluster's ranges are meant to have more than one replica.
 	Replicated() bool
-	// MovedWhole reports whether an operator has moved the node by copying its files, and no loss is known.
-	MovedWhole() bool
 	// Health is this node's.
 	Health() health.State
 	// LastSync is how long the last write of this node's log took, with its sync.

@@ -104,8 +104,7 @@ type Tracker struct {
 	links    map[keyspace.NodeID]*link
 	detector detector
 	lastTick time.Duration
-	seen     map[keyspace.NodeID]Sighting
-	before   map[keyspace.NodeID]Sighting // the last in an earlier incarnation than that
+	seen     map[keyspace.NodeID]fence.Position
 }
 
 // link is the exchange of heartbeats with one neighbour. Tracker.mu guards it.
@@ -147,7 +146,7 @@ type heartbeat struct {
 // New returns a Tracker that is silent until Start.
 func New(cfg Config) *Tracker {
 	t := &Tracker{cfg: cfg, boot: cfg.Runtime.Random()>>(64-bootBits) | 1, links: map[keyspace.NodeID]*link{}}
-	t.seen, t.before = map[keyspace.NodeID]Sighting{}, map[keyspace.NodeID]Sighting{}
+	t.seen = map[keyspace.NodeID]fence.Position{}
 	t.detector = detector{Tuning: cfg.Tuning, self: vitals{next: 1}}
 	t.health.Store(new(health.State))
 	t.publish()
@@ -191,23 +190,7 @@ func (t *Tracker) All() map[keyspace.NodeID]Neighbour { return *t.known.Load() }
 func (t *Tracker) Seen(node keyspace.NodeID) fence.Position {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.seen[node].Position
-}
-
-// A Sighting is the furthest that a node has been heard to sync its log, and the local time at which it last said so.
-type Sighting struct {
-	fence.Position
-	At time.Duration
-}
-
-// SeenApartFrom returns this process's latest sighting of a node in any incarnation but one. It is zero if there is none.
-func (t *Tracker) SeenApartFrom(node keyspace.NodeID, present keyspace.Incarnation) Sighting {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if seen := t.seen[node]; seen.Incarnation != present {
-		return seen
-	}
-	return t.before[node]
+	return t.seen[node]
 }
 
 // Echo is a neighbour's answer to one of our heartbeats. Unlike Live it is no hint, and makes no allowance for pauses.
@@ -345,10 +328,7 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 	l := t.link(from, now)
 	before := l.Neighbour
 	if seen := t.seen[from]; cmp.Or(cmp.Compare(b.incarnations.From, seen.Incarnation), cmp.Compare(b.syncs, seen.Syncs)) >= 0 {
-		if b.incarnations.From != seen.Incarnation {
-			t.before[from] = seen
-		}
-		t.seen[from] = Sighting{fence.Position{Incarnation: b.incarnations.From, Syncs: b.syncs}, now}
+		t.seen[from] = fence.Position{Incarnation: b.incarnations.From, Syncs: b.syncs}
 	}
 	if b.boot != l.Boot || b.stamp >= l.theirStamp { // or it has been overtaken
 		t.hear(l, &b, now)

@@ -16,16 +16,12 @@ const (
 	adviceOnRecovery  = "bring the awaited nodes back with their disks, or end the wait with `larch recover --excuse`"
 	adviceOnDispute   = "stop the node that runs on an old folder, and then end the wait with `larch recover --excuse`"
 	adviceOnLoneVoter = "if that lasts, see that it runs on its latest folder, and go on from that with `larch recover --restored`"
-	adviceOnOutdated  = "stop the outdated copy, start its original, and only then run `larch recover --restored`"
 	adviceOnOldDisk   = "if that lasts, end the wait with `larch recover --excuse`, " +
 		"or if that cannot and a disk has been rolled back, with `larch recover --restored`"
 )
 
 // adviseOnWait says how to end a wait for some nodes. One that runs, and yet is waited for, has lost a part of its log.
 func (r *roster) adviseOnWait(o *outage) string {
-	if o.hasLoneVoter && r.anyNodeHas("outdated-copy") {
-		return adviceOnOutdated
-	}
 	if o.hasLoneVoter {
 		return adviceOnLoneVoter // no excuse helps that one
 	}

@@ -18,7 +18,6 @@ func TestAnOutageNamesItsCauseAndACommandThatEndsIt(t *testing.T) {
 		{3, []*adminpb.Replica{{Node: 1}, {Node: 2, Waiting: []uint32{3}}}, nil, adviceOnRecovery},
 		{3, []*adminpb.Replica{{Node: 1}, {Node: 2, Waiting: []uint32{3}}}, dispute, adviceOnDispute},
 		{1, []*adminpb.Replica{{Node: 1, Waiting: []uint32{1}}}, nil, adviceOnLoneVoter},
-		{1, []*adminpb.Replica{{Node: 1, Waiting: []uint32{1}}}, []*adminpb.Problem{{Kind: "outdated-copy"}}, adviceOnOutdated},
 		{3, []*adminpb.Replica{{Node: 1}, {Node: 2, Damaged: true}}, nil, "no majority without n2 and n3"},
 		{3, []*adminpb.Replica{{Node: 1}, {Node: 2, Damaged: true}}, nil, "has a damaged replica on n2"},
 	} {

@@ -30,7 +30,7 @@ import (
 // messages register with the Mux as they are made, and the network delivers nothing until Config.OnMember.
 func assemble(c *Core) (*Member, error) {
 	cfg, s, rt := c.cfg, c.store, c.cfg.Runtime
-	m := &Member{Identity: s.Identity(), Clock: clustertime.NewClock(rt), rt: rt, folder: s}
+	m := &Member{Identity: s.Identity(), Clock: clustertime.NewClock(rt), rt: rt}
 	m.Ticks = ticks.NewHeard(ticks.Founding(cmp.Or(s.IDWindow(), cfg.Host.IDWindow)))
 	m.Workers, m.Rounds = rt.MainPool("step", max(2, cfg.Host.Cores)), pace.NewNode(rt, m.Clock, cfg.Host.BusyRate)
 	m.Relay = relay.New(relay.Config{Self: m.Node, Runtime: rt, Network: cfg.Connect(m.Identity, registry{m}), Mux: cfg.Mux, Addr: cfg.Addr, Registry: registry{m}})
@@ -103,7 +103,6 @@ func (m *Member) openDirectory(c *Core, network peer.Network) (err error) {
 		Runtime: m.rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence, Files: s, Logger: cfg.Logger,
 		Lineage: m.Lineage, History: s.History(), GivenUp: c.giveUp, Replaced: func(w directory.Welcome) { c.reopen(&w) },
 		Moved: cfg.Moved, FolderFormat: s.Format, AwaitsAnswerFrom: m.AwaitsAnswerFrom,
-		MoveIsOffered: s.MoveIsOffered(), WithdrawOffer: c.withdrawOffer, IsCopy: c.isCopy, Outdated: c.noteOutdated,
 	})
 	if err != nil || !m.Directory.Established() { // a folder that has lost its cache knows of no version
 		return err
@@ -127,8 +126,7 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime, HasDeadLink: m.hasDeadLink, Uninformed: m.Directory.Uninformed,
 		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch,
 		Abreast: m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
-		MoveConfirmed: m.Directory.MoveConfirmed,
-		RangeBefore:   m.Directory.RangeBefore, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
+		RangeBefore: m.Directory.RangeBefore, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
 		ActiveFormat: func() formats.Version { return m.Directory.Formats().Active },
 		Ticks:        m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts, Build: cfg.Build,
 		HistoryWindow: func() time.Duration { return time.Duration(m.history.Load()) }, WallMillis: cfg.WallMillis,

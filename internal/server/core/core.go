@@ -104,6 +104,7 @@ func Open(cfg Config) (*Core, error) {
 	}
 	cfg.Predecessor = format8.Folder(entry.MayBeSplit)
 	cfg.ListedAddr = func(f datadir.Folder, node keyspace.NodeID) string { return directory.SavedAddr(f, node) }
+	cfg.ListedReplicas = func(f datadir.Folder) int { return directory.SavedReplicas(f) }
 	cfg.Config.Replace = replacement(cfg.Replace)
 	s, err := datadir.Open(cfg.Config)
 	if err != nil {
@@ -136,29 +137,36 @@ func (c *Core) resume() error {
 	if err := c.dormant.Resume(); err != nil {
 		return err
 	}
-	if c.waiting = cmp.Or(frozen(c.store), adviseCopy(cmp.Or(c.cfg.StandBy, c.store.Misplaced()))); c.waiting != nil {
+	if c.waiting = cmp.Or(frozen(c.store), c.waitAsCopy()); c.waiting != nil {
 		return nil
 	}
 	return c.start()
 }
 
-// adviseCopy returns why a copy waits and what to do, or nil if it is none.
-// It does not go on when the original stops, or the next restart of that one would hand its place to the copy.
-func adviseCopy(copied error) error {
-	if copied == nil {
-		return nil
+// waitAsCopy says why the folder must wait as a copy, and what to do about it. It returns nil if the folder may run.
+// A copy does not go on when its original stops, or the next restart of the original would hand its place to the copy.
+func (c *Core) waitAsCopy() error {
+	const secondCluster = "to make a second cluster of copies, run larch recover --new-cluster on them"
+	copied := cmp.Or(c.cfg.StandBy, c.store.Misplaced())
+	switch self := c.store.Identity(); {
+	case c.store.IsUnreplicatedCopy():
+		copied = cmp.Or(copied, fmt.Errorf("this data folder is a copy of n%d of cluster %x", self.Node, self.Cluster))
+		return fmt.Errorf("%w, so this node waits and takes no part; with one replica of each range, nothing can show "+
+			"that a copy has every write, so run the original if you can; to go on from this copy and lose any later "+
+			"writes, switch the original off and run larch recover --restored with this node in --addr, and %s",
+			copied, secondCluster)
+	case copied != nil:
+		return fmt.Errorf("%w, so this node waits and takes no part; to move the node here, stop that one and start "+
+			"this one again with --moved, and %s", copied, secondCluster)
 	}
-	return fmt.Errorf("%w, so this node waits and takes no part; to move the node here, stop that one and start this one "+
-		"again with --moved, and to make a second cluster of copies, run larch recover --new-cluster on them", copied)
+	return nil
 }
 
 // Waiting says why a member's folder takes no part in its cluster, or returns nil. It does not wait.
 func (c *Core) Waiting() error { return c.waiting }
 
 // WaitsAsCopy reports whether the reason for Waiting is that the folder is a copy. It does not wait.
-func (c *Core) WaitsAsCopy() bool {
-	return c.waiting != nil && cmp.Or(c.cfg.StandBy, c.store.Misplaced()) != nil
-}
+func (c *Core) WaitsAsCopy() bool { return c.waiting != nil && c.waitAsCopy() != nil }
 
 // allow says why the node may not belong to a cluster, if it may not.
 func (cfg *Config) allow(cluster uint64) error {
@@ -166,31 +174,6 @@ func (cfg *Config) allow(cluster uint64) error {
 		return nil
 	}
 	return fmt.Errorf("%w: the --cluster-id of %s is %x, not %x", directory.ErrOtherCluster, cfg.Addr, cfg.Cluster, cluster)
-}
-
-// OfferMove lets a copy of the folder go on as this node, if ranges have no other replica to recover from. The runtime
-// must have stopped.
-func (c *Core) OfferMove() {
-	if m := c.Member(); m == nil || !m.Directory.ShouldOfferMove() {
-		return
-	}
-	if err := c.store.OfferMove(); err != nil {
-		c.cfg.Logger.Warn("could not note this stop, so a copy of this folder will need larch recover --restored", "error", err)
-	}
-}
-
-func (c *Core) withdrawOffer() {
-	c.labeller.Submit(sched.Func(func() { _ = c.store.WithdrawOffer() })) // or the next start must be heard too
-}
-
-func (c *Core) isCopy() bool { return c.store.Provenance() == datadir.Copied }
-
-func (c *Core) noteOutdated() {
-	c.labeller.Submit(sched.Func(func() {
-		if err := c.store.NoteOutdated(); err != nil {
-			c.store.Fail(err) // or larch recover could go on from this folder unwarned
-		}
-	}))
 }
 
 // Close releases the data folder. The runtime must have stopped.

@@ -85,10 +85,9 @@ func (m *Member) belongs(id keyspace.NodeID) bool {
 
 // spared reports whether this node is to refuse the snapshot of a new replica. That is so only if ranges have one
 // replica each. Among several, a learner must take its snapshot, so that it can answer the members that recover.
-// An outdated copy refuses too, since its operator is told to stop it.
 func (m *Member) spared() bool {
 	fleet := m.Directory.Fleet()
-	return fleet.Replicas == 1 && (placement.Spares(fleet, m.Node) || m.Outdated())
+	return fleet.Replicas == 1 && placement.Spares(fleet, m.Node)
 }
 
 func (m *Member) storeOf(id keyspace.NodeID) keyspace.StoreID {

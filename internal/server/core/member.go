@@ -50,7 +50,6 @@ type Member struct {
 	Relay     *relay.Network // takes every message round dead links
 
 	rt         sched.Runtime
-	folder     *datadir.Store
 	started    time.Duration
 	hasNews    atomic.Bool
 	history    atomic.Int64 // the history window, which every entry asks for
@@ -83,9 +82,6 @@ func (m *Member) HasNews() bool {
 	}
 	return heard
 }
-
-// Outdated reports whether the folder is a copy that is known to lack some of its original's log.
-func (m *Member) Outdated() bool { return m.folder.Outdated() }
 
 // Time returns what the node tells those whose calls it serves.
 func (m *Member) Time() call.Time {

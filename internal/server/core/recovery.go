@@ -61,7 +61,6 @@ func (c *Core) Report() (*recovery.Report, error) {
 	r := &recovery.Report{
 		Cluster: self.Cluster, Node: directory.Node{ID: self.Node, Addr: c.cfg.Addr, Zone: c.cfg.Zone, Store: self.Store},
 		Provenance: c.store.Provenance(), LeftMachine: c.store.LeftMachine(), Excuses: c.store.Excuses(),
-		Outdated: c.store.Outdated(),
 	}
 	r.Freeze, _ = c.store.Frozen()
 	if m := c.Member(); m != nil {
@@ -215,9 +214,7 @@ func (c *Core) settle(m *Member) {
 		c.labeller.Submit(sched.Func(func() {
 			recorded, _ := m.Directory.Fleet().Node(m.Node)
 			behind := func(s host.Status) bool { return s.Recovering || s.Term == 0 }
-			// With one replica there is nobody to catch up from, so a disproof stands even if the copy holds no replica.
-			staysOutdated := m.Outdated() && m.Directory.Fleet().Replicas == 1
-			if recorded.Store == m.Store && !staysOutdated && !slices.ContainsFunc(m.Host.Replicas(), behind) {
+			if recorded.Store == m.Store && !slices.ContainsFunc(m.Host.Replicas(), behind) {
 				_ = c.store.Settle() // on a full disk it is tried again
 			}
 			c.settle(m)

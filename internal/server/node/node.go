@@ -317,9 +317,6 @@ func (n *node) stop(exiting bool) error {
 		}
 		n.closeAPIs()
 		n.runtime.Stop()
-		if exiting {
-			n.core.OfferMove()
-		}
 		stopped <- n.closeStore(loan)
 	}()
 	select {

@@ -19,7 +19,7 @@ func (n *node) watchProblems(m *core.Member) {
 	n.problems.Add(diskChecks(m)...)
 	n.problems.Add(n.loadChecks(m)...)
 	n.problems.Add(slowChecks(m)...)
-	n.problems.Add(linkCheck(m), cutOffCheck(m), historyCheck(m), outdatedCheck(m), n.tokensCheck())
+	n.problems.Add(linkCheck(m), cutOffCheck(m), historyCheck(m), n.tokensCheck())
 	sched.Every(n.runtime, problem.Period, func() { n.problems.Look(n.runtime.Now()) })
 }
 
@@ -131,16 +131,6 @@ func (n *node) loadChecks(m *core.Member) []problem.Check {
 		Advice:  "use fewer connections, or raise --memory and the limit on open files",
 		Present: problem.Rising(func() uint64 { return n.redis.TurnedAway() + n.port.TurnedAway() }),
 	}}
-}
-
-func outdatedCheck(m *core.Member) problem.Check {
-	return problem.Check{
-		Kind: "outdated-copy",
-		Why:  "the data folder is an outdated copy, so to go on from it would lose what its original has confirmed since",
-		Advice: "stop it and start the original; " +
-			"if that is gone for good, see `larch recover --dry-run`",
-		Present: m.Outdated,
-	}
 }
 
 func historyCheck(m *core.Member) problem.Check {

@@ -33,7 +33,7 @@ func (s *Store) Provenance() Provenance { return s.currentLabel().Provenance }
 
 // Settle durably records that all of the folder's replicas have caught up with their ranges.
 func (s *Store) Settle() error {
-	return s.updateLabel(func(l *label) { l.Provenance, l.LeftMachine, l.Outdated = Settled, false, false })
+	return s.updateLabel(func(l *label) { l.Provenance, l.LeftMachine = Settled, false })
 }
 
 // Misplaced says why the folder must take no part in its cluster, if it may be a copy, has been started at another
@@ -48,6 +48,24 @@ func (s *Store) Misplaced() error {
 			"and n%d of cluster %x last ran at %s", l.Node, l.Cluster, l.Addr)
 	}
 	return fmt.Errorf("this data folder is a copy of n%d of cluster %x, which last ran at %s", l.Node, l.Cluster, l.Addr)
+}
+
+// IsUnreplicatedCopy reports whether the folder is a copy of the files, in a cluster that has one replica of each range.
+// No other node could show that such a copy has every write of its original, or give it the writes that it lacks. So it
+// must take no part in its cluster until larch recover has chosen it, whatever Config.Moved says.
+func (s *Store) IsUnreplicatedCopy() bool { return s.unreplicated && s.Provenance() == Copied }
+
+// markID returns the id under which the machine keeps the folder's mark.
+//
+// A copy has its original's disk id. If it advanced that mark, an original on the same machine would afterwards seem
+// to have lost writes, and with one replica it could not recover from that by itself. So an unreplicated copy has a
+// mark of its own until an operator confirms a recovery, which freezes it. Disk ids are odd, and this id is even.
+func (s *Store) markID() uint64 {
+	isCopy := s.label.Provenance == Copied || s.IsCopy(s.cfg.Anchor)
+	if _, frozen := s.Frozen(); s.unreplicated && isCopy && !frozen {
+		return ^s.label.Store.Disk
+	}
+	return s.label.Store.Disk
 }
 
 // IsCopy reports whether the folder lacks the anchor that its label records. It changes nothing, so it can be asked

@@ -154,24 +154,20 @@ func TestALabelWithoutAnAddressGoesFirstByTheListOfNodes(t *testing.T) {
 	must(t, m.Misplaced())
 }
 
-func TestAMoveCoversNoLossButTheCopying(t *testing.T) {
-	for _, was := range []struct{ offered, lost bool }{{true, false}, {true, true}, {false, false}} {
-		m := newMachine(t)
-		if was.lost {
-			m.Logs[0].Recovery = raftlog.Amnesiac
-			m.acknowledge("after the loss")
-		}
-		if was.offered {
-			must(t, m.OfferMove())
+func TestAnUnreplicatedCopyLeavesItsOriginalsMarkAlone(t *testing.T) {
+	m := newMachine(t)
+	m.replicas = 1
+	m.stop()
+	original := m.disk
+	m.copyFiles()
+	for _, m.moved = range []bool{false, true} {
+		if m.expect(Copied, raftlog.Amnesiac); !m.IsUnreplicatedCopy() {
+			t.Errorf("with moved %v, the copy may take part in its cluster", m.moved)
 		}
 		m.stop()
-		m.copyFiles()
-		for _, m.moved = range []bool{false, true, false} {
-			m.expect(Copied, raftlog.Amnesiac)
-			if got := m.MovedWhole(); got != (m.moved && was.offered && !was.lost) {
-				t.Errorf("said to have moved: %v, of a folder that was %+v, MovedWhole is %v", m.moved, was, got)
-			}
-			m.stop()
-		}
+	}
+	m.disk, m.moved = original, false
+	if m.expect(Settled, raftlog.Normal); m.IsUnreplicatedCopy() {
+		t.Error("the original is taken for a copy")
 	}
 }

@@ -44,7 +44,6 @@ func (s *Store) Thaw() error { return s.updateLabel(func(l *label) { l.Freeze = 
 func (s *Store) EnterLineage(cluster uint64, lineage keyspace.Lineage) error {
 	return s.updateLabel(func(l *label) {
 		l.Cluster, l.Lineage, l.Provenance, l.Addr = cluster, lineage, Settled, s.cfg.Addr
-		l.Outdated = false
 	})
 }
 

@@ -27,7 +27,8 @@ import (
 
 // machine is a simulated disk with real marks, and a store on it that has one replica.
 type machine struct {
-	listed string // the address in its list of nodes
+	listed   string // the address in its list of nodes
+	replicas int    // in its settings
 	*world.World
 	*Store
 	t       *testing.T
@@ -70,7 +71,8 @@ func (m *machine) start() (err error) {
 	}
 	m.Store, err = Open(Config{
 		Anchor: fs.Anchor, Moved: m.moved,
-		ListedAddr: func(Folder, keyspace.NodeID) string { return m.listed }, Replace: m.replace,
+		ListedReplicas: func(Folder) int { return m.replicas },
+		ListedAddr:     func(Folder, keyspace.NodeID) string { return m.listed }, Replace: m.replace,
 		FS: seen, Dir: "/data", Addr: m.addr, Marks: m.marks, Runtime: m.Spawn(0), Observer: observe.Nobody{},
 		Logger: slog.New(slog.DiscardHandler), Fatal: func(error) {}, MemoryBytes: 8 << 20, SegmentBytes: 4 << 10, StartAnew: m.anew,
 	})

@@ -22,23 +22,6 @@ const (
 
 var errNoAnswer = errors.New("the call timed out")
 
-// Exit ends a process that has left its ranges, and has it offer its folder for a move, as package node does.
-// Then it calls stopped, unless the process has died meanwhile.
-func (m *Machine) Exit(stopped func()) {
-	l := m.instance
-	if m.Member() == nil || !m.Member().Directory.ShouldOfferMove() {
-		m.Kill()
-		stopped()
-		return
-	}
-	l.main.Submit(sched.Func(func() {
-		if l.node.OfferMove(); l.process.Alive() {
-			m.Kill()
-			stopped()
-		}
-	}))
-}
-
 // ShutDownLending stops the process in good order, and lends its mark as package node does when the machine is going
 // down. Then it calls stopped, unless the process has died meanwhile. It does nothing if the machine runs no member.
 func (m *Machine) ShutDownLending(stopped func()) {

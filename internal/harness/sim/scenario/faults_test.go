@@ -212,7 +212,7 @@ func (s *story) tamper(l line) string {
 }
 
 func (s *story) shutDown(m *cluster.Machine) {
-	m.Do(func(member *core.Member) { member.Leave(func() { m.Exit(func() {}) }) })
+	m.Do(func(member *core.Member) { member.Leave(m.Kill) })
 	s.Require("the node shuts down", limit, func() bool { return m.Process() == nil })
 }
 

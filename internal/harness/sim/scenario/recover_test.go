@@ -37,7 +37,6 @@ func (s *story) recover(l line) string {
 		Options: recovery.Options{
 			OnlyExcuse: l.HasArg("excuse"), Restored: l.HasArg("restored"), NewCluster: l.HasArg("new-cluster"),
 			EmptyLostKeys: l.HasArg("empty-lost-keys"), Clones: l.HasArg("clones"), Silence: directory.GiveUpAfter,
-			LoseLaterWrites: l.HasArg("lose-later-writes"),
 		},
 		Reaches: func() []*cluster.Machine { return reached },
 		Confirm: func(p *recovery.Proposal) bool { lines = append(lines, summarize(p)); return true },
