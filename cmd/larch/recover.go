@@ -26,21 +26,23 @@ func init() {
 		&recoverCmd{})
 }
 
-// The words that confirm each remedy. For a new lineage, they are the one thing that Larch cannot check.
+// The words that confirm each remedy. That a machine is off is the one thing that Larch cannot check.
 const (
 	confirmExcuse  = "excuse"
 	confirmLineage = "recover"
-	confirmGivenUp = "they are off"
+	confirmOff     = "they are off"
 )
+
+var errNothingChanged = errors.New("not confirmed, so nothing changed; --yes confirms without asking")
 
 // Each switch is off since it stands for something that only the operator can know. None has a gain to measure, and no
 // forgotten variable may turn one on. See journal/two-histories.md.
 type recoverCmd struct {
 	clusterFlags
 	DryRun bool `help:"Show the plan, and neither ask nor act." xor:"consent,cancel"`
-	Yes    bool `help:"Act without asking. Every node that does not answer must be switched off." xor:"consent" env:"-"`
+	Yes    bool `help:"Act without asking. Every machine that the plan names must be switched off." xor:"consent" env:"-"`
 
-	Excuse     bool `help:"Only end a majority's waits. This loses nothing, and does not ask." xor:"mode" env:"-"`
+	Excuse     bool `help:"Only end a majority's waits. This loses nothing, and asks only if a node has changed machines." xor:"mode" env:"-"`
 	Cancel     bool `help:"Let frozen nodes run again, as they were." xor:"mode,cancel" env:"-"`
 	Restored   bool `help:"The folders are this cluster's own, moved or restored. It keeps its id." xor:"mode" env:"-"`
 	NewCluster bool `help:"Make a separate cluster of the copied folders that --addr names." xor:"mode" env:"-"`
@@ -62,13 +64,14 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		Cluster: cluster.Everyone(ctx, c.NewCluster),
 		Options: recovery.Options{
 			OnlyExcuse: c.Excuse, Restored: c.Restored, NewCluster: c.NewCluster, EmptyLostKeys: c.EmptyLostKeys,
-			Clones: c.Clones, MachinesAreOff: c.Yes, Silence: cmp.Or(c.Silence, directory.GiveUpAfter),
+			Clones: c.Clones, Silence: cmp.Or(c.Silence, directory.GiveUpAfter),
 		},
 		Say: func(progress string) { fmt.Fprintln(os.Stderr, progress) },
 		Confirm: func(p *recovery.Proposal) bool {
 			view := viewOf(p)
 			view.print(c.commentary())
-			if !c.Yes && !c.Excuse && !confirm(ctx, view) {
+			mustAsk := !c.Excuse || len(p.MustBeOff) > 0
+			if mustAsk && !c.Yes && !confirm(ctx, view) {
 				return false
 			}
 			rounds = append(rounds, view)
@@ -87,7 +90,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 
 	err := run.Recover()
 	if errors.Is(err, recovery.ErrNotConfirmed) && len(rounds) == 0 {
-		return errors.New("not confirmed, so nothing changed; --yes confirms without asking")
+		return errNothingChanged
 	} else if errors.Is(err, context.Canceled) && len(rounds) > 0 {
 		return fmt.Errorf("%w. The recovery is not finished until larch recover succeeds", err)
 	} else if errors.As(err, new(*recovery.LeftOutError)) {
@@ -146,7 +149,9 @@ func (c *recoverCmd) dryRun(run *recovery.Run) error {
 
 func (c *recoverCmd) cancel(run *recovery.Run) error {
 	thawed, err := run.Cancel()
-	if err != nil {
+	if errors.Is(err, recovery.ErrNotConfirmed) {
+		return errNothingChanged
+	} else if err != nil {
 		return err
 	}
 	return c.print(map[string]any{"thawed": append([]keyspace.NodeID{}, thawed...)}, func() {
@@ -156,8 +161,8 @@ func (c *recoverCmd) cancel(run *recovery.Run) error {
 
 // proposalView is a recovery.Proposal, for people and for --json.
 type proposalView struct {
-	Action    string            `json:"action"` // excuse, lineage, finish or none
-	Nodes     []keyspace.NodeID `json:"nodes"`  // that are excused, that go on, or that have yet to finish
+	Action    string            `json:"action"` // excuse, lineage, finish, freeze, thaw or none
+	Nodes     []keyspace.NodeID `json:"nodes"`  // that the action excuses, goes on with, finishes on, freezes or thaws
 	Ranges    int               `json:"ranges"` // whose waits end, or that are kept as they are
 	Cluster   string            `json:"new_cluster,omitempty"`
 	GivenUp   []givenUpView     `json:"given_up,omitempty"`
@@ -166,13 +171,38 @@ type proposalView struct {
 	Obstacle  string            `json:"obstacle,omitempty"`
 	MayRemain string            `json:"may_remain,omitempty"`
 
-	Moved         []keyspace.NodeID `json:"moved,omitempty"` // whose old machines must be off
-	RevokesTokens bool              `json:"revokes_tokens,omitempty"`
+	MustBeOff     []machineView `json:"must_be_off,omitempty"`
+	Strays        []givenUpView `json:"strays,omitempty"` // that were given up earlier, and are running
+	RevokesTokens bool          `json:"revokes_tokens,omitempty"`
 }
 
 type givenUpView struct {
 	ID   keyspace.NodeID `json:"id"`
 	Addr string          `json:"addr"`
+}
+
+type machineView struct {
+	Node keyspace.NodeID `json:"node"`
+	Role string          `json:"role"` // silent, original or former
+	Name string          `json:"name"` // empty if that is not known
+}
+
+const silentMachine, originalMachine, formerMachine = "silent", "original", "former"
+
+// describe says which machine this is, and what is lost if it is not off.
+func (m machineView) describe() string {
+	switch m.Role {
+	case originalMachine:
+		return fmt.Sprintf("the original of n%d's folder, on %s. n%[1]d goes on from a copy, so whatever the original "+
+			"has confirmed since the copying is lost, and so is whatever it confirms if it runs again.",
+			m.Node, cmp.Or(m.Name, "the machine from which it was copied"))
+	case formerMachine:
+		return fmt.Sprintf("the machine that n%d has left, %s. If n%[1]d starts there again before that machine has "+
+			"rebooted, it can make a majority with the absent nodes, and writes confirmed from now on can be lost.",
+			m.Node, cmp.Or(m.Name, "on which it ran before its present one"))
+	}
+	return fmt.Sprintf("n%d at %s. If it is only cut off, or starts again on its folder, it can serve counts that "+
+		"differ from these nodes', and the writes that it confirms are lost.", m.Node, m.Name)
 }
 
 type damagedView struct {
@@ -205,7 +235,20 @@ func viewOf(p *recovery.Proposal) proposalView {
 	if p.MayRemain != nil {
 		v.MayRemain = p.MayRemain.Error()
 	}
+	roles := map[recovery.Role]string{
+		recovery.Silent: silentMachine, recovery.Original: originalMachine, recovery.Former: formerMachine,
+	}
+	for _, m := range p.MustBeOff {
+		v.MustBeOff = append(v.MustBeOff, machineView{m.Node, roles[m.Role], m.Name})
+	}
 	switch {
+	case len(p.Thawed) > 0:
+		v.Action, v.Nodes = "thaw", p.Thawed
+	case len(p.Strays) > 0:
+		v.Action = "freeze"
+		for _, r := range p.Strays {
+			v.Nodes, v.Strays = append(v.Nodes, r.ID), append(v.Strays, givenUpView{r.ID, r.Addr})
+		}
 	case len(p.Unfinished) > 0:
 		v.Action, v.Nodes = "finish", p.Unfinished
 	case len(p.Excuses) > 0:
@@ -213,7 +256,6 @@ func viewOf(p *recovery.Proposal) proposalView {
 		for _, e := range p.Excuses {
 			nodes[e.Node], ranges[e.Range] = true, true
 		}
-		v.Moved = p.Moved
 		v.Action, v.Nodes, v.Ranges = "excuse", slices.Sorted(maps.Keys(nodes)), len(ranges)
 	case p.Plan != nil:
 		v.Action, v.Ranges = "lineage", len(p.Plan.Kept)
@@ -254,6 +296,15 @@ func (v *proposalView) takePlan(p *recovery.Proposal) {
 func (v proposalView) print(out io.Writer) {
 	nodes := recovery.Names(v.Nodes)
 	switch v.Action {
+	case "thaw":
+		fmt.Fprintf(out, "A larch recover has gone on without %s, which will run again on the data from before it.\n"+
+			"Whatever the recovered cluster has confirmed is not in that data.\n", nodes)
+	case "freeze":
+		for _, n := range v.Strays {
+			fmt.Fprintf(out, "Still running: n%d at %s, which an earlier larch recover gave up\n", n.ID, n.Addr)
+		}
+		fmt.Fprintln(out, "These nodes will be frozen. Their folders are kept, but the cluster lacks whatever they "+
+			"have confirmed.\nIf they are the side that you want, do not go on: stop the other side.")
 	case "finish":
 		fmt.Fprintf(out, "An earlier larch recover was interrupted. Its plan will be carried out on %s too.\n", nodes)
 	case "excuse":
@@ -264,8 +315,8 @@ func (v proposalView) print(out io.Writer) {
 	case "lineage":
 		v.printPlan(out)
 	}
-	if len(v.Moved) > 0 {
-		fmt.Fprintf(out, "The machine on which %s ran before must have been switched off or rebooted since.\n", recovery.Names(v.Moved))
+	for _, m := range v.MustBeOff {
+		fmt.Fprintln(out, "Must be off:", m.describe())
 	}
 	if v.MayRemain != "" {
 		fmt.Fprintln(out, "Other ranges have no majority yet. The excuse may bring them back; if not, the next round says so.")
@@ -331,29 +382,27 @@ func printOutcome(rounds []proposalView) {
 		if v.RevokesTokens {
 			fmt.Fprintln(stdout, "Every token has been revoked. Make new ones with larch token create.")
 		}
-		if v.givesUpNodes() {
-			fmt.Fprintln(stdout, "Empty the data folders of the nodes that were given up before they start again.")
+		if v.givesUpFolders() {
+			fmt.Fprintln(stdout, "Empty the data folders that were given up, before any node starts on them again.")
 		}
 	}
 }
 
-// givesUpNodes reports whether some nodes could go on serving under the cluster's id.
-func (v proposalView) givesUpNodes() bool { return len(v.GivenUp) > 0 && v.Cluster == "" }
+// givesUpFolders reports whether some folders could go on serving under the cluster's id.
+func (v proposalView) givesUpFolders() bool {
+	return v.Action == "freeze" || v.Action == "lineage" && len(v.MustBeOff) > 0
+}
 
 func confirm(ctx context.Context, v proposalView) bool {
-	word := confirmLineage
-	if len(v.Moved) > 0 {
-		word = confirmGivenUp
-	} else if v.Action == "excuse" {
-		word = confirmExcuse
-	} else if v.givesUpNodes() {
-		word = confirmGivenUp
-		fmt.Fprint(os.Stderr, "\nLarch cannot tell a dead machine from one behind a network partition. "+
-			"If the nodes that are given up\n"+
-			"are still running, they may go on taking writes, which will be lost. Switch their machines off first,\n"+
-			"and keep them off until their data folders have been emptied.")
+	switch {
+	case len(v.MustBeOff) > 0:
+		fmt.Fprintln(os.Stderr, "\nLarch cannot tell a machine that is off from one behind a network partition.\n"+
+			"Switch off what is named above, and start no node there until its data folder has been emptied.")
+		return confirmWord(ctx, confirmOff)
+	case v.Action == "excuse":
+		return confirmWord(ctx, confirmExcuse)
 	}
-	return confirmWord(ctx, word)
+	return confirmWord(ctx, confirmLineage)
 }
 
 // confirmWord asks the operator to type a word, and reports whether that was the answer.

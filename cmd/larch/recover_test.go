@@ -37,7 +37,7 @@ func TestAPlanNamesWhatIsGivenUpAndWhatIsAtRisk(t *testing.T) {
 			t.Errorf("%q is missing from:\n%s", want, &out)
 		}
 	}
-	if !view.givesUpNodes() {
+	if !view.givesUpFolders() {
 		t.Error("the operator is not asked whether n2 is off")
 	}
 }

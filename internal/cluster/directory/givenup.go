@@ -14,12 +14,11 @@ import (
 
 func givenUpName(id keyspace.NodeID) string { return "given-up/" + strconv.FormatUint(uint64(id), 10) }
 
-// newlyGivenUp returns the records for those of a refounded directory's nodes that take no part in it.
-func (c *Cache) newlyGivenUp(nodes []Node) (records []command.Record) {
-	for _, n := range nodes {
-		old, isAbsent := c.Record(givenUpName(n.ID)), n.Gone && n.State != Removed
-		if isAbsent && old.Value == "" {
-			records = append(records, command.Record{Name: givenUpName(n.ID), Epoch: old.Epoch + 1, Value: "yes"})
+// StrayRecords returns the records that a refounded directory needs, to remember that some nodes' folders are given up.
+func (c *Cache) StrayRecords(nodes []keyspace.NodeID) (records []command.Record) {
+	for _, id := range nodes {
+		if old := c.Record(givenUpName(id)); old.Value == "" {
+			records = append(records, command.Record{Name: givenUpName(id), Epoch: old.Epoch + 1, Value: "yes"})
 		}
 	}
 	return records

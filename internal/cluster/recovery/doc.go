@@ -26,5 +26,10 @@
 //  4. Each survivor enters the lineage, and applies the plan before any of its replicas opens. The node with the
 //     lowest id goes first, both here and in step 3, so that it decides between two runs that race.
 //
+// # Machines that must be off
+//
+// Either remedy can rest on some machine being off, which only the operator can know. Proposal.MustBeOff names each
+// such machine. If a later run reaches a node that was given up and is running all the same, it freezes that node.
+//
 // A run that is interrupted is finished by the next. The package does no I/O of its own: see Cluster.
 package recovery

@@ -14,7 +14,7 @@ type Step uint8
 const (
 	// Excuse has a running node's replicas do without some members: Excuses.
 	Excuse Step = iota + 1
-	// Freeze stops the node's replicas: Absent, Silence and Outlived.
+	// Freeze stops the node's replicas: Absent, Silence and Outlived, or else the Lineage that has gone on without it.
 	Freeze
 	// Prepare has a frozen node save a plan, in place of any other: Plan.
 	Prepare

@@ -82,6 +82,8 @@ func (c *census) draft(cluster uint64, lineage keyspace.Lineage, o Options) *Pla
 	p.Records = c.withNextTicks(p.Records, ticks.Reading{})
 	if o.NewCluster {
 		p.Records = append(p.Records, directory.Separation(c.addrs()))
+	} else if cluster == c.reports[0].Cluster { // the originals of copies are given up too
+		p.Records = append(p.Records, c.directory.StrayRecords(nodesOf(c.copies()))...)
 	}
 	for i, f := range p.Founded[1:] {
 		f.Range.ID = first + keyspace.RangeID(i)

@@ -22,8 +22,6 @@ var ErrMaybeRestored = errors.New("if a disk has been rolled back, run larch rec
 type Options struct {
 	// OnlyExcuse rules out a new lineage, and so any loss.
 	OnlyExcuse bool
-	// MachinesAreOff is the operator's word that no node will run again on a machine that it has left.
-	MachinesAreOff bool
 	// Restored says that the folders are this cluster's own, but may have been moved or put back to backups. The cluster
 	// then keeps its id, folders from different times are accepted, and no log that is in doubt counts towards a majority.
 	Restored bool
@@ -54,15 +52,15 @@ type Survey struct {
 	watched time.Duration // see watch
 }
 
-// A Proposal is what one round of larch recover would do. At most one of Excuses, Plan and Unfinished is set.
+// A Proposal is what one round of larch recover would do. At most one of Excuses, Plan, Unfinished, Strays and
+// Thawed is set.
 type Proposal struct {
 	// Cluster is the id that the cluster has afterwards.
 	Cluster uint64
 	// Excuses end the waits of ranges that have a majority.
 	Excuses []keyspace.Excuse
-	// Moved is the nodes that the Excuses would let go on, though the machines that they have left may still have their
-	// marks. If one fell back to that, it could make a majority with the excused.
-	Moved []keyspace.NodeID
+	// MustBeOff is the machines on whose being off the remedy rests. The operator must be asked about them.
+	MustBeOff []Machine
 	// Plan foresees a new lineage. The one that counts is made when the nodes have frozen, and never risks more.
 	Plan *Plan
 	// GivenUp is the nodes that Plan leaves out, and Separate says that Plan gives the cluster a new id.
@@ -74,6 +72,10 @@ type Proposal struct {
 	Damaged []DamagedReplica
 	// Unfinished is the nodes that have yet to enter a lineage which others have entered.
 	Unfinished []keyspace.NodeID
+	// Strays is the nodes that an earlier run has gone on without, and that are running all the same. They are frozen.
+	Strays []*Report
+	// Thawed is the nodes that Cancel would let run again, though they have heard that a recovery went on without them.
+	Thawed []keyspace.NodeID
 	// Obstacle says why some keys are not served, and will not be after this round either. It is nil if there are none.
 	Obstacle error
 	// MayRemain is what would be the Obstacle, were it not that the Excuses may remove it too.
@@ -87,7 +89,7 @@ type Proposal struct {
 	// wait is for how much longer the nodes that are given up must stay silent.
 	wait       time.Duration
 	waitReason string
-	silent     []keyspace.NodeID // the nodes that are given up, unless they answer
+	silent     []keyspace.NodeID // the nodes whose folders are given up, unless those answer
 }
 
 // A DamagedReplica is one whose state cannot be read through.
@@ -97,7 +99,9 @@ type DamagedReplica struct {
 }
 
 // Idle reports whether there is nothing to do, or nothing that can be done.
-func (p *Proposal) Idle() bool { return len(p.Excuses) == 0 && p.Plan == nil && len(p.Unfinished) == 0 }
+func (p *Proposal) Idle() bool {
+	return len(p.Excuses) == 0 && p.Plan == nil && len(p.Unfinished) == 0 && len(p.Strays) == 0
+}
 
 // propose decides what a survey calls for. It is a pure function. drawn has the ids for a new cluster and a new
 // lineage.
@@ -107,8 +111,13 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 		return nil, err
 	}
 	c := takeCensus(current, o)
-	p := &Proposal{Cluster: c.reports[0].Cluster, census: c, Unfinished: unfinished}
-	if len(unfinished) > 0 {
+	p := &Proposal{Cluster: c.reports[0].Cluster, census: c}
+	if p.Strays, err = s.strays(current, o); err != nil {
+		return nil, err
+	} else if len(p.Strays) > 0 {
+		return p, nil
+	}
+	if p.Unfinished = unfinished; len(unfinished) > 0 {
 		return p, nil
 	}
 	if o.NewCluster && !o.Clones && !c.onlyCopies() {
@@ -163,9 +172,9 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 	}
 	if p.Plan == nil && mayExcuse {
 		p.Excuses = n.excuses
-		p.checkMachines(o)
 	}
 	if len(p.Excuses) > 0 {
+		p.MustBeOff = c.origins(false)
 		p.awaitTickets()
 		// The other ranges may be waiting only for their parents, or for the directory, even those that now seem lost.
 		// The next round will tell.
@@ -175,20 +184,6 @@ func propose(s Survey, o Options, drawn Head) (*Proposal, error) {
 		p.Obstacle = nil
 	}
 	return p, nil
-}
-
-// checkMachines sets p.Moved. It withdraws the excuses if they need a word that the operator will not be asked for.
-func (p *Proposal) checkMachines(o Options) {
-	for _, r := range p.census.reports {
-		if r.LeftMachine && len(p.Excuses) > 0 {
-			p.Moved = append(p.Moved, r.ID)
-		}
-	}
-	if len(p.Moved) > 0 && o.OnlyExcuse && !o.MachinesAreOff {
-		p.Obstacle = fmt.Errorf("%s may have moved to another machine, and writes would be lost if it ever ran on the old "+
-			"one again: see that it has been off or rebooted, and run larch recover --excuse --yes", Names(p.Moved))
-		p.Excuses, p.Moved = nil, nil
-	}
 }
 
 // awaitTickets puts off the excuses until every node will take them.
@@ -220,10 +215,7 @@ func (s Survey) latestLineage() (current []*Report, unfinished, withoutPlan []ke
 			current = append(current, r)
 		case r.Prepared.Lineage == latest.Lineage:
 			unfinished = append(unfinished, r.ID)
-		case r.Running:
-			return nil, nil, nil, fmt.Errorf("an earlier larch recover went on with n%d at %s and without n%d at %s, "+
-				"and both answer: "+
-				"stop the nodes of the side that is not wanted", latest.ID, latest.Addr, r.ID, r.Addr)
+		case r.Running: // see strays
 		case isListed && !listed.Gone && listed.Store.Disk == r.Store.Disk:
 			withoutPlan = append(withoutPlan, r.ID)
 		}
@@ -232,6 +224,28 @@ func (s Survey) latestLineage() (current []*Report, unfinished, withoutPlan []ke
 		return nil, nil, nil, &AbandonedPlanError{Entered: nodesOf(current), Others: withoutPlan}
 	}
 	return current, unfinished, withoutPlan, nil
+}
+
+// strays returns the nodes that run in an earlier lineage than the current reports, in order. Whatever they confirm
+// will be lost, so they must be frozen. It fails if only the operator can know which side is wanted.
+func (s Survey) strays(current []*Report, o Options) ([]*Report, error) {
+	latest := current[0]
+	running := slices.DeleteFunc(slices.SortedStableFunc(slices.Values(s.Reports), byNode), func(r *Report) bool {
+		return !r.Running || r.Lineage == latest.Lineage
+	})
+	if len(running) == 0 {
+		return nil, nil
+	}
+	bothAnswer := fmt.Sprintf("an earlier larch recover went on with n%d at %s and without n%d at %s, and both answer",
+		latest.ID, latest.Addr, running[0].ID, running[0].Addr)
+	isOfOtherCluster := func(r *Report) bool { return r.Cluster != latest.Cluster }
+	switch {
+	case o.NewCluster || slices.ContainsFunc(running, isOfOtherCluster) || areCopiesBeside(current, running):
+		return nil, fmt.Errorf("%s: stop the nodes of the side that is not wanted", bothAnswer)
+	case o.OnlyExcuse:
+		return nil, fmt.Errorf("%s: run larch recover without --excuse, to freeze the nodes that were given up", bothAnswer)
+	}
+	return running, nil
 }
 
 // An AbandonedPlanError says that a few nodes have carried out a plan which most of its nodes no longer have. A later run
@@ -342,12 +356,15 @@ func (c *census) awaitsSplit(v *rangeView, m keyspace.Member) bool {
 
 // hiddenNode reports a node that does not answer us, though one that does hears it.
 // It may have any range, under descriptors that no survivor has heard of.
+//
+// A copy that waits sends no heartbeats. If its node is heard all the same, then the original is running.
 func (c *census) hiddenNode() error {
-	for _, n := range c.absent() {
+	waitingCopies := slices.DeleteFunc(c.copies(), func(r *Report) bool { return r.Running })
+	for _, id := range slices.Concat(idsOf(c.absent()), nodesOf(waitingCopies)) {
 		for _, r := range c.reports {
-			if slices.Contains(r.Heard, Hearing{Node: n.ID}) {
+			if slices.Contains(r.Heard, Hearing{Node: id}) {
 				return fmt.Errorf("n%d is running, since n%d is in touch with it: "+
-					"run larch recover from where it can be reached, or stop it", n.ID, r.ID)
+					"run larch recover from where it can be reached, or stop it", id, r.ID)
 			}
 		}
 	}
@@ -368,11 +385,18 @@ func (p *Proposal) planLineage(s Survey, o Options, drawn Head) {
 	silent := slices.DeleteFunc(c.absent(), func(n directory.Node) bool {
 		return slices.ContainsFunc(s.Reports, func(r *Report) bool { return r.ID == n.ID })
 	})
+	var originals []keyspace.NodeID
+	if !p.Separate {
+		originals = c.unseenOriginals()
+	}
 	switch {
-	case len(silent) > 0 && !o.NewCluster:
-		p.silent = idsOf(silent)
+	case len(silent)+len(originals) > 0 && !o.NewCluster:
+		p.silent = slices.Concat(idsOf(silent), originals)
 		p.wait = o.Silence - min(c.silenceOf(p.silent), s.watched)
 		p.waitReason = fmt.Sprintf("to see that %s stay silent", Names(p.silent))
+		if len(originals) > 0 {
+			p.waitReason += " at the addresses that the cluster has on record"
+		}
 	case len(s.Unanswered) > 0:
 		p.wait = o.Silence - s.watched
 		p.waitReason = "to see that no member answers at " + some(s.Unanswered)
@@ -405,6 +429,9 @@ func (p *Proposal) planLineage(s Survey, o Options, drawn Head) {
 	default:
 		p.Cluster, p.Plan, p.GivenUp, p.Obstacle = cluster, plan, c.absent(), nil
 		p.Damaged = c.passedOver(plan, NoLoss)
+		if !p.Separate { // the first cluster may go on running beside a separate one
+			p.MustBeOff = slices.Concat(machinesOf(p.GivenUp), c.origins(true))
+		}
 		if p.RevokesTokens = o.Revoke != nil && !o.NewCluster && plan.Founded[0].Loss != NoLoss; p.RevokesTokens {
 			plan.revokeTokens(o)
 		}

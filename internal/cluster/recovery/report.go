@@ -20,11 +20,12 @@ type Report struct {
 	Provenance datadir.Provenance
 	// LeftMachine is datadir.Store.LeftMachine.
 	LeftMachine bool
+	// CameFrom is datadir.Store.CameFrom.
+	CameFrom string
 	// AnsweredAt is where the survey found the node, and so where orders go. It is not encoded. Addr is only what the
 	// node advertises, and a copy may advertise its original's.
 	AnsweredAt string
 	// Process is the one that answered, and no other takes an order that rests on this report. It is not encoded either.
-	// A node of a build that knows only format 9 gives none.
 	Process uint64
 	// TicketLasts is for how much longer the node takes no excuse: see package loan. It travels beside the encoding.
 	TicketLasts time.Duration
@@ -69,7 +70,7 @@ func (r *Report) Append(b []byte) []byte {
 	b = wire.Bytes(wire.Bytes(wire.Uint(wire.Fixed(b, r.Cluster), r.ID), r.Addr), r.Zone)
 	b = wire.Bool(wire.Uint(r.Past.Append(r.Store.Append(b)), r.Provenance), r.Running)
 	b = r.Prepared.append(wire.Uint(wire.Uint(b, r.Freeze.Nonce), r.Freeze.By))
-	b = wire.List(wire.Int(appendFlag(b, r.LeftMachine), r.Uptime), r.Heard, func(h Hearing, b []byte) []byte {
+	b = wire.List(wire.Int(r.appendMachine(b), r.Uptime), r.Heard, func(h Hearing, b []byte) []byte {
 		return wire.Int(wire.Uint(b, h.Node), h.Ago)
 	})
 	b = wire.List(wire.List(b, r.Records, command.Record.Append), r.Holdings, Holding.append)
@@ -86,7 +87,8 @@ func DecodeReport(b []byte) (*Report, error) {
 	r.Provenance, r.Running = datadir.Provenance(in.Uint()), in.Bool()
 	readFlag(&in) // a node of format 10 may say here that it is an outdated copy, which every copy is now taken to be
 	r.Freeze.Nonce, r.Freeze.By, r.Prepared = in.Uint(), keyspace.Lineage(in.Uint()), readHead(&in)
-	r.LeftMachine, r.Uptime = readFlag(&in), time.Duration(in.Int())
+	r.readMachine(&in)
+	r.Uptime = time.Duration(in.Int())
 	r.Heard = wire.ReadList(&in, func(in *wire.Reader) Hearing {
 		return Hearing{keyspace.NodeID(in.Uint()), time.Duration(in.Int())}
 	})
@@ -100,8 +102,30 @@ func DecodeReport(b []byte) (*Report, error) {
 	return r, in.Err()
 }
 
-// flagTag is the one field of each optional group in a report. A command that does not know it refuses the report.
-const flagTag byte = 1
+// These are the fields of a report's optional groups. A command that does not know one refuses the report.
+const (
+	flagTag     byte = 1
+	cameFromTag byte = 2 // only a folder of formats.V11 or later has that
+)
+
+func (r *Report) appendMachine(b []byte) []byte {
+	b, start := wire.BeginOptional(b)
+	b = wire.OptionalBytes(wire.OptionalFlag(b, flagTag, r.LeftMachine), cameFromTag, r.CameFrom)
+	return wire.EndOptional(b, start)
+}
+
+func (r *Report) readMachine(in *wire.Reader) {
+	for tag := in.FirstOptional(); tag != wire.EndTag; tag = in.Byte() {
+		switch tag {
+		case flagTag:
+			r.LeftMachine = true
+		case cameFromTag:
+			r.CameFrom = in.Text()
+		default:
+			in.Fail()
+		}
+	}
+}
 
 func appendFlag(b []byte, isSet bool) []byte {
 	b, start := wire.BeginOptional(b)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
 )
 
 const (
@@ -141,6 +142,10 @@ func (r *Run) carryOut(confirmed *Proposal) error {
 	switch {
 	case err != nil:
 		return err
+	case !p.needsNoMoreOff(confirmed):
+		return nil
+	case len(p.Strays) > 0:
+		return r.freezeStrays(p, confirmed)
 	case len(p.Unfinished) > 0:
 		return r.finish(p.census.reports[0].Lineage)
 	case p.Plan != nil && confirmed.Plan != nil && p.wait <= 0 && p.Plan.risksNoMoreThan(confirmed.Plan):
@@ -155,6 +160,18 @@ func (r *Run) carryOut(confirmed *Proposal) error {
 		return nil
 	}
 	if err := r.Cluster.Send(p.census.reports, all(Order{Step: Excuse, Excuses: still})); err != nil {
+		return fmt.Errorf("%w; run larch recover again", err)
+	}
+	return nil
+}
+
+// freezeStrays freezes a proposal's Strays, unless they differ from those that the operator was asked about.
+func (r *Run) freezeStrays(p, confirmed *Proposal) error {
+	strays, lineage := nodesOf(p.Strays), p.census.reports[0].Lineage
+	if !slices.Equal(strays, nodesOf(confirmed.Strays)) {
+		return nil
+	}
+	if err := r.Cluster.Send(p.Strays, all(Order{Step: Freeze, Lineage: lineage})); err != nil {
 		return fmt.Errorf("%w; run larch recover again", err)
 	}
 	return nil
@@ -247,8 +264,8 @@ func (r *Run) planFrozen(s Survey, confirmed *Proposal) (*Proposal, error) {
 	if final.Plan == nil || !slices.Equal(nodesOf(final.census.reports), nodesOf(confirmed.census.reports)) {
 		return nil, cmp.Or(final.Obstacle, errReturned)
 	}
-	isWorse := !final.Plan.risksNoMoreThan(confirmed.Plan) || len(final.Damaged) > len(confirmed.Damaged)
-	if isWorse && !r.Confirm(final) {
+	losesMore := !final.Plan.risksNoMoreThan(confirmed.Plan) || len(final.Damaged) > len(confirmed.Damaged)
+	if isWorse := losesMore || !final.needsNoMoreOff(confirmed); isWorse && !r.Confirm(final) {
 		return nil, ErrNotConfirmed
 	}
 	return final, nil
@@ -262,7 +279,11 @@ func (r *Run) checkStillSilent(p *Proposal) error {
 	for looks := 0; looks < maxLooks && len(p.silent) > 0; looks++ {
 		began := r.Cluster.Now()
 		s, err := r.survey()
-		if slices.ContainsFunc(s.Reports, func(n *Report) bool { return slices.Contains(p.silent, n.ID) }) {
+		hasReturned := func(n *Report) bool {
+			survivor := p.census.report(n.ID) // it is a copy, if its node is among the silent
+			return slices.Contains(p.silent, n.ID) && (survivor == nil || survivor.Addr != n.Addr)
+		}
+		if slices.ContainsFunc(s.Reports, hasReturned) {
 			return errReturned
 		}
 		if err != nil || r.Cluster.Now().Sub(began) < longLook {
@@ -377,6 +398,9 @@ func (r *Run) Cancel() (thawed []keyspace.NodeID, _ error) {
 			return nil, fmt.Errorf("n%d has saved a plan that others may have carried out: run larch recover to finish", n.ID)
 		}
 	}
+	if p := s.proposeThaw(frozen); len(p.MustBeOff) > 0 && !r.Confirm(p) {
+		return nil, ErrNotConfirmed
+	}
 	for _, n := range frozen {
 		if err := r.Cluster.Send([]*Report{n}, all(Order{Step: Thaw, Lineage: n.Prepared.Lineage})); err != nil {
 			return thawed, err
@@ -384,6 +408,19 @@ func (r *Run) Cancel() (thawed []keyspace.NodeID, _ error) {
 		thawed = append(thawed, n.ID)
 	}
 	return thawed, nil
+}
+
+// proposeThaw returns what the operator must know before some frozen nodes run again. If any of them has heard that a
+// recovery went on without it, the nodes that do not answer may be serving that recovery's history.
+func (s Survey) proposeThaw(frozen []*Report) *Proposal {
+	givenUp := slices.DeleteFunc(slices.Clone(frozen), func(n *Report) bool { return n.Freeze.By == 0 })
+	if len(givenUp) == 0 {
+		return &Proposal{}
+	}
+	absent := slices.DeleteFunc(takeCensus(givenUp, Options{}).absent(), func(n directory.Node) bool {
+		return slices.Contains(nodesOf(s.Reports), n.ID)
+	})
+	return &Proposal{Thawed: nodesOf(givenUp), MustBeOff: machinesOf(absent)}
 }
 
 // neverBegun reports whether the node that must enter a plan's lineage first is there, and has not.

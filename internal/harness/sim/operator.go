@@ -72,7 +72,7 @@ func (r *run) excuseHastily() {
 	r.later(r.Between(0, time.Second), func() {
 		crashed.LosePower()
 		crashed.Start()
-		o := r.operator(recovery.Options{OnlyExcuse: true, MachinesAreOff: true})
+		o := r.operator(recovery.Options{OnlyExcuse: true})
 		o.Reaches = func() []*cluster.Machine { return without(r.Machines, away) }
 		o.Confirm = func(*recovery.Proposal) bool { return r.injecting }
 		o.Interrupted = r.meddle

@@ -60,7 +60,7 @@ func (c *Client) sendOrder(ctx context.Context, to *recovery.Report, step recove
 		}
 		return err
 	}
-	if takesParts := to.Process != 0; !takesParts || len(whole) <= adminpb.MaxPartBytes || step == recovery.Fill {
+	if len(whole) <= adminpb.MaxPartBytes || step == recovery.Fill {
 		return send(whole, nil) // parcels are bounded already, and several are sent at once
 	}
 	parts := adminpb.InParts(whole)

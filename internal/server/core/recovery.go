@@ -60,7 +60,8 @@ func (c *Core) Report() (*recovery.Report, error) {
 	self := c.store.Identity()
 	r := &recovery.Report{
 		Cluster: self.Cluster, Node: directory.Node{ID: self.Node, Addr: c.cfg.Addr, Zone: c.cfg.Zone, Store: self.Store},
-		Provenance: c.store.Provenance(), LeftMachine: c.store.LeftMachine(), Excuses: c.store.Excuses(),
+		Provenance: c.store.Provenance(), LeftMachine: c.store.LeftMachine(), CameFrom: c.store.CameFrom(),
+		Excuses: c.store.Excuses(),
 	}
 	r.Freeze, _ = c.store.Frozen()
 	if m := c.Member(); m != nil {
@@ -152,7 +153,7 @@ func (c *Core) freeze(o recovery.Order) error {
 			return fmt.Errorf("this node has lately restarted, or heard one of %s", recovery.Names(o.Absent))
 		}
 	}
-	return c.store.Freeze(0, o.Outlived)
+	return c.store.Freeze(o.Lineage, o.Outlived)
 }
 
 // giveUp freezes a node that has met a later lineage. It does not block. The member serves nothing meanwhile.
@@ -207,7 +208,7 @@ func replacement(w *directory.Welcome) *datadir.Replacement {
 // settle records, once it is so, that a folder which was copied or relocated has caught up with its cluster.
 func (c *Core) settle(m *Member) {
 	const period = 500 * time.Millisecond
-	if c.store.Provenance() == datadir.Settled && !c.store.LeftMachine() {
+	if c.store.Provenance() == datadir.Settled && !c.store.LeftMachine() && c.store.CameFrom() == "" {
 		return
 	}
 	c.cfg.Runtime.After(period, func() {

@@ -185,7 +185,7 @@ func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal, StartAnew: startAnew,
 			MemoryBytes: cfg.Host.MemoryBytes, BufferPool: cfg.BufferPool, SegmentBytes: cfg.SegmentBytes,
 			OpenFiles: n.limits.tables, Anchor: datadir.MachineAnchor, Inodes: datadir.MachineInodes,
-			Moved: cfg.Moved, Machine: datadir.MachineID(), Build: formats.ThisBuild,
+			Moved: cfg.Moved, Machine: datadir.ThisMachine(), Build: formats.ThisBuild,
 		},
 		Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Rebalancer: cfg.Rebalancer, Mux: mux, Budget: n.budget, CPUTime: cpuload.ProcessTime,
 		Locate:     datadir.MachineLocation,

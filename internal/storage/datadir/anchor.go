@@ -33,7 +33,7 @@ func (s *Store) Provenance() Provenance { return s.currentLabel().Provenance }
 
 // Settle durably records that all of the folder's replicas have caught up with their ranges.
 func (s *Store) Settle() error {
-	return s.updateLabel(func(l *label) { l.Provenance, l.LeftMachine = Settled, false })
+	return s.updateLabel(func(l *label) { l.Provenance, l.LeftMachine, l.CameFrom = Settled, false, "" })
 }
 
 // Misplaced says why the folder must take no part in its cluster, if it may be a copy, has been started at another

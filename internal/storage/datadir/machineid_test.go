@@ -16,7 +16,7 @@ func TestOnlyTheSameMachineIsTakenToHaveRebooted(t *testing.T) {
 			root["sys/class/net/eth0/device"] = &fstest.MapFile{}
 			root["sys/class/net/eth0/address"] = &fstest.MapFile{Data: []byte(card)}
 		}
-		return machineID(root)
+		return identifyMachine(root).ID
 	}
 	if id("s", "a", "1") != id("s", "a", "2") {
 		t.Error("a reboot is taken for a move")

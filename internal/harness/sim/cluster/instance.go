@@ -87,7 +87,7 @@ func (l *instance) open() {
 			FS: l.fs, Dir: dataDir, Addr: m.Addr, Marks: l, Runtime: l.process, Observer: l, Logger: l.logger(),
 			StartAnew: m.Damaged, Fatal: l.fatal, MemoryBytes: storeMemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
 			Build: m.Build, RecentLogBytes: c.Config.RecentLogBytes, BufferPool: bufferpool.New(c.Config.PoolBytes),
-			Machine:   xxh3.HashString(m.box),
+			Machine:   datadir.Machine{ID: xxh3.HashString(m.box), Name: m.box},
 			OpenFiles: c.Config.OpenFiles, FileBytes: c.Config.FileBytes, Anchor: l.fs.Anchor, Moved: !m.cloned && (m.Moved || m.staged()),
 		},
 		Zone: m.zone, Host: c.Config.Host, Rebalancer: c.Config.Rebalancer, Mux: mux, CPUTime: l.cpuTime,

@@ -42,6 +42,7 @@
 //	drain | activate n4 [via=n1]            likewise, but only ask, and only once
 //	recover n1...|staged [background]       larch recover, by an operator who reaches only these
 //	  ... excuse | cancel | restored        with those flags; also new-cluster and empty-lost-keys
+//	  ... unsure                            the operator declines to say that any machine is off
 //	  ... stop-before=(STEP, n1)            interrupted before it tells that node to freeze, prepare, commit or excuse
 //	  ... stall-before=(STEP, n1)           that node's disk stalls instead, with the order in hand, until unstall
 //	freeze n1...                            as a larch recover would that was then interrupted

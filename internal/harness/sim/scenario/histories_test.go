@@ -362,7 +362,7 @@ func (r *randomStory) crashBesideDead(m *cluster.Machine) {
 
 func (r *randomStory) recoverAtRandom(from *cluster.Machine) {
 	excuse := r.rolledBack == nil && r.Chance(0.4)
-	_ = r.recoverFrom(from, recovery.Options{OnlyExcuse: excuse, MachinesAreOff: true}, 0.05) // it may rightly refuse
+	_ = r.recoverFrom(from, recovery.Options{OnlyExcuse: excuse}, 0.05) // it may rightly refuse
 }
 
 func (r *randomStory) cancelRecovery(*cluster.Machine) {

@@ -39,7 +39,14 @@ func (s *story) recover(l line) string {
 			EmptyLostKeys: l.HasArg("empty-lost-keys"), Clones: l.HasArg("clones"), Silence: directory.GiveUpAfter,
 		},
 		Reaches: func() []*cluster.Machine { return reached },
-		Confirm: func(p *recovery.Proposal) bool { lines = append(lines, summarize(p)); return true },
+		Confirm: func(p *recovery.Proposal) bool {
+			lines = append(lines, summarize(p))
+			if l.HasArg("unsure") && len(p.MustBeOff) > 0 {
+				lines = append(lines, askAbout(p.MustBeOff)...)
+				return false
+			}
+			return true
+		},
 	}
 	stops, stalls := s.moment(l, "stop-before"), s.moment(l, "stall-before")
 	o.Interrupted = func(step recovery.Step, m *cluster.Machine) bool {
@@ -76,11 +83,30 @@ func (s *story) moment(l line, name string) func(recovery.Step, *cluster.Machine
 	return func(now recovery.Step, m *cluster.Machine) bool { return now == steps[step] && m == s.named(node) }
 }
 
+func askAbout(machines []recovery.Machine) (lines []string) {
+	roles := map[recovery.Role]string{
+		recovery.Silent: "machine", recovery.Original: "original", recovery.Former: "former machine",
+	}
+	for _, m := range machines {
+		lines = append(lines, fmt.Sprintf("asks whether the %s of n%d is off: %s", roles[m.Role], m.Node, m.Name))
+	}
+	return lines
+}
+
 func summarize(p *recovery.Proposal) string {
 	nodes := map[keyspace.NodeID]bool{}
 	names := func() string { return cmp.Or(recovery.Names(slices.Sorted(maps.Keys(nodes))), "nobody") }
 	if len(p.Unfinished) > 0 {
 		return "finishes on " + recovery.Names(p.Unfinished)
+	}
+	if len(p.Thawed) > 0 {
+		return "thaws " + recovery.Names(p.Thawed)
+	}
+	if len(p.Strays) > 0 {
+		for _, r := range p.Strays {
+			nodes[r.ID] = true
+		}
+		return "freezes " + names()
 	}
 	if p.Plan == nil {
 		for _, e := range p.Excuses {
