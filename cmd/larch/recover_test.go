@@ -24,6 +24,10 @@ func TestAPlanNamesWhatIsGivenUpAndWhatIsAtRisk(t *testing.T) {
 		return recovery.Founded{Range: d, Index: 70, Loss: loss}
 	}
 	view := viewOf(&recovery.Proposal{GivenUp: []directory.Node{{ID: 2, Addr: "b:7400"}},
+		MustBeOff: []recovery.Machine{
+			{Node: 2, Role: recovery.Silent, Name: "b:7400"}, {Node: 1, Role: recovery.Original, Name: "old-host"},
+			{Node: 3, Role: recovery.Former},
+		},
 		Plan: &recovery.Plan{Founded: []recovery.Founded{
 			founded("", "f", recovery.NoLoss), founded("f", "m", recovery.LaterWrites), founded("m", "", recovery.Everything),
 		}}})
@@ -32,6 +36,8 @@ func TestAPlanNamesWhatIsGivenUpAndWhatIsAtRisk(t *testing.T) {
 	for _, want := range []string{
 		"Given up: n2 at b:7400", `At risk: keys ["f", "m") go on from index 70 on n1`,
 		`Lost: keys ["m", end)`, "Nothing is lost in 1 range.",
+		"Must be off: n2 at b:7400", "Must be off: the original of n1's folder, on old-host",
+		"Must be off: the machine that n3 has left, on which it ran before",
 	} {
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("%q is missing from:\n%s", want, &out)

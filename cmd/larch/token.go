@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/network/auth"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 func init() {
@@ -75,18 +76,36 @@ func (c *tokenListCmd) Run(ctx context.Context) error {
 
 type tokenRevokeCmd struct {
 	clusterFlags
-	Name  string `arg:"" help:"The token's name."`
-	Wiped bool   `help:"Say that the nodes which larch recover gave up have had their data folders wiped. The cluster remembers that."`
+	Name string `arg:"" help:"The token's name."`
+	// Wiped is off since only the operator can know it, and no forgotten variable may turn it or Yes on.
+	Wiped bool `help:"Say that the nodes which were given up or removed have had their data folders wiped. It names them, and asks." env:"-"`
+	Yes   bool `help:"With --wiped: do not ask." env:"-"`
 }
 
 func (c *tokenRevokeCmd) Run(ctx context.Context) error {
 	cluster := c.admin()
 	defer cluster.Close()
-	behind, err := cluster.RevokeToken(ctx, c.Name, c.Wiped)
+	behind, err := cluster.RevokeToken(ctx, c.Name, func(leavers []adminclient.Leaver) bool {
+		return c.Wiped && c.confirmWiped(ctx, leavers)
+	})
 	if err != nil {
 		warnBehind(behind, "may go on accepting the token if they are running")
 		return err
 	}
 	warnBehind(behind, "accepts no token until it has heard of this")
 	return c.print(fields{"name": c.Name, "unconfirmed": append([]keyspace.NodeID{}, behind...)}, func() { fmt.Fprintf(stdout, "Revoked %s.\n", c.Name) })
+}
+
+// confirmWiped names the machines of which --wiped speaks, and reports whether the operator vouches for them.
+func (c *tokenRevokeCmd) confirmWiped(ctx context.Context, leavers []adminclient.Leaver) bool {
+	for _, n := range leavers {
+		if n.GivenUp {
+			fmt.Fprintf(os.Stderr, "Must be wiped: the folder of n%d that larch recover gave up; n%[1]d is listed at %s\n", n.ID, n.Addr)
+		} else {
+			fmt.Fprintf(os.Stderr, "Must be wiped: the folder of n%d, which was removed, at %s\n", n.ID, n.Addr)
+		}
+	}
+	fmt.Fprintln(os.Stderr, "If a node still runs on such a folder, it can go on accepting this token and any that "+
+		"you revoke later, and no revocation will warn of it again.")
+	return c.Yes || confirmWord(ctx, confirmOff)
 }

@@ -135,17 +135,25 @@ func (d *Directory) judge(node keyspace.NodeID, p Past) error {
 	return d.doubts.check(node, p)
 }
 
+const outlived = "%w: n%d has met a later run of n%d than any on that node's present folder, " +
+	"so that folder is an old one, or one of the two has run in a cluster of clones"
+
+// checkContinuity says why our folder and another node's are of different histories, or returns nil.
 func (d *Directory) checkContinuity(node keyspace.NodeID, p Past) error {
-	const outlived = "%w: n%d has met a later run of n%d than any on that node's present folder, " +
-		"so that folder is an old one, or one of the two has run in a cluster of clones"
-	self := d.cfg.Self.ID
+	err := d.checkContinues(node, p)
+	if self := d.cfg.Self.ID; err == nil && d.cfg.History.Omits(p.Met[self]) {
+		return fmt.Errorf(outlived, ErrOtherHistory, node, self)
+	}
+	return err
+}
+
+// checkContinues says why another node's folder does not continue the one that we knew, or returns nil.
+func (d *Directory) checkContinues(node keyspace.NodeID, p Past) error {
 	switch {
 	case d.Disowns(node, p.History):
 		return fmt.Errorf("%w: the folder of n%d has run in a cluster of clones", ErrOtherHistory, node)
 	case p.History.Omits(d.known(node)), p.History.Omits(p.Met[node]): // the folder may have heard of that run itself
-		return fmt.Errorf(outlived, ErrOtherHistory, self, node)
-	case d.cfg.History.Omits(p.Met[self]):
-		return fmt.Errorf(outlived, ErrOtherHistory, node, self)
+		return fmt.Errorf(outlived, ErrOtherHistory, d.cfg.Self.ID, node)
 	}
 	return nil
 }

@@ -168,6 +168,10 @@ func (d *Directory) announce(done func()) {
 		return
 	}
 	self := d.cfg.Self
+	if own, _ := d.Fleet().Node(self.ID); own.State == Removed && d.Saved(nodePrefix) { // no restart can forget it
+		d.Retire(self.ID, func(error) { done() })
+		return
+	}
 	d.UpdateNode(self.ID, func(n *Node) {
 		if n.Store.Incarnation <= self.Store.Incarnation { // a node's recorded incarnation never goes back: see doubts
 			n.Zone, n.Store, n.Mount, n.Gone = self.Zone, self.Store, self.Mount, false

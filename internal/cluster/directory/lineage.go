@@ -25,9 +25,12 @@ func (d *Directory) otherLineage(node keyspace.NodeID, theirs keyspace.Lineage) 
 		"empty the data folder of the one that is not wanted", survivor, givenUp)
 }
 
-// survives reports whether a folder is, for all that we know, the very one that we knew as that node.
+// survives reports whether a folder is, for all that we know, the very one that we knew as another node.
+//
+// It does not matter whether that node has met a later run of ours. After a recovery it rightly has, if an empty folder
+// or a copy of ours has taken our place.
 func (d *Directory) survives(node keyspace.NodeID, p Past) bool {
-	return d.checkContinuity(node, p) == nil && !d.outran(node, p)
+	return node != d.cfg.Self.ID && d.checkContinues(node, p) == nil && !d.outran(node, p)
 }
 
 // meetLaterLineage freezes this node, if one of a later lineage is a true survivor. The caller has made sure that this

@@ -23,10 +23,19 @@ var _ = register([]bug{
 	{name: "stranded-replica-keeps-the-merge", edits: []edit{
 		{"multiraft/host/absorb.go", "g.stopped.OfferCommitted(m)", ""},
 	}},
-	{name: "any-copy-counts-as-offered", edits: []edit{
-		{"storage/datadir/move.go", "s.label.OfferedAt != 0 && s.label.OfferedAt == s.Log.Serial()", "true"},
+	{name: "copy-of-only-replica-joins", edits: []edit{
+		{"server/core/core.go", "case c.store.IsUnreplicatedCopy():", "case false:"},
 	}},
-	{name: "offered-folder-serves-unheard", edits: []edit{
-		{"cluster/directory/directory.go", "d.offer.stands.Store(cfg.MoveIsOffered)", ""},
+	{name: "copy-advances-originals-mark", unit: "storage/datadir", edits: []edit{
+		{"storage/datadir/anchor.go", "s.unreplicated && isCopy && !frozen", "false && isCopy && !frozen"},
+	}},
+	{name: "replaced-node-ignores-survivor", edits: []edit{
+		{"cluster/directory/lineage.go", "d.checkContinues(node, p)", "d.checkContinuity(node, p)"},
+	}},
+	{name: "first-node-has-no-neighbour", edits: []edit{
+		{"cluster/directory/gossip.go", "len(candidates) == 0 && g.d.Fleet().Replicas == 1", "false"},
+	}},
+	{name: "removed-node-vouches", unit: "harness/sim", edits: []edit{
+		{"server/core/directory.go", "case m.Removed(m.Node):", "case false:"},
 	}},
 })

@@ -9,7 +9,6 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/core"
@@ -175,7 +174,9 @@ func TestAFullNodeLeadsIfNoOtherCanVouch(t *testing.T) {
 	requireLeader("after its restart")
 }
 
-func TestAMajorityThatIsCutOffFromTheDirectoryRefusesARevokedToken(t *testing.T) {
+// A range's majority must serve while the directory is down, so it cannot refuse a token that was revoked behind a
+// network partition. larch token revoke fails meanwhile, and can succeed once the partition has healed.
+func TestAMajorityThatWasCutOffFromTheDirectoryRefusesARevokedTokenOnceItIsBack(t *testing.T) {
 	t.Parallel()
 	w := sizedTestCluster(t, 1, host.DefaultTuning(1, 64<<20), 9, 3)
 	for _, founder := range w.Machines[:3] { // so that the ranges spread
@@ -195,16 +196,58 @@ func TestAMajorityThatIsCutOffFromTheDirectoryRefusesARevokedToken(t *testing.T)
 		if len(side) < 2 {
 			continue
 		}
-		w.Isolate(side...)
-		for _, m := range without(w.Machines, side) {
-			m.Do(func(m *core.Member) { m.Directory.Apply([]command.Record{{Name: stolen.Record, Epoch: 2}}, 0) })
+		heal := w.Isolate(side...)
+		w.Run(5 * time.Second)
+		revoked := false
+		becomes := func(value string) func(string) (string, error) {
+			return func(string) (string, error) { return value, nil }
 		}
-		var shown error
-		if w.Run(10 * time.Second); w.vouched(side[0], stolen) {
-			shown = fmt.Errorf("%v vouch for it", side)
+		leader, _ := w.Leader(keyspace.DirectoryRange)
+		leader.Do(func(m *core.Member) {
+			m.Directory.Update(stolen.Record, becomes("made"), func(error) {
+				m.Directory.Update(stolen.Record, becomes("revoked"), func(err error) { revoked = err == nil })
+			})
+		})
+		w.Require("the token is revoked", time.Minute, func() bool { return revoked })
+		if w.Run(10 * time.Second); !w.vouched(side[0], good) {
+			t.Errorf("%v refuse a good token without the directory", side)
 		}
-		knownissue.Expect(t, "cut-off-majority-keeps-token", shown)
+		heal()
+		if w.Run(10 * time.Second); w.vouched(side[0], stolen) || !w.vouched(side[0], good) {
+			t.Errorf("%v do not tell the revoked token from a good one", side)
+		}
 		return
 	}
 	t.Fatal("no range has a majority apart from the directory")
+}
+
+// A revocation does not wait for a retired node, so no node may lean on one, even if it has not heard of the removal.
+func TestARemovedNodeRetiresItselfAndVouchesForNoToken(t *testing.T) {
+	t.Parallel()
+	w := sizedTestCluster(t, 1, host.DefaultTuning(1, 64<<20), 5, 3)
+	w.inform(w.Machines...)
+	first, unaware, removed := w.Machines[0], w.Machines[3], w.Machines[4]
+	first.Do(func(m *core.Member) { m.SetState(removed.ID, directory.Draining, func(error) {}) })
+	w.Require("the node is drained", time.Minute, func() bool { return len(removed.Replicas()) == 0 })
+	if first.Member().Directory.Retired(removed.ID) {
+		t.Fatal("a drained node is retired")
+	}
+
+	// The removed node hears of its removal in a way that it passes on to nobody.
+	heal := w.Isolate(unaware, removed)
+	unaware.Do(func(m *core.Member) { m.Liveness.Watch(removed.ID) })
+	if w.Run(2 * time.Second); !w.vouched(unaware, good) {
+		t.Fatal("the pair does not vouch even before the removal")
+	}
+	first.Do(func(m *core.Member) { m.SetState(removed.ID, directory.Removed, func(error) {}) })
+	w.Require("the node is removed", time.Minute, func() bool { return first.Member().Removed(removed.ID) })
+	news := first.Member().Directory.Record(fmt.Sprint("node/", uint64(removed.ID)))
+	news.Version = 0
+	removed.Do(func(m *core.Member) { m.Directory.Apply([]command.Record{news}, 0) })
+	unaware.Do(func(m *core.Member) { m.Liveness.Watch(removed.ID) })
+	if w.Run(time.Second); unaware.Member().Removed(removed.ID) || w.vouched(unaware, good) {
+		t.Error("a node that knows of its removal vouches for a token, or has passed the news on")
+	}
+	heal()
+	w.Require("the node is retired", time.Minute, func() bool { return first.Member().Directory.Retired(removed.ID) })
 }

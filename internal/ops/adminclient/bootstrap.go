@@ -33,6 +33,7 @@ type Identity struct {
 	// WaitsAsCopy says that its folder is a copy, so that it is not the node which the Profile names.
 	WaitsAsCopy bool
 	Removed     bool // it has heard that it was removed, and so will never be ready
+	Retired     bool // see directory.Cache.Retired
 }
 
 // Identify asks one node who it is.
@@ -45,7 +46,7 @@ func (c *Client) Identify(ctx context.Context, addr string) (Identity, error) {
 	return Identity{
 		Profile: profile, PID: int(reply.Pid), Ready: reply.Ready,
 		Format: reply.Profile.GetFormat(), Uptime: time.Duration(reply.UptimeNs), MovedFrom: reply.MovedFrom,
-		WaitsAsCopy: reply.WaitsAsCopy, Removed: reply.Removed,
+		WaitsAsCopy: reply.WaitsAsCopy, Removed: reply.Removed, Retired: reply.Retired,
 	}, err
 }
 

@@ -3,7 +3,6 @@ package adminclient
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -23,11 +22,16 @@ const (
 )
 
 // ErrUnconfirmed reports a revocation that has been made, but that some nodes may go on without.
-var ErrUnconfirmed = errors.New("the token is revoked on all other nodes; run this again when those are back, or have all been removed")
+var ErrUnconfirmed = errors.New("the token is revoked on all other nodes; run this again when those are back. " +
+	"If they have been removed or given up for good, wipe their old data folders, and say so with --wiped")
 
-// errStrays is the ErrUnconfirmed for nodes that larch recover gave up, whose removal has not stopped them.
-var errStrays = fmt.Errorf("%w; those that larch recover gave up must also have their data folders wiped, "+
-	"and you must then say so with --wiped", ErrUnconfirmed)
+// A Leaver is a node that has left the cluster, and may still be running without knowing that.
+type Leaver struct {
+	ID   keyspace.NodeID
+	Addr string // at which the cluster has the node, or had it last
+	// GivenUp says that larch recover has gone on without a folder of the node. Otherwise the node was removed.
+	GivenUp bool
+}
 
 // Token describes a token. The cluster does not know the token itself.
 type Token struct {
@@ -53,7 +57,7 @@ func (c *Client) CreateToken(ctx context.Context, name string, g auth.Grant) (to
 	if err != nil {
 		return "", nil, err
 	}
-	change, err := c.putToken(ctx, name, record, false)
+	change, err := c.putToken(ctx, name, record)
 	if err != nil {
 		return "", nil, err
 	}
@@ -67,11 +71,19 @@ func (c *Client) CreateToken(ctx context.Context, name string, g auth.Grant) (to
 // A node that lacks the news stays sure of its tokens only while it hears another that lacks it too. So if
 // all others had it at one moment, and still have it auth.Trust later, then that node has begun to refuse.
 //
-// wiped is the operator's word that the nodes which larch recover gave up have lost their folders.
-func (c *Client) RevokeToken(ctx context.Context, name string, wiped bool) (behind []keyspace.NodeID, err error) {
-	change, err := c.putToken(ctx, name, "", wiped)
+// areWiped, unless it is nil, asks the operator whether some nodes have lost their folders. The token has been revoked
+// by then, so the answer decides only whether those nodes count.
+func (c *Client) RevokeToken(
+	ctx context.Context, name string, areWiped func([]Leaver) bool,
+) (behind []keyspace.NodeID, err error) {
+	change, err := c.putToken(ctx, name, "")
 	if err != nil {
 		return nil, err
+	}
+	if leavers := change.leavers(); len(leavers) > 0 && areWiped != nil && areWiped(leavers) {
+		if err := change.noteWiped(ctx, name); err != nil {
+			return nil, err
+		}
 	}
 	var before []uint32
 	for round := 1; ; round++ {
@@ -81,11 +93,8 @@ func (c *Client) RevokeToken(ctx context.Context, name string, wiped bool) (behi
 		if company := change.company(now); settled && len(company) == 0 && ctx.Err() == nil {
 			return change.members(now), nil
 		} else if settled || round == maxRounds {
-			if err = ErrUnconfirmed; slices.ContainsFunc(company, change.stray) {
-				err = errStrays
-			}
 			matters := func(node uint32) bool { return !change.removed(node) || slices.Contains(company, node) }
-			return nodeIDs(append(company, now...), matters), err
+			return nodeIDs(append(company, now...), matters), ErrUnconfirmed
 		}
 		select {
 		case <-time.After(auth.Trust + auth.TrustMargin):
@@ -98,7 +107,8 @@ func (c *Client) RevokeToken(ctx context.Context, name string, wiped bool) (behi
 
 // tokenChange is a token's creation or revocation, and what is known of who has heard of it.
 type tokenChange struct {
-	*roster // with the nodes as of after the change, and those that were present before it
+	*roster       // with the nodes as of after the change, and those that were present before it
+	epoch   int64 // that the change gives the token's record
 	reply   *adminpb.PutTokenReply
 
 	mu        sync.Mutex
@@ -106,7 +116,7 @@ type tokenChange struct {
 	heard     map[uint32]uint64 // the latest version of the directory that each is known to have had
 }
 
-func (c *Client) putToken(ctx context.Context, name, record string, wiped bool) (*tokenChange, error) {
+func (c *Client) putToken(ctx context.Context, name, record string) (*tokenChange, error) {
 	// The roster comes first, in case the caller is revoking its own token.
 	r, err := c.fetchRoster(ctx, rosterTimeout)
 	if err != nil {
@@ -115,8 +125,8 @@ func (c *Client) putToken(ctx context.Context, name, record string, wiped bool) 
 	// The change names its epoch, or a slow seed's copy of it could undo a later change of the same name.
 	request := &adminpb.PutTokenRequest{Name: name, Record: []byte(record), OnlyEpoch: true}
 	reply, err := callAny(ctx, c, callTimeout, adminpb.AdminClient.PutToken, request)
-	if epoch := reply.GetNextEpoch(); epoch != 0 { // a node of the last release makes the change at once
-		request = &adminpb.PutTokenRequest{Name: name, Record: []byte(record), Epoch: epoch, StraysAreWiped: wiped}
+	if err == nil {
+		request = &adminpb.PutTokenRequest{Name: name, Record: []byte(record), Epoch: reply.NextEpoch}
 		reply, err = callAny(ctx, c, callTimeout, adminpb.AdminClient.PutToken, request)
 	}
 	if err != nil {
@@ -125,7 +135,31 @@ func (c *Client) putToken(ctx context.Context, name, record string, wiped bool) 
 	for _, n := range reply.Nodes {
 		r.nodes[n.Id] = n
 	}
-	return &tokenChange{roster: r, reply: reply, heard: map[uint32]uint64{}}, nil
+	return &tokenChange{roster: r, epoch: request.Epoch, reply: reply, heard: map[uint32]uint64{}}, nil
+}
+
+// leavers returns the nodes that were given up, or were removed and are not retired, in order.
+func (t *tokenChange) leavers() (leavers []Leaver) {
+	for _, node := range slices.Sorted(maps.Keys(t.nodes)) {
+		givenUp := slices.Contains(t.reply.Strays, node)
+		if givenUp || t.removed(node) && !slices.Contains(t.reply.Retired, node) {
+			leavers = append(leavers, Leaver{keyspace.NodeID(node), t.nodes[node].Addr, givenUp})
+		}
+	}
+	return leavers
+}
+
+// noteWiped gives the cluster the operator's word on the leavers, by repeating the revocation with it.
+func (t *tokenChange) noteWiped(ctx context.Context, name string) error {
+	request := &adminpb.PutTokenRequest{Name: name, Epoch: t.epoch, StraysAreWiped: true}
+	if !t.reply.Own { // a caller that has revoked its own token can record nothing more
+		if _, err := callAny(ctx, t.client, callTimeout, adminpb.AdminClient.PutToken, request); err != nil {
+			return err
+		}
+	}
+	// The word counts for this revocation even where it is not recorded, as for removed nodes before format 11.
+	t.reply.Strays, t.reply.Retired = nil, slices.Collect(maps.Keys(t.reply.RemovedAt))
+	return nil
 }
 
 // await is one round. It asks the nodes that are wanted until they have all confirmed the change, or the time is up.
@@ -162,20 +196,25 @@ func (t *tokenChange) unconfirmed() []uint32 {
 
 func (t *tokenChange) removed(node uint32) bool { return t.reply.RemovedAt[node] != 0 }
 
-func (t *tokenChange) stray(node uint32) bool { return slices.Contains(t.reply.Strays, node) }
+// isGone reports whether a node is retired, and does not answer as if it still went by its tokens.
+func (t *tokenChange) isGone(node uint32) bool {
+	_, answers := t.confirmed[node]
+	return slices.Contains(t.reply.Retired, node) && !answers
+}
 
 // company returns those of the unconfirmed nodes that may be keeping each other sure of their tokens.
-// A removed node that is silent can serve nothing, unless a member may not know that it was removed.
-// A stray needs no company, since it may have been the directory's only voter. It counts even if its id has
-// confirmed, since that may be a successor on another machine.
+//
+// That takes a pair, of which one has not heard that the other was removed. A removed node counts until it is retired,
+// since it may not know of its removal, and could show its metrics and console. A stray needs no company, since it may
+// have been the directory's only voter. It counts even if its id has confirmed, since that may be a successor on
+// another machine.
 func (t *tokenChange) company(unconfirmed []uint32) []uint32 {
 	nodes := slices.Clone(t.reply.Strays)
+	unconfirmed = slices.DeleteFunc(slices.Clone(unconfirmed), t.isGone)
 	for _, node := range unconfirmed {
-		_, answers := t.confirmed[node]
-		mayServe := answers || !t.removed(node)
 		for _, other := range unconfirmed {
 			mayTrust := !t.removed(other) || t.heard[node] < t.reply.RemovedAt[other]
-			if other != node && mayServe && mayTrust {
+			if other != node && mayTrust {
 				nodes = append(nodes, node, other)
 			}
 		}

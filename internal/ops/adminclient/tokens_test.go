@@ -38,6 +38,8 @@ type revocation struct {
 	nodes   map[uint32]witness
 	removed []uint32
 	strays  []uint32
+	retired []uint32
+	wiped   bool   // the operator says so when asked
 	late    uint32 // a node that the seed had not heard of
 	own     bool
 }
@@ -45,7 +47,7 @@ type revocation struct {
 func (r revocation) answer(_ context.Context, method string, _, reply any, conn *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
 	var node uint32
 	fmt.Sscanf(conn.Target(), "passthrough:///n%d", &node)
-	change := &adminpb.PutTokenReply{Version: revokedAt, Own: r.own, Strays: r.strays, RemovedAt: map[uint32]uint64{}}
+	change := &adminpb.PutTokenReply{Version: revokedAt, Own: r.own, Strays: r.strays, Retired: r.retired, RemovedAt: map[uint32]uint64{}}
 	for _, id := range r.removed {
 		change.RemovedAt[id] = removedAt
 	}
@@ -103,9 +105,13 @@ func TestARevocationSucceedsOnlyWhenNoNodeCanAcceptTheToken(t *testing.T) {
 		"one of two confirms, and is then gone": {revocation{nodes: nodes{4: fickle, 5: silent}}, "[n4 n5] fails"},
 		"one of two was removed":                {revocation{nodes: nodes{4: silent, 5: silent}, removed: []uint32{5}}, "[n4 n5] fails"},
 		"and the other had heard of that":       {revocation{nodes: nodes{1: vouching, 4: silent, 5: silent}, removed: []uint32{5}}, "[n4] after a wait"},
-		"two were removed, and are silent":      {revocation{nodes: nodes{4: silent, 5: silent}, removed: []uint32{4, 5}}, "[] after a wait"},
+		"two were removed, and are silent":      {revocation{nodes: nodes{4: silent, 5: silent}, removed: []uint32{4, 5}}, "[n4 n5] fails"},
+		"and one of them is retired":            {revocation{nodes: nodes{4: silent, 5: silent}, removed: []uint32{4, 5}, retired: []uint32{5}}, "[] after a wait"},
+		"and both are said to be wiped":         {revocation{nodes: nodes{4: silent, 5: silent}, removed: []uint32{4, 5}, wiped: true}, "[] after a wait"},
+		"two that are said to be wiped answer":  {revocation{nodes: nodes{4: stale, 5: stale}, removed: []uint32{4, 5}, wiped: true}, "[n4 n5] fails"},
+		"the word does not cover two members":   {revocation{nodes: nodes{4: silent, 5: silent}, strays: []uint32{4, 5}, wiped: true}, "[n4 n5] fails"},
 		"two were given up and removed":         {revocation{nodes: nodes{4: silent, 5: silent}, removed: []uint32{4, 5}, strays: []uint32{4, 5}}, "[n4 n5] fails"},
-		"only one of them had been given up":    {revocation{nodes: nodes{4: silent, 5: silent}, removed: []uint32{4, 5}, strays: []uint32{5}}, "[n5] fails"},
+		"only one of them had been given up":    {revocation{nodes: nodes{4: silent, 5: silent}, removed: []uint32{4, 5}, strays: []uint32{5}}, "[n4 n5] fails"},
 		"one was given up, and has a successor": {revocation{strays: []uint32{5}}, "[n5] fails"},
 		"one was given up, and is still listed": {revocation{nodes: nodes{5: silent}, strays: []uint32{5}}, "[n5] fails"},
 		"two were removed, and do not know":     {revocation{nodes: nodes{4: stale, 5: stale}, removed: []uint32{4, 5}}, "[n4 n5] fails"},
@@ -115,7 +121,7 @@ func TestARevocationSucceedsOnlyWhenNoNodeCanAcceptTheToken(t *testing.T) {
 				client := New([]string{"n1"}, grpc.WithUnaryInterceptor(c.answer))
 				defer client.Close()
 				began := time.Now()
-				behind, err := client.RevokeToken(t.Context(), "stolen", false)
+				behind, err := client.RevokeToken(t.Context(), "stolen", func([]Leaver) bool { return c.wiped })
 				outcome := "at once"
 				switch {
 				case errors.Is(err, ErrUnconfirmed):

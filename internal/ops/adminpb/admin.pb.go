@@ -733,6 +733,7 @@ type Identity struct {
 	WaitsAsCopy   bool                   `protobuf:"varint,20,opt,name=waits_as_copy,json=waitsAsCopy,proto3" json:"waits_as_copy,omitempty"` // its folder is a copy, so it is not the node that its profile names
 	WallNs        int64                  `protobuf:"varint,30,opt,name=wall_ns,json=wallNs,proto3" json:"wall_ns,omitempty"`                  // its wall clock, since 1970; zero in the last release
 	Removed       bool                   `protobuf:"varint,31,opt,name=removed,proto3" json:"removed,omitempty"`                              // it has heard that it was removed, and so will never be ready
+	Retired       bool                   `protobuf:"varint,32,opt,name=retired,proto3" json:"retired,omitempty"`                              // the directory has recorded that it knows of its removal
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +820,13 @@ func (x *Identity) GetWallNs() int64 {
 func (x *Identity) GetRemoved() bool {
 	if x != nil {
 		return x.Removed
+	}
+	return false
+}
+
+func (x *Identity) GetRetired() bool {
+	if x != nil {
+		return x.Retired
 	}
 	return false
 }
@@ -3755,7 +3763,7 @@ type PutTokenRequest struct {
 	Record         []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`                                           // the role, prefix and hash, as package auth encodes them; empty to revoke
 	Epoch          int64                  `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`                                            // that the name's record is to have; zero for the next one, as of when the node takes the request
 	OnlyEpoch      bool                   `protobuf:"varint,4,opt,name=only_epoch,json=onlyEpoch,proto3" json:"only_epoch,omitempty"`                   // change nothing, and reply only with next_epoch
-	StraysAreWiped bool                   `protobuf:"varint,15,opt,name=strays_are_wiped,json=straysAreWiped,proto3" json:"strays_are_wiped,omitempty"` // an operator's word on the strays of a PutTokenReply
+	StraysAreWiped bool                   `protobuf:"varint,15,opt,name=strays_are_wiped,json=straysAreWiped,proto3" json:"strays_are_wiped,omitempty"` // an operator's word on the strays and the removed nodes of a PutTokenReply
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -3834,6 +3842,7 @@ type PutTokenReply struct {
 	RemovedAt     map[uint32]uint64      `protobuf:"bytes,4,rep,name=removed_at,json=removedAt,proto3" json:"removed_at,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by node, a version that has its removal
 	NextEpoch     int64                  `protobuf:"varint,5,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`                                                                            // zero if the change has been made
 	Strays        []uint32               `protobuf:"varint,15,rep,packed,name=strays,proto3" json:"strays,omitempty"`                                                                                           // the nodes that larch recover had given up, and that may still be serving
+	Retired       []uint32               `protobuf:"varint,16,rep,packed,name=retired,proto3" json:"retired,omitempty"`                                                                                         // the removed nodes that can neither accept a token nor vouch for one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3910,6 +3919,13 @@ func (x *PutTokenReply) GetStrays() []uint32 {
 	return nil
 }
 
+func (x *PutTokenReply) GetRetired() []uint32 {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
@@ -3968,7 +3984,7 @@ const file_admin_proto_rawDesc = "" +
 	"idWindowNs\x12\x12\n" +
 	"\x04past\x18\v \x01(\fR\x04past\x12\x16\n" +
 	"\x06format\x18\f \x01(\x04R\x06formatJ\x04\b\n" +
-	"\x10\v\"\xf8\x01\n" +
+	"\x10\v\"\x92\x02\n" +
 	"\bIdentity\x121\n" +
 	"\aprofile\x18\x01 \x01(\v2\x17.larch.admin.v1.ProfileR\aprofile\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12\x14\n" +
@@ -3978,7 +3994,8 @@ const file_admin_proto_rawDesc = "" +
 	"moved_from\x18\x05 \x01(\tR\tmovedFrom\x12\"\n" +
 	"\rwaits_as_copy\x18\x14 \x01(\bR\vwaitsAsCopy\x12\x17\n" +
 	"\awall_ns\x18\x1e \x01(\x03R\x06wallNs\x12\x18\n" +
-	"\aremoved\x18\x1f \x01(\bR\aremoved\"E\n" +
+	"\aremoved\x18\x1f \x01(\bR\aremoved\x12\x18\n" +
+	"\aretired\x18  \x01(\bR\aretired\"E\n" +
 	"\x0ePrepareRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\x12\x1f\n" +
 	"\vleast_nodes\x18\x02 \x01(\rR\n" +
@@ -4230,7 +4247,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x03R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"only_epoch\x18\x04 \x01(\bR\tonlyEpoch\x12(\n" +
-	"\x10strays_are_wiped\x18\x0f \x01(\bR\x0estraysAreWiped\"\xa9\x02\n" +
+	"\x10strays_are_wiped\x18\x0f \x01(\bR\x0estraysAreWiped\"\xc3\x02\n" +
 	"\rPutTokenReply\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\bR\x03own\x12*\n" +
@@ -4239,7 +4256,8 @@ const file_admin_proto_rawDesc = "" +
 	"removed_at\x18\x04 \x03(\v2,.larch.admin.v1.PutTokenReply.RemovedAtEntryR\tremovedAt\x12\x1d\n" +
 	"\n" +
 	"next_epoch\x18\x05 \x01(\x03R\tnextEpoch\x12\x16\n" +
-	"\x06strays\x18\x0f \x03(\rR\x06strays\x1a<\n" +
+	"\x06strays\x18\x0f \x03(\rR\x06strays\x12\x18\n" +
+	"\aretired\x18\x10 \x03(\rR\aretired\x1a<\n" +
 	"\x0eRemovedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x80\x0f\n" +

@@ -148,6 +148,7 @@ func (s service) Identify(context.Context, *adminpb.Empty) (*adminpb.Identity, e
 		Profile: adminpb.EncodeProfile(profile), Pid: int64(os.Getpid()), Ready: ready,
 		UptimeNs: int64(time.Since(s.Began)), MovedFrom: s.MovedFrom, WaitsAsCopy: s.Core.WaitsAsCopy(),
 		WallNs: time.Now().UnixNano(), Removed: m != nil && m.Removed(m.Node),
+		Retired: m != nil && m.Directory.Retired(m.Node),
 	}, toStatus(err)
 }
 

@@ -52,7 +52,7 @@ func (s service) PutToken(ctx context.Context, request *adminpb.PutTokenRequest)
 		return &adminpb.PutTokenReply{NextEpoch: old.Epoch + 1}, nil
 	}
 	if request.StraysAreWiped {
-		if err := forgetStrays(ctx, m.Directory); err != nil {
+		if err := noteWiped(ctx, m.Directory); err != nil {
 			return nil, err
 		}
 	}
@@ -85,9 +85,18 @@ func (s service) PutToken(ctx context.Context, request *adminpb.PutTokenRequest)
 	return describeChange(m.Directory.Cache, name, caller.Name == name), nil
 }
 
-func forgetStrays(ctx context.Context, d *directory.Directory) error {
+// noteWiped takes an operator's word that the nodes which were given up or removed have lost their folders.
+func noteWiped(ctx context.Context, d *directory.Directory) error {
 	for _, node := range d.Strays() {
 		if err := await(ctx, func(done func(error)) { d.ForgetStray(node, done) }); err != nil {
+			return err
+		}
+	}
+	for _, n := range d.Fleet().Nodes {
+		if n.State != directory.Removed {
+			continue
+		}
+		if err := await(ctx, func(done func(error)) { d.Retire(n.ID, done) }); err != nil {
 			return err
 		}
 	}
@@ -101,6 +110,9 @@ func describeChange(cache *directory.Cache, name string, own bool) *adminpb.PutT
 		reply.Nodes = append(reply.Nodes, encodeNode(n))
 		if n.State == directory.Removed {
 			reply.RemovedAt[uint32(n.ID)] = cmp.Or(cache.NodeVersion(n.ID), math.MaxUint64)
+		}
+		if cache.Retired(n.ID) {
+			reply.Retired = append(reply.Retired, uint32(n.ID))
 		}
 	}
 	for _, node := range cache.Strays() {

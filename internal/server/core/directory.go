@@ -69,6 +69,8 @@ func (m *Member) Removed(id keyspace.NodeID) bool {
 func (m *Member) vouch(c command.Credential) command.Status {
 	switch {
 	case !c.Given():
+	case m.Removed(m.Node): // it may hear of no further revocation, and none waits for it: see directory.Cache.Retired
+		return command.Unavailable
 	case !m.Directory.Informed(): // first, so that a record from before is never believed
 		return command.Unavailable
 	case m.Directory.Record(c.Record).Epoch > c.Epoch:

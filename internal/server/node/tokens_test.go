@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -20,7 +19,6 @@ import (
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/multiraft/host"
@@ -243,14 +241,4 @@ func TestARevocationIsConfirmedOnlyOnceItIsSaved(t *testing.T) {
 	if !knows() {
 		t.Error("a restart has forgotten it")
 	}
-}
-
-// Their range moved away just before they were cut off, and they have been removed since. Their map does not show that.
-func TestTwoRemovedNodesThatWereAMajorityBecomeUnsure(t *testing.T) {
-	l := newListener(t)
-	var shown error
-	if l.hear(time.Minute, func() liveness.Echo { return liveness.Echo{Node: member, Sent: l.now.own, Directory: 10} }); l.sure() {
-		shown = errors.New("they keep each other sure")
-	}
-	knownissue.Expect(t, "removed-majority-trusts-token", shown)
 }
