@@ -16,7 +16,7 @@ import (
 func TestEveryFlagHasHelpAndAVariable(t *testing.T) {
 	withoutVariable := []string{
 		"help", "yes", "moved", "excuse", "cancel", "restored", "new-cluster", "clones",
-		"empty-lost-keys", "silence", "mend-carts", "keep", "keep-tokens",
+		"empty-lost-keys", "silence", "mend-carts", "keep", "keep-tokens", "wiped",
 	}
 	_ = kong.Visit(newParser().Model, func(node kong.Visitable, next kong.Next) error {
 		if flag, ok := node.(*kong.Flag); ok {

@@ -210,10 +210,11 @@ func TestANodeFreezesOnlyForATrueSurvivor(t *testing.T) {
 		cloned          []keyspace.NodeID
 		outrun, freezes bool
 	}{
-		"the very folder":                {freezes: true},
-		"one that has rebooted":          {cloned: []keyspace.NodeID{1}, freezes: true},
-		"one that its node left behind":  {cloned: []keyspace.NodeID{1}, outrun: true},
-		"one that has met our own clone": {cloned: []keyspace.NodeID{1, 3}},
+		"the very folder":                                          {freezes: true},
+		"one that has rebooted":                                    {cloned: []keyspace.NodeID{1}, freezes: true},
+		"one that its node left behind":                            {cloned: []keyspace.NodeID{1}, outrun: true},
+		"one that has met our successor":                           {cloned: []keyspace.NodeID{1, 3}, freezes: true},
+		"a clone that has met ours, and that its node left behind": {cloned: []keyspace.NodeID{1, 3}, outrun: true},
 	} {
 		c, staging := withStaging(t, is.cloned...)
 		p := staging.nodes[1].PastFor(3)

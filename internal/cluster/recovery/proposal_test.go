@@ -86,6 +86,8 @@ func summarize(p *Proposal, err error) string {
 	switch {
 	case err != nil:
 		return err.Error()
+	case len(p.Strays) > 0:
+		return "freezes " + Names(nodesOf(p.Strays))
 	case p.Plan == nil:
 		return fmt.Sprintf("excuses %v; %v", p.Excuses, p.Obstacle)
 	}
@@ -194,8 +196,20 @@ func TestProposals(t *testing.T) {
 				f.hold(2, whole, 7, 5).waits(raftlog.Unverified)
 				f[1].History, f[2].Met = fence.History{{Incarnation: 3}, {Incarnation: 9}}, fence.Incarnations{1: 4}
 			}},
-		"two lineages answer": {present: []keyspace.NodeID{1, 2}, want: "an earlier larch recover went on with n2",
+		"a node that was given up runs": {present: []keyspace.NodeID{1, 2}, want: "freezes n1",
 			build: func(f fleet) { f[2].Lineage = 5 }},
+		"it runs with the original of the only survivor": {present: []keyspace.NodeID{1, 2},
+			want:  "an earlier larch recover went on with n2",
+			build: func(f fleet) { f[2].Lineage, f[1].Heard = 5, []Hearing{{Node: 2}} }},
+		"it runs beside a separate cluster": {present: []keyspace.NodeID{1, 2},
+			want:  "an earlier larch recover went on with n2",
+			build: func(f fleet) { f[2].Lineage, f[2].Cluster = 5, 9 }},
+		"the original of a waiting copy is heard": {present: []keyspace.NodeID{1, 2}, options: Options{Restored: true},
+			want: "excuses []; n1 is running, since n2 is in touch with it",
+			build: func(f fleet) {
+				f.hold(1, describe(2, 1, "", "", 1), 9, 90).waits(raftlog.Amnesiac)
+				f[1].Provenance, f[1].Running, f[2].Heard = datadir.Copied, false, []Hearing{{Node: 1}}
+			}},
 		"an original is no new cluster": {present: []keyspace.NodeID{1, 2}, options: Options{NewCluster: true},
 			want:  "some of these folders are not copies",
 			build: func(f fleet) { f[1].Provenance = datadir.Copied }},

@@ -198,7 +198,7 @@ func TestACopyOfTheFilesRunsAtANewAddressOnlyIfItIsSaidToHaveMoved(t *testing.T)
 	larch(t, "", "stock", "get", "k", "--addr", copied.Addr).prints("1 on hand")
 }
 
-func TestAnOutdatedCopyOfAnOnlyReplicaIsNeitherAdvisedNorRecoveredUnasked(t *testing.T) {
+func TestACopyOfAnOnlyReplicaLeavesItsOriginalAloneUntilARecoveryAdmitsTheLoss(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{Nodes: 2, Replicas: 1})
 	c.script("STOCK.ADD k 1 a -> 1")
@@ -206,22 +206,29 @@ func TestAnOutdatedCopyOfAnOnlyReplicaIsNeitherAdvisedNorRecoveredUnasked(t *tes
 	n1.Kill()
 	copied := cloneOf(t, n1)
 	copied.Data, copied.Flags = copiedElsewhere(t, n1).Data, append(copied.Flags, "--moved")
+	spawn(t, copied)
+	awaitLog(t, copied, "nothing can show that a copy has every write")
+	larch(t, "", "status", "--addr", copied.Addr).fails("is a copy", "larch recover --restored")
 	must(t, n1.Start(bounded(t)))
 	c.await("STOCK.ADD k 10 b", "11")
 	c.verify()
+	recover := []string{"recover", "--restored", briefSilence, "--addr", copied.Addr}
+	larch(t, "they are off\n", recover...).fails("answers both at")
+
 	n1.Kill()
-	spawn(t, copied)
-	awaitLog(t, copied, "this copy is outdated")
-	eventually(t, func() error {
-		said := larch(t, "", "status", "--addr", copied.Addr).stdout
-		if !strings.Contains(said, "stop the outdated copy, start its original") {
-			return fmt.Errorf("larch status says: %s", said)
+	declined := larch(t, "recover\n", recover...)
+	declined.fails("not confirmed")
+	for _, want := range []string{"At risk: keys", "Must be off: the original of n1's folder", n1.Addr, "is lost"} {
+		if !strings.Contains(declined.stdout, want) {
+			t.Errorf("%q is missing from:\n%s", want, declined.stdout)
 		}
-		return nil
-	})
-	larch(t, "", "recover", "--restored", "--yes", "--addr", copied.Addr).fails("outdated copy", "--lose-later-writes")
-	larch(t, "", "recover", "--restored", "--yes", "--lose-later-writes", "--addr", copied.Addr).prints("Recovered")
+	}
+	larch(t, "they are off\n", recover...).prints("Recovered")
 	larch(t, "", "stock", "get", "k", "--addr", copied.Addr).prints("1 on hand")
+
+	spawn(t, n1) // against the operator's word
+	awaitLog(t, n1, "larch recover has gone on without")
+	larch(t, "", "stock", "add", "k", "100", "c", "--addr", copied.Addr).prints("101 on hand")
 }
 
 func TestCopiesBecomeAClusterOfTheirOwnBesideTheirOriginals(t *testing.T) {

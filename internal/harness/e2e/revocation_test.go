@@ -413,5 +413,36 @@ func TestARevocationFailsWhileNodesThatWereGivenUpMayServe(t *testing.T) {
 		c.verb("node remove " + node + admin).prints("is removed")
 	}
 	c.verb("token revoke stolen"+admin).fails("Not confirmed by", "--wiped")
-	c.verb("token revoke stolen --wiped" + admin).prints("Revoked")
+	c.verb("token revoke stolen --wiped"+admin).fails("Must be wiped: the folder of n2", c.Node(1).Addr, "Not confirmed by")
+	c.feed("they are off\n", "token revoke stolen --wiped"+admin).prints("Revoked")
+}
+
+// Two removed nodes that have not heard of their removal may be showing their metrics and console to the token.
+func TestARevocationFailsWhileTwoRemovedNodesMayNotKnow(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t)
+	c.token("stolen --role admin")
+	admin := " --certs " + c.admin
+	var added []*devcluster.Node
+	for range 4 {
+		n, err := c.Add(bounded(t))
+		must(t, err)
+		added = append(added, n)
+	}
+	remove := func(n *devcluster.Node) { c.verb(fmt.Sprint("node remove ", n.ID(), admin)).prints("is removed") }
+	for _, n := range added[:2] { // these hear of their removal
+		remove(n)
+		n.Kill()
+	}
+	for _, n := range added[2:] {
+		c.verb(fmt.Sprint("node drain ", n.ID(), admin)).prints()
+		n.Kill()
+	}
+	remove(added[2])
+	remove(added[3])
+	unaware := fmt.Sprintf("Not confirmed by n%d, n%d,", added[2].ID(), added[3].ID())
+	c.verb("token revoke stolen"+admin).fails(unaware, "--wiped")
+	c.verb("token revoke stolen --wiped --yes" + admin).prints("Revoked")
+	c.token("later --role read")
+	c.verb("token revoke later" + admin).prints("Revoked")
 }

@@ -4,7 +4,7 @@ package main
 var _ = register([]bug{
 	{name: "any-higher-incarnation-is-heard", edits: []edit{
 		{"base/fence/history.go", "return h.Lacks(Position{Incarnation: known})", "return len(h) > 0 && known > h.Present()"},
-		{"cluster/directory/continuity.go", "case d.cfg.History.Omits(p.Met[self]):", "case false:"},
+		{"cluster/directory/continuity.go", "err == nil && d.cfg.History.Omits(p.Met[self]) {", "false {"},
 	}},
 	{name: "answers-need-not-agree", edits: []edit{
 		{"multiraft/replica/recovery.go", "(!answered || c.survey.outdated(m))", "!answered"},
@@ -80,7 +80,7 @@ var _ = register([]bug{
 		{"cluster/recovery/proposal.go", "|| c.onlyCopies() && !o.Restored", ""},
 	}},
 	{name: "recover-overlooks-hidden-node", edits: []edit{
-		{"cluster/recovery/proposal.go", "if slices.Contains(r.Heard, Hearing{Node: n.ID}) {", "if false {"},
+		{"cluster/recovery/proposal.go", "if slices.Contains(r.Heard, Hearing{Node: id}) {", "if false {"},
 	}},
 	{name: "plan-takes-living-childs-keys", edits: []edit{
 		{"cluster/recovery/census.go", "cmp.Compare(a.Range.Start, b.Range.Start),",

@@ -35,6 +35,9 @@ var _ = register([]bug{
 	{name: "first-node-has-no-neighbour", edits: []edit{
 		{"cluster/directory/gossip.go", "len(candidates) == 0 && g.d.Fleet().Replicas == 1", "false"},
 	}},
+	{name: "member-vouches-to-removed-node", unit: "harness/sim", edits: []edit{
+		{"multiraft/host/host.go", "token.Given() && cfg.Removed(from)", "false"},
+	}},
 	{name: "removed-node-vouches", unit: "harness/sim", edits: []edit{
 		{"server/core/directory.go", "case m.Removed(m.Node):", "case false:"},
 	}},

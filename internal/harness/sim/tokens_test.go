@@ -244,10 +244,15 @@ func TestARemovedNodeRetiresItselfAndVouchesForNoToken(t *testing.T) {
 	news := first.Member().Directory.Record(fmt.Sprint("node/", uint64(removed.ID)))
 	news.Version = 0
 	removed.Do(func(m *core.Member) { m.Directory.Apply([]command.Record{news}, 0) })
-	unaware.Do(func(m *core.Member) { m.Liveness.Watch(removed.ID) })
-	if w.Run(time.Second); unaware.Member().Removed(removed.ID) || w.vouched(unaware, good) {
-		t.Error("a node that knows of its removal vouches for a token, or has passed the news on")
+	if w.Run(time.Millisecond); w.vouched(unaware, good) {
+		t.Error("a node that knows of its removal vouches for a token")
+	}
+	if unaware.Member().Removed(removed.ID) || !removed.Member().Removed(removed.ID) {
+		t.Fatal("the news has not reached just the removed node")
 	}
 	heal()
 	w.Require("the node is retired", time.Minute, func() bool { return first.Member().Directory.Retired(removed.ID) })
+	if w.Run(2 * time.Second); w.vouched(removed, good) {
+		t.Error("a member vouches to a removed node")
+	}
 }

@@ -312,7 +312,12 @@ func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,
 		Check: func(b []byte, from keyspace.NodeID, checks []readindex.TermCheck) []byte {
 			h.excuses.voidChecks(from, checks)
-			return h.ranges.checkTerms(b, checks, cfg.Vouch)
+			return h.ranges.checkTerms(b, checks, func(token command.Credential) command.Status {
+				if token.Given() && cfg.Removed(from) { // a revocation may not have waited for that node
+					return command.Unavailable
+				}
+				return cfg.Vouch(token)
+			})
 		},
 		Denied: h.denied, Live: h.isLive, Vouchers: h.vouchers,
 	})

@@ -196,6 +196,11 @@ func (t *tokenChange) unconfirmed() []uint32 {
 
 func (t *tokenChange) removed(node uint32) bool { return t.reply.RemovedAt[node] != 0 }
 
+// knowsRemovalOf reports whether a node is known to have heard that another was removed.
+func (t *tokenChange) knowsRemovalOf(node, other uint32) bool {
+	return t.removed(other) && t.heard[node] >= t.reply.RemovedAt[other]
+}
+
 // isGone reports whether a node is retired, and does not answer as if it still went by its tokens.
 func (t *tokenChange) isGone(node uint32) bool {
 	_, answers := t.confirmed[node]
@@ -204,17 +209,16 @@ func (t *tokenChange) isGone(node uint32) bool {
 
 // company returns those of the unconfirmed nodes that may be keeping each other sure of their tokens.
 //
-// That takes a pair, of which one has not heard that the other was removed. A removed node counts until it is retired,
-// since it may not know of its removal, and could show its metrics and console. A stray needs no company, since it may
-// have been the directory's only voter. It counts even if its id has confirmed, since that may be a successor on
-// another machine.
+// That takes a pair in which neither has heard that the other was removed, since a node does not lean on a removed one
+// or vouch to it. A removed node counts until it is retired: it may not know of its removal, and could show its metrics
+// and console. A stray needs no company, since it may have been the directory's only voter. It counts even if its id
+// has confirmed, since that may be a successor on another machine.
 func (t *tokenChange) company(unconfirmed []uint32) []uint32 {
 	nodes := slices.Clone(t.reply.Strays)
 	unconfirmed = slices.DeleteFunc(slices.Clone(unconfirmed), t.isGone)
 	for _, node := range unconfirmed {
 		for _, other := range unconfirmed {
-			mayTrust := !t.removed(other) || t.heard[node] < t.reply.RemovedAt[other]
-			if other != node && mayTrust {
+			if other != node && !t.knowsRemovalOf(node, other) && !t.knowsRemovalOf(other, node) {
 				nodes = append(nodes, node, other)
 			}
 		}
