@@ -226,7 +226,8 @@ func TestACopyOfAnOnlyReplicaLeavesItsOriginalAloneUntilARecoveryAdmitsTheLoss(t
 	larch(t, "they are off\n", recover...).prints("Recovered")
 	larch(t, "", "stock", "get", "k", "--addr", copied.Addr).prints("1 on hand")
 
-	spawn(t, n1) // against the operator's word
+	n1.Join = nil // so that it must look for n2 by itself
+	spawn(t, n1)  // against the operator's word
 	awaitLog(t, n1, "larch recover has gone on without")
 	larch(t, "", "stock", "add", "k", "100", "c", "--addr", copied.Addr).prints("101 on hand")
 }

@@ -32,9 +32,6 @@ var _ = register([]bug{
 	{name: "replaced-node-ignores-survivor", edits: []edit{
 		{"cluster/directory/lineage.go", "d.checkContinues(node, p)", "d.checkContinuity(node, p)"},
 	}},
-	{name: "first-node-has-no-neighbour", edits: []edit{
-		{"cluster/directory/gossip.go", "len(candidates) == 0 && g.d.Fleet().Replicas == 1", "false"},
-	}},
 	{name: "member-vouches-to-removed-node", unit: "harness/sim", edits: []edit{
 		{"multiraft/host/host.go", "token.Given() && cfg.Removed(from)", "false"},
 	}},

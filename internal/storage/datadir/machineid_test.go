@@ -1,8 +1,11 @@
 package datadir
 
 import (
+	"bytes"
 	"testing"
 	"testing/fstest"
+
+	"github.com/larchkv/larch/internal/base/formats"
 )
 
 func TestOnlyTheSameMachineIsTakenToHaveRebooted(t *testing.T) {
@@ -29,6 +32,28 @@ func TestOnlyTheSameMachineIsTakenToHaveRebooted(t *testing.T) {
 	} {
 		if ids[0] == ids[1] {
 			t.Errorf("two %s are taken for one", name)
+		}
+	}
+}
+
+func TestALabelNamesItsFormerMachinesFromFormat11On(t *testing.T) {
+	for format, want := range map[formats.Version]string{formats.V10: "", formats.V11: "a at here and b at here"} {
+		m := newMachine(t)
+		must(t, m.updateLabel(func(l *label) { l.Format = format.Number() }))
+		for i, name := range []string{"a", "a", "b", "c"} { // the second start is a reboot, and the last two are moves
+			m.stop()
+			m.box, m.addr, m.marks = Machine{ID: uint64(name[0]), Name: name}, "here", MachineMarks(t.TempDir())
+			if must(t, m.start()); m.LeftMachine() != (i >= 2) && i > 0 {
+				t.Errorf("at start %d of format %v, having left a machine is %v", i, format, m.LeftMachine())
+			}
+			if i == 0 {
+				must(t, m.Settle())
+			}
+		}
+		saved, err := m.ReadFile(labelFile)
+		must(t, err)
+		if got := m.CameFrom(); got != want || bytes.Contains(saved, []byte("MachineName")) != (want != "") {
+			t.Errorf("a folder of format %v came from %q, and its label is %s", format, got, saved)
 		}
 	}
 }
