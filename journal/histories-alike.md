@@ -15,7 +15,6 @@ Each has a test that is expected to fail: a scenario named `known-issue-` and th
 | [`recover-loses-part-of-a-sale`](bugs/recover-loses-part-of-a-sale.md) | A cart sells a and z. A recovery loses its record and the line on a. | The cart sells only z. |
 | `clone-answers-for-production` | Clones of all volumes run apart, and are then put at their originals' addresses. | The cluster moves, and moves back. |
 | [`memory-image`](bugs/memory-image.md), whose page names its test | A machine is resumed from an image, while the other holder of a write is away. | It was paused, and nothing was written. |
-| `cut-off-majority-keeps-token`, for which [`revoke` fails](bugs/removed-majority-trusts-token.md): `TestAMajorityThatIsCutOffFromTheDirectoryRefusesARevokedToken` | A token is revoked while a range's majority is cut off from the directory. | The directory's nodes are down, and nothing is revoked. |
 
 ## Where the second history could be given up
 
@@ -31,7 +30,7 @@ Some of these could be closed by refusing in both histories. Two of those rules 
   recovery. Either would also end the fall-back past an excuse, if that waited as long. Neither stops nodes that were only cut off.
 - **A founder.** We had a node serve nothing until it hears another. A cluster of one can then not restart, and 36 scenarios failed.
 - **Clones.** Tying a folder to its address would stop every pod whose volume follows it.
-- **Tokens behind a partition.** A lease from the directory would make every range depend on the directory's majority. `token revoke`
+- **Tokens behind a partition.** A majority that is cut off from the directory sees what it would if the directory were down. A lease from the directory would make every range depend on the directory's majority. `token revoke`
   [fails instead](bugs/removed-majority-trusts-token.md), until an operator says that the nodes which were given up are wiped.
 
 Three such bugs were worth their price: [a rollback past an excuse](bugs/rollback-past-excuse.md), [one beside an old copy](bugs/rollback-beside-old-copy.md),

@@ -47,7 +47,7 @@ type startCmd struct {
 	// Moved lets a node move by a copy of its files. It is off since a stray copy would otherwise take its original's
 	// place, and a forgotten variable must not turn it on. Give it for one start. There is no gain to measure. See
 	// journal/two-histories.md.
-	Moved bool `help:"The node has moved here on a copy of its folder, or has left its mounted disk. Never start the original again." env:"-"`
+	Moved bool `help:"The node has moved here on a copy of its folder, or has left its mounted disk. Never start the original again. With one replica, a copy needs larch recover instead." env:"-"`
 	policyFlags
 
 	// NoFastPath leaves all replication to the Raft library, which others have tested too. It is off since the fast

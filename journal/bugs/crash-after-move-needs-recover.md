@@ -1,4 +1,4 @@
-# With one replica, a crash just after a move needs `larch recover` (open)
+# With one replica, a crash just after a move needs `larch recover`
 
 **How it shows.** A moved node confirms writes, and its machine crashes within about 2 s. Its ranges then wait for `larch recover --restored`, as after any such move in the last release.
 
@@ -6,6 +6,6 @@
 
 **Cause.** The label still calls the folder a copy. Without its mark it is amnesiac again, and no longer as it was offered.
 
-**What might mend it.** The label could settle before any range serves. That is untried.
+**Fix.** Now [copies are no longer proved current](../the-operators-word.md). A copy serves only after `larch recover`, which makes the folder the node's own before any range serves.
 
-**Test.** The scenario `known-issue-crash-after-move-needs-recover` is expected to fail.
+**Test.** The first case of the scenario `only-replica-moves`.

@@ -15,3 +15,5 @@ Each folder then had the only replica of some keys. After `--empty-lost-keys`, 2
 
 **What is left.** By reading, an empty copy still settles if the directory records it before any witness has disproved it, as when the only witness is cut off.
 To wait for every witness would keep a sound node from taking ranges while any node is down.
+
+**Since then.** That fix has been deleted, with the tests of its refusals, because [copies are no longer proved current](../the-operators-word.md). With one replica every copy waits for a `larch recover` that admits the loss.

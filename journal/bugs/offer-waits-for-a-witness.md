@@ -1,4 +1,4 @@
-# With one replica, a node waits after a planned stop until another hears it (open)
+# With one replica, a node waits after a planned stop until another hears it
 
 **How it shows.** A node stops in good order, and all the others then die or lose their disks. It serves nothing until one is back, or `larch recover` has given them up. Its log says so, but `larch status` does not. The last release served.
 
@@ -6,7 +6,6 @@
 
 **Cause.** It is the price of [the offer](old-copy-is-called-moved.md), which ended a loss.
 
-**Why it stays.** The node sees the same if a copy of it has been moved and has taken writes. An empty folder at a witness's address is no evidence either, since the witness may have been emptied after that move.
-The other way out is to believe no move, as the last release did.
+**Fix.** The node sees the same if a copy of it has been moved and has taken writes, so the wait could go only with the moves. Now [copies are no longer proved current](../the-operators-word.md), and a node makes no offer.
 
-**Test.** The scenario `known-issue-offer-waits-for-a-witness` is expected to fail.
+**Test.** The last case of the scenario `only-replica-moves`.

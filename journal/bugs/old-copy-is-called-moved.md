@@ -22,3 +22,5 @@ We called the unheard writes impossible to notice, having looked only at the cop
 **Cost.** The move needs `larch recover --restored`, as in the last release, if the original was killed, if another node restarts during it, if there is no other node, or before format 10.
 Unlike in the last release, a node of a one-replica cluster waits if all the others went out of reach during its planned stop. It cannot tell that from a move of which it has not heard,
 so either it or every moved copy must wait.
+
+**Since then.** That fix has been deleted, with the tests of its refusals, because [copies are no longer proved current](../the-operators-word.md). With one replica every copy waits for a `larch recover` that admits the loss.

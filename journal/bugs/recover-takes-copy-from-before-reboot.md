@@ -15,3 +15,5 @@ The first rule is only for copies, since an original lacks the incarnation of an
 **Cost.** A current copy needs `--lose-later-writes` if an older copy has run before it, since the two cases look alike. At a new address it needs that flag or `--moved`.
 
 **What is left.** `larch status` does not call these copies outdated.
+
+**Since then.** That fix has been deleted, with the tests of its refusals, because [copies are no longer proved current](../the-operators-word.md). With one replica every copy waits for a `larch recover` that admits the loss.

@@ -18,3 +18,5 @@ Two more mistakes showed on the way. A range could move onto the copy, which the
 **What is left.** There is no disproof if all who heard the original have restarted, if a network partition keeps the copy from them, or before format 10. The command then only warns that later writes are lost.
 Copies that [take no part](recover-takes-copy-from-before-reboot.md) or [hold no replica](empty-outdated-copy-takes-ranges.md) needed rules of their own.
 The copy still [shuts out its original](refused-copy-locks-out-original.md).
+
+**Since then.** That fix has been deleted, with the tests of its refusals, because [copies are no longer proved current](../the-operators-word.md). With one replica every copy waits for a `larch recover` that admits the loss.

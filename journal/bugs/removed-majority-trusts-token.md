@@ -16,9 +16,11 @@ A second review found two gaps in the first fix. It counted only pairs, though t
 
 **Cost.** One more flag, once after such a recovery. A recovery by the last release's command leaves no record.
 
-**What stays open.** If a range moved away from two nodes so shortly before a partition that their map does not show it, they keep each other sure of their tokens after an ordinary removal.
-They have no majority of that range, and so serve no key, but their metrics and console take the token.
-Two ways were weighed and not built. Going by a node's own replica in place of its map leaves the case in which that replica had lagged.
-Requiring some range with a leader would let one slow election, while the directory is down, refuse every token until the directory is back.
+**What stayed open.** If a range moved away from two nodes so shortly before a partition that their map does not show it, they kept each other sure of their tokens after an ordinary removal.
+They have no majority of that range, and so serve no key, but their metrics and console took the token.
 
-**Tests.** `TestADiskThatWasGivenUpIsAStrayInAnyFormat`, `TestARevocationFailsWhileNodesThatWereGivenUpMayServe` and `TestARevocationSucceedsOnlyWhenNoNodeCanAcceptTheToken`. `TestTwoRemovedNodesThatWereAMajorityBecomeUnsure` is expected to fail.
+**The second fix.** `revoke` now counts a silent removed node like any other, until it is retired: it has recorded that it knows of its removal, or an operator has said `--wiped`.
+[The decision](../the-operators-word.md#tokens) has the rules that lost.
+
+**Tests.** `TestADiskThatWasGivenUpIsAStrayInAnyFormat`, `TestARevocationFailsWhileNodesThatWereGivenUpMayServe`, `TestARevocationFailsWhileTwoRemovedNodesMayNotKnow`,
+`TestARemovedNodeRetiresItselfAndVouchesForNoToken` and `TestARevocationSucceedsOnlyWhenNoNodeCanAcceptTheToken`.

@@ -71,7 +71,7 @@ func (m *machine) start() (err error) {
 		seen = m.wrap(fs)
 	}
 	m.Store, err = Open(Config{
-		Anchor: fs.Anchor, Moved: m.moved, Machine: m.box,
+		Anchor: fs.Anchor, Moved: m.moved, Machine: m.box, Build: formats.ThisBuild,
 		ListedReplicas: func(Folder) int { return m.replicas },
 		ListedAddr:     func(Folder, keyspace.NodeID) string { return m.listed }, Replace: m.replace,
 		FS: seen, Dir: "/data", Addr: m.addr, Marks: m.marks, Runtime: m.Spawn(0), Observer: observe.Nobody{},
