@@ -9,7 +9,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/fence"
-	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/network/peer"
@@ -91,9 +90,6 @@ func (s *incarnations) publish(node keyspace.NodeID, met keyspace.Incarnation, d
 
 func (s *incarnations) askNeighbourToPublish(node keyspace.NodeID, met keyspace.Incarnation) {
 	d := s.d
-	if d.Formats().Active < formats.V10 {
-		return // the neighbour may not know the message
-	}
 	if neighbour := d.anyHeardNeighbour(); neighbour != 0 {
 		d.cfg.Network.Send(neighbour, peer.Directory, wire.Uint(wire.Uint([]byte{incarnationMessage}, met), node))
 	}
