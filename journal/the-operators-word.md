@@ -35,6 +35,7 @@ Reading for ways in which a given-up node could be told, and was not, found thre
 - `larch recover` refused when it reached such a node, and left it serving. It now freezes the node, after asking.
 - A node ignored a survivor that had met a later run of the node itself. That was meant to keep out clusters of clones, but it is just what a survivor knows once a successor or a copy has taken
   the node's place. The price is that a recovered clone which has met other clones can now freeze production, as [one that has not](bugs/fork-at-own-address.md) always could. Nothing is erased.
+  We first dropped the rule for every node, and an old reproduction caught that: a node that had joined a staging cluster of copies froze all of production, since nobody there could check its own past. The rule stays for strangers.
 - With one replica, the first node could have no neighbour, and so never looked for news. It now watches one.
 
 What is left needs a false word, and [looks like a sound history](histories-alike.md) to every node in reach.

@@ -228,6 +228,18 @@ func TestANodeFreezesOnlyForATrueSurvivor(t *testing.T) {
 	}
 }
 
+// Copies of all folders were recovered, and a node has joined them. It has no past that their originals could check.
+func TestANodeDoesNotFreezeForAStrangerThatHasMetItsCopy(t *testing.T) {
+	c, staging := withStaging(t, 1, 3)
+	p := staging.nodes[1].PastFor(3)
+	p.Lineage = keyspace.NewLineage(5, 0)
+	const stranger = 9
+	n := c.nodes[3]
+	if n.meetLaterLineage(stranger, p); n.frozenBy != 0 {
+		t.Error("it has frozen")
+	}
+}
+
 // Each side has removed the other, and the side that was given up has a token that the survivor never heard of.
 func TestNothingPassesBetweenLineagesButTheNewsOfTheLater(t *testing.T) {
 	for _, survivorAsks := range []bool{false, true} {

@@ -25,12 +25,17 @@ func (d *Directory) otherLineage(node keyspace.NodeID, theirs keyspace.Lineage) 
 		"empty the data folder of the one that is not wanted", survivor, givenUp)
 }
 
-// survives reports whether a folder is, for all that we know, the very one that we knew as another node.
+// survives reports whether a folder is, for all that we know, the very one that we knew as that node.
 //
-// It does not matter whether that node has met a later run of ours. After a recovery it rightly has, if an empty folder
-// or a copy of ours has taken our place.
+// A survivor may have met a later run of our own node, if an empty folder or a copy of ours has since taken our place.
+// But so has any node of a cluster that was made of copies. So that is allowed only in a node that we have known, whose
+// own history we can check.
 func (d *Directory) survives(node keyspace.NodeID, p Past) bool {
-	return node != d.cfg.Self.ID && d.checkContinues(node, p) == nil && !d.outran(node, p)
+	check := d.checkContinuity
+	if node != d.cfg.Self.ID && d.known(node) != 0 {
+		check = d.checkContinues
+	}
+	return check(node, p) == nil && !d.outran(node, p)
 }
 
 // meetLaterLineage freezes this node, if one of a later lineage is a true survivor. The caller has made sure that this
