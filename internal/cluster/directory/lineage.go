@@ -32,7 +32,7 @@ func (d *Directory) otherLineage(node keyspace.NodeID, theirs keyspace.Lineage) 
 // own history we can check.
 func (d *Directory) survives(node keyspace.NodeID, p Past) bool {
 	check := d.checkContinuity
-	if node != d.cfg.Self.ID && d.known(node) != 0 {
+	if _, isKnown := d.Fleet().Node(node); isKnown && node != d.cfg.Self.ID {
 		check = d.checkContinues
 	}
 	return check(node, p) == nil && !d.outran(node, p)

@@ -201,6 +201,7 @@ func TestACopyOfTheFilesRunsAtANewAddressOnlyIfItIsSaidToHaveMoved(t *testing.T)
 func TestACopyOfAnOnlyReplicaLeavesItsOriginalAloneUntilARecoveryAdmitsTheLoss(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{Nodes: 2, Replicas: 1})
+	c.verb("node drain n2").prints() // so that the key stays on n1
 	c.script("STOCK.ADD k 1 a -> 1")
 	n1 := c.Node(0)
 	n1.Kill()

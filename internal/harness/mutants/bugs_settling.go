@@ -30,7 +30,7 @@ var _ = register([]bug{
 		{"storage/datadir/anchor.go", "s.unreplicated && isCopy && !frozen", "false && isCopy && !frozen"},
 	}},
 	{name: "replaced-node-ignores-survivor", edits: []edit{
-		{"cluster/directory/lineage.go", "node != d.cfg.Self.ID && d.known(node) != 0", "false"},
+		{"cluster/directory/lineage.go", "isKnown && node != d.cfg.Self.ID", "isKnown && false"},
 	}},
 	{name: "member-vouches-to-removed-node", unit: "harness/sim", edits: []edit{
 		{"multiraft/host/host.go", "token.Given() && cfg.Removed(from)", "false"},
