@@ -318,3 +318,23 @@ func TestANewClusterIsMadeOnlyOnceAtTheSameAddresses(t *testing.T) {
 		t.Error("a clone of the new cluster passes for it")
 	}
 }
+
+func TestTheOriginalOfACopyIsGivenUpLikeASilentNode(t *testing.T) {
+	f := newFleet(1, 2, 3, 4, 5)
+	f.hold(1, describe(2, 1, "", "", 1), 9, 90).waits(raftlog.Amnesiac)
+	f[1].Provenance, f[1].Running, f[1].Addr = datadir.Copied, false, "elsewhere"
+	f[2].Heard = []Hearing{{Node: 1, Ago: 10 * time.Second}}
+	p, err := f.propose(Options{Restored: true, Silence: 30 * time.Second})
+	if err != nil || p.Plan == nil {
+		t.Fatal(summarize(p, err))
+	}
+	if want := []Machine{{1, Original, "n1"}}; !slices.Equal(p.MustBeOff, want) || p.wait != 20*time.Second {
+		t.Errorf("%v must be off, and the run waits %v", p.MustBeOff, p.wait)
+	}
+	if strays := directory.Merge(p.Plan.Records).Strays(); !slices.Equal(strays, []keyspace.NodeID{1}) {
+		t.Errorf("a revocation would count %v as given up", strays)
+	}
+	if p.needsNoMoreOff(&Proposal{}) || !p.needsNoMoreOff(p) {
+		t.Error("a word that was not given about this machine counts, or one that was does not")
+	}
+}
