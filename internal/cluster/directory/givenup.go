@@ -10,13 +10,14 @@ import (
 
 // This file records the nodes that have left the cluster, and that may yet accept a token which has been revoked.
 //
-// Nodes that larch recover gives up are strays. They may still be a majority of their old ranges, and their removal does
-// not change that. Nor does an empty folder in their place, which may be on another machine. So the directory remembers
-// them, until an operator says that their folders are gone.
+// Nodes that larch recover gives up are strays. They may still be a majority of their old ranges, and their removal
+// does not change that. Nor does an empty folder in their place, which may be on another machine. So the directory
+// remembers them, until an operator says that their folders are gone.
 //
 // A node that is drained or replaced leaves each of its ranges with that range's consent, and can then serve no key.
 // But two such nodes that have not heard of their removal can vouch for each other, and show their metrics and console
-// to a token. So a removed node is retired only once it has saved the news, or an operator says that its folder is gone.
+// to a token. So a removed node is retired only once it has saved the news, or an operator says that its folder is
+// gone.
 
 func retiredName(id keyspace.NodeID) string { return "retired/" + strconv.FormatUint(uint64(id), 10) }
 
@@ -50,7 +51,7 @@ func (d *Directory) ForgetStray(id keyspace.NodeID, done func(error)) {
 // Retired reports whether a removed node is known to accept no token, and to vouch for none, for good.
 func (c *Cache) Retired(id keyspace.NodeID) bool { return c.Record(retiredName(id)).Value != "" }
 
-// Retire records that a removed node is Retired. Before formats.V11 the directory has no such record, so it does nothing.
+// Retire records that a removed node is Retired. It does nothing before formats.V11, which adds that record.
 func (d *Directory) Retire(id keyspace.NodeID, done func(error)) {
 	if d.Formats().Active < formats.V11 {
 		done(nil)

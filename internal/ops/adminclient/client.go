@@ -303,8 +303,8 @@ func (c *Client) SetNodeState(ctx context.Context, node keyspace.NodeID, state d
 	}
 }
 
-// Remove removes a node from the cluster for good. If the node answers, it is given a moment to record that it has heard
-// of that, so that it can be stopped at once and no later revocation of a token need ask about it.
+// Remove removes a node from the cluster for good. If the node answers, it is given a moment to record that it has
+// heard of that, so that it can be stopped at once and no later revocation of a token need ask about it.
 func (c *Client) Remove(ctx context.Context, node keyspace.NodeID) error {
 	addr, unlisted := c.Address(ctx, node)
 	if err := c.SetNodeState(ctx, node, directory.Removed); err != nil || unlisted != nil {

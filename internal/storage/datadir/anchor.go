@@ -50,7 +50,7 @@ func (s *Store) Misplaced() error {
 	return fmt.Errorf("this data folder is a copy of n%d of cluster %x, which last ran at %s", l.Node, l.Cluster, l.Addr)
 }
 
-// IsUnreplicatedCopy reports whether the folder is a copy of the files, in a cluster that has one replica of each range.
+// IsUnreplicatedCopy reports whether the folder is a copy of the files, in a cluster with one replica of each range.
 // No other node could show that such a copy has every write of its original, or give it the writes that it lacks. So it
 // must take no part in its cluster until larch recover has chosen it, whatever Config.Moved says.
 func (s *Store) IsUnreplicatedCopy() bool { return s.unreplicated && s.Provenance() == Copied }
