@@ -26,8 +26,16 @@ func (d *Directory) otherLineage(node keyspace.NodeID, theirs keyspace.Lineage) 
 }
 
 // survives reports whether a folder is, for all that we know, the very one that we knew as that node.
+//
+// A survivor may have met a later run of our own node, if an empty folder or a copy of ours has since taken our place.
+// But so has any node of a cluster that was made of copies. So that is allowed only in a node that we have known, whose
+// own history we can check.
 func (d *Directory) survives(node keyspace.NodeID, p Past) bool {
-	return d.checkContinuity(node, p) == nil && !d.outran(node, p)
+	check := d.checkContinuity
+	if _, isKnown := d.Fleet().Node(node); isKnown && node != d.cfg.Self.ID {
+		check = d.checkContinues
+	}
+	return check(node, p) == nil && !d.outran(node, p)
 }
 
 // meetLaterLineage freezes this node, if one of a later lineage is a true survivor. The caller has made sure that this

@@ -27,13 +27,15 @@ import (
 
 // machine is a simulated disk with real marks, and a store on it that has one replica.
 type machine struct {
-	listed string // the address in its list of nodes
+	listed   string // the address in its list of nodes
+	replicas int    // in its settings
 	*world.World
 	*Store
 	t       *testing.T
 	disk    *disk.Disk
 	addr    string
 	marks   Marks
+	box     Machine
 	anew    bool
 	moved   bool
 	replace *Replacement
@@ -69,8 +71,9 @@ func (m *machine) start() (err error) {
 		seen = m.wrap(fs)
 	}
 	m.Store, err = Open(Config{
-		Anchor: fs.Anchor, Moved: m.moved,
-		ListedAddr: func(Folder, keyspace.NodeID) string { return m.listed }, Replace: m.replace,
+		Anchor: fs.Anchor, Moved: m.moved, Machine: m.box, Build: formats.ThisBuild,
+		ListedReplicas: func(Folder) int { return m.replicas },
+		ListedAddr:     func(Folder, keyspace.NodeID) string { return m.listed }, Replace: m.replace,
 		FS: seen, Dir: "/data", Addr: m.addr, Marks: m.marks, Runtime: m.Spawn(0), Observer: observe.Nobody{},
 		Logger: slog.New(slog.DiscardHandler), Fatal: func(error) {}, MemoryBytes: 8 << 20, SegmentBytes: 4 << 10, StartAnew: m.anew,
 	})
