@@ -143,7 +143,7 @@ func (s *Store) loadFiles() error {
 	}
 	const leastFiles, leastBytes = 16, 4 << 20
 	limits := sortedrun.Limits{
-		Files: max(s.cfg.OpenFiles-pebbleFiles, leastFiles),
+		Files: max(s.cfg.OpenFiles, leastFiles),
 		Bytes: cmp.Or(s.cfg.IndexBytes, max(s.cfg.MemoryBytes/indexShare, leastBytes)),
 		Pool:  s.cfg.BufferPool, Recycler: s.recycler,
 	}

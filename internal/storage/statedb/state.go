@@ -230,15 +230,15 @@ func checkSequence(db *pebble.DB) error {
 	return nil
 }
 
-// pebbleFiles is how many of its tables Pebble may keep open.
-const pebbleFiles = 80
+// pebbleReaders is how many of its tables Pebble keeps a reader for. None has a descriptor: see tableFile.
+const pebbleReaders = 80
 
 // newOptions suits a database that is written all the time and hardly ever read. Its
 // layers may be many, and it is compacted when that gives space back: see Reclaim.
 func newOptions(cfg Config, fs vfs.FS) *pebble.Options {
 	memtable := min(max(cfg.MemoryBytes/memtableShare, 2<<20), 32<<20)
 	o := &pebble.Options{
-		FS:                          fs,
+		FS:                          readingFS{fs, cfg},
 		DisableWAL:                  true,
 		DisableTableStats:           true,
 		FormatMajorVersion:          pebble.FormatValueSeparation, // never FormatNewest: a new Pebble must not change the disk unasked
@@ -250,7 +250,8 @@ func newOptions(cfg Config, fs vfs.FS) *pebble.Options {
 		L0CompactionFileThreshold:   math.MaxInt32,
 		L0StopWritesThreshold:       math.MaxInt32, // a write stall would stop every range at once
 		LBaseMaxBytes:               math.MaxInt32, // so that one level is enough
-		MaxOpenFiles:                pebbleFiles,
+		MaxOpenFiles:                pebbleReaders,
+		MaxManifestFileSize:         maxManifestBytes,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 1 },
 		Logger:                      logger{cfg, new(atomic.Uint64)},
 		EventListener: &pebble.EventListener{
