@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/larchkv/larch/internal/harness/devcluster"
 )
 
@@ -85,8 +87,11 @@ func TestANodeThatCrashesEndsThoughItsLogIsBlocked(t *testing.T) {
 			}
 			must(t, syscall.SetNonblock(fd, false))
 			node := startWithLog(t, c.Node(0), log)
-			log.Close()
 			eventually(t, func() error { return c.ports[0].Do(t.Context(), "STOCK.ADD", kind, 1, "id").Err() })
+			if flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0); err != nil || flags&unix.O_NONBLOCK != 0 {
+				t.Errorf("others who write to the node's %s no longer wait for its reader: %v", kind, err)
+			}
+			log.Close()
 			must(t, node.Process.Signal(syscall.SIGABRT))
 			if err := node.Wait(); node.ProcessState.ExitCode() != 2 {
 				t.Fatalf("its log is a %s, and blocked: %v; the node ended with %v", kind, blocked, err)
