@@ -49,7 +49,7 @@ func (r *run) fillDisksOfRange() {
 }
 
 // closeShop requires a healthy cluster to finish every cart on time, though no caller comes back.
-// It then judges what the customers saw.
+// It then reads what is left of every cart and key.
 func (r *run) closeShop() {
 	left := func() bool { return r.shop.Visits == 0 }
 	r.Require("every customer leaves", recoveryLimit, left)
@@ -58,12 +58,9 @@ func (r *run) closeShop() {
 	if err := r.unfinishedCarts(); err != nil {
 		r.Failf("%w", err)
 	}
-	r.shop.BeginAudit()
-	r.Require("the shop is audited", recoveryLimit, left)
-	if r.Failure() == nil {
-		if err := r.shop.Check(); err != nil {
-			r.Failf("%w", err)
-		}
+	if r.Failure() == nil { // or the audit's claim that every cart has ended would be false
+		r.shop.BeginAudit()
+		r.Require("the shop is audited", recoveryLimit, left)
 	}
 }
 

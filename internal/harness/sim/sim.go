@@ -12,6 +12,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -79,7 +80,10 @@ type run struct {
 }
 
 // Run runs one seed. If trace is not nil, the story of the run is written to it.
-func Run(seed uint64, trace io.Writer) Result {
+func Run(seed uint64, trace io.Writer) Result { return newRun(seed, trace).toEnd(seed) }
+
+// newRun founds a seed's cluster, and plans what will be done to it.
+func newRun(seed uint64, trace io.Writer) *run {
 	w := world.New(seed, trace)
 	r := &run{plan: drawPlan(w)}
 	r.plan.RecentLogBytes = [...]int{1, 2 << 10, 32 << 10}[seed%3]
@@ -109,6 +113,12 @@ func Run(seed uint64, trace io.Writer) Result {
 	if upgrades(seed) {
 		r.planUpgrade()
 	}
+	return r
+}
+
+// toEnd takes a new run through its faults, its recovery and its checks.
+func (r *run) toEnd(seed uint64) Result {
+	w := r.World
 	r.runFaults()
 	if r.feed != nil {
 		r.feed.resting = true
@@ -151,8 +161,11 @@ func Run(seed uint64, trace io.Writer) Result {
 			result.Events[e] += n
 		}
 	}
+	if err := r.verdict(); err != nil {
+		result.Failure = err.Error()
+	}
 	r.Close()
-	if w.Failure() != nil {
+	if result.Failure == "" && w.Failure() != nil {
 		result.Failure = w.Failure().Error()
 	}
 	return result
@@ -316,11 +329,16 @@ func (r *run) inspect() {
 		r.quietSpell()
 	}
 	r.VerifyAll(r.Now() + recoveryLimit)
-	if r.Failure() == nil {
-		if err := r.load.Check(); err != nil {
-			r.Failf("%w", err)
-		}
+}
+
+// verdict returns all that went wrong. It judges the histories even if the run was cut short, since a cluster that
+// does not settle may also have lost a write, and that matters more.
+func (r *run) verdict() error {
+	var ofShop error
+	if r.shop != nil {
+		ofShop = r.shop.Check()
 	}
+	return errors.Join(r.load.Check(), ofShop, r.Failure())
 }
 
 // quietSpell lets some products lie idle until their first ids are forgotten. Sometimes a node restarts meanwhile,

@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -20,7 +22,9 @@ type Shop struct {
 
 	w       *Workload
 	history []check.Op
-	quiet   time.Duration // when the audit began
+	// unanswered are the commands that are under way, in the order in which they were sent.
+	unanswered []*check.Op
+	quiet      time.Duration // when the audit began
 }
 
 // NewShop returns a shop that uses the workload's clients.
@@ -41,10 +45,16 @@ func (s *Shop) BeginAudit() {
 	s.run(s.Audit(), s.quiet+time.Hour)
 }
 
-// Check judges the history. No visit may be under way.
+// Check judges the history. A command that is still under way counts as of unknown outcome.
 func (s *Shop) Check() error {
-	report := check.Carts(s.history, check.CartOptions{IDWindow: s.w.c.Config.Host.IDWindow, Quiet: s.quiet})
-	if report.Err() == nil {
+	history := slices.Clone(s.history)
+	for _, op := range s.unanswered {
+		op.Status, op.Return = command.Unknown, s.w.c.Now()
+		history = append(history, *op)
+	}
+	quiet := cmp.Or(s.quiet, s.w.c.Now()+time.Hour) // without an audit, nothing was read after carts had to end
+	report := check.Carts(history, check.CartOptions{IDWindow: s.w.c.Config.Host.IDWindow, Quiet: quiet})
+	if isAudited := s.quiet != 0 && s.Visits == 0; isAudited && report.Err() == nil {
 		report.Of(check.NothingHeld).Require(1)
 	}
 	return report.Err()
@@ -93,6 +103,7 @@ func (s *Shop) send(a shoppers.Action, done func(command.Status)) {
 		via = c.Any().Router()
 	}
 	op := check.Op{Key: a.Key, Command: a.Command, Call: c.Now()}
+	s.unanswered = append(s.unanswered, &op)
 	call := &command.Call{Request: command.Request{Key: a.Key, Commands: []command.Command{a.Command}}}
 	call.Caller = command.CallerFunc(func(*command.Call) {
 		if op.Status, op.Return = call.StatusOf(0), c.Now(); op.Status == command.Done {
@@ -104,6 +115,7 @@ func (s *Shop) send(a shoppers.Action, done func(command.Status)) {
 			c.Logf("shopper %v", op)
 		}
 		s.history = append(s.history, op)
+		s.unanswered = slices.DeleteFunc(s.unanswered, func(other *check.Op) bool { return other == &op })
 		done(op.Status)
 	})
 	via.Submit([]*command.Call{call})

@@ -3,7 +3,9 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -130,8 +132,14 @@ func (w *Workload) NoneHeld(since int) error {
 	return nil
 }
 
-// Check judges the history. No request may be under way.
+// Check ends the workload, and judges its history. A request that is still under way counts as of unknown outcome.
 func (w *Workload) Check() error {
+	byNumber := func(a, b *request) int { return cmp.Compare(a.number, b.number) }
+	for _, r := range slices.SortedFunc(maps.Keys(w.open), byNumber) {
+		r.Reply = command.Reply{Status: command.Unknown}
+		r.record()
+	}
+	clear(w.open)
 	for i := range w.history {
 		w.history[i].Format10 = true // no seed begins with an older format
 	}
