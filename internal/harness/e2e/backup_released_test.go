@@ -9,11 +9,18 @@ import (
 	"github.com/larchkv/larch/internal/harness/devcluster"
 )
 
-// testdata/backup-format9.sh says what the backup has.
-func TestABackupOfTheLastReleaseIsRestored(t *testing.T) {
+func TestTheBackupsOfEarlierReleasesAreRestored(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"backup-format9", "backup-format10"} {
+		t.Run(name, func(t *testing.T) { restoreReleasedBackup(t, "testdata/"+name+".tar.gz") })
+	}
+}
+
+// testdata/make-backup.sh says what the backup has.
+func restoreReleasedBackup(t *testing.T, tarball string) {
 	t.Parallel()
 	dir := t.TempDir()
-	must(t, exec.Command("tar", "-xzf", "testdata/backup-format9.tar.gz", "-C", dir).Run())
+	must(t, exec.Command("tar", "-xzf", tarball, "-C", dir).Run())
 	archive := filepath.Join(dir, "backup")
 	beforeMistake, err := os.ReadFile(filepath.Join(dir, "before-mistake"))
 	must(t, err)
@@ -21,6 +28,7 @@ func TestABackupOfTheLastReleaseIsRestored(t *testing.T) {
 	for flags, tea := range map[string]string{"": "[99 0]", " --to " + string(beforeMistake): "[9 0]"} {
 		c := start(t, devcluster.Config{Nodes: 1})
 		c.verb("restore " + archive + flags).prints("Restored")
+		c.verb("upgrade finalize").prints("already") // which waits until the restored ranges have switched by themselves
 		c.script(`
 			STOCK.ADD a/milk 10 first -> 10
 			STOCK.GET a/milk -> [10 3]

@@ -13,11 +13,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
-// oldFolders unpacks a cluster that build 950f4fe has run; see make_folders.py beside the archives.
+// oldFolders unpacks a cluster that an earlier release has run; see make_folders.py beside the archives.
 // Its nodes keep their ports, so only one such cluster runs on the machine at a time.
 func oldFolders(t *testing.T, name string) devcluster.Config {
 	devtest.Binary(t)
@@ -64,6 +66,37 @@ func (c *cluster) requireOldAnswers() {
 	}
 }
 
+// requireOldCarts repeats the commands of use_carts in make_folders.py, and ends the carts that it left open.
+func (c *cluster) requireOldCarts() {
+	c.script(`
+		CART.COMMIT k05/sold 1                        -> OK
+		CART.RELEASE k05/sold                         -> COMMITTED
+		CART.SELL k05/part 2 a/milk 3                 -> OK
+		CART.COMMIT k05/left 1                        -> RELEASED
+		STOCK.ADJUST k05/moved a/milk -10 z/tea 10    -> OK
+		STOCK.GET a/milk                              -> [83 6]
+		STOCK.GET z/tea                               -> [106 10]
+		CART.COMMIT k05/open 1                        -> OK
+		CART.RELEASE k05/part                         -> OK
+		STOCK.GET a/milk                              -> [82 0]
+		STOCK.GET z/tea                               -> [104 0]`)
+}
+
+func (c *cluster) requireFormat(number int) {
+	c.t.Helper()
+	var status adminclient.Status
+	if c.verb("status --wait 1m --json").decode(&status); status.Format != number {
+		c.t.Errorf("the cluster is of format %d, and not %d", status.Format, number)
+	}
+}
+
+// finalize takes a cluster of an earlier format to this source's.
+func (c *cluster) finalize() {
+	c.t.Helper()
+	c.verb("upgrade finalize").prints(fmt.Sprint("is now of format ", formats.Latest))
+	c.requireFormat(formats.Latest.Number())
+}
+
 func TestAClusterOfFormat8ThatWasStoppedOpensWhole(t *testing.T) {
 	t.Parallel()
 	c := start(t, oldFolders(t, "stopped"))
@@ -91,19 +124,35 @@ func TestTheTokensOfFormat8AreKeptAndStayRevoked(t *testing.T) {
 }
 
 // When it was killed, one node lagged, one was joining, ranges were splitting, and some entries were not committed.
-func TestAClusterOfFormat8ThatWasKilledOpensWholeThoughItsNodesAreKilledAgainAsTheyStart(t *testing.T) {
+func TestAnOlderClusterThatWasKilledOpensWholeThoughItsNodesAreKilledAgainAsTheyStart(t *testing.T) {
 	t.Parallel()
-	for _, kills := range []int{0, 8} {
-		t.Run(fmt.Sprint(kills), func(t *testing.T) {
-			launched := devtest.Launch(t, oldFolders(t, "killed"))
+	for _, run := range []struct {
+		folders       string
+		format, kills int // of the cluster as it opens, which is 9 for folders of format 8
+	}{
+		{"killed", 9, 0}, {"killed", 9, 8},
+		{"killed-format9", 9, 8}, {"killed-format10", 10, 0}, {"killed-format10", 10, 8},
+	} {
+		t.Run(fmt.Sprint(run.folders, "-", run.kills), func(t *testing.T) {
+			launched := devtest.Launch(t, oldFolders(t, run.folders))
 			c := connect(t, launched)
-			for i := range kills {
+			for i := range run.kills {
 				time.Sleep(rand.N(10 * time.Millisecond << i))
 				c.killAll()
 			}
 			must(t, launched.Init(bounded(t)))
 			c.verb("config get id-window").prints("24h0m0s")
+			c.requireFormat(run.format)
+			if run.kills > 0 { // so the answers are asked for after the migrations in some runs, and before them in others
+				c.finalize()
+			}
 			c.requireOldAnswers()
+			if run.folders != "killed" {
+				c.requireOldCarts()
+			}
+			if run.kills == 0 {
+				c.finalize()
+			}
 			c.verify()
 			for _, n := range c.Nodes() {
 				if strings.Contains(n.LogFrom(0), "checksum") {

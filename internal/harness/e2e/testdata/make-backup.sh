@@ -1,5 +1,5 @@
 #!/bin/sh
-# Makes backup-format9.tar.gz in the current folder, given the larch binary of the release with format 9.
+# Usage: make-backup.sh LARCH N. Makes backup-formatN.tar.gz in the current folder, given the release with format N.
 set -eu
 larch=$1 work=$(mktemp -d)
 export LARCH_ADDR=127.0.0.1:7400
@@ -24,4 +24,4 @@ send STOCK.ADD z/tea 90 mistake
 sleep 5
 kill $follower
 wait $follower
-tar -czf backup-format9.tar.gz --owner 0 --group 0 -C "$work" backup before-mistake
+tar -czf "backup-format$2.tar.gz" --owner 0 --group 0 -C "$work" backup before-mistake

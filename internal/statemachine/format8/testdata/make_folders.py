@@ -2,6 +2,7 @@
 """Writes stopped.tar.gz and killed.tar.gz: the data folders of clusters that build 950f4fe has run.
 
 Usage: make_folders.py LARCH, where LARCH is that build. make.sh builds it and runs this.
+With the release of a later format N, make_folders.py LARCH N writes killed-formatN.tar.gz, whose cluster also has carts.
 
 Each archive has a folder for each node, the nodes' ports, and answers.txt. That has lines of
 the form "COMMAND -> REPLY", which the upgraded cluster must answer so, in order. A reply of "A | B" allows both.
@@ -164,10 +165,25 @@ def stopped():
         ("STOCK.COMMIT imported/008 short", "EXPIRED"), ("STOCK.COMMIT imported/008 long", "OK")])
 
 
-def killed():
+def use_carts(c: Cluster) -> None:
+    """Leaves carts in each state, on the keys a/milk and z/tea, which are in different ranges."""
+    till = Shopper(c, 99, ())
+    for command in ("STOCK.ADD a/milk 100 first", "STOCK.ADD z/tea 100 first",
+                    f"CART.RESERVE k05/open 1 {DAY} a/milk 1 z/tea 2",
+                    f"CART.RESERVE k05/sold 1 {DAY} a/milk 4 z/tea 4", "CART.COMMIT k05/sold 1",
+                    f"CART.RESERVE k05/part 1 {DAY} a/milk 8 z/tea 8", "CART.SELL k05/part 2 a/milk 3",
+                    f"CART.RESERVE k05/left 1 {DAY} a/milk 16", "CART.RELEASE k05/left",
+                    "STOCK.ADJUST k05/moved a/milk -10 z/tea 10"):
+        reply = till.send(command)
+        assert reply in ("OK", "100"), (command, reply)
+
+
+def killed(name: str = "killed", has_carts: bool = False) -> None:
     """A cluster at the default window, killed under traffic while a node lags, a node joins and ranges split."""
-    c = Cluster("killed", 9830, "--tune tree-bytes=2000 --tune save-period=500ms --tune flush-period=2s")
+    c = Cluster(name, 9830, "--tune tree-bytes=2000 --tune save-period=500ms --tune flush-period=2s")
     c.larch("split", "k04", "k08")
+    if has_carts:
+        use_carts(c)
     shoppers = [Shopper(c, i, itertools.count()) for i in range(12)]
     time.sleep(2.5)
     c.add_node("--join", c.ports[0]["addr"])
@@ -189,5 +205,8 @@ def killed():
     c.archive([a for s in shoppers for a in s.answers()])
 
 
-stopped()
-killed()
+if len(sys.argv) > 2:
+    killed(f"killed-format{sys.argv[2]}", has_carts=True)
+else:
+    stopped()
+    killed()
