@@ -92,9 +92,15 @@ func (c *Cache) RangeFrom(key string) *keyspace.Descriptor {
 // MayHaveGaps reports whether the published ranges fail to follow each other from the first key to the last.
 // That is so for a moment during a split.
 func (c *Cache) MayHaveGaps() bool {
-	d := c.RangeFrom("")
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.bounds.mayHaveGaps()
+}
+
+func (b *bounds) mayHaveGaps() bool {
+	d, _ := b.byStart.Get("")
 	for d != nil && d.End > d.Start {
-		d = c.RangeFrom(d.End)
+		d, _ = b.byStart.Get(d.End)
 	}
 	return d == nil || d.End != ""
 }

@@ -148,25 +148,39 @@ func (c *Cache) Changes(since uint64, maxBytes int) (records []command.Record, t
 	return c.changes(since, maxBytes)
 }
 
+// A ClientPage is some of the directory's changes, as of one moment of the cache.
+type ClientPage struct {
+	Records []command.Record
+	Through uint64 // the version to ask from next
+	More    bool   // there are later changes
+	// LacksEarly says that this is the last page, and that some ranges without a version did not fit.
+	LacksEarly bool
+	// HasGaps says that this is the last page, and that with all before it some key may be in no range. The halves of
+	// a split are two records, so that is so from when the left is published until the right is.
+	HasGaps bool
+}
+
 // ChangesAndEarly is Changes for a client. A range's record that has no version yet has displaced those which Changes
 // would have shown for its keys. So the last page also has such records, up to a quarter of maxBytes more.
-// all says that nothing is left out.
-func (c *Cache) ChangesAndEarly(since uint64, maxBytes int) (records []command.Record, through uint64, all bool) {
+// Only seekGaps sets HasGaps, since that takes a pass over all ranges.
+func (c *Cache) ChangesAndEarly(since uint64, maxBytes int, seekGaps bool) (p ClientPage) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	records, through = c.changes(since, maxBytes)
-	if all = through == c.Version(); !all || since > through { // a caller that is ahead may be of a later lineage
-		return records, through, all
+	p.Records, p.Through = c.changes(since, maxBytes)
+	p.More = p.Through < c.Version()
+	if p.More || since > p.Through { // a caller that is ahead may be of a later lineage
+		return p
 	}
 	maxBytes /= 4
 	c.early.Scan(func(name string) bool {
-		if all = maxBytes > 0; all {
+		if p.LacksEarly = maxBytes <= 0; !p.LacksEarly {
 			rec := c.ranges[name]
-			records, maxBytes = append(records, rec), maxBytes-len(rec.Name)-len(rec.Value)
+			p.Records, maxBytes = append(p.Records, rec), maxBytes-len(rec.Name)-len(rec.Value)
 		}
-		return all
+		return !p.LacksEarly
 	})
-	return records, through, all
+	p.HasGaps = seekGaps && (p.LacksEarly || c.bounds.mayHaveGaps())
+	return p
 }
 
 func (c *Cache) changes(since uint64, maxBytes int) (records []command.Record, through uint64) {

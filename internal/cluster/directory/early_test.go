@@ -1,13 +1,11 @@
 package directory
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 func TestAClientIsShownRangesWhoseRecordsHaveNoVersionYet(t *testing.T) {
@@ -21,7 +19,7 @@ func TestAClientIsShownRangesWhoseRecordsHaveNoVersionYet(t *testing.T) {
 	c := NewCache()
 	shows := func(since uint64, want ...command.Record) {
 		t.Helper()
-		if shown, _, all := c.ChangesAndEarly(since, 1<<10); !all || !slices.Equal(shown, want) {
+		if shown := c.ChangesAndEarly(since, 1<<10, true); shown.More || shown.HasGaps || !slices.Equal(shown.Records, want) {
 			t.Errorf("since %d, a client is shown %v, and not %v", since, shown, want)
 		}
 	}
@@ -41,16 +39,18 @@ func TestAClientIsShownRangesWhoseRecordsHaveNoVersionYet(t *testing.T) {
 	shows(4)
 }
 
-func TestASplitThatIsHalfPublishedLeavesNoGap(t *testing.T) {
+func TestALastPageThatLacksRangesWithoutAVersionHasGaps(t *testing.T) {
 	c := NewCache()
-	for epoch, end := range []string{"", "m"} {
+	bounds := []string{"", "g", "m", ""}
+	for i := range 3 {
 		c.applyUnversioned(rangeRecord(&keyspace.Descriptor{
-			ID: 2, Epoch: uint64(epoch + 1), Span: keyspace.Span{End: end}, Members: []keyspace.Member{{Node: 1, Replica: 1}},
+			ID: keyspace.RangeID(i + 2), Epoch: 1, Span: keyspace.Span{Start: bounds[i], End: bounds[i+1]},
 		}))
 	}
-	var gap error
-	if shown, _, _ := c.ChangesAndEarly(0, 1<<10); Merge(shown).MayHaveGaps() {
-		gap = errors.New(`no range that a client is shown has "m"`)
+	for _, maxBytes := range []int{4, 1 << 10} {
+		page := c.ChangesAndEarly(0, maxBytes, true)
+		if want := maxBytes == 4; page.More || page.HasGaps != want || Merge(page.Records).MayHaveGaps() != want {
+			t.Errorf("a page of %d bytes is %+v", maxBytes, page)
+		}
 	}
-	knownissue.Expect(t, "topology-has-holes", gap)
 }

@@ -162,19 +162,24 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 	if !a.HasNews() { // a new client would stamp its writes with an old tick, and have them refused
 		return nil, failure(command.Unavailable, "this node has not heard from the others since it started")
 	}
-	records, through, all := a.Directory.ChangesAndEarly(in.GetSince(), rpc.SmallBytes)
-	if !all {
-		page := a.call.ReserveReply(ctx, topologyClaimBytes)
-		if page == nil {
+	// The Go client finds a range that it lacks by redirects, and must be able to dial while a split is unpublished.
+	needsEveryRange := in.GetStreamFormat() == ""
+	page := a.Directory.ChangesAndEarly(in.GetSince(), rpc.SmallBytes, needsEveryRange)
+	if page.More || page.LacksEarly {
+		claim := a.call.ReserveReply(ctx, topologyClaimBytes)
+		if claim == nil {
 			return nil, status.FromContextError(ctx.Err()).Err()
 		}
-		a.call.Keep(page, topologyClaimBytes)
-		records, through, _ = a.Directory.ChangesAndEarly(in.GetSince(), topologyPageBytes)
+		a.call.Keep(claim, topologyClaimBytes)
+		page = a.Directory.ChangesAndEarly(in.GetSince(), topologyPageBytes, needsEveryRange)
+	}
+	if page.HasGaps {
+		return nil, failure(command.Unavailable, "this node has yet to hear of some ranges that a split has made")
 	}
 	heard := a.Time.Ticks.Reading()
 	out := &larchpb.TopologyResponse{
-		Version:       max(through, in.GetSince()),
-		More:          through > in.GetSince() && through < a.Directory.Version(),
+		Version:       max(page.Through, in.GetSince()),
+		More:          page.More,
 		Cluster:       a.Cluster,
 		ClusterTimeNs: int64(a.Time.Clock.Now()),
 		IdWindowNs:    int64(heard.Window),
@@ -192,7 +197,7 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 		}
 	}
 	visible := a.call.Session.Span()
-	for _, rec := range records {
+	for _, rec := range page.Records {
 		if d, ok := directory.ParseRange(rec); ok && !d.IsDirectory() {
 			if d = shownPart(d, visible); d == nil {
 				continue

@@ -28,6 +28,7 @@ import (
 	"github.com/larchkv/larch/internal/network/transport"
 	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/routing/stream"
 	"github.com/larchkv/larch/internal/server/clientapi"
 	"github.com/larchkv/larch/internal/server/reactor"
 	"github.com/larchkv/larch/internal/server/rpc"
@@ -230,13 +231,45 @@ func TestCodesTellRefusedFromUnknown(t *testing.T) {
 	}
 }
 
+func TestASplitThatIsHalfPublishedLeavesNoGap(t *testing.T) {
+	node := newNode(t, nil)
+	api := serve(t, node, nil)
+	publish := func(version uint64, id keyspace.RangeID, epoch uint64, start, end string) {
+		d := keyspace.Initial(id, []keyspace.Member{{Node: 1}})
+		d.Epoch, d.Span = epoch, keyspace.Span{Start: start, End: end}
+		record := command.Record{Name: fmt.Sprint("range/", id), Epoch: int64(epoch), Version: version}
+		record.Value = string(d.Append(nil))
+		node.Directory.Apply([]command.Record{record}, version)
+	}
+	publish(1, 2, 1, "", "")
+	publish(2, 2, 2, "", "m")
+	for since := range uint64(3) {
+		page, err := api.Topology(t.Context(), &larchpb.TopologyRequest{Since: since})
+		if s := status.Convert(err); s.Code() != codes.Aborted || !strings.HasPrefix(s.Message(), "TRYAGAIN") {
+			t.Errorf("since %d, a caller is shown %v: %v", since, page, err)
+		}
+	}
+	if _, err := api.Topology(t.Context(), &larchpb.TopologyRequest{StreamFormat: stream.Magic}); err != nil {
+		t.Errorf("the Go client cannot dial: %v", err)
+	}
+	publish(3, 3, 2, "m", "")
+	if page, err := api.Topology(t.Context(), &larchpb.TopologyRequest{}); len(page.GetRanges()) != 2 {
+		t.Errorf("once both halves are published, a caller is shown %v: %v", page, err)
+	}
+}
+
 func TestTopologyComesInPages(t *testing.T) {
 	const ranges = 2000
 	node := newNode(t, nil)
 	records := []command.Record{{Name: "tokens", Epoch: 1, Version: 1, Value: "secret"}}
 	for id := range keyspace.RangeID(ranges + 1) {
 		d := keyspace.Initial(keyspace.DirectoryRange+id, []keyspace.Member{{Node: 1}})
-		d.Start, d.End = fmt.Sprintf("%01000d", id), fmt.Sprintf("%01000d", id+1)
+		if id > 1 {
+			d.Start = fmt.Sprintf("%01000d", id)
+		}
+		if id < ranges {
+			d.End = fmt.Sprintf("%01000d", id+1)
+		}
 		records = append(records, command.Record{
 			Name: fmt.Sprint("range/", d.ID), Epoch: 1, Version: uint64(len(records) + 1), Value: string(d.Append(nil)),
 		})
