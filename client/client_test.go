@@ -282,12 +282,15 @@ func TestListingsTurnPages(t *testing.T) {
 	// Both listings hold "1" to "5", one to a page.
 	c := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
 		n, _ := strconv.Atoi(c.Key)
-		next := strconv.Itoa(n + 1)
+		next, before := strconv.Itoa(n+1), command.NoHolds
 		if c.Commands[0].Op == command.Holds {
 			n, _ = strconv.Atoi(c.Commands[0].ID)
+			for earlier := range n {
+				before.Add(strconv.Itoa(earlier+1), 1)
+			}
 			n, next = n+1, ""
 		}
-		answer(c, command.Result{Items: []command.Item{{Key: strconv.Itoa(n)}}, More: n < 5, Value: next})
+		answer(c, command.Result{Held: int64(before), Items: []command.Item{{Key: strconv.Itoa(n), N: 1}}, More: n < 5, Value: next})
 	}).dial(t)
 	got := ""
 	for row, err := range c.Scan(t.Context(), "2", "", 0) {

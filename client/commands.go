@@ -202,7 +202,8 @@ type Hold struct {
 }
 
 // Holds yields a key's live holds whose names come after a given one, in order.
-// Pages, limit and errors are as for Scan.
+// Limit and errors are as for Scan. A listing that ends without an error is of one moment. Up to 5,000 holds always
+// fit in one page. A longer listing ends with ErrTryAgain if the holds that it has yielded change before its last page.
 func (c *Client) Holds(ctx context.Context, key, after string, limit int) iter.Seq2[Hold, error] {
 	return list(ctx, c, Op{key, command.Command{Op: command.Holds, ID: after}}, limit, func(it command.Item) Hold {
 		return Hold{Hold: strings.Clone(it.Key), Quantity: it.N, Left: time.Duration(it.M) * time.Millisecond}

@@ -46,7 +46,7 @@ const (
 	Exists   Op = 2 // → Found
 	Scan     Op = 3 // from the key up to End, at most N → Items, More, Value (the key to go on from)
 	StockGet Op = 4 // → N (on hand), Held, Shortfall
-	Holds    Op = 5 // after ID, at most N → Items, More, and Value if the next page begins later than after the last item
+	Holds    Op = 5 // after ID, at most N; Value on a later page → Items, More; on a later page a HoldsDigest in Held
 	Lookup   Op = 6 // the directory record named by the key → Found, N (epoch), Value, Held (the directory's version)
 
 	StockStatus Op = 7 // ID → N (an IDStatus), Value (the cart that uses the id, if any; see HoldMark)

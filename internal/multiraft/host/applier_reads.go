@@ -27,6 +27,14 @@ func (a *applier) answer(j job) error {
 		if a.openHistory(read, j.began) {
 			return nil
 		}
+	case call.Commands[0].Op == command.Holds:
+		page, err := a.machine.OpenHolds(call, j.began)
+		if page != nil {
+			g.readAside(read, page.Read)
+		}
+		if page != nil || err != nil {
+			return err
+		}
 	default:
 		if err := a.machine.Read(call, j.began); err != nil {
 			return err
@@ -51,6 +59,17 @@ func (a *applier) answer(j job) error {
 		g.host.reroute(g, call)
 	}
 	return nil
+}
+
+// readAside has another worker finish a read that may take long, so that the range's writes need not wait for it.
+func (g *group) readAside(read readindex.Read, finish func(yield func()) error) {
+	h := g.host
+	h.pools.history.Submit(sched.Func(func() {
+		if err := finish(sched.YieldSparingly(h.cfg.Runtime)); !h.failed(err) {
+			g.release(read.Call)
+			h.readIndex.Confirm([]readindex.Read{read})
+		}
+	}))
 }
 
 // awaitExpiry keeps a read until the next entries have been applied, or refuses it. A new

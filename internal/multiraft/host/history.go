@@ -9,7 +9,6 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
-	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/storage/datadir"
@@ -214,12 +213,7 @@ func (a *applier) openHistory(read readindex.Read, began time.Duration) (handedO
 	asked := now - (h.cfg.Runtime.Now() - began) // or each try would choose a later sweep, and wait again
 	page, awaited := a.machine.OpenHistory(read.Call, asked, g.HistoryWindow(), h.self.Cluster^uint64(h.self.Lineage))
 	if page != nil {
-		h.pools.history.Submit(sched.Func(func() {
-			if err := page.Read(sched.YieldSparingly(h.cfg.Runtime)); !h.failed(err) {
-				g.release(read.Call)
-				h.readIndex.Confirm([]readindex.Read{read})
-			}
-		}))
+		g.readAside(read, page.Read)
 		return true
 	}
 	// The sweep's end was read off another node's clock, which may be a message's delay ahead of ours.

@@ -208,7 +208,7 @@ type pools struct {
 	background       sched.Pool // routine checksums, and measuring ranges
 	verify           sched.Pool // checksums that an operator awaits
 	survey           sched.Pool // of carts, which must not wait behind checksums to expire
-	history          sched.Pool // reads of it, for which no write must wait
+	history          sched.Pool // reads of it and listings of holds, for which no write must wait
 	install          sched.Pool // on apply workers, new replicas would hold up every range
 }
 

@@ -33,7 +33,8 @@ type Source interface {
 // and its limit on items seem to call for, going by the last few. Each such page has an End of its own, so they never
 // overlap, however wrong the Source is about the ranges' bounds.
 //
-// Each page is linearizable. Together they are not one atomic read, nor read in order.
+// Each page is linearizable. Together they are not one atomic read, nor read in order, unless they list a key's holds.
+// Those are of the last page's moment: a page fails if the holds that came before it have changed.
 type Listing struct {
 	Source     Source
 	Key        string
@@ -50,6 +51,7 @@ type Listing struct {
 	window       int     // how many more may be asked for besides the first
 	bytes, items int     // of a recent page: the largest, halved for each page since
 	begun        bool
+	listedHolds  command.HoldsDigest // of the pages that have been yielded
 }
 
 type page struct {
@@ -78,6 +80,7 @@ func (l *Listing) Pages(quit <-chan struct{}) iter.Seq[*command.Call] {
 				return
 			}
 			l.asked, l.begun = slices.Delete(l.asked, 0, 1), true
+			l.refuseChangedHolds(p)
 			more = p.Status == command.Done && p.Results[0].Code == command.OK && l.advance(p)
 			more = yield(&p.Call) && more
 		}
@@ -162,13 +165,36 @@ func (l *Listing) advance(p *page) bool {
 	switch {
 	case c.Op.Spans():
 		l.Key, res.More = next.Key, res.More && (c.End == "" || next.Key < c.End)
-	case c.Op == command.StockHistory:
-	case res.Value != "":
-		c.ID = res.Value
-	case len(res.Items) > 0:
-		c.ID = res.Items[len(res.Items)-1].Key
+	case c.Op == command.Holds && res.More:
+		l.passHolds(res.Items)
 	}
 	return res.More && c.N > 0
+}
+
+// passHolds has the next page begin after some holds, and vouch for them.
+func (l *Listing) passHolds(holds []command.Item) {
+	c := &l.Command
+	if began, isLaterPage := c.ListingBegan(); !isLaterPage {
+		c.ContinueListing(began)
+		l.listedHolds = command.NoHolds
+	}
+	for _, hold := range holds {
+		l.listedHolds.Add(hold.Key, hold.N)
+		c.ID = hold.Key
+	}
+}
+
+const holdsChanged = "this key's holds take several pages, and changed while they were read; " +
+	"try again, or list at most 5000 at a time, with a limit and the name to go on after"
+
+// refuseChangedHolds fails a later page of a key's holds, unless those before it were still as they were listed.
+func (l *Listing) refuseChangedHolds(p *page) {
+	if l.Command.Op != command.Holds || p.Status != command.Done || p.Results[0].Code != command.OK {
+		return
+	}
+	if _, isLaterPage := l.Command.ListingBegan(); isLaterPage && p.Results[0].Held != int64(l.listedHolds) {
+		p.Reply = command.Reply{Status: command.Unavailable, Reason: holdsChanged}
+	}
 }
 
 // drop gives up what has been read ahead.

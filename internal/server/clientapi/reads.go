@@ -114,7 +114,8 @@ func (a callAccess) route(ctx context.Context, c *command.Call) (_ command.Resul
 }
 
 func (s *service) Holds(ctx context.Context, in *larchpb.HoldsRequest) (*larchpb.HoldsResponse, error) {
-	cmd := command.Command{Op: command.Holds, ID: wire.View(in.GetAfter()), N: cmp.Or(in.GetLimit(), command.MaxPageItems)}
+	limit := min(cmp.Or(in.GetLimit(), command.MaxPageItems), command.MaxPageItems) // one page is always of one moment
+	cmd := command.Command{Op: command.Holds, ID: wire.View(in.GetAfter()), N: limit}
 	res, err := s.run(ctx, in.GetKey(), cmd)
 	out := &larchpb.HoldsResponse{More: res.More}
 	for _, it := range res.Items {

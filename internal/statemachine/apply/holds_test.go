@@ -172,19 +172,19 @@ func TestAForgottenIDDoesNotReturnWithALongerWindow(t *testing.T) {
 }
 
 func TestHoldsAreListedAmongManyThatHaveEnded(t *testing.T) {
-	const ids = 3*maxListed + 1
+	const ids = 6*command.MaxPageItems + 1
 	n := newNode(t, 1<<20)
 	n.send(n.request("k", add("~restock", ids)))
 	var want []string
 	for i := range ids {
 		id, ttl := fmt.Sprintf("%06d", i), time.Second
-		if i == 0 || i == maxListed-1 || i == maxListed || i == ids-1 { // the third page is empty
+		if i == 0 || i == ids/3-1 || i == ids/3 || i == ids-1 {
 			want, ttl = append(want, id), time.Hour
 		}
 		n.send(n.request("k", hold(id, ttl)))
 	}
 	n.pass(2 * time.Second)
-	if got, pages := n.listed("k"); !slices.Equal(got, want) || pages != 4 {
+	if got, pages := n.listed("k"); !slices.Equal(got, want) || pages != 1 {
 		t.Errorf("%d pages list %v, not %v", pages, got, want)
 	}
 }

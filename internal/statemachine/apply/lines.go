@@ -1,10 +1,8 @@
 package apply
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -103,90 +101,4 @@ func (m *Machine) putLine(key, cart string, line carts.Line) {
 	m.name = statedb.LineName(m.name[:0], key, cart)
 	m.payload = line.Append(statedb.AppendTimestamp(m.payload[:0], timestamp))
 	m.trees.Put(statedb.Carts, m.name, m.payload)
-}
-
-// eachLine passes visit the lines on a key that pin units, as items of a listing of holds, until it returns false.
-// They come in the order of their carts' names, from after one.
-func (m *Machine) eachLine(key, after string, visit func(command.Item) bool) error {
-	var malformed error
-	err := m.trees.Scan(statedb.Carts, statedb.LineBounds(key, after), func(name, value []byte) bool {
-		var line carts.Line
-		if timestamp, encoded := statedb.SplitTimestamp(value); timestamp == statedb.Forever {
-			line, malformed = carts.DecodeLine(encoded)
-		}
-		if malformed != nil || line.Held <= 0 {
-			return malformed == nil
-		}
-		_, cart := statedb.SplitName(name)
-		return visit(command.Item{Key: strings.Clone(cart), N: line.Held, M: command.EndsWithCart})
-	})
-	return errors.Join(err, malformed)
-}
-
-// eachShownLine is eachLine for a reader with a prefix, by the names that it is shown. Those of the carts
-// outside the prefix are not in the stored order, so each page passes over them all. It may stop after limit lines.
-func (m *Machine) eachShownLine(key, after, prefix string, limit int, visit func(command.Item) bool) error {
-	if prefix == "" {
-		return m.eachLine(key, after, visit)
-	}
-	var first []command.Item
-	keepFirst := func() {
-		slices.SortFunc(first, func(a, b command.Item) int { return strings.Compare(a.Key, b.Key) })
-		first = first[:min(len(first), limit)]
-	}
-	take := func(line command.Item) bool {
-		if line.Key = command.ShownName(line.Key, prefix); line.Key > after {
-			if first = append(first, line); len(first) == 2*limit {
-				keepFirst()
-			}
-		}
-		return true
-	}
-	own, lastOwn := 0, prefix+strings.Repeat("\xff", command.MaxCartNameBytes)
-	err := errors.Join(
-		m.eachLine(key, "", func(line command.Item) bool { return line.Key <= prefix && take(line) }),
-		m.eachLine(key, max(after, prefix), func(line command.Item) bool {
-			own++
-			return line.Key <= lastOwn && own <= limit && take(line)
-		}),
-		m.eachLine(key, lastOwn, take),
-	)
-	keepFirst()
-	for i, line := range first {
-		if i+1 < len(first) && first[i+1].Key == line.Key { // one cart has the other's hold for its name
-			first[i+1].N += line.N
-		} else if !visit(line) {
-			break
-		}
-	}
-	return err
-}
-
-// withLines merges the lines on a key into a page of its single holds, as far as that page reaches.
-func (m *Machine) withLines(key string, c *command.Command, singles command.Result) (command.Result, error) {
-	reach := singles.Value // the last name that the page covers, if it is not the last page
-	if n := len(singles.Items); n > 0 {
-		reach = max(reach, singles.Items[n-1].Key)
-	}
-	p, rest := newPage(c), singles.Items
-	enough := 2 * int(min(c.N, command.MaxPageItems)+1) // to overfill the page, though two lines may share a name
-	err := m.eachShownLine(key, c.ID, c.Expect, enough, func(line command.Item) bool {
-		for len(rest) > 0 && rest[0].Key < line.Key && p.add(rest[0]) {
-			rest = rest[1:]
-		}
-		// The next page begins after a name, so a hold that shares one with a line is listed together with it.
-		// That takes an adjustment which is under way, or a pair that was made in format 9.
-		if len(rest) > 0 && rest[0].Key == line.Key {
-			line.N, rest = line.N+rest[0].N, rest[1:]
-		}
-		beyond := singles.More && line.Key > reach
-		return !p.More && !beyond && p.add(line)
-	})
-	for !p.More && len(rest) > 0 && p.add(rest[0]) {
-		rest = rest[1:]
-	}
-	if !p.More {
-		p.More, p.N, p.Value = singles.More, singles.N, singles.Value
-	}
-	return p.Result, err
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/statemachine/dedup"
 	"github.com/larchkv/larch/internal/statemachine/holds"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -30,7 +29,11 @@ func (m *Machine) Read(call *command.Call, began time.Duration) (err error) {
 	case command.Scan:
 		result, err = m.scan(call.Key, c, began)
 	case command.Holds:
-		result, err = m.listHolds(call.Key, c, began)
+		page, err := m.OpenHolds(call, began)
+		if page == nil {
+			return err
+		}
+		return page.Read(func() {})
 	case command.StockStatus:
 		result, err = m.status(call.Key, c.ID, began)
 		result.Value = nameToFollow(result.Value, c.Expect)
@@ -165,48 +168,4 @@ func (m *Machine) scan(start string, c *command.Command, began time.Duration) (c
 		}
 	}
 	return p.Result, errors.Join(err, failure)
-}
-
-// maxListed is how many of a key's ids one page of its holds looks through. Most may have ended.
-const maxListed = 2 * command.MaxPageItems
-
-func (m *Machine) listHolds(key string, c *command.Command, began time.Duration) (command.Result, error) {
-	row, err := m.shownRow(key, began)
-	if err != nil || row.Kind == rules.Plain {
-		return command.Result{Code: command.WrongType}, err
-	}
-	var result command.Result
-	if row.Expiring() > 0 {
-		result, err = m.listSingleHolds(key, c)
-	}
-	if row.Pinned > 0 && err == nil {
-		return m.withLines(key, c, result)
-	}
-	return result, err
-}
-
-func (m *Machine) listSingleHolds(key string, c *command.Command) (command.Result, error) {
-	p, listed := newPage(c), 0
-	var malformed error
-	err := m.trees.ScanSince(statedb.IDBounds(key, c.ID), m.meta.Clock, func(name, value []byte) bool {
-		var h holds.Hold
-		if timestamp, payload := dedup.Split(value); timestamp >= m.meta.Clock && len(payload) > 0 {
-			h, malformed = holds.Decode(timestamp, payload, m.meta.Clock)
-		}
-		_, id := statedb.SplitName(name)
-		if h.Outcome.Fate == rules.Live && !p.add(command.Item{Key: strings.Clone(id), N: h.Outcome.N, M: m.millisLeft(h)}) {
-			return false
-		}
-		listed++
-		if listed == maxListed {
-			p.More, p.Value = true, strings.Clone(id)
-		}
-		return malformed == nil && !p.More
-	})
-	return p.Result, errors.Join(err, malformed)
-}
-
-// millisLeft is how long a hold is sure to last.
-func (m *Machine) millisLeft(h holds.Hold) int64 {
-	return rules.MillisLeft(h.Deadline, m.runningClock(), m.meta.Format)
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
 
 // The tree of IDs has a whole id window of records, a day's by default, and half or more of them lie in its oldest run.
@@ -21,28 +19,9 @@ func (r *Range) GetSince(name []byte, since time.Duration, use func(value []byte
 // ScanSince is Scan of the IDs, for a caller who ignores the pairs that have timestamps before since, or ticks.
 // Those may be left out, or be out of date. Its cost follows the recent pairs, however many old ones lie within b.
 func (r *Range) ScanSince(b Bounds, since time.Duration, visit func(name, value []byte) bool) error {
-	runs := append(runsOf(r.unsaved(IDs, b)), r.hold(IDs)...)
-	defer unref(runs)
-	firstFile := slices.IndexFunc(runs, (*sortedrun.Run).InFile)
-	m := r.lookahead.fetchedPages().NewMergeSince(runs, b.Lower, b.Upper, since)
-	for m.Next() {
-		if len(m.Value) == 0 {
-			continue
-		}
-		// The merge reads all of a run in memory, but may have passed over the page of a file that hides this pair.
-		at, _ := SplitTimestamp(m.Value)
-		if source := m.Source(); at >= since && firstFile >= 0 && source > firstFile {
-			if hidden, err := anyHas(runs[firstFile:source], m.Key); err != nil {
-				return err
-			} else if hidden {
-				continue
-			}
-		}
-		if !visit(m.Key, m.Value) {
-			break
-		}
-	}
-	return m.Close()
+	e := r.Excerpt(IDs, b)
+	defer e.Close()
+	return e.scanSince(r.lookahead.fetchedPages(), b, since, visit)
 }
 
 // BytesPerID estimates the logical size of a pair of the IDs.

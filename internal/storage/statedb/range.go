@@ -68,12 +68,9 @@ func (r *Range) Free(bytes int64) { r.freed += bytes }
 
 // Scan passes the pairs within b, in order, to visit until it returns false. It must not keep them.
 func (r *Range) Scan(t Tree, b Bounds, visit func(key, value []byte) bool) error {
-	runs := append(runsOf(r.unsaved(t, b)), r.hold(t)...)
-	defer unref(runs)
-	m := sortedrun.NewMerge(runs, b.Lower, b.Upper)
-	for m.Next() && (len(m.Value) == 0 || visit(m.Key, m.Value)) {
-	}
-	return m.Close()
+	e := r.Excerpt(t, b)
+	defer e.Close()
+	return e.Scan(b, visit)
 }
 
 // hold returns a tree's runs, each with a reference.
