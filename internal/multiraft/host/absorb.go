@@ -8,7 +8,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/multiraft/replica"
@@ -195,8 +194,6 @@ func (a *applier) strand() {
 // takeStranded is take, for a group that is stranded.
 func (g *group) takeStranded(m *replica.Message) {
 	switch {
-	case m.ExpectsReply() && g.Format() < formats.V10:
-		g.Send(m.Reply(replica.Missing))
 	case m.ExpectsReply():
 		g.Send(m.Reply(replica.Stranded))
 	case !g.host.cfg.Fence.Admit(m.Node, m.Stamp):

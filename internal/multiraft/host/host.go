@@ -64,8 +64,6 @@ type Config struct {
 	RangeOf func(keyspace.RangeID) *keyspace.Descriptor
 	// RangeBefore is that of the directory.Cache. It must not block.
 	RangeBefore func(*keyspace.Descriptor) *keyspace.Descriptor
-	// ActiveFormat is that of messages between nodes. It must not block.
-	ActiveFormat func() formats.Version
 	// Removed reports whether the directory has it that a node has left. It must not block.
 	Removed func(keyspace.NodeID) bool
 	// Vouch judges an access token for another node: Done, Unauthenticated if the token is revoked, or Unavailable if

@@ -3,7 +3,6 @@ package host
 import (
 	"cmp"
 
-	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 )
@@ -40,7 +39,7 @@ func (g *group) noteOffer(offer *keyspace.Descriptor) {
 func (g *group) gatherOffers(unserved string, then func()) {
 	h, d, state := g.host, g.desc.Load(), &g.departure
 	next, allOffered := state.pastOffers(d, unserved)
-	if state.offers.Len() == 0 || allOffered || next != unserved || h.cfg.ActiveFormat() < formats.V10 {
+	if state.offers.Len() == 0 || allOffered || next != unserved {
 		then()
 		return
 	}

@@ -2,7 +2,6 @@ package adminclient
 
 import (
 	"context"
-	"errors"
 	"math"
 	"sync"
 	"time"
@@ -12,9 +11,6 @@ import (
 
 // clockSamples is how often each node's wall clock is read. The quickest answer counts.
 const clockSamples = 3
-
-// errClockUntold says that a node is of the last release, which does not tell its wall clock.
-var errClockUntold = errors.New("a node does not tell its wall clock")
 
 // An offset is how far a node's wall clock is ahead of ours, give or take half a round trip.
 type offset struct{ ahead, doubt time.Duration }
@@ -46,9 +42,6 @@ func (r *roster) readClock(ctx context.Context, node uint32) (offset, error) {
 		identity, err := ask(ctx, r, node, rosterTimeout, adminpb.AdminClient.Identify, &adminpb.Empty{})
 		if err != nil {
 			return best, err
-		}
-		if identity.WallNs == 0 {
-			return best, errClockUntold
 		}
 		if doubt := time.Since(asked) / 2; doubt < best.doubt {
 			best = offset{time.Unix(0, identity.WallNs).Sub(asked) - doubt, doubt}

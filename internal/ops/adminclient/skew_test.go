@@ -65,7 +65,4 @@ func TestTheSkewIsReadFromEveryNode(t *testing.T) {
 	if skew, err := skewAmong(t, right, right, fast); skew.Round(time.Minute) != time.Hour || err != nil {
 		t.Errorf("with a clock an hour fast: %v, %v", skew, err)
 	}
-	if skew, err := skewAmong(t, right, func() int64 { return 0 }); skew != 0 || err != nil {
-		t.Errorf("with a node of the last release: %v", err)
-	}
 }

@@ -129,8 +129,7 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 		Abreast: m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
 		MoveConfirmed: m.Directory.MoveConfirmed,
 		RangeBefore:   m.Directory.RangeBefore, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
-		ActiveFormat: func() formats.Version { return m.Directory.Formats().Active },
-		Ticks:        m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts, Build: cfg.Build,
+		Ticks: m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts, Build: cfg.Build,
 		HistoryWindow: func() time.Duration { return time.Duration(m.history.Load()) }, WallMillis: cfg.WallMillis,
 	})
 	if err != nil {
