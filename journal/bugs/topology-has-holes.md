@@ -12,5 +12,9 @@
 
 **Cost.** A client can be sent a range twice.
 
-**Not covered.** A split's halves are two records, so the directory can have one before the other. And a page has only 128 KiB of such ranges, which a burst of thousands of splits can exceed. A later answer fills either hole.
-`TestASplitThatIsHalfPublishedLeavesNoGap` is expected to fail.
+**The rest.** A split's halves are two records, so the directory can have one before the other. And a page has only 128 KiB of ranges without a version, which a burst of thousands of splits can exceed.
+In either case the last page is now refused with `TRYAGAIN`. The Go client is exempt: it finds a missing range by redirects, and must be able to dial while the directory is down.
+Publishing both halves in one record would have needed a new format, and keeping the parent's record would have shown overlapping ranges.
+The tests are `TestASplitThatIsHalfPublishedLeavesNoGap` and `TestALastPageThatLacksRangesWithoutAVersionHasGaps`.
+
+**Not covered.** A caller that takes the pages of one series from different nodes gets an empty last page from a node that is behind it.

@@ -30,6 +30,9 @@ The node rightly froze when it had opened its folder, but the simulator's operat
   only if it costs the whole store, and a bad page now costs one replica. That check is unchanged, so another seed may fail in the same way.
 
 Seed 81005349 of `6d91f669` was [a needless wait for a ticket](excuse-outwaits-distant-keeper.md).
-Seed 83000828 of `587fcdb9` seems to be the simulator's mistake: it still expects a descriptor of an abandoned plan, whose only node the operator has emptied. It has no scenario.
+Seed 83000828 of `587fcdb9` is the simulator's mistake. Its trace shows a plan that took effect on one node alone, which the operator then emptied. All five nodes settle on the ranges from before, and the audit still expects the plan's. It has no scenario.
 Seed 84002651 of `8b12bb82` is not traced. While one disk crawled, another node restarted on a clone of its folder, and a range then elected nobody in time. It has no scenario.
-Nor are the three that failed of 10,000 at `b24bd939`. Seed 85003076 ends with the same message. In 85003125 and 85004490, a node has not heard that an upgrade was finalized.
+Seed 85003076 of `1b15e70e` ends with the same message, and is not traced either. Seeds 85003125 and 85004490 were [a node that neither build would start](upgrade-strands-a-node.md).
+
+A run that did not settle used to skip the check of its history, which could have hidden a loss. It is now checked, with the requests that were under way as of unknown outcome.
+The test is `TestTheHistoryOfARunThatDoesNotSettleIsJudged`.
