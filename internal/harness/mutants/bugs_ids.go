@@ -7,7 +7,7 @@ var _ = register([]bug{
 		{"storage/statedb/measure.go", "v.Meta.Clock + time.Millisecond", "0 * time.Millisecond"},
 	}},
 	{name: "skipped-page-uncovers-ended-hold", unit: "storage/statedb", edits: []edit{
-		{"storage/statedb/ids.go", "} else if hidden {", "} else if hidden && false {"},
+		{"storage/statedb/excerpt.go", "} else if hidden {", "} else if hidden && false {"},
 	}},
 	{name: "skipped-run-uncovers-ended-hold", unit: "storage/statedb", edits: []edit{
 		{"storage/sortedrun/finder.go", "isOldest := s.level == len(s.Stack.levels)", "isOldest := true"},
