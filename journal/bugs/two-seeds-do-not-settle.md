@@ -30,7 +30,8 @@ The node rightly froze when it had opened its folder, but the simulator's operat
   only if it costs the whole store, and a bad page now costs one replica. That check is unchanged, so another seed may fail in the same way.
 
 Seed 81005349 of `6d91f669` was [a needless wait for a ticket](excuse-outwaits-distant-keeper.md).
-Seed 83000828 of `587fcdb9` is the simulator's mistake. Its trace shows a plan that took effect on one node alone, which the operator then emptied. All five nodes settle on the ranges from before, and the audit still expects the plan's. It has no scenario.
+Seed 83000828 of `587fcdb9` is the simulator's mistake. Its trace shows a plan that took effect on one node alone, which the operator then emptied. All five nodes settle on the ranges from before, and the audit still expected the plan's.
+It now forgets them as the operator empties the last folder that has them. That also mends seed 286 of a later commit, which had the same story. It has no scenario.
 Seed 84002651 of `8b12bb82` is not traced. While one disk crawled, another node restarted on a clone of its folder, and a range then elected nobody in time. It has no scenario.
 Seed 85003076 of `1b15e70e` ends with the same message, and is not traced either. Seeds 85003125 and 85004490 were [a node that neither build would start](upgrade-strands-a-node.md).
 

@@ -222,6 +222,7 @@ func (r *run) recoverInEarnest() {
 				r.rebuildLeftOut(r.Machine(id))
 			}
 		case errors.As(err, &abandoned):
+			r.ForgetPlanOf(abandoned.Entered)
 			for _, id := range abandoned.Entered {
 				r.rebuild(r.Machine(id))
 			}

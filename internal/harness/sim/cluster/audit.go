@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -66,6 +67,31 @@ func (c *Cluster) Forgive() {
 	clear(a.leaders)
 	clear(a.newest)
 	a.forgiven = slices.DeleteFunc(slices.Clone(c.Machines), func(m *Machine) bool { return m.Process() != nil })
+}
+
+// ForgetPlanOf has the audit forget the ranges of a plan of larch recover that took effect on these machines and on no
+// others. Their folders are about to be emptied, so the cluster goes on with the ranges from before the plan.
+func (c *Cluster) ForgetPlanOf(entered []keyspace.NodeID) {
+	var kept keyspace.Generation
+	for _, m := range c.Machines {
+		if !slices.Contains(entered, m.ID) {
+			kept = max(kept, m.lineage.Generation())
+		}
+	}
+	a := &c.audit
+	maps.DeleteFunc(a.descriptors, func(at numbered, _ *keyspace.Descriptor) bool { return at.generation > kept })
+	maps.DeleteFunc(a.entryTerms, func(at numbered, _ uint64) bool { return at.generation > kept })
+	maps.DeleteFunc(a.leaders, func(at numbered, _ winner) bool { return at.generation > kept })
+	clear(a.newest)
+	for _, d := range a.descriptors {
+		a.noteIfNewest(d)
+	}
+}
+
+func (a *audit) noteIfNewest(d *keyspace.Descriptor) {
+	if newest := a.newest[d.ID]; newest == nil || newest.Epoch < d.Epoch {
+		a.newest[d.ID] = d
+	}
 }
 
 func (a *audit) event(m *Machine, e observe.Event, id keyspace.RangeID) {
@@ -133,9 +159,7 @@ func (a *audit) descriptor(m *Machine, d *keyspace.Descriptor) {
 			a.c.Failf("%v has %v, which cannot share a history with all that was seen before", m, d)
 		}
 	}
-	if newest := a.newest[d.ID]; newest == nil || newest.Epoch < d.Epoch {
-		a.newest[d.ID] = d
-	}
+	a.noteIfNewest(d)
 	a.checkMerges(m)
 }
 
