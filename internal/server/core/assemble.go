@@ -127,8 +127,7 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch,
 		Abreast: m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
 		RangeBefore: m.Directory.RangeBefore, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
-		ActiveFormat: func() formats.Version { return m.Directory.Formats().Active },
-		Ticks:        m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts, Build: cfg.Build,
+		Ticks: m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts, Build: cfg.Build,
 		HistoryWindow: func() time.Duration { return time.Duration(m.history.Load()) }, WallMillis: cfg.WallMillis,
 	})
 	if err != nil {
