@@ -14,7 +14,6 @@ import (
 	"strings"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
 // bucket is the medium beneath a prefix of an S3 bucket.
@@ -27,9 +26,13 @@ type bucket struct {
 func openBucket(u *url.URL) (medium, error) {
 	query := u.Query()
 	for option := range query {
-		if option != "endpoint" && option != "region" {
-			return nil, fmt.Errorf("an s3:// URL takes endpoint and region, not %.40q", option)
+		if option != "endpoint" && option != "region" && option != "addressing" {
+			return nil, fmt.Errorf("an s3:// URL takes endpoint, region and addressing, not %.40q", option)
 		}
+	}
+	addressing, known := addressingStyles[query.Get("addressing")]
+	if !known {
+		return nil, errors.New("write addressing=virtual for the bucket's name in the host, or addressing=path")
 	}
 	if u.User != nil || u.Host == "" {
 		return nil, errors.New("write the URL as s3://BUCKET/PREFIX, without keys")
@@ -47,14 +50,14 @@ func openBucket(u *url.URL) (medium, error) {
 		return nil, errors.New("write the S3 endpoint as https://HOST[:PORT], with nothing after that: " +
 			"the bucket and the prefix belong in s3://BUCKET/PREFIX")
 	}
-	keys := credentials.NewChainCredentials([]credentials.Provider{
-		&credentials.EnvAWS{}, &credentials.FileAWSCredentials{},
-	})
-	if found, err := keys.GetWithContext(nil); err != nil || found.AccessKeyID == "" || found.SecretAccessKey == "" {
-		return nil, errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or put keys in ~/.aws/credentials")
+	secure := server.Scheme == "https"
+	keys, noKeys := findKeys()
+	transport, badBundle := newTransport(secure)
+	if err := cmp.Or(noKeys, badBundle); err != nil {
+		return nil, err
 	}
 	client, err := minio.New(server.Host, &minio.Options{
-		Creds: keys, Secure: server.Scheme == "https", Region: cmp.Or(region, "us-east-1"),
+		Creds: keys, Secure: secure, Region: cmp.Or(region, "us-east-1"), Transport: transport, BucketLookup: addressing,
 		MaxRetries: 1, // which is one attempt: the library would retry only what fails before a reply's body
 	})
 	return &bucket{client, u.Host, asPrefix(u.Path)}, err
