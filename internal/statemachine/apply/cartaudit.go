@@ -133,5 +133,6 @@ func (m *Machine) peekLine(key, cart string, soldAt command.LogicalTime) (comman
 	memo, err := m.memoOfLine(key, cart)
 	shelf := carts.Shelf{Line: line, Floor: m.meta.Floor, Sales: memo.sales, ListsSince: m.listsSalesSince(key)}
 	g := carts.Glimpse{Held: line.Held, SoldAt: memo.sales.Latest(), Unsold: !shelf.MayHaveSold(soldAt)}
+	g.Step = m.meta.Logical
 	return g.Result(), err
 }

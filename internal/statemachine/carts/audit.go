@@ -48,6 +48,7 @@ type Glimpse struct {
 	// that may have lost sales, or zero.
 	SoldAt command.LogicalTime
 	// These are of a record. While it is settled and stays at one step, none of its lines may change.
+	// Of a line, Step is the logical time at which it was read.
 	Step      command.LogicalTime
 	Unsettled bool
 }
