@@ -2579,6 +2579,181 @@ func (*Row_Value) isRow_Content() {}
 
 func (*Row_Stock) isRow_Content() {}
 
+type CutRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"` // empty for no bound
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutRequest) Reset() {
+	*x = CutRequest{}
+	mi := &file_larch_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutRequest) ProtoMessage() {}
+
+func (x *CutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
+func (*CutRequest) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *CutRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *CutRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+type CutResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A cursor of the feed, whose time is the moment. It is empty if there is an obstacle.
+	Cursor string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// What the carts and transfers that were under way at that moment have yet to do to the keys, in key order.
+	Settlements []*Settlement `protobuf:"bytes,2,rep,name=settlements,proto3" json:"settlements,omitempty"`
+	// Why the cluster cannot give a snapshot as it is set up, in words for a person.
+	Obstacle      string `protobuf:"bytes,3,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutResponse) Reset() {
+	*x = CutResponse{}
+	mi := &file_larch_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutResponse) ProtoMessage() {}
+
+func (x *CutResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
+func (*CutResponse) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *CutResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *CutResponse) GetSettlements() []*Settlement {
+	if x != nil {
+		return x.Settlements
+	}
+	return nil
+}
+
+func (x *CutResponse) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
+type Settlement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	CountDelta    int64                  `protobuf:"varint,2,opt,name=count_delta,json=countDelta,proto3" json:"count_delta,omitempty"` // of on_hand less shortfall
+	HeldDelta     int64                  `protobuf:"varint,3,opt,name=held_delta,json=heldDelta,proto3" json:"held_delta,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settlement) Reset() {
+	*x = Settlement{}
+	mi := &file_larch_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settlement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settlement) ProtoMessage() {}
+
+func (x *Settlement) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
+func (*Settlement) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *Settlement) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Settlement) GetCountDelta() int64 {
+	if x != nil {
+		return x.CountDelta
+	}
+	return 0
+}
+
+func (x *Settlement) GetHeldDelta() int64 {
+	if x != nil {
+		return x.HeldDelta
+	}
+	return 0
+}
+
 type TopologyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of an earlier response from any node, or zero for everything.
@@ -2591,7 +2766,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_larch_proto_msgTypes[41]
+	mi := &file_larch_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2778,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[41]
+	mi := &file_larch_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2791,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{41}
+	return file_larch_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TopologyRequest) GetSince() uint64 {
@@ -2655,7 +2830,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_larch_proto_msgTypes[42]
+	mi := &file_larch_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2842,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[42]
+	mi := &file_larch_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2855,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{42}
+	return file_larch_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TopologyResponse) GetNodes() []*Node {
@@ -2753,7 +2928,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_larch_proto_msgTypes[43]
+	mi := &file_larch_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +2940,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[43]
+	mi := &file_larch_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +2953,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{43}
+	return file_larch_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Node) GetId() uint32 {
@@ -2825,7 +3000,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_larch_proto_msgTypes[44]
+	mi := &file_larch_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +3012,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[44]
+	mi := &file_larch_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +3025,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{44}
+	return file_larch_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Range) GetId() uint64 {
@@ -3072,7 +3247,22 @@ const file_larch_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x05value\x18\x02 \x01(\fH\x00R\x05value\x12'\n" +
 	"\x05stock\x18\x03 \x01(\v2\x0f.larch.v1.StockH\x00R\x05stockB\t\n" +
-	"\acontent\"L\n" +
+	"\acontent\"4\n" +
+	"\n" +
+	"CutRequest\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"y\n" +
+	"\vCutResponse\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x126\n" +
+	"\vsettlements\x18\x02 \x03(\v2\x14.larch.v1.SettlementR\vsettlements\x12\x1a\n" +
+	"\bobstacle\x18\x03 \x01(\tR\bobstacle\"^\n" +
+	"\n" +
+	"Settlement\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1f\n" +
+	"\vcount_delta\x18\x02 \x01(\x03R\n" +
+	"countDelta\x12\x1d\n" +
+	"\n" +
+	"held_delta\x18\x03 \x01(\x03R\theldDelta\"L\n" +
 	"\x0fTopologyRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12#\n" +
 	"\rstream_format\x18\x02 \x01(\tR\fstreamFormat\"\x8f\x02\n" +
@@ -3096,7 +3286,7 @@ const file_larch_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x16\n" +
-	"\x06voters\x18\x05 \x03(\rR\x06voters2\x93\r\n" +
+	"\x06voters\x18\x05 \x03(\rR\x06voters2\xc7\r\n" +
 	"\x05Larch\x121\n" +
 	"\bStockGet\x12\x14.larch.v1.KeyRequest\x1a\x0f.larch.v1.Stock\x12E\n" +
 	"\fStockGetMany\x12\x15.larch.v1.KeysRequest\x1a\x1e.larch.v1.StockGetManyResponse\x12J\n" +
@@ -3127,7 +3317,8 @@ const file_larch_proto_rawDesc = "" +
 	"\x06Delete\x12\x14.larch.v1.KeyRequest\x1a\x17.larch.v1.FoundResponse\x12D\n" +
 	"\tIncrement\x12\x1a.larch.v1.IncrementRequest\x1a\x1b.larch.v1.IncrementResponse\x125\n" +
 	"\x04Scan\x12\x15.larch.v1.ScanRequest\x1a\x16.larch.v1.ScanResponse\x12A\n" +
-	"\bTopology\x12\x19.larch.v1.TopologyRequest\x1a\x1a.larch.v1.TopologyResponseB(Z&github.com/larchkv/larch/proto;larchpbb\x06proto3"
+	"\bTopology\x12\x19.larch.v1.TopologyRequest\x1a\x1a.larch.v1.TopologyResponse\x122\n" +
+	"\x03Cut\x12\x14.larch.v1.CutRequest\x1a\x15.larch.v1.CutResponseB(Z&github.com/larchkv/larch/proto;larchpbb\x06proto3"
 
 var (
 	file_larch_proto_rawDescOnce sync.Once
@@ -3142,7 +3333,7 @@ func file_larch_proto_rawDescGZIP() []byte {
 }
 
 var file_larch_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_larch_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_larch_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_larch_proto_goTypes = []any{
 	(StockStatusResponse_Status)(0), // 0: larch.v1.StockStatusResponse.Status
 	(Event_Kind)(0),                 // 1: larch.v1.Event.Kind
@@ -3188,10 +3379,13 @@ var file_larch_proto_goTypes = []any{
 	(*ScanRequest)(nil),             // 41: larch.v1.ScanRequest
 	(*ScanResponse)(nil),            // 42: larch.v1.ScanResponse
 	(*Row)(nil),                     // 43: larch.v1.Row
-	(*TopologyRequest)(nil),         // 44: larch.v1.TopologyRequest
-	(*TopologyResponse)(nil),        // 45: larch.v1.TopologyResponse
-	(*Node)(nil),                    // 46: larch.v1.Node
-	(*Range)(nil),                   // 47: larch.v1.Range
+	(*CutRequest)(nil),              // 44: larch.v1.CutRequest
+	(*CutResponse)(nil),             // 45: larch.v1.CutResponse
+	(*Settlement)(nil),              // 46: larch.v1.Settlement
+	(*TopologyRequest)(nil),         // 47: larch.v1.TopologyRequest
+	(*TopologyResponse)(nil),        // 48: larch.v1.TopologyResponse
+	(*Node)(nil),                    // 49: larch.v1.Node
+	(*Range)(nil),                   // 50: larch.v1.Range
 }
 var file_larch_proto_depIdxs = []int32{
 	5,  // 0: larch.v1.StockGetManyResponse.stocks:type_name -> larch.v1.Stock
@@ -3207,69 +3401,72 @@ var file_larch_proto_depIdxs = []int32{
 	34, // 10: larch.v1.HoldsResponse.holds:type_name -> larch.v1.Hold
 	43, // 11: larch.v1.ScanResponse.rows:type_name -> larch.v1.Row
 	5,  // 12: larch.v1.Row.stock:type_name -> larch.v1.Stock
-	46, // 13: larch.v1.TopologyResponse.nodes:type_name -> larch.v1.Node
-	47, // 14: larch.v1.TopologyResponse.ranges:type_name -> larch.v1.Range
-	3,  // 15: larch.v1.Larch.StockGet:input_type -> larch.v1.KeyRequest
-	6,  // 16: larch.v1.Larch.StockGetMany:input_type -> larch.v1.KeysRequest
-	8,  // 17: larch.v1.Larch.StockStatus:input_type -> larch.v1.StockStatusRequest
-	18, // 18: larch.v1.Larch.StockAdjust:input_type -> larch.v1.StockAdjustRequest
-	24, // 19: larch.v1.Larch.StockAdd:input_type -> larch.v1.StockAddRequest
-	26, // 20: larch.v1.Larch.StockSet:input_type -> larch.v1.StockSetRequest
-	27, // 21: larch.v1.Larch.StockDelete:input_type -> larch.v1.StockDeleteRequest
-	28, // 22: larch.v1.Larch.Reserve:input_type -> larch.v1.ReserveRequest
-	30, // 23: larch.v1.Larch.Extend:input_type -> larch.v1.ExtendRequest
-	31, // 24: larch.v1.Larch.Commit:input_type -> larch.v1.HoldRequest
-	31, // 25: larch.v1.Larch.Release:input_type -> larch.v1.HoldRequest
-	32, // 26: larch.v1.Larch.Holds:input_type -> larch.v1.HoldsRequest
-	11, // 27: larch.v1.Larch.StockHistory:input_type -> larch.v1.StockHistoryRequest
-	13, // 28: larch.v1.Larch.FeedStart:input_type -> larch.v1.FeedStartRequest
-	15, // 29: larch.v1.Larch.FeedRead:input_type -> larch.v1.FeedReadRequest
-	20, // 30: larch.v1.Larch.CartReserve:input_type -> larch.v1.CartReserveRequest
-	21, // 31: larch.v1.Larch.CartExtend:input_type -> larch.v1.CartExtendRequest
-	22, // 32: larch.v1.Larch.CartCommit:input_type -> larch.v1.CartSaleRequest
-	22, // 33: larch.v1.Larch.CartSell:input_type -> larch.v1.CartSaleRequest
-	19, // 34: larch.v1.Larch.CartRelease:input_type -> larch.v1.CartRequest
-	19, // 35: larch.v1.Larch.CartGet:input_type -> larch.v1.CartRequest
-	3,  // 36: larch.v1.Larch.Get:input_type -> larch.v1.KeyRequest
-	3,  // 37: larch.v1.Larch.Exists:input_type -> larch.v1.KeyRequest
-	37, // 38: larch.v1.Larch.Set:input_type -> larch.v1.SetRequest
-	3,  // 39: larch.v1.Larch.Delete:input_type -> larch.v1.KeyRequest
-	39, // 40: larch.v1.Larch.Increment:input_type -> larch.v1.IncrementRequest
-	41, // 41: larch.v1.Larch.Scan:input_type -> larch.v1.ScanRequest
-	44, // 42: larch.v1.Larch.Topology:input_type -> larch.v1.TopologyRequest
-	5,  // 43: larch.v1.Larch.StockGet:output_type -> larch.v1.Stock
-	7,  // 44: larch.v1.Larch.StockGetMany:output_type -> larch.v1.StockGetManyResponse
-	9,  // 45: larch.v1.Larch.StockStatus:output_type -> larch.v1.StockStatusResponse
-	4,  // 46: larch.v1.Larch.StockAdjust:output_type -> larch.v1.Done
-	25, // 47: larch.v1.Larch.StockAdd:output_type -> larch.v1.StockAddResponse
-	4,  // 48: larch.v1.Larch.StockSet:output_type -> larch.v1.Done
-	4,  // 49: larch.v1.Larch.StockDelete:output_type -> larch.v1.Done
-	29, // 50: larch.v1.Larch.Reserve:output_type -> larch.v1.ReserveResponse
-	4,  // 51: larch.v1.Larch.Extend:output_type -> larch.v1.Done
-	4,  // 52: larch.v1.Larch.Commit:output_type -> larch.v1.Done
-	4,  // 53: larch.v1.Larch.Release:output_type -> larch.v1.Done
-	33, // 54: larch.v1.Larch.Holds:output_type -> larch.v1.HoldsResponse
-	12, // 55: larch.v1.Larch.StockHistory:output_type -> larch.v1.StockHistoryResponse
-	14, // 56: larch.v1.Larch.FeedStart:output_type -> larch.v1.FeedStartResponse
-	16, // 57: larch.v1.Larch.FeedRead:output_type -> larch.v1.FeedReadResponse
-	4,  // 58: larch.v1.Larch.CartReserve:output_type -> larch.v1.Done
-	4,  // 59: larch.v1.Larch.CartExtend:output_type -> larch.v1.Done
-	4,  // 60: larch.v1.Larch.CartCommit:output_type -> larch.v1.Done
-	4,  // 61: larch.v1.Larch.CartSell:output_type -> larch.v1.Done
-	4,  // 62: larch.v1.Larch.CartRelease:output_type -> larch.v1.Done
-	23, // 63: larch.v1.Larch.CartGet:output_type -> larch.v1.Cart
-	35, // 64: larch.v1.Larch.Get:output_type -> larch.v1.GetResponse
-	36, // 65: larch.v1.Larch.Exists:output_type -> larch.v1.FoundResponse
-	38, // 66: larch.v1.Larch.Set:output_type -> larch.v1.SetResponse
-	36, // 67: larch.v1.Larch.Delete:output_type -> larch.v1.FoundResponse
-	40, // 68: larch.v1.Larch.Increment:output_type -> larch.v1.IncrementResponse
-	42, // 69: larch.v1.Larch.Scan:output_type -> larch.v1.ScanResponse
-	45, // 70: larch.v1.Larch.Topology:output_type -> larch.v1.TopologyResponse
-	43, // [43:71] is the sub-list for method output_type
-	15, // [15:43] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	46, // 13: larch.v1.CutResponse.settlements:type_name -> larch.v1.Settlement
+	49, // 14: larch.v1.TopologyResponse.nodes:type_name -> larch.v1.Node
+	50, // 15: larch.v1.TopologyResponse.ranges:type_name -> larch.v1.Range
+	3,  // 16: larch.v1.Larch.StockGet:input_type -> larch.v1.KeyRequest
+	6,  // 17: larch.v1.Larch.StockGetMany:input_type -> larch.v1.KeysRequest
+	8,  // 18: larch.v1.Larch.StockStatus:input_type -> larch.v1.StockStatusRequest
+	18, // 19: larch.v1.Larch.StockAdjust:input_type -> larch.v1.StockAdjustRequest
+	24, // 20: larch.v1.Larch.StockAdd:input_type -> larch.v1.StockAddRequest
+	26, // 21: larch.v1.Larch.StockSet:input_type -> larch.v1.StockSetRequest
+	27, // 22: larch.v1.Larch.StockDelete:input_type -> larch.v1.StockDeleteRequest
+	28, // 23: larch.v1.Larch.Reserve:input_type -> larch.v1.ReserveRequest
+	30, // 24: larch.v1.Larch.Extend:input_type -> larch.v1.ExtendRequest
+	31, // 25: larch.v1.Larch.Commit:input_type -> larch.v1.HoldRequest
+	31, // 26: larch.v1.Larch.Release:input_type -> larch.v1.HoldRequest
+	32, // 27: larch.v1.Larch.Holds:input_type -> larch.v1.HoldsRequest
+	11, // 28: larch.v1.Larch.StockHistory:input_type -> larch.v1.StockHistoryRequest
+	13, // 29: larch.v1.Larch.FeedStart:input_type -> larch.v1.FeedStartRequest
+	15, // 30: larch.v1.Larch.FeedRead:input_type -> larch.v1.FeedReadRequest
+	20, // 31: larch.v1.Larch.CartReserve:input_type -> larch.v1.CartReserveRequest
+	21, // 32: larch.v1.Larch.CartExtend:input_type -> larch.v1.CartExtendRequest
+	22, // 33: larch.v1.Larch.CartCommit:input_type -> larch.v1.CartSaleRequest
+	22, // 34: larch.v1.Larch.CartSell:input_type -> larch.v1.CartSaleRequest
+	19, // 35: larch.v1.Larch.CartRelease:input_type -> larch.v1.CartRequest
+	19, // 36: larch.v1.Larch.CartGet:input_type -> larch.v1.CartRequest
+	3,  // 37: larch.v1.Larch.Get:input_type -> larch.v1.KeyRequest
+	3,  // 38: larch.v1.Larch.Exists:input_type -> larch.v1.KeyRequest
+	37, // 39: larch.v1.Larch.Set:input_type -> larch.v1.SetRequest
+	3,  // 40: larch.v1.Larch.Delete:input_type -> larch.v1.KeyRequest
+	39, // 41: larch.v1.Larch.Increment:input_type -> larch.v1.IncrementRequest
+	41, // 42: larch.v1.Larch.Scan:input_type -> larch.v1.ScanRequest
+	47, // 43: larch.v1.Larch.Topology:input_type -> larch.v1.TopologyRequest
+	44, // 44: larch.v1.Larch.Cut:input_type -> larch.v1.CutRequest
+	5,  // 45: larch.v1.Larch.StockGet:output_type -> larch.v1.Stock
+	7,  // 46: larch.v1.Larch.StockGetMany:output_type -> larch.v1.StockGetManyResponse
+	9,  // 47: larch.v1.Larch.StockStatus:output_type -> larch.v1.StockStatusResponse
+	4,  // 48: larch.v1.Larch.StockAdjust:output_type -> larch.v1.Done
+	25, // 49: larch.v1.Larch.StockAdd:output_type -> larch.v1.StockAddResponse
+	4,  // 50: larch.v1.Larch.StockSet:output_type -> larch.v1.Done
+	4,  // 51: larch.v1.Larch.StockDelete:output_type -> larch.v1.Done
+	29, // 52: larch.v1.Larch.Reserve:output_type -> larch.v1.ReserveResponse
+	4,  // 53: larch.v1.Larch.Extend:output_type -> larch.v1.Done
+	4,  // 54: larch.v1.Larch.Commit:output_type -> larch.v1.Done
+	4,  // 55: larch.v1.Larch.Release:output_type -> larch.v1.Done
+	33, // 56: larch.v1.Larch.Holds:output_type -> larch.v1.HoldsResponse
+	12, // 57: larch.v1.Larch.StockHistory:output_type -> larch.v1.StockHistoryResponse
+	14, // 58: larch.v1.Larch.FeedStart:output_type -> larch.v1.FeedStartResponse
+	16, // 59: larch.v1.Larch.FeedRead:output_type -> larch.v1.FeedReadResponse
+	4,  // 60: larch.v1.Larch.CartReserve:output_type -> larch.v1.Done
+	4,  // 61: larch.v1.Larch.CartExtend:output_type -> larch.v1.Done
+	4,  // 62: larch.v1.Larch.CartCommit:output_type -> larch.v1.Done
+	4,  // 63: larch.v1.Larch.CartSell:output_type -> larch.v1.Done
+	4,  // 64: larch.v1.Larch.CartRelease:output_type -> larch.v1.Done
+	23, // 65: larch.v1.Larch.CartGet:output_type -> larch.v1.Cart
+	35, // 66: larch.v1.Larch.Get:output_type -> larch.v1.GetResponse
+	36, // 67: larch.v1.Larch.Exists:output_type -> larch.v1.FoundResponse
+	38, // 68: larch.v1.Larch.Set:output_type -> larch.v1.SetResponse
+	36, // 69: larch.v1.Larch.Delete:output_type -> larch.v1.FoundResponse
+	40, // 70: larch.v1.Larch.Increment:output_type -> larch.v1.IncrementResponse
+	42, // 71: larch.v1.Larch.Scan:output_type -> larch.v1.ScanResponse
+	48, // 72: larch.v1.Larch.Topology:output_type -> larch.v1.TopologyResponse
+	45, // 73: larch.v1.Larch.Cut:output_type -> larch.v1.CutResponse
+	45, // [45:74] is the sub-list for method output_type
+	16, // [16:45] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_larch_proto_init() }
@@ -3292,7 +3489,7 @@ func file_larch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_larch_proto_rawDesc), len(file_larch_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   45,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

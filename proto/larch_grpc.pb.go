@@ -47,6 +47,7 @@ const (
 	Larch_Increment_FullMethodName    = "/larch.v1.Larch/Increment"
 	Larch_Scan_FullMethodName         = "/larch.v1.Larch/Scan"
 	Larch_Topology_FullMethodName     = "/larch.v1.Larch/Topology"
+	Larch_Cut_FullMethodName          = "/larch.v1.Larch/Cut"
 )
 
 // LarchClient is the client API for Larch service.
@@ -128,6 +129,8 @@ type LarchClient interface {
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	// Topology lists nodes and ranges, for clients that go straight to leaders.
 	Topology(ctx context.Context, in *TopologyRequest, opts ...grpc.CallOption) (*TopologyResponse, error)
+	// Cut chooses the moment for a snapshot of some keys' counts. It is for the Go client, which then reads those counts.
+	Cut(ctx context.Context, in *CutRequest, opts ...grpc.CallOption) (*CutResponse, error)
 }
 
 type larchClient struct {
@@ -418,6 +421,16 @@ func (c *larchClient) Topology(ctx context.Context, in *TopologyRequest, opts ..
 	return out, nil
 }
 
+func (c *larchClient) Cut(ctx context.Context, in *CutRequest, opts ...grpc.CallOption) (*CutResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CutResponse)
+	err := c.cc.Invoke(ctx, Larch_Cut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LarchServer is the server API for Larch service.
 // All implementations must embed UnimplementedLarchServer
 // for forward compatibility.
@@ -497,6 +510,8 @@ type LarchServer interface {
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	// Topology lists nodes and ranges, for clients that go straight to leaders.
 	Topology(context.Context, *TopologyRequest) (*TopologyResponse, error)
+	// Cut chooses the moment for a snapshot of some keys' counts. It is for the Go client, which then reads those counts.
+	Cut(context.Context, *CutRequest) (*CutResponse, error)
 	mustEmbedUnimplementedLarchServer()
 }
 
@@ -590,6 +605,9 @@ func (UnimplementedLarchServer) Scan(context.Context, *ScanRequest) (*ScanRespon
 }
 func (UnimplementedLarchServer) Topology(context.Context, *TopologyRequest) (*TopologyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Topology not implemented")
+}
+func (UnimplementedLarchServer) Cut(context.Context, *CutRequest) (*CutResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Cut not implemented")
 }
 func (UnimplementedLarchServer) mustEmbedUnimplementedLarchServer() {}
 func (UnimplementedLarchServer) testEmbeddedByValue()               {}
@@ -1116,6 +1134,24 @@ func _Larch_Topology_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Larch_Cut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).Cut(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_Cut_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).Cut(ctx, req.(*CutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Larch_ServiceDesc is the grpc.ServiceDesc for Larch service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -1234,6 +1270,10 @@ var Larch_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Topology",
 			Handler:    _Larch_Topology_Handler,
+		},
+		{
+			MethodName: "Cut",
+			Handler:    _Larch_Cut_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

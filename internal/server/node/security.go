@@ -164,7 +164,8 @@ func (n *node) admitCall(method string, caller *rpc.Caller) (auth.Session, error
 func (s *security) judgeAgain(ctx context.Context, request any, call *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	session := auth.SessionOf(ctx)
 	_, err := session.Grant()
-	if err == nil && (roleFor(call.FullMethod) != auth.Read || call.FullMethod == larchpb.Larch_Topology_FullMethodName) {
+	isNoCommand := call.FullMethod == larchpb.Larch_Topology_FullMethodName || call.FullMethod == larchpb.Larch_Cut_FullMethodName
+	if err == nil && (roleFor(call.FullMethod) != auth.Read || isNoCommand) {
 		err = session.AwaitVouch(ctx)
 	}
 	if err != nil {
