@@ -186,12 +186,14 @@ type Row struct {
 // several ranges at once if they are small: each key is read linearizably, but not all
 // at one moment. An error is the last thing yielded.
 func (c *Client) Scan(ctx context.Context, start, end string, limit int) iter.Seq2[Row, error] {
-	return list(ctx, c, Op{start, command.Command{Op: command.Scan, End: end}}, limit, func(it command.Item) Row {
-		if it.Stock {
-			return Row{Key: strings.Clone(it.Key), Stock: &Stock{OnHand: it.N, Held: it.M, Shortfall: it.Shortfall}}
-		}
-		return Row{Key: strings.Clone(it.Key), Value: []byte(it.Value)}
-	})
+	return list(ctx, c, Op{start, command.Command{Op: command.Scan, End: end}}, limit, rowOf)
+}
+
+func rowOf(it command.Item) Row {
+	if it.Stock {
+		return Row{Key: strings.Clone(it.Key), Stock: &Stock{OnHand: it.N, Held: it.M, Shortfall: it.Shortfall}}
+	}
+	return Row{Key: strings.Clone(it.Key), Value: []byte(it.Value)}
 }
 
 // Hold is a live hold.

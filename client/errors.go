@@ -140,7 +140,7 @@ var opNames = map[command.Op]string{
 	command.StockAdjust: "stock adjust", command.CartGet: "cart get", command.CartReserve: "cart reserve",
 	command.CartExtend: "cart extend", command.CartCommit: "cart commit", command.CartSell: "cart sell",
 	command.CartRelease: "cart release", command.StockHistory: "stock history", command.FeedSweep: "feed",
-	command.CartAbandon: "cart release",
+	command.CartAbandon: "cart release", command.ScanAt: "snapshot",
 }
 
 // failure returns how a finished call failed, or nil. cause is what cut it short, if anything did.

@@ -8,16 +8,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"path/filepath"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/ops/bulk"
 )
 
 func init() {
-	register(using, "export", "Write stock counts as CSV, in the form that import reads.", &exportCmd{})
+	register(using, "export", "Write the stock counts of one moment as CSV, in the form that import reads.", &exportCmd{})
 }
 
 type exportCmd struct {
@@ -25,6 +27,7 @@ type exportCmd struct {
 	clusterFlags
 	Start string `help:"The first key."`
 	End   string `help:"Stop before this key."`
+	Held  bool   `help:"Add the columns held and shortfall."`
 }
 
 func (c *exportCmd) Run(ctx context.Context) error {
@@ -33,23 +36,43 @@ func (c *exportCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	scan := cluster.Scan(ctx, c.Start, c.End, 0)
+	scan, err := cluster.Snapshot(ctx, c.Start, c.End)
+	isOfOneMoment := err == nil
+	if errors.Is(err, client.ErrNoSnapshot) {
+		fmt.Fprintf(os.Stderr, "larch: %v. A cart or a transfer that is under way may be counted in part.\n", err)
+		scan = cluster.Scan(ctx, c.Start, c.End, 0)
+	} else if err != nil {
+		return err
+	}
 	if c.File == "-" {
-		_, err := bulk.Export(dataOut(), scan)
+		_, err := c.write(dataOut(), scan)
 		return err
 	}
 	var rows int64
 	err = writeWhole(c.File, func(to io.Writer) (err error) {
 		buffered := bufio.NewWriterSize(to, 256<<10)
-		rows, err = bulk.Export(buffered, scan)
+		rows, err = c.write(buffered, scan)
 		return cmp.Or(err, buffered.Flush())
 	})
 	if err != nil {
 		return err
 	}
-	return c.print(map[string]int64{"rows": rows}, func() {
+	return c.print(map[string]any{"rows": rows, "one_moment": isOfOneMoment}, func() {
 		fmt.Fprintf(stdout, "Exported %s rows.\n", humanize.Comma(rows))
 	})
+}
+
+func (c *exportCmd) write(to io.Writer, scan iter.Seq2[client.Row, error]) (int64, error) {
+	export := bulk.Export
+	if c.Held {
+		export = bulk.ExportHeld
+	}
+	rows, err := export(to, scan)
+	if errors.Is(err, client.ErrTrimmed) {
+		err = errors.New("the history no longer reaches back to the moment at which the export began: run it again. " +
+			"If it takes longer than the history is kept, export fewer keys at a time, or see larch config set history")
+	}
+	return rows, err
 }
 
 // writeWhole gives a file its name last, so that half an export is never taken for a whole one. Until then it has a name that no other run has.

@@ -112,7 +112,7 @@ func (o Op) Grows() bool {
 // Alone reports whether the op needs more than its key's row, and so has a request to itself.
 func (o Op) Alone() bool {
 	switch o {
-	case Scan, Holds, StockStatus, StockLoad, StockHistory, FeedSweep:
+	case Scan, Holds, StockStatus, StockLoad, StockHistory, FeedSweep, ScanAt:
 		return true
 	}
 	return o.System() || o.Cart() || o.Internal()
@@ -229,7 +229,7 @@ func (c *Command) validateArguments(key string) error {
 		if c.N < 1 {
 			return errors.New("the limit must be at least 1")
 		}
-	case StockHistory, FeedSweep, ArchiveSweep:
+	case StockHistory, FeedSweep, ArchiveSweep, ScanAt, CartsUnderWay:
 		return c.validateSweep(key)
 	case Set:
 		if c.If > IfEqual {

@@ -19,12 +19,25 @@ const (
 	// ArchiveSweep is a FeedSweep of every change, whether or not it is an event. Package statedb decodes its items.
 	// Its result also has, in Held, the newest logical time of the ranges that have answered.
 	ArchiveSweep Op = 10
+
+	// ScanAt is a Scan of the stock records as they were at a logical time, which is both the From and the To of the
+	// Sweep in its Value. It goes on as a FeedSweep does. It is new in format 11.
+	ScanAt Op = 11
+	// CartsUnderWay is a reader's first sweep that also lists the records which owe their lines a write. Each item has a
+	// cart's name and its encoded record. Two items of each page may have Stock set instead, and name the lowest and the
+	// highest of the carts that have lines on the page's keys. Held is the time of the range's latest change.
+	// A refusal with Trimmed has Found if the range keeps no history at all. It is new in format 11.
+	CartsUnderWay Op = 15
 )
 
 // Sweeps reports whether the op reads the history of a span of keys.
-func (o Op) Sweeps() bool { return o == FeedSweep || o == ArchiveSweep }
+func (o Op) Sweeps() bool { return o == FeedSweep || o == ArchiveSweep || o.ReadsState() }
 
-// ReadsHistory reports whether the op is one of the three above.
+// ReadsState reports whether the op is a sweep that reads the range's present state, and relies on the history to say
+// what has changed since the sweep's time.
+func (o Op) ReadsState() bool { return o == ScanAt || o == CartsUnderWay }
+
+// ReadsHistory reports whether the op is one of those above.
 func (o Op) ReadsHistory() bool { return o == StockHistory || o.Sweeps() }
 
 // Spans reports whether the op reads from its key up to End, and so may need many ranges.
@@ -122,7 +135,7 @@ type Cursor struct {
 	Sweep
 }
 
-// Request returns the FeedSweep or ArchiveSweep that goes on from c.
+// Request returns the sweep, of the given op, that goes on from c.
 func (c Cursor) Request(op Op, limit int64) Request {
 	return Request{Key: max(c.Start, c.Key), Commands: []Command{{Op: op, N: limit, End: c.End, Value: c.Encode()}}}
 }

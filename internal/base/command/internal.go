@@ -30,7 +30,7 @@ const (
 
 // Internal reports whether the op is one that only a node may send, and only to another node.
 func (o Op) Internal() bool {
-	reads := o == CartList || o == CartPeek || o == ArchiveSweep
+	reads := o == CartList || o == CartPeek || o == ArchiveSweep || o == CartsUnderWay
 	return reads || o >= CartLine && o <= StockSettle
 }
 

@@ -24,8 +24,8 @@ func (a *applier) answer(j job) error {
 	switch {
 	case a.machine == nil:
 	case call.Commands[0].Op.ReadsHistory():
-		if a.openHistory(read, j.began) {
-			return nil
+		if handedOver, err := a.openHistory(read, j.began); handedOver || err != nil {
+			return err
 		}
 	default:
 		if err := a.machine.Read(call, j.began); err != nil {

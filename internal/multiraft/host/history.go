@@ -12,6 +12,7 @@ import (
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
@@ -208,11 +209,13 @@ func (h *Host) ShortestHistory() time.Duration {
 
 // openHistory begins a read of the history that came at a local time. It reports whether another worker will finish
 // it, so that the range's writes need not wait. Otherwise the call has its Status.
-func (a *applier) openHistory(read readindex.Read, began time.Duration) (handedOver bool) {
+func (a *applier) openHistory(read readindex.Read, began time.Duration) (handedOver bool, _ error) {
 	g, h := a.group, a.group.host
 	now := h.cfg.Clock.Now()
 	asked := now - (h.cfg.Runtime.Now() - began) // or each try would choose a later sweep, and wait again
-	page, awaited := a.machine.OpenHistory(read.Call, asked, g.HistoryWindow(), h.self.Cluster^uint64(h.self.Lineage))
+	page, awaited, err := a.machine.OpenHistory(read.Call, apply.HistoryRead{
+		Began: began, Now: asked, Window: g.HistoryWindow(), Lineage: h.self.Cluster ^ uint64(h.self.Lineage),
+	})
 	if page != nil {
 		h.pools.history.Submit(sched.Func(func() {
 			if err := page.Read(sched.YieldSparingly(h.cfg.Runtime)); !h.failed(err) {
@@ -220,7 +223,7 @@ func (a *applier) openHistory(read readindex.Read, began time.Duration) (handedO
 				h.readIndex.Confirm([]readindex.Read{read})
 			}
 		}))
-		return true
+		return true, nil
 	}
 	// The sweep's end was read off another node's clock, which may be a message's delay ahead of ours.
 	// One from further ahead gets no entries: they could not reach it, and a caller must not be able to move the clock.
@@ -230,5 +233,5 @@ func (a *applier) openHistory(read readindex.Read, began time.Duration) (handedO
 	} else if read.Call.Status == command.Unavailable && ahead < maxAhead {
 		h.cfg.Runtime.After(ahead, func() { g.do((*replica.Replica).TellTime) })
 	}
-	return false
+	return false, err
 }

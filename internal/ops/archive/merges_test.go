@@ -336,12 +336,12 @@ func (s *source) seal() {
 	next.wallMs = s.now.Milliseconds()
 	for cursor := (command.Cursor{Sweep: command.Sweep{From: next.from, To: next.to}}); cursor.To != 0; {
 		call := &command.Call{Request: cursor.Request(command.ArchiveSweep, 100)}
-		page, _ := s.owner(call.Key).OpenHistory(call, s.now, time.Hour, 0)
+		page, _, err := s.owner(call.Key).OpenHistory(call, apply.HistoryRead{Now: s.now, Window: time.Hour})
+		must(s.t, err)
 		must(s.t, page.Read(func() {}))
 		for _, item := range call.Results[0].Items {
 			must(s.t, s.writer.add(s.t.Context(), next.ends(), adminpb.AppendChange(nil, item)))
 		}
-		var err error
 		cursor, err = cursor.Next(&call.Results[0])
 		must(s.t, err)
 	}

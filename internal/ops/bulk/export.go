@@ -11,7 +11,8 @@ import (
 
 const (
 	exportHeader = "key,on_hand\n"
-	// writeBytes and a count fit in the 4 KiB that a pipe takes whole or not at all. Any one row is shorter.
+	heldHeader   = "key,on_hand,held,shortfall\n"
+	// writeBytes and a row's counts fit in the 4 KiB that a pipe takes whole or not at all. Any one row is shorter.
 	writeBytes = 4000
 )
 
@@ -22,10 +23,28 @@ func counted(s client.Stock) int64 { return s.OnHand - s.Shortfall }
 // Export writes the stock records of a scan in the form that Import reads, and
 // counts them. Plain values and holds are left out.
 //
-// Every write but the last ends just after a comma. So however an export fails or is killed,
+// Every write but the last ends just after the comma that follows a key. So however an export fails or is killed,
 // what it has written ends in a row without a count, and no import takes it for the whole.
 func Export(w io.Writer, scan iter.Seq2[client.Row, error]) (rows int64, err error) {
-	unsent := []byte(exportHeader)
+	return export(w, scan, exportHeader, appendCount)
+}
+
+// ExportHeld is Export with two more columns, for the units that are held and for the shortfall.
+func ExportHeld(w io.Writer, scan iter.Seq2[client.Row, error]) (rows int64, err error) {
+	return export(w, scan, heldHeader, func(cells []byte, s *client.Stock) []byte {
+		cells = strconv.AppendInt(append(appendCount(cells, s), ','), s.Held, 10)
+		return strconv.AppendInt(append(cells, ','), s.Shortfall, 10)
+	})
+}
+
+func appendCount(cells []byte, s *client.Stock) []byte {
+	return strconv.AppendInt(cells, max(0, counted(*s)), 10)
+}
+
+func export(
+	w io.Writer, scan iter.Seq2[client.Row, error], header string, appendCounts func([]byte, *client.Stock) []byte,
+) (rows int64, err error) {
+	unsent := []byte(header)
 	lastComma := 0 // the length of unsent up to the comma of its last whole row
 	for r, err := range scan {
 		switch {
@@ -42,7 +61,7 @@ func Export(w io.Writer, scan iter.Seq2[client.Row, error]) (rows int64, err err
 			unsent = slices.Delete(unsent, 0, lastComma)
 		}
 		lastComma = len(unsent)
-		unsent = append(strconv.AppendInt(unsent, max(0, counted(*r.Stock)), 10), '\n')
+		unsent = append(appendCounts(unsent, r.Stock), '\n')
 		rows++
 	}
 	_, err = w.Write(unsent)

@@ -20,6 +20,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/wire"
@@ -51,7 +52,8 @@ type Node struct {
 	Router    *router.Router
 	Directory *directory.Cache
 	Time      call.Time
-	HasNews   func() bool // see core.Member.HasNews
+	HasNews   func() bool            // see core.Member.HasNews
+	Format    func() formats.Version // the cluster's active version
 }
 
 // Permit judges one request: command.Done lets it in, and any other
@@ -74,7 +76,7 @@ type Config struct {
 
 // NewServer returns a gRPC server with the Larch service, and reflection for all the services that it comes to have.
 func NewServer(cfg Config) *rpc.Server {
-	s, server := &service{cfg: cfg}, rpc.NewServer(rpc.Config{
+	s, server := &service{cfg: cfg, cuts: make(chan struct{}, maxCuts)}, rpc.NewServer(rpc.Config{
 		TLS: cfg.TLS, Guard: cfg.Guard, Interceptor: cfg.Interceptor,
 		Budget: cfg.Budget, NoMemory: errNoMemory, Overloaded: errOverloaded,
 		MaxRequestBytes: call.MaxBytes + 1<<10, TooLarge: errTooLarge, Unmarshal: unmarshal,
@@ -91,7 +93,8 @@ func NewServer(cfg Config) *rpc.Server {
 // service has the methods that are not among briefMethods.
 type service struct {
 	larchpb.UnimplementedLarchServer
-	cfg Config
+	cfg  Config
+	cuts chan struct{} // has a token for each cut that is being taken
 }
 
 // access is the node, and what one caller may do on it.

@@ -241,7 +241,7 @@ func (n *node) becomeMember(m *core.Member) {
 	n.metrics.registry.MustRegister(gauges{n, m})
 	n.api.Store(&clientapi.Node{
 		Cluster: m.Cluster, ID: m.Node, Host: m.Links, Runtime: n.runtime, Rounds: m.Rounds,
-		Router: m.Router, Directory: m.Directory.Cache, Time: m.Time(), HasNews: m.HasNews,
+		Router: m.Router, Directory: m.Directory.Cache, Time: m.Time(), HasNews: m.HasNews, Format: m.Upgrader.Active,
 	})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
 }

@@ -77,7 +77,7 @@ func TestAReaderWithAPrefixSeesNoForeignKeyInAnEvent(t *testing.T) {
 	n.expectOfCart("secret#hold=h", withLines(command.CartCommit, 1), "0")
 	read := command.Command{Op: command.StockHistory, N: 9, Value: command.Sweep{}.Encode(), Expect: "k"}
 	call := &command.Call{Request: n.request("k", read)}
-	page, _ := n.owner("k").OpenHistory(call, n.now, n.history, testLineage)
+	page, _, _ := n.owner("k").OpenHistory(call, HistoryRead{Now: n.now, Window: n.history, Lineage: testLineage})
 	must(t, page.Read(func() {}))
 	var ids []string
 	for _, it := range call.Results[0].Items {

@@ -43,6 +43,7 @@ func (m *Machine) noteEvent(kind command.EventKind, id string, before, after *ru
 	c := &m.history.change
 	c.Kind, c.ID, c.OnHandDelta = kind, id, after.OnHand()-before.OnHand()
 	c.HeldDelta, c.ShortfallDelta = after.Held-before.Held, after.Shortfall()-before.Shortfall()
+	c.Creates = !before.Exists() && m.meta.Format >= formats.V11
 }
 
 // record ends the change of a key, at the present logical time.
@@ -56,7 +57,8 @@ func (m *Machine) record(key string) {
 	default:
 		m.skipRecord()
 	}
-	c.Key, c.Kind, c.ID = "", command.NoEvent, "" // the strings may lie in an entry of megabytes
+	c.Key, c.ID = "", "" // the strings may lie in an entry of megabytes
+	c.Kind, c.Creates = command.NoEvent, false
 }
 
 // recordPart is record for a write that goes on to change the key again, which it must do at a later time.

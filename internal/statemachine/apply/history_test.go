@@ -45,7 +45,7 @@ func (r *reader) sweep() (items []command.Item, _ command.Code) {
 	for {
 		call := &command.Call{Request: r.cursor.Request(r.op, 2)}
 		m := r.owner(call.Key)
-		page, awaited := m.OpenHistory(call, r.now+r.ahead, r.history, r.lineage)
+		page, awaited, _ := m.OpenHistory(call, HistoryRead{Now: r.now + r.ahead, Window: r.history, Lineage: r.lineage})
 		if call.Status == command.Unavailable {
 			h := r.header(m)
 			h.Now = awaited

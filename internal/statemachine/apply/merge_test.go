@@ -297,7 +297,7 @@ func (w *timeModel) requireAllForgotten() {
 func (w *timeModel) deliveriesInHistory(key string) (deliveries int64) {
 	history := command.Command{Op: command.StockHistory, N: 1000, Value: command.Sweep{}.Encode()}
 	call := &command.Call{Request: command.Request{Key: key, Commands: []command.Command{history}}}
-	page, _ := w.replicas[w.IntN(2)].owner(key).OpenHistory(call, w.now, time.Hour, 0)
+	page, _, _ := w.replicas[w.IntN(2)].owner(key).OpenHistory(call, HistoryRead{Now: w.now, Window: time.Hour})
 	must(w.t, page.Read(func() {}))
 	for _, item := range call.Results[0].Items {
 		if item.Event().Kind == command.EventAdd {

@@ -20,6 +20,8 @@ const (
 	sweepLag = 200 * time.Millisecond
 	// maxSwept is how many changes one page looks through. Most may be of other times, or no events.
 	maxSwept = 8 * command.MaxPageItems
+	// changesPerYield is how many changes a reader looks through before it lets other work run.
+	changesPerYield = 1024
 )
 
 // Page is a read of the history that has been accepted. What is left to do needs nothing more of the machine.
@@ -29,45 +31,59 @@ type Page struct {
 	changes *statedb.Changes
 	next    string              // the first key of the next range, if the read goes on there
 	newest  command.LogicalTime // the range's, when the read was accepted
+	rows    []command.Item      // for a ScanAt, what the page's keys held when the read was accepted
+	needs   int64               // for a ScanAt, the size of the row that did not fit, if any
 }
 
-// OpenHistory begins a read of the history, given its cluster time, the window that the range keeps, and what stands
-// for the node's lineage.
+// HistoryRead is what a node knows of a read of the history, besides the call.
+type HistoryRead struct {
+	Began   time.Duration // the local time at which the read came
+	Now     time.Duration // the cluster time of that moment
+	Window  time.Duration // how much history the range keeps
+	Lineage uint64        // see command.Sweep
+}
+
+// OpenHistory begins a read of the history.
 //
 // It returns a Page, which must be Read. Or else it gives the call its Status, as Read does. That is Unavailable
 // until the range has an entry from the cluster time awaited, or later.
-func (m *Machine) OpenHistory(
-	call *command.Call, now, window time.Duration, lineage uint64,
-) (_ *Page, awaited time.Duration) {
+func (m *Machine) OpenHistory(call *command.Call, read HistoryRead) (_ *Page, awaited time.Duration, err error) {
 	call.Status, call.Results = command.Done, call.Results[:0]
 	if !m.owns(call) {
 		call.Status = command.Redirect
-		return nil, 0
+		return nil, 0, nil
 	}
 	c := &call.Commands[0]
 	s, _ := command.DecodeSweep(c.Value) // it has been validated
 	if c.Op == command.StockHistory {
 		s.From, s.To, s.Key = max(s.After, m.meta.At(call.Key).Trimmed), m.meta.Logical, call.Key
-		return m.openPage(call, s, call.Key+"\x00"), 0
+		return m.openPage(call, s, call.Key+"\x00"), 0, nil
 	}
 	if s.To == 0 {
-		s = nextSweep(s, now, lineage)
+		s = nextSweep(s, read.Now, read.Lineage)
 		if c.Op == command.FeedSweep {
-			s.To = min(s.To, s.From+command.LogicalTimeOf(longestSweep(now-s.From.Duration(), window)))
+			s.To = min(s.To, s.From+command.LogicalTimeOf(longestSweep(read.Now-s.From.Duration(), read.Window)))
 		}
 	}
-	isFirst, trimmed := s.From == s.To, m.meta.Within(keyspace.Span{Start: call.Key, End: c.End}).Trimmed
+	needsHistory := s.From != s.To || c.Op.ReadsState()
+	trimmed := m.meta.Within(keyspace.Span{Start: call.Key, End: c.End}).Trimmed
 	switch {
-	case s.Lineage != lineage, trimmed > s.From && !isFirst:
-		call.Results = append(call.Results, command.Result{Code: command.Trimmed})
+	case s.Lineage != read.Lineage, trimmed > s.From && needsHistory:
+		keepsNone := c.Op == command.CartsUnderWay && read.Window == 0
+		call.Results = append(call.Results, command.Result{Code: command.Trimmed, Found: keepsNone})
 	case s.To == 0:
 		call.Results = append(call.Results, command.Result{Value: s.Encode()})
 	case m.meta.Logical < s.To:
 		call.Status, awaited = command.Unavailable, s.To.Duration()
+	case c.Op == command.ScanAt:
+		page, err := m.openScanAt(call, s, read.Began)
+		return page, 0, err
+	case c.Op == command.CartsUnderWay:
+		err = m.listCartsUnderWay(call, s)
 	default:
-		return m.openPage(call, s, c.End), 0
+		return m.openPage(call, s, c.End), 0, nil
 	}
-	return nil, awaited
+	return nil, awaited, err
 }
 
 // nextSweep gives a reader who is between sweeps the next, unless it is too soon for one.
@@ -105,8 +121,10 @@ func (m *Machine) openPage(call *command.Call, s command.Sweep, end string) *Pag
 
 // Read gives the call its Results, on any goroutine. It calls yield every so often.
 func (p *Page) Read(yield func()) error {
-	const changesPerYield = 1024
 	c, s := &p.call.Commands[0], p.sweep
+	if c.Op == command.ScanAt {
+		return p.rewindRows(yield)
+	}
 	items, swept := newPage(c), 0
 	var malformed error
 	err := p.changes.Read(func(item command.Item) bool {

@@ -23,6 +23,8 @@ type Change struct {
 	Kind                                   command.EventKind
 	ID                                     string
 	OnHandDelta, HeldDelta, ShortfallDelta int64
+	// Creates says that the key had no stock record before the event. Only format 11 and later say so.
+	Creates bool
 
 	label string // see below
 	puts  string // encoded
@@ -45,6 +47,9 @@ const (
 	datedForever = 0x80
 	datedApart   = 0xc0 // the timestamp's distance from the change's Clock follows
 )
+
+// createsBit, in the byte of a Change's Kind, stands for Creates.
+const createsBit = 0x80
 
 // touch is the place of a pair that has been put since the last Record.
 type touch struct {
@@ -97,7 +102,11 @@ func (r *Range) Record(c *Change) {
 // appendFields encodes all of a change that precedes its pairs.
 func (c *Change) appendFields(b []byte, label string) []byte {
 	millis := c.Time.Duration().Milliseconds()
-	b = append(wire.Bytes(b, label), byte(c.Kind))
+	kind := byte(c.Kind)
+	if c.Creates {
+		kind |= createsBit
+	}
+	b = append(wire.Bytes(b, label), kind)
 	b = wire.Int(wire.Int(b, c.WallMillis-millis), c.Clock.Milliseconds()-millis) // the three run alike
 	if c.Kind != command.NoEvent {
 		b = wire.Int(wire.Int(wire.Int(b, c.OnHandDelta), c.HeldDelta), c.ShortfallDelta)
@@ -157,7 +166,9 @@ func (c *Change) appendNamed(b []byte, label string, t Tree, name, value []byte)
 // DecodeChange reads an item of an ArchiveSweep. The change's strings lie in the item's.
 func DecodeChange(item command.Item) (Change, error) {
 	r := wire.ReadString(item.Value)
-	c := Change{Key: item.Key, Time: command.LogicalTime(item.N), label: r.Text(), Kind: command.EventKind(r.Byte())}
+	c := Change{Key: item.Key, Time: command.LogicalTime(item.N), label: r.Text()}
+	kind := r.Byte()
+	c.Kind, c.Creates = command.EventKind(kind&^createsBit), kind&createsBit != 0
 	millis := c.Time.Duration().Milliseconds()
 	c.WallMillis, c.Clock = millis+r.Int(), time.Duration(millis+r.Int())*time.Millisecond
 	if c.Kind != command.NoEvent {

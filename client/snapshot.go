@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/routing/seeds"
+	larchpb "github.com/larchkv/larch/proto"
+)
+
+// ErrNoSnapshot means that the cluster cannot give counts of one moment as it is set up: it keeps no history, or its
+// upgrade has yet to be finalized. Scan works all the same.
+var ErrNoSnapshot = errors.New("the counts are not of one moment")
+
+// Snapshot returns the stock records from start up to, but not including, end, as they all were at one moment during
+// the call. An empty end means no bound. The records show every write that was confirmed before the call, and all or
+// nothing of each cart's change and of each adjustment.
+//
+// The records are read in pages as they are yielded, and the cluster keeps nothing for them but its history. If that no
+// longer reaches back to the moment, the sequence ends with ErrTrimmed. Other errors are as for Scan.
+func (c *Client) Snapshot(ctx context.Context, start, end string) (iter.Seq2[Row, error], error) {
+	cut, err := c.takeCut(ctx, &larchpb.CutRequest{Start: []byte(start), End: []byte(end)})
+	if err != nil {
+		return nil, err
+	}
+	if cut.GetObstacle() != "" {
+		return nil, fmt.Errorf("%w, since %s", ErrNoSnapshot, cut.GetObstacle())
+	}
+	cursor, err := command.ParseCursor(cut.GetCursor())
+	if err != nil {
+		return nil, err
+	}
+	cursor.To = cursor.From
+	scan := cursor.Request(command.ScanAt, 0)
+	rows := list(ctx, c, Op{scan.Key, scan.Commands[0]}, 0, rowOf)
+	return withSettlements(rows, cut.GetSettlements()), nil
+}
+
+// withSettlements adds settlements to rows. Both are in key order. A transfer can settle a key that has no row yet.
+func withSettlements(rows iter.Seq2[Row, error], settlements []*larchpb.Settlement) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		ahead := settlements
+		settled := func(before Stock) Row {
+			s := ahead[0]
+			ahead = ahead[1:]
+			count, held := before.OnHand-before.Shortfall+s.GetCountDelta(), before.Held+s.GetHeldDelta()
+			onHand := max(count, held)
+			return Row{Key: string(s.GetKey()), Stock: &Stock{OnHand: onHand, Held: held, Shortfall: onHand - count}}
+		}
+		for row, err := range rows {
+			for err == nil && len(ahead) > 0 && string(ahead[0].GetKey()) < row.Key {
+				if !yield(settled(Stock{}), nil) {
+					return
+				}
+			}
+			if err == nil && len(ahead) > 0 && string(ahead[0].GetKey()) == row.Key {
+				row = settled(*row.Stock)
+			}
+			if !yield(row, err) || err != nil {
+				return
+			}
+		}
+		for len(ahead) > 0 && yield(settled(Stock{}), nil) {
+		}
+	}
+}
+
+// takeCut asks one node after another, until one gives a definite answer or the time is up.
+func (c *Client) takeCut(ctx context.Context, request *larchpb.CutRequest) (*larchpb.CutResponse, error) {
+	timeout, _ := c.timeFor(ctx)
+	giveUpAt := c.runtime.Now() + timeout
+	for {
+		cut, err := c.askForCut(ctx, request)
+		failure := &Error{Op: opNames[command.ScanAt], Key: string(request.GetStart()), detail: status.Convert(err).Message()}
+		switch code := status.Code(err); {
+		case err == nil:
+			return cut, nil
+		case code == codes.Unimplemented:
+			return &larchpb.CutResponse{Obstacle: "a node runs an earlier release"}, nil
+		case code == codes.InvalidArgument:
+			failure.Err = ErrInvalid
+		case code == codes.PermissionDenied:
+			failure.Err = ErrForbidden
+		case code == codes.Unauthenticated:
+			failure.Err = ErrUnauthenticated
+		case c.ctx.Err() != nil:
+			failure.Err = ErrClosed
+		case ctx.Err() != nil || c.runtime.Now() > giveUpAt:
+			failure.Err, failure.cause = ErrTryAgain, ctx.Err()
+		default:
+			sleep(ctx, refreshGap)
+			continue
+		}
+		return nil, failure
+	}
+}
+
+// askForCut asks the node that is the quickest to say that it is of the Client's cluster.
+func (c *Client) askForCut(ctx context.Context, request *larchpb.CutRequest) (*larchpb.CutResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, longestPage)
+	defer cancel()
+	seed, err := seeds.Find(ctx, c.seeds, c.cluster, c.clusterAt)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := c.connect(seed.Addr)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	// The connection fails after pageTimeout of silence, and a cut of many ranges can take longer. So the node is
+	// asked something small meanwhile, which it answers for as long as it is alive.
+	go func() {
+		for sleep(ctx, pageTimeout/4); ctx.Err() == nil; sleep(ctx, pageTimeout/4) {
+			_, _ = c.page(ctx, conn, math.MaxInt64) // a failure of the connection ends the cut too
+		}
+	}()
+	return larchpb.NewLarchClient(conn).Cut(c.withToken(ctx), request, grpc.MaxCallRecvMsgSize(math.MaxInt32))
+}

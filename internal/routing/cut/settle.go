@@ -1,0 +1,170 @@
+package cut
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/statemachine/carts"
+)
+
+// This file settles the records that owed their lines a write at the moment.
+//
+// What a record had decided by then counts in full: a sale, a committed transfer, a release, or the undoing of a change
+// that was refused. What it had yet to decide does not count at all. A decided sale takes only units that its lines
+// hold, and everything else only frees units or adds them, so settling never makes a key short.
+//
+// What a line had done by the moment is found from what it holds now, and from its key's events.
+
+// maxReads is how many reads of lines or of events are on their way at once.
+const maxReads = 64
+
+// An owedLine is a line in the span that its record owed a write at the moment.
+type owedLine struct {
+	carts.Item
+	cart   string
+	record *carts.Record
+
+	// held is what the line held at the time heldAt. That is the moment, once the key's events have been read.
+	held   int64
+	heldAt command.LogicalTime
+	// hasSold says that the line had made the sale of its Item by the moment.
+	hasSold bool
+}
+
+func (t *taker) owedItems(r *carts.Record) (owed []*carts.Item) {
+	for i := range r.Items {
+		if it := &r.Items[i]; it.Owed && t.span.Contains(it.Key) {
+			owed = append(owed, it)
+		}
+	}
+	return owed
+}
+
+func (t *taker) settle(ctx context.Context) ([]Settlement, error) {
+	byCart, byKey := map[string][]*owedLine{}, map[string][]*owedLine{}
+	var all []*owedLine
+	for cart, encoded := range t.records {
+		record := new(carts.Record)
+		if err := record.Decode(encoded); err != nil {
+			return nil, err
+		}
+		for _, it := range t.owedItems(record) {
+			line := &owedLine{Item: *it, cart: cart, record: record}
+			all, byCart[cart], byKey[it.Key] = append(all, line), append(byCart[cart], line), append(byKey[it.Key], line)
+		}
+	}
+	keys := slices.Sorted(maps.Keys(byKey))
+	if err := inParallel(ctx, all, t.peek); err != nil {
+		return nil, err
+	}
+	err := inParallel(ctx, keys, func(ctx context.Context, key string) error { return t.rewind(ctx, key, byKey[key]) })
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(byCart, func(_ string, lines []*owedLine) bool { return isGrantedInFull(lines) })
+
+	var settlements []Settlement
+	for _, key := range keys {
+		s := Settlement{Key: key}
+		for _, line := range byKey[key] {
+			if byCart[line.cart] == nil {
+				continue
+			}
+			if s.Held += max(line.Held, 0) - line.held; !line.hasSold {
+				s.Count -= line.Sell
+			}
+		}
+		if s.Count != 0 || s.Held != 0 {
+			settlements = append(settlements, s)
+		}
+	}
+	return settlements, nil
+}
+
+// isGrantedInFull reports whether a cart's undecided change only adds units, and all its lines in the span had granted
+// those. Such a change stays as it is, since its caller is told OK before its record hears of the grants.
+func isGrantedInFull(lines []*owedLine) bool {
+	r := lines[0].record
+	shrinks := slices.ContainsFunc(r.Items, func(it carts.Item) bool { return it.Want < it.Held })
+	waits := slices.ContainsFunc(lines, func(line *owedLine) bool { return line.held != line.Want })
+	return r.Change.Number != 0 && !r.Adjustment && !shrinks && !waits
+}
+
+// peek finds what a line holds now. A transfer's credit holds no units.
+func (t *taker) peek(ctx context.Context, line *owedLine) error {
+	answered := make(chan struct{})
+	call := &command.Call{Caller: command.CallerFunc(func(*command.Call) { close(answered) })}
+	call.Key, call.Commands, call.WaitOnOverload = line.Key, []command.Command{{Op: command.CartPeek, ID: line.cart}}, true
+	ticket := t.source.Start(call, router.DefaultTimeout)
+	select {
+	case <-answered:
+	case <-ctx.Done():
+		t.source.Cancel(ticket)
+		return ctx.Err()
+	}
+	if err := failure(call); err != nil {
+		return err
+	}
+	glimpse := carts.GlimpseOf(&call.Results[0])
+	line.held, line.heldAt = max(glimpse.Held, 0), glimpse.Step
+	return nil
+}
+
+// rewind takes the lines of one key back to the moment.
+func (t *taker) rewind(ctx context.Context, key string, lines []*owedLine) error {
+	events := command.Cursor{
+		Span:  keyspace.Span{Start: key, End: key + "\x00"},
+		Sweep: command.Sweep{Lineage: t.lineage, From: t.moment, To: t.moment},
+	}
+	byCart := map[string]*owedLine{}
+	for _, line := range lines {
+		if byCart[line.cart], events.To = line, max(events.To, line.heldAt); line.Sell != 0 {
+			events.From = min(events.From, line.record.SoldAt)
+		}
+	}
+	return t.sweep(ctx, command.FeedSweep, events, func(page *command.Result) error {
+		for i := range page.Items {
+			e := page.Items[i].Event()
+			if line := byCart[e.ID]; line != nil && line.mayHaveMade(e.Kind) {
+				line.note(&e, t.moment)
+			}
+		}
+		return nil
+	})
+}
+
+// mayHaveMade tells the line's events from those of a command whose id happens to be the cart's name.
+func (l *owedLine) mayHaveMade(kind command.EventKind) bool {
+	switch kind {
+	case command.EventAdjust:
+		return l.record.Adjustment
+	case command.EventReserve, command.EventCommit, command.EventRelease, command.EventExpire:
+		return !l.record.Adjustment
+	}
+	return false
+}
+
+// note takes one of the line's events into account.
+func (l *owedLine) note(e *command.Event, moment command.LogicalTime) {
+	switch changesCount := e.OnHandDelta != e.ShortfallDelta; {
+	case e.Time > moment && e.Time <= l.heldAt:
+		l.held -= e.HeldDelta
+	case e.Time > l.record.SoldAt && e.Time <= moment && changesCount:
+		l.hasSold = true
+	}
+}
+
+func inParallel[T any](ctx context.Context, all []T, read func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxReads)
+	for _, one := range all {
+		group.Go(func() error { return read(ctx, one) })
+	}
+	return group.Wait()
+}

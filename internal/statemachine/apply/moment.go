@@ -1,0 +1,130 @@
+package apply
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/statemachine/carts"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// This file answers the two reads that give counts of one moment. Package cut says how they are used.
+
+// openScanAt scans a page of the rows as they are now, and captures the changes of its keys since the sweep's time.
+// Like OpenHistory, it returns either a Page, or nil after giving the call its Status.
+func (m *Machine) openScanAt(call *command.Call, s command.Sweep, began time.Duration) (*Page, error) {
+	c := &call.Commands[0]
+	scanned, err := m.scan(call.Key, c, began)
+	if errors.Is(err, errOverdue) {
+		call.Status = command.Unavailable
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if scanned.More && scanned.Value == call.Key { // not even the first row fits
+		s.Key = call.Key
+		call.Results = append(call.Results, command.Result{More: true, N: scanned.N, Value: s.Encode()})
+		return nil, nil
+	}
+	span := keyspace.Span{Start: call.Key, End: cmp.Or(scanned.Value, c.End)}
+	changes := m.trees.Changes(span, s.From, 0)
+	return &Page{call: call, sweep: s, changes: changes, next: scanned.Value, rows: scanned.Items, needs: scanned.N}, nil
+}
+
+// rewindRows answers a ScanAt. A key's first event after the sweep's time says what the key held until then, and a key
+// without such an event still holds the same.
+func (p *Page) rewindRows(yield func()) error {
+	s, page := p.sweep, newPage(&p.call.Commands[0])
+	rows := slices.DeleteFunc(p.rows, func(row command.Item) bool { return !row.Stock })
+	page.Items = make([]command.Item, 0, len(rows))
+	add := func(row command.Item) { // keys that have since been deleted can overfill the page
+		if !page.More && !page.add(row) {
+			s.Key = row.Key
+		}
+	}
+	var malformed error
+	swept, rewound := 0, "" // the last key whose first event has been found
+	err := p.changes.Read(func(item command.Item) bool {
+		if swept++; swept%changesPerYield == 0 {
+			yield()
+		}
+		if item.Key == rewound || command.LogicalTime(item.N) <= s.From {
+			return true
+		}
+		change, err := statedb.DecodeChange(item)
+		if malformed = err; err != nil || change.Kind == command.NoEvent {
+			return err == nil
+		}
+		for rewound = strings.Clone(item.Key); len(rows) > 0 && rows[0].Key <= rewound; rows = rows[1:] {
+			if rows[0].Key != rewound {
+				add(rows[0])
+			}
+		}
+		var e command.Event
+		if e, malformed = EventOf(&change); !change.Creates {
+			add(command.Item{
+				Key: rewound, Stock: true,
+				N: e.OnHand - e.OnHandDelta, M: e.Held - e.HeldDelta, Shortfall: e.Shortfall - e.ShortfallDelta,
+			})
+		}
+		return malformed == nil && !page.More
+	})
+	for _, row := range rows {
+		add(row)
+	}
+	if !page.More {
+		page.More, page.N, s.Key = p.next != "", p.needs, p.next
+	}
+	page.Value = s.Encode()
+	p.call.Results = append(p.call.Results, page.Result)
+	return errors.Join(err, malformed)
+}
+
+// listCartsUnderWay answers a CartsUnderWay.
+func (m *Machine) listCartsUnderWay(call *command.Call, s command.Sweep) error {
+	// A page ends with the key at which it has looked through so many pairs, since the range's writes wait for it.
+	const maxPairs = 4096
+	c := &call.Commands[0]
+	span, beyond := m.clip(keyspace.Span{Start: call.Key, End: c.End})
+	page, pairs := newPage(c), 0
+	var record carts.Record
+	var malformed error
+	var lowest, highest string // among the carts that have lines here
+	err := m.trees.Scan(statedb.Carts, statedb.Carts.Bounds(span), func(name, value []byte) bool {
+		key, cart := statedb.SplitName(name)
+		if pairs++; key != s.Key {
+			s.Key, page.More = strings.Clone(key), pairs > maxPairs
+		}
+		switch {
+		case page.More:
+		case statedb.IsLineName(name):
+			if lowest == "" || cart < lowest {
+				lowest = strings.Clone(cart)
+			}
+			if cart > highest {
+				highest = strings.Clone(cart)
+			}
+		case statedb.IsCartName(name):
+			_, encoded := statedb.SplitTimestamp(value)
+			if malformed = record.Decode(wire.View(encoded)); malformed == nil && !record.Settled() {
+				page.add(command.Item{Key: s.Key, Value: string(encoded)})
+			}
+		}
+		return malformed == nil && !page.More
+	})
+	if lowest != "" {
+		page.Items = append(page.Items, command.Item{Key: lowest, Stock: true}, command.Item{Key: highest, Stock: true})
+	}
+	if !page.More {
+		page.More, s.Key = beyond, span.End
+	}
+	page.Value, page.Held = s.Encode(), int64(m.trees.LastChange())
+	call.Results = append(call.Results, page.Result)
+	return errors.Join(err, malformed)
+}
