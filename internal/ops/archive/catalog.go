@@ -103,7 +103,7 @@ func last(entries []entry) entry { return entries[len(entries)-1] }
 
 // reach returns the latest wall time up to which a base's history surely has every change.
 //
-// The last release dated a stretch by adding its end to the wall time at which logical time seemed to have begun.
+// The release of format 9 dated a stretch by adding its end to the wall time at which logical time seemed to have begun.
 // If it sealed one after an outage, the date is after that too, though the stretch may lack the last writes before it.
 // Names do not say who wrote them. So such a date counts once a stretch follows it, or if it completes the base.
 func reach(base entry, chain []entry) time.Time {
@@ -171,7 +171,7 @@ func (c catalog) choose(to time.Time) (entry, []entry, error) {
 		if reach(base, chain).Before(to) {
 			break
 		}
-		// In the last release's stretches, the last writes before an outage may come this much later; see reach. One may
+		// In stretches of format 9, the last writes before an outage may come this much later; see reach. One may
 		// end with a sweep that was under way at the outage, and the next with one that lags the restart.
 		const furtherStretches = 2
 		reaches := func(s entry) bool { return s.to >= base.to && !s.wall().Before(to) }

@@ -30,9 +30,6 @@ func (s *sighting) note(reply *adminpb.SweepReply, end command.LogicalTime) {
 	if s.wallMs == 0 {
 		s.wallMs = reply.BeganMs
 	}
-	if s.wallMs == 0 { // a node of the last release gives only this estimate
-		s.wallMs = reply.OriginMs + end.Duration().Milliseconds()
-	}
 	s.newest = max(s.newest, end, command.LogicalTime(reply.Newest))
 }
 

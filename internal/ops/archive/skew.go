@@ -11,10 +11,9 @@ import (
 // This file has each stretch say how far apart the nodes' wall clocks were. The changes cannot: a leader whose wall
 // clock is ahead labels them just as one does whose cluster time is behind. See cutoff.go for its use.
 //
-// Clocks that were not measured, as by the last release, are taken to agree. To assume any skew would leave out writes
-// that were confirmed in time, even where the clocks are right.
+// The stretches of a cluster of format 9 may have no such measurement. See format9.go for what a restore does then.
 
-// skewFrame begins a frame of eight bytes that zstd skips, so that the last release can read a batch that has one.
+// skewFrame begins a frame of eight bytes that zstd skips, so that a batch reads the same with or without it.
 var skewFrame = []byte{0x51, 0x2a, 0x4d, 0x18, 8, 0, 0, 0}
 
 func appendSkew(b []byte, skew time.Duration) []byte {

@@ -21,8 +21,8 @@ import (
 //
 // No manifest protects a stretch's files until it is sealed, however long its backup is paused. So each is named by a
 // time that none of its changes is beyond. A pruning then deletes it only if no base needs it, and a reader skips it.
-// Such a list ends with a file of the endMark, which the last release never wrote. That named most files by earlier times,
-// and so none of its files may be skipped.
+// Such a list ends with a file of the endMark, which the release of format 9 never wrote. That release named most files by
+// earlier times, and so none of its files may be skipped.
 
 // endMark is a frame that zstd skips, and so a batch without changes.
 var endMark = []byte{0x50, 0x2a, 0x4d, 0x18, 0, 0, 0, 0}

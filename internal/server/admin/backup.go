@@ -227,7 +227,7 @@ func (s service) Sweep(ctx context.Context, request *adminpb.SweepRequest) (*adm
 		return nil, refusal(err)
 	}
 	call := &command.Call{Request: cursor.Request(command.ArchiveSweep, sweepItems)}
-	began, clusterTime := time.Now(), command.LogicalTimeOf(m.Clock.Now())
+	began := time.Now()
 	router.Gather(m.Router, call, sweepBytes, ctx.Done())
 	if call.Status == command.Invalid {
 		return nil, refusal(errors.New(call.Reason))
@@ -242,8 +242,7 @@ func (s service) Sweep(ctx context.Context, request *adminpb.SweepRequest) (*adm
 	if result.Code == command.Trimmed {
 		return reply, nil
 	}
-	// Cluster time stands in for any range whose leader is of the last release, and so reports no time.
-	reply.BeganMs, reply.Newest = began.UnixMilli(), max(result.Held, int64(clusterTime))
+	reply.BeganMs, reply.Newest = began.UnixMilli(), result.Held
 	for _, item := range result.Items {
 		reply.Changes = adminpb.AppendChange(reply.Changes, item)
 	}
