@@ -52,6 +52,9 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer moment.Close()
+	if moment.Caveat != "" {
+		fmt.Fprintln(os.Stderr, moment.Caveat)
+	}
 
 	bar := &rangeBar{}
 	backup := moment.Backup(ctx, bar.show)

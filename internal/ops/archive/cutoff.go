@@ -36,6 +36,15 @@ import (
 type cutoff struct {
 	logical command.LogicalTime            // no later change is kept
 	stops   map[string]command.LogicalTime // for some keys, an earlier time from which none is
+
+	// inversion is zero unless changes are kept, by their labels alone, that follow a late one in logical time.
+	inversion inversion
+}
+
+// An inversion is where wall clocks and logical time disagree on the order of some changes.
+type inversion struct {
+	from  command.LogicalTime // of the first late change
+	depth time.Duration       // how long before the wall time the earliest of the kept changes is labelled
 }
 
 func (c *cutoff) keeps(key string, at command.LogicalTime) bool {
@@ -55,7 +64,7 @@ const overlapBins = 4096
 // cutoffAt finds the cutoff of a chain for a wall time. Changes up to the time sure are kept whatever their labels say.
 func (a *Archive) cutoffAt(ctx context.Context, chain []entry, sure command.LogicalTime, wallMs int64) (cutoff, error) {
 	chain = slices.DeleteFunc(slices.Clone(chain), func(s entry) bool { return s.to <= sure })
-	c := cutter{cutoff: cutoff{sure, map[string]command.LogicalTime{}}, wallMs: wallMs}
+	c := cutter{cutoff: cutoff{logical: sure, stops: map[string]command.LogicalTime{}}, wallMs: wallMs}
 	firstLate := command.LogicalTime(math.MaxInt64)
 	remarked, err := a.replay(ctx, chain, sure, func(item command.Item) error {
 		change, err := statedb.DecodeChange(item)
@@ -117,6 +126,10 @@ func (c *cutter) judge(changes []statedb.Change) error {
 				return err
 			}
 			leftOut = leftOut || excluded
+		}
+		if !leftOut && c.skew == 0 {
+			depth := time.Duration(c.wallMs-changes[0].WallMillis) * time.Millisecond
+			c.inversion = inversion{c.firstLate, max(c.inversion.depth, depth)}
 		}
 		for i := 0; leftOut && i < size; i++ {
 			if err := c.leaveOut(&changes[i]); err != nil {

@@ -11,10 +11,8 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/wire"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/ops/adminpb"
 	"github.com/larchkv/larch/internal/statemachine/carts"
-	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // labelled is a change within the first millisecond of logical time.
@@ -124,22 +122,4 @@ func TestAStretchHasTheWorstSkewSinceTheLast(t *testing.T) {
 			}
 		}
 	})
-}
-
-// The wall clocks agree, and the far leader's cluster time lags. But the last release has not recorded that.
-func TestACutoffOfTheLastReleasesBackupKeepsWhatWasConfirmedBesideAFarNode(t *testing.T) {
-	c := cutter{wallMs: 100, firstLate: 11, skew: skewBefore(nil)}
-	if c.isLate(&statedb.Change{Key: "near", Time: 12, WallMillis: 80}) {
-		t.Error("a write that was made 20 ms before the time is left out")
-	}
-}
-
-// The archive is the same as above. But here the first leader's wall clock is fast, and one caller has sent both writes.
-func TestKnownIssueACutoffOfTheLastReleasesBackupTrustsWrongClocks(t *testing.T) {
-	c := cutter{wallMs: 100, firstLate: 11, skew: skewBefore(nil)}
-	var shown error
-	if !c.isLate(&statedb.Change{Key: "second", Time: 12, WallMillis: 80}) {
-		shown = errors.New("a caller's second write is kept without its first")
-	}
-	knownissue.Expect(t, "restore-cuts-ranges-out-of-order", shown)
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/ticks"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/ops/adminpb"
@@ -62,8 +61,8 @@ func TestTheHalvesOfASplitAreRestoredWithTheirOwnClocks(t *testing.T) {
 	must(t, restoreAfterSplit(t, formats.V10, false))
 }
 
-func TestKnownIssueFormat9RestoresTheHalvesOfALateSplitWithOneClock(t *testing.T) {
-	knownissue.Expect(t, "restore-forgets-longer-id-window", restoreAfterSplit(t, formats.V9, false))
+func TestFormat9RestoresTheHalvesOfAnUnrecordedSplitWithTheirOwnClocks(t *testing.T) {
+	must(t, restoreAfterSplit(t, formats.V9, false))
 }
 
 func TestALaterMergeShowsFormat9WhereClocksHadParted(t *testing.T) {
@@ -221,7 +220,7 @@ type source struct {
 	sealed entry
 }
 
-func newSource(t *testing.T, seed uint64) *source { return newSourceOf(t, seed, formats.V10) }
+func newSource(t *testing.T, seed uint64) *source { return newSourceOf(t, seed, formats.Latest) }
 
 func newSourceOf(t *testing.T, seed uint64, format formats.Version) *source {
 	store, err := objects.Open(t.TempDir(), objects.DefaultPatience)

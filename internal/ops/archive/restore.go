@@ -28,6 +28,7 @@ const restorers = 16
 type Moment struct {
 	Time    time.Time // by the wall clock
 	Covered []Period  // all the times that the archive has
+	Caveat  string    // what the operator should know of a restore to this moment, if anything
 
 	archive *Archive
 	catalog catalog
@@ -112,6 +113,7 @@ func (m *Moment) readHistory(ctx context.Context, to time.Time, chain []entry) e
 	}
 	m.changes = spool{bins: make([]bin, len(m.pieces)), limit: spoolBytes}
 	var bounds []string // between keys whose clocks have parted, by a split or by a leap in a merge
+	var leaps []leap
 	remarked, err := m.archive.replay(ctx, chain, m.base.from, func(item command.Item) error {
 		change, err := statedb.DecodeChange(item)
 		span, leapt, badLeap := change.Leap()
@@ -120,17 +122,30 @@ func (m *Moment) readHistory(ctx context.Context, to time.Time, chain []entry) e
 			bounds = append(bounds, strings.Clone(change.Key))
 		}
 		if leapt { // even beyond the cutoff, since in format 9 nothing else may show the earlier split
-			bounds = append(bounds, span.Start, span.End)
+			bounds, leaps = append(bounds, span.Start, span.End), append(leaps, leap{span, change.Time})
 		}
-		if err := cmp.Or(err, badLeap, badNotice); err != nil || !m.keeps(change.Key, change.Time) {
+		if err := cmp.Or(err, badLeap, badNotice); err != nil {
 			return err
 		}
+		first := sort.Search(len(m.pieces), func(i int) bool { return m.pieces[i].Start > item.Key }) - 1
+		if notice.Forgotten != 0 { // whether or not its own key has stopped, since later keys may rest on it
+			for i := first; i < len(m.pieces) && m.pieces[i].Overlaps(notice.Span(item.Key)) && err == nil; i++ {
+				err = m.changes.add(i, item)
+			}
+			return err
+		}
+		if !m.keeps(change.Key, change.Time) {
+			return nil
+		}
 		m.format = max(m.format, notice.Format)
-		next := sort.Search(len(m.pieces), func(i int) bool { return m.pieces[i].Start > item.Key })
-		return m.changes.add(next-1, item)
+		return m.changes.add(first, item)
 	})
 	m.cut(append(remarked.splits, bounds...))
-	return err
+	if err != nil || !m.isOfFormat9() {
+		return err
+	}
+	m.assumeLongestIDWindow()
+	return m.cutWhereClocksParted(leaps)
 }
 
 // stopAt has the moment end at a wall time. Only the changes of the stretches around that time are judged by their
@@ -145,6 +160,9 @@ func (m *Moment) stopAt(ctx context.Context, to time.Time, chain []entry) (err e
 	}
 	m.Time = to.UTC()
 	m.cutoff, err = m.archive.cutoffAt(ctx, chain, sure, to.UnixMilli())
+	if err == nil && m.isOfFormat9() {
+		return m.proveOrder(to, chain, sure)
+	}
 	return err
 }
 
@@ -154,7 +172,7 @@ func (m *Moment) cut(starts []string) {
 		starts = append(starts, p.Start)
 	}
 	slices.Sort(starts)
-	starts = append(slices.Compact(starts), "")
+	starts, m.spans = append(slices.Compact(starts), ""), nil
 	for i := range len(starts) - 1 {
 		m.spans = append(m.spans, keyspace.Span{Start: starts[i], End: starts[i+1]})
 	}
@@ -217,8 +235,16 @@ func (m *Moment) restorePiece(ctx context.Context, number int, install func(int,
 		ranges = append(ranges, rollforward.Begin(base, m.spans[i], m.logical))
 	}
 	err = m.changes.read(number, func(item command.Item) error {
-		next := sort.Search(len(ranges), func(i int) bool { return m.spans[first+i].Start > item.Key })
-		return ranges[next-1].Add(item)
+		change, err := statedb.DecodeChange(item)
+		concerned := ranges
+		if notice, _ := change.Notice(); notice.Forgotten == 0 { // readHistory has checked the notices
+			next := sort.Search(len(ranges), func(i int) bool { return m.spans[first+i].Start > item.Key })
+			concerned = ranges[next-1 : next]
+		}
+		for _, r := range concerned {
+			err = cmp.Or(err, r.Add(item))
+		}
+		return err
 	})
 	for i := 0; i < len(ranges) && err == nil; i++ {
 		var image *statedb.Image

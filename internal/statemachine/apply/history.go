@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -76,6 +77,16 @@ func (m *Machine) recordSplit(key string) { m.recordNotice(key, statedb.Notice{S
 // recordSettings notes that the range has a new format or id window.
 func (m *Machine) recordSettings() {
 	m.recordNotice(statedb.FirstKey(m.meta.Range.Span), statedb.Notice{})
+}
+
+// advanceTicks is dedup.Table.Advance. It also notes how far the range has forgotten its ids, so that a restore cannot
+// bring back the answers of a name that has since been used again.
+func (m *Machine) advanceTicks(reading ticks.Reading, idle time.Duration) {
+	before := m.meta.Forgotten
+	if m.dedup.Advance(reading, idle); m.meta.Forgotten > before && m.meta.Format >= formats.V11 {
+		span := m.meta.Range.Span
+		m.recordNotice(statedb.FirstKey(span), statedb.Notice{Forgotten: m.meta.Forgotten, End: span.End})
+	}
 }
 
 func (m *Machine) recordNotice(key string, n statedb.Notice) {

@@ -205,7 +205,7 @@ func (m *Machine) advanceTime(h entry.Header) {
 		m.dedup.AddMark(h.Mark)
 	}
 	window := m.meta.Ticks.Window
-	m.dedup.Advance(h.Ticks, (m.meta.Logical - lastEntry).Duration())
+	m.advanceTicks(h.Ticks, (m.meta.Logical - lastEntry).Duration())
 	if window != 0 && window != m.meta.Ticks.Window {
 		m.recordSettings()
 	}

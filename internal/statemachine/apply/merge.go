@@ -109,8 +109,8 @@ func (m *Machine) upgradeTo(format formats.Version) (err error) {
 // shareTicks brings the dedup tables of two ranges to the same tick, and gives each its mark.
 // It returns the highest Forgotten among their keys.
 func (m *Machine) shareTicks(right *Machine, terms *entry.MergeTerms) time.Duration {
-	m.dedup.Advance(right.meta.Ticks, 0)
-	right.dedup.Advance(m.meta.Ticks, 0)
+	m.advanceTicks(right.meta.Ticks, 0)
+	right.advanceTicks(m.meta.Ticks, 0)
 	forgotten := max(m.meta.Within(keyspace.Span{}).Forgotten, right.meta.Within(keyspace.Span{}).Forgotten)
 	m.dedup.Stretch(terms.LeftMark, forgotten)
 	right.dedup.Stretch(terms.RightMark, forgotten)

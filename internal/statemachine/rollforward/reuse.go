@@ -6,15 +6,17 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// reuses finds the carts' names that have been used again, by name.
+// reuses finds the carts' names that have been used again, in a backup of format 9 or 10.
 //
-// No change says what its range has forgotten, so a restore remembers all that its base did. A new cart would thus
-// inherit the receipts of the last one under its name. Only those are dropped: other keys may have had another clock.
+// Those formats do not record what a range forgets, so their restore remembers all that its base did. A new cart would
+// thus inherit the receipts of the last one under its name. Only those are dropped: other keys may have had another
+// clock. Where the records show nothing, no cart rests on the forgetting, and the receipts are just remembered longer.
 type reuses map[string]nameUse
 
 type nameUse struct {
@@ -24,15 +26,15 @@ type nameUse struct {
 
 // sighting is what shows in a stored record of which use of its name it is.
 type sighting struct {
-	ended, hasReceipts bool
-	timestamp          time.Duration
+	void, ended, hasReceipts bool
+	timestamp                time.Duration
 }
 
 func sight(value []byte) (sighting, error) {
 	var r carts.Record
 	timestamp, encoded := statedb.SplitTimestamp(value)
 	err := r.Decode(wire.View(encoded))
-	return sighting{r.State.Ended(), r.HasReceipts, timestamp}, err
+	return sighting{r.State == command.NoCart, r.State.Ended(), r.HasReceipts, timestamp}, err
 }
 
 // compare takes two records in a row. An ending is final, and so is having receipts, until the record is forgotten.
@@ -41,11 +43,15 @@ func (u *nameUse) compare(earlier, later sighting) {
 	if isAnother && earlier.timestamp != statedb.Forever {
 		u.forgotten = max(u.forgotten, earlier.timestamp+1)
 	}
+	// A cart that takes a name dates afresh all the receipts that the name still has. So any older one was forgotten.
+	if takesName := earlier.void && earlier.hasReceipts && later.timestamp == statedb.Forever; takesName {
+		u.forgotten = max(u.forgotten, earlier.timestamp)
+	}
 }
 
 // note takes a pair that a change of a key has put.
 func (r reuses) note(key string, t statedb.Tree, name, value []byte) error {
-	if t == statedb.Rows || len(value) == 0 || !statedb.IsCartName(name) {
+	if r == nil || t == statedb.Rows || len(value) == 0 || !statedb.IsCartName(name) {
 		return nil
 	}
 	next, err := sight(value)

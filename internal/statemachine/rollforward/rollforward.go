@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/apply"
@@ -33,7 +34,16 @@ type Range struct {
 	overlay  statedb.Overlay
 	clock    time.Duration
 	rowBytes map[string]int64 // of the rows that have changed
-	reuses   reuses
+	reuses   reuses           // nil unless the base is of a format that does not record what it forgets
+
+	latest      command.LogicalTime // of the changes that have been added
+	forgettings []forgetting
+}
+
+// A forgetting says that from a logical time on, the range had forgotten the ids from before a time of its clock.
+type forgetting struct {
+	at     command.LogicalTime
+	before time.Duration
 }
 
 // Begin starts from the keys that an image has in a span. The image must be no later than the time.
@@ -41,23 +51,29 @@ func Begin(base *statedb.Image, span keyspace.Span, to command.LogicalTime) *Ran
 	if base.Meta.Logical > to || !base.Meta.Range.Covers(span) {
 		panic(fmt.Sprintf("%v at time %d cannot give %v at time %d", base.Meta.Range, base.Meta.Logical, span, to))
 	}
-	return &Range{
-		base: base, span: span, to: to, clock: base.Meta.Clock,
-		rowBytes: map[string]int64{}, reuses: reuses{},
+	r := &Range{base: base, span: span, to: to, clock: base.Meta.Clock, rowBytes: map[string]int64{}}
+	if base.Meta.Format < formats.V11 {
+		r.reuses = reuses{}
 	}
+	return r
 }
 
 // Add takes an item of an ArchiveSweep, and ignores it unless it concerns the range. Each key's must come in order.
+// A notice of what has been forgotten concerns all the keys of its span, though it is stored under the first.
 func (r *Range) Add(item command.Item) error {
 	at := command.LogicalTime(item.N)
-	if at <= r.base.Meta.Logical || at > r.to || !r.span.Contains(item.Key) {
+	if at <= r.base.Meta.Logical || at > r.to {
 		return nil
 	}
 	change, err := statedb.DecodeChange(item)
-	if err != nil {
+	notice, badNotice := change.Notice()
+	if notice.Forgotten != 0 && notice.Span(item.Key).Covers(r.span) {
+		r.forgettings = append(r.forgettings, forgetting{at, notice.Forgotten})
+	}
+	if err := cmp.Or(err, badNotice); err != nil || notice.Forgotten != 0 || !r.span.Contains(item.Key) {
 		return err
 	}
-	r.clock = max(r.clock, change.Clock)
+	r.clock, r.latest = max(r.clock, change.Clock), max(r.latest, at)
 	var malformed error
 	err = change.Puts(func(t statedb.Tree, name, value []byte) {
 		if r.overlay.Put(t, name, value); t == statedb.Rows {
@@ -66,6 +82,18 @@ func (r *Range) Add(item command.Item) error {
 		malformed = cmp.Or(malformed, r.reuses.note(item.Key, t, name, value))
 	})
 	return cmp.Or(err, malformed)
+}
+
+// forgotten returns how far the range had forgotten its ids when it made its last change. No change rests on what it
+// forgot later, and that may lie beyond the wall time at which a restore has stopped these keys.
+func (r *Range) forgotten() time.Duration {
+	before := r.base.Meta.Forgotten
+	for _, f := range r.forgettings {
+		if f.at <= r.latest {
+			before = max(before, f.before)
+		}
+	}
+	return before
 }
 
 // Finish returns the state with which the range can begin in another cluster, once all its changes have been added.
@@ -82,9 +110,10 @@ func (r *Range) Finish() (*statedb.Image, error) {
 		changedBytes += bytes
 	}
 	// A merge may have turned the clock back within its Grain, which shows in no change.
-	clock := max(calendar.Round(r.clock)-calendar.Grain+time.Millisecond, old.Within(r.span).Forgotten)
+	forgotten := r.forgotten()
+	clock := max(calendar.Round(r.clock)-calendar.Grain+time.Millisecond, old.Within(r.span).Forgotten, forgotten)
 	image.Meta = statedb.Meta{
-		Range: image.Meta.Range, Clock: clock, Forgotten: old.Forgotten, Horizon: old.Horizon, LastToken: old.LastToken,
+		Range: image.Meta.Range, Clock: clock, Forgotten: forgotten, Horizon: old.Horizon, LastToken: old.LastToken,
 		Reprieve: old.ReprieveAfter(max(0, r.to-old.Logical).Duration()), LostIn: old.LostIn, Gaps: old.Gaps,
 		Format: old.Format, // a leader switches the range again, if the changes were of a later version
 		// The floor can rise without a change. It was no higher than this, and to raise it is always safe.
