@@ -10,19 +10,22 @@ is fast and one caller sent A and then B, then B needs A. If the wall clocks are
 
 **Fix.** The backup measures which it is. Every two seconds it reads each node's wall clock, and each stretch records how far apart they were.
 A change that is labelled within that skew of the time is left out if it follows a late one in logical time. So equal clocks cut by labels, unequal ones
-by logical time, and no write is lost that was confirmed more than the skew before the time. The last release's stretches and nodes are taken to have none.
+by logical time, and no write is lost that was confirmed more than the skew before the time.
 
 The latest restore ends with a stretch, which is held back, up to twice, if its sweep shows signs of an outage. Each time that delays the archive by two seconds.
 
-**What is left.** Order can be lost where both clocks are wrong at once, or by a skew too small for the backup's round trips to prove, or by any skew in a backup
-of the last release. To close those takes a token that callers pass on, which the Redis protocol lacks.
+**What is left.** Order can be lost where both clocks are wrong at once, or by a skew too small for the backup's round trips to prove.
+To close those takes a token that callers pass on, which the Redis protocol lacks.
 
 **What failed.** We first went by logical time among all leaders whose clocks agreed to 0.1 s. But cluster time lags by a message's delay, and an independent review
 with sites 70 ms apart lost writes that had been confirmed up to 68 ms before the time asked for. We then assumed that margin for the last release's backups alone, and a second review lost 66 ms of one.
-For those, one of the two histories must lose. We chose the reading that is right whenever the clocks are, and otherwise errs by no more than they do, which is what that release promised.
+For those, one of the two histories must lose. We next trusted the labels, which is right only if the clocks were.
+
+**Format 9** now guesses neither way. If the labels and logical time agree around the time, or disagree by at most 5 ms, the restore cuts at one logical time.
+Otherwise it refuses that time, and names the dates of the stretches on either side, at which it can cut by logical time.
 
 **Cost.** Three small calls to each node every two seconds, and 16 bytes a stretch.
 
 **Test.** TestACutoffKeepsOneCallersOrderThoughWallClocksDiffer, TestTheSkewIsReadFromEveryNode, TestACutoffLeavesOutWhatIsLateAndWhatRestsOnThat and
 TestAStretchEndsOnlyWhereItsDateIsSure. TestRestoresToRandomTimesAcrossOutages checks each caller's order.
-TestACutoffOfTheLastReleasesBackupKeepsWhatWasConfirmedBesideAFarNode passes, and TestKnownIssueACutoffOfTheLastReleasesBackupTrustsWrongClocks is expected to fail.
+TestFormat9NeverRestoresACallersSecondWriteWithoutItsFirst covers format 9.

@@ -10,4 +10,11 @@ archive's format is the same. The restore takes the longest window since its bas
 
 **Test.** TestARestoreKnowsOfAnUpgradeAndALongerIDWindowSinceItsBase and TestTheHalvesOfASplitAreRestoredWithTheirOwnClocks.
 
-**Open under format 9**, whose history has no such notices. `TestKnownIssueFormat9RestoresTheHalvesOfALateSplitWithOneClock` is expected to fail.
+**Format 9** has no such notices, so its restores err on the safe side (`archive/format9.go`).
+
+- A restore that goes beyond its base takes the longest id window, unless an upgrade has recorded the real one since.
+- A hold can end early only if the latest clock in its range has gained on the clock of its own key's last change. The restore divides the range wherever
+  that shows against both the wall clock and logical time. To give the range its slowest clock instead would revive holds that rows no longer count.
+
+A refusal was the alternative, but what a release stored must open. The tests are TestFormat9NeverRestoresAShorterIDWindowThanItHad,
+TestFormat9RestoresTheHalvesOfAnUnrecordedSplitWithTheirOwnClocks and TestFormat9CutsNoRangeThatKeptOneClock.
