@@ -12,7 +12,7 @@ var _ = register([]bug{
 		{feedSweep, "From: start, To: start}", "From: start}"},
 	}},
 	{name: "feed-answers-before-sweeps-end", unit: "statemachine/apply", edits: []edit{
-		{feedSweep, "case m.meta.Logical < s.To:", "case m.meta.Logical < s.To && isFirst:"},
+		{feedSweep, "case m.meta.Logical < s.To:", "case m.meta.Logical < s.To && s.From == s.To:"},
 	}},
 	{name: "feed-gives-later-events", edits: []edit{
 		{feedSweep, "at > s.From && at <= s.To", "at > s.From"},
@@ -21,10 +21,10 @@ var _ = register([]bug{
 		{feedSweep, "command.LogicalTime(item.N-1)", "command.LogicalTime(item.N)"},
 	}},
 	{name: "feed-ignores-trimming", unit: "statemachine/apply", edits: []edit{
-		{feedSweep, "trimmed > s.From && !isFirst", "trimmed > s.From && isFirst && !isFirst"},
+		{feedSweep, "trimmed > s.From && needsHistory", "trimmed > s.From && needsHistory && !needsHistory"},
 	}},
 	{name: "feed-ignores-lineage", unit: "statemachine/apply", edits: []edit{
-		{feedSweep, "s.Lineage != lineage, ", ""},
+		{feedSweep, "s.Lineage != read.Lineage, ", ""},
 	}},
 	{name: "write-leaves-logical-time", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/write.go", "m.meta.Logical++", ""},

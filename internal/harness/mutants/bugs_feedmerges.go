@@ -11,6 +11,6 @@ var _ = register([]bug{
 	}},
 	// Only leaders answer sweeps. So the time that a replica could trust in place of its applied one is its node's.
 	{name: "feed-goes-by-unapplied-time", unit: "statemachine/apply", edits: []edit{
-		{feedSweep, "case m.meta.Logical < s.To:", "case max(m.meta.Logical, command.LogicalTimeOf(now)) < s.To:"},
+		{feedSweep, "case m.meta.Logical < s.To:", "case max(m.meta.Logical, command.LogicalTimeOf(read.Now)) < s.To:"},
 	}},
 })
