@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
@@ -47,6 +48,13 @@ func (s *service) Cut(ctx context.Context, in *larchpb.CutRequest) (*larchpb.Cut
 	out := &larchpb.CutResponse{Cursor: taken.Cursor.String()}
 	for _, s := range taken.Settlements {
 		out.Settlements = append(out.Settlements, &larchpb.Settlement{Key: []byte(s.Key), CountDelta: s.Count, HeldDelta: s.Held})
+	}
+	if size := min(proto.Size(out), gatherBytes); size > rpc.SmallBytes { // a slow caller must not keep it uncounted
+		claim := a.call.ReserveReply(ctx, size)
+		if claim == nil {
+			return nil, status.FromContextError(ctx.Err()).Err()
+		}
+		a.call.Keep(claim, size)
 	}
 	return out, nil
 }
