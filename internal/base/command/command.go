@@ -84,8 +84,11 @@ const (
 	Publish Op = 48
 )
 
+// laterReads is the first of the numbers for reads that found no room below Set.
+const laterReads Op = 96
+
 // Writes reports whether the op goes through the log.
-func (o Op) Writes() bool { return o >= Set }
+func (o Op) Writes() bool { return o >= Set && o < laterReads }
 
 // Brief reports whether the op is a read whose answer takes only a few bytes.
 func (o Op) Brief() bool { return o == Exists || o == StockGet }
@@ -119,7 +122,7 @@ func (o Op) Grows() bool {
 // Alone reports whether the op needs more than its key's row, and so has a request to itself.
 func (o Op) Alone() bool {
 	switch o {
-	case Scan, Holds, StockStatus, StockLoad, LoadCheck, StockHistory, FeedSweep:
+	case Scan, Holds, StockStatus, StockLoad, LoadCheck, StockHistory, FeedSweep, ScanAt:
 		return true
 	}
 	return o.System() || o.Cart() || o.Internal()
@@ -236,7 +239,7 @@ func (c *Command) validateArguments(key string) error {
 		if c.N < 1 {
 			return errors.New("the limit must be at least 1")
 		}
-	case StockHistory, FeedSweep, ArchiveSweep:
+	case StockHistory, FeedSweep, ArchiveSweep, ScanAt, CartsUnderWay:
 		return c.validateSweep(key)
 	case Set:
 		if c.If > IfEqual {
