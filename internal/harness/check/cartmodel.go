@@ -62,6 +62,8 @@ type cart struct {
 	held, sold     basket
 	committed      basket // the part of sold that the commit made
 	deadline       time.Duration
+	// isLost says that a recovery has ended the cart, which is then released.
+	isLost bool
 
 	// These are the arguments of the commands that made the version in force, that was tried last, and that committed.
 	inForceBy, triedBy, committedBy uint8
@@ -90,6 +92,10 @@ type cartOutcome struct {
 
 // run returns the ways in which a write can go. The model does not know the stock, so a change may be refused.
 func (c cart) run(o *cartOp) []cartOutcome {
+	repeatsPartSale := o.Command.Op == command.CartSell && c.sales[o.Command.N] == o.arguments
+	if c.isLost && !repeatsPartSale {
+		return c.answers(command.Lost)
+	}
 	switch o.Command.Op {
 	case command.CartReserve:
 		return c.reserve(o)
@@ -106,6 +112,28 @@ func (c cart) run(o *cartOp) []cartOutcome {
 		return c.answers(command.Committed)
 	}
 	return c.ended(command.CartReleased).answers(command.OK)
+}
+
+// runInDoubt returns the further ways in which a write can go in a range that may have lost writes. Such a range does
+// not vouch for a cart that it does not know, or for a version that it has not seen.
+func (c cart) runInDoubt(o *cartOp) (outcomes []cartOutcome) {
+	switch op := o.Command.Op; {
+	case op == command.CartRelease && c.state == command.NoCart:
+		return c.lost().answers(command.Lost)
+	case op == command.CartCommit || op == command.CartSell:
+		for _, outcome := range c.run(o) {
+			if outcome.code == command.NoHold || outcome.code == command.Mismatch {
+				outcomes = append(outcomes, cartOutcome{outcome.cart, command.Lost})
+			}
+		}
+	}
+	return outcomes
+}
+
+// lost returns a cart that has not ended as a recovery leaves it, if it cannot prove the cart sound.
+func (c cart) lost() cart {
+	c.isLost = true
+	return c.ended(command.CartReleased)
 }
 
 func (c cart) answers(code command.Code) []cartOutcome { return []cartOutcome{{c, code}} }
@@ -252,6 +280,9 @@ func (c cart) sell(o *cartOp) []cartOutcome {
 // shows reports whether a CartGet's answer describes the cart. One that was released or has expired
 // may also count a change that was cut short.
 func (c cart) shows(o *cartOp) bool {
+	if c.isLost || o.Result.Code == command.Lost {
+		return c.isLost && o.Result.Code == command.Lost
+	}
 	got := o.Result.Cart()
 	cutShort := c.state == command.CartReleased || c.state == command.CartExpired
 	versions := got.Version == c.version && got.LastTried == c.tried

@@ -27,6 +27,9 @@ type CartOptions struct {
 	// Quiet is a time by which every command of unknown outcome has taken effect or never will,
 	// and every cart and hold is past its ttl on a healthy cluster.
 	Quiet time.Duration
+	// DoubtFrom, unless it is zero, is when an operator first confirmed a recovery that admitted to a possible loss.
+	// From then on a cart may be lost. The history must have lost nothing in fact, so the counts are judged as ever.
+	DoubtFrom time.Duration
 }
 
 // Carts judges a history of commands on carts and adjustments, and on the stock keys that those name. The keys must

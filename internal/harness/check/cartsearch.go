@@ -18,6 +18,8 @@ type cartSearch struct {
 	keys    []string
 	pending uint64 // a bit for each op that may take effect now
 	guesses map[guess]bool
+	// inDoubt says that the search has passed CartOptions.DoubtFrom.
+	inDoubt bool
 }
 
 // guess is a state of the cart, and a bit for each pending op that has had its answer on the way to that state.
@@ -36,7 +38,8 @@ type cartEvent struct {
 
 // The kinds of event, in the order in which those of one moment are taken.
 const (
-	opSent = iota
+	doubtBegan = iota
+	opSent
 	ttlPassed
 	opEnded
 )
@@ -61,7 +64,7 @@ func followCart(ops []Op, opts CartOptions, shelves shelves, v *Verdict) bool {
 		})
 	}
 	timelines := make([]timeline, len(s.keys))
-	for _, e := range s.events(opts.Quiet) {
+	for _, e := range s.events(opts) {
 		if s.take(e); len(s.guesses) == 0 {
 			v.Failf("no order explains %v, among:\n%s", s.ops[e.op].Op, describeOps(ops))
 			return false
@@ -143,11 +146,14 @@ func (s *cartSearch) fill(b *basket, quantities map[string]int64) (fits bool) {
 	return true
 }
 
-func (s *cartSearch) events(quiet time.Duration) (events []cartEvent) {
+func (s *cartSearch) events(opts CartOptions) (events []cartEvent) {
+	if opts.DoubtFrom != 0 {
+		events = append(events, cartEvent{opts.DoubtFrom, doubtBegan, 0})
+	}
 	for i, o := range s.ops {
 		end := o.Return
 		if o.inDoubt() {
-			end = max(end, quiet)
+			end = max(end, opts.Quiet)
 		}
 		events = append(events, cartEvent{o.Call, opSent, i}, cartEvent{end, opEnded, i})
 		if o.Command.Op.Grows() || o.Command.Op == command.CartExtend {
@@ -160,6 +166,8 @@ func (s *cartSearch) events(quiet time.Duration) (events []cartEvent) {
 
 func (s *cartSearch) take(e cartEvent) {
 	switch bit := uint64(1) << e.op; e.kind {
+	case doubtBegan:
+		s.inDoubt = true
 	case opSent:
 		s.pending |= bit
 	case opEnded:
@@ -175,7 +183,7 @@ func (s *cartSearch) take(e cartEvent) {
 	s.close(e.at)
 }
 
-// close adds all that the pending ops, and expiry, can make of the guesses.
+// close adds all that the pending ops, expiry and a recovery can make of the guesses.
 func (s *cartSearch) close(now time.Duration) {
 	open := slices.Collect(maps.Keys(s.guesses))
 	reach := func(g guess) {
@@ -188,6 +196,9 @@ func (s *cartSearch) close(now time.Duration) {
 		open = open[:len(open)-1]
 		if g.state == command.CartOpen && now >= g.deadline {
 			reach(guess{g.ended(command.CartExpired), g.answered})
+		}
+		if g.state == command.CartOpen && s.inDoubt {
+			reach(guess{g.lost(), g.answered})
 		}
 		for i := range s.ops {
 			if s.pending&(1<<i) != 0 {
@@ -203,7 +214,11 @@ func (s *cartSearch) step(g guess, i int, reach func(guess)) {
 	case o.Status != command.Done && !o.inDoubt(): // it was refused, and so is never applied
 	case o.Command.Op != command.CartGet:
 		reach(guess{g.opened(o), g.answered})
-		for _, outcome := range g.run(o) {
+		outcomes := g.run(o)
+		if s.inDoubt {
+			outcomes = append(outcomes, g.runInDoubt(o)...)
+		}
+		for _, outcome := range outcomes {
 			if o.Status == command.Done && outcome.code == o.Result.Code {
 				reach(guess{outcome.cart, answered})
 			} else {

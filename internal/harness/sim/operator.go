@@ -95,7 +95,7 @@ func (r *run) recoverHastily() {
 	}
 	first.Freeze() // as an earlier run would have, which is reason enough for a lineage
 	o := r.operator(recovery.Options{Restored: r.Chance(0.3)})
-	o.Confirm = func(p *recovery.Proposal) bool { return r.injecting && r.losesNothing(p) }
+	o.Confirm = func(p *recovery.Proposal) bool { return r.injecting && r.losesNothing(p) && r.confirm(p) }
 	o.Interrupted = r.meddle
 	r.later(r.Between(300*time.Millisecond, time.Second), func() { r.runImpatiently(o) })
 }
@@ -138,8 +138,21 @@ func (r *run) losesNothing(p *recovery.Proposal) bool {
 		hasNothing := p.GivenUp[i].Gone && !m.Joined // an earlier run gave it up, and its emptied folder has yet to join
 		allThere = allThere && hasNothing
 	}
-	risky := slices.ContainsFunc(p.Plan.Founded, func(f recovery.Founded) bool { return f.Loss != recovery.NoLoss })
-	return !p.Separate && (allThere || !risky)
+	return !p.Separate && (allThere || !admitsLoss(p))
+}
+
+func admitsLoss(p *recovery.Proposal) bool {
+	mayLose := func(f recovery.Founded) bool { return f.Loss != recovery.NoLoss }
+	return p.Plan != nil && slices.ContainsFunc(p.Plan.Founded, mayLose)
+}
+
+// confirm says yes to a proposal. The nodes cannot know that it loses nothing, so if it admits to a possible loss, they
+// may end carts as lost.
+func (r *run) confirm(p *recovery.Proposal) bool {
+	if admitsLoss(p) && r.shop != nil {
+		r.shop.AllowLostCarts()
+	}
+	return true
 }
 
 // recoverIfNeeded acts as the operator once the faults have ended, if something has happened that can rightly need one.
@@ -212,7 +225,9 @@ func (r *run) awaitsExcuse(d *keyspace.Descriptor) bool {
 // recoverInEarnest does as the command says. If that is to stop a node, the node is the one whose disk was harmed.
 func (r *run) recoverInEarnest() {
 	o := r.operator(recovery.Options{})
-	o.Confirm = func(p *recovery.Proposal) bool { return !p.Separate && (r.harmed != nil || r.losesNothing(p)) }
+	o.Confirm = func(p *recovery.Proposal) bool {
+		return !p.Separate && (r.harmed != nil || r.losesNothing(p)) && r.confirm(p)
+	}
 	r.runRecover(o, func(err error) {
 		var abandoned *recovery.AbandonedPlanError
 		var leftOut *recovery.LeftOutError

@@ -25,6 +25,7 @@ type Shop struct {
 	// unanswered are the commands that are under way, in the order in which they were sent.
 	unanswered []*check.Op
 	quiet      time.Duration // when the audit began
+	doubtFrom  time.Duration
 }
 
 // NewShop returns a shop that uses the workload's clients.
@@ -45,6 +46,9 @@ func (s *Shop) BeginAudit() {
 	s.run(s.Audit(), s.quiet+time.Hour)
 }
 
+// AllowLostCarts notes that the operator has just confirmed a recovery which admits to a possible loss.
+func (s *Shop) AllowLostCarts() { s.doubtFrom = cmp.Or(s.doubtFrom, s.w.c.Now()) }
+
 // Check judges the history. A command that is still under way counts as of unknown outcome.
 func (s *Shop) Check() error {
 	history := slices.Clone(s.history)
@@ -53,7 +57,9 @@ func (s *Shop) Check() error {
 		history = append(history, *op)
 	}
 	quiet := cmp.Or(s.quiet, s.w.c.Now()+time.Hour) // without an audit, nothing was read after carts had to end
-	report := check.Carts(history, check.CartOptions{IDWindow: s.w.c.Config.Host.IDWindow, Quiet: quiet})
+	report := check.Carts(history, check.CartOptions{
+		IDWindow: s.w.c.Config.Host.IDWindow, Quiet: quiet, DoubtFrom: s.doubtFrom,
+	})
 	if isAudited := s.quiet != 0 && s.Visits == 0; isAudited && report.Err() == nil {
 		report.Of(check.NothingHeld).Require(1)
 	}
