@@ -183,12 +183,14 @@ type Row struct {
 // several ranges at once if they are small: each key is read linearizably, but not all
 // at one moment. An error is the last thing yielded.
 func (c *Client) Scan(ctx context.Context, start, end string, limit int) iter.Seq2[Row, error] {
-	return list(ctx, c, Op{start, command.Command{Op: command.Scan, End: end}}, limit, func(it command.Item) Row {
-		if it.Stock {
-			return Row{Key: strings.Clone(it.Key), Stock: &Stock{OnHand: it.N, Held: it.M, Shortfall: it.Shortfall}}
-		}
-		return Row{Key: strings.Clone(it.Key), Value: []byte(it.Value)}
-	})
+	return list(ctx, c, Op{start, command.Command{Op: command.Scan, End: end}}, limit, rowOf)
+}
+
+func rowOf(it command.Item) Row {
+	if it.Stock {
+		return Row{Key: strings.Clone(it.Key), Stock: &Stock{OnHand: it.N, Held: it.M, Shortfall: it.Shortfall}}
+	}
+	return Row{Key: strings.Clone(it.Key), Value: []byte(it.Value)}
 }
 
 // Hold is a live hold.
@@ -199,7 +201,8 @@ type Hold struct {
 }
 
 // Holds yields a key's live holds whose names come after a given one, in order.
-// Pages, limit and errors are as for Scan.
+// Limit and errors are as for Scan. A listing that ends without an error is of one moment. Up to 5,000 holds always
+// fit in one page. A longer listing ends with ErrTryAgain if the holds that it has yielded change before its last page.
 func (c *Client) Holds(ctx context.Context, key, after string, limit int) iter.Seq2[Hold, error] {
 	return list(ctx, c, Op{key, command.Command{Op: command.Holds, ID: after}}, limit, func(it command.Item) Hold {
 		return Hold{Hold: strings.Clone(it.Key), Quantity: it.N, Left: time.Duration(it.M) * time.Millisecond}

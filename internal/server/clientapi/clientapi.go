@@ -20,6 +20,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/wire"
@@ -51,7 +52,8 @@ type Node struct {
 	Router    *router.Router
 	Directory *directory.Cache
 	Time      call.Time
-	HasNews   func() bool // see core.Member.HasNews
+	HasNews   func() bool            // see core.Member.HasNews
+	Format    func() formats.Version // the cluster's active version
 }
 
 // Permit judges one request: command.Done lets it in, and any other
@@ -74,7 +76,7 @@ type Config struct {
 
 // NewServer returns a gRPC server with the Larch service, and reflection for all the services that it comes to have.
 func NewServer(cfg Config) *rpc.Server {
-	s, server := &service{cfg: cfg}, rpc.NewServer(rpc.Config{
+	s, server := &service{cfg: cfg, cuts: make(chan struct{}, maxCuts)}, rpc.NewServer(rpc.Config{
 		TLS: cfg.TLS, Guard: cfg.Guard, Interceptor: cfg.Interceptor,
 		Budget: cfg.Budget, NoMemory: errNoMemory, Overloaded: errOverloaded,
 		MaxRequestBytes: call.MaxBytes + 1<<10, TooLarge: errTooLarge, Unmarshal: unmarshal,
@@ -91,7 +93,8 @@ func NewServer(cfg Config) *rpc.Server {
 // service has the methods that are not among briefMethods.
 type service struct {
 	larchpb.UnimplementedLarchServer
-	cfg Config
+	cfg  Config
+	cuts chan struct{} // has a token for each cut that is being taken
 }
 
 // access is the node, and what one caller may do on it.
@@ -162,19 +165,24 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 	if !a.HasNews() { // a new client would stamp its writes with an old tick, and have them refused
 		return nil, failure(command.Unavailable, "this node has not heard from the others since it started")
 	}
-	records, through, all := a.Directory.ChangesAndEarly(in.GetSince(), rpc.SmallBytes)
-	if !all {
-		page := a.call.ReserveReply(ctx, topologyClaimBytes)
-		if page == nil {
+	// The Go client finds a range that it lacks by redirects, and must be able to dial while a split is unpublished.
+	needsEveryRange := in.GetStreamFormat() == ""
+	page := a.Directory.ChangesAndEarly(in.GetSince(), rpc.SmallBytes, needsEveryRange)
+	if page.More || page.LacksEarly {
+		claim := a.call.ReserveReply(ctx, topologyClaimBytes)
+		if claim == nil {
 			return nil, status.FromContextError(ctx.Err()).Err()
 		}
-		a.call.Keep(page, topologyClaimBytes)
-		records, through, _ = a.Directory.ChangesAndEarly(in.GetSince(), topologyPageBytes)
+		a.call.Keep(claim, topologyClaimBytes)
+		page = a.Directory.ChangesAndEarly(in.GetSince(), topologyPageBytes, needsEveryRange)
+	}
+	if page.HasGaps {
+		return nil, failure(command.Unavailable, "this node has yet to hear of some ranges that a split has made")
 	}
 	heard := a.Time.Ticks.Reading()
 	out := &larchpb.TopologyResponse{
-		Version:       max(through, in.GetSince()),
-		More:          through > in.GetSince() && through < a.Directory.Version(),
+		Version:       max(page.Through, in.GetSince()),
+		More:          page.More,
 		Cluster:       a.Cluster,
 		ClusterTimeNs: int64(a.Time.Clock.Now()),
 		IdWindowNs:    int64(heard.Window),
@@ -192,7 +200,7 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 		}
 	}
 	visible := a.call.Session.Span()
-	for _, rec := range records {
+	for _, rec := range page.Records {
 		if d, ok := directory.ParseRange(rec); ok && !d.IsDirectory() {
 			if d = shownPart(d, visible); d == nil {
 				continue
