@@ -28,5 +28,7 @@
 // An adjustment is a cart whose note commits it. Its credits are lines of negative quantity, which reserve room
 // below the largest count, so that no line can fail once it is committed.
 //
+// Lines that lie in their record's range can take their writes within its entry, and need not be stored; see local.go.
+//
 // The package's test visits every state of small instances of this protocol.
 package carts
