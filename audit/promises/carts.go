@@ -33,7 +33,7 @@ const (
 )
 
 // cartFaults are those of faults.go that a shop meets, besides its own.
-const cartFaults = "kill-all,kill-majority,pause-all,stutter,wake-deposed,one-link,storm,full-disk,empty-disk," +
+const cartFaults = "kill-all,kill-majority,pause-all,stutter,flicker,wake-deposed,one-link,storm,full-disk,empty-disk," +
 	"add-and-drain,cut-go-client,reset-links,upgrade,resize"
 
 func (t *Trial) carts(nodes int) {
@@ -89,12 +89,12 @@ func (t *Trial) carts(nodes int) {
 
 func (s *Shop) meetFaults() {
 	deck := []Fault{
-		{"kill", "", func(g Stage) { g.kill(g.few...); s.sells(g); g.start(g.few...) }},
-		{"pause", "", func(g Stage) { g.pause(true, g.few...); s.sells(g); g.pause(false, g.few...) }},
-		{"cut", "", func(g Stage) { g.cut(g.few, g.rest); s.sells(g); g.mend() }},
+		{"kill", "", func(g Stage) { g.on(g.few, func() { s.sells(g) }).Kill() }},
+		{"pause", "", func(g Stage) { g.on(g.few, func() { s.sells(g) }).Pause() }},
+		{"cut", "", func(g Stage) { g.on(g.few, func() { s.sells(g) }).Partition() }},
 		{"kills-among-splits", "", s.killsAmongSplits},
 	}
-	for _, f := range faults {
+	for _, f := range allFaults {
 		if named(cartFaults, f.name) && !named(*skip, f.name) {
 			deck = append(deck, f)
 		}

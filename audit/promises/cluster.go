@@ -226,19 +226,24 @@ func (c *Cluster) filter(rules ...string) {
 	shell("nft '" + script + "'")
 }
 
-// drop loses the packets from some nodes to others. Clients still reach them all.
-func (c *Cluster) drop(from, to []*Node) {
-	var rules []string
+// dropRules lose the packets from some nodes to others. Clients still reach them all.
+func dropRules(from, to []*Node) (rules []string) {
 	for _, a := range from {
 		for _, b := range to {
-			rules = append(rules, fmt.Sprintf("ct mark %d tcp dport %d drop", a.port, b.listen.Load()), fmt.Sprintf("ct mark %d tcp sport %d drop", b.port, a.listen.Load()))
+			rules = append(rules,
+				fmt.Sprintf("ct mark %d tcp dport %d drop", a.port, b.listen.Load()),
+				fmt.Sprintf("ct mark %d tcp sport %d drop", b.port, a.listen.Load()))
 		}
 	}
-	c.filter(rules...)
+	return rules
 }
 
-func (c *Cluster) cut(some, others []*Node) { c.drop(some, others); c.drop(others, some) }
-func (c *Cluster) mend()                    { shell(fmt.Sprint("nft flush chain ip check arriving", c.port)) }
+// cut parts some nodes from others, until mend.
+func (c *Cluster) cut(some, others []*Node) {
+	c.filter(slices.Concat(dropRules(some, others), dropRules(others, some))...)
+}
+
+func (c *Cluster) mend() { shell(fmt.Sprint("nft flush chain ip check arriving", c.port)) }
 
 func bare(args ...string) *exec.Cmd { return verbOf(*program, args...) }
 

@@ -36,82 +36,13 @@ func (s Stage) serves(promises, fault string) {
 	s.judge(promises, "majority-waits-in-"+fault, left == nil, "at %v, %d ranges had taken no write for 20 s: %q\n%s", at, len(left), left[:min(len(left), 3)], status)
 }
 
-// reboot takes from stopped nodes what a machine's restart would: the marks, and the monotonic clock's reading.
-func (s Stage) reboot(nodes ...*Node) {
-	for _, n := range nodes {
-		os.RemoveAll(n.data + ".marks")
-		n.uptime = pick(s.r, 0, 7, 100, 100000)
-	}
-}
-
-func (s Stage) copyDisk(nodes ...*Node) {
-	for _, n := range nodes {
-		s.pause(true, n)
-		time.Sleep(100 * time.Millisecond)
-		shell(fmt.Sprintf("rm -rf %s.old; cp -a %[1]s %[1]s.old", n.data))
-		s.pause(false, n)
-	}
-}
-
-func (s Stage) restoreDisk(nodes ...*Node) {
-	for _, n := range nodes {
-		if shell(fmt.Sprintf("rm -rf %s; mv %[1]s.old %[1]s", n.data)); s.r.IntN(2) == 0 {
-			s.reboot(n)
-		}
-	}
-}
-
-func (s Stage) restoreMachine(nodes ...*Node) {
-	for _, n := range nodes {
-		shell(fmt.Sprintf("rm -rf %s %[1]s.marks; mv %[1]s.old %[1]s; mv %[1]s.marks.old %[1]s.marks", n.data))
-	}
-}
-
-func (s Stage) emptyDisk(nodes ...*Node) {
-	for _, n := range nodes {
-		if os.RemoveAll(n.data); s.r.IntN(2) == 0 {
-			s.reboot(n)
-		}
-	}
-}
-
-// witnessAway lets the few take writes with just one other node, and brings them back on bad disks while that one is down.
-func (s Stage) witnessAway(spoil func(...*Node)) {
-	witness, unaware := s.rest[:1], s.rest[1:]
-	s.cut(unaware, slices.Concat(s.few, witness))
-	s.wait(3, 5)
-	s.kill(slices.Concat(s.few, witness)...)
-	spoil(s.few...)
-	s.mend()
-	s.start(s.few...)
-	for range s.r.IntN(3) { // they must not forget that they have forgotten
-		s.wait(0, 3)
-		s.kill(s.few...)
-		s.reboot(s.few[:s.r.IntN(2)]...)
-		s.start(s.few...)
-	}
-	s.wait(4, 8)
-	s.start(witness...)
-}
-
-// storm is brief faults that overlap, on any number of nodes.
-func (s Stage) storm(faults int, reboots bool) {
-	for range faults {
-		nodes := s.all()
-		s.r.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-		some, others := nodes[:1+s.r.IntN(2)], nodes[2:]
-		restart := func() {
-			if s.kill(some...); reboots {
-				s.reboot(some...)
-			}
-			s.wait(0, 1)
-			s.start(some...)
-		}
-		pause := func() { s.pause(true, some...); s.wait(0, 1.5); s.pause(false, some...) }
-		pick(s.r, restart, restart, pause, func() { s.mend(); s.cut(some, others) }, func() { s.drop(some, others) }, s.mend)()
-		s.wait(0, 1.2)
-	}
-	s.mend()
+// admitsOutage requires the verbs and the probes to show that a majority of the nodes is down.
+func (s Stage) admitsOutage() {
+	out, _ := s.larch("status")
+	s.judge("P38", "no-problem-listed", strings.Contains(out, "PROBLEM"), "at %v: %s", now(), out)
+	_, verified := s.larch("verify", "--timeout", "1s")
+	s.judge("P37", "dead-replicas-verified", !verified, "at %v", now())
+	s.judge("P63", "serving-alone", !s.probe(s.few[0], "/servingz") || len(s.all()) > s.replicas, "at %v", now())
 }
 
 func (s Stage) probe(n *Node, path string) bool { return s.get(n, path, "") == http.StatusOK }
@@ -135,70 +66,38 @@ type Fault struct {
 	run            func(Stage)
 }
 
-var faults = []Fault{
-	{"kill", "P7 P40", func(s Stage) { s.kill(s.few...); s.serves("P39", "kill"); s.wait(0, 8); s.start(s.few...) }},
-	{"restart", "P40", func(s Stage) { s.stop(syscall.SIGTERM, s.few...); s.wait(0, 1); s.start(s.few...) }},
-	{"kill-all", "P40", func(s Stage) { s.kill(s.all()...); s.wait(0, 14); s.start(s.all()...) }},
-	{"kill-majority", "P40", func(s Stage) {
-		s.kill(s.rest...)
-		s.wait(6, 25)
-		out, _ := s.larch("status")
-		s.judge("P38", "no-problem-listed", strings.Contains(out, "PROBLEM"), "at %v: %s", now(), out)
-		_, verified := s.larch("verify", "--timeout", "1s")
-		s.judge("P37", "dead-replicas-verified", !verified, "at %v", now())
-		s.judge("P63", "serving-alone", !s.probe(s.few[0], "/servingz") || len(s.all()) > s.replicas, "at %v", now())
-		s.start(s.rest...)
-	}},
-	{"stutter", "P40", func(s Stage) {
-		for end := now() + 10*time.Second; now() < end; s.wait(0.01, 0.2) {
-			s.pause(true, s.few...)
-			s.wait(0.02, 0.8)
-			s.pause(false, s.few...)
-		}
-	}},
+// allFaults are those of the catalogue, each with its victims and with what must hold meanwhile, and those that need
+// root or this recorder's own callers.
+var allFaults = []Fault{
+	{"kill", "P7 P40", func(s Stage) { s.on(s.few, s.serving("P39", "kill"), s.waiting(0, 8)).Kill() }},
+	{"restart", "P40", func(s Stage) { s.on(s.few, s.waiting(0, 1)).Stop() }},
+	{"false-starts", "P40 P41", func(s Stage) { s.on(s.few, s.waiting(0, 5)).FalseStarts() }},
+	{"kill-all", "P40", func(s Stage) { s.on(s.all(), s.waiting(0, 14)).Kill() }},
+	{"kill-majority", "P40", func(s Stage) { s.on(s.rest, s.waiting(6, 25), s.admitsOutage).Kill() }},
+	{"stutter", "P40", func(s Stage) { s.on(s.few, s.waiting(10, 10)).Stutter() }},
+	{"starve", "P40", func(s Stage) { s.on(s.few, s.waiting(10, 15)).Starve() }},
+	{"flicker", "P40", func(s Stage) { s.on(s.few, s.waiting(10, 15)).Flicker() }},
 	{"full-disk", "P40", func(s Stage) {
-		for i, n := range slices.Concat(s.few, s.rest) {
-			if n.free(pick[int64](s.r, 0, 100<<20, 900<<20)); i == len(s.few)-1 {
-				s.wait(2, 4)
-				s.serves("P45", "full-disk")
-			}
+		free := []int64{0, 100 << 20, 900 << 20}
+		fillTheRest := func() {
+			s.on(s.rest, func() { s.storm(s.r.IntN(6), false) }, s.waiting(1, 4)).FillDisks(free...)
 		}
-		s.storm(s.r.IntN(6), false)
-		s.wait(1, 4)
-		for _, n := range s.all() {
-			n.free(plenty)
-		}
+		s.on(s.few, s.waiting(2, 4), s.serving("P45", "full-disk"), fillTheRest).FillDisks(free...)
 	}},
-	{"new-addresses", "P46", func(s Stage) { // some nodes take each other's addresses, and the last a new one
-		moving := slices.Concat(s.few, s.rest)[:1+s.r.IntN(len(s.all())-1)]
-		s.kill(moving...)
-		port := int64(s.port + 500 + int(now().Seconds())%500)
-		for _, n := range slices.Backward(moving) {
-			port = n.listen.Swap(port)
-		}
-		s.start(moving...)
+	{"new-addresses", "P46", func(s Stage) {
+		s.on(slices.Concat(s.few, s.rest)[:1+s.r.IntN(len(s.all())-1)]).NewAddresses()
 	}},
-	{"pause", "P7 P40", func(s Stage) { s.pause(true, s.few...); s.wait(1, 5); s.pause(false, s.few...) }},
-	{"long-pause", "P7 P40", func(s Stage) {
-		s.pause(true, s.few...)
-		s.serves("P39", "pause")
-		s.wait(8, 28)
-		s.pause(false, s.few...)
+	{"pause", "P7 P40", func(s Stage) { s.on(s.few, s.waiting(1, 5)).Pause() }},
+	{"long-pause", "P7 P40", func(s Stage) { s.on(s.few, s.serving("P39", "pause"), s.waiting(8, 28)).Pause() }},
+	{"pause-all", "P40", func(s Stage) { s.on(s.all(), s.waiting(1, 14)).Pause() }},
+	{"sleep-through-outage", "P40", func(s Stage) { s.on(s.few, s.waiting(2, 12)).SleepThroughOutage() }},
+	{"sleep-through-long-outage", "P18 P20 P40", func(s Stage) { // of over two id windows, if they are short
+		s.on(s.few, s.waiting(22, 26)).SleepThroughOutage()
 	}},
-	{"pause-all", "P40", func(s Stage) { s.pause(true, s.all()...); s.wait(1, 14); s.pause(false, s.all()...) }},
-	{"sleep-through-outage", "P40", func(s Stage) {
-		s.pause(true, s.few...)
-		s.wait(0, 2)
-		s.kill(s.rest...)
-		s.wait(2, 12)
-		s.start(s.rest...)
-		s.wait(0, 4)
-		s.pause(false, s.few...)
-	}},
-	{"cut", "P6 P7", func(s Stage) { s.cut(s.few, s.rest); s.serves("P39", "cut"); s.wait(2, 15); s.mend() }},
-	{"deaf", "P6", func(s Stage) { s.drop(s.rest, s.few); s.serves("P39", "deaf"); s.wait(2, 8); s.mend() }},
-	{"mute", "P6", func(s Stage) { s.drop(s.few, s.rest); s.serves("P39", "mute"); s.wait(2, 8); s.mend() }},
-	{"one-link", "P6", func(s Stage) { s.cut(s.few[:1], s.rest[:1]); s.wait(1, 3); s.serves("P27 P39", "one-link"); s.mend() }},
+	{"cut", "P6 P7", func(s Stage) { s.on(s.few, s.serving("P39", "cut"), s.waiting(2, 15)).Partition() }},
+	{"deaf", "P6", func(s Stage) { s.on(s.few, s.serving("P39", "deaf"), s.waiting(2, 8)).Deafen() }},
+	{"mute", "P6", func(s Stage) { s.on(s.few, s.serving("P39", "mute"), s.waiting(2, 8)).Mute() }},
+	{"one-link", "P6", func(s Stage) { s.on(s.few, s.waiting(1, 3), s.serving("P27 P39", "one-link")).CutOneLink() }},
 	{"cannot-dial", "P6", func(s Stage) { // a firewall stops the connections that the few open, or those opened to them
 		for _, n := range s.few {
 			s.filter(pick(s.r, fmt.Sprint("ct mark ", n.port), fmt.Sprint("ct mark != 0 tcp dport ", n.listen.Load())) + " drop")
@@ -207,14 +106,7 @@ var faults = []Fault{
 		s.serves("P39", "cannot-dial")
 		s.mend()
 	}},
-	{"wake-deposed", "P6", func(s Stage) {
-		s.pause(true, s.few...)
-		s.cut(s.few, s.rest)
-		s.wait(1.5, 4)
-		s.pause(false, s.few...)
-		s.wait(1, 4)
-		s.mend()
-	}},
+	{"wake-deposed", "P6", func(s Stage) { s.on(s.few, s.waiting(1, 4)).WakeDeposed() }},
 	{"cut-go-client", "P54", func(s Stage) { // what it had sent may arrive when the link is back
 		s.wait(0, 1)
 		s.filter(fmt.Sprintf("ct mark 0 ip saddr 127.0.0.1 tcp dport %d drop", s.few[0].listen.Load()))
@@ -223,101 +115,58 @@ var faults = []Fault{
 	}},
 	{"storm", "P6 P40", func(s Stage) { s.storm(12, false) }},
 	{"reboot-storm", "P6 P48", func(s Stage) { s.storm(12, true) }},
-	{"reboot", "P40", func(s Stage) { s.kill(s.few...); s.reboot(s.few...); s.wait(0, 5); s.start(s.few...) }},
-	{"reboot-all", "P48", func(s Stage) { s.kill(s.all()...); s.reboot(s.all()...); s.wait(0, 12); s.start(s.all()...) }},
+	{"reboot", "P40", func(s Stage) { s.on(s.few, s.waiting(0, 5)).Reboot() }},
+	{"reboot-all", "P48", func(s Stage) { s.on(s.all(), s.waiting(0, 12)).Reboot() }},
 	{"reboot-in-turn", "P48", func(s Stage) {
-		for _, n := range s.all() {
-			s.stop(pick(s.r, syscall.SIGKILL, syscall.SIGTERM), n)
-			s.reboot(n)
-			s.start(n)
-			s.ready(n)
-		}
+		s.on(s.all()).RebootInTurn(func(n ...*Node) { s.stop(pick(s.r, syscall.SIGKILL, syscall.SIGTERM), n...) })
 	}},
 	{"planned-reboots-while-away", "P12 P48", func(s Stage) {
-		s.kill(s.few...)
-		for _, n := range s.rest {
-			s.stop(syscall.SIGUSR1, n)
-			s.reboot(n)
-			s.start(n)
-			s.ready(n)
-			s.serves("P48 P71", "planned-reboots")
-		}
-		s.start(s.few...)
+		roll := s.on(s.rest, s.serving("P48 P71", "planned-reboots"))
+		s.on(s.few, func() { roll.RebootInTurn(roll.Lab.StopForReboot) }).Kill()
 	}},
 	{"reboot-while-away", "P12 P40", func(s Stage) { s.witnessAway(s.reboot) }},
-	{"empty-disk", "P12 P49", func(s Stage) { s.kill(s.few...); s.emptyDisk(s.few...); s.wait(0, 3); s.start(s.few...) }},
+	{"empty-disk", "P12 P49", func(s Stage) { s.on(s.few, s.waiting(0, 3)).EmptyDisk() }},
 	{"empty-disk-witness-away", "P12 P49", func(s Stage) { s.witnessAway(s.emptyDisk) }},
-	{"old-disk", "P12 P49", func(s Stage) {
-		s.copyDisk(s.few...)
-		s.wait(1, 10)
-		s.kill(s.few...)
-		s.restoreDisk(s.few...)
-		s.start(s.few...)
-	}},
+	{"old-disk", "P12 P49", func(s Stage) { s.on(s.few).OldDisk() }},
 	{"old-disk-witness-away", "P12 P49", func(s Stage) { s.copyDisk(s.few...); s.witnessAway(s.restoreDisk) }},
-	{"storm-after-empty-disk", "P12 P49", func(s Stage) { s.kill(s.few...); s.emptyDisk(s.few...); s.start(s.few...); s.storm(10, false) }},
+	{"storm-after-empty-disk", "P12 P49", func(s Stage) { s.on(s.few).EmptyDisk(); s.storm(10, false) }},
 	{"storm-after-old-disk", "P12 P49", func(s Stage) {
 		s.copyDisk(s.few...)
 		s.storm(5, false)
-		s.kill(s.few...)
-		s.restoreDisk(s.few...)
-		s.start(s.few...)
+		s.on(s.few).OlderDisk()
 		s.storm(7, s.r.IntN(2) == 0)
 	}},
 	{"empty-disk-again", "P12 P49", func(s Stage) {
 		for range 3 {
-			s.kill(s.few[0])
-			s.emptyDisk(s.few[0])
-			s.start(s.few[0])
+			s.on(s.few[:1]).EmptyDisk()
 			s.wait(0.5, 5)
 		}
 	}},
 	{"long-absence", "P12 P49 P60", func(s Stage) { // with tiny settings, it comes back about when it is being replaced
-		n := s.few[0]
+		n, spoil := s.few[0], pick(s.r, s.restoreDisk, s.restoreDisk, s.emptyDisk, s.reboot)
 		s.copyDisk(n)
 		s.wait(0, 3)
-		s.kill(n)
-		s.wait(19, 27)
-		pick(s.r, s.restoreDisk, s.restoreDisk, s.emptyDisk, s.reboot)(n)
-		s.start(n)
+		s.on(s.few[:1], s.waiting(19, 27), func() { spoil(n) }).Kill()
 		s.storm(s.r.IntN(5), false)
 	}},
-	{"forgotten-mount", "P47", func(s Stage) {
-		s.kill(s.rest...)
-		for _, n := range s.rest {
-			shell(fmt.Sprintf("rm -rf %s.old; mv %[1]s %[1]s.old", n.data))
-		}
-		s.start(s.rest...)
-		s.wait(2, 10)
-		s.kill(s.rest...)
-		s.restoreDisk(s.rest...)
-		s.start(s.rest...)
-	}},
-	{"fall-back", "P50", func(s Stage) { // a node moves to another machine, and later returns to the first, with its folder and mark there
-		n := s.few[0]
-		s.kill(n)
-		shell(fmt.Sprintf("rm -rf %s.old; cp -a %[1]s %[1]s.old; mv %[1]s.marks %[1]s.marks.old", n.data))
-		s.start(n)
+	{"forgotten-mount", "P47", func(s Stage) { s.on(s.rest, s.waiting(2, 10)).ForgottenMount() }},
+	{"fall-back", "P50", func(s Stage) { // a node moves to another machine, and later returns to its old folder and mark
+		n, g := s.few[0], s.on(s.few)
+		g.LeaveMachines(n)
 		s.ready(n)
-		s.witnessAway(func(...*Node) { s.restoreMachine(n) })
+		s.witnessAway(func(...*Node) { g.RestoreMachines(n) })
 	}},
-	{"old-disk-with-its-mark", "P12 P49", func(s Stage) { // the mark is put back too, as a copy; an image of the memory would keep the very file
-		for _, n := range s.few {
-			s.kill(n)
-			shell(fmt.Sprintf("rm -rf %s.old; cp -a %[1]s %[1]s.old; cp -a %[1]s.marks %[1]s.marks.old", n.data))
-			s.start(n)
-		}
+	// The mark is put back too, as a copy. An image of the memory would keep the very file.
+	{"old-disk-with-its-mark", "P12 P49", func(s Stage) {
+		g := s.on(s.few)
+		g.SaveMachines(s.few...)
 		s.wait(2, 3)
-		s.witnessAway(s.restoreMachine)
+		s.witnessAway(g.RestoreMachines)
 	}},
 	{"reboot-after-empty-disk", "P12 P39 P49", func(s Stage) {
-		s.kill(s.few[0])
-		s.emptyDisk(s.few[0])
-		s.start(s.few[0])
+		s.on(s.few[:1]).EmptyDisk()
 		s.wait(0.2, 1.5)
-		s.kill(s.rest[0])
-		s.reboot(s.rest[0])
-		s.start(s.rest[0])
+		s.on(s.rest[:1]).Reboot()
 	}},
 	{"add-and-drain", "P60", func(s Stage) {
 		n := s.newNode()
@@ -389,10 +238,7 @@ var faults = []Fault{
 	{"bad-disk-during-moves", "P12 P49 P60", Stage.badDiskDuringMoves},
 	{"power-cuts", "P48 P1", Stage.powerCuts},
 	{"stop-majority", "P40", func(s Stage) { // each hands its leaderships to others that are stopping too
-		some := pick(s.r, s.rest, s.all())
-		s.stop(syscall.SIGTERM, some...)
-		s.wait(0, 3)
-		s.start(some...)
+		s.on(pick(s.r, s.rest, s.all()), s.waiting(0, 3)).Stop()
 	}},
 	{"mid-merge", "P68 P40", Stage.midMerge},
 	{"sale", "P40", Stage.sale},

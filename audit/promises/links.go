@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/larchkv/larch/internal/harness/faults"
 )
 
 // This file has the faults of links that are neither whole nor cut, of detours, and of a node that runs twice.
@@ -77,7 +79,7 @@ func (s Stage) runTwice() {
 	s.copyDisk(original)
 	twin := s.newNode()
 	twin.supervised.Store(true)
-	shell(fmt.Sprintf("mv %s.old %s", original.data, twin.data))
+	shell(fmt.Sprintf("mv %s %s", faults.SavedFolder(original.data), twin.data))
 	if s.r.IntN(2) == 0 {
 		s.pause(true, original)
 	} else {

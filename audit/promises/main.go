@@ -122,9 +122,9 @@ func underLoad(record *Record, dir string) (suspects []string) {
 }
 
 func shuffledFaults(r *rand.Rand) (deck []Fault) {
-	for _, i := range r.Perm(len(faults)) {
-		if name := faults[i].name; named(*only, name) || *only == "" && !named(*skip, name) {
-			deck = append(deck, faults[i])
+	for _, i := range r.Perm(len(allFaults)) {
+		if name := allFaults[i].name; named(*only, name) || *only == "" && !named(*skip, name) {
+			deck = append(deck, allFaults[i])
 		}
 	}
 	must(deck != nil, "there is no such fault")

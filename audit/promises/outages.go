@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/larchkv/larch/internal/harness/faults"
 )
 
 // This file has the faults that bring callers of their own, or need more than a few lines.
@@ -172,7 +174,7 @@ func (s Stage) delaySyncs(by time.Duration, nodes ...*Node) (end func()) {
 	}
 }
 
-// damage harms a stopped node's files of rows, its log or its other files, and starts it whenever it exits, as a supervisor would, until its replicas agree with the others.
+// damage harms a stopped node's files of rows, its log or its other files.
 func (s Stage) damage() {
 	n := s.few[0]
 	s.kill(n)
@@ -183,21 +185,26 @@ func (s Stage) damage() {
 	others := map[string]string{"flip-log": "/log/*", "flip-manifest": "/state/MANIFEST*", "flip-table": "/state/*.sst", "flip-directory": "/directory*"}
 	files, _ := filepath.Glob(n.data + cmp.Or(others[how], "/state/runs/*"))
 	say("   %s, among %d files", how, len(files))
-	for _, i := range s.r.Perm(len(files))[:(len(files)+3)/4] {
-		bytes, _ := os.ReadFile(files[i])
-		switch {
-		case len(bytes) == 0 || how == "remove":
-			os.Remove(files[i])
-			continue
-		case how == "shorten":
-			bytes = bytes[:len(bytes)/2]
-		case how == "exchange":
-			bytes, _ = os.ReadFile(pick(s.r, files...))
-		default:
-			bytes[s.r.IntN(len(bytes))] ^= 1 << s.r.IntN(8)
-		}
-		must(os.WriteFile(files[i], bytes, 0o600) == nil, files[i])
+	err := faults.DamageFiles(s.r, files, (len(files)+3)/4, damages(how, files))
+	must(err == nil, err)
+	s.awaitRebuilt(n, how)
+}
+
+// damages returns the way to harm a file that a name stands for. An exchange draws on the sound files.
+func damages(name string, sound []string) faults.Damage {
+	switch name {
+	case "shorten":
+		return faults.Shorten
+	case "remove":
+		return faults.Remove
+	case "exchange":
+		return faults.ExchangeFor(sound)
 	}
+	return faults.FlipAnyBit
+}
+
+// awaitRebuilt starts a damaged node whenever it exits, as a supervisor would, until its replicas agree with the others.
+func (s Stage) awaitRebuilt(n *Node, how string) {
 	n.supervised.Store(true)
 	out, well := "", false
 	for end := now() + 2*time.Minute; !well && now() < end; {

@@ -9,37 +9,38 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/ticks"
-	"github.com/larchkv/larch/internal/harness/chaos/links"
 	"github.com/larchkv/larch/internal/harness/chaos/traffic"
+	"github.com/larchkv/larch/internal/harness/faults"
 	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
-// fault is a way to harm a cluster. What inject does to nodes and links is undone when it returns.
+// fault is a way to harm a cluster: one from the catalogue, with a choice of victims, or one that is made of this
+// runner's own traffic and commands. The nodes that inject has claimed are resumed and started when it returns.
 type fault struct {
 	name   string
-	inject func(*injection) error
+	inject func(*injection)
 }
 
 // briefFaults may overlap in any way.
 var briefFaults = []fault{
-	{"kill", func(s *injection) error { return s.onOne(s.shuffled(), kill) }},
-	{"kill-leader", func(s *injection) error { return s.onOne(s.aimed(), kill) }},
-	{"pause", func(s *injection) error { return s.onOne(s.shuffled(), pause) }},
-	{"pause-leader", func(s *injection) error { return s.onOne(s.aimed(), pause) }},
-	{"stutter", (*injection).stutter},
-	{"restart", (*injection).restart},
-	{"kill-all", func(s *injection) error { return s.onAll(s.all(), kill) }},
+	{"kill", func(s *injection) { s.onOne(s.shuffled(), stage.Kill) }},
+	{"kill-leader", onLeader(stage.Kill)},
+	{"pause", func(s *injection) { s.onOne(s.shuffled(), stage.Pause) }},
+	{"pause-leader", onLeader(stage.Pause)},
+	{"stutter", onLeader(lasting(maxLength, stage.Stutter))}, // long enough to be found slow
+	{"starve", onLeader(lasting(maxLength, stage.Starve))},
+	{"flicker", onLeader(lasting(maxLength, stage.Flicker))},
+	{"restart", func(s *injection) { s.onOne(s.aimed(), lasting(0, pick(s.random, stage.Kill, stage.Stop))) }},
+	{"false-starts", onLeader(stage.FalseStarts)},
+	{"kill-all", func(s *injection) { s.onAll(s.all(), stage.Kill) }},
 	{"directory-majority", (*injection).directoryMajority},
-	{"isolate-leader", (*injection).isolateLeader},
-	{"wake-deposed", (*injection).wakeDeposed},
+	{"isolate-leader", func(s *injection) { s.stage(s.aimed()[0]).Partition() }},
+	{"wake-deposed", onLeader(lasting(1500*time.Millisecond, stage.WakeDeposed))},
 	{"partition", (*injection).partition},
-	{"one-way-partition", (*injection).oneWayPartition},
+	{"one-way-partition", func(s *injection) { pick(s.random, stage.Deafen, stage.Mute)(s.stage(s.aimed()[0])) }},
 	{"partial-partition", (*injection).partialPartition},
 	{"slow-links", (*injection).slowLinks},
 	{"sale", (*injection).sale},
@@ -53,19 +54,19 @@ var briefFaults = []fault{
 
 // graveFaults come one to a round: two of them could go beyond what is promised.
 var graveFaults = []fault{
-	{"wipe-disk", func(s *injection) error { return s.onDisk(wipe) }},
-	{"old-disk", (*injection).oldDisk},
+	{"wipe-disk", onLeader(stage.EmptyDisk)},
+	{"old-disk", func(s *injection) { s.onOne(s.aimed(), pick(s.random, stage.OldDisk, stage.OlderDisk)) }},
 	{"move-folder", (*injection).moveFolder},
 	{"fall-back", (*injection).fallBack},
 	{"staging-copy", (*injection).stagingCopy},
 	{"forgotten-mount", (*injection).forgottenMount},
 	{"recover", (*injection).recover},
-	{"flip-log", func(s *injection) error { return s.onDisk(s.flipIn("log")) }},
-	{"flip-state", func(s *injection) error { return s.onDisk(s.flipIn("state")) }},
-	{"reboot", func(s *injection) error { return s.onOne(s.aimed(), reboot) }},
-	{"reboot-all", func(s *injection) error { return s.onAll(s.all(), reboot) }},
-	{"rolling-reboot", (*injection).rollingReboot},
-	{"planned-reboots", (*injection).plannedReboots},
+	{"flip-log", func(s *injection) { s.flipBits("log") }},
+	{"flip-state", func(s *injection) { s.flipBits("state") }},
+	{"reboot", onLeader(stage.Reboot)},
+	{"reboot-all", func(s *injection) { s.onAll(s.all(), stage.Reboot) }},
+	{"rolling-reboot", func(s *injection) { s.roll(controls{s}.Kill, s.fewestReplicas() == 5) }},
+	{"planned-reboots", func(s *injection) { s.roll(controls{s}.StopForReboot, s.random.IntN(2) == 0) }},
 	{"new-addresses", (*injection).newAddresses},
 	{"full-disk", (*injection).fillDisks},
 	{"long-pause", (*injection).longPause},
@@ -93,150 +94,120 @@ func chooseFaults(names []string) (brief, grave deck, err error) {
 	return brief, grave, nil
 }
 
-// action is done to a claimed node.
-type action func(*member) error
+// onLeader aims a fault at the leader of a busy range, or at another node if some fault is holding that one.
+func onLeader(inject func(stage)) func(*injection) {
+	return func(s *injection) { s.onOne(s.aimed(), inject) }
+}
 
-func kill(m *member) error  { m.Kill(); return nil }
-func pause(m *member) error { m.Pause(); return nil }
+// lasting gives a fault a fixed length.
+func lasting(length time.Duration, inject func(stage)) func(stage) {
+	return func(g stage) {
+		g.Meanwhile = func() { sleep(g.Ctx, length) }
+		inject(g)
+	}
+}
 
-func (s *injection) killOrPause() action { return []action{kill, pause}[s.random.IntN(2)] }
+func (s *injection) killOrPause() func(stage) { return pick(s.random, stage.Kill, stage.Pause) }
 
-func (s *injection) onOne(candidates []*member, b action) error {
+func (s *injection) onOne(candidates []*member, inject func(stage)) {
 	if m := s.claimOne(candidates); m != nil {
-		return s.deal(b, m)
+		inject(s.stage(m))
 	}
-	return nil
 }
 
-func (s *injection) onAll(victims []*member, b action) error {
+func (s *injection) onAll(victims []*member, inject func(stage)) {
 	if s.claim(victims...) {
-		return s.deal(b, victims...)
+		inject(s.stage(victims...))
 	}
-	return nil
 }
 
-// deal strikes claimed nodes, all at once.
-func (s *injection) deal(b action, victims ...*member) error {
-	s.begin(victims...)
-	var actions errgroup.Group
-	for _, m := range victims {
-		actions.Go(func() error { return b(m) })
-	}
-	defer s.linger()
-	return actions.Wait()
-}
-
-// stutter stops a leader for half of the time, in spells too short for it to be taken
-// for dead, and for long enough to be found slow and transfer its leaderships.
-func (s *injection) stutter() error {
-	m := s.claimOne(s.aimed())
-	if m == nil {
-		return nil
-	}
-	s.begin(m)
-	spell := between(s.random, 20*time.Millisecond, 400*time.Millisecond)
-	ctx, cancel := context.WithTimeout(s.ctx, maxLength)
-	defer cancel()
-	for m.Pause(); sleep(ctx, spell); m.Pause() {
-		m.Resume()
-		sleep(ctx, spell)
-	}
-	return nil
-}
-
-// restart brings a node back at once, while its peers may not have noticed that it went.
-func (s *injection) restart() error {
-	if m := s.claimOne(s.aimed()); m != nil {
-		s.begin(m)
-		[]func(){m.Kill, m.Stop}[s.random.IntN(2)]()
-	}
-	return nil
-}
-
-func (s *injection) directoryMajority() error {
+func (s *injection) directoryMajority() {
 	holders := s.watcher.directoryHolders()
 	members := s.putFirst(holders)
-	return s.onAll(members[:min(len(holders)/2+1, len(members))], s.killOrPause())
+	s.onAll(members[:min(len(holders)/2+1, len(members))], s.killOrPause())
 }
 
 // longPause outlasts the id window far enough for ids to have been forgotten.
 // Commands wait in the node's sockets meanwhile, and their callers retry elsewhere.
-func (s *injection) longPause() error {
-	if m := s.claimOne(s.aimed()); m != nil {
-		s.begin(m)
-		m.Pause()
-		sleep(s.ctx, ticks.Founding(s.IDWindow).Retention()+s.IDWindow/4)
-	}
-	return nil
+func (s *injection) longPause() {
+	s.onOne(s.aimed(), lasting(ticks.Founding(s.IDWindow).Retention()+s.IDWindow/4, stage.Pause))
 }
 
-func has(members []*member, id keyspace.NodeID) bool {
-	return slices.ContainsFunc(members, func(m *member) bool { return m.ID() == id })
-}
-
-// across affects the links between some nodes and the rest, both ways.
-func across(side ...*member) func(from, to keyspace.NodeID) bool {
-	return func(from, to keyspace.NodeID) bool { return has(side, from) != has(side, to) }
-}
-
-func (s *injection) impair(i links.Impairment, victims ...*member) error {
-	s.begin(victims...)
-	defer s.network.Impair(i)()
-	s.linger()
-	return nil
-}
-
-func (s *injection) isolateLeader() error {
-	leader := s.aimed()[0]
-	return s.impair(links.Impairment{Affects: across(leader)}, leader)
-}
-
-// wakeDeposed freezes a leader until others have taken over, and wakes it where
-// only clients can reach it. For a moment it has every reason to think that it leads.
-func (s *injection) wakeDeposed() error {
-	const takeover, staleFor = 2500 * time.Millisecond, 1500 * time.Millisecond
-	m := s.claimOne(s.aimed())
-	if m == nil {
-		return nil
-	}
-	s.begin(m)
-	m.Pause()
-	defer s.network.Impair(links.Impairment{Affects: across(m)})()
-	sleep(s.ctx, takeover)
-	m.Resume()
-	sleep(s.ctx, staleFor)
-	return nil
-}
-
-func (s *injection) partition() error {
+func (s *injection) partition() {
 	members := s.shuffled()
-	side := members[:len(members)/2]
-	return s.impair(links.Impairment{Affects: across(side...)}, side...)
+	s.stage(members[:len(members)/2]...).Partition()
 }
 
-// oneWayPartition leaves a leader deaf, or mute.
-func (s *injection) oneWayPartition() error {
-	leader, deaf := s.aimed()[0], s.random.IntN(2) == 0
-	return s.impair(links.Impairment{Affects: func(from, to keyspace.NodeID) bool {
-		return deaf && to == leader.ID() || !deaf && from == leader.ID()
-	}}, leader)
-}
-
-// partialPartition parts a leader from one follower. The other still reaches both.
-func (s *injection) partialPartition() error {
+// partialPartition parts a leader from one follower.
+func (s *injection) partialPartition() {
 	pair := s.aimed()[:2]
-	return s.impair(links.Impairment{Affects: func(from, to keyspace.NodeID) bool {
-		return has(pair, from) && has(pair, to)
-	}}, pair...)
+	g := s.stage(pair...)
+	g.Victims, g.Others = pair[:1], pair[1:]
+	g.CutOneLink()
 }
 
-func (s *injection) slowLinks() error {
-	m := s.aimed()[s.random.IntN(2)]
-	return s.impair(links.Impairment{Affects: across(m), Delay: between(s.random, 10*time.Millisecond, 600*time.Millisecond)}, m)
+func (s *injection) slowLinks() {
+	s.stage(s.aimed()[s.random.IntN(2)]).SlowLinks(between(s.random, 10*time.Millisecond, 600*time.Millisecond))
+}
+
+// newAddresses moves a majority of the nodes, or all, beginning with those that hold the directory.
+func (s *injection) newAddresses() {
+	victims := s.putFirst(s.watcher.directoryHolders())
+	s.onAll(victims[:pick(s.random, len(victims)/2+1, len(victims))], stage.NewAddresses)
+}
+
+// roll reboots every machine in turn. If oneAway, one of the nodes is instead down throughout.
+func (s *injection) roll(end func(...*member), oneAway bool) {
+	s.onAll(s.shuffled(), func(g stage) {
+		if oneAway {
+			g.Victims[0].Kill()
+			g.Victims = g.Victims[1:]
+		}
+		g.Meanwhile = nil
+		g.RebootInTurn(end)
+	})
+}
+
+// fillDisks has one disk, or every disk, claim to be down to its reserve or beyond.
+func (s *injection) fillDisks() {
+	victims := s.aimed()
+	g := s.stage(victims[:pick(s.random, 1, len(victims))]...)
+	g.Meanwhile = func() { s.linger(); s.linger() }
+	g.FillDisks(8_000_000, 0)
+}
+
+func (s *injection) flipBits(part string) {
+	s.onOne(s.aimed(), func(g stage) {
+		s.flipped.Store(true)
+		g.Victims[0].flipped.Store(true)
+		g.FlipBits(part)
+	})
+}
+
+func (s *injection) moveFolder() {
+	s.onOne(s.aimed(), func(g stage) {
+		g.Copy = faults.CloneVolume
+		lasting(between(s.random, time.Second, 6*time.Second), stage.MoveFolder)(g)
+	})
+}
+
+// fallBack strikes a follower of a busy range.
+func (s *injection) fallBack() {
+	members := s.aimed()
+	s.onAll(members[1:2], func(g stage) {
+		g.Others, g.Copy = []*member{members[0], members[2%len(members)]}, faults.CloneVolume
+		g.FallBack()
+	})
+}
+
+// forgottenMount harms no disk, so no node is excused anything afterwards.
+func (s *injection) forgottenMount() {
+	length := maxLength + between(s.random, minLength, maxLength)
+	s.onAll(s.shuffled()[s.fewestReplicas()/2:], lasting(length, stage.ForgottenMount))
 }
 
 // sale floods a narrow span with reads of absent keys, until its range has been cut up and spread over the nodes under the other traffic.
-func (s *injection) sale() error {
+func (s *injection) sale() {
 	const shoppers, width = 16, traffic.Slots / 100
 	first := s.random.IntN(traffic.Slots - width)
 	s.begin()
@@ -251,25 +222,23 @@ func (s *injection) sale() error {
 		})
 	}
 	reading.Wait()
-	return nil
 }
 
 // surge offers far more than the cluster can do, beside the traffic that is judged.
-func (s *injection) surge() error {
+func (s *injection) surge() {
 	s.begin()
 	ctx, cancel := context.WithTimeout(s.ctx, between(s.random, minLength, maxLength))
 	defer cancel()
 	s.load.Flood(ctx)
-	return nil
 }
 
 // duringSplit asks for several splits of one range, and strikes one of its replicas as the first is acknowledged.
-func (s *injection) duringSplit() error {
+func (s *injection) duringSplit() {
 	const burst = 4
 	slot := s.random.IntN(traffic.Slots - burst*100)
 	m := s.claimOne(s.around(s.load.SplitKey(slot))[s.random.IntN(2):])
 	if m == nil {
-		return nil
+		return
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, 2*maxLength)
 	var splits sync.WaitGroup
@@ -282,19 +251,19 @@ func (s *injection) duringSplit() error {
 		})
 	}
 	<-ended
-	return s.deal(s.killOrPause(), m)
+	s.killOrPause()(s.stage(m))
 }
 
 // duringSnapshot cuts a node off until logs are trimmed past it, and lets it
 // back over slow links. When its first snapshot is in, others are on their way:
 // it then strikes the node, or a leader that may be sending them.
-func (s *injection) duringSnapshot() error {
+func (s *injection) duringSnapshot() {
 	const absence, slowness, snapshotTimeout = 4 * time.Second, 15 * time.Millisecond, 3 * time.Second
 	members := s.aimed()
 	receiver, victim := members[1], members[s.random.IntN(2)]
 	s.begin(receiver, victim)
-	defer s.network.Impair(links.Impairment{Affects: across(receiver), Delay: slowness})()
-	heal := s.network.Impair(links.Impairment{Affects: across(receiver)})
+	defer s.slowDown(receiver, slowness)()
+	heal := controls{s}.Impair(faults.Impairment[*member]{From: []*member{receiver}, BothWays: true})
 	sleep(s.ctx, absence)
 	before := s.watcher.scrape(s.ctx, receiver.HTTP)[observe.SnapshotInstalled]
 	heal()
@@ -303,22 +272,27 @@ func (s *injection) duringSnapshot() error {
 	defer cancel()
 	for s.watcher.scrape(ctx, receiver.HTTP)[observe.SnapshotInstalled] <= before {
 		if !sleep(ctx, slowness) {
-			return nil
+			return
 		}
 	}
 	if !victim.tryClaim() {
-		return nil
+		return
 	}
 	s.claimed = append(s.claimed, victim)
 	s.ledger.count(func(c *Counts) { c.SnapshotsStruck++ })
-	defer s.linger()
-	return s.killOrPause()(victim)
+	s.killOrPause()(s.unrecordedStage(victim))
+}
+
+// slowDown delays a node's links, so that a step lasts long enough to be struck.
+func (s *injection) slowDown(m *member, delay time.Duration) (heal func()) {
+	return controls{s}.Impair(faults.Impairment[*member]{From: []*member{m}, BothWays: true, Delay: delay})
 }
 
 // addNode and removeNode each do the other's work rather than let the cluster stray far from its size.
-func (s *injection) addNode() error {
+func (s *injection) addNode() {
 	if len(s.all()) > s.Nodes {
-		return s.removeNode()
+		s.removeNode()
+		return
 	}
 	s.name = "add-node"
 	s.begin()
@@ -330,12 +304,12 @@ func (s *injection) addNode() error {
 			s.addMember(n).release()
 		}
 	})
-	return nil
 }
 
-func (s *injection) removeNode() error {
+func (s *injection) removeNode() {
 	if len(s.all()) < max(s.Nodes, 4, s.mostReplicas()+1) {
-		return s.addNode()
+		s.addNode()
+		return
 	}
 	m := s.aimed()[0]
 	s.name = "remove-node"
@@ -352,5 +326,4 @@ func (s *injection) removeNode() error {
 			s.retire(m)
 		}
 	})
-	return nil
 }

@@ -31,19 +31,19 @@ var crowds = []flood.Flood{
 
 // flood sends crowds after large values through two nodes, and then looks at every node's memory.
 // Other faults may break their connections, so only their answers are judged.
-func (s *injection) flood() error {
+func (s *injection) flood() {
 	victims := s.shuffled()[:2]
 	targets := []flood.Target{{Addr: victims[0].Addr, Resp: victims[0].Resp}, {Addr: victims[1].Addr, Resp: victims[1].Resp}}
 	loading, cancel := context.WithTimeout(s.ctx, claimTimeout)
 	defer cancel()
 	if s.admin.Split(loading, []string{floodValues.Prefix}) != nil {
-		return nil
+		return
 	}
 	if err := floodValues.Load(loading, targets[0]); err != nil {
 		if errors.Is(err, flood.ErrWrong) {
 			s.ledger.judge(FloodsAnswered, err)
 		}
-		return nil
+		return
 	}
 	s.begin(victims...)
 	ctx, cancel := context.WithTimeout(s.ctx, maxLength)
@@ -58,7 +58,6 @@ func (s *injection) flood() error {
 	for _, m := range s.all() {
 		s.judgeMemory(m)
 	}
-	return nil
 }
 
 // judgeMemory looks at the most that a node has had resident since it started, if it runs and the system says.

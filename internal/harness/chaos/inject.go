@@ -3,7 +3,6 @@ package chaos
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -70,6 +69,8 @@ func between(random *rand.Rand, least, most time.Duration) time.Duration {
 	return least + time.Duration(random.Int64N(int64(most-least)+1))
 }
 
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
 // injection is one fault under way, and what must be undone when it ends.
 type injection struct {
 	*lab
@@ -84,9 +85,7 @@ type injection struct {
 
 func (s *injection) inject(f fault) {
 	s.name = f.name
-	if err := f.inject(s); err != nil {
-		s.abort(fmt.Errorf("injecting %s: %w", f.name, err))
-	}
+	f.inject(s)
 	for _, m := range s.claimed {
 		m.Resume()
 		s.start(m)

@@ -15,6 +15,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/chaos/links"
 	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/harness/faults"
 )
 
 const (
@@ -73,7 +74,6 @@ type member struct {
 }
 
 func (m *member) String() string { return fmt.Sprint("n", m.ID()) }
-func (m *member) backup() string { return m.Data + ".old" }
 
 func (m *member) tryClaim() bool {
 	select {
@@ -176,7 +176,7 @@ func (l *lab) retire(m *member) {
 	m.Kill()
 	l.ledger.judge(NodesStayUp, m.Broken())
 	os.RemoveAll(m.Data)
-	os.RemoveAll(m.backup())
+	os.RemoveAll(faults.SavedFolder(m.Data))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.members = slices.DeleteFunc(l.members, func(other *member) bool { return other == m })

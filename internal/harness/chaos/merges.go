@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/larchkv/larch/internal/harness/chaos/links"
 	"github.com/larchkv/larch/internal/harness/chaos/traffic"
 	"github.com/larchkv/larch/internal/ops/adminclient"
 )
@@ -39,12 +38,12 @@ func undoneMerges(ranges []adminclient.Range, keys []string) error {
 }
 
 // duringMerge has several neighbours merge over slow links, and strikes one of their replicas while one is frozen.
-func (s *injection) duringMerge() error {
+func (s *injection) duringMerge() {
 	const burst, slowness, patience = 4, 15 * time.Millisecond, 5 * time.Second
 	slot := s.random.IntN(traffic.Slots - burst*100)
 	m := s.claimOne(s.around(s.load.SplitKey(slot))[s.random.IntN(2):])
 	if m == nil {
-		return nil
+		return
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, patience+2*maxLength)
 	var merges sync.WaitGroup
@@ -52,12 +51,12 @@ func (s *injection) duringMerge() error {
 	for i := range burst {
 		merges.Go(func() { s.splitAndMerge(ctx, s.load.SplitKey(slot+i*100), time.Second) })
 	}
-	defer s.network.Impair(links.Impairment{Affects: across(m), Delay: slowness})()
+	defer s.slowDown(m, slowness)()
 	isFrozen := func(r adminclient.Range) bool { return r.Merging }
 	for began := time.Now(); time.Since(began) < patience && sleep(ctx, slowness); {
 		if ranges, _ := s.admin.Ranges(ctx); slices.ContainsFunc(ranges, isFrozen) {
 			break
 		}
 	}
-	return s.deal(s.killOrPause(), m)
+	s.killOrPause()(s.stage(m))
 }

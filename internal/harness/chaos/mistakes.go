@@ -19,10 +19,10 @@ import (
 
 // stagingCopy starts a second cluster from copies of all the folders, with addresses, marks and seeds of its own.
 // Half the time it starts first, and so cannot find the originals running.
-func (s *injection) stagingCopy() error {
+func (s *injection) stagingCopy() {
 	members, dir := s.all(), filepath.Join(s.cluster.Dir(), "staging")
 	if !s.claim(members...) {
-		return nil
+		return
 	}
 	s.begin(members...)
 	defer os.RemoveAll(dir)
@@ -31,7 +31,8 @@ func (s *injection) stagingCopy() error {
 	for _, m := range members {
 		m.Kill()
 		if err := duplicate(copyOf(m), m.Data); err != nil {
-			return err
+			controls{s}.Abort(err)
+			return
 		}
 	}
 	if s.random.IntN(2) == 0 {
@@ -43,13 +44,13 @@ func (s *injection) stagingCopy() error {
 		Customize: func(i int, spec *devcluster.Spec) { spec.Data = copyOf(members[i]) },
 	})
 	if err != nil {
-		return err
+		controls{s}.Abort(err)
+		return
 	}
 	defer staging.Close()
 	s.linger()
 	s.startAndAwait(members...)
 	sleep(s.ctx, maxLength)
-	return nil
 }
 
 // startAndAwait starts claimed nodes, and gives them time to be ready. Other faults may keep one from ever catching up.
@@ -65,36 +66,12 @@ func (s *injection) startAndAwait(members ...*member) {
 	}
 }
 
-// forgottenMount starts nodes on empty folders, and later on their own again. It spares less than a majority
-// of any range. Otherwise the empty folders would rightly be admitted, and several disks would then come back old.
-func (s *injection) forgottenMount() (err error) {
-	victims := s.shuffled()[s.fewestReplicas()/2:]
-	if !s.claim(victims...) {
-		return nil
-	}
-	s.begin(victims...)
-	stop := []action{kill, reboot}[s.random.IntN(2)]
-	for _, m := range victims {
-		err = errors.Join(err, stop(m), replace(m.unmounted(), m.Data))
-	}
-	for _, m := range victims {
-		s.start(m)
-	}
-	sleep(s.ctx, maxLength)
-	s.linger()
-	for _, m := range victims {
-		m.Kill()
-		err = errors.Join(err, replace(m.Data, m.unmounted()))
-	}
-	return err
-}
-
 // recover has a minority of the nodes away, and often reboots another, so that ranges wait. It then runs larch recover, whether
 // or not any does, and again when the others are back. A majority of intact disks is heard throughout, so nothing may be lost. Or see loseMajority.
-func (s *injection) recover() error {
+func (s *injection) recover() {
 	members := s.aimed()
 	if !s.claim(members...) {
-		return nil
+		return
 	}
 	minority := s.fewestReplicas() / 2
 	absent, rebooted := members[:minority], members[minority]
@@ -103,12 +80,11 @@ func (s *injection) recover() error {
 		m.Kill()
 	}
 	if s.random.IntN(2) == 0 {
-		return s.loseMajority(absent, rebooted)
+		s.loseMajority(absent, rebooted)
+		return
 	}
 	if s.random.IntN(4) > 0 {
-		if err := reboot(rebooted); err != nil {
-			return err
-		}
+		rebooted.CutPower()
 		s.start(rebooted)
 	}
 	s.linger()
@@ -116,21 +92,20 @@ func (s *injection) recover() error {
 	s.linger()
 	s.startAndAwait(absent...)
 	s.runRecover() // other faults may have cut the first short
-	return nil
 }
 
 // loseMajority destroys one more disk, once every node that is left has all that the absent ones helped to commit.
 // So larch recover is needed, and still may lose nothing. The absent ones then return on their old folders,
 // freeze, and are emptied.
-func (s *injection) loseMajority(absent []*member, last *member) error {
+func (s *injection) loseMajority(absent []*member, last *member) {
 	if !s.awaitLevel(absent) {
-		return nil
+		return
 	}
-	last.Kill()
-	last.harmed.Store(true)
-	if err := wipe(last); err != nil {
-		return err
+	destroy := func(members ...*member) {
+		controls{s}.Kill(members...)
+		s.unrecordedStage().EraseFolders(members...)
 	}
+	destroy(last)
 	s.linger()
 	lost := append(slices.Clone(absent), last)
 	if s.runRecover(lost...) {
@@ -138,17 +113,10 @@ func (s *injection) loseMajority(absent []*member, last *member) error {
 			s.start(m)
 		}
 		s.linger()
-		for _, m := range absent {
-			m.Kill()
-			m.harmed.Store(true)
-			if err := wipe(m); err != nil {
-				return err
-			}
-		}
+		destroy(absent...)
 	}
 	s.startAndAwait(lost...)
 	s.runRecover()
-	return nil
 }
 
 // awaitLevel reports whether, in good time, every range had a leader and all its replicas but the absent had applied what that had committed.
@@ -194,5 +162,3 @@ func (s *injection) runRecover(lost ...*member) (gaveUp bool) {
 	_ = insist(ctx, run.Recover) // what is left undone, the round's judges will find
 	return gaveUp
 }
-
-func (m *member) unmounted() string { return m.Data + ".unmounted" }

@@ -16,7 +16,7 @@ type replication struct {
 }
 
 // changeReplicas goes from three replicas of each range to five, or back. The ranges follow amid the other faults.
-func (s *injection) changeReplicas() error {
+func (s *injection) changeReplicas() {
 	r := &s.replication
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -30,7 +30,7 @@ func (s *injection) changeReplicas() error {
 		}
 	}
 	if r.changing || r.pins > 0 || staying < 5 {
-		return nil
+		return
 	}
 	r.setting, r.changing = 5, true
 	s.begin()
@@ -46,7 +46,6 @@ func (s *injection) changeReplicas() error {
 		defer r.mu.Unlock()
 		r.setting, r.changing = to, false
 	})
-	return nil
 }
 
 // pin keeps any change of the setting from beginning until this fault has ended. The lock must be held.

@@ -39,7 +39,7 @@ func (l *lab) upgradeIsDue() bool {
 }
 
 // upgrade restarts each node that has the older binary, and finalizes. Other faults may keep it from finishing.
-func (s *injection) upgrade() error {
+func (s *injection) upgrade() {
 	s.begin()
 	ctx, cancel := context.WithTimeout(s.ctx, s.Round)
 	defer cancel()
@@ -52,7 +52,6 @@ func (s *injection) upgrade() error {
 		m.release()
 	}
 	operator.Wait()
-	return nil
 }
 
 func (l *lab) restartOlderNodes(ctx context.Context) {
