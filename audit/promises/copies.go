@@ -237,7 +237,7 @@ func (t *Trial) allDamaged() {
 	t.flags = strings.Fields("--tune flush-period=500ms --tune save-period=200ms --tune tree-bytes=16384")
 	t.open(3)
 	shell(fmt.Sprintf("seq -f 'row/%%.0f,5' 200000 > %s/rows.csv", t.dir))
-	t.do("import", t.dir+"/rows.csv")
+	t.do(importing(t.dir + "/rows.csv")...)
 	t.wait(5, 6)
 	t.stop(syscall.SIGTERM, t.all()...)
 	files, _ := filepath.Glob(t.dir + "/*/state/runs/*")

@@ -5,6 +5,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"crypto/sha3"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -24,9 +25,14 @@ import (
 // This file sends commands in the three ways, and puts their replies into one form.
 
 // expand turns a tag such as B7:4096 into a value of that size, and shrink turns it back if every byte is right.
+// With R in place of B, the value cannot be compressed.
 func expand(tag string) string {
-	if _, size, large := strings.Cut(tag, ":"); large && tag[0] == 'B' {
+	_, size, large := strings.Cut(tag, ":")
+	switch {
+	case large && tag[0] == 'B':
 		return strings.Repeat(tag+"|", int(num(size))/len(tag)+1)[:num(size)]
+	case large && tag[0] == 'R':
+		return tag + "|" + string(sha3.SumSHAKE128([]byte(tag), int(num(size))-len(tag)-1))
 	}
 	return tag
 }

@@ -260,7 +260,7 @@ func (s Stage) imports() {
 	}
 	must(os.WriteFile(file, []byte(csv.String()), 0o644) == nil, file)
 	ask := s.rest[0].ask
-	first := s.command("import", file)
+	first := s.command(importing(file)...)
 	must(first.Start() == nil, "import")
 	for end := now() + time.Minute; ask("STOCK.GET", row(0)) != "[5 0]" && now() < end; {
 	}
@@ -281,7 +281,7 @@ func (s Stage) imports() {
 	}
 	say("   the import was stopped by signal %d when %d of %d watched rows had arrived", how, sell(), rows/499+1)
 	time.Sleep(pick(s.r, time.Second, 15*time.Second, 25*time.Second))
-	out, _ := s.larch("import", file)
+	out, _ := s.larch(importing(file)...)
 	if how == syscall.SIGSTOP {
 		sell()
 		time.Sleep(s.window() * 12 / 10)

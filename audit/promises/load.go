@@ -46,7 +46,7 @@ func keyName(lane, i int) string { return fmt.Sprintf("%c/%06d", 'a'+lane, i) }
 func pick[T any](r *rand.Rand, from ...T) T { return from[r.IntN(len(from))] }
 
 func between(r *rand.Rand, lo, hi time.Duration) time.Duration {
-	return lo + time.Duration(r.Int64N(int64(hi-lo)))
+	return lo + time.Duration(r.Int64N(int64(hi-lo)+1))
 }
 
 func (l *Load) newKey(lane int, kind string) *Key {

@@ -22,6 +22,7 @@ type Trial struct {
 	name, promises string
 	clerks         sync.WaitGroup
 	closing        atomic.Bool
+	abandoned      atomic.Bool          // the trial has ended, so no node will answer again
 	door           atomic.Pointer[Node] // if set, the clerks use no other node
 	ledger         []*Op                // guarded by Cluster.mu
 	excused        []Span               // deliveries that were acknowledged in these may be lost
@@ -84,6 +85,17 @@ var trials = []struct {
 	{"deaths-among-merges", "P39 P68", (*Trial).deathsAmongMerges},
 	{"restore-into-next-build", "P67 P69", func(t *Trial) { t.lostCluster(nextProgram) }},
 	{"holds-across-merges", "P68", (*Trial).holdsAcrossMerges},
+	{"shelves", "P2 P10 P13 P16", (*Trial).shelves},
+	{"upheavals", "P2 P10 P13 P16", (*Trial).upheavals},
+	{"laggards", "P2 P13 P40", (*Trial).laggards},
+	{"spilled-holds", "P15 P16 P21", (*Trial).spilledHolds},
+	{"imports-under-faults", "P55", (*Trial).importsUnderFaults},
+	{"damaged-runs", "P51", (*Trial).damagedRuns},
+	{"older-file", "P51", (*Trial).olderFile},
+	{"cramped-disks", "P45", (*Trial).crampedDisks},
+	{"outgrown-disks", "P45", (*Trial).outgrownDisks},
+	{"power-loss-on-one", "P1 P13", func(t *Trial) { t.powerLoss(1) }},
+	{"power-loss-on-three", "P1 P13", func(t *Trial) { t.powerLoss(3) }},
 }
 
 // runTrials runs those that are asked for, two at a time.
@@ -97,7 +109,7 @@ func runTrials(record *Record, dir string) {
 		turns <- true
 		running.Go(func() {
 			defer func() { <-turns }()
-			c := newCluster(record, filepath.Join(dir, trial.name), 22000+200*i, 3)
+			c := newCluster(record, filepath.Join(dir, trial.name), 2000+200*i, 3) // below the ports of outgoing connections
 			t := &Trial{Stage: Stage{Cluster: c, r: rand.New(rand.NewPCG(*seed, uint64(i)))}, name: trial.name, promises: trial.promises}
 			say("the trial %s begins", t.name)
 			defer t.close()
@@ -221,6 +233,7 @@ func (t *Trial) audit() {
 }
 
 func (t *Trial) close() {
+	t.abandoned.Store(true)
 	t.closing.Store(true)
 	for _, c := range append(t.others, t.Cluster) {
 		c.end()

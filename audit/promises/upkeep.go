@@ -165,11 +165,7 @@ func (t *Trial) oneWindow() {
 
 // fullDisks gives each node a small file system, which another program fills to the last byte: first one, and then all.
 func (t *Trial) fullDisks() {
-	t.flags = []string{"--tune", "free-bytes-file="}
-	for _, name := range []string{"/n1", "/n2", "/n3"} {
-		shell(fmt.Sprintf("mkdir %s; mount -t tmpfs -o size=400m,mode=700 none %[1]s", t.dir+name))
-		defer syscall.Unmount(t.dir+name, syscall.MNT_DETACH)
-	}
+	defer t.mountSmallDisks()()
 	t.open(3)
 	defer t.keepMerging(earlyKey)()
 	fill := func(nodes ...*Node) {
@@ -223,13 +219,13 @@ func (t *Trial) files() {
 	}
 	for _, bad := range []string{"y/b,x", "y/b,-1", "y/b", "y/b,1,2", `"y/b,1`, "y/a,2", ",1", strings.Repeat("y", 1025) + ",1", "y/b,9223372036854775808"} {
 		must(os.WriteFile(file, []byte("y/a,1\n"+bad+"\ny/c,1\n"), 0o644) == nil, file)
-		_, imported := t.larch("import", file)
+		_, imported := t.larch(importing(file)...)
 		t.judge("P55", "bad-file-applied", !imported && n.ask("EXISTS", "y/a", "y/b", "y/c") == ":0", "%.20q", bad)
 	}
 	n.ask("SET", "y/b", "plain")
 	must(os.WriteFile(file, []byte("y/a,1\ny/b,1\n"), 0o644) == nil, file)
 	for run := range 2 {
-		out, imported := t.larch("import", file)
+		out, imported := t.larch(importing(file)...)
 		t.judge("P55", "refused-row-unreported", !imported && n.ask("STOCK.GET", "y/a") == "[1 0]", "run %d: %s", run, out)
 	}
 	t.audit()
