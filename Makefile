@@ -2,7 +2,7 @@
 
 GO ?= go
 
-.PHONY: build build-next dist fuzz demo sim test lint test-unit test-processes test-racing-nodes full-size mutants soak power-loss staged promises compare clean
+.PHONY: build build-next dist fuzz demo sim check test lint test-unit test-processes test-racing-nodes full-size mutants soak power-loss promises compare clean
 
 build: ## Build bin/larch, one static binary
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/larch ./cmd/larch
@@ -33,9 +33,10 @@ demo: build ## Sell stock on a local cluster while ranges split and a node dies
 
 SEEDS ?= 1000
 FROM ?= 1
+SIM_BUILD = CGO_ENABLED=0 $(GO) build -tags invariants -trimpath -o bin/sim ./internal/harness/sim/cmd/sim
 
 sim: ## Simulate SEEDS seeds starting at FROM, or replay one with its trace: make sim SEED=7
-	CGO_ENABLED=0 $(GO) build -tags invariants -trimpath -o bin/sim ./internal/harness/sim/cmd/sim
+	$(SIM_BUILD)
 	bin/sim $(if $(SEED),seed $(SEED),span --from $(FROM) --count $(SEEDS))
 
 # The tests overlap as far as the cores allow: one of the four targets at a time for every
@@ -43,6 +44,16 @@ sim: ## Simulate SEEDS seeds starting at FROM, or replay one with its trace: mak
 CORES ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 TARGETS_AT_ONCE = $(shell echo $$(($(CORES) < 8 ? 1 : $(CORES) / 8)))
 PACKAGES_AT_ONCE = $(shell echo $$(($(CORES) < 8 ? 2 : $(CORES) / 4)))
+
+# These packages' tests take from 20 s to a minute each, so make check leaves them to make test.
+SLOW_PACKAGES = internal/harness/bench|internal/harness/sim|internal/cluster/rebalancer|internal/statemachine/carts
+CHECK_SEEDS ?= 8
+
+check: lint ## The quick check, in about two minutes on four cores; see docs/testing.md
+	$(GO) test -tags invariants -short $$($(GO) list ./... | grep -Ev '/($(SLOW_PACKAGES))$$')
+	$(SIM_BUILD)
+	seq $(CHECK_SEEDS) | xargs -P $(CORES) -I N sh -c 'bin/sim seed N >/dev/null || { echo "replay it: make sim SEED=N"; exit 1; }'
+	$(GO) test -count 1 -run TestEverySaleCountsOnce ./internal/harness/e2e
 
 test: ## Everything that must pass before a change lands
 	$(MAKE) -j $(TARGETS_AT_ONCE) lint test-unit test-processes test-racing-nodes
@@ -91,12 +102,8 @@ promises: build build-next ## As root: record clients under faults, and judge ev
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/promises ./audit/promises
 	bin/promises $(FLAGS)
 
-power-loss: build ## Real losses of unsynced data, on loop devices; needs root and mkfs.ext4
-	LARCH=bin/larch unshare --net sh -c 'ip link set lo up && audit/staged/power-loss.py $(FLAGS)'
-
-staged: build ## As root: stage old bugs step by step, on real processes
-	@set -e; for script in audit/staged/*-*-*.py; do echo $$script; \
-		LARCH=bin/larch unshare --net sh -c "ip link set lo up && $$script"; done
+power-loss: ## As root: real losses of unsynced data, on loop devices
+	$(MAKE) promises FLAGS='--duration 0 --trials power-loss-on-one,power-loss-on-three $(FLAGS)'
 
 ROUNDS ?= 1
 

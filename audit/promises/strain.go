@@ -31,7 +31,7 @@ func (t *Trial) counted(event string) {
 
 // shelves sells from a million imported rows, and deletes and makes some again, while their files are compacted.
 func (t *Trial) shelves() {
-	t.flags = strings.Fields("--tune split-rate=0 --tune tree-bytes=262144 --tune save-period=500ms --tune flush-period=1s")
+	t.flags = strings.Fields("--tune split-rate=0 --tune tree-bytes=16384 --tune save-period=500ms --tune flush-period=1s")
 	t.open(3)
 	finish := t.keep(500_000, 4, 100, 20, 300)
 	t.inflict(
