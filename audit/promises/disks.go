@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"crypto/sha3"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -53,9 +54,10 @@ func (t *Trial) damagedRuns() {
 				t.wait(4, 4)
 				t.kill(n)
 			}
-			if t.awaitRebuilt(n, how) {
-				log, _ := os.ReadFile(n.data + ".log")
-				t.expect("file-not-named", bytes.Contains(log[n.logRead:], []byte(".run")), how, n.name)
+			t.awaitRebuilt(n, how)
+			log, _ := os.ReadFile(n.data + ".log")
+			if log = log[n.logRead:]; bytes.Contains(log, []byte("files are damaged")) {
+				t.expect("file-not-named", bytes.Contains(log, []byte(".run")), how, n.name)
 				named++
 			}
 		}
@@ -68,40 +70,43 @@ func (t *Trial) damagedRuns() {
 	finish()
 }
 
-// olderFile copies an older file of the same rows over the one that their leader has open. Its pages are sound, and
-// lie in the same places.
+// olderFile copies older files of the same rows over those that their leader has open. Their pages are sound, and lie
+// in the same places. The rows are too many for the leader to have them all in memory.
 func (t *Trial) olderFile() {
-	t.flags = []string{"--tune", "tree-bytes=8192"}
+	t.flags = strings.Fields("--memory 128MiB --tune tree-bytes=8192")
 	t.found(3)
 	var keys []string
-	for i := range 20_000 {
-		keys = append(keys, fmt.Sprintf("k%05d", i))
+	for i := range 50_000 {
+		keys = append(keys, fmt.Sprintf("k%05d/%x", i, sha3.SumSHAKE128(fmt.Append(nil, i), 490)))
 	}
-	load := func(count int) (largest []byte) {
+	load := func(count int) {
 		t.do(importing(t.writeCounts(keys, func(string) int { return count }), "--ranges", "1")...)
 		time.Sleep(8 * time.Second) // the rows are saved, and then compacted
-		for _, path := range runFiles(t.all()[0]) {
-			if content, _ := os.ReadFile(path); len(content) > len(largest) {
-				largest = content
-			}
-		}
-		return largest
 	}
-	older := load(1111)
-	t.need("not-replaced", !bytes.Equal(older, load(2222)) && older != nil)
-	t.do("stock", "get", keys[0]) // the leader opens its file
+	load(1111)
+	t.pause(true, t.all()[0])
+	err := faults.CopyFiles(t.dir+"/older", t.all()[0].data+"/state/runs")
+	must(err == nil, err)
+	t.pause(false, t.all()[0])
+	older, _ := filepath.Glob(t.dir + "/older/*.run")
+	load(2222)
+	for i := 0; i < len(keys); i += 1000 { // the leader opens its files
+		t.insistAll([][]string{words("STOCK.GET", keys[i])})
+	}
 	ranges := t.ranges()
 	id := fmt.Sprint("n", ranges[len(ranges)-1].Leader)
 	leader := t.all()[slices.IndexFunc(t.all(), func(n *Node) bool { return t.id(n) == id })]
 	leader.supervised.Store(true)
 	defer t.readLog(leader, crash)
-	for _, path := range runFiles(leader) {
-		must(os.WriteFile(path, older, 0o600) == nil, path)
-	}
-	for i := 500; i < len(keys); i += 1000 {
+	files := runFiles(leader)
+	err = faults.DamageFiles(t.r, files, len(files), faults.ExchangeFor(older))
+	must(err == nil, err)
+	for i := 250; i < len(keys); i += 500 {
 		t.expectAll("old-count-served", [][]string{words("STOCK.GET", keys[i])}, func(int) string { return "[2222 0]" })
 		t.expectAll("old-count-used", [][]string{words("STOCK.ADD", keys[i], 1, "one")}, func(int) string { return ":2223" })
 	}
+	log, _ := os.ReadFile(leader.data + ".log")
+	t.expect("harm-never-met", bytes.Contains(log, []byte(".run")), "the leader has named no file")
 }
 
 // mountSmallDisks gives each of a trial's three nodes a file system of 400 MiB, until unmount is called.

@@ -59,7 +59,7 @@ func (t *Trial) insistAll(commands [][]string) (answers []*Op, inDoubt map[strin
 func (t *Trial) expectAll(kind string, commands [][]string, want func(i int) string) {
 	answers, _ := t.insistAll(commands)
 	for i, o := range answers {
-		t.expect(kind, o.Reply == want(i), o, "and not", want(i))
+		t.expect(kind, o.Reply == want(i), "wanted", want(i), "and got", o.Reply, "in", o)
 	}
 }
 

@@ -204,8 +204,8 @@ func damages(name string, sound []string) faults.Damage {
 }
 
 // awaitRebuilt starts a damaged node whenever it exits, as a supervisor would, until its replicas agree with the
-// others. It reports whether the node noticed the damage.
-func (s Stage) awaitRebuilt(n *Node, how string) (noticed bool) {
+// others.
+func (s Stage) awaitRebuilt(n *Node, how string) {
 	n.supervised.Store(true)
 	out, well := "", false
 	for end := now() + 2*time.Minute; !well && now() < end; {
@@ -217,14 +217,12 @@ func (s Stage) awaitRebuilt(n *Node, how string) (noticed bool) {
 		}
 	}
 	s.judge("P49 P51", "not-rebuilt-after-"+how, well, "%s at %v: %s", n.name, now(), out)
-	_, err := os.Stat(n.data + "/aside")
-	if err != nil || !well { // harm that has not yet shown would stop it in a later round
+	if _, err := os.Stat(n.data + "/aside"); err != nil || !well { // harm that has not yet shown would stop it in a later round
 		s.kill(n)
 		os.RemoveAll(n.data)
 		s.start(n)
 	}
 	n.supervised.Store(false)
-	return err == nil
 }
 
 // splitsMissed has a node miss a burst of splits, and takes another away while the first is catching up with the parents and their children.
