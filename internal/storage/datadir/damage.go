@@ -80,7 +80,7 @@ func (s *Store) salvage(cause error) error {
 		return err
 	}
 	// Damage seldom comes alone, and each page that was left for later would stop the node again.
-	s.cfg.Logger.Warn("reading every range, to find which are damaged", "ranges", len(s.Metas))
+	s.cfg.Logger.Warn("reading every range, to find which are damaged", "ranges", len(s.Metas), "cause", cause)
 	found := map[keyspace.RangeID]bool{}
 	for i := range s.Metas {
 		d := s.Metas[i].Range
