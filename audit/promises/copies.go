@@ -226,6 +226,8 @@ func (t *Trial) otherFormat() {
 	t.expect("runs-on", soon(10*time.Second, func() bool { return !n.running() }))
 	t.kill(n)
 	t.expect("folder-changed", maps.Equal(before, contents(n.data)))
+	log, _ := os.ReadFile(n.data + ".log")
+	t.expect("format-not-named", strings.Contains(string(log), "format 99"))
 	os.WriteFile(file, own, 0o600)
 	n.supervised.Store(false)
 	t.start(n)
