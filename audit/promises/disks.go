@@ -201,34 +201,41 @@ func (t *Trial) outgrownDisks() {
 		split = append(split, fmt.Sprintf("large/%02d", lane))
 	}
 	t.do(split...)
-	outgrow := func(fault func()) func() {
-		return func() {
-			var reads, deletes [][]string
-			var want []string
-			for refusals, end := 0, now()+5*time.Minute; refusals < 200; {
-				t.need("never-full", now() < end)
-				var writes [][]string
-				for range 20 {
-					serial++
-					writes = append(writes, words("SET", fmt.Sprintf("large/%02d/%d", t.r.IntN(32), serial), fmt.Sprintf("R%d:100000", serial)))
-				}
-				ops, _ := pick(t.r, t.all()...).redis(never, writes...)
-				for _, o := range ops {
-					deletes = append(deletes, words("DEL", o.Words[1]))
-					if o.Reply == "OK" {
-						reads, want, refusals = append(reads, words("GET", o.Words[1])), append(want, "$"+o.Words[2]), 0
-					} else if o.Reply == "TRYAGAIN" {
-						reads, want, refusals = append(reads, words("GET", o.Words[1])), append(want, "nil"), refusals+1
-					}
-				}
-				if refusals > 0 {
-					time.Sleep(300 * time.Millisecond)
+	var reads, deletes [][]string
+	var want []string
+	fill := func() {
+		for refusals, end := 0, now()+5*time.Minute; refusals < 200; {
+			t.need("never-full", now() < end)
+			var writes [][]string
+			for range 20 {
+				serial++
+				key := fmt.Sprintf("large/%02d/%d", t.r.IntN(32), serial)
+				writes = append(writes, words("SET", key, fmt.Sprintf("R%d:100000", serial)))
+			}
+			ops, _ := pick(t.r, t.all()...).redis(never, writes...)
+			for _, o := range ops {
+				deletes = append(deletes, words("DEL", o.Words[1]))
+				switch o.Reply {
+				case "OK":
+					reads, want, refusals = append(reads, words("GET", o.Words[1])), append(want, "$"+o.Words[2]), 0
+				case "TRYAGAIN":
+					reads, want, refusals = append(reads, words("GET", o.Words[1])), append(want, "nil"), refusals+1
 				}
 			}
+			if refusals > 0 {
+				time.Sleep(300 * time.Millisecond)
+			}
+		}
+	}
+	outgrow := func(fault func()) func() {
+		return func() {
+			fill()
 			say("   %s: the disks were full after %d writes", t.name, len(deletes))
 			fault()
 			t.expectAll("wrong-value", reads, func(i int) string { return want[i] })
+			fill() // a restart gives some room back, and the deletes must do without it
 			t.insistAll(deletes)
+			reads, deletes, want = nil, nil, nil
 		}
 	}
 	t.inflict(outgrow(t.killAll), outgrow(func() { t.on(t.few).FalseStarts() }), outgrow(t.emptyMountedDisk))
