@@ -51,7 +51,7 @@ func (t *Trial) shelves() {
 
 // upheavals strikes nodes that are still dealing with the last fault. Every node works in rounds, however idle.
 func (t *Trial) upheavals() {
-	t.flags = strings.Fields(smallFiles + " --tune busy-rate=1")
+	t.flags = strings.Fields(smallFiles + " " + eagerTrims + " --tune busy-rate=1")
 	t.open(4)
 	finish := t.keep(6000, 60, 100, 20, 300)
 	stopSplits := t.meanwhile(func(r *rand.Rand) {
