@@ -110,7 +110,8 @@ func (r *Record) checkReplies(ops []*Op) bool {
 			ok = r.judge("P42", "late-answer", o.Ret <= o.Due, "%v", o) && ok
 		}
 		if !o.answered() {
-			ok = r.judge("P31", "early-stale", o.Reply != "STALE" || o.Ret-o.Call >= r.Window, "%v", o) && ok
+			undated := slices.ContainsFunc(r.Undated, func(s Span) bool { return s.From <= o.Call && o.Call <= s.To })
+			ok = r.judge("P31", "early-stale", o.Reply != "STALE" || o.Ret-o.Call >= r.Window || undated, "%v", o) && ok
 			ok = r.judge("P42", "silence", o.Reply != "SILENT", "%v", o) && ok
 		}
 	}

@@ -106,6 +106,7 @@ type Record struct {
 	Tallies map[string]*Tally
 	Calm    []Span              // when the cluster was healthy and no fault was under way
 	Stalled []Span              // when no majority could write to its disks, though reads were answered
+	Undated []Span              // when a node slept through a long outage, after which docs/time.md allows an early STALE
 	Cases   map[string]int      // by promise
 	Broken  map[string][]string // examples, by "promise kind"
 }
