@@ -210,10 +210,11 @@ func TestANodeFreezesOnlyForATrueSurvivor(t *testing.T) {
 		cloned          []keyspace.NodeID
 		outrun, freezes bool
 	}{
-		"the very folder":                {freezes: true},
-		"one that has rebooted":          {cloned: []keyspace.NodeID{1}, freezes: true},
-		"one that its node left behind":  {cloned: []keyspace.NodeID{1}, outrun: true},
-		"one that has met our own clone": {cloned: []keyspace.NodeID{1, 3}},
+		"the very folder":                                          {freezes: true},
+		"one that has rebooted":                                    {cloned: []keyspace.NodeID{1}, freezes: true},
+		"one that its node left behind":                            {cloned: []keyspace.NodeID{1}, outrun: true},
+		"one that has met our successor":                           {cloned: []keyspace.NodeID{1, 3}, freezes: true},
+		"a clone that has met ours, and that its node left behind": {cloned: []keyspace.NodeID{1, 3}, outrun: true},
 	} {
 		c, staging := withStaging(t, is.cloned...)
 		p := staging.nodes[1].PastFor(3)
@@ -224,6 +225,18 @@ func TestANodeFreezesOnlyForATrueSurvivor(t *testing.T) {
 		if n := c.nodes[3]; heard || (n.frozenBy == later) != is.freezes || n.Abreast(false) == is.freezes {
 			t.Errorf("%s: heard %v, frozen by %v, serving %v", name, heard, n.frozenBy, n.Abreast(false))
 		}
+	}
+}
+
+// Copies of all folders were recovered, and a node has joined them. It has no past that their originals could check.
+func TestANodeDoesNotFreezeForAStrangerThatHasMetItsCopy(t *testing.T) {
+	c, staging := withStaging(t, 1, 3)
+	p := staging.nodes[1].PastFor(3)
+	p.Lineage = keyspace.NewLineage(5, 0)
+	const stranger = 9
+	n := c.nodes[3]
+	if n.meetLaterLineage(stranger, p); n.frozenBy != 0 {
+		t.Error("it has frozen")
 	}
 }
 

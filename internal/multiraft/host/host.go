@@ -64,8 +64,6 @@ type Config struct {
 	RangeOf func(keyspace.RangeID) *keyspace.Descriptor
 	// RangeBefore is that of the directory.Cache. It must not block.
 	RangeBefore func(*keyspace.Descriptor) *keyspace.Descriptor
-	// ActiveFormat is that of messages between nodes. It must not block.
-	ActiveFormat func() formats.Version
 	// Removed reports whether the directory has it that a node has left. It must not block.
 	Removed func(keyspace.NodeID) bool
 	// Vouch judges an access token for another node: Done, Unauthenticated if the token is revoked, or Unavailable if
@@ -73,8 +71,6 @@ type Config struct {
 	Vouch func(command.Credential) command.Status
 	// Replicated reports whether ranges are meant to have more than one replica. It must not block.
 	Replicated func() bool
-	// MoveConfirmed reports whether the other nodes rule out a later folder of this node. It must not block.
-	MoveConfirmed func() bool
 	// Abreast reports whether the node may serve, having listened long enough to know that larch recover did not give
 	// it up while it was away. byItself asks on behalf of a range that has no other voter. It must be cheap.
 	Abreast func(byItself bool) bool
@@ -208,7 +204,7 @@ type pools struct {
 	background       sched.Pool // routine checksums, and measuring ranges
 	verify           sched.Pool // checksums that an operator awaits
 	survey           sched.Pool // of carts, which must not wait behind checksums to expire
-	history          sched.Pool // reads of it, for which no write must wait
+	history          sched.Pool // reads of it and listings of holds, for which no write must wait
 	install          sched.Pool // on apply workers, new replicas would hold up every range
 }
 
@@ -314,7 +310,12 @@ func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,
 		Check: func(b []byte, from keyspace.NodeID, checks []readindex.TermCheck) []byte {
 			h.excuses.voidChecks(from, checks)
-			return h.ranges.checkTerms(b, checks, cfg.Vouch)
+			return h.ranges.checkTerms(b, checks, func(token command.Credential) command.Status {
+				if token.Given() && cfg.Removed(from) { // a revocation may not have waited for that node
+					return command.Unavailable
+				}
+				return cfg.Vouch(token)
+			})
 		},
 		Denied: h.denied, Live: h.isLive, Vouchers: h.vouchers,
 	})

@@ -2,12 +2,10 @@ package apply
 
 import (
 	"errors"
-	"strings"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/statemachine/dedup"
 	"github.com/larchkv/larch/internal/statemachine/holds"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -29,8 +27,14 @@ func (m *Machine) Read(call *command.Call, began time.Duration) (err error) {
 	switch c := &call.Commands[0]; c.Op {
 	case command.Scan:
 		result, err = m.scan(call.Key, c, began)
+	case command.LoadCheck:
+		result, err = m.checkLoad(c)
 	case command.Holds:
-		result, err = m.listHolds(call.Key, c, began)
+		page, err := m.OpenHolds(call, began)
+		if page == nil {
+			return err
+		}
+		return page.Read(func() {})
 	case command.StockStatus:
 		result, err = m.status(call.Key, c.ID, began)
 		result.Value = nameToFollow(result.Value, c.Expect)
@@ -46,7 +50,6 @@ func (m *Machine) Read(call *command.Call, began time.Duration) (err error) {
 		var row rules.Row
 		if row, err = m.shownRow(call.Key, began); err == nil {
 			call.Results = readRow(call.Results, call.Commands, row)
-			m.tellLoss(call)
 			return nil
 		}
 	}
@@ -56,23 +59,6 @@ func (m *Machine) Read(call *command.Call, began time.Duration) (err error) {
 	}
 	call.Results = append(call.Results, result)
 	return err
-}
-
-// tellLoss gives Meta.LostIn as the N of each whole answer to a Get of an import's record. The importer must know
-// whether that record, or its absence, can be trusted.
-func (m *Machine) tellLoss(call *command.Call) {
-	if m.meta.LostIn == 0 || !readsImportRecord(call) {
-		return
-	}
-	for i := range call.Results {
-		if call.Commands[i].Op == command.Get && !call.Results[i].More {
-			call.Results[i].N = int64(m.meta.LostIn)
-		}
-	}
-}
-
-func readsImportRecord(call *command.Call) bool {
-	return strings.HasPrefix(call.Key, keyspace.ImportPrefix)
 }
 
 var errOverdue = errors.New("a hold should have expired")
@@ -165,48 +151,4 @@ func (m *Machine) scan(start string, c *command.Command, began time.Duration) (c
 		}
 	}
 	return p.Result, errors.Join(err, failure)
-}
-
-// maxListed is how many of a key's ids one page of its holds looks through. Most may have ended.
-const maxListed = 2 * command.MaxPageItems
-
-func (m *Machine) listHolds(key string, c *command.Command, began time.Duration) (command.Result, error) {
-	row, err := m.shownRow(key, began)
-	if err != nil || row.Kind == rules.Plain {
-		return command.Result{Code: command.WrongType}, err
-	}
-	var result command.Result
-	if row.Expiring() > 0 {
-		result, err = m.listSingleHolds(key, c)
-	}
-	if row.Pinned > 0 && err == nil {
-		return m.withLines(key, c, result)
-	}
-	return result, err
-}
-
-func (m *Machine) listSingleHolds(key string, c *command.Command) (command.Result, error) {
-	p, listed := newPage(c), 0
-	var malformed error
-	err := m.trees.ScanSince(statedb.IDBounds(key, c.ID), m.meta.Clock, func(name, value []byte) bool {
-		var h holds.Hold
-		if timestamp, payload := dedup.Split(value); timestamp >= m.meta.Clock && len(payload) > 0 {
-			h, malformed = holds.Decode(timestamp, payload, m.meta.Clock)
-		}
-		_, id := statedb.SplitName(name)
-		if h.Outcome.Fate == rules.Live && !p.add(command.Item{Key: strings.Clone(id), N: h.Outcome.N, M: m.millisLeft(h)}) {
-			return false
-		}
-		listed++
-		if listed == maxListed {
-			p.More, p.Value = true, strings.Clone(id)
-		}
-		return malformed == nil && !p.More
-	})
-	return p.Result, errors.Join(err, malformed)
-}
-
-// millisLeft is how long a hold is sure to last.
-func (m *Machine) millisLeft(h holds.Hold) int64 {
-	return rules.MillisLeft(h.Deadline, m.runningClock(), m.meta.Format)
 }
