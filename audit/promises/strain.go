@@ -308,5 +308,5 @@ func (t *Trial) cutImportShort(signal syscall.Signal, fault func()) {
 
 // importing returns the arguments that import a file, whose keys may be new.
 func importing(file string, flags ...string) []string {
-	return append([]string{"import", file}, flags...)
+	return append([]string{"import", file, "--create"}, flags...)
 }

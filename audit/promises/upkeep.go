@@ -217,11 +217,18 @@ func (t *Trial) files() {
 		got := other.all()[0].ask("STOCK.GET", key)
 		t.judge("P56", "key-changed", got == count, "%q has %s and not %s", key, got, count)
 	}
-	for _, bad := range []string{"y/b,x", "y/b,-1", "y/b", "y/b,1,2", `"y/b,1`, "y/a,2", ",1", strings.Repeat("y", 1025) + ",1", "y/b,9223372036854775808"} {
+	for _, bad := range []string{"y/b,x", "y/b", "y/b,1,2", `"y/b,1`, "y/a,2", strings.Repeat("y", 1025) + ",1", "y/b,9223372036854775808"} {
 		must(os.WriteFile(file, []byte("y/a,1\n"+bad+"\ny/c,1\n"), 0o644) == nil, file)
 		_, imported := t.larch(importing(file)...)
 		t.judge("P55", "bad-file-applied", !imported && n.ask("EXISTS", "y/a", "y/b", "y/c") == ":0", "%.20q", bad)
 	}
+	must(os.WriteFile(file, []byte("y/a,1\n"), 0o644) == nil, file)
+	_, imported = t.larch("import", file)
+	t.judge("P55", "key-created-unasked", !imported && n.ask("EXISTS", "y/a") == ":0", "without --create")
+	must(os.WriteFile(file, []byte("z/a,-2\n,1\nz/c,1\n"), 0o644) == nil, file)
+	out, _ = t.larch(importing(file)...)
+	t.judge("P55", "odd-rows-misread", n.ask("STOCK.GET", "z/a", "SHORT") == "[0 0 2]" && n.ask("STOCK.GET", "z/c") == "[1 0]" &&
+		strings.Contains(out, "line 2"), "a negative count and a row without a key: %s", out)
 	n.ask("SET", "y/b", "plain")
 	must(os.WriteFile(file, []byte("y/a,1\ny/b,1\n"), 0o644) == nil, file)
 	for run := range 2 {
