@@ -235,7 +235,9 @@ func (n *node) becomeMember(m *core.Member) {
 	m.Rounds.Follow(cpuload.NewMeter().Share)
 	m.Host.Admission().WatchFront(n.reactor.Delay)
 	n.reactor.Open(m.Workers, &m.Rounds.Ticker)
-	n.redis.Open(resp.Node{Router: m.Router})
+	n.redis.Open(resp.Node{
+		Router: m.Router, Cluster: m.Cluster, IDWindow: func() time.Duration { return m.Ticks.Reading().Window },
+	})
 	n.watchProblems(m)
 	n.forecastIDs(m)
 	n.metrics.registry.MustRegister(gauges{n, m})

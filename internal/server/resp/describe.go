@@ -22,7 +22,7 @@ func (c *conn) info(wanted []string) ([]byte, error) {
 		name  string
 		value any
 	}
-	s := c.server
+	s, node := c.server, c.server.node.Load()
 	sections := []struct {
 		name   string
 		fields []field
@@ -30,6 +30,8 @@ func (c *conn) info(wanted []string) ([]byte, error) {
 		{"Server", []field{
 			{"redis_version", redisVersion}, {"redis_mode", "standalone"}, {"larch_version", s.cfg.Version},
 			{"uptime_in_seconds", int64(time.Since(s.started).Seconds())},
+			{"larch_cluster_id", fmt.Sprintf("%x", node.Cluster)},
+			{"larch_id_window_ms", node.IDWindow().Milliseconds()},
 		}},
 		{"Clients", []field{
 			{"connected_clients", s.Connections()}, {"maxclients", s.cfg.MaxConnections}, {"blocked_clients", 0},

@@ -33,6 +33,14 @@ func TestInfoHasEveryFigureThatRedisCliStatPrints(t *testing.T) {
 	}
 }
 
+func TestInfoNamesTheClusterAndItsIDWindow(t *testing.T) {
+	c := serve(t, new(fake), Config{}).dial(t)
+	c.send("INFO server")
+	if info, want := c.reply(), "larch_cluster_id:c1a5\r\nlarch_id_window_ms:3600000\r\n"; !strings.Contains(info, want) {
+		t.Errorf("%q lacks %q", info, want)
+	}
+}
+
 // Under RESP3, redis-py takes the seventh field without looking.
 func TestCommandDescribesEveryVerbAsRedis7Does(t *testing.T) {
 	s := serve(t, new(fake), Config{})

@@ -183,7 +183,7 @@ func serveImpatiently(t testing.TB, submitter command.Submitter, cfg Config, pat
 }
 
 func (s testServer) open(submitter command.Submitter) {
-	s.Open(Node{Router: oneRange{submitter}})
+	s.Open(Node{Router: oneRange{submitter}, Cluster: 0xc1a5, IDWindow: func() time.Duration { return time.Hour }})
 }
 
 func serveUnopened(t testing.TB, cfg Config) testServer {

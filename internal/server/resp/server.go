@@ -45,6 +45,11 @@ type Node struct {
 		command.Submitter
 		router.Source
 	}
+	// Cluster is the cluster's id. INFO shows it, so that a client with several addresses can keep to one cluster.
+	Cluster uint64
+	// IDWindow returns the cluster's id window, or zero until the node has heard of it. INFO shows it, so that a
+	// client can end its retries in time.
+	IDWindow func() time.Duration
 }
 
 // Config is what a Server needs. Zero limits stand for the defaults.
