@@ -1,0 +1,206 @@
+"""The nodes at a client's addresses: which cluster they belong to, and the connections to them."""
+
+import contextlib
+import functools
+import os
+import random
+import re
+import ssl
+import time
+from collections.abc import Iterator, Sequence
+from typing import Any, NamedTuple
+from urllib.parse import urlsplit
+
+import redis
+
+from ._io import FAILURES, Address, Connection, Runtime
+from ._wire import error_class
+from .errors import InvalidError, LarchError, NotAppliedError, OtherClusterError, UnauthenticatedError
+
+# Once most addresses have named their cluster, the others have this many seconds in which to contradict them.
+SURVEY_GRACE = 0.5
+
+
+class Greeting(NamedTuple):
+    """What a node says of its cluster. The id window is in seconds, and zero if the node has yet to hear of it."""
+
+    cluster_id: int
+    id_window: float
+
+
+def parse_addresses(addresses: str | Sequence[str]) -> list[Address]:
+    """Reads a list of HOST:PORT, or one string of them with commas between."""
+    parsed = []
+    for address in addresses.split(",") if isinstance(addresses, str) else addresses:
+        try:
+            url = urlsplit("//" + address.strip())
+            if not url.hostname or not url.port or url.netloc != address.strip() or "@" in address:
+                raise ValueError(address)
+            parsed.append(Address(url.hostname, url.port))
+        except (AttributeError, ValueError):
+            raise InvalidError("each address must be the HOST:PORT of a node's Redis port") from None
+    if not parsed:
+        raise InvalidError("there must be at least one address")
+    return list(dict.fromkeys(parsed))
+
+
+def describe_failure(address: Address, failure: Exception) -> LarchError:
+    """Says why a node could not be used. A `NotAppliedError` may pass, and any other needs somebody to mend it."""
+    message = f"{address}: {str(failure) or 'no reply in time'}"
+    if isinstance(failure, redis.ResponseError) and error_class(str(failure)) is UnauthenticatedError:
+        return UnauthenticatedError(message)
+    if isinstance(failure.__context__, ssl.SSLCertVerificationError):
+        return InvalidError(message)
+    return NotAppliedError(message)
+
+
+class Nodes:
+    """Lends connections, each of which has shown that it leads to the client's one cluster.
+
+    A connection comes back only if every command on it has been answered. So a late reply reaches no other call.
+    """
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        addresses: str | Sequence[str],
+        tls: ssl.SSLContext | None,
+        token: str | None,
+        cluster_id: str | None,
+        max_connections: int,
+    ) -> None:
+        if tls is not None and not isinstance(tls, ssl.SSLContext):
+            raise InvalidError("tls must be an ssl.SSLContext, as from ssl.create_default_context(cafile='ca.crt')")
+        if token and not tls:
+            raise InvalidError("a token needs tls, or it would be sent in the clear")
+        if cluster_id is not None and not re.fullmatch("[0-9a-fA-F]{1,16}", cluster_id):
+            raise InvalidError("cluster_id must be the id that larch status shows")
+        if max_connections < 1:
+            raise InvalidError("max_connections must be at least 1")
+        self.addresses = parse_addresses(addresses)
+        self.preferred = self.addresses[0]  # Where the next call begins.
+        self.closed = False
+        self.surveyed = False
+        self._cluster_id = None if cluster_id is None else int(cluster_id, 16)
+        self._runtime, self._tls, self._token, self._max_connections = runtime, tls, token, max_connections
+        self._begin_process()
+
+    def _begin_process(self) -> None:
+        self._pid = os.getpid()
+        self._idle: dict[Address, list[Connection]] = {address: [] for address in self.addresses}
+        self._surveying = self._runtime.semaphore(1)
+        self.in_use = self._runtime.semaphore(self._max_connections)  # A borrower holds a place in this.
+
+    def forget_parent_process(self) -> None:
+        """After a fork, gives up the connections and locks that belong to the parent."""
+        if self._pid != os.getpid():
+            self._begin_process()
+
+    def after(self, address: Address) -> Address:
+        """Returns the address to try after this one."""
+        return self.addresses[(self.addresses.index(address) + 1) % len(self.addresses)]
+
+    async def survey(self, patience: float, deadline: float) -> None:
+        """Asks all addresses for their cluster, before the first command. The client keeps to it for good."""
+        if not await self._surveying.acquire(deadline - time.monotonic()):
+            raise NotAppliedError("no node has answered yet")
+        try:
+            if not self.surveyed:
+                self._choose_cluster(await self._ask_all(patience, deadline))
+        finally:
+            self._surveying.release()
+
+    async def _ask_all(self, patience: float, deadline: float) -> dict[Address, Greeting | LarchError]:
+        answers: dict[Address, Greeting | LarchError] = {}
+
+        async def ask(address: Address) -> bool:
+            """Reports whether most addresses have now answered."""
+            try:
+                connection, answers[address] = await self._connect(address, patience, deadline)
+            except LarchError as error:
+                answers[address] = error
+                return False
+            connection.abort()
+            return 2 * sum(isinstance(answer, Greeting) for answer in answers.copy().values()) > len(self.addresses)
+
+        jobs = [functools.partial(ask, address) for address in self.addresses]
+        await self._runtime.run_together(jobs, min(SURVEY_GRACE, patience))
+        return answers.copy()  # A job that was left behind may still write to the original.
+
+    def _choose_cluster(self, answers: dict[Address, Greeting | LarchError]) -> None:
+        clusters = {address: answer.cluster_id for address, answer in answers.items() if isinstance(answer, Greeting)}
+        if len(set(clusters.values())) > 1:
+            found = ", ".join(f"{address} is of {cluster:x}" for address, cluster in clusters.items())
+            raise OtherClusterError(
+                f"the addresses belong to different clusters: {found}; mend them, or give cluster_id"
+            )
+        if not clusters:
+            problems = [answer for answer in answers.values() if isinstance(answer, LarchError)]
+            kinds = [type(problem) for problem in problems]
+            kind = next((k for k in (UnauthenticatedError, NotAppliedError) if k in kinds), kinds[0])
+            raise kind("; ".join(map(str, problems)))
+        self.preferred = random.choice(list(clusters))  # Programs that have the same list spread over its nodes.
+        self._cluster_id = clusters[self.preferred]
+        self.surveyed = True
+
+    async def borrow(self, address: Address, patience: float, deadline: float) -> Connection:
+        """Returns a connection for the caller alone, who must give it back or abort it."""
+        for connection in self._take_idle(address):
+            if connection.is_sound():
+                return connection
+            connection.abort()
+        return (await self._connect(address, patience, deadline))[0]
+
+    def _take_idle(self, address: Address) -> Iterator[Connection]:
+        with contextlib.suppress(IndexError):  # Another thread may take the last one at any moment.
+            while True:
+                yield self._idle[address].pop()
+
+    def give_back(self, address: Address, connection: Connection) -> None:
+        """Keeps a connection on which nothing is unanswered."""
+        self._idle[address].append(connection)
+        if self.closed:
+            self._drop_idle(address)
+
+    def note_failure(self, address: Address) -> None:
+        """Turns later calls away from a node that has failed, and closes the idle connections to it."""
+        self._drop_idle(address)
+        if self.preferred == address:
+            self.preferred = self.after(address)
+
+    def close(self) -> None:
+        """Closes the idle connections, and each of the others when it comes back."""
+        self.closed = True
+        for address in self.addresses:
+            self._drop_idle(address)
+
+    def _drop_idle(self, address: Address) -> None:
+        for connection in self._take_idle(address):
+            connection.abort()
+
+    async def _connect(self, address: Address, patience: float, deadline: float) -> tuple[Connection, Greeting]:
+        connection = self._runtime.connection(address, self._tls, self._token)
+        try:
+            await connection.open(max(min(patience, deadline - time.monotonic()), 1e-6))
+            return connection, await self.greet(address, connection, patience, deadline)
+        except BaseException as failure:
+            connection.abort()
+            if isinstance(failure, FAILURES):
+                raise describe_failure(address, failure) from failure
+            raise
+
+    async def greet(self, address: Address, connection: Connection, patience: float, deadline: float) -> Greeting:
+        """Asks a node about its cluster, and refuses any cluster but the client's."""
+        replies: list[Any] = []
+        await connection.exchange([[b"INFO", b"server"]], replies, patience, deadline)
+        if isinstance(replies[0], redis.ResponseError):
+            raise replies[0]
+        info = replies[0] if isinstance(replies[0], bytes) else b""
+        cluster_id = re.search(rb"larch_cluster_id:([0-9a-f]+)", info)
+        id_window_ms = re.search(rb"larch_id_window_ms:(\d+)", info)
+        if not cluster_id or not id_window_ms:
+            raise OtherClusterError(f"{address} names no cluster: it is not a Larch node, or needs an upgrade")
+        greeting = Greeting(int(cluster_id[1], 16), int(id_window_ms[1]) / 1000)
+        if self._cluster_id not in (None, greeting.cluster_id):
+            raise OtherClusterError(f"{address} is of cluster {greeting.cluster_id:x}, not {self._cluster_id:x}")
+        return greeting

@@ -1,0 +1,182 @@
+"""Sends commands until each has an outcome: through which node, how often, and for how long."""
+
+import math
+import random
+import time
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+from ._batches import waves
+from ._calls import Call
+from ._io import FAILURES, Address, Connection, Runtime
+from ._nodes import Nodes, describe_failure
+from ._wire import MAX_WORDS, Command
+from .errors import ClosedError, InvalidError, LarchError, NotAppliedError, OutcomeUnknownError
+
+# A sound node answers within 3.75 s, if only with TRYAGAIN or UNKNOWN. One that is silent for longer is frozen.
+MAX_PATIENCE = 4.0
+FIRST_PAUSE, LONGEST_PAUSE = 0.01, 0.5
+# A retry needs a quarter longer than the refusal before it took, and some spare time: this, or a fifth of the timeout.
+MAX_SPARE_TIME = 0.5
+
+
+def checked_timeout(timeout: float) -> float:
+    """Refuses a timeout that is not a positive number of seconds."""
+    if not isinstance(timeout, int | float) or not 0 < timeout < math.inf:
+        raise InvalidError(f"the timeout must be a positive number of seconds, not {timeout!r}")
+    return timeout
+
+
+async def send_one(runtime: Runtime, nodes: Nodes, command: Command[Any], timeout: float) -> Any:
+    """Returns a command's result, or raises its error."""
+    call = Call(command)
+    await Sender(runtime, nodes, timeout, command.wait).settle([call])
+    if isinstance(call.outcome, LarchError):
+        raise call.outcome
+    return call.outcome
+
+
+async def send_batch(
+    runtime: Runtime, nodes: Nodes, commands: Iterable[Command[Any]], timeout: float, ordered: bool
+) -> list[Any]:
+    """Returns each command's result or error."""
+    calls = [Call(command) for command in commands]
+    sender = Sender(runtime, nodes, timeout, sum(call.command.wait for call in calls))
+    unsettled = False
+    for wave in waves(calls) if ordered else [calls]:
+        if unsettled:
+            for call in wave:
+                call.give_up(NotAppliedError("not sent, since an earlier command of its batch got no definite answer"))
+        else:
+            await sender.settle(wave)
+            unsettled = any(isinstance(call.outcome, NotAppliedError | OutcomeUnknownError) for call in wave)
+    return [call.outcome for call in calls]
+
+
+def _pipelines(calls: list[Call]) -> Iterator[list[Call]]:
+    """Bounds what is sent before any reply is read, since a node stops reading while its replies lie unread."""
+    first = words = 0
+    for i, call in enumerate(calls):
+        words += len(call.command.words)
+        if words > MAX_WORDS:
+            yield calls[first:i]
+            first, words = i, len(call.command.words)
+    yield calls[first:]
+
+
+class Sender:
+    """The attempts of one command or batch, which share a deadline."""
+
+    def __init__(self, runtime: Runtime, nodes: Nodes, timeout: float, wait: float) -> None:
+        self._runtime, self._nodes = runtime, nodes
+        # Even a short timeout leaves time for a second node, if there is one.
+        self._patience = min(MAX_PATIENCE, timeout / 2 if len(nodes.addresses) > 1 else timeout)
+        self._spare_time = min(MAX_SPARE_TIME, timeout / 5)
+        self._wait = max(wait, 0)
+        self._deadline = time.monotonic() + timeout + self._wait
+        self._address: Address | None = None  # The node of the next attempt, if not the one that the client prefers.
+        self._refusal_took = 0.0  # How long the latest TRYAGAIN or UNKNOWN took to come.
+
+    async def settle(self, calls: list[Call]) -> None:
+        """Ends every one of some calls, which may take effect in any order."""
+        self._nodes.forget_parent_process()
+        pause = FIRST_PAUSE
+        unusable: set[Address] = set()  # These nodes have refused the token, or are of another cluster.
+        while True:
+            try:
+                return await self._attempt(calls)
+            except LarchError as error:
+                problem = error
+            calls = [call for call in calls if not call.ended]
+            if isinstance(problem, ClosedError):
+                break
+            if not isinstance(problem, NotAppliedError):
+                # Without an address, it is the survey that has failed, which speaks for all of them.
+                unusable.update([self._address] if self._address else self._nodes.addresses)
+                if len(unusable) == len(self._nodes.addresses):
+                    break
+                problem = NotAppliedError(str(problem))
+            self._address = self._address and self._nodes.after(self._address)
+            delay, pause = random.uniform(pause / 2, pause), min(2 * pause, LONGEST_PAUSE)
+            if not self._has_time_after(delay, calls):
+                self._nodes.preferred = self._address or self._nodes.preferred
+                break
+            await self._runtime.sleep(delay)
+        for call in calls:
+            call.give_up(problem)
+
+    def _has_time_after(self, delay: float, calls: list[Call]) -> bool:
+        """Reports whether to retry. An attempt that the deadline cut short would turn "not applied" into "unknown"."""
+        is_certain = any(call.command.writes and call.doubted_since is None for call in calls)
+        needed = 1.25 * self._refusal_took + self._spare_time if is_certain and self._refusal_took else 0
+        return time.monotonic() + delay + needed < self._deadline
+
+    async def _attempt(self, calls: list[Call]) -> None:
+        """Sends the calls through one node, and raises the reason if any of them has not ended."""
+        nodes, in_use = self._nodes, self._nodes.in_use
+        if not nodes.surveyed and not nodes.closed:
+            await nodes.survey(self._patience, self._deadline)
+        if not await in_use.acquire(self._deadline - time.monotonic()):
+            raise NotAppliedError("all of max_connections stayed in use")
+        is_retry = self._address is not None
+        address = self._address = self._address or nodes.preferred
+        try:
+            if nodes.closed:
+                raise ClosedError("the client is closed")
+            connection = await nodes.borrow(address, self._patience, self._deadline)
+            try:
+                refusal = await self._send_all(address, connection, calls)
+            except BaseException:  # That includes a cancellation, after which a reply may still come.
+                connection.abort()
+                raise
+            nodes.give_back(address, connection)
+        except (*FAILURES, LarchError) as failure:
+            if time.monotonic() < self._deadline:  # A timeout that merely ran out is no fault of the node's.
+                nodes.note_failure(address)
+            raise failure if isinstance(failure, LarchError) else describe_failure(address, failure) from None
+        finally:
+            in_use.release()
+        if refusal:
+            raise NotAppliedError(f"{address}: {refusal}")
+        if is_retry:
+            nodes.preferred = address
+
+    async def _send_all(self, address: Address, connection: Connection, calls: list[Call]) -> str | None:
+        """Sends each call at most once, and returns why some have not ended, if so."""
+        id_window = 0.0
+        if any(call.doubted_since is not None for call in calls):
+            # The window is asked for afresh, since an operator can shorten it at any time.
+            id_window = (await self._nodes.greet(address, connection, self._patience, self._deadline)).id_window
+            if not id_window:
+                return "the node has yet to hear of the id window"
+        refusal = None
+        for pipeline in _pipelines(calls):
+            sent_at = time.monotonic()
+            if sent_at >= self._deadline:
+                return refusal or "the timeout passed before it could be sent"
+            if id_window:
+                pipeline = _within_window(pipeline, sent_at - id_window / 2)
+            replies: list[Any] = []
+            try:
+                words = [call.command.words for call in pipeline]
+                await connection.exchange(words, replies, self._patience + self._wait, self._deadline)
+            finally:
+                for call, reply in zip(pipeline, replies, strict=False):
+                    call.take_reply(reply, sent_at)
+                    if not call.ended:
+                        refusal = str(reply).replace("\t", " ")
+                for call in pipeline[len(replies) :]:
+                    call.doubt(sent_at)
+            if refusal:
+                self._refusal_took = time.monotonic() - sent_at
+        return refusal
+
+
+def _within_window(calls: list[Call], oldest: float) -> list[Call]:
+    """Ends the calls that were in doubt before a time, because a repeat of a forgotten id would apply again."""
+    for call in calls:
+        if call.doubted_since is not None and call.doubted_since < oldest:
+            call.give_up(
+                NotAppliedError("half of the id window has passed, so it is not safe to repeat; read the count")
+            )
+    return [call for call in calls if not call.ended]

@@ -1,0 +1,90 @@
+"""What only Python has. The tests in sdk/test run this file, with a cluster's addresses in SDK_ADDRESSES."""
+
+import asyncio
+import os
+import pickle
+import unittest
+import uuid
+from collections.abc import Callable
+from typing import Any, assert_type
+
+import larchkv
+from larchkv import commands
+
+ADDRESSES = os.environ["SDK_ADDRESSES"]
+
+
+class PythonTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.larch = self.enterContext(larchkv.Client(ADDRESSES))
+        self.key = str(uuid.uuid4())
+
+    def test_bad_input_is_refused_before_anything_is_sent(self) -> None:
+        untyped: Any = commands
+        mistakes: list[Callable[[], object]] = [
+            lambda: untyped.stock_add("k", 1.0, "id"),
+            lambda: untyped.stock_add("k", True, "id"),
+            lambda: untyped.stock_add("k", "1", "id"),
+            lambda: untyped.stock_add("k", 1, None),
+            lambda: untyped.stock_add("k", 1, "id", force="no"),
+            lambda: untyped.cart_sell("cart", 2, ["k"]),
+            lambda: untyped.cart_sell("cart", 2, None),
+            lambda: commands.stock_add("k", 1, "\ud800"),
+            lambda: commands.stock_mget("kettle"),
+            lambda: commands.stock_mget(["k"] * 20_000),
+            lambda: commands.stock_get("k" * (5 << 20)),
+            lambda: commands.cart_commit("cart", 1, lines=iter([])),
+            lambda: self.larch.batch([untyped.stock_get]),
+            lambda: self.larch.run(commands.stock_get("k"), timeout=float("nan")),
+            lambda: larchkv.Client([]),
+            lambda: larchkv.Client("127.0.0.1"),
+            lambda: larchkv.Client("redis://127.0.0.1:7401"),
+            lambda: larchkv.Client(ADDRESSES, token="secret"),
+            lambda: larchkv.Client(ADDRESSES, cluster_id="shop"),
+            lambda: larchkv.Client(ADDRESSES, timeout=0),
+        ]
+        for number, mistake in enumerate(mistakes):
+            with self.subTest(number), self.assertRaises(larchkv.InvalidError):
+                mistake()
+
+    def test_a_key_that_is_not_utf8_can_be_passed_back(self) -> None:
+        self.larch.stock_add(self.key.encode() + b"\xff", 3, "delivery")
+        [row] = self.larch.scan(self.key, self.key.encode() + b"\xff\xff")
+        self.assertEqual(self.larch.stock_get(row.key).on_hand, 3)
+
+    def test_lines_can_be_a_mapping_or_a_carts_own(self) -> None:
+        self.larch.stock_add(self.key, 3, "delivery")
+        self.larch.cart_reserve(self.key + "/cart", 1, 600_000, {self.key: 2})
+        cart = assert_type(self.larch.cart_get(self.key + "/cart"), larchkv.Cart | None)
+        assert cart
+        self.larch.cart_commit(self.key + "/cart", cart.version, lines=cart.lines)
+        self.assertEqual(self.larch.stock_get(self.key), (1, 0, 0))
+
+    def test_an_error_keeps_its_data_between_processes(self) -> None:
+        with self.assertRaises(larchkv.InsufficientError) as caught:
+            self.larch.stock_add(self.key, -1, "sale")
+        self.assertEqual(pickle.loads(pickle.dumps(caught.exception)).shortages, [(self.key, 0)])
+
+    def test_a_fork_shares_no_connection_with_its_parent(self) -> None:
+        self.larch.stock_add(self.key + "/1", 1, "delivery")
+        self.larch.stock_add(self.key + "/2", 2, "delivery")
+        child = os.fork()
+        count, right = 1 if child else 2, False
+        try:
+            right = all(self.larch.stock_get(f"{self.key}/{count}").on_hand == count for _ in range(300))
+        finally:
+            if not child:
+                os._exit(0 if right else 1)
+        self.assertEqual((right, os.waitpid(child, 0)[1]), (True, 0))
+
+    def test_more_tasks_than_connections_all_get_their_own_answers(self) -> None:
+        async def add_all() -> list[int]:
+            async with larchkv.AsyncClient(ADDRESSES, max_connections=4, timeout=60) as larch:
+                assert_type(await larch.stock_get(self.key), larchkv.Stock)
+                return await asyncio.gather(*(larch.stock_add(f"{self.key}/{n}", n, "id") for n in range(1, 101)))
+
+        self.assertEqual(asyncio.run(add_all()), list(range(1, 101)))
+
+
+if __name__ == "__main__":
+    unittest.main()
