@@ -1,0 +1,148 @@
+/** Sends commands until each has an outcome: through which node, how often, and for how long. */
+
+import {setTimeout as sleep} from "node:timers/promises";
+import type {Call} from "./calls.js";
+import type {Address, Connection, Limits} from "./connection.js";
+import {ClosedError, LarchError, NotAppliedError} from "./errors.js";
+import {describeFailure, type Nodes} from "./nodes.js";
+import {MAX_WORDS} from "./wire.js";
+
+// A sound node answers within 3.75 s, if only with TRYAGAIN or UNKNOWN. One that is silent for longer is frozen.
+const MAX_PATIENCE_MS = 4000;
+const FIRST_PAUSE_MS = 10;
+const LONGEST_PAUSE_MS = 500;
+// A retry needs a quarter longer than the refusal before it took, and some spare time: this, or a fifth of the timeout.
+const MAX_SPARE_MS = 500;
+
+/** Bounds what is sent at once, so that an outage leaves the rest of a long batch certainly not applied. */
+function pipelines(calls: Call[]): Call[][] {
+  const result: Call[][] = [];
+  let first = 0, words = 0;
+  calls.forEach((call, i) => {
+    words += call.command.words.length;
+    if (words <= MAX_WORDS) return;
+    result.push(calls.slice(first, i));
+    first = i;
+    words = call.command.words.length;
+  });
+  return first === 0 ? [calls] : [...result, calls.slice(first)];
+}
+
+/** Ends the calls that were in doubt before a time, because a repeat of a forgotten id would apply again. */
+function withinWindow(calls: Call[], oldest: number): Call[] {
+  for (const call of calls) {
+    if ((call.doubtedSince ?? Infinity) >= oldest) continue;
+    call.giveUp(new NotAppliedError("half of the id window has passed, so it is not safe to repeat; read the count"));
+  }
+  return calls.filter(call => !call.ended);
+}
+
+/** The attempts of one command or batch, which share a deadline. */
+export class Sender {
+  readonly #nodes: Nodes;
+  readonly #limits: Limits;
+  readonly #waitMs: number;
+  readonly #spareMs: number;
+  /** The node of the next attempt, if not the one that the client prefers. */
+  #address: Address | undefined;
+  /** How long the latest TRYAGAIN or UNKNOWN took to come. */
+  #refusalTookMs = 0;
+
+  constructor(nodes: Nodes, timeoutMs: number, waitMs: number) {
+    this.#nodes = nodes;
+    this.#waitMs = waitMs;
+    this.#spareMs = Math.min(MAX_SPARE_MS, timeoutMs / 5);
+    // Even a short timeout leaves time for a second node, if there is one.
+    const patienceMs = Math.min(MAX_PATIENCE_MS, nodes.addresses.length > 1 ? timeoutMs / 2 : timeoutMs);
+    this.#limits = {patienceMs, deadline: performance.now() + timeoutMs + waitMs};
+  }
+
+  /** Ends every one of some calls, which may take effect in any order. */
+  async settle(calls: Call[]): Promise<void> {
+    let problem = await this.#attempt(calls);
+    if (!problem) return;
+    const nodes = this.#nodes;
+    const unusable = new Set<Address>(); // These nodes have refused the token, or are of another cluster.
+    for (let pauseMs = FIRST_PAUSE_MS; !(problem instanceof ClosedError); pauseMs *= 2) {
+      calls = calls.filter(call => !call.ended);
+      if (!(problem instanceof NotAppliedError)) {
+        // Without an address, it is the survey that has failed, which speaks for all of them.
+        for (const address of this.#address ? [this.#address] : nodes.addresses) unusable.add(address);
+        if (unusable.size === nodes.addresses.length) break;
+        problem = new NotAppliedError(problem.message);
+      }
+      this.#address &&= nodes.after(this.#address);
+      const delayMs = Math.min(pauseMs, LONGEST_PAUSE_MS) * (1 - Math.random() / 2);
+      if (!this.#hasTimeAfter(delayMs, calls)) {
+        nodes.preferred = this.#address ?? nodes.preferred;
+        break;
+      }
+      await sleep(delayMs);
+      problem = await this.#attempt(calls);
+      if (!problem) return;
+    }
+    for (const call of calls) if (!call.ended) call.giveUp(problem);
+  }
+
+  /** Reports whether to retry. An attempt that the deadline cut short would turn "not applied" into "unknown". */
+  #hasTimeAfter(delayMs: number, calls: Call[]): boolean {
+    const isCertain = calls.some(call => call.command.writes && call.doubtedSince === undefined);
+    const neededMs = isCertain && this.#refusalTookMs ? 1.25 * this.#refusalTookMs + this.#spareMs : 0;
+    return performance.now() + delayMs + neededMs < this.#limits.deadline;
+  }
+
+  /** Sends the calls through one node, and returns the reason if any of them has not ended. */
+  async #attempt(calls: Call[]): Promise<LarchError | undefined> {
+    const nodes = this.#nodes;
+    if (nodes.closed) return new ClosedError("the client is closed");
+    if (!nodes.surveyed) {
+      const problem = await nodes.survey(this.#limits).catch((error: unknown) => error);
+      if (problem instanceof LarchError) return problem;
+    }
+    const isRetry = this.#address !== undefined;
+    const address = (this.#address ??= nodes.preferred);
+    let own: Connection | undefined;
+    try {
+      if (this.#waitMs) own = await nodes.borrow(address, this.#limits);
+      const connection = own ?? nodes.shared(address) ?? (await nodes.openShared(address, this.#limits));
+      const refusal = await this.#sendAll(address, connection, calls);
+      if (refusal) return new NotAppliedError(`${address.text}: ${refusal}`);
+      if (isRetry) nodes.preferred = address;
+      return undefined;
+    } catch (failure) {
+      // A timeout that merely ran out is no fault of the node's.
+      if (performance.now() < this.#limits.deadline) nodes.noteFailure(address);
+      return describeFailure(address, failure);
+    } finally {
+      if (own) nodes.giveBack(address, own);
+    }
+  }
+
+  /** Sends each call at most once, and returns why some have not ended, if so. */
+  async #sendAll(address: Address, connection: Connection, calls: Call[]): Promise<string | undefined> {
+    let idWindowMs = 0;
+    if (calls.some(call => call.doubtedSince !== undefined)) {
+      // The window is asked for afresh, since an operator can shorten it at any time.
+      ({idWindowMs} = await this.#nodes.greet(address, connection, this.#limits));
+      if (!idWindowMs) return "the node has yet to hear of the id window";
+    }
+    const limits = {patienceMs: this.#limits.patienceMs + this.#waitMs, deadline: this.#limits.deadline};
+    let refusal: string | undefined;
+    for (let pipeline of pipelines(calls)) {
+      const sentAt = performance.now();
+      if (sentAt >= limits.deadline) return refusal ?? "the timeout passed before it could be sent";
+      if (!connection.isSound) return refusal ?? "the connection was lost before it could be sent";
+      if (idWindowMs) pipeline = withinWindow(pipeline, sentAt - idWindowMs / 2);
+      if (pipeline.length === 0) continue;
+      const {replies, failure} = await connection.exchange(pipeline.map(call => call.command.words), limits);
+      for (const [i, call] of pipeline.entries()) {
+        if (i >= replies.length) call.doubt(sentAt);
+        else call.takeReply(replies[i], sentAt);
+        if (!call.ended && !failure) refusal = (replies[i] as Error).message.replaceAll("\t", " ");
+      }
+      if (failure) throw failure;
+      if (refusal) this.#refusalTookMs = performance.now() - sentAt;
+    }
+    return refusal;
+  }
+}

@@ -1,0 +1,56 @@
+// What only JavaScript has. The tests in sdk/test run this file, with a cluster's addresses in SDK_ADDRESSES.
+
+import assert from "node:assert/strict";
+import {randomUUID} from "node:crypto";
+import {test} from "node:test";
+import {Client, commands, InvalidError} from "larchkv";
+
+const addresses = process.env.SDK_ADDRESSES;
+const larch = new Client(addresses); // It is never closed, and must not keep the process running.
+
+test("bad input is refused before anything is sent", async () => {
+  const mistakes = [
+    () => commands.stockAdd("k", 2 ** 53, "id"),
+    () => commands.stockAdd("k", 1.5, "id"),
+    () => commands.stockAdd("k", "1", "id"),
+    () => commands.stockAdd("k", 1, undefined),
+    () => commands.stockAdd("k", 1, "\ud800"),
+    () => commands.stockAdd("k", 1, "id", {force: "no"}),
+    () => commands.stockSet("k", 1, "id", {ifOnhand: 3}),
+    () => commands.stockSet("k", 1, "id", 3),
+    () => commands.stockMget("kettle"),
+    () => commands.stockMget(Array(20_000).fill("k")),
+    () => commands.stockGet("k".repeat(5 << 20)),
+    () => commands.cartSell("cart", 2, ["k"]),
+    () => commands.cartSell("cart", 2, undefined),
+    () => commands.cartCommit("cart", 1, {kettle: 1}),
+    () => commands.cartCommit("cart", 1, new Map([["kettle", 1]])),
+    () => larch.batch([commands.stockGet]),
+    () => larch.run(commands.stockGet("k"), {timeoutMs: NaN}),
+    () => new Client([]),
+    () => new Client("127.0.0.1"),
+    () => new Client("redis://127.0.0.1:7401"),
+    () => new Client(addresses, {token: "secret"}),
+    () => new Client(addresses, {clusterId: "shop"}),
+    () => new Client(addresses, {timeout: 3}),
+  ];
+  for (const mistake of mistakes) await assert.rejects(async () => mistake(), InvalidError, String(mistake));
+});
+
+test("lines can be an object, a Map, or a cart's own", async () => {
+  const key = randomUUID(), cart = `${key}/cart`;
+  await larch.stockAdd(key, 5n, "delivery");
+  await larch.cartReserve(cart, 1, 600_000, {[key]: 4});
+  await larch.cartSell(cart, 2, new Map([[key, 1n]]));
+  const {version, lines} = await larch.cartGet(cart);
+  await larch.cartCommit(cart, version, {lines});
+  assert.deepEqual(await larch.stockGet(key), {onHand: 1n, held: 0n, shortfall: 0n});
+});
+
+test("a Buffer that changes after the call does not change the command", async () => {
+  const key = randomUUID(), buffer = Buffer.from(key);
+  const added = larch.stockAdd(buffer, 1, "delivery");
+  buffer.fill("x");
+  await added;
+  assert.equal((await larch.stockGet(key)).onHand, 1n);
+});
