@@ -45,8 +45,8 @@ func main() {
 	}
 	show()
 	err := larch.CartReserve(ctx, shop+"/cart-8", 1, 10*time.Minute, client.Line{Key: kettles, Quantity: 9})
-	if errors.Is(err, client.ErrInsufficient) {
-		fmt.Println("too few for cart-8")
+	if refusal, ok := errors.AsType[*client.Error](err); ok && errors.Is(err, client.ErrInsufficient) {
+		fmt.Println("too few for cart-8:", refusal.Shortages[0].Available, "available")
 	} else if err != nil {
 		log.Fatal(err)
 	}

@@ -1,0 +1,74 @@
+//go:build sdk
+
+package test
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
+)
+
+func TestTheCheckoutExamples(t *testing.T) {
+	t.Parallel()
+	const want = `on hand: 10
+the same delivery again: 10
+on hand and held: 10 2
+too few for cart-8: 8 available
+on hand and held: 8 0
+`
+	plain, secure := devtest.Start(t, devcluster.Config{Nodes: 1}).Node(0), startSecure(t)
+	token := secure.token(t, "create", "examples", "--role", "write")
+	for language, example := range map[string]func(*testing.T, *devcluster.Node) *exec.Cmd{
+		"python": func(t *testing.T, n *devcluster.Node) *exec.Cmd {
+			return python(t, "examples/python/checkout.py", n.Resp)
+		},
+		"node": func(t *testing.T, n *devcluster.Node) *exec.Cmd { return node(t, "checkout.mjs", n.Resp) },
+		"go": func(t *testing.T, n *devcluster.Node) *exec.Cmd {
+			return program(t, "go", "-C", checkout, "run", "./examples/go", n.Addr)
+		},
+	} {
+		t.Run(language, func(t *testing.T) {
+			withTLS := example(t, secure.Node)
+			withTLS.Env = append(withTLS.Env, "LARCH_CA_FILE="+secure.caFile, "LARCH_TOKEN="+token)
+			for _, cmd := range []*exec.Cmd{example(t, plain), withTLS} {
+				if got := output(t, cmd); got != want {
+					t.Errorf("%v printed:\n%s", cmd, got)
+				}
+			}
+		})
+	}
+}
+
+func TestTheMirrorPassesOverLargePlainValuesAndFollowsChanges(t *testing.T) {
+	t.Parallel()
+	interpreter, err := installPython()
+	needs(t, err)
+	c, file := devtest.Start(t, devcluster.Config{Nodes: 1}), filepath.Join(t.TempDir(), "counts.db")
+	goClient, page := dial(t, c), []byte(strings.Repeat("v", 1<<20))
+	for i := range 34 {
+		must(t, goClient.Set(t.Context(), fmt.Sprint("page", i), page))
+	}
+	must(t, goClient.StockSet(t.Context(), "teapot", 7, "count"))
+	mirror := python(t, "examples/python/mirror.py", c.Node(0).Resp, file)
+	must(t, mirror.Start())
+	defer mirror.Wait()
+	defer mirror.Process.Kill()
+	awaitRows := func(want string) {
+		eventually(t, func() error {
+			const query = "import sqlite3, sys; print(*sqlite3.connect(sys.argv[1]).execute('SELECT * FROM counts'))"
+			if out, _ := exec.Command(interpreter, "-c", query, file).Output(); string(out) != want+"\n" {
+				return fmt.Errorf("the mirror has %q", out)
+			}
+			return nil
+		})
+	}
+	awaitRows("('teapot', 7, 0)")
+	must(t, goClient.StockSet(t.Context(), "cup", 2, "count"))
+	must(t, goClient.StockDelete(t.Context(), "teapot", "discontinued"))
+	awaitRows("('cup', 2, 0)")
+}

@@ -1,0 +1,128 @@
+//go:build sdk
+
+package test
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidwall/redcon"
+)
+
+// A scripted node gives a reply as the Redis protocol has it, less the last line's end, or does one of these.
+const (
+	hangUp = "hang up"
+	freeze = "freeze" // The connection says no more.
+)
+
+const (
+	tryAgain = "-TRYAGAIN\tno majority"
+	unknown  = "-UNKNOWN no answer came in time"
+)
+
+// scripted is some nodes that greet as Larch's do, and answer other commands as a test says.
+// They share one script, so it does not matter with which of them a client begins.
+type scripted struct {
+	addresses  []string
+	listeners  []net.Listener
+	cluster    atomic.Int64
+	idWindowMs atomic.Int64
+
+	mu       sync.Mutex
+	received []string
+	nodes    []int // which node received each
+	open     []net.Conn
+}
+
+// A script returns the reply to a command, given how many came before it. Several connections may call it at once.
+type script func(command string, earlier int) string
+
+// inTurn gives some replies in order, and the last for ever.
+func inTurn(replies ...string) script {
+	return func(_ string, earlier int) string { return replies[min(earlier, len(replies)-1)] }
+}
+
+func startScripted(t *testing.T, nodes int, answer script) *scripted {
+	s := new(scripted)
+	s.cluster.Store(0xa)
+	s.idWindowMs.Store(time.Hour.Milliseconds())
+	for node := range nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		s.addresses, s.listeners = append(s.addresses, listener.Addr().String()), append(s.listeners, listener)
+		go func() {
+			for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+				go s.serve(conn, node, answer)
+			}
+		}()
+	}
+	t.Cleanup(s.kill)
+	return s
+}
+
+// kill closes every port and connection.
+func (s *scripted) kill() {
+	for _, listener := range s.listeners {
+		listener.Close()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, conn := range s.open {
+		conn.Close()
+	}
+}
+
+func (s *scripted) serve(conn net.Conn, node int, answer script) {
+	s.mu.Lock()
+	s.open = append(s.open, conn)
+	s.mu.Unlock()
+	for reader := redcon.NewReader(conn); ; {
+		read, err := reader.ReadCommand()
+		if err != nil {
+			return
+		}
+		command := strings.Join(each(read.Args, func(word []byte) string { return string(word) }), " ")
+		reply := "+OK"
+		if strings.HasPrefix(command, "INFO") {
+			info := fmt.Sprintf("larch_cluster_id:%x\r\nlarch_id_window_ms:%d\r\n", s.cluster.Load(), s.idWindowMs.Load())
+			reply = fmt.Sprintf("$%d\r\n%s", len(info), info)
+		} else if !strings.HasPrefix(command, "CLIENT") {
+			reply = answer(command, s.record(command, node))
+		}
+		switch reply {
+		case hangUp:
+			conn.Close()
+			return
+		case freeze:
+			return
+		}
+		fmt.Fprint(conn, reply, "\r\n")
+	}
+}
+
+func (s *scripted) record(command string, node int) (earlier int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.received, s.nodes = append(s.received, command), append(s.nodes, node)
+	return len(s.received) - 1
+}
+
+// log returns the commands so far, and the node that received each.
+func (s *scripted) log() (commands []string, nodes []int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.received), slices.Clone(s.nodes)
+}
+
+func (s *scripted) expectReceived(t *testing.T, want ...string) {
+	t.Helper()
+	if got, _ := s.log(); !slices.Equal(got, want) {
+		t.Errorf("the nodes received %q, want %q", got, want)
+	}
+}
