@@ -15,7 +15,7 @@ import redis.asyncio
 import larchkv
 from larchkv import commands
 
-ROUNDS, RUN_SECONDS, BATCH = 15, 0.15, 500
+ROUNDS, RUN_SECONDS, BATCH = 31, 0.1, 500
 HOST, PORT = sys.argv[1].rsplit(":", 1)
 SHOP = str(uuid.uuid4())
 KEYS = [f"{SHOP}/{n}" for n in range(BATCH)]

@@ -17,17 +17,20 @@ function identity(key: Name): string {
 }
 
 /** Puts each call in the first wave that follows every earlier call on its keys. Reads need not follow reads. */
-export function waves(calls: readonly Call[]): Call[][] {
+export function waves(calls: Call[]): Call[][] {
+  if (!calls.some(call => call.command.writes)) return [calls];
   const result: Call[][] = [];
   const afterWrites = new Map<string, number>(); // For each key, the first wave that follows all its writes so far.
   const afterAll = new Map<string, number>(); // Likewise, for its reads and writes.
   for (const call of calls) {
-    const keys = call.command.keys.map(identity);
-    const earliest = call.command.writes ? afterAll : afterWrites;
-    const wave = keys.reduce((latest, key) => Math.max(latest, earliest.get(key) ?? 0), 0);
+    const {keys, writes} = call.command;
+    const earliest = writes ? afterAll : afterWrites;
+    let wave = 0;
+    for (const key of keys) wave = Math.max(wave, earliest.get(identity(key)) ?? 0);
     for (const key of keys) {
-      if (call.command.writes) afterWrites.set(key, wave + 1);
-      afterAll.set(key, Math.max(afterAll.get(key) ?? 0, wave + 1));
+      const id = identity(key);
+      if (writes) afterWrites.set(id, wave + 1);
+      afterAll.set(id, Math.max(afterAll.get(id) ?? 0, wave + 1));
     }
     (result[wave] ??= []).push(call);
   }

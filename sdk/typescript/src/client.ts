@@ -81,18 +81,26 @@ export class Client {
   readonly feedRead = this.#method(commands.feedRead);
   readonly scan = this.#method(commands.scan);
 
-  /** Makes a function of `commands` a method that runs the command. Bad arguments reject its promise. */
+  /** Makes a function of `commands` a method that runs the command. */
   #method<A extends unknown[], T>(make: (...args: A) => Command<T>): (...args: A) => Promise<T> {
-    return async (...args) => await this.run(make(...args));
+    return (...args) => this.#run(() => make(...args), undefined);
   }
 
   /** Runs a command, and resolves to its result or rejects with a `LarchError`. */
-  async run<T>(command: Command<T>, options: RunOptions = {}): Promise<T> {
-    const {timeoutMs = this.#timeoutMs} = known(options, "timeoutMs");
-    const call = new Call(command);
-    await new Sender(this.#nodes, checkedTimeout(timeoutMs), command.waitMs).settle([call]);
-    if (call.outcome instanceof LarchError) throw call.outcome;
-    return call.outcome as T;
+  run<T>(command: Command<T>, options?: RunOptions): Promise<T> {
+    return this.#run(() => command, options);
+  }
+
+  /** Makes the command within the promise, so that bad arguments reject it. */
+  #run<T>(make: () => Command<T>, options: RunOptions | undefined): Promise<T> {
+    return new Promise((resolve, reject) => {
+      const timeoutMs = checkedTimeout((options && known(options, "timeoutMs").timeoutMs) ?? this.#timeoutMs);
+      const call = new Call(make());
+      new Sender(this.#nodes, timeoutMs, call.command.waitMs).settleOne(call, () => {
+        if (call.outcome instanceof LarchError) reject(call.outcome);
+        else resolve(call.outcome as T);
+      }, reject);
+    });
   }
 
   /**
@@ -106,10 +114,11 @@ export class Client {
   ): Promise<BatchResults<C>> {
     const {timeoutMs = this.#timeoutMs, ordered = true} = known(options, "timeoutMs", "ordered");
     const calls = batch.map(command => new Call(command));
+    if (calls.length === 0) return [] as BatchResults<C>;
     const waitMs = batch.reduce((sum, command) => sum + command.waitMs, 0);
     const sender = new Sender(this.#nodes, checkedTimeout(timeoutMs), waitMs);
     let skipped: LarchError | undefined;
-    for (const wave of ordered || calls.length === 0 ? waves(calls) : [calls]) {
+    for (const wave of ordered ? waves(calls) : [calls]) {
       if (skipped) {
         for (const call of wave) call.giveUp(skipped);
         continue;

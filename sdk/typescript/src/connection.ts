@@ -23,14 +23,21 @@ export interface Limits {
   deadline: number;
 }
 
-/** The replies that came, in order, and why there are no more if some are missing. An error is an `ErrorReply`. */
-export interface Exchange {
-  replies: unknown[];
-  failure?: Error;
+/** Takes the replies that came, in order, and why there are no more if some are missing. */
+export type OnReplies = (replies: unknown[], failure: Error | undefined) => void;
+
+/** A caller that awaits some replies, of which an error is an `ErrorReply`. */
+interface Waiter {
+  readonly begunAt: number;
+  readonly limits: Limits;
+  readonly replies: unknown[];
+  readonly done: OnReplies;
+  ended: boolean;
+  next: Waiter | undefined;
 }
 
 // Node takes a longer timer for one of a millisecond.
-const LONGEST_TIMER_MS = 2 ** 31 - 1;
+export const LONGEST_TIMER_MS = 2 ** 31 - 1;
 
 function newRedisClient({host, port}: Address, {tls, token}: Credentials, signal: AbortSignal) {
   const socket = {host, port, signal, reconnectStrategy: false as const, connectTimeout: LONGEST_TIMER_MS};
@@ -54,16 +61,21 @@ function newRedisClient({host, port}: Address, {tls, token}: Credentials, signal
 export class Connection {
   readonly #redis: ReturnType<typeof newRedisClient>;
   readonly #aborter = new AbortController(); // Only this can stop a socket that is still connecting.
-  #users = 0;
+  // The waiters form a list, from the oldest that has not ended. With a Set, the collector would double a call's cost.
+  #first: Waiter | undefined;
+  #last: Waiter | undefined;
   #retired = false;
   #heardAt = 0; // When the latest reply came, for any call.
+  // One timer serves all waiters, which is much cheaper than one for each. It fires no later than any of them is due.
+  #timer: NodeJS.Timeout | undefined;
+  #timerAt = Infinity;
 
   constructor(address: Address, credentials: Credentials) {
     this.#redis = newRedisClient(address, credentials, this.#aborter.signal);
     this.#redis.on("error", () => {
       this.retire(); // The calls that are under way get the error from their own promises.
     });
-    this.#redis.unref(); // A call's timer keeps the program running, so an idle connection need not.
+    this.#redis.unref(); // The timer keeps the program running while a call waits. An idle connection does not.
   }
 
   get isSound(): boolean {
@@ -72,57 +84,94 @@ export class Connection {
 
   /** Connects, and presents the token. */
   async open(limits: Limits): Promise<void> {
-    const {replies, failure} = await this.#collect([this.#redis.connect()], limits);
-    if (failure) throw failure;
-    if (replies[0] instanceof ErrorReply) throw replies[0];
+    await this.#one(this.#redis.connect(), limits);
   }
 
-  /** Sends commands in one pipeline. It never rejects. */
-  exchange(commands: (readonly Name[])[], limits: Limits): Promise<Exchange> {
-    return this.#collect(commands.map(words => this.#redis.sendCommand(words)), limits);
+  /** Returns the reply to one command, and rejects if that is an error. */
+  ask(words: readonly Name[], limits: Limits): Promise<unknown> {
+    return this.#one(this.#redis.sendCommand(words), limits);
   }
 
-  #collect(expected: Promise<unknown>[], {patienceMs, deadline}: Limits): Promise<Exchange> {
-    return new Promise(resolve => {
-      const replies: unknown[] = [];
-      let ended = false;
-      const begunAt = performance.now();
-      const end = (failure?: Error) => {
-        if (ended) return;
-        ended = true;
-        clearTimeout(timer);
-        this.#users--;
-        if (failure) this.#retired = true;
-        if (this.#retired) this.retire();
-        resolve(failure ? {replies, failure} : {replies});
-      };
-      const take = (reply: unknown) => {
-        if (ended) return;
-        this.#heardAt = performance.now();
-        if (replies.push(reply) === expected.length) end();
-      };
-      const fail = (error: Error) => {
-        if (error instanceof ErrorReply) take(error);
-        else end(error);
-      };
-      const msLeft = () => Math.min(Math.max(begunAt, this.#heardAt) + patienceMs, deadline) - performance.now();
-      const check = () => {
-        if (msLeft() > 0) timer = setTimeout(check, Math.min(Math.ceil(msLeft()), LONGEST_TIMER_MS));
-        else end(new Error("no reply in time"));
-      };
-      // Node keeps timers of one length in one list, which makes them cheap.
-      let timer = setTimeout(check, Math.min(Math.ceil(Math.min(patienceMs, deadline - begunAt)), LONGEST_TIMER_MS));
-      this.#users++;
-      // Replies come in order, and their promises settle in that order.
-      for (const promise of expected) promise.then(take, fail);
-    });
+  /** Sends commands in one pipeline, of which there must be some. */
+  send(commands: (readonly Name[])[], limits: Limits, done: OnReplies): void {
+    this.#collect(commands.map(words => this.#redis.sendCommand(words)), limits, done);
   }
 
   /** Closes the connection once no call is using it. Whatever has not been sent by then is dropped. */
   retire(): void {
     this.#retired = true;
-    if (this.#users > 0) return;
+    if (this.#first) return;
+    clearTimeout(this.#timer);
     if (this.#redis.isOpen) this.#redis.destroy();
     this.#aborter.abort();
+  }
+
+  #one(expected: Promise<unknown>, limits: Limits): Promise<unknown> {
+    return new Promise((resolve, reject) => {
+      this.#collect([expected], limits, ([reply], failure) => {
+        if (failure) reject(failure);
+        else if (reply instanceof ErrorReply) reject(reply);
+        else resolve(reply);
+      });
+    });
+  }
+
+  #collect(expected: Promise<unknown>[], limits: Limits, done: OnReplies): void {
+    const waiter: Waiter = {begunAt: performance.now(), limits, replies: [], done, ended: false, next: undefined};
+    if (this.#first && this.#last) {
+      this.#last.next = waiter;
+    } else {
+      this.#first = waiter;
+      this.#timer?.ref();
+    }
+    this.#last = waiter;
+    this.#wakeBy(this.#dueAt(waiter));
+    const take = (reply: unknown) => {
+      this.#heardAt = performance.now();
+      if (waiter.replies.push(reply) === expected.length) this.#end(waiter, undefined);
+    };
+    const fail = (error: Error) => {
+      if (error instanceof ErrorReply) take(error);
+      else this.#end(waiter, error);
+    };
+    // Replies come in order, and their promises settle in that order.
+    for (const promise of expected) promise.then(take, fail);
+  }
+
+  #end(waiter: Waiter, failure: Error | undefined): void {
+    if (waiter.ended) return;
+    waiter.ended = true;
+    for (let gone = this.#first; gone?.ended; gone = this.#first) {
+      this.#first = gone.next;
+      gone.next = undefined; // Garbage in the old generation would otherwise keep all later waiters alive.
+    }
+    if (!this.#first) this.#timer?.unref();
+    if (failure || this.#retired) this.retire();
+    waiter.done(failure ? [...waiter.replies] : waiter.replies, failure); // After a failure, late replies may come.
+  }
+
+  #dueAt({begunAt, limits}: Waiter): number {
+    return Math.min(Math.max(begunAt, this.#heardAt) + limits.patienceMs, limits.deadline);
+  }
+
+  #wakeBy(time: number): void {
+    if (time >= this.#timerAt) return;
+    clearTimeout(this.#timer);
+    this.#timerAt = time;
+    this.#timer = setTimeout(() => {
+      this.#endOverdue();
+    }, Math.min(Math.max(time - performance.now(), 1), LONGEST_TIMER_MS));
+  }
+
+  #endOverdue(): void {
+    const now = performance.now();
+    this.#timerAt = Infinity;
+    const overdue = [];
+    for (let waiter = this.#first; waiter; waiter = waiter.next) {
+      if (this.#dueAt(waiter) <= now) overdue.push(waiter);
+      else this.#wakeBy(this.#dueAt(waiter));
+    }
+    const failure = new Error("no reply in time");
+    for (const waiter of overdue) this.#end(waiter, failure);
   }
 }

@@ -1,7 +1,7 @@
 /** The nodes at a client's addresses: which cluster they belong to, and the connections to them. */
 
 import {ErrorReply} from "@redis/client";
-import {type Address, Connection, type Credentials, type Limits} from "./connection.js";
+import {type Address, Connection, type Credentials, type Limits, LONGEST_TIMER_MS} from "./connection.js";
 import {InvalidError, LarchError, NotAppliedError, OtherClusterError, UnauthenticatedError} from "./errors.js";
 import {errorClass, type ErrorClass} from "./wire.js";
 
@@ -44,7 +44,7 @@ export function describeFailure(address: Address, cause: unknown): LarchError {
 async function until<T>(deadline: number, work: Promise<T>): Promise<T> {
   let timer;
   const late = new Promise<never>((_, reject) => {
-    const ms = Math.min(deadline - performance.now(), 2 ** 31 - 1);
+    const ms = Math.min(Math.max(deadline - performance.now(), 1), LONGEST_TIMER_MS);
     timer = setTimeout(() => { reject(new NotAppliedError("no node has answered yet")); }, ms);
   });
   try {
@@ -192,11 +192,9 @@ export class Nodes {
 
   /** Asks a node about its cluster, and refuses any cluster but the client's. */
   async greet(address: Address, connection: Connection, limits: Limits): Promise<Greeting> {
-    const {replies: [info], failure} = await connection.exchange([["INFO", "server"]], limits);
-    if (failure) throw failure;
-    if (info instanceof ErrorReply) throw info;
-    const clusterId = /larch_cluster_id:([0-9a-f]+)/.exec(String(info))?.[1];
-    const idWindowMs = /larch_id_window_ms:(\d+)/.exec(String(info))?.[1];
+    const info = String(await connection.ask(["INFO", "server"], limits));
+    const clusterId = /larch_cluster_id:([0-9a-f]+)/.exec(info)?.[1];
+    const idWindowMs = /larch_id_window_ms:(\d+)/.exec(info)?.[1];
     if (!clusterId || !idWindowMs) {
       throw new OtherClusterError(`${address.text} names no cluster: it is not a Larch node, or needs an upgrade`);
     }

@@ -2,7 +2,7 @@
 
 import {setTimeout as sleep} from "node:timers/promises";
 import type {Call} from "./calls.js";
-import type {Address, Connection, Limits} from "./connection.js";
+import type {Address, Connection, Limits, OnReplies} from "./connection.js";
 import {ClosedError, LarchError, NotAppliedError} from "./errors.js";
 import {describeFailure, type Nodes} from "./nodes.js";
 import {MAX_WORDS} from "./wire.js";
@@ -59,8 +59,39 @@ export class Sender {
 
   /** Ends every one of some calls, which may take effect in any order. */
   async settle(calls: Call[]): Promise<void> {
-    let problem = await this.#attempt(calls);
-    if (!problem) return;
+    const problem = await this.#attempt(calls);
+    if (problem) await this.#retry(calls, problem);
+  }
+
+  /**
+   * Is `settle` for one call. If the preferred node's connection is open, the first attempt makes no promise, since
+   * the layers of promises would cost a third of a call's time.
+   */
+  settleOne(call: Call, done: () => void, crashed: (bug: unknown) => void): void {
+    const address = this.#nodes.preferred;
+    const connection = this.#waitMs ? undefined : this.#nodes.shared(address);
+    if (!connection) {
+      this.settle([call]).then(done, crashed);
+      return;
+    }
+    const sentAt = performance.now();
+    connection.send([call.command.words], this.#limits, (replies, failure) => {
+      try {
+        const refusal = this.#takeReplies([call], replies, sentAt);
+        if (call.ended) {
+          done();
+          return;
+        }
+        this.#address = address;
+        this.#retry([call], this.#describe(address, failure ?? refusal)).then(done, crashed);
+      } catch (bug) {
+        crashed(bug);
+      }
+    });
+  }
+
+  async #retry(calls: Call[], firstProblem: LarchError): Promise<void> {
+    let problem: LarchError | undefined = firstProblem;
     const nodes = this.#nodes;
     const unusable = new Set<Address>(); // These nodes have refused the token, or are of another cluster.
     for (let pauseMs = FIRST_PAUSE_MS; !(problem instanceof ClosedError); pauseMs *= 2) {
@@ -106,13 +137,11 @@ export class Sender {
       if (this.#waitMs) own = await nodes.borrow(address, this.#limits);
       const connection = own ?? nodes.shared(address) ?? (await nodes.openShared(address, this.#limits));
       const refusal = await this.#sendAll(address, connection, calls);
-      if (refusal) return new NotAppliedError(`${address.text}: ${refusal}`);
+      if (refusal) return this.#describe(address, refusal);
       if (isRetry) nodes.preferred = address;
       return undefined;
     } catch (failure) {
-      // A timeout that merely ran out is no fault of the node's.
-      if (performance.now() < this.#limits.deadline) nodes.noteFailure(address);
-      return describeFailure(address, failure);
+      return this.#describe(address, failure);
     } finally {
       if (own) nodes.giveBack(address, own);
     }
@@ -134,15 +163,35 @@ export class Sender {
       if (!connection.isSound) return refusal ?? "the connection was lost before it could be sent";
       if (idWindowMs) pipeline = withinWindow(pipeline, sentAt - idWindowMs / 2);
       if (pipeline.length === 0) continue;
-      const {replies, failure} = await connection.exchange(pipeline.map(call => call.command.words), limits);
-      for (const [i, call] of pipeline.entries()) {
-        if (i >= replies.length) call.doubt(sentAt);
-        else call.takeReply(replies[i], sentAt);
-        if (!call.ended && !failure) refusal = (replies[i] as Error).message.replaceAll("\t", " ");
-      }
+      const [replies, failure] = await new Promise<Parameters<OnReplies>>(resolve => {
+        connection.send(pipeline.map(call => call.command.words), limits, (...outcome) => { resolve(outcome); });
+      });
+      refusal = this.#takeReplies(pipeline, replies, sentAt) ?? refusal;
       if (failure) throw failure;
-      if (refusal) this.#refusalTookMs = performance.now() - sentAt;
     }
     return refusal;
+  }
+
+  /** Gives each call its reply, and doubts those that have none. Returns a reply that asks for another attempt. */
+  #takeReplies(calls: Call[], replies: unknown[], sentAt: number): string | undefined {
+    let refusal: string | undefined;
+    calls.forEach((call, i) => {
+      if (i >= replies.length) {
+        call.doubt(sentAt);
+        return;
+      }
+      call.takeReply(replies[i], sentAt);
+      if (!call.ended) refusal = (replies[i] as Error).message.replaceAll("\t", " ");
+    });
+    if (refusal) this.#refusalTookMs = performance.now() - sentAt;
+    return refusal;
+  }
+
+  /** Describes a node's refusal, which is text, or its failure, which also turns later calls away from it. */
+  #describe(address: Address, problem: unknown): LarchError {
+    if (typeof problem === "string") return new NotAppliedError(`${address.text}: ${problem}`);
+    // A timeout that merely ran out is no fault of the node's.
+    if (performance.now() < this.#limits.deadline) this.#nodes.noteFailure(address);
+    return describeFailure(address, problem);
   }
 }

@@ -1,11 +1,12 @@
 // Times the package beside bare node-redis, in alternating runs, and checks every answer. Run it with make bench-sdk.
 
 import {randomUUID} from "node:crypto";
-import {createClient} from "@redis/client";
+import {createClient, RESP_TYPES} from "@redis/client";
 import {Client, commands} from "larchkv";
 
-const ROUNDS = 15, RUN_MS = 150, BATCH = 500, CALLERS = 64;
+const ROUNDS = 31, RUN_MS = 100, BATCH = 500, ON_ONE_KEY = 20, CALLERS = 64;
 const bare = await createClient({url: `redis://${process.argv[2]}`}).connect();
+const exact = bare.withTypeMapping({[RESP_TYPES.NUMBER]: String});
 const larch = new Client(process.argv[2]);
 const shop = randomUUID();
 const keys = Array.from({length: BATCH}, (_, n) => `${shop}/${n}`);
@@ -45,6 +46,12 @@ await larch.batch(keys.map(key => commands.stockAdd(key, 5, "delivery")));
 await compare("one read", ...reads);
 await compare("one write", ...writes);
 await compare(`reads of ${CALLERS} callers`, ...reads, CALLERS);
+await compare(
+  "the same, with exact bare counts",
+  [async () => (await exact.sendCommand(["STOCK.GET", keys[0], "SHORT"])).map(BigInt), r => r[0] === 5n],
+  reads[1],
+  CALLERS,
+);
 await compare(`writes of ${CALLERS} callers`, ...writes, CALLERS);
 await compare(
   `batch of ${BATCH} reads`,
@@ -56,4 +63,19 @@ await compare(
   [() => Promise.all(keys.map(bareWrite)), all => all.every(n => n === 5)],
   [() => larch.batch(keys.map(() => commands.stockAdd(newKey(), 5, "delivery"))), all => all.every(n => n === 5n)],
 );
+for (const ordered of [false, true]) {
+  const ids = Array.from({length: ON_ONE_KEY}, (_, n) => `delivery-${n}`);
+  const addAll = (key, add) => ids.map(id => add(key, id));
+  await compare(
+    `${ON_ONE_KEY} writes, one key, ${ordered ? "ordered" : "unordered"}`,
+    [
+      () => Promise.all(addAll(newKey(), (key, id) => bare.sendCommand(["STOCK.ADD", key, "1", id]))),
+      all => all.every((n, i) => n === i + 1),
+    ],
+    [
+      () => larch.batch(addAll(newKey(), (key, id) => commands.stockAdd(key, 1, id)), {ordered}),
+      all => all.every((n, i) => n === BigInt(i + 1)),
+    ],
+  );
+}
 bare.destroy();

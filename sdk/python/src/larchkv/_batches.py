@@ -4,13 +4,14 @@ A node keeps that order within one pipeline. But it may refuse one command with 
 of the first would then come too late. So a command is not sent until those that it must follow have their answers.
 """
 
-from collections.abc import Sequence
-
 from ._calls import Call
 
 
-def waves(calls: Sequence[Call]) -> list[list[Call]]:
+def waves(calls: list[Call]) -> list[list[Call]]:
     """Puts each call in the first wave that follows every earlier call on its keys. Reads need not follow reads."""
+    all_keys = [key for call in calls for key in call.command.keys]
+    if len(set(all_keys)) == len(all_keys):  # The usual case, which this spares most of the cost.
+        return [calls]
     result: list[list[Call]] = []
     after_writes: dict[bytes, int] = {}  # For each key, the first wave that follows all its writes so far.
     after_all: dict[bytes, int] = {}  # Likewise, for its reads and writes.

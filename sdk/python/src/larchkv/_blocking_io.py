@@ -60,20 +60,18 @@ class BlockingConnection:
         self, commands: Sequence[Sequence[bytes]], replies: list[Any], patience: float, deadline: float
     ) -> None:
         self._limit_wait(patience, deadline)
+        near_deadline = deadline - patience  # Until then, the system call that sets a timeout can be spared.
         for piece in self._redis.pack_commands(commands):
-            self._shorten_wait(patience, deadline)
+            if time.monotonic() > near_deadline:
+                self._limit_wait(patience, deadline)
             self._redis.send_packed_command([piece])
         for _ in commands:
-            self._shorten_wait(patience, deadline)
+            if time.monotonic() > near_deadline:
+                self._limit_wait(patience, deadline)
             try:
                 replies.append(self._redis.read_response())
             except redis.ResponseError as reply:
                 replies.append(reply.with_traceback(None))
-
-    def _shorten_wait(self, patience: float, deadline: float) -> None:
-        """Spares the system call that sets a timeout, until the deadline is near."""
-        if time.monotonic() + patience > deadline:
-            self._limit_wait(patience, deadline)
 
     def _limit_wait(self, patience: float, deadline: float) -> None:
         # A timeout of zero would make the socket non-blocking.

@@ -42,14 +42,16 @@ async def send_batch(
     """Returns each command's result or error."""
     calls = [Call(command) for command in commands]
     sender = Sender(runtime, nodes, timeout, sum(call.command.wait for call in calls))
-    unsettled = False
+    last_sent: list[Call] = []
+    blocked = False
     for wave in waves(calls) if ordered else [calls]:
-        if unsettled:
+        blocked = blocked or any(isinstance(call.outcome, (NotAppliedError, OutcomeUnknownError)) for call in last_sent)
+        if blocked:
             for call in wave:
                 call.give_up(NotAppliedError("not sent, since an earlier command of its batch got no definite answer"))
-        else:
+        elif wave:
             await sender.settle(wave)
-            unsettled = any(isinstance(call.outcome, NotAppliedError | OutcomeUnknownError) for call in wave)
+            last_sent = wave
     return [call.outcome for call in calls]
 
 

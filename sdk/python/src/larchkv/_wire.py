@@ -35,7 +35,7 @@ class Command(Generic[T_co]):
         line_keys: Sequence[bytes] = (),
         wait: float = 0,
     ) -> None:
-        if len(words) > MAX_WORDS or sum(map(len, words)) > MAX_BYTES:
+        if len(words) > MAX_WORDS or len(b"".join(words)) > MAX_BYTES:
             raise errors.InvalidError(f"a command can have at most {MAX_WORDS} words and {MAX_BYTES} bytes")
         self.words = words
         self.parse = parse
@@ -62,7 +62,9 @@ def name(value: Name) -> bytes:
 
 def integer(value: int) -> bytes:
     """Encodes a number. A float is refused, since it may have been rounded, and so is a bool."""
-    if value is True or value is False or not hasattr(value, "__index__"):
+    if type(value) is int:
+        return b"%d" % value
+    if isinstance(value, bool) or not hasattr(value, "__index__"):
         raise errors.InvalidError(f"a number must be an int, not {value!r:.100}")
     return b"%d" % operator.index(value)
 
