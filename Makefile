@@ -26,7 +26,8 @@ dist: ## Build the release archives for Linux, and their checksums, in out/dist;
 		tar -C out/dist --owner 0 --group 0 --mode u=rwX,go=rX --sort name -czf out/dist/$$name.tar.gz $$name; \
 		rm -r out/dist/$$name; \
 	done
-	cd out/dist && sha256sum *.tar.gz > SHA256SUMS
+	cp out/sdk/packages/* out/dist
+	cd out/dist && sha256sum *.tar.gz *.whl *.tgz > SHA256SUMS
 
 demo: build ## Sell stock on a local cluster while ranges split and a node dies
 	bin/larch demo
@@ -45,7 +46,7 @@ TARGETS_AT_ONCE = $(shell echo $$(($(CORES) < 8 ? 1 : $(CORES) / 8)))
 PACKAGES_AT_ONCE = $(shell echo $$(($(CORES) < 8 ? 2 : $(CORES) / 4)))
 
 test: ## Everything that must pass before a change lands
-	$(MAKE) -j $(TARGETS_AT_ONCE) lint test-unit test-processes test-racing-nodes
+	$(MAKE) -j $(TARGETS_AT_ONCE) lint test-unit test-processes test-racing-nodes test-sdk
 
 # compare/ is a module of its own, since it needs etcd's server. It is vetted once that has been downloaded.
 lint: ## gofmt, vet and staticcheck
@@ -108,3 +109,9 @@ compare: build ## Larch, the floor, Redis, etcd and PostgreSQL in turn, ROUNDS t
 
 clean: ## Remove what was built
 	rm -rf bin out
+
+# The client packages for Python and TypeScript. Their tools are installed before any test walks the tree.
+include sdk/sdk.mk
+test: sdk-tools
+lint: lint-sdk
+dist: dist-sdk
