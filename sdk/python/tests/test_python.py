@@ -3,6 +3,8 @@
 import asyncio
 import os
 import pickle
+import subprocess
+import sys
 import unittest
 import uuid
 from collections.abc import Callable
@@ -76,6 +78,16 @@ class PythonTest(unittest.TestCase):
             if not child:
                 os._exit(0 if right else 1)
         self.assertEqual((right, os.waitpid(child, 0)[1]), (True, 0))
+
+    def test_a_thread_can_make_the_first_call_after_the_main_thread_has_ended(self) -> None:
+        script = f"""if True:
+            import larchkv, threading
+            def work():
+                threading.main_thread().join()
+                print(larchkv.Client({ADDRESSES!r}).stock_add({self.key!r}, 4, "delivery"))
+            threading.Thread(target=work).start()
+        """
+        self.assertEqual(subprocess.check_output([sys.executable, "-c", script]), b"4\n")
 
     def test_more_tasks_than_connections_all_get_their_own_answers(self) -> None:
         async def add_all() -> list[int]:

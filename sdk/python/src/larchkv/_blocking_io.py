@@ -5,7 +5,7 @@ import ssl
 import threading
 import time
 from collections.abc import Callable, Coroutine, Sequence
-from concurrent.futures import ThreadPoolExecutor, as_completed, wait
+from concurrent.futures import Future, as_completed, wait
 from typing import Any, TypeVar, cast
 
 import redis.connection
@@ -107,8 +107,16 @@ class BlockingRuntime:
         time.sleep(seconds)
 
     async def run_together(self, jobs: Sequence[Callable[[], Coroutine[Any, Any, bool]]], grace: float) -> None:
-        threads = ThreadPoolExecutor(len(jobs), "larchkv")
-        running = [threads.submit(finish, job()) for job in jobs]
-        threads.shutdown(wait=False)  # A job that is left behind ends at its own timeout.
+        running: list[Future[bool]] = [Future() for _ in jobs]
+
+        def run(job: Callable[[], Coroutine[Any, Any, bool]], future: Future[bool]) -> None:
+            try:
+                future.set_result(finish(job()))
+            except Exception as bug:
+                future.set_exception(bug)
+
+        # An executor would refuse work once the main thread has ended, and make an exit wait for a frozen node.
+        for job, future in zip(jobs, running, strict=True):
+            threading.Thread(target=run, args=(job, future), name="larchkv", daemon=True).start()
         if any(ended.result() for ended in as_completed(running)):
-            wait(running, grace)
+            wait(running, grace)  # A job that is left behind ends at its own timeout.
