@@ -6,8 +6,21 @@ Usage: make_folders.py LARCH, where LARCH is that build. make.sh builds it and r
 Each archive has a folder for each node, the nodes' ports, and answers.txt. That has lines of
 the form "COMMAND -> REPLY", which the upgraded cluster must answer so, in order. A reply of "A | B" allows both.
 """
-import atexit, itertools, json, os, pathlib, random, signal, socket, subprocess, sys, tarfile, tempfile, threading
-import time, urllib.request
+import atexit
+import itertools
+import json
+import os
+import pathlib
+import random
+import signal
+import socket
+import subprocess
+import sys
+import tarfile
+import tempfile
+import threading
+import time
+import urllib.request
 
 LARCH = os.path.abspath(sys.argv[1])
 HOUR, DAY = 3_600_000, 86_400_000
@@ -135,7 +148,8 @@ class Shopper(threading.Thread):
 
     def answers(self):
         self.join()
-        stock, count = (" | ".join(sorted({*both})) for both in zip(self.shown(), self.in_doubt or self.shown()))
+        possible = zip(self.shown(), self.in_doubt or self.shown(), strict=True)
+        stock, count = (" | ".join(sorted({*both})) for both in possible)
         # The last command comes first, since it may have yet to apply.
         return [(f"STOCK.GET {self.key}", stock), (f"GET {self.counter}", count), *reversed(self.repeats.items()),
                 (f"STOCK.GET {self.key}", self.shown()[0]),
@@ -159,7 +173,8 @@ def stopped():
         shoppers[0].send(command)
     time.sleep(3)
     c.end(signal.SIGTERM)
-    c.archive(answers + [
+    c.archive([
+        *answers,
         ("STOCK.GET imported/007", "[15 0]"), ("GET plain", "value"), ("STOCK.GET imported/008", "[18 3]"),
         ("STOCK.COMMIT imported/008 short", "EXPIRED"), ("STOCK.COMMIT imported/008 long", "OK")])
 
