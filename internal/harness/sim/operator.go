@@ -72,7 +72,7 @@ func (r *run) excuseHastily() {
 	r.later(r.Between(0, time.Second), func() {
 		crashed.LosePower()
 		crashed.Start()
-		o := r.operator(recovery.Options{OnlyExcuse: true, MachinesAreOff: true})
+		o := r.operator(recovery.Options{OnlyExcuse: true})
 		o.Reaches = func() []*cluster.Machine { return without(r.Machines, away) }
 		o.Confirm = func(*recovery.Proposal) bool { return r.injecting }
 		o.Interrupted = r.meddle
@@ -222,6 +222,7 @@ func (r *run) recoverInEarnest() {
 				r.rebuildLeftOut(r.Machine(id))
 			}
 		case errors.As(err, &abandoned):
+			r.ForgetPlanOf(abandoned.Entered)
 			for _, id := range abandoned.Entered {
 				r.rebuild(r.Machine(id))
 			}
