@@ -2,7 +2,7 @@
 """Writes stopped.tar.gz and killed.tar.gz: the data folders of clusters that build 950f4fe has run.
 
 Usage: make_folders.py LARCH, where LARCH is that build. make.sh builds it and runs this.
-With the release of a later format N, make_folders.py LARCH N writes killed-formatN.tar.gz, whose cluster also has carts.
+With the release of a later format N, make_folders.py LARCH N writes killed-formatN.tar.gz, which also has carts.
 
 Each archive has a folder for each node, the nodes' ports, and answers.txt. That has lines of
 the form "COMMAND -> REPLY", which the upgraded cluster must answer so, in order. A reply of "A | B" allows both.
