@@ -27,7 +27,7 @@ const (
 	// cart's name and its encoded record. Two items of each page may have Stock set instead, and name the lowest and the
 	// highest of the carts that have lines on the page's keys. Held is the time of the range's latest change.
 	// A refusal with Trimmed has Found if the range keeps no history at all. It is new in format 11.
-	CartsUnderWay Op = 15
+	CartsUnderWay Op = laterReads
 )
 
 // Sweeps reports whether the op reads the history of a span of keys.

@@ -73,8 +73,6 @@ type Config struct {
 	Vouch func(command.Credential) command.Status
 	// Replicated reports whether ranges are meant to have more than one replica. It must not block.
 	Replicated func() bool
-	// MoveConfirmed reports whether the other nodes rule out a later folder of this node. It must not block.
-	MoveConfirmed func() bool
 	// Abreast reports whether the node may serve, having listened long enough to know that larch recover did not give
 	// it up while it was away. byItself asks on behalf of a range that has no other voter. It must be cheap.
 	Abreast func(byItself bool) bool
@@ -314,7 +312,12 @@ func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,
 		Check: func(b []byte, from keyspace.NodeID, checks []readindex.TermCheck) []byte {
 			h.excuses.voidChecks(from, checks)
-			return h.ranges.checkTerms(b, checks, cfg.Vouch)
+			return h.ranges.checkTerms(b, checks, func(token command.Credential) command.Status {
+				if token.Given() && cfg.Removed(from) { // a revocation may not have waited for that node
+					return command.Unavailable
+				}
+				return cfg.Vouch(token)
+			})
 		},
 		Denied: h.denied, Live: h.isLive, Vouchers: h.vouchers,
 	})
