@@ -256,6 +256,14 @@ func (p *Reply) StatusOf(i int) Status {
 	return p.Status
 }
 
+// ReasonOf returns the Reason for one of the request's commands.
+func (p *Reply) ReasonOf(i int) string {
+	if p.Status == Done && p.Results[i].Code == Undecided {
+		return Undecided.Advice()
+	}
+	return p.Reason
+}
+
 // RewordForFormat10 turns an answer that a Go client of that format cannot decode into the nearest refusal.
 // Such a client sends one command in a request.
 func (p *Reply) RewordForFormat10() {

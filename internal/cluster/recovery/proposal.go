@@ -98,6 +98,11 @@ type DamagedReplica struct {
 	Range *keyspace.Descriptor
 }
 
+// AdmitsLoss reports whether the Plan says of some range that it may lose writes.
+func (p *Proposal) AdmitsLoss() bool {
+	return p.Plan != nil && slices.ContainsFunc(p.Plan.Founded, func(f Founded) bool { return f.Loss != NoLoss })
+}
+
 // Idle reports whether there is nothing to do, or nothing that can be done.
 func (p *Proposal) Idle() bool {
 	return len(p.Excuses) == 0 && p.Plan == nil && len(p.Unfinished) == 0 && len(p.Strays) == 0

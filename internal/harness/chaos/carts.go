@@ -14,7 +14,7 @@ func (r *run) judgeShops(ctx context.Context, healthyAt time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
 	defer cancel()
 	for _, shop := range r.shops {
-		verdicts, history, err := shop.Judge(ctx)
+		verdicts, history, err := shop.Judge(ctx, time.Duration(r.doubtFrom.Load()))
 		if err != nil {
 			return err
 		}

@@ -84,6 +84,7 @@ type run struct {
 	merged []string // and of acknowledged merges
 
 	boundaries atomic.Int64 // counts those that were made to be merged away
+	doubtFrom  atomic.Int64 // see check.CartOptions
 }
 
 // Run returns a report, which it also keeps up to date in cfg.Dir, or an error if it could not begin.

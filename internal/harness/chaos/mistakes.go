@@ -156,6 +156,9 @@ func (s *injection) runRecover(lost ...*member) (gaveUp bool) {
 		Confirm: func(p *recovery.Proposal) bool {
 			confirmed := !slices.ContainsFunc(p.GivenUp, isAway)
 			gaveUp = gaveUp || confirmed && p.Plan != nil
+			if confirmed && p.AdmitsLoss() {
+				s.doubtFrom.CompareAndSwap(0, int64(time.Since(s.ledger.began)))
+			}
 			return confirmed
 		},
 	}

@@ -44,8 +44,9 @@ func Carts(ops []Op, opts CartOptions) *Report {
 	for _, p := range CartPromises {
 		r.Of(p)
 	}
-	judgeErrors(r.Of(OnlyRetryable), ops, opts.IDWindow)
 	ops = slices.Clone(ops)
+	markLost(ops, opts)
+	judgeErrors(r.Of(OnlyRetryable), ops, opts.IDWindow)
 	slices.SortStableFunc(ops, func(a, b Op) int { return cmp.Compare(a.Call, b.Call) })
 	carts, shelves := map[string][]Op{}, shelves{}
 	for _, o := range ops {
@@ -69,6 +70,16 @@ func Carts(ops []Op, opts CartOptions) *Report {
 		shelves.judgeGrants(carts[name], r.Of(NoOverselling))
 	}
 	return r
+}
+
+// markLost tells the answers of lost carts from commands that were held up, since the APIs have one word for both.
+func markLost(ops []Op, opts CartOptions) {
+	for i, o := range ops {
+		followsRecovery := opts.DoubtFrom != 0 && o.Return >= opts.DoubtFrom
+		if o.Status == command.Stale && o.Command.Op.Cart() && followsRecovery && o.Return-o.Call < opts.IDWindow*99/100 {
+			ops[i].Status, ops[i].Result = command.Done, command.Result{Code: command.Lost}
+		}
+	}
 }
 
 // inDoubt reports whether o is a write that may take effect at any time after it was sent.

@@ -126,7 +126,7 @@ func TestCartsAllowsALostCartOnlyAfterARecoveryAndOnlyIfItSoldNothing(t *testing
 		ops := []Op{
 			{Key: "a", Command: command.Command{Op: command.StockAdd, ID: "1", N: 5}},
 			{Key: "c", Command: command.Command{Op: command.CartReserve, N: 1, M: 60_000, Value: line}},
-			{Key: "c", Command: commit, Result: lost},
+			{Key: "c", Command: commit, Status: command.Stale}, // as an API shows it
 			{Key: "c", Command: commit, Result: c.repeat},
 			{Key: "a", Command: command.Command{Op: command.StockGet}, Result: command.Result{N: c.onHand}},
 		}

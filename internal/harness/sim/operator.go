@@ -138,18 +138,13 @@ func (r *run) losesNothing(p *recovery.Proposal) bool {
 		hasNothing := p.GivenUp[i].Gone && !m.Joined // an earlier run gave it up, and its emptied folder has yet to join
 		allThere = allThere && hasNothing
 	}
-	return !p.Separate && (allThere || !admitsLoss(p))
-}
-
-func admitsLoss(p *recovery.Proposal) bool {
-	mayLose := func(f recovery.Founded) bool { return f.Loss != recovery.NoLoss }
-	return p.Plan != nil && slices.ContainsFunc(p.Plan.Founded, mayLose)
+	return !p.Separate && (allThere || !p.AdmitsLoss())
 }
 
 // confirm says yes to a proposal. The nodes cannot know that it loses nothing, so if it admits to a possible loss, they
 // may end carts as lost.
 func (r *run) confirm(p *recovery.Proposal) bool {
-	if admitsLoss(p) && r.shop != nil {
+	if p.AdmitsLoss() && r.shop != nil {
 		r.shop.AllowLostCarts()
 	}
 	return true

@@ -355,7 +355,7 @@ func (p *pipeline) settle(q *keyQueue) {
 			q.inFlight = 0
 			break
 		}
-		p.finish(q.head, q.StatusOf(q.head.slot), q.Reason)
+		p.finish(q.head, q.StatusOf(q.head.slot), q.ReasonOf(q.head.slot))
 		q.head = q.head.next
 	}
 	// What queued behind a failure has waited long enough, and would most likely share it. But full disks take some writes.

@@ -191,6 +191,19 @@ func TestOnFullDisksARefusalIsOnlyForItsOwnCommand(t *testing.T) {
 	c.script("STOCK.RELEASE k x => -TRYAGAIN", "GET k => -TRYAGAIN", "STOCK.COMMIT k h => OK")
 }
 
+func TestAValueThatIsRefusedBesideATransferIsToldWhy(t *testing.T) {
+	f := &fake{divert: func(c *command.Call) bool {
+		c.Results = append(c.Results[:0], command.Result{Code: command.Undecided})
+		c.Finish(command.Done)
+		return true
+	}}
+	c := serve(t, f, Config{}).dial(t)
+	c.send("SET k v")
+	if reply, _ := c.r.ReadString('\n'); !strings.HasPrefix(reply, "-TRYAGAIN") || !strings.Contains(reply, "a transfer") {
+		t.Errorf("got %q", reply)
+	}
+}
+
 func TestDeletesOfTheSameKeysShareTheirLooks(t *testing.T) {
 	const rounds = 500
 	f := new(fake)

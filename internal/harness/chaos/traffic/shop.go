@@ -77,7 +77,8 @@ func (s *Shop) SplitKey() string {
 }
 
 // Judge audits a closed shop, and judges its history. The cluster must have been healthy for longer than any ttl.
-func (s *Shop) Judge(ctx context.Context) (*check.Report, []check.Op, error) {
+// For doubtFrom, see check.CartOptions.
+func (s *Shop) Judge(ctx context.Context, doubtFrom time.Duration) (*check.Report, []check.Op, error) {
 	quiet := s.now()
 	defer s.hangUp()
 	for _, round := range s.scripts.Audit() {
@@ -88,7 +89,8 @@ func (s *Shop) Judge(ctx context.Context) (*check.Report, []check.Op, error) {
 			return nil, nil, err
 		}
 	}
-	return check.Carts(s.history, check.CartOptions{IDWindow: s.cfg.IDWindow, Quiet: quiet}), s.history, nil
+	opts := check.CartOptions{IDWindow: s.cfg.IDWindow, Quiet: quiet, DoubtFrom: doubtFrom}
+	return check.Carts(s.history, opts), s.history, nil
 }
 
 func (s *Shop) now() time.Duration { return time.Since(s.cfg.Began) }
