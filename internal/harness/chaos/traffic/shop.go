@@ -138,7 +138,7 @@ func (s *Shop) attempt(ctx context.Context, a shoppers.Action, present func() bo
 		defer s.mu.Unlock()
 		s.history = append(s.history, *o)
 	})
-	return ops[0].Status == command.Done
+	return ops[0].Status == command.Done || ops[0].Status == command.Stale // which says not to repeat it
 }
 
 // cartResult returns what the Go client has found of a cart, as the cluster sent it.
