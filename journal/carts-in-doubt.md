@@ -50,6 +50,16 @@ Those proportions say nothing of practice, where a recovery loses the last momen
 - We meant to let an expiry cut in on the check. Its write frees the line, which destroys the second kind of evidence.
 - Format 10 notes a gap in every range that a recovery founds, even one that lost nothing. That was harmless while doubt only added inference. Now it would end carts, so format 11 notes none there.
 
+An independent review on real processes then found four more, which that exhaustive test could not, since its caller repeats everything and it has one recovery:
+
+- **A caller repeats only its last command.** A reserve of version 2 was lost from record and keys alike. The part sale of version 3 was accepted on version 1's lines, and the commit
+  sold 57 units in place of 2. Versions may skip numbers, so refusing every skip would fail sound carts for a day. Only a cart that was open at the gap is refused, until a reserve is granted.
+- **A mend sold on top of a stock-take**, which had allowed for the goods already. The mend now sends each sale as a copy that is marked late, and a key whose history has a recount since
+  its gap only lists that sale. Comparing the sale's time with the recount's would not do, since the two ranges' clocks are unrelated after a recovery. With the history off the sale is still made,
+  which hides units but sells none that are not there.
+- **A second recovery, and a finalize after a recovery, took the cart's own sales for lost ones**, and ended sound carts. We had kept the earliest time with the latest label. A doubt now keeps both
+  pairs, and a record from format 10 knows its own sales by their times. After a third recovery some own sales are still taken for lost, which ends the cart with the error.
+
 ## What stays
 
 - Until an upgrade is finalized, ranges apply format 10, with its bugs. The code is in `carts/format10.go`.

@@ -41,6 +41,10 @@ func validateMend(cart, key string) error {
 	return reserve.validateCart(cart)
 }
 
+// SaleIsLate, as the N of a CartLine, says that its record has long since heard that the sale was made. If the key lacks
+// that sale, then a recovery has lost it, and it came before whatever the key has taken since that recovery.
+const SaleIsLate = 1
+
 // LinesAreSilent, as the N of a CartTend, says that its sender has led the record's range for as long as an adjustment
 // waits, and still lacks the reply of some line.
 const LinesAreSilent = 1

@@ -121,6 +121,10 @@ func (c cart) runInDoubt(o *cartOp) (outcomes []cartOutcome) {
 	case op == command.CartRelease && c.state == command.NoCart:
 		return c.lost().answers(command.Lost)
 	case op == command.CartCommit || op == command.CartSell:
+		skipsVersion := op == command.CartSell && o.Command.N > c.tried && o.Command.N-1 > c.version
+		if skipsVersion && c.state == command.CartOpen {
+			outcomes = c.spent(o, command.Lost).answers(command.Lost)
+		}
 		for _, outcome := range c.run(o) {
 			if outcome.code == command.NoHold || outcome.code == command.Mismatch {
 				outcomes = append(outcomes, cartOutcome{outcome.cart, command.Lost})

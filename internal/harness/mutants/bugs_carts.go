@@ -30,7 +30,7 @@ var _ = register([]bug{
 		{cartRecord, "if grows(it.Held, it.Want) {", "if grows(0, it.Want) {"},
 	}},
 	{name: "cart-commit-skips-the-replies", edits: []edit{
-		before(cartCommands, "	switch {\n	case r.Checking:",
+		before(cartCommands, "	switch {\n	case r.isUninterruptible():",
 			"if q.Op == command.CartCommit && q.N == r.Change.Number { r.grant(at); r.conclude() }"),
 	}},
 	{name: "cart-answers-at-commit-point", edits: []edit{
@@ -38,7 +38,7 @@ var _ = register([]bug{
 			"Committed, at)\nreturn answer(command.OK)"},
 	}},
 	{name: "cart-takes-older-version", edits: []edit{
-		{cartCommands, "q.N <= r.Tried.Number:\n		return r.repeat(q)\n	}", `q.N == r.Tried.Number:
+		{cartCommands, "q.N <= r.Tried.Number:\n		return r.repeat(q)\n	}\n	r.noteVersion(q)", `q.N == r.Tried.Number:
 			return r.repeat(q)
 		}
 		r.Tried.Number, r.InForce.Number = min(r.Tried.Number, q.N-1), min(r.InForce.Number, q.N-1)`},
@@ -54,7 +54,7 @@ var _ = register([]bug{
 		before("statemachine/apply/admin.go", "	right.Bytes /= 2", "right.Floor = 0"),
 	}},
 	{name: "cart-floor-is-ignored", edits: []edit{
-		{cartLine, "(s.DiskFull && !s.FloorIsHeld || w.Step < s.Floor)", "s.DiskFull"},
+		{cartLine, "(lacksRoom && !s.FloorIsHeld || w.Step < s.Floor)", "lacksRoom"},
 	}},
 	{name: "cart-write-is-dated-late", edits: []edit{
 		before("statemachine/apply/lines.go", "	m.follow(write.Step)", "write.Step = max(write.Step, m.meta.Logical)"),
@@ -105,7 +105,13 @@ var _ = register([]bug{
 		{cartDoubt, "if len(r.Items) == 0 {", "if true {"},
 	}},
 	{name: "cart-key-hides-lost-sale", unit: "statemachine/carts", edits: []edit{
-		{cartDoubt, "sale.At > d.After &&", "false &&"},
+		{cartDoubt, "(sale.At > d.After ||", "(false ||"},
+	}},
+	{name: "cart-forgets-its-first-doubt", unit: "statemachine/apply", edits: []edit{
+		{cartDoubt, "d.FirstAfter, d.FirstRecovery = old.After, old.Recovery", ""},
+	}},
+	{name: "cart-sells-on-a-lost-version", unit: "statemachine/apply", edits: []edit{
+		{cartCommands, "case r.LacksVersion:", "case false:"},
 	}},
 	{name: "cart-takes-own-sale-for-lost", unit: "statemachine/carts", edits: []edit{
 		{cartDoubt, " && sale.Recovery != d.Recovery", ""},

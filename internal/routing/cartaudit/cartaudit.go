@@ -88,20 +88,20 @@ func Mend(via command.Submitter, differences []Difference, done func(error)) {
 			failures[i] = err
 			ended()
 		}}
-		p.listPartSales(d, "", nil)
+		p.listSales(d, "", nil)
 	}
 	ended()
 }
 
-// listPartSales adds to some part sales of a line those from a place among its cart's receipts on, and then mends it.
-func (p *page) listPartSales(d Difference, from string, sales []command.Item) {
+// listSales adds to some sales of a line those from a place among its cart's receipts on, and then mends it.
+func (p *page) listSales(d Difference, from string, sales []command.Item) {
 	list := command.Command{
 		Op: command.CartList, Expect: d.Key, Value: from, End: d.Cart + "\x00", N: 1, M: carts.MaxListBytes,
 	}
 	p.send([]command.Request{one(d.Cart, list)}, func(results []command.Result) {
 		sales = append(sales, results[0].Items...)
 		if next, err := carts.DecodeCursor(results[0].Value); results[0].More && err == nil && next.Key == d.Cart {
-			p.listPartSales(d, next.Name, sales)
+			p.listSales(d, next.Name, sales)
 			return
 		}
 		slices.SortFunc(sales, func(a, b command.Item) int { return cmp.Compare(a.M, b.M) })
@@ -109,7 +109,7 @@ func (p *page) listPartSales(d Difference, from string, sales []command.Item) {
 	})
 }
 
-// mend sends a line a late copy of each part sale's write, in order, which sells only if the line has missed the first.
+// mend sends a line a late copy of each sale's write, in order, which sells only if the line has missed the first.
 // The record's own write comes last, and leaves the line holding what it should.
 func (p *page) mend(d Difference, sales []command.Item) {
 	if len(sales) == 0 {
@@ -117,7 +117,7 @@ func (p *page) mend(d Difference, sales []command.Item) {
 		p.send([]command.Request{mend}, func([]command.Result) { p.done(Findings{}, nil) })
 		return
 	}
-	again := one(d.Key, command.Command{Op: command.CartLine, ID: d.Cart, Value: sales[0].Value})
+	again := one(d.Key, command.Command{Op: command.CartLine, ID: d.Cart, Value: sales[0].Value, N: sales[0].N})
 	p.send([]command.Request{again}, func([]command.Result) { p.mend(d, sales[1:]) })
 }
 

@@ -45,7 +45,9 @@ func (m *Machine) listCarts(start string, c *command.Command) (result command.Re
 	case since == 0:
 		err = m.trees.Scan(statedb.Carts, bounds, visit)
 	case isOfOneCart:
-		err = m.trees.Scan(statedb.IDs, bounds, visit)
+		if err = m.trees.Scan(statedb.IDs, bounds, visit); err == nil {
+			err = m.markLateSales(start, result.Items)
+		}
 	default:
 		err = m.trees.ScanSince(bounds, m.clockBefore(since), visit)
 	}
@@ -56,6 +58,17 @@ func (m *Machine) listCarts(start string, c *command.Command) (result command.Re
 		result.More, result.Value = true, string(next.Append(nil))
 	}
 	return result, errors.Join(err, malformed)
+}
+
+// markLateSales sets the N of those of a cart's listed sales that its record does not owe.
+func (m *Machine) markLateSales(cart string, sales []command.Item) error {
+	r, err := m.loadCart(cart)
+	for i := 0; i < len(sales) && err == nil; i++ {
+		if sale := &sales[i]; !r.OwesSale(sale.Key, command.LogicalTime(sale.M)) {
+			sale.N = command.SaleIsLate
+		}
+	}
+	return err
 }
 
 // appendListed appends the items of a CartList for one pair of the tree of carts.
@@ -94,7 +107,7 @@ func (m *Machine) clockBefore(at command.LogicalTime) time.Duration {
 // or a key's memo that has sold since a time.
 func (m *Machine) appendSales(items []command.Item, name, value []byte, c *command.Command) ([]command.Item, error) {
 	isOfAllCarts, since := c.Expect == "", command.LogicalTime(c.N)
-	isListed := statedb.IsSaleName(name) || isOfAllCarts && (statedb.IsCartName(name) || statedb.IsLineName(name))
+	isListed := statedb.IsSaleName(name) || statedb.IsCartName(name) || isOfAllCarts && statedb.IsLineName(name)
 	if !isListed || !m.meta.Remembers(name, value) {
 		return items, nil
 	}
@@ -105,6 +118,12 @@ func (m *Machine) appendSales(items []command.Item, name, value []byte, c *comma
 		receipt := wire.ReadString(string(encoded))
 		receipt.Fixed() // the digest
 		return carts.ListPartSale(items, key, c.Expect, &receipt)
+	case statedb.IsCartName(name) && !isOfAllCarts:
+		var r carts.Record
+		if err := r.Decode(string(encoded)); err != nil {
+			return items, err
+		}
+		return r.ListLastSale(items, c.Expect), nil
 	case statedb.IsCartName(name):
 		return appendFinished(items, key, string(encoded), since)
 	}

@@ -108,3 +108,58 @@ func TestTheCartsOfTheFormerAPICanBeEndedButNotBegun(t *testing.T) {
 	n.expectOfCart("early", inquiry, "NOHOLD")
 	n.expectReplayToAgree()
 }
+
+func TestNoPartSaleBuildsOnAVersionThatMayHaveBeenLost(t *testing.T) {
+	reserve, sell := func(version, units int64) command.Command {
+		return withLines(command.CartReserve, version, "k", int(units))
+	}, func(version int64) command.Command { return withLines(command.CartSell, version, "k", 1) }
+	type step struct {
+		command.Command
+		want string
+	}
+	for name, steps := range map[string][]step{
+		"its repeat, and what follows": {
+			{sell(3), "STALE"}, {sell(3), "STALE"}, {withLines(command.CartCommit, 3), "STALE"}, {sell(4), "STALE"},
+		},
+		"after a reserve that is refused": {{reserve(3, 101), "INSUFFICIENT"}, {sell(4), "STALE"}},
+		"after a reserve that is granted": {{sell(3), "STALE"}, {reserve(4, 2), "0"}, {sell(9), "0"}},
+		"with no version skipped":         {{sell(2), "0"}, {reserve(3, 101), "INSUFFICIENT"}, {sell(4), "0"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := stocked(t, "k").switchedTo(formats.V11)
+			n.expectOfCart("cart", reserve(1, 50), "0")
+			n.loseCommands("cart")
+			for _, s := range steps {
+				n.expectAfterCheck("cart", s.Command, s.want)
+			}
+			n.expectOfCart("later", reserve(1, 1), "0") // a cart that has lost nothing may skip numbers
+			n.expectOfCart("later", sell(7), "0")
+		})
+	}
+}
+
+func TestACartsOwnSalesAreNotTakenForLostOnes(t *testing.T) {
+	for name, format := range map[string]formats.Version{"at a second recovery": formats.V11, "at the finalize": formats.V10} {
+		t.Run(name, func(t *testing.T) {
+			n := stocked(t, "k").switchedTo(format)
+			n.loseCommands("cart")
+			n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
+			n.expectOfCart("cart", withLines(command.CartSell, 2, "k", 1), "0")
+			if format == formats.V11 {
+				n.loseCommands("cart")
+			}
+			n.switchedTo(formats.V11).expectAfterCheck("cart", withLines(command.CartCommit, 2), "0")
+			n.expect(n.request("k", counts), "95")
+		})
+	}
+}
+
+func TestWhatTheFirstOfTwoRecoveriesLostIsStillFound(t *testing.T) {
+	n, both := stocked(t, "k", "l").switchedTo(formats.V11), withLines(command.CartReserve, 2, "k", 5, "l", 5)
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
+	n.loseCommands("cart", both, withLines(command.CartSell, 3, "l", 5))
+	n.expectAfterCheck("cart", command.Command{Op: command.CartExtend, M: 1}, "0")
+	n.loseCommands("cart")
+	n.expectAfterCheck("cart", both, "STALE")
+	n.expect(n.request("l", counts), "95")
+}

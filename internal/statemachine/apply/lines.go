@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -48,6 +49,14 @@ func (m *Machine) writeLine(call *command.Call) error {
 			return err
 		}
 		before.Sales, before.SoldUnder, before.ListsSince = memo.sales, memo.soldUnder, m.listsSalesSince(key)
+	}
+
+	if c.N == command.SaleIsLate && m.meta.Format >= formats.V11 {
+		if recounted, err := m.isRecountedSinceRecovery(key); err != nil {
+			return err
+		} else if recounted { // the count allows for the sale already, so the key only lists it
+			write.Sell = 0
+		}
 	}
 
 	m.follow(write.Step)

@@ -79,3 +79,21 @@ func (m *Machine) changesSince(key string, after command.LogicalTime, id string)
 	})
 	return since, cmp.Or(err, malformed)
 }
+
+// isRecountedSinceRecovery reports whether a key's history shows a stock-take, an import or a delete after its latest gap.
+// Where the history cannot tell, a lost sale is made: that may hide units, but never sells any that are not there.
+func (m *Machine) isRecountedSinceRecovery(key string) (recounted bool, _ error) {
+	gap := m.meta.LatestGap(key)
+	if gap == 0 {
+		return false, nil
+	}
+	after := max(gap, m.meta.At(key).Trimmed) // all replicas have the changes since then
+	var malformed error
+	err := m.trees.Changes(keyspace.Span{Start: key, End: key + "\x00"}, after, after).Read(func(item command.Item) bool {
+		var change statedb.Change
+		change, malformed = statedb.DecodeChange(item)
+		recounted = malformed == nil && change.Time > after && change.Kind.Recounts()
+		return malformed == nil && !recounted
+	})
+	return recounted, cmp.Or(err, malformed)
+}

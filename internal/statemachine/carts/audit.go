@@ -14,8 +14,8 @@ import (
 // can still tell which sales it has missed, the result's N is the earliest time at which one may have been decided.
 //
 // A CartList with such an N lists instead the finished records' sales since then, and the part sales. An item's M is
-// the SoldAt. If the list is of one cart, and has a key in Expect, it has all that cart's part sales of that key instead,
-// each with its Write as its Value. Otherwise it also has the last sale that each key remembers of each cart, with Stock
+// the SoldAt. If the list is of one cart, and has a key in Expect, it has all that cart's sales of that key instead, each
+// with its Write as its Value, and with the N for a CartLine. Otherwise it also has the last sale that each key remembers of each cart, with Stock
 // set and its Recovery in N. Either kind of list has a LostItem for each record that is Lost.
 //
 // A CartPeek with an ID reads that cart's line on the request's key, and N is such a SoldAt, or zero. Otherwise it reads
@@ -125,6 +125,20 @@ func (r *Record) Glimpse(key string, soldAt command.LogicalTime) Glimpse {
 		g.SoldAt = max(r.LostAfter, r.SoldAt)
 	}
 	return g
+}
+
+// OwesSale reports whether the record has yet to hear that a key has made the sale of some time.
+func (r *Record) OwesSale(key string, soldAt command.LogicalTime) bool {
+	i, found := r.find(key)
+	return found && r.Items[i].Owed && r.WriteTo(i).SoldAt == soldAt
+}
+
+// ListLastSale appends the item of a CartList for what a finished record's commit or adjustment has sold of a key.
+func (r *Record) ListLastSale(items []command.Item, key string) []command.Item {
+	if i, found := r.find(key); found && r.Items[i].Sell != 0 {
+		items = append(items, command.Item{Key: key, Value: string(r.WriteTo(i).Append(nil)), M: int64(r.SoldAt)})
+	}
+	return items
 }
 
 // AppendPartSale encodes the writes of the part sale that r has just decided, for its receipt.

@@ -176,6 +176,7 @@ func (r *Record) reserve(q *Request, at Moment) (command.Result, Verdict) {
 	case q.N <= r.Tried.Number:
 		return r.repeat(q)
 	}
+	r.noteVersion(q)
 	for _, l := range q.Lines {
 		r.item(l.Key).Want = l.Quantity
 	}
@@ -283,6 +284,11 @@ func (r *Record) sell(q *Request, at Moment) (command.Result, Verdict) {
 		return answer(r.refuseSale(command.NoHold, q.N))
 	case q.N <= r.Tried.Number:
 		return r.repeat(q)
+	}
+	switch r.noteVersion(q); {
+	case r.LacksVersion:
+		r.spend(q.version(), command.Lost, "")
+		return answer(r.Refusal)
 	case !r.holds(q.Lines):
 		r.spend(q.version(), r.refuseSale(command.Mismatch, q.N-1), "")
 		return answer(r.Refusal)

@@ -1,6 +1,7 @@
 package carts
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -24,7 +25,14 @@ type Doubt struct {
 	// Recovery names the recovery since which the record has had this doubt. The record's own sales carry it, and no
 	// sale that was lost can, so a key tells the two apart without comparing clocks.
 	Recovery keyspace.Generation
+	// FirstAfter and FirstRecovery are those of the record's first doubt, if this is a later one. What the first recovery
+	// has lost stays lost, and keys that the record has yet to meet may still show it.
+	FirstAfter    command.LogicalTime
+	FirstRecovery keyspace.Generation
 }
+
+// earliest returns the time up to which the record has all its writes, through every recovery.
+func (d Doubt) earliest() command.LogicalTime { return min(d.After, cmp.Or(d.FirstAfter, d.After)) }
 
 // Distrust tells a record that its range may have lost its later writes. A cart that has ended has lost nothing that
 // matters, since it can decide nothing more. Any other begins a step that checks all its lines, and reports true.
@@ -34,11 +42,18 @@ func (r *Record) Distrust(d Doubt, at Moment) (checks bool) {
 	if r.State.Ended() {
 		return false
 	}
-	// What an earlier recovery has lost stays lost, and keys that the record has yet to meet may still show it.
-	for _, earlier := range [...]command.LogicalTime{r.Doubt.After, r.LostAfter} {
-		if earlier != 0 && (d.After == 0 || earlier < d.After) {
-			d.After = earlier
+	r.MayLackVersion = r.MayLackVersion || r.State == command.CartOpen && d.After != 0
+	switch old := r.Doubt; {
+	case r.LostAfter != 0: // format 10 has labelled no sale, so the record's own are known by their times
+		known := r.LostAfter
+		if !r.HasLostSale {
+			known = max(known, r.SoldAt)
 		}
+		d.After = min(known, cmp.Or(d.After, known))
+	case old.FirstAfter != 0: // the sales that it has made under its second doubt will be taken for lost ones
+		d.FirstAfter, d.FirstRecovery = old.FirstAfter, old.FirstRecovery
+	default:
+		d.FirstAfter, d.FirstRecovery = old.After, old.Recovery
 	}
 	r.Doubt, r.LostAfter, r.HasLostSale = d, 0, false
 	if len(r.Items) == 0 {
@@ -59,7 +74,8 @@ type LastSale struct {
 
 // lacks reports whether a record with this doubt has lost a key's last sale.
 func (d Doubt) lacks(sale LastSale) bool {
-	return d != Doubt{} && sale.At > d.After && sale.Recovery != d.Recovery
+	lostByFirst := d.FirstAfter != 0 && sale.At > d.FirstAfter && sale.Recovery != d.FirstRecovery
+	return d != Doubt{} && sale.Recovery != d.Recovery && (sale.At > d.After || lostByFirst)
 }
 
 // showsLostShrink reports whether the line lacks units which a record that is checking counts on, and may have given
@@ -70,7 +86,7 @@ func (s *Shelf) showsLostShrink(w Write) bool {
 	if isAbsent := lastWrite == 0; isAbsent {
 		lastWrite = s.Floor
 	}
-	return w.Checks && grows(s.Line.Held, w.Hold) && lastWrite > w.Doubt.After
+	return w.Checks && grows(s.Line.Held, w.Hold) && lastWrite > w.Doubt.earliest()
 }
 
 // showsLoss reports whether a note of the record's step means that the cart is lost. A check that any line refuses
@@ -89,8 +105,14 @@ func (r *Record) lose(at Moment) {
 // refuseSale returns the code with which to refuse a sale that does not fit the record. If the sale needs a version
 // that the record has never seen, the record may have lost both that version and the sale's first copy.
 func (r *Record) refuseSale(code command.Code, needsVersion int64) command.Code {
-	if r.Doubt != (Doubt{}) && needsVersion > r.Tried.Number {
+	if r.Doubt != (Doubt{}) && needsVersion > r.Tried.Number || r.LacksVersion {
 		return command.Lost
 	}
 	return code
+}
+
+// noteVersion precedes the trying of a new version. A caller that skips a number may have used it for a change that the
+// record has lost, so no part sale may build on the lines until a reserve has replaced them.
+func (r *Record) noteVersion(q *Request) {
+	r.LacksVersion = r.LacksVersion || r.MayLackVersion && q.N-1 > r.Tried.Number
 }

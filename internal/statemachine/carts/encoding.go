@@ -34,6 +34,9 @@ const (
 	hasRecovery
 	isChecking
 	isLost
+	mayLackVersion
+	lacksVersion
+	hasFirstDoubt
 )
 
 func flagIf(condition bool, flag byte) byte {
@@ -47,8 +50,21 @@ func (r *Record) appendDoubt(b []byte) []byte {
 	if r.Doubt == (Doubt{}) {
 		return append(wire.Int(b, r.LostAfter), flagIf(r.HasLostSale, hasLostSale))
 	}
-	flags := hasRecovery | flagIf(r.Checking, isChecking) | flagIf(r.Lost, isLost)
-	return wire.Uint(append(wire.Int(b, r.Doubt.After), flags), r.Doubt.Recovery)
+	d := r.Doubt
+	flags := hasRecovery | flagIf(r.Checking, isChecking) | flagIf(r.Lost, isLost) | flagIf(d.FirstAfter != 0, hasFirstDoubt) |
+		flagIf(r.MayLackVersion, mayLackVersion) | flagIf(r.LacksVersion, lacksVersion)
+	if b = wire.Uint(append(wire.Int(b, d.After), flags), d.Recovery); d.FirstAfter != 0 {
+		b = d.appendFirst(b)
+	}
+	return b
+}
+
+func (d *Doubt) appendFirst(b []byte) []byte {
+	return wire.Uint(wire.Int(b, d.FirstAfter), d.FirstRecovery)
+}
+
+func (d *Doubt) readFirst(in *wire.Reader) {
+	d.FirstAfter, d.FirstRecovery = readTime(in), keyspace.Generation(in.Uint())
 }
 
 func (r *Record) readDoubt(in *wire.Reader) {
@@ -57,7 +73,10 @@ func (r *Record) readDoubt(in *wire.Reader) {
 		r.LostAfter, r.HasLostSale = after, flags&hasLostSale != 0
 		return
 	}
-	r.Doubt = Doubt{after, keyspace.Generation(in.Uint())}
+	if r.Doubt = (Doubt{After: after, Recovery: keyspace.Generation(in.Uint())}); flags&hasFirstDoubt != 0 {
+		r.Doubt.readFirst(in)
+	}
+	r.MayLackVersion, r.LacksVersion = flags&mayLackVersion != 0, flags&lacksVersion != 0
 	r.Checking, r.Lost = flags&isChecking != 0, flags&isLost != 0
 }
 
@@ -284,6 +303,7 @@ func (w Write) Append(b []byte) []byte {
 	}
 	if isOfFormat11 {
 		b = wire.Bool(wire.Bool(wire.Uint(wire.Int(b, w.Doubt.After), w.Doubt.Recovery), w.Checks), w.Adopts)
+		b = w.Doubt.appendFirst(b)
 	}
 	return b
 }
@@ -306,7 +326,9 @@ func DecodeWrite(data string) (Write, error) {
 		w.Want = readQuantity(&in)
 	}
 	if in.More() {
-		w.Doubt, w.Checks, w.Adopts = Doubt{readTime(&in), keyspace.Generation(in.Uint())}, in.Bool(), in.Bool()
+		w.Doubt = Doubt{After: readTime(&in), Recovery: keyspace.Generation(in.Uint())}
+		w.Checks, w.Adopts = in.Bool(), in.Bool()
+		w.Doubt.readFirst(&in)
 	}
 	return w, in.Err()
 }

@@ -141,7 +141,7 @@ func (s *Shelf) Take(w Write) Reply {
 	hasLostSale := w.Doubt.lacks(s.LastSale())
 	if hasLostSale { // the cart is bound to end, so the line may as well be freed at once
 		w.Hold, w.Checks = 0, false
-		if w.SoldAt > w.Doubt.After {
+		if w.SoldAt > w.Doubt.earliest() {
 			w.Sell, w.SoldAt = 0, 0
 		}
 	}

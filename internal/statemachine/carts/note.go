@@ -107,6 +107,7 @@ func (r *Record) grant(at Moment) {
 		r.Deadline = 0
 	}
 	r.spend(r.Change, command.OK, "")
+	r.MayLackVersion, r.LacksVersion = false, false
 	r.Step, r.Deadline = at.Time, max(r.Deadline, r.ChangeDeadline)
 	r.Change, r.ChangeDeadline, r.Reserve = Version{}, 0, Version{}
 	if r.Adjustment {

@@ -53,6 +53,9 @@ type Record struct {
 
 	// Doubt is set once the record's range may have lost some of its writes; see doubt.go.
 	Doubt Doubt
+	// MayLackVersion says that the cart was open at such a loss, and has been granted no reserve since.
+	// LacksVersion says that its caller has then skipped a version.
+	MayLackVersion, LacksVersion bool
 	// Checking says that the step which is owed asks every line whether it has taken such a write.
 	// Nothing cuts in on that step, since a later write would destroy what the lines have to show.
 	Checking bool

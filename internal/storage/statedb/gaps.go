@@ -58,6 +58,16 @@ func (m *Meta) FirstGapFrom(key string, from command.LogicalTime) command.Logica
 	return m.earliestGap(func(g Gap) bool { return g.Logical >= from && g.Contains(key) })
 }
 
+// LatestGap returns the logical time of a key's last gap, or zero.
+func (m *Meta) LatestGap(key string) (at command.LogicalTime) {
+	for _, g := range m.Gaps {
+		if g.Contains(key) {
+			at = max(at, g.Logical)
+		}
+	}
+	return at
+}
+
 func (m *Meta) earliestGap(matches func(Gap) bool) (after command.LogicalTime) {
 	for _, g := range m.Gaps {
 		if (after == 0 || g.Logical < after) && matches(g) {

@@ -14,7 +14,7 @@
 //	add delta=N [id=X] [repeat=N] [via=n1]  STOCK.ADD, one at a time; via asks only that node's Host
 //	reserve id=X qty=N ttl=D [repeat=N]     STOCK.RESERVE; each further hold has a number after its id
 //	extend | commit | release-hold id=X     the rest of a hold's life
-//	del                                     STOCK.DEL
+//	del | stock-set count=N                 STOCK.DEL; STOCK.SET
 //	get [via=n1]                            STOCK.GET
 //	holds                                   STOCK.HOLDS, to the nearest second
 //	  ... background                        with any of these: do not wait; see answers

@@ -22,6 +22,7 @@ var verbs = map[string]func(*story, line) string{
 	"cluster": func(*story, line) string { return "" },
 	"add":     (*story).add, "reserve": (*story).reserve, "get": (*story).get, "answers": (*story).answers,
 	"commit": onHold(command.Commit), "release-hold": onHold(command.Release), "extend": onHold(command.Extend), "del": (*story).del,
+	"stock-set":      (*story).stockSet,
 	"add-everywhere": (*story).addEverywhere, "flood": (*story).flood, "holds": (*story).listHolds,
 	"merge": (*story).merge, "ranges": (*story).listRanges, "browse": (*story).browse,
 	"split": (*story).split, "split-many": (*story).splitMany, "lead": (*story).lead, "change": (*story).change,
@@ -165,6 +166,12 @@ func onHold(op command.Op) func(*story, line) string {
 func (s *story) del(l line) string {
 	s.ids++
 	return s.send(l, command.Command{Op: command.StockDel, ID: strconv.Itoa(s.ids)})
+}
+
+func (s *story) stockSet(l line) string {
+	s.ids++
+	s.send(l, command.Command{Op: command.StockSet, N: arg[int64](l, "count", 0), ID: strconv.Itoa(s.ids)})
+	return s.get(l)
 }
 
 func (s *story) get(l line) string { return s.send(l, command.Command{Op: command.StockGet}) }
