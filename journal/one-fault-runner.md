@@ -36,14 +36,58 @@ The ports are trials of the recorder, and not tests in `e2e`, so `make test` is 
 A name in code is one of [the mutants](../internal/harness/mutants); the other bugs were edits of a line or two. **The Python scenarios were not run against the same bugs.**
 Each bug is of the kind that its scenario was written to find, which is weaker than showing that both catch it. One bug for a scenario does not prove every check in it.
 
-TABLE
+| Scenario | Successor, in the recorder unless named | Bug put in | What the successor saw |
+|---|---|---|---|
+| `processes` | Faults `kill`, `pause`, `kill-all` and their kin | `ids-lost-in-split` | A load applied again, and a node exited. Both came before the first fault |
+| `network` | `cut`, `deaf`, `mute`, `one-link`, `wake-deposed` | `read-without-leadership-check` | A stale list of holds |
+| `crowds` | The same, with `--hot`, `--rush` and `sale` | The same bug | The same run, which had none of those three |
+| `disks` | `old-disk-witness-away`, `reboot-while-away`, trial `recover-intact-disk` | `voter-skips-recovery` | Lost counts and carts |
+| `churn` | `storm`, `false-starts`, `long-absence` | `trim-to-undurable-index` | Four ranges took no write after a storm |
+| `clocks` | `short-pauses`, `backlog`, new `sleep-through-long-outage` | `ticks-come-too-fast` | Ids were forgotten within the window. **No bug in the dating of held-up commands was caught:** see below |
+| `lapses` | The callers with quiet products and idle holds | `extension-ignored` | A hold ended early |
+| `identity` | `forgotten-mount`; in `e2e`, the tests of folders, cluster ids, the window and revocation | `empty-folder-succeeds-at-once` | Fourteen ranges never served again. The `e2e` tests were not tried |
+| `contract` | Trials `replies`, `verbs` and `roles`; the tests of commands and input in `e2e`, and the new `TestAnAnswerStandsThoughItsKeyChangesKindOrCount` | `wrongtype-forgotten` | The new test failed. `replies` had passed it |
+| `formats` | Trial `other-format` | Any format is opened | The node ran, and changed the folder |
+| `imports` | New trial `imports-under-faults` | Each block of an import has a new id | 18 sales were undone |
+| `shuffled-imports` | The same | `load-leaves-published-row-stale` | An old count was read after the import |
+| `holds`, `spills` | New trial `spilled-holds` | `indexed-hold-never-expires` | Overdue holds still counted |
+| `laggards` | New trial `laggards` | The log keeps 512 MiB in memory | A node of 256 MiB reached 455 |
+| `shelves` | New trial `shelves` | `partial-merge-drops-deletions` | A deleted row came back |
+| `files` | New trials `older-file` and `damaged-runs` | Pages' checksums are ignored | `older-file` was served an old count. `damaged-runs` found the real bug below |
+| `upheavals` | New trial `upheavals` | `ids-lost-in-split` | A repeat counted twice. **No bug of restarts was caught** |
+| `full-disks` | Trial `full-disks`, and the new `cramped-disks` | The ballast is never given up | `full-disks` had a delete refused. **`cramped-disks` passed it** |
+| `outgrown-disks` | New trial `outgrown-disks` | No reserve is kept | Reads had no answer for three minutes |
+
+| Staged script | Successor | Bug put in, which it caught |
+|---|---|---|
+| `power-loss` | New trials `power-loss-on-one` and `power-loss-on-three` | `file-named-before-sync`, on one node |
+| `import-forgets-refused-rows` | `TestEveryRunNamesTheRowsThatAnEarlierOneDidNotSet` | A run ignores the problems on record |
+| `recover-cannot-free-stranded` | Scenarios `learner-has-best-log` and `recover-frees-stranded` | `voters-wait-for-a-learner`, by the first |
+| `recover-then-heal-erases-range` | Scenario `recover-then-heal` | `lineage-is-taken-from-a-peer` |
+| `repeat-behind-full-socket` | Scenario `gates`, and the fault `backlog` | `unread-socket-counts-as-attended`, by the scenario alone |
+| `revoked-token-blocks-large-writes` | `TestAStreamWhoseTokenIsRevokedIsClosed` | A revoked connection stays open |
+| `small-calls-pin-large-messages` | `TestAMessageIsClaimedForAsLongAsACallLiesInIt` | A message that a call lies in is not counted |
+| `value-poisons-log` | `TestNoValuePassesForABatchOfTheLog` | `log-salted-with-disk-id` |
+| `relay-starves` | None: it tested the Python audit's own relay | |
 
 Lost with the Python audit: its model, which was a third opinion; and its table of several hundred scripted replies, of which only the part that nothing else had was ported.
 `crowds` had 340 callers on 96 counts, and `shelves` had impatient callers on its million rows. Their successors have those callers and those rows, but not in one run.
 
 ## What failed on the way
 
-SURVIVORS
+Many bugs survived a successor's single run, and the table has the next one that was tried. The guess was that a mutant which a scenario of the simulator catches would also show on
+real processes within a minute. Often it does not, because it needs a narrow race, or another defence hides it. The mutants among them are all on record as caught by `make mutants`.
+
+| Successor | Passed with |
+|---|---|
+| `short-pauses`, `backlog`, `late-commit`, `long-pause`, in runs of under a minute | `input-gets-latest-tick`, `horizon-refuses-nothing`, `unread-socket-counts-as-attended`, and an edit that defeats both the gate and the horizon. A weaker form of that edit gave only early `STALE`s, and passed the two tests of held-up repeats in `e2e` |
+| `upheavals` | `file-deleted-before-flush`, `snapshot-counts-unflushed`, `trim-to-undurable-index` |
+| `storm`, `long-absence` | `term-survives-snapshot` |
+| The callers with idle holds | `overdue-hold-shown`, `holds-lost-in-split` |
+| `laggards` | `ring-serves-overwritten-bytes` |
+| `outgrown-disks` | Deletes are refused on a full disk. Filling the disks again just before the deletes did not change that. Perhaps trimming the log gives enough room back |
+
+So for the dating of held-up commands, and for crashes around a flush, the evidence is the simulator's and not that of real processes.
 
 Two checks of the Python audit had stopped seeing anything, which only putting bugs back showed:
 
@@ -52,5 +96,8 @@ Two checks of the Python audit had stopped seeing anything, which only putting b
 - `damage-named` looked at the log only if a node had set its folder aside, which a damaged file of rows no longer causes. Asked of every rebuild, it found that
   a node did not name a damaged file that it met while starting. It does now.
 
-Two of the new trials were too weak at first. `shelves` saw no compaction in 40 s with trees of 256 KiB, and has 16 KiB. `outgrown-disks` passed a build that refuses deletes on a full disk,
-probably because the restart before the deletes gave room back. It now fills the disks again first.
+`shelves` at first saw no compaction in 40 s, with trees of 256 KiB, and failed for that. It has 16 KiB.
+
+**One check is narrower for one new fault.** In its first run, `sleep-through-long-outage` got 292 `STALE`s for writes that were younger than the window, all from the node that had just woken.
+P31 forbids that, but [the manual](../docs/time.md) says that a node which stood still for a whole window may answer so, and no count was wrong. The recorder now allows it for commands
+that are sent during that fault, and nowhere else.

@@ -6,7 +6,7 @@
 
 **Fix.** Relays start in a fresh interpreter. No limit, workload or seed of the audit has changed.
 
-**Test.** `audit/staged/relay-starves.py` times 100 connections through the relay of a small process and of a large one. Without the fix it fails only on busy cores.
+**Test.** A script timed 100 connections through the relay of a small process and of a large one. It went with [the Python audit](../one-fault-runner.md).
 
 **Cost.** None.
 

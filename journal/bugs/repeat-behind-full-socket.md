@@ -7,7 +7,7 @@
 **Fix.** While [a look at a socket](two-pauses-count-twice.md) finds a backlog, it vouches only for bytes that lie 8 MiB beyond what has come. That is twice what Linux lets a sender's socket hold.
 It ends once the socket has been clear for five looks.
 
-**Test.** `TestAStandingBacklogIsNoOlderThanItsWait`, and `audit/staged/repeat-behind-full-socket.py`.
+**Test.** `TestAStandingBacklogIsNoOlderThanItsWait`, the scenario `gates`, and the recorder's fault `backlog`.
 
 **Cost.** A client that keeps a backlog standing, and gets less than 8 MiB through in an id window, has writes refused with `TRYAGAIN` until the backlog clears. At the default window that is 14 kB/s.
 
