@@ -1,0 +1,177 @@
+/** A connection to one node, which many calls share. It never reconnects, and never sends anything twice. */
+
+import type {ConnectionOptions} from "node:tls";
+import {createClient, ErrorReply, RESP_TYPES} from "@redis/client";
+import type {Name} from "./results.js";
+
+/** Where a node's Redis port listens. */
+export interface Address {
+  host: string;
+  port: number;
+  /** As the caller gave it. */
+  text: string;
+}
+
+export interface Credentials {
+  tls?: ConnectionOptions | undefined;
+  token?: string | undefined;
+}
+
+/** How long to wait: until a node has been silent for `patienceMs`, or until a deadline of `performance.now`. */
+export interface Limits {
+  patienceMs: number;
+  deadline: number;
+}
+
+/** Takes the replies that came, in order, and why there are no more if some are missing. */
+export type OnReplies = (replies: unknown[], failure: Error | undefined) => void;
+
+/** A caller that awaits some replies, of which an error is an `ErrorReply`. */
+interface Waiter {
+  readonly begunAt: number;
+  readonly limits: Limits;
+  readonly replies: unknown[];
+  readonly done: OnReplies;
+  ended: boolean;
+  next: Waiter | undefined;
+}
+
+// Node takes a longer timer for one of a millisecond.
+export const LONGEST_TIMER_MS = 2 ** 31 - 1;
+
+function newRedisClient({host, port}: Address, {tls, token}: Credentials, signal: AbortSignal) {
+  const socket = {host, port, signal, reconnectStrategy: false as const, connectTimeout: LONGEST_TIMER_MS};
+  return createClient({
+    socket: tls ? {...tls, ...socket, tls: true} : socket,
+    password: token,
+    RESP: 2,
+    disableOfflineQueue: true,
+    disableClientInfo: true,
+    // Numbers are read as text, since the library would round those beyond 2^53.
+    commandOptions: {timeout: 0, typeMapping: {[RESP_TYPES.NUMBER]: String, [RESP_TYPES.BLOB_STRING]: Buffer}},
+  });
+}
+
+/**
+ * The library gives each reply to the promise of its own command, so a late reply reaches no other call.
+ *
+ * A caller that gives up retires the connection, which then takes no new calls. Those that are under way keep their own
+ * limits, and the last of them closes it.
+ */
+export class Connection {
+  readonly #redis: ReturnType<typeof newRedisClient>;
+  readonly #aborter = new AbortController(); // Only this can stop a socket that is still connecting.
+  // The waiters form a list, from the oldest that has not ended. With a Set, the collector would double a call's cost.
+  #first: Waiter | undefined;
+  #last: Waiter | undefined;
+  #retired = false;
+  #heardAt = 0; // When the latest reply came, for any call.
+  // One timer serves all waiters, which is much cheaper than one for each. It fires no later than any of them is due.
+  #timer: NodeJS.Timeout | undefined;
+  #timerAt = Infinity;
+
+  constructor(address: Address, credentials: Credentials) {
+    this.#redis = newRedisClient(address, credentials, this.#aborter.signal);
+    this.#redis.on("error", () => {
+      this.retire(); // The calls that are under way get the error from their own promises.
+    });
+    this.#redis.unref(); // The timer keeps the program running while a call waits. An idle connection does not.
+  }
+
+  get isSound(): boolean {
+    return !this.#retired && this.#redis.isReady;
+  }
+
+  /** Connects, and presents the token. */
+  async open(limits: Limits): Promise<void> {
+    await this.#one(this.#redis.connect(), limits);
+  }
+
+  /** Returns the reply to one command, and rejects if that is an error. */
+  ask(words: readonly Name[], limits: Limits): Promise<unknown> {
+    return this.#one(this.#redis.sendCommand(words), limits);
+  }
+
+  /** Sends commands in one pipeline, of which there must be some. */
+  send(commands: (readonly Name[])[], limits: Limits, done: OnReplies): void {
+    this.#collect(commands.map(words => this.#redis.sendCommand(words)), limits, done);
+  }
+
+  /** Closes the connection once no call is using it. Whatever has not been sent by then is dropped. */
+  retire(): void {
+    this.#retired = true;
+    if (this.#first) return;
+    clearTimeout(this.#timer);
+    if (this.#redis.isOpen) this.#redis.destroy();
+    this.#aborter.abort();
+  }
+
+  #one(expected: Promise<unknown>, limits: Limits): Promise<unknown> {
+    return new Promise((resolve, reject) => {
+      this.#collect([expected], limits, ([reply], failure) => {
+        if (failure) reject(failure);
+        else if (reply instanceof ErrorReply) reject(reply);
+        else resolve(reply);
+      });
+    });
+  }
+
+  #collect(expected: Promise<unknown>[], limits: Limits, done: OnReplies): void {
+    const waiter: Waiter = {begunAt: performance.now(), limits, replies: [], done, ended: false, next: undefined};
+    if (this.#first && this.#last) {
+      this.#last.next = waiter;
+    } else {
+      this.#first = waiter;
+      this.#timer?.ref();
+    }
+    this.#last = waiter;
+    this.#wakeBy(this.#dueAt(waiter));
+    const take = (reply: unknown) => {
+      this.#heardAt = performance.now();
+      if (waiter.replies.push(reply) === expected.length) this.#end(waiter, undefined);
+    };
+    const fail = (error: Error) => {
+      if (error instanceof ErrorReply) take(error);
+      else this.#end(waiter, error);
+    };
+    // Replies come in order, and their promises settle in that order.
+    for (const promise of expected) promise.then(take, fail);
+  }
+
+  #end(waiter: Waiter, failure: Error | undefined): void {
+    if (waiter.ended) return;
+    waiter.ended = true;
+    for (let gone = this.#first; gone?.ended; gone = this.#first) {
+      this.#first = gone.next;
+      gone.next = undefined; // Garbage in the old generation would otherwise keep all later waiters alive.
+    }
+    if (!this.#first) this.#timer?.unref();
+    if (failure || this.#retired) this.retire();
+    waiter.done(failure ? [...waiter.replies] : waiter.replies, failure); // After a failure, late replies may come.
+  }
+
+  #dueAt({begunAt, limits}: Waiter): number {
+    return Math.min(Math.max(begunAt, this.#heardAt) + limits.patienceMs, limits.deadline);
+  }
+
+  #wakeBy(time: number): void {
+    if (time >= this.#timerAt) return;
+    clearTimeout(this.#timer);
+    this.#timerAt = time;
+    this.#timer = setTimeout(() => {
+      this.#endOverdue();
+    }, Math.min(Math.max(time - performance.now(), 1), LONGEST_TIMER_MS));
+  }
+
+  #endOverdue(): void {
+    const now = performance.now();
+    this.#timerAt = Infinity;
+    const overdue = [];
+    for (let waiter = this.#first; waiter; waiter = waiter.next) {
+      if (this.#dueAt(waiter) <= now) overdue.push(waiter);
+      else this.#wakeBy(this.#dueAt(waiter));
+    }
+    const failure = new Error("no reply in time");
+    for (const waiter of overdue) this.#end(waiter, failure);
+  }
+}
