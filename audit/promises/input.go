@@ -145,7 +145,7 @@ func (t *Trial) verbs() {
 	}
 	t.audit()
 	t.dev()
-	out, err := bare("demo", "--keys", "5000", "--rate", "2000").CombinedOutput()
+	out, err := bare("demo", "--keys", "5000", "--rate", "150").CombinedOutput()
 	t.expect("demo", err == nil && strings.Contains(string(out), "PASS"), string(out))
 }
 

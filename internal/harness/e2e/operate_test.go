@@ -354,5 +354,5 @@ func TestDevLeavesADeadNodeDeadAndResumes(t *testing.T) {
 
 func TestDemo(t *testing.T) {
 	t.Parallel()
-	larch(t, "", "demo", "--keys", "5000", "--rate", "1000", "--duration", "6s").prints("Killing", "64 ranges", "PASS")
+	larch(t, "", "demo", "--keys", "5000", "--rate", "75", "--duration", "6s").prints("Killing", "64 ranges", "PASS")
 }

@@ -10,7 +10,9 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 )
 
-func linesOf(c *command.Command) (lines []client.Line) {
+func linesOf(c *command.Command) (lines []client.Line) { return appendLines(nil, c) }
+
+func appendLines(lines []client.Line, c *command.Command) []client.Line {
 	for key, quantity := range c.Lines() {
 		lines = append(lines, client.Line{Key: key, Quantity: quantity})
 	}
@@ -21,7 +23,8 @@ func cartOp(name string, c *command.Command) client.Op {
 	ttl := time.Duration(c.M) * time.Millisecond
 	switch c.Op {
 	case command.CartReserve:
-		return client.CartReserve(name, c.N, ttl, linesOf(c)...)
+		var onStack [8]client.Line // a benchmark sends so many that their garbage matters
+		return client.CartReserve(name, c.N, ttl, appendLines(onStack[:0], c)...)
 	case command.CartExtend:
 		return client.CartExtend(name, ttl)
 	case command.CartCommit:
