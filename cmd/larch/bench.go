@@ -22,9 +22,11 @@ type benchCmd struct {
 	benchClusterFlags
 	benchFaultFlags
 
-	Keys      int64  `group:"Catalogue" help:"Number of stock keys." default:"1000000"`
-	Ranges    int    `group:"Catalogue" help:"Split the keys into this many ranges before loading. By default 48, and for larchmont at least one for 500,000 keys."`
-	Catalogue string `group:"Catalogue" help:"The keys' prefix. By default each run makes a new one, and larchmont uses its own name." placeholder:"NAME"`
+	Keys        int64  `group:"Catalogue" help:"Number of stock keys." default:"1000000"`
+	Ranges      int    `group:"Catalogue" help:"Split the keys into this many ranges before loading. By default 48, and for larchmont at least one for 500,000 keys." xor:"split"`
+	Stores      int64  `group:"Catalogue" help:"Stores in the larchmont profile. By default 23, or more if each would have over 40 million products." placeholder:"N"`
+	SplitStores bool   `group:"Catalogue" help:"Split the larchmont profile at its stores' prefixes, in place of --ranges." xor:"split"`
+	Catalogue   string `group:"Catalogue" help:"The keys' prefix. By default each run makes a new one, and larchmont uses its own name." placeholder:"NAME"`
 	// LoadOnly and Reuse let many runs share one load, which takes minutes; the saving was not measured apart. They are off since
 	// a run should need nothing from an earlier one. Turn them on for a large catalogue. See journal/the-shop.md.
 	LoadOnly bool   `group:"Catalogue" help:"Load the catalogue, and stop." xor:"load"`
@@ -33,32 +35,40 @@ type benchCmd struct {
 
 	Profile    string        `group:"Traffic" help:"One of ${enum}." enum:"larchmont,ordinary,uniform,sale,hot" default:"ordinary"`
 	SalePeriod time.Duration `group:"Traffic" help:"How long a sale stays on the same keys." default:"30s"`
-	Rate       []float64     `group:"Traffic" help:"Commands a second, or several rates to run in turn. Without it, search for the highest that holds." placeholder:"N"`
+	Rate       []float64     `group:"Traffic" help:"Carts a second for larchmont's carts, and otherwise commands a second; or several rates to run in turn. Without it, search for the highest that holds." placeholder:"N"`
 	Duration   time.Duration `group:"Traffic" help:"Length of each trial at a given rate, or of the one that confirms a search." default:"20s"`
 	Warmup     time.Duration `group:"Traffic" help:"Untimed traffic before each trial." default:"2s"`
 	Surge      float64       `group:"Traffic" help:"Offer this rate for the middle third of each trial." placeholder:"N"`
-	From       float64       `group:"Traffic" help:"The first rate of a search." default:"50000"`
+	From       float64       `group:"Traffic" help:"The first rate of a search. By default 2,000 carts, or 50,000 commands." placeholder:"N"`
 	Probe      time.Duration `group:"Traffic" help:"Length of a search's short trials. With 0 it walks from --from in long ones." default:"5s"`
 
-	Ledger     string        `group:"The larchmont profile" help:"Carry the counts from run to run in this file, so that all are checked alike. Loading empties it." type:"path" placeholder:"FILE"`
-	TimeScale  float64       `group:"The larchmont profile" help:"Shorten ttl, thinking and the id window so many times." default:"1"`
-	Fill       string        `group:"The larchmont profile" help:"What to make before each trial, as many as a long run would have: none, holds, or all with ids. By default all if time is scaled." enum:",none,holds,all" default:""`
-	ExtraHolds int64         `group:"The larchmont profile" help:"Keep so many more holds alive." placeholder:"N"`
-	ExtraIDs   int64         `group:"The larchmont profile" help:"Make so many more ids before the first trial, such as a day's." name:"extra-ids" placeholder:"N"`
-	HoldsTTL   time.Duration `group:"The larchmont profile" help:"The ttl of those, and of the holds that make up for the time scale. By default they outlast the run." name:"holds-ttl"`
-	// Carts and HotProduct measure the cart commands. They are off so that the plain shop's figures compare with those
-	// of earlier builds. Turn them on to size a checkout. See journal/timing-carts.md.
-	Carts      bool `group:"The larchmont profile" help:"Run this profile through the cart commands."`
-	HotProduct bool `group:"The larchmont profile" help:"With --carts, put the same product in every cart."`
+	Ledger     string  `group:"The larchmont profile" help:"Carry the counts from run to run in this file, so that all are checked alike. Loading empties it." type:"path" placeholder:"FILE"`
+	TimeScale  float64 `group:"The larchmont profile" help:"Shorten ttl, thinking and the id window so many times." default:"1"`
+	Fill       string  `group:"The larchmont profile" help:"With 'holds', open as many carts or holds before each trial as a long run keeps; or 'none'. By default only an unscaled warm-up of 15m goes without." enum:",none,holds" default:""`
+	Lines      int     `group:"The larchmont profile" help:"Give every cart so many lines, in place of one to six." placeholder:"N"`
+	CartStores int     `group:"The larchmont profile" help:"Take each cart's lines from so many stores." default:"1"`
+	SaleBeside float64 `group:"The larchmont profile" help:"Put one store on sale, beside so many carts a second in the others. --rate is then the sale's. One product is in all its carts, and sells out in each trial's last tenth." placeholder:"N"`
+	// SingleHolds is off since the manual tells shops to use carts. Turn it on to size a checkout that reserves each line
+	// by itself. journal/the-yardstick.md says why the unit changed.
+	SingleHolds bool  `group:"The larchmont profile" help:"Give each line a hold of its own, in place of the cart commands. Rates are then in commands a second."`
+	ExtraIDs    int64 `group:"The larchmont profile" help:"First make so many remembered names of carts and ids of writes, such as a day's. It also goes with --load-only." name:"extra-ids" placeholder:"N"`
+	// BareCarts makes a name with one small write, in place of a reserve and an ending. It is off since the store then
+	// remembers less than after a real day. Turn it on if real carts would take too long. See journal/the-yardstick.md.
+	BareCarts  bool          `group:"The larchmont profile" help:"Make the carts' names among those by releasing carts that never came, which is quicker but stores no lines."`
+	ExtraHolds int64         `group:"The larchmont profile" help:"Keep so many more single holds alive." placeholder:"N"`
+	HoldsTTL   time.Duration `group:"The larchmont profile" help:"The ttl of those, and the least of the holds or carts that make up for the time scale. By default they outlast the run." name:"holds-ttl"`
 	// AwaitExpiry checks that many holds expire on time: with 20 million it found 907 late, of 110,078 probed. It is off since
 	// the run must outlast their ttl. Turn it on, with a short --holds-ttl, to test expiry. See journal/shop-on-vms.md.
 	AwaitExpiry bool `group:"The larchmont profile" help:"At the end, watch them expire in place of releasing them."`
 	// NoExtend lets the shop run on builds from before STOCK.EXTEND. It is off since it changes the mix: turn it on only to
 	// compare with those. Its effect was not measured. journal/extend-and-delete.md is on that command.
-	NoExtend bool          `group:"The larchmont profile" help:"Repeat a reserve in place of each extend, for nodes that have none."`
-	Clients  int           `group:"The larchmont profile" help:"Go clients, on all shards together. The default is 48."`
-	Deadline time.Duration `group:"The larchmont profile" help:"How long a caller of the Go client waits for each attempt. The default is 250ms, which the report counts by in any case."`
-	Note     string        `group:"The larchmont profile" help:"Text for the report, about what the nodes cannot tell."`
+	NoExtend bool `group:"The larchmont profile" help:"With --single-holds, repeat a reserve in place of each extend, for nodes that have none."`
+	Clients  int  `group:"The larchmont profile" help:"Go clients, on all shards together. The default is 48."`
+	// BindClients lets a client's commands share fewer packets. It is off since the shop's callers serve any store.
+	// Turn it on to size a fleet that has services for each store. See journal/the-yardstick.md.
+	BindClients bool          `group:"The larchmont profile" help:"Give each Go client, or connection of --via grpc, the traffic of its own store."`
+	Deadline    time.Duration `group:"The larchmont profile" help:"How long a caller of the Go client waits for each attempt. The default is 250ms, which the report counts by in any case."`
+	Note        string        `group:"The larchmont profile" help:"Text for the report, about what the nodes cannot tell."`
 
 	Via         string        `group:"Generator" help:"The Go client, gRPC calls by its library or as bare frames, or the Redis port in pipelines, in a stream or one by one: ${enum}." enum:"client,grpc,grpc-frames,redis,redis-streamed,redis-unpipelined" default:"client"`
 	Connections int           `group:"Generator" help:"Connections for gRPC or Redis. The default is 48 for gRPC, 16 a node for Redis, or 2,000 in all unpipelined."`
@@ -80,6 +90,8 @@ type benchCmd struct {
 }
 
 const (
+	firstCartRate, firstCommandRate = 2000, 50_000
+
 	searchPrecision        = 0.05
 	unpipelinedConnections = 2000
 	grpcConnections        = 48
@@ -87,9 +99,7 @@ const (
 
 // Validate is called by kong.
 func (c *benchCmd) Validate() error {
-	if c.Carts && bench.Profile(c.Profile) == bench.Ordinary {
-		c.Profile = string(bench.Larchmont)
-	}
+	forShop := c.Ledger != "" || c.Stores != 0 || c.SplitStores || c.SingleHolds || c.ExtraIDs != 0 || c.BindClients
 	switch {
 	case c.Merge != (len(c.Reports) > 0):
 		return errors.New("--merge takes the shards' report files, and nothing else takes files")
@@ -97,12 +107,20 @@ func (c *benchCmd) Validate() error {
 		return errors.New("with --reuse or --shards, name the keys with --catalogue")
 	case c.Shards > 1 && !c.LoadOnly && (len(c.Rate) == 0 || c.StartAt == 0):
 		return errors.New("shards cannot search, and must begin together: give them --rate and --start-at")
-	case c.larchmont() && c.Via != "client" && !c.Reuse:
-		return errors.New("only the Go client can load the larchmont profile: run --load-only with it, and then --reuse")
-	case !c.larchmont() && c.Ledger != "":
-		return errors.New("only the larchmont profile keeps a --ledger")
-	case c.TimeScale < 1 || c.Shards < 1 || c.Clients < 0:
-		return errors.New("--time-scale, --shards and --clients must be at least 1")
+	case forShop && !c.larchmont():
+		return errors.New("--ledger, --stores, --split-stores, --single-holds, --extra-ids and --bind-clients " +
+			"need --profile larchmont")
+	case c.BindClients && c.Via != "client" && c.Via != "grpc":
+		return errors.New("--bind-clients needs --via client or grpc")
+	case c.BareCarts && (c.ExtraIDs == 0 || c.SingleHolds):
+		return errors.New("--bare-carts needs --extra-ids, and no --single-holds")
+	case c.NodeBinary != "" && !c.Local:
+		return errors.New("--node-binary needs --local")
+	case c.TimeScale < 1 || c.Shards < 1 || c.Clients < 0 || c.Stores < 0 || c.ExtraIDs < 0:
+		return errors.New("--time-scale, --shards, --clients, --stores and --extra-ids must be at least 1")
+	}
+	if err := c.config().Validate(); err != nil {
+		return err
 	}
 	return c.validateFaults()
 }
@@ -120,14 +138,30 @@ func (c *benchCmd) Run(ctx context.Context) error {
 	}
 	defer cluster.close()
 	bench.ReduceCollections()
-	to, err := c.dial(ctx, cluster)
+	as, err := cluster.application(ctx)
+	if err != nil {
+		return err
+	}
+	to, err := c.dial(ctx, cluster, as)
 	if err != nil {
 		return err
 	}
 	defer to.Close()
-	b, err := bench.New(to, c.config(cluster))
+	cfg := c.meteredConfig(cluster)
+	if c.larchmont() && c.Via != "client" { // only the Go client can load, and it fills and audits soonest
+		untimed, err := target.DialCallers(ctx, as.dial, bench.DefaultLanes(), bench.Deadline)
+		if err != nil {
+			return err
+		}
+		defer untimed.Close()
+		cfg.Untimed = untimed
+	}
+	b, err := bench.New(to, cfg)
 	if err != nil {
 		return err
+	}
+	if c.BindClients {
+		to.(interface{ BindToStores(int) }).BindToStores(int(b.Catalogue().Stores))
 	}
 	if !c.Reuse {
 		if err := c.load(ctx, cluster, b); err != nil {
@@ -135,43 +169,60 @@ func (c *benchCmd) Run(ctx context.Context) error {
 		}
 	}
 	if c.larchmont() {
-		setting, err := cluster.setting(ctx, b.Catalogue().Keys)
-		if err != nil {
+		if err := c.describe(ctx, cluster, b); err != nil {
 			return err
 		}
-		setting.Clients, setting.Note = c.Clients, c.Note
-		b.Describe(setting)
 	}
-	if !c.LoadOnly {
+	if !c.LoadOnly || c.ExtraIDs > 0 {
 		err = c.trade(ctx, cluster, b)
 	}
 	return errors.Join(err, c.conclude(b.Report()), cluster.crashed())
 }
 
-func (c *benchCmd) config(cluster *benchCluster) bench.Config {
+func (c *benchCmd) describe(ctx context.Context, cluster *benchCluster, b *bench.Bench) error {
+	setting, err := cluster.setting(ctx, b.Catalogue().Keys)
+	setting.Via, setting.Clients, setting.BoundToStores = c.Via, c.connections(setting.Nodes), c.BindClients
+	setting.TLS, setting.Note = c.Certs.config != nil, c.Note
+	b.Describe(setting)
+	return err
+}
+
+// config is the traffic that the flags ask for.
+func (c *benchCmd) config() bench.Config {
 	cfg := bench.Config{
 		Catalogue: bench.Catalogue{Name: c.Catalogue, Keys: c.Keys},
 		Profile:   bench.Profile(c.Profile), SalePeriod: c.SalePeriod,
-		TimeScale: c.TimeScale, Fill: bench.Fill(c.Fill), ExtraHolds: c.ExtraHolds, ExtraIDs: c.ExtraIDs,
-		StandingTTL: c.standingTTL(), NoExtend: c.NoExtend,
-		Carts: c.Carts, HotProduct: c.HotProduct,
+		TimeScale: c.TimeScale, Fill: bench.Fill(c.Fill), ExtraHolds: c.ExtraHolds, StandingTTL: c.standingTTL(),
+		SingleHolds: c.SingleHolds, NoExtend: c.NoExtend,
+		CartLines: c.Lines, CartStores: c.CartStores, SaleBeside: c.SaleBeside,
 		Shard: c.Shard, Shards: c.Shards, Lanes: c.Lanes, Tick: c.Tick, LoadOnly: c.LoadOnly, IDWindow: c.IDWindow,
-		Meter: cluster.meter, Watcher: bench.Printer{To: os.Stderr, Brief: c.Quiet, Wide: c.larchmont()},
-		Interval: int(c.Interval / time.Second),
+		Watcher: bench.Printer{To: os.Stderr, Brief: c.Quiet, Wide: c.larchmont()}, Interval: int(c.Interval / time.Second),
 	}
 	if c.larchmont() {
-		cfg.Catalogue, cfg.Interval = bench.LarchmontCatalogue(c.Catalogue, c.Keys), cmp.Or(cfg.Interval, 10)
-		cfg.Metrics = target.Metrics(cluster.admin, c.Certs.config, c.Token)
+		cfg.Catalogue, cfg.Interval = bench.LarchmontCatalogue(c.Catalogue, c.Keys, c.Stores), cmp.Or(cfg.Interval, 10)
+		if c.Warmup < bench.SteadyAfter {
+			cfg.Fill = cmp.Or(cfg.Fill, bench.FillHolds)
+		}
 	}
-	if c.Shard < c.Shards-1 {
-		cfg.Meter, cfg.Metrics = nil, nil // one shard's view is enough, and the last has the least traffic
+	return cfg
+}
+
+// meteredConfig adds what depends on the cluster.
+func (c *benchCmd) meteredConfig(cluster *benchCluster) bench.Config {
+	cfg := c.config()
+	cfg.Disposable = cluster.temporary != ""
+	if c.Shard == c.Shards-1 { // one shard's view is enough, and the last has the least traffic
+		cfg.Meter = cluster.meter
+		if c.larchmont() {
+			cfg.Metrics = target.Metrics(cluster.admin, c.Certs.config, c.Token)
+		}
 	}
 	return cfg
 }
 
 // standingTTL outlasts a list of rates, but not by much, since a run that is killed leaves the holds behind.
 func (c *benchCmd) standingTTL() time.Duration {
-	const forFilling, perHold = 10 * time.Minute, 20 * time.Microsecond
+	const forFilling, perHold = 20 * time.Minute, 20 * time.Microsecond
 	if c.HoldsTTL != 0 || len(c.Rate) == 0 {
 		return c.HoldsTTL
 	}
@@ -185,7 +236,13 @@ func (c *benchCmd) trade(ctx context.Context, cluster *benchCluster, b *bench.Be
 			return err
 		}
 	}
-	err := c.offer(ctx, cluster, b)
+	var err error
+	if c.ExtraIDs > 0 {
+		err = b.MakeIDs(ctx, c.ExtraIDs, c.BareCarts)
+	}
+	if err == nil && !c.LoadOnly {
+		err = c.offer(ctx, cluster, b)
+	}
 	if err == nil && c.AwaitExpiry {
 		err = b.AwaitExpiry(ctx)
 	}
@@ -202,17 +259,27 @@ type closableTarget interface {
 	Close()
 }
 
-func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster) (closableTarget, error) {
-	as, err := cluster.application(ctx)
-	switch {
-	case err != nil:
-		return nil, err
+// connections returns the number of Go clients on all shards together, or else of this shard's connections.
+func (c *benchCmd) connections(nodes int) int {
+	switch c.Via {
+	case "client":
+		return c.Clients
+	case "grpc", "grpc-frames":
+		return cmp.Or(c.Connections, grpcConnections)
+	case "redis-unpipelined":
+		return cmp.Or(c.Connections, unpipelinedConnections)
+	}
+	return cmp.Or(c.Connections, target.PipelinesPerNode*nodes)
+}
+
+func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster, as clusterFlags) (closableTarget, error) {
+	switch connections := c.connections(len(as.Addr)); {
 	case c.Via == "grpc":
-		return target.DialGRPC(as.Addr, cmp.Or(c.Connections, grpcConnections), as.Certs.config, as.Token)
+		return target.DialGRPC(as.Addr, connections, as.Certs.config, as.Token)
 	case c.Via == "grpc-frames":
-		return target.DialFrames(as.Addr, cmp.Or(c.Connections, grpcConnections), as.Certs.config, as.Token)
+		return target.DialFrames(as.Addr, connections, as.Certs.config, as.Token)
 	case c.Via == "client" && c.larchmont():
-		return target.DialCallers(ctx, as.dial, (c.Clients+c.Shards-1)/c.Shards, cmp.Or(c.Deadline, bench.Deadline))
+		return target.DialCallers(ctx, as.dial, (connections+c.Shards-1)/c.Shards, cmp.Or(c.Deadline, bench.Deadline))
 	case c.Via == "client":
 		return target.DialWith(ctx, as.dial)
 	}
@@ -220,30 +287,36 @@ func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster) (closableTar
 	if err != nil {
 		return nil, err
 	}
-	connections, depth := unpipelinedConnections, 1
-	if c.Via != "redis-unpipelined" {
-		connections, depth = target.PipelinesPerNode*len(ports), target.PipelineDepth
-	}
-	if c.Connections > 0 {
-		connections = c.Connections
+	depth := target.PipelineDepth
+	if c.Via == "redis-unpipelined" {
+		depth = 1
 	}
 	server := target.RESP{TLS: as.Certs.config, Token: as.Token, Streamed: c.Via == "redis-streamed"}
-	return server.DialAll(ports, connections, depth), nil
+	return server.DialAll(ports, c.connections(len(ports)), depth), nil
 }
 
 // load has every shard split, which is harmless to repeat, so that none loads into ranges that are not yet there.
 func (c *benchCmd) load(ctx context.Context, cluster *benchCluster, b *bench.Bench) error {
-	c.Ranges = cmp.Or(c.Ranges, b.Catalogue().Ranges())
 	if c.Ledger != "" {
 		if err := os.Remove(c.Ledger); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	fmt.Fprintf(os.Stderr, "splitting catalogue %s into %d ranges\n", b.Catalogue().Name, c.Ranges)
-	if err := splitAndSpread(ctx, cluster.admin, b.Catalogue().SplitKeys(c.Ranges), cluster.admin.AwaitSpread); err != nil {
+	if err := c.arrange(ctx, cluster, b.Catalogue()); err != nil {
 		return err
 	}
 	return b.Load(ctx)
+}
+
+// arrange makes a cluster ready for a catalogue that is about to be loaded. Whatever the shop asks of a cluster's
+// operator belongs here. The nodes may split and merge its ranges later.
+func (c *benchCmd) arrange(ctx context.Context, cluster *benchCluster, catalogue bench.Catalogue) error {
+	keys := catalogue.SplitKeys(cmp.Or(c.Ranges, catalogue.Ranges()))
+	if c.SplitStores {
+		keys = catalogue.StoreSplitKeys()
+	}
+	fmt.Fprintf(os.Stderr, "splitting catalogue %s into %d ranges\n", catalogue.Name, len(keys)+1)
+	return splitAndSpread(ctx, cluster.admin, keys, cluster.admin.AwaitSpread)
 }
 
 func (c *benchCmd) offer(ctx context.Context, cluster *benchCluster, b *bench.Bench) error {
@@ -251,8 +324,12 @@ func (c *benchCmd) offer(ctx context.Context, cluster *benchCluster, b *bench.Be
 		return c.offerWithFaults(ctx, cluster.injector, b)
 	}
 	if len(c.Rate) == 0 {
+		from := cmp.Or(c.From, firstCommandRate)
+		if c.larchmont() && !c.SingleHolds {
+			from = cmp.Or(c.From, firstCartRate)
+		}
 		return b.Search(ctx, bench.SearchPlan{
-			From: c.From, Warmup: c.Warmup, Probe: min(c.Probe, c.Duration), Duration: c.Duration, Precision: searchPrecision,
+			From: from, Warmup: c.Warmup, Probe: min(c.Probe, c.Duration), Duration: c.Duration, Precision: searchPrecision,
 		})
 	}
 	for i, rate := range c.Rate {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/larchkv/larch/internal/harness/bench"
@@ -25,13 +26,14 @@ type benchClusterFlags struct {
 	Cluster string `group:"Cluster" help:"Use the cluster on this machine that a cluster.json describes." type:"existingfile" placeholder:"FILE" xor:"cluster"`
 	// Local saves setting up a cluster: turn it on to compare builds on one machine. It is off since the nodes then share a
 	// disk and have no network between them. Its gain was not measured. journal/separate-machines.md has figures without it.
-	Local    bool          `group:"Cluster" help:"Start a cluster on this machine, each node on cores of its own." xor:"cluster"`
-	Nodes    int           `group:"Cluster" help:"Nodes of a --local cluster." default:"3"`
-	Cores    int           `group:"Cluster" help:"Cores for each of them." default:"4"`
-	Memory   byteSize      `group:"Cluster" help:"Memory for each of them. By default they share out the machine, up to 4GiB each." placeholder:"SIZE"`
-	Dir      string        `group:"Cluster" help:"Keep or resume the --local cluster in this folder, not a temporary one." type:"path"`
-	NodeFlag []string      `group:"Cluster" help:"A further flag of 'larch start' for its nodes. May be repeated." sep:"none" placeholder:"FLAG"`
-	IDWindow time.Duration `group:"Cluster" help:"The cluster's id window. It is set for a --local one. By default 24h, or 10m divided by any time scale." name:"id-window"`
+	Local      bool          `group:"Cluster" help:"Start a cluster on this machine, each node on cores of its own." xor:"cluster"`
+	Nodes      int           `group:"Cluster" help:"Nodes of a --local cluster." default:"3"`
+	Cores      int           `group:"Cluster" help:"Cores for each of them." default:"4"`
+	Memory     byteSize      `group:"Cluster" help:"Memory for each of them. By default they share out the machine, up to 4GiB each." placeholder:"SIZE"`
+	Dir        string        `group:"Cluster" help:"Keep or resume the --local cluster in this folder, not a temporary one." type:"path"`
+	NodeBinary string        `group:"Cluster" help:"Run its nodes from this program, such as another release, in place of this one." type:"existingfile" placeholder:"FILE"`
+	NodeFlag   []string      `group:"Cluster" help:"A further flag of 'larch start' for its nodes. May be repeated." sep:"none" placeholder:"FLAG"`
+	IDWindow   time.Duration `group:"Cluster" help:"The cluster's id window. It is set for a --local one. By default 24h, or 10m divided by any time scale." name:"id-window"`
 }
 
 // benchCluster is a cluster that is being measured.
@@ -43,6 +45,7 @@ type benchCluster struct {
 	local     *devcluster.Cluster // if it was started for this run
 	temporary string              // its folder, if that is to be removed
 	injector  *fault.Injector
+	disk      string // a folder on the nodes' disk, if they are on this machine
 }
 
 func (f *benchClusterFlags) open(ctx context.Context, faults fault.Config) (*benchCluster, error) {
@@ -77,7 +80,7 @@ func (c *benchCluster) application(ctx context.Context) (as clusterFlags, err er
 
 func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err error) {
 	cfg := devcluster.Config{
-		Dir: f.Dir, Certs: f.Certs.dir, Nodes: f.Nodes, MemoryBytes: int64(f.Memory),
+		Dir: f.Dir, Binary: f.NodeBinary, Certs: f.Certs.dir, Nodes: f.Nodes, MemoryBytes: int64(f.Memory),
 		Flags:     append([]string{"--id-window", f.IDWindow.String()}, f.NodeFlag...),
 		Customize: c.injector.Customize,
 	}
@@ -105,7 +108,7 @@ func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err err
 	if err := c.injector.Attach(c.local); err != nil {
 		return err
 	}
-	c.flags.Addr, c.flags.ClusterID = c.local.Addrs(), clusterID{}
+	c.flags.Addr, c.flags.ClusterID, c.disk = c.local.Addrs(), clusterID{}, c.local.Dir()
 	if err := requireIDWindow(ctx, c.local, f.IDWindow); err != nil {
 		return err
 	}
@@ -137,7 +140,7 @@ func (c *benchCluster) attach(path string) error {
 	if err := readJSON(path, &m); err != nil {
 		return err
 	}
-	c.flags.Addr = nil
+	c.flags.Addr, c.disk = nil, filepath.Dir(path)
 	for _, n := range m.Nodes {
 		c.flags.Addr = append(c.flags.Addr, n.Addr)
 	}
@@ -159,7 +162,7 @@ func (c *benchCluster) meterByStatus(ctx context.Context) map[string]bench.Usage
 	return usage
 }
 
-// setting finds out how many nodes share the keys, and how far away they are.
+// setting finds out how many nodes share the keys, how far away they are, and how quick their disk is.
 func (c *benchCluster) setting(ctx context.Context, keys int64) (bench.Setting, error) {
 	status, err := c.admin.Status(ctx)
 	if err != nil {
@@ -173,10 +176,16 @@ func (c *benchCluster) setting(ctx context.Context, keys int64) (bench.Setting, 
 		}
 	}
 	copies := math.Round(float64(replicas) / float64(status.Ranges+1)) // the directory is a range too
-	return bench.Setting{
-		Nodes: len(addrs), RowsPerNode: keys * int64(copies) / int64(max(1, len(addrs))),
+	nodes := max(1, len(addrs))
+	setting := bench.Setting{
+		Nodes: len(addrs), RowsPerNode: keys * int64(copies) / int64(nodes), RangesPerNode: replicas / nodes,
 		RoundTripMillis: target.RoundTrip(ctx, addrs).Seconds() * 1000,
-	}, nil
+	}
+	if c.disk != "" {
+		syncs, _ := bench.BareSync(c.disk) // the report says if it is missing
+		setting.SyncMillis = syncs.P50
+	}
+	return setting, nil
 }
 
 // redisPorts joins each node's Redis port to the host that it advertises, since it may listen on all.

@@ -34,8 +34,8 @@ const (
 	demoClients   = 2
 	demoPatience  = 5 * time.Second // outlasts an election
 
-	demoRatePerCore = 2500
-	demoMaxRate     = 20_000
+	demoRatePerCore = 200
+	demoMaxRate     = 1500
 	demoMemoryBytes = 512 << 20
 	// catchUpLimit is how long Larch promises that a returning replica may take.
 	catchUpLimit = time.Minute
@@ -43,7 +43,7 @@ const (
 
 type demoCmd struct {
 	Keys     int64         `help:"Stock records in the catalogue." default:"96000"`
-	Rate     float64       `help:"Commands a second. The default depends on the number of cores." placeholder:"N"`
+	Rate     float64       `help:"Carts a second. With each come about a dozen other commands. The default depends on the number of cores." placeholder:"N"`
 	Duration time.Duration `help:"How long the traffic lasts." default:"15s"`
 }
 
@@ -116,7 +116,7 @@ func (d *demo) runIn(ctx context.Context, dir string) (err error) {
 	}
 	defer shop.Close()
 	d.bench, err = bench.New(shop, bench.Config{
-		Catalogue: bench.LarchmontCatalogue("", d.Keys), Profile: bench.Larchmont, Carts: true,
+		Catalogue: bench.LarchmontCatalogue("", d.Keys, 0), Profile: bench.Larchmont,
 		TimeScale: demoTimeScale, Fill: bench.FillNone, IDWindow: bench.LarchmontIDWindow,
 		Watcher: demoPrinter{bench.Printer{To: d.out}},
 	})
@@ -154,8 +154,8 @@ func (d *demo) load(ctx context.Context) error {
 }
 
 func (d *demo) trade(ctx context.Context) error {
-	d.announce("Checkout traffic for %v: reads, restocks, and carts sold, released or abandoned; every answer is checked",
-		d.Duration)
+	d.announce("For %v, %s carts a second are reserved, and then sold, released or abandoned; every answer is checked",
+		d.Duration, bench.Grouped(d.Rate))
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error {
 		_, err := d.bench.Run(ctx, bench.Plan{Rate: d.Rate, Duration: d.Duration})

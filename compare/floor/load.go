@@ -42,7 +42,7 @@ type stream struct {
 	unsent []byte // these two are the sender's
 	sentAt time.Duration
 
-	reads, writes bench.Histogram // and these the receiver's
+	answered bench.Traffic // and this is the receiver's
 }
 
 // Run is called by kong.
@@ -73,7 +73,7 @@ func (v *loadVerb) trial(rate float64) (bench.Trial, error) {
 			return bench.Trial{}, err
 		}
 		defer conn.Close()
-		streams = append(streams, &stream{conn: conn, reads: bench.NewHistogram(), writes: bench.NewHistogram()})
+		streams = append(streams, &stream{conn: conn, answered: bench.NewTraffic()})
 	}
 	began := time.Now().Add(v.Warmup)
 	var receivers sync.WaitGroup
@@ -84,15 +84,14 @@ func (v *loadVerb) trial(rate float64) (bench.Trial, error) {
 	due := v.offer(streams, rate, began)
 	receivers.Wait()
 
-	t := bench.Trial{
-		Rate: rate, Share: 1, Began: began.UTC(), Seconds: v.Duration.Seconds(), ElapsedSeconds: v.Duration.Seconds(),
-		ReadHistogram: bench.NewHistogram(), WriteHistogram: bench.NewHistogram(), RefusalHistogram: bench.NewHistogram(),
-	}
+	t := bench.NewTrial(rate, v.Duration)
+	t.Began, t.ElapsedSeconds, t.Unanswered = began.UTC(), v.Duration.Seconds(), due
 	for _, s := range streams {
-		t.ReadHistogram.Merge(s.reads.Histogram)
-		t.WriteHistogram.Merge(s.writes.Histogram)
+		t.Traffic.Add(&s.answered)
 	}
-	t.Unanswered = due - t.ReadHistogram.TotalCount() - t.WriteHistogram.TotalCount()
+	for _, h := range t.Traffic.Histograms {
+		t.Unanswered -= h.TotalCount()
+	}
 	t.Judge()
 	return t, nil
 }
@@ -137,13 +136,8 @@ func (s *stream) receive(began time.Time) {
 		if _, err := io.ReadFull(replies, reply); err != nil {
 			return
 		}
-		due := time.Duration(binary.LittleEndian.Uint64(reply))
-		switch took := time.Since(began) - due; {
-		case due < 0:
-		case reply[writesAt] == 1:
-			s.writes.Record(took)
-		default:
-			s.reads.Record(took)
+		if due := time.Duration(binary.LittleEndian.Uint64(reply)); due >= 0 {
+			s.answered.Record(reply[writesAt] == 1, time.Since(began)-due)
 		}
 	}
 }

@@ -18,11 +18,14 @@ const (
 	WrittenKeys Scope = "written"
 )
 
+const stillHeld = "%s still has %d held, long after its last hold ended"
+
 // auditRounds is how often an audit looks at a key that still has something held.
 const auditRounds = 30
 
 // Audit releases the holds that are left, then reads the keys and checks that
-// each has on hand what was added less what was sold, and nothing held. What it
+// each has on hand what was added less what was sold, and nothing held. In a Disposable
+// shop the holds stay, and each key must hold just what they add up to. What it
 // finds wrong is in the Report; an error means that it could not finish.
 func (b *Bench) Audit(ctx context.Context, scope Scope) error {
 	if err := b.step(ctx, "releasing", (*lane).releaseAll); err != nil {
@@ -34,8 +37,8 @@ func (b *Bench) Audit(ctx context.Context, scope Scope) error {
 		}
 		return l.auditCatalogue(ctx, scope)
 	})
-	if err == nil {
-		err = b.auditHotProduct(ctx)
+	if err == nil && b.saleProduct != nil {
+		err = b.lanes[0].auditSale(ctx)
 	}
 	if err != nil {
 		return fmt.Errorf("auditing the ledger: %w", err)
@@ -49,9 +52,14 @@ func (l *lane) releaseAll(ctx context.Context) error {
 		return err
 	}
 	l.shoppers.leave()
-	l.toWalk.Store(int64(l.holds.len()))
-	if err := l.releaseCarts(ctx); err != nil {
-		return err
+	if l.cfg.Disposable && l.cfg.Profile == Larchmont {
+		return nil
+	}
+	l.toWalk.Store(int64(l.holds.len() + l.carts.len()))
+	if l.cfg.carts() {
+		if err := l.shop().releaseCarts(ctx, func(*cart) bool { return true }); err != nil {
+			return err
+		}
 	}
 	var next uint32
 	return l.pump(ctx, func() bool {
@@ -90,9 +98,7 @@ func (l *lane) auditShop(ctx context.Context) error {
 		slots = slices.DeleteFunc(slots, func(slot int64) bool { return l.ledger.overdue(slot) == 0 })
 	}
 	for _, slot := range slots {
-		l.wrong.add(func() string {
-			return fmt.Sprintf("%s still has %d held, long after its last hold ended", l.key(slot), l.ledger.overdue(slot))
-		})
+		l.wrong.add(func() string { return fmt.Sprintf(stillHeld, l.key(slot), l.ledger.overdue(slot)) })
 	}
 	return nil
 }

@@ -72,20 +72,28 @@ type Config struct {
 
 	// TimeScale divides ttl and thinking, and the default of IDWindow. The default is 1.
 	TimeScale float64
-	// Fill is by default FillAll if time is scaled, and otherwise FillNone.
+	// Fill is by default FillHolds if time is scaled, and otherwise FillNone.
 	Fill Fill
 	// ExtraHolds are kept alive beside the shoppers' own, by all shards together.
 	ExtraHolds int64
-	// ExtraIDs are made before the first trial, likewise, by writes other than reserves.
-	ExtraIDs int64
-	// StandingTTL is the life of those, and of the holds that make up for the time scale. The default is an hour.
+	// StandingTTL is the life of those, and the least life of the holds or carts that make up for the time scale.
+	// The default is an hour.
 	StandingTTL time.Duration
 	// NoExtend repeats a hold's reserve in place of extending it, for a store that cannot.
 	NoExtend bool
-	// Carts reserves, extends and ends each cart with one command, in place of one for each line.
-	Carts bool
-	// HotProduct makes one line of every such cart the same product.
-	HotProduct bool
+	// SingleHolds gives each line a hold with commands of its own, in place of the cart commands.
+	SingleHolds bool
+	// CartLines is the number of lines in every cart. Zero draws from one to six.
+	CartLines int
+	// CartStores is how many stores a cart takes its lines from, and so the fewest lines that it has. The default is 1.
+	CartStores int
+	// SaleBeside, unless it is zero, puts one store on sale, with the same product in every cart. A Plan's rate is then
+	// that store's, and the other stores have so many carts a second.
+	SaleBeside float64
+	// Disposable says that the store is thrown away after the run, so that Audit need not release what is held.
+	Disposable bool
+	// Untimed, if set, takes the place of the Target for loading, filling and auditing.
+	Untimed Target
 
 	// This generator is number Shard, from 0, of Shards that share the catalogue.
 	Shard, Shards int
@@ -108,7 +116,6 @@ type Config struct {
 	// Interval is how many seconds of a trial the Watcher is told of at a time. The default is 1.
 	Interval int
 
-	hotKey        string        // of the HotProduct, once it has been stocked
 	expiryRecheck time.Duration // between an audit's looks at holds that are overdue
 }
 
@@ -137,21 +144,60 @@ type Bench struct {
 	wrong  wrongAnswers
 	report Report
 
-	target     Target
-	ledgerFile *os.File // may be nil
+	target      Target
+	saleProduct *saleProduct // nil unless a store is on sale
+	// These are from before the first trial's fill: the largest node's bytes on disk, and the carts that had been begun.
+	storedBefore, cartsBefore int64
+	ledgerFile                *os.File // may be nil
 }
 
 // New prepares a benchmark. It sends nothing.
 func New(target Target, cfg Config) (*Bench, error) {
+	cfg.fillInDefaults()
+	cfg.Untimed = cmp.Or(cfg.Untimed, target)
+	if err := cfg.validate(); err != nil {
+		return nil, err
+	}
+	b := &Bench{cfg: cfg, target: target}
+	for i := range cfg.Lanes {
+		b.lanes = append(b.lanes, newLane(cfg.Untimed, &b.cfg, i, &b.wrong))
+	}
+	if cfg.SaleBeside > 0 {
+		b.saleProduct = newSaleProduct(cfg.Catalogue, b.lanes[0].shop().aisle.sale.store)
+		for _, l := range b.lanes {
+			l.saleProduct = b.saleProduct
+		}
+	}
+	b.report = Report{
+		Catalogue: cfg.Catalogue, Profile: cfg.Profile, Shards: []int{cfg.Shard}, OfShards: cfg.Shards,
+	}
+	if cfg.Profile == Larchmont {
+		b.report.Shop = &Shop{
+			TimeScale: cfg.TimeScale, IDWindowSeconds: cfg.IDWindow.Seconds(), Fill: cfg.Fill,
+			ExtraHolds: cfg.ExtraHolds, NoExtend: cfg.NoExtend, Carts: cfg.carts(),
+			CartLines: cfg.CartLines, CartStores: cfg.CartStores, SaleBeside: cfg.SaleBeside,
+		}
+	}
+	return b, nil
+}
+
+// Validate reports what New would refuse.
+func (cfg Config) Validate() error {
+	cfg.fillInDefaults()
+	return cfg.validate()
+}
+
+func (cfg *Config) fillInDefaults() {
 	cfg.Catalogue.Name = cmp.Or(cfg.Catalogue.Name, NewCatalogue(0).Name)
 	cfg.Profile = cmp.Or(cfg.Profile, Ordinary)
 	cfg.SalePeriod = cmp.Or(cfg.SalePeriod, 30*time.Second)
 	cfg.Shards = cmp.Or(cfg.Shards, 1)
-	cfg.Lanes = cmp.Or(cfg.Lanes, DefaultLanes())
+	cfg.Lanes = cmp.Or(cfg.Lanes, cfg.defaultLanes())
+	cfg.CartStores = cmp.Or(cfg.CartStores, 1)
 	cfg.TimeScale = cmp.Or(cfg.TimeScale, 1)
 	cfg.IDWindow = cmp.Or(cfg.IDWindow, ScaledIDWindow(cfg.TimeScale))
 	if cfg.TimeScale > 1 {
-		cfg.Fill = cmp.Or(cfg.Fill, FillAll)
+		cfg.Fill = cmp.Or(cfg.Fill, FillHolds)
 	}
 	cfg.Fill = cmp.Or(cfg.Fill, FillNone)
 	cfg.StandingTTL = cmp.Or(cfg.StandingTTL, time.Hour)
@@ -160,23 +206,41 @@ func New(target Target, cfg Config) (*Bench, error) {
 	if cfg.Watcher == nil {
 		cfg.Watcher = unwatched{}
 	}
-	if err := cfg.validate(); err != nil {
-		return nil, err
+}
+
+// defaultLanes gives a small shop fewer, since each lane needs products of its own.
+func (cfg *Config) defaultLanes() int {
+	if cfg.Catalogue.Stores <= 0 {
+		return DefaultLanes()
 	}
-	b := &Bench{cfg: cfg, target: target}
-	for i := range cfg.Lanes {
-		b.lanes = append(b.lanes, newLane(target, &b.cfg, i, &b.wrong))
+	return max(1, min(DefaultLanes(), int(cfg.Catalogue.products()/cfg.leastAisle())/max(1, cfg.Shards)))
+}
+
+// leastAisle is the fewest products that a lane needs: whole shelves, and twice as many as a basket has lines.
+func (cfg *Config) leastAisle() int64 {
+	return max(1, (2*int64(cfg.CartLines)+shelfProducts-1)/shelfProducts) * shelfProducts
+}
+
+// carts reports whether the traffic is by the cart commands. Rates are then in carts a second.
+func (cfg *Config) carts() bool { return cfg.Profile == Larchmont && !cfg.SingleHolds }
+
+// cartRates returns the carts a second of each group, at a Plan's rate.
+func (cfg *Config) cartRates(rate float64) (rates [groups]float64) {
+	switch {
+	case cfg.SaleBeside > 0:
+		rates[ordinary], rates[onSale] = cfg.SaleBeside, rate
+	case cfg.carts():
+		rates[ordinary] = rate
 	}
-	b.report = Report{
-		Catalogue: cfg.Catalogue, Profile: cfg.Profile, Shards: []int{cfg.Shard}, OfShards: cfg.Shards,
+	return rates
+}
+
+// commandRate returns the commands a second at a Plan's rate.
+func (cfg *Config) commandRate(rate float64) float64 {
+	if cfg.carts() {
+		return (rate + cfg.SaleBeside) * CommandsPerCart
 	}
-	if cfg.Profile == Larchmont {
-		b.report.Shop = &Shop{
-			TimeScale: cfg.TimeScale, IDWindowSeconds: cfg.IDWindow.Seconds(), Fill: cfg.Fill, ExtraHolds: cfg.ExtraHolds, NoExtend: cfg.NoExtend,
-			Carts: cfg.Carts, HotProduct: cfg.HotProduct,
-		}
-	}
-	return b, nil
+	return rate
 }
 
 // ScaledIDWindow is the id window that goes with a time scale. An unscaled run has the default.
@@ -190,19 +254,17 @@ func ScaledIDWindow(scale float64) time.Duration {
 func (cfg *Config) validate() error {
 	fewest, most := int64(cfg.Lanes*cfg.Shards), int64(maxKeys)
 	if cfg.Profile == Larchmont {
-		fewest, most = fewest*shelfProducts, LarchmontKeys
+		fewest, most = fewest*cfg.leastAisle()*cfg.Catalogue.Stores, maxProducts*cfg.Catalogue.Stores
 	}
 	switch {
 	case !slices.Contains([]Profile{Ordinary, Uniform, Sale, HotKey, Larchmont}, cfg.Profile):
 		return fmt.Errorf("unknown profile %q: choose larchmont, ordinary, uniform, sale or hot", cfg.Profile)
 	case (cfg.Profile == Larchmont) != (cfg.Catalogue.Stores > 0):
 		return errors.New("the larchmont profile and its catalogue go together")
-	case cfg.Profile != Larchmont && (cfg.TimeScale != 1 || cfg.Fill != FillNone || cfg.ExtraHolds+cfg.ExtraIDs != 0):
+	case cfg.Profile != Larchmont && (cfg.TimeScale != 1 || cfg.Fill != FillNone || cfg.ExtraHolds != 0):
 		return errors.New("only the larchmont profile has a time scale, a fill and extra holds")
-	case cfg.Carts && (cfg.Profile != Larchmont || cfg.NoExtend):
-		return errors.New("carts need the larchmont profile, with its extends")
-	case cfg.HotProduct && (!cfg.Carts || cfg.Shards > 1):
-		return errors.New("a hot product needs carts, and one shard that knows of all its sales")
+	case cfg.Catalogue.Stores > stores:
+		return fmt.Errorf("the shop has at most %d stores", stores)
 	case cfg.TimeScale < 1:
 		return errors.New("the time scale must be at least 1")
 	case cfg.Shard < 0 || cfg.Shard >= cfg.Shards:
@@ -211,6 +273,31 @@ func (cfg *Config) validate() error {
 		return errors.New("there must be at least one lane")
 	case cfg.Catalogue.Keys < fewest || cfg.Catalogue.Keys > most:
 		return fmt.Errorf("the catalogue must have %d to %d keys", fewest, most)
+	}
+	return cfg.validateCarts()
+}
+
+func (cfg *Config) validateCarts() error {
+	shapesCarts := cfg.CartLines != 0 || cfg.CartStores != 1 || cfg.SaleBeside != 0
+	switch {
+	case !cfg.carts() && shapesCarts:
+		return errors.New("long carts, carts across stores and a sale need the larchmont profile, without single holds")
+	case !cfg.carts():
+		return nil
+	case cfg.NoExtend:
+		return errors.New("only single holds can go without extends")
+	case cfg.CartLines < 0 || cfg.CartLines > command.MaxCartLines:
+		return fmt.Errorf("a cart has 1 to %d lines", command.MaxCartLines)
+	case cfg.CartStores < 1 || int64(cfg.CartStores) > min(cfg.Catalogue.Stores, maxLines):
+		return fmt.Errorf("a cart takes its lines from 1 to %d stores", min(cfg.Catalogue.Stores, maxLines))
+	case cfg.CartLines != 0 && cfg.CartLines < cfg.CartStores:
+		return errors.New("a cart needs a line for each of its stores")
+	case !(cfg.SaleBeside >= 0):
+		return errors.New("the rate beside a sale must be above zero")
+	case cfg.SaleBeside > 0 && (cfg.Catalogue.Stores < 2 || cfg.CartStores > 1):
+		return errors.New("a sale needs at least two stores, and carts that stay within one")
+	case cfg.SaleBeside > 0 && cfg.Shards > 1:
+		return errors.New("a sale needs one shard, which knows of all its product's carts")
 	}
 	return nil
 }

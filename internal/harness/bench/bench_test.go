@@ -166,7 +166,11 @@ func tradeUntilWrong(t *testing.T, b *Bench) error {
 	var answered int64
 	for audit := int64(1); audit <= audits; audit++ {
 		for answered < audit*commandsPerAudit && b.Report().Ledger.Wrong == 0 {
-			trial, err := b.Run(t.Context(), Plan{Rate: 8000, Duration: 400 * time.Millisecond})
+			plan := Plan{Rate: shortPlan.Rate, Duration: 400 * time.Millisecond}
+			if b.cfg.carts() {
+				plan.Rate = cartPlan.Rate
+			}
+			trial, err := b.Run(t.Context(), plan)
 			must(t, err)
 			answered += max(trial.Reads.Count+trial.Writes.Count, commandsPerAudit/10)
 		}

@@ -2,325 +2,329 @@ package bench
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
 )
 
-// This file is the shop under Config.Carts: one command reserves, extends or ends a whole cart.
-//
-// The ledger follows each line as a hold that has no commands of its own. So every read of a key checks the carts'
-// answers too, and a cart that was sold in part shows in the audit at the latest.
+// This file is what the shop's customers do with carts: one command reserves, extends or ends a whole one.
 
-// wholeCart is a cart that the store keeps. It has at most one command in flight.
-type wholeCart struct {
-	index   uint32 // in lane.wholeCarts
-	id      int64
-	home    int64 // the slot of the key that it is named after
-	version int64
-
-	count  int // of lines in the latest version
-	wishes [maxLines]wish
-	lines  [maxLines]holdRef
-	before [maxLines]flows // their accounts' sure flows when they were asked for
-
-	ending     command.Op // as in a cart
-	ttl, think time.Duration
-	earliest   time.Duration // it must not expire before this
-	idle       bool          // granted, with no command in flight
-}
+// cartCounts is how many carts are open, of each kind: in the ordinary stores, and in the one that is on sale.
+type cartCounts [groups][standing + 1]int
 
 // wish is what one line asks for.
 type wish struct{ slot, quantity int64 }
 
-func (c *wholeCart) kind() holdKind {
-	if c.ending == 0 {
-		return abandoned
+// beginCart sends the reserve of a new cart, which is named for a store.
+func (s *larchmontShoppers) beginCart(due time.Duration, store int64, kind holdKind, ttl, think time.Duration) {
+	index, c := s.carts.take()
+	*c = cart{
+		cartRef: cartRef{index, c.generation}, id: s.newID(), store: int32(store), kind: kind,
+		ttl: wholeMillis(ttl), think: think, earliest: s.now + wholeMillis(ttl),
 	}
-	return shopped
-}
-
-// beginWholeCart queues a new cart's reserve.
-func (s *larchmontShoppers) beginWholeCart(ending command.Op, ttl, think time.Duration) {
-	index, c := s.wholeCarts.take()
-	*c = wholeCart{index: index, id: s.newID(), ending: ending, ttl: wholeMillis(ttl), think: think}
-	s.live[c.kind()]++
-	s.errands.push(errand{op: command.CartReserve, cart: index})
-}
-
-// fillBasket chooses a new cart's lines. It may send a restock instead, and then reports false.
-func (s *larchmontShoppers) fillBasket(due time.Duration, c *wholeCart) bool {
-	store, count := s.aisle.store(s.rng), 1+s.rng.IntN(maxLines)
-	c.home = s.aisle.shelf(s.rng, store)
-	if s.cfg.HotProduct {
-		count--
-	}
-	for c.count = 0; c.count < count; {
-		w := wish{s.aisle.popular(s.rng, store), 1 + s.rng.Int64N(maxQuantity)}
-		if slices.ContainsFunc(c.wishes[:c.count], func(other wish) bool { return other.slot == w.slot }) {
-			continue
+	if kind == shopped {
+		c.ending = command.CartCommit
+		if s.pickEnding(1-cartsAbandoned) == command.Release {
+			c.ending = command.CartRelease
 		}
-		a := s.ledger.open(w.slot)
-		if s.restock(due, a, w.quantity, 0) {
-			return false
+	}
+	s.openCarts[s.groupOf(store)][kind]++
+	s.totals.Carts++
+	s.fillBasket(c)
+	s.reserveCart(due, c)
+}
+
+// fillBasket gives a new cart its lines, which take turns among its stores. If a shelf is running low, it may be noted
+// for restocking, and the customer then takes another product.
+func (s *larchmontShoppers) fillBasket(c *cart) {
+	stores := append(s.basketStores[:0], int64(c.store))
+	for len(stores) < s.cfg.CartStores {
+		if other := s.aisle.store(s.rng); !slices.Contains(stores, other) {
+			stores = append(stores, other)
+		}
+	}
+	lines := s.cfg.CartLines
+	if lines == 0 {
+		lines = max(1+s.rng.IntN(maxLines), len(stores))
+	}
+	if c.hasSaleProduct = s.groupOf(stores[0]) == onSale; c.hasSaleProduct {
+		lines--
+	}
+	slots := s.basketSlots[:0]
+	for i := range lines { // all are drawn before any is used, so that their cache misses overlap
+		slots = append(slots, s.aisle.popular(s.rng, stores[i%len(stores)]))
+		s.ledger.rows.prefetch(slots[i])
+	}
+	for i := 0; i < lines; {
+		if !slices.Contains(slots[:i], slots[i]) && s.takeFromShelf(c, slots[i]) {
+			i++
+		} else {
+			slots[i] = s.aisle.popular(s.rng, stores[i%len(stores)])
+		}
+	}
+	s.basketStores, s.basketSlots = stores, slots
+}
+
+// maxLowShelves bounds the shelves that wait to be restocked. Any others are noted again by a later customer.
+const maxLowShelves = 256
+
+// takeFromShelf adds a line to a cart, unless its shelf is noted for restocking, and reports whether it did.
+func (s *larchmontShoppers) takeFromShelf(c *cart, slot int64) bool {
+	a, quantity := s.ledger.open(slot), 1+s.rng.Int64N(maxQuantity)
+	if !a.runsLow(quantity) || s.rng.Float64() >= noticedShare {
+		s.addLine(c, a, quantity)
+		return true
+	}
+	if s.lowShelves.len() < maxLowShelves {
+		s.lowShelves.push(slot)
+	}
+	s.ledger.leave(a)
+	return false
+}
+
+// restockLowShelf sends a delivery to a shelf that customers have found low, and reports whether there was one.
+func (s *larchmontShoppers) restockLowShelf(due time.Duration) bool {
+	for s.lowShelves.len() > 0 {
+		a := s.ledger.open(s.lowShelves.pop())
+		if a.runsLow(maxQuantity) {
+			s.replenish(due, a)
+			return true
 		}
 		s.ledger.leave(a)
-		c.wishes[c.count], c.home = w, w.slot
-		c.count++
 	}
-	return true
+	return false
 }
 
-func (s *larchmontShoppers) runCartErrand(due time.Duration, e errand) {
-	c := s.wholeCarts.at(e.cart)
-	if e.op == command.CartReserve && c.version == 0 && !s.fillBasket(due, c) {
-		s.errands.push(e)
-		return
-	}
-	s.sendForCart(due, c, e.op)
+// reserveCart asks for a cart's lines, under its next version.
+func (s *larchmontShoppers) reserveCart(due time.Duration, c *cart) {
+	c.version++
+	o := s.sendForCart(due, c, command.Command{Op: command.CartReserve, N: int64(c.version), M: c.ttl.Milliseconds()})
+	encoded := s.text.next()
+	s.eachLine(c, func(a *account, quantity int64) {
+		o.linesBefore = append(o.linesBefore, a.sure)
+		a.possible.reserved += quantity
+		s.keyText = s.appendKey(s.keyText[:0], a.slot)
+		encoded = command.AppendLines(encoded, command.Line{Key: wire.View(s.keyText), Quantity: quantity})
+	})
+	o.command[0].Value = s.text.keep(encoded)
+	s.watchExpiry(c)
 }
 
-// sendForCart sends a cart's next command, and tells the ledger what that may do.
-func (l *lane) sendForCart(due time.Duration, c *wholeCart, op command.Op) {
+// continueCart extends, commits or releases an idle cart.
+func (s *larchmontShoppers) continueCart(due time.Duration, c *cart, op command.Op) {
 	cmd := command.Command{Op: op}
 	switch op {
-	case command.CartReserve:
-		if c.version++; c.version == 1 {
-			c.earliest = l.now + c.ttl
-		}
-		cmd.N, cmd.M, cmd.Value = c.version, c.ttl.Milliseconds(), l.openLines(c)
 	case command.CartExtend:
+		c.ttl = wholeMillis(s.scaled(cartTTL)) // a fill gave it less
 		cmd.M = c.ttl.Milliseconds()
 	case command.CartCommit:
-		cmd.N = c.version
-		l.eachLine(c, l.allowSold)
+		cmd.N = int64(c.version)
+		s.allowCartSold(c)
 	case command.CartRelease:
-		l.eachLine(c, l.allowFreed)
+		s.allowCartFreed(c)
 	}
-	o := l.send(due, c.home, nil, cmd)
-	o.call.Key += "#" + l.idText(c.id)
+	s.sendForCart(due, c, cmd)
+}
+
+func (s *larchmontShoppers) sendForCart(due time.Duration, c *cart, cmd command.Command) *op {
+	o := s.sendTo(due, s.cartName(int64(c.store), c.id), int64(c.store), cmd)
 	o.cart, c.idle = c, false
+	return o
 }
 
-// openLines gives each of a cart's wishes a hold in the ledger, and returns the lines to ask for.
-func (l *lane) openLines(c *wholeCart) string {
-	encoded := make([]byte, 0, 512)
-	for i, w := range c.wishes[:c.count] {
-		a := l.ledger.open(w.slot)
-		h := l.openHold(a, c.id, w.quantity, c.ttl)
-		h.kind, c.lines[i], c.before[i] = inCart, h.holdRef, a.sure
-		l.ledger.leave(a)
-		encoded = command.AppendLines(encoded, command.Line{Key: l.key(w.slot), Quantity: w.quantity})
-	}
-	if l.cfg.HotProduct {
-		encoded = command.AppendLines(encoded, command.Line{Key: l.cfg.hotKey, Quantity: 1})
-	}
-	return string(encoded)
-}
-
-func (l *lane) eachLine(c *wholeCart, visit func(*hold)) {
-	for _, ref := range c.lines[:c.count] {
-		visit(l.find(ref))
-	}
+// cartName is a store's prefix, "cart/" and a random id.
+func (l *lane) cartName(store, id int64) string {
+	prefix := append(l.cfg.Catalogue.appendStorePrefix(l.text.next(), store), "cart/"...)
+	return l.text.keep(l.appendRandomID(prefix, id))
 }
 
 // checkCart holds the answer to a cart's command against the ledger, and plans the cart's next step.
 func (s *larchmontShoppers) checkCart(o *op, res *command.Result) {
 	c, op := o.cart, o.command[0].Op
-	if op == command.CartCommit {
-		s.eachLine(c, func(h *hold) { s.accountOf(h).possible.sold -= h.quantity })
-	}
+	c.idle = true
 	switch {
 	case op == command.CartReserve:
 		s.checkCartReserve(o, res)
 	case op == command.CartRelease:
 		s.totals.Releases++
 		s.expectOK(o, res)
-		s.freeCart(c)
+		s.closeCart(c, linesFreed)
 	case res.Code != command.OK:
 		s.checkExpiredAfter(o, res, c.earliest)
-		s.freeCart(c)
-	case op == command.CartExtend:
-		s.totals.Extends++
-		c.earliest, c.idle = max(c.earliest, o.sent+c.ttl), true
-		s.eachLine(c, func(h *hold) { h.earliest = c.earliest })
-		s.errands.push(errand{op: command.CartCommit, cart: c.index})
-	default:
+		s.closeCart(c, linesFreed)
+	case op == command.CartCommit:
 		s.sellCart(o)
+	default:
+		s.totals.Extends++
+		s.postponeExpiry(c, o.sent+c.ttl)
+		s.errands.push(errand{op: command.CartCommit, cart: c.cartRef})
 	}
 }
 
 func (s *larchmontShoppers) checkCartReserve(o *op, res *command.Result) {
 	c := o.cart
 	s.totals.Reserves++
+	s.tally.reserved(o, res)
 	if res.Code == command.Insufficient {
 		s.checkShortages(o, res)
 		return
 	}
-	s.eachLine(c, s.countReserved)
 	if res.Code != command.OK {
 		s.checkExpiredAfter(o, res, c.earliest)
-		s.freeCart(c)
+		s.closeCart(c, linesFreed)
 		return
 	}
-	c.earliest, c.idle = o.sent+c.ttl, true
-	if c.kind() == shopped {
-		s.checkouts.add(s.trading+c.think, c.index)
-		return
-	}
-	probe := s.rng.IntN(probeAbandoned) == 0
-	if probe && c.count > 0 {
-		s.lastLooks.add(max(s.now, c.earliest-probeLead), c.lines[0])
-	}
-	s.expiries.add(s.now+c.ttl+s.grace+holdGrain, expiry{cart: c.index, ofCart: true, probe: probe})
+	line := 0
+	s.eachLine(c, func(a *account, quantity int64) {
+		if most := a.base.hi + a.available(&o.linesBefore[line]).hi; most < quantity {
+			s.complain(o, "was granted %d of %s, which had at most %d", quantity, s.key(a.slot), most)
+		}
+		a.sure.reserved += quantity
+		line++
+	})
+	c.granted = true
+	s.postponeExpiry(c, o.sent+c.ttl)
+	s.planEnding(c)
 }
 
-// countReserved is also for the lines of a cart that is refused, since they may have been held for a moment.
-func (l *lane) countReserved(h *hold) { l.accountOf(h).sure.reserved += h.quantity }
+// planEnding sets the time of a checkout, or has the expiry watched. Most keys are seldom asked about, so a sample of
+// the carts that are left to expire is probed.
+func (s *larchmontShoppers) planEnding(c *cart) {
+	switch {
+	case c.kind == shopped && c.think == 0: // it is made only for its name
+		s.errands.push(errand{op: c.ending, cart: c.cartRef})
+	case c.kind == shopped:
+		s.cartCheckouts.add(s.trading+c.think, c.cartRef)
+	default:
+		probe := s.rng.IntN(probeAbandoned) == 0
+		if probe {
+			s.cartLooks.add(max(s.now, c.earliest-probeLead), c.cartRef)
+		}
+		s.cartExpiries.add(s.now+c.ttl+s.grace+holdGrain, cartExpiry{c.cartRef, probe})
+	}
+}
+
+// cartExpiry is when a cart must be gone.
+type cartExpiry struct {
+	cart  cartRef
+	probe bool
+}
 
 // checkShortages checks that each line which is named as short had as few as is said.
-// The cart then tries again without those lines.
+// The customer then tries again at once, without those lines.
 func (s *larchmontShoppers) checkShortages(o *op, res *command.Result) {
 	c, shortages := o.cart, res.Shortages(&o.command[0])
 	s.totals.Refused++
-	kept := c.wishes
-	for _, short := range shortages {
-		i := short.Line - 1
-		if i >= c.count || short.Available >= c.wishes[i].quantity {
-			s.complain(o, "was refused although %s has %d", short.Key, short.Available)
-			continue
-		}
-		a := s.accountOf(s.find(c.lines[i]))
-		if allowed, ok := a.admit(span{short.Available, short.Available}, a.available(&c.before[i])); !ok {
-			s.complain(o, "has %d of %s where the ledger allows %v", short.Available, short.Key, allowed)
-		}
-		kept[i].quantity = 0
-	}
 	if len(shortages) == 0 {
 		s.complain(o, "was refused, and no line was named as short")
-	}
-	s.eachLine(c, s.countReserved)
-	rest := slices.DeleteFunc(kept[:c.count], func(w wish) bool { return w.quantity == 0 })
-	if len(rest) == 0 || len(rest) == c.count {
-		s.freeCart(c)
+		s.closeCart(c, linesFreed)
 		return
 	}
-	s.eachLine(c, s.freeLine)
-	c.wishes, c.count = kept, len(rest)
-	s.errands.push(errand{op: command.CartReserve, cart: c.index})
+	var rest []wish
+	line, keepsSaleProduct := 0, false
+	s.eachLine(c, func(a *account, quantity int64) {
+		line++
+		switch isShort := len(shortages) > 0 && shortages[0].Line == line; {
+		case isShort:
+			s.checkShortage(o, a, quantity, shortages[0])
+			shortages = shortages[1:]
+		case line > int(c.lines):
+			keepsSaleProduct = true
+		default:
+			rest = append(rest, wish{a.slot, quantity})
+		}
+	})
+	if c.hasSaleProduct && !keepsSaleProduct {
+		s.saleProduct.noteSoldOut(o.answered)
+	}
+	if len(rest) == 0 && !keepsSaleProduct {
+		s.closeCart(c, linesFreed)
+		return
+	}
+	s.closeLines(c, linesFreed)
+	for _, w := range rest {
+		s.addLine(c, s.ledger.open(w.slot), w.quantity)
+	}
+	c.hasSaleProduct = keepsSaleProduct
+	s.reserveCart(o.answered, c)
 }
 
+func (s *larchmontShoppers) checkShortage(o *op, a *account, quantity int64, short command.Shortage) {
+	seen := span{short.Available, short.Available}
+	if short.Available >= quantity {
+		s.complain(o, "was refused although %s has %d", short.Key, short.Available)
+	} else if allowed, ok := a.admit(seen, a.available(&o.linesBefore[short.Line-1])); !ok {
+		s.complain(o, "has %d of %s where the ledger allows %v", short.Available, short.Key, allowed)
+	}
+}
+
+// sellCart records a commit that succeeded, and keeps it or the opposite ending to be repeated.
 func (s *larchmontShoppers) sellCart(o *op) {
 	c := o.cart
 	s.totals.Commits++
-	if c.kind() == abandoned {
-		s.totals.ExpiredLate++
+	if c.kind != shopped {
+		s.noteLateExpiry(o)
 	}
-	again := answer{cart: o.call.Key, sent: o.sent, command: o.command[0]}
+	again := answer{cart: o.call.Key, slot: o.store * s.aisle.products, sent: o.sent, command: o.command[0]}
 	if s.rng.IntN(2) == 0 {
 		again.command, again.code = command.Command{Op: command.CartRelease}, command.Committed
 	}
 	s.recent[s.rng.IntN(len(s.recent))] = again
-	s.closeCart(c, func(h *hold) {
-		s.totals.Sold += h.quantity
-		s.close(h, flows{sold: h.quantity})
-	})
+	s.closeCart(c, linesSold)
 }
 
-func (l *lane) freeLine(h *hold) { l.close(h, flows{freed: h.quantity}) }
-
-func (s *larchmontShoppers) freeCart(c *wholeCart) { s.closeCart(c, s.freeLine) }
-
-func (s *larchmontShoppers) closeCart(c *wholeCart, closeLine func(*hold)) {
-	s.eachLine(c, closeLine)
+func (s *larchmontShoppers) closeCart(c *cart, did fate) {
+	s.closeLines(c, did)
+	s.openCarts[s.groupOf(int64(c.store))][c.kind]--
 	c.idle = false
-	s.live[c.kind()]--
-	s.wholeCarts.free(c.index)
+	c.generation++
+	s.carts.free(c.index)
 }
 
-// dropCart forgets a cart whose reserve was turned away each time.
-func (s *larchmontShoppers) dropCart(c *wholeCart) {
-	s.eachLine(c, s.countReserved)
-	s.freeCart(c)
-}
-
-func (s *larchmontShoppers) checkOutWholeCart(index uint32) {
-	next := command.CartExtend
-	if s.wholeCarts.at(index).ending == command.Release {
-		next = command.CartRelease
+func (s *larchmontShoppers) checkOutCart(ref cartRef) {
+	switch c := s.findCart(ref); {
+	case c == nil:
+	case c.ending == command.CartRelease:
+		s.errands.push(errand{op: command.CartRelease, cart: ref})
+	default:
+		s.errands.push(errand{op: command.CartExtend, cart: ref})
 	}
-	s.errands.push(errand{op: next, cart: index})
+}
+
+// lookAtCart has the first key of a cart read, just before the cart may expire.
+func (s *larchmontShoppers) lookAtCart(ref cartRef) {
+	if c := s.findCart(ref); c != nil && c.lines > 0 && !c.mayBeEnded {
+		s.lookQueue.push(s.ledger.accounts.at(s.cartLines.at(c.firstLine).account).slot)
+	}
 }
 
 // expireCart takes an abandoned cart that must be gone by now. To probe it is to commit it.
-func (s *larchmontShoppers) expireCart(e expiry) {
-	if e.probe {
+func (s *larchmontShoppers) expireCart(e cartExpiry) {
+	switch c := s.findCart(e.cart); {
+	case c == nil || !c.idle:
+	case e.probe:
 		s.totals.ProbedAfter++
 		s.errands.push(errand{op: command.CartCommit, cart: e.cart})
-	} else {
-		s.closeCart(s.wholeCarts.at(e.cart), s.lapse)
+	default:
+		s.totals.Expired++
+		s.closeCart(c, linesLapsed)
 	}
 }
 
-// releaseCarts releases the carts that are still open.
-func (l *lane) releaseCarts(ctx context.Context) error {
+// releaseCarts releases each idle cart that is chosen.
+func (s *larchmontShoppers) releaseCarts(ctx context.Context, chosen func(*cart) bool) error {
 	var next uint32
-	return l.pump(ctx, func() bool {
-		for ; next < l.wholeCarts.made; next++ {
-			if c := l.wholeCarts.at(next); c.idle {
-				l.walked.Add(int64(c.count))
-				l.sendForCart(l.now, c, command.CartRelease)
+	return s.pump(ctx, func() bool {
+		for next < s.carts.made {
+			c := s.carts.at(next)
+			if next++; c.idle && chosen(c) {
+				s.walked.Add(1)
+				s.continueCart(s.now, c, command.CartRelease)
 				return true
 			}
 		}
 		return false
 	})
-}
-
-// All lanes sell the hot product, so no lane's ledger can follow it. It has so many that it must never be short,
-// and the audit compares its count with the carts that were sold.
-const hotCount = 1 << 40
-
-// runAlone sends one command on the hot product, when nothing else is in flight, and returns its answer.
-func (l *lane) runAlone(ctx context.Context, c command.Command) (command.Result, error) {
-	l.collect()
-	o := l.send(l.now, 0, nil, c)
-	o.call.Key = l.cfg.hotKey
-	if err := l.pump(ctx, func() bool { return false }); err != nil {
-		return command.Result{}, err
-	}
-	return o.call.Results[0], nil
-}
-
-func (b *Bench) stockHotProduct(ctx context.Context) error {
-	if !b.cfg.HotProduct || b.cfg.hotKey != "" {
-		return nil
-	}
-	l := b.lanes[0]
-	id := l.idText(l.newID())
-	b.cfg.hotKey = b.cfg.Catalogue.Key(b.cfg.Catalogue.Keys/2) + "/hot/" + id
-	_, err := l.runAlone(ctx, command.Command{Op: command.StockSet, ID: id, N: hotCount})
-	return err
-}
-
-func (b *Bench) auditHotProduct(ctx context.Context) error {
-	if b.cfg.hotKey == "" {
-		return nil
-	}
-	read := func() (command.Result, error) { return b.lanes[0].runAlone(ctx, command.Command{Op: command.StockGet}) }
-	g := b.Report().Ledger
-	res, err := read()
-	for round := 1; round < auditRounds && res.Held > g.Unsettled; round++ {
-		time.Sleep(b.cfg.expiryRecheck)
-		res, err = read()
-	}
-	sold := hotCount - res.N
-	if err == nil && (sold < g.Commits || sold+res.Held > g.Commits+g.Unsettled) {
-		b.wrong.add(func() string {
-			return fmt.Sprintf("%d of the hot product are sold and %d held, after %d carts", sold, res.Held, g.Commits)
-		})
-	}
-	return err
 }

@@ -100,7 +100,7 @@ type arena struct{ free []byte }
 
 // next returns an empty slice to append one string to.
 func (a *arena) next() []byte {
-	const chunkBytes, maxStringBytes = 16 << 10, 256
+	const chunkBytes, maxStringBytes = 16 << 10, 512
 	if cap(a.free) < maxStringBytes {
 		a.free = make([]byte, 0, chunkBytes)
 	}
@@ -109,6 +109,8 @@ func (a *arena) next() []byte {
 
 // keep turns what was appended to next into a string.
 func (a *arena) keep(b []byte) string {
-	a.free = b[len(b):]
+	if len(b) <= cap(a.free) { // a longer one has moved to memory of its own
+		a.free = b[len(b):]
+	}
 	return unsafe.String(unsafe.SliceData(b), len(b))
 }

@@ -81,7 +81,10 @@ func (l *lane) checkRead(o *op, res *command.Result) {
 		return
 	}
 	if res.Held > held.hi-o.before.stray && !a.foreign {
-		l.totals.ExpiredLate++
+		l.noteLateExpiry(o)
+	}
+	if a.slot == saleSlot {
+		l.saleProduct.available = res.N - res.Held
 	}
 	a.sure.stray = min(a.sure.stray, res.Held-held.lo)
 	if l.expect(o, "on hand", res.N, a.onHand(&o.before)) {
@@ -110,7 +113,7 @@ func (l *lane) checkReserve(o *op, res *command.Result) {
 	a, h := o.account, o.hold
 	l.totals.Reserves++
 	if res.Code == command.Expired { // a copy that we or the router sent earlier was granted, and its answer was lost
-		l.countReserved(h)
+		a.sure.reserved += h.quantity
 		l.checkExpiry(o, res)
 		return
 	}
@@ -171,9 +174,15 @@ func (l *lane) checkCommit(o *op, res *command.Result) {
 	}
 	l.totals.Sold += h.quantity
 	if h.kind != shopped {
-		l.totals.ExpiredLate++
+		l.noteLateExpiry(o)
 	}
 	l.close(h, flows{sold: h.quantity})
+}
+
+// noteLateExpiry counts an answer that showed a hold or a cart alive after its grace.
+func (l *lane) noteLateExpiry(o *op) {
+	l.totals.ExpiredLate++
+	l.tally.expiredLate(o)
 }
 
 // checkExpiry is for a refusal that only the hold's expiry can explain.

@@ -29,7 +29,7 @@ type crew struct {
 func formCrews(lanes []*lane, s *schedule, rec *recorder) []crew {
 	rate := 0.0
 	for _, l := range lanes {
-		rate += max(s.Rate, s.Surge.Rate) * l.shoppers.share()
+		rate += s.commandRate * max(1, s.Surge.Rate/s.Rate) * l.shoppers.share()
 	}
 	n := min(len(lanes), 1+int(rate/crewRate))
 	for len(lanes)%n != 0 {
@@ -37,7 +37,7 @@ func formCrews(lanes []*lane, s *schedule, rec *recorder) []crew {
 	}
 	crews := make([]crew, n)
 	for i, l := range lanes {
-		c, rate := &crews[i%n], s.Rate*l.shoppers.share()
+		c, rate := &crews[i%n], s.commandRate*l.shoppers.share()
 		if tally := rec.newTally(i); rate == 0 {
 			tally.close()
 		} else {

@@ -18,10 +18,10 @@ const (
 // hold is one reserve. It is a user of its account until it is closed.
 type hold struct {
 	holdRef
-	serial int64 // is its own, unlike its id, which the lines of a cart share
+	serial int64 // is its own, unlike its id, which the lines of a basket share
 
 	account   uint32 // in ledger.accounts
-	cart      uint32 // if awaited
+	basket    uint32 // if awaited
 	id        int64
 	quantity  int64
 	available int64 // the reserve's answer
@@ -29,18 +29,17 @@ type hold struct {
 	earliest  time.Duration // it must not expire before this
 
 	kind                   holdKind
-	awaited                bool // its cart waits for an answer about it
+	awaited                bool // its basket waits for an answer about it
 	idle                   bool // granted, with no command in flight
 	mayBeEnded, mayBeFreed bool // it is counted in these possible flows
 }
 
-// holdKind says what is to become of a hold.
+// holdKind says what is to become of a hold or a cart.
 type holdKind uint8
 
 const (
 	shopped   holdKind = iota // its shopper will end it
 	abandoned                 // it is left to expire, and any commit comes too late
-	inCart                    // it is a line of a wholeCart, and ends with that
 	standing                  // likewise, and it is there only to make up the number of live holds
 )
 
@@ -121,18 +120,24 @@ func (l *lane) reserveOf(h *hold) command.Command {
 	return command.Command{Op: command.Reserve, ID: l.idText(h.id), N: h.quantity, M: h.ttl.Milliseconds()}
 }
 
+// noticedShare of the shoppers who come to a shelf that runs low have it restocked. The others may find it empty.
+const noticedShare = 0.5
+
 // restock keeps popular keys in stock, while letting some shoppers find a shelf empty. It
 // sends an add, in place of the reserve that was meant, to half of the keys that are low.
 func (l *lane) restock(due time.Duration, a *account, quantity int64, anyway float64) bool {
 	const wellStocked = 1000
-	held := a.possible.reserved - a.sure.ended
-	shelf := a.base.hi + a.possible.added - a.possible.taken - a.possible.reserved + a.sure.freed
 	chance := l.rng.Float64()
-	wanted := shelf < quantity+held/2 && chance < 0.5 || shelf < wellStocked && chance < anyway
+	wanted := a.runsLow(quantity) && chance < noticedShare || a.onShelf() < wellStocked && chance < anyway
 	if wanted {
-		l.add(due, a, 20+l.rng.Int64N(80)+held/2)
+		l.replenish(due, a)
 	}
 	return wanted
+}
+
+// replenish sends a delivery that is in proportion to the demand. It takes over one user of a.
+func (l *lane) replenish(due time.Duration, a *account) {
+	l.add(due, a, 20+l.rng.Int64N(80)+a.inDemand()/2)
 }
 
 // end commits or releases an idle hold.
@@ -223,15 +228,7 @@ func (l *lane) lapse(h *hold) {
 // Its fields can be read until the next reserve.
 func (l *lane) close(h *hold, did flows) {
 	a := l.accountOf(h)
-	if h.mayBeEnded {
-		a.possible.ended -= h.quantity
-	}
-	if h.mayBeFreed {
-		a.possible.freed -= h.quantity
-	}
-	for _, f := range []*flows{&a.sure, &a.possible} {
-		f.sold, f.freed, f.ended = f.sold+did.sold, f.freed+did.freed, f.ended+did.sold+did.freed
-	}
+	a.endHold(h.quantity, h.mayBeEnded, h.mayBeFreed, did)
 	l.shoppers.gone(h)
 	h.idle = false
 	h.generation++

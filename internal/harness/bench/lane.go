@@ -82,8 +82,11 @@ type op struct {
 	account *account // nil for a cart, a repeat or a load
 	before  flows    // the account's sure flows when first sent
 	hold    *hold
-	cart    *wholeCart
-	want    answer // for a repeat
+	cart    *cart
+	// linesBefore is like before, for each line of a cart's reserve.
+	linesBefore []flows
+	store       int64  // of the key or the cart, in Larchmont's shop
+	want        answer // for a repeat
 	// readKey holds the key of one read after another, since those keys would be most of the generator's garbage.
 	// A write's key must never change: a client may yet send a copy that it has given up.
 	readKey []byte
@@ -91,6 +94,9 @@ type op struct {
 
 // Prefetch asks for the memory that is touched to send or to finish a call that a Bench has submitted.
 func Prefetch(call *command.Call) { prefetch.WriteFrom(call, unsafe.Offsetof(op{}.due)) }
+
+// StoreOf returns the number of the store to which a call of Larchmont's shop belongs. A Bench must have submitted it.
+func StoreOf(call *command.Call) int { return int(call.Caller.(*op).store) }
 
 // Answer implements command.Caller.
 func (o *op) Answer(*command.Call) {
@@ -106,15 +112,18 @@ type lane struct {
 	rng   *rand.Rand
 	wrong *wrongAnswers
 
-	shoppers   shoppers
-	records    *reserve
-	ledger     ledger
-	holds      slab[hold]
-	wholeCarts slab[wholeCart]
-	aging      calendar[holdRef] // by earliest expiry
-	recent     [64]answer        // a sample of answered writes, to be repeated
-	released   releasedHolds     // once the release has been sent
-	freed      releasedHolds     // once it has been answered
+	shoppers    shoppers
+	records     *reserve
+	ledger      ledger
+	holds       slab[hold]
+	carts       slab[cart]
+	cartLines   slab[cartLine]
+	cartAging   calendar[cartRef] // by earliest expiry
+	saleProduct *saleProduct      // nil unless a store is on sale
+	aging       calendar[holdRef] // by earliest expiry
+	recent      [64]answer        // a sample of answered writes, to be repeated
+	released    releasedHolds     // once the release has been sent
+	freed       releasedHolds     // once it has been answered
 
 	holdsOpened int64
 
@@ -127,6 +136,7 @@ type lane struct {
 	inFlight int
 	window   window // between trials
 	text     arena
+	keyText  []byte // for a key that is about to be copied
 	idSeed   uint64
 	lastID   int64
 
@@ -137,7 +147,7 @@ type lane struct {
 	walked, toWalk atomic.Int64 // the progress of a step
 }
 
-// newLane makes a generator's i-th lane.
+// newLane makes a generator's i-th lane, which sends to target between trials.
 func newLane(target Target, cfg *Config, i int, wrong *wrongAnswers) *lane {
 	l := &lane{cfg: cfg, wrong: wrong, rng: rand.New(rand.NewPCG(rand.Uint64(), 0)), idSeed: rand.Uint64()}
 	if costly, ok := target.(Costly); ok {
@@ -145,7 +155,8 @@ func newLane(target Target, cfg *Config, i int, wrong *wrongAnswers) *lane {
 	}
 	l.bulk = partOf(target, i, cfg.Lanes)
 	l.records = newReserve()
-	l.holds.reserve, l.wholeCarts.reserve = l.records, l.records
+	l.holds.reserve, l.carts.reserve, l.cartLines.reserve = l.records, l.records, l.records
+	l.cartAging = newCalendar[cartRef](holdGrain, clock(), l.records)
 	l.aging = newCalendar[holdRef](holdGrain, clock(), l.records)
 	l.retries = newCalendar[*op](time.Millisecond, clock(), nil)
 
@@ -179,33 +190,43 @@ func (l *lane) idText(id int64) string {
 		prefix := append(strconv.AppendUint(l.text.next(), l.idSeed>>24, 32), '-')
 		return l.text.keep(strconv.AppendInt(prefix, id, 32))
 	}
+	return l.text.keep(l.appendRandomID(l.text.next(), id))
+}
+
+func (l *lane) appendRandomID(b []byte, id int64) []byte {
 	var bits [16]byte
 	binary.LittleEndian.PutUint64(bits[:], mix(l.idSeed+uint64(id)))
 	binary.LittleEndian.PutUint64(bits[8:], mix(mix(l.idSeed)^uint64(id)))
-	return l.text.keep(base64.RawURLEncoding.AppendEncode(l.text.next(), bits[:]))
+	return base64.RawURLEncoding.AppendEncode(b, bits[:])
 }
 
 func (l *lane) key(slot int64) string { return l.text.keep(l.appendKey(l.text.next(), slot)) }
 
 func (l *lane) appendKey(b []byte, slot int64) []byte {
+	if slot == saleSlot {
+		return append(b, l.saleProduct.key...)
+	}
 	return l.cfg.Catalogue.appendKey(b, l.own.key(slot))
+}
+
+// storeOf returns zero outside Larchmont's shop.
+func (l *lane) storeOf(slot int64) int64 {
+	switch {
+	case l.cfg.Profile != Larchmont:
+		return 0
+	case slot == saleSlot:
+		return l.shop().aisle.sale.store
+	}
+	return slot / l.shop().aisle.products
 }
 
 // send queues a command for the next flush. It takes over one user of a, if there is one.
 func (l *lane) send(due time.Duration, slot int64, a *account, c command.Command) *op {
-	var o *op
-	if n := len(l.spare); n > 0 {
-		o, l.spare = l.spare[n-1], l.spare[:n-1]
-		prefetch.Write(l.spare[:n][max(0, n-lookAhead)])
-	} else {
-		o = &op{inbox: &l.inbox}
-	}
-	o.command[0], o.due, o.sent, o.account, o.hold = c, due, l.now, a, nil
-	o.want, o.attempts, o.doubtful, o.cart = answer{slot: slot}, 0, false, nil
+	o := l.sendTo(due, "", l.storeOf(slot), c)
+	o.account, o.want.slot = a, slot
 	if a != nil {
 		o.before = a.sure
 	}
-	o.call.Request = command.Request{Commands: o.command[:]}
 	if c.Op == command.StockGet {
 		const usualKeyBytes = 48
 		o.readKey = l.appendKey(slices.Grow(o.readKey[:0], usualKeyBytes), slot)
@@ -213,6 +234,22 @@ func (l *lane) send(due time.Duration, slot int64, a *account, c command.Command
 	} else {
 		o.call.Key = l.key(slot)
 	}
+	return o
+}
+
+// sendTo queues a command for the next flush. The caller may complete it until then.
+func (l *lane) sendTo(due time.Duration, key string, store int64, c command.Command) *op {
+	var o *op
+	if n := len(l.spare); n > 0 {
+		o, l.spare = l.spare[n-1], l.spare[:n-1]
+		prefetch.Write(l.spare[:n][max(0, n-lookAhead)])
+	} else {
+		o = &op{inbox: &l.inbox}
+	}
+	o.command[0], o.due, o.sent, o.store = c, due, l.now, store
+	o.account, o.hold, o.cart, o.linesBefore = nil, nil, nil, o.linesBefore[:0]
+	o.want, o.attempts, o.doubtful = answer{}, 0, false
+	o.call.Request = command.Request{Key: key, Commands: o.command[:]}
 	l.inFlight++
 	l.attempt(o)
 	return o
@@ -243,15 +280,21 @@ func (l *lane) collect() {
 	slices.Reverse(l.answers)
 	l.now = clock() // later than every answer, so no expiry that they could show is missed
 	l.aging.drain(l.now, l.age)
+	l.cartAging.drain(l.now, l.ageCart)
 	for some := range slices.Chunk(l.answers, 4*lookAhead) {
 		for _, o := range some {
 			prefetch.Write(o.account)
 			prefetch.Write(o.hold)
+			prefetch.Write(o.cart)
 			prefetch.WriteFrom(unsafe.SliceData(o.readKey), uintptr(len(o.readKey)))
 			l.ledger.rows.prefetch(o.want.slot)
 		}
 		for _, o := range some {
-			l.settle(o)
+			if o.account != nil && o.want.slot == saleSlot {
+				l.saleProduct.use(func(*account) { l.settle(o) })
+			} else {
+				l.settle(o)
+			}
 		}
 	}
 	l.retries.drain(l.now, l.attempt)
@@ -282,7 +325,7 @@ func (l *lane) failed(o *op) (again bool) {
 	o.doubtful = o.doubtful || !status.Retryable()
 	o.readKey = nil // the target may still have it
 	l.tally.failed(o)
-	if l.tally == nil && op == command.Reserve && status.Retryable() {
+	if l.tally == nil && kindOf(op) == reserves && status.Retryable() {
 		l.totals.FillRefusals++
 	}
 	retryWindow := l.retryWindow()
@@ -334,7 +377,7 @@ func (l *lane) giveUp(o *op) {
 			l.shoppers.gone(o.hold)
 		}
 	case o.cart != nil:
-		l.shop().dropCart(o.cart)
+		l.shop().closeCart(o.cart, linesFreed)
 	case o.account != nil:
 		if o.command[0].Op.Writes() {
 			l.undo(o)

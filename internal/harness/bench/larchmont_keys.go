@@ -14,14 +14,18 @@ const (
 	// shelfProducts neighbouring products belong to the same lane, so that it can deliver to a run of them.
 	shelfProducts = 64
 
+	// fewestStores is the share of three nodes, in a fleet of 120.
+	fewestStores = 23
+
 	productExponent = 0.9
 	largestStore    = 10 // times the smallest
 )
 
 // LarchmontCatalogue returns a shop of up to so many keys, such as "larchmont/store/0412/gtin/04012345678901".
-// It has as few stores as 40 million products allow, and whole shelves. The default name is "larchmont".
-func LarchmontCatalogue(name string, keys int64) Catalogue {
-	n := max(1, (keys+maxProducts-1)/maxProducts)
+// Each store has the same whole shelves. The default name is "larchmont". By default a small shop has the 23 stores of
+// three nodes, and a large one as few as 40 million products allow.
+func LarchmontCatalogue(name string, keys, stores int64) Catalogue {
+	n := cmp.Or(stores, max(fewestStores, (keys+maxProducts-1)/maxProducts))
 	return Catalogue{Name: cmp.Or(name, string(Larchmont)), Stores: n, Keys: keys / n / shelfProducts * shelfProducts * n}
 }
 
@@ -32,8 +36,24 @@ func (c Catalogue) appendLarchmontKey(b []byte, i int64) []byte {
 	const spacing = 1_000_000_000_000 / maxProducts
 	product := i % c.products()
 	number := product*spacing + int64(mix(uint64(product))%spacing)
-	b = appendDigits(append(append(b, c.Name...), "/store/"...), i/c.products(), 4)
-	b = appendDigits(append(b, "/gtin/"...), number, 13)
+	return appendGTIN(c.appendStorePrefix(b, i/c.products()), number)
+}
+
+// appendStorePrefix adds what a store's keys and the names of its carts begin with.
+func (c Catalogue) appendStorePrefix(b []byte, store int64) []byte {
+	return append(appendDigits(append(append(b, c.Name...), "/store/"...), store, 4), '/')
+}
+
+// StoreSplitKeys returns the keys that give each store a range, with its carts.
+func (c Catalogue) StoreSplitKeys() (keys []string) {
+	for store := int64(1); store < c.Stores; store++ {
+		keys = append(keys, string(c.appendStorePrefix(nil, store)))
+	}
+	return keys
+}
+
+func appendGTIN(b []byte, number int64) []byte {
+	b = appendDigits(append(b, "gtin/"...), number, 13)
 	return append(b, checkDigit(b[len(b)-13:]))
 }
 
@@ -89,7 +109,17 @@ func (a *aisle) store(rng *rand.Rand) int64 {
 	if a.sale.draws(rng) {
 		return a.sale.store
 	}
-	return int64(sort.SearchFloat64s(a.storeSums, rng.Float64()*a.storeSums[len(a.storeSums)-1]))
+	return a.ordinaryStore(rng)
+}
+
+// ordinaryStore picks one by its size. Under Config.SaleBeside, all the shoppers of the store on sale are the sale's.
+func (a *aisle) ordinaryStore(rng *rand.Rand) int64 {
+	for {
+		store := int64(sort.SearchFloat64s(a.storeSums, rng.Float64()*a.storeSums[len(a.storeSums)-1]))
+		if a.sale.share == 0 || store != a.sale.store {
+			return store
+		}
+	}
 }
 
 // popular picks one of a store's keys by its product's popularity.

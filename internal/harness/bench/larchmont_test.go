@@ -16,8 +16,15 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 )
 
-// newShop hurries the shoppers to a ttl of 300 ms, so that a short trial sees every ending of a hold.
+// newShop returns a shop of single holds.
 func newShop(t *testing.T, to Target, cfg Config) *Bench {
+	t.Helper()
+	cfg.SingleHolds = true
+	return newHurriedShop(t, to, cfg)
+}
+
+// newHurriedShop hurries the shoppers to a ttl of 300 ms, so that a short trial sees every ending of a hold.
+func newHurriedShop(t *testing.T, to Target, cfg Config) *Bench {
 	t.Helper()
 	cfg.Profile, cfg.TimeScale, cfg.IDWindow, cfg.Lanes = Larchmont, 3000, time.Minute, max(cfg.Lanes, 2)
 	cfg.Catalogue, cfg.expiryRecheck = Catalogue{Name: "shop", Keys: 3 * 2048, Stores: 3}, time.Millisecond
@@ -150,27 +157,15 @@ func TestStandingHoldsAreKeptAndWatched(t *testing.T) {
 
 func TestFillFollowsTheRate(t *testing.T) {
 	f := newFake(t)
-	b := loadedShop(t, f, Config{Fill: FillAll})
+	b := loadedShop(t, f, Config{Fill: FillHolds})
 	for _, rate := range []float64{100, 200, 50} {
 		must(t, b.inLanes(t.Context(), func(l *lane, ctx context.Context) error { return l.shoppers.prepare(ctx, rate) }))
-		if want := steadyStateAt(rate); math.Abs(float64(f.liveHolds())/(want.shopped+want.abandoned)-1) > 0.03 {
+		want := populationAt(rate * (1 - readShare) * lineShare * grantShare)
+		if math.Abs(float64(f.liveHolds())/(want.shopped+want.abandoned)-1) > 0.03 {
 			t.Errorf("%d holds for a rate of %v, which keeps %+v", f.liveHolds(), rate, want)
 		}
 	}
-	if g := b.Report().Ledger; g.Err() != nil || math.Abs(float64(g.FilledIDs)/steadyStateAt(200).ids-1) > 0.01 {
-		t.Errorf("ledger: %+v", g)
-	}
-}
-
-func TestExtraIDsAreMadeOnceAndWithoutHolds(t *testing.T) {
-	f := newFake(t)
-	b := loadedShop(t, f, Config{ExtraIDs: 3000})
-	for range 2 {
-		must(t, b.inLanes(t.Context(), func(l *lane, ctx context.Context) error { return l.shoppers.prepare(ctx, 0) }))
-	}
-	if g := b.Report().Ledger; g.Err() != nil || math.Abs(float64(g.FilledIDs)-3000) > 10 || f.liveHolds() > 0 {
-		t.Errorf("there are %d holds; ledger: %+v", f.liveHolds(), g)
-	}
+	must(t, b.Report().Ledger.Err())
 }
 
 func TestAnUnfinishedDeliveryTakesNothingFromAFill(t *testing.T) {
@@ -358,13 +353,13 @@ func TestLarchmontKeys(t *testing.T) {
 	if digit := checkDigit([]byte("0401234567890")); digit != '1' {
 		t.Errorf("the check digit is %c", digit)
 	}
-	whole := LarchmontCatalogue("", LarchmontKeys)
+	whole := LarchmontCatalogue("", LarchmontKeys, 0)
 	keys := append(whole.SplitKeys(whole.Ranges()), whole.Key(whole.Keys-3), whole.Key(whole.Keys-2), whole.Key(whole.Keys-1))
 	if !slices.IsSortedFunc(keys, strings.Compare) || !regexp.MustCompile(`^larchmont/store/0899/gtin/0\d{13}$`).MatchString(keys[len(keys)-1]) {
 		t.Errorf("the last keys are %q", keys[len(keys)-3:])
 	}
-	for keys, stores := range map[int64]int64{LarchmontKeys: 900, 900_000_000: 23, 40_000_000: 1, 100_000: 1} {
-		if c := LarchmontCatalogue("", keys); c.Stores != stores || c.Keys > keys || keys-c.Keys >= stores*shelfProducts {
+	for keys, stores := range map[int64]int64{LarchmontKeys: 900, 900_000_000: 23, 20_000_000: 23, 100_000: 23} {
+		if c := LarchmontCatalogue("", keys, 0); c.Stores != stores || c.Keys > keys || keys-c.Keys >= stores*shelfProducts {
 			t.Errorf("%d keys make %+v", keys, c)
 		}
 	}
@@ -421,7 +416,8 @@ func (t atOnce) Submit(calls []*command.Call) {
 func TestTheMixOfCommands(t *testing.T) {
 	const rate, seconds = 400, 1000
 	b, err := New(atOnce{&fake{stock: map[string]*fakeStock{}}}, Config{
-		Profile: Larchmont, Catalogue: LarchmontCatalogue("", 200_000), Lanes: 1, Fill: FillHolds,
+		Profile: Larchmont, Catalogue: LarchmontCatalogue("", 200_000, 1), Lanes: 1, Fill: FillHolds,
+		SingleHolds: true,
 	})
 	must(t, err)
 	must(t, b.Load(t.Context()))

@@ -77,6 +77,30 @@ func (a *account) available(before *flows) span {
 	}
 }
 
+// inDemand is how many units are held, or are being asked for.
+func (a *account) inDemand() int64 { return a.possible.reserved - a.sure.ended }
+
+// onShelf is how many units will be available if everything that has been sent succeeds.
+func (a *account) onShelf() int64 {
+	return a.base.hi + a.possible.added - a.possible.taken - a.possible.reserved + a.sure.freed
+}
+
+// runsLow reports whether the key should be restocked before somebody asks for a quantity.
+func (a *account) runsLow(quantity int64) bool { return a.onShelf() < quantity+a.inDemand()/2 }
+
+// endHold takes back the endings that were allowed for a hold or a line, and records what it did.
+func (a *account) endHold(quantity int64, mayBeEnded, mayBeFreed bool, did flows) {
+	if mayBeEnded {
+		a.possible.ended -= quantity
+	}
+	if mayBeFreed {
+		a.possible.freed -= quantity
+	}
+	for _, f := range []*flows{&a.sure, &a.possible} {
+		f.sold, f.freed, f.ended = f.sold+did.sold, f.freed+did.freed, f.ended+did.sold+did.freed
+	}
+}
+
 // admit reports whether the base plus some number in change can lie in seen,
 // and if so narrows the base to match. It also returns what was allowed.
 func (a *account) admit(seen, change span) (allowed span, ok bool) {

@@ -32,7 +32,8 @@ func parseRecord(b []byte) (key int64, n note) {
 
 func (b *Bench) ledgerHeading() string {
 	c := b.cfg.Catalogue
-	return fmt.Sprintf("ledger of %s with %d keys, shard %d of %d\n", c.Name, c.Keys, b.cfg.Shard, b.cfg.Shards)
+	return fmt.Sprintf("ledger of %s with %d keys in %d stores, shard %d of %d\n",
+		c.Name, c.Keys, c.Stores, b.cfg.Shard, b.cfg.Shards)
 }
 
 // OpenLedger takes up what earlier runs of this shard knew of Larchmont's counts. Every run since the

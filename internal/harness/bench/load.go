@@ -44,7 +44,7 @@ func (b *Bench) Load(ctx context.Context) error {
 
 // loadBlocks loads one stretch of the catalogue for each shard. The counts follow from the keys, so all shards know them.
 func (b *Bench) loadBlocks(ctx context.Context) error {
-	loader, ok := b.target.(Loader)
+	loader, ok := b.cfg.Untimed.(Loader)
 	if !ok {
 		return errors.New("this profile is loaded through the Go client")
 	}

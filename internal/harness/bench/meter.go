@@ -15,9 +15,10 @@ import (
 
 // Usage is what one server process has used since it started.
 type Usage struct {
-	CPU         time.Duration
-	MemoryBytes int64 // resident now
-	PeakBytes   int64 // the most ever resident, or zero if that is not known
+	CPU          time.Duration
+	MemoryBytes  int64   // resident now
+	WrittenBytes float64 // to the disk, or zero if that is not known
+	PeakBytes    int64   // the most ever resident, or zero if that is not known
 }
 
 // Meter reads the usage of the servers that it can reach, each under a lasting name.
@@ -29,7 +30,8 @@ type Metrics struct {
 	CachedLookups, StoreLookups, DiskReads float64
 	Syncs, SyncSeconds                     float64
 
-	Holds, StateBytes, LogBytes, BudgetBytes, MachineBytes float64
+	Holds, OpenCarts, Replicas                      float64
+	StateBytes, LogBytes, BudgetBytes, MachineBytes float64
 }
 
 // MetricsReader reads the nodes that it can reach, each under a lasting name.
@@ -37,22 +39,30 @@ type MetricsReader func(context.Context) map[string]Metrics
 
 // NodeFigures sums up the nodes' Metrics over some time. Sizes are the largest node's at its end.
 type NodeFigures struct {
-	LiveHolds    int64   `json:"live_holds"` // on all nodes
-	StateBytes   int64   `json:"state_bytes"`
-	LogBytes     int64   `json:"log_bytes"`
-	BudgetBytes  int64   `json:"memory_budget_bytes,omitempty"`
-	MachineBytes int64   `json:"machine_memory_bytes,omitempty"`
-	Lookups      int64   `json:"lookups"`
-	MissShare    float64 `json:"share_missing_row_cache"`
-	DiskShare    float64 `json:"disk_reads_per_lookup"`
-	SyncMillis   float64 `json:"log_sync_mean_ms"`
+	LiveHolds  int64 `json:"live_holds"` // on all nodes
+	OpenCarts  int64 `json:"open_carts"` // likewise
+	Ranges     int64 `json:"ranges"`
+	StateBytes int64 `json:"state_bytes"`
+	// StoredBytesPerCart is how much StateBytes has grown for each cart of the run so far, those of its fills included.
+	StoredBytesPerCart float64 `json:"stored_bytes_per_cart,omitempty"`
+	LogBytes           int64   `json:"log_bytes"`
+	BudgetBytes        int64   `json:"memory_budget_bytes,omitempty"`
+	MachineBytes       int64   `json:"machine_memory_bytes,omitempty"`
+	Lookups            int64   `json:"lookups"`
+	MissShare          float64 `json:"share_missing_row_cache"`
+	DiskShare          float64 `json:"disk_reads_per_lookup"`
+	SyncMillis         float64 `json:"log_sync_mean_ms"`
 }
 
 // Cost is what a trial used.
 type Cost struct {
-	Servers      int     `json:"servers"`      // that could be measured
-	ServerCores  float64 `json:"server_cores"` // kept busy, by all servers together
-	ServerMicros float64 `json:"server_cpu_us_per_command"`
+	Servers             int     `json:"servers"`      // that could be measured
+	ServerCores         float64 `json:"server_cores"` // kept busy, by all servers together
+	ServerMicros        float64 `json:"server_cpu_us_per_command"`
+	ServerMicrosPerCart float64 `json:"server_cpu_us_per_cart,omitempty"` // with the reads and other writes that come with it
+	// These are what all servers wrote to the disk in a second, and what one wrote for each cart.
+	WrittenBytesPerSecond float64 `json:"written_bytes_per_second,omitempty"`
+	WrittenBytesPerCart   float64 `json:"written_bytes_per_cart,omitempty"`
 	// PeakMemoryBytes is that of the largest server, loading included if the meter knows it.
 	PeakMemoryBytes int64   `json:"peak_memory_bytes"`
 	GeneratorCores  float64 `json:"generator_cores"`
@@ -65,6 +75,7 @@ type Cost struct {
 func (c *Cost) merge(o Cost) {
 	c.Servers, c.ServerCores = max(c.Servers, o.Servers), max(c.ServerCores, o.ServerCores)
 	c.PeakMemoryBytes = max(c.PeakMemoryBytes, o.PeakMemoryBytes)
+	c.WrittenBytesPerSecond = max(c.WrittenBytesPerSecond, o.WrittenBytesPerSecond)
 	c.GeneratorCores += o.GeneratorCores
 	c.GeneratorBytes, c.Nodes = max(c.GeneratorBytes, o.GeneratorBytes), cmp.Or(c.Nodes, o.Nodes)
 }
@@ -95,7 +106,11 @@ func processUsage(pid int) (Usage, error) {
 	}
 	status, err := p.NewStatus()
 	ticks := int(stat.UTime+stat.STime) + stat.CUTime + stat.CSTime // its own, and its reaped children's
-	return Usage{CPU: time.Duration(ticks) * clockTick, MemoryBytes: int64(status.VmRSS), PeakBytes: int64(status.VmHWM)}, err
+	io, _ := p.IO()                                                 // not every kernel counts it
+	return Usage{
+		CPU: time.Duration(ticks) * clockTick, WrittenBytes: float64(io.WriteBytes),
+		MemoryBytes: int64(status.VmRSS), PeakBytes: int64(status.VmHWM),
+	}, err
 }
 
 // meterPeriod bounds the CPU time that goes uncounted when a server dies.
@@ -105,6 +120,7 @@ const meterPeriod = 5 * time.Second
 type reading struct {
 	at, ownCPU, cpu time.Duration
 	servers         int
+	written         float64
 	memory          int64   // of the largest server, at that moment
 	nodes           Metrics // counts are summed over the nodes, and so are holds
 	hasNodes        bool
@@ -185,6 +201,7 @@ func (m *metering) addUsage(all map[string]Usage) {
 	for name, u := range all {
 		if before, ok := m.usage[name]; ok {
 			m.last.cpu += growth(before.CPU, u.CPU)
+			m.last.written += growth(before.WrittenBytes, u.WrittenBytes)
 		}
 		m.usage[name] = u
 		m.last.memory = max(m.last.memory, u.MemoryBytes)
@@ -205,9 +222,9 @@ func (m *metering) addMetrics(all map[string]Metrics) {
 		}
 		m.metrics[name], m.last.hasNodes = now, true
 	}
-	sum.Holds, sum.StateBytes, sum.LogBytes = 0, 0, 0
+	sum.Holds, sum.OpenCarts, sum.Replicas, sum.StateBytes, sum.LogBytes = 0, 0, 0, 0, 0
 	for _, n := range m.metrics {
-		sum.Holds += n.Holds
+		sum.Holds, sum.OpenCarts, sum.Replicas = sum.Holds+n.Holds, sum.OpenCarts+n.OpenCarts, max(sum.Replicas, n.Replicas)
 		sum.StateBytes, sum.LogBytes = max(sum.StateBytes, n.StateBytes), max(sum.LogBytes, n.LogBytes)
 		sum.BudgetBytes, sum.MachineBytes = max(sum.BudgetBytes, n.BudgetBytes), max(sum.MachineBytes, n.MachineBytes)
 	}
@@ -218,18 +235,30 @@ func (r reading) since(first reading) Cost {
 	c := Cost{
 		Servers: r.servers, ServerCores: float64(r.cpu-first.cpu) / elapsed,
 		PeakMemoryBytes: r.memory, GeneratorCores: float64(r.ownCPU-first.ownCPU) / elapsed,
+		WrittenBytesPerSecond: (r.written - first.written) / elapsed * float64(time.Second),
 	}
 	if now, then := r.nodes, first.nodes; r.hasNodes {
 		missed := now.StoreLookups - then.StoreLookups
 		lookups := missed + now.CachedLookups - then.CachedLookups
 		c.Nodes = &NodeFigures{
-			LiveHolds: int64(now.Holds), StateBytes: int64(now.StateBytes), LogBytes: int64(now.LogBytes),
+			LiveHolds: int64(now.Holds), OpenCarts: int64(now.OpenCarts), Ranges: int64(now.Replicas),
+			StateBytes: int64(now.StateBytes), LogBytes: int64(now.LogBytes),
 			BudgetBytes: int64(now.BudgetBytes), MachineBytes: int64(now.MachineBytes),
 			Lookups: int64(lookups), MissShare: missed / max(1, lookups), DiskShare: (now.DiskReads - then.DiskReads) / max(1, lookups),
 			SyncMillis: 1000 * (now.SyncSeconds - then.SyncSeconds) / max(1, now.Syncs-then.Syncs),
 		}
 	}
 	return c
+}
+
+// storedBytes returns the size of the largest node's state, or zero if no node tells it.
+func (cfg *Config) storedBytes(ctx context.Context) (bytes int64) {
+	if cfg.Metrics != nil {
+		for _, m := range cfg.Metrics(ctx) {
+			bytes = max(bytes, int64(m.StateBytes))
+		}
+	}
+	return bytes
 }
 
 // recent is the cost between the last two samples.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -11,10 +12,8 @@ import (
 
 // counts is what happened in some stretch of a trial.
 type counts struct {
-	reads, writes       Histogram
-	carts               Histogram // those of the writes that were granted a whole cart
-	saleWrites          Histogram // during a sale, the writes to its store
-	otherWrites         Histogram // and to the other stores
+	traffic             [groups]Traffic
+	late                int64     // answers that showed a hold or a cart alive after its grace
 	refusals            Histogram // attempts that were turned away, from their sending
 	answers             Histogram // attempts that were answered, likewise
 	lag                 Histogram // from when commands were due until their lane took them up
@@ -28,18 +27,16 @@ type counts struct {
 
 func newCounts() *counts {
 	return &counts{
-		reads: NewHistogram(), writes: NewHistogram(), carts: NewHistogram(),
-		saleWrites: NewHistogram(), otherWrites: NewHistogram(),
+		traffic:  [groups]Traffic{NewTraffic(), NewTraffic()},
 		refusals: NewHistogram(), answers: NewHistogram(), lag: NewHistogram(),
 	}
 }
 
 func (c *counts) add(o *counts) {
-	c.reads.Merge(o.reads.Histogram)
-	c.writes.Merge(o.writes.Histogram)
-	c.carts.Merge(o.carts.Histogram)
-	c.saleWrites.Merge(o.saleWrites.Histogram)
-	c.otherWrites.Merge(o.otherWrites.Histogram)
+	for g := range groups {
+		c.traffic[g].Add(&o.traffic[g])
+	}
+	c.late += o.late
 	c.refusals.Merge(o.refusals.Histogram)
 	c.answers.Merge(o.answers.Histogram)
 	c.lag.Merge(o.lag.Histogram)
@@ -53,33 +50,53 @@ func (c *counts) add(o *counts) {
 }
 
 func (c *counts) reset() {
-	c.reads.Reset()
-	c.writes.Reset()
-	c.carts.Reset()
-	c.saleWrites.Reset()
-	c.otherWrites.Reset()
+	for g := range groups {
+		c.traffic[g].reset()
+	}
+	c.late = 0
 	c.refusals.Reset()
 	c.answers.Reset()
 	c.lag.Reset()
 	c.unanswered, c.unsent, c.retries, c.timeouts, c.prompt, c.unknown = 0, 0, 0, 0, 0, 0
 }
 
-func (c *counts) summary(second int) Second {
-	return Second{
-		At: second, Reads: c.reads.latency(), Writes: c.writes.latency(), Refusals: c.refusals.latency(),
-		Answers: c.answers.latency(), Lag: c.lag.latency(), Unknown: c.unknown,
-		OnSale: c.saleWrites.latency(), NotOnSale: c.otherWrites.latency(),
-		Timeouts: c.timeouts, Prompt: c.prompt, Unanswered: c.unanswered, Unsent: c.unsent, Retries: c.retries, Backlog: c.backlog,
+// allTraffic joins the groups.
+func (c *counts) allTraffic() Traffic {
+	all := NewTraffic()
+	for g := range groups {
+		all.Add(&c.traffic[g])
 	}
+	return all
+}
+
+func (c *counts) summary(second int) Second {
+	all := c.allTraffic()
+	s := Second{
+		At: second, Carts: all.Carts, Reads: all.Histograms[reads].latency(), Writes: all.writes().latency(),
+		Refusals: c.refusals.latency(), Answers: c.answers.latency(), Lag: c.lag.latency(), Unknown: c.unknown,
+		Timeouts: c.timeouts, Prompt: c.prompt, Unanswered: c.unanswered, Unsent: c.unsent, Retries: c.retries,
+		Backlog: c.backlog, LateExpiries: c.late,
+	}
+	if s.OnSale = c.traffic[onSale].writes().latency(); s.OnSale.Count > 0 {
+		s.NotOnSale = c.traffic[ordinary].writes().latency()
+	}
+	return s
+}
+
+// hopeless reports whether, with this share of a trial done, some p99 cannot recover.
+func (c *counts) hopeless(done float64) bool {
+	return slices.ContainsFunc(c.traffic[:], func(t Traffic) bool {
+		return slices.ContainsFunc(t.Histograms[:], func(h Histogram) bool { return h.hopeless(done) })
+	})
 }
 
 // tally is one lane's counts for the present second. A nil tally counts nothing.
 type tally struct {
 	*counts
-	rec    *recorder
-	lane   int
-	second int      // from the end of the warm-up
-	onSale slotSpan // empty unless there is a sale
+	rec       *recorder
+	lane      int
+	second    int   // from the end of the warm-up
+	saleStore int64 // noStore unless there is a sale
 }
 
 // timed leaves out the warm-up's commands once the warm-up is over.
@@ -131,15 +148,35 @@ func (t *tally) finished(o *op) {
 		if took <= Deadline {
 			t.prompt++
 		}
-		if o.command[0].Op == command.CartReserve && o.call.Results[0].Code == command.OK {
-			t.carts.Record(took)
-		}
-		if o.command[0].Op.Writes() {
-			t.writes.Record(took)
-			t.countSale(o.want.slot, took)
-		} else {
-			t.reads.Record(took)
-		}
+		t.trafficOf(o).Histograms[kindOf(o.command[0].Op)].Record(took)
+	}
+}
+
+func (t *tally) trafficOf(o *op) *Traffic {
+	if o.store == t.saleStore {
+		return &t.traffic[onSale]
+	}
+	return &t.traffic[ordinary]
+}
+
+// reserved counts the answer to a cart's reserve.
+func (t *tally) reserved(o *op, res *command.Result) {
+	if !t.timed(o.due) {
+		return
+	}
+	traffic := t.trafficOf(o)
+	if o.cart.version == 1 {
+		traffic.Carts++
+		traffic.Lines += int64(len(o.linesBefore))
+	}
+	if res.Code == command.OK {
+		traffic.Granted++
+	}
+}
+
+func (t *tally) expiredLate(o *op) {
+	if t.timed(o.due) {
+		t.late++
 	}
 }
 
@@ -192,7 +229,7 @@ func newRecorder(s *schedule, cfg *Config, meter *metering) *recorder {
 }
 
 func (r *recorder) newTally(lane int) *tally {
-	return &tally{counts: newCounts(), rec: r, lane: lane, second: r.schedule.second(r.schedule.start)}
+	return &tally{counts: newCounts(), rec: r, lane: lane, saleStore: noStore, second: r.schedule.second(r.schedule.start)}
 }
 
 func (r *recorder) take(t *tally, next int) {
@@ -215,8 +252,8 @@ func (r *recorder) finish(second int, c *counts) {
 	if second >= 0 {
 		r.total.add(c)
 		r.timeline = append(r.timeline, s)
-		if done := float64(second+1) / r.schedule.Duration.Seconds(); r.schedule.GiveUp && done < 1 &&
-			(r.total.reads.hopeless(done) || r.total.writes.hopeless(done)) {
+		done := float64(second+1) / r.schedule.Duration.Seconds()
+		if r.schedule.GiveUp && done < 1 && r.total.hopeless(done) {
 			r.schedule.hopeless.Store(true)
 		}
 	}
@@ -234,7 +271,8 @@ func (r *recorder) tell(second int, c *counts) {
 	}
 	r.interval.backlog = c.backlog
 	r.intervals <- Interval{
-		Second: r.interval.summary(second + 1 - r.untold), Seconds: r.untold, Rate: r.schedule.Rate, Share: r.share, Cost: r.meter.recent(),
+		Second: r.interval.summary(second + 1 - r.untold), Seconds: r.untold,
+		Rate: r.schedule.commandRate, Share: r.share, Cost: r.meter.recent(),
 	}
 	r.interval.reset()
 	r.untold = 0
@@ -247,11 +285,11 @@ func (r *recorder) trial() Trial {
 	if !s.cutShort() {
 		elapsed = max(elapsed, s.Duration)
 	}
-	return Trial{
-		Rate: s.Rate, Share: r.share, Began: epoch.Add(s.begin).UTC(), Seconds: s.Duration.Seconds(),
-		ElapsedSeconds: max(0, elapsed.Seconds()), Overrun: s.overrun.Load(), Carts: r.total.carts.latency(),
-		Unanswered: r.total.unanswered, Unsent: r.total.unsent, Retries: r.total.retries, Timeouts: r.total.timeouts, Timeline: r.timeline,
-		Lag:           r.total.lag.latency(),
-		ReadHistogram: r.total.reads, WriteHistogram: r.total.writes, RefusalHistogram: r.total.refusals,
-	}
+	t, total := r.cfg.newTrial(s.Plan, r.share), r.total
+	t.Began, t.ElapsedSeconds, t.Overrun = epoch.Add(s.begin).UTC(), max(0, elapsed.Seconds()), s.overrun.Load()
+	t.Unanswered, t.Unsent, t.Retries, t.Timeouts = total.unanswered, total.unsent, total.retries, total.timeouts
+	t.Timeline, t.Lag, t.LateHolds, t.RefusalHistogram = r.timeline, total.lag.latency(), total.late, total.refusals
+	t.Traffic.Add(&total.traffic[ordinary])
+	cmp.Or(t.Sale, &t.Traffic).Add(&total.traffic[onSale]) // a Surge's sale is told apart only in the timeline
+	return t
 }

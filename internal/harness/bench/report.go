@@ -36,8 +36,11 @@ type Shop struct {
 	Fill            Fill    `json:"fill"`
 	ExtraHolds      int64   `json:"extra_holds"`
 	NoExtend        bool    `json:"no_extend"`
-	Carts           bool    `json:"carts,omitempty"`
-	HotProduct      bool    `json:"hot_product,omitempty"`
+	Carts           bool    `json:"carts"`
+	CartLines       int     `json:"cart_lines,omitempty"` // zero for one to six
+	CartStores      int     `json:"cart_stores"`
+	SaleBeside      float64 `json:"sale_beside,omitempty"`
+	BareCarts       bool    `json:"bare_carts,omitempty"` // see Bench.MakeIDs
 
 	Setting
 }
@@ -45,9 +48,14 @@ type Shop struct {
 // Setting is what only the generator's caller can tell; see Bench.Describe.
 type Setting struct {
 	Clients         int     `json:"clients,omitempty"`
+	Via             string  `json:"via,omitempty"`
+	BoundToStores   bool    `json:"bound_to_stores,omitempty"`
+	TLS             bool    `json:"tls,omitempty"`
 	Nodes           int     `json:"nodes,omitempty"`
+	RangesPerNode   int     `json:"ranges_per_node,omitempty"` // before any traffic; each trial's Cost has those at its end
 	RowsPerNode     int64   `json:"rows_per_node,omitempty"`
 	RoundTripMillis float64 `json:"round_trip_ms,omitempty"` // from the generator to the nodes, before any traffic
+	SyncMillis      float64 `json:"bare_sync_ms,omitempty"`  // on the nodes' disk, if that is this machine's; see BareSync
 	Note            string  `json:"note,omitempty"`
 }
 
@@ -66,6 +74,7 @@ type Ledger struct {
 
 	Added    int64 `json:"units_added"`
 	Sold     int64 `json:"units_sold"`
+	Carts    int64 `json:"carts"`
 	Reserves int64 `json:"reserves"`
 	Refused  int64 `json:"reserves_refused"`
 	Adds     int64 `json:"adds"`
@@ -93,6 +102,7 @@ func (g *Ledger) add(o Ledger) {
 	g.Unsettled += o.Unsettled
 	g.Added += o.Added
 	g.Sold += o.Sold
+	g.Carts += o.Carts
 	g.Reserves += o.Reserves
 	g.Refused += o.Refused
 	g.Repeats += o.Repeats
@@ -118,10 +128,29 @@ func (g Ledger) Err() error {
 	return fmt.Errorf("%d wrong answers, the first being: %s", g.Wrong, g.Examples[0])
 }
 
+// Unit is what a rate counts, each second.
+type Unit string
+
+// Larchmont's carts are counted as such, and all other traffic in commands.
+const (
+	Carts    Unit = "carts"
+	Commands Unit = "commands"
+)
+
+// NewTrial returns the record of a trial at so many commands a second, in which nothing has been answered.
+func NewTrial(rate float64, length time.Duration) Trial {
+	return Trial{
+		Rate: rate, Unit: Commands, CommandRate: rate, Share: 1, Seconds: length.Seconds(),
+		Traffic: NewTraffic(), RefusalHistogram: NewHistogram(),
+	}
+}
+
 // Trial is the outcome of traffic at one rate. It leaves out the warm-up, except for wrong answers.
 type Trial struct {
-	Rate           float64   `json:"rate"`  // offered by all shards together
-	Share          float64   `json:"share"` // of that, by the shards covered here
+	Rate           float64   `json:"rate"` // offered by all shards together
+	Unit           Unit      `json:"unit"`
+	CommandRate    float64   `json:"command_rate"` // the commands a second that go with Rate
+	Share          float64   `json:"share"`        // of that, by the shards covered here
 	Began          time.Time `json:"began"`
 	Seconds        float64   `json:"seconds"`            // planned
 	ElapsedSeconds float64   `json:"elapsed_seconds"`    // until the last answer
@@ -134,7 +163,9 @@ type Trial struct {
 	Achieved float64 `json:"achieved"` // answers a second
 	Reads    Latency `json:"reads"`
 	Writes   Latency `json:"writes"`
-	Carts    Latency `json:"carts,omitzero"` // the reserves of whole carts that were granted
+	// Traffic has the figures that are judged. While a store is on sale for the whole trial, its own are in Sale.
+	Traffic Traffic  `json:"traffic"`
+	Sale    *Traffic `json:"sale,omitempty"`
 	// Lag is how long commands were due before the generator took them up. It is part of their latency, and no
 	// store can cause it. If it is well above the generator's tick, the generator has stalled or is short of cores.
 	Lag Latency `json:"generator_lag"`
@@ -149,48 +180,59 @@ type Trial struct {
 	// Attempts that failed: how soon, if before the Deadline, and how many later.
 	Refusals  Latency `json:"refusals"`
 	Timeouts  int64   `json:"timeouts"`
-	LiveHolds int64   `json:"live_holds"` // at the end, by the ledger
+	OpenCarts int64   `json:"open_carts"` // at the end, by the ledger
+	LiveHolds int64   `json:"live_holds"` // likewise, with the carts' lines
 	LateHolds int64   `json:"late_holds"` // see Ledger.ExpiredLate
 	Cost      Cost    `json:"cost"`
 
 	Stages           []Stage   `json:"stages,omitempty"` // of its Script
 	Timeline         []Second  `json:"timeline,omitempty"`
-	ReadHistogram    Histogram `json:"read_histogram"`
-	WriteHistogram   Histogram `json:"write_histogram"`
 	RefusalHistogram Histogram `json:"refusal_histogram"`
 }
 
 // Second describes the commands that were answered in one second of a trial.
 type Second struct {
-	At          int     `json:"at"` // negative during the warm-up
-	Reads       Latency `json:"reads"`
-	Writes      Latency `json:"writes"`
-	Refusals    Latency `json:"refusals"`
-	OnSale      Latency `json:"writes_on_sale,omitzero"`     // during a sale: to its store
-	NotOnSale   Latency `json:"writes_not_on_sale,omitzero"` // and to the others
-	Answers     Latency `json:"answers"`                     // of the attempts that were answered, each from its own sending
-	Lag         Latency `json:"generator_lag"`
-	Unknown     int64   `json:"unknown"` // attempts to write whose outcome was not learned
-	Timeouts    int64   `json:"timeouts"`
-	Prompt      int64   `json:"within_deadline"`
-	Unanswered  int64   `json:"unanswered"`
-	Unsent      int64   `json:"unsent"`
-	Retries     int64   `json:"retries"`
-	Backlog     int64   `json:"backlog"` // due and not answered, at the second's end
-	MemoryBytes int64   `json:"memory_bytes,omitempty"`
+	At           int     `json:"at"`              // negative during the warm-up
+	Carts        int64   `json:"carts,omitempty"` // whose first reserve was answered
+	LateExpiries int64   `json:"late_expiries,omitempty"`
+	Reads        Latency `json:"reads"`
+	Writes       Latency `json:"writes"`
+	Refusals     Latency `json:"refusals"`
+	OnSale       Latency `json:"writes_on_sale,omitzero"`     // during a sale: to its store
+	NotOnSale    Latency `json:"writes_not_on_sale,omitzero"` // and to the others
+	Answers      Latency `json:"answers"`                     // of the attempts that were answered, each from its own sending
+	Lag          Latency `json:"generator_lag"`
+	Unknown      int64   `json:"unknown"` // attempts to write whose outcome was not learned
+	Timeouts     int64   `json:"timeouts"`
+	Prompt       int64   `json:"within_deadline"`
+	Unanswered   int64   `json:"unanswered"`
+	Unsent       int64   `json:"unsent"`
+	Retries      int64   `json:"retries"`
+	Backlog      int64   `json:"backlog"` // due and not answered, at the second's end
+	MemoryBytes  int64   `json:"memory_bytes,omitempty"`
 }
 
 // Interval is several seconds together, beginning with At.
 type Interval struct {
 	Second
 	Seconds     int
-	Rate, Share float64
-	Cost        Cost // lately
+	Rate, Share float64 // the rate is in commands a second
+	Cost        Cost    // lately
 }
 
 // Judge fills in what follows from the histograms and counts.
 func (t *Trial) Judge() {
-	t.Reads, t.Writes = t.ReadHistogram.latency(), t.WriteHistogram.latency()
+	all := NewTraffic()
+	for _, traffic := range t.groups() {
+		traffic.summarize(t.ElapsedSeconds)
+		all.Add(traffic)
+	}
+	t.Reads, t.Writes = all.Histograms[reads].latency(), all.writes().latency()
+	if all.Carts > 0 {
+		carts := float64(all.Carts) / t.ElapsedSeconds / t.Share
+		t.Cost.ServerMicrosPerCart = t.Cost.ServerCores * 1e6 / carts
+		t.Cost.WrittenBytesPerCart = t.Cost.WrittenBytesPerSecond / float64(max(1, t.Cost.Servers)) / carts
+	}
 	if answered := float64(t.Reads.Count + t.Writes.Count); answered > 0 {
 		t.Achieved = answered / t.ElapsedSeconds
 		t.Cost.ServerMicros = t.Cost.ServerCores * 1e6 / (t.Achieved / t.Share)
@@ -203,6 +245,14 @@ func (t *Trial) Judge() {
 	}
 	t.Why = t.shortcoming()
 	t.Held = t.Why == ""
+}
+
+// groups returns the Traffic, and that of any Sale.
+func (t *Trial) groups() []*Traffic {
+	if t.Sale == nil {
+		return []*Traffic{&t.Traffic}
+	}
+	return []*Traffic{&t.Traffic, t.Sale}
 }
 
 // wholeSeconds is the timeline while traffic was offered.
@@ -220,10 +270,15 @@ func (t *Trial) shortcoming() string {
 		return "the backlog grew"
 	case float64(t.Unanswered) > maxUnanswered*float64(due):
 		return fmt.Sprintf("%d of %d commands got no definite answer", t.Unanswered, due)
-	case t.Writes.P99 > MaxP99Millis:
-		return fmt.Sprintf("write p99 above %d ms", MaxP99Millis)
-	case t.Reads.P99 > MaxP99Millis:
-		return fmt.Sprintf("read p99 above %d ms", MaxP99Millis)
+	case t.LateHolds > 0:
+		return fmt.Sprintf("%d answers showed a late expiry", t.LateHolds)
+	}
+	why := t.Traffic.shortcoming(t.Seconds * t.Share)
+	if why != "" || t.Sale == nil {
+		return why
+	}
+	if why := t.Sale.shortcoming(t.Seconds * t.Share); why != "" {
+		return "in the sale, " + why
 	}
 	return ""
 }
@@ -236,7 +291,7 @@ func (t *Trial) backlogGrew() bool {
 	if len(whole) < lastSeconds {
 		return false
 	}
-	allowed := int64(math.Max(t.Rate*t.Share*MaxP99Millis/1000, fewCommands))
+	allowed := int64(math.Max(t.CommandRate*t.Share*MaxP99Millis/1000, fewCommands))
 	return !slices.ContainsFunc(whole[len(whole)-lastSeconds:], func(s Second) bool { return s.Backlog <= allowed })
 }
 
@@ -263,12 +318,12 @@ func Merge(reports []Report) (Report, error) {
 	first := reports[0]
 	all := Report{Catalogue: first.Catalogue, Profile: first.Profile, OfShards: first.OfShards, Shop: first.Shop, Ledger: Ledger{Audited: true}}
 	for _, t := range first.Trials {
-		all.Trials = append(all.Trials, Trial{
-			Rate: t.Rate, Began: t.Began, Seconds: t.Seconds,
-			ReadHistogram: NewHistogram(), WriteHistogram: NewHistogram(), RefusalHistogram: NewHistogram(),
-		})
+		sum := NewTrial(t.Rate, 0)
+		sum.Unit, sum.CommandRate, sum.Traffic.CartRate = t.Unit, t.CommandRate, t.Traffic.CartRate
+		sum.Share, sum.Began, sum.Seconds = 0, t.Began, t.Seconds
+		all.Trials = append(all.Trials, sum)
 	}
-	samePlan := func(a, b Trial) bool { return a.Rate == b.Rate && a.Seconds == b.Seconds }
+	samePlan := func(a, b Trial) bool { return a.Rate == b.Rate && a.Unit == b.Unit && a.Seconds == b.Seconds }
 	for _, r := range reports {
 		if r.Catalogue != all.Catalogue || r.Profile != all.Profile || r.OfShards != all.OfShards ||
 			!slices.EqualFunc(r.Trials, all.Trials, samePlan) {
@@ -296,7 +351,8 @@ func Merge(reports []Report) (Report, error) {
 }
 
 func (t *Trial) merge(o *Trial) error {
-	if o.ReadHistogram.Histogram == nil || o.WriteHistogram.Histogram == nil || o.RefusalHistogram.Histogram == nil {
+	isMissing := func(h Histogram) bool { return h.Histogram == nil }
+	if slices.ContainsFunc(o.Traffic.Histograms[:], isMissing) || isMissing(o.RefusalHistogram) {
 		return errors.New("a trial has no histograms")
 	}
 	// Shards that ran at different times never offered their rates together.
@@ -306,7 +362,8 @@ func (t *Trial) merge(o *Trial) error {
 	t.Share += o.Share
 	t.ElapsedSeconds = max(t.ElapsedSeconds, o.ElapsedSeconds)
 	t.Overrun, t.Unfilled = t.Overrun || o.Overrun, cmp.Or(t.Unfilled, o.Unfilled)
-	t.Carts, t.Lag = t.Carts.worst(o.Carts), t.Lag.worst(o.Lag)
+	t.Lag = t.Lag.worst(o.Lag)
+	t.OpenCarts += o.OpenCarts
 	t.Unanswered += o.Unanswered
 	t.Unsent += o.Unsent
 	t.Retries += o.Retries
@@ -316,8 +373,10 @@ func (t *Trial) merge(o *Trial) error {
 	t.LateHolds += o.LateHolds
 	t.RefusalHistogram.Merge(o.RefusalHistogram.Histogram)
 	t.Cost.merge(o.Cost)
-	t.ReadHistogram.Merge(o.ReadHistogram.Histogram)
-	t.WriteHistogram.Merge(o.WriteHistogram.Histogram)
+	t.Traffic.Add(&o.Traffic)
+	if o.Sale != nil { // of the only shard
+		t.Sale = o.Sale
+	}
 	for i, s := range o.Timeline {
 		if i == len(t.Timeline) {
 			t.Timeline = append(t.Timeline, Second{At: s.At})
@@ -325,6 +384,7 @@ func (t *Trial) merge(o *Trial) error {
 		sum := &t.Timeline[i]
 		sum.Reads, sum.Writes = sum.Reads.worst(s.Reads), sum.Writes.worst(s.Writes)
 		sum.OnSale, sum.NotOnSale = sum.OnSale.worst(s.OnSale), sum.NotOnSale.worst(s.NotOnSale)
+		sum.Carts, sum.LateExpiries = sum.Carts+s.Carts, sum.LateExpiries+s.LateExpiries
 		sum.Retries, sum.Backlog = sum.Retries+s.Retries, sum.Backlog+s.Backlog
 		sum.Refusals, sum.Timeouts = sum.Refusals.worst(s.Refusals), sum.Timeouts+s.Timeouts
 		sum.Answers, sum.Unknown = sum.Answers.worst(s.Answers), sum.Unknown+s.Unknown

@@ -18,7 +18,7 @@ const (
 type shoppers interface {
 	// share is the lane's part of the traffic of all lanes on all machines.
 	share() float64
-	// prepare makes the holds and ids that are to be there when a trial at this rate begins.
+	// prepare makes the carts and holds that are to be there when a trial at this Plan.Rate begins.
 	prepare(ctx context.Context, rate float64) error
 	// next sends the one command that is due, elapsed after the start of a trial.
 	next(due, elapsed time.Duration)

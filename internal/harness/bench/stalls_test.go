@@ -127,7 +127,7 @@ func BenchmarkALongRun(b *testing.B) {
 	const rate, length, step = 1e6, 40 * time.Minute, 10 * time.Millisecond
 	defer func(real time.Time) { epoch = real }(epoch)
 	for b.Loop() {
-		cfg := Config{Profile: Larchmont, Catalogue: LarchmontCatalogue("", 900e6), Lanes: 1, Shards: 9}
+		cfg := Config{Profile: Larchmont, Catalogue: LarchmontCatalogue("", 900e6, 0), SingleHolds: true, Lanes: 1, Shards: 9}
 		shop, _ := New(accomplice{}, cfg)
 		l, began := shop.lanes[0], clock()
 		var slowest time.Duration

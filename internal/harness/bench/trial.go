@@ -11,7 +11,7 @@ import (
 
 // Plan is one trial: traffic at a fixed rate.
 type Plan struct {
-	// Rate is in commands a second, over all shards.
+	// Rate is over all shards: in carts a second for Larchmont's carts, and otherwise in commands a second.
 	Rate float64
 	// Warmup is offered first, and checked but not timed.
 	Warmup   time.Duration
@@ -50,6 +50,7 @@ func (s *schedule) pace(at time.Duration) float64 {
 // schedule is a Plan on the package's clock, shared by the lanes.
 type schedule struct {
 	Plan
+	commandRate       float64       // a second
 	start, begin, end time.Duration // begin is the end of the warm-up
 	overrun           atomic.Bool   // MaxBacklog was reached
 	hopeless          atomic.Bool   // the p99 is lost, and GiveUp is set
@@ -65,18 +66,25 @@ func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
 	if plan.Surge.SaleTimes != 0 && b.cfg.Profile != Larchmont {
 		return Trial{}, errors.New("only the larchmont profile has stores, one of which can have a sale")
 	}
-	if err := b.stockHotProduct(ctx); err != nil {
-		return Trial{}, err
+	if b.saleProduct != nil {
+		if plan.Surge != (Surge{At: plan.Surge.At, For: plan.Surge.For}) {
+			return Trial{}, errors.New("a trial with a store on sale can have no surge")
+		}
+		if err := b.lanes[0].stockSale(ctx); err != nil {
+			return Trial{}, err
+		}
+	}
+	if len(b.report.Trials) == 0 {
+		b.storedBefore, b.cartsBefore = b.cfg.storedBytes(ctx), b.Report().Ledger.Carts
 	}
 	fill := func(l *lane, ctx context.Context) error { return l.shoppers.prepare(ctx, plan.Rate) }
 	if err := b.step(ctx, "filling", fill); err != nil {
 		_ = b.inLanes(ctx, (*lane).drain) // fails only as ctx does
-		return b.conclude(ctx, Trial{
-			Rate: plan.Rate, Share: b.share(), Began: time.Now().UTC(), Seconds: plan.Duration.Seconds(), Unfilled: err.Error(),
-			ReadHistogram: NewHistogram(), WriteHistogram: NewHistogram(), RefusalHistogram: NewHistogram(),
-		})
+		t := b.cfg.newTrial(plan, b.share())
+		t.Began, t.Unfilled = time.Now().UTC(), err.Error()
+		return b.conclude(ctx, t)
 	}
-	s := &schedule{Plan: plan, start: clock() + max(0, time.Until(plan.Start))}
+	s := &schedule{Plan: plan, commandRate: b.cfg.commandRate(plan.Rate), start: clock() + max(0, time.Until(plan.Start))}
 	s.begin = s.start + plan.Warmup
 	s.end = s.begin + plan.Duration
 
@@ -100,11 +108,36 @@ func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
 	t := rec.trial()
 	t.Cost = meter.stop()
 	after := b.Report().Ledger
-	t.Wrong, t.LateHolds = after.Wrong-before.Wrong, after.ExpiredLate-before.ExpiredLate
+	t.Wrong = after.Wrong - before.Wrong
+	if nodes, carts := t.Cost.Nodes, after.Carts-b.cartsBefore; nodes != nil && carts > 0 && b.storedBefore > 0 {
+		nodes.StoredBytesPerCart = float64(nodes.StateBytes-b.storedBefore) * t.Share / float64(carts)
+	}
+	if p := b.saleProduct; p != nil && p.soldOutAt != 0 {
+		t.Sale.SoldOutSeconds = (p.soldOutAt - s.begin).Seconds()
+	}
 	stages, scriptErr := awaitScript()
 	t.measureStages(stages)
 	t, err := b.conclude(ctx, t)
 	return t, errors.Join(err, scriptErr)
+}
+
+// newTrial returns the record of a trial in which nothing has been answered.
+func (cfg *Config) newTrial(plan Plan, share float64) Trial {
+	t := NewTrial(plan.Rate, plan.Duration)
+	t.Share, t.CommandRate = share, cfg.commandRate(plan.Rate)
+	if cfg.carts() {
+		t.Unit = Carts
+	}
+	rates := cfg.cartRates(plan.Rate)
+	if plan.Surge.Rate > 0 {
+		rates[ordinary] += (plan.Surge.Rate - plan.Rate) * min(1, plan.Surge.For.Seconds()/plan.Duration.Seconds())
+	}
+	t.Traffic.CartRate = rates[ordinary]
+	if cfg.SaleBeside > 0 {
+		t.Sale = new(NewTraffic())
+		t.Sale.CartRate = rates[onSale]
+	}
+	return t
 }
 
 // share is this generator's part of the traffic.
@@ -118,7 +151,8 @@ func (b *Bench) share() (share float64) {
 // conclude judges a trial, and records it unless it was interrupted.
 func (b *Bench) conclude(ctx context.Context, t Trial) (Trial, error) {
 	for _, l := range b.lanes {
-		t.LiveHolds += int64(l.holds.len())
+		t.LiveHolds += int64(l.holds.len() + l.cartLines.len())
+		t.OpenCarts += int64(l.carts.len())
 	}
 	t.Judge()
 	if err := ctx.Err(); err != nil {

@@ -27,8 +27,8 @@ type Plan struct {
 	Load    Set   `json:"load"`
 }
 
-// maxLoadCores is ample for a million commands a second. More would only spread the generator thin.
-const maxLoadCores = 12
+// maxLoadCores is ample for 60,000 carts a second. More would only spread the generator thin.
+const maxLoadCores = 20
 
 // Divide gives each server its own processors among those that this process may
 // use, and the generator others. Threads of one physical core stay together.

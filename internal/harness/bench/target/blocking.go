@@ -26,6 +26,8 @@ const maxIdleCallers, maxDismissals = 1 << 12, 4
 type blocking struct {
 	connections int
 	deadline    time.Duration
+	// stores is how many the shop has, if each connection serves its own stores. It is zero if any serves any.
+	stores int
 	// call must finish the job's call.
 	call func(ctx context.Context, connection int, j job)
 
@@ -44,7 +46,23 @@ func (b *blocking) Part(i, parts int) bench.Target {
 		b.pools = append(b.pools, &callerPool{owner: b})
 	}
 	first, end := b.connections*i/parts, b.connections*(i+1)/parts
+	if b.stores > 0 { // every part has traffic for every store
+		first, end = 0, b.connections
+	}
 	return &blockingPart{pool: b.pools[i], first: first, drawn: make([][]*command.Call, max(end-first, 1))}
+}
+
+// BindToStores has each connection carry the traffic of one store of so many, or of a few if connections are fewer.
+// It must be called before the first trial.
+func (b *blocking) BindToStores(stores int) { b.stores = stores }
+
+// connectionFor draws one of those that serve a store: the connections are dealt to the stores in turn.
+func (b *blocking) connectionFor(store int) int {
+	if b.connections <= b.stores {
+		return store % b.connections
+	}
+	own := (b.connections - store + b.stores - 1) / b.stores
+	return store + b.stores*rand.IntN(own)
 }
 
 // stop waits for the calls that are under way, and ends all goroutines.
@@ -73,6 +91,9 @@ func (p *blockingPart) Submit(calls []*command.Call) {
 	together.ctx, together.cancel = context.WithTimeout(context.Background(), pool.owner.deadline)
 	for _, call := range calls {
 		i := rand.IntN(len(p.drawn))
+		if pool.owner.stores > 0 {
+			i = pool.owner.connectionFor(bench.StoreOf(call))
+		}
 		p.drawn[i] = append(p.drawn[i], call)
 	}
 	for i, drawn := range p.drawn {
