@@ -38,7 +38,11 @@ func (l larch) start(ctx context.Context, s *site) (bench.Target, error) {
 	s.atClose(operator.Close)
 	limited, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
-	if err := operator.Split(limited, s.catalogue.SplitKeys(cmp.Or(s.Ranges, s.catalogue.Ranges()))); err != nil {
+	keys := s.catalogue.SplitKeys(cmp.Or(s.Ranges, s.catalogue.Ranges()))
+	if s.SplitStores {
+		keys = s.catalogue.StoreSplitKeys()
+	}
+	if err := operator.Split(limited, keys); err != nil {
 		return nil, err
 	}
 	if err := operator.AwaitSpread(limited); err != nil {
@@ -68,8 +72,6 @@ func (l larch) dial(ctx context.Context, s *site, addrs, ports []string) (bench.
 	}
 	pipelines := target.RESP{}.DialAll(ports, target.PipelinesPerNode*machines, target.PipelineDepth)
 	s.atClose(pipelines.Close)
-	return struct {
-		bench.Target
-		bench.Loader
-	}{pipelines, callers}, nil
+	s.untimed = callers
+	return pipelines, nil
 }

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -24,11 +25,12 @@ import (
 
 // settings are the flags, and part of the results.
 type settings struct {
-	Systems   []string      `json:"systems" help:"What to measure, in order: ${enum}." enum:"larch,larch-resp,baseline,floor,redis,etcd,etcd-batched,postgres,postgres-batched" default:"larch,floor,redis,etcd-batched,postgres,postgres-batched"`
-	Profile   bench.Profile `json:"profile" help:"The traffic: ${enum}." enum:"larchmont,ordinary" default:"larchmont"`
-	Rounds    int           `json:"rounds" help:"How many times to measure each." default:"1"`
-	Cores     int           `json:"cores" help:"Cores for each of the three machines that a system gets." default:"4"`
-	MemoryMiB int           `json:"memory_mib" help:"Larch's --memory, and PostgreSQL's shared buffers." default:"4096" name:"memory-mib"`
+	Systems     []string      `json:"systems" help:"What to measure, in order: ${enum}." enum:"larch,larch-resp,baseline,floor,redis,etcd,etcd-batched,postgres,postgres-batched" default:"larch,floor,redis,postgres,postgres-batched"`
+	Profile     bench.Profile `json:"profile" help:"The traffic: ${enum}." enum:"larchmont,ordinary" default:"larchmont"`
+	SingleHolds bool          `json:"single_holds" help:"Give each line of the shop a hold of its own, in place of carts. Rates are then in commands a second."`
+	Rounds      int           `json:"rounds" help:"How many times to measure each." default:"1"`
+	Cores       int           `json:"cores" help:"Cores for each of the three machines that a system gets." default:"4"`
+	MemoryMiB   int           `json:"memory_mib" help:"Larch's --memory, and PostgreSQL's shared buffers." default:"4096" name:"memory-mib"`
 
 	Keys       int64            `json:"keys" help:"Stock keys, in a system that can hold so many. By default 900 million for larchmont, and otherwise 20."`
 	KeysOf     map[string]int64 `json:"keys_of,omitempty" help:"Another number for one system." placeholder:"SYSTEM=N"`
@@ -36,13 +38,15 @@ type settings struct {
 	DiskGiB    float64          `json:"disk_gib" help:"The same for disk. By default a third of what is free." name:"disk-gib"`
 	Ranges     int              `json:"ranges" help:"Larch's ranges. By default one for 500,000 keys for larchmont, and otherwise 500."`
 
-	TimeScale float64       `json:"time_scale" help:"For larchmont, shorten ttl and thinking so many times." default:"20"`
-	Fill      bench.Fill    `json:"fill" help:"For larchmont, what to make before each trial: ${enum}." enum:"none,holds,all" default:"holds"`
+	SplitStores bool `json:"split_stores" help:"Split Larch's shop at its stores' prefixes, in place of those."`
+
+	TimeScale float64       `json:"time_scale" help:"For larchmont, shorten ttl and thinking so many times." default:"1"`
+	Fill      bench.Fill    `json:"fill" help:"For larchmont, what to make before each trial: ${enum}." enum:"none,holds" default:"holds"`
 	IDWindow  time.Duration `json:"id_window_ns" help:"How long every system remembers an id. By default 30s; for the shop 24h, or 10m divided by any time scale." name:"id-window"`
-	Warmup    time.Duration `json:"warmup_ns" help:"Untimed traffic before each trial." default:"1s"`
+	Warmup    time.Duration `json:"warmup_ns" help:"Untimed traffic before each trial." default:"5s"`
 	Probe     time.Duration `json:"probe_ns" help:"Length of the trials that search for a rate, and that fill in the curve." default:"3s"`
 	Duration  time.Duration `json:"duration_ns" help:"Length of the trial that confirms a rate." default:"15s"`
-	Rate      []float64     `json:"rates,omitempty" help:"Run these rates in turn, in place of a search."`
+	Rate      []float64     `json:"rates,omitempty" help:"Run these rates in turn, in place of a search: carts a second, or commands if there are no carts."`
 
 	RatesOf map[string][]float64 `json:"rates_of,omitempty" help:"Other rates for one system." placeholder:"SYSTEM=N,N"`
 	From    map[string]float64   `json:"from,omitempty" help:"A rate near which a system gives out. Its searches then make no probes, and walk from there in long trials." placeholder:"SYSTEM=N"`
@@ -74,6 +78,8 @@ type system struct {
 
 func (s *settings) larchmont() bool { return s.Profile == bench.Larchmont }
 
+func (s *settings) carts() bool { return s.larchmont() && !s.SingleHolds }
+
 // ratesOf returns the rates that were given for a system, if any.
 func (s *settings) ratesOf(name string) []float64 {
 	if len(s.RatesOf[name]) > 0 {
@@ -86,6 +92,10 @@ func (s *settings) ratesOf(name string) []float64 {
 func (s *settings) Validate() error {
 	other := func(name string) bool { return !strings.HasPrefix(name, "postgres") }
 	switch {
+	case s.carts() && slices.ContainsFunc(s.Systems, func(name string) bool { return strings.HasPrefix(name, "etcd") }):
+		return errors.New("etcd has no carts: give --single-holds, or leave it out of --systems")
+	case s.SplitStores && !s.larchmont():
+		return errors.New("only the larchmont profile has stores to split at")
 	case s.RedisShards < 1:
 		return errors.New("--redis-shards must be at least 1")
 	case len(s.Postgres) == 0 && (s.LoadOnly || s.Reuse || s.Ledger != ""):
@@ -111,6 +121,9 @@ func (s *settings) system(name string) system {
 	}[name]
 	if s.larchmont() {
 		sys.from /= 8 // starting too high would cost a long fill
+	}
+	if s.carts() {
+		sys.from = math.Round(sys.from / bench.CommandsPerCart)
 	}
 	return sys
 }
@@ -210,7 +223,7 @@ func (r *run) measure(ctx context.Context, s *settings, plan cores.Plan, sys sys
 	}
 	site.catalogue = bench.NewCatalogue(s.keysOf(r.System))
 	if s.larchmont() {
-		site.catalogue = bench.LarchmontCatalogue("", s.keysOf(r.System))
+		site.catalogue = bench.LarchmontCatalogue("", s.keysOf(r.System), 0)
 	}
 	target, err := sys.start(ctx, site)
 	if err != nil {
@@ -218,7 +231,8 @@ func (r *run) measure(ctx context.Context, s *settings, plan cores.Plan, sys sys
 	}
 	b, err := bench.New(target, bench.Config{
 		Catalogue: site.catalogue, Profile: s.Profile, IDWindow: s.IDWindow,
-		TimeScale: s.TimeScale, Fill: s.Fill,
+		TimeScale: s.TimeScale, Fill: s.Fill, SingleHolds: s.SingleHolds,
+		Disposable: len(s.Postgres) == 0, Untimed: site.untimed,
 		Meter: site.meter, Metrics: site.metrics, Interval: 10, Watcher: bench.Printer{To: os.Stdout, Brief: !s.larchmont(), Wide: true},
 	})
 	if err != nil {

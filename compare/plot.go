@@ -48,10 +48,13 @@ func (all *results) plot(path string) error {
 
 func (all *results) panel(title string, p99 func(bench.Trial) float64) (*plot.Plot, error) {
 	p := plot.New()
-	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = title, "commands offered a second", "p99, ms"
+	p.Title.Text, p.X.Label.Text, p.Y.Label.Text = title, all.Settings.unit()+" offered a second", "p99, ms"
 	p.X.Scale, p.Y.Scale = plot.LogScale{}, plot.LogScale{}
 	p.X.Tick.Marker, p.Y.Tick.Marker = plot.TickerFunc(roundTicks), plot.TickerFunc(roundTicks)
 	p.X.Min, p.X.Max, p.Y.Min, p.Y.Max = 1e3, 1e6, floorMillis, ceilingMillis
+	if all.Settings.carts() {
+		p.X.Min, p.X.Max = 1e2, 1e5
+	}
 	limit := plotter.NewFunction(func(float64) float64 { return bench.MaxP99Millis })
 	limit.Dashes = []vg.Length{4, 4}
 	grid := plotter.NewGrid()

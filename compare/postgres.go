@@ -37,13 +37,15 @@ var (
 	// plainPostgres makes each command a statement and a transaction, as an application's callers would.
 	plainPostgres = postgresStyle{readers: 16, writers: 32, depth: 1}
 	// batchedPostgres packs whatever is waiting into one, as Larch's client packs frames.
-	batchedPostgres = postgresStyle{readers: 4, writers: 4, depth: 64}
+	batchedPostgres = postgresStyle{readers: 4, writers: 6, depth: 64}
 )
 
 // postgresCluster is a primary and two standbys. All commands go to the primary, since a standby's reads may be stale.
 type postgresCluster struct {
 	pool, loaders *pgxpool.Pool
-	reads, writes *target.Queue
+	reads         *target.Queue
+	writes        []*target.Queue
+	deal          storeDeal // chooses among those, if there are several
 }
 
 func (style postgresStyle) start(ctx context.Context, s *site) (bench.Target, error) {
@@ -58,7 +60,7 @@ func (style postgresStyle) start(ctx context.Context, s *site) (bench.Target, er
 		return nil, err
 	}
 	style.readers, style.writers = cmp.Or(s.PostgresReaders, style.readers), cmp.Or(s.PostgresWriters, style.writers)
-	t := &postgresCluster{reads: target.NewQueue(), writes: target.NewQueue()}
+	t := &postgresCluster{reads: target.NewQueue()}
 	// The ids' table starts empty, which would mislead the planner for good.
 	options := fmt.Sprintf("enable_seqscan=off&enable_bitmapscan=off&plan_cache_mode=force_generic_plan&stock.id_window_ms=%d", s.IDWindow.Milliseconds())
 	const sweepers = 2
@@ -74,15 +76,31 @@ func (style postgresStyle) start(ctx context.Context, s *site) (bench.Target, er
 		return nil, err
 	}
 	if !s.Reuse {
-		if _, err := t.loaders.Exec(ctx, stockSchema); err != nil {
+		if _, err := t.loaders.Exec(ctx, stockSchema+cartSchema); err != nil {
 			return nil, err
 		}
 	}
 	t.serve(s, t.reads, style.readers, style.depth, command.Unavailable, t.read)
-	t.serve(s, t.writes, style.writers, style.depth, command.Unknown, t.write)
-	s.every(5*sweepPeriod, func(ctx context.Context) { t.sweep(ctx, "SELECT expire_holds($1)", expireAtOnce) })
-	s.every(5*sweepPeriod, func(ctx context.Context) { t.sweep(ctx, "SELECT forget_ids($1)", forgetAtOnce) })
+	t.serveWrites(s, style)
 	return t, nil
+}
+
+// serveWrites starts the writers and the sweepers. Two batches of carts would nearly always share a popular key, and
+// one would wait for the other's commit. So each writer of those has stores of its own.
+func (t *postgresCluster) serveWrites(s *site, style postgresStyle) {
+	queues, write, expire, forget := 1, t.write, "SELECT expire_holds($1)", "SELECT forget_ids($1)"
+	if s.carts() {
+		write, expire, forget = t.writeWithCarts, "SELECT expire_carts($1)", "SELECT greatest(forget_ids($1), forget_carts($1))"
+		if style.depth > 1 {
+			queues, t.deal = style.writers, dealStores(s.catalogue, style.writers)
+		}
+	}
+	for i := range queues {
+		t.writes = append(t.writes, target.NewQueue())
+		t.serve(s, t.writes[i], style.writers/queues, style.depth, command.Unknown, write)
+	}
+	s.every(5*sweepPeriod, func(ctx context.Context) { t.sweep(ctx, expire, expireAtOnce) })
+	s.every(5*sweepPeriod, func(ctx context.Context) { t.sweep(ctx, forget, forgetAtOnce) })
 }
 
 // startInstances returns their addresses, the primary's first.
@@ -163,7 +181,7 @@ func (t *postgresCluster) finishLoading(ctx context.Context) error {
 func (t *postgresCluster) Submit(calls []*command.Call) {
 	for i, c := range calls {
 		if c.Writes() {
-			t.writes.Submit(calls[i : i+1])
+			t.writes[t.deal.placeOf(c.Key)].Submit(calls[i : i+1])
 		} else {
 			t.reads.Submit(calls[i : i+1])
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/tidwall/redcon"
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
@@ -30,11 +31,11 @@ const redisReaders, redisWriters, redisDepth = 1, 2, 4096
 const sweepPeriod = 20 * time.Millisecond
 
 // redisShards is some primaries with two replicas each, so that every machine
-// runs one copy of every shard. The client shards by hash. A write is answered
-// once its primary has synced it and one replica has it.
+// runs one copy of every shard. The client shards by store if the shop has carts, and otherwise by hash.
+// A write is answered once its primary has synced it and one replica has it.
 type redisShards struct {
-	seed   maphash.Seed
-	queues [][2]*target.Queue // for reads, for writes
+	shardOf func(key string) int
+	queues  [][2]*target.Queue // for reads, for writes
 }
 
 func startRedis(ctx context.Context, s *site) (bench.Target, error) {
@@ -59,19 +60,29 @@ func startRedis(ctx context.Context, s *site) (bench.Target, error) {
 			return nil, err
 		}
 	}
-	t := &redisShards{seed: maphash.MakeSeed()}
+	seed, encode := maphash.MakeSeed(), appendRedis
+	t := &redisShards{shardOf: func(key string) int { return int(maphash.String(seed, key) % uint64(s.RedisShards)) }}
+	sweep := func(ctx context.Context, primary *redis.Client, _ int) {
+		primary.FCall(ctx, "sweep", nil) // a failure shows as holds that expired late
+	}
+	if s.carts() {
+		deal := dealStores(s.catalogue, s.RedisShards)
+		t.shardOf, encode, sweep = deal.placeOf, deal.appendRedis, deal.sweepCarts
+	}
 	for shard := range s.RedisShards {
 		addr := addrs[shard*machines]
-		if err := preparePrimary(ctx, s, addr); err != nil {
+		primary, err := preparePrimary(ctx, s, addr)
+		if err != nil {
 			return nil, err
 		}
+		s.every(sweepPeriod, func(ctx context.Context) { sweep(ctx, primary, shard) })
 		reads, writes := target.NewQueue(), target.NewQueue()
 		for range redisReaders {
-			target.RESP{Addr: addr, Append: appendRedis}.Serve(reads, redisDepth)
+			target.RESP{Addr: addr, Append: encode}.Serve(reads, redisDepth)
 		}
 		for range redisWriters {
 			wait := target.Begin(nil, 3, "WAIT", "1", "5000")
-			target.RESP{Addr: addr, Append: appendRedis, Barrier: wait}.Serve(writes, redisDepth)
+			target.RESP{Addr: addr, Append: encode, Barrier: wait}.Serve(writes, redisDepth)
 		}
 		t.queues = append(t.queues, [2]*target.Queue{reads, writes})
 		s.atClose(reads.Close)
@@ -80,8 +91,8 @@ func startRedis(ctx context.Context, s *site) (bench.Target, error) {
 	return t, nil
 }
 
-// preparePrimary waits for its replicas, loads the functions, and starts expiring holds.
-func preparePrimary(ctx context.Context, s *site, addr string) error {
+// preparePrimary waits for its replicas, and loads the functions.
+func preparePrimary(ctx context.Context, s *site, addr string) (*redis.Client, error) {
 	err := await(ctx, "Redis to listen", func(context.Context) error {
 		conn, err := net.Dial("tcp", addr)
 		if err != nil {
@@ -90,7 +101,7 @@ func preparePrimary(ctx context.Context, s *site, addr string) error {
 		return conn.Close()
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	primary := redis.NewClient(&redis.Options{Addr: addr, Protocol: 2})
 	s.atClose(func() { primary.Close() })
@@ -101,17 +112,13 @@ func preparePrimary(ctx context.Context, s *site, addr string) error {
 		}
 		return err
 	})
-	if err != nil {
-		return err
+	for _, library := range []string{stockFunctions, cartFunctions} {
+		if err == nil {
+			code := strings.Replace(library, "ID_WINDOW_MS", strconv.FormatInt(s.IDWindow.Milliseconds(), 10), 1)
+			err = primary.FunctionLoad(ctx, code).Err()
+		}
 	}
-	code := strings.Replace(stockFunctions, "ID_WINDOW_MS", strconv.FormatInt(s.IDWindow.Milliseconds(), 10), 1)
-	if err := primary.FunctionLoad(ctx, code).Err(); err != nil {
-		return err
-	}
-	s.every(sweepPeriod, func(ctx context.Context) {
-		primary.FCall(ctx, "sweep", nil) // a failure shows as holds that expired late
-	})
-	return nil
+	return primary, err
 }
 
 // LoadBlock implements bench.Loader.
@@ -123,7 +130,7 @@ func (t *redisShards) LoadBlock(_ context.Context, rows []client.Count) error {
 func (t *redisShards) Submit(calls []*command.Call) {
 	parts := make([][2][]*command.Call, len(t.queues))
 	for _, c := range calls {
-		part := &parts[maphash.String(t.seed, c.Key)%uint64(len(parts))]
+		part := &parts[t.shardOf(c.Key)]
 		if c.Writes() {
 			part[1] = append(part[1], c)
 		} else {
@@ -138,20 +145,32 @@ func (t *redisShards) Submit(calls []*command.Call) {
 }
 
 func appendRedis(b []byte, call *command.Call) []byte {
-	switch c := &call.Commands[0]; c.Op {
-	case command.StockSet: // only loading uses it, which needs no id
-		return target.AppendNumber(target.Begin(b, 4, "HSET", call.Key, "o"), c.N)
-	case command.StockAdd:
-		return target.AppendNumber(target.Begin(b, 6, "FCALL", "add", "1", call.Key, c.ID), c.N)
-	case command.Reserve:
-		return target.AppendNumber(target.AppendNumber(target.Begin(b, 7, "FCALL", "reserve", "1", call.Key, c.ID), c.N), c.M)
-	case command.Extend:
-		return target.AppendNumber(target.Begin(b, 6, "FCALL", "extend", "1", call.Key, c.ID), c.M)
-	case command.Commit:
-		return target.Begin(b, 5, "FCALL", "commit", "1", call.Key, c.ID)
-	case command.Release:
-		return target.Begin(b, 5, "FCALL", "release", "1", call.Key, c.ID)
-	default:
-		return target.Begin(b, 4, "HMGET", call.Key, "o", "h")
+	return appendOnKey(b, call, redcon.AppendBulkString)
+}
+
+// appendOnKey encodes a command on one stock key.
+func appendOnKey(b []byte, call *command.Call, appendKey func([]byte, string) []byte) []byte {
+	c := &call.Commands[0]
+	function := func(name string, numbers ...int64) []byte {
+		b := redcon.AppendBulkString(appendKey(target.Begin(b, 5+len(numbers), "FCALL", name, "1"), call.Key), c.ID)
+		for _, n := range numbers {
+			b = target.AppendNumber(b, n)
+		}
+		return b
 	}
+	switch c.Op {
+	case command.StockSet: // only loading uses it, which needs no id
+		return target.AppendNumber(redcon.AppendBulkString(appendKey(target.Begin(b, 4, "HSET"), call.Key), "o"), c.N)
+	case command.StockAdd:
+		return function("add", c.N)
+	case command.Reserve:
+		return function("reserve", c.N, c.M)
+	case command.Extend:
+		return function("extend", c.M)
+	case command.Commit:
+		return function("commit")
+	case command.Release:
+		return function("release")
+	}
+	return redcon.AppendBulkString(redcon.AppendBulkString(appendKey(target.Begin(b, 4, "HMGET"), call.Key), "o"), "h")
 }

@@ -11,9 +11,6 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/larchkv/larch/internal/harness/bench"
 	"github.com/larchkv/larch/internal/harness/bench/cores"
@@ -40,24 +37,9 @@ func describeMachine(dir string) (machine, error) {
 	if model := regexp.MustCompile(`model name\s*: (.*)`).FindSubmatch(info); model != nil {
 		m.CPU = string(model[1])
 	}
-	f, err := os.CreateTemp(dir, "larch-sync-")
-	if err != nil {
-		return m, err
-	}
-	defer os.Remove(f.Name())
-	defer f.Close()
-	page, millis := make([]byte, 4096), make([]float64, 500)
-	for i := range millis {
-		began := time.Now()
-		_, err := f.WriteAt(page, 0)
-		if err := errors.Join(err, unix.Fdatasync(int(f.Fd()))); err != nil {
-			return m, err
-		}
-		millis[i] = time.Since(began).Seconds() * 1000
-	}
-	slices.Sort(millis)
-	m.SyncP50Millis, m.SyncP99Millis = millis[len(millis)/2], millis[len(millis)*99/100]
-	return m, nil
+	syncs, err := bench.BareSync(cmp.Or(dir, os.TempDir()))
+	m.SyncP50Millis, m.SyncP99Millis = syncs.P50, syncs.P99
+	return m, err
 }
 
 func (all *results) save(dir string) error {
@@ -82,8 +64,9 @@ func median(runs []run) *run { return &runs[(len(runs)-1)/2] }
 func (all *results) summary() string {
 	var b strings.Builder
 	s, m := all.Settings, all.Machine
-	fmt.Fprintf(&b, "%s, 3 x %d of %d cores; sync p50 %.2f ms, p99 %.2f ms; profile %s at time scale %g; trials of %v; id window %v. Median rounds:\n\n",
+	fmt.Fprintf(&b, "%s, 3 x %d of %d cores; sync p50 %.2f ms, p99 %.2f ms; profile %s at time scale %g; trials of %v; id window %v.\n",
 		m.CPU, s.Cores, m.Cores, m.SyncP50Millis, m.SyncP99Millis, s.Profile, s.TimeScale, s.Duration, s.IDWindow)
+	fmt.Fprintf(&b, "Rates are in %s, and CPU is for each of those. Median rounds:\n\n", s.unit())
 	b.WriteString("| System | Keys | Held/s | Every round | p99 ms, read / write | At the lowest rate | CPU µs | Wrong |\n")
 	b.WriteString("|---|--:|--:|--:|--:|--:|--:|--:|\n")
 	for _, system := range s.Systems {
@@ -100,8 +83,8 @@ func (all *results) summary() string {
 		if r.rate() > 0 {
 			best := r.Report.Best
 			least := slices.MinFunc(r.Report.Trials, func(a, b bench.Trial) int { return cmp.Compare(a.Rate, b.Rate) })
-			figures = fmt.Sprintf("%.1f / %.1f | %.2f / %.2f | %.1f",
-				best.Reads.P99, best.Writes.P99, least.Reads.P99, least.Writes.P99, best.Cost.ServerMicros)
+			figures = fmt.Sprintf("%.1f / %.1f | %.2f / %.2f | %s",
+				best.Reads.P99, best.Writes.P99, least.Reads.P99, least.Writes.P99, best.CPU())
 		}
 		keys, checks := bench.Grouped(r.Report.Catalogue.Keys), bench.Grouped(wrong)
 		if system == floorSystem {
@@ -116,17 +99,25 @@ func (all *results) summary() string {
 func (all *results) trials() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "\nEvery trial. From the machines on, figures are in cores: a machine has %d, and the load %d.\n\n", all.Settings.Cores, len(all.Cores.Load))
-	b.WriteString("| System | Round | Offered/s | Answered/s | p99 ms, read / write | CPU µs | Machines | Busiest server | Load | I/O wait | Steal | Outcome |\n")
+	b.WriteString("| System | Round | Offered/s | Commands answered/s | p99 ms: reads / reserves / commits / other writes | CPU µs | Machines | Busiest server | Load | I/O wait | Steal | Outcome |\n")
 	b.WriteString("|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|\n")
 	for _, r := range all.Runs {
 		for i, t := range r.Report.Trials {
 			busy := r.Busy[i]
-			fmt.Fprintf(&b, "| %s | %d | %s | %s | %.1f / %.1f | %.1f | %s | %.2f | %.1f | %.1f | %.1f | %s |\n",
-				all.Settings.label(r.System), r.Round, bench.Grouped(t.Rate), bench.Grouped(t.Achieved), t.Reads.P99, t.Writes.P99, t.Cost.ServerMicros,
+			fmt.Fprintf(&b, "| %s | %d | %s | %s | %.1f / %.1f / %.1f / %.1f | %s | %s | %.2f | %.1f | %.1f | %.1f | %s |\n",
+				all.Settings.label(r.System), r.Round, bench.Grouped(t.Rate), bench.Grouped(t.Achieved),
+				t.Traffic.Reads.P99, t.Traffic.Reserves.P99, t.Traffic.Commits.P99, t.Traffic.OtherWrites.P99, t.CPU(),
 				strings.Trim(fmt.Sprintf("%.1f", busy.Machines), "[]"), busy.BusiestServer, busy.Load, busy.IOWait, busy.Steal, cmp.Or(t.Why, "held"))
 		}
 	}
 	return b.String()
+}
+
+func (s *settings) unit() string {
+	if s.carts() {
+		return string(bench.Carts)
+	}
+	return string(bench.Commands)
 }
 
 func (s *settings) label(system string) string {

@@ -26,6 +26,7 @@ type site struct {
 	pids      []int
 	meter     bench.Meter
 	metrics   bench.MetricsReader // may be nil
+	untimed   bench.Target        // see bench.Config.Untimed
 	undo      []func()
 }
 

@@ -2,7 +2,8 @@
 # The shop's trials that do something to the nodes: see journal/earlier-three-nodes.md. It needs Linux, 24 cores, curl and Python.
 #
 #   compare/trials.sh DIR load            once, first
-#   compare/trials.sh DIR TRIAL RATE      cold, quarter (as root, with cgroups v1), rebuild, holds or overload
+#   compare/trials.sh DIR TRIAL RATE      cold, quarter (as root, with cgroups v1), rebuild, holds or overload;
+#                                         RATE is in commands a second, of single holds
 #   compare/trials.sh DIR idle            20,000 ranges, in a folder of its own
 set -euo pipefail
 dir=$1 trial=$2 rate=${3:-}
@@ -33,7 +34,7 @@ timed() {
 # shop starts the traffic, and returns once it has printed its first interval. report waits for its end.
 shop() {
 	: >"$log"
-	taskset -c "$LOAD_CORES" "$LARCH" bench --profile larchmont --keys "$KEYS" --ledger "$dir/ledger" --reuse --rate "$rate" --interval 2s "$@" >"$log" 2>&1 &
+	taskset -c "$LOAD_CORES" "$LARCH" bench --profile larchmont --keys "$KEYS" --ledger "$dir/ledger" --reuse --single-holds --rate "$rate" --interval 2s "$@" >"$log" 2>&1 &
 	traffic=$!
 	until grep -q ' read ' "$log"; do kill -0 $traffic && sleep 0.2 || exit 1; done
 }
@@ -59,7 +60,7 @@ load)
 	start_all && "$LARCH" init >/dev/null
 	taskset -c "$LOAD_CORES" "$LARCH" bench --profile larchmont --keys "$KEYS" --ledger "$dir/ledger" --load-only 2>&1 | grep ^loading | tail -n 1
 	seq -f 'r%03g' 0 299 | "$LARCH" split - >/dev/null
-	seq -f 'r%03g,1' 0 299 >"$dir/small.csv" && "$LARCH" import "$dir/small.csv" >/dev/null 2>&1
+	seq -f 'r%03g,1' 0 299 >"$dir/small.csv" && "$LARCH" import --create "$dir/small.csv" >/dev/null 2>&1
 	sleep 30 && du -sm "$dir"/node?/state
 	;;
 cold)

@@ -44,10 +44,22 @@ func (c Catalogue) appendStorePrefix(b []byte, store int64) []byte {
 	return append(appendDigits(append(append(b, c.Name...), "/store/"...), store, 4), '/')
 }
 
+// StorePrefix returns that, such as "larchmont/store/0412/". All stores' are equally long.
+func (c Catalogue) StorePrefix(store int64) string { return string(c.appendStorePrefix(nil, store)) }
+
+// StoreSizes returns each store's traffic, as a multiple of the smallest one's.
+func (c Catalogue) StoreSizes() (sizes []float64) {
+	step := goldenStep(c.Stores)
+	for store := range c.Stores {
+		sizes = append(sizes, math.Pow(largestStore, float64(store*step%c.Stores)/float64(max(1, c.Stores-1))))
+	}
+	return sizes
+}
+
 // StoreSplitKeys returns the keys that give each store a range, with its carts.
 func (c Catalogue) StoreSplitKeys() (keys []string) {
 	for store := int64(1); store < c.Stores; store++ {
-		keys = append(keys, string(c.appendStorePrefix(nil, store)))
+		keys = append(keys, c.StorePrefix(store))
 	}
 	return keys
 }
@@ -90,9 +102,9 @@ func newAisle(c Catalogue, lane, lanes int) aisle {
 	ranks := partition{first: int64(lane), stride: int64(lanes), slots: a.shelves.slots * shelfProducts}
 	a.zipf, a.step, a.skip = newZipf(ranks, productExponent), goldenStep(ranks.slots), int64(mix(uint64(lane+1))%uint64(ranks.slots))
 	a.share = a.zipf.weight / newZipf(newPartition(a.products, 0, 1), productExponent).weight
-	sum, step := 0.0, goldenStep(c.Stores)
-	for store := range c.Stores {
-		sum += math.Pow(largestStore, float64(store*step%c.Stores)/float64(max(1, c.Stores-1)))
+	sum := 0.0
+	for _, size := range c.StoreSizes() {
+		sum += size
 		a.storeSums = append(a.storeSums, sum)
 	}
 	a.sale = newSale(a.storeSums)

@@ -188,6 +188,9 @@ func (l *lane) auditSale(ctx context.Context) error {
 		if err := l.pump(ctx, func() bool { l.readSaleProduct(l.now); return false }); err != nil {
 			return err
 		}
+		if l.cfg.Disposable { // among carts that are still expiring, no read can show that all earlier ones have
+			return nil
+		}
 		l.saleProduct.use(func(a *account) { overdue = a.sure.stray })
 	}
 	if overdue > 0 {
