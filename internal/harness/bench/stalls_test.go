@@ -3,6 +3,7 @@ package bench
 import (
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -90,13 +91,38 @@ func TestAWindowSettlesAtWhatTheStoreAnswersPromptly(t *testing.T) {
 }
 
 // accomplice answers each command at once from the ledger itself, and so needs no memory for a store.
-type accomplice struct{}
+type accomplice struct{ *lane }
 
-func (accomplice) Submit(calls []*command.Call) {
+func (t *accomplice) Submit(calls []*command.Call) {
 	for _, c := range calls {
-		c.Results = append(c.Results, expectedResult(c.Caller.(*op)))
+		if o := c.Caller.(*op); o.cart != nil {
+			c.Results = append(c.Results, t.expectedOfCart(o))
+		} else {
+			c.Results = append(c.Results, expectedResult(o))
+		}
 		c.Finish(command.Done)
 	}
+}
+
+func (t *accomplice) expectedOfCart(o *op) (res command.Result) {
+	switch c := &o.command[0]; {
+	case c.Op == command.CartCommit && o.cart.kind != shopped:
+		res.Code = command.Expired
+	case c.Op == command.CartReserve:
+		t.eachLine(o.cart, func(a *account, quantity int64) {
+			if onHand, held := expectedCounts(a); onHand-held < quantity {
+				lines, _ := c.SummedLines(nil)
+				place := slices.Index(lines, command.Line{Key: t.key(a.slot), Quantity: quantity})
+				res.Code, res.Value = command.Insufficient, string(command.AppendShortage([]byte(res.Value), place, onHand-held))
+			}
+		})
+	}
+	return res
+}
+
+func expectedCounts(a *account) (onHand, held int64) {
+	onHand = min(max(firstCount(larchmontSeed, a.slot), a.base.lo), a.base.hi)
+	return onHand + a.sure.added - a.sure.taken - a.sure.sold, a.sure.reserved - a.sure.ended
 }
 
 // expectedResult is right if nothing else is in flight.
@@ -107,9 +133,7 @@ func expectedResult(o *op) command.Result {
 	} else if a == nil {
 		return command.Result{Code: o.want.code, N: o.want.n}
 	}
-	onHand := min(max(firstCount(larchmontSeed, a.slot), a.base.lo), a.base.hi)
-	onHand += a.sure.added - a.sure.taken - a.sure.sold
-	held := a.sure.reserved - a.sure.ended
+	onHand, held := expectedCounts(a)
 	switch {
 	case c.Op == command.StockAdd && onHand+c.N < held, c.Op == command.Reserve && onHand-c.N < held:
 		return command.Result{Code: command.Insufficient}
@@ -121,23 +145,25 @@ func expectedResult(o *op) command.Result {
 	return command.Result{N: onHand + c.N, Held: held}
 }
 
-// BenchmarkALongRun takes one lane of nine through 40 minutes at a million commands a second, by a clock that
+// BenchmarkALongRun takes one lane of ten through 40 minutes at 30,000 carts a second, by a clock that
 // it moves itself. That needs a few minutes and 1.5 GB. It has no ledger file, and so learns every key that it reads.
 func BenchmarkALongRun(b *testing.B) {
-	const rate, length, step = 1e6, 40 * time.Minute, 10 * time.Millisecond
+	const rate, length, step = 30_000 * CommandsPerCart, 40 * time.Minute, 10 * time.Millisecond
 	defer func(real time.Time) { epoch = real }(epoch)
 	for b.Loop() {
-		cfg := Config{Profile: Larchmont, Catalogue: LarchmontCatalogue("", 900e6, 0), SingleHolds: true, Lanes: 1, Shards: 9}
-		shop, _ := New(accomplice{}, cfg)
+		cfg := Config{Profile: Larchmont, Catalogue: LarchmontCatalogue("", 900e6, 0), Lanes: 1, Shards: 10}
+		store := new(accomplice)
+		shop, _ := New(store, cfg)
 		l, began := shop.lanes[0], clock()
+		store.lane = l
 		var slowest time.Duration
 		for elapsed := step; elapsed <= length; elapsed += step {
 			epoch = epoch.Add(min(0, clock()-began-elapsed))
 			before := ownCPU()
 			for range int(rate * l.shoppers.share() * step.Seconds()) {
-				l.shoppers.next(l.now, elapsed)
-				l.flush(l.bulk)
-				l.collect()
+				for l.shoppers.next(l.now, elapsed); l.inFlight > 0; l.collect() {
+					l.flush(l.bulk)
+				}
 			}
 			slowest = max(slowest, ownCPU()-before)
 		}
@@ -145,7 +171,10 @@ func BenchmarkALongRun(b *testing.B) {
 		b.ReportMetric(slowest.Seconds()*1000, "ms-of-CPU/slowest-step")
 		b.ReportMetric(float64(own.PeakBytes)/1e9, "GB")
 		b.ReportMetric(float64(l.ledger.rows.len()), "keys")
-		b.ReportMetric(float64(l.holds.len()), "holds")
+		b.ReportMetric(float64(l.carts.len()), "carts")
+		var memory runtime.MemStats
+		runtime.ReadMemStats(&memory)
+		b.ReportMetric(float64(memory.HeapAlloc)/1e6, "MB-of-heap")
 		if err := shop.Report().Ledger.Err(); err != nil {
 			b.Error(err)
 		}

@@ -30,19 +30,59 @@ func TestBenchChecksEveryAPI(t *testing.T) {
 	c.verify()
 }
 
+// hurriedShop lets a short trial see every ending of a cart.
+const hurriedShop = " --time-scale 600 --id-window 10m --fill none --warmup 0s --duration 2s --json"
+
 func TestLarchmontIsLoadedOnceAndCheckedInEveryRun(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{})
 	shop := "bench --profile larchmont --keys 5000 --clients 4 --ledger " + filepath.Join(t.TempDir(), "ledger")
-	c.verb(shop + " --ranges 6 --load-only").prints("4,992 rows each")
-	for _, more := range []string{" --extra-holds 2000", " --no-extend"} {
+	c.verb(shop+" --split-stores --load-only --extra-ids 2000").prints("Stores 23", "4,416 rows each", "ids were made")
+	for _, more := range []string{
+		" --rate 150", " --rate 150 --bind-clients", " --rate 150 --cart-stores 3", " --rate 30 --lines 40",
+		" --rate 100 --sale-beside 50", " --rate 150 --extra-ids 1000 --bare-carts",
+		" --rate 2000 --single-holds --extra-holds 2000", " --rate 2000 --single-holds --no-extend",
+	} {
 		var r bench.Report
-		c.verb(shop + " --reuse --time-scale 600 --id-window 10m --fill none" + more + shortTrial).decode(&r)
+		c.verb(shop + " --reuse" + more + hurriedShop).decode(&r)
 		if g, trial := r.Ledger, r.Trials[0]; !g.Audited || g.Learned || g.Extends == 0 || trial.Cost.Nodes == nil {
 			t.Errorf("with%s: %+v, %+v", more, g, trial.Cost)
 		}
+		if carts := r.Trials[0].Traffic.Carts; (carts == 0) != strings.Contains(more, "single-holds") {
+			t.Errorf("with%s there were %d carts", more, carts)
+		}
 	}
+	c.verb(shop + " --reuse --stores 5 --rate 150" + hurriedShop).fails("in 23 stores")
 	c.verify()
+}
+
+func TestLarchmontsCartsGoByEveryAPIWithTLSAndATokenToAnotherBinary(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	ca, certs, binary := filepath.Join(dir, "ca"), filepath.Join(dir, "certs"), filepath.Join(dir, "other")
+	larch(t, "", "cert", "ca", "--ca", ca).prints()
+	larch(t, "", "cert", "node", "--ca", ca, "--out", certs, "127.0.0.1").prints()
+	script := fmt.Sprintf("#!/bin/sh\n: > \"$0.used\"\nexec %q \"$@\"\n", devtest.Binary(t))
+	must(t, os.WriteFile(binary, []byte(script), 0o755))
+	shop := fmt.Sprintf("bench --local --dir %s/shop --ledger %[1]s/ledger --certs %s --node-binary %s", dir, certs, binary) +
+		" --memory 256MiB --cores 1000 --profile larchmont --keys 5000 --clients 4 --connections 4 --rate 150"
+	for i, via := range []string{"redis", "client", "grpc", "grpc-frames"} {
+		line := shop + " --via " + via + hurriedShop
+		if i > 0 {
+			line += " --reuse"
+		}
+		var r bench.Report
+		larch(t, "", strings.Fields(line)...).decode(&r)
+		g, trial := r.Ledger, r.Trials[0]
+		if !g.Audited || g.Learned || g.Commits == 0 || trial.Traffic.Granted == 0 || !r.Shop.TLS || r.Shop.SyncMillis == 0 {
+			t.Errorf("via %s: %+v, %+v", via, g, r.Shop)
+		}
+		if n := trial.Cost.Nodes; n == nil || n.Ranges == 0 || trial.Cost.ServerMicrosPerCart == 0 {
+			t.Errorf("via %s the cost is %+v", via, trial.Cost)
+		}
+	}
+	_, err := os.Stat(binary + ".used")
+	must(t, err)
 }
 
 func TestBenchShardsMerge(t *testing.T) {
