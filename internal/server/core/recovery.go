@@ -60,8 +60,8 @@ func (c *Core) Report() (*recovery.Report, error) {
 	self := c.store.Identity()
 	r := &recovery.Report{
 		Cluster: self.Cluster, Node: directory.Node{ID: self.Node, Addr: c.cfg.Addr, Zone: c.cfg.Zone, Store: self.Store},
-		Provenance: c.store.Provenance(), LeftMachine: c.store.LeftMachine(), Excuses: c.store.Excuses(),
-		Outdated: c.store.Outdated(),
+		Provenance: c.store.Provenance(), LeftMachine: c.store.LeftMachine(), CameFrom: c.store.CameFrom(),
+		Excuses: c.store.Excuses(),
 	}
 	r.Freeze, _ = c.store.Frozen()
 	if m := c.Member(); m != nil {
@@ -153,7 +153,7 @@ func (c *Core) freeze(o recovery.Order) error {
 			return fmt.Errorf("this node has lately restarted, or heard one of %s", recovery.Names(o.Absent))
 		}
 	}
-	return c.store.Freeze(0, o.Outlived)
+	return c.store.Freeze(o.Lineage, o.Outlived)
 }
 
 // giveUp freezes a node that has met a later lineage. It does not block. The member serves nothing meanwhile.
@@ -208,16 +208,14 @@ func replacement(w *directory.Welcome) *datadir.Replacement {
 // settle records, once it is so, that a folder which was copied or relocated has caught up with its cluster.
 func (c *Core) settle(m *Member) {
 	const period = 500 * time.Millisecond
-	if c.store.Provenance() == datadir.Settled && !c.store.LeftMachine() {
+	if c.store.Provenance() == datadir.Settled && !c.store.LeftMachine() && c.store.CameFrom() == "" {
 		return
 	}
 	c.cfg.Runtime.After(period, func() {
 		c.labeller.Submit(sched.Func(func() {
 			recorded, _ := m.Directory.Fleet().Node(m.Node)
 			behind := func(s host.Status) bool { return s.Recovering || s.Term == 0 }
-			// With one replica there is nobody to catch up from, so a disproof stands even if the copy holds no replica.
-			staysOutdated := m.Outdated() && m.Directory.Fleet().Replicas == 1
-			if recorded.Store == m.Store && !staysOutdated && !slices.ContainsFunc(m.Host.Replicas(), behind) {
+			if recorded.Store == m.Store && !slices.ContainsFunc(m.Host.Replicas(), behind) {
 				_ = c.store.Settle() // on a full disk it is tried again
 			}
 			c.settle(m)

@@ -115,7 +115,7 @@ func run(parent context.Context, cfg Config, tenure *tenure, startAnew bool) err
 	n.reactor = reactor.New(n.stalls)
 	defer n.reactor.Close()
 	n.redis = resp.New(resp.Config{
-		Gate: n.gate, TLS: n.apiTLS, Version: cfg.Version,
+		Gate: n.gate, TLS: n.apiTLS, Version: cfg.Version, PlainCounters: cfg.PlainCounters,
 		MaxConnections: n.limits.redis, MakeRoom: n.unproven.redis.MakeRoom, Budget: n.budget,
 		MaxAnswerBytes: maxAnswerBytes(cfg.Host.MemoryBytes),
 	})
@@ -185,7 +185,7 @@ func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal, StartAnew: startAnew,
 			MemoryBytes: cfg.Host.MemoryBytes, BufferPool: cfg.BufferPool, SegmentBytes: cfg.SegmentBytes,
 			OpenFiles: n.limits.tables, Anchor: datadir.MachineAnchor, Inodes: datadir.MachineInodes,
-			Moved: cfg.Moved, Machine: datadir.MachineID(), Build: formats.ThisBuild,
+			Moved: cfg.Moved, Machine: datadir.ThisMachine(), Build: formats.ThisBuild,
 		},
 		Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Rebalancer: cfg.Rebalancer, Mux: mux, Budget: n.budget, CPUTime: cpuload.ProcessTime,
 		Locate:     datadir.MachineLocation,
@@ -235,13 +235,15 @@ func (n *node) becomeMember(m *core.Member) {
 	m.Rounds.Follow(cpuload.NewMeter().Share)
 	m.Host.Admission().WatchFront(n.reactor.Delay)
 	n.reactor.Open(m.Workers, &m.Rounds.Ticker)
-	n.redis.Open(resp.Node{Router: m.Router})
+	n.redis.Open(resp.Node{
+		Router: m.Router, Cluster: m.Cluster, IDWindow: func() time.Duration { return m.Ticks.Reading().Window },
+	})
 	n.watchProblems(m)
 	n.forecastIDs(m)
 	n.metrics.registry.MustRegister(gauges{n, m})
 	n.api.Store(&clientapi.Node{
 		Cluster: m.Cluster, ID: m.Node, Host: m.Links, Runtime: n.runtime, Rounds: m.Rounds,
-		Router: m.Router, Directory: m.Directory.Cache, Time: m.Time(), HasNews: m.HasNews,
+		Router: m.Router, Directory: m.Directory.Cache, Time: m.Time(), HasNews: m.HasNews, Format: m.Upgrader.Active,
 	})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
 }
@@ -317,9 +319,6 @@ func (n *node) stop(exiting bool) error {
 		}
 		n.closeAPIs()
 		n.runtime.Stop()
-		if exiting {
-			n.core.OfferMove()
-		}
 		stopped <- n.closeStore(loan)
 	}()
 	select {

@@ -33,6 +33,14 @@ func TestInfoHasEveryFigureThatRedisCliStatPrints(t *testing.T) {
 	}
 }
 
+func TestInfoNamesTheClusterAndItsIDWindow(t *testing.T) {
+	c := serve(t, new(fake), Config{}).dial(t)
+	c.send("INFO server")
+	if info, want := c.reply(), "larch_cluster_id:c1a5\r\nlarch_id_window_ms:3600000\r\n"; !strings.Contains(info, want) {
+		t.Errorf("%q lacks %q", info, want)
+	}
+}
+
 // Under RESP3, redis-py takes the seventh field without looking.
 func TestCommandDescribesEveryVerbAsRedis7Does(t *testing.T) {
 	s := serve(t, new(fake), Config{})
@@ -62,4 +70,27 @@ func TestWhatLarchLacksIsRefusedWithWhatToDoInstead(t *testing.T) {
 	if err := cluster.Get(ctx, "k").Err(); !strings.Contains(fmt.Sprint(err), "one address") {
 		t.Errorf("a client that was given two addresses: %v", err)
 	}
+}
+
+func TestInfoIsAVerbatimStringOnlyUnderRESP3(t *testing.T) {
+	c := serve(t, new(fake), Config{}).dial(t)
+	for _, test := range [][2]string{
+		{"HELLO 2", "$30\r\n# Cluster\r\ncluster_enabled:0\r\n\r\n"},
+		{"HELLO 3", "=34\r\ntxt:# Cluster\r\ncluster_enabled:0\r\n\r\n"},
+	} {
+		c.send(test[0], "INFO cluster", "PING")
+		c.reply()
+		if got, _ := c.r.ReadString('+'); got != test[1]+"+" {
+			t.Errorf("after %s, INFO gave %q", test[0], got)
+		}
+		c.r.ReadString('\n')
+	}
+}
+
+func TestConfigGetTakesPatterns(t *testing.T) {
+	serve(t, new(fake), Config{}).dial(t).script(
+		"CONFIG GET append* => [appendonly yes]", "CONFIG GET DATA?ASES *bases => [databases 1]",
+		"CONFIG GET [a-d]* => [appendonly yes databases 1]", "CONFIG GET [^sa]* => [databases 1]",
+		"CONFIG GET * => [save  appendonly yes databases 1]", "CONFIG GET max* append [ => []",
+	)
 }

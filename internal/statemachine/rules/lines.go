@@ -14,14 +14,17 @@ func (row Row) Expiring() int64 { return row.Held - row.Pinned }
 
 // linesValid reports whether the lines' share of a row fits its counts.
 func (row Row) linesValid() bool {
-	pinnedFits := 0 <= row.Pinned && row.Pinned <= row.Held
+	pinnedFits := 0 <= row.Embedded && row.Embedded <= row.Pinned && row.Pinned <= row.Held
 	incomingFits := 0 <= row.Incoming && row.hasRoomFor(row.Count)
 	onlyForCredits := row.Incoming > 0 && row.Count == 0 && row.Held == 0
 	return pinnedFits && incomingFits && (onlyForCredits || !row.Provisional)
 }
 
 // hasRoomFor reports whether every credit that has been granted could still be added to a count.
-func (row Row) hasRoomFor(count int64) bool { return count <= math.MaxInt64-row.Incoming }
+// The shortfall that a negative count leaves must fit in 64 bits too.
+func (row Row) hasRoomFor(count int64) bool {
+	return row.Held-math.MaxInt64 <= count && count <= math.MaxInt64-row.Incoming
+}
 
 // Pin changes the quantity of one of the row's lines, or says why it cannot. A line can always shrink.
 func (row *Row) Pin(from, to int64) command.Code {
