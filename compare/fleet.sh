@@ -8,7 +8,7 @@
 #   init                       on one machine: found the cluster, and make and spread its ranges
 #   load                       on generators
 #   open                       on one machine, once all have loaded: turn the history on, and wait for the replicas
-#   shop NAME TIME FLAGS...    on generators: offer traffic from a Unix time, with these flags of larch bench
+#   shop NAME TIME FLAGS...    on generators: offer traffic from a Unix time, with these flags of larch bench; rates are in carts
 #   floor-node SECONDS         on servers: run the floor's nodes for so long
 #   floor NAME RATE            on generators: offer the floor that rate between them
 #   usage SECONDS              anywhere: print the machine's use of cores, network and disk

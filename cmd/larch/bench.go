@@ -48,8 +48,8 @@ type benchCmd struct {
 	Lines      int     `group:"The larchmont profile" help:"Give every cart so many lines, in place of one to six." placeholder:"N"`
 	CartStores int     `group:"The larchmont profile" help:"Take each cart's lines from so many stores." default:"1"`
 	SaleBeside float64 `group:"The larchmont profile" help:"Put one store on sale, beside so many carts a second in the others. --rate is then the sale's. One product is in all its carts, and sells out in each trial's last tenth." placeholder:"N"`
-	// SingleHolds is off since the manual tells shops to use carts. Turn it on to size a checkout that reserves each line
-	// by itself. journal/the-yardstick.md says why the unit changed.
+	// SingleHolds is off since the manual tells shops to use carts. Turn it on to size a checkout that reserves
+	// each line by itself. journal/the-yardstick.md says why the unit changed.
 	SingleHolds bool  `group:"The larchmont profile" help:"Give each line a hold of its own, in place of the cart commands. Rates are then in commands a second."`
 	ExtraIDs    int64 `group:"The larchmont profile" help:"First make so many remembered names of carts and ids of writes, such as a day's. It also goes with --load-only." name:"extra-ids" placeholder:"N"`
 	// BareCarts makes a name with one small write, in place of a reserve and an ending. It is off since the store then
@@ -195,8 +195,9 @@ func (c *benchCmd) config() bench.Config {
 		TimeScale: c.TimeScale, Fill: bench.Fill(c.Fill), ExtraHolds: c.ExtraHolds, StandingTTL: c.standingTTL(),
 		SingleHolds: c.SingleHolds, NoExtend: c.NoExtend,
 		CartLines: c.Lines, CartStores: c.CartStores, SaleBeside: c.SaleBeside,
-		Shard: c.Shard, Shards: c.Shards, Lanes: c.Lanes, Tick: c.Tick, LoadOnly: c.LoadOnly, IDWindow: c.IDWindow,
-		Watcher: bench.Printer{To: os.Stderr, Brief: c.Quiet, Wide: c.larchmont()}, Interval: int(c.Interval / time.Second),
+		Shard: c.Shard, Shards: c.Shards, Lanes: c.Lanes, Tick: c.Tick, IDWindow: c.IDWindow,
+		LoadOnly: c.LoadOnly && c.ExtraIDs == 0,
+		Watcher:  bench.Printer{To: os.Stderr, Brief: c.Quiet, Wide: c.larchmont()}, Interval: int(c.Interval / time.Second),
 	}
 	if c.larchmont() {
 		cfg.Catalogue, cfg.Interval = bench.LarchmontCatalogue(c.Catalogue, c.Keys, c.Stores), cmp.Or(cfg.Interval, 10)

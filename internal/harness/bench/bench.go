@@ -254,6 +254,9 @@ func ScaledIDWindow(scale float64) time.Duration {
 func (cfg *Config) validate() error {
 	fewest, most := int64(cfg.Lanes*cfg.Shards), int64(maxKeys)
 	if cfg.Profile == Larchmont {
+		if cfg.LoadOnly {
+			fewest = 1
+		}
 		fewest, most = fewest*cfg.leastAisle()*cfg.Catalogue.Stores, maxProducts*cfg.Catalogue.Stores
 	}
 	switch {

@@ -162,6 +162,9 @@ func newLane(target Target, cfg *Config, i int, wrong *wrongAnswers) *lane {
 
 	number, lanes, whole := cfg.Shard+i*cfg.Shards, cfg.Lanes*cfg.Shards, newPartition(cfg.Catalogue.Keys, 0, 1)
 	if cfg.Profile == Larchmont {
+		if cfg.LoadOnly { // there may be more loaders than shelves
+			number, lanes = 0, 1
+		}
 		l.own, l.ledger = whole, newLedger(larchmontSeed, l.records)
 		l.shoppers = newLarchmontShoppers(l, newAisle(cfg.Catalogue, number, lanes))
 		return l

@@ -365,6 +365,21 @@ func TestLarchmontKeys(t *testing.T) {
 	}
 }
 
+func TestAShopMayBeLoadedByMoreShardsThanItHasShelves(t *testing.T) {
+	cfg := Config{Profile: Larchmont, Catalogue: LarchmontCatalogue("", 10_000, 0), Shard: 99, Shards: 100}
+	if cfg.Validate() == nil {
+		t.Error("a shard without products may trade")
+	}
+	f := newFake(t)
+	cfg.LoadOnly = true
+	b, err := New(f, cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	must(t, b.Load(t.Context()))
+	near(t, "keys", float64(len(f.stock)), float64(cfg.Catalogue.Keys)/100, 0.02)
+}
+
 func TestBlocksCoverTheirKeysOnce(t *testing.T) {
 	own := partition{first: 77, stride: 1, slots: 5_000_001}
 	next := own.first

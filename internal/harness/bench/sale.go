@@ -88,7 +88,8 @@ type saleProduct struct {
 	mu      sync.Mutex
 	account account
 	// expiring counts, by grain, the carts whose lanes have yet to allow for their expiry. Whoever uses the account
-	// first allows for those that are due, since another lane's answer may show an expiry while their own lane is held up.
+	// first allows for those that are due, since another lane's answer may show an expiry while their own
+	// lane is held up.
 	expiring  map[int64]int64
 	nextGrain int64 // no earlier one is in expiring
 

@@ -10,6 +10,24 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 )
 
+func TestBoundConnectionsAreAllUsedAndEachServesItsOwnStores(t *testing.T) {
+	const stores = 23
+	for _, connections := range []int{4, stores, 48} {
+		b, served := &blocking{connections: connections, stores: stores}, make([]map[int]bool, connections)
+		for i := range served {
+			served[i] = map[int]bool{}
+		}
+		for i := range 200 * stores {
+			served[b.connectionFor(i%stores)][i%stores] = true
+		}
+		for connection, own := range served {
+			if len(own) == 0 || len(own) > (stores+connections-1)/connections {
+				t.Errorf("connection %d of %d served the stores %v", connection, connections, own)
+			}
+		}
+	}
+}
+
 func TestEveryCallHasAGoroutineAndADeadlineAndAllConnectionsAreUsed(t *testing.T) {
 	const connections, callsOfAPart = 7, 200
 	var uses [connections]atomic.Int64
