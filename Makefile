@@ -1,4 +1,4 @@
-# Go and make are all that these targets need.
+# Go and make are all that these targets need, except that dist builds the client packages too; see docs/install.md.
 
 GO ?= go
 

@@ -5,6 +5,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 
 [Bugs](bugs/README.md) have entries of their own: how each showed, its cause, its fix and what that cost. [The tests that changed with them](changed-tests.md) were reviewed.
 [What the fixes since d5ea168d cost](cost-of-format-10.md) has a page, and so have [the stated limits of security](stated-limits-of-security.md).
+So have [the histories that no node can tell apart](histories-alike.md), which are behind most of the open bugs.
 Designs that lost are kept as [patches](patches), each named by the entry that measured it.
 
 ## Read these ten first
@@ -47,6 +48,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [A range changes its voters by joint consensus](joint-consensus.md) | We thought that a learner's log never matters. The model found a lost write after the seeds had passed. |
 | [The right range freezes, and only the left one's log decides a merge](merges.md) | We took a wider descriptor, or an unchanged end, for proof about splits. A merge fools both. |
 | [In a merge the slower clock leaps, and each side keeps what it has forgotten](time-across-merges.md) | We meant to take the higher of each pair of times, which loses ids and events. |
+| [Ask the operator about each machine, and prove nothing about a copy](the-operators-word.md) | We thought that a copy which sends nothing can have no effect. It still locked and advanced its original's mark. |
 
 ## Carts and the shop floor
 
@@ -55,10 +57,12 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [A cart is one record that decides, and its lines take units and no locks](carts-in-the-server.md) | The model left out the ttl, and two bugs hid there. |
 | [A part sale carries the time of its step, and not a total](part-sales.md) | We first had each line keep its total sold, which is lost when an empty line is forgotten. |
 | [One driver a node finishes carts, and keeps in memory only what is due](cart-driver.md) | Carts that waited for one dead range stopped every expiry on their node. |
-| [A Go cart is named after one of its keys, and its hold is an id on each](naming-carts.md) | We called a double sale a limit. An independent review met it in 10 carts of 30. |
+| [A Go cart is named after one of its keys, and its hold is an id on each](naming-carts.md) ([superseded](bugs/go-refused-commit-sells-on-repeat.md)) | We called a double sale a limit. An independent review met it in 10 carts of 30. |
 | [A row keeps one signed count, and the shortfall is derived](shortfall.md) | We took `on_hand` to be unchanged by expiry, and let `FORCE` be an id. |
 | [What carts cost a caller](timing-carts.md) | We judged the goal missed on a busy machine. On a quiet one it was met, by the commit alone. |
 | [Carts, checked by an independent review](carts-checked.md) | We looked for trouble among the faults, and the double sale needed none. |
+| [A cart that may have lost writes asks its keys, and ends with one error](carts-in-doubt.md) | We first let a gap stop counting after the id window, and a long outage then sold twice. |
+| [A cart within one range is one entry](one-entry-carts.md), in a model that nodes do not yet use | We hoped that an ordinary write could adopt its line on the way. |
 
 ## The history and backups
 
@@ -71,6 +75,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [An undo adds the opposite of an import's events, by force](undo.md) | The design skipped keys that were oversold, which would have gone on selling. |
 | [An independent review of backups and undo](backups-checked.md) | We dated a stretch as if logical time ran through an outage, and ordered imports by when they began. |
 | [A backup is pruned without a lock](pruning-backups.md) | We first had a manifest that could be withdrawn, and one listing for both pins and bases. |
+| [An export takes each range back to one logical time, and a node settles the carts](export-of-one-moment.md) | We meant to drop every undecided change, but a reserve is confirmed before its record hears of it. |
 
 ## Speed
 
@@ -144,9 +149,12 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [The admin verbs ask every node, and no node asks another](admin-verbs.md) | We had `verify` send a leader 128 ranges at a time. Most of its time went on waiting for each batch's slowest range. |
 | [An import sends blocks of rows, and records its progress in the cluster](import.md) | We expected rows that are sent to a few places at a time to leave nothing to compact. They left a minute's work. |
 | [The node that serves the console gathers the rates and keeps their history](console.md) | We left a late node out of a second's totals, which looked like a fall in traffic. |
-| [The Redis port hurries a connection for what it has sent, and not for its library](one-deadline-rule.md) | We thought that it mattered which library had sent a command. |
+| [The Redis port hurries a connection for what it has sent, and not for its library](one-deadline-rule.md) ([superseded](the-redis-port-stops-guessing.md)) | We thought that it mattered which library had sent a command. |
 | [A file's head decides its layout, and whatever could mean two things is refused](import-files.md) | We expected abbreviated keys to speed up the sort. They slowed it. |
 | [A large value goes round a narrow link once it cannot cross in time](lone-values.md) | We thought that the other link had to be measured. |
+| [The Redis port refuses plain counters, and no longer guesses at libraries](the-redis-port-stops-guessing.md) | We took a full socket for a jam, though the pipeline was still being served. |
+| [An import creates no key unasked, and never goes on across a loss](import-is-told-or-refuses.md) | We expected the nodes' second scan to be the cost of the check. More of it was in the importer. |
+| [The Python and TypeScript packages own their retries, and send a batch in waves](client-packages.md) | We thought that only `TRYAGAIN` could hide an earlier copy that may have been applied. |
 
 ## The cluster
 
@@ -168,6 +176,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [A stopping node waits for the balancers that it has seen, and refuses nothing](planned-stop.md) | We thought that writes had to be refused for connections to become quiet. |
 | [A misspelt setting is an error only where it would change what the verb does](unknown-settings.md) | None is recorded. |
 | [Close every folder to the old build before anything new is written](rolling-upgrades.md) | We took a folder's label for proof that finalizing had begun. Two kinds of folder would have finalized a cluster unasked. |
+| [A build reads every format, and talks only with its neighbours](reading-every-format.md) | We first refused every node of a distant build that asked a seed, so one wrongly upgraded node might have stopped the others. |
 | [The number of replicas changes while the cluster serves](changing-replicas.md) | We expected the fewest copies, and no more copysets than before. |
 | [Two old copies and a crash, among five, wait for the operator](two-copies-and-a-crash.md) | We thought that catching up in 60 s could be promised there. |
 | [Recovery takes turns, and stays out of the callers' way](faults-at-peak.md) | We expected a death to be the trouble, and the return was far worse. |
@@ -198,6 +207,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [An independent review before the release](review-before-release.md) | We suspected saves, resends and merges. The one bug was a token's prefix, on a read of the feed that waits. |
 | [Trying release 0.1 as a buyer would](tried-as-a-buyer.md) | We guarded against `FORCE` as an id only in the Redis parser, so the command line lost sales. |
 | [The promises, checked on the code that is released](promises-at-release.md) | The judge of late answers assumes that a gRPC call has reached its node. |
+| [The Python audit is gone, and the two Go runners share one catalogue of faults](one-fault-runner.md) | Two of the audit's checks had stopped seeing anything, which only putting bugs back showed. |
 
 ## The code
 

@@ -353,3 +353,149 @@ By these rates, a change that draws every seed anew fails the test by chance les
 
 Two aims failed: a partition of 11 s, with or without frozen clocks, seldom caught a cart between two steps, and frozen clocks among the other faults seldom met a merge.
 An independent review found the test stricter. But in those seeds the operator also confirms a recovery without checking that it loses nothing, even if no run came to be harmed.
+
+## With format 11
+
+These are the authors' own accounts. A row has an independent verdict only where it says so.
+
+### Carts
+
+| Test | Change, and why |
+|---|---|
+| The Go client's tests of `ReserveCart` and its kin | Deleted with [that API](bugs/go-refused-commit-sells-on-repeat.md). `TestTheCartsOfTheFormerAPICanBeEndedButNotBegun` covers what it has stored. |
+| The shoppers, the model in `check`, and the recorder | They make no carts with `#hold=` in their names, so `judgeHolds` is deleted. |
+| Mutant `cart-hold-serves-two-carts` | Deleted, as a duplicate of `cart-ignores-taken-hold`. |
+| Scenarios `recover-sells-once` and `recover-completes-a-sale` | They expect `STALE` where [the record has lost a sale](carts-in-doubt.md). The story of format 10 is kept. |
+| `known-issue-recover-loses-part-of-a-sale` | Now `recover-names-a-half-made-sale`, and passes. |
+| `TestKnownIssueACreditThatIsUndecidedRefusesANewValue` | Now `TestANewValueBesideAnUndecidedCreditIsToldToTryAgain`, and passes. |
+| `check.Carts`, in the simulator and in `larch chaos` | **Looser.** It allows `STALE` for a cart, but only once the operator has confirmed a recovery that admits a possible loss, and only if the cart then sells nothing. Seeds 42 and 207 showed the need. |
+
+### The Redis port
+
+**Deleted or renamed in internal/server/resp**, since they tested the recognising of resends, holds, hurried deadlines, the dating of backlogs or a stop's silences, which are no longer promised:
+
+`TestAClientThatHangsUpWhileRepliesFlowHasGivenUp`, `TestACommandThatChangesTheSessionJamsNoPipeline`, `TestACopyOfAWriteWhoseClientGaveUpIsNotApplied`,
+`TestACopyThatIsCutShortLeavesTheNextOneKnown`, `TestACopyThatIsRefusedIsStillUnknown`, `TestADeafClientsPipelineHasASecondTimeoutOnceAllOfItHasCome`,
+`TestAFlowIsEitherSlowedOrHasPlainWritesApplied`, `TestAHangUpThatTheNodeFindsOnWakingEndsNoLoad`, `TestAHurriedPipelineKeepsItsDeadlineWhileItsSocketRefills`,
+`TestAJammedPipelineOfSetsGetsTurnsInWhichToBeFoundDeaf`, `TestALibrarysPipelineWithASetIsServedHoweverLongItTakes`, `TestALoadIsServedThoughItsEndComesLate`,
+`TestALoadThatHasQuitHasNotGivenUp`, `TestALoadThatIsRunAgainIsNoCopy`, `TestALongLoadOfIncrementsIsServedIfItEndsAsNoLibrarysDoes`,
+`TestALongPipelineOfIncrementsIsBegunIfItCanBeTimely`, `TestALongPipelineOfIncrementsIsNotBegunHoweverLongItsClientWaits`,
+`TestALongSlowPipelineOfSetsIsServedOnlyIfItsClientOutwaitsEveryLibrary`, `TestAPauseInALibrarysPipelineDoesNotHideItsWrite`,
+`TestAPipedLoadIsServedWhateverItReads`, `TestAPipelineIsNoLoadThoughItsLibraryHangsUpAtOnce`, `TestAPipelineIsNotBegunIfAShortTimeoutEndsDuringItsHold`,
+`TestAPipelineIsReadOnHoweverLongItTakesToSend`, `TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom`, `TestAPipelineOfSetsIsServedAtOnce`,
+`TestAPipelineThatIsSafeToRepeatIsSlowedAndNotRefused`, `TestAPipelineThatIsTooSlowForItsIncrementHasNoSetBegun`,
+`TestAPipelineThatOnlyReadsIsSlowedAndNotRefused`, `TestAPipelineThatWasReadAheadLeavesTimeToRefuseItsRest`,
+`TestAPipelineWhoseRepliesFindNoRoomIsReadOnAfterAPause`, `TestAPlainWriteWhoseReplyIsLostAppliesOnce`, `TestAProgramThatIsInterruptedAndRunAgainSendsNoCopy`,
+`TestAReaderWaitsInAQueueForMemoryThatMovesUnlessItHasWritten`, `TestARefusedLoadIsNotFlooded`, `TestASetIsNotAppliedIfItsPipelineIsAbandoned`,
+`TestASlowLoadIsServedThoughItEndsWithAHalfClose`, `TestASlowPipelineOfSetsIsAnsweredAsItComes`, `TestASlowPipelineThatFitsTheSocketsIsNotTakenForALoad`,
+`TestAStoppingPortAwaitsAPauseWhileItKeepsTheLastReplies`, `TestAStoppingPortBeginsNoWriteOfAPipelineThatItWillCut`,
+`TestAStoppingPortClosesBetweenTwoPipelines`, `TestAStoppingPortLingersForAClientThatHasJustWritten`,
+`TestAStoppingPortWaitsForALongPipelineThatPausesBetweenCommands`, `TestAWriteCountsForAsLongAsItsPipelineKeepsComing`,
+`TestAWriteHurriesWhatFollowsItHoweverLateThatIsNoticed`, `TestAWriteIsNoCopyOfOneWhoseClientWaitsOrWasAnswered`,
+`TestAWriteIsNotAppliedIfItsClientStallsBehindIt`, `TestAWriteIsNotBegunAfterItsClientHasGivenUp`,
+`TestAnEndlessPipelineOfSetsIsRefusedOnlyIfItsClientDoesNotRead`, `TestAnIncrementAtTheEndOfASlowPipelineIsRefused`,
+`TestAnIncrementIsAppliedOnceItsPipelineHasCome`, `TestAnIncrementIsNotAppliedIfItsPipelineIsAbandoned`, `TestAnIncrementIsNotBegunBehindAReadThatHasLonger`,
+`TestAnIncrementIsRefusedIfItsPipelineIsTooLongOrTooSlow`, `TestAnOldWriteDoesNotHurryTheReadsOfABusyConnection`, `TestEachMixedPipelineHasAsLongAsTheFirst`,
+`TestForHowLongAWriteHurriesItsConnection`, `TestGoRedisIsAnsweredInTimeHoweverLongItsPipeline`, `TestGoRedisIsAnsweredInTimeThoughItGivesNoName`,
+`TestHowABacklogIsDated`, `TestLargeReadsBehindAnIncrementAreRefusedWhileTheirRepliesLag`, `TestNothingRenewsTheDeadlineOfAHurriedPipeline`,
+`TestOneFeedDoesNotKeepALibrarysSetsWaiting`, `TestOneLargeReadLeavesALoadItsTime`, `TestOnlyAWriteThatAResendWouldDoubleIsHurriedWhoeverSendsIt`,
+`TestPiecesThatBuffersHaveCutDoNotEndAFlow`, `TestProgressDoesNotRenewTheDeadlineOfAPipelineThatOverwrites`,
+`TestReadsBeforeTheFirstWriteDoNotHideTheWaitInTheSocket`, `TestReadsThatWaitedInTheSocketDoNotAgeTheNextWrite`, `TestRepliesDoNotRenewAHurriedPipeline`,
+`TestSlowRequestsThatWereAwaitedAreNotOneSlowPipeline`, `TestTheNodesOwnDelayDoesNotMakeAHalfCloseLate`, `TestTheNodesOwnDelayIsNotTakenForItsClientsPause`,
+`TestTheWaitInAPausedNodesSocketCountsTowardsGivingUp`, `TestTheWaitInAPausedNodesSocketCountsTowardsTheDeadline`,
+`TestWhatIsCountedAsRefusedHasChangedNothingAndHasAnEnd`.
+
+**What replaces them**
+
+| Old | New |
+|---|---|
+| Recognised copies, abandoned pipelines (attempts, hold, flow, resend tests) | e2e `TestNoCountIsWrongThoughLibrariesResend` (go-redis and redis-py, kills and pauses; fails unless the library is seen to resend), `TestPlainCountersAreRefusedUnlessTheNodeAllowsThem`, `TestAPipelineThatIsRunAgainIsServed` |
+| Loads and expected failures on long pipelines | `TestALongPipelineIsSlowedAndNotRefusedWhateverItWrites`, `TestAPipelineIsBegunAsItArrives`, `TestASlowLoadThatEndsWithAHalfCloseIsServed` |
+| Replies that find no room, jams, session changes | unread_test.go |
+| `TestAStoppingPortLingersForAClientThatHasJustWritten` | `TestAStoppingPortLingersForAClientThatHasJustBeenAnswered`; the linger is 1 s, and was 2.5 s |
+| `TestAStoppingPortClosesBetweenTwoPipelines` and the two on pauses | None: a stop no longer waits for a pipeline's end |
+
+**Changed, and weaker**
+
+- `TestOneDeadlineRunsThroughEveryQueue`: the case "slow listings" is gone, and "one key" and "after a slowed read" no longer expect a moving pipeline to be refused. "memory for a value" and "memory for a reply" have one starved command, not two: the second has a deadline of its own (it was behind a full socket; or its connection is no longer hurried).
+- `TestWhatWaitedInTheSocketGetsNoSecondDeadline`: 5,096 commands, not 32,768. What waits on the client's machine now has its own deadline. It also counts calls made exactly at the deadline; it could not fail before.
+- `TestAReaderWaitsInAQueueForMemoryThatMoves`: a writer is now served too.
+- `TestTheDeadlineEndsBeforeGoRedisGivesUp`: the half on redis-rb's second is gone.
+
+**Changed in form only**
+
+- `TestHandshakes` expects a verbatim `INFO` under RESP3. `TestAStrangerHasOnlyItsAllowance` calls `enter`. The package's servers have PlainCounters on. Two tests of stops moved to drain_test.go.
+- e2e: five tests that send `INCR` start nodes with `--plain-counters` (balancer, once, resend, commands, input). The SIGHUP test sends `STOCK.ADD`. `TestAWaitForEventsEndsForAnIncrementBehindIt` is `...ForAPlainWriteBehindIt`, with a `SET`.
+- Mutants: four of deleted code are gone, one is renamed, and six are new.
+
+### Imports
+
+| Test | Change and reason |
+|---|---|
+| bulk: `TestKnownIssueADateThatIsAlsoACommonCodeBecomesAKey`, `TestKnownIssueATitleThatReadsAsARowBecomesAKey`, `TestADateIsRefusedWhereTheClusterHasItsCode`, `TestAWordlikeDateIsRefusedExceptInAnExport` | Deleted with the guesses. `TestADamagedCodeOrATitleBecomesNoKey` refuses such keys as unknown. |
+| bulk: `TestAKeyThatIsProbablyAnAccidentIsRefused`, `TestADoubtfulFileIsRefusedWithItsLineAndCause` | Other languages' dates are dropped, and samples of them moved to that test. Two rows without a key are dropped: see `TestARowWithoutAKeyIsLeftOutAndNamed`. |
+| bulk: `TestAKeyThatAnyCodePageHasSpoiledIsRefused` | Now `TestAKeyThatWindows1252HasSpoiledIsRefused`: one code page, without the Polish and Hebrew samples. The others are caught as unknown keys. |
+| bulk: `TestBadLineIsReportedByNumber` | `,1` and `k,-1` are now sound, and became `,x` and `k,--1`. |
+| bulk: `TestLineEndsAndNotesDoNotDependOnWherePiecesEnd` | Compares every noted line, where it compared the count and the first. |
+| bulk: `TestARerunWhoseRecordARecoveryHasLostUndoesNoSale`, `TestAgainSetsEveryRowOfAnImportThatBeganBeforeARecovery`, `TestKnownIssueAnImportCannotFinishWhereARecoveryMayHaveLostWrites` | An import from before a lossy recovery now gets `ErrBeganBeforeLoss`, where it went on or was skipped. The refusals must now leave the records unchanged too. |
+| bulk: the helpers `importAll`, `importNaming` and `killedRun`, and two dry runs | They may create keys. |
+| apply: `TestKnownIssueFormat9TellsAnImportOfNoLoss` | Replaced by `TestALoadCheckNamesMissingRowsAndTellsOfALoss`, and on real processes by `TestARerunUndoesNoSaleAfterARecoveryOfFormat9`. |
+| e2e: `TestADryRunCountsChangesAndMakesNone`, `TestNightlyImportsAddNoRanges`, `TestUndoKeepsTheSalesSince`, `TestACursorIsTrimmedByAFirstImportAndByNoHistory`, `TestWriteTokenImportsWithinItsPrefix`, `TestATokenWithAPrefixGoesOnWithAnUnfinishedStockTake` | `--create` is added where the file has new keys. |
+
+### Exports and restores
+
+- `TestARestoreGivesNoCartTheReceiptsOfAnEarlierOne`: it set Meta.Forgotten by hand, which records nothing. It now forgets by real ticks, across a merge, in formats 10 and 11, and demands exactly the source's count of receipts. The case that was expected to fail is asserted for format 11 only: format 10 cannot show it, and there it equals a longer memory. One case is new.
+- `TestKnownIssueFormat9RestoresTheHalvesOfALateSplitWithOneClock` is now `TestFormat9RestoresTheHalvesOfAnUnrecordedSplitWithTheirOwnClocks`: same body, must pass.
+- Deleted `TestKnownIssueACutoffOfTheLastReleasesBackupTrustsWrongClocks` and `TestACutoffOfTheLastReleasesBackupKeepsWhatWasConfirmedBesideAFarNode`. They gave one input opposite demands. That input is now refused: `TestFormat9NeverRestoresACallersSecondWriteWithoutItsFirst`.
+- archive's `newSource` runs the latest format, not 10. Four test helpers follow the new signature of `OpenHistory`, and four feed mutants follow its text.
+
+### Copies, recoveries and tokens
+
+| Test | Change | Why |
+|---|---|---|
+| Scenarios `recover-refuses-outdated-copy`, `recover-refuses-unchecked-copy` | Deleted | The refusals are gone: every such copy is recovered only with the loss admitted. `only-replica-moves` checks that. |
+| Scenario `only-replica-moves` | Rewritten | A copy no longer serves on `--moved`. It now requires the wait, the question, and that the original freezes. |
+| `known-issue-refused-copy-locks-out-original` | Now the first case of `only-replica-copy-leaves-original-alone`, and passes | Mended |
+| `known-issue-offer-waits-for-a-witness`, `known-issue-crash-after-move-needs-recover` | Now cases of `only-replica-moves`, and pass | Mended; the crash now follows a recovery, since no move serves without one |
+| Scenario `empty-outdated-copy-takes-no-range` | Expects "frozen" for "no replica" | The copy is no member |
+| Scenario `fall-back-past-excuse` | The operator declines the question, where the command refused. Its last excuse must not ask. | The excuse asks |
+| Scenarios `majority-behind-a-partition`, `recover-waits-for-its-disk`, `fork-at-own-address` | `cancel` prints "thaws n1, n2" for "ok" | It asks |
+| `TestAMoveCoversNoLossButTheCopying` | Replaced by `TestAnUnreplicatedCopyLeavesItsOriginalsMarkAlone` | Its subject is deleted |
+| `TestAnOutdatedCopyOfAnOnlyReplicaIsNeitherAdvisedNorRecoveredUnasked` | Replaced by `TestACopyOfAnOnlyReplicaLeavesItsOriginalAloneUntilARecoveryAdmitsTheLoss` | Likewise |
+| `TestANodeFreezesOnlyForATrueSurvivor` | **A known survivor that has met a later run of this node now freezes it.** A stranger still does not. A new case keeps the refusal of an outrun one. | A true survivor has met our successor. This gives up some protection against recovered clones: see [the decision](the-operators-word.md). |
+| `TestProposals`, "two lineages answer" | Expects a freeze; two new cases keep the refusal | `recover` freezes what it can reach |
+| `TestTwoRemovedNodesThatWereAMajorityBecomeUnsure` (expected failure) | Replaced by `TestARevocationFailsWhileTwoRemovedNodesMayNotKnow` | Such nodes do stay sure; `revoke` now fails |
+| `TestARevocationSucceedsOnlyWhenNoNodeCanAcceptTheToken` | Two silent removed nodes now fail it, and both are named if one was given up; four new cases | Stricter |
+| `TestAMajorityThatIsCutOffFromTheDirectoryRefusesARevokedToken` (expected failure) | Replaced by `TestAMajorityThatWasCutOff...OnceItIsBack` | It expected what is not promised. `TestARevocationFailsWhileTwoNodesMayNotKnow` has the promise. |
+| `TestARevocationFailsWhileNodesThatWereGivenUpMayServe` | Also requires that `--wiped` names the nodes and asks | Stricter |
+| The `outdated-copy` row of adminclient's problems_test.go | Deleted | That problem is gone |
+| Mutants `any-copy-counts-as-offered`, `offered-folder-serves-unheard` | Replaced by five new ones | Their code is deleted |
+
+### Formats and listings
+
+| Test | Change, and why |
+|---|---|
+| formats: TestABuildSpeaksItsOwnVersionAndTheOneBefore | Now TestABuildReadsEveryVersionUpToItsOwn: old data is no longer refused. |
+| scenario upgrade-skips-no-release | It required that refusal. Replaced by formats-are-skipped, upgrade-then-the-next-build and upgrade-founded-by-the-new-build. |
+| TestTheLastReleasesCommitCartIsAnInquiry | Its client of format 9 is now refused. Replaced by TestAClientOfFormat10IsServedAndOneOfFormat9IsToldToRebuild. records_test.go greets as this build. |
+| TestTheSkewIsReadFromEveryNode | Lost its case of a d5ea168d node. |
+| TestAClusterOfFormat8ThatWasKilled... | Now TestAnOlderClusterThatWasKilled..., with formats 9 and 10, carts and finalizing. |
+| TestABackupOfTheLastReleaseIsRestored | Now TestTheBackupsOfEarlierReleasesAreRestored, with format 10 too. |
+| TestThePagesOfAKeysHoldsShowOneMoment | No longer expected to fail, and uses the real router.Listing. |
+| TestHoldsAreListedAmongManyThatHaveEnded | Expects the same holds in one page, not four. |
+| TestListingsTurnPages (client) | Its fake node gives the digest. |
+| TestASplitThatIsHalfPublishedLeavesNoGap | Moved from directory to clientapi, and passes. |
+| TestTopologyComesInPages | Its made-up ranges now cover all keys. |
+| TestANodeThatCrashesEndsThoughItsLogIsBlocked | Also requires that the shared log stays blocking. |
+| The simulator's audit | Forgets the ranges of a recovery plan once the operator empties the only folders that took it (seed 83000828 of 1b15e70e). **This loosens a check.** |
+| The simulator's seeds | seed%7 of 3 and 4 upgrade 10 -> 11 (before: to the rehearsal), and 5 upgrades to the rehearsal. |
+
+### The client packages
+
+- e2e's `TestTheMirrorPassesOverLargePlainValues` moved to sdk/test as `TestTheMirrorPassesOverLargePlainValuesAndFollowsChanges`, since the example now imports the
+  package. It keeps its data and its assertion, and also checks a change and a delete that come by the feed.
+- resp's `fake_test.go` gives its node a cluster id and an id window. No assertion changed.
+
+### The runners of faults
+
+The Python audit is deleted. [Its entry](one-fault-runner.md) says what replaced each scenario, and what was lost.

@@ -24,66 +24,54 @@ The machine's host was taking CPU away from both builds in that sitting, and nei
 
 ## Open
 
-[The README](../../README.md#known-issues) lists these, worst first. Many are mended in part, and each page says what remains.
-Eleven more share [the page on histories that look alike](../histories-alike.md).
+[Known issues](../../docs/known-issues.md) lists these for users. Many are mended in part, and each page says what remains.
+Others share [the page on histories that look alike](../histories-alike.md).
 
 - [A corrupt store in `aside/` kept its node from being rebuilt](aside-blocks-rebuild.md)
 - [A backup reused a file that had rotted, and could not be restored](backup-trusts-rotten-file.md)
 - [An overloaded node did ever less, and a busy stop still refuses](busy-stop-refuses.md)
 - [A cart stays held past its ttl while its record's range has no majority](cart-stays-held-without-its-record.md)
 - [A node with many cores and little memory went far beyond `--memory`](cores-overrun-memory.md)
-- [With one replica, a crash just after a move needs `larch recover`](crash-after-move-needs-recover.md)
 - [Carts that fall due in a crowd expire late](crowd-of-carts-expires-late.md)
 - [A node that fell back to its old machine made a majority with an excused one](fall-back-past-excuse.md)
 - [A fast crystal ended a long hold early](fast-oscillator-ends-hold.md)
 - [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](fork-at-own-address.md)
-- [A `CommitCart` that found no cart sells on its repeat](go-refused-commit-sells-on-repeat.md)
 - [The history is cut under a reader that keeps up](history-gives-way.md)
-- [An import took spoiled keys for new products](import-misreads-keys.md)
 - [An import refused a description of several lines that had decimal commas](import-refuses-prices-in-multiline-cell.md)
-- [An import took headings for rows, and rows for a heading](import-takes-headings-for-rows.md)
 - [A planned reboot counts as a crash if its keepers restart](keeper-restart-makes-a-crash.md)
 - [A killed import cannot finish once its ids may be forgotten](late-import-cannot-finish.md)
-- [A Redis library resends a plain write whose reply was lost](library-resends-after-lost-reply.md)
 - [The answers to `status`, `ranges` and `verify` lay outside `--memory`](lists-outgrow-memory.md)
-- [A healthy cluster refused long pipelines of plain writes](long-pipelines-are-refused.md)
 - [A machine that is resumed from an image of its memory trusts its old disk](memory-image.md)
 - [A node that has missed a move takes the others for clones](missed-move-taken-for-clones.md)
 - [Two nodes that start without their disks, one after the other, leave their ranges waiting](mounts-lost-in-turn.md)
 - [Disks that were all but full repeated snapshots, and full ones kept their ranges](no-room-left.md)
-- [With one replica, a node waits after a planned stop until another hears it](offer-waits-for-a-witness.md)
 - [Six faults of early builds were never reproduced](old-sightings.md)
 - [One range can delay others](one-range-delays-others.md)
 - [Holds and ids last longer by the time for which all of their range's machines were off](outage-stops-time.md)
 - [A node that panicked while its standard error was blocked never ended](panic-with-blocked-log-hangs.md)
-- [A pause in a jammed pipeline left it and the node waiting for each other](pause-jams-pipeline.md)
 - [After a power cut to all, one bad page keeps its range waiting](power-cut-with-bad-page-waits.md)
-- [`recover` lost part of a sale, and did not say so](recover-loses-part-of-a-sale.md)
-- [With one replica, a copy that is not believed shuts out its original](refused-copy-locks-out-original.md)
-- [A refused transfer made a missing key answer `WRONGTYPE`](refused-transfer-makes-wrongtype.md)
-- [`token revoke` succeeded while removed nodes went on accepting the token](removed-majority-trusts-token.md)
-- [The rerun of a lost cart is granted a reserve that had been refused](rerun-grants-refused-reserve.md)
 - [An import whose record a recovery had lost started afresh](rerun-without-record-undoes-sales.md)
-- [A restore could have a caller's later command without the earlier](restore-cuts-ranges-out-of-order.md)
-- [A restore missed what had changed in a range's Meta since the base](restore-forgets-longer-id-window.md)
 - [A restore changes the id window, which only `config set` should](restore-lengthens-id-window.md)
-- [After a restore, a part sale under a reused name said `OK` and sold nothing](restore-revives-sale-receipts.md)
 - [Three running nodes held out for entries that nobody had](rollback-after-answering-waits.md)
 - [A volume that was rolled back beside an old copy lost a write](rollback-beside-old-copy.md)
 - [A follower of 256 MiB took 341 while it caught up with large values](slow-follower-overruns-memory.md)
-- [A pipeline of SETs that its library could not send in time applied twice](slow-link-resends-sets.md)
 - [On slow disks, a planned stop ran writes out of time](slow-sync-stop-gives-unknown.md)
 - [Two nodes that were cut off made the Go client give up on a new token](stale-pair-refuses-new-token.md)
 - [Callers without a token could take every place](strangers-use-up-connections.md)
 - [Each merge left a tombstone in memory](tombstones-grow-for-ever.md)
-- [After a split, `Topology` left out a range](topology-has-holes.md)
 - [Two sound nodes wait beside two on old folders](two-against-two.md)
 - [One bad page on each of two nodes stopped every range](two-bad-pages-stop-cluster.md)
 - [A learner that has crashed waits for the dead node that it is to replace](crashed-learner-delays-repair.md)
 - [A restore that is cancelled from elsewhere waits five minutes](cancelled-restore-waits.md)
 - [In two more seeds the cluster does not settle](two-seeds-do-not-settle.md)
 - [The upgrade from format 8 changes an id window, and leaves carts as single holds](upgrade-changes-window-and-carts.md)
-- [`STOCK.HOLDS` on a popular key lists a set of holds that never existed](holds-listing-not-linearizable.md)
+
+These are mended from format 11, and remain until an upgrade is finalized:
+
+- [`recover` lost part of a sale, and did not say so](recover-loses-part-of-a-sale.md)
+- [The rerun of a lost cart is granted a reserve that had been refused](rerun-grants-refused-reserve.md)
+- [A refused transfer made a missing key answer `WRONGTYPE`](refused-transfer-makes-wrongtype.md)
+- [A `CommitCart` that found no cart sells on its repeat](go-refused-commit-sells-on-repeat.md)
 
 ## Now limits
 
@@ -93,6 +81,8 @@ These were narrowed, and what remains of each is now [a limit](../../docs/known-
 - [A command that is dated early can find a name that is past its window](early-date-keeps-name.md)
 - [A library can keep a command through an outage, and send it again after the id window](library-resends-after-window.md)
 - [A very long pipeline can outlast its library's timeout](long-pipeline-outlasts-library.md)
+- [A Redis library resends a plain write whose reply was lost](library-resends-after-lost-reply.md)
+- [A restore could have a caller's later command without the earlier](restore-cuts-ranges-out-of-order.md)
 
 ## Mended
 
@@ -632,3 +622,28 @@ Each page says what is mended, and what stays open.
 - [Ranges wait when both survivors lose power during `larch recover`](survivors-lose-power-in-recover.md)
 - [Tests of deadlines failed on a starved machine](timing-tests-starve.md)
 - [In two seeds a replica stayed recovering](two-seeds-stay-recovering.md)
+
+## Mended since 1b15e70e
+
+Older pages on resends, on copies of an only replica and on the Go client's former carts name code and tests that have since been deleted.
+
+- [With one replica, a crash just after a move needs `larch recover`](crash-after-move-needs-recover.md)
+- [With one replica, a node waits after a planned stop until another hears it](offer-waits-for-a-witness.md)
+- [With one replica, a copy that is not believed shuts out its original](refused-copy-locks-out-original.md)
+- [`token revoke` succeeded while removed nodes went on accepting the token](removed-majority-trusts-token.md)
+- [A healthy cluster refused long pipelines of plain writes](long-pipelines-are-refused.md)
+- [A pause in a jammed pipeline left it and the node waiting for each other](pause-jams-pipeline.md)
+- [A pipeline of SETs that its library could not send in time applied twice](slow-link-resends-sets.md)
+- [An import took spoiled keys for new products](import-misreads-keys.md)
+- [An import took headings for rows, and rows for a heading](import-takes-headings-for-rows.md)
+- [After a restore, a part sale under a reused name said `OK` and sold nothing](restore-revives-sale-receipts.md)
+- [A restore missed what had changed in a range's Meta since the base](restore-forgets-longer-id-window.md)
+- [`STOCK.HOLDS` on a popular key lists a set of holds that never existed](holds-listing-not-linearizable.md)
+- [After a split, `Topology` left out a range](topology-has-holes.md)
+- [An export counted transferred units twice](export-counts-transfers-twice.md)
+- [An undo that was running during a recovery could take back a row that the recovery had lost](undo-runs-across-recovery.md)
+- [`larch verify` passed over carts that were busy](verify-passes-over-busy-carts.md)
+- [An upgrade left a node that neither build would start](upgrade-strands-a-node.md)
+- [After weeks of uptime, a restart was slow and exceeded `--memory`](manifest-outgrows-memory.md)
+- [Pebble's layers could use up the descriptors, and a compaction then spun](layers-exhaust-descriptors.md)
+- [Three usual S3 settings did not work](s3-settings-ignored.md)

@@ -9,4 +9,4 @@
 
 **Tried.** Nothing was built.
 
-**Tests.** `TestAChosenWindowOfTenMinutesIsKept` and `TestACartOfSingleHoldsCanBeEnded` are expected to fail.
+**Tests.** `TestAChosenWindowOfTenMinutesIsKept` is expected to fail. The test of the second row went with `CommitCart` and `ReleaseCart`, which the Go client no longer has.
