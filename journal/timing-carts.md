@@ -33,7 +33,7 @@ and 35.4, 34.4 and 31.4 with ticks, lineages and carts.
 
 In the rest of this page, three nodes and the generator shared four cores and one disk, while the machine's load average was 65 to 105.
 
-[checkouts](../internal/harness/bench/cmd/checkouts/main.go) calls the unnamed `ReserveCart` and then `CommitCart`, and builds against 950f4fe too. It has a million
+The program `checkouts`, whose source is in release 1b15e70e, calls the unnamed `ReserveCart` and then `CommitCart`, and builds against 950f4fe too. It has a million
 products in 48 ranges, Zipf 0.9, one to six lines and open load. The builds alternated three times, on new clusters, with trials of 5 s. Every count was right in all twelve runs.
 The cells are the three p99s in ms.
 
