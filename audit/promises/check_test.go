@@ -170,6 +170,9 @@ func TestACartIsJudgedByWhatItsCallsSaid(t *testing.T) {
 		{lines: 2, repeated: true, commit: client.ErrReleased}:  false,
 		{lines: 2, reserve: client.ErrInsufficient}:             true,
 		{lines: 2, held: 1, reserve: client.ErrInsufficient}:    false,
+
+		{lines: 2, held: 1, reserve: client.ErrUnknown, unreleased: true}: true,
+		{lines: 2, sold: 1, reserve: client.ErrUnknown, unreleased: true}: false,
 	} {
 		if k.sound() != sound {
 			t.Errorf("%+v was judged wrongly", k)

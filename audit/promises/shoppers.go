@@ -161,6 +161,7 @@ type Checkout struct {
 	reserve, commit error
 	lapsed          bool // the cart was released before the sale
 	repeated        bool // and the cart was then reserved again
+	unreleased      bool // the reservation was in doubt, and so is its release
 	lines           int
 	sold, held      int
 }
@@ -194,8 +195,10 @@ func (l *Load) checkout(r *rand.Rand) {
 	release := func() error { return l.client.CartRelease(ctx, cart) }
 	commit := func() error { return l.client.CartCommit(ctx, cart, 1) }
 	err := l.client.CartReserve(reserving, cart, 1, ttl, lines...)
-	if inDoubt := err != nil && (unsure(err) || reserving.Err() != nil); inDoubt && release() != nil {
-		return
+	if inDoubt := err != nil && (unsure(err) || reserving.Err() != nil); inDoubt {
+		failure := release()
+		k.unreleased = failure != nil
+		l.judge("P53", "cart-release-refused", failure == nil || unsure(failure), "%s at %v: %v", cart, now(), failure)
 	}
 	if twist == "repeat" && err == nil {
 		if release() != nil {
@@ -234,7 +237,7 @@ func (l *Load) checkout(r *rand.Rand) {
 func (k Checkout) sound() bool {
 	switch {
 	case k.reserve != nil:
-		return k.sold == 0 && k.held == 0
+		return k.sold == 0 && (k.held == 0 || k.unreleased)
 	case k.repeated:
 		return false
 	case k.commit != nil:
