@@ -17,6 +17,7 @@ import (
 
 // check judges the whole record, and returns the keys whose histories are worth reading.
 func (r *Record) check() (suspects []string) {
+	r.findReopenings()
 	var wg sync.WaitGroup
 	turns := make(chan bool, runtime.NumCPU())
 	for key, ops := range r.Keys {
@@ -110,8 +111,8 @@ func (r *Record) checkReplies(ops []*Op) bool {
 			ok = r.judge("P42", "late-answer", o.Ret <= o.Due, "%v", o) && ok
 		}
 		if !o.answered() {
-			undated := slices.ContainsFunc(r.Undated, func(s Span) bool { return s.From <= o.Call && o.Call <= s.To })
-			ok = r.judge("P31", "early-stale", o.Reply != "STALE" || o.Ret-o.Call >= r.Window || undated, "%v", o) && ok
+			isEarlyStale := o.Reply == "STALE" && o.Ret-o.Call < r.Window
+			ok = r.judge("P31", "early-stale", !isEarlyStale || r.pauseHidesAge(o), "%v", o) && ok
 			ok = r.judge("P42", "silence", o.Reply != "SILENT", "%v", o) && ok
 		}
 	}

@@ -27,6 +27,8 @@ import (
 
 // A Node is one process. Its first port is also its group, by which the firewall knows its connections.
 type Node struct {
+	pausedAt atomic.Int64 // by now, when its latest pause began
+
 	name, data     string
 	cluster        *Cluster
 	port           int
@@ -212,8 +214,14 @@ func (c *Cluster) kill(nodes ...*Node) { c.stop(syscall.SIGKILL, nodes...) }
 func (c *Cluster) pause(paused bool, nodes ...*Node) {
 	for _, n := range nodes {
 		n.harms.Add(1)
-		n.paused.Store(paused)
+		wasPaused := n.paused.Swap(paused)
+		if paused && !wasPaused {
+			n.pausedAt.Store(int64(now()))
+		}
 		n.process.Signal(map[bool]syscall.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}[paused])
+		if wasPaused && !paused {
+			c.notePause(n.name, Span{time.Duration(n.pausedAt.Load()), now()})
+		}
 	}
 }
 

@@ -46,7 +46,8 @@ func shrink(value string) string {
 
 type redisConn struct {
 	net.Conn
-	in *bufio.Reader
+	in      *bufio.Reader
+	backlog Span // see Op.Backlog
 }
 
 // errTurnedAway is what a connection gets beyond a node's limit, as when many have waited through its pause.
@@ -120,7 +121,7 @@ func (n *Node) dialAs(token string) (redisConn, error) {
 	if n.cluster.certs != "" {
 		conn = tls.Client(conn, n.cluster.trust())
 	}
-	c := redisConn{conn, bufio.NewReader(conn)}
+	c := redisConn{Conn: conn, in: bufio.NewReader(conn)}
 	if token != "" && c.ask("AUTH", token) != "OK" {
 		return c, errors.New("the token was refused")
 	}
@@ -199,7 +200,7 @@ func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, rep
 		} else if err != nil {
 			reply = "BROKEN"
 		}
-		o := &Op{Words: words, Call: call, Ret: now(), Via: "redis-" + n.name}
+		o := &Op{Words: words, Call: call, Ret: now(), Via: "redis-" + n.name, Backlog: c.backlog}
 		if len(commands) > 1 {
 			o.Pipe, o.Seq = pipe, i+1
 		}
@@ -210,6 +211,9 @@ func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, rep
 			o.Reply = flat(reply)
 		}
 		ops, replies = append(ops, o), append(replies, reply)
+	}
+	if len(out) > backlogBytes {
+		c.backlog = Span{call, now()}
 	}
 	if err == nil {
 		select {

@@ -92,9 +92,7 @@ var allFaults = []Fault{
 	{"pause-all", "P40", func(s Stage) { s.on(s.all(), s.waiting(1, 14)).Pause() }},
 	{"sleep-through-outage", "P40", func(s Stage) { s.on(s.few, s.waiting(2, 12)).SleepThroughOutage() }},
 	{"sleep-through-long-outage", "P18 P20 P40", func(s Stage) { // of over two id windows, if they are short
-		from := now()
 		s.on(s.few, s.waiting(22, 26)).SleepThroughOutage()
-		s.Undated = append(s.Undated, Span{from, now()})
 	}},
 	{"cut", "P6 P7", func(s Stage) { s.on(s.few, s.serving("P39", "cut"), s.waiting(2, 15)).Partition() }},
 	{"deaf", "P6", func(s Stage) { s.on(s.few, s.serving("P39", "deaf"), s.waiting(2, 8)).Deafen() }},

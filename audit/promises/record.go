@@ -21,7 +21,8 @@ type Op struct {
 	Call, Ret time.Duration
 	Due       time.Duration // when it had to be answered by, if its node ran freely
 	Via       string
-	Pipe, Seq int // its pipeline, and its place there from 1
+	Pipe, Seq int  // its pipeline, and its place there from 1
+	Backlog   Span // when its Redis connection last had more than backlogBytes under way, if ever
 }
 
 func (o *Op) is(verbs ...string) bool { return slices.Contains(verbs, o.Words[0]) }
@@ -106,7 +107,7 @@ type Record struct {
 	Tallies map[string]*Tally
 	Calm    []Span              // when the cluster was healthy and no fault was under way
 	Stalled []Span              // when no majority could write to its disks, though reads were answered
-	Undated []Span              // when a node slept through a long outage, after which docs/time.md allows an early STALE
+	Pauses  []Pause             // those of at least shortestStandstill
 	Cases   map[string]int      // by promise
 	Broken  map[string][]string // examples, by "promise kind"
 }

@@ -1,12 +1,14 @@
 package gate
 
 import (
+	"errors"
 	"io"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/ticks"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
@@ -166,4 +168,26 @@ func TestAWriteThatWaitedOutAPauseBehindAFullSocketIsStale(t *testing.T) {
 	if got := Of(server).Verdict(command.Unavailable, Of(server).Arrival().OfLastByte()); got != command.Stale {
 		t.Errorf("the verdict is %v", got)
 	}
+}
+
+// The node sees the same bytes here as in the test above, but the last one is sent only after it has woken.
+func TestAYoungWriteBehindTheBacklogOfAPauseInvitesARetry(t *testing.T) {
+	p := newPort(t)
+	p.tick(1)
+	client, server := p.dial(), p.accept()
+	p.send(client, server, 2*fewBytes)
+	p.pass(25 * time.Hour)
+	p.pulse()
+	_, err := io.ReadFull(server, make([]byte, 2*fewBytes))
+	must(t, err)
+	p.pass(ticks.PulsePeriod)
+	p.pulse()
+	p.send(client, server, 1)
+	_, err = io.ReadFull(server, make([]byte, 1))
+	must(t, err)
+	var shown error
+	if Of(server).Verdict(command.Unavailable, Of(server).Arrival().OfLastByte()) == command.Stale {
+		shown = errors.New("a write that had just been sent is stale")
+	}
+	knownissue.Expect(t, "young-write-gets-stale", shown)
 }

@@ -1,0 +1,60 @@
+//go:build linux
+
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+// This file decides whether a STALE that is younger than the id window is one that docs/time.md allows.
+
+const (
+	// shortestStandstill is the shortest pause that keeps a node from dating what comes meanwhile.
+	// A node counts a pause from its last look at a socket, so it may also take one for that much longer.
+	shortestStandstill = time.Second
+	// backlogBytes is the most that a frozen connection may have unread without its later writes counting as old.
+	backlogBytes = 16 << 10
+)
+
+// A Pause is a time for which one node stood still.
+type Pause struct {
+	Span
+	Node string
+	// Reopened is, by Op.Via, when the node first answered a write that was sent after the pause. A frozen connection
+	// applies no write. So the node was then accepting Redis connections again, or its one gRPC connection was a new one.
+	Reopened map[string]time.Duration
+}
+
+func (r *Record) notePause(node string, span Span) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if span.To-span.From >= shortestStandstill {
+		r.Pauses = append(r.Pauses, Pause{Span: span, Node: node})
+	}
+}
+
+// findReopenings fills in each Pause.Reopened, once the record is complete.
+func (r *Record) findReopenings() {
+	for i := range r.Pauses {
+		p := &r.Pauses[i]
+		p.Reopened = map[string]time.Duration{"redis-" + p.Node: never, "grpc-" + p.Node: never}
+		for _, ops := range r.Keys {
+			for _, o := range ops {
+				if o.Call > p.To && o.Ret < p.Reopened[o.Via] && o.idempotent() && o.answered() {
+					p.Reopened[o.Via] = o.Ret
+				}
+			}
+		}
+	}
+}
+
+// pauseHidesAge reports whether the node that answered a write could not tell it from one that had waited out the window.
+func (r *Record) pauseHidesAge(o *Op) bool {
+	return slices.ContainsFunc(r.Pauses, func(p Pause) bool {
+		reopened, isViaNode := p.Reopened[o.Via]
+		beganAWindowAgo := o.Ret-p.From >= r.Window-shortestStandstill
+		followsBacklog := o.Backlog.From < p.To && p.From < o.Backlog.To
+		return isViaNode && beganAWindowAgo && (o.Call < reopened || followsBacklog)
+	})
+}

@@ -1,0 +1,36 @@
+# A node that has stood still for an id window can answer a young write with `STALE`
+
+**Open.** It is the price of [the fix for a late `TRYAGAIN`](late-tryagain-invites-double.md). No count is wrong, but the caller is told not to retry a write that it could have retried.
+
+**Found by** the recorder's fault `sleep-through-long-outage`, with a window of 10 s. An independent review traced it, and found that `long-pause` shows it too.
+
+**How it showed.** Writes that were sent to the paused node in its last ten seconds got `STALE`, which the manual allowed. So did gRPC writes that were sent up to two seconds *after* it had woken,
+which it did not: 2 in one run, and 56 in a run of three pauses. That run had 89 such Redis writes too, which were not traced one by one.
+A connection that is made before the woken node has emptied its accept queue counts as having waited since the pause began.
+
+**Cause.** When a gate freezes with over 16 KiB unread, all later bytes of its connection count as having come when the pause began (`Gate.blocked`). The recorder has one gRPC connection to each node.
+A build that logged its sightings found 205 to 241 KB in that socket on waking. In the one pause that `ss` watched, the socket was indeed full: its memory was over its limit, it advertised no window, and it had dropped 20 packets.
+The connection stays open for about a second more, so that it can be drained.
+
+**Why the node cannot tell.** These two histories leave it the same bytes at the same times.
+
+| The write is young | The write is old |
+|---|---|
+| The socket fills during the pause. The node wakes and reads it all. Half a second later the caller sends a new write. | The socket fills during the pause, and a repeat waits behind it on the caller's machine for the whole window. The node wakes and reads. The packet that reopens the window is lost or slow, and the repeat comes half a second later. |
+
+In the second, `TRYAGAIN` would invite a retry whose first copy may have been applied and forgotten. So both get `STALE`.
+
+**What was weighed.** None of these was built.
+
+| Option | Why not |
+|---|---|
+| End the doubt once the socket has been empty for a while | A sender that has met a closed window or a loss backs off for up to two minutes, and the connection is closed by then. |
+| Close the connection at once | A library then sends what it had kept on a new connection, where it looks new and can count twice. |
+| End the doubt when an HTTP/2 ping comes back | That shows only that the sender's kernel has nothing older. Its library or a proxy may, and Redis has no such ping. |
+| Ask the kernel whether the window had closed, and not guess from 16 KiB | This would spare some Redis connections: four had 18 to 21 KB waiting and about 105 KB of window left. It would not spare a full socket. Old kernels do not say, and a reader that wakes before the pulse has reopened the window before anyone looks. A wrong "not full" counts a write twice, and a wrong "full" costs a look-up. |
+
+**Tests.** `TestAYoungWriteBehindTheBacklogOfAPauseInvitesARetry` is expected to fail. Its twin is `TestAWriteThatWaitedOutAPauseBehindAFullSocketIsStale`.
+The recorder [excuses such an answer](../../audit/promises/pauses.go) only from the Redis port or gRPC of a node whose pause began a window earlier, and only until that node has answered a new write
+in the same way, or on a Redis connection that had a backlog in the pause. It does not measure the backlog of its gRPC connection.
+
+**Wrong guess.** That the outage of the other nodes mattered. Any pause of a window will do.
