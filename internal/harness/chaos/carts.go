@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/larchkv/larch/internal/harness/check"
 	"github.com/larchkv/larch/internal/harness/shoppers"
 )
 
@@ -13,8 +14,9 @@ func (r *run) judgeShops(ctx context.Context, healthyAt time.Time) error {
 	sleep(ctx, time.Until(healthyAt.Add(shoppers.LongestTTL+expiryLimit)))
 	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
 	defer cancel()
+	doubt := r.takeDoubt()
 	for _, shop := range r.shops {
-		verdicts, history, err := shop.Judge(ctx, time.Duration(r.doubtFrom.Load()))
+		verdicts, history, err := shop.Judge(ctx, doubt)
 		if err != nil {
 			return err
 		}
@@ -26,4 +28,21 @@ func (r *run) judgeShops(ctx context.Context, healthyAt time.Time) error {
 	}
 	r.shops = nil
 	return nil
+}
+
+// noteLossyRecovery follows the confirmation of a recovery that admits to a possible loss.
+func (r *run) noteLossyRecovery() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.doubt.NoteRecovery(time.Since(r.ledger.began))
+}
+
+// takeDoubt returns the doubt of the shops so far. The cluster is healthy, so no cart of a later shop was open at any
+// recovery so far.
+func (r *run) takeDoubt() check.Doubt {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	doubt := r.doubt
+	r.doubt.LossFrom = 0
+	return doubt
 }

@@ -80,11 +80,11 @@ type run struct {
 	shops   []*traffic.Shop // that have yet to be judged
 
 	mu     sync.Mutex
-	split  []string // the keys of acknowledged splits
-	merged []string // and of acknowledged merges
+	split  []string    // the keys of acknowledged splits
+	merged []string    // and of acknowledged merges
+	doubt  check.Doubt // of the shops that have yet to be judged
 
 	boundaries atomic.Int64 // counts those that were made to be merged away
-	doubtFrom  atomic.Int64 // see check.CartOptions
 }
 
 // Run returns a report, which it also keeps up to date in cfg.Dir, or an error if it could not begin.

@@ -157,7 +157,7 @@ func (s *injection) runRecover(lost ...*member) (gaveUp bool) {
 			confirmed := !slices.ContainsFunc(p.GivenUp, isAway)
 			gaveUp = gaveUp || confirmed && p.Plan != nil
 			if confirmed && p.AdmitsLoss() {
-				s.doubtFrom.CompareAndSwap(0, int64(time.Since(s.ledger.began)))
+				s.noteLossyRecovery()
 			}
 			return confirmed
 		},

@@ -121,10 +121,6 @@ func (c cart) runInDoubt(o *cartOp) (outcomes []cartOutcome) {
 	case op == command.CartRelease && c.state == command.NoCart:
 		return c.lost().answers(command.Lost)
 	case op == command.CartCommit || op == command.CartSell:
-		skipsVersion := op == command.CartSell && o.Command.N > c.tried && o.Command.N-1 > c.version
-		if skipsVersion && c.state == command.CartOpen {
-			outcomes = c.spent(o, command.Lost).answers(command.Lost)
-		}
 		for _, outcome := range c.run(o) {
 			if outcome.code == command.NoHold || outcome.code == command.Mismatch {
 				outcomes = append(outcomes, cartOutcome{outcome.cart, command.Lost})
@@ -132,6 +128,16 @@ func (c cart) runInDoubt(o *cartOp) (outcomes []cartOutcome) {
 		}
 	}
 	return outcomes
+}
+
+// refuseSkippedVersion returns the further way in which a part sale can go if its cart was open at a recovery.
+// The version that its caller has skipped may have been lost.
+func (c cart) refuseSkippedVersion(o *cartOp) []cartOutcome {
+	skipsVersion := o.Command.N > c.tried && o.Command.N-1 > c.version
+	if o.Command.Op == command.CartSell && c.state == command.CartOpen && skipsVersion {
+		return c.spent(o, command.Lost).answers(command.Lost)
+	}
+	return nil
 }
 
 // lost returns a cart that has not ended as a recovery leaves it, if it cannot prove the cart sound.

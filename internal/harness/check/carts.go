@@ -27,9 +27,23 @@ type CartOptions struct {
 	// Quiet is a time by which every command of unknown outcome has taken effect or never will,
 	// and every cart and hold is past its ttl on a healthy cluster.
 	Quiet time.Duration
-	// DoubtFrom, unless it is zero, is when an operator first confirmed a recovery that admitted to a possible loss.
-	// From then on a cart may be lost. The history must have lost nothing in fact, so the counts are judged as ever.
+	Doubt
+}
+
+// Doubt says when an operator confirmed recoveries that admitted to a possible loss. A zero time stands for none.
+// The history must have lost nothing in fact, so the counts are judged as ever.
+type Doubt struct {
+	// DoubtFrom is the first such recovery of the cluster. From then on, a range need not vouch for a cart or a version
+	// that it has not seen.
 	DoubtFrom time.Duration
+	// LossFrom is the first since the history began. Only a cart that was open at a recovery can be lost, or lack a
+	// version, so earlier recoveries do not excuse that.
+	LossFrom time.Duration
+}
+
+// NoteRecovery takes the time at which such a recovery is confirmed.
+func (d *Doubt) NoteRecovery(at time.Duration) {
+	d.DoubtFrom, d.LossFrom = cmp.Or(d.DoubtFrom, at), cmp.Or(d.LossFrom, at)
 }
 
 // Carts judges a history of commands on carts and adjustments, and on the stock keys that those name. The keys must

@@ -110,18 +110,20 @@ func TestACartIsJudgedHoweverOftenItWasRetried(t *testing.T) {
 func TestCartsAllowsALostCartOnlyAfterARecoveryAndOnlyIfItSoldNothing(t *testing.T) {
 	line := string(command.AppendLines(nil, command.Line{Key: "a", Quantity: 2}))
 	commit, lost := command.Command{Op: command.CartCommit, N: 1}, command.Result{Code: command.Lost}
+	whileOpen := Doubt{1500 * time.Millisecond, 1500 * time.Millisecond}
 	for _, c := range []struct {
-		name      string
-		doubtFrom time.Duration
-		repeat    command.Result
-		onHand    int64
-		isSound   bool
+		name    string
+		doubt   Doubt
+		repeat  command.Result
+		onHand  int64
+		isSound bool
 	}{
-		{"the cart is lost", 1500 * time.Millisecond, lost, 5, true},
-		{"there was no recovery", 0, lost, 5, false},
-		{"the recovery came later", 2500 * time.Millisecond, lost, 5, false},
-		{"the lost cart has sold", 1500 * time.Millisecond, lost, 3, false},
-		{"the lost cart sells on a repeat", 1500 * time.Millisecond, command.Result{}, 3, false},
+		{"the cart is lost", whileOpen, lost, 5, true},
+		{"there was no recovery", Doubt{}, lost, 5, false},
+		{"the recovery came before this history", Doubt{DoubtFrom: 1}, lost, 5, false},
+		{"the recovery came later", Doubt{2500 * time.Millisecond, 2500 * time.Millisecond}, lost, 5, false},
+		{"the lost cart has sold", whileOpen, lost, 3, false},
+		{"the lost cart sells on a repeat", whileOpen, command.Result{}, 3, false},
 	} {
 		ops := []Op{
 			{Key: "a", Command: command.Command{Op: command.StockAdd, ID: "1", N: 5}},
@@ -134,7 +136,7 @@ func TestCartsAllowsALostCartOnlyAfterARecoveryAndOnlyIfItSoldNothing(t *testing
 			ops[i].Call = time.Duration(i) * time.Second
 			ops[i].Return = ops[i].Call + time.Millisecond
 		}
-		err := Carts(ops, CartOptions{IDWindow: time.Hour, Quiet: time.Hour, DoubtFrom: c.doubtFrom}).Err()
+		err := Carts(ops, CartOptions{IDWindow: time.Hour, Quiet: time.Hour, Doubt: c.doubt}).Err()
 		if (err == nil) != c.isSound {
 			t.Errorf("%s: got %v", c.name, err)
 		}

@@ -18,8 +18,8 @@ type cartSearch struct {
 	keys    []string
 	pending uint64 // a bit for each op that may take effect now
 	guesses map[guess]bool
-	// inDoubt says that the search has passed CartOptions.DoubtFrom.
-	inDoubt bool
+	// inDoubt and mayBeLost say that the search has passed Doubt.DoubtFrom and Doubt.LossFrom.
+	inDoubt, mayBeLost bool
 }
 
 // guess is a state of the cart, and a bit for each pending op that has had its answer on the way to that state.
@@ -39,6 +39,7 @@ type cartEvent struct {
 // The kinds of event, in the order in which those of one moment are taken.
 const (
 	doubtBegan = iota
+	lossBegan
 	opSent
 	ttlPassed
 	opEnded
@@ -150,6 +151,9 @@ func (s *cartSearch) events(opts CartOptions) (events []cartEvent) {
 	if opts.DoubtFrom != 0 {
 		events = append(events, cartEvent{opts.DoubtFrom, doubtBegan, 0})
 	}
+	if opts.LossFrom != 0 {
+		events = append(events, cartEvent{opts.LossFrom, lossBegan, 0})
+	}
 	for i, o := range s.ops {
 		end := o.Return
 		if o.inDoubt() {
@@ -168,6 +172,8 @@ func (s *cartSearch) take(e cartEvent) {
 	switch bit := uint64(1) << e.op; e.kind {
 	case doubtBegan:
 		s.inDoubt = true
+	case lossBegan:
+		s.mayBeLost = true
 	case opSent:
 		s.pending |= bit
 	case opEnded:
@@ -197,7 +203,7 @@ func (s *cartSearch) close(now time.Duration) {
 		if g.state == command.CartOpen && now >= g.deadline {
 			reach(guess{g.ended(command.CartExpired), g.answered})
 		}
-		if g.state == command.CartOpen && s.inDoubt {
+		if g.state == command.CartOpen && s.mayBeLost {
 			reach(guess{g.lost(), g.answered})
 		}
 		for i := range s.ops {
@@ -217,6 +223,9 @@ func (s *cartSearch) step(g guess, i int, reach func(guess)) {
 		outcomes := g.run(o)
 		if s.inDoubt {
 			outcomes = append(outcomes, g.runInDoubt(o)...)
+		}
+		if s.mayBeLost {
+			outcomes = append(outcomes, g.refuseSkippedVersion(o)...)
 		}
 		for _, outcome := range outcomes {
 			if o.Status == command.Done && outcome.code == o.Result.Code {

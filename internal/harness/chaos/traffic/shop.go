@@ -77,8 +77,7 @@ func (s *Shop) SplitKey() string {
 }
 
 // Judge audits a closed shop, and judges its history. The cluster must have been healthy for longer than any ttl.
-// For doubtFrom, see check.CartOptions.
-func (s *Shop) Judge(ctx context.Context, doubtFrom time.Duration) (*check.Report, []check.Op, error) {
+func (s *Shop) Judge(ctx context.Context, doubt check.Doubt) (*check.Report, []check.Op, error) {
 	quiet := s.now()
 	defer s.hangUp()
 	for _, round := range s.scripts.Audit() {
@@ -89,7 +88,7 @@ func (s *Shop) Judge(ctx context.Context, doubtFrom time.Duration) (*check.Repor
 			return nil, nil, err
 		}
 	}
-	opts := check.CartOptions{IDWindow: s.cfg.IDWindow, Quiet: quiet, DoubtFrom: doubtFrom}
+	opts := check.CartOptions{IDWindow: s.cfg.IDWindow, Quiet: quiet, Doubt: doubt}
 	return check.Carts(s.history, opts), s.history, nil
 }
 

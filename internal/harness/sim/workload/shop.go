@@ -25,7 +25,7 @@ type Shop struct {
 	// unanswered are the commands that are under way, in the order in which they were sent.
 	unanswered []*check.Op
 	quiet      time.Duration // when the audit began
-	doubtFrom  time.Duration
+	doubt      check.Doubt
 }
 
 // NewShop returns a shop that uses the workload's clients.
@@ -47,7 +47,7 @@ func (s *Shop) BeginAudit() {
 }
 
 // AllowLostCarts notes that the operator has just confirmed a recovery which admits to a possible loss.
-func (s *Shop) AllowLostCarts() { s.doubtFrom = cmp.Or(s.doubtFrom, s.w.c.Now()) }
+func (s *Shop) AllowLostCarts() { s.doubt.NoteRecovery(s.w.c.Now()) }
 
 // Check judges the history. A command that is still under way counts as of unknown outcome.
 func (s *Shop) Check() error {
@@ -58,7 +58,7 @@ func (s *Shop) Check() error {
 	}
 	quiet := cmp.Or(s.quiet, s.w.c.Now()+time.Hour) // without an audit, nothing was read after carts had to end
 	report := check.Carts(history, check.CartOptions{
-		IDWindow: s.w.c.Config.Host.IDWindow, Quiet: quiet, DoubtFrom: s.doubtFrom,
+		IDWindow: s.w.c.Config.Host.IDWindow, Quiet: quiet, Doubt: s.doubt,
 	})
 	if isAudited := s.quiet != 0 && s.Visits == 0; isAudited && report.Err() == nil {
 		report.Of(check.NothingHeld).Require(1)
