@@ -186,6 +186,7 @@ func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, rep
 	if _, err = c.Write(out); err == nil && hello != nil {
 		_, err = c.read()
 	}
+	progressAt := call // a pipeline is slowed, and not refused, for as long as its commands succeed
 	for i, words := range commands {
 		var reply any
 		if err == nil {
@@ -205,10 +206,13 @@ func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, rep
 			o.Pipe, o.Seq = pipe, i+1
 		}
 		if n.undisturbed(harms) {
-			o.Due = call + answerWithin
+			o.Due = progressAt + answerWithin
 		}
 		if _, list := reply.([]any); !list || !o.is("RANGE", "MGET", "CART.GET") {
 			o.Reply = flat(reply)
+		}
+		if o.answered() {
+			progressAt = o.Ret
 		}
 		ops, replies = append(ops, o), append(replies, reply)
 	}
