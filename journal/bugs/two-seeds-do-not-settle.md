@@ -32,8 +32,7 @@ The node rightly froze when it had opened its folder, but the simulator's operat
 Seed 81005349 of `6d91f669` was [a needless wait for a ticket](excuse-outwaits-distant-keeper.md).
 Seed 83000828 of `587fcdb9` is the simulator's mistake. Its trace shows a plan that took effect on one node alone, which the operator then emptied. All five nodes settle on the ranges from before, and the audit still expected the plan's.
 It now forgets them as the operator empties the last folder that has them. That also mends seed 286 of a later commit, which had the same story. It has no scenario.
-Seed 84002651 of `1b15e70e` is traced, and open. n3 ran for half a second on a clone of its folder, and then fell back to its old machine. n1 had met the clone's incarnation, and n2 had not.
-So n1 and n3 refuse each other for their histories, while n2 hears both, and nothing settles that. The cluster serves through n2 until n2's disk crawls. It has no scenario.
+Seed 84002651 of `1b15e70e` is [a brief clone that divides two nodes](brief-clone-divides-two-nodes.md), and then a crawling disk on the third.
 Seed 85003076 has two faults at once, like 79010161: one node's disk crawls while another finds a damaged page.
 Seeds 85003125 and 85004490 were [a node that neither build would start](upgrade-strands-a-node.md).
 

@@ -38,10 +38,13 @@ func (d *Directory) succeed(n Node, p Profile, done func(Welcome, error)) {
 // offerReplacement answers a member whose folder we will never hear. If an empty folder could take its place, it is
 // told that it may become one. A clone that has run apart may do so only at the address on record. Anywhere else it is
 // most likely a staging node with the wrong --join, and its original may merely be rebooting.
+//
+// No offer is made while a replica of ours cannot vote without that member's answer. Other nodes may still hear the
+// folder that we refuse, so the reads of doWithout may succeed only because that folder is part of their majority.
 func (d *Directory) offerReplacement(p Profile, why error, done func(Welcome, error)) {
 	n, known := d.Fleet().Node(p.Node)
 	refusal := d.refusal(p, why)
-	if !known || n.Addr != p.Addr && d.ranApart(p) {
+	if !known || n.Addr != p.Addr && d.ranApart(p) || d.cfg.AwaitsAnswerFrom(p.Node) {
 		done(refusal, nil)
 		return
 	}

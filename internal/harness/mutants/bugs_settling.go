@@ -13,6 +13,9 @@ var _ = register([]bug{
 	{name: "recovering-witness-stops-the-range", edits: []edit{
 		{"cluster/directory/incarnations.go", "&& d.cfg.AwaitsAnswerFrom(node)", "&& false"},
 	}},
+	{name: "recovering-witness-replaces-the-folder", edits: []edit{
+		{"cluster/directory/succession.go", " || d.cfg.AwaitsAnswerFrom(p.Node)", ""},
+	}},
 	{name: "frozen-node-vouches-at-once", edits: []edit{
 		{"cluster/recovery/proposal.go", "min(c.silenceOf(p.silent), s.watched)", "c.silenceOf(p.silent)"},
 		{"cluster/recovery/watch.go", "case len(s.Unready) > 0:", "case false:"},
