@@ -178,6 +178,11 @@ func (s *segments) recycle() error {
 	if s.next() > s.writing.Load()+1 || s.noNewSpare.Load() {
 		return nil
 	}
+	return s.makeSpare()
+}
+
+// makeSpare adds a segment of zeros, unless the disk lacks the room.
+func (s *segments) makeSpare() error {
 	if err := s.zero(s.sparePath()); err != nil {
 		_ = s.cfg.FS.Remove(s.sparePath()) // it may never have been made, and the next attempt replaces it
 		if room.Shortage(err) {

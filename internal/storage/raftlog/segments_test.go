@@ -34,3 +34,40 @@ func TestOnlyAShortageIsOverlookedWhenASpareIsMade(t *testing.T) {
 		}
 	}
 }
+
+// A sync that lengthens its file must write metadata too. Package datadir appends a batch before it starts a new log.
+func TestANewLogsFirstBatchGoesIntoASegmentOfFullSize(t *testing.T) {
+	const wantBytes = 4 * pageBytes // more than a padded batch
+	for name, test := range map[string]struct {
+		spareErr, want error
+		isFullSize     bool
+	}{
+		"a sound disk":   {isFullSize: true},
+		"a full disk":    {spareErr: syscall.ENOSPC},
+		"a failed write": {spareErr: syscall.EIO, want: syscall.EIO},
+	} {
+		f := newFixture(t, 1)
+		f.process = f.Spawn(0)
+		cfg := f.config()
+		cfg.SegmentBytes = wantBytes
+		cfg.FS = f.disk.Mount(func(op disk.Op, path string) error {
+			if op == disk.Write && strings.HasSuffix(path, "spare") {
+				return test.spareErr
+			}
+			return nil
+		})
+		log, _, err := Open(cfg)
+		must(t, err)
+		log.NewRange(1, 1, EntryID{}, Normal)
+		if err := log.Start(func(uint64) {}); !errors.Is(err, test.want) {
+			t.Fatalf("%s: the log started with %v, want %v", name, err, test.want)
+		} else if err != nil {
+			continue
+		}
+		info, err := log.segments.get(log.Head()).Stat()
+		must(t, err)
+		if log.Serial() != 1 || (info.Size() == wantBytes) != test.isFullSize {
+			t.Errorf("%s: the log has %d batches in a segment of %d bytes", name, log.Serial(), info.Size())
+		}
+	}
+}
