@@ -50,7 +50,7 @@ Those proportions say nothing of practice, where a recovery loses the last momen
 - We meant to let an expiry cut in on the check. Its write frees the line, which destroys the second kind of evidence.
 - Format 10 notes a gap in every range that a recovery founds, even one that lost nothing. That was harmless while doubt only added inference. Now it would end carts, so format 11 notes none there.
 
-An independent review on real processes then found four more, which that exhaustive test could not, since its caller repeats everything and it has one recovery:
+An independent review on real processes then found five more, which that exhaustive test could not, since its caller repeats everything and it has one recovery:
 
 - **A caller repeats only its last command.** A reserve of version 2 was lost from record and keys alike. The part sale of version 3 was accepted on version 1's lines, and the commit
   sold 57 units in place of 2. Versions may skip numbers, so refusing every skip would fail sound carts for a day. Only a cart that was open at the gap is refused, until a reserve is granted.
@@ -59,6 +59,8 @@ An independent review on real processes then found four more, which that exhaust
   which hides units but sells none that are not there.
 - **A second recovery, and a finalize after a recovery, took the cart's own sales for lost ones**, and ended sound carts. We had kept the earliest time with the latest label. A doubt now keeps both
   pairs, and a record from format 10 knows its own sales by their times. After a third recovery some own sales are still taken for lost, which ends the cart with the error.
+- **A mend that came after 15 minutes found nothing**, and a half sale stayed unnamed. That time was the holding of the floor. A key's list of sales says the same for as long as the gap counts,
+  so it now decides for the whole id window. Holding the floor until a mend reports that it is done would have needed a new command, and would bar merges for ever if nobody ran it.
 
 ## What stays
 

@@ -51,10 +51,7 @@ func (m *Machine) listCarts(start string, c *command.Command) (result command.Re
 	default:
 		err = m.trees.ScanSince(bounds, m.clockBefore(since), visit)
 	}
-	if m.meta.FloorHeldUntil != 0 {
-		result.N = int64(max(m.meta.Floor, 1))
-	}
-	if beyond {
+	if result.N = int64(m.mayLackSalesSince()); beyond {
 		result.More, result.Value = true, string(next.Append(nil))
 	}
 	return result, errors.Join(err, malformed)

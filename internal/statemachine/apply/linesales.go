@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"cmp"
+
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -75,14 +77,37 @@ func (m *Machine) putMemo(key, cart string, memo lineMemo) {
 	m.dedup.NoteNew(m.name)
 }
 
-// listsSalesSince returns a key's Shelf.ListsSince.
+// listsSalesSince returns a key's Shelf.ListsSince. Format 10 has one only while the floor is held. From format 11 it lasts
+// for as long as the gap counts, so a mend may come late. A range that began empty has no count to take a sale from.
 func (m *Machine) listsSalesSince(key string) command.LogicalTime {
-	switch lostAfter := m.meta.LostAfter(key, 0); {
-	case m.meta.FloorHeldUntil == 0 || lostAfter == 0:
-		return 0
-	case m.meta.RemembersSince(key, m.clockBefore(m.meta.Floor)): // a sale that was on its way is earlier than the gap
-		return max(m.meta.Floor, 1)
-	default:
-		return max(m.meta.Floor, lostAfter)
+	lostAfter, floor := m.meta.LostAfter(key, 0), m.meta.Floor
+	if m.meta.FloorHeldUntil == 0 {
+		if beganEmpty := lostAfter == 1; beganEmpty || m.meta.Format < formats.V11 {
+			return 0
+		}
+		floor = floorAt(lostAfter)
 	}
+	switch {
+	case lostAfter == 0:
+		return 0
+	case m.meta.RemembersSince(key, m.clockBefore(floor)): // a sale that was on its way is earlier than the gap
+		return max(floor, 1)
+	default:
+		return max(floor, lostAfter)
+	}
+}
+
+// mayLackSalesSince returns the earliest time at which a sale may have been decided that the range has lost, or zero if
+// it cannot tell of any.
+func (m *Machine) mayLackSalesSince() (since command.LogicalTime) {
+	if m.meta.FloorHeldUntil != 0 {
+		since = max(m.meta.Floor, 1)
+	}
+	for _, gap := range m.meta.Gaps {
+		counts := gap.Overlaps(m.meta.Range.Span) && m.meta.Forgotten <= gap.Clock
+		if from := max(floorAt(gap.Logical), 1); counts && m.meta.Format >= formats.V11 {
+			since = min(cmp.Or(since, from), from)
+		}
+	}
+	return since
 }

@@ -12,7 +12,7 @@ import (
 // A write that takes longer than this to reach a key costs its cart one more step.
 const floorLag = 10 * time.Second
 
-// mendPeriod is for how long a recovered range can tell which sales it has missed. It keeps its empty lines as long.
+// mendPeriod is for how long a recovered range holds its floor, and so keeps its empty lines.
 const mendPeriod = 15 * time.Minute
 
 // holdFloor is for a state that goes on without the rest of its log.
@@ -35,7 +35,11 @@ func (m *Machine) followHint(clusterTime time.Duration) {
 		return
 	}
 	m.meta.FloorHeldUntil = 0
-	m.meta.Floor = max(m.meta.Floor, m.meta.Logical-command.LogicalTimeOf(floorLag))
+	m.meta.Floor = max(m.meta.Floor, floorAt(m.meta.Logical))
+}
+
+func floorAt(now command.LogicalTime) command.LogicalTime {
+	return now - command.LogicalTimeOf(floorLag)
 }
 
 // follow gives the write that is being applied a later logical time than its cause, which lies in another range.
