@@ -90,6 +90,7 @@ func (op Op) Force() Op {
 // UnlessRecounted guards a StockAdd that corrects an earlier count. The add is refused with ErrMismatch if the key may
 // have been counted, imported or deleted after a time of the feed, such as an Event's. That refusal does not use up the
 // id, so the caller may read on in the feed and try again with a later time.
+// From format 11, it is also refused if it was sent before a recovery that may have lost writes of the key.
 // From format 10, Found says that the add had been applied already, perhaps by a copy that the client itself resent.
 func (op Op) UnlessRecounted(after int64) Op {
 	op.command.If, op.command.M = command.IfNotRecounted, after

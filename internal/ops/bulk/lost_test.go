@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/harness/devcluster"
@@ -176,4 +177,35 @@ func TestAnUndoTakesNothingBackAcrossARecovery(t *testing.T) {
 		}
 	}
 	wantRows(t, s, "a,10\n")
+}
+
+// The additions wait in the undo's client while the cluster is down, and reach the ranges just after the recovery.
+func TestAdditionsOnTheirWayTakeNothingBackAfterARecovery(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devcluster.Config{Nodes: 3})
+	s := dialShop(t, cluster)
+	s.importAll(checked(t, "a,100\n"), false)
+	s.verb("verify")
+	s.importAll(take(t, "bad", "a,190\n"), false)
+	running := beginUndo(t, s, "bad")
+	s.must(running.CatchUp(t.Context()))
+	plan := running.Plan()
+	// This leaves what a recovery does if the row's range goes on from a replica that has missed the import.
+	_, err := s.StockAdd(t.Context(), "a", -90, "loss")
+	s.must(err)
+	s.verb("verify")
+
+	patient, err := client.Dial(t.Context(), []string{cluster.Node(0).Addr}, client.WithTimeout(5*time.Minute))
+	s.must(err)
+	defer patient.Close()
+	cluster.Node(1).Kill()
+	cluster.Node(2).Kill()
+	running.record.cluster = patient
+	sent := make(chan error, 1)
+	go func() { sent <- running.reverse(t.Context(), &plan[0]) }()
+	s.verb("recover", "--yes", "--silence", "3s")
+	if err := <-sent; err != nil && !errors.Is(err, ErrUndoAcrossRecovery) {
+		t.Error(err)
+	}
+	wantRows(t, dialShop(t, cluster), "a,100\n")
 }

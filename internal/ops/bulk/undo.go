@@ -240,8 +240,8 @@ func (u *Undo) reverseAll(ctx context.Context, reversals []*Reversal) error {
 func (u *Undo) reverse(ctx context.Context, r *Reversal) error {
 	add := client.StockAdd(r.Key, r.Delta, undoPrefix+u.ID).Force().UnlessRecounted(int64(u.Cursor.From))
 	res, err := retry(ctx, func() (client.Result, error) {
-		// A recovery may have lost the row that this addition takes back. Ranges refuse a write that was stamped before
-		// the client heard of a recovery, so this check covers all the others.
+		// A recovery may have lost the row that this addition takes back. A range that may have lost writes refuses an
+		// addition that was stamped before the client heard of that recovery, and this check stops the later ones.
 		if latestRecovery(u.record.cluster) != u.recovery {
 			return client.Result{}, ErrUndoAcrossRecovery
 		}

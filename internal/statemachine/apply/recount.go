@@ -7,6 +7,7 @@ import (
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -42,6 +43,20 @@ func (m *Machine) addUnlessRecounted(
 		return command.Result{Code: command.Mismatch}, nil
 	}
 	return m.writeStock(key, &add, row)
+}
+
+// isGuardFromBeforeLoss reports whether c is a guarded add that was sent before a recovery which may have lost writes of
+// the range. The count that it corrects may be among those, and the history cannot show that. The horizon does not keep
+// such an add out, since it stands still for ten periods after a recovery.
+func (m *Machine) isGuardFromBeforeLoss(c *command.Command, stamp ticks.Tick) bool {
+	return c.If == command.IfNotRecounted && m.meta.Format >= formats.V11 && stamp.Generation() < m.meta.LostIn
+}
+
+// withVoidGuard returns a guarded add with a time before any that the history covers. It is therefore refused, unless
+// its id shows that it has been applied.
+func withVoidGuard(add command.Command) *command.Command {
+	add.M = -1
+	return &add
 }
 
 // repeatOfAdd answers an add as the record of its id would have.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/ticks"
 )
 
 func TestAGuardedAddIsRefusedAfterAnyRecount(t *testing.T) {
@@ -48,6 +49,27 @@ func TestAGuardedAddIsRefusedAfterAnyRecount(t *testing.T) {
 				t.Errorf("two attempts under one id left %d and %d", first, second)
 			}
 		})
+	}
+}
+
+func TestAGuardedAddFromBeforeALossIsRefused(t *testing.T) {
+	for format, want := range map[formats.Version]command.Code{formats.V10: command.OK, formats.V11: command.Mismatch} {
+		n := recordingNodeOf(t, format)
+		n.run("k", loadOf("first", 10, "k"))
+		planned := int64(n.owner("k").meta.Logical)
+		takeOne := func(id string, stamp ticks.Tick, want command.Code) {
+			t.Helper()
+			c := command.Command{Op: command.StockAdd, ID: id, N: -1, If: command.IfNotRecounted, M: planned}
+			got := n.send(command.Request{Key: "k", Commands: []command.Command{c}, Stamp: stamp}).Results[0]
+			if got.Code != want {
+				t.Errorf("format %v: %s got %v, not %v", format, id, got.Code, want)
+			}
+		}
+		takeOne("kept", tickAt(n.now), command.OK)
+		n.owner("k").meta.NoteLoss(1)
+		takeOne("kept", tickAt(n.now), command.OK)
+		takeOne("on its way", tickAt(n.now), want)
+		takeOne("sent afterwards", ticks.FirstOf(1), command.OK)
 	}
 }
 

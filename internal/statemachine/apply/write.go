@@ -199,6 +199,8 @@ func (m *Machine) runWrites(call *command.Call, row *rules.Row) (did effect, err
 			result = rules.Read(c, *row)
 		case c.Op == command.StockLoad:
 			result, err = m.writeLoad(call.Key, c)
+		case m.isGuardFromBeforeLoss(c, call.Stamp):
+			result, err = m.writeRow(call.Key, withVoidGuard(*c), row)
 		default:
 			result, err = m.writeRow(call.Key, c, row)
 		}
