@@ -33,7 +33,8 @@ func (c *recoverCmd) listImportsAtRisk(ctx context.Context, outcome recovery.Hea
 		fmt.Fprintf(out, "At risk: %s; see larch undo --list\n", plural(finished-shownFinished, "older finished import"))
 	}
 	if len(imports) > 0 {
-		fmt.Fprintln(out, "Those imports may have lost rows, and can be neither continued nor undone. Count their keys again.")
+		fmt.Fprintln(out, "Those imports may have lost rows or be partly undone, and can be neither continued nor undone. "+
+			"Count their keys again.")
 	}
 	if recordsLost {
 		fmt.Fprintln(out, "The records of imports are at risk, and one that is lost cannot be listed. "+

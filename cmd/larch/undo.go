@@ -154,6 +154,8 @@ func printImports(imports []bulk.PastImport) {
 
 func stateOf(past bulk.PastImport) string {
 	switch {
+	case past.Undoing:
+		return "partly undone"
 	case past.Undone:
 		return "undone"
 	case past.Finished:

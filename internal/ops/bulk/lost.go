@@ -87,6 +87,7 @@ func checkNeverRun(ctx context.Context, cluster *client.Client, source *Source, 
 
 // AtRisk lists, the newest first, the imports that a person must look at after a recovery. It may have lost some of
 // their rows, of their undo, or of their records. starts has the first key of every range, in order.
+// An undo that a recovery has stopped is listed even if nothing was lost, since it cannot go on.
 // An import whose whole record is lost cannot be listed; recordsLost says whether there may be any.
 //
 // Ranges of format 9 keep no note of a loss. AtRisk leaves one for them, which outlasts the upgrade.
@@ -131,7 +132,10 @@ func AtRisk(ctx context.Context, cluster *client.Client, starts []string) (_ []P
 			}
 		}
 	}
-	all = slices.DeleteFunc(all, func(past PastImport) bool { return !atRisk[past.record.key] })
+	all = slices.DeleteFunc(all, func(past PastImport) bool {
+		isStranded := past.Undoing && generationOf(past.record.Until) < latestRecovery(cluster)
+		return !atRisk[past.record.key] && !isStranded
+	})
 	slices.Reverse(all)
 	return all, recordsLost, nil
 }

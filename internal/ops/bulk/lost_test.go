@@ -209,3 +209,27 @@ func TestAdditionsOnTheirWayTakeNothingBackAfterARecovery(t *testing.T) {
 	}
 	wantRows(t, dialShop(t, cluster), "a,100\n")
 }
+
+func TestAnUndoThatARecoveryHasStoppedIsListedThoughNothingIsLost(t *testing.T) {
+	t.Parallel()
+	s := openShop(t)
+	s.importAll(checked(t, "a,1\nb,1\n"), false)
+	s.importAll(take(t, "whole", "a,5\n"), false)
+	s.importAll(take(t, "half", "b,5\n"), false)
+	undoImport(t, s, "whole")
+	s.must(beginUndo(t, s, "half").begin())
+	if listed, _, err := AtRisk(t.Context(), s.Client, []string{""}); len(listed) > 0 || err != nil {
+		t.Errorf("while the undo can go on: %+v, %v", listed, err)
+	}
+
+	// A restore begins a new lineage and loses nothing, like a recovery of other ranges.
+	archive, restored := t.TempDir(), openShop(t)
+	s.verb("backup", archive)
+	restored.verb("restore", archive)
+	_, err := persist(t.Context(), restored.Client, client.Delete("probe"))
+	restored.must(err)
+	listed, _, err := AtRisk(t.Context(), restored.Client, []string{""})
+	if len(listed) != 1 || listed[0].Name != "half" || !listed[0].Undoing || err != nil {
+		t.Errorf("once it cannot: %+v, %v", listed, err)
+	}
+}

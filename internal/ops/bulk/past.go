@@ -101,7 +101,8 @@ type PastImport struct {
 	Began    time.Time `json:"began"`
 	Rows     int64     `json:"rows"`
 	Finished bool      `json:"finished"`
-	Undone   bool      `json:"undone"` // an undo has at least begun
+	Undone   bool      `json:"undone"`            // an undo has at least begun
+	Undoing  bool      `json:"undoing,omitempty"` // that undo is running, or has stopped part way
 
 	record *record
 }
@@ -116,7 +117,7 @@ func PastImports(ctx context.Context, cluster *client.Client) ([]PastImport, err
 		r := &record{cluster: cluster, key: item.Key, stored: item.Value}
 		if json.Unmarshal(item.Value, &r.progress) == nil && r.Origin != nil {
 			o := r.Origin
-			all = append(all, PastImport{r.ID, o.Name, o.File, o.Began, o.Rows, r.finished(), r.Undone, r})
+			all = append(all, PastImport{r.ID, o.Name, o.File, o.Began, o.Rows, r.finished(), r.Undone, r.Undoing, r})
 		}
 	}
 	slices.SortFunc(all, func(a, b PastImport) int { return a.record.Origin.compare(b.record.Origin) })

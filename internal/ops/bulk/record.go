@@ -63,6 +63,8 @@ type progress struct {
 	// Origin is for an undo. Once one has begun, the import is Undone, and no more of it may be sent.
 	Origin *origin `json:"origin,omitempty"`
 	Undone bool    `json:"undone,omitempty"`
+	// Undoing says that the undo's latest run has not come to its end. Earlier releases did not record that.
+	Undoing bool `json:"undoing,omitempty"`
 
 	// These tell the undo of another import whether this one may have confirmed its counts. Replaced is of the
 	// stock-take that stood when Options.Again began this one under the same key.
@@ -334,8 +336,10 @@ func overtakenBy(value []byte) error {
 	if json.Unmarshal(value, &other) == nil && other.Undone {
 		return undoneError{other.ID, value}
 	}
-	return errors.New("another import of the same file is running")
+	return errRivalImport
 }
+
+var errRivalImport = errors.New("another import of the same file is running")
 
 // An undoneError says that an undo has changed an import's record.
 type undoneError struct {

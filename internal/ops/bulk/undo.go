@@ -148,7 +148,17 @@ func (u *Undo) Apply(ctx context.Context) ([]Reversal, error) {
 			return nil, err
 		}
 	}
-	return plan, nil
+	return plan, u.end()
+}
+
+// end notes in the import's record that no key is left to reverse. If another run has begun since, it is left to that.
+func (u *Undo) end() error {
+	u.record.Undoing, u.Undoing = false, false
+	err := u.record.save()
+	if errors.Is(err, ErrOtherRecord) || errors.Is(err, errRivalImport) {
+		return nil
+	}
+	return err
 }
 
 // begin enters the run in the import's record, which keeps an unfinished import from going on. It fails if a run of
@@ -156,7 +166,7 @@ func (u *Undo) Apply(ctx context.Context) ([]Reversal, error) {
 func (u *Undo) begin() error {
 	r := u.record
 	u.isFirstRun = !r.Undone
-	r.Undone, u.Undone, r.Run = true, true, client.NewID()
+	r.Undone, r.Undoing, u.Undone, r.Run = true, true, true, client.NewID()
 	for {
 		err := r.save()
 		rival, overtaken := errors.AsType[undoneError](err)
