@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -99,13 +100,26 @@ func (c *tokenRevokeCmd) Run(ctx context.Context) error {
 // confirmWiped names the machines of which --wiped speaks, and reports whether the operator vouches for them.
 func (c *tokenRevokeCmd) confirmWiped(ctx context.Context, leavers []adminclient.Leaver) bool {
 	for _, n := range leavers {
-		if n.GivenUp {
-			fmt.Fprintf(os.Stderr, "Must be wiped: the folder of n%d that larch recover gave up; n%[1]d is listed at %s\n", n.ID, n.Addr)
-		} else {
-			fmt.Fprintf(os.Stderr, "Must be wiped: the folder of n%d, which was removed, at %s\n", n.ID, n.Addr)
-		}
+		fmt.Fprintln(os.Stderr, "Must be wiped:", folderOf(n))
 	}
 	fmt.Fprintln(os.Stderr, "If a node still runs on such a folder, it can go on accepting this token and any that "+
 		"you revoke later, and no revocation will warn of it again.")
 	return c.Yes || confirmWord(ctx, confirmOff)
+}
+
+// folderOf says which folder a leaver has left behind. A successor's must not be taken for it, since that may be the
+// only replica of its keys.
+func folderOf(n adminclient.Leaver) string {
+	if !n.GivenUp {
+		return fmt.Sprintf("the folder of n%d, which was removed, at %s", n.ID, n.Addr)
+	}
+	folder := fmt.Sprintf("the folder of n%d that larch recover gave up, on %s",
+		n.ID, cmp.Or(n.Machine, "the machine that larch recover named"))
+	switch {
+	case n.HasSuccessor:
+		return fmt.Sprintf("%s. Keep the folder on which n%d now runs, at %s", folder, n.ID, n.Addr)
+	case n.Machine == "":
+		return fmt.Sprintf("%s. The cluster last had n%d at %s, which may be a later folder", folder, n.ID, n.Addr)
+	}
+	return folder
 }

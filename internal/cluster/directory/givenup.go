@@ -1,7 +1,9 @@
 package directory
 
 import (
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
@@ -23,14 +25,31 @@ func retiredName(id keyspace.NodeID) string { return "retired/" + strconv.Format
 
 func givenUpName(id keyspace.NodeID) string { return "given-up/" + strconv.FormatUint(uint64(id), 10) }
 
-// StrayRecords returns the records that a refounded directory needs, to remember that some nodes' folders are given up.
-func (c *Cache) StrayRecords(nodes []keyspace.NodeID) (records []command.Record) {
-	for _, id := range nodes {
-		if old := c.Record(givenUpName(id)); old.Value == "" {
-			records = append(records, command.Record{Name: givenUpName(id), Epoch: old.Epoch + 1, Value: "yes"})
-		}
+// unnamedMachine stands in a stray's record for a machine that has no known name. It is all that formats before 11 store.
+const unnamedMachine = "yes"
+
+// StrayRecords returns the record that a refounded directory needs, to remember that a node's folder on some machine is
+// given up, or none if it has that already. The record has a line for each such machine.
+func (c *Cache) StrayRecords(id keyspace.NodeID, machine string) []command.Record {
+	if machine == "" || c.Formats().Active < formats.V11 {
+		machine = unnamedMachine
 	}
-	return records
+	old := c.Record(givenUpName(id))
+	if slices.Contains(strings.Split(old.Value, "\n"), machine) {
+		return nil
+	}
+	value := strings.TrimPrefix(old.Value+"\n"+machine, "\n")
+	return []command.Record{{Name: givenUpName(id), Epoch: old.Epoch + 1, Value: value}}
+}
+
+// StrayMachines names the machines with a stray's given-up folders, or returns "" unless all their names are known.
+// The node's present address is no guide, since a copy of the folder or an empty one may have taken its place.
+func (c *Cache) StrayMachines(id keyspace.NodeID) string {
+	machines := strings.Split(c.Record(givenUpName(id)).Value, "\n")
+	if slices.Contains(machines, unnamedMachine) {
+		return ""
+	}
+	return strings.Join(machines, " and ")
 }
 
 // Strays returns the nodes that larch recover had given up, and that may still be serving their old ranges.

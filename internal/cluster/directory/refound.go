@@ -53,14 +53,12 @@ func (c *Cache) Refound(nodes []Node, newRanges int, random uint64) (records []c
 			records = append(records, rec)
 		}
 	}
-	var absent []keyspace.NodeID
 	for _, n := range nodes {
 		records = append(records, n.record(c.Record(nodeName(n.ID)).Epoch+1))
 		if n.Gone && n.State != Removed {
-			absent = append(absent, n.ID)
+			records = append(records, c.StrayRecords(n.ID, n.Addr)...)
 		}
 	}
-	records = append(records, c.StrayRecords(absent)...)
 
 	const lostBlocks = 1 << 12 // more than the directory can have given out since c last heard from it
 	block := c.Record(blocksName).Epoch + lostBlocks + int64(random%lostBlocks)

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -45,10 +46,7 @@ func machinesOf(absent []directory.Node) (machines []Machine) {
 // it needs only the Former ones.
 func (c *census) origins(withOriginals bool) (machines []Machine) {
 	for _, r := range c.reports {
-		m := Machine{Node: r.ID, Name: r.CameFrom}
-		if m.Name == "" {
-			m.Name = c.addrElsewhere(r)
-		}
+		m := Machine{Node: r.ID, Name: c.originOf(r)}
 		if r.LeftMachine {
 			m.Role = Former
 		} else if r.Provenance == datadir.Copied && withOriginals {
@@ -60,6 +58,9 @@ func (c *census) origins(withOriginals bool) (machines []Machine) {
 	}
 	return machines
 }
+
+// originOf names the machine from which a report's folder has come, or returns "" if that is not known.
+func (c *census) originOf(r *Report) string { return cmp.Or(r.CameFrom, c.addrElsewhere(r)) }
 
 // addrElsewhere returns the address that the cluster has for a report's node, or "" if the report comes from there.
 func (c *census) addrElsewhere(r *Report) string {

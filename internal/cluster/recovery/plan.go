@@ -83,7 +83,9 @@ func (c *census) draft(cluster uint64, lineage keyspace.Lineage, o Options) *Pla
 	if o.NewCluster {
 		p.Records = append(p.Records, directory.Separation(c.addrs()))
 	} else if cluster == c.reports[0].Cluster { // the originals of copies are given up too
-		p.Records = append(p.Records, c.directory.StrayRecords(nodesOf(c.copies()))...)
+		for _, r := range c.copies() {
+			p.Records = append(p.Records, c.directory.StrayRecords(r.ID, c.originOf(r))...)
+		}
 	}
 	for i, f := range p.Founded[1:] {
 		f.Range.ID = first + keyspace.RangeID(i)

@@ -417,6 +417,21 @@ func TestARevocationFailsWhileNodesThatWereGivenUpMayServe(t *testing.T) {
 	c.feed("they are off\n", "token revoke stolen --wiped"+admin).prints("Revoked")
 }
 
+func TestWipedNamesTheOriginalOfACopyAndNotTheCopy(t *testing.T) {
+	t.Parallel()
+	c := startSecureOf(t, 1)
+	c.token("stolen --role admin")
+	original := c.Node(0)
+	original.Kill()
+	copied := cloneOf(t, original)
+	copied.Data, copied.Join = copiedElsewhere(t, original).Data, nil
+	spawn(t, copied)
+	awaitLog(t, copied, "nothing can show that a copy has every write")
+	larch(t, "", "recover", "--restored", "--yes", briefSilence, "--addr", copied.Addr, "--certs", c.node).prints("Recovered")
+	larch(t, "", "token", "revoke", "stolen", "--wiped", "--addr", copied.Addr, "--certs", c.admin).
+		fails(original.Addr + ". Keep the folder on which n1 now runs, at " + copied.Addr)
+}
+
 // Two removed nodes that have not heard of their removal may be showing their metrics and console to the token.
 func TestARevocationFailsWhileTwoRemovedNodesMayNotKnow(t *testing.T) {
 	t.Parallel()

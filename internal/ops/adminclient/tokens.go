@@ -31,6 +31,10 @@ type Leaver struct {
 	Addr string // at which the cluster has the node, or had it last
 	// GivenUp says that larch recover has gone on without a folder of the node. Otherwise the node was removed.
 	GivenUp bool
+	// Machine says where the folder is that was given up. It is empty if the cluster has no record of that.
+	Machine string
+	// HasSuccessor says that the node is a member, and answers at Addr. The folder on which it runs must be kept.
+	HasSuccessor bool
 }
 
 // Token describes a token. The cluster does not know the token itself.
@@ -143,7 +147,10 @@ func (t *tokenChange) leavers() (leavers []Leaver) {
 	for _, node := range slices.Sorted(maps.Keys(t.nodes)) {
 		givenUp := slices.Contains(t.reply.Strays, node)
 		if givenUp || t.removed(node) && !slices.Contains(t.reply.Retired, node) {
-			leavers = append(leavers, Leaver{keyspace.NodeID(node), t.nodes[node].Addr, givenUp})
+			leavers = append(leavers, Leaver{
+				ID: keyspace.NodeID(node), Addr: t.nodes[node].Addr, GivenUp: givenUp, Machine: t.reply.StrayMachines[node],
+				HasSuccessor: t.present[node] != nil && !t.removed(node),
+			})
 		}
 	}
 	return leavers

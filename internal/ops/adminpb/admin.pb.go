@@ -3852,13 +3852,14 @@ func (x *PutTokenRequest) GetStraysAreWiped() bool {
 // PutTokenReply is as of after the change. A node that joins later learns of that before it accepts a token.
 type PutTokenReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`                                                                                                 // of the change, in the directory
-	Own           bool                   `protobuf:"varint,2,opt,name=own,proto3" json:"own,omitempty"`                                                                                                         // it was to the caller's own token
-	Nodes         []*Node                `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                      // removed ones too
-	RemovedAt     map[uint32]uint64      `protobuf:"bytes,4,rep,name=removed_at,json=removedAt,proto3" json:"removed_at,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by node, a version that has its removal
-	NextEpoch     int64                  `protobuf:"varint,5,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`                                                                            // zero if the change has been made
-	Strays        []uint32               `protobuf:"varint,15,rep,packed,name=strays,proto3" json:"strays,omitempty"`                                                                                           // the nodes that larch recover had given up, and that may still be serving
-	Retired       []uint32               `protobuf:"varint,16,rep,packed,name=retired,proto3" json:"retired,omitempty"`                                                                                         // the removed nodes that can neither accept a token nor vouch for one
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`                                                                                                             // of the change, in the directory
+	Own           bool                   `protobuf:"varint,2,opt,name=own,proto3" json:"own,omitempty"`                                                                                                                     // it was to the caller's own token
+	Nodes         []*Node                `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                                  // removed ones too
+	RemovedAt     map[uint32]uint64      `protobuf:"bytes,4,rep,name=removed_at,json=removedAt,proto3" json:"removed_at,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`             // by node, a version that has its removal
+	NextEpoch     int64                  `protobuf:"varint,5,opt,name=next_epoch,json=nextEpoch,proto3" json:"next_epoch,omitempty"`                                                                                        // zero if the change has been made
+	Strays        []uint32               `protobuf:"varint,15,rep,packed,name=strays,proto3" json:"strays,omitempty"`                                                                                                       // the nodes that larch recover had given up, and that may still be serving
+	Retired       []uint32               `protobuf:"varint,16,rep,packed,name=retired,proto3" json:"retired,omitempty"`                                                                                                     // the removed nodes that can neither accept a token nor vouch for one
+	StrayMachines map[uint32]string      `protobuf:"bytes,17,rep,name=stray_machines,json=strayMachines,proto3" json:"stray_machines,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by stray, where its given-up folders are, if that is known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3938,6 +3939,13 @@ func (x *PutTokenReply) GetStrays() []uint32 {
 func (x *PutTokenReply) GetRetired() []uint32 {
 	if x != nil {
 		return x.Retired
+	}
+	return nil
+}
+
+func (x *PutTokenReply) GetStrayMachines() map[uint32]string {
+	if x != nil {
+		return x.StrayMachines
 	}
 	return nil
 }
@@ -4265,7 +4273,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x03R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"only_epoch\x18\x04 \x01(\bR\tonlyEpoch\x12(\n" +
-	"\x10strays_are_wiped\x18\x0f \x01(\bR\x0estraysAreWiped\"\xc3\x02\n" +
+	"\x10strays_are_wiped\x18\x0f \x01(\bR\x0estraysAreWiped\"\xde\x03\n" +
 	"\rPutTokenReply\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03own\x18\x02 \x01(\bR\x03own\x12*\n" +
@@ -4275,10 +4283,14 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"next_epoch\x18\x05 \x01(\x03R\tnextEpoch\x12\x16\n" +
 	"\x06strays\x18\x0f \x03(\rR\x06strays\x12\x18\n" +
-	"\aretired\x18\x10 \x03(\rR\aretired\x1a<\n" +
+	"\aretired\x18\x10 \x03(\rR\aretired\x12W\n" +
+	"\x0estray_machines\x18\x11 \x03(\v20.larch.admin.v1.PutTokenReply.StrayMachinesEntryR\rstrayMachines\x1a<\n" +
 	"\x0eRemovedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x80\x0f\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
+	"\x12StrayMachinesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\x80\x0f\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
 	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
@@ -4328,7 +4340,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_admin_proto_goTypes = []any{
 	(*LoanRequest)(nil),      // 0: larch.admin.v1.LoanRequest
 	(*LoanReply)(nil),        // 1: larch.admin.v1.LoanReply
@@ -4389,6 +4401,7 @@ var file_admin_proto_goTypes = []any{
 	nil,                      // 56: larch.admin.v1.Verdict.SumsEntry
 	nil,                      // 57: larch.admin.v1.TokenList.HeardEntry
 	nil,                      // 58: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	nil,                      // 59: larch.admin.v1.PutTokenReply.StrayMachinesEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	10, // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
@@ -4425,69 +4438,70 @@ var file_admin_proto_depIdxs = []int32{
 	57, // 31: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
 	18, // 32: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
 	58, // 33: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	2,  // 34: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	12, // 35: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	13, // 36: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	16, // 37: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	21, // 38: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.SummaryRequest
-	27, // 39: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	2,  // 40: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	33, // 41: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	33, // 42: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
-	39, // 43: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	35, // 44: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
-	37, // 45: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
-	43, // 46: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.ReportRequest
-	45, // 47: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
-	45, // 48: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
-	3,  // 49: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
-	3,  // 50: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
-	5,  // 51: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
-	5,  // 52: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
-	7,  // 53: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
-	9,  // 54: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
-	46, // 55: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	48, // 56: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
-	51, // 57: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
-	24, // 58: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
-	2,  // 59: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	54, // 60: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	10, // 61: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	0,  // 62: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	11, // 63: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	2,  // 64: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	2,  // 65: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	17, // 66: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	22, // 67: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	28, // 68: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	30, // 69: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	34, // 70: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	34, // 71: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
-	40, // 72: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	36, // 73: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
-	2,  // 74: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
-	44, // 75: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
-	2,  // 76: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
-	2,  // 77: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	3,  // 78: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
-	4,  // 79: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
-	6,  // 80: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
-	2,  // 81: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
-	8,  // 82: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
-	2,  // 83: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
-	47, // 84: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	49, // 85: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
-	50, // 86: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
-	2,  // 87: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
-	52, // 88: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	55, // 89: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	14, // 90: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	1,  // 91: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	63, // [63:92] is the sub-list for method output_type
-	34, // [34:63] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	59, // 34: larch.admin.v1.PutTokenReply.stray_machines:type_name -> larch.admin.v1.PutTokenReply.StrayMachinesEntry
+	2,  // 35: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	12, // 36: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	13, // 37: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	16, // 38: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	21, // 39: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.SummaryRequest
+	27, // 40: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	2,  // 41: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	33, // 42: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	33, // 43: larch.admin.v1.Admin.Merge:input_type -> larch.admin.v1.SplitRequest
+	39, // 44: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	35, // 45: larch.admin.v1.Admin.AuditCarts:input_type -> larch.admin.v1.CartAuditRequest
+	37, // 46: larch.admin.v1.Admin.MendCarts:input_type -> larch.admin.v1.CartMendRequest
+	43, // 47: larch.admin.v1.Admin.Report:input_type -> larch.admin.v1.ReportRequest
+	45, // 48: larch.admin.v1.Admin.Excuse:input_type -> larch.admin.v1.RecoveryOrder
+	45, // 49: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoveryOrder
+	3,  // 50: larch.admin.v1.Admin.ConfirmRange:input_type -> larch.admin.v1.ImageRequest
+	3,  // 51: larch.admin.v1.Admin.OpenImage:input_type -> larch.admin.v1.ImageRequest
+	5,  // 52: larch.admin.v1.Admin.ReadImage:input_type -> larch.admin.v1.ImagePartRequest
+	5,  // 53: larch.admin.v1.Admin.CloseImage:input_type -> larch.admin.v1.ImagePartRequest
+	7,  // 54: larch.admin.v1.Admin.Sweep:input_type -> larch.admin.v1.SweepRequest
+	9,  // 55: larch.admin.v1.Admin.NoteBackup:input_type -> larch.admin.v1.BackupNote
+	46, // 56: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	48, // 57: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
+	51, // 58: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
+	24, // 59: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
+	2,  // 60: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	54, // 61: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	10, // 62: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	0,  // 63: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	11, // 64: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	2,  // 65: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	2,  // 66: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	17, // 67: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	22, // 68: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	28, // 69: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	30, // 70: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	34, // 71: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	34, // 72: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
+	40, // 73: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	36, // 74: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	2,  // 75: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
+	44, // 76: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
+	2,  // 77: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
+	2,  // 78: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	3,  // 79: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
+	4,  // 80: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
+	6,  // 81: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
+	2,  // 82: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
+	8,  // 83: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
+	2,  // 84: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
+	47, // 85: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	49, // 86: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
+	50, // 87: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
+	2,  // 88: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
+	52, // 89: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	55, // 90: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	14, // 91: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	1,  // 92: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	64, // [64:93] is the sub-list for method output_type
+	35, // [35:64] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -4501,7 +4515,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   59,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

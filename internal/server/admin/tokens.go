@@ -115,8 +115,10 @@ func describeChange(cache *directory.Cache, name string, own bool) *adminpb.PutT
 			reply.Retired = append(reply.Retired, uint32(n.ID))
 		}
 	}
+	reply.StrayMachines = map[uint32]string{}
 	for _, node := range cache.Strays() {
 		reply.Strays = append(reply.Strays, uint32(node))
+		reply.StrayMachines[uint32(node)] = strings.ToValidUTF8(cache.StrayMachines(node), "?") // it has host names
 	}
 	return reply
 }
