@@ -14,10 +14,12 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/network/auth"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 	"github.com/larchkv/larch/internal/ops/cartmend"
 )
 
@@ -124,7 +126,27 @@ func (c *recoverCmd) mendAfter(ctx context.Context, outcome recovery.Head) error
 	cluster := c.admin()
 	defer cluster.Close()
 	cluster.Pin(outcome.Cluster)
-	return errors.Join(cartmend.Run(ctx, cluster, c.commentary()), c.listImportsAtRisk(ctx, outcome))
+	mendErr := cartmend.Run(ctx, cluster, c.commentary())
+	status, statusErr := cluster.Status(ctx)
+	if statusErr == nil {
+		warnOfUnlistedCarts(c.commentary(), status.Nodes)
+	}
+	return errors.Join(mendErr, statusErr, c.listImportsAtRisk(ctx, outcome))
+}
+
+// warnOfUnlistedCarts names the nodes whose builds cannot say which sales a cart's record has lost. The audit takes
+// their silence for agreement, so its list may lack any cart whose record or keys they lead.
+func warnOfUnlistedCarts(out io.Writer, nodes []adminclient.NodeStatus) {
+	var earlier []keyspace.NodeID
+	for _, n := range nodes {
+		if n.Live && n.Format < formats.V11.Number() {
+			earlier = append(earlier, n.ID)
+		}
+	}
+	if len(earlier) > 0 {
+		fmt.Fprintf(out, "Carts that are sold only in part may not have been listed, since an earlier release runs on %s. "+
+			"Upgrade those nodes, and run larch recover again within 15 minutes of the recovery.\n", recovery.Names(earlier))
+	}
 }
 
 // commentary is where a proposal is shown. With --json, the standard output is one document.

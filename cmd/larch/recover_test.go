@@ -7,6 +7,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/recovery"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
 func TestAnExcuseWarnsOfNoLoss(t *testing.T) {
@@ -45,5 +46,15 @@ func TestAPlanNamesWhatIsGivenUpAndWhatIsAtRisk(t *testing.T) {
 	}
 	if !view.givesUpFolders() {
 		t.Error("the operator is not asked whether n2 is off")
+	}
+}
+
+func TestRecoverSaysWhenAnEarlierReleaseCannotListLostCarts(t *testing.T) {
+	nodes := []adminclient.NodeStatus{{ID: 1, Live: true, Format: 11}, {ID: 2}, {ID: 3, Live: true, Format: 10}}
+	var upgraded, mixed strings.Builder
+	warnOfUnlistedCarts(&upgraded, nodes[:2])
+	warnOfUnlistedCarts(&mixed, nodes)
+	if upgraded.Len() > 0 || !strings.Contains(mixed.String(), "an earlier release runs on n3.") {
+		t.Errorf("an upgraded cluster is told %q, and a mixed one %q", upgraded.String(), mixed.String())
 	}
 }

@@ -53,6 +53,10 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 		if v.OK && v.CartLines > 0 {
 			fmt.Fprintf(stdout, "Carts hold what their records say, in %s.\n", plural(int(v.CartLines), "line"))
 		}
+		if len(v.LostCarts) > 0 {
+			fmt.Fprintf(stdout, "A recent recovery has lost writes of %s, which may be sold only in part: "+
+				"larch verify --json lists them.\n", plural(len(v.LostCarts), "cart"))
+		}
 		printTroubles(v.Problems, c.limit())
 	})
 	if err == nil && !v.OK {

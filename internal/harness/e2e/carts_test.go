@@ -150,6 +150,8 @@ func TestRecoverListsAndEndsACartWhoseRecordHasLostItsSale(t *testing.T) {
 	c, missed, kept := loseAMajorityAfterASale(t, "MISSEDcart")
 	cart := missed + "cart"
 	c.verb("recover --yes "+briefSilence).prints("Recovered", fmt.Sprintf("cart %q has sold on [%q]", cart, kept))
+	c.verb("verify").prints("has lost writes of 1 cart")
+	c.verb("verify --json").prints("lost_carts", cart)
 
 	const why = "larch recover may have lost writes of this cart"
 	for _, repeat := range []string{"CART.RESERVE %[1]s 1 600000 %[2]s 1 %[3]s 1", "CART.COMMIT %[1]s 1", "CART.GET %[1]s"} {

@@ -271,5 +271,5 @@ func (c *Client) verifyCarts(ctx context.Context, v *Verification) {
 		why := fmt.Sprintf("cart %q was too busy for its line on %q to be checked", d.Cart, d.Key)
 		v.Problems = append(v.Problems, Trouble{Label: d.foundIn, Why: why, Advice: "run larch verify when that cart is at rest"})
 	}
-	v.OK, v.CartLines = len(v.Problems) == 0, audit.Lines
+	v.OK, v.CartLines, v.LostCarts = len(v.Problems) == 0, audit.Lines, audit.Lost
 }

@@ -31,6 +31,8 @@ type Verification struct {
 	Problems []Trouble `json:"problems"`
 
 	CartLines int64 `json:"cart_lines"` // that were compared with their carts' records
+	// LostCarts is as in CartAudit. Their lines agree with their records, so they are no Problems.
+	LostCarts map[string][]string `json:"lost_carts,omitempty"`
 }
 
 // Err is nil if nothing was wrong.
