@@ -6,6 +6,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/harness/devcluster"
@@ -176,4 +177,59 @@ func TestAnUndoTakesNothingBackAcrossARecovery(t *testing.T) {
 		}
 	}
 	wantRows(t, s, "a,10\n")
+}
+
+// The additions wait in the undo's client while the cluster is down, and reach the ranges just after the recovery.
+func TestAdditionsOnTheirWayTakeNothingBackAfterARecovery(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devcluster.Config{Nodes: 3})
+	s := dialShop(t, cluster)
+	s.importAll(checked(t, "a,100\n"), false)
+	s.verb("verify")
+	s.importAll(take(t, "bad", "a,190\n"), false)
+	running := beginUndo(t, s, "bad")
+	s.must(running.CatchUp(t.Context()))
+	plan := running.Plan()
+	// This leaves what a recovery does if the row's range goes on from a replica that has missed the import.
+	_, err := s.StockAdd(t.Context(), "a", -90, "loss")
+	s.must(err)
+	s.verb("verify")
+
+	patient, err := client.Dial(t.Context(), []string{cluster.Node(0).Addr}, client.WithTimeout(5*time.Minute))
+	s.must(err)
+	defer patient.Close()
+	cluster.Node(1).Kill()
+	cluster.Node(2).Kill()
+	running.record.cluster = patient
+	sent := make(chan error, 1)
+	go func() { sent <- running.reverse(t.Context(), &plan[0]) }()
+	s.verb("recover", "--yes", "--silence", "3s")
+	if err := <-sent; err != nil && !errors.Is(err, ErrUndoAcrossRecovery) {
+		t.Error(err)
+	}
+	wantRows(t, dialShop(t, cluster), "a,100\n")
+}
+
+func TestAnUndoThatARecoveryHasStoppedIsListedThoughNothingIsLost(t *testing.T) {
+	t.Parallel()
+	s := openShop(t)
+	s.importAll(checked(t, "a,1\nb,1\n"), false)
+	s.importAll(take(t, "whole", "a,5\n"), false)
+	s.importAll(take(t, "half", "b,5\n"), false)
+	undoImport(t, s, "whole")
+	s.must(beginUndo(t, s, "half").begin())
+	if listed, _, err := AtRisk(t.Context(), s.Client, []string{""}); len(listed) > 0 || err != nil {
+		t.Errorf("while the undo can go on: %+v, %v", listed, err)
+	}
+
+	// A restore begins a new lineage and loses nothing, like a recovery of other ranges.
+	archive, restored := t.TempDir(), openShop(t)
+	s.verb("backup", archive)
+	restored.verb("restore", archive)
+	_, err := persist(t.Context(), restored.Client, client.Delete("probe"))
+	restored.must(err)
+	listed, _, err := AtRisk(t.Context(), restored.Client, []string{""})
+	if len(listed) != 1 || listed[0].Name != "half" || !listed[0].Undoing || err != nil {
+		t.Errorf("once it cannot: %+v, %v", listed, err)
+	}
 }

@@ -148,7 +148,17 @@ func (u *Undo) Apply(ctx context.Context) ([]Reversal, error) {
 			return nil, err
 		}
 	}
-	return plan, nil
+	return plan, u.end()
+}
+
+// end notes in the import's record that no key is left to reverse. If another run has begun since, it is left to that.
+func (u *Undo) end() error {
+	u.record.Undoing, u.Undoing = false, false
+	err := u.record.save()
+	if errors.Is(err, ErrOtherRecord) || errors.Is(err, errRivalImport) {
+		return nil
+	}
+	return err
 }
 
 // begin enters the run in the import's record, which keeps an unfinished import from going on. It fails if a run of
@@ -156,7 +166,7 @@ func (u *Undo) Apply(ctx context.Context) ([]Reversal, error) {
 func (u *Undo) begin() error {
 	r := u.record
 	u.isFirstRun = !r.Undone
-	r.Undone, u.Undone, r.Run = true, true, client.NewID()
+	r.Undone, r.Undoing, u.Undone, r.Run = true, true, true, client.NewID()
 	for {
 		err := r.save()
 		rival, overtaken := errors.AsType[undoneError](err)
@@ -240,8 +250,8 @@ func (u *Undo) reverseAll(ctx context.Context, reversals []*Reversal) error {
 func (u *Undo) reverse(ctx context.Context, r *Reversal) error {
 	add := client.StockAdd(r.Key, r.Delta, undoPrefix+u.ID).Force().UnlessRecounted(int64(u.Cursor.From))
 	res, err := retry(ctx, func() (client.Result, error) {
-		// A recovery may have lost the row that this addition takes back. Ranges refuse a write that was stamped before
-		// the client heard of a recovery, so this check covers all the others.
+		// A recovery may have lost the row that this addition takes back. A range that may have lost writes refuses an
+		// addition that was stamped before the client heard of that recovery, and this check stops the later ones.
 		if latestRecovery(u.record.cluster) != u.recovery {
 			return client.Result{}, ErrUndoAcrossRecovery
 		}

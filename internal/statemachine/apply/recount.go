@@ -7,6 +7,7 @@ import (
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -44,6 +45,20 @@ func (m *Machine) addUnlessRecounted(
 	return m.writeStock(key, &add, row)
 }
 
+// isGuardFromBeforeLoss reports whether c is a guarded add that was sent before a recovery which may have lost writes of
+// the range. The count that it corrects may be among those, and the history cannot show that. The horizon does not keep
+// such an add out, since it stands still for ten periods after a recovery.
+func (m *Machine) isGuardFromBeforeLoss(c *command.Command, stamp ticks.Tick) bool {
+	return c.If == command.IfNotRecounted && m.meta.Format >= formats.V11 && stamp.Generation() < m.meta.LostIn
+}
+
+// withVoidGuard returns a guarded add with a time before any that the history covers. It is therefore refused, unless
+// its id shows that it has been applied.
+func withVoidGuard(add command.Command) *command.Command {
+	add.M = -1
+	return &add
+}
+
 // repeatOfAdd answers an add as the record of its id would have.
 func repeatOfAdd(add command.Command, first *command.Event) command.Result {
 	if first.OnHandDelta-first.ShortfallDelta != add.N {
@@ -78,4 +93,22 @@ func (m *Machine) changesSince(key string, after command.LogicalTime, id string)
 		return since.sameID == nil && malformed == nil
 	})
 	return since, cmp.Or(err, malformed)
+}
+
+// isRecountedSinceRecovery reports whether a key's history shows a stock-take, an import or a delete after its latest gap.
+// Where the history cannot tell, a lost sale is made: that may hide units, but never sells any that are not there.
+func (m *Machine) isRecountedSinceRecovery(key string) (recounted bool, _ error) {
+	gap := m.meta.LatestGap(key)
+	if gap == 0 {
+		return false, nil
+	}
+	after := max(gap, m.meta.At(key).Trimmed) // all replicas have the changes since then
+	var malformed error
+	err := m.trees.Changes(keyspace.Span{Start: key, End: key + "\x00"}, after, after).Read(func(item command.Item) bool {
+		var change statedb.Change
+		change, malformed = statedb.DecodeChange(item)
+		recounted = malformed == nil && change.Time > after && change.Kind.Recounts()
+		return malformed == nil && !recounted
+	})
+	return recounted, cmp.Or(err, malformed)
 }
