@@ -43,8 +43,11 @@ type fake struct {
 }
 
 func (f *fake) Submit(calls []*command.Call) {
+	f.mu.Lock()
+	divert := f.divert
+	f.mu.Unlock()
 	for _, c := range calls {
-		if f.divert == nil || !f.divert(c) {
+		if divert == nil || !divert(c) {
 			f.finish(c)
 		}
 	}
@@ -127,6 +130,8 @@ func (f *fake) scan(start string, c command.Command) (res command.Result) {
 // hold makes the calls that match wait, on the channel returned, for the test to finish them.
 func (f *fake) hold(match func(*command.Call) bool) <-chan *command.Call {
 	held := make(chan *command.Call, 1024)
+	f.mu.Lock() // the fake may be serving already
+	defer f.mu.Unlock()
 	f.divert = func(c *command.Call) bool {
 		if !match(c) {
 			return false

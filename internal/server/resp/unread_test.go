@@ -182,8 +182,9 @@ func TestASpooledWriteKeepsItsStamp(t *testing.T) {
 		c.sendAll(paddedSets(100))
 		c.expect(slices.Repeat([]string{largeValue}, gets)...)
 		call := next(t, held)
-		if f.finish(call); call.Stamp != ticks.First {
+		if call.Stamp != ticks.First {
 			t.Errorf("it has the stamp %v, from after it was sent", call.Stamp)
 		}
+		f.finish(call)
 	})
 }
