@@ -33,9 +33,10 @@ var shopKeys = []string{"a", "b", "c", "d", "e", "f"}
 // Real machines split, merge and compact at random, while their clocks lose time as they do in outages. Their archive
 // is then restored whole into another store, to many times, and must answer as they did at each.
 func TestEveryKeyIsRestoredAsItWasAcrossMerges(t *testing.T) {
-	for seed := range uint64(8) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			s := newSource(t, seed)
+	for run := range uint64(16) {
+		seed, format := run/2, []formats.Version{formats.V10, formats.Latest}[run%2]
+		t.Run(fmt.Sprint(seed, "-format", format), func(t *testing.T) {
+			s := newSourceOf(t, seed, format)
 			for range 40 {
 				s.step()
 			}
