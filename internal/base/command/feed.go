@@ -26,6 +26,7 @@ const (
 	// CartsUnderWay is a reader's first sweep that also lists the records which owe their lines a write. Each item has a
 	// cart's name and its encoded record. Two items of each page may have Stock set instead, and name the lowest and the
 	// highest of the carts that have lines on the page's keys. Held is the time of the range's latest change.
+	// A page has Found if it has stopped at a key whose hold had run out by the sweep's time, and still lacks its event.
 	// A refusal with Trimmed has Found if the range keeps no history at all. It is new in format 11.
 	CartsUnderWay Op = 96
 )

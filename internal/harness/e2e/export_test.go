@@ -145,6 +145,36 @@ func TestAnExportHasNoHalfOfACartOrATransfer(t *testing.T) {
 	}
 }
 
+// Each cart asks for a cup, which is there, and for a jug outside the exported keys, which is not.
+func TestAnExportOfSomeKeysHoldsNothingForACartThatIsRefusedElsewhere(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{})
+	shop := c.goClient()
+	c.script("STOCK.SET s/cup 1000 count -> OK")
+	c.verb("split s/ t").prints()
+	var refused atomic.Int64
+	ctx, cancel := context.WithCancel(t.Context())
+	var clerks sync.WaitGroup
+	defer func() { cancel(); clerks.Wait() }()
+	for clerk := range 24 {
+		clerks.Go(func() {
+			lines := []client.Line{{Key: "s/cup", Quantity: 1}, {Key: "z/jug", Quantity: 1}}
+			for turn := 0; ctx.Err() == nil; turn++ {
+				name := fmt.Sprintf("s/cart/%d-%d", clerk, turn)
+				if errors.Is(shop.CartReserve(ctx, name, 1, time.Hour, lines...), client.ErrInsufficient) {
+					refused.Add(1)
+				}
+			}
+		})
+	}
+	for round := 0; round < 20 || refused.Load() < 100; round++ {
+		export := c.verb("export --held --start s/ --end s0").prints().stdout
+		if want := "key,on_hand,held,shortfall\ns/cup,1000,0,0\n"; export != want {
+			t.Fatalf("got %q, not %q", export, want)
+		}
+	}
+}
+
 func TestAnExportIsWholeThroughSplitsMergesAndFailovers(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{})

@@ -213,7 +213,7 @@ func (a *applier) openHistory(read readindex.Read, began time.Duration) (handedO
 	now := h.cfg.Clock.Now()
 	asked := now - (h.cfg.Runtime.Now() - began) // or each try would choose a later sweep, and wait again
 	page, awaited, err := a.machine.OpenHistory(read.Call, apply.HistoryRead{
-		Began: began, Now: asked, Window: g.HistoryWindow(), Lineage: h.self.Cluster ^ uint64(h.self.Lineage),
+		Now: asked, Window: g.HistoryWindow(), Lineage: h.self.Cluster ^ uint64(h.self.Lineage),
 	})
 	if page != nil {
 		g.readAside(read, page.Read)

@@ -11,16 +11,21 @@
 //
 // Each of those records alone decides what its lines should hold; see settle.go.
 //
+// A single hold ends, for a reader of a cut, with its event. Those events come late when many holds run out together.
+// So the first sweep waits for the events of the holds that had run out when it began, and the moment follows those too.
+//
 // A record may lie outside the span, and outside the prefix of the reader's token. So a node takes the cut, and the
-// reader is told only of amounts on its own keys. If no line in the span is of a cart outside, no other range is asked.
+// reader is told only of amounts on its own keys. No other range is asked unless a cart joins the span to other keys.
 package cut
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
 	"strings"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -35,6 +40,8 @@ const (
 	sweepBytes = 4 << 20
 	// maxRecordBytes bounds the encoded records that a cut keeps. Beyond it, the cut fails with errCrowded.
 	maxRecordBytes = 4 << 20
+	// A sweep that has come to a late expiry asks again each expiryPoll. After expiryWait in all, it fails with errLate.
+	expiryPoll, expiryWait = 20 * time.Millisecond, 45 * time.Second
 )
 
 // ErrNoHistory says that a range keeps no history, so that no cut can be taken until it does. After any other error,
@@ -44,8 +51,9 @@ var ErrNoHistory = errors.New("the history is off, or the cluster has no room fo
 var (
 	errTrimmed = errors.New("the history has just been cut short, or a cart has been under way for longer than it is kept")
 	errCrowded = errors.New("too many carts and transfers are under way")
-	// errOutside ends an attempt that has found a line whose record lies beyond the keys that it sweeps.
-	errOutside = errors.New("a record lies outside the span")
+	errLate    = errors.New("very many holds have run out together, and the history has yet to record that")
+	// errOutside ends an attempt that needs a record or a line beyond the keys that it sweeps.
+	errOutside = errors.New("part of a cart lies outside the span")
 )
 
 // A Cut is one moment of a span of keys.
@@ -65,11 +73,11 @@ type Settlement struct {
 
 // Take blocks until it has a cut of a span. The source must be a node's router.
 func Take(ctx context.Context, source router.Source, span keyspace.Span) (Cut, error) {
-	t := &taker{source: source, span: span}
-	err := t.findRecords(ctx, span)
+	t := &taker{source: source, span: span, swept: span}
+	err := t.findRecords(ctx)
 	if errors.Is(err, errOutside) {
 		t = &taker{source: source, span: span}
-		err = t.findRecords(ctx, keyspace.Span{})
+		err = t.findRecords(ctx)
 	}
 	if err != nil {
 		return Cut{}, err
@@ -82,8 +90,10 @@ func Take(ctx context.Context, source router.Source, span keyspace.Span) (Cut, e
 type taker struct {
 	source  router.Source
 	span    keyspace.Span
+	swept   keyspace.Span // the span, or all keys. The moment follows the confirmed writes of these keys alone.
 	lineage uint64
 	moment  command.LogicalTime
+	waited  time.Duration // for late expiries
 
 	// records are the encoded records that owe a write to a line in the span, by name. recordBytes is their size.
 	records     map[string]string
@@ -91,49 +101,67 @@ type taker struct {
 	scratch     carts.Record
 }
 
-// findRecords chooses the moment, and finds the records among some keys that then owed a write.
-func (t *taker) findRecords(ctx context.Context, swept keyspace.Span) error {
+// findRecords chooses the moment, and finds the records among the swept keys that then owed a write.
+func (t *taker) findRecords(ctx context.Context) error {
 	t.records = map[string]string{}
-	noteLine := func(cart string) error {
-		if !swept.Contains(cart) {
-			return errOutside
-		}
-		return nil
-	}
 	var first command.Sweep
-	err := t.sweep(ctx, command.CartsUnderWay, command.Cursor{Span: swept}, func(page *command.Result) (err error) {
+	err := t.sweep(ctx, command.CartsUnderWay, command.Cursor{Span: t.swept}, func(page *command.Result) (err error) {
 		first, err = command.DecodeSweep(page.Value)
 		t.moment = max(t.moment, first.From, command.LogicalTime(page.Held))
 		for i := 0; i < len(page.Items) && err == nil; i++ {
 			if item := &page.Items[i]; item.Stock {
-				err = noteLine(item.Key)
+				err = t.needs(item.Key)
 			} else {
 				err = t.noteRecord(item.Key, item.Value)
 			}
+		}
+		if page.Found && err == nil {
+			err = t.awaitExpiry(ctx)
 		}
 		return err
 	})
 	if t.lineage = first.Lineage; err != nil || t.moment == first.From {
 		return err
 	}
-	since := command.Cursor{Span: swept, Sweep: command.Sweep{Lineage: t.lineage, From: first.From, To: t.moment}}
+	since := command.Cursor{Span: t.swept, Sweep: command.Sweep{Lineage: t.lineage, From: first.From, To: t.moment}}
 	return t.sweep(ctx, command.ArchiveSweep, since, func(page *command.Result) (err error) {
 		for i := 0; i < len(page.Items) && err == nil; i++ {
-			err = t.noteChange(page.Items[i], noteLine)
+			err = t.noteChange(page.Items[i])
 		}
 		return err
 	})
 }
 
+// needs returns errOutside unless the attempt sweeps a key.
+func (t *taker) needs(key string) error {
+	if !t.swept.Contains(key) {
+		return errOutside
+	}
+	return nil
+}
+
+// awaitExpiry gives a range a little time to record the expiry at which its page has stopped.
+func (t *taker) awaitExpiry(ctx context.Context) error {
+	if t.waited += expiryPoll; t.waited > expiryWait {
+		return errLate
+	}
+	select {
+	case <-time.After(expiryPoll):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // noteChange takes an item of an ArchiveSweep. A key's changes come in order, so its last record is the one that stays.
-func (t *taker) noteChange(item command.Item, noteLine func(cart string) error) error {
+func (t *taker) noteChange(item command.Item) error {
 	change, err := statedb.DecodeChange(item)
 	malformed := change.Puts(func(tree statedb.Tree, name, value []byte) {
 		switch {
 		case err != nil || tree != statedb.Carts:
 		case statedb.IsLineName(name):
 			_, cart := statedb.SplitName(name)
-			err = noteLine(cart)
+			err = t.needs(cart)
 		case statedb.IsCartName(name):
 			_, encoded := statedb.SplitTimestamp(value) // which is empty once the record is finished
 			err = t.noteRecord(item.Key, wire.View(encoded))
@@ -146,7 +174,15 @@ func (t *taker) noteChange(item command.Item, noteLine func(cart string) error) 
 func (t *taker) noteRecord(cart, encoded string) error {
 	t.recordBytes -= len(t.records[cart])
 	delete(t.records, cart)
-	if err := t.scratch.Decode(encoded); err != nil || len(t.owedItems(&t.scratch)) == 0 {
+	if err := t.scratch.Decode(encoded); err != nil {
+		return err
+	}
+	owed := t.owedItems(&t.scratch)
+	if len(owed) == 0 {
+		return nil
+	}
+	// Items are in key order.
+	if err := cmp.Or(t.needs(owed[0].Key), t.needs(owed[len(owed)-1].Key)); err != nil {
 		return err
 	}
 	t.records[strings.Clone(cart)] = strings.Clone(encoded)

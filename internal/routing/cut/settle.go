@@ -24,7 +24,7 @@ import (
 // maxReads is how many reads of lines or of events are on their way at once.
 const maxReads = 64
 
-// An owedLine is a line in the span that its record owed a write at the moment.
+// An owedLine is a line that its record owed a write at the moment.
 type owedLine struct {
 	carts.Item
 	cart   string
@@ -37,13 +37,18 @@ type owedLine struct {
 	hasSold bool
 }
 
+// owedItems returns the lines that must be read to settle a record in the span. Those are its owed lines there.
+// But a change that only adds units stands or falls with all the lines that it asks, wherever those lie.
 func (t *taker) owedItems(r *carts.Record) (owed []*carts.Item) {
 	for i := range r.Items {
-		if it := &r.Items[i]; it.Owed && t.span.Contains(it.Key) {
+		if it := &r.Items[i]; it.Owed {
 			owed = append(owed, it)
 		}
 	}
-	return owed
+	if onlyAddsUnits(r) && slices.ContainsFunc(owed, func(it *carts.Item) bool { return t.span.Contains(it.Key) }) {
+		return owed
+	}
+	return slices.DeleteFunc(owed, func(it *carts.Item) bool { return !t.span.Contains(it.Key) })
 }
 
 func (t *taker) settle(ctx context.Context) ([]Settlement, error) {
@@ -80,20 +85,24 @@ func (t *taker) settle(ctx context.Context) ([]Settlement, error) {
 				s.Count -= line.Sell
 			}
 		}
-		if s.Count != 0 || s.Held != 0 {
+		if t.span.Contains(key) && (s.Count != 0 || s.Held != 0) {
 			settlements = append(settlements, s)
 		}
 	}
 	return settlements, nil
 }
 
-// isGrantedInFull reports whether a cart's undecided change only adds units, and all its lines in the span had granted
-// those. Such a change stays as it is, since its caller is told OK before its record hears of the grants.
+// isGrantedInFull reports whether a cart's undecided change only adds units, and all its lines had granted those.
+// Such a change stays as it is, since its caller is told OK before its record hears of the grants.
 func isGrantedInFull(lines []*owedLine) bool {
-	r := lines[0].record
-	shrinks := slices.ContainsFunc(r.Items, func(it carts.Item) bool { return it.Want < it.Held })
 	waits := slices.ContainsFunc(lines, func(line *owedLine) bool { return line.held != line.Want })
-	return r.Change.Number != 0 && !r.Adjustment && !shrinks && !waits
+	return onlyAddsUnits(lines[0].record) && !waits
+}
+
+// onlyAddsUnits reports whether a cart has an undecided change, and that change shrinks no line.
+func onlyAddsUnits(r *carts.Record) bool {
+	shrinks := slices.ContainsFunc(r.Items, func(it carts.Item) bool { return it.Want < it.Held })
+	return r.Change.Number != 0 && !r.Adjustment && !shrinks
 }
 
 // peek finds what a line holds now. A transfer's credit holds no units.

@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"time"
+
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -42,6 +44,13 @@ func (m *Machine) relist(key string, old rules.Row, row *rules.Row) {
 
 // notShort ends the value of a key that is listed only for its holds.
 const notShort = 1
+
+// decodeListed reads what the list has of a key. The time is zero if the key has no single holds.
+func decodeListed(value []byte) (due time.Duration, isShort bool) {
+	_, encoded := statedb.SplitTimestamp(value)
+	due, flags := statedb.SplitTimestamp(encoded)
+	return due, len(flags) == 0
+}
 
 // settleListedKey stores a row without the holds that have expired.
 func (m *Machine) settleListedKey(key string) error {

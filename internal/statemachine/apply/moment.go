@@ -5,26 +5,23 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/carts"
+	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // This file answers the two reads that give counts of one moment. Package cut says how they are used.
 
 // openScanAt scans a page of the rows as they are now, and captures the changes of its keys since the sweep's time.
-// Like OpenHistory, it returns either a Page, or nil after giving the call its Status.
-func (m *Machine) openScanAt(call *command.Call, s command.Sweep, began time.Duration) (*Page, error) {
+// Like OpenHistory, it returns either a Page, or nil after giving the call its Results.
+func (m *Machine) openScanAt(call *command.Call, s command.Sweep) (*Page, error) {
 	c := &call.Commands[0]
-	scanned, err := m.scan(call.Key, c, began)
-	if errors.Is(err, errOverdue) {
-		call.Status = command.Unavailable
-		return nil, nil
-	} else if err != nil {
+	scanned, err := m.scanRows(call.Key, c, m.meta.Clock, m.asOfLastEvent)
+	if err != nil {
 		return nil, err
 	}
 	if scanned.More && scanned.Value == call.Key { // not even the first row fits
@@ -35,6 +32,24 @@ func (m *Machine) openScanAt(call *command.Call, s command.Sweep, began time.Dur
 	span := keyspace.Span{Start: call.Key, End: cmp.Or(scanned.Value, c.End)}
 	changes := m.trees.Changes(span, s.From, 0)
 	return &Page{call: call, sweep: s, changes: changes, next: scanned.Value, rows: scanned.Items, needs: scanned.N}, nil
+}
+
+// asOfLastEvent returns a stored row with the counts that the history has for it. Holds that have run out since are
+// still counted, for they may have been live at a sweep's time. That leaves out those which ran out under format 8:
+// their keys are not listed, so no event is coming for them.
+func (m *Machine) asOfLastEvent(key string, stored rules.Row) (rules.Row, error) {
+	if stored.Expiring() == 0 || stored.Due >= m.meta.Clock {
+		return stored, nil
+	}
+	isListed := false
+	err := m.trees.Get(statedb.Carts, statedb.ShortName(nil, key), func(value []byte) error {
+		isListed = len(value) > 0
+		return nil
+	})
+	if isListed || err != nil {
+		return stored, err
+	}
+	return m.settle(key, stored)
 }
 
 // rewindRows answers a ScanAt. A key's first event after the sweep's time says what the key held until then, and a key
@@ -86,13 +101,14 @@ func (p *Page) rewindRows(yield func()) error {
 	return errors.Join(err, malformed)
 }
 
-// listCartsUnderWay answers a CartsUnderWay.
+// listCartsUnderWay answers a CartsUnderWay. The range's logical time must have reached the sweep's.
 func (m *Machine) listCartsUnderWay(call *command.Call, s command.Sweep) error {
 	// A page ends with the key at which it has looked through so many pairs, since the range's writes wait for it.
 	const maxPairs = 4096
 	c := &call.Commands[0]
 	span, beyond := m.clip(keyspace.Span{Start: call.Key, End: c.End})
 	page, pairs := newPage(c), 0
+	clockAtSweep := m.meta.Clock - (m.meta.Logical - s.From).Duration() // both follow real time
 	var record carts.Record
 	var malformed error
 	var lowest, highest string // among the carts that have lines here
@@ -110,6 +126,10 @@ func (m *Machine) listCartsUnderWay(call *command.Call, s command.Sweep) error {
 			if cart > highest {
 				highest = strings.Clone(cart)
 			}
+		case statedb.IsShortName(name):
+			due, _ := decodeListed(value)
+			page.Found = due != 0 && due < clockAtSweep
+			page.More = page.Found
 		case statedb.IsCartName(name):
 			_, encoded := statedb.SplitTimestamp(value)
 			if malformed = record.Decode(wire.View(encoded)); malformed == nil && !record.Settled() {

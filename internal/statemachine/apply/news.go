@@ -150,15 +150,15 @@ func (s *Surveyor) Run(yield func()) (carts.Survey, error) {
 
 func (s *Surveyor) take(name, value []byte) error {
 	key, _ := statedb.SplitName(name)
-	_, encoded := statedb.SplitTimestamp(value)
 	if statedb.IsShortName(name) {
-		expiry, flags := statedb.SplitTimestamp(encoded)
-		if len(flags) == 0 { // see notShort
+		expiry, isShort := decodeListed(value)
+		if isShort {
 			s.found.Base.ShortKeys++
 		}
 		s.consider(carts.Subject{Key: key, Row: true}, expiry)
 		return nil
 	}
+	_, encoded := statedb.SplitTimestamp(value)
 	err := s.record.Decode(wire.View(encoded))
 	if s.record.Expiry() != 0 && !s.record.Adjustment {
 		s.found.Base.OpenCarts++

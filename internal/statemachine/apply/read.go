@@ -117,13 +117,28 @@ func (m *Machine) clip(span keyspace.Span) (_ keyspace.Span, beyond bool) {
 const maxSettled = 256
 
 func (m *Machine) scan(start string, c *command.Command, began time.Duration) (command.Result, error) {
+	due := max(m.meta.Clock, m.shared.overdue(began))
+	return m.scanRows(start, c, due, func(key string, stored rules.Row) (rules.Row, error) {
+		row, err := m.settle(key, stored)
+		if err != nil {
+			return row, err
+		}
+		return row, m.checkOverdue(key, row, began)
+	})
+}
+
+// scanRows lists a page of rows. It has show turn each stored row into the one that is listed. That may take a search
+// for a row that has holds which are due before a time of the range's clock.
+func (m *Machine) scanRows(
+	start string, c *command.Command, due time.Duration, show func(key string, stored rules.Row) (rules.Row, error),
+) (command.Result, error) {
 	span, beyond := m.clip(keyspace.Span{Start: start, End: c.End})
 	p, searches := newPage(c), 0
 	var failure error
 	err := m.trees.Scan(statedb.Rows, statedb.Rows.Bounds(span), func(key, value []byte) bool {
 		p.Value = string(key)
 		row, err := rules.DecodeRow(value)
-		if _, settled := holds.Settled(row, max(m.meta.Clock, m.shared.overdue(began))); !settled {
+		if _, settled := holds.Settled(row, due); !settled {
 			searches++
 		}
 		if searches > maxSettled {
@@ -131,10 +146,7 @@ func (m *Machine) scan(start string, c *command.Command, began time.Duration) (c
 			return false
 		}
 		if err == nil {
-			row, err = m.settle(p.Value, row)
-		}
-		if err == nil {
-			err = m.checkOverdue(p.Value, row, began)
+			row, err = show(p.Value, row)
 		}
 		if failure = err; err == nil && !row.Exists() {
 			return true

@@ -37,8 +37,7 @@ type Page struct {
 
 // HistoryRead is what a node knows of a read of the history, besides the call.
 type HistoryRead struct {
-	Began   time.Duration // the local time at which the read came
-	Now     time.Duration // the cluster time of that moment
+	Now     time.Duration // the cluster time at which the read came
 	Window  time.Duration // how much history the range keeps
 	Lineage uint64        // see command.Sweep
 }
@@ -76,7 +75,7 @@ func (m *Machine) OpenHistory(call *command.Call, read HistoryRead) (_ *Page, aw
 	case m.meta.Logical < s.To:
 		call.Status, awaited = command.Unavailable, s.To.Duration()
 	case c.Op == command.ScanAt:
-		page, err := m.openScanAt(call, s, read.Began)
+		page, err := m.openScanAt(call, s)
 		return page, 0, err
 	case c.Op == command.CartsUnderWay:
 		err = m.listCartsUnderWay(call, s)
