@@ -30,11 +30,12 @@ None of these was built, so they have no figures.
 ## Wrong guesses
 
 - We meant to drop every change that its record had yet to decide. But a reserve's caller is told `OK` before the note reaches the record, so a confirmed
-  hold could have been missing. A change that only adds units therefore stays if all its lines in the span had granted it.
+  hold could have been missing. A change that only adds units therefore stays if all its lines had granted it.
+- We asked that only of the lines in the span, and we took every expiry to have its event at once. [Both gave wrong holds](bugs/export-misdates-holds.md).
 - We expected an event to say all that a key held before it. It cannot tell a count of zero from no record, so a key that was created during an export
   would have shown as zero. From format 11 a change has one bit for that.
 - We first swept every range for records, which makes one store's export wake the whole cluster. A cut now sweeps its own span, and starts again over all
-  keys only if it meets a line whose cart is named outside.
+  keys only if it meets a line whose cart is named outside, or an undecided reserve that has a line outside.
 
 ## What it costs
 
