@@ -83,3 +83,14 @@ func TestAScanAtDoesNotCountAHoldThatRanOutUnderFormat8(t *testing.T) {
 	n.run("b", command.Command{Op: command.StockSettle})
 	n.expectHeldAt(n.logicalTime(), "[0 3]")
 }
+
+func TestACutWaitsForARangeThatHasYetToSwitchToFormat11(t *testing.T) {
+	n := newRecordingNode(t).switchedTo(formats.V10)
+	n.run("a", add("delivery", 9))
+	cursor := command.Cursor{Sweep: command.Sweep{From: n.logicalTime(), To: n.logicalTime()}}
+	call := &command.Call{Request: cursor.Request(command.CartsUnderWay, 10)}
+	_, _, err := n.owner("a").OpenHistory(call, HistoryRead{Now: n.now, Window: n.history})
+	if must(t, err); call.Status != command.Unavailable {
+		t.Errorf("it is answered: %+v", call.Reply)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -72,6 +73,8 @@ func (m *Machine) OpenHistory(call *command.Call, read HistoryRead) (_ *Page, aw
 		call.Results = append(call.Results, command.Result{Code: command.Trimmed, Found: keepsNone})
 	case s.To == 0:
 		call.Results = append(call.Results, command.Result{Value: s.Encode()})
+	case c.Op.ReadsState() && m.meta.Format < formats.V11: // it is about to switch, and its changes lack Creates until then
+		call.Status = command.Unavailable
 	case m.meta.Logical < s.To:
 		call.Status, awaited = command.Unavailable, s.To.Duration()
 	case c.Op == command.ScanAt:
