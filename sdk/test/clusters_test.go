@@ -22,12 +22,18 @@ type secureCluster struct {
 	caFile, adminCerts string
 }
 
-func startSecure(t *testing.T) secureCluster {
+// makeCertificates returns the folders of a new authority, and of a node's and an admin's certificates.
+func makeCertificates(t *testing.T) (ca, node, admin string) {
 	dir := t.TempDir()
-	ca, node, admin := filepath.Join(dir, "ca"), filepath.Join(dir, "node"), filepath.Join(dir, "admin")
+	ca, node, admin = filepath.Join(dir, "ca"), filepath.Join(dir, "node"), filepath.Join(dir, "admin")
 	larch(t, "cert", "ca", "--ca", ca)
 	larch(t, "cert", "node", "--ca", ca, "--out", node, "127.0.0.1")
 	larch(t, "cert", "admin", "--ca", ca, "--out", admin, "ann")
+	return ca, node, admin
+}
+
+func startSecure(t *testing.T) secureCluster {
+	ca, node, admin := makeCertificates(t)
 	c := devtest.Start(t, devcluster.Config{Nodes: 1, Certs: node})
 	return secureCluster{c.Node(0), filepath.Join(ca, "ca.crt"), admin}
 }
@@ -53,6 +59,9 @@ func TestTLSAndTokens(t *testing.T) {
 			t.Errorf("the error shows the token: %v", o)
 		}
 		connect(c.Resp, filepath.Join(otherCA, "ca.crt"), token).expect(add, failure("ERR"))
+		if o := connect(c.Resp, "", "").expect(add, failure("ERR")); !strings.Contains(o.String(), "needs TLS") {
+			t.Errorf("the error does not say that the port needs TLS: %v", o)
+		}
 
 		c.token(t, "revoke", "till")
 		d.expect(call("stock_get", "kettle"), failure("NOAUTH"))

@@ -194,7 +194,7 @@ func TestWhatOnlyOneLanguageHas(t *testing.T) {
 	t.Run("typescript's declarations", func(t *testing.T) {
 		tools := filepath.Join(checkout, "sdk/typescript/node_modules")
 		run(t, node(t, tools+"/typescript/bin/tsc", "--noEmit", "--strict", "--skipLibCheck", "--module", "nodenext",
-			"--typeRoots", tools+"/@types", "--types", "node", "types.mts"))
+			"--typeRoots", tools+"/@types", "types.mts"))
 	})
 }
 

@@ -3,8 +3,10 @@
 package test
 
 import (
+	"crypto/tls"
 	"fmt"
 	"net"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -111,6 +113,74 @@ func TestRetriesEndWithinTheIDWindow(t *testing.T) {
 		if span := time.Duration(last.Load() - first.Load()); span == 0 || span >= window {
 			t.Errorf("the attempts spanned %v, in an id window of %v", span, window)
 		}
+	})
+}
+
+// After an ordinary close, the kernel goes on sending for minutes, and a write could arrive after its id was forgotten.
+// Here it is a full receive buffer that keeps a write in the client's kernel, as lost packets would.
+func TestAnAbandonedConnectionDeliversNothingMore(t *testing.T) {
+	eachForm(t, func(t *testing.T, f form) {
+		for _, secure := range []bool{false, true} {
+			release := make(chan struct{})
+			nodes := startScripted(t, 1, func(string, int) string {
+				<-release
+				return silence
+			})
+			s := settings{Addresses: nodes.addresses, TimeoutMs: shortMs}
+			if secure {
+				ca, node, _ := makeCertificates(t)
+				pair, err := tls.LoadX509KeyPair(filepath.Join(node, "node.crt"), filepath.Join(node, "node.key"))
+				must(t, err)
+				nodes.tls.Store(&tls.Config{Certificates: []tls.Certificate{pair}})
+				s.CAFile = filepath.Join(ca, "ca.crt")
+			}
+			large := call("stock_add", strings.Repeat("k", 1<<20), 1, "d1")
+			d := f.start(t, s)
+			d.expect(batch(add, large), results(failure("UNKNOWN"), failure("UNKNOWN")))
+			d.do(call("stock_get", 0)) // asyncio closes an aborted socket in its loop's next turn.
+			close(release)
+			eventually(t, func() error {
+				if n := nodes.serving.Load(); n > 0 {
+					return fmt.Errorf("%d connections are open", n)
+				}
+				return nil
+			})
+			if got, _ := nodes.log(); len(got) != 1 {
+				t.Errorf("%d commands arrived, want only the first (TLS: %v)", len(got), secure)
+			}
+		}
+	})
+}
+
+// Callers of asyncio often set their own limits, which cancel each call long before the client would give up.
+func TestCancelledCallsDoNotHideAFrozenNode(t *testing.T) {
+	t.Parallel()
+	impatient := add
+	impatient.CancelAfterMs = 400
+	succeeds := func(t *testing.T, addresses []string) {
+		d := asyncio.start(t, settings{Addresses: addresses})
+		eventually(t, func() error {
+			if o := d.do(impatient); o.code() != "OK" {
+				return fmt.Errorf("calls still end with %v", o)
+			}
+			return nil
+		})
+	}
+	t.Run("in use", func(t *testing.T) {
+		var nodes atomic.Pointer[scripted]
+		nodes.Store(startScripted(t, 2, func(_ string, earlier int) string {
+			if _, by := nodes.Load().log(); by[earlier] == by[0] {
+				return freeze
+			}
+			return ":1"
+		}))
+		succeeds(t, nodes.Load().addresses)
+	})
+	t.Run("at the start", func(t *testing.T) {
+		frozen, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		defer frozen.Close()
+		succeeds(t, append(startScripted(t, 2, inTurn(":1")).addresses, frozen.Addr().String()))
 	})
 }
 

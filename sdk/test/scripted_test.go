@@ -3,7 +3,9 @@
 package test
 
 import (
+	"crypto/tls"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"strings"
@@ -17,8 +19,9 @@ import (
 
 // A scripted node gives a reply as the Redis protocol has it, less the last line's end, or does one of these.
 const (
-	hangUp = "hang up"
-	freeze = "freeze" // The connection says no more.
+	hangUp  = "hang up"
+	freeze  = "freeze"  // The connection says no more.
+	silence = "silence" // This command gets no reply, but the next is read.
 )
 
 const (
@@ -33,6 +36,8 @@ type scripted struct {
 	listeners  []net.Listener
 	cluster    atomic.Int64
 	idWindowMs atomic.Int64
+	tls        atomic.Pointer[tls.Config] // If this is set, new connections use TLS.
+	serving    atomic.Int64               // how many connections are still being read
 
 	mu       sync.Mutex
 	received []string
@@ -50,7 +55,7 @@ func inTurn(replies ...string) script {
 
 func startScripted(t *testing.T, nodes int, answer script) *scripted {
 	s := new(scripted)
-	s.cluster.Store(0xa)
+	s.cluster.Store(rand.Int64()) // Another test may be given a port that this one has closed.
 	s.idWindowMs.Store(time.Hour.Milliseconds())
 	for node := range nodes {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -82,6 +87,11 @@ func (s *scripted) serve(conn net.Conn, node int, answer script) {
 	s.mu.Lock()
 	s.open = append(s.open, conn)
 	s.mu.Unlock()
+	s.serving.Add(1)
+	defer s.serving.Add(-1)
+	if config := s.tls.Load(); config != nil {
+		conn = tls.Server(conn, config)
+	}
 	for reader := redcon.NewReader(conn); ; {
 		read, err := reader.ReadCommand()
 		if err != nil {
@@ -101,6 +111,8 @@ func (s *scripted) serve(conn net.Conn, node int, answer script) {
 			return
 		case freeze:
 			return
+		case silence:
+			continue
 		}
 		fmt.Fprint(conn, reply, "\r\n")
 	}

@@ -8,7 +8,7 @@ import sys
 import unittest
 import uuid
 from collections.abc import Callable
-from typing import Any, assert_type
+from typing import Any, assert_type, cast
 
 import larchkv
 from larchkv import commands
@@ -31,6 +31,8 @@ class PythonTest(unittest.TestCase):
             lambda: untyped.stock_add("k", 1, "id", force="no"),
             lambda: untyped.cart_sell("cart", 2, ["k"]),
             lambda: untyped.cart_sell("cart", 2, None),
+            lambda: untyped.cart_reserve("cart", 1, 1000, ""),
+            lambda: untyped.stock_mget(None),
             lambda: commands.stock_add("k", 1, "\ud800"),
             lambda: commands.stock_mget("kettle"),
             lambda: commands.stock_mget(["k"] * 20_000),
@@ -38,7 +40,10 @@ class PythonTest(unittest.TestCase):
             lambda: commands.cart_commit("cart", 1, lines=iter([])),
             lambda: self.larch.batch([untyped.stock_get]),
             lambda: self.larch.run(commands.stock_get("k"), timeout=float("nan")),
+            lambda: self.larch.batch(untyped.stock_get("k")),
             lambda: larchkv.Client([]),
+            lambda: larchkv.Client(cast(Any, None)),
+            lambda: larchkv.Client("shop..example:7401"),
             lambda: larchkv.Client("127.0.0.1"),
             lambda: larchkv.Client("redis://127.0.0.1:7401"),
             lambda: larchkv.Client(ADDRESSES, token="secret"),
@@ -78,6 +83,45 @@ class PythonTest(unittest.TestCase):
             if not child:
                 os._exit(0 if right else 1)
         self.assertEqual((right, os.waitpid(child, 0)[1]), (True, 0))
+
+    def test_no_thread_of_a_fork_uses_its_parents_connection(self) -> None:
+        """A second thread makes a whole call at one line, in turn, of those with which the first notices the fork."""
+        script = f"""if True:
+            import itertools, larchkv, os, socket, sys, threading
+            larch = larchkv.Client({ADDRESSES!r})
+            larch.stock_get("k")
+            for turn in range(5):
+                if not os.fork():
+                    break
+                assert os.wait()[1] == 0, turn
+            else:
+                sys.exit()
+            opened, send, calls, steps = set(), socket.socket.sendall, [], itertools.count()
+            sys.addaudithook(lambda event, args: event == "socket.connect" and opened.add(args[0]))
+            socket.socket.sendall = lambda sock, data: send(sock, data) if sock in opened else os._exit(1)
+            def interleave(frame, event, _):
+                if frame.f_code.co_name != "_begin_process":
+                    return None
+                if next(steps) == turn:
+                    other = threading.Thread(target=lambda: calls.append(larch.stock_get("k")))
+                    other.start()
+                    other.join()
+                return interleave
+            sys.settrace(interleave)
+            larch.stock_get("k")
+            assert calls
+        """
+        subprocess.run([sys.executable, "-c", script], check=True)
+
+    def test_a_second_event_loop_is_refused_before_anything_is_sent(self) -> None:
+        larch = larchkv.AsyncClient(ADDRESSES)
+        asyncio.run(larch.stock_add(self.key, 1, "first"))
+        with self.assertRaisesRegex(larchkv.InvalidError, "event loop"):
+            asyncio.run(larch.stock_add(self.key, 1, "second"))
+        with self.assertRaisesRegex(larchkv.InvalidError, "event loop"):
+            asyncio.run(larch.batch([commands.stock_add(self.key, 1, "third")]))
+        asyncio.run(larch.close())
+        self.assertEqual(self.larch.stock_get(self.key).on_hand, 1)
 
     def test_a_thread_can_make_the_first_call_after_the_main_thread_has_ended(self) -> None:
         script = f"""if True:

@@ -113,6 +113,8 @@ export class Client {
     batch: C, options: BatchOptions = {},
   ): Promise<BatchResults<C>> {
     const {timeoutMs = this.#timeoutMs, ordered = true} = known(options, "timeoutMs", "ordered");
+    const given: unknown = batch;
+    if (!Array.isArray(given)) throw new InvalidError("a batch takes an array of commands");
     const calls = batch.map(command => new Call(command));
     if (calls.length === 0) return [] as BatchResults<C>;
     const waitMs = batch.reduce((sum, command) => sum + command.waitMs, 0);

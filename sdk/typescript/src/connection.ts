@@ -1,5 +1,7 @@
 /** A connection to one node, which many calls share. It never reconnects, and never sends anything twice. */
 
+import {subscribe, unsubscribe} from "node:diagnostics_channel";
+import {connect, type Socket} from "node:net";
 import type {ConnectionOptions} from "node:tls";
 import {createClient, ErrorReply, RESP_TYPES} from "@redis/client";
 import type {Name} from "./results.js";
@@ -52,6 +54,18 @@ function newRedisClient({host, port}: Address, {tls, token}: Credentials, signal
   });
 }
 
+/** Runs a function, and returns its result with the socket that it has opened. The library shows no other way to it. */
+function withSocket<T>(open: () => T): [T, Socket | undefined] {
+  let socket: Socket | undefined;
+  const take = (message: unknown) => { socket = (message as {socket: Socket}).socket; };
+  subscribe("net.client.socket", take);
+  try {
+    return [open(), socket];
+  } finally {
+    unsubscribe("net.client.socket", take);
+  }
+}
+
 /**
  * The library gives each reply to the promise of its own command, so a late reply reaches no other call.
  *
@@ -65,13 +79,20 @@ export class Connection {
   #first: Waiter | undefined;
   #last: Waiter | undefined;
   #retired = false;
+  #tcp: Socket | undefined; // With TLS, this is the socket beneath it.
+  #abandoned = false; // Some caller has stopped waiting, so its commands may still be on their way.
   #heardAt = 0; // When the latest reply came, for any call.
   // One timer serves all waiters, which is much cheaper than one for each. It fires no later than any of them is due.
   #timer: NodeJS.Timeout | undefined;
   #timerAt = Infinity;
 
-  constructor(address: Address, credentials: Credentials) {
-    this.#redis = newRedisClient(address, credentials, this.#aborter.signal);
+  constructor(address: Address, {tls, token}: Credentials) {
+    if (tls) {
+      // A TLS socket cannot be reset, so it is laid over a socket of our own, whose errors it reports.
+      this.#tcp = connect({host: address.host, port: address.port, noDelay: true, keepAlive: true});
+      this.#tcp.on("error", () => undefined).unref();
+    }
+    this.#redis = newRedisClient(address, {tls: tls && {...tls, socket: this.#tcp}, token}, this.#aborter.signal);
     this.#redis.on("error", () => {
       this.retire(); // The calls that are under way get the error from their own promises.
     });
@@ -84,7 +105,9 @@ export class Connection {
 
   /** Connects, and presents the token. */
   async open(limits: Limits): Promise<void> {
-    await this.#one(this.#redis.connect(), limits);
+    const [connected, socket] = withSocket(() => this.#redis.connect());
+    this.#tcp ??= socket;
+    await this.#one(connected, limits);
   }
 
   /** Returns the reply to one command, and rejects if that is an error. */
@@ -102,8 +125,12 @@ export class Connection {
     this.#retired = true;
     if (this.#first) return;
     clearTimeout(this.#timer);
+    // After an ordinary close the kernel goes on sending for minutes. A write that a retry has applied through another
+    // node could then arrive after its id has been forgotten, and be applied again.
+    if (this.#abandoned && this.#redis.isReady && this.#tcp?.writable) this.#tcp.resetAndDestroy();
     if (this.#redis.isOpen) this.#redis.destroy();
     this.#aborter.abort();
+    this.#tcp?.destroy();
   }
 
   #one(expected: Promise<unknown>, limits: Limits): Promise<unknown> {
@@ -172,6 +199,7 @@ export class Connection {
       else this.#wakeBy(this.#dueAt(waiter));
     }
     const failure = new Error("no reply in time");
+    this.#abandoned ||= overdue.some(waiter => !waiter.ended);
     for (const waiter of overdue) this.#end(waiter, failure);
   }
 }

@@ -16,7 +16,11 @@ interface Greeting {
 
 /** Reads an array of HOST:PORT, or one string of them with commas between. */
 function parseAddresses(addresses: string | readonly string[]): [Address, ...Address[]] {
-  const texts = (typeof addresses === "string" ? addresses.split(",") : addresses).map(address => address.trim());
+  const given: unknown = typeof addresses === "string" ? addresses.split(",") : addresses;
+  if (!Array.isArray(given)) {
+    throw new InvalidError("the addresses must be an array of HOST:PORT, or one string with commas between");
+  }
+  const texts = given.map(address => String(address).trim());
   const [first, ...rest] = [...new Set(texts)].map(text => {
     const url = URL.canParse(`larch://${text}`) ? new URL(`larch://${text}`) : undefined;
     if (url?.host !== text || !Number(url.port)) {
@@ -36,6 +40,7 @@ export function describeFailure(address: Address, cause: unknown): LarchError {
   if (cause instanceof ErrorReply && errorClass(message) === UnauthenticatedError) {
     return new UnauthenticatedError(reason);
   }
+  if (cause instanceof ErrorReply && message.includes("needs TLS")) return new InvalidError(reason);
   // Node has many codes for a certificate that it does not trust, and no class.
   return /CERT|SIGNATURE/.test(code) ? new InvalidError(reason, {cause}) : new NotAppliedError(reason, {cause});
 }
@@ -71,6 +76,9 @@ export class Nodes {
   readonly #spare = new Map<Address, Connection[]>();
 
   constructor(addresses: string | readonly string[], credentials: Credentials, clusterId: string | undefined) {
+    if (typeof credentials.tls === "string" || credentials.tls instanceof Uint8Array) {
+      throw new InvalidError('tls must be the options of a TLS connection, such as {ca: readFileSync("ca.crt")}');
+    }
     if (credentials.token && !credentials.tls) {
       throw new InvalidError("a token needs tls, or it would be sent in the clear");
     }

@@ -1,3 +1,6 @@
+/// <reference types="node" preserve="true" />
+// Without that line, Buffer and so Name would be `any` in a program that does not list Node's types.
+
 /** What commands take and return. Counts have 64 bits, so they come back as bigints. */
 
 /** A key, an id, or the name of a hold or a cart. It comes back as a string, unless its bytes are not UTF-8. */

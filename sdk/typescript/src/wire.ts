@@ -41,7 +41,7 @@ export class Command<T> {
   }
 
   toString(): string {
-    return `${String(this.words[0])} ${JSON.stringify(String(this.words[1]).slice(0, 100))}`;
+    return `${String(this.words[0])} ${JSON.stringify(String(this.words[1] ?? "").slice(0, 100))}`;
   }
 }
 
@@ -83,7 +83,7 @@ export function flag(word: string, value: boolean | undefined): string[] {
 /** Returns options that are an object with only known fields. A misspelt guard or flag must not go unnoticed. */
 export function known<T extends object>(options: T, ...fields: (keyof T)[]): T {
   const given: unknown = options;
-  if (typeof given !== "object" || given === null || Symbol.iterator in given) {
+  if (typeof given !== "object" || given === null || Symbol.iterator in given || "then" in given) {
     throw new errors.InvalidError(`the options must be an object, with any of ${fields.join(", ")}`);
   }
   for (const field in options) {
@@ -92,17 +92,25 @@ export function known<T extends object>(options: T, ...fields: (keyof T)[]): T {
   return options;
 }
 
+/** Lists a plain object's fields. Any other, such as a Promise that was not awaited, could pass for no lines. */
+function entries(lines: Readonly<Record<string, Integer>>): [string, Integer][] {
+  const prototype: unknown = Object.getPrototypeOf(lines);
+  // The prototype is not compared with Object's, since each realm has its own.
+  if (prototype !== null && Object.getPrototypeOf(prototype) !== null) throw new TypeError("not a plain object");
+  return Object.entries(lines);
+}
+
 /** Encodes lines as a key, a quantity, a key, and so on. */
 export function pairs(lines: Lines): Name[] {
   const words: Name[] = [];
   try {
-    for (const line of Symbol.iterator in lines ? lines : Object.entries(lines)) {
+    for (const line of Symbol.iterator in lines ? lines : entries(lines)) {
       const [key, quantity] = "key" in line ? [line.key, line.quantity] : line;
       words.push(name(key), integer(quantity));
     }
   } catch (cause) {
     if (cause instanceof errors.LarchError) throw cause;
-    throw new errors.InvalidError("lines must be an object, a Map, or pairs of a key and a quantity", {cause});
+    throw new errors.InvalidError("lines must be a plain object, a Map, or pairs of a key and a quantity", {cause});
   }
   return words;
 }

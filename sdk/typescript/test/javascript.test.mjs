@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import {randomUUID} from "node:crypto";
 import {test} from "node:test";
+import {runInNewContext} from "node:vm";
 import {Client, commands, InvalidError} from "larchkv";
 
 const addresses = process.env.SDK_ADDRESSES;
@@ -25,9 +26,16 @@ test("bad input is refused before anything is sent", async () => {
     () => commands.cartSell("cart", 2, undefined),
     () => commands.cartCommit("cart", 1, {kettle: 1}),
     () => commands.cartCommit("cart", 1, new Map([["kettle", 1]])),
+    () => commands.cartCommit("cart", 1, Promise.resolve({lines: {kettle: 1}})),
+    () => commands.cartReserve("cart", 1, 1000, Promise.resolve({kettle: 1})),
+    () => commands.cartReserve("cart", 1, 1000, new (class Basket {})()),
+    () => commands.cartReserve("cart", 1, 1000, () => ({kettle: 1})),
+    () => larch.batch(commands.stockGet("k")),
     () => larch.batch([commands.stockGet]),
     () => larch.run(commands.stockGet("k"), {timeoutMs: NaN}),
     () => new Client([]),
+    () => new Client(undefined),
+    () => new Client(addresses, {tls: "ca.crt"}),
     () => new Client("127.0.0.1"),
     () => new Client("redis://127.0.0.1:7401"),
     () => new Client(addresses, {token: "secret"}),
@@ -45,6 +53,12 @@ test("lines can be an object, a Map, or a cart's own", async () => {
   const {version, lines} = await larch.cartGet(cart);
   await larch.cartCommit(cart, version, {lines});
   assert.deepEqual(await larch.stockGet(key), {onHand: 1n, held: 0n, shortfall: 0n});
+});
+
+test("lines can be an object with no prototype, or of another realm, as under Jest", () => {
+  for (const lines of [Object.assign(Object.create(null), {kettle: 1}), runInNewContext("({kettle: 1})")]) {
+    assert.deepEqual(commands.stockAdjust("move", lines).words, ["STOCK.ADJUST", "move", "kettle", "1"]);
+  }
 });
 
 test("a Buffer that changes after the call does not change the command", async () => {

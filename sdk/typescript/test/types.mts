@@ -8,3 +8,5 @@ export const results: [bigint | LarchError, Cart | null | LarchError] =
   await larch.batch([commands.stockAdd("kettle", 1, "delivery"), commands.cartGet("cart")]);
 // @ts-expect-error A write needs an id.
 await larch.stockAdd("kettle", 1);
+// @ts-expect-error An id is text or bytes. Without Node's types, it would be anything.
+await larch.stockAdd("kettle", 1, undefined);

@@ -1,14 +1,17 @@
 """The runtime of the asyncio client."""
 
 import asyncio
+import contextlib
 import ssl
 import time
 from collections.abc import Callable, Coroutine, Mapping, Sequence
-from typing import Any
+from typing import Any, TypeVar
 
 import redis.asyncio.connection
 
-from ._io import Address, connection_settings
+from ._io import RESET_ON_CLOSE, Address, connection_settings, skip_naming_the_library
+
+T = TypeVar("T")
 
 
 class _RedisConnection(redis.asyncio.connection.Connection):
@@ -19,12 +22,18 @@ class _RedisConnection(redis.asyncio.connection.Connection):
     def _connection_arguments(self) -> Mapping[str, Any]:
         return {**super()._connection_arguments(), "ssl": self.tls}
 
+    async def _connect(self) -> None:
+        await super()._connect()  # type: ignore[no-untyped-call]
+        if self._writer and (sock := self._writer.get_extra_info("socket")):
+            sock.setsockopt(*RESET_ON_CLOSE)
+
     def is_open(self) -> bool:
         return bool(self._reader and self._writer and not self._reader.at_eof() and not self._writer.is_closing())
 
     def abort(self) -> None:
         if self._writer:
-            self._writer.transport.abort()
+            with contextlib.suppress(RuntimeError):  # If the loop has been closed, the collector closes the socket.
+                self._writer.transport.abort()
         self._reader = self._writer = None
 
     async def disconnect(self, *_args: Any, **_kwargs: Any) -> None:
@@ -39,6 +48,7 @@ class AsyncioConnection:
         settings = connection_settings(address, token, redis.asyncio.connection.DefaultParser)
         self._redis = _RedisConnection(**settings, socket_timeout=None, socket_connect_timeout=None)
         self._redis.tls = tls
+        skip_naming_the_library(self._redis)
 
     async def open(self, timeout: float) -> None:
         async with asyncio.timeout(timeout):
@@ -98,6 +108,9 @@ class AsyncioRuntime:
 
     async def sleep(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
+
+    async def shield(self, job: Coroutine[Any, Any, T]) -> T:
+        return await asyncio.shield(job)
 
     async def run_together(self, jobs: Sequence[Callable[[], Coroutine[Any, Any, bool]]], grace: float) -> None:
         running = [asyncio.create_task(job()) for job in jobs]

@@ -10,7 +10,7 @@ from typing import Any, TypeVar, cast
 
 import redis.connection
 
-from ._io import FAILURES, Address, connection_settings
+from ._io import FAILURES, RESET_ON_CLOSE, Address, connection_settings, skip_naming_the_library
 
 T = TypeVar("T")
 
@@ -32,6 +32,7 @@ class _RedisConnection(redis.connection.Connection):
 
     def _connect(self) -> Any:
         self.socket = super()._connect()  # type: ignore[no-untyped-call]
+        self.socket.setsockopt(*RESET_ON_CLOSE)
         if self.tls:
             self.socket = self.tls.wrap_socket(self.socket, server_hostname=self.host)
         return self.socket
@@ -45,6 +46,7 @@ class BlockingConnection:
         # Most of the methods of redis-py's connections have no annotations.
         self._redis: Any = _RedisConnection(**settings)  # type: ignore[no-untyped-call]
         self._redis.tls = tls
+        skip_naming_the_library(self._redis)
 
     async def open(self, timeout: float) -> None:
         self._redis.socket_timeout = self._redis.socket_connect_timeout = timeout
@@ -105,6 +107,9 @@ class BlockingRuntime:
 
     async def sleep(self, seconds: float) -> None:
         time.sleep(seconds)
+
+    async def shield(self, job: Coroutine[Any, Any, T]) -> T:
+        return await job
 
     async def run_together(self, jobs: Sequence[Callable[[], Coroutine[Any, Any, bool]]], grace: float) -> None:
         running: list[Future[bool]] = [Future() for _ in jobs]

@@ -1,5 +1,6 @@
 """The two clients, which differ only in how they wait."""
 
+import asyncio
 import functools
 import ssl
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sequence
@@ -12,7 +13,7 @@ from ._io import Runtime
 from ._nodes import Nodes
 from ._sender import checked_timeout, send_batch, send_one
 from ._wire import Command
-from .errors import LarchError
+from .errors import InvalidError, LarchError
 from .results import FeedPage
 
 P = ParamSpec("P")
@@ -134,15 +135,25 @@ class AsyncClient(_BaseClient):
     """A client for the tasks of one event loop. A write whose task is cancelled may have been applied."""
 
     _runtime = AsyncioRuntime()
+    _loop: asyncio.AbstractEventLoop | None = None
+
+    def _check_loop(self) -> None:
+        """Refuses any loop but the first. On that loop's connections, a write would be sent but get no reply."""
+        running = asyncio.get_running_loop()
+        self._loop = self._loop or running
+        if self._loop is not running:
+            raise InvalidError("this AsyncClient belongs to another event loop; make one for each loop")
 
     async def run(self, command: Command[T], *, timeout: float | None = None) -> T:
         """Is like `Client.run`."""
+        self._check_loop()
         return cast(T, await send_one(self._runtime, self._nodes, command, self._timeout(timeout)))
 
     async def batch(
         self, commands: Iterable[Command[T]], *, timeout: float | None = None, ordered: bool = True
     ) -> list[T | LarchError]:
         """Is like `Client.batch`."""
+        self._check_loop()
         return await send_batch(self._runtime, self._nodes, commands, self._timeout(timeout), ordered)
 
     async def feed(self, cursor: str, *, limit: int | None = None) -> AsyncIterator[FeedPage]:

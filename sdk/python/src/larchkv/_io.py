@@ -4,14 +4,25 @@
 can run a coroutine to the end in one step.
 """
 
+import socket
 import ssl
+import struct
 from collections.abc import Callable, Coroutine, Sequence
-from typing import Any, NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 import redis
 
+T = TypeVar("T")
+
 FAILURES = (redis.RedisError, OSError)
 """What a connection raises when it breaks or times out. A refused handshake is a `redis.ResponseError`."""
+
+RESET_ON_CLOSE = (socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+"""The socket option with which a close drops whatever the node has not received.
+
+After an ordinary close the kernel goes on sending for minutes. A write that a retry has applied through another node
+could then arrive after its id has been forgotten, and be applied again.
+"""
 
 
 class Address(NamedTuple):
@@ -67,6 +78,9 @@ class Runtime(Protocol):
     async def sleep(self, seconds: float) -> None:
         """Waits."""
 
+    async def shield(self, job: Coroutine[Any, Any, T]) -> T:
+        """Runs a job to its end, even if the caller is cancelled. The job must return its errors, not raise them."""
+
     async def run_together(self, jobs: Sequence[Callable[[], Coroutine[Any, Any, bool]]], grace: float) -> None:
         """Runs jobs concurrently until all have ended, or until `grace` seconds after the first has returned True."""
 
@@ -79,3 +93,11 @@ def connection_settings(address: Address, token: str | None, parser: type) -> di
     """
     whole_errors = type("WholeErrorsParser", (parser,), {"EXCEPTION_CLASSES": {}})
     return {"host": address.host, "port": address.port, "password": token, "protocol": 2, "parser_class": whole_errors}
+
+
+def skip_naming_the_library(connection: Any) -> None:
+    """Stops a redis-py connection from sending CLIENT SETINFO, whose attributes differ between releases.
+
+    redis-py ignores an error in reply to it, and so would hide a node's word that its port needs TLS.
+    """
+    connection.driver_info = connection.lib_name = connection.lib_version = None

@@ -7,7 +7,7 @@ import random
 import re
 import ssl
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
@@ -30,14 +30,17 @@ class Greeting(NamedTuple):
 
 def parse_addresses(addresses: str | Sequence[str]) -> list[Address]:
     """Reads a list of HOST:PORT, or one string of them with commas between."""
+    if not isinstance(addresses, Iterable):
+        raise InvalidError("the addresses must be a list of HOST:PORT, or one string with commas between")
     parsed = []
     for address in addresses.split(",") if isinstance(addresses, str) else addresses:
         try:
             url = urlsplit("//" + address.strip())
             if not url.hostname or not url.port or url.netloc != address.strip() or "@" in address:
                 raise ValueError(address)
+            url.hostname.encode("idna")  # This refuses a name that could never be looked up.
             parsed.append(Address(url.hostname, url.port))
-        except (AttributeError, ValueError):
+        except (AttributeError, TypeError, ValueError):
             raise InvalidError("each address must be the HOST:PORT of a node's Redis port") from None
     if not parsed:
         raise InvalidError("there must be at least one address")
@@ -47,9 +50,11 @@ def parse_addresses(addresses: str | Sequence[str]) -> list[Address]:
 def describe_failure(address: Address, failure: Exception) -> LarchError:
     """Says why a node could not be used. A `NotAppliedError` may pass, and any other needs somebody to mend it."""
     message = f"{address}: {str(failure) or 'no reply in time'}"
-    if isinstance(failure, redis.ResponseError) and error_class(str(failure)) is UnauthenticatedError:
+    kind = error_class(str(failure)) if isinstance(failure, redis.ResponseError) else None
+    if kind is UnauthenticatedError:
         return UnauthenticatedError(message)
-    if isinstance(failure.__context__, ssl.SSLCertVerificationError):
+    needs_tls = kind is InvalidError and "needs TLS" in message
+    if needs_tls or isinstance(failure.__context__, ssl.SSLCertVerificationError):
         return InvalidError(message)
     return NotAppliedError(message)
 
@@ -83,13 +88,16 @@ class Nodes:
         self.surveyed = False
         self._cluster_id = None if cluster_id is None else int(cluster_id, 16)
         self._runtime, self._tls, self._token, self._max_connections = runtime, tls, token, max_connections
+        # For a node that has answered nothing since, when the first cancelled attempt through it began.
+        self._silent_since: dict[Address, float] = {}
         self._begin_process()
 
     def _begin_process(self) -> None:
-        self._pid = os.getpid()
         self._idle: dict[Address, list[Connection]] = {address: [] for address in self.addresses}
         self._surveying = self._runtime.semaphore(1)
         self.in_use = self._runtime.semaphore(self._max_connections)  # A borrower holds a place in this.
+        # This comes last, since another thread that sees it goes on to borrow a connection.
+        self._pid = os.getpid()
 
     def forget_parent_process(self) -> None:
         """After a fork, gives up the connections and locks that belong to the parent."""
@@ -102,13 +110,23 @@ class Nodes:
 
     async def survey(self, patience: float, deadline: float) -> None:
         """Asks all addresses for their cluster, before the first command. The client keeps to it for good."""
-        if not await self._surveying.acquire(deadline - time.monotonic()):
+        surveying = self._surveying
+
+        async def ask_and_choose() -> LarchError | None:
+            try:
+                if not self.surveyed:
+                    self._choose_cluster(await self._ask_all(patience, deadline))
+            except LarchError as error:
+                return error
+            finally:
+                surveying.release()
+            return None
+
+        if not await surveying.acquire(deadline - time.monotonic()):
             raise NotAppliedError("no node has answered yet")
-        try:
-            if not self.surveyed:
-                self._choose_cluster(await self._ask_all(patience, deadline))
-        finally:
-            self._surveying.release()
+        # Beside a frozen node, a survey that each cancelled call began anew might never end.
+        if problem := await self._runtime.shield(ask_and_choose()):
+            raise problem
 
     async def _ask_all(self, patience: float, deadline: float) -> dict[Address, Greeting | LarchError]:
         answers: dict[Address, Greeting | LarchError] = {}
@@ -158,12 +176,19 @@ class Nodes:
 
     def give_back(self, address: Address, connection: Connection) -> None:
         """Keeps a connection on which nothing is unanswered."""
+        self._silent_since.pop(address, None)
         self._idle[address].append(connection)
         if self.closed:
             self._drop_idle(address)
 
+    def note_cancelled(self, address: Address, begun_at: float, patience: float) -> None:
+        """Adds up the silence of cancelled attempts, each of which may be too short to show that a node is frozen."""
+        if time.monotonic() - self._silent_since.setdefault(address, begun_at) >= patience:
+            self.note_failure(address)
+
     def note_failure(self, address: Address) -> None:
         """Turns later calls away from a node that has failed, and closes the idle connections to it."""
+        self._silent_since.pop(address, None)
         self._drop_idle(address)
         if self.preferred == address:
             self.preferred = self.after(address)

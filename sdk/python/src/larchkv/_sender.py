@@ -40,6 +40,8 @@ async def send_batch(
     runtime: Runtime, nodes: Nodes, commands: Iterable[Command[Any]], timeout: float, ordered: bool
 ) -> list[Any]:
     """Returns each command's result or error."""
+    if not isinstance(commands, Iterable):
+        raise InvalidError("a batch takes a list of commands")
     calls = [Call(command) for command in commands]
     sender = Sender(runtime, nodes, timeout, sum(call.command.wait for call in calls))
     last_sent: list[Call] = []
@@ -122,6 +124,7 @@ class Sender:
             raise NotAppliedError("all of max_connections stayed in use")
         is_retry = self._address is not None
         address = self._address = self._address or nodes.preferred
+        begun_at = time.monotonic()
         try:
             if nodes.closed:
                 raise ClosedError("the client is closed")
@@ -136,6 +139,9 @@ class Sender:
             if time.monotonic() < self._deadline:  # A timeout that merely ran out is no fault of the node's.
                 nodes.note_failure(address)
             raise failure if isinstance(failure, LarchError) else describe_failure(address, failure) from None
+        except BaseException:
+            nodes.note_cancelled(address, begun_at, self._patience + self._wait)
+            raise
         finally:
             in_use.release()
         if refusal:

@@ -83,6 +83,8 @@ def flag(word: bytes, value: bool) -> list[bytes]:
 
 def pairs(lines: Lines) -> list[bytes]:
     """Encodes lines as a key, a quantity, a key, and so on."""
+    if isinstance(lines, str | bytes):  # An empty one would pass for no lines.
+        raise errors.InvalidError("lines must be a mapping, or pairs of a key and a quantity, and not text")
     given: Iterable[tuple[Name, int]] = lines.items() if isinstance(lines, Mapping) else lines
     try:
         return [word for key, quantity in given for word in (name(key), integer(quantity))]

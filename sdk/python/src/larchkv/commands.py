@@ -21,8 +21,8 @@ def stock_get(key: Name) -> Command[Stock]:
 
 def stock_mget(keys: Iterable[Name]) -> Command[list[Counts]]:
     """Reads the counts of one or more keys. Each is read linearizably, but not all at one moment."""
-    if isinstance(keys, str | bytes):
-        raise InvalidError("stock_mget takes a list of keys, not one key")
+    if isinstance(keys, str | bytes) or not isinstance(keys, Iterable):
+        raise InvalidError(f"stock_mget takes a list of keys, not {keys!r:.100}")
     encoded = [name(key) for key in keys]
     return Command([b"STOCK.MGET", *encoded], lambda reply: list(map(Counts._make, reply)), keys=encoded)
 
