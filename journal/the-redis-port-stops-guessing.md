@@ -41,9 +41,8 @@ Three nodes and a Python client shared four cores of a busy machine. One connect
 | Of 16 bytes | 98,124; 118,349; 92,993 | 19,289; 18,293; 18,739 | 77,488; 59,236; 72,629 |
 | Of 1,000 bytes | 52,938; 38,657; 30,592 | 1,796; 1,780; 1,777 | 42,637; 37,414; 49,730 |
 
-**Small values are still a quarter slower than in d5ea168d.** Three more rounds, with both clusters up and taking turns each second, had medians of 78,722, 68,241 and 79,548
-against 57,825, 49,432 and 59,714. The rest does not seem to be the port's. Pipelines of `STOCK.SET`, which never waited, ran at 62,727, 48,063 and 51,826 a second in the three builds (medians of
-eight turns). In a profile, a follower now spends a quarter of its CPU executing entries beside its leader's saves, which the profile of d5ea168d does not show. See [the cost of format 10](cost-of-format-10.md).
+Small values were then still a quarter slower than in d5ea168d. That was not the port's doing: pipelines of `STOCK.SET`, which never waited, ran at 62,727, 48,063 and 51,826 a second
+in the three builds (medians of eight turns). [Most of it was the log's first segment](#where-the-last-quarter-went).
 
 Once each, on nodes of 1 GiB, with nothing refused but the last row:
 
@@ -59,3 +58,45 @@ Once each, on nodes of 1 GiB, with nothing refused but the last row:
 **Wrong guesses.** The first draft took a full socket and a full spool for a jam. But a pipeline that is merely at its limit of commands under way looks the same, and would have been refused
 while it was being served. A jam now needs the oldest command to be waiting for the reader. We also expected [a flood of refusals](bugs/refusals-flood-a-piped-load.md) to stall
 `redis-cli --pipe` again once their pacing was gone. The last row shows that it did not.
+
+## Where the last quarter went
+
+A pipeline of 100 `SET`s is one entry and one sync on each node, in both builds, and its round trip is about 1 ms. The nodes' metrics showed that executing took the same time,
+and that a sync took 0.66 ms instead of 0.36. Second by second, the rate rose from 59,000 to 80,000 just as the log left its first segment.
+
+**Cause.** A segment is filled with zeros ahead of time, since a sync that lengthens a file must write metadata too. Since `690c3d6a`, a new log gets a batch before the recycler
+starts, so its first segment was a growing file. Only the first 16 MiB of a new or rebuilt node were slow. But every short benchmark runs on a new cluster, and values of 1 KB
+pass that point in under half a second. `Log.Start` now makes a new log's first segment before it writes. An old log's start is unchanged, since after a full disk it needs all its room.
+
+**That change by itself.** Three nodes and the client shared four cores of a busy machine. The clusters were up together and took turns each half second, with the client at the leader.
+The figures are `SET`s of 16 bytes a second, over the first five seconds of three new clusters of each build.
+
+| | d5ea168d | Before | After |
+|---|--:|--:|--:|
+| First series | 79,030; 91,122; 51,489 | 57,892; 65,684; 57,574 | 76,029; 86,546; 75,943 |
+| Second series | 87,831; 80,458; 91,437 | | 86,621; 78,661; 86,798 |
+| The next five seconds of those clusters | 82,895; 99,836; 95,278 | | 76,162; 92,482; 87,365 |
+
+So it gains 31 to 32% on a new cluster, and nothing later. We did not trace the 51,489. In d5ea168d the recycler raced the first write for that segment, and may have lost.
+
+**A gap of up to 8% remains.** On an idle VM with 32 AMD EPYC cores, d5ea168d and the build without this change took turns four times. These are medians, with the ranges in brackets, in thousands a second.
+
+| Cores for all | Log | d5ea168d | Before the change |
+|--:|---|--:|--:|
+| 4 | In its first segment | 82 (75 to 86) | 66 (63 to 72) |
+| 4 | Past it | 92 (87 to 100) | 85 (83 to 95) |
+| 16 | In its first segment | 77 (74 to 83) | 65 (58 to 69) |
+| 16 | Past it | 76 (75 to 81) | 73 (72 to 81) |
+
+Past the first segment, the median round trip is within 5% of d5ea168d's, and the 90th percentile is 7 to 15% longer. The likely cause is that followers execute every entry,
+[which they must](cost-of-format-10.md). Each spends 0.15 ms on a pipeline, as the leader does, and in this test takes that from the cores that the leader uses. We did not
+build a follower that skips it, so that cause is not proved.
+
+**Wrong guesses.**
+
+- That followers' executing was the whole gap. It was the only difference between the profiles, but a CPU profile does not show a wait for the disk.
+- That followers do harm by executing some fifty entries in a burst, when their leader's save comes. A build that compares no saves, and so executes entries as they come,
+  ran at 83,528, 76,234 and 88,962 in the second series, and then at 75,968, 95,278 and 86,555. That is no better.
+- That only a client at the leader was slowed. Our script always tried the leader first, while the log was new.
+
+**Not tried.** The leader looks up a pipeline's rows only after the commit, which takes about 0.08 ms. It could do that during the sync.
