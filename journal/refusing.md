@@ -56,6 +56,11 @@ The client's window remains, for a node that cannot read its requests. It now ai
 in the router. More than four on a node are a crowd. A million `SET`s into three nodes of one core took 13.8 and 9.0 s, against 11.5 and 6.7 s
 before, with no error. Into a cluster that was overloaded already, 836 of the million were refused. We suppose that they were the first, sent before the pipeline was deep.
 
+Depth was at first counted in commands alone, which was wrong for values above 16 KiB: their connection is read no further at 16 MiB, so it never got that deep.
+An independent review found it with one redis-py pipeline on three healthy nodes (four shared cores, `--memory 512MiB`). In three runs, 53, 2 and 2 of 200 `SET`s of
+1 MiB were refused, and 365, 302 and 0 of 10,000 of 20 KB, nearly all because the store was behind with compacting. A connection with 4 MiB claimed now counts too.
+Three runs then had no refusal, and took about as long. We did not choose 1 MiB, since one large `SET` would then take a loader's place.
+
 ## Work that nobody waits for
 
 A frame carries the latest deadline of its calls, and the node converts it to its own clock as it does a write's date. A call that is past it is refused

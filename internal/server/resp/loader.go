@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	// loaderParts is a pipeline deeper than any but a bulk load makes.
-	loaderParts = 1024
+	// A pipeline with loaderParts unanswered, or with loaderBytes claimed for them, is deeper than any but a bulk load
+	// makes. Both are needed, since a connection with large values is read no further long before it has that many parts.
+	loaderParts = maxPendingParts / 4
+	loaderBytes = maxPendingBytes / 4
 	// loaderLasts is how long a connection remains a loader after its pipeline was that deep.
 	loaderLasts = time.Second
 	// maxLoaders may be at work on a node. If there are more, all are refused under overload, like any other client.
@@ -21,9 +23,10 @@ type loader struct {
 	counted bool // it is a loader, and has commands unanswered
 }
 
-// waitsOnOverload reports whether the calls of a connection with so many parts unanswered should wait out an overload.
-func (l *loader) waitsOnOverload(loaders *atomic.Int32, parts int) bool {
-	if parts >= loaderParts {
+// waitsOnOverload reports whether a connection's calls should wait out an overload, given how many parts it has
+// unanswered and how many bytes it has claimed for them.
+func (l *loader) waitsOnOverload(loaders *atomic.Int32, parts, bytes int) bool {
+	if parts >= loaderParts || bytes >= loaderBytes {
 		l.deepAt = time.Now()
 	}
 	l.count(loaders, parts > 0 && !l.deepAt.IsZero() && time.Since(l.deepAt) < loaderLasts)
