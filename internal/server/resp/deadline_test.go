@@ -14,6 +14,8 @@ import (
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/network/gate"
+	"github.com/larchkv/larch/internal/server/reactor"
+	"github.com/larchkv/larch/internal/server/slowclient"
 )
 
 // sluggish is a fake whose keys that begin with "down" never answer, and whose keys that begin with "slow" take that long.
@@ -117,6 +119,40 @@ func TestWhatWaitedInTheSocketGetsNoSecondDeadline(t *testing.T) {
 		c.expect(slices.Repeat([]string{"-TRYAGAIN"}, commands)...)
 		if n := tried.Load(); n > 0 {
 			t.Errorf("%d commands were given time anew", n)
+		}
+	})
+}
+
+// The node stands still for longer than the timeout, while a pipeline lies in its socket.
+func TestTheWaitInAPausedNodesSocketCountsTowardsTheDeadline(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		const writes = 100
+		wake := make(chan struct{})
+		s := listen(t, Config{Timeout: DefaultTimeout}, slowclient.DefaultTimeout, func(*reactor.Conn) { <-wake })
+		s.open(new(fake))
+		c := s.dial(t)
+		c.send(slices.Repeat([]string{"INCR n"}, writes)...)
+		time.Sleep(DefaultTimeout + DefaultTimeout/8)
+		close(wake)
+		c.expect(slices.Repeat([]string{"-TRYAGAIN"}, writes)...)
+		c.script("INCR n => 1") // none was applied, and their age does not count against the next
+	})
+}
+
+// The values are small enough to be at the node together, and too large for a connection's allowance.
+func TestValuesThatWaitForMemoryTogetherShareOneDeadline(t *testing.T) {
+	t.Parallel()
+	inVirtualTime(t, func(t *testing.T) {
+		const sets = 3
+		memory, giveBack := usedUpBudget()
+		defer giveBack()
+		defer memory.Requests.Ask(memory.Requests.Limit(), nil).Release()
+		c, began := serve(t, new(fake), Config{Timeout: DefaultTimeout, Budget: memory}).dial(t), time.Now()
+		c.send(numbered("SET k%d "+largeValue[:2*allowanceBytes], sets)...)
+		c.expect(slices.Repeat([]string{"-TRYAGAIN"}, sets)...)
+		if took := time.Since(began); took > DefaultTimeout+DefaultTimeout/8 {
+			t.Errorf("the last was refused after %v", took)
 		}
 	})
 }
