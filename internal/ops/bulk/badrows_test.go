@@ -62,9 +62,23 @@ func TestARowWithoutAKeyIsLeftOutAndNamed(t *testing.T) {
 func TestANegativeCountIsReadHoweverItIsWritten(t *testing.T) {
 	for _, count := range []string{"-1250", "−1250", "'-1250", "1250-", "(1250)", "-1.250,00", "(1,250.00)", "-1 250"} {
 		wantRead(t, "sku;qty\na;"+count+"\n", Format{}, "a=-1250")
+		if !strings.Contains(count, ",") { // without a header, a comma may be the separator
+			wantRead(t, "a;"+count+"\nb;1\n", Format{}, "a=-1250 b=1")
+		}
 	}
 	for _, count := range []string{"-", "()", "--1", "-1-", "(-1)", "-+1", "-0.5", "1-2", "-9223372036854775809"} {
 		wantRefusal(t, "sku;qty\na;"+count+"\n", Format{}, 2, "whole number")
 	}
 	wantRefusal(t, "sku;qty\na;-1.250\n", Format{}, 2, "--decimal-mark")
+}
+
+// Goods that are sold by weight, and gift cards, are the likeliest to have no SKU.
+func TestARowWithoutAKeyIsLeftOutThoughItsCountIsNoWholeNumber(t *testing.T) {
+	const text = "store,sku,qty\nn,a,1\nn,,2.5\nn, ,N/A\n,b,1.000\nn,,#REF!\n,,--\n"
+	format := Format{Key: "{store}/{sku}", Count: "qty"}
+	wantRead(t, text, format, "n/a=1")
+	if got := checkedAs(t, format, text).Keyless; !slices.Equal(got.Lines, []int{3, 4, 5, 6}) {
+		t.Errorf("the rows without a key are %+v", got)
+	}
+	wantRefusal(t, text+"n,c,2.5\n", format, 8, "whole number")
 }

@@ -71,7 +71,11 @@ type reading struct {
 }
 
 func (r reading) isKeyAndCount() bool {
-	return len(r.cells) == len(header) && numberLike.MatchString(r.cells[1])
+	if len(r.cells) != len(header) {
+		return false
+	}
+	magnitude, _ := cutMinus(r.cells[1])
+	return numberLike.MatchString(r.cells[1]) || numberLike.MatchString(magnitude)
 }
 
 func hasNumber(cells []string) bool { return slices.ContainsFunc(cells, numberLike.MatchString) }

@@ -201,7 +201,11 @@ func (p *parser) add(cells []string) error {
 		return errors.New("this may be a title that ends with a date: delete the line, or else the space before its count")
 	}
 	count, err := parseCount(countCell, p.DecimalMark)
-	if err != nil {
+	// A row without a key sets nothing, so its count need not be clear. But a word there may head another table.
+	if err != nil && p.lacksKey(cells) && p.mayBeCount(countCell) && !p.isFiller(cells) {
+		p.notes.Keyless.add(p.line)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	untidy, keyless := false, false
@@ -234,6 +238,12 @@ func (p *parser) add(cells []string) error {
 		p.plain.add(wire.View(key))
 	}
 	return nil
+}
+
+// lacksKey reports whether a cell of the row's key is blank.
+func (p *parser) lacksKey(cells []string) bool {
+	isBlankCell := func(part part) bool { return part.text == "" && trimSpace(cells[part.column]) == "" }
+	return slices.ContainsFunc(p.key, isBlankCell)
 }
 
 // checkShape refuses a row whose cells may not be under their headings. Only in a file of two columns may a row have
