@@ -208,6 +208,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [Trying release 0.1 as a buyer would](tried-as-a-buyer.md) | We guarded against `FORCE` as an id only in the Redis parser, so the command line lost sales. |
 | [The promises, checked on the code that is released](promises-at-release.md) | The judge of late answers assumes that a gRPC call has reached its node. |
 | [The Python audit is gone, and the two Go runners share one catalogue of faults](one-fault-runner.md) | Two of the audit's checks had stopped seeing anything, which only putting bugs back showed. |
+| [`make check` is the quick part of `make test`, and takes two minutes](a-quick-check.md) | None is recorded. |
 
 ## The code
 

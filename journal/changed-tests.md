@@ -498,4 +498,14 @@ These are the authors' own accounts. A row has an independent verdict only where
 
 ### The runners of faults
 
-The Python audit is deleted. [Its entry](one-fault-runner.md) says what replaced each scenario, and what was lost.
+| Test | Change | Why |
+|---|---|---|
+| The Python audit, `audit/crowd`, `audit/shelves`, `audit/staged` | Deleted | [Its entry](one-fault-runner.md) has each successor, the bug that it caught, and those that it did not |
+| Recorder, `library` | An INCR may count again if go-redis waited beyond its read timeout. Half of the pipelines are STOCK.ADDs, which must count once within the window even if the node is killed | Resends are no longer recognised |
+| Recorder, `checkout` | Uses versioned carts. The caller releases a cart in doubt, and then nothing may be held | The other API is gone |
+| Recorder, trial `files` | A negative count and a row without a key are no longer bad files; their new handling is checked, and so is the refusal without `--create` | The promise changed |
+| Recorder, check `early-stale` | Excused for commands sent during the new fault `sleep-through-long-outage` only. This was added after that fault's first run failed | [The manual](../docs/time.md) allows it |
+| Recorder, `stutter` | The old one is `flicker`, a third of whose spells are now of milliseconds; `stutter` is chaos's. Both run | One name for one fault |
+| Recorder, `damaged-files`, `power-cuts`, `other-format` | An exchange takes the file nearest in size; a shortening may leave nothing; an empty file is no longer removed in place of other harm; half of the nodes outlive their disk for a moment; the format must be named | From the Python audit |
+| Chaos | Three more brief faults, so a seed deals another order, `TestShortRun`'s too. Emptied disks may reboot; old disks are copied while paused; `wake-deposed` sleeps 1.5 to 4 s | The shared catalogue |
+| Chaos with `--addr` | Redis callers read counters in place of INCRBY | The cluster may refuse it |
