@@ -195,6 +195,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [An independent audit is repeated as Larch changes, and every run is kept on record](audits.md) | We took a checksum beside each page for enough. An older file, copied over an open one, passed and gave wrong answers. |
 | [The load generator checks every answer](load-generator.md) | We expected the generator and the Go client to cost 2 or 3 µs a command. They took 8. |
 | [The main benchmark is Larchmont's shop, with more rows than memory](the-shop.md) | We expected checking to be the generator's main cost. It is the many clients' small messages. |
+| [The shop is measured in carts, with a long run's carts open at their real ages](the-yardstick.md) | We expected real carts to lower the earlier 3,750 a second. But 5,000 had never been tried. |
 | [The shop is measured on one quiet machine, not on small VMs](shop-on-vms.md) | We thought that a p99 on those VMs would measure Larch. A program with no store missed it there too. |
 | [The load generator keeps few pointers, so that its own pauses are not measured](generator-stalls.md) | We blamed its long garbage collections on its ledger of keys, which had no pointers. Its schedules of commands were one of three causes. |
 | [The generator's records grow in small steps outside the heap, and it reports its own lag](a-generator-that-lasts.md) | We blamed the doubling of its tables, which arithmetic clears. We never reproduced the stalls. |

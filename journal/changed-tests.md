@@ -356,7 +356,7 @@ An independent review found the test stricter. But in those seeds the operator a
 
 ## With format 11
 
-These are the authors' own accounts. A row has an independent verdict only where it says so.
+The tables are the authors' own accounts. [An independent review](#the-verdicts-on-format-11) has judged part of them.
 
 ### Carts
 
@@ -509,3 +509,30 @@ These are the authors' own accounts. A row has an independent verdict only where
 | Recorder, `damaged-files`, `power-cuts`, `other-format` | An exchange takes the file nearest in size; a shortening may leave nothing; an empty file is no longer removed in place of other harm; half of the nodes outlive their disk for a moment; the format must be named | From the Python audit |
 | Chaos | Three more brief faults, so a seed deals another order, `TestShortRun`'s too. Emptied disks may reboot; old disks are copied while paused; `wake-deposed` sleeps 1.5 to 4 s | The shared catalogue |
 | Chaos with `--addr` | Redis callers read counters in place of INCRBY | The cluster may refuse it |
+
+### The benchmark
+
+| Test | Change, and why |
+|---|---|
+| The test of the program `checkouts` | Deleted with it. |
+| `TestExtraIDsAreMadeOnceAndWithoutHolds` | Replaced by `TestIDsAreMadeInTheShopsProportionsAndLeaveNothingOpen`. |
+| `TestFillFollowsTheRate` | It no longer counts ids, since `--fill all` is gone. |
+| `TestLarchmontKeys`, `TestTheMixOfCommands` | The first expects 23 stores in a small shop. The second asks for single holds, which it always ran. |
+| `TestCartsPassACorrectStore`, `TestCartsCatchADoctoredStore` | Widened. The hot product is now the sale's. |
+| `TestLarchmontIsLoadedOnceAndCheckedInEveryRun` | It keeps its two cases, and has six of carts. |
+| `TestDemo`, and the recorder's demo | The same load, given in carts. |
+
+### The verdicts on format 11
+
+An independent review read the changes to the tests of carts, restores, copies, tokens, formats and listings. It found them as strict for what is still promised, except for these.
+
+| Test | Verdict |
+|---|---|
+| `TestANodeFreezesOnlyForATrueSurvivor` | **Weaker: a promise was narrowed.** The very input that had to leave the node serving must now freeze it. Clones that were recovered without `--new-cluster` can freeze a running node. That costs service, and no answer. |
+| `judgeHolds` | **Weaker.** The rule for `#hold=` names stands until an upgrade is finalized. It keeps its unit tests and scenarios, but the seeds that upgrade no longer check it. |
+| The random restores across merges | **Weaker at first**, since they no longer ran format 10, which has a path of its own. |
+| The cutoff of a format 9 backup | **Weaker.** A disagreement of up to 5 ms now cuts earlier, and can drop a write that was confirmed in those 5 ms. |
+| The simulator's forgetting of a discarded plan | As strict, since it keeps any plan that another folder has entered. It has no test of its own. |
+
+It judged the scenarios of an only replica and `formats-are-skipped` by their comments alone. It did not read the deleted tests of the Go client's carts, the replaced mutants, the scenarios of `cancel`,
+or the tests of a blocked log, of earlier releases' backups, of a copy of an only replica and of a revocation that fails.

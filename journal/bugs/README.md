@@ -647,3 +647,4 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [After weeks of uptime, a restart was slow and exceeded `--memory`](manifest-outgrows-memory.md)
 - [Pebble's layers could use up the descriptors, and a compaction then spun](layers-exhaust-descriptors.md)
 - [Three usual S3 settings did not work](s3-settings-ignored.md)
+- [`token revoke --wiped` named the live copy as the folder to wipe](wiped-names-the-copy.md)
