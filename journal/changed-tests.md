@@ -356,7 +356,7 @@ An independent review found the test stricter. But in those seeds the operator a
 
 ## With format 11
 
-The tables are the authors' own accounts. [An independent review](#the-verdicts-on-format-11) has judged part of them.
+The tables are the authors' own accounts. [An independent review](#the-verdicts-on-format-11) has judged most of them, and a second the Redis port's and the imports'.
 
 ### Carts
 
@@ -495,6 +495,7 @@ The tables are the authors' own accounts. [An independent review](#the-verdicts-
 - e2e's `TestTheMirrorPassesOverLargePlainValues` moved to sdk/test as `TestTheMirrorPassesOverLargePlainValuesAndFollowsChanges`, since the example now imports the
   package. It keeps its data and its assertion, and also checks a change and a delete that come by the feed.
 - resp's `fake_test.go` gives its node a cluster id and an id window. No assertion changed.
+- The check of the TypeScript declarations no longer passes `--types node`, which is stricter. Scripted nodes have a random cluster id, so that no test can use a port that another has reopened.
 
 ### The runners of faults
 
@@ -530,9 +531,18 @@ An independent review read the changes to the tests of carts, restores, copies, 
 |---|---|
 | `TestANodeFreezesOnlyForATrueSurvivor` | **Weaker: a promise was narrowed.** The very input that had to leave the node serving must now freeze it. Clones that were recovered without `--new-cluster` can freeze a running node. That costs service, and no answer. |
 | `judgeHolds` | **Weaker.** The rule for `#hold=` names stands until an upgrade is finalized. It keeps its unit tests and scenarios, but the seeds that upgrade no longer check it. |
-| The random restores across merges | **Weaker at first**, since they no longer ran format 10, which has a path of its own. |
+| The random restores across merges | **Weaker at first**, since they no longer ran format 10, which has a path of its own. They now run both. |
 | The cutoff of a format 9 backup | **Weaker.** A disagreement of up to 5 ms now cuts earlier, and can drop a write that was confirmed in those 5 ms. |
 | The simulator's forgetting of a discarded plan | As strict, since it keeps any plan that another folder has entered. It has no test of its own. |
 
 It judged the scenarios of an only replica and `formats-are-skipped` by their comments alone. It did not read the deleted tests of the Go client's carts, the replaced mutants, the scenarios of `cancel`,
 or the tests of a blocked log, of earlier releases' backups, of a copy of an only replica and of a revocation that fails.
+
+A second review found the imports' tests as strict for what stands, and most of the Redis port's. It judged most deleted tests of that port by their names.
+
+| Test | Verdict |
+|---|---|
+| `TestTheWaitInAPausedNodesSocketCountsTowardsTheDeadline` | **Wrongly deleted**, since its promise stands. |
+| `TestOneDeadlineRunsThroughEveryQueue` | **Weaker.** With one starved command, its two cases of memory cannot see a second wait. |
+| `TestNoCountIsWrongThoughLibrariesResend` | Sound, but it does not check the order of replies, and skips redis-py unless `python3` has version 6 or later. |
+| The imports' refused files | Two changes were not listed: a Shopify row of totals is now left out as keyless, and the test of code pages lost its CJK samples. Both follow from the new rules. |

@@ -648,3 +648,5 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [Pebble's layers could use up the descriptors, and a compaction then spun](layers-exhaust-descriptors.md)
 - [Three usual S3 settings did not work](s3-settings-ignored.md)
 - [`token revoke --wiped` named the live copy as the folder to wipe](wiped-names-the-copy.md)
+- [An export showed holds that were not of its moment](export-misdates-holds.md)
+- [The client packages could apply a write twice, and mix up replies after a fork](client-packages-review.md)
