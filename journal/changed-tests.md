@@ -356,7 +356,7 @@ An independent review found the test stricter. But in those seeds the operator a
 
 ## With format 11
 
-These are the authors' own accounts. A row has an independent verdict only where it says so.
+The tables are the authors' own accounts. [An independent review](#the-verdicts-on-format-11) has judged most of them, and a second the Redis port's and the imports'.
 
 ### Carts
 
@@ -495,7 +495,54 @@ These are the authors' own accounts. A row has an independent verdict only where
 - e2e's `TestTheMirrorPassesOverLargePlainValues` moved to sdk/test as `TestTheMirrorPassesOverLargePlainValuesAndFollowsChanges`, since the example now imports the
   package. It keeps its data and its assertion, and also checks a change and a delete that come by the feed.
 - resp's `fake_test.go` gives its node a cluster id and an id window. No assertion changed.
+- The check of the TypeScript declarations no longer passes `--types node`, which is stricter. Scripted nodes have a random cluster id, so that no test can use a port that another has reopened.
 
 ### The runners of faults
 
-The Python audit is deleted. [Its entry](one-fault-runner.md) says what replaced each scenario, and what was lost.
+| Test | Change | Why |
+|---|---|---|
+| The Python audit, `audit/crowd`, `audit/shelves`, `audit/staged` | Deleted | [Its entry](one-fault-runner.md) has each successor, the bug that it caught, and those that it did not |
+| Recorder, `library` | An INCR may count again if go-redis waited beyond its read timeout. Half of the pipelines are STOCK.ADDs, which must count once within the window even if the node is killed | Resends are no longer recognised |
+| Recorder, `checkout` | Uses versioned carts. The caller releases a cart in doubt, and then nothing may be held | The other API is gone |
+| Recorder, trial `files` | A negative count and a row without a key are no longer bad files; their new handling is checked, and so is the refusal without `--create` | The promise changed |
+| Recorder, check `early-stale` | Excused for commands sent during the new fault `sleep-through-long-outage` only. This was added after that fault's first run failed | [The manual](../docs/time.md) allows it |
+| Recorder, `stutter` | The old one is `flicker`, a third of whose spells are now of milliseconds; `stutter` is chaos's. Both run | One name for one fault |
+| Recorder, `damaged-files`, `power-cuts`, `other-format` | An exchange takes the file nearest in size; a shortening may leave nothing; an empty file is no longer removed in place of other harm; half of the nodes outlive their disk for a moment; the format must be named | From the Python audit |
+| Chaos | Three more brief faults, so a seed deals another order, `TestShortRun`'s too. Emptied disks may reboot; old disks are copied while paused; `wake-deposed` sleeps 1.5 to 4 s | The shared catalogue |
+| Chaos with `--addr` | Redis callers read counters in place of INCRBY | The cluster may refuse it |
+
+### The benchmark
+
+| Test | Change, and why |
+|---|---|
+| The test of the program `checkouts` | Deleted with it. |
+| `TestExtraIDsAreMadeOnceAndWithoutHolds` | Replaced by `TestIDsAreMadeInTheShopsProportionsAndLeaveNothingOpen`. |
+| `TestFillFollowsTheRate` | It no longer counts ids, since `--fill all` is gone. |
+| `TestLarchmontKeys`, `TestTheMixOfCommands` | The first expects 23 stores in a small shop. The second asks for single holds, which it always ran. |
+| `TestCartsPassACorrectStore`, `TestCartsCatchADoctoredStore` | Widened. The hot product is now the sale's. |
+| `TestLarchmontIsLoadedOnceAndCheckedInEveryRun` | It keeps its two cases, and has six of carts. |
+| `TestDemo`, and the recorder's demo | The same load, given in carts. |
+
+### The verdicts on format 11
+
+An independent review read the changes to the tests of carts, restores, copies, tokens, formats and listings. It found them as strict for what is still promised, except for these.
+
+| Test | Verdict |
+|---|---|
+| `TestANodeFreezesOnlyForATrueSurvivor` | **Weaker: a promise was narrowed.** The very input that had to leave the node serving must now freeze it. Clones that were recovered without `--new-cluster` can freeze a running node. That costs service, and no answer. |
+| `judgeHolds` | **Weaker.** The rule for `#hold=` names stands until an upgrade is finalized. It keeps its unit tests and scenarios, but the seeds that upgrade no longer check it. |
+| The random restores across merges | **Weaker at first**, since they no longer ran format 10, which has a path of its own. They now run both. |
+| The cutoff of a format 9 backup | **Weaker.** A disagreement of up to 5 ms now cuts earlier, and can drop a write that was confirmed in those 5 ms. |
+| The simulator's forgetting of a discarded plan | As strict, since it keeps any plan that another folder has entered. It has no test of its own. |
+
+It judged the scenarios of an only replica and `formats-are-skipped` by their comments alone. It did not read the deleted tests of the Go client's carts, the replaced mutants, the scenarios of `cancel`,
+or the tests of a blocked log, of earlier releases' backups, of a copy of an only replica and of a revocation that fails.
+
+A second review found the imports' tests as strict for what stands, and most of the Redis port's. It judged most deleted tests of that port by their names.
+
+| Test | Verdict |
+|---|---|
+| `TestTheWaitInAPausedNodesSocketCountsTowardsTheDeadline` | **Wrongly deleted**, since its promise stands. |
+| `TestOneDeadlineRunsThroughEveryQueue` | **Weaker.** With one starved command, its two cases of memory cannot see a second wait. |
+| `TestNoCountIsWrongThoughLibrariesResend` | Sound, but it does not check the order of replies, and skips redis-py unless `python3` has version 6 or later. |
+| The imports' refused files | Two changes were not listed: a Shopify row of totals is now left out as keyless, and the test of code pages lost its CJK samples. Both follow from the new rules. |
