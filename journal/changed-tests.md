@@ -542,7 +542,7 @@ A second review found the imports' tests as strict for what stands, and most of 
 
 | Test | Verdict |
 |---|---|
-| `TestTheWaitInAPausedNodesSocketCountsTowardsTheDeadline` | **Wrongly deleted**, since its promise stands. |
-| `TestOneDeadlineRunsThroughEveryQueue` | **Weaker.** With one starved command, its two cases of memory cannot see a second wait. |
+| `TestTheWaitInAPausedNodesSocketCountsTowardsTheDeadline` | **Wrongly deleted**, since its promise stands. It is restored. |
+| `TestOneDeadlineRunsThroughEveryQueue` | **Weaker.** With one starved command, its two cases of memory cannot see a second wait. That of values is restored, as `TestValuesThatWaitForMemoryTogetherShareOneDeadline`. Large reads do each have a deadline. |
 | `TestNoCountIsWrongThoughLibrariesResend` | Sound, but it does not check the order of replies, and skips redis-py unless `python3` has version 6 or later. |
 | The imports' refused files | Two changes were not listed: a Shopify row of totals is now left out as keyless, and the test of code pages lost its CJK samples. Both follow from the new rules. |

@@ -36,6 +36,7 @@ None of these was built, so they have no figures.
   would have shown as zero. From format 11 a change has one bit for that.
 - We first swept every range for records, which makes one store's export wake the whole cluster. A cut now sweeps its own span, and starts again over all
   keys only if it meets a line whose cart is named outside, or an undecided reserve that has a line outside.
+- We kept `on_hand` at zero or more, as it had been while imports refused negative counts. An independent review exported and imported a shop's file, and 28 keys lost what they owed.
 
 ## What it costs
 

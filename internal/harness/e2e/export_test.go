@@ -319,11 +319,13 @@ func TestAnExportWithHoldsCanBeImported(t *testing.T) {
 		STOCK.ADD jug -3 till FORCE -> 5
 		STOCK.ADD pot -4 till FORCE -> 0`)
 	export := c.verb("export --held").prints().stdout
-	if want := "key,on_hand,held,shortfall\ncup,9,2,0\njug,2,5,3\npot,0,0,4\n"; export != want {
+	if want := "key,on_hand,held,shortfall\ncup,9,2,0\njug,2,5,3\npot,-4,0,4\n"; export != want {
 		t.Fatalf("got %q, not %q", export, want)
 	}
 	other := start(t, devcluster.Config{Nodes: 1})
 	other.feed(export, "import -").prints("Imported 3 of 3 rows")
+	other.script("STOCK.ADD pot 5 delivery -> 1")
+	c.script("STOCK.ADD pot 5 delivery -> 1")
 	if got, want := other.verb("export").prints().stdout, c.verb("export").prints().stdout; got != want {
 		t.Errorf("after the import the counts are %q, not %q", got, want)
 	}

@@ -38,7 +38,7 @@ func ExportHeld(w io.Writer, scan iter.Seq2[client.Row, error]) (rows int64, err
 }
 
 func appendCount(cells []byte, s *client.Stock) []byte {
-	return strconv.AppendInt(cells, max(0, counted(*s)), 10)
+	return strconv.AppendInt(cells, counted(*s), 10)
 }
 
 func export(
