@@ -64,6 +64,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A learner that has crashed waits for the dead node that it is to replace](crashed-learner-delays-repair.md)
 - [A restore that is cancelled from elsewhere waits five minutes](cancelled-restore-waits.md)
 - [In two more seeds the cluster does not settle](two-seeds-do-not-settle.md)
+- [After a brief clone, two nodes refuse each other for half a minute](brief-clone-divides-two-nodes.md)
 - [The upgrade from format 8 changes an id window, and leaves carts as single holds](upgrade-changes-window-and-carts.md)
 
 These are mended from format 11, and remain until an upgrade is finalized:
@@ -647,3 +648,6 @@ Older pages on resends, on copies of an only replica and on the Go client's form
 - [After weeks of uptime, a restart was slow and exceeded `--memory`](manifest-outgrows-memory.md)
 - [Pebble's layers could use up the descriptors, and a compaction then spun](layers-exhaust-descriptors.md)
 - [Three usual S3 settings did not work](s3-settings-ignored.md)
+- [`token revoke --wiped` named the live copy as the folder to wipe](wiped-names-the-copy.md)
+- [An export showed holds that were not of its moment](export-misdates-holds.md)
+- [The client packages could apply a write twice, and mix up replies after a fork](client-packages-review.md)

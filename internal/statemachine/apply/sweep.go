@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -37,8 +38,7 @@ type Page struct {
 
 // HistoryRead is what a node knows of a read of the history, besides the call.
 type HistoryRead struct {
-	Began   time.Duration // the local time at which the read came
-	Now     time.Duration // the cluster time of that moment
+	Now     time.Duration // the cluster time at which the read came
 	Window  time.Duration // how much history the range keeps
 	Lineage uint64        // see command.Sweep
 }
@@ -73,10 +73,12 @@ func (m *Machine) OpenHistory(call *command.Call, read HistoryRead) (_ *Page, aw
 		call.Results = append(call.Results, command.Result{Code: command.Trimmed, Found: keepsNone})
 	case s.To == 0:
 		call.Results = append(call.Results, command.Result{Value: s.Encode()})
+	case c.Op.ReadsState() && m.meta.Format < formats.V11: // it is about to switch, and its changes lack Creates until then
+		call.Status = command.Unavailable
 	case m.meta.Logical < s.To:
 		call.Status, awaited = command.Unavailable, s.To.Duration()
 	case c.Op == command.ScanAt:
-		page, err := m.openScanAt(call, s, read.Began)
+		page, err := m.openScanAt(call, s)
 		return page, 0, err
 	case c.Op == command.CartsUnderWay:
 		err = m.listCartsUnderWay(call, s)
