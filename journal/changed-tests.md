@@ -546,3 +546,25 @@ A second review found the imports' tests as strict for what stands, and most of 
 | `TestOneDeadlineRunsThroughEveryQueue` | **Weaker.** With one starved command, its two cases of memory cannot see a second wait. That of values is restored, as `TestValuesThatWaitForMemoryTogetherShareOneDeadline`. Large reads do each have a deadline. |
 | `TestNoCountIsWrongThoughLibrariesResend` | Sound, but it does not check the order of replies, and skips redis-py unless `python3` has version 6 or later. |
 | The imports' refused files | Two changes were not listed: a Shopify row of totals is now left out as keyless, and the test of code pages lost its CJK samples. Both follow from the new rules. |
+
+A third review read the changes to the two fault runners.
+
+| Change | Verdict |
+|---|---|
+| The Python audit deleted | Not as strict: a third model and most of its scripted replies are gone, as one-fault-runner.md says. Its successors were not compared with it. |
+| Recorder, `library` | As strict for the promises that stand, and stricter for `STOCK.ADD`. |
+| Recorder, `checkout` | Was looser: a checkout whose release failed was not judged at all. Tightened. |
+| Recorder, `files` | As strict for the new contract. |
+| Recorder, `early-stale` | Was too wide (any node, the Go client) and too narrow (`long-pause` failed it). Replaced; see below. |
+| Recorder, `stutter`, `damaged-files`, `power-cuts`, `other-format` | As strict or stricter. |
+| Chaos, shared catalogue | As strict. A seed deals another order. |
+| Chaos with `--addr` | Looser only for Redis `INCRBY`, which the cluster may refuse. |
+| The model of carts allows lost carts; chaos does; the part sale that skips a version | Counts are judged as before. Chaos excused these for the rest of a run; now only in a recovery's round. Still wider than the manual: in that round, or for the rest of a simulated seed, any open cart may be lost, and `STALE` for an unseen cart or version is allowed beyond the id window. |
+| The shop of chaos does not repeat a `STALE` | As strict: each `STALE` must still be explained by the model, or by its age. |
+
+That review changed two checks after they had failed.
+
+| Test | Change | Why |
+|---|---|---|
+| Recorder, `early-stale` | Excused after any pause that began an id window earlier, but only from that node's Redis port or gRPC, until it answers a new write that way (audit/promises/pauses.go) | docs/time.md |
+| Recorder, `late-answer` (P42) | **Looser.** In a pipeline the 7 s count from the last definite answer before the command, and not from the sending. Made after the check had failed on overloaded cores | docs/commands.md promises an answer only where a connection makes no progress |

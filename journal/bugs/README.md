@@ -64,6 +64,7 @@ Others share [the page on histories that look alike](../histories-alike.md).
 - [A learner that has crashed waits for the dead node that it is to replace](crashed-learner-delays-repair.md)
 - [A restore that is cancelled from elsewhere waits five minutes](cancelled-restore-waits.md)
 - [In two more seeds the cluster does not settle](two-seeds-do-not-settle.md)
+- [A node that has stood still for an id window can answer a young write with `STALE`](young-write-gets-stale.md)
 - [After a brief clone, two nodes refuse each other for half a minute](brief-clone-divides-two-nodes.md)
 - [The upgrade from format 8 changes an id window, and leaves carts as single holds](upgrade-changes-window-and-carts.md)
 
