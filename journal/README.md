@@ -62,7 +62,7 @@ Designs that lost are kept as [patches](patches), each named by the entry that m
 | [What carts cost a caller](timing-carts.md) | We judged the goal missed on a busy machine. On a quiet one it was met, by the commit alone. |
 | [Carts, checked by an independent review](carts-checked.md) | We looked for trouble among the faults, and the double sale needed none. |
 | [A cart that may have lost writes asks its keys, and ends with one error](carts-in-doubt.md) | We first let a gap stop counting after the id window, and a long outage then sold twice. |
-| [A cart within one range is one entry](one-entry-carts.md), in a model that nodes do not yet use | We hoped that an ordinary write could adopt its line on the way. |
+| [A cart within one range is one entry](one-entry-carts.md), in a model that nodes do not yet use | We thought that a split which does nothing was the simplest, until we followed it through a recovery. |
 
 ## The history and backups
 
