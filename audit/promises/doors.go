@@ -158,6 +158,15 @@ func (n *Node) ask(words ...string) string {
 // answerWithin is "about 5 s".
 const answerWithin = 7 * time.Second
 
+// progressAfter returns when a pipeline last made progress, given its next reply. Only a definite answer that came in
+// time is progress. So every reply behind a late one is late too, and a caller that judges only some misses nothing.
+func progressAfter(o *Op, progressAt time.Duration) time.Duration {
+	if o.answered() && o.Ret <= progressAt+answerWithin {
+		return o.Ret
+	}
+	return progressAt
+}
+
 var pipelines, connections atomic.Int64
 
 // redis sends the commands as one pipeline, unless it is too late by then, and waits up to a minute for each reply. Every other connection speaks RESP3.
@@ -202,6 +211,7 @@ func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, rep
 			reply = "BROKEN"
 		}
 		o := &Op{Words: words, Call: call, Ret: now(), Via: "redis-" + n.name, Backlog: c.backlog}
+		o.Dated = i == len(commands)-1 && n.cluster.certs == ""
 		if len(commands) > 1 {
 			o.Pipe, o.Seq = pipe, i+1
 		}
@@ -211,9 +221,7 @@ func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, rep
 		if _, list := reply.([]any); !list || !o.is("RANGE", "MGET", "CART.GET") {
 			o.Reply = flat(reply)
 		}
-		if o.answered() {
-			progressAt = o.Ret
-		}
+		progressAt = progressAfter(o, progressAt)
 		ops, replies = append(ops, o), append(replies, reply)
 	}
 	if len(out) > backlogBytes {
