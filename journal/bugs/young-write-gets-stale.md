@@ -32,5 +32,7 @@ In the second, `TRYAGAIN` would invite a retry whose first copy may have been ap
 **Tests.** `TestAYoungWriteBehindTheBacklogOfAPauseInvitesARetry` is expected to fail. Its twin is `TestAWriteThatWaitedOutAPauseBehindAFullSocketIsStale`.
 The recorder [excuses such an answer](../../audit/promises/pauses.go) only from the Redis port or gRPC of a node whose pause began a window earlier, and only until that node has answered a new write
 in the same way, or on a Redis connection that had a backlog in the pause. It does not measure the backlog of its gRPC connection.
+An independent review found that a node which never served a write again was excused for ever. So the excuse now ends 7 s after the waking for Redis, 7 s after the first `STALE` for gRPC,
+and after two minutes in any case. It covers no read, and no Redis command that keeps its true age.
 
 **Wrong guess.** That the outage of the other nodes mattered. Any pause of a window will do.
