@@ -49,6 +49,7 @@ Those proportions say nothing of practice, where a recovery loses the last momen
   A record that was open before a gap is now checked however late it is first read, so a range keeps its gaps.
 - We meant to let an expiry cut in on the check. Its write frees the line, which destroys the second kind of evidence.
 - Format 10 notes a gap in every range that a recovery founds, even one that lost nothing. That was harmless while doubt only added inference. Now it would end carts, so format 11 notes none there.
+  We overlooked the gaps that such a recovery had left before a finalize, which seed 91001865 found. A range that has never lost a write now drops its gaps as it switches.
 
 An independent review on real processes then found five more, which that exhaustive test could not, since its caller repeats everything and it has one recovery:
 

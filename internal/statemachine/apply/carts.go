@@ -67,6 +67,8 @@ func (m *Machine) loadCart(name string) (*carts.Record, error) {
 		s.record.MayHaveLost(m.meta.LostAfter(name, s.record.Step))
 	} else if doubt, isNew := newDoubt(&m.meta, name, &s.record); isNew {
 		s.unchecked = s.record.Distrust(doubt, m.moment())
+	} else { // any doubt of format 10 was of a recovery that lost nothing
+		s.record.LostAfter, s.record.HasLostSale = 0, false
 	}
 	return &s.record, nil
 }
@@ -80,7 +82,8 @@ func newDoubt(meta *statedb.Meta, name string, r *carts.Record) (_ carts.Doubt, 
 	if r.State == command.CartOpen { // it has had its name ever since, however long ago that was
 		after = meta.FirstGapFrom(name, r.Step)
 	}
-	return carts.Doubt{After: after, Recovery: keyspace.GenerationOf(meta.Range.Epoch)}, after != 0 || r.LostAfter != 0
+	isNew = after != 0 || r.LostAfter != 0 && meta.LostIn != 0
+	return carts.Doubt{After: after, Recovery: keyspace.GenerationOf(meta.Range.Epoch)}, isNew
 }
 
 // storeCart writes back the record that was loaded last, if it has changed, and tells the driver of it.

@@ -163,3 +163,14 @@ func TestWhatTheFirstOfTwoRecoveriesLostIsStillFound(t *testing.T) {
 	n.expectAfterCheck("cart", both, "STALE")
 	n.expect(n.request("l", counts), "95")
 }
+
+func TestARecoveryOfFormat10ThatLostNothingLeavesNoDoubt(t *testing.T) {
+	n := stocked(t, "k").switchedToFormat10()
+	n.owner("cart").meta.AddGap()
+	n.expectOfCart("cart", withLines(command.CartReserve, 1, "k", 5), "0")
+	n.switchedTo(formats.V11)
+	n.expectOfCart("another", withLines(command.CartCommit, 1), "NOHOLD")
+	n.expectOfCart("cart", withLines(command.CartCommit, 7), "MISMATCH")
+	n.expectOfCart("cart", withLines(command.CartCommit, 1), "0")
+	n.expect(n.request("k", counts), "95")
+}

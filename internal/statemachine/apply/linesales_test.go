@@ -48,6 +48,7 @@ func (n *node) loseCommands(cart string, commands ...command.Command) {
 	founded := *m.meta.Range
 	founded.Epoch = (keyspace.GenerationOf(founded.Epoch) + 1).First()
 	m.meta.Range = &founded
+	m.meta.NoteLoss(uint64(keyspace.GenerationOf(founded.Epoch)))
 }
 
 func TestALostCartCanBeRunAgainAfterARetryOrWithAnotherTTL(t *testing.T) {

@@ -29,6 +29,9 @@ func (m *Machine) upgrade(to formats.Version) (Effect, error) {
 			return Effect{}, err
 		}
 	}
+	if to == formats.V11 && m.meta.LostIn == 0 { // format 10 notes a gap even at a recovery that loses nothing
+		m.meta.Gaps = nil
+	}
 	if formats.Rehearsing && to == formats.Rehearsal {
 		m.meta.Rehearsed += m.meta.Applied.Index
 	}
