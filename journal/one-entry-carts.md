@@ -82,7 +82,7 @@ Without a range for each store, a cart's name sorts apart from its keys, so few 
 
 ## What the patch lacks
 
-It passed 200 simulated seeds, whose check of every cut now compares `Row.Embedded` with the records. The unit tests of the state machine and the scenarios pass, two of those with changed output.
+It passed 1,000 simulated seeds, whose check of every cut now compares `Row.Embedded` with the records. The unit tests of the state machine and the scenarios pass, two of those with changed output.
 The tests on real processes have not been run, and nobody else has reviewed it.
 
 | Part | What is left |
