@@ -568,3 +568,10 @@ That review changed two checks after they had failed.
 |---|---|---|
 | Recorder, `early-stale` | Excused after any pause that began an id window earlier, but only from that node's Redis port or gRPC, until it answers a new write that way (audit/promises/pauses.go) | docs/time.md |
 | Recorder, `late-answer` (P42) | **Looser.** In a pipeline the 7 s count from the last definite answer before the command, and not from the sending. Made after the check had failed on overloaded cores | docs/commands.md promises an answer only where a connection makes no progress |
+
+A fourth review checked those two, and tightened both. Nobody has checked its tightenings, which only remove excuses.
+
+| Test | Verdict |
+|---|---|
+| Recorder, `late-answer` (P42) | The old check was wrong by today's promises, since a long pipeline is slowed and not refused. Single commands, gRPC calls and a stuck pipeline have the same 7 s as before. An answer that was itself late counted as progress, and no longer does. |
+| Recorder, `early-stale` (P31) | **Not as strict.** The old check was right to fail writes that were sent after the waking. The new one excuses [that open bug](bugs/young-write-gets-stale.md), for at most two minutes after a pause. It does not measure the backlog of its gRPC connection. |
