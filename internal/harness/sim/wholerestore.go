@@ -10,6 +10,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/rollforward"
+	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -71,6 +72,9 @@ func restoreFromNothing(changes []command.Item, held *statedb.Image) error {
 type cut struct {
 	records map[string]carts.Record
 	lines   map[string][]keyedLine // by cart
+	// embedded has each key's Row.Embedded, and unexplained what is left of that beside the records, unless it is zero.
+	embedded, unexplained map[string]int64
+	changed               []string // the carts that have yet to be checked
 }
 
 type keyedLine struct {
@@ -80,14 +84,15 @@ type keyedLine struct {
 
 // checkEveryCut fails if a restore to any time would have half of a cart.
 func checkEveryCut(changes []command.Item) error {
-	c := cut{map[string]carts.Record{}, map[string][]keyedLine{}}
-	for _, item := range changes { // those of one time are not each other's causes, so their order does not matter
+	c := cut{records: map[string]carts.Record{}, lines: map[string][]keyedLine{}, unexplained: map[string]int64{}, embedded: map[string]int64{}}
+	for i, item := range changes {
 		change, err := statedb.DecodeChange(item)
 		malformed := change.Puts(func(tree statedb.Tree, name, value []byte) {
-			if tree == statedb.Carts {
-				err = cmp.Or(err, c.put(item.Key, name, value))
-			}
+			err = cmp.Or(err, c.put(item.Key, tree, name, value))
 		})
+		if isLastOfItsTime := i+1 == len(changes) || changes[i+1].N != item.N; isLastOfItsTime {
+			err = cmp.Or(err, c.checkChanged())
+		}
 		if err := cmp.Or(err, malformed); err != nil {
 			return fmt.Errorf("restoring every range to time %d: %w", item.N, err)
 		}
@@ -95,32 +100,71 @@ func checkEveryCut(changes []command.Item) error {
 	return nil
 }
 
-// put takes a pair of a key's tree of carts, and checks the cart that it belongs to, if any.
-func (c cut) put(key string, name, value []byte) error {
+// put takes a pair that a change of a key has put.
+func (c *cut) put(key string, tree statedb.Tree, name, value []byte) error {
+	if tree == statedb.Rows {
+		row, err := rules.DecodeRow(value)
+		c.addUnexplained(key, row.Embedded-c.embedded[key])
+		c.embedded[key] = row.Embedded
+		return err
+	}
 	_, encoded := statedb.SplitTimestamp(value)
 	switch _, cart := statedb.SplitName(name); {
+	case tree != statedb.Carts:
 	case statedb.IsCartName(name):
 		var record carts.Record
 		err := record.Decode(string(encoded))
-		c.records[key] = record
-		return cmp.Or(err, c.check(key))
+		c.explain(c.records[key], -1)
+		c.explain(record, 1)
+		c.records[key], c.changed = record, append(c.changed, key)
+		return err
 	case statedb.IsLineName(name):
 		line, err := carts.DecodeLine(encoded)
+		cart = strings.Clone(cart)
 		others := slices.DeleteFunc(c.lines[cart], func(l keyedLine) bool { return l.key == key })
-		c.lines[strings.Clone(cart)] = append(others, keyedLine{key, line})
-		return cmp.Or(err, c.check(cart))
+		c.lines[cart], c.changed = append(others, keyedLine{key, line}), append(c.changed, cart)
+		return err
 	}
 	return nil
 }
 
+// explain counts the embedded lines of a record, so many times.
+func (c *cut) explain(record carts.Record, times int64) {
+	for _, item := range record.Items {
+		if record.Embedded {
+			c.addUnexplained(item.Key, -item.Held*times)
+		}
+	}
+}
+
+func (c *cut) addUnexplained(key string, units int64) {
+	if c.unexplained[key] += units; c.unexplained[key] == 0 {
+		delete(c.unexplained, key)
+	}
+}
+
+func (c *cut) checkChanged() (err error) {
+	if len(c.unexplained) > 0 {
+		return fmt.Errorf("rows and records differ by these embedded units: %v", c.unexplained)
+	}
+	for _, cart := range c.changed {
+		err = cmp.Or(err, c.check(cart))
+	}
+	c.changed = c.changed[:0]
+	return err
+}
+
 // check requires that a cart's driver could finish it: each line holds what the record says, or is still owed a write
 // that it has not gone past.
-func (c cut) check(cart string) error {
+func (c *cut) check(cart string) error {
 	record, lines := c.records[cart], slices.Clone(c.lines[cart])
 	for _, item := range record.Items {
 		var line carts.Line
 		if i := slices.IndexFunc(lines, func(l keyedLine) bool { return l.key == item.Key }); i >= 0 {
 			line, lines[i].Held = lines[i].Line, 0
+		}
+		if record.Embedded {
+			item.Held = 0
 		}
 		if item.Owed && line.Time > record.Step || !item.Owed && line.Held != item.Held {
 			return fmt.Errorf("cart %q is %+v, and its line on %q is %+v", cart, record, item.Key, line)

@@ -8,6 +8,7 @@ import (
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -71,6 +72,9 @@ func splits(cmd *entry.AdminCommand, d *keyspace.Descriptor) bool {
 // index and that batch, or a restart would skip the entry and the child would never exist. For the same reason
 // the split is built in a copy of the Meta, and the machine shows it only once the batch is committed.
 func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
+	if err := m.eachStraddler(cmd.Key, (*carts.Record).StoreLines); err != nil {
+		return Effect{}, err
+	}
 	m.recordSplit(cmd.Key)
 	m.event(observe.SplitStarting)
 	left := m.meta
@@ -114,6 +118,17 @@ func (m *Machine) Dissolve(tail []*pb.Entry, pieces []Piece, tombstone keyspace.
 	}
 	if err := m.ApplyTail(tail); err != nil {
 		return err
+	}
+	// The keys beyond a boundary may go on from a later state, in which an embedded cart has sold and left no trace.
+	for _, d := range pieces {
+		for _, boundary := range []string{d.Start, d.End} {
+			if boundary == m.meta.Range.Start || boundary == m.meta.Range.End {
+				continue
+			}
+			if err := m.eachStraddler(boundary, (*carts.Record).Lose); err != nil {
+				return err
+			}
+		}
 	}
 	m.holdFloor()
 	earlierGaps := m.meta.Gaps
@@ -204,6 +219,13 @@ func (m *Machine) ApplyTail(tail []*pb.Entry) error {
 			_, err = m.applyAdmin(&e)
 		case cmd.Kind == entry.Resize && d == whole: // as a replica would that knew it to be committed
 			_, err = m.applyAdmin(&e)
+		case splits(cmd, d) && !outdated(cmd, d) && whole.Contains(cmd.Key):
+			m.meta.Range = new(*d)
+			if !whole.Covers(d.Span) {
+				m.meta.Range.End = whole.End
+			}
+			err = m.eachStraddler(cmd.Key, (*carts.Record).StoreLines)
+			m.meta.Range, d = whole, following(d, cmd)
 		default:
 			d = following(d, cmd)
 		}

@@ -87,7 +87,9 @@ func appendListed(items []command.Item, name, value []byte) ([]command.Item, err
 		items = append(items, carts.LostItem(key))
 	}
 	for _, it := range r.Items {
-		items = append(items, command.Item{Key: it.Key, Value: key, N: it.Held})
+		if !r.Embedded {
+			items = append(items, command.Item{Key: it.Key, Value: key, N: it.Held})
+		}
 	}
 	return items, nil
 }
@@ -140,7 +142,7 @@ func appendFinished(items []command.Item, cart, encoded string, since command.Lo
 		items = append(items, carts.LostItem(cart))
 	}
 	for _, it := range r.Items {
-		if it.Sell != 0 && r.SoldAt >= since {
+		if it.Sell != 0 && r.SoldAt >= since && !r.Embedded {
 			items = append(items, command.Item{Key: it.Key, Value: cart, M: int64(r.SoldAt)})
 		}
 	}

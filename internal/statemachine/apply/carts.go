@@ -30,6 +30,11 @@ type cartScratch struct {
 	unchecked bool
 	encoded   []byte // what it has been stored as since
 	lines     []command.Line
+	partSale  []byte // the receipt of the part sale that it has just decided
+
+	step  command.LogicalTime // as it was stored
+	local carts.Local
+	home  home
 
 	// entryBytes is the size of the records that the entry at entryIndex has worked on so far.
 	entryIndex uint64
@@ -62,7 +67,7 @@ func (m *Machine) loadCart(name string) (*carts.Record, error) {
 	if err := s.record.Decode(wire.View(s.stored)); err != nil { // not a panic: it may have come in a snapshot
 		return nil, fmt.Errorf("r%d: cart %q: %w", m.meta.Range.ID, name, err)
 	}
-	s.expiry, s.unchecked = s.record.Expiry(), false
+	s.expiry, s.step, s.unchecked = s.record.Expiry(), s.record.Step, false
 	if m.meta.Format < formats.V11 {
 		s.record.MayHaveLost(m.meta.LostAfter(name, s.record.Step))
 	} else if doubt, isNew := newDoubt(&m.meta, name, &s.record); isNew {
@@ -90,6 +95,9 @@ func newDoubt(meta *statedb.Meta, name string, r *carts.Record) (_ carts.Doubt, 
 func (m *Machine) storeCart(name string, waiter *command.Call) error {
 	s := &m.carts
 	r := &s.record
+	if m.meta.Format >= formats.V11 {
+		m.dateSteps()
+	}
 	if err := r.Check(); err != nil {
 		panic(fmt.Sprintf("r%d: entry %d: cart %q: %v", m.meta.Range.ID, m.meta.Applied.Index, name, err))
 	}
@@ -127,7 +135,10 @@ func (m *Machine) storeCart(name string, waiter *command.Call) error {
 	// The keys may lie in an entry of megabytes.
 	clear(r.Items[:cap(r.Items)])
 	clear(s.lines[:cap(s.lines)])
-	return nil
+	if m.meta.Format < formats.V11 {
+		return nil
+	}
+	return m.storeLocalLines(name)
 }
 
 // moveExpiry keeps the tally of open carts, and the calendar by which an idle range knows to record its clock.
@@ -176,7 +187,12 @@ func (m *Machine) writeCart(call *command.Call) error {
 	if err := m.readReceipts(call.Key, r, &q); err != nil {
 		return err
 	}
-	r.Expire(m.moment())
+	var wanted []command.Line
+	if q.Op.Grows() {
+		wanted = q.Lines
+	}
+	m.beginSteps(call.Key, wanted)
+	m.expireCart()
 	result, verdict := m.runOnCart(call, r, &q)
 	var waiter *command.Call
 	switch {
@@ -249,15 +265,19 @@ func (m *Machine) writeInternal(call *command.Call) error {
 	if err != nil || m.putsOff(call) {
 		return err
 	}
-	switch c.Op {
+	now := &m.carts.local.Now
+	switch m.beginSteps(call.Key, nil); c.Op {
 	case command.CartNote:
 		m.takeNote(call, r)
 	case command.CartTend:
-		r.Tend(c.N == command.LinesAreSilent, m.moment())
+		r.Tend(c.N == command.LinesAreSilent, *now)
 	case command.CartMend:
-		r.Mend(c.Value, m.moment())
+		r.StoreLines(*now)
+		m.advance()
+		r.Mend(c.Value, *now)
 	}
-	r.Expire(m.moment())
+	m.advance()
+	m.expireCart()
 	return m.storeCart(call.Key, nil)
 }
 
@@ -270,7 +290,9 @@ func (m *Machine) takeNote(call *command.Call, r *carts.Record) {
 	if m.follow(note.Latest); note.TooOld && note.Step == r.Step {
 		m.event(observe.CartStepTooOld)
 	}
-	r.Take(&note, m.moment())
+	now := &m.carts.local.Now
+	now.Time = max(now.Time, m.meta.Logical)
+	r.Take(&note, *now)
 }
 
 // readCart answers a CartGet that began at a local time. Like a write, it waits until the cart is settled.

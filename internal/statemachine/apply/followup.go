@@ -22,7 +22,7 @@ type stockWrite struct {
 // noteStockWrite has the second pass look at a call, if it may use the index.
 func (a *Lookahead) noteStockWrite(m *Machine, call *command.Call) {
 	c := &call.Commands[0]
-	if c.Op.Stock() && OfOneRow(call) || c.Op == command.StockSettle || c.Op == command.CartLine {
+	if c.Op.Stock() && OfOneRow(call) || c.Op == command.StockSettle || c.Op == command.CartLine || endsCart(c.Op) {
 		a.stockWrites = append(a.stockWrites, stockWrite{m, call.Key, c.ID, c.Op, c.M})
 	}
 }
@@ -35,6 +35,10 @@ func (a *Lookahead) followUp() {
 		if a.NeedsDisk(w.machine) {
 			continue
 		}
+		if endsCart(w.op) {
+			a.followWithLines(w.machine, w.key)
+			continue
+		}
 		if isNewKey := i == 0 || w.key != a.stockWrites[i-1].key; isNewKey {
 			row = a.followWithSettling(w.machine, w.key)
 		}
@@ -45,6 +49,27 @@ func (a *Lookahead) followUp() {
 	clear(a.stockWrites)
 	a.stockWrites = a.stockWrites[:0]
 	a.trees.RunFollowUps()
+}
+
+func endsCart(op command.Op) bool {
+	return op == command.CartCommit || op == command.CartSell || op == command.CartRelease || op == command.CartTend
+}
+
+// followWithLines prepares for the rows of a cart's local keys, which only its record names.
+func (a *Lookahead) followWithLines(m *Machine, cart string) {
+	a.name = statedb.CartName(a.name[:0], cart)
+	_ = m.trees.Get(statedb.Carts, a.name, func(value []byte) error {
+		_, encoded := statedb.SplitTimestamp(value)
+		err := a.record.Decode(wire.View(encoded))
+		for _, it := range a.record.Items {
+			if m.meta.Range.Contains(it.Key) {
+				a.trees.FollowWithRow(m.trees, wire.ViewBytes(it.Key))
+			}
+		}
+		clear(a.record.Items)
+		return err
+	})
+	a.name = a.name[:0]
 }
 
 // followWithSettling prepares for the scan that settles a key's row, if one is due. It returns the row if it is stock.

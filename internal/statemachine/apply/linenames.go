@@ -7,9 +7,10 @@ import (
 	"github.com/larchkv/larch/internal/statemachine/rules"
 )
 
-// This file keeps single holds and the lines of carts apart. A key lists both as holds, so from format 10 a name on a
+// This file keeps single holds and the lines of carts apart. A key lists both as holds, so in format 10 a name on a
 // key stands for one or the other: whichever comes second is refused with Conflict. Otherwise a command could be
 // answered for the one while its caller meant the other, as when a release says OK and frees nothing.
+// From format 11 on they are separate namespaces, since a key does not know the names of its embedded lines.
 
 // namesLine reports whether a command, whose id the key does not know, takes a cart's line for a single hold.
 func (m *Machine) namesLine(key string, c *command.Command, row rules.Row) (bool, error) {
@@ -19,7 +20,8 @@ func (m *Machine) namesLine(key string, c *command.Command, row rules.Row) (bool
 			return true, err
 		}
 	}
-	if namesHold := c.Op.OnHold() || c.Op == command.Reserve && keepsApart; !namesHold {
+	namesHold := c.Op.OnHold() || c.Op == command.Reserve && keepsApart
+	if !namesHold || m.meta.Format >= formats.V11 {
 		return false, nil
 	}
 	isLine, err := m.pins(key, c.ID, row)
@@ -47,7 +49,7 @@ func (m *Machine) userOfDigest(key, hold string) (holdUser, error) {
 // isNameOfSingleHold reports whether a write would give a cart a line under a name that a single hold has used.
 func (m *Machine) isNameOfSingleHold(key, cart string, line carts.Line, w carts.Write) (bool, error) {
 	beginsLine := line.Held == 0 && w.Hold > 0 && w.Cause != command.EventAdjust
-	if !beginsLine || m.meta.Format < formats.V10 {
+	if !beginsLine || m.meta.Format != formats.V10 {
 		return false, nil
 	}
 	user, err := m.userOfHold(key, cart)

@@ -22,17 +22,10 @@ func (m *Machine) writeLine(call *command.Call) error {
 		call.Status, call.Reason = command.Invalid, err.Error()
 		return nil
 	}
-	before := carts.Shelf{Floor: m.meta.Floor, DiskFull: m.diskFull}
-	if before.Row, err = m.rowToWrite(key); err != nil {
+	before, err := m.shelf(key, c.ID, true, write.NeedsSales())
+	if err != nil {
 		return err
 	}
-	if before.Line, err = m.line(key, c.ID); err != nil {
-		return err
-	}
-	if held := before.Line.Held; held > before.Row.Pinned || -held > before.Row.Incoming { // both may be a snapshot's
-		return fmt.Errorf("r%d: cart %q has a line of %d on %q = %+v", m.meta.Range.ID, c.ID, held, key, before.Row)
-	}
-
 	user, err := m.userOfHold(key, command.HoldOf(c.ID))
 	if err != nil {
 		return err
@@ -42,14 +35,6 @@ func (m *Machine) writeLine(call *command.Call) error {
 		return err
 	}
 	before.HoldTaken = nameTaken || user.bars(c.ID)
-	before.FloorIsHeld = m.meta.FloorHeldUntil != 0
-	var memo lineMemo
-	if write.NeedsSales() {
-		if memo, err = m.memoOfLine(key, c.ID); err != nil {
-			return err
-		}
-		before.Sales, before.SoldUnder, before.ListsSince = memo.sales, memo.soldUnder, m.listsSalesSince(key)
-	}
 
 	if c.N == command.SaleIsLate && m.meta.Format >= formats.V11 {
 		if recounted, err := m.isRecountedSinceRecovery(key); err != nil {
@@ -62,25 +47,52 @@ func (m *Machine) writeLine(call *command.Call) error {
 	m.follow(write.Step)
 	after := before
 	reply := after.Take(write)
-	if m.meta.Floor = after.Floor; after.Line != before.Line {
-		m.putLine(key, c.ID, after.Line)
-	}
+	m.storeLine(key, c.ID, &before, &after)
 	m.recordHold(key, c.ID, user, write, &before, &after)
+	m.storeCounts(key, c.ID, write, &before, &after, saleBarsHolds(c.ID, write))
+	reply.Time = m.meta.Logical
+	call.Results[0] = reply.Result()
+	return nil
+}
+
+// shelf returns a key's row, and as much as is asked for of what the key has for a cart.
+func (m *Machine) shelf(key, cart string, withLine, withSales bool) (s carts.Shelf, err error) {
+	s = carts.Shelf{Floor: m.meta.Floor, FloorIsHeld: m.meta.FloorHeldUntil != 0, DiskFull: m.diskFull}
+	if s.Row, err = m.rowToWrite(key); err == nil && withLine {
+		s.Line, err = m.line(key, cart)
+	}
+	if held := s.Line.Held; held > s.Row.Pinned || -held > s.Row.Incoming { // both may be a snapshot's
+		return carts.Shelf{}, fmt.Errorf("r%d: cart %q has a line of %d on %q = %+v", m.meta.Range.ID, cart, held, key, s.Row)
+	}
+	if err == nil && withSales {
+		var memo lineMemo
+		memo, err = m.memoOfLine(key, cart)
+		s.Sales, s.SoldUnder, s.BarsHolds, s.ListsSince = memo.sales, memo.soldUnder, memo.barsHolds, m.listsSalesSince(key)
+	}
+	return s, err
+}
+
+// storeLine puts a line that a write has changed, unless it is embedded.
+func (m *Machine) storeLine(key, cart string, before, after *carts.Shelf) {
+	if m.meta.Floor = max(m.meta.Floor, after.Floor); after.Line != before.Line && !after.IsEmbedded {
+		m.putLine(key, cart, after.Line)
+	}
+}
+
+// storeCounts puts the row and the sales that a write has changed, and notes its event.
+func (m *Machine) storeCounts(key, cart string, w carts.Write, before, after *carts.Shelf, barsHolds bool) {
 	if !slices.Equal(after.Sales, before.Sales) {
-		m.putMemo(key, c.ID, lineMemo{
-			barsHolds: memo.barsHolds || saleBarsHolds(c.ID, write),
-			sales:     after.Sales, soldUnder: after.SoldUnder, onlyTimes: m.listsOnlyTimes(write),
+		m.putMemo(key, cart, lineMemo{
+			barsHolds: before.BarsHolds || barsHolds,
+			sales:     after.Sales, soldUnder: after.SoldUnder, onlyTimes: m.listsOnlyTimes(w),
 		})
 	}
 	if after.Row != before.Row {
 		m.changeRow(key, before.Row, after.Row)
 	}
 	if !after.Row.ShowsSameCounts(before.Row) {
-		m.noteEvent(write.Event(before.Row, after.Row), c.ID, &before.Row, &after.Row)
+		m.noteEvent(w.Event(before.Row, after.Row), cart, &before.Row, &after.Row)
 	}
-	reply.Time = m.meta.Logical
-	call.Results[0] = reply.Result()
-	return nil
 }
 
 // line returns a cart's line on a key. One that has been forgotten must not show, since only some replicas have it.

@@ -1,13 +1,17 @@
 package apply
 
 import (
+	"bytes"
 	"errors"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/dedup"
 	"github.com/larchkv/larch/internal/statemachine/holds"
@@ -20,7 +24,12 @@ import (
 type HoldsPage struct {
 	call       *command.Call
 	ids, lines statedb.Excerpt // each is empty if the row counts no hold of its kind
-	format     formats.Version
+	records    statedb.Excerpt // of the whole range, if the row has embedded units
+	span       keyspace.Span
+	// embedded are the lines that those records have on the key, in order. Together they should hold embeddedUnits.
+	embedded      []command.Item
+	embeddedUnits int64
+	format        formats.Version
 	// The range's clock says which holds are live, and its running clock how long they have left.
 	clock, runningClock time.Duration
 
@@ -51,7 +60,11 @@ func (m *Machine) OpenHolds(call *command.Call, began time.Duration) (*HoldsPage
 	if row.Expiring() > 0 {
 		l.ids = m.trees.Excerpt(statedb.IDs, statedb.IDBounds(call.Key, ""))
 	}
-	if row.Pinned > 0 {
+	if row.Embedded > 0 {
+		l.span, l.embeddedUnits = m.meta.Range.Span, row.Embedded
+		l.records = m.trees.Excerpt(statedb.Carts, statedb.Carts.Bounds(l.span))
+	}
+	if row.Pinned > row.Embedded {
 		l.lines = m.trees.Excerpt(statedb.Carts, statedb.LineBounds(call.Key, ""))
 	}
 	if row.Held == 0 {
@@ -64,7 +77,12 @@ func (m *Machine) OpenHolds(call *command.Call, began time.Duration) (*HoldsPage
 func (l *HoldsPage) Read(yield func()) error {
 	defer l.ids.Close()
 	defer l.lines.Close()
+	defer l.records.Close()
 	l.yield = yield
+	if isWhole, err := l.findEmbedded(); !isWhole || err != nil {
+		l.call.Status = command.Unavailable // a restore has parted some record from the key, which will soon store its line
+		return err
+	}
 	c := &l.call.Commands[0]
 	singles := newPage(c)
 	singlesErr := l.eachSingle(c.ID, singles.add)
@@ -77,6 +95,31 @@ func (l *HoldsPage) Read(yield func()) error {
 	}
 	l.call.Results = append(l.call.Results, result)
 	return errors.Join(singlesErr, linesErr, digestErr)
+}
+
+// findEmbedded looks through the range's records, and reports whether they explain all the row's embedded units.
+func (l *HoldsPage) findEmbedded() (isWhole bool, _ error) {
+	if l.embeddedUnits == 0 {
+		return true, nil
+	}
+	var r carts.Record
+	var malformed error
+	var units int64
+	key := wire.ViewBytes(l.call.Key)
+	err := l.records.Scan(statedb.Carts.Bounds(l.span), func(name, value []byte) bool {
+		l.pace()
+		if !statedb.IsCartName(name) || !bytes.Contains(value, key) {
+			return true
+		}
+		_, encoded := statedb.SplitTimestamp(value)
+		if malformed = r.Decode(wire.View(encoded)); r.Embedded && r.Held(l.call.Key) > 0 {
+			cart, _ := statedb.SplitName(name)
+			line := command.Item{Key: strings.Clone(cart), N: r.Held(l.call.Key), M: command.EndsWithCart}
+			l.embedded, units = append(l.embedded, line), units+line.N
+		}
+		return malformed == nil
+	})
+	return units == l.embeddedUnits, errors.Join(err, malformed)
 }
 
 func (l *HoldsPage) pace() {
@@ -125,6 +168,22 @@ func (l *HoldsPage) eachSingle(after string, visit func(command.Item) bool) erro
 // eachLine passes visit the lines on a key that pin units, as items of a listing of holds, until it returns false.
 // They come in the order of their carts' names, from after one.
 func (l *HoldsPage) eachLine(after string, visit func(command.Item) bool) error {
+	rest := l.embedded[sort.Search(len(l.embedded), func(i int) bool { return l.embedded[i].Key > after }):]
+	goesOn := true
+	err := l.eachStoredLine(after, func(line command.Item) bool {
+		for ; goesOn && len(rest) > 0 && rest[0].Key < line.Key; rest = rest[1:] {
+			goesOn = visit(rest[0])
+		}
+		goesOn = goesOn && visit(line)
+		return goesOn
+	})
+	for ; goesOn && len(rest) > 0; rest = rest[1:] {
+		goesOn = visit(rest[0])
+	}
+	return err
+}
+
+func (l *HoldsPage) eachStoredLine(after string, visit func(command.Item) bool) error {
 	var malformed error
 	err := l.lines.Scan(statedb.LineBounds(l.call.Key, after), func(name, value []byte) bool {
 		l.pace()

@@ -7,6 +7,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -18,6 +19,7 @@ type Lookahead struct {
 	lastRow []byte // the key of the last that was added for the present machine
 
 	stockWrites []stockWrite // until the Run
+	record      carts.Record // scratch
 
 	scratch   scratch
 	borrowers []*Machine // of that, until the Reset
@@ -93,6 +95,9 @@ func (a *Lookahead) add(trees *statedb.Range, lastToken ticks.Tick, call *comman
 		a.addName(trees, statedb.Carts, statedb.CartName(a.name, key))
 		if first.Op.Grows() { // a new name is looked for among the finished carts
 			a.addName(trees, statedb.IDs, statedb.CartName(a.name, key))
+			for line := range first.Lines() {
+				a.trees.Add(trees, statedb.Rows, wire.ViewBytes(line))
+			}
 		}
 	}
 	for i := range call.Commands {

@@ -68,13 +68,17 @@ func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Reques
 	if wasSettled {
 		itsAnswer = r.Outcome(command.CartReserve)
 	}
-	result, verdict := r.Run(q, m.moment())
+	s := &m.carts
+	result, verdict := r.Run(q, s.local.Now)
 	soldPart := verdict == carts.Accepted && q.Op == command.CartSell
 	if soldPart {
-		m.name, m.payload = statedb.SaleName(m.name[:0], call.Key, q.N), wire.Fixed(m.payload[:0], q.Digest)
-		if m.meta.Format >= formats.V10 { // the record forgets them, and a recovery may lose some
-			m.payload = r.AppendPartSale(m.payload)
+		s.partSale = wire.Fixed(s.partSale[:0], q.Digest)
+		if m.meta.Format >= formats.V10 && !r.Embedded { // the record forgets them, and a recovery may lose some
+			s.partSale = r.AppendPartSale(s.partSale)
 		}
+	}
+	if m.advance(); soldPart {
+		m.name, m.payload = statedb.SaleName(m.name[:0], call.Key, q.N), append(m.payload[:0], s.partSale...)
 		m.putReceipt(r)
 	}
 	if m.meta.Format < formats.V10 || verdict == carts.Blocked {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -15,7 +16,7 @@ func (m *Machine) status(key, id string, began time.Duration) (command.Result, e
 	if err != nil {
 		return command.Result{}, err
 	}
-	if isLine, err := m.pins(key, id, row); isLine || err != nil {
+	if isLine, err := m.pins(key, id, row); isLine && m.meta.Format < formats.V11 || err != nil {
 		return command.Result{N: int64(command.IDHeld)}, err
 	}
 	m.name = statedb.Name(m.name[:0], key, id)

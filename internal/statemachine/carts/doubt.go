@@ -96,6 +96,14 @@ func (r *Record) showsLoss(n *Note) bool {
 	return slices.ContainsFunc(n.Refusals, saysLost) || r.Checking && len(n.Refusals) > 0
 }
 
+// Lose ends a settled cart as Lost, unless it has ended.
+func (r *Record) Lose(at Moment) {
+	if r.State == command.CartOpen {
+		r.Lost = true
+		r.lose(at)
+	}
+}
+
 // lose ends an open cart that is Lost. A change that was under way has no answer but that.
 func (r *Record) lose(at Moment) {
 	r.Checking, r.Adopting, r.Change = false, false, Version{}

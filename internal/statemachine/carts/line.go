@@ -132,6 +132,8 @@ type Shelf struct {
 	// ListsSince, unless it is zero, says that the range may have lost sales, and that the key still remembers all that
 	// it has made of those which were decided from this time on.
 	ListsSince command.LogicalTime
+	// BarsHolds says that format 10 has kept single holds from the cart's name. The protocol only carries it.
+	BarsHolds bool
 	// HoldTaken says that the cart's name, or the hold in it, is another's on this key, so the line may not grow.
 	HoldTaken bool
 }

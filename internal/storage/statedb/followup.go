@@ -6,7 +6,7 @@ import (
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
 
-// followUps are the reads of the IDs that a Lookahead makes after its Run, since they depend on what that has found.
+// followUps are the reads that a Lookahead makes after its Run, since they depend on what that has found.
 type followUps struct {
 	gets    *Lookahead // nil until there has been one
 	fetched sortedrun.Fetched
@@ -15,14 +15,21 @@ type followUps struct {
 // FollowWithGet notes a GetSince of a range for which the Lookahead has Run. It copies the name. A plain Get of that
 // name must not follow.
 func (a *Lookahead) FollowWithGet(r *Range, name []byte, since time.Duration) {
+	a.follow(r, IDs, name, since)
+}
+
+// FollowWithRow is FollowWithGet for a Get of a row.
+func (a *Lookahead) FollowWithRow(r *Range, key []byte) { a.follow(r, Rows, key, 0) }
+
+func (a *Lookahead) follow(r *Range, t Tree, name []byte, since time.Duration) {
 	if a.followUps.gets == nil {
 		a.followUps.gets = new(Lookahead)
 	}
 	gets := a.followUps.gets
-	gets.Add(r, IDs, name)
+	gets.Add(r, t, name)
 	added := &gets.all[len(gets.all)-1]
 	added.Since = since
-	r.trees[IDs].memtable.prefetch(added.Hash)
+	r.trees[t].memtable.prefetch(added.Hash)
 }
 
 // FollowWithScan reads the pages with which a ScanSince of such a range will begin.
@@ -44,7 +51,7 @@ func (a *Lookahead) RunFollowUps() {
 	gets.fillPlaces()
 	for i := range gets.targets {
 		if t, l := &gets.targets[i], &gets.all[i]; !t.answered {
-			_, t.answered = t.unsavedValue(IDs, l.Key, l.Hash)
+			_, t.answered = t.unsavedValue(t.tree, l.Key, l.Hash)
 		}
 	}
 	gets.hasRun = true
