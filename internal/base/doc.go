@@ -2,6 +2,7 @@
 //
 //   - command is what callers ask and are told, keyspace names nodes and ranges, and wire encodes them.
 //   - formats numbers the versions of all that is stored and sent.
+//   - keyrules says what an operator's rules mean for a key or a range.
 //   - sched is where time, chance and concurrency enter, so that the simulator can supply them.
 //   - ticks is the time by which ids are remembered, and clustertime the one by which rounds are aligned.
 //   - budget is the memory for requests and replies, and health a node's opinion of itself.

@@ -42,7 +42,7 @@ func NewCache() *Cache {
 // Version returns how far c has followed the directory's changes.
 func (c *Cache) Version() uint64 { return c.version.Load() }
 
-// Fleet returns the settings, nodes and copysets. The pointer changes when they do.
+// Fleet returns the settings, nodes, copysets and rules. The pointer changes when they do.
 func (c *Cache) Fleet() *Fleet { return c.fleet.Load() }
 
 // OnChange registers f to be told of records that are new or replaced. f must

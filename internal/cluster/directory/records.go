@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/keyrules"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/format8"
@@ -223,6 +224,9 @@ type Fleet struct {
 	Nodes    []Node // in order of id, removed ones included
 	Copysets []Copyset
 
+	Rules        keyrules.Set
+	RulesVersion int64 // changes whenever the Rules do; zero until the first is set
+
 	moved map[keyspace.NodeID]string // see addresses
 }
 
@@ -256,7 +260,7 @@ func (f *Fleet) with(records []command.Record) *Fleet {
 }
 
 func concernsFleet(rec command.Record) bool {
-	return rec.Name == settingsName || rec.Name == copysetsName ||
+	return rec.Name == settingsName || rec.Name == copysetsName || rec.Name == rulesName ||
 		strings.HasPrefix(rec.Name, nodePrefix) || strings.HasPrefix(rec.Name, addressPrefix)
 }
 
@@ -274,6 +278,8 @@ func (f *Fleet) take(rec command.Record) {
 		f.Settings = parseSettings(rec)
 	case rec.Name == copysetsName:
 		f.Copysets = parseCopysets(rec)
+	case rec.Name == rulesName:
+		f.takeRules(rec)
 	}
 }
 
