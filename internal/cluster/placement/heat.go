@@ -29,21 +29,22 @@ func (b *Balancer) Hot(rate, least float64) bool {
 	return rate >= max(least, hotShare*b.meanRate)
 }
 
-// Halve returns the key of a sample that divides it most evenly, or "" if none
+// Halve returns a key that divides a sample about evenly, or "" if none
 // Divides it. That is so when most of the traffic is for one key.
-func Halve(span keyspace.Span, sample []string) (key string) {
+func Halve(span keyspace.Span, sample []string) string {
 	keys := within(span, sample)
 	slices.Sort(keys)
-	best := 0
-	for i := 1; i < len(keys); i++ {
-		if lesser := min(i, len(keys)-i); keys[i] != keys[i-1] && lesser > best {
-			key, best = keys[i], lesser
-		}
-	}
+	key := cutNear(keys, 0.5, keyspace.HalvingTolerance)
 	if !Divides(span, key, keys) {
 		return ""
 	}
 	return key
+}
+
+// cutNear returns a key that has about a share of some sorted keys before it. See keyspace.ChooseCut.
+func cutNear(keys []string, share, tolerance float64) string {
+	miss := func(i int) float64 { return math.Abs(float64(i)/float64(len(keys)) - share) }
+	return keyspace.ChooseCut(len(keys), func(i int) string { return keys[i] }, miss, tolerance)
 }
 
 // Divides reports whether a fair part of a sample lies on each side of a key.
@@ -74,12 +75,10 @@ func Cut(span keyspace.Span, samples [][]string, middle string, n int) []Piece {
 	first, last := within(span, samples[0]), within(span, samples[len(samples)-1])
 	var cuts []string
 	for i := 1; i < n; i++ {
-		if key := keys[i*len(keys)/n]; key != keys[0] {
-			cuts = append(cuts, key)
-		}
+		cuts = append(cuts, cutNear(keys, float64(i)/float64(n), 2*keyspace.HalvingTolerance/float64(n)))
 	}
 	drifts := func(key string) bool { return math.Abs(below(key, first)-below(key, last)) > maxDrift }
-	cuts = slices.Compact(cuts)
+	cuts = slices.Compact(slices.Sorted(slices.Values(cuts)))
 	if len(cuts) < 2 || slices.ContainsFunc(cuts, drifts) {
 		cuts = []string{middle}
 	}

@@ -1,10 +1,12 @@
 package statedb
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
@@ -74,18 +76,13 @@ func (t *tally) add(size int64, stored []byte, key func([]byte) string) {
 	t.weights[len(t.weights)-1].bytes += size
 }
 
-// middle returns the key, other than the first, that has most nearly half of the size before it.
-func (w weights) middle() (key string) {
+// middle returns a key, after the first, that has about half of the size before it.
+func (w weights) middle() string {
 	slices.SortFunc(w, func(a, b weight) int { return strings.Compare(a.key, b.key) })
-	var total, before, best int64
-	for _, x := range w {
-		total += x.bytes
-	}
+	before := make([]float64, len(w)+1)
 	for i, x := range w {
-		if smaller := min(before, total-before); i > 0 && x.key != w[i-1].key && smaller > best {
-			key, best = x.key, smaller
-		}
-		before += x.bytes
+		before[i+1] = before[i] + float64(x.bytes)
 	}
-	return key
+	miss := func(i int) float64 { return math.Abs(before[i]/before[len(w)] - 0.5) }
+	return keyspace.ChooseCut(len(w), func(i int) string { return w[i].key }, miss, keyspace.HalvingTolerance)
 }
