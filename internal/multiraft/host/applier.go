@@ -53,6 +53,7 @@ type applier struct {
 	awaitingSave atomic.Int64 // entries that are held
 	shared       atomic.Pointer[apply.Shared]
 	estimated    atomic.Bool
+	effort       effort
 	format       rangeFormat
 	agenda       atomic.Pointer[dedup.Agenda]
 	// untrimmedFrom is the earliest logical time that the history may have, or zero if it has nothing.
@@ -188,7 +189,10 @@ func (a *applier) Run() {
 	}
 	a.claim(ready)
 	a.mu.Unlock()
-	if a.runClaimed(w); !a.awaitsNeighbour() {
+	rt := a.group.host.cfg.Runtime
+	a.effort.beginTurn(rt.Now())
+	a.runClaimed(w)
+	if a.effort.endTurn(rt.Now()); !a.awaitsNeighbour() {
 		a.release()
 	}
 }

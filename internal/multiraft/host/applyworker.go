@@ -3,6 +3,7 @@ package host
 import (
 	"slices"
 	"sync"
+	"time"
 	"unsafe"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -86,6 +87,7 @@ func (q *applyQueue) Run() {
 	w := spareApplyWorkers.Get().(*applyWorker)
 	defer spareApplyWorkers.Put(w)
 	w.batch, w.inBatch = q.take(w.batch), true
+	began := q.host.cfg.Runtime.Now()
 	w.claimBatch()
 	w.lookAhead()
 	for _, a := range w.batch {
@@ -96,7 +98,9 @@ func (q *applyQueue) Run() {
 	}
 	w.lookahead.Reset()
 	w.answers.flush()
+	took := q.host.cfg.Runtime.Now() - began
 	for _, a := range w.batch {
+		a.effort.add(took / time.Duration(len(w.batch)))
 		a.release()
 	}
 	w.batch, w.inBatch = emptied(w.batch), false

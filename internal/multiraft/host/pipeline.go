@@ -58,7 +58,10 @@ func hasCommands(w *replica.Work, wanted int) bool {
 func (s *scout) Run() {
 	a := s.applier
 	if shared := a.shared.Load(); shared != nil {
+		rt := a.group.host.cfg.Runtime
+		began := rt.Now()
 		s.lookahead.Scout(shared, s.eachEntry)
+		a.effort.add(rt.Now() - began)
 	}
 	a.group.host.cfg.Observer.Event(observe.Scouted, a.group.id)
 	a.mu.Lock()

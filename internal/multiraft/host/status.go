@@ -31,6 +31,10 @@ type Status struct {
 	Damaged bool
 
 	Reads, Writes uint64 // commands served here since the process started
+	Loads         uint64 // those of them that belong to imports
+	// Effort is the time that workers have spent applying its entries since then. One worker cannot do more than a
+	// second of that a second.
+	Effort time.Duration
 }
 
 // Replicas describes every local replica, in order of range id.
@@ -65,6 +69,7 @@ func (g *group) status() Status {
 	s := Status{
 		Bytes: a.size(), SplitBytes: a.splitSize(), Estimated: a.estimated.Load(), Holds: int(a.holds.Load()),
 		Reads: g.traffic.reads.Load(), Writes: g.traffic.writes.Load(),
+		Loads: g.traffic.loads.Load(), Effort: a.effort.total(g.host.cfg.Runtime.Now()),
 		AwaitingSave: a.awaitingSave.Load(), StaysFrozen: g.parking.overdue.Load(), Format: g.Format(),
 	}
 	g.stepping.Lock()

@@ -17,6 +17,7 @@ const (
 // traffic counts a range's commands, and keeps some of their keys.
 type traffic struct {
 	reads, writes atomic.Uint64
+	loads         atomic.Uint64 // those of the reads and writes that belong to imports
 	// There are two samples, so that looking at a range cannot change where or when it splits.
 	toSplit, toShow sample
 }
@@ -38,6 +39,9 @@ func (t *trafficTally) count(c *command.Call, writes bool) {
 		t.writes += n
 	} else {
 		t.reads += n
+	}
+	if op := c.Commands[0].Op; op == command.StockLoad || op == command.LoadCheck {
+		t.of.loads.Add(n)
 	}
 	if (t.before+t.reads+t.writes)%sampleEvery < n {
 		t.of.toSplit.offer(c.Key)

@@ -277,4 +277,7 @@ func (m *Machine) View() (*statedb.View, error) {
 	return m.trees.View(&m.meta), nil
 }
 
+// KeySeeker captures the range's keys, without saving it.
+func (m *Machine) KeySeeker() *statedb.KeySeeker { return m.trees.KeySeeker(m.meta.Range.Span) }
+
 func (m *Machine) event(e observe.Event) { m.env.Observer.Event(e, m.meta.Range.ID) }
