@@ -183,6 +183,7 @@ func tune(cfg *node.Config, settings map[string]string) error {
 		"slow-after":           &cfg.Host.Outliers.SlowAfter,
 		"free-bytes-file":      &cfg.FreeBytesFile,
 		"split-rate":           &cfg.Rebalancer.SplitRate,
+		"group-bytes":          &cfg.Rebalancer.GroupBytes,
 		"merge-after":          &cfg.Rebalancer.MergeAfter,
 		"verify-bytes-per-sec": &cfg.Rebalancer.VerifyBytesPerSec,
 		"still":                &cfg.Rebalancer.Still,

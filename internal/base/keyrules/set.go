@@ -185,6 +185,12 @@ func (s Set) FixedEdges(span keyspace.Span) []string {
 	return s.fixedEdges[from:max(from, to)]
 }
 
+// IsFixedEdge reports whether a key is among the FixedEdges of the spans that have it inside.
+func (s Set) IsFixedEdge(key string) bool {
+	_, found := slices.BinarySearch(s.fixedEdges, key)
+	return found
+}
+
 // Encode returns s as the directory stores it, which is empty if there is no rule.
 func (s Set) Encode() string {
 	if s.IsEmpty() {

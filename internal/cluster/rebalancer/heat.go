@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/placement"
+	"github.com/larchkv/larch/internal/multiraft/host"
 )
 
 const (
@@ -23,6 +24,13 @@ const (
 	keptSamples = 4
 	// scatterTime is for how long the pieces of a hot range may be handed out without waiting their turn.
 	scatterTime = 2 * time.Second
+
+	// A group is split for load once applying it has taken saturatedEffort of one worker's time for about effortMemory.
+	// Two pieces merge while they take less than mergeEffort together.
+	saturatedEffort, mergeEffort = 0.9, 0.6
+	effortMemory                 = 3 * time.Second
+	// leastEffortAge is for how long a range's effort is measured before a merge relies on it.
+	leastEffortAge = time.Second
 )
 
 // meter follows a range's traffic.
@@ -62,6 +70,33 @@ func (m *meter) sure() float64 { return max(min(m.latest, m.smooth), 0.8*m.lates
 // halve allows for a split, until the next reading.
 func (m *meter) halve() { *m = meter{smooth: m.smooth / 2} }
 
+// effortMeter follows the share of one worker's time that applying a range takes.
+type effortMeter struct {
+	spent   time.Duration
+	loads   uint64
+	at, age time.Duration
+	latest  float64 // over the last round
+	smooth  float64
+}
+
+// read counts the time of a round as idle if the range took part of an import. An import goes as fast as it can
+// however the ranges are cut, and is no reason to part a group.
+func (m *effortMeter) read(status *host.Status, now time.Duration) {
+	if elapsed := now - m.at; m.at != 0 && elapsed > 0 {
+		if m.latest = 0; status.Loads == m.loads && status.Effort > m.spent {
+			m.latest = float64(status.Effort-m.spent) / float64(elapsed)
+		}
+		m.age += elapsed
+		m.smooth += (m.latest - m.smooth) * min(1, float64(elapsed)/float64(min(m.age, effortMemory)))
+	}
+	m.spent, m.loads, m.at = status.Effort, status.Loads, now
+}
+
+// isSaturated reports whether one range cannot carry the traffic. A single long pause of its worker is not enough.
+func (m *effortMeter) isSaturated() bool {
+	return m.age >= effortMemory && m.smooth >= saturatedEffort && m.latest >= mergeEffort
+}
+
 // trial is the search for a key at which to split a hot range. One sample
 // suggests the key, and all those that are taken afterwards must bear it out.
 type trial struct {
@@ -82,7 +117,8 @@ func (p *splitter) splitHot(led []*ledRange) {
 		if w.trial != nil {
 			rate *= 2 // so that noise does not end a trial
 		}
-		if !wanted || w.IsDirectory() || w.splitting || !p.balancer.Hot(rate, p.cfg.SplitRate) {
+		staysWhole := w.IsDirectory() || p.isOfOneGroup(w) && !w.effort.isSaturated()
+		if !wanted || staysWhole || w.splitting || !p.balancer.Hot(rate, p.cfg.SplitRate) {
 			w.trial = nil
 			continue
 		}
@@ -100,6 +136,13 @@ func (p *splitter) try(w *ledRange) {
 		w.trial = &trial{since: now} // those keys are from some earlier trial
 		return
 	}
+	if !w.effort.isSaturated() { // each group then counts as one key, which no cut can part
+		for i, key := range keys {
+			if w.Contains(key) {
+				keys[i] = max(p.rules().OutsideGroups(key), w.Start)
+			}
+		}
+	}
 	t.sample = append(t.sample, keys...)
 	if now-t.since < sampleTime || len(t.sample) < sampleKeys {
 		return
@@ -112,7 +155,11 @@ func (p *splitter) try(w *ledRange) {
 	case now-t.keyAt < trialTime:
 	case !w.busy() && p.divisible(w) && p.balancer.Hot(w.meter.sure(), p.cfg.SplitRate):
 		rate := w.meter.sure()
-		p.cut(w, rate, placement.Cut(w.Span, t.confirming, t.key, p.balancer.Pieces(rate, p.cfg.SplitRate)))
+		pieces := p.balancer.Pieces(rate, p.cfg.SplitRate)
+		if p.rules().PartsGroup(t.key) {
+			pieces = 2 // each further piece makes more of the group's carts span ranges
+		}
+		p.cut(w, rate, placement.Cut(w.Span, t.confirming, t.key, pieces))
 		w.trial = &trial{since: now}
 	default:
 		t.futile = true
@@ -128,6 +175,9 @@ func (p *splitter) cut(w *ledRange, rate float64, pieces []placement.Piece) {
 		return
 	}
 	p.split(w, last.Start, "load", func(child keyspace.RangeID) {
+		if p.rules().PartsGroup(last.Start) {
+			p.merger.keepApart(w)
+		}
 		p.expect(child, rate*last.Share)
 		p.cut(w, rate, pieces[:len(pieces)-1])
 	})

@@ -21,7 +21,10 @@ type ledRange struct {
 	lost      bool // a member's disk or replica is known to be gone
 	meter     meter
 	trial     *trial
+	effort    effortMeter
+	applied   uint64
 	mergeState
+	ruleState
 
 	seen         time.Duration // the round in which it was last led
 	changed      time.Duration // when it was first led, or its descriptor last changed
@@ -53,6 +56,7 @@ func (s *Rebalancer) trackLed(replicas []host.Status) (led []*ledRange) {
 		w.seen = now
 		s.splitter.adopt(w)
 		w.meter.read(status.Reads+status.Writes, now)
+		w.effort.read(status, now)
 		w.Weight[placement.Rate] = w.meter.smooth
 		led = append(led, w)
 	}
@@ -90,8 +94,9 @@ func (s *Rebalancer) refresh(w *ledRange, status *host.Status) {
 	} else if hasSplit := !status.Range.Covers(w.Span); hasSplit {
 		w.disturb(s.now())
 		w.meter.halve()
+		w.effort = effortMeter{}
 	}
-	w.Descriptor, w.estimated = status.Range, status.Estimated
+	w.Descriptor, w.estimated, w.applied = status.Range, status.Estimated, status.Applied
 	w.Weight[placement.Count], w.Weight[placement.Bytes] = 1, float64(max(status.Bytes, 0))
 	w.splitBytes = float64(max(status.SplitBytes, 0))
 	w.Lagging, w.Broken, w.lost = w.Lagging[:0], w.Broken[:0], false

@@ -1,10 +1,8 @@
 package rebalancer
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -18,6 +16,9 @@ import (
 // This file decides which neighbours merge, and brings them together. The left range's leader asks the right range's
 // for its figures. If the two would make a range that is far from splitting, it summons the right range: that moves to
 // the left one's copyset, and hands over its leadership. The host does the rest.
+//
+// The pieces of a group that a rule keeps together merge at once, whoever parted them, and however busy they are,
+// unless one range could not hold or carry them.
 
 const (
 	// Two ranges merge by themselves only if they have less than these parts of what would split them again.
@@ -28,6 +29,8 @@ const (
 	maxAutomaticMerges, maxMerges = 8, 256
 	// summonsPeriod is how often a right range is summoned. Either side gives up after mergeSilence without the other.
 	summonsPeriod, mergeSilence = 50 * time.Millisecond, 2 * time.Second
+	// effortScale turns a share of a worker's time into the whole number that a message carries.
+	effortScale = 1000
 )
 
 var errNoNeighbour = errors.New("the range that begins there does not answer; see larch status")
@@ -43,6 +46,7 @@ type pair struct {
 	left     *ledRange
 	right    keyspace.RangeID
 	operator func(error) // is told the outcome; nil if the merge is automatic
+	ofGroup  bool        // both are pieces of one group
 
 	began, heardAt time.Duration
 	figures        *message // the right range's latest, which suit a merge; nil until it has answered
@@ -74,8 +78,10 @@ func (s *Rebalancer) Merge(key string, done func(error)) {
 		}
 		if w := s.trackRange(&left); w.busy() || s.merger.pairs[right.ID] != nil || len(s.merger.pairs) >= maxMerges {
 			done(replica.ErrBusy)
+		} else if s.needsBoundary(w) && !s.rules().PartsGroup(key) {
+			done(fmt.Errorf("%w: %w", host.ErrUnmergeable, errRuleNeedsEdge))
 		} else {
-			s.merger.begin(&pair{left: w, right: right.ID, operator: done})
+			s.merger.begin(&pair{left: w, right: right.ID, operator: done, ofGroup: s.rules().PartsGroup(key)})
 		}
 	})
 }
@@ -87,7 +93,13 @@ func (g *merger) round(led []*ledRange) {
 			w.disturb(now)
 		}
 		isFree := !w.busy() && now >= max(w.askAt, w.summonedUntil) && len(g.pairs) < maxAutomaticMerges
-		if !isFree || w.End == "" || !g.isCalm(w) {
+		if g.endsInsideGroup(w) {
+			if isFree {
+				g.reunite(w)
+			}
+			continue
+		}
+		if !isFree || w.End == "" || !g.isCalm(w) || !g.needsNoCut(w) || g.needsBoundary(w) {
 			continue
 		}
 		w.askPeriod = min(max(2*w.askPeriod, g.cfg.MergeAfter/32), g.cfg.MergeAfter)
@@ -97,6 +109,31 @@ func (g *merger) round(led []*ledRange) {
 			g.begin(&pair{left: w, right: right.ID})
 		}
 	}
+}
+
+// endsInsideGroup reports whether w's End parts a group.
+func (g *merger) endsInsideGroup(w *ledRange) bool { return g.rules().PartsGroup(w.End) }
+
+// reunite begins to merge a piece of a group with the next. A range is in one pair at a time, so that many pieces
+// merge in few rounds, and do not all wait for the last two.
+func (g *merger) reunite(w *ledRange) {
+	right := g.cfg.Directory.RangeFrom(w.End)
+	if right == nil || g.now() < w.apartUntil || !g.isReadyPiece(w) || g.pairs[w.ID] != nil || g.pairs[right.ID] != nil {
+		return
+	}
+	if local := g.ledRanges[right.ID]; local == nil || !local.busy() {
+		g.begin(&pair{left: w, right: right.ID, ofGroup: true})
+	}
+}
+
+// isReadyPiece reports whether w has only one group's keys, and it is known what applying them takes.
+func (g *merger) isReadyPiece(w *ledRange) bool {
+	return g.isOfOneGroup(w) && g.needsNoCut(w) && w.effort.age >= leastEffortAge
+}
+
+// keepApart notes that one range could not hold or carry w and the next piece of its group.
+func (g *merger) keepApart(w *ledRange) {
+	w.apartUntil = g.now() + max(g.cfg.MergeAfter, rateMemory)
 }
 
 // disturb begins a range's wait for a merge afresh.
@@ -115,10 +152,18 @@ func (g *merger) isCalm(w *ledRange) bool {
 
 // suits reports whether a range, and a right neighbour with those figures, should merge by themselves.
 func (g *merger) suits(left *ledRange, right *message) bool {
-	limit := cmp.Or(float64(g.cfg.SplitBytes), math.Inf(1))
-	isSmall := left.splitBytes+right.weight[placement.Bytes] <= mergeBytesShare*limit &&
+	return g.isSmall(left, right, g.sizeLimit(false)) && !g.nearlyHot(left.rate()+right.weight[placement.Rate])
+}
+
+// fitsOneRange is suits for two pieces of a group.
+func (g *merger) fitsOneRange(left *ledRange, right *message) bool {
+	effort := left.effort.smooth + float64(right.effort)/effortScale
+	return g.isSmall(left, right, g.sizeLimit(true)) && (effort < mergeEffort || g.cfg.SplitRate == 0)
+}
+
+func (g *merger) isSmall(left *ledRange, right *message, limit float64) bool {
+	return left.splitBytes+right.weight[placement.Bytes] <= mergeBytesShare*limit &&
 		left.bytes()+right.load.Held[placement.Bytes] <= mergeIDFactor*limit
-	return isSmall && !g.nearlyHot(left.rate()+right.weight[placement.Rate])
 }
 
 func (g *merger) begin(p *pair) {
@@ -129,6 +174,14 @@ func (g *merger) begin(p *pair) {
 func (g *merger) end(p *pair, err error) {
 	g.cfg.Logger.Debug("merged two ranges", "left", p.left.ID, "right", p.right, "error", err)
 	delete(g.pairs, p.right)
+	if p.ofGroup && err == nil {
+		g.hurry()
+	} else if p.ofGroup {
+		p.left.askAt = g.now() + sched.Jitter(g.cfg.Runtime, roundPeriod)
+	}
+	if !errors.Is(err, replica.ErrBusy) {
+		p.left.obstacle = err
+	}
 	if p.left.merging = false; p.operator != nil {
 		p.operator(err)
 	}
@@ -152,7 +205,7 @@ func (g *merger) advance(p *pair) {
 		g.end(p, errors.New("a replica is down, behind or being moved; see larch status"))
 	case published == nil || now > p.heardAt+mergeSilence || now > p.began+p.patience():
 		g.end(p, errNoNeighbour)
-	case isHere && p.operator == nil && !right.Range.Automatic:
+	case isHere && p.operator == nil && !p.ofGroup && !right.Range.Automatic:
 		g.end(p, replica.ErrChanged)
 	case p.figures != nil && right.Leading && left.Range.AlignedWith(right.Range) && !g.trackRange(&right).busy():
 		g.handOver(p, right.Range)
@@ -183,7 +236,8 @@ func (g *merger) handOver(p *pair, right *keyspace.Descriptor) {
 		g.post(func() {
 			if summoned.merging = false; err == nil {
 				p.left.meter.smooth += p.figures.weight[placement.Rate]
-				p.left.askAt, p.left.askPeriod = 0, 0
+				p.left.effort.smooth += float64(p.figures.effort) / effortScale
+				p.left.askAt, p.left.askPeriod, p.left.apartUntil = 0, 0, 0
 				g.splitter.publishHalves(p.left.ID)
 			}
 			g.end(p, err)
@@ -197,15 +251,27 @@ func (g *merger) hearFigures(m message) {
 	if p == nil || p.handedOver {
 		return
 	}
-	switch bytes := int64(p.left.splitBytes + m.weight[placement.Bytes]); {
-	case p.operator == nil && !(m.yes && g.suits(p.left, &m)):
+	bytes, limit := p.left.splitBytes+m.weight[placement.Bytes], g.sizeLimit(p.ofGroup)
+	switch automatic := p.operator == nil; {
+	case automatic && (!m.yes || !p.ofGroup && !g.suits(p.left, &m)):
 		g.end(p, replica.ErrBusy)
-	case g.cfg.SplitBytes > 0 && bytes > g.cfg.SplitBytes:
+	case automatic && p.ofGroup && !g.fitsOneRange(p.left, &m):
+		g.keepApart(p.left)
+		g.end(p, replica.ErrBusy)
+	case bytes > limit:
 		g.end(p, fmt.Errorf("%w: together they have %d KiB, and a range splits at %d KiB",
-			host.ErrUnmergeable, bytes>>10, g.cfg.SplitBytes>>10))
+			host.ErrUnmergeable, int64(bytes)>>10, int64(limit)>>10))
 	default:
-		p.figures, p.heardAt = &m, g.now()
+		p.figures, p.heardAt, p.left.apartUntil = &m, g.now(), 0
 	}
+}
+
+// isWilling reports whether w may be merged into its left neighbour without an operator.
+func (g *merger) isWilling(w *ledRange) bool {
+	if g.rules().PartsGroup(w.Start) {
+		return !w.merging && g.isReadyPiece(w)
+	}
+	return g.isCalm(w) && g.needsNoCut(w) && !g.endsInsideGroup(w)
 }
 
 // answer is the right range's part. Whoever leads it can take the next step, so it remembers next to nothing.
@@ -215,11 +281,18 @@ func (g *merger) answer(from keyspace.NodeID, m message) {
 		return
 	}
 	w := g.trackRange(&status)
-	g.send(from, message{
-		kind: figures, rangeID: w.ID, yes: m.kind == summons || g.isCalm(w),
+	reply := message{
+		kind: figures, rangeID: w.ID, yes: m.kind == summons || g.isWilling(w),
 		weight: placement.Weight{placement.Bytes: w.splitBytes, placement.Rate: w.rate()},
 		load:   placement.Load{Held: w.Weight},
-	})
+	}
+	if g.rules().PartsGroup(w.Start) {
+		reply.effort = uint64(w.effort.smooth * effortScale)
+		if reply.yes {
+			w.summonedUntil = g.now() + mergeSilence // so that it does not begin a pair of its own before the summons
+		}
+	}
+	g.send(from, reply)
 	if m.kind != summons {
 		return
 	}

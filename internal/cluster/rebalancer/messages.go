@@ -19,7 +19,7 @@ const (
 	finishMove                 // rangeID, weight, yes (scattered): you are about to lead it; finish its move by removing me
 	missing                    // node: to the directory's leader, of a neighbour long absent
 	askFigures                 // rangeID: from the leader of its left neighbour, which may want to merge
-	figures                    // rangeID, yes (it is willing), weight (as it counts for splits), load (all that it holds)
+	figures                    // rangeID, yes (it is willing), weight (as it counts for splits), load (all that it holds), effort
 	summons                    // rangeID: askFigures, and bring it to its left neighbour's copyset, for me to lead
 
 	preparing // rangeID: I will consent to lead it once its files are in memory, so ask again
@@ -45,20 +45,34 @@ type message struct {
 	store   keyspace.StoreID
 	weight  placement.Weight
 	load    placement.Load
+	effort  uint64 // thousandths of a worker's time; only about a piece of a group, so only from format 11 on
 }
+
+// The tags of a message's optional fields.
+const effortTag byte = 1
 
 func (s *Rebalancer) send(to keyspace.NodeID, m message) {
 	if to == s.cfg.Node {
 		s.post(func() { s.handle(to, m) })
 		return
 	}
-	b := wire.Uint(wire.Uint(wire.Bool([]byte{byte(m.kind), byte(m.role)}, m.yes), m.rangeID), m.node)
+	b, start := wire.BeginOptional(wire.Bool([]byte{byte(m.kind), byte(m.role)}, m.yes))
+	b = wire.EndOptional(wire.OptionalUint(b, effortTag, m.effort), start)
+	b = wire.Uint(wire.Uint(b, m.rangeID), m.node)
 	s.cfg.Network.Send(to, peer.Placement, m.load.Append(m.weight.Append(m.store.Append(b))))
 }
 
 func (s *Rebalancer) receive(from keyspace.NodeID, data []byte) error {
 	r := wire.Read(data)
 	m := message{kind: kind(r.Byte()), role: role(r.Byte()), yes: r.Bool()}
+	for tag := r.FirstOptional(); tag != wire.EndTag; tag = r.Byte() {
+		switch tag {
+		case effortTag:
+			m.effort = r.Uint()
+		default:
+			r.Fail()
+		}
+	}
 	m.rangeID, m.node = keyspace.RangeID(r.Uint()), keyspace.NodeID(r.Uint())
 	m.store, m.weight, m.load = keyspace.ReadStoreID(&r), placement.ReadWeight(&r), placement.ReadLoad(&r)
 	if r.Err() == nil && s.unread.Load() < maxUnread {

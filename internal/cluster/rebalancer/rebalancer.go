@@ -36,6 +36,7 @@ const (
 // Tuning holds the sizes and periods by which ranges are split, moved and checked.
 type Tuning struct {
 	SplitBytes   int64         // a larger range is halved; zero means never
+	GroupBytes   int64         // replaces a smaller SplitBytes for the keys that a rule keeps together
 	SplitRate    float64       // commands a second below which no range is hot; zero means none ever is
 	MergeAfter   time.Duration // small neighbours that have been cold for this long merge; zero means never
 	ReplaceAfter time.Duration // a node absent for this long has its replicas rebuilt elsewhere; zero means never
@@ -53,7 +54,8 @@ type Tuning struct {
 // DefaultTuning suits a server.
 func DefaultTuning() Tuning {
 	return Tuning{
-		SplitBytes: 128 << 20, SplitRate: 500, MergeAfter: 2 * time.Minute, ReplaceAfter: 10 * time.Minute,
+		SplitBytes: 128 << 20, GroupBytes: 4 << 30, SplitRate: 500,
+		MergeAfter: 2 * time.Minute, ReplaceAfter: 10 * time.Minute,
 		VerifyPeriod: 10 * time.Minute, VerifyBytesPerSec: 2 << 20,
 	}
 }
@@ -70,6 +72,7 @@ type Host interface {
 	Transfer(id keyspace.RangeID, to keyspace.NodeID)
 	PrepareToLead(keyspace.RangeID) (ready bool)
 	Measure(id keyspace.RangeID, done func(middle string, err error))
+	SeekKeys(id keyspace.RangeID, span keyspace.Span, use func(seek func(from string) string), done func(error))
 	Verify(id keyspace.RangeID, awaited bool, done func(host.Verdict, error))
 }
 
@@ -105,10 +108,13 @@ type Rebalancer struct {
 	balancer   *placement.Balancer
 	ledRanges  map[keyspace.RangeID]*ledRange
 	publishing bool
+	// followsRules says that the last round found no range that the rules want split or merged.
+	followsRules bool
 
 	nodePool  nodePool
 	receiver  receiver
 	mover     mover
+	surveyor  surveyor
 	splitter  splitter
 	merger    merger
 	verifier  verifier
@@ -123,6 +129,7 @@ func New(cfg Config) *Rebalancer {
 	s.nodePool = nodePool{Rebalancer: s, probed: map[keyspace.NodeID]probed{}}
 	s.receiver = receiver{Rebalancer: s, promises: map[keyspace.RangeID]promise{}}
 	s.mover = mover{Rebalancer: s, refusedUntil: map[keyspace.NodeID]time.Duration{}, inheriting: map[keyspace.RangeID]bool{}}
+	s.surveyor.Rebalancer = s
 	s.splitter = splitter{Rebalancer: s, pieces: map[keyspace.RangeID]piece{}}
 	s.merger = merger{Rebalancer: s, pairs: map[keyspace.RangeID]*pair{}}
 	s.verifier = verifier{Rebalancer: s}
@@ -166,7 +173,8 @@ func (s *Rebalancer) tick() {
 	s.after(wait, s.tick)
 }
 
-// hurry asks for an extra round, for the pieces of a hot range. Each may need three, on as many nodes.
+// hurry asks for an extra round, for work that takes several. The pieces of a hot range may each need three, on as many
+// nodes, and a range that the rules cut needs two for each halving.
 func (s *Rebalancer) hurry() {
 	s.hurries++
 	latest := s.hurries
@@ -188,7 +196,7 @@ func (s *Rebalancer) quiet(now host.Stats) bool {
 	then := s.lastStats
 	return s.view != nil && s.view.Fleet == s.cfg.Directory.Fleet() &&
 		now.Replicas == then.Replicas && now.Leaders == then.Leaders && now.Reads+now.Writes < then.Reads+then.Writes+few &&
-		len(s.receiver.promises)+len(s.mover.plans)+len(s.mover.moves) == 0 && !s.splitter.wanted
+		len(s.receiver.promises)+len(s.mover.plans)+len(s.mover.moves) == 0 && !s.splitter.wanted && s.followsRules
 }
 
 // round looks at everything afresh, and starts what is needed, the most pressing first.
@@ -199,7 +207,7 @@ func (s *Rebalancer) round() {
 	s.view = s.nodePool.buildView()
 	s.publish(led)
 	s.registrar.round()
-	s.splitter.trying = false
+	s.splitter.trying, s.followsRules = false, true
 	if len(led) == 0 || len(s.view.Sets) == 0 {
 		s.mover.plans = nil
 		return
@@ -207,8 +215,10 @@ func (s *Rebalancer) round() {
 	s.cfg.Directory.PrefetchRangeIDs()
 	s.mover.repair(led)
 	s.balancer = placement.NewBalancer(s.view)
+	s.surveyor.round(led)
 	s.splitter.round(led)
 	s.merger.round(led)
+	s.followsRules = s.surveyor.report(led)
 	if !s.cfg.Still && !s.cfg.Host.Stats().Leaving {
 		s.mover.scatter(led)
 		if s.now() >= s.nodePool.calmAt && !s.nodePool.lull {

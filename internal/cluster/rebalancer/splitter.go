@@ -1,6 +1,7 @@
 package rebalancer
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -15,7 +16,8 @@ const (
 	maxMeasurements = 512
 )
 
-// splitter divides the ranges that are too large or too hot, and measures those whose size is a guess.
+// splitter divides the ranges that are too large or too hot, or that the rules want cut. It also measures those whose
+// size is a guess.
 type splitter struct {
 	*Rebalancer
 	pieces    map[keyspace.RangeID]piece // that no round has yet found
@@ -27,6 +29,7 @@ type splitter struct {
 }
 
 func (p *splitter) round(led []*ledRange) {
+	p.splitForRules(led)
 	p.splitHot(led)
 	var guessed []*ledRange
 	p.queue = nil
@@ -44,15 +47,42 @@ func (p *splitter) round(led []*ledRange) {
 	p.measure()
 }
 
+// splitForRules makes one of the cuts that the rules want in each range. The halves are then surveyed afresh.
+func (p *splitter) splitForRules(led []*ledRange) {
+	for _, w := range led {
+		key, err := p.cutFor(w)
+		if err != nil {
+			w.obstacle = err
+		}
+		if key != "" && !w.busy() && p.divisible(w) {
+			p.split(w, key, "rule", func(keyspace.RangeID) { p.hurry() })
+		}
+	}
+}
+
+// sizeLimit returns the size above which a range is split, depending on whether it has only one group's keys.
+func (s *Rebalancer) sizeLimit(ofOneGroup bool) float64 {
+	switch {
+	case s.cfg.SplitBytes == 0:
+		return math.Inf(1)
+	case ofOneGroup:
+		return float64(max(s.cfg.SplitBytes, s.cfg.GroupBytes))
+	}
+	return float64(s.cfg.SplitBytes)
+}
+
+// large reports whether w is to be split for its size. The rules' cuts come first, since they may leave one group.
 func (p *splitter) large(w *ledRange) bool {
-	return p.cfg.SplitBytes > 0 && w.splitBytes > max(float64(p.cfg.SplitBytes), w.indivisible*5/4)
+	key, _ := p.cutFor(w)
+	awaitsRules := key != "" || !p.rules().IsEmpty() && p.surveyOf(w) == nil
+	return !awaitsRules && w.splitBytes > max(p.sizeLimit(p.isOfOneGroup(w)), w.indivisible*5/4)
 }
 
 // divisible reports whether now is a good time to split w. A follower that is up but behind may
 // be receiving a snapshot, and would then need one of each half; it is waited for, within reason.
 func (p *splitter) divisible(w *ledRange) bool {
 	catchingUp := slices.ContainsFunc(w.Lagging, func(id keyspace.NodeID) bool { return p.nodePool.wellFor(id) > 0 })
-	return !catchingUp || w.splitBytes > 2*float64(p.cfg.SplitBytes)
+	return !catchingUp || w.splitBytes > 2*p.sizeLimit(p.isOfOneGroup(w))
 }
 
 // measure reads through the queued ranges, one at a time.
@@ -86,8 +116,29 @@ func (p *splitter) measured(w *ledRange, middle string) {
 	case middle == "":
 		w.indivisible = w.splitBytes
 	case w.Contains(middle):
-		p.split(w, middle, "size", func(keyspace.RangeID) {})
+		if key := p.edgeNear(w, middle); key != "" {
+			p.split(w, key, "size", func(keyspace.RangeID) {})
+		}
 	}
+}
+
+// edgeNear moves the middle of a large range to an edge of its group, unless that group is all that the range has.
+// It returns "" if the group has come since the range was surveyed, so that the next survey must find its edge.
+func (p *splitter) edgeNear(w *ledRange, middle string) string {
+	rules := p.rules()
+	if !rules.PartsGroup(middle) || p.isOfOneGroup(w) {
+		return middle
+	}
+	if start := rules.At(middle).Group; start > w.Start {
+		return start
+	}
+	// The group began at the Start or before it, so the first edge is where it ends or another interrupts it.
+	if v := p.surveyOf(w); v.Optional.Count > 0 {
+		return v.Optional.First[0]
+	} else if v.Needed.Count > 0 {
+		return v.Needed.First[0]
+	}
+	return ""
 }
 
 // split calls then, on the worker, if it succeeds.
@@ -98,7 +149,7 @@ func (p *splitter) split(w *ledRange, key, cause string, then func(child keyspac
 		done := func(err error) {
 			p.cfg.Logger.Debug("split a range", "range", parent, "key", key, "cause", cause, "error", err)
 			p.post(func() {
-				w.splitting = false
+				w.splitting, w.obstacle = false, err
 				if err == nil {
 					p.publishHalves(parent, child)
 					then(child)

@@ -3,6 +3,7 @@ package core
 import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/rebalancer"
 )
 
 // Split divides the range that holds key, if it is led here; see host.Host.Split.
@@ -18,6 +19,14 @@ func (m *Member) Split(key string, done func(error)) {
 
 // Merge removes the boundary at key, if the range that ends there is led here; see rebalancer.Rebalancer.Merge.
 func (m *Member) Merge(key string, done func(error)) { m.rebalancer.Merge(key, done) }
+
+// RuleProgress says which of the ranges that are led here follow the rules; see rebalancer.Rebalancer.RuleProgress.
+func (m *Member) RuleProgress() *rebalancer.RuleProgress { return m.rebalancer.RuleProgress() }
+
+// RecheckRules has the node hear of the latest rules, and look afresh at the ranges that it leads.
+func (m *Member) RecheckRules(done func(error)) {
+	m.Directory.CatchUpOnRules(func(err error) { m.rebalancer.Resurvey(func() { done(err) }) })
+}
 
 // SetState records an operator's wish that any node be drained, removed or active again.
 func (m *Member) SetState(node keyspace.NodeID, state directory.State, done func(error)) {
