@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/ops/adminclient"
@@ -20,7 +21,15 @@ type splitCmd struct {
 
 func (c *splitCmd) Run(ctx context.Context) error {
 	keys, took, err := c.atKeys(c.Keys, c.Timeout, func(cluster *adminclient.Client, keys []string) error {
-		return cluster.Split(ctx, keys)
+		if err := cluster.Split(ctx, keys); err != nil {
+			return err
+		}
+		rules, _, _ := cluster.CachedRules(ctx) // they are only for the note
+		if i := slices.IndexFunc(keys, rules.PartsGroup); i >= 0 {
+			fmt.Fprintf(os.Stderr, "a rule keeps %s together, so its ranges will merge again; see larch rule list\n",
+				legible(rules.At(keys[i]).Group))
+		}
+		return nil
 	})
 	if err != nil {
 		return err

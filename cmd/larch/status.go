@@ -34,7 +34,7 @@ type statusCmd struct {
 	troublesFlags
 	// Wait makes status the gate between two restarts: set it in any roll. It is off so that status answers
 	// at once in an outage. There is no gain to measure. See journal/bugs/ready-while-cut-off.md.
-	Wait time.Duration `help:"Wait up to this long for every node to be live and no range troubled, and fail otherwise." placeholder:"DURATION"`
+	Wait time.Duration `help:"Wait up to this long for every node to be live, no range troubled and the rules followed, and fail otherwise." placeholder:"DURATION"`
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
@@ -59,6 +59,12 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		if s.Resizing > 0 {
 			fmt.Fprintf(stdout, "Each range is to have %s: done for %d, with %d to go.\n",
 				plural(s.Replicas, "replica"), s.Ranges-s.Resizing, s.Resizing)
+		}
+		if s.Rearranging > 0 {
+			fmt.Fprintf(stdout, "The rules are not yet followed by %s.\n", plural(s.Rearranging, "range"))
+		}
+		if s.RuleObstacle != "" {
+			fmt.Fprintf(stdout, "  %s\n", s.RuleObstacle)
 		}
 		for _, problem := range s.Problems {
 			fmt.Fprintf(stdout, "PROBLEM: %s\n", problem)

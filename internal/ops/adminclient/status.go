@@ -24,8 +24,9 @@ type Status struct {
 	Format          int           `json:"format"` // which larch upgrade finalize raises
 	Nodes           []NodeStatus  `json:"nodes"`
 	Ranges          int           `json:"ranges"`
-	Replicas        int           `json:"replicas"` // that each range should have
-	Resizing        int           `json:"resizing"` // the ranges that have more voters than that, or fewer
+	Replicas        int           `json:"replicas"`    // that each range should have
+	Resizing        int           `json:"resizing"`    // the ranges that have more voters than that, or fewer
+	Rearranging     int           `json:"rearranging"` // the ranges that may yet be split or merged for a rule
 	Unavailable     int           `json:"unavailable"`
 	UnderReplicated int           `json:"under_replicated"` // unavailable ones may be among them
 	Troubled        []Trouble     `json:"troubled"`         // the directory range too
@@ -33,6 +34,8 @@ type Status struct {
 	Problems []string `json:"problems"`
 	// Warnings has a sentence for each thing that does no harm yet, and will if nobody acts.
 	Warnings []string `json:"warnings"`
+	// RuleObstacle is why one of the rearranging ranges could not be split or merged at the last attempt.
+	RuleObstacle string `json:"rule_obstacle,omitempty"`
 }
 
 // NodeStatus is a node in a Status. Of one that is not live, only the directory's entry is known.
@@ -188,6 +191,7 @@ func (r *roster) status(leaders map[uint64]uint32, views []*view) *Status {
 			s.UnderReplicated += count(t.UnderReplicated)
 		}
 	}
+	r.addRuleProgress(s, s.Ranges-len(leaders))
 	return s
 }
 
@@ -343,8 +347,8 @@ func (c *Client) AwaitAvailable(ctx context.Context, nodes int) error {
 // AwaitHealthy waits until no range is troubled.
 func (c *Client) AwaitHealthy(ctx context.Context) error { return c.await(ctx, untroubled) }
 
-// AwaitWhole waits until, besides, every node is live and has nothing wrong with it.
-// It goes by the number of replicas that was set when it was called, or a later one.
+// AwaitWhole waits until, besides, every node is live and has nothing wrong with it, and the ranges follow the rules.
+// It goes by the number of replicas and the rules that were set when it was called, or by later ones.
 func (c *Client) AwaitWhole(ctx context.Context) error {
 	spread := false
 	return c.await(ctx, func(s *Status) error {
@@ -353,11 +357,14 @@ func (c *Client) AwaitWhole(ctx context.Context) error {
 				return fmt.Errorf("n%d: %s", n.ID, n.Note)
 			}
 		}
-		if err := untroubled(s); err != nil || spread {
+		if err := cmp.Or(untroubled(s), followsRules(s)); err != nil || spread {
 			return err
 		}
-		// Each leader has judged its ranges by its own copy of the setting.
+		// Each leader has judged its ranges by its own copy of the setting and of the rules.
 		err := c.spreadSetting(ctx, "replicas")
+		if err == nil {
+			err = c.recheckRules(ctx)
+		}
 		spread = err == nil
 		return cmp.Or(err, errors.New("the nodes have yet to be asked again"))
 	})

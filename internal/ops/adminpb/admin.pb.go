@@ -1097,6 +1097,7 @@ type DirectoryRequest struct {
 	Except        []uint64               `protobuf:"varint,2,rep,packed,name=except,proto3" json:"except,omitempty"`              // ranges to leave out
 	CaughtUp      bool                   `protobuf:"varint,9,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"` // the reply must have every change that was made before the request
 	From          *Place                 `protobuf:"bytes,10,opt,name=from,proto3" json:"from,omitempty"`
+	WithRules     bool                   `protobuf:"varint,60,opt,name=with_rules,json=withRules,proto3" json:"with_rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1159,6 +1160,13 @@ func (x *DirectoryRequest) GetFrom() *Place {
 	return nil
 }
 
+func (x *DirectoryRequest) GetWithRules() bool {
+	if x != nil {
+		return x.WithRules
+	}
+	return false
+}
+
 type DirectoryReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
@@ -1171,6 +1179,8 @@ type DirectoryReply struct {
 	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                              // up to which its copy has followed the directory
 	HasGaps       bool                   `protobuf:"varint,10,opt,name=has_gaps,json=hasGaps,proto3" json:"has_gaps,omitempty"`              // with the ranges: some keys may lie in none, counting those that are left out
 	Next          *Place                 `protobuf:"bytes,11,opt,name=next,proto3" json:"next,omitempty"`
+	Rules         []byte                 `protobuf:"bytes,60,opt,name=rules,proto3" json:"rules,omitempty"`                                    // in package keyrules's encoding
+	RulesVersion  int64                  `protobuf:"varint,61,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"` // changes whenever the rules do; zero if there has never been one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1273,6 +1283,20 @@ func (x *DirectoryReply) GetNext() *Place {
 		return x.Next
 	}
 	return nil
+}
+
+func (x *DirectoryReply) GetRules() []byte {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *DirectoryReply) GetRulesVersion() int64 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
 }
 
 type Node struct {
@@ -1579,6 +1603,9 @@ type Summary struct {
 	IdsOutgrowDisk *IDForecast            `protobuf:"bytes,31,opt,name=ids_outgrow_disk,json=idsOutgrowDisk,proto3" json:"ids_outgrow_disk,omitempty"` // absent unless they will
 	Build          *Build                 `protobuf:"bytes,50,opt,name=build,proto3" json:"build,omitempty"`
 	Next           *Place                 `protobuf:"bytes,51,opt,name=next,proto3" json:"next,omitempty"`
+	HasRules       bool                   `protobuf:"varint,60,opt,name=has_rules,json=hasRules,proto3" json:"has_rules,omitempty"`
+	Rearranging    uint32                 `protobuf:"varint,61,opt,name=rearranging,proto3" json:"rearranging,omitempty"`                      // how many of the ranges that it leads are not known to have the bounds that the rules ask for
+	RuleObstacle   string                 `protobuf:"bytes,62,opt,name=rule_obstacle,json=ruleObstacle,proto3" json:"rule_obstacle,omitempty"` // why one of those could not be split or merged at the last attempt
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1765,6 +1792,27 @@ func (x *Summary) GetNext() *Place {
 		return x.Next
 	}
 	return nil
+}
+
+func (x *Summary) GetHasRules() bool {
+	if x != nil {
+		return x.HasRules
+	}
+	return false
+}
+
+func (x *Summary) GetRearranging() uint32 {
+	if x != nil {
+		return x.Rearranging
+	}
+	return 0
+}
+
+func (x *Summary) GetRuleObstacle() string {
+	if x != nil {
+		return x.RuleObstacle
+	}
+	return ""
 }
 
 // Build is what a node runs, and how far it has come with an upgrade. The versions are package formats's.
@@ -3653,6 +3701,134 @@ func (x *SettingChange) GetVersion() uint64 {
 	return 0
 }
 
+type RuleChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Remove        bool                   `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"` // the rule's settings are then left out
+	Together      bool                   `protobuf:"varint,3,opt,name=together,proto3" json:"together,omitempty"`
+	Home          [][]byte               `protobuf:"bytes,4,rep,name=home,proto3" json:"home,omitempty"`
+	Survive       string                 `protobuf:"bytes,5,opt,name=survive,proto3" json:"survive,omitempty"`  // as larch rule set takes it
+	Version       int64                  `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"` // of the rules that it changes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RuleChange) Reset() {
+	*x = RuleChange{}
+	mi := &file_admin_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RuleChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RuleChange) ProtoMessage() {}
+
+func (x *RuleChange) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
+func (*RuleChange) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *RuleChange) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *RuleChange) GetRemove() bool {
+	if x != nil {
+		return x.Remove
+	}
+	return false
+}
+
+func (x *RuleChange) GetTogether() bool {
+	if x != nil {
+		return x.Together
+	}
+	return false
+}
+
+func (x *RuleChange) GetHome() [][]byte {
+	if x != nil {
+		return x.Home
+	}
+	return nil
+}
+
+func (x *RuleChange) GetSurvive() string {
+	if x != nil {
+		return x.Survive
+	}
+	return ""
+}
+
+func (x *RuleChange) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type RuleChangeReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Overtaken     bool                   `protobuf:"varint,1,opt,name=overtaken,proto3" json:"overtaken,omitempty"` // the rules have a later version, so nothing was changed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RuleChangeReply) Reset() {
+	*x = RuleChangeReply{}
+	mi := &file_admin_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RuleChangeReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RuleChangeReply) ProtoMessage() {}
+
+func (x *RuleChangeReply) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RuleChangeReply.ProtoReflect.Descriptor instead.
+func (*RuleChangeReply) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *RuleChangeReply) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
+	}
+	return false
+}
+
 type TokenList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tokens        []*Token               `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
@@ -3664,7 +3840,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3676,7 +3852,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[52]
+	mi := &file_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3689,7 +3865,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{52}
+	return file_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -3724,7 +3900,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3736,7 +3912,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[53]
+	mi := &file_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3749,7 +3925,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{53}
+	return file_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Token) GetName() string {
@@ -3786,7 +3962,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3798,7 +3974,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[54]
+	mi := &file_admin_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3811,7 +3987,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{54}
+	return file_admin_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -3866,7 +4042,7 @@ type PutTokenReply struct {
 
 func (x *PutTokenReply) Reset() {
 	*x = PutTokenReply{}
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3878,7 +4054,7 @@ func (x *PutTokenReply) String() string {
 func (*PutTokenReply) ProtoMessage() {}
 
 func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[55]
+	mi := &file_admin_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3891,7 +4067,7 @@ func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenReply.ProtoReflect.Descriptor instead.
 func (*PutTokenReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{55}
+	return file_admin_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PutTokenReply) GetVersion() uint64 {
@@ -4038,14 +4214,16 @@ const file_admin_proto_rawDesc = "" +
 	"\x06outrun\x18\t \x01(\bR\x06outrun\"3\n" +
 	"\x05Place\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x14\n" +
-	"\x05range\x18\x02 \x01(\x04R\x05range\"\x93\x01\n" +
+	"\x05range\x18\x02 \x01(\x04R\x05range\"\xb2\x01\n" +
 	"\x10DirectoryRequest\x12\x1f\n" +
 	"\vwith_ranges\x18\x01 \x01(\bR\n" +
 	"withRanges\x12\x16\n" +
 	"\x06except\x18\x02 \x03(\x04R\x06except\x12\x1b\n" +
 	"\tcaught_up\x18\t \x01(\bR\bcaughtUp\x12)\n" +
 	"\x04from\x18\n" +
-	" \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\"\xe2\x02\n" +
+	" \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\x12\x1d\n" +
+	"\n" +
+	"with_rules\x18< \x01(\bR\twithRules\"\x9d\x03\n" +
 	"\x0eDirectoryReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12*\n" +
@@ -4058,7 +4236,9 @@ const file_admin_proto_rawDesc = "" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12\x19\n" +
 	"\bhas_gaps\x18\n" +
 	" \x01(\bR\ahasGaps\x12)\n" +
-	"\x04next\x18\v \x01(\v2\x15.larch.admin.v1.PlaceR\x04nextJ\x04\b\t\x10\n" +
+	"\x04next\x18\v \x01(\v2\x15.larch.admin.v1.PlaceR\x04next\x12\x14\n" +
+	"\x05rules\x18< \x01(\fR\x05rules\x12#\n" +
+	"\rrules_version\x18= \x01(\x03R\frulesVersionJ\x04\b\t\x10\n" +
 	"\"T\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -4081,7 +4261,7 @@ const file_admin_proto_rawDesc = "" +
 	"\ajoining\x18\x04 \x01(\bR\ajoining\x12\x18\n" +
 	"\aleaving\x18\x05 \x01(\bR\aleaving\";\n" +
 	"\x0eSummaryRequest\x12)\n" +
-	"\x04from\x18\x01 \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\"\xe0\x05\n" +
+	"\x04from\x18\x01 \x01(\v2\x15.larch.admin.v1.PlaceR\x04from\"\xc4\x06\n" +
 	"\aSummary\x12\x12\n" +
 	"\x04resp\x18\x01 \x01(\tR\x04resp\x12\x12\n" +
 	"\x04http\x18\x02 \x01(\tR\x04http\x12\x1a\n" +
@@ -4107,7 +4287,10 @@ const file_admin_proto_rawDesc = "" +
 	"\bid_bytes\x18\x1e \x01(\x03R\aidBytes\x12D\n" +
 	"\x10ids_outgrow_disk\x18\x1f \x01(\v2\x1a.larch.admin.v1.IDForecastR\x0eidsOutgrowDisk\x12+\n" +
 	"\x05build\x182 \x01(\v2\x15.larch.admin.v1.BuildR\x05build\x12)\n" +
-	"\x04next\x183 \x01(\v2\x15.larch.admin.v1.PlaceR\x04next\"\xa9\x01\n" +
+	"\x04next\x183 \x01(\v2\x15.larch.admin.v1.PlaceR\x04next\x12\x1b\n" +
+	"\thas_rules\x18< \x01(\bR\bhasRules\x12 \n" +
+	"\vrearranging\x18= \x01(\rR\vrearranging\x12#\n" +
+	"\rrule_obstacle\x18> \x01(\tR\fruleObstacle\"\xa9\x01\n" +
 	"\x05Build\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\rR\x06newest\x12\x16\n" +
@@ -4254,7 +4437,17 @@ const file_admin_proto_rawDesc = "" +
 	"\rSettingChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xca\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xa0\x01\n" +
+	"\n" +
+	"RuleChange\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
+	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x1a\n" +
+	"\btogether\x18\x03 \x01(\bR\btogether\x12\x12\n" +
+	"\x04home\x18\x04 \x03(\fR\x04home\x12\x18\n" +
+	"\asurvive\x18\x05 \x01(\tR\asurvive\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\x03R\aversion\"/\n" +
+	"\x0fRuleChangeReply\x12\x1c\n" +
+	"\tovertaken\x18\x01 \x01(\bR\tovertaken\"\xca\x01\n" +
 	"\tTokenList\x12-\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x15.larch.admin.v1.TokenR\x06tokens\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12:\n" +
@@ -4290,7 +4483,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a@\n" +
 	"\x12StrayMachinesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\x80\x0f\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x012\x89\x10\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
 	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
@@ -4319,6 +4512,9 @@ const file_admin_proto_rawDesc = "" +
 	"\fSetNodeState\x12 .larch.admin.v1.NodeStateRequest\x1a\x1e.larch.admin.v1.NodeStateReply\x12J\n" +
 	"\fListSettings\x12\x1d.larch.admin.v1.SettingFilter\x1a\x1b.larch.admin.v1.SettingList\x12G\n" +
 	"\rChangeSetting\x12\x1d.larch.admin.v1.SettingChange\x1a\x17.larch.admin.v1.Setting\x12I\n" +
+	"\n" +
+	"ChangeRule\x12\x1a.larch.admin.v1.RuleChange\x1a\x1f.larch.admin.v1.RuleChangeReply\x12<\n" +
+	"\fRecheckRules\x12\x15.larch.admin.v1.Empty\x1a\x15.larch.admin.v1.Empty\x12I\n" +
 	"\x0fFinalizeUpgrade\x12\x1f.larch.admin.v1.FinalizeRequest\x1a\x15.larch.admin.v1.Empty\x12>\n" +
 	"\n" +
 	"ListTokens\x12\x15.larch.admin.v1.Empty\x1a\x19.larch.admin.v1.TokenList\x12J\n" +
@@ -4340,7 +4536,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_admin_proto_goTypes = []any{
 	(*LoanRequest)(nil),      // 0: larch.admin.v1.LoanRequest
 	(*LoanReply)(nil),        // 1: larch.admin.v1.LoanReply
@@ -4394,14 +4590,16 @@ var file_admin_proto_goTypes = []any{
 	(*SettingList)(nil),      // 49: larch.admin.v1.SettingList
 	(*Setting)(nil),          // 50: larch.admin.v1.Setting
 	(*SettingChange)(nil),    // 51: larch.admin.v1.SettingChange
-	(*TokenList)(nil),        // 52: larch.admin.v1.TokenList
-	(*Token)(nil),            // 53: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),  // 54: larch.admin.v1.PutTokenRequest
-	(*PutTokenReply)(nil),    // 55: larch.admin.v1.PutTokenReply
-	nil,                      // 56: larch.admin.v1.Verdict.SumsEntry
-	nil,                      // 57: larch.admin.v1.TokenList.HeardEntry
-	nil,                      // 58: larch.admin.v1.PutTokenReply.RemovedAtEntry
-	nil,                      // 59: larch.admin.v1.PutTokenReply.StrayMachinesEntry
+	(*RuleChange)(nil),       // 52: larch.admin.v1.RuleChange
+	(*RuleChangeReply)(nil),  // 53: larch.admin.v1.RuleChangeReply
+	(*TokenList)(nil),        // 54: larch.admin.v1.TokenList
+	(*Token)(nil),            // 55: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),  // 56: larch.admin.v1.PutTokenRequest
+	(*PutTokenReply)(nil),    // 57: larch.admin.v1.PutTokenReply
+	nil,                      // 58: larch.admin.v1.Verdict.SumsEntry
+	nil,                      // 59: larch.admin.v1.TokenList.HeardEntry
+	nil,                      // 60: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	nil,                      // 61: larch.admin.v1.PutTokenReply.StrayMachinesEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	10, // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
@@ -4429,16 +4627,16 @@ var file_admin_proto_depIdxs = []int32{
 	38, // 22: larch.admin.v1.CartMendRequest.differences:type_name -> larch.admin.v1.CartDifference
 	41, // 23: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
 	19, // 24: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	56, // 25: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	58, // 25: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
 	42, // 26: larch.admin.v1.ReportRequest.next:type_name -> larch.admin.v1.Part
 	42, // 27: larch.admin.v1.RecoveryReport.part:type_name -> larch.admin.v1.Part
 	42, // 28: larch.admin.v1.RecoveryOrder.part:type_name -> larch.admin.v1.Part
 	50, // 29: larch.admin.v1.SettingList.settings:type_name -> larch.admin.v1.Setting
-	53, // 30: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	57, // 31: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	55, // 30: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	59, // 31: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
 	18, // 32: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	58, // 33: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	59, // 34: larch.admin.v1.PutTokenReply.stray_machines:type_name -> larch.admin.v1.PutTokenReply.StrayMachinesEntry
+	60, // 33: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	61, // 34: larch.admin.v1.PutTokenReply.stray_machines:type_name -> larch.admin.v1.PutTokenReply.StrayMachinesEntry
 	2,  // 35: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
 	12, // 36: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
 	13, // 37: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
@@ -4463,42 +4661,46 @@ var file_admin_proto_depIdxs = []int32{
 	46, // 56: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
 	48, // 57: larch.admin.v1.Admin.ListSettings:input_type -> larch.admin.v1.SettingFilter
 	51, // 58: larch.admin.v1.Admin.ChangeSetting:input_type -> larch.admin.v1.SettingChange
-	24, // 59: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
-	2,  // 60: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	54, // 61: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	10, // 62: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	0,  // 63: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
-	11, // 64: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	2,  // 65: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	2,  // 66: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	17, // 67: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	22, // 68: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	28, // 69: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	30, // 70: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	34, // 71: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	34, // 72: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
-	40, // 73: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	36, // 74: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
-	2,  // 75: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
-	44, // 76: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
-	2,  // 77: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
-	2,  // 78: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	3,  // 79: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
-	4,  // 80: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
-	6,  // 81: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
-	2,  // 82: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
-	8,  // 83: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
-	2,  // 84: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
-	47, // 85: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	49, // 86: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
-	50, // 87: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
-	2,  // 88: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
-	52, // 89: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	55, // 90: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	14, // 91: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	1,  // 92: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
-	64, // [64:93] is the sub-list for method output_type
-	35, // [35:64] is the sub-list for method input_type
+	52, // 59: larch.admin.v1.Admin.ChangeRule:input_type -> larch.admin.v1.RuleChange
+	2,  // 60: larch.admin.v1.Admin.RecheckRules:input_type -> larch.admin.v1.Empty
+	24, // 61: larch.admin.v1.Admin.FinalizeUpgrade:input_type -> larch.admin.v1.FinalizeRequest
+	2,  // 62: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	56, // 63: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	10, // 64: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	0,  // 65: larch.admin.v1.Membership.Loan:input_type -> larch.admin.v1.LoanRequest
+	11, // 66: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	2,  // 67: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	2,  // 68: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	17, // 69: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	22, // 70: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	28, // 71: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	30, // 72: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	34, // 73: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	34, // 74: larch.admin.v1.Admin.Merge:output_type -> larch.admin.v1.SplitReply
+	40, // 75: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	36, // 76: larch.admin.v1.Admin.AuditCarts:output_type -> larch.admin.v1.CartAuditReply
+	2,  // 77: larch.admin.v1.Admin.MendCarts:output_type -> larch.admin.v1.Empty
+	44, // 78: larch.admin.v1.Admin.Report:output_type -> larch.admin.v1.RecoveryReport
+	2,  // 79: larch.admin.v1.Admin.Excuse:output_type -> larch.admin.v1.Empty
+	2,  // 80: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	3,  // 81: larch.admin.v1.Admin.ConfirmRange:output_type -> larch.admin.v1.ImageRequest
+	4,  // 82: larch.admin.v1.Admin.OpenImage:output_type -> larch.admin.v1.Image
+	6,  // 83: larch.admin.v1.Admin.ReadImage:output_type -> larch.admin.v1.ImagePart
+	2,  // 84: larch.admin.v1.Admin.CloseImage:output_type -> larch.admin.v1.Empty
+	8,  // 85: larch.admin.v1.Admin.Sweep:output_type -> larch.admin.v1.SweepReply
+	2,  // 86: larch.admin.v1.Admin.NoteBackup:output_type -> larch.admin.v1.Empty
+	47, // 87: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	49, // 88: larch.admin.v1.Admin.ListSettings:output_type -> larch.admin.v1.SettingList
+	50, // 89: larch.admin.v1.Admin.ChangeSetting:output_type -> larch.admin.v1.Setting
+	53, // 90: larch.admin.v1.Admin.ChangeRule:output_type -> larch.admin.v1.RuleChangeReply
+	2,  // 91: larch.admin.v1.Admin.RecheckRules:output_type -> larch.admin.v1.Empty
+	2,  // 92: larch.admin.v1.Admin.FinalizeUpgrade:output_type -> larch.admin.v1.Empty
+	54, // 93: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	57, // 94: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	14, // 95: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	1,  // 96: larch.admin.v1.Membership.Loan:output_type -> larch.admin.v1.LoanReply
+	66, // [66:97] is the sub-list for method output_type
+	35, // [35:66] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -4515,7 +4717,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   60,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

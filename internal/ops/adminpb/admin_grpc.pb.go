@@ -43,6 +43,8 @@ const (
 	Admin_SetNodeState_FullMethodName    = "/larch.admin.v1.Admin/SetNodeState"
 	Admin_ListSettings_FullMethodName    = "/larch.admin.v1.Admin/ListSettings"
 	Admin_ChangeSetting_FullMethodName   = "/larch.admin.v1.Admin/ChangeSetting"
+	Admin_ChangeRule_FullMethodName      = "/larch.admin.v1.Admin/ChangeRule"
+	Admin_RecheckRules_FullMethodName    = "/larch.admin.v1.Admin/RecheckRules"
 	Admin_FinalizeUpgrade_FullMethodName = "/larch.admin.v1.Admin/FinalizeUpgrade"
 	Admin_ListTokens_FullMethodName      = "/larch.admin.v1.Admin/ListTokens"
 	Admin_PutToken_FullMethodName        = "/larch.admin.v1.Admin/PutToken"
@@ -97,6 +99,11 @@ type AdminClient interface {
 	// ListSettings asks the directory. ChangeSetting is safe to repeat, and does nothing once another change has been made.
 	ListSettings(ctx context.Context, in *SettingFilter, opts ...grpc.CallOption) (*SettingList, error)
 	ChangeSetting(ctx context.Context, in *SettingChange, opts ...grpc.CallOption) (*Setting, error)
+	// ChangeRule sets or removes a rule. It is safe to repeat, and does nothing once another change has been made.
+	// Directory lists the rules.
+	ChangeRule(ctx context.Context, in *RuleChange, opts ...grpc.CallOption) (*RuleChangeReply, error)
+	// RecheckRules makes the node's later summaries go by the latest rules, and by every write that it has applied.
+	RecheckRules(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
 	// FinalizeUpgrade begins what the cluster then finishes by itself: see package upgrade. It is safe to repeat.
 	FinalizeUpgrade(ctx context.Context, in *FinalizeRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ListTokens reads the node's copy, and so says which tokens this node accepts.
@@ -353,6 +360,26 @@ func (c *adminClient) ChangeSetting(ctx context.Context, in *SettingChange, opts
 	return out, nil
 }
 
+func (c *adminClient) ChangeRule(ctx context.Context, in *RuleChange, opts ...grpc.CallOption) (*RuleChangeReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RuleChangeReply)
+	err := c.cc.Invoke(ctx, Admin_ChangeRule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) RecheckRules(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Admin_RecheckRules_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) FinalizeUpgrade(ctx context.Context, in *FinalizeRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -432,6 +459,11 @@ type AdminServer interface {
 	// ListSettings asks the directory. ChangeSetting is safe to repeat, and does nothing once another change has been made.
 	ListSettings(context.Context, *SettingFilter) (*SettingList, error)
 	ChangeSetting(context.Context, *SettingChange) (*Setting, error)
+	// ChangeRule sets or removes a rule. It is safe to repeat, and does nothing once another change has been made.
+	// Directory lists the rules.
+	ChangeRule(context.Context, *RuleChange) (*RuleChangeReply, error)
+	// RecheckRules makes the node's later summaries go by the latest rules, and by every write that it has applied.
+	RecheckRules(context.Context, *Empty) (*Empty, error)
 	// FinalizeUpgrade begins what the cluster then finishes by itself: see package upgrade. It is safe to repeat.
 	FinalizeUpgrade(context.Context, *FinalizeRequest) (*Empty, error)
 	// ListTokens reads the node's copy, and so says which tokens this node accepts.
@@ -519,6 +551,12 @@ func (UnimplementedAdminServer) ListSettings(context.Context, *SettingFilter) (*
 }
 func (UnimplementedAdminServer) ChangeSetting(context.Context, *SettingChange) (*Setting, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeSetting not implemented")
+}
+func (UnimplementedAdminServer) ChangeRule(context.Context, *RuleChange) (*RuleChangeReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeRule not implemented")
+}
+func (UnimplementedAdminServer) RecheckRules(context.Context, *Empty) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecheckRules not implemented")
 }
 func (UnimplementedAdminServer) FinalizeUpgrade(context.Context, *FinalizeRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
@@ -982,6 +1020,42 @@ func _Admin_ChangeSetting_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ChangeRule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RuleChange)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ChangeRule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ChangeRule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ChangeRule(ctx, req.(*RuleChange))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_RecheckRules_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RecheckRules(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RecheckRules_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RecheckRules(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FinalizeRequest)
 	if err := dec(in); err != nil {
@@ -1138,6 +1212,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeSetting",
 			Handler:    _Admin_ChangeSetting_Handler,
+		},
+		{
+			MethodName: "ChangeRule",
+			Handler:    _Admin_ChangeRule_Handler,
+		},
+		{
+			MethodName: "RecheckRules",
+			Handler:    _Admin_RecheckRules_Handler,
 		},
 		{
 			MethodName: "FinalizeUpgrade",

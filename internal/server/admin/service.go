@@ -106,6 +106,7 @@ func toStatus(err error) error {
 	case errors.Is(err, directory.ErrOtherCluster), errors.Is(err, directory.ErrRemoved), errors.Is(err, directory.ErrNoNode), errors.Is(err, directory.ErrOutrun),
 		errors.Is(err, errTooFewNodes), errors.Is(err, errTokenExists), errors.Is(err, errNoSuchToken), errors.Is(err, auth.ErrBadToken),
 		errors.Is(err, ticker.ErrWindowChanged), errors.Is(err, directory.ErrHistoryWindowChanged),
+		errors.Is(err, directory.ErrRulesNeedUpgrade),
 		errors.Is(err, directory.ErrReplicasChanged), errors.Is(err, errTokenChanged), errors.Is(err, formats.ErrWrongBuild):
 		return refusal(err)
 	default:
@@ -176,13 +177,20 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 		return nil, err
 	}
 	if request.CaughtUp {
-		if err := await(ctx, m.Directory.CatchUp); err != nil {
+		catchUp := m.Directory.CatchUp
+		if request.WithRules {
+			catchUp = m.Directory.CatchUpOnRules
+		}
+		if err := await(ctx, catchUp); err != nil {
 			return nil, err
 		}
 	}
 	fleet := m.Directory.Fleet()
 	reply := &adminpb.DirectoryReply{Cluster: m.Cluster, Replicas: uint32(fleet.Replicas), IdWindowNs: int64(m.Ticks.Reading().Window)}
 	reply.Node, reply.Version = uint32(m.Node), m.Directory.Version()
+	if reply.RulesVersion = fleet.RulesVersion; request.WithRules {
+		reply.Rules = []byte(fleet.Rules.Encode())
+	}
 	for _, n := range fleet.Nodes {
 		if n.State != directory.Removed {
 			reply.Nodes = append(reply.Nodes, encodeNode(n))
@@ -237,12 +245,19 @@ func (s service) Summarize(ctx context.Context, request *adminpb.SummaryRequest)
 	for _, node := range m.Directory.Disputes() {
 		reply.Disputed = append(reply.Disputed, uint32(node))
 	}
+	progress := m.RuleProgress()
+	if reply.HasRules = progress != nil; reply.HasRules && progress.Obstacle != nil {
+		reply.RuleObstacle = progress.Obstacle.Error()
+	}
 	wanted, page := m.Directory.Fleet().Replicas, newPage(ctx, request.From)
 	for r := range m.Host.EachReplica {
 		if !r.Range.IsDirectory() {
 			reply.Replicas++
 		}
 		d := r.Range
+		if r.Leading && !progress.Follows(d) {
+			reply.Rearranging++
+		}
 		if r.Leading && page.covers(d) {
 			page.offer(d, idBytes, func() { reply.Led = append(reply.Led, uint64(d.ID)) })
 		}

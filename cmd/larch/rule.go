@@ -1,0 +1,155 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/larchkv/larch/internal/base/keyrules"
+)
+
+func init() {
+	register(operating, "rule", "Say which keys stay together, and where they live.", &ruleCmd{})
+}
+
+type ruleCmd struct {
+	Set    ruleSetCmd    `cmd:"" help:"Add a rule, or replace all the settings of the one that has this prefix."`
+	List   ruleListCmd   `cmd:"" help:"Show the rules."`
+	Remove ruleRemoveCmd `cmd:"" help:"Remove a rule."`
+}
+
+const howRangesFollow = "The ranges follow while they serve; larch status --wait 10m returns once they have."
+
+// ruleView is a rule for programs.
+type ruleView struct {
+	Prefix      string   `json:"prefix"`
+	PrefixBytes []byte   `json:"prefix_bytes,omitempty"` // only if the prefix is not UTF-8
+	Together    bool     `json:"together"`
+	Home        []string `json:"home"`
+	Survive     string   `json:"survive"`
+}
+
+func viewOfRule(r keyrules.Rule) ruleView {
+	v := ruleView{Prefix: r.Prefix, Together: r.Together, Home: append([]string{}, r.Home...), Survive: r.Survive.String()}
+	if !utf8.ValidString(r.Prefix) {
+		v.PrefixBytes = []byte(r.Prefix)
+	}
+	return v
+}
+
+// flagsOfRule writes a rule's settings as larch rule set takes them.
+func flagsOfRule(r keyrules.Rule) string {
+	var flags []string
+	if r.Together {
+		flags = append(flags, "--together")
+	}
+	if len(r.Home) > 0 {
+		flags = append(flags, "--home", legible(strings.Join(r.Home, ",")))
+	}
+	if r.Survive != keyrules.SurviveDefault {
+		flags = append(flags, "--survive", r.Survive.String())
+	}
+	return strings.Join(flags, " ")
+}
+
+type ruleSetCmd struct {
+	clusterFlags
+	Prefix string `arg:"" help:"The keys' prefix, in quotes. A * stands for one segment, as in 'shop/store/*/'."`
+	// Together makes most carts one entry. It is not a default since only the operator knows which keys a cart joins.
+	// journal/rules.md has its gain.
+	Together bool      `help:"Keep the keys of each match in as few ranges as their size and traffic allow."`
+	Home     *[]string `help:"Lead these keys from the first of those regions that can." placeholder:"REGION"`
+	Survive  *string   `help:"Survive the loss of a region, or only of a zone in the first home region." enum:"region,zone" placeholder:"region|zone"`
+}
+
+func (c *ruleSetCmd) rule() (r keyrules.Rule, err error) {
+	r.Together = c.Together
+	if r.Prefix, err = keyrules.ParsePrefix(c.Prefix); err != nil {
+		return r, err
+	}
+	if c.Home != nil {
+		if r.Home = *c.Home; len(r.Home) == 0 {
+			r.Home = []string{""} // so that an empty --home is refused, and not taken for none
+		}
+	}
+	if c.Survive != nil {
+		r.Survive, err = keyrules.ParseSurvival(*c.Survive)
+	}
+	return r, cmp.Or(err, r.Validate())
+}
+
+// Validate is called by kong.
+func (c *ruleSetCmd) Validate() error {
+	_, err := c.rule()
+	return err
+}
+
+func (c *ruleSetCmd) Run(ctx context.Context) error {
+	r, _ := c.rule() // Validate has accepted it
+	cluster := c.admin()
+	defer cluster.Close()
+	before, err := cluster.SetRule(ctx, r)
+	if err != nil {
+		return err
+	}
+	return c.print(viewOfRule(r), func() {
+		switch was, found := before.Find(r.Prefix); {
+		case !found:
+			fmt.Fprintf(stdout, "%s now has %s.\n%s\n", legible(r.Prefix), flagsOfRule(r), howRangesFollow)
+		case was.Equal(r):
+			fmt.Fprintf(stdout, "%s has %s already.\n", legible(r.Prefix), flagsOfRule(r))
+		default:
+			fmt.Fprintf(stdout, "%s now has %s, in place of %s.\n%s\n",
+				legible(r.Prefix), flagsOfRule(r), flagsOfRule(was), howRangesFollow)
+		}
+	})
+}
+
+type ruleListCmd struct{ clusterFlags }
+
+func (c *ruleListCmd) Run(ctx context.Context) error {
+	cluster := c.admin()
+	defer cluster.Close()
+	rules, err := cluster.Rules(ctx)
+	if err != nil {
+		return err
+	}
+	views := []ruleView{}
+	for _, r := range rules.Rules() {
+		views = append(views, viewOfRule(r))
+	}
+	return c.print(views, func() {
+		if rules.IsEmpty() {
+			fmt.Fprintln(stdout, "There are no rules.")
+			return
+		}
+		t := newTable("PREFIX", "SETTINGS")
+		for _, r := range rules.Rules() {
+			t.row(legible(r.Prefix), flagsOfRule(r))
+		}
+		t.flush()
+	})
+}
+
+type ruleRemoveCmd struct {
+	clusterFlags
+	Prefix string `arg:"" help:"The rule's prefix, as larch rule list shows it."`
+}
+
+func (c *ruleRemoveCmd) Run(ctx context.Context) error {
+	prefix, err := keyrules.ParsePrefix(c.Prefix)
+	if err != nil {
+		return err
+	}
+	cluster := c.admin()
+	defer cluster.Close()
+	removed, err := cluster.RemoveRule(ctx, prefix)
+	if err != nil {
+		return err
+	}
+	return c.print(viewOfRule(removed), func() {
+		fmt.Fprintf(stdout, "Removed the rule for %s, which had %s.\n", legible(prefix), flagsOfRule(removed))
+	})
+}
