@@ -226,7 +226,19 @@ func (c *importCmd) split(ctx context.Context, source *bulk.Source) error {
 	if err != nil {
 		return err
 	}
+	rules, _, err := operator.CachedRules(ctx)
+	if err != nil {
+		return err
+	}
+	// A group is not cut, but gets a range of its own in place of the pieces.
 	keys := source.SplitKeys(int(ranges), starts)
+	for i, key := range keys {
+		keys[i] = rules.OutsideGroups(key)
+	}
+	keys = slices.DeleteFunc(slices.Compact(keys), func(key string) bool {
+		_, isStart := slices.BinarySearch(starts, key)
+		return isStart
+	})
 	if len(keys) > 0 {
 		fmt.Fprintf(os.Stderr, "splitting off %s ahead of the data\n", plural(len(keys), "range"))
 	}

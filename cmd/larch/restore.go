@@ -58,6 +58,9 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 
 	bar := &rangeBar{}
 	backup := moment.Backup(ctx, bar.show)
+	if backup.Rules, err = source.Rules(ctx); err != nil {
+		fmt.Fprintf(os.Stderr, "The backup's rules cannot be read, so set them again with larch rule set: %v.\n", err)
+	}
 	if c.DryRun {
 		err = backup.Fill(func(int, *statedb.Image) error { return nil })
 	} else {

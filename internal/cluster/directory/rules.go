@@ -1,8 +1,10 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
@@ -22,7 +24,7 @@ var (
 )
 
 func (f *Fleet) takeRules(rec command.Record) {
-	// Only SetRules writes the record. No answer depends on rules, so an unreadable record counts as none.
+	// Only this file writes the record. No answer depends on rules, so an unreadable record counts as none.
 	f.Rules, _ = keyrules.Decode(rec.Value)
 	f.RulesVersion = rec.Epoch
 }
@@ -34,6 +36,42 @@ func (f *Fleet) CheckRuleChange(next keyrules.Set, prefix string) error {
 		return errors.New("--home and --survive need regions, and no node has one")
 	}
 	return nil
+}
+
+// InheritRules returns the fleet's rules with those of a backup, and a sentence for each that it could not take whole.
+// The fleet's own rule for a prefix stays. A rule whose regions the fleet cannot give still keeps its keys together.
+func (f *Fleet) InheritRules(others keyrules.Set) (_ keyrules.Set, notes []string) {
+	inherited := *f
+	take := func(r keyrules.Rule) error {
+		next, err := inherited.Rules.With(r)
+		if err = cmp.Or(err, inherited.CheckRuleChange(next, r.Prefix)); err == nil {
+			inherited.Rules = next
+		}
+		return err
+	}
+	for _, r := range others.Rules() { // a prefix comes before the longer ones, which may rely on its settings
+		if _, hasOwn := f.Rules.Find(r.Prefix); hasOwn {
+			continue
+		}
+		if err := take(r); err != nil {
+			lost := "is left out"
+			if r.Together && take(keyrules.Rule{Prefix: r.Prefix, Together: true}) == nil {
+				lost = "keeps only --together"
+			}
+			notes = append(notes, fmt.Sprintf("The backup's rule for %q %s: %v.", r.Prefix, lost, err))
+		}
+	}
+	return inherited.Rules, notes
+}
+
+// WithRules returns the records of a directory that goes on from c, with other rules if its format has any.
+func (c *Cache) WithRules(records []command.Record, rules keyrules.Set) []command.Record {
+	old := c.Record(rulesName)
+	if c.Formats().Active < formats.V11 || rules.Encode() == old.Value {
+		return records
+	}
+	records = slices.DeleteFunc(records, func(rec command.Record) bool { return rec.Name == rulesName })
+	return append(records, command.Record{Name: rulesName, Epoch: old.Epoch + 1, Value: rules.Encode()})
 }
 
 // CatchUpOnRules is a CatchUp that reads the rules from the directory range itself.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/keyrules"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/cluster/directory"
@@ -35,6 +36,8 @@ type Backup struct {
 	Ticks   ticks.Reading   // the latest that those ranges have heard
 	// Format is that of the changes which the images have taken in. It is later than their own after an upgrade.
 	Format formats.Version
+	// Rules are those of the cluster that it was made of.
+	Rules keyrules.Set
 	// Fill passes the image of each span to install, which may be called for several spans at once.
 	Fill func(install func(span int, image *statedb.Image) error) error
 }
@@ -116,7 +119,11 @@ func (r *Run) freezeAndFill(before *census, lineage keyspace.Lineage, b Backup) 
 	if err != nil {
 		return nil, err
 	}
-	plan := c.draftRestore(lineage, b)
+	rules, notes := c.directory.Fleet().InheritRules(b.Rules)
+	for _, note := range notes {
+		r.Say(note)
+	}
+	plan := c.draftRestore(lineage, b, rules)
 	err = b.Fill(func(span int, image *statedb.Image) error {
 		if err := cmp.Or(c.checkFormat(image.Meta.Format), c.checkFormat(max(image.Meta.Format, b.Format))); err != nil {
 			return err
@@ -149,8 +156,9 @@ func (c *census) checkFormat(v formats.Version) error {
 	return nil
 }
 
-// draftRestore returns a plan that keeps no range. The cluster keeps its id, nodes, tokens and settings.
-func (c *census) draftRestore(lineage keyspace.Lineage, b Backup) *Plan {
+// draftRestore returns a plan that keeps no range. The cluster keeps its id, nodes, tokens and settings. It has the
+// rules from its first moment on, since it would otherwise begin to split the groups that the backup has whole.
+func (c *census) draftRestore(lineage keyspace.Lineage, b Backup, rules keyrules.Set) *Plan {
 	p := &Plan{Head: c.head(c.reports[0].Cluster, lineage), Founded: []Founded{c.foundDirectory(lineage)}}
 	for _, span := range b.Spans {
 		p.Founded = append(p.Founded, Founded{Range: newRange(0, span, lineage, c.hosts(len(p.Founded)))})
@@ -158,7 +166,7 @@ func (c *census) draftRestore(lineage keyspace.Lineage, b Backup) *Plan {
 	records, first := c.directory.Refound(c.nodesAfter(p, Options{}), restoredIDGap+len(p.Founded), uint64(lineage))
 	// Any backup that the cluster has had was of its empty ranges.
 	records = slices.DeleteFunc(records, func(r command.Record) bool { return r.Name == directory.BackupRecord })
-	p.Records = c.withNextTicks(records, b.Ticks)
+	p.Records = c.withNextTicks(c.directory.WithRules(records, rules), b.Ticks)
 	for i := range b.Spans {
 		f := &p.Founded[1+i]
 		f.Range.ID = first + restoredIDGap + keyspace.RangeID(i)

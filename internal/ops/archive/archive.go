@@ -5,12 +5,13 @@
 //
 //	larch-archive     the format, and the id of the one cluster that the archive is of
 //	archive-end       how far a restore should get; see end.go
+//	rules             the cluster's latest rules, if it has had any
 //	files/XX/HASH-…   a part of an image, or of a long stretch, under its SHA-256 and when it was sent
 //	history/…         a stretch: every change between two logical times
 //	bases/…           a base's manifest, which is written last, when its files and its history are all there
 //	pins/…            a copy of a manifest that is in use, so that nothing which it needs is pruned; see prune.go
 //
-// Only archive-end is ever rewritten. So a backup that is killed spoils nothing, nor do two that run at once.
+// Only archive-end and rules are ever rewritten. So a backup that is killed spoils nothing, nor do two that run at once.
 package archive
 
 import (

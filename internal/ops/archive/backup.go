@@ -134,6 +134,8 @@ func sleep(ctx context.Context, d time.Duration) error {
 // A recorder archives one unbroken history, and the bases that are taken during it.
 type recorder struct {
 	*Backup
+	rulesVersion int64 // of the rules that it has copied
+
 	nodes  *adminclient.Nodes // nil after a failure
 	cursor command.Cursor
 	dater  dater
@@ -279,6 +281,7 @@ func (r *recorder) advance(ctx context.Context) error {
 			return err
 		}
 		r.noteAge(ctx)
+		r.copyRules(ctx)
 	}
 	return nil
 }
@@ -337,6 +340,7 @@ func newest(pieces []*piece) (t command.LogicalTime) {
 func (r *recorder) finishBase(ctx context.Context) error {
 	base := r.sealed
 	base.folder, base.from = basesFolder, r.copying.from
+	r.copyRules(ctx)
 	if err := r.Archive.publish(ctx, base, r.copying.parent, r.pieces); err != nil {
 		return err
 	}
