@@ -1,9 +1,9 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
+	"os"
 	"time"
 
 	"github.com/larchkv/larch/client"
@@ -38,9 +38,9 @@ func (l larch) start(ctx context.Context, s *site) (bench.Target, error) {
 	s.atClose(operator.Close)
 	limited, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
-	keys := s.catalogue.SplitKeys(cmp.Or(s.Ranges, s.catalogue.Ranges()))
-	if s.SplitStores {
-		keys = s.catalogue.StoreSplitKeys()
+	keys, err := target.Layout{NoRule: s.NoRule, Ranges: s.Ranges}.Arrange(limited, operator, s.catalogue, os.Stderr)
+	if err != nil {
+		return nil, err
 	}
 	if err := operator.Split(limited, keys); err != nil {
 		return nil, err

@@ -36,9 +36,11 @@ type settings struct {
 	KeysOf     map[string]int64 `json:"keys_of,omitempty" help:"Another number for one system." placeholder:"SYSTEM=N"`
 	MachineGiB float64          `json:"machine_gib" help:"The memory that a system's rows must fit on each machine. By default 16, or a quarter of this one's." name:"machine-gib"`
 	DiskGiB    float64          `json:"disk_gib" help:"The same for disk. By default a third of what is free." name:"disk-gib"`
-	Ranges     int              `json:"ranges" help:"Larch's ranges. By default one for 500,000 keys for larchmont, and otherwise 500."`
+	Ranges     int              `json:"ranges" help:"Larch's ranges. By default one for each store of larchmont, or with --no-rule for 500,000 keys, and otherwise 500."`
 
-	SplitStores bool `json:"split_stores" help:"Split Larch's shop at its stores' prefixes, in place of those."`
+	// NoRule is off since the manual tells shops to set the rule. Turn it on to compare a shop whose carts span ranges.
+	// journal/rules.md has what the rule gains.
+	NoRule bool `json:"no_rule" help:"Do not keep each store of Larch's shop together. --ranges implies this."`
 
 	TimeScale float64       `json:"time_scale" help:"For larchmont, shorten ttl and thinking so many times." default:"1"`
 	Fill      bench.Fill    `json:"fill" help:"For larchmont, what to make before each trial: ${enum}." enum:"none,holds" default:"holds"`
@@ -94,8 +96,8 @@ func (s *settings) Validate() error {
 	switch {
 	case s.carts() && slices.ContainsFunc(s.Systems, func(name string) bool { return strings.HasPrefix(name, "etcd") }):
 		return errors.New("etcd has no carts: give --single-holds, or leave it out of --systems")
-	case s.SplitStores && !s.larchmont():
-		return errors.New("only the larchmont profile has stores to split at")
+	case s.NoRule && !s.larchmont():
+		return errors.New("only the larchmont profile has stores to keep together")
 	case s.RedisShards < 1:
 		return errors.New("--redis-shards must be at least 1")
 	case len(s.Postgres) == 0 && (s.LoadOnly || s.Reuse || s.Ledger != ""):

@@ -22,11 +22,13 @@ type benchCmd struct {
 	benchClusterFlags
 	benchFaultFlags
 
-	Keys        int64  `group:"Catalogue" help:"Number of stock keys." default:"1000000"`
-	Ranges      int    `group:"Catalogue" help:"Split the keys into this many ranges before loading. By default 48, and for larchmont at least one for 500,000 keys." xor:"split"`
-	Stores      int64  `group:"Catalogue" help:"Stores in the larchmont profile. By default 23, or more if each would have over 40 million products." placeholder:"N"`
-	SplitStores bool   `group:"Catalogue" help:"Split the larchmont profile at its stores' prefixes, in place of --ranges." xor:"split"`
-	Catalogue   string `group:"Catalogue" help:"The keys' prefix. By default each run makes a new one, and larchmont uses its own name." placeholder:"NAME"`
+	Keys      int64  `group:"Catalogue" help:"Number of stock keys." default:"1000000"`
+	Ranges    int    `group:"Catalogue" help:"Split the keys into this many ranges before loading. By default 48. For larchmont it implies --no-rule, whose default is at least one for 500,000 keys."`
+	Stores    int64  `group:"Catalogue" help:"Stores in the larchmont profile. By default 23, or more if each would have over 40 million products." placeholder:"N"`
+	Catalogue string `group:"Catalogue" help:"The keys' prefix. By default each run makes a new one, and larchmont uses its own name." placeholder:"NAME"`
+	// NoRule is off since the manual tells shops to set the rule. Turn it on to size a shop whose carts span ranges.
+	// journal/rules.md has what the rule gains.
+	NoRule bool `group:"Catalogue" help:"Do not set the rule that keeps each store of the larchmont profile together."`
 	// LoadOnly and Reuse let many runs share one load, which takes minutes; the saving was not measured apart. They are off since
 	// a run should need nothing from an earlier one. Turn them on for a large catalogue. See journal/the-shop.md.
 	LoadOnly bool   `group:"Catalogue" help:"Load the catalogue, and stop." xor:"load"`
@@ -99,7 +101,7 @@ const (
 
 // Validate is called by kong.
 func (c *benchCmd) Validate() error {
-	forShop := c.Ledger != "" || c.Stores != 0 || c.SplitStores || c.SingleHolds || c.ExtraIDs != 0 || c.BindClients
+	forShop := c.Ledger != "" || c.Stores != 0 || c.NoRule || c.SingleHolds || c.ExtraIDs != 0 || c.BindClients
 	switch {
 	case c.Merge != (len(c.Reports) > 0):
 		return errors.New("--merge takes the shards' report files, and nothing else takes files")
@@ -108,7 +110,7 @@ func (c *benchCmd) Validate() error {
 	case c.Shards > 1 && !c.LoadOnly && (len(c.Rate) == 0 || c.StartAt == 0):
 		return errors.New("shards cannot search, and must begin together: give them --rate and --start-at")
 	case forShop && !c.larchmont():
-		return errors.New("--ledger, --stores, --split-stores, --single-holds, --extra-ids and --bind-clients " +
+		return errors.New("--ledger, --stores, --no-rule, --single-holds, --extra-ids and --bind-clients " +
 			"need --profile larchmont")
 	case c.BindClients && c.Via != "client" && c.Via != "grpc":
 		return errors.New("--bind-clients needs --via client or grpc")
@@ -312,9 +314,9 @@ func (c *benchCmd) load(ctx context.Context, cluster *benchCluster, b *bench.Ben
 // arrange makes a cluster ready for a catalogue that is about to be loaded. Whatever the shop asks of a cluster's
 // operator belongs here. The nodes may split and merge its ranges later.
 func (c *benchCmd) arrange(ctx context.Context, cluster *benchCluster, catalogue bench.Catalogue) error {
-	keys := catalogue.SplitKeys(cmp.Or(c.Ranges, catalogue.Ranges()))
-	if c.SplitStores {
-		keys = catalogue.StoreSplitKeys()
+	keys, err := target.Layout{NoRule: c.NoRule, Ranges: c.Ranges}.Arrange(ctx, cluster.admin, catalogue, os.Stderr)
+	if err != nil {
+		return err
 	}
 	fmt.Fprintf(os.Stderr, "splitting catalogue %s into %d ranges\n", catalogue.Name, len(keys)+1)
 	return splitAndSpread(ctx, cluster.admin, keys, cluster.admin.AwaitSpread)

@@ -397,10 +397,10 @@ func TestCartsThatOutliveTheirGraceFailTheTrial(t *testing.T) {
 func TestASplitAtTheStoresKeepsEachOnesCartsWithItsKeys(t *testing.T) {
 	b, _ := unhurriedShop(t, Config{})
 	c := b.Catalogue()
-	splits := c.StoreSplitKeys()
+	splits := c.StorePrefixes()
 	for store := range c.Stores {
 		for _, key := range []string{b.lanes[0].cartName(store, 1), c.Key(store * c.products()), c.Key((store+1)*c.products() - 1)} {
-			if place, _ := slices.BinarySearch(splits, key); int64(place) != store {
+			if place, _ := slices.BinarySearch(splits, key); int64(place) != store+1 {
 				t.Errorf("%s is in range %d", key, place)
 			}
 		}

@@ -56,9 +56,12 @@ func (c Catalogue) StoreSizes() (sizes []float64) {
 	return sizes
 }
 
-// StoreSplitKeys returns the keys that give each store a range, with its carts.
-func (c Catalogue) StoreSplitKeys() (keys []string) {
-	for store := int64(1); store < c.Stores; store++ {
+// StorePattern returns the prefix of a rule that has a group for each store.
+func (c Catalogue) StorePattern() string { return c.Name + "/store/*/" }
+
+// StorePrefixes returns the keys that give each store a range, with its carts.
+func (c Catalogue) StorePrefixes() (keys []string) {
+	for store := range c.Stores {
 		keys = append(keys, c.StorePrefix(store))
 	}
 	return keys

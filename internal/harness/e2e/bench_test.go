@@ -37,7 +37,7 @@ func TestLarchmontIsLoadedOnceAndCheckedInEveryRun(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{})
 	shop := "bench --profile larchmont --keys 5000 --clients 4 --ledger " + filepath.Join(t.TempDir(), "ledger")
-	c.verb(shop+" --split-stores --load-only --extra-ids 2000").prints("Stores 23", "4,416 rows each", "ids were made")
+	c.verb(shop+" --load-only --extra-ids 2000").prints("Stores 23", "4,416 rows each", "ids were made")
 	for _, more := range []string{
 		" --rate 150", " --rate 150 --bind-clients", " --rate 150 --cart-stores 3", " --rate 30 --lines 40",
 		" --rate 100 --sale-beside 50", " --rate 150 --extra-ids 1000 --bare-carts",
