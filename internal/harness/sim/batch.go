@@ -27,7 +27,7 @@ var RareEvents = []observe.Event{
 	observe.MembersChanged, observe.ContactedEarly, observe.ReplicaRemoved, observe.ReplicaRecovered,
 	observe.RowFetched, observe.CompactionCommitted, observe.FoundSlow, cluster.JournalOverBudget, cluster.FilesOverLimit, RunHarmed,
 	observe.TreeRejournalled,
-	ReplicasChanged,
+	ReplicasChanged, RulesChanged,
 	observe.RunCut, observe.FileRewritten, observe.CartStepTooOld, cluster.MarkReclaimed, cluster.MarkForfeited,
 	observe.RangeUpgraded, cluster.BuildRefused,
 	observe.SaveAudited, observe.SaveLate,

@@ -110,6 +110,9 @@ func newRun(seed uint64, trace io.Writer) *run {
 	if mergesRanges(seed) {
 		r.planMerges()
 	}
+	if setsRules(seed) {
+		r.planRules()
+	}
 	if upgrades(seed) {
 		r.planUpgrade()
 	}
@@ -138,6 +141,9 @@ func (r *run) toEnd(seed uint64) Result {
 		r.finishUpgrade()
 	}
 	r.Require("every node is ready", repairLimit, r.AllReady)
+	if setsRules(seed) {
+		r.requireRulesFollowed()
+	}
 	if r.Config.Replicas > 1 && r.Chance(0.3) {
 		r.endure()
 	}

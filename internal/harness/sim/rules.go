@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyrules"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/server/core"
+)
+
+// RulesChanged is counted beside the nodes' own events, when larch rule set or larch rule remove has succeeded.
+const RulesChanged observe.Event = "rules-changed"
+
+// setsRules reports whether a seed's operators set and remove rules.
+func setsRules(seed uint64) bool { return seed%11 < 4 }
+
+// rulePrefixes make groups of the workload's keys, which are k00, k01 and so on. Some groups lie inside others.
+var rulePrefixes = []string{"k", "k0", "k1", "k2", "k07", "k12", "*/"}
+
+// planRules has the operators change a rule now and then throughout the fault phase.
+func (r *run) planRules() {
+	r.repeat(world.Pick(r.World, 500*time.Millisecond, 3*time.Second), r.changeRule)
+}
+
+func (r *run) changeRule() {
+	via, prefix := r.Any(), world.Pick(r.World, rulePrefixes...)
+	via.Do(func(m *core.Member) {
+		fleet := m.Directory.Fleet()
+		next, verb := fleet.Rules.Without(prefix), "remove"
+		if _, found := fleet.Rules.Find(prefix); !found {
+			next, _ = next.With(keyrules.Rule{Prefix: prefix, Together: true}) // it is valid
+			verb = "set"
+		}
+		trace := r.traceOutcome("%s the rule for %s", verb, prefix)
+		m.Directory.SetRules(fleet.RulesVersion, next, func(err error) {
+			if trace(err); err == nil {
+				via.Events[RulesChanged]++
+			}
+		})
+	})
+}
+
+// requireRulesFollowed waits until every node has the same rules, every leader says that its ranges follow them, and no
+// boundary lies inside a group. The groups of a run are too small and by now too idle to need more than one range.
+func (r *run) requireRulesFollowed() {
+	r.Settle(r.Now()+repairLimit, func() error {
+		var version int64
+		for _, m := range r.Machines {
+			if m.Member() != nil {
+				version = max(version, m.Member().Directory.Fleet().RulesVersion)
+			}
+		}
+		for _, d := range r.Ranges()[1:] {
+			if err := r.breaksRules(d, version); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	r.Settle(r.Now()+repairLimit, r.NeedsRepair)
+}
+
+func (r *run) breaksRules(d *keyspace.Descriptor, version int64) error {
+	leader, _ := r.Leader(d.ID)
+	if leader == nil || leader.Member().Directory.Fleet().RulesVersion != version {
+		return fmt.Errorf("r%d has no leader with the latest rules", d.ID)
+	}
+	if progress := leader.Member().RuleProgress(); !progress.Follows(d) {
+		return fmt.Errorf("%v does not follow the rules: %v", d, progress.Obstacle)
+	}
+	// The rest does not rely on the leader's judgement. Where no rule's prefix begins or ends, a group goes on.
+	rules := leader.Member().Directory.Fleet().Rules
+	group := rules.At(d.Start).Group
+	endsAMatch := strings.HasSuffix(d.Start, "0") && rules.At(strings.TrimSuffix(d.Start, "0")+"/").Group != group
+	if endsAMatch || slices.ContainsFunc(rules.Rules(), func(rule keyrules.Rule) bool {
+		return d.Start == keyrules.PrefixEnd(rule.Prefix)
+	}) {
+		return nil
+	}
+	if group != "" && group != d.Start {
+		return fmt.Errorf("%v begins inside the group %q", d, group)
+	}
+	return nil
+}
