@@ -113,7 +113,7 @@ func (c *cut) put(key string, tree statedb.Tree, name, value []byte) error {
 	case tree != statedb.Carts:
 	case statedb.IsCartName(name):
 		var record carts.Record
-		err := record.Decode(string(encoded))
+		err := record.Decode(key, string(encoded))
 		c.explain(c.records[key], -1)
 		c.explain(record, 1)
 		c.records[key], c.changed = record, append(c.changed, key)

@@ -63,38 +63,6 @@ func (h *Host) established(id keyspace.RangeID, parent *keyspace.Descriptor) boo
 	return published != nil && published.Epoch > parent.Epoch || heir != nil && heir.Reclaims(asCreated)
 }
 
-// Split divides the range led here that holds key; child must be an unused id.
-// A key that already starts a range is a success. Unless the split is automatic, only an operator can undo it.
-func (h *Host) Split(key string, child keyspace.RangeID, automatic bool, done func(error)) {
-	done = h.later(done)
-	h.awaitChild(h.ranges.groupAt(key), done, func(r *replica.Replica) {
-		if d := r.Range(); d.IsFrozen() {
-			done(replica.ErrBusy)
-		} else if d.Start == key && (automatic || !d.Automatic) {
-			done(nil)
-		} else {
-			r.ProposeAdmin(entry.AdminCommand{
-				Kind: entry.Split, Epoch: d.Epoch, Key: key, Child: child, Stores: h.storesOf(d), Automatic: automatic,
-			}, done)
-		}
-	})
-}
-
-// storesOf says what was last heard of the members' stores. Old news only makes a member more careful.
-func (h *Host) storesOf(d *keyspace.Descriptor) (stores []keyspace.StoreID) {
-	for _, m := range d.Members {
-		switch n := h.cfg.Liveness.Get(m.Node); {
-		case m.Node == h.self.Node:
-			stores = append(stores, h.self.Store)
-		case n.Boot != 0:
-			stores = append(stores, n.Store)
-		default:
-			stores = append(stores, h.cfg.StoreOf(m.Node))
-		}
-	}
-	return stores
-}
-
 // Change alters the members of a range led here, if it is still at epoch.
 // A learner is sent its snapshot unasked. A leader cannot demote itself.
 func (h *Host) Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done func(error)) {

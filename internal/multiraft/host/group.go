@@ -49,6 +49,7 @@ type group struct {
 	isStranded       atomic.Bool // mirrors the phase
 	wasDismissed     atomic.Bool // it has been in that phase
 	abstains         atomic.Bool // it confirms no leader's reads; see makeRoomFor
+	preparingSplit   atomic.Bool // see prepareSplit
 	share            admission.Share
 	traffic          traffic
 	shedHistoryUntil atomic.Int64 // a local time; see shedHistory

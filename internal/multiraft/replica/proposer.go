@@ -256,6 +256,7 @@ func (p *proposer) header(at *moment) entry.Header {
 	if at.ticks.Now > r.leadership.toldTick {
 		h.Ticks = at.ticks
 	}
+	h.EarlyInEpoch = !r.leadership.pastReadBarrier() && r.host.Format() >= formats.V11
 	h.Rehearsed = formats.Rehearsing && r.host.Format() >= formats.Rehearsal
 	if window := r.host.HistoryWindow(); window != 0 {
 		h.History, h.WallMillis = window, at.wallMillis

@@ -13,7 +13,7 @@ const (
 	// maxWait is how long a call waits for a cart before its router is told to ask again.
 	// A router avoids a node that has owed it an answer for 400 ms, and has said nothing.
 	maxWait = 200 * time.Millisecond
-	// A cart takes about cartBytes in memory, and itemBytes for each line, besides its encoding.
+	// A cart takes about cartBytes in memory, and itemBytes for each line, besides its encoding and its keys.
 	cartBytes, itemBytes = 400, 96
 )
 
@@ -42,7 +42,7 @@ type waiter struct {
 // follow brings the driver's copy of a cart up to date, and begins the work of a step that is new to it.
 func (d *Driver) follow(led *ledRange, u *carts.Update) {
 	record := &d.ahead
-	if err := record.Decode(u.Record); err != nil {
+	if err := record.Decode(u.Key, u.Record); err != nil {
 		panic(fmt.Sprintf("r%d: the update of cart %q: %v", led.id, u.Key, err))
 	}
 	c := led.carts[u.Key]
@@ -65,7 +65,11 @@ func (d *Driver) follow(led *ledRange, u *carts.Update) {
 		d.addWaiter(c, u.Waiter)
 	}
 	if record.Step != c.record.Step {
-		d.beginStep(c, record, int64(cartBytes+len(u.Key)+len(u.Record)+itemBytes*len(record.Items)))
+		bytes := cartBytes + len(u.Key) + len(u.Record)
+		for i := range record.Items {
+			bytes += itemBytes + len(record.Items[i].Key)
+		}
+		d.beginStep(c, record, int64(bytes))
 	}
 }
 

@@ -174,7 +174,7 @@ func (t *taker) noteChange(item command.Item) error {
 func (t *taker) noteRecord(cart, encoded string) error {
 	t.recordBytes -= len(t.records[cart])
 	delete(t.records, cart)
-	if err := t.scratch.Decode(encoded); err != nil {
+	if err := t.scratch.Decode(cart, encoded); err != nil {
 		return err
 	}
 	owed := t.owedItems(&t.scratch)

@@ -56,7 +56,7 @@ func (t *taker) settle(ctx context.Context) ([]Settlement, error) {
 	var all []*owedLine
 	for cart, encoded := range t.records {
 		record := new(carts.Record)
-		if err := record.Decode(encoded); err != nil {
+		if err := record.Decode(cart, encoded); err != nil {
 			return nil, err
 		}
 		for _, it := range t.owedItems(record) {

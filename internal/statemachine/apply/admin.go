@@ -8,7 +8,6 @@ import (
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
-	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -26,6 +25,8 @@ func (m *Machine) applyAdmin(e *entry.Entry) (Effect, error) {
 	case outdated(cmd, d):
 	case splits(cmd, d):
 		return m.split(cmd)
+	case preparesSplit(cmd, d):
+		return m.prepareSplit(cmd)
 	case cmd.Kind == entry.Merge:
 		return m.merge(e.Header, cmd.Merge)
 	case cmd.ChangesDescriptor():
@@ -62,7 +63,15 @@ func outdated(cmd *entry.AdminCommand, d *keyspace.Descriptor) bool {
 }
 
 func splits(cmd *entry.AdminCommand, d *keyspace.Descriptor) bool {
-	return cmd.Kind == entry.Split && !d.IsDirectory() && d.Contains(cmd.Key) && cmd.Key != d.Start
+	return cmd.Kind == entry.Split && divides(cmd.Key, d)
+}
+
+func preparesSplit(cmd *entry.AdminCommand, d *keyspace.Descriptor) bool {
+	return cmd.Kind == entry.PrepareSplit && divides(cmd.Key, d)
+}
+
+func divides(key string, d *keyspace.Descriptor) bool {
+	return !d.IsDirectory() && d.Contains(key) && key != d.Start
 }
 
 // split divides the range at a key, and moves no rows: both halves begin with the parent's sorted runs.
@@ -72,7 +81,7 @@ func splits(cmd *entry.AdminCommand, d *keyspace.Descriptor) bool {
 // index and that batch, or a restart would skip the entry and the child would never exist. For the same reason
 // the split is built in a copy of the Meta, and the machine shows it only once the batch is committed.
 func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
-	if err := m.eachStraddler(cmd.Key, (*carts.Record).StoreLines); err != nil {
+	if err := m.partCarts(cmd.Key); err != nil {
 		return Effect{}, err
 	}
 	m.recordSplit(cmd.Key)
@@ -119,20 +128,12 @@ func (m *Machine) Dissolve(tail []*pb.Entry, pieces []Piece, tombstone keyspace.
 	if err := m.ApplyTail(tail); err != nil {
 		return err
 	}
-	// The keys beyond a boundary may go on from a later state, in which an embedded cart has sold and left no trace.
-	for _, d := range pieces {
-		for _, boundary := range []string{d.Start, d.End} {
-			if boundary == m.meta.Range.Start || boundary == m.meta.Range.End {
-				continue
-			}
-			if err := m.eachStraddler(boundary, (*carts.Record).Lose); err != nil {
-				return err
-			}
-		}
-	}
 	m.holdFloor()
 	earlierGaps := m.meta.Gaps
 	m.meta.AddGap()
+	if err := m.partCartsOfPieces(pieces, earlierGaps); err != nil {
+		return err
+	}
 	had := m.meta.Range.Span
 	children := make([]statedb.Meta, len(pieces))
 	for i, d := range pieces {
@@ -207,10 +208,12 @@ func (m *Machine) ApplyTail(tail []*pb.Entry) error {
 		if err != nil {
 			return m.unreadable(err)
 		}
-		if m.meta.Range = d; !whole.Covers(d.Span) { // the keys of a merge stay with the frozen neighbour
-			m.meta.Range = new(*d)
-			m.meta.Range.End = whole.End
+		own := d
+		if !whole.Covers(d.Span) { // the keys of a merge stay with the frozen neighbour
+			own = new(*d)
+			own.End = whole.End
 		}
+		m.meta.Range = own
 		err = m.applyTimeAndWrites(&e, nil)
 		m.meta.Range = whole
 		switch cmd := &e.AdminCommand; {
@@ -219,17 +222,18 @@ func (m *Machine) ApplyTail(tail []*pb.Entry) error {
 			_, err = m.applyAdmin(&e)
 		case cmd.Kind == entry.Resize && d == whole: // as a replica would that knew it to be committed
 			_, err = m.applyAdmin(&e)
-		case splits(cmd, d) && !outdated(cmd, d) && whole.Contains(cmd.Key):
-			m.meta.Range = new(*d)
-			if !whole.Covers(d.Span) {
-				m.meta.Range.End = whole.End
-			}
-			err = m.eachStraddler(cmd.Key, (*carts.Record).StoreLines)
-			m.meta.Range, d = whole, following(d, cmd)
+		case outdated(cmd, d):
+		case splits(cmd, d) && whole.Contains(cmd.Key):
+			m.meta.Range = own
+			err = m.partCarts(cmd.Key)
+			d = following(d, cmd)
+		case preparesSplit(cmd, d) && whole.Contains(cmd.Key):
+			m.meta.Range = own
+			_, err = m.prepareSplit(cmd)
 		default:
 			d = following(d, cmd)
 		}
-		if err != nil {
+		if m.meta.Range = whole; err != nil {
 			return err
 		}
 	}

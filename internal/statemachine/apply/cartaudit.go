@@ -80,7 +80,7 @@ func appendListed(items []command.Item, name, value []byte) ([]command.Item, err
 		return items, nil
 	}
 	var r carts.Record
-	if err := r.Decode(string(encoded)); err != nil {
+	if err := r.Decode(key, string(encoded)); err != nil {
 		return items, err
 	}
 	if r.Lost {
@@ -119,7 +119,7 @@ func (m *Machine) appendSales(items []command.Item, name, value []byte, c *comma
 		return carts.ListPartSale(items, key, c.Expect, &receipt)
 	case statedb.IsCartName(name) && !isOfAllCarts:
 		var r carts.Record
-		if err := r.Decode(string(encoded)); err != nil {
+		if err := r.Decode(key, string(encoded)); err != nil {
 			return items, err
 		}
 		return r.ListLastSale(items, c.Expect), nil
@@ -135,7 +135,7 @@ func (m *Machine) appendSales(items []command.Item, name, value []byte, c *comma
 
 func appendFinished(items []command.Item, cart, encoded string, since command.LogicalTime) ([]command.Item, error) {
 	var r carts.Record
-	if err := r.Decode(encoded); err != nil {
+	if err := r.Decode(cart, encoded); err != nil {
 		return items, err
 	}
 	if r.Lost && r.Step >= since {

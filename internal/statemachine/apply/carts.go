@@ -22,7 +22,7 @@ import (
 
 // cartScratch is the record that a machine is working on. Its memory serves the next one too.
 type cartScratch struct {
-	record carts.Record
+	record carts.Scanner
 	stored []byte        // its encoding when it was loaded, in which its strings lie
 	expiry time.Duration // its Expiry at that time
 	listed bool          // it was in the tree of carts
@@ -64,18 +64,18 @@ func (m *Machine) loadCart(name string) (*carts.Record, error) {
 		}
 		s.stored = append(s.stored, finished...)
 	}
-	if err := s.record.Decode(wire.View(s.stored)); err != nil { // not a panic: it may have come in a snapshot
+	if err := s.record.Next(name, wire.View(s.stored)); err != nil { // not a panic: it may have come in a snapshot
 		return nil, fmt.Errorf("r%d: cart %q: %w", m.meta.Range.ID, name, err)
 	}
 	s.expiry, s.step, s.unchecked = s.record.Expiry(), s.record.Step, false
 	if m.meta.Format < formats.V11 {
 		s.record.MayHaveLost(m.meta.LostAfter(name, s.record.Step))
-	} else if doubt, isNew := newDoubt(&m.meta, name, &s.record); isNew {
+	} else if doubt, isNew := newDoubt(&m.meta, name, &s.record.Record); isNew {
 		s.unchecked = s.record.Distrust(doubt, m.moment())
 	} else { // any doubt of format 10 was of a recovery that lost nothing
 		s.record.LostAfter, s.record.HasLostSale = 0, false
 	}
-	return &s.record, nil
+	return &s.record.Record, nil
 }
 
 // newDoubt returns what a stored record has yet to be told of the writes that its range may have lost.
@@ -94,7 +94,7 @@ func newDoubt(meta *statedb.Meta, name string, r *carts.Record) (_ carts.Doubt, 
 // storeCart writes back the record that was loaded last, if it has changed, and tells the driver of it.
 func (m *Machine) storeCart(name string, waiter *command.Call) error {
 	s := &m.carts
-	r := &s.record
+	r := &s.record.Record
 	if m.meta.Format >= formats.V11 {
 		m.dateSteps()
 	}
@@ -107,7 +107,7 @@ func (m *Machine) storeCart(name string, waiter *command.Call) error {
 			return err
 		}
 	}
-	s.encoded, m.name = r.Append(s.encoded[:0]), statedb.CartName(m.name[:0], name)
+	s.encoded, m.name = r.Append(s.encoded[:0], name, m.meta.Format), statedb.CartName(m.name[:0], name)
 	switch {
 	case string(s.encoded) == string(s.stored) && !r.Void(): // a void one must outlast its newest receipt
 	case !listed:
@@ -119,7 +119,7 @@ func (m *Machine) storeCart(name string, waiter *command.Call) error {
 			if r.LostAfter == 0 && r.Doubt == (carts.Doubt{}) { // no gap so far concerns this name; see newDoubt
 				void.Step = m.meta.Logical
 			}
-			m.dedup.Put(m.name, void.Append(nil))
+			m.dedup.Put(m.name, void.Append(nil, name, m.meta.Format))
 		}
 		if s.listed {
 			m.trees.Put(statedb.Carts, m.name, nil)
@@ -232,11 +232,12 @@ func (m *Machine) putsOff(call *command.Call) bool {
 	if s.entryIndex != m.meta.Applied.Index {
 		s.entryIndex, s.entryBytes = m.meta.Applied.Index, 0
 	}
-	if s.entryBytes >= maxRecordBytes && len(s.stored) > smallRecordBytes {
+	bytes := len(s.stored) + s.record.UnpackedBytes()
+	if s.entryBytes >= maxRecordBytes && bytes > smallRecordBytes {
 		call.Status, call.Cause = command.Overloaded, command.Memory
 		return true
 	}
-	s.entryBytes += len(s.stored)
+	s.entryBytes += bytes
 	return false
 }
 

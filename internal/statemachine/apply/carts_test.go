@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -35,7 +36,7 @@ func (n *node) drive(cart string, onFullDisks ...string) (steps int) {
 		loaded, err := n.owner(cart).loadCart(cart)
 		must(n.t, err)
 		var r carts.Record
-		if must(n.t, r.Decode(string(loaded.Append(nil)))); r.Settled() {
+		if must(n.t, r.Decode(cart, string(loaded.Append(nil, cart, formats.V11)))); r.Settled() {
 			break
 		}
 		note := carts.Note{Step: r.Step}

@@ -60,7 +60,7 @@ func (a *Lookahead) followWithLines(m *Machine, cart string) {
 	a.name = statedb.CartName(a.name[:0], cart)
 	_ = m.trees.Get(statedb.Carts, a.name, func(value []byte) error {
 		_, encoded := statedb.SplitTimestamp(value)
-		err := a.record.Decode(wire.View(encoded))
+		err := a.record.Next(cart, wire.View(encoded))
 		for _, it := range a.record.Items {
 			if m.meta.Range.Contains(it.Key) {
 				a.trees.FollowWithRow(m.trees, wire.ViewBytes(it.Key))

@@ -137,7 +137,7 @@ func (m *Machine) postponeHolds(key string, pairs []timedPair, row rules.Row, by
 
 func (m *Machine) postponeCart(name, encoded string, by time.Duration) error {
 	var r carts.Record
-	if err := r.Decode(encoded); err != nil || r.State != command.CartOpen {
+	if err := r.Decode(name, encoded); err != nil || r.State != command.CartOpen {
 		return err
 	}
 	for _, deadline := range []*time.Duration{&r.Deadline, &r.ChangeDeadline} {
@@ -145,7 +145,7 @@ func (m *Machine) postponeCart(name, encoded string, by time.Duration) error {
 			*deadline += by
 		}
 	}
-	m.payload = r.Append(statedb.AppendTimestamp(m.payload[:0], statedb.Forever))
+	m.payload = r.Append(statedb.AppendTimestamp(m.payload[:0], statedb.Forever), name, m.meta.Format)
 	m.trees.Put(statedb.Carts, statedb.CartName(nil, name), m.payload)
 	return nil
 }

@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"sort"
@@ -102,22 +101,21 @@ func (l *HoldsPage) findEmbedded() (isWhole bool, _ error) {
 	if l.embeddedUnits == 0 {
 		return true, nil
 	}
-	var r carts.Record
+	var r carts.Scanner
 	var malformed error
 	var units int64
-	key := wire.ViewBytes(l.call.Key)
 	err := l.records.Scan(statedb.Carts.Bounds(l.span), func(name, value []byte) bool {
 		l.pace()
-		if !statedb.IsCartName(name) || !bytes.Contains(value, key) {
+		if !statedb.IsCartName(name) {
 			return true
 		}
 		_, encoded := statedb.SplitTimestamp(value)
-		if malformed = r.Decode(wire.View(encoded)); r.Embedded && r.Held(l.call.Key) > 0 {
-			cart, _ := statedb.SplitName(name)
+		cart, _ := statedb.SplitName(name)
+		if malformed = r.Next(cart, wire.View(encoded)); r.Embedded && r.Held(l.call.Key) > 0 {
 			line := command.Item{Key: strings.Clone(cart), N: r.Held(l.call.Key), M: command.EndsWithCart}
 			l.embedded, units = append(l.embedded, line), units+line.N
 		}
-		return malformed == nil
+		return malformed == nil && units < l.embeddedUnits
 	})
 	return units == l.embeddedUnits, errors.Join(err, malformed)
 }

@@ -1,15 +1,9 @@
 package apply
 
 import (
-	"errors"
-	"slices"
-	"strings"
-
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
-	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/carts"
-	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // This file has a record write to the lines in its own range, from format 11 on; see carts.Local.
@@ -26,10 +20,21 @@ type home struct {
 	err      error
 }
 
-func (h *home) Contains(key string) bool { return !h.isClosed && h.m.meta.Range.Contains(key) }
+// Contains leaves out the keys across a Seam. A recovery gives up a merge that no survivor knows to be committed, and
+// applies the entries that follow it to the left range alone. Those must do to it what they did to the merged range.
+func (h *home) Contains(key string) bool {
+	return !h.isClosed && h.m.meta.Range.Contains(key) && !parts(h.m.meta.Seam, h.cart, key)
+}
 
-func (h *home) Shelf(key string, embedded, inDoubt bool) carts.Shelf {
-	shelf, err := h.m.shelf(key, h.cart, !embedded, !embedded || inDoubt)
+func (h *home) Embeds(key string) bool {
+	return h.Contains(key) && !parts(h.m.meta.Parting.Key, h.cart, key)
+}
+
+// parts reports whether a boundary lies between two keys. The empty boundary parts none.
+func parts(boundary, a, b string) bool { return a < boundary != (b < boundary) }
+
+func (h *home) Shelf(key string, withLine, withSales bool) carts.Shelf {
+	shelf, err := h.m.shelf(key, h.cart, withLine, withSales)
 	if err != nil {
 		h.err = err
 	}
@@ -42,14 +47,16 @@ func (m *Machine) beginSteps(name string, wanted []command.Line) {
 	if s.local.Now = m.moment(); m.meta.Format >= formats.V11 {
 		// The ids that a name with a hold keeps on its keys are written only by writeLine.
 		s.home = home{m: m, cart: name, isClosed: command.HoldOf(name) != ""}
-		s.local.Begin(&s.record, s.step, wanted, &s.home, m.moment())
+		s.local.Begin(&s.record.Record, s.step, wanted, &s.home, m.moment())
+	} else { // a restore can give a range later records than its format, which it keeps until its leader switches it
+		s.record.StoreLines(s.local.Now)
 	}
 }
 
 // advance must follow whatever may have begun a step of that record.
 func (m *Machine) advance() {
 	if m.meta.Format >= formats.V11 {
-		m.carts.local.Advance(&m.carts.record)
+		m.carts.local.Advance(&m.carts.record.Record)
 	}
 }
 
@@ -72,7 +79,10 @@ func (m *Machine) dateSteps() {
 // storeLocalLines ends the change of a record that has just been stored, and makes one for each key that it has visited.
 func (m *Machine) storeLocalLines(cart string) error {
 	s := &m.carts
-	m.record(cart)
+	if m.record(cart); s.record.Embedded && !m.meta.HasEmbedded {
+		m.meta.HasEmbedded = true
+		m.shared.hasEmbedded.Store(true)
+	}
 	for i := range s.local.Visits {
 		if v := &s.local.Visits[i]; v.Write.Step != 0 {
 			m.storeLine(v.Key, cart, &v.Before, &v.After)
@@ -86,42 +96,4 @@ func (m *Machine) storeLocalLines(cart string) error {
 	clear(s.local.Visits)
 	s.local.Visits, s.home = s.local.Visits[:0], home{}
 	return err
-}
-
-// eachStraddler loads each embedded record that a boundary would part from one of its keys, has change act on it, and
-// stores it with its lines.
-func (m *Machine) eachStraddler(boundary string, change func(*carts.Record, carts.Moment)) error {
-	if m.meta.Format < formats.V11 {
-		return nil
-	}
-	var names []string
-	var r carts.Record
-	var malformed error
-	err := m.trees.Scan(statedb.Carts, statedb.Carts.Bounds(m.meta.Range.Span), func(name, value []byte) bool {
-		if _, encoded := statedb.SplitTimestamp(value); statedb.IsCartName(name) {
-			cart, _ := statedb.SplitName(name)
-			isParted := func(it carts.Item) bool { return it.Key < boundary != (cart < boundary) }
-			if malformed = r.Decode(wire.View(encoded)); r.Embedded && slices.ContainsFunc(r.Items, isParted) {
-				names = append(names, strings.Clone(cart))
-			}
-		}
-		return malformed == nil
-	})
-	if err := errors.Join(err, malformed); err != nil {
-		return err
-	}
-	for _, name := range names {
-		m.meta.Logical++
-		r, err := m.loadCart(name)
-		if err != nil {
-			return err
-		}
-		m.beginSteps(name, nil)
-		change(r, m.carts.local.Now)
-		m.advance()
-		if err := m.storeCart(name, nil); err != nil {
-			return err
-		}
-	}
-	return nil
 }

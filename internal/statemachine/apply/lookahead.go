@@ -18,8 +18,8 @@ type Lookahead struct {
 	name    []byte // scratch
 	lastRow []byte // the key of the last that was added for the present machine
 
-	stockWrites []stockWrite // until the Run
-	record      carts.Record // scratch
+	stockWrites []stockWrite  // until the Run
+	record      carts.Scanner // scratch
 
 	scratch   scratch
 	borrowers []*Machine // of that, until the Reset

@@ -96,6 +96,7 @@ func newMachine(env *Env, meta statedb.Meta, trees *statedb.Range) *Machine {
 	m.shared = &Shared{env: env, trees: trees}
 	m.shared.clock.Store(int64(meta.Clock))
 	m.shared.lastToken.Store(uint64(meta.LastToken))
+	m.shared.hasEmbedded.Store(meta.HasEmbedded)
 	m.shared.origin.Store(math.MaxInt64 / 2) // no read comes before the first Backdate
 	m.shared.current.Store(meta.Range)
 	return m
@@ -200,6 +201,7 @@ func (m *Machine) advanceTime(h entry.Header) {
 	lastEntry := m.meta.Logical
 	m.advanceClock(h.Elapsed)
 	m.followHint(h.Now)
+	m.dropSpentBoundaries(h)
 	m.followWindow(h)
 	if h.Mark.Tick != 0 {
 		m.dedup.AddMark(h.Mark)

@@ -91,6 +91,7 @@ func (m *Machine) merge(header entry.Header, terms *entry.MergeTerms) (Effect, e
 		return Effect{}, err
 	}
 	m.meta = merged
+	m.shared.hasEmbedded.Store(merged.HasEmbedded)
 	m.dedup.NoteAbsorbed(&right.dedup)
 	m.showClock()
 	m.noteSaved(&m.meta)
@@ -142,6 +143,10 @@ func mergedMeta(left, right *statedb.Meta) statedb.Meta {
 	}
 	merged.DropSpentSectors()
 	merged.Gaps = statedb.JoinGaps(left.Gaps, right.Gaps)
+	merged.HasEmbedded, merged.Parting = left.HasEmbedded || right.HasEmbedded, statedb.Parting{}
+	if merged.Format >= formats.V11 {
+		merged.Seam = right.Range.Start
+	}
 
 	merged.Bytes, merged.Estimated = left.Bytes+right.Bytes, left.Estimated || right.Estimated
 	merged.RowSum, merged.RowOffset = left.RowSum+right.RowSum, left.RowOffset+right.RowOffset

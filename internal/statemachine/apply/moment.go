@@ -109,7 +109,7 @@ func (m *Machine) listCartsUnderWay(call *command.Call, s command.Sweep) error {
 	span, beyond := m.clip(keyspace.Span{Start: call.Key, End: c.End})
 	page, pairs := newPage(c), 0
 	clockAtSweep := m.meta.Clock - (m.meta.Logical - s.From).Duration() // both follow real time
-	var record carts.Record
+	var record carts.Scanner
 	var malformed error
 	var lowest, highest string // among the carts that have lines here
 	err := m.trees.Scan(statedb.Carts, statedb.Carts.Bounds(span), func(name, value []byte) bool {
@@ -132,7 +132,7 @@ func (m *Machine) listCartsUnderWay(call *command.Call, s command.Sweep) error {
 			page.More = page.Found
 		case statedb.IsCartName(name):
 			_, encoded := statedb.SplitTimestamp(value)
-			if malformed = record.Decode(wire.View(encoded)); malformed == nil && !record.Settled() {
+			if malformed = record.Next(s.Key, wire.View(encoded)); malformed == nil && !record.Settled() {
 				page.add(command.Item{Key: s.Key, Value: string(encoded)})
 			}
 		}

@@ -113,7 +113,7 @@ type Surveyor struct {
 	origin time.Duration
 	scope  carts.Scope
 	found  carts.Survey
-	record carts.Record // scratch
+	record carts.Scanner
 }
 
 // Surveyor captures the range for a survey. It must be Run.
@@ -159,7 +159,7 @@ func (s *Surveyor) take(name, value []byte) error {
 		return nil
 	}
 	_, encoded := statedb.SplitTimestamp(value)
-	err := s.record.Decode(wire.View(encoded))
+	err := s.record.Next(key, wire.View(encoded))
 	if s.record.Expiry() != 0 && !s.record.Adjustment {
 		s.found.Base.OpenCarts++
 	}
@@ -176,7 +176,7 @@ func (s *Surveyor) take(name, value []byte) error {
 
 // hasWork reports whether the record that was decoded last owes a write, or will once it is loaded.
 func (s *Surveyor) hasWork(name string) bool {
-	_, hasNewDoubt := newDoubt(&s.view.Meta, name, &s.record)
+	_, hasNewDoubt := newDoubt(&s.view.Meta, name, &s.record.Record)
 	isOutside := func(it carts.Item) bool { return !s.view.Meta.Range.Contains(it.Key) }
 	straddles := s.record.Embedded && slices.ContainsFunc(s.record.Items, isOutside) // only a restore leaves such a one
 	return !s.record.Settled() || straddles || hasNewDoubt && s.view.Meta.Format >= formats.V11 && len(s.record.Items) > 0

@@ -73,7 +73,7 @@ func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Reques
 	soldPart := verdict == carts.Accepted && q.Op == command.CartSell
 	if soldPart {
 		s.partSale = wire.Fixed(s.partSale[:0], q.Digest)
-		if m.meta.Format >= formats.V10 && !r.Embedded { // the record forgets them, and a recovery may lose some
+		if m.meta.Format >= formats.V10 { // the record forgets them, and a recovery may lose some
 			s.partSale = r.AppendPartSale(s.partSale)
 		}
 	}
@@ -153,13 +153,13 @@ func (m *Machine) redateReceipts(cart string, forGood bool) error {
 // adoptReceipts is the migration to format 10: the part sales that live carts still remember become their receipts.
 func (m *Machine) adoptReceipts() error {
 	var changed []string // the carts that have had a second version
-	var r carts.Record
+	var r carts.Scanner
 	var malformed error
 	span := keyspace.Span{Start: m.meta.Range.Start, End: m.meta.Range.End}
 	err := m.trees.Scan(statedb.Carts, statedb.Carts.Bounds(span), func(name, value []byte) bool {
 		if _, encoded := statedb.SplitTimestamp(value); statedb.IsCartName(name) {
-			if malformed = r.Decode(wire.View(encoded)); r.InForce.Number > 1 {
-				cart, _ := statedb.SplitName(name)
+			cart, _ := statedb.SplitName(name)
+			if malformed = r.Next(cart, wire.View(encoded)); r.InForce.Number > 1 {
 				changed = append(changed, strings.Clone(cart))
 			}
 		}

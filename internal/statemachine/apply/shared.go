@@ -23,7 +23,9 @@ type Shared struct {
 	origin atomic.Int64
 	// lastToken is a recent Meta.LastToken, by which a scout guesses whether tokens will be looked up.
 	lastToken atomic.Uint64
-	_         [16]byte // to fill a cache line
+	// hasEmbedded is a recent Meta.HasEmbedded.
+	hasEmbedded atomic.Bool
+	_           [12]byte // to fill a cache line
 }
 
 // Shared returns what other goroutines may use of the machine.
@@ -37,6 +39,9 @@ func (s *Shared) HasFiles() bool { return s.trees.HasFiles() }
 
 // Clock returns the range's clock, as of an entry that is committed.
 func (s *Shared) Clock() time.Duration { return time.Duration(s.clock.Load()) }
+
+// HasEmbeddedCarts reports whether a split of the range had better be prepared; see entry.PrepareSplit.
+func (s *Shared) HasEmbeddedCarts() bool { return s.hasEmbedded.Load() }
 
 // IDBytes estimates the size of the range's holds and dedup records.
 func (s *Shared) IDBytes() int64 { return s.trees.LogicalBytes(statedb.IDs) }

@@ -173,10 +173,10 @@ func TestNothingCutsInOnACheck(t *testing.T) {
 	before.send(order{command.CartReserve, 1, quantities{2, 2}})
 	r, at := before.load(), carts.Moment{Clock: 1 << 60, Time: before.now + 1, Format: formats.V11}
 	r.Distrust(carts.Doubt{After: before.now, Recovery: 1}, at)
-	checking, release := slices.Clone(r.Append(nil)), request(command.CartRelease, 0, quantities{})
+	checking, release := slices.Clone(r.Append(nil, "cart", formats.V11)), request(command.CartRelease, 0, quantities{})
 	r.Expire(at)
 	r.Mend("a", at)
-	if _, verdict := r.Run(&release, at); verdict != carts.Blocked || !slices.Equal(r.Append(nil), checking) {
+	if _, verdict := r.Run(&release, at); verdict != carts.Blocked || !slices.Equal(r.Append(nil, "cart", formats.V11), checking) {
 		t.Errorf("the record became %+v", r)
 	}
 }

@@ -116,8 +116,8 @@ func (r *Record) WriteTo(place int) Write {
 type Shelf struct {
 	Row  rules.Row
 	Line Line
-	// IsEmbedded says that the line is stored only in its record, and that the key remembers none of its sales.
-	IsEmbedded bool
+	// IsEmbedded says that the line is stored only in its record, and ForgetsSale that the key is not to list its sale.
+	IsEmbedded, ForgetsSale bool
 	// Floor is the range's. A line that is absent may have had any time before it.
 	Floor command.LogicalTime
 	// DiskFull says that no new line may be stored.

@@ -18,15 +18,21 @@ import (
 //
 // Invariant: an Embedded record is settled between entries.
 //
-// A split does nothing to carts. An Embedded record that finds one of its keys outside its range, or is asked for a
-// distant key, first has each key adopt its line: store it, with units that the row has pinned already. Nothing cuts in on
-// that step. To such a key an absent line could otherwise mean either "never stored" or "emptied and forgotten".
+// Before a split parts a record from one of its keys, it has each key adopt its line: store it, with units that the row has
+// pinned already. The keys of a cart that has been sold are told to remember that, as they would a distant cart's sale.
+// So no recovery can take the two halves from different times and find that one has no trace of the cart; see Part.
+//
+// A restore may still part a record from its keys, since it can divide a range at a boundary that a merge had removed.
+// Such a record has its keys adopt their lines through the driver. Nothing cuts in on that step. To a distant key,
+// an absent line could otherwise mean either "never stored" or "emptied and forgotten".
 
 // Range is the range in which a record lies, as it stands before one request.
 type Range interface {
 	Contains(key string) bool
-	// Shelf returns that of a local key. For an embedded line it leaves out the Line, and the Sales unless inDoubt.
-	Shelf(key string, embedded, inDoubt bool) Shelf
+	// Embeds reports whether the record may embed a line on a key. That is a local key which no split is about to take.
+	Embeds(key string) bool
+	// Shelf returns that of a local key, with only as much as is asked for of what the key has for the cart.
+	Shelf(key string, withLine, withSales bool) Shelf
 }
 
 // Visit is what one request has done to a local key.
@@ -59,8 +65,8 @@ type Local struct {
 // It decides whether the record is Embedded, and takes whatever step must come before the request itself.
 func (l *Local) Begin(r *Record, stored command.LogicalTime, wanted []command.Line, home Range, at Moment) {
 	l.Now, l.Visits, l.home, l.reached, l.change = at, l.Visits[:0], home, stored, r.Change
-	fitsHome := !slices.ContainsFunc(wanted, func(line command.Line) bool { return !home.Contains(line.Key) }) &&
-		!slices.ContainsFunc(r.Items, func(it Item) bool { return !home.Contains(it.Key) })
+	fitsHome := !slices.ContainsFunc(wanted, func(line command.Line) bool { return !home.Embeds(line.Key) }) &&
+		!slices.ContainsFunc(r.Items, func(it Item) bool { return !home.Embeds(it.Key) })
 	switch {
 	case r.State.Ended():
 	case len(r.Items) == 0:
@@ -89,6 +95,24 @@ func (r *Record) StoreLines(at Moment) {
 		r.Adopting, r.Step = true, at.Time
 	}
 	r.Embedded = false
+}
+
+// Part follows Begin, and readies a record to be parted from any of its keys. It is StoreLines, except that a sale is
+// not forgotten: the keys list it.
+func (l *Local) Part(r *Record) {
+	isDistant := func(it Item) bool { return !l.home.Contains(it.Key) }
+	if !r.Embedded || r.State != command.CartCommitted || slices.ContainsFunc(r.Items, isDistant) {
+		r.StoreLines(l.Now)
+		l.Advance(r)
+		return
+	}
+	r.Embedded = false
+	for i := range r.Items {
+		v := l.visit(r, &r.Items[i])
+		if v.Write = r.WriteTo(i); !v.After.Sales.hasTime(r.SoldAt) {
+			v.After.list(v.Write)
+		}
+	}
 }
 
 // Advance must follow whatever may have begun a step. It writes to that step's local lines. If those are all, it takes
@@ -127,7 +151,7 @@ func (l *Local) try(r *Record) (hasDistant bool) {
 		case !l.home.Contains(it.Key):
 			hasDistant = true
 		default:
-			v := l.visit(r, it.Key)
+			v := l.visit(r, it)
 			v.trial = v.After
 			l.note.Add(i, v.trial.Take(r.WriteTo(i)))
 		}
@@ -139,7 +163,7 @@ func (l *Local) try(r *Record) (hasDistant bool) {
 func (l *Local) keep(r *Record) {
 	for i := range r.Items {
 		if it := &r.Items[i]; it.Owed && l.home.Contains(it.Key) {
-			v := l.visit(r, it.Key)
+			v := l.visit(r, it)
 			v.After, v.Write, it.Heard = v.trial, r.WriteTo(i), true
 		}
 	}
@@ -157,20 +181,24 @@ func (l *Local) refuseUnsent(r *Record) {
 	r.dropEmptyItems()
 }
 
-// visit returns that of a local key, with its shelves. The pointer is valid until the next call.
-func (l *Local) visit(r *Record, key string) *Visit {
-	i, found := slices.BinarySearchFunc(l.Visits, key, func(v Visit, key string) int { return strings.Compare(v.Key, key) })
+// visit returns that of a local item's key, with its shelves. The pointer is valid until the next call.
+func (l *Local) visit(r *Record, it *Item) *Visit {
+	i, found := slices.BinarySearchFunc(l.Visits, it.Key, func(v Visit, key string) int { return strings.Compare(v.Key, key) })
 	if !found {
-		l.Visits = slices.Insert(l.Visits, i, Visit{Key: key})
+		l.Visits = slices.Insert(l.Visits, i, Visit{Key: it.Key})
 	}
 	v := &l.Visits[i]
-	if !v.isLoaded {
-		v.Before, v.isLoaded = l.home.Shelf(key, r.Embedded, r.Doubt != Doubt{}), true
-		if r.Embedded {
-			v.Before.embed(v.embedded)
-		}
-		v.After = v.Before
+	if v.isLoaded {
+		return v
 	}
+	// A record keeps only its last sale, so a split could not tell the keys of a part sale afterwards.
+	sellsPart := it.Sell != 0 && r.State == command.CartOpen
+	withSales := !r.Embedded || sellsPart || r.Doubt != Doubt{}
+	if v.Before, v.isLoaded = l.home.Shelf(it.Key, !r.Embedded, withSales), true; r.Embedded {
+		v.Before.embed(v.embedded)
+		v.Before.ForgetsSale = !sellsPart
+	}
+	v.After = v.Before
 	return v
 }
 

@@ -68,6 +68,7 @@ type line struct {
 	code              command.Code
 	sold              int8
 	embedded          int8 // what the row has pinned for a line that it does not store
+	listed            int8 // the time of the sale that a split has told the key of
 }
 
 type write struct {
@@ -205,6 +206,8 @@ type home struct {
 
 func (h home) Contains(key string) bool { return key[0]-'a' < keys && h.w.local[key[0]-'a'] }
 
+func (h home) Embeds(key string) bool { return h.Contains(key) }
+
 func (h home) Shelf(key string, _, _ bool) carts.Shelf {
 	k := int(key[0] - 'a')
 	if h.m.soldOut[k] {
@@ -214,11 +217,11 @@ func (h home) Shelf(key string, _, _ bool) carts.Shelf {
 }
 
 func (m *model) intern(r *carts.Record) uint32 {
-	m.encoded = r.Append(m.encoded[:0])
+	m.encoded = r.Append(m.encoded[:0], "a cart", m.format)
 	place, known := m.places[string(m.encoded)]
 	if !known {
 		decoded := new(carts.Record)
-		if err := decoded.Decode(string(m.encoded)); err != nil {
+		if err := decoded.Decode("a cart", string(m.encoded)); err != nil {
 			panic(err)
 		}
 		place = uint32(len(m.records))
@@ -311,8 +314,12 @@ func (w *world) shelf(k, state int, forCredit bool) carts.Shelf {
 	} else if state == outOfStock {
 		row.Count = pinned
 	}
+	var sales carts.Sales
+	if l.listed != 0 {
+		sales = carts.Sales{{At: command.LogicalTime(l.listed)}}
+	}
 	return carts.Shelf{
-		Row: row, Floor: command.LogicalTime(l.floor), DiskFull: state == diskFull,
+		Sales: sales, Row: row, Floor: command.LogicalTime(l.floor), DiskFull: state == diskFull,
 		Line: carts.Line{Time: command.LogicalTime(l.time), Held: int64(l.held), Code: l.code},
 	}
 }
@@ -424,7 +431,7 @@ func (m *model) next(from world, visit func(step string, to world)) {
 	m.lineSteps(&w, done)
 	if m.reuse && m.records[w.record].Finished() {
 		for k := range keys {
-			w.lines[k].sold -= w.ordered[k]
+			w.lines[k].sold, w.lines[k].listed = w.lines[k].sold-w.ordered[k], 0
 		}
 		w.record, w.ordered, w.sales = 0, quantities{}, [4]uint8{}
 		done("the record is forgotten")
@@ -454,11 +461,25 @@ func (m *model) mend(w *world) {
 	})
 }
 
-// regroup splits a key off the record's range, or merges it into that. Neither looks at carts.
+// part is what a split does to the cart.
+func (m *model) part(w *world) {
+	m.change(w, func(r *carts.Record, _ carts.Moment) { m.local.Part(r) })
+	for _, v := range m.local.Visits {
+		if soldAt := v.After.Sales.Latest(); soldAt != 0 {
+			w.lines[v.Key[0]-'a'].listed = int8(soldAt)
+		}
+	}
+}
+
+// regroup takes a key from the record's range, as a split or a restore does, or merges it into that.
 func (m *model) regroup(w *world, done func(string)) {
 	for k := 0; k < keys && w.regroupings < m.regroupings; k++ {
 		if w.regroupings++; w.local[k] {
+			regroupings := w.regroupings
 			w.local[k] = false
+			done([]string{"a restore parts key 0", "a restore parts key 1"}[k])
+			m.part(w)
+			w.local[k], w.regroupings = false, regroupings
 			done([]string{"key 0 is split off", "key 1 is split off"}[k])
 			continue
 		}

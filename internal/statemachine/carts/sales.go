@@ -79,7 +79,7 @@ func (s *Shelf) sell(w Write) {
 	if w.SoldAt == 0 || s.MayHaveSold(w.SoldAt) {
 		return
 	}
-	if !s.IsEmbedded {
+	if !s.ForgetsSale {
 		s.list(w)
 	}
 	switch {

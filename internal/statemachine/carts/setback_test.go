@@ -54,7 +54,7 @@ func must[T any](value T, err error) T {
 
 func (s *shop) load() *carts.Record {
 	r := new(carts.Record)
-	return must(r, r.Decode(s.record))
+	return must(r, r.Decode("cart", s.record))
 }
 
 func (s *shop) counts() (counts [keys][2]int64) {
@@ -89,7 +89,7 @@ func (s *run) change(apply func(*carts.Record, carts.Moment)) {
 	}
 	apply(r, at)
 	if s.record = ""; !r.Void() {
-		s.record = string(r.Append(nil))
+		s.record = string(r.Append(nil, "cart", formats.V11))
 	}
 	s.pass()
 }

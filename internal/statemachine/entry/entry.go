@@ -39,6 +39,9 @@ type Header struct {
 	History time.Duration
 	// WallMillis is the leader's wall clock, with which those are labelled. It is zero unless History is set.
 	WallMillis int64
+	// EarlyInEpoch says that the leader had yet to apply its log's last change of the descriptor, or to learn whether
+	// there is one. So the entry may be committed together with a merge. Only format 11 and later say so.
+	EarlyInEpoch bool
 	// Rehearsed is what formats.Rehearsal adds.
 	Rehearsed bool
 }
@@ -53,6 +56,7 @@ const (
 	hasMark
 	hasHistory
 	hasRoomForBars
+	isEarlyInEpoch
 	unknownFlags
 
 	isRehearsed = 1 << 7
@@ -73,6 +77,13 @@ const (
 // Upgrade switches the range to the command's Format.
 const Upgrade Kind = 32
 
+// PrepareSplit readies some of the range's carts for a split at Key, and is refused once all are ready.
+// It also uses Epoch and Matched. It is new in format 11.
+const PrepareSplit Kind = 33
+
+// matchedTag is that of AdminCommand.Matched.
+const matchedTag byte = 33
+
 // voterTag comes before each of a Change's Voters.
 const voterTag byte = 1
 
@@ -91,6 +102,8 @@ type AdminCommand struct {
 	Asker   keyspace.ReplicaID
 	Bytes   int64 // what to add to the estimated size of the range's rows
 	Awaited bool  // by an operator, and so not to be left until the node has time
+	// Matched is an index up to which every member has the log.
+	Matched uint64
 
 	Automatic bool // no operator has asked for the split
 	Freeze    keyspace.Freeze
@@ -129,6 +142,9 @@ func header(b []byte, kind Kind, h Header) []byte {
 	if h.RoomForBars {
 		b[flags] |= hasRoomForBars
 	}
+	if h.EarlyInEpoch {
+		b[flags] |= isEarlyInEpoch
+	}
 	if h.Ticks.Now != 0 {
 		b[flags] |= hasTicks
 		b = h.Ticks.Append(b)
@@ -150,7 +166,7 @@ func readHeader(r *wire.Reader) Header {
 	if formats.Rehearsing {
 		h.Rehearsed, flags = flags&isRehearsed != 0, flags&^isRehearsed
 	}
-	h.RoomForBars = flags&hasRoomForBars != 0
+	h.RoomForBars, h.EarlyInEpoch = flags&hasRoomForBars != 0, flags&isEarlyInEpoch != 0
 	if flags&hasTicks != 0 {
 		h.Ticks = ticks.ReadReading(r)
 	}
@@ -222,6 +238,7 @@ func (c *AdminCommand) appendOptional(b []byte) []byte {
 		b = c.Merge.append(append(b, mergeTag))
 	}
 	b = wire.OptionalUint(b, formatTag, c.Format)
+	b = wire.OptionalUint(b, matchedTag, c.Matched)
 	return wire.EndOptional(b, start)
 }
 
@@ -232,6 +249,8 @@ func (c *AdminCommand) readOptional(r *wire.Reader) {
 			c.Change.Voters = append(c.Change.Voters, keyspace.NodeID(r.Uint()))
 		case formatTag:
 			c.Format = formats.Version(r.Uint())
+		case matchedTag:
+			c.Matched = r.Uint()
 		case automaticTag:
 			c.Automatic = true
 		case freezeTag:
@@ -311,7 +330,7 @@ func Decode(e *pb.Entry) (Entry, error) {
 	switch out.Kind {
 	case Writes:
 		out.Requests = r
-	case Split, Change, Checksum, Resize, Upgrade, Freeze, Thaw, Merge, AbortMerge:
+	case Split, PrepareSplit, Change, Checksum, Resize, Upgrade, Freeze, Thaw, Merge, AbortMerge:
 		out.readOptional(&r)
 		out.Epoch, out.Key, out.Child = r.Uint(), r.Text(), keyspace.RangeID(r.Uint())
 		out.Change.Step, out.Change.Node = keyspace.Step(r.Uint()), keyspace.NodeID(r.Uint())

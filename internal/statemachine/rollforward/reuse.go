@@ -30,10 +30,10 @@ type sighting struct {
 	timestamp                time.Duration
 }
 
-func sight(value []byte) (sighting, error) {
+func sight(cart string, value []byte) (sighting, error) {
 	var r carts.Record
 	timestamp, encoded := statedb.SplitTimestamp(value)
-	err := r.Decode(wire.View(encoded))
+	err := r.Decode(cart, wire.View(encoded))
 	return sighting{r.State == command.NoCart, r.State.Ended(), r.HasReceipts, timestamp}, err
 }
 
@@ -54,7 +54,7 @@ func (r reuses) note(key string, t statedb.Tree, name, value []byte) error {
 	if r == nil || t == statedb.Rows || len(value) == 0 || !statedb.IsCartName(name) {
 		return nil
 	}
-	next, err := sight(value)
+	next, err := sight(key, value)
 	use, seen := r[key]
 	if !seen {
 		use.first = next
@@ -76,7 +76,7 @@ func (r reuses) dropOldReceipts(base *statedb.Image, overlay *statedb.Overlay) e
 		if !changed || !statedb.IsCartName(name) {
 			return nil
 		}
-		inBase, err := sight(value)
+		inBase, err := sight(cart, value)
 		use.compare(inBase, use.first)
 		r[strings.Clone(cart)] = use
 		return err

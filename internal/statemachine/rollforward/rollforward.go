@@ -31,10 +31,11 @@ type Range struct {
 	span keyspace.Span
 	to   command.LogicalTime
 
-	overlay  statedb.Overlay
-	clock    time.Duration
-	rowBytes map[string]int64 // of the rows that have changed
-	reuses   reuses           // nil unless the base is of a format that does not record what it forgets
+	overlay     statedb.Overlay
+	clock       time.Duration
+	rowBytes    map[string]int64 // of the rows that have changed
+	hasEmbedded bool             // some change has stored such a record
+	reuses      reuses           // nil unless the base is of a format that does not record what it forgets
 
 	latest      command.LogicalTime // of the changes that have been added
 	forgettings []forgetting
@@ -79,6 +80,9 @@ func (r *Range) Add(item command.Item) error {
 		if r.overlay.Put(t, name, value); t == statedb.Rows {
 			r.rowBytes[string(name)] = apply.RowSize(name, value)
 		}
+		if _, encoded := statedb.SplitTimestamp(value); t != statedb.Rows && statedb.IsCartName(name) {
+			r.hasEmbedded = r.hasEmbedded || carts.IsEmbedded(encoded)
+		}
 		malformed = cmp.Or(malformed, r.reuses.note(item.Key, t, name, value))
 	})
 	return cmp.Or(err, malformed)
@@ -117,7 +121,7 @@ func (r *Range) Finish() (*statedb.Image, error) {
 		Reprieve: old.ReprieveAfter(max(0, r.to-old.Logical).Duration()), LostIn: old.LostIn, Gaps: old.Gaps,
 		Format: old.Format, // a leader switches the range again, if the changes were of a later version
 		// The floor can rise without a change. It was no higher than this, and to raise it is always safe.
-		Logical: r.to, Floor: r.to, Trimmed: r.to, Sectors: old.Sectors,
+		Logical: r.to, Floor: r.to, Trimmed: r.to, Sectors: old.Sectors, HasEmbedded: old.HasEmbedded || r.hasEmbedded,
 		Bytes: max(old.Bytes, changedBytes), Estimated: old.Estimated || len(r.rowBytes) > 0 || r.span != old.Range.Span,
 	}
 	if err := addHolds(image); err != nil {
@@ -144,13 +148,14 @@ func addHolds(image *statedb.Image) error {
 
 // addCarts enters an image's open carts in its calendar.
 func addCarts(image *statedb.Image) error {
-	var record carts.Record
+	var record carts.Scanner
 	return image.Each(statedb.Carts, 0, func(name, value []byte) error {
 		if !statedb.IsCartName(name) {
 			return nil
 		}
 		_, encoded := statedb.SplitTimestamp(value)
-		err := record.Decode(wire.View(encoded))
+		cart, _ := statedb.SplitName(name)
+		err := record.Next(cart, wire.View(encoded))
 		if expiry := record.Expiry(); expiry != 0 && !record.Adjustment {
 			image.Meta.Expiries.Add(calendar.Round(expiry))
 		}

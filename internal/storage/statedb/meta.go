@@ -72,6 +72,13 @@ type Meta struct {
 	// Sectors are the keys for which Forgotten or Trimmed is higher, since a merge. The slice is replaced, never changed.
 	Sectors []Sector
 
+	// HasEmbedded says that the range may have records whose lines are embedded; see package carts. It is never cleared.
+	HasEmbedded bool
+	// Parting is how far the range has readied those for a split.
+	Parting Parting
+	// Seam, unless it is empty, is the boundary that a merge has just removed. No cart is yet local across it.
+	Seam string
+
 	Bytes     int64  // of the rows
 	Estimated bool   // a split has halved that blindly
 	Version   uint64 // in the directory: of the newest record
@@ -113,6 +120,13 @@ const (
 	reprieveTag // once for each span
 	gapTag      // once for each
 	lostInTag
+)
+
+// Format 11 adds these.
+const (
+	hasEmbeddedTag byte = iota + 40
+	partingTag
+	seamTag
 )
 
 // formatTag is written first, so that a build which cannot read the rest can still say why.
@@ -157,6 +171,11 @@ func (m *Meta) Append(b []byte) []byte {
 	for _, s := range m.Sectors {
 		b = s.append(append(b, sectorTag))
 	}
+	b = wire.OptionalFlag(b, hasEmbeddedTag, m.HasEmbedded)
+	if m.Parting.Key != "" {
+		b = m.Parting.append(append(b, partingTag))
+	}
+	b = wire.OptionalBytes(b, seamTag, m.Seam)
 	b = wire.OptionalFlag(b, estimatedTag, m.Estimated)
 	b = wire.OptionalUint(b, versionTag, m.Version)
 	b = wire.OptionalBytes(b, format8Tag, m.Format8)
@@ -244,6 +263,12 @@ func (m *Meta) readOptional(r *wire.Reader, tag byte) {
 		m.RowOffset, m.RowOffsetKnown = r.Uint(), true
 	case sectorTag:
 		m.Sectors = append(m.Sectors, readSector(r))
+	case hasEmbeddedTag:
+		m.HasEmbedded = true
+	case partingTag:
+		m.Parting = readParting(r)
+	case seamTag:
+		m.Seam = string(r.Bytes())
 	case estimatedTag:
 		m.Estimated = true
 	case versionTag:
