@@ -140,8 +140,8 @@ func (d *Driver) surveyBefore(led *ledRange, due time.Duration) {
 
 // keepAppointments begins what had fallen due by the last tick, as far as the pace and the memory allow.
 func (d *Driver) keepAppointments() {
-	for d.sender.pace.allows(len(d.awaited)) {
-		if due, ok := d.agenda.next(); !ok || due > d.tickedAt || d.bytes.Load() > d.cfg.MaxBytes/2 {
+	for d.bytes.Load() <= d.cfg.MaxBytes/2 {
+		if due, ok := d.agenda.next(); !ok || due > d.tickedAt || !d.sender.pace.allows(d.now-due) {
 			return
 		}
 		switch a := heap.Pop(&d.agenda).(*appointment); a {
@@ -172,7 +172,7 @@ func (d *Driver) beginSurvey(led *ledRange) {
 	case led.surveying: // that one may have looked too early
 		d.surveyBefore(led, d.now)
 	default:
-		scope := carts.Scope{Before: d.now + lookahead, UnsettledFrom: led.sweepFrom}
+		scope := carts.Scope{Before: d.now + lookahead, UnsettledFrom: led.sweepFrom, Limit: d.surveyLimit()}
 		led.surveying, led.sweepFrom = true, ""
 		led.scan(scope, func(s carts.Survey) { d.do(func() { d.endSurvey(led, s) }) })
 	}
@@ -183,8 +183,10 @@ func (d *Driver) endSurvey(led *ledRange, s carts.Survey) {
 	if led.resigned {
 		return
 	}
-	d.count(s.Base.Minus(led.base))
-	led.base, led.surveying = s.Base, false
+	d.mu.Lock()
+	led.tally.base = s.Base
+	d.mu.Unlock()
+	led.surveying = false
 	if rest := d.takeUnsettled(led, &s); rest != "" {
 		led.sweepFrom = cmp.Or(led.sweepFrom, rest) // unless another sweep has been asked for meanwhile
 		d.surveyBefore(led, d.now)

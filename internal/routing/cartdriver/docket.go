@@ -79,6 +79,12 @@ func (d *Driver) fitInDocket(found []carts.Appointment) (count int, bytes int64)
 	return count, bytes
 }
 
+// surveyLimit is about as many findings as one docket may take, if their keys are of a usual length.
+func (d *Driver) surveyLimit() int {
+	const usualKeyBytes = 48
+	return int(max(d.cfg.MaxBytes/2/(docketItemBytes+usualKeyBytes), 1))
+}
+
 // scheduleDocket restores the invariant. It has what was left out surveyed once half of the docket has been taken.
 // In a crowd that is long after it fell due, and any survey before then would only find the same again.
 func (d *Driver) scheduleDocket(led *ledRange) {

@@ -51,11 +51,12 @@ type Driver struct {
 	cfg    Config
 	serial *sched.Serial
 
-	mu    sync.Mutex
-	inbox inbox
+	mu      sync.Mutex
+	inbox   inbox
+	tallies map[keyspace.RangeID]*tally // of the ranges that are led
 
 	// The worker writes these, and any goroutine may read them.
-	bytes, owedLines, openCarts, shortKeys atomic.Int64
+	bytes, owedLines atomic.Int64
 
 	// These belong to the worker.
 	now         time.Duration
@@ -83,8 +84,11 @@ type event struct {
 	task   func()
 	id     keyspace.RangeID
 	update carts.Update
-	tally  carts.Tally
 }
+
+// tally is a range's part of the gauges: what its last survey found, plus its machine's running count.
+// Driver.mu guards it, so that a change which gives the worker nothing to do need not wake it.
+type tally struct{ base, running carts.Tally }
 
 // ledRange is a range for as long as this node leads it, and its keys stay the same.
 type ledRange struct {
@@ -96,11 +100,11 @@ type ledRange struct {
 	surveying    bool
 	docket       docket
 	// sweepFrom, unless it is empty, is the name from which there may be unsettled records that the driver lacks.
-	sweepFrom   string
-	stalled     bool        // the range itself does not answer, so its surveys wait
-	base, tally carts.Tally // their sum is the range's part of the gauges
-	resigned    bool
-	since       time.Duration
+	sweepFrom string
+	stalled   bool // the range itself does not answer, so its surveys wait
+	tally     *tally
+	resigned  bool
+	since     time.Duration
 }
 
 // blamesLines reports whether, if an adjustment is overdue, that can only be because one of its lines is silent.
@@ -112,34 +116,46 @@ func (led *ledRange) blamesLines(name string, now time.Duration) bool {
 
 // New returns a Driver that leads nothing.
 func New(cfg Config) *Driver {
-	d := &Driver{cfg: cfg, ranges: map[keyspace.RangeID]*ledRange{}}
+	d := &Driver{cfg: cfg, ranges: map[keyspace.RangeID]*ledRange{}, tallies: map[keyspace.RangeID]*tally{}}
 	d.serial, d.sender.driver, d.stalls.driver = sched.NewSerial(cfg.Workers, d.run), d, d
 	return d
 }
 
 // Lead says that the node now leads a range, or that a range which it leads has split. Until Resign, the driver must
-// be given every Update of the range, in order.
+// be given each Update of the range, in order.
 func (d *Driver) Lead(id keyspace.RangeID, scan carts.SurveyFunc) {
+	counts := new(tally)
+	d.mu.Lock()
+	d.tallies[id] = counts
+	d.mu.Unlock()
 	d.do(func() {
 		d.resign(id)
 		led := &ledRange{id: id, carts: map[string]*cart{}, appointments: map[carts.Subject]*appointment{}}
 		led.scan, led.survey, led.sweepFrom = scan, appointment{led: led, place: unscheduled}, firstName
-		led.since, led.docket, d.ranges[id] = d.now, emptyDocket(led), led
+		led.since, led.docket, led.tally, d.ranges[id] = d.now, emptyDocket(led), counts, led
 		d.beginSurvey(led)
 	})
 }
 
 // Resign says that the node no longer leads a range. Callers who wait for its carts are told to ask again.
-func (d *Driver) Resign(id keyspace.RangeID) { d.do(func() { d.resign(id) }) }
+func (d *Driver) Resign(id keyspace.RangeID) {
+	d.mu.Lock()
+	delete(d.tallies, id)
+	d.mu.Unlock()
+	d.do(func() { d.resign(id) })
+}
 
 // Update takes what commands have done to a range's carts, and its machine's running tally. It does not keep the slice.
-func (d *Driver) Update(id keyspace.RangeID, updates []carts.Update, tally carts.Tally) {
+func (d *Driver) Update(id keyspace.RangeID, updates []carts.Update, running carts.Tally) {
 	d.mu.Lock()
+	d.tallies[id].running = running
 	for _, u := range updates {
-		d.inbox.events = append(d.inbox.events, event{id: id, update: u, tally: tally})
+		d.inbox.events = append(d.inbox.events, event{id: id, update: u})
 	}
 	d.mu.Unlock()
-	d.serial.Wake()
+	if len(updates) > 0 {
+		d.serial.Wake()
+	}
 }
 
 // Admit returns Done if a write to a cart may begin, and otherwise how to refuse it. A change that needs a range
@@ -160,10 +176,16 @@ type Stats struct {
 	OwedLines int64 // by the carts that the driver has in memory
 }
 
-// Stats describes the driver. It is cheap.
+// Stats describes the driver.
 func (d *Driver) Stats() Stats {
-	tally := carts.Tally{OpenCarts: max(d.openCarts.Load(), 0), ShortKeys: max(d.shortKeys.Load(), 0)}
-	return Stats{Tally: tally, OwedLines: d.owedLines.Load()}
+	var sum carts.Tally
+	d.mu.Lock()
+	for _, t := range d.tallies {
+		sum = sum.Plus(t.base).Plus(t.running)
+	}
+	d.mu.Unlock()
+	sum = carts.Tally{OpenCarts: max(sum.OpenCarts, 0), ShortKeys: max(sum.ShortKeys, 0)}
+	return Stats{Tally: sum, OwedLines: d.owedLines.Load()}
 }
 
 // do runs a task on the worker, behind the updates that have come.
@@ -218,18 +240,9 @@ func (d *Driver) take(e *event) {
 	if led == nil {
 		panic(fmt.Sprintf("r%d is not led here, and has an update of %q", e.id, e.update.Key))
 	}
-	d.count(e.tally.Minus(led.tally))
-	led.tally = e.tally
 	d.reschedule(led, e.update.Appointment)
 	if !e.update.Row {
 		d.follow(led, &e.update)
-	}
-}
-
-func (d *Driver) count(change carts.Tally) {
-	if change != (carts.Tally{}) {
-		d.openCarts.Add(change.OpenCarts)
-		d.shortKeys.Add(change.ShortKeys)
 	}
 }
 
@@ -244,7 +257,6 @@ func (d *Driver) resign(id keyspace.RangeID) {
 		d.drop(led.carts[name])
 	}
 	d.cancelAll(led)
-	d.count(carts.Tally{}.Minus(led.base).Minus(led.tally))
 }
 
 // setTimer makes sure of a tick when something next falls due. An idle driver has no timer.

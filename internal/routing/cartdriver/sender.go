@@ -72,9 +72,10 @@ type sender struct {
 	flights int
 	pace    pace
 
-	spare []*flight
-	batch []*command.Call
-	chunk []byte // values are only ever appended, since a link may still have an old copy of a call
+	located command.Request // scratch
+	spare   []*flight
+	batch   []*command.Call
+	chunk   []byte // values are only ever appended, since a link may still have an old copy of a call
 }
 
 // flight is an errand that the router has.
@@ -83,7 +84,8 @@ type flight struct {
 	errand
 	driver *Driver
 	probes *stall // or nil
-	sentAt time.Duration
+	// further are the errands for the next lines of the same cart, which lie in the same range and go in the same command.
+	further []errand
 
 	oneCommand [1]command.Command
 	oneResult  [1]command.Result
@@ -121,7 +123,9 @@ func (s *sender) flush() {
 			s.pace.release(&e.charge)
 			s.driver.stalls.park(st, e)
 		} else {
-			s.launch(e, nil)
+			further := s.sameRange(e, s.ready[taken+1:])
+			s.launch(e, nil, further...)
+			taken += len(further)
 		}
 	}
 	if taken == len(s.ready) {
@@ -136,7 +140,24 @@ func (s *sender) flush() {
 	}
 }
 
-func (s *sender) launch(e errand, probes *stall) {
+// sameRange returns those at the start of some errands that can go in one command with the first.
+// Only a record of format 11 has such commands sent, since a replica of an earlier build would ignore the further writes.
+func (s *sender) sameRange(first errand, next []errand) []errand {
+	isOfStep := func(e errand) bool { return e.cart == first.cart && e.step == first.step && e.place != theNote }
+	if len(next) == 0 || first.cart == nil || !first.cart.record.WasPacked || !isOfStep(first) || !isOfStep(next[0]) {
+		return nil
+	}
+	s.located.Key, s.located.Commands = first.key(), lineCommand
+	desc, count := s.driver.cfg.Router.Locate(&s.located), 0
+	for desc != nil && count < min(len(next), carts.MaxFurtherWrites) && isOfStep(next[count]) && desc.Contains(next[count].key()) {
+		count++
+	}
+	return next[:count]
+}
+
+var lineCommand = []command.Command{{Op: command.CartLine}}
+
+func (s *sender) launch(e errand, probes *stall, further ...errand) {
 	var f *flight
 	if last := len(s.spare) - 1; last >= 0 {
 		f, s.spare = s.spare[last], s.spare[:last]
@@ -149,7 +170,12 @@ func (s *sender) launch(e errand, probes *stall) {
 	}
 	c, value := e.command(s.chunk, s.driver.now)
 	c.Value, s.chunk = wire.View(value), value[len(value):]
-	f.errand, f.driver, f.probes, f.sentAt = e, s.driver, probes, s.driver.now
+	value = s.chunk
+	for _, other := range further {
+		value = carts.AppendFurtherWrite(value, other.key(), other.cart.record.WriteTo(other.place))
+	}
+	c.Expect, s.chunk = wire.View(value), value[len(value):]
+	f.errand, f.driver, f.probes, f.further = e, s.driver, probes, append(f.further, further...)
 	f.oneCommand[0] = c
 	f.Key, f.Commands, f.Results = e.key(), f.oneCommand[:], f.oneResult[:0]
 	f.Caller, f.Timeout, f.WaitOnOverload = f, attemptTimeout, true
@@ -159,20 +185,40 @@ func (s *sender) launch(e errand, probes *stall) {
 // take deals with a flight that the router has finished.
 func (s *sender) take(f *flight) {
 	s.flights--
-	s.pace.answered(&f.charge, s.driver.now-f.sentAt)
+	s.pace.release(&f.charge)
+	for i := range f.further {
+		s.pace.release(&f.further[i].charge)
+	}
 	answered, stalls, router := f.Status == command.Done, &s.driver.stalls, s.driver.cfg.Router
 	switch {
 	case !f.wanted():
 	case !answered:
-		stalls.park(stalls.of(router.Locate(&f.Request)), f.errand)
+		st := stalls.of(router.Locate(&f.Request))
+		stalls.park(st, f.errand)
+		for _, e := range f.further {
+			stalls.park(st, e)
+		}
 	case f.cart != nil && f.place != theNote: // what the others do comes back as an Update
-		s.driver.hear(f.cart, f.place, carts.ReplyOf(&f.Results[0]))
+		s.hear(f)
 	}
 	if f.probes != nil {
 		stalls.probed(f.probes, answered, router.Locate(&f.Request))
 	}
 	const mostSpare = 4096
-	if *f = (flight{}); len(s.spare) < mostSpare {
+	if *f = (flight{further: emptied(f.further)}); len(s.spare) < mostSpare {
 		s.spare = append(s.spare, f)
+	}
+}
+
+// hear takes the replies of a flight's lines. Those that had left the range are sent again.
+func (s *sender) hear(f *flight) {
+	s.driver.hear(f.cart, f.place, carts.ReplyOf(&f.Results[0]))
+	replies := wire.ReadString(f.Results[0].Value)
+	for _, e := range f.further {
+		if reply, ok := carts.NextFurtherReply(&replies); ok {
+			s.driver.hear(e.cart, e.place, reply)
+		} else {
+			s.add(e)
+		}
 	}
 }

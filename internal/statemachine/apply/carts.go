@@ -28,9 +28,11 @@ type cartScratch struct {
 	listed bool          // it was in the tree of carts
 	// unchecked says that the record has begun to check its lines as it was loaded, which has yet to be stored.
 	unchecked bool
-	encoded   []byte // what it has been stored as since
-	lines     []command.Line
-	partSale  []byte // the receipt of the part sale that it has just decided
+	// isFollowed says that the driver may be waiting to hear of the record.
+	isFollowed bool
+	encoded    []byte // what it has been stored as since
+	lines      []command.Line
+	partSale   []byte // the receipt of the part sale that it has just decided
 
 	step  command.LogicalTime // as it was stored
 	local carts.Local
@@ -68,6 +70,7 @@ func (m *Machine) loadCart(name string) (*carts.Record, error) {
 		return nil, fmt.Errorf("r%d: cart %q: %w", m.meta.Range.ID, name, err)
 	}
 	s.expiry, s.step, s.unchecked = s.record.Expiry(), s.record.Step, false
+	s.isFollowed = !s.record.Settled()
 	if m.meta.Format < formats.V11 {
 		s.record.MayHaveLost(m.meta.LostAfter(name, s.record.Step))
 	} else if doubt, isNew := newDoubt(&m.meta, name, &s.record.Record); isNew {
@@ -131,7 +134,7 @@ func (m *Machine) storeCart(name string, waiter *command.Call) error {
 	if !r.Adjustment { // which is open only for a moment
 		m.moveExpiry(s.expiry, r.Expiry())
 	}
-	m.reportCart(name, s.encoded, waiter)
+	m.reportStoredCart(name, waiter)
 	// The keys may lie in an entry of megabytes.
 	clear(r.Items[:cap(r.Items)])
 	clear(s.lines[:cap(s.lines)])
@@ -258,7 +261,7 @@ func (m *Machine) writeInternal(call *command.Call) error {
 	call.Results = append(call.Results, command.Result{})
 	switch c.Op {
 	case command.CartLine:
-		return m.writeLine(call)
+		return m.writeLines(call)
 	case command.StockSettle:
 		return m.settleListedKey(call.Key)
 	}
@@ -267,6 +270,7 @@ func (m *Machine) writeInternal(call *command.Call) error {
 		return err
 	}
 	now := &m.carts.local.Now
+	m.carts.isFollowed = true
 	switch m.beginSteps(call.Key, nil); c.Op {
 	case command.CartNote:
 		m.takeNote(call, r)

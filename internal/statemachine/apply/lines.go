@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -14,31 +15,54 @@ import (
 
 // This file stores the lines that carts have on the range's keys.
 
-// writeLine runs a record's write to one of its lines.
-func (m *Machine) writeLine(call *command.Call) error {
-	key, c := call.Key, &call.Commands[0]
-	write, err := carts.DecodeWrite(c.Value)
-	if err != nil {
-		call.Status, call.Reason = command.Invalid, err.Error()
-		return nil
+// writeLines runs a record's writes to its lines in this range.
+func (m *Machine) writeLines(call *command.Call) (err error) {
+	c, result := &call.Commands[0], &call.Results[0]
+	var further []byte
+	isFirst := true
+	carts.EachWrite(call.Key, c, func(key, encoded string) bool {
+		write, malformed := carts.DecodeWrite(encoded)
+		if malformed != nil && isFirst {
+			call.Status, call.Reason = command.Invalid, malformed.Error()
+		}
+		if malformed != nil || !m.meta.Range.Contains(key) {
+			return false
+		}
+		var reply carts.Reply
+		if reply, err = m.writeLine(key, c, write); isFirst {
+			*result, isFirst = reply.Result(), false
+		} else if call != &m.replayed {
+			further = reply.AppendFurther(further)
+		}
+		m.record(key)
+		return err == nil
+	})
+	result.Value = wire.View(further)
+	return err
+}
+
+func (m *Machine) writeLine(key string, c *command.Command, write carts.Write) (reply carts.Reply, _ error) {
+	before, err := m.shelf(key, c.ID, true, false)
+	findsNone := m.meta.Format >= formats.V11 && len(m.meta.Gaps) == 0 && write.FindsNoSales(before.Line)
+	if err == nil && write.NeedsSales() && !findsNone {
+		err = m.addSales(&before, key, c.ID)
 	}
-	before, err := m.shelf(key, c.ID, true, write.NeedsSales())
 	if err != nil {
-		return err
+		return reply, err
 	}
 	user, err := m.userOfHold(key, command.HoldOf(c.ID))
 	if err != nil {
-		return err
+		return reply, err
 	}
 	nameTaken, err := m.isNameOfSingleHold(key, c.ID, before.Line, write)
 	if err != nil {
-		return err
+		return reply, err
 	}
 	before.HoldTaken = nameTaken || user.bars(c.ID)
 
 	if c.N == command.SaleIsLate && m.meta.Format >= formats.V11 {
 		if recounted, err := m.isRecountedSinceRecovery(key); err != nil {
-			return err
+			return reply, err
 		} else if recounted { // the count allows for the sale already, so the key only lists it
 			write.Sell = 0
 		}
@@ -46,13 +70,12 @@ func (m *Machine) writeLine(call *command.Call) error {
 
 	m.follow(write.Step)
 	after := before
-	reply := after.Take(write)
+	reply = after.Take(write)
 	m.storeLine(key, c.ID, &before, &after)
 	m.recordHold(key, c.ID, user, write, &before, &after)
 	m.storeCounts(key, c.ID, write, &before, &after, saleBarsHolds(c.ID, write))
 	reply.Time = m.meta.Logical
-	call.Results[0] = reply.Result()
-	return nil
+	return reply, nil
 }
 
 // shelf returns a key's row, and as much as is asked for of what the key has for a cart.
@@ -65,11 +88,16 @@ func (m *Machine) shelf(key, cart string, withLine, withSales bool) (s carts.She
 		return carts.Shelf{}, fmt.Errorf("r%d: cart %q has a line of %d on %q = %+v", m.meta.Range.ID, cart, held, key, s.Row)
 	}
 	if err == nil && withSales {
-		var memo lineMemo
-		memo, err = m.memoOfLine(key, cart)
-		s.Sales, s.SoldUnder, s.BarsHolds, s.ListsSince = memo.sales, memo.soldUnder, memo.barsHolds, m.listsSalesSince(key)
+		err = m.addSales(&s, key, cart)
 	}
 	return s, err
+}
+
+// addSales gives a shelf what its key remembers of a cart's sales.
+func (m *Machine) addSales(s *carts.Shelf, key, cart string) error {
+	memo, err := m.memoOfLine(key, cart)
+	s.Sales, s.SoldUnder, s.BarsHolds, s.ListsSince = memo.sales, memo.soldUnder, memo.barsHolds, m.listsSalesSince(key)
+	return err
 }
 
 // storeLine puts a line that a write has changed, unless it is embedded.

@@ -85,12 +85,10 @@ func (a *Lookahead) add(trees *statedb.Range, lastToken ticks.Tick, call *comman
 		a.lastRow = append(a.lastRow[:0], key...)
 		a.trees.Add(trees, statedb.Rows, wire.ViewBytes(key))
 	case first.Op == command.CartLine:
-		a.trees.Add(trees, statedb.Rows, wire.ViewBytes(key))
-		a.addName(trees, statedb.Carts, statedb.LineName(a.name, key, first.ID))
-		a.addName(trees, statedb.IDs, statedb.LineName(a.name, key, first.ID))
-		if hold := command.HoldOf(first.ID); hold != "" {
-			a.addName(trees, statedb.IDs, statedb.Name(a.name, key, hold))
-		}
+		carts.EachWrite(key, first, func(key, write string) bool {
+			a.addLine(trees, key, first.ID, write)
+			return true
+		})
 	case first.Op.Cart(), first.Op == command.CartTend:
 		a.addName(trees, statedb.Carts, statedb.CartName(a.name, key))
 		if first.Op.Grows() { // a new name is looked for among the finished carts
@@ -107,6 +105,18 @@ func (a *Lookahead) add(trees *statedb.Range, lastToken ticks.Tick, call *comman
 	}
 	if mayHaveToken := call.Stamp <= lastToken; mayHaveToken && call.Token != (command.Token{}) {
 		a.addName(trees, statedb.IDs, statedb.TokenName(a.name, key, call.Token.Sender, call.Token.Serial))
+	}
+}
+
+// addLine is for a record's write to one of its lines.
+func (a *Lookahead) addLine(trees *statedb.Range, key, cart, encoded string) {
+	a.trees.Add(trees, statedb.Rows, wire.ViewBytes(key))
+	a.addName(trees, statedb.Carts, statedb.LineName(a.name, key, cart))
+	if write, _ := carts.DecodeWrite(encoded); write.NeedsSales() && !write.IsFirstSale {
+		a.addName(trees, statedb.IDs, statedb.LineName(a.name, key, cart))
+	}
+	if hold := command.HoldOf(cart); hold != "" {
+		a.addName(trees, statedb.IDs, statedb.Name(a.name, key, hold))
 	}
 }
 

@@ -15,9 +15,9 @@ import (
 
 // news is what a machine has to tell its node's driver of carts. No replicated state depends on it.
 type news struct {
-	wanted  bool
-	updates []carts.Update
-	tally   carts.Tally // of the changes since ReportCarts
+	wanted           bool
+	updates          []carts.Update
+	tally, toldTally carts.Tally // of the changes since ReportCarts, and as CartUpdates last passed it on
 	// origin turns the range's clock into the local times that are reported. Until ReportCarts is called again,
 	// it only moves later, so no time that has been reported is later than it would now be.
 	origin time.Duration
@@ -29,12 +29,12 @@ type news struct {
 // ReportCarts says whether the machine should gather CartUpdates, as a leader's must. It resets the tally.
 func (m *Machine) ReportCarts(wanted bool) { m.news = news{wanted: wanted, origin: m.clockOrigin()} }
 
-// CartUpdates passes take the updates since it was last called, if there are any, and the running tally.
+// CartUpdates passes take the updates since it was last called, and the running tally, if either is news.
 func (m *Machine) CartUpdates(take func([]carts.Update, carts.Tally)) {
-	if n := &m.news; len(n.updates) > 0 {
+	if n := &m.news; n.wanted && (len(n.updates) > 0 || n.tally != n.toldTally) {
 		take(n.updates, n.tally)
 		clear(n.updates)
-		n.updates = n.updates[:0]
+		n.updates, n.toldTally = n.updates[:0], n.tally
 	}
 }
 
@@ -55,6 +55,17 @@ func dueAt(origin, expiry time.Duration) time.Duration {
 		return 0
 	}
 	return max(origin+expiry+time.Millisecond, 1)
+}
+
+// reportStoredCart is reportCart for a record that has been written. Most are settled within their entries, and end long
+// before their deadlines, so the driver hears nothing of them.
+func (m *Machine) reportStoredCart(name string, waiter *command.Call) {
+	s := &m.carts
+	if expiry := s.record.Expiry(); s.isFollowed || !s.record.Settled() || m.isSoon(s.expiry) || m.isSoon(expiry) {
+		m.reportCart(name, s.encoded, waiter)
+	} else {
+		m.reportLater(expiry)
+	}
 }
 
 // reportCart tells of the record that was loaded last.
@@ -87,15 +98,15 @@ func (m *Machine) reportListedKey(key string, expiry time.Duration) {
 	}
 }
 
-// isSoon reports whether the driver should hear of a key with that expiry. Zero is none. A later expiry is left
-// to a survey, by when most holds have ended.
+// isSoon reports whether the driver should hear of a cart or a key with that expiry. Zero is none. A later expiry is left
+// to a survey, by when most carts and holds have ended.
 func (m *Machine) isSoon(expiry time.Duration) bool {
 	const leastSurveyPeriod = 10 * time.Second
 	return expiry != 0 && expiry <= max(m.meta.Clock+leastSurveyPeriod, m.news.surveyedThrough)
 }
 
-// reportLater tells that some key is due at a time which is not soon, unless the driver will survey the range before
-// that anyway. So most holds cost the driver nothing.
+// reportLater tells that some cart or key is due at a time which is not soon, unless the driver will survey the range before
+// that anyway. So most carts and holds cost the driver nothing.
 func (m *Machine) reportLater(expiry time.Duration) {
 	n := &m.news
 	if isNews := n.later == 0 || expiry < n.later; n.wanted && expiry != 0 && isNews {
@@ -103,9 +114,6 @@ func (m *Machine) reportLater(expiry time.Duration) {
 		m.reportListedKey("", expiry)
 	}
 }
-
-// maxSurveyed bounds the appointments, and the unsettled records, that one survey returns.
-const maxSurveyed = 16 << 10
 
 // Surveyor finds a leader's work in a view of the range, so that the range's commands need not wait for it.
 type Surveyor struct {
@@ -165,7 +173,7 @@ func (s *Surveyor) take(name, value []byte) error {
 	}
 	switch from := s.scope.UnsettledFrom; {
 	case !s.hasWork(key) || from == "" || key < from:
-	case len(s.found.Unsettled) < maxSurveyed:
+	case len(s.found.Unsettled) < s.scope.Limit:
 		s.found.Unsettled = append(s.found.Unsettled, strings.Clone(key))
 	case s.found.NextUnsettled == "":
 		s.found.NextUnsettled = strings.Clone(key)
@@ -190,17 +198,17 @@ func (s *Surveyor) consider(subject carts.Subject, expiry time.Duration) {
 	default:
 		subject.Key = strings.Clone(subject.Key)
 		s.found.Soon = append(s.found.Soon, carts.Appointment{Subject: subject, Due: due})
-		if len(s.found.Soon) == 2*maxSurveyed {
+		if len(s.found.Soon) == 2*s.scope.Limit {
 			s.keepSoonest()
 		}
 	}
 }
 
 func (s *Surveyor) keepSoonest() {
-	soon := s.found.Soon
+	soon, limit := s.found.Soon, s.scope.Limit
 	slices.SortStableFunc(soon, func(a, b carts.Appointment) int { return cmp.Compare(a.Due, b.Due) })
-	if len(soon) > maxSurveyed {
-		s.found.Soon, s.scope.Before = soon[:maxSurveyed], soon[maxSurveyed].Due
+	if len(soon) > limit {
+		s.found.Soon, s.scope.Before = soon[:limit], soon[limit].Due
 		s.leaveOut(s.scope.Before)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/carts"
 	"github.com/larchkv/larch/internal/statemachine/entry"
@@ -104,9 +105,10 @@ func (m *Machine) partCartsOfPieces(pieces []Piece, earlierGaps []statedb.Gap) e
 	step.soldSince = m.mayLackSalesSince()
 	m.meta.Gaps, m.meta.Parting = earlierGaps, statedb.Parting{} // or the records would check lines that are still local
 	defer func() { m.meta.Gaps = gaps }()
+	doubt := carts.Doubt{After: max(m.meta.Logical, 1), Recovery: keyspace.GenerationOf(pieces[0].Epoch)}
 	step.ready = func(local *carts.Local, r *carts.Record) {
 		if r.State == command.CartOpen {
-			r.Lose(local.Now)
+			r.Lose(doubt, local.Now)
 			local.Advance(r)
 		} else {
 			local.Part(r)

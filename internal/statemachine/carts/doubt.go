@@ -96,12 +96,10 @@ func (r *Record) showsLoss(n *Note) bool {
 	return slices.ContainsFunc(n.Refusals, saysLost) || r.Checking && len(n.Refusals) > 0
 }
 
-// Lose ends a settled cart as Lost, unless it has ended.
-func (r *Record) Lose(at Moment) {
-	if r.State == command.CartOpen {
-		r.Lost = true
-		r.lose(at)
-	}
+// Lose ends an open cart as Lost, without asking its keys.
+func (r *Record) Lose(d Doubt, at Moment) {
+	r.Doubt, r.Lost = d, true
+	r.lose(at)
 }
 
 // lose ends an open cart that is Lost. A change that was under way has no answer but that.

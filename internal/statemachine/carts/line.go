@@ -51,6 +51,8 @@ type Write struct {
 	Checks bool
 	// Adopts says that the row has pinned Hold already, for a line that was embedded in the record.
 	Adopts bool
+	// IsFirstSale says that the cart has made no sale before this one, and is in no doubt.
+	IsFirstSale bool
 
 	// Only a record of format 10 sets the rest.
 
@@ -99,7 +101,7 @@ func (r *Record) WriteTo(place int) Write {
 	w.Withdraws, w.Order, w.LostAfter = r.Erasing, r.order(it), r.LostAfter
 	w.Doubt, w.Checks, w.Adopts = r.Doubt, r.Checking, r.Adopting
 	if w.Sell != 0 {
-		w.SoldAt = r.SoldAt
+		w.SoldAt, w.IsFirstSale = r.SoldAt, r.WasPacked && !r.HasReceipts && r.Doubt == Doubt{} && r.LostAfter == 0
 	}
 	if r.tellsWant() {
 		w.Want = it.Want
@@ -192,6 +194,10 @@ func (s *Shelf) take(w Write) Reply {
 
 // NeedsSales reports whether what w does can depend on a Shelf's Sales.
 func (w Write) NeedsSales() bool { return w.Sell != 0 || w.Doubt != Doubt{} || w.LostAfter != 0 }
+
+// FindsNoSales reports whether a key whose range has lost nothing, and that has this line, can have made no sale for
+// the cart. That spares most sales a look-up among a day's names.
+func (w Write) FindsNoSales(l Line) bool { return w.IsFirstSale && l.Held != 0 && l.Time < w.SoldAt }
 
 // verdictOn returns the code with which a line that held so much replies to a write that it has taken.
 func (w Write) verdictOn(held int64) command.Code {

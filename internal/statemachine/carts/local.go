@@ -153,6 +153,8 @@ func (l *Local) try(r *Record) (hasDistant bool) {
 		default:
 			v := l.visit(r, it)
 			v.trial = v.After
+			// A split can tell the keys of a commit afterwards, but a record does not keep its part sales.
+			v.trial.ForgetsSale = r.Embedded && r.State == command.CartCommitted
 			l.note.Add(i, v.trial.Take(r.WriteTo(i)))
 		}
 	}
@@ -191,12 +193,9 @@ func (l *Local) visit(r *Record, it *Item) *Visit {
 	if v.isLoaded {
 		return v
 	}
-	// A record keeps only its last sale, so a split could not tell the keys of a part sale afterwards.
-	sellsPart := it.Sell != 0 && r.State == command.CartOpen
-	withSales := !r.Embedded || sellsPart || r.Doubt != Doubt{}
-	if v.Before, v.isLoaded = l.home.Shelf(it.Key, !r.Embedded, withSales), true; r.Embedded {
+	mayHaveSold := r.HasReceipts || r.Doubt != Doubt{} || !r.Embedded && it.Sell != 0
+	if v.Before, v.isLoaded = l.home.Shelf(it.Key, !r.Embedded, mayHaveSold), true; r.Embedded {
 		v.Before.embed(v.embedded)
-		v.Before.ForgetsSale = !sellsPart
 	}
 	v.After = v.Before
 	return v

@@ -16,7 +16,7 @@ const Lookahead = 30 * time.Second
 type Subject struct {
 	Key string
 	// Row says that it is a key whose single holds will expire. Otherwise Key names a cart.
-	// A Row without a Key stands for any that a survey is to find.
+	// A Row without a Key stands for any subject that a survey is to find.
 	Row bool
 }
 
@@ -56,6 +56,7 @@ type SurveyFunc func(scope Scope, done func(Survey))
 type Scope struct {
 	Before        time.Duration // the appointments that fall due before this
 	UnsettledFrom string        // the records that owe something, from this name on; none if it is empty
+	Limit         int           // of each kind
 }
 
 // Survey is what a scan of a range's tree of carts has found.

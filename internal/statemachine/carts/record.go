@@ -51,6 +51,9 @@ type Record struct {
 	// See local.go.
 	Embedded, Adopting bool
 
+	// WasPacked says that the record was decoded from the form of format 11. Every node then takes that format's writes.
+	WasPacked bool
+
 	// Doubt is set once the record's range may have lost some of its writes; see doubt.go.
 	Doubt Doubt
 	// MayLackVersion says that the cart was open at such a loss, and has been granted no reserve since.
@@ -291,7 +294,7 @@ func (r *Record) Check() error {
 		return fmt.Errorf("a cart's versions or times are out of order: %+v", *r)
 	}
 	isAtWork := r.State == command.CartOpen && !r.Settled()
-	if r.isUninterruptible() && !isAtWork || r.Lost && !r.State.Ended() || r.Embedded && !r.Settled() {
+	if r.isUninterruptible() && !isAtWork || r.Lost && (!r.State.Ended() || r.Doubt == Doubt{}) || r.Embedded && !r.Settled() {
 		return fmt.Errorf("a cart's flags do not fit its state: %+v", *r)
 	}
 	for i, it := range r.Items {

@@ -26,7 +26,7 @@ const (
 const (
 	stateBits, isEmbedded, isAdopting, isPacked = 0x07, 0x08, 0x10, 0x20
 
-	isOwed, isHeard, hasHeld, hasWant, hasSell = 1, 2, 4, 8, 16
+	isOwed, isHeard, hasHeld, hasWant, hasSell, hasDigits = 1, 2, 4, 8, 16, 32
 )
 
 // The flags with which the packed form says which parts it has. Most records have few of them.
@@ -216,7 +216,7 @@ func (r *Record) readPackedFields(in *wire.Reader) {
 }
 
 // appendPackedItems gives of each key only what follows the prefix that it shares with the key before, or for the first
-// with the cart's name. It leaves out the quantities that are zero.
+// with the cart's name. It gives a product's number at the end of a key in binary, and no quantity that is zero.
 func (r *Record) appendPackedItems(b []byte, name string) []byte {
 	previous := name
 	for i := range r.Items {
@@ -224,9 +224,13 @@ func (r *Record) appendPackedItems(b []byte, name string) []byte {
 		for shared < min(len(previous), len(it.Key)) && previous[shared] == it.Key[shared] {
 			shared++
 		}
-		b, previous = wire.Bytes(wire.Len(b, shared), it.Key[shared:]), it.Key
-		b = append(b, flagIf(it.Owed, isOwed)|flagIf(it.Heard, isHeard)|
+		text, digits, number := cutNumber(it.Key[shared:])
+		b, previous = wire.Bytes(wire.Len(b, shared), text), it.Key
+		b = append(b, flagIf(it.Owed, isOwed)|flagIf(it.Heard, isHeard)|flagIf(digits != 0, hasDigits)|
 			flagIf(it.Held != 0, hasHeld)|flagIf(it.Want != 0, hasWant)|flagIf(it.Sell != 0, hasSell))
+		if digits != 0 {
+			b = wire.Uint(append(b, byte(digits)), number)
+		}
 		for _, quantity := range [...]int64{it.Held, it.Want, it.Sell} {
 			if quantity != 0 {
 				b = wire.Int(b, quantity)
@@ -236,16 +240,39 @@ func (r *Record) appendPackedItems(b []byte, name string) []byte {
 	return b
 }
 
+// cutNumber takes the decimal digits off the end of a string, if they are enough to be shorter in binary.
+func cutNumber(s string) (text string, digits int, number uint64) {
+	const fewest, most = 4, 19
+	for scale := uint64(1); digits < min(len(s), most) && s[len(s)-1-digits]-'0' < 10; digits, scale = digits+1, 10*scale {
+		number += scale * uint64(s[len(s)-1-digits]-'0')
+	}
+	if digits < fewest {
+		return s, 0, 0
+	}
+	return s[:len(s)-digits], digits, number
+}
+
+// appendNumber undoes cutNumber.
+func appendNumber(text []byte, digits int, number uint64) []byte {
+	start := len(text)
+	text = append(text, make([]byte, digits)...)
+	for i := len(text) - 1; i >= start; i, number = i-1, number/10 {
+		text[i] = '0' + byte(number%10)
+	}
+	return text
+}
+
 func (r *Record) readPackedItems(in *wire.Reader, name string, keys []byte) []byte {
 	for previous := name; in.More(); {
-		shared, rest, flags := in.Uint(), in.Text(), in.Byte()
-		if shared > uint64(len(previous)) || int(shared)+len(rest) > command.MaxKeyBytes {
-			in.Fail()
-			break
-		}
+		shared, text, flags := in.Uint(), in.Text(), in.Byte()
 		start := len(keys)
-		keys = append(append(keys, previous[:shared]...), rest...)
+		if keys = append(append(keys, previous[:min(shared, uint64(len(previous)))]...), text...); flags&hasDigits != 0 {
+			keys = appendNumber(keys, int(in.Byte()), in.Uint())
+		}
 		it := Item{Key: wire.View(keys[start:]), Owed: flags&isOwed != 0, Heard: flags&isHeard != 0}
+		if shared > uint64(len(previous)) || len(it.Key) > command.MaxKeyBytes {
+			in.Fail()
+		}
 		if flags&hasHeld != 0 {
 			it.Held = in.Int()
 		}
@@ -296,7 +323,7 @@ func (r *Record) decode(keys []byte, name, data string) ([]byte, error) {
 	if flags&hasDoubt != 0 {
 		r.readDoubt(&in)
 	}
-	if head&isPacked == 0 {
+	if r.WasPacked = head&isPacked != 0; !r.WasPacked {
 		r.readPlain(&in)
 	} else {
 		r.readPackedFields(&in)
