@@ -88,7 +88,7 @@ var _ = register([]bug{
 			"if it.Held, it.Want = 0, 0; state != command.CartCommitted { it.Sell = 0 }"},
 	}},
 	{name: "cart-release-repeats-part-sale", edits: []edit{
-		{cartLine, "w.SoldAt = r.SoldAt", "w.SoldAt = r.Step"},
+		{cartLine, "w.IsFirstSale = r.SoldAt,", "w.IsFirstSale = r.Step,"},
 	}},
 	{name: "cart-forgotten-line-sells-again", edits: []edit{
 		{"statemachine/carts/sales.go", " || s.Line.Time == 0 && soldAt < s.Floor", ""},

@@ -35,7 +35,7 @@ var _ = register([]bug{
 	// New entries meet a range that has not switched.
 	{name: "entries-go-by-the-nodes-format", edits: []edit{
 		rehearse,
-		{"multiraft/replica/proposer.go", "r.host.Format()", "r.host.(interface{ Label() formats.Version }).Label()"},
+		{"multiraft/replica/proposer.go", "Rehearsing && r.host.Format()", "Rehearsing && r.host.(interface{ Label() formats.Version }).Label()"},
 		before("multiraft/host/upgrade.go", "// showFormat publishes",
 			"func (g *group) Label() formats.Version { return g.host.cfg.Store.Format() }"),
 	}},

@@ -11,6 +11,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/statemachine/carts"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // This file settles the records that owed their lines a write at the moment.
@@ -137,36 +138,35 @@ func (t *taker) rewind(ctx context.Context, key string, lines []*owedLine) error
 			events.From = min(events.From, line.record.SoldAt)
 		}
 	}
-	return t.sweep(ctx, command.FeedSweep, events, func(page *command.Result) error {
-		for i := range page.Items {
-			e := page.Items[i].Event()
-			if line := byCart[e.ID]; line != nil && line.mayHaveMade(e.Kind) {
-				line.note(&e, t.moment)
+	return t.sweep(ctx, command.ArchiveSweep, events, func(page *command.Result) error {
+		for _, item := range page.Items {
+			change, err := statedb.DecodeChange(item)
+			if line := byCart[change.ID]; line != nil && err == nil {
+				err = line.note(&change, t.moment)
+			}
+			if err != nil {
+				return err
 			}
 		}
 		return nil
 	})
 }
 
-// mayHaveMade tells the line's events from those of a command whose id happens to be the cart's name.
-func (l *owedLine) mayHaveMade(kind command.EventKind) bool {
-	switch kind {
-	case command.EventAdjust:
-		return l.record.Adjustment
-	case command.EventReserve, command.EventCommit, command.EventRelease, command.EventExpire:
-		return !l.record.Adjustment
-	}
-	return false
-}
-
-// note takes one of the line's events into account.
-func (l *owedLine) note(e *command.Event, moment command.LogicalTime) {
+// note takes into account an event that has the name of the line's cart. A single hold or a stock command may have
+// that name too, but it stores nothing under the name of the line.
+func (l *owedLine) note(e *statedb.Change, moment command.LogicalTime) error {
+	isOfLine := false
+	err := e.Puts(func(tree statedb.Tree, name, _ []byte) {
+		isOfLine = isOfLine || tree != statedb.Rows && statedb.IsLineName(name)
+	})
 	switch changesCount := e.OnHandDelta != e.ShortfallDelta; {
+	case !isOfLine:
 	case e.Time > moment && e.Time <= l.heldAt:
 		l.held -= e.HeldDelta
 	case e.Time > l.record.SoldAt && e.Time <= moment && changesCount:
 		l.hasSold = true
 	}
+	return err
 }
 
 func inParallel[T any](ctx context.Context, all []T, read func(context.Context, T) error) error {
