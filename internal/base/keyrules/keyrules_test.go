@@ -93,3 +93,26 @@ func TestEdgesAndSkipsAgreeWithTheSettingsOfEveryKey(t *testing.T) {
 		}
 	}
 }
+
+func TestASurveyNeedsTheEdgesOfPartedGroupsAndSkipsWithinGroups(t *testing.T) {
+	s := NewSet(Rule{Prefix: "s/*/", Together: true})
+	keys := strings.Fields("s/1/b s/1/c s/2/a s/2/b s/2/c s/3/a s/3/b s/4/gtin/1")
+	for span, want := range map[keyspace.Span][2]string{
+		{}:                                 {"", "s/1/ s/2/ s/3/ s/4/"},
+		{Start: "s/2/", End: "s/3/"}:       {"", ""},
+		{Start: "s/1/c", End: "s/4/"}:      {"s/2/", "s/3/"},
+		{Start: "s/2/", End: "s/4/gtin/1"}: {"s/4/", "s/3/"},
+		{Start: "s/2/b", End: "s/2/b\x00"}: {"", ""},
+	} {
+		v := s.Survey(span, func(from string) string {
+			if i, _ := slices.BinarySearch(keys, from); i < len(keys) && span.Contains(keys[i]) {
+				return keys[i]
+			}
+			return ""
+		})
+		got := [2]string{strings.Join(v.Needed.First, " "), strings.Join(v.Optional.First, " ")}
+		if got != want || v.Seeks > 5 {
+			t.Errorf("%v has the edges %q after %d seeks, want %q", span, got, v.Seeks, want)
+		}
+	}
+}

@@ -35,7 +35,9 @@ type surveyor struct {
 	*Rebalancer
 	queue     []*ledRange
 	surveying bool
-	progress  atomic.Pointer[RuleProgress]
+	// isOutdated says that the survey under way began before a Resurvey, and must not be used.
+	isOutdated bool
+	progress   atomic.Pointer[RuleProgress]
 }
 
 // ruleState is what a ledRange has for the rules.
@@ -94,6 +96,7 @@ func (s *Rebalancer) Resurvey(done func()) {
 				w.survey = nil
 			}
 		}
+		s.surveyor.isOutdated = true
 		s.surveyor.progress.Store(nil)
 		s.hurry()
 		done()
@@ -137,11 +140,11 @@ func (u *surveyor) surveyNext() {
 			w.survey = v
 			continue
 		}
-		u.surveying = true
+		u.surveying, u.isOutdated = true, false
 		read := func(seek func(string) string) { v.Survey = rules.Survey(v.span, seek) }
 		u.cfg.Host.SeekKeys(w.ID, v.span, read, func(err error) {
 			u.post(func() {
-				if u.surveying = false; err == nil {
+				if u.surveying = false; err == nil && !u.isOutdated {
 					u.took(w, v)
 				}
 				u.surveyNext()
