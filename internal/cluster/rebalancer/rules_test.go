@@ -158,7 +158,7 @@ func TestAGroupSplitsOnlyAboveItsOwnSize(t *testing.T) {
 
 func TestTinyGroupsShareRangesAndAreNeverCut(t *testing.T) {
 	const groups = 1000
-	f := newFleet(t, 3, 1, func(c *cluster.Config) { c.Rebalancer.SplitBytes, c.Rebalancer.SplitRate = 64<<10, 100 })
+	f := newFleet(t, 3, 1, func(c *cluster.Config) { c.Rebalancer.SplitBytes, c.Rebalancer.SplitRate = 1<<20, 100 })
 	for store := range groups {
 		for i := range 3 {
 			f.send(product(store, i), command.Command{Op: command.Set, Value: "x"}, func(*command.Call) {})
@@ -167,7 +167,7 @@ func TestTinyGroupsShareRangesAndAreNeverCut(t *testing.T) {
 	}
 	f.setRules(stores)
 	for i := range 100 {
-		f.put(product(500, i), 1000)
+		f.put(product(500, i), 12_000)
 	}
 	// The traffic is of several groups, with one in the middle that has the most.
 	f.keepReading(func() string { return product([]int{200, 201, 201, 202}[f.IntN(4)], f.IntN(3)) })
@@ -182,6 +182,9 @@ func TestTinyGroupsShareRangesAndAreNeverCut(t *testing.T) {
 	}
 	if f.RangeOf(product(200, 0)).ID == f.RangeOf(product(202, 0)).ID {
 		t.Error("the busy groups still share a range")
+	}
+	if merges := f.count(observe.MergeCommitted); merges > 0 {
+		t.Errorf("groups were cut, and %d merges mended that", merges)
 	}
 	f.checkNoReshaping()
 }
