@@ -38,12 +38,19 @@ const (
 	// for each such call. It releases the cart unless another caller may have been told that it has it.
 	// Only format 10 has it.
 	CartAbandon Op = 70
+
+	// CartSource is a CartReserve whose keys Larch chooses. It is new in format 11.
+	// N (version), M (ttl in ms), Value (see AppendSourceLines) → Value (see Result.Allocation)
+	CartSource Op = 71
 )
 
 // Cart reports whether the op is a caller's command on a cart or an adjustment.
-func (o Op) Cart() bool { return o == CartGet || o >= CartReserve && o <= CartAbandon }
+func (o Op) Cart() bool { return o == CartGet || o >= CartReserve && o <= CartSource }
 
-// HasLines reports whether the op carries lines. A caller's token must cover the key of each.
+// Reserves reports whether the op replaces the lines of a cart.
+func (o Op) Reserves() bool { return o == CartReserve || o == CartSource }
+
+// HasLines reports whether the op carries lines of one key each, as a CartSource does not.
 func (o Op) HasLines() bool {
 	switch o {
 	case CartReserve, CartCommit, CartSell, StockAdjust:
@@ -103,7 +110,7 @@ func exceedsQuantity(a, b int64) bool {
 
 // validateCart checks a command whose op is Cart.
 func (c *Command) validateCart(name string) error {
-	versioned := c.Op.HasLines() && c.Op != StockAdjust
+	versioned := c.Op.HasLines() && c.Op != StockAdjust || c.Op == CartSource
 	switch {
 	case len(name) > MaxCartNameBytes:
 		return fmt.Errorf("the name of a cart or an adjustment must be 1 to %d bytes long, not %d",
@@ -112,13 +119,16 @@ func (c *Command) validateCart(name string) error {
 		return errors.New("the version of a cart must be at least 1")
 	case c.Value == "" && (c.Op == CartSell || c.Op == StockAdjust):
 		return errors.New("a part sale or an adjustment needs at least one line")
-	case c.Value != "" && !c.Op.HasLines():
+	case c.Value != "" && !c.Op.HasLines() && c.Op != CartSource:
 		return errors.New("this command takes no lines")
 	}
-	if c.Op == CartReserve || c.Op == CartExtend {
+	if c.Op.Reserves() || c.Op == CartExtend {
 		if err := validateTTL(c.M); err != nil {
 			return err
 		}
+	}
+	if c.Op == CartSource {
+		return c.validateSourceLines()
 	}
 	return c.validateLines()
 }
@@ -157,7 +167,8 @@ type Shortage struct {
 }
 
 // AppendShortage adds a line that was refused to the Value of a result. place is the line's index among the SummedLines,
-// so that a repeat which has the same lines in another order can be given the same Value.
+// so that a repeat which has the same lines in another order can be given the same Value. For a CartSource it is an index
+// among the NamedKeys.
 func AppendShortage(b []byte, place int, available int64) []byte {
 	return wire.Int(wire.Int(b, place), available)
 }
@@ -172,6 +183,9 @@ func (res *Result) Shortages(c *Command) []Shortage {
 
 // refusedLines returns the lines that answered c with the result's code, in the caller's order.
 func (res *Result) refusedLines(c *Command) (shortages []Shortage) {
+	if c.Op == CartSource {
+		return res.refusedSourceLines(c)
+	}
 	if !c.Op.HasLines() {
 		return nil
 	}

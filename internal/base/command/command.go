@@ -114,7 +114,7 @@ func (o Op) OnHold() bool { return o == Commit || o == Release || o == Extend }
 // Grows reports whether the op is a write that neither frees space nor leads to the end of a hold.
 func (o Op) Grows() bool {
 	if o.Cart() || o.Internal() { // what a cart has begun must be finished, even on a full disk
-		return o == CartReserve || o == StockAdjust
+		return o.Reserves() || o == StockAdjust
 	}
 	return o.Writes() && o != Del && o != StockDel && !o.OnHold()
 }
@@ -209,7 +209,7 @@ func (c *Command) newName(key string) string {
 		return HoldOf(key)
 	}
 	switch {
-	case c.Op == CartReserve, c.Op == StockAdjust:
+	case c.Op.Reserves(), c.Op == StockAdjust:
 		return key
 	case c.Op.Stock() && !c.Op.OnHold():
 		return c.ID

@@ -84,8 +84,7 @@ var _ = register([]bug{
 // These break part sales.
 var _ = register([]bug{
 	{name: "cart-release-undoes-part-sale", edits: []edit{
-		{cartRecord, "it.Held, it.Want = 0, 0",
-			"if it.Held, it.Want = 0, 0; state != command.CartCommitted { it.Sell = 0 }"},
+		before(cartRecord, "		it.Held, it.Want, it.UpTo, it.Keep = 0, 0, false, 0", "if state != command.CartCommitted { it.Sell = 0 }"),
 	}},
 	{name: "cart-release-repeats-part-sale", edits: []edit{
 		{cartLine, "w.IsFirstSale = r.SoldAt,", "w.IsFirstSale = r.Step,"},
@@ -148,7 +147,8 @@ var _ = register([]bug{
 		{cartLocal, "r.changing() && r.Change != l.change", "r.changing()"},
 	}},
 	{name: "cart-keeps-what-a-refused-change-took", unit: "statemachine/carts", edits: []edit{
-		before(cartLocal, "			l.refuseUnsent(r)", "l.keep(r)"),
+		{cartLocal, "		case isUnsent && len(l.note.Refusals) > 0:\n", "case isUnsent && len(l.note.Refusals) > 0:\nl.keep(r)\n"},
+		{cartLocal, "isVisited && l.Visits[place].hasGrown", "isVisited && place < 0"},
 	}},
 })
 

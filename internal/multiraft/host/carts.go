@@ -95,6 +95,11 @@ func (h *Host) refusesCart(g *group, c *command.Call) bool {
 		c.Finish(command.Invalid) // as a node of the last release does, so that nobody waits for an operator
 		return true
 	}
+	if c.Commands[0].Op == command.CartSource && g.Format() < formats.V11 {
+		c.Reason = "sourcing needs format 11; run larch upgrade finalize once every node has this build"
+		c.Finish(command.Invalid)
+		return true
+	}
 	if first := &c.Commands[0]; first.Op.Cart() && first.Op.Writes() || first.Op == command.CartTend {
 		if status, cause := h.cfg.Carts.Admit(first); status != command.Done {
 			h.admission.Refuse(c, status, cause)

@@ -153,9 +153,8 @@ func (g Grant) confineCart(name string, c *command.Command) error {
 	if !strings.HasPrefix(name, g.Prefix) {
 		return fmt.Errorf("the token allows only carts and adjustments whose names start with %q", g.Prefix)
 	}
-	line := 0
-	for key := range c.Lines() {
-		if line++; !strings.HasPrefix(key, g.Prefix) {
+	for line, key := range c.NamedKeys() {
+		if !strings.HasPrefix(key, g.Prefix) {
 			return fmt.Errorf("the token allows only keys that start with %q, unlike that of line %d", g.Prefix, line)
 		}
 	}

@@ -89,7 +89,7 @@ func TestACheckoutCanChangeNoCountButBySelling(t *testing.T) {
 	allowed := []command.Op{
 		command.Reserve, command.Extend, command.Commit, command.Release,
 		command.CartReserve, command.CartExtend, command.CartCommit, command.CartSell, command.CartRelease,
-		command.CartAbandon,
+		command.CartAbandon, command.CartSource,
 	}
 	checkout := Grant{Role: Checkout}
 	for op := range command.Op(255) {

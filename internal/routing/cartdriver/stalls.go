@@ -159,7 +159,7 @@ func (s *stalls) block(c *command.Command) bool {
 	if spans == nil || len(*spans) == 0 {
 		return false
 	}
-	for key := range c.Lines() {
+	for _, key := range c.FirstKeys() {
 		if slices.ContainsFunc(*spans, func(span keyspace.Span) bool { return span.Contains(key) }) {
 			return true
 		}

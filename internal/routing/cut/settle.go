@@ -42,7 +42,7 @@ type owedLine struct {
 // But a change that only adds units stands or falls with all the lines that it asks, wherever those lie.
 func (t *taker) owedItems(r *carts.Record) (owed []*carts.Item) {
 	for i := range r.Items {
-		if it := &r.Items[i]; it.Owed && !r.Adopting {
+		if it := &r.Items[i]; it.Owed && !r.Adopting || it.Want > it.Held { // an earlier step of a sourcing was given that
 			owed = append(owed, it)
 		}
 	}

@@ -190,11 +190,7 @@ func (m *Machine) writeCart(call *command.Call) error {
 	if err := m.readReceipts(call.Key, r, &q); err != nil {
 		return err
 	}
-	var wanted []command.Line
-	if q.Op.Grows() {
-		wanted = q.Lines
-	}
-	m.beginSteps(call.Key, wanted)
+	m.beginSteps(call.Key, &q)
 	m.expireCart()
 	result, verdict := m.runOnCart(call, r, &q)
 	var waiter *command.Call

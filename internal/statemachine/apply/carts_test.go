@@ -32,7 +32,7 @@ func withLines(op command.Op, version int64, pairs ...any) command.Command {
 // drive does what a driver would until a cart is settled, and returns how many steps that took.
 // The writes to some keys may meet a full disk.
 func (n *node) drive(cart string, onFullDisks ...string) (steps int) {
-	for ; steps < 10; steps++ {
+	for ; steps < 30; steps++ {
 		loaded, err := n.owner(cart).loadCart(cart)
 		must(n.t, err)
 		var r carts.Record

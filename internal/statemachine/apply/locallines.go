@@ -41,13 +41,13 @@ func (h *home) Shelf(key string, withLine, withSales bool) carts.Shelf {
 	return shelf
 }
 
-// beginSteps starts a request on the record that was loaded last. wanted are the lines that it may add.
-func (m *Machine) beginSteps(name string, wanted []command.Line) {
+// beginSteps starts a request on the record that was loaded last. q is nil unless it is a caller's.
+func (m *Machine) beginSteps(name string, q *carts.Request) {
 	s := &m.carts
 	if s.local.Now = m.moment(); m.meta.Format >= formats.V11 {
 		// The ids that a name with a hold keeps on its keys are written only by writeLine.
 		s.home = home{m: m, cart: name, isClosed: command.HoldOf(name) != ""}
-		s.local.Begin(&s.record.Record, s.step, wanted, &s.home, m.moment())
+		s.local.Begin(&s.record.Record, s.step, q, &s.home, m.moment())
 	} else { // a restore can give a range later records than its format, which it keeps until its leader switches it
 		s.record.StoreLines(s.local.Now)
 	}

@@ -93,7 +93,7 @@ func (a *Lookahead) add(trees *statedb.Range, lastToken ticks.Tick, call *comman
 		a.addName(trees, statedb.Carts, statedb.CartName(a.name, key))
 		if first.Op.Grows() { // a new name is looked for among the finished carts
 			a.addName(trees, statedb.IDs, statedb.CartName(a.name, key))
-			for line := range first.Lines() {
+			for _, line := range first.FirstKeys() {
 				a.trees.Add(trees, statedb.Rows, wire.ViewBytes(line))
 			}
 		}

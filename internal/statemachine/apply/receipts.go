@@ -65,7 +65,9 @@ func (m *Machine) putRefusal(cart string, r *carts.Record, q *carts.Request, cod
 func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Request) (command.Result, carts.Verdict) {
 	// Only a settled record has an answer for its asker, and only such a one tries another version.
 	asker, tried, wasSettled, itsAnswer := r.Asker, r.Tried.Number, r.Settled(), command.Result{}
-	if wasSettled {
+	if mayPassAsker := wasSettled && q.N > tried; mayPassAsker && asker.Sources {
+		itsAnswer = r.Outcome(command.CartSource)
+	} else if mayPassAsker {
 		itsAnswer = r.Outcome(command.CartReserve)
 	}
 	s := &m.carts
@@ -95,8 +97,8 @@ func (m *Machine) runOnCart(call *command.Call, r *carts.Record, q *carts.Reques
 	triesVersion := wasSettled && max(r.Tried.Number, r.Change.Number) > tried
 	if triesVersion && r.State == command.CartOpen {
 		m.answerAsker(call.Key, asker, itsAnswer)
-		if r.Asker = (carts.Asker{}); q.Op == command.CartReserve && call.Token != (command.Token{}) {
-			r.Asker = carts.Asker{Token: call.Token, Stamp: call.Stamp}
+		if r.Asker = (carts.Asker{}); q.Op.Reserves() && call.Token != (command.Token{}) {
+			r.Asker = carts.Asker{Token: call.Token, Stamp: call.Stamp, Sources: q.Op == command.CartSource}
 		}
 	}
 	return result, verdict

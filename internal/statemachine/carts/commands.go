@@ -33,8 +33,11 @@ type Request struct {
 
 // NewRequest prepares a valid command, and uses scratch for its lines.
 func NewRequest(c *command.Command, scratch []command.Line) (Request, error) {
-	lines, err := c.SummedLines(scratch)
 	digest := mix(uint64(c.Op), c.M)
+	if c.Op == command.CartSource { // the order of its lines and keys matters
+		return Request{Command: c, Lines: scratch[:0], Digest: Digest(xxh3.HashStringSeed(c.Value, digest) | 1)}, nil
+	}
+	lines, err := c.SummedLines(scratch)
 	for _, l := range lines {
 		digest = mix(xxh3.HashStringSeed(l.Key, digest), l.Quantity)
 	}
@@ -75,6 +78,9 @@ func (r *Record) Run(q *Request, at Moment) (command.Result, Verdict) {
 	if mayBeOK := verdict != Blocked && result.Code == command.OK; mayBeOK && at.Format == formats.V10 {
 		r.Claims.note(q, wasUnused)
 	}
+	if verdict == Answered && q.Op == command.CartSource {
+		result = r.withAllocation(result)
+	}
 	return result, verdict
 }
 
@@ -98,7 +104,7 @@ func (r *Record) run(q *Request, at Moment) (command.Result, Verdict) {
 		return answer(q.Refusal)
 	}
 	switch q.Op {
-	case command.CartReserve:
+	case command.CartReserve, command.CartSource:
 		return r.reserve(q, at)
 	case command.CartExtend:
 		return r.extend(q, at)
@@ -133,12 +139,14 @@ func (r *Record) Outcome(op command.Op) command.Result {
 	switch {
 	case r.Lost:
 		return command.Result{Code: command.Lost}
-	case op != command.CartReserve && op != command.StockAdjust: // the others were decided when they were accepted
+	case !op.Reserves() && op != command.StockAdjust: // the others were decided when they were accepted
 		return command.Result{}
-	case op == command.CartReserve && r.State.Ended(), r.State == command.CartExpired:
+	case op.Reserves() && r.State.Ended(), r.State == command.CartExpired:
 		return command.Result{Code: endings[r.State]}
 	case r.Withdrawn:
 		return command.Result{Code: command.NoSpace}
+	case op == command.CartSource:
+		return r.withAllocation(r.answerOfTried())
 	}
 	return r.answerOfTried()
 }
@@ -179,6 +187,9 @@ func (r *Record) reserve(q *Request, at Moment) (command.Result, Verdict) {
 	r.noteVersion(q)
 	for _, l := range q.Lines {
 		r.item(l.Key).Want = l.Quantity
+	}
+	if q.Op == command.CartSource {
+		r.beginPlan(q.Value)
 	}
 	r.Change, r.ChangeDeadline = q.version(), rules.Deadline(q.Command, at.Clock, at.Format)
 	return r.beginChange(at)

@@ -69,15 +69,19 @@ func DecodeLine(data []byte) (Line, error) {
 	return l, in.Err()
 }
 
-// isFirstSale is a flag in the byte of a write's Cause.
-const isFirstSale = 0x80
+// These are flags in the byte of a write's Cause.
+const isFirstSale, asksUpTo = 0x80, 0x40
 
 // Append encodes w, as the Value of a CartLine.
 func (w Write) Append(b []byte) []byte {
 	isOfFormat11 := w.Doubt != Doubt{} || w.Adopts
 	hasOrder := w.Order != Order{} || w.LostAfter != 0 || isOfFormat11
 	isOfFormat10 := w.Asked != 0 || w.Withdraws || hasOrder
-	if b = append(wire.Int(wire.Int(b, w.Step), w.Hold), byte(w.Cause)|flagIf(w.IsFirstSale, isFirstSale)); w.Sell != 0 || isOfFormat10 {
+	cause := byte(w.Cause) | flagIf(w.IsFirstSale, isFirstSale) | flagIf(w.UpTo, asksUpTo)
+	if b = append(wire.Int(wire.Int(b, w.Step), w.Hold), cause); w.UpTo {
+		b = wire.Int(b, w.Keep)
+	}
+	if w.Sell != 0 || isOfFormat10 {
 		b = wire.Int(wire.Int(b, w.Sell), w.Step-w.SoldAt)
 	}
 	if isOfFormat10 {
@@ -101,7 +105,10 @@ func DecodeWrite(data string) (Write, error) {
 	in := wire.ReadString(data)
 	w := Write{Step: readTime(&in), Hold: readQuantity(&in)}
 	cause := in.Byte()
-	w.Cause, w.IsFirstSale = command.EventKind(cause&^isFirstSale), cause&isFirstSale != 0
+	w.Cause, w.IsFirstSale = command.EventKind(cause&^(isFirstSale|asksUpTo)), cause&isFirstSale != 0
+	if w.UpTo = cause&asksUpTo != 0; w.UpTo {
+		w.Keep = max(in.Int(), 0)
+	}
 	if in.More() {
 		w.Sell = readQuantity(&in)
 		w.SoldAt = w.Step - readTime(&in)

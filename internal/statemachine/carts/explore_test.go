@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
 )
 
@@ -25,6 +26,9 @@ func TestEveryStateIsSafeAndCanBeFinished(t *testing.T) {
 		{name: "backed up", versions: 2, menu: some[2:], until: 1, backups: true, sells: true, adjusts: true},
 	}
 	both, first := [keys]bool{true, true}, [keys]bool{true, false}
+	eitherKey := []command.SourceLine{
+		{Quantity: 2, Min: 2, Keys: []string{"a", "b"}}, {Quantity: 2, Min: 1, Keys: []string{"b", "a"}},
+	}
 	instances = append(instances, []instance{
 		{name: "one range", together: both, versions: 3, menu: some, until: 9, sells: true, adjusts: true},
 		{name: "one local key", together: first, versions: 3, menu: some, until: 5, sells: true, adjusts: true},
@@ -35,6 +39,11 @@ func TestEveryStateIsSafeAndCanBeFinished(t *testing.T) {
 		{name: "regrouped, name reused", together: first, regroupings: 2, versions: 1, menu: some[1:2], until: 5, reuse: true, floors: true},
 		{name: "split and mended", together: both, regroupings: 1, versions: 2, menu: some[1:2], until: 1, sells: true, floors: true, mends: true, sees: "mend"},
 		{name: "regrouped and backed up", together: first, regroupings: 2, versions: 2, menu: some[2:], until: 1, backups: true, sells: true, adjusts: true},
+		{name: "sourced", sources: eitherKey, versions: 2, until: 4, sees: "has given a part"},
+		{name: "sourced, floors and full disks", sources: eitherKey[:1], versions: 1, until: 1, floors: true, fullDisks: true},
+		{name: "sourced at home", sources: eitherKey, together: both, versions: 3, menu: some[:1], until: 9, sells: true},
+		{name: "sourced and regrouped", sources: eitherKey, together: first, regroupings: 2, versions: 2, until: 3},
+		{name: "sourced and backed up", sources: eitherKey[:1], versions: 1, until: 1, backups: true},
 	}...)
 	if *large {
 		instances = []instance{
@@ -52,7 +61,8 @@ func TestEveryStateIsSafeAndCanBeFinished(t *testing.T) {
 				t.Parallel()
 			}
 			for _, in.format = range []formats.Version{formats.V9, formats.V10, formats.V11} {
-				if hasLocalKeys := in.together != [keys]bool{} || in.regroupings > 0; in.format >= formats.V11 || !hasLocalKeys {
+				isOfFormat11 := in.together != [keys]bool{} || in.regroupings > 0 || in.sources != nil
+				if in.format >= formats.V11 || !isOfFormat11 {
 					explore(t, newModel(in))
 				}
 			}

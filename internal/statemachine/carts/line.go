@@ -51,6 +51,9 @@ type Write struct {
 	Checks bool
 	// Adopts says that the row has pinned Hold already, for a line that was embedded in the record.
 	Adopts bool
+	// UpTo says that the line is to hold as much of Hold as leaves Keep available. If that is less, it replies Insufficient.
+	UpTo bool
+	Keep int64
 	// IsFirstSale says that the cart has made no sale before this one, and is in no doubt.
 	IsFirstSale bool
 
@@ -100,6 +103,7 @@ func (r *Record) WriteTo(place int) Write {
 	}
 	w.Withdraws, w.Order, w.LostAfter = r.Erasing, r.order(it), r.LostAfter
 	w.Doubt, w.Checks, w.Adopts = r.Doubt, r.Checking, r.Adopting
+	w.UpTo, w.Keep = it.UpTo, it.Keep
 	if w.Sell != 0 {
 		w.SoldAt, w.IsFirstSale = r.SoldAt, r.WasPacked && !r.HasReceipts && r.Doubt == Doubt{} && r.LostAfter == 0
 	}
@@ -182,14 +186,23 @@ func (s *Shelf) take(w Write) Reply {
 			l.Held = min(w.Hold, s.Row.Embedded)
 			s.Row.Embedded -= l.Held
 		}
-		l.Time, l.Available = w.Step, 0
-		if l.Code = s.pin(w.Hold); l.Code == command.OK {
-			l.grant(w)
-		} else {
-			l.Available = s.Row.Available() + max(l.Held, 0)
-		}
+		s.hold(w)
 	}
 	return Reply{Code: l.Code, Available: l.Available}
+}
+
+// hold has the line take a write that is later than its own time, or refuse it.
+func (s *Shelf) hold(w Write) {
+	l, given := &s.Line, s.gives(w)
+	l.Time, l.Available = w.Step, 0
+	switch l.Code = s.pin(given); {
+	case l.Code != command.OK:
+		l.Available = s.Row.Available() + max(l.Held, 0)
+	case given != w.Hold:
+		l.Held, l.Code, l.Available = given, command.Insufficient, given
+	default:
+		l.grant(w)
+	}
 }
 
 // NeedsSales reports whether what w does can depend on a Shelf's Sales.

@@ -2,6 +2,7 @@ package carts
 
 import (
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -44,6 +45,7 @@ type Visit struct {
 
 	embedded int64 // what the line held at first, if it is embedded
 	isLoaded bool
+	hasGrown bool  // for the request's change
 	trial    Shelf // what After becomes if the step stands
 }
 
@@ -61,12 +63,13 @@ type Local struct {
 	note    Note
 }
 
-// Begin starts on a request, for a record that was stored at a step. wanted are the lines that the request may add.
+// Begin starts on a request, for a record that was stored at a step. q is nil unless the request is a caller's.
 // It decides whether the record is Embedded, and takes whatever step must come before the request itself.
-func (l *Local) Begin(r *Record, stored command.LogicalTime, wanted []command.Line, home Range, at Moment) {
+func (l *Local) Begin(r *Record, stored command.LogicalTime, q *Request, home Range, at Moment) {
 	l.Now, l.Visits, l.home, l.reached, l.change = at, l.Visits[:0], home, stored, r.Change
-	fitsHome := !slices.ContainsFunc(wanted, func(line command.Line) bool { return !home.Embeds(line.Key) }) &&
-		!slices.ContainsFunc(r.Items, func(it Item) bool { return !home.Embeds(it.Key) })
+	mayEmbed := !r.State.Ended() && (r.Embedded || len(r.Items) == 0)
+	fitsHome := mayEmbed && !slices.ContainsFunc(r.Items, func(it Item) bool { return !home.Embeds(it.Key) }) &&
+		!leavesHome(r, q, home)
 	switch {
 	case r.State.Ended():
 	case len(r.Items) == 0:
@@ -79,6 +82,17 @@ func (l *Local) Begin(r *Record, stored command.LogicalTime, wanted []command.Li
 		}
 	}
 	l.Advance(r)
+}
+
+// leavesHome reports whether a request may give a record a line that it cannot embed.
+func leavesHome(r *Record, q *Request, home Range) bool {
+	switch {
+	case q == nil || !q.Op.Grows():
+		return false
+	case q.Op == command.CartSource:
+		return !staysAtHome(r, q, home)
+	}
+	return slices.ContainsFunc(q.Lines, func(line command.Line) bool { return !home.Embeds(line.Key) })
 }
 
 // StoreLines makes a record that is Embedded an ordinary one. An open cart begins the step in which its keys adopt its
@@ -124,8 +138,13 @@ func (l *Local) Advance(r *Record) {
 		isUnsent := r.changing() && r.Change != l.change // no write of this change has left the range
 		hasDistant := l.try(r)
 		switch {
+		case r.Plan != "" && !r.Checking && l.note.hasOnlyShortages(): // those lines turn to their next keys at once
+			l.keep(r)
+			l.note.TooOld = l.note.TooOld || hasDistant // which have yet to be asked
+			l.takeOwnNote(r, isUnsent)
+			continue
 		case isUnsent && len(l.note.Refusals) > 0:
-			l.refuseUnsent(r)
+			l.takeOwnNote(r, isUnsent)
 			continue
 		case !l.note.Foregone() && !r.Embedded: // the driver will ask them all, and have the refusals remembered
 			return
@@ -166,26 +185,35 @@ func (l *Local) keep(r *Record) {
 	for i := range r.Items {
 		if it := &r.Items[i]; it.Owed && l.home.Contains(it.Key) {
 			v := l.visit(r, it)
+			v.hasGrown = v.hasGrown || r.changing() && v.trial.Line.Held != v.After.Line.Held
 			v.After, v.Write, it.Heard = v.trial, r.WriteTo(i), true
 		}
 	}
 }
 
-// refuseUnsent ends a change that a local line has refused. No line has grown, so none has to go back.
-func (l *Local) refuseUnsent(r *Record) {
-	if r.Take(&l.note, l.Now); r.Lost {
+// takeOwnNote is for a step in which a local line has refused. If that ends a change of which no write has left the range,
+// then only the lines that have grown here have to go back. Unless the change has a Plan, that is none.
+func (l *Local) takeOwnNote(r *Record, isUnsent bool) {
+	change := r.Change
+	r.Take(&l.note, l.Now)
+	if isRefused := !r.changing() && r.InForce != change; !isUnsent || !isRefused || r.Lost {
 		return
 	}
 	for i := range r.Items {
-		r.Items[i].Owed = false
+		place, isVisited := l.find(r.Items[i].Key)
+		r.Items[i].Owed = isVisited && l.Visits[place].hasGrown
 	}
-	r.Erasing = false
+	r.Erasing = r.Erasing && !r.Settled()
 	r.dropEmptyItems()
+}
+
+func (l *Local) find(key string) (place int, found bool) {
+	return sort.Find(len(l.Visits), func(i int) int { return strings.Compare(key, l.Visits[i].Key) })
 }
 
 // visit returns that of a local item's key, with its shelves. The pointer is valid until the next call.
 func (l *Local) visit(r *Record, it *Item) *Visit {
-	i, found := slices.BinarySearchFunc(l.Visits, it.Key, func(v Visit, key string) int { return strings.Compare(v.Key, key) })
+	i, found := l.find(it.Key)
 	if !found {
 		l.Visits = slices.Insert(l.Visits, i, Visit{Key: it.Key})
 	}

@@ -43,10 +43,11 @@ type instance struct {
 	sells, adjusts    bool
 	floors, fullDisks bool // a floor can rise, or a disk be full, at any moment
 	mends             bool
-	reuse             bool       // the name is used again once it is forgotten
-	together          [keys]bool // the keys that lie in the record's range at first
-	regroupings       int8       // how many splits and merges there may be
-	backups           bool       // the ranges are cut at one logical time, and go on from there
+	sources           []command.SourceLine // each is the one line of a CartSource, in place of the menu
+	reuse             bool                 // the name is used again once it is forgotten
+	together          [keys]bool           // the keys that lie in the record's range at first
+	regroupings       int8                 // how many splits and merges there may be
+	backups           bool                 // the ranges are cut at one logical time, and go on from there
 }
 
 // ranges is the replicated state, and beside it what the checks need to know.
@@ -66,30 +67,35 @@ type ranges struct {
 type line struct {
 	time, held, floor int8
 	code              command.Code
+	gave              int8 // with that code, to a write that asked for up to more
 	sold              int8
 	embedded          int8 // what the row has pinned for a line that it does not store
 	listed            int8 // the time of the sale that a split has told the key of
 }
 
 type write struct {
-	sent, grows, adopts bool
-	hold, sell, soldAt  int8
-	asked               int8
+	sent, grows, adopts, upTo bool
+	hold, sell, soldAt        int8
+	asked                     int8
 }
+
+// replies is a set of kinds of reply.
+type replies uint16
 
 // The kinds of reply. Each is shifted by afterCut if the time of its range had passed a backup's cut.
 const (
-	granted uint8 = 1 << iota
+	granted replies = 1 << iota
 	refused
 	tooOld
 	noSpace
-	afterCut = 4
+	gaveOne  // of the two units that a write asked for at most
+	afterCut = 5
 )
 
 type world struct {
 	ranges
 	writes  [maxTime][keys]write
-	replies [maxTime][keys]uint8
+	replies [maxTime][keys]replies
 
 	// Of a logical time, a backup needs only which side of the cut it lies on. The last is the record's range.
 	crossed  [keys + 1]bool
@@ -109,7 +115,7 @@ type model struct {
 	calls   []call
 	records []*carts.Record // each that has been seen, decoded
 	places  map[string]uint32
-	steps   [maxTime][keys][3]string // the names of deliveries, by the state of the shelf
+	steps   [maxTime][keys][4]string // the names of deliveries, by the state of the shelf
 	scratch carts.Record
 	local   carts.Local
 	soldOut [keys]bool // the local keys that can grant nothing to the present entry
@@ -122,6 +128,11 @@ func newModel(in instance) *model {
 	for version := int64(1); version <= in.versions; version++ {
 		for _, q := range in.menu {
 			m.addCall("RESERVE", command.CartReserve, version, q)
+		}
+		for _, line := range in.sources {
+			c := command.Command{Op: command.CartSource, N: version, M: 1, Value: string(command.AppendSourceLines(nil, line))}
+			q, _ := carts.NewRequest(&c, nil)
+			m.calls = append(m.calls, call{name: fmt.Sprintf("SOURCE version %d %+v", version, line), Request: q})
 		}
 		for _, q := range []quantities{{}, {1, 0}} {
 			m.addCall("COMMIT", command.CartCommit, version, q)
@@ -137,7 +148,7 @@ func newModel(in instance) *model {
 	}
 	for t := range maxTime {
 		for k := range keys {
-			for i, state := range []string{"", ", and has no stock", " on a full disk"} {
+			for i, state := range []string{"", ", and has no stock", " on a full disk", ", and has one unit"} {
 				m.steps[t][k][i] = fmt.Sprintf("key %d gets step %d%s", k, t, state)
 			}
 		}
@@ -161,7 +172,9 @@ func request(op command.Op, version int64, asked quantities) carts.Request {
 }
 
 // change applies one write to the record, which goes through its encoding, and sends what it then owes.
-func (m *model) change(w *world, apply func(*carts.Record, carts.Moment), wanted ...command.Line) {
+func (m *model) change(w *world, apply func(*carts.Record, carts.Moment)) { m.changeFor(w, nil, apply) }
+
+func (m *model) changeFor(w *world, q *carts.Request, apply func(*carts.Record, carts.Moment)) {
 	before, r := m.records[w.record], &m.scratch
 	items := append(r.Items[:0], before.Items...)
 	*r = *before
@@ -169,7 +182,7 @@ func (m *model) change(w *world, apply func(*carts.Record, carts.Moment), wanted
 	if at := (carts.Moment{Time: command.LogicalTime(w.clock + 1), Format: m.format}); m.format < formats.V11 {
 		apply(r, at)
 	} else {
-		m.local.Begin(r, r.Step, wanted, home{m, w}, at)
+		m.local.Begin(r, r.Step, q, home{m, w}, at)
 		apply(r, m.local.Now)
 		m.local.Advance(r)
 		for _, v := range m.local.Visits {
@@ -210,6 +223,9 @@ func (h home) Embeds(key string) bool { return h.Contains(key) }
 
 func (h home) Shelf(key string, _, _ bool) carts.Shelf {
 	k := int(key[0] - 'a')
+	if h.m.soldOut[k] && h.m.sources != nil && k == 0 && h.w.lines[k].held+h.w.lines[k].embedded == 0 {
+		return h.w.shelf(k, oneLeft, false)
+	}
 	if h.m.soldOut[k] {
 		return h.w.shelf(k, outOfStock, false)
 	}
@@ -238,7 +254,7 @@ func (m *model) send(w *world) {
 	for i, it := range r.Items {
 		if sent := r.WriteTo(i); it.Awaited() {
 			w.writes[sent.Step][keyOf(it)] = write{
-				sent: true, grows: r.Change.Number != 0, adopts: sent.Adopts,
+				sent: true, grows: r.Change.Number != 0, adopts: sent.Adopts, upTo: sent.UpTo,
 				hold: int8(sent.Hold), sell: int8(sent.Sell), soldAt: int8(sent.SoldAt), asked: int8(sent.Asked),
 			}
 		}
@@ -247,17 +263,13 @@ func (m *model) send(w *world) {
 
 func (m *model) run(w *world, place int) {
 	c := &m.calls[place]
-	var wanted []command.Line
-	if c.Op.Grows() {
-		wanted = c.Lines
-	}
 	wasSettled := m.records[w.record].Settled()
 	defer func() {
 		if wasSettled && w.local == [keys]bool{true, true} && !m.records[w.record].Settled() {
 			w.fault = tookTwoEntries
 		}
 	}()
-	m.change(w, func(r *carts.Record, at carts.Moment) {
+	m.changeFor(w, &c.Request, func(r *carts.Record, at carts.Moment) {
 		q, sold := c.Request, c.asked
 		if first := w.sales[q.N]; first != 0 && q.Op == command.CartSell {
 			q.Sale = m.calls[first].Digest
@@ -276,7 +288,7 @@ func (m *model) run(w *world, place int) {
 		if q.Op == command.CartSell {
 			w.sales[q.N] = uint8(place)
 		}
-	}, wanted...)
+	})
 }
 
 // The states in which a write can find a shelf.
@@ -284,6 +296,7 @@ const (
 	inStock = iota
 	outOfStock
 	diskFull
+	oneLeft
 )
 
 // deliver applies the write of time t to key k.
@@ -296,7 +309,7 @@ func (m *model) deliver(w *world, t int8, k, state int) {
 	after := before
 	reply := after.Take(carts.Write{
 		Step: command.LogicalTime(t), Hold: int64(sent.hold), Asked: int64(sent.asked),
-		Sell: int64(sent.sell), SoldAt: command.LogicalTime(sent.soldAt), Adopts: sent.adopts,
+		Sell: int64(sent.sell), SoldAt: command.LogicalTime(sent.soldAt), Adopts: sent.adopts, UpTo: sent.upTo,
 	})
 	w.store(k, &before, &after)
 	m.hear(w, t, k, reply)
@@ -313,6 +326,8 @@ func (w *world) shelf(k, state int, forCredit bool) carts.Shelf {
 		row.Count = math.MaxInt64 - incoming
 	} else if state == outOfStock {
 		row.Count = pinned
+	} else if state == oneLeft {
+		row.Count = pinned + 1
 	}
 	var sales carts.Sales
 	if l.listed != 0 {
@@ -320,7 +335,7 @@ func (w *world) shelf(k, state int, forCredit bool) carts.Shelf {
 	}
 	return carts.Shelf{
 		Sales: sales, Row: row, Floor: command.LogicalTime(l.floor), DiskFull: state == diskFull,
-		Line: carts.Line{Time: command.LogicalTime(l.time), Held: int64(l.held), Code: l.code},
+		Line: carts.Line{Time: command.LogicalTime(l.time), Held: int64(l.held), Code: l.code, Available: int64(l.gave)},
 	}
 }
 
@@ -329,6 +344,7 @@ func (w *world) store(k int, before, after *carts.Shelf) {
 	l, row := &w.lines[k], &after.Row
 	if !after.IsEmbedded {
 		l.time, l.held, l.code = int8(after.Line.Time), int8(after.Line.Held), after.Line.Code
+		l.gave = int8(min(after.Line.Available, after.Line.Held))
 	}
 	l.floor, l.embedded, l.sold = int8(after.Floor), int8(row.Embedded), l.sold+int8(before.Row.Count-row.Count)
 	if row.Pinned-row.Incoming != int64(l.held+l.embedded) || row.Held != row.Pinned || !row.CountsValid() {
@@ -346,6 +362,8 @@ func (m *model) hear(w *world, t int8, k int, reply carts.Reply) {
 		kind = granted
 	case reply.Code == command.NoSpace:
 		kind = noSpace
+	case w.writes[t][k].upTo && reply.Available == 1:
+		kind = gaveOne
 	}
 	// Of a step that is over, only a late yes matters. A deposed leader could answer its caller on it.
 	r := m.records[w.record]
@@ -360,12 +378,12 @@ func (m *model) hear(w *world, t int8, k int, reply carts.Reply) {
 
 func (l *line) forget() {
 	if l.held == 0 && l.time < l.floor {
-		l.time, l.code = 0, 0
+		l.time, l.code, l.gave = 0, 0, 0
 	}
 }
 
 // said returns the kinds of reply that a write has had, on either side of the cut.
-func (w *world) said(t command.LogicalTime, k int) uint8 {
+func (w *world) said(t command.LogicalTime, k int) replies {
 	return w.replies[t][k]&(1<<afterCut-1) | w.replies[t][k]>>afterCut
 }
 
@@ -453,7 +471,8 @@ func (m *model) eachStock(w *world, visit func()) {
 
 func (m *model) mend(w *world) {
 	if m.records[w.record].Embedded { // a key that no range has makes it store its lines
-		m.change(w, func(*carts.Record, carts.Moment) {}, command.Line{Key: "c"})
+		elsewhere := carts.Request{Command: &command.Command{Op: command.CartReserve}, Lines: []command.Line{{Key: "c"}}}
+		m.changeFor(w, &elsewhere, func(*carts.Record, carts.Moment) {})
 	}
 	m.change(w, func(r *carts.Record, at carts.Moment) {
 		r.StoreLines(at)
@@ -500,10 +519,10 @@ func (m *model) notes(w *world, done func(string)) {
 	}
 	m.change(w, func(r *carts.Record, at carts.Moment) { r.Take(&carts.Note{Step: r.Step - 1}, at) })
 	done("the note of an earlier step comes")
-	var choices [keys][]uint8
+	var choices [keys][]replies
 	for k := range keys {
 		if !w.writes[r.Step][k].sent {
-			choices[k] = []uint8{granted}
+			choices[k] = []replies{granted}
 		}
 		for kind := granted; kind != 0; kind <<= 1 {
 			if w.replies[r.Step][k]&kind != 0 {
@@ -518,15 +537,17 @@ func (m *model) notes(w *world, done func(string)) {
 				continue
 			}
 			m.eachStock(w, func() {
-				m.note(w, [keys]uint8{a, b})
+				m.note(w, [keys]replies{a, b})
 				done(noteName(kinds))
 			})
 		}
 	}
 }
 
-func noteName(kinds uint8) string {
+func noteName(kinds replies) string {
 	switch {
+	case kinds&gaveOne != 0:
+		return "note: a key has given a part"
 	case kinds&refused != 0:
 		return "note: the step is refused"
 	case kinds&noSpace != 0:
@@ -537,7 +558,7 @@ func noteName(kinds uint8) string {
 	return "note: the step is done"
 }
 
-func (m *model) note(w *world, kinds [keys]uint8) {
+func (m *model) note(w *world, kinds [keys]replies) {
 	r := m.records[w.record]
 	n := carts.Note{Step: r.Step}
 	for i, it := range r.Items {
@@ -550,6 +571,8 @@ func (m *model) note(w *world, kinds [keys]uint8) {
 		case !it.Awaited():
 		case kind == refused:
 			n.Add(i, carts.Reply{Code: command.Insufficient})
+		case kind == gaveOne:
+			n.Add(i, carts.Reply{Code: command.Insufficient, Available: 1})
 		case kind == noSpace:
 			n.Add(i, carts.Reply{Code: command.NoSpace})
 		default:
@@ -569,7 +592,7 @@ func (m *model) lineSteps(w *world, done func(string)) {
 				continue
 			}
 			for state, step := range m.steps[t][k] {
-				if state != diskFull || m.fullDisks {
+				if (state != diskFull || m.fullDisks) && (state != oneLeft || w.writes[t][k].upTo) {
 					m.deliver(w, t, k, state)
 					done(step)
 				}
@@ -611,7 +634,7 @@ func (m *model) check(w world) string {
 	}
 	w = world{ranges: w.ranges}
 	m.send(&w)
-	for _, expire := range []bool{false, false, false, true, true, true} {
+	for _, expire := range []bool{false, false, false, false, true, true, true} {
 		if expire && m.records[w.record].State == command.CartOpen {
 			m.change(&w, func(r *carts.Record, at carts.Moment) {
 				r.Expire(carts.Moment{Clock: math.MaxInt64, Time: at.Time})
@@ -650,6 +673,8 @@ func (m *model) safe(w *world) string {
 			return "a sale that has been decided cannot be made whole"
 		case abs(l.sold)+abs(l.held) < ordered+held:
 			return "a held cart lacks a line"
+		case m.sources != nil && r.Held("a")+r.Held("b") > m.sources[0].Quantity:
+			return "a cart has sourced more than it asked for"
 		}
 		for t := range command.LogicalTime(maxTime) {
 			if said := w.said(t, k); w.writes[t][k].grows && said&granted != 0 && said != granted {

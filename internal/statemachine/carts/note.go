@@ -47,6 +47,12 @@ func (n *Note) refusal(place int) Refusal {
 	return Refusal{}
 }
 
+// hasOnlyShortages reports whether some line has refused, and each that has lacked only stock.
+func (n *Note) hasOnlyShortages() bool {
+	isOther := func(r Refusal) bool { return r.Code != command.Insufficient }
+	return len(n.Refusals) > 0 && !slices.ContainsFunc(n.Refusals, isOther)
+}
+
 // code returns the answer to a change that was refused. What the caller must mend comes before what may pass.
 func (n *Note) code() command.Code {
 	codes := [...]command.Code{command.Conflict, command.WrongType, command.Overflow, command.Insufficient}
@@ -78,6 +84,8 @@ func (r *Record) Take(n *Note, at Moment) {
 	switch {
 	case isLost && r.State == command.CartOpen:
 		r.lose(at)
+	case r.Plan != "" && len(n.Refusals) > 0:
+		r.takeShortfalls(n, at)
 	case r.changing() && len(n.Refusals) > 0:
 		r.refuse(n, at)
 	case n.TooOld:
@@ -102,6 +110,7 @@ func (r *Record) grant(at Moment) {
 		it := &r.Items[i]
 		awaitsOutcome := r.tellsWant() && it.Want != 0
 		it.Held, it.Want, it.Owed = it.Want, 0, it.target() != it.Want || awaitsOutcome
+		it.UpTo, it.Keep = false, 0
 	}
 	if r.InForce.Number == 0 { // the ttl of a version that was refused does not count
 		r.Deadline = 0
@@ -109,7 +118,7 @@ func (r *Record) grant(at Moment) {
 	r.spend(r.Change, command.OK, "")
 	r.MayLackVersion, r.LacksVersion = false, false
 	r.Step, r.Deadline = at.Time, max(r.Deadline, r.ChangeDeadline)
-	r.Change, r.ChangeDeadline, r.Reserve = Version{}, 0, Version{}
+	r.Change, r.Plan, r.ChangeDeadline, r.Reserve = Version{}, "", 0, Version{}
 	if r.Adjustment {
 		r.noteReserve(at)
 		r.sellAll(at)
@@ -132,8 +141,13 @@ func (r *Record) refuse(n *Note, at Moment) {
 		}
 		it.Want, it.Owed = 0, it.Owed && refusal.Code == command.OK
 	}
+	r.giveUpChange(code, shortages, at)
+}
+
+// giveUpChange follows the choice of the lines that must go back.
+func (r *Record) giveUpChange(code command.Code, shortages []byte, at Moment) {
 	refused := r.Change
-	r.Step, r.Change, r.ChangeDeadline, r.Withdrawn = at.Time, Version{}, 0, code == command.NoSpace
+	r.Step, r.Change, r.Plan, r.ChangeDeadline, r.Withdrawn = at.Time, Version{}, "", 0, code == command.NoSpace
 	if r.Withdrawn {
 		r.Erasing = at.Format >= formats.V10 && !r.Settled()
 		return

@@ -3,6 +3,7 @@ package carts
 import (
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -36,6 +37,8 @@ type Record struct {
 	// exceeds that of Tried. ChangeDeadline is the deadline that it asks for.
 	Change         Version
 	ChangeDeadline time.Duration
+	// Plan is what is left to try of a change that chooses its keys; see source.go.
+	Plan string
 	// Withdrawn says that the last change met a full disk. It was undone, and its version was not spent.
 	Withdrawn bool
 	// Erasing says that the step which is owed undoes that change, and tells the lines so. Format 9 does not.
@@ -82,8 +85,9 @@ type Record struct {
 
 // Asker identifies a request, of which Larch may still send copies. The zero Asker is none.
 type Asker struct {
-	Token command.Token
-	Stamp ticks.Tick
+	Token   command.Token
+	Stamp   ticks.Tick
+	Sources bool // it is a CartSource, whose answer has the lines
 }
 
 // Version is a number that a caller gave a change, and a digest of that command's arguments.
@@ -102,6 +106,9 @@ type Item struct {
 	Owed bool  // the line is written to in the record's Step, whose note has yet to be taken
 	// Heard says that such a line is local, and has said yes already.
 	Heard bool
+	// UpTo says that the line is asked for as much of Want as its key can give, and still have Keep available.
+	UpTo bool
+	Keep int64
 }
 
 // target is what the line must hold at this step. While a change is undecided, that is enough for either outcome.
@@ -209,14 +216,14 @@ func (r *Record) end(state command.CartState, at Moment) {
 	for i := range r.Items {
 		it := &r.Items[i]
 		asked, wanted := asksLines && it.Owed, it.Want
-		it.Owed = it.Owed || it.Held != 0 // a line that is being added may have been granted, or may yet be
-		it.Held, it.Want = 0, 0
+		it.Owed = it.Owed || it.Held != 0 || it.Want != 0 // a line that is being added may have been granted, or may yet be
+		it.Held, it.Want, it.UpTo, it.Keep = 0, 0, false, 0
 		if asked {
 			it.Want = wanted
 		}
 	}
 	r.State, r.Step, r.Erasing, r.Claims = state, at.Time, false, Claims{}
-	r.Change, r.Deadline, r.ChangeDeadline = Version{}, 0, 0
+	r.Change, r.Plan, r.Deadline, r.ChangeDeadline = Version{}, "", 0, 0
 }
 
 // decideCutShort settles the change that the ending cut short, if that is still open.
@@ -258,7 +265,7 @@ func (r *Record) Held(key string) int64 {
 }
 
 func (r *Record) find(key string) (place int, found bool) {
-	return slices.BinarySearchFunc(r.Items, key, func(it Item, key string) int { return strings.Compare(it.Key, key) })
+	return sort.Find(len(r.Items), func(i int) int { return strings.Compare(key, r.Items[i].Key) })
 }
 
 // item returns the item of a key, which it adds if need be. The pointer is valid until the next is added.
@@ -301,7 +308,8 @@ func (r *Record) Check() error {
 		ascends := i == 0 || r.Items[i-1].Key < it.Key
 		mayWant := r.changing() || r.State.Ended() && it.Owed
 		heldAfterEnd, wantedByNobody := it.Held != 0 && r.State != command.CartOpen, it.Want != 0 && !mayWant
-		if !ascends || heldAfterEnd || wantedByNobody {
+		askedByNoPlan := it.UpTo && (r.Plan == "" || !it.Owed)
+		if !ascends || heldAfterEnd || wantedByNobody || askedByNoPlan {
 			return fmt.Errorf("item %d does not fit its cart: %+v", i, *r)
 		}
 	}

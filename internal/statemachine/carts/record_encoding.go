@@ -26,7 +26,7 @@ const (
 const (
 	stateBits, isEmbedded, isAdopting, isPacked = 0x07, 0x08, 0x10, 0x20
 
-	isOwed, isHeard, hasHeld, hasWant, hasSell, hasDigits = 1, 2, 4, 8, 16, 32
+	isOwed, isHeard, hasHeld, hasWant, hasSell, hasDigits, isUpTo = 1, 2, 4, 8, 16, 32, 64
 )
 
 // The flags with which the packed form says which parts it has. Most records have few of them.
@@ -36,6 +36,8 @@ const (
 	hasRefusal
 	hasChange
 	isWithdrawn
+	hasPlan
+	askerSources
 )
 
 // The flags that follow the time of a doubt. Format 10 has only the first.
@@ -121,7 +123,8 @@ func (r *Record) flags() (flags byte) {
 // Append encodes the record of a name, as a range of that format stores it. An ended record is kept for the id window,
 // so it leaves out what only an open one has.
 func (r *Record) Append(b []byte, name string, format formats.Version) []byte {
-	flags, packs := r.flags(), format >= formats.V11
+	flags := r.flags()
+	packs := format >= formats.V11 || r.WasPacked // a restore can give a range later records than its format
 	head := byte(r.State) | flagIf(r.Embedded, isEmbedded) | flagIf(r.Adopting, isAdopting) | flagIf(packs, isPacked)
 	if b = append(b, head, flags); flags&hasAsker != 0 {
 		b = wire.Uint(wire.Uint(wire.Fixed(b, r.Asker.Token.Sender), r.Asker.Token.Serial), r.Asker.Stamp)
@@ -176,7 +179,8 @@ func (r *Record) appendPackedFields(b []byte) []byte {
 	isOpen := r.State == command.CartOpen
 	parts := flagIf(r.SoldAt != 0, hasSoldAt) | flagIf(r.Tried != r.InForce, hasOtherTried) |
 		flagIf(r.Refusal != command.OK || r.Shortages != "", hasRefusal) |
-		flagIf(isOpen && (r.changing() || r.ChangeDeadline != 0), hasChange) | flagIf(isOpen && r.Withdrawn, isWithdrawn)
+		flagIf(isOpen && (r.changing() || r.ChangeDeadline != 0), hasChange) | flagIf(isOpen && r.Withdrawn, isWithdrawn) |
+		flagIf(r.Plan != "", hasPlan) | flagIf(isOpen && r.Asker.Sources, askerSources)
 	if b = r.InForce.append(wire.Int(append(b, parts), r.Step)); isOpen {
 		b = wire.Int(b, r.Deadline.Milliseconds())
 	}
@@ -191,6 +195,9 @@ func (r *Record) appendPackedFields(b []byte) []byte {
 	}
 	if parts&hasChange != 0 {
 		b = wire.Int(r.Change.append(b), r.ChangeDeadline.Milliseconds())
+	}
+	if parts&hasPlan != 0 {
+		b = wire.Bytes(b, r.Plan)
 	}
 	return b
 }
@@ -213,6 +220,9 @@ func (r *Record) readPackedFields(in *wire.Reader) {
 	if parts&hasChange != 0 {
 		r.Change, r.ChangeDeadline = readVersion(in), readMillis(in)
 	}
+	if r.Asker.Sources = parts&askerSources != 0; parts&hasPlan != 0 {
+		r.Plan = in.Text()
+	}
 }
 
 // appendPackedItems gives of each key only what follows the prefix that it shares with the key before, or for the first
@@ -226,7 +236,7 @@ func (r *Record) appendPackedItems(b []byte, name string) []byte {
 		}
 		text, digits, number := cutNumber(it.Key[shared:])
 		b, previous = wire.Bytes(wire.Len(b, shared), text), it.Key
-		b = append(b, flagIf(it.Owed, isOwed)|flagIf(it.Heard, isHeard)|flagIf(digits != 0, hasDigits)|
+		b = append(b, flagIf(it.Owed, isOwed)|flagIf(it.Heard, isHeard)|flagIf(digits != 0, hasDigits)|flagIf(it.UpTo, isUpTo)|
 			flagIf(it.Held != 0, hasHeld)|flagIf(it.Want != 0, hasWant)|flagIf(it.Sell != 0, hasSell))
 		if digits != 0 {
 			b = wire.Uint(append(b, byte(digits)), number)
@@ -235,6 +245,9 @@ func (r *Record) appendPackedItems(b []byte, name string) []byte {
 			if quantity != 0 {
 				b = wire.Int(b, quantity)
 			}
+		}
+		if it.UpTo {
+			b = wire.Int(b, it.Keep)
 		}
 	}
 	return b
@@ -282,6 +295,9 @@ func (r *Record) readPackedItems(in *wire.Reader, name string, keys []byte) []by
 		if flags&hasSell != 0 {
 			it.Sell = in.Int()
 		}
+		if it.UpTo = flags&isUpTo != 0; it.UpTo {
+			it.Keep = in.Int()
+		}
 		r.Items, previous = append(r.Items, it), it.Key
 	}
 	return keys
@@ -309,7 +325,7 @@ func (r *Record) decode(keys []byte, name, data string) ([]byte, error) {
 		in.Fail()
 	}
 	if flags&hasAsker != 0 {
-		r.Asker = Asker{command.Token{Sender: in.Fixed(), Serial: in.Uint()}, ticks.Tick(in.Uint())}
+		r.Asker = Asker{Token: command.Token{Sender: in.Fixed(), Serial: in.Uint()}, Stamp: ticks.Tick(in.Uint())}
 	}
 	if flags&hasClaims != 0 {
 		r.Claims.read(&in)

@@ -1,0 +1,168 @@
+package carts
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/statemachine/rules"
+)
+
+// This file has a change choose its keys, for a CartSource.
+//
+// Such a change may take several steps. In each, every line of the command that is not yet full asks one key for as much
+// as that can give of what the line still needs. A key that gives less holds what it gave, and remembers that answer
+// as it would a refusal. The write still says what the line must hold at most, and not by how much to grow, so no late
+// or repeated copy takes twice. If every key gives all, the step is an ordinary one, and its note grants the change.
+//
+// The record's Plan is the command's lines. Each has become a count of the keys that it has left behind, which names them
+// in a refusal, and those that remain. The first of those is being asked, and its item's Want is what the line needs.
+//
+// Invariant: a line that has run out of keys has its minimum. So if all the keys of a step say yes, the change is granted.
+
+// planLine is one line of a Plan.
+type planLine struct {
+	command.SourceLine     // with the keys that remain, or none if it is done
+	first, passed      int // the index of its first key among the command's NamedKeys, and how many it has left behind
+}
+
+func (l *planLine) append(b []byte) []byte {
+	return wire.Bytes(wire.Len(wire.Len(b, l.first), l.passed), command.AppendSourceLines(nil, l.SourceLine))
+}
+
+// plan decodes the lines that are not done.
+func (r *Record) plan() (lines []planLine) {
+	for in := wire.ReadString(r.Plan); in.More(); {
+		line := planLine{first: int(in.Uint()), passed: int(in.Uint())}
+		for _, l := range command.SourceLines(in.Text()) {
+			if l.Keys = slices.Clone(l.Keys); len(l.Keys) > 0 {
+				line.SourceLine = l
+				lines = append(lines, line)
+			}
+		}
+	}
+	return lines
+}
+
+// beginPlan has each of a command's lines turn to its first key.
+func (r *Record) beginPlan(encoded string) {
+	var plan []byte
+	named := 0
+	for _, l := range command.SourceLines(encoded) {
+		if line := (planLine{SourceLine: l, first: named}); r.ask(&line, l.Quantity) {
+			plan = line.append(plan)
+		}
+		named += len(l.Keys)
+	}
+	r.Plan = wire.View(plan)
+}
+
+// ask has a line want some units of its first remaining key. It reports false if the cart holds those already.
+func (r *Record) ask(l *planLine, need int64) (isAsked bool) {
+	it := r.item(l.Keys[0])
+	if it.Want = need; it.Held >= need {
+		return false
+	}
+	it.UpTo, it.Keep, it.Owed = true, l.Keep, true
+	return true
+}
+
+// takeShortfalls ends a step of a Plan in which some key has not given all. If the note is TooOld, the keys that have
+// not refused are asked again.
+func (r *Record) takeShortfalls(n *Note, at Moment) {
+	lines := r.plan()
+	refusals := make([]Refusal, len(lines)) // found first, since new items move the others
+	for i, l := range lines {
+		place, _ := r.find(l.Keys[0])
+		refusals[i] = n.refusal(place)
+	}
+	for i := range r.Items { // a check after a recovery has asked other lines too
+		r.Items[i].Owed = r.Items[i].Owed && n.TooOld
+	}
+
+	var plan, shortages []byte
+	code := command.OK
+	for i := range lines {
+		l, refusal := &lines[i], refusals[i]
+		it := r.item(l.Keys[0])
+		if refusal.Code == command.OK && n.TooOld {
+			plan = l.append(plan)
+			continue
+		}
+		it.UpTo, it.Keep, it.Owed = false, 0, false
+		switch refusal.Code {
+		case command.OK:
+		case command.Insufficient:
+			need := it.Want - min(max(refusal.Available, 0), it.Want)
+			it.Want -= need
+			if l.Keys, l.passed = l.Keys[1:], l.passed+1; len(l.Keys) > 0 && need > 0 && r.ask(l, need) {
+				plan = l.append(plan)
+			} else if got := l.Quantity - need; len(l.Keys) == 0 && got < l.Min && code != command.WrongType {
+				code, shortages = command.Insufficient, command.AppendShortage(shortages, l.first, got)
+			}
+		case command.NoSpace:
+			it.Want, code = 0, cmp.Or(code, command.NoSpace)
+		default: // what the caller must mend comes before what may pass
+			if it.Want = 0; code != command.WrongType {
+				code, shortages = command.WrongType, nil
+			}
+			shortages = command.AppendShortage(shortages, l.first+l.passed, 0)
+		}
+	}
+	r.Plan, r.Step = wire.View(plan), at.Time
+	switch {
+	case code != command.OK:
+		r.refusePlan(code, shortages, n.TooOld, at)
+	case r.Settled():
+		r.grant(at)
+	}
+}
+
+// refusePlan has the keys go back that have given units. Those that the plan was about to ask have been sent nothing,
+// unless they are being asked again.
+func (r *Record) refusePlan(code command.Code, shortages []byte, asksAgain bool, at Moment) {
+	for i := range r.Items {
+		it := &r.Items[i]
+		it.Owed = grows(it.Held, it.Want) && (!it.UpTo || asksAgain)
+		it.Want, it.UpTo, it.Keep = 0, false, 0
+	}
+	r.giveUpChange(code, shortages, at)
+}
+
+// withAllocation gives the answer to a CartSource that was granted the lines that the cart holds.
+func (r *Record) withAllocation(result command.Result) command.Result {
+	if result.Code != command.OK {
+		return result
+	}
+	var lines []byte
+	for _, it := range r.Items {
+		lines = command.AppendLines(lines, command.Line{Key: it.Key, Quantity: it.Held})
+	}
+	return command.Result{Value: wire.View(lines)}
+}
+
+// gives returns how much of what a write asks for the line is to hold. Units that it holds already are not taken anew.
+func (s *Shelf) gives(w Write) int64 {
+	if !w.UpTo || s.Row.Kind == rules.Plain {
+		return w.Hold
+	}
+	return min(w.Hold, max(s.Line.Held, 0)+max(s.Row.Available()-w.Keep, 0))
+}
+
+// staysAtHome reports whether a CartSource will be decided without a key on which the record cannot embed a line.
+func staysAtHome(r *Record, q *Request, home Range) bool {
+	isAway := func(key string) bool { return !home.Embeds(key) }
+	for _, l := range command.SourceLines(q.Value) {
+		away, need := slices.IndexFunc(l.Keys, isAway), l.Quantity
+		for i := 0; i < away && need > 0; i++ {
+			shelf := home.Shelf(l.Keys[i], false, false)
+			shelf.embed(r.Held(l.Keys[i]))
+			need -= shelf.gives(Write{Hold: need, UpTo: true, Keep: l.Keep})
+		}
+		if away >= 0 && need > 0 {
+			return false
+		}
+	}
+	return true
+}
