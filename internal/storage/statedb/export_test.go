@@ -8,3 +8,9 @@ func (r *Range) Shape(t Tree) (bytes int64, runs int) {
 	}
 	return sum(layers).bytes, runs
 }
+
+// MoveHistoryTo gives another range the changes that have yet to be saved. The other must have none.
+func (r *Range) MoveHistoryTo(other *Range) {
+	from, to := &r.trees[History].memtable, &other.trees[History].memtable
+	*from, *to = *to, *from
+}

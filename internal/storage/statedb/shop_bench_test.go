@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -118,10 +119,15 @@ func (a *aisle) popularKey() string {
 	return a.key(int(rank*rowsPerRange/products) * scatter % rowsPerRange)
 }
 
-// request gives a command an id like the Go client's.
-func (a *aisle) request(key string, c command.Command) command.Request {
+// randomID returns an id like the Go client's.
+func (a *aisle) randomID() string {
 	bits := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, a.random.Uint64()), a.random.Uint64())
-	c.ID = base64.RawURLEncoding.EncodeToString(bits)
+	return base64.RawURLEncoding.EncodeToString(bits)
+}
+
+// request gives a command a new id.
+func (a *aisle) request(key string, c command.Command) command.Request {
+	c.ID = a.randomID()
 	return command.Request{Key: key, Commands: []command.Command{c}}
 }
 
@@ -145,18 +151,28 @@ func (a *aisle) trade(b *testing.B, second int) int {
 			}
 		}
 	}
-	for i := range entriesPerSecond {
-		var calls []*command.Call
-		for _, request := range due[i*len(due)/entriesPerSecond : (i+1)*len(due)/entriesPerSecond] {
-			request.Stamp = ticks.First
-			calls = append(calls, &command.Call{Request: request})
-		}
-		if len(calls) > 0 {
-			const gap = time.Second / entriesPerSecond
-			a.apply(b, time.Duration(second)*time.Second+time.Duration(i)*gap+time.Duration(a.random.Int64N(int64(gap))), calls)
-		}
+	for calls, now := range a.entries(second, due) {
+		a.apply(b, now, calls)
 	}
 	return len(due)
+}
+
+// entries divides one second's writes among entries, and yields each with its time.
+func (a *aisle) entries(second int, due []command.Request) iter.Seq2[[]*command.Call, time.Duration] {
+	const gap = time.Second / entriesPerSecond
+	return func(yield func([]*command.Call, time.Duration) bool) {
+		for i := range entriesPerSecond {
+			var calls []*command.Call
+			for _, request := range due[i*len(due)/entriesPerSecond : (i+1)*len(due)/entriesPerSecond] {
+				request.Stamp = ticks.First
+				calls = append(calls, &command.Call{Request: request})
+			}
+			start := time.Duration(second)*time.Second + time.Duration(i)*gap
+			if len(calls) > 0 && !yield(calls, start+time.Duration(a.random.Int64N(int64(gap)))) {
+				return
+			}
+		}
+	}
 }
 
 func (a *aisle) apply(b *testing.B, now time.Duration, calls []*command.Call) {
@@ -225,12 +241,16 @@ type benchStore struct {
 }
 
 func newBenchStore(b *testing.B) *benchStore {
+	return newBenchStoreOf(b, shopMemoryBytes*int64(len(writeRates))/shopRanges)
+}
+
+func newBenchStoreOf(b *testing.B, memoryBytes int64) *benchStore {
 	s := &benchStore{b: b}
 	s.fs.FS = vfs.Default
 	var err error
 	s.Store, err = statedb.Open(statedb.Config{
 		FS: &s.fs, Dir: b.TempDir(), Logger: slog.New(slog.DiscardHandler),
-		MemoryBytes: shopMemoryBytes * int64(len(writeRates)) / shopRanges, IndexBytes: 64 << 20,
+		MemoryBytes: memoryBytes, IndexBytes: 64 << 20,
 	})
 	check(b, err)
 	b.Cleanup(func() { check(b, s.Close()) })
