@@ -53,7 +53,7 @@ func (m *Machine) record(key string) {
 	switch {
 	case !m.trees.Touched():
 	case m.history.on:
-		c.Key, c.Time = key, m.meta.Logical
+		c.Key, c.Time, c.Format = key, m.meta.Logical, m.meta.Format
 		m.trees.Record(c)
 	default:
 		m.skipRecord()

@@ -3,11 +3,14 @@ package statedb
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/invariants"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/page"
 )
 
 // Change is all that one write did to one key, in every tree. Range.Put notes each pair, and Range.Record makes a Change
@@ -25,6 +28,9 @@ type Change struct {
 	OnHandDelta, HeldDelta, ShortfallDelta int64
 	// Creates says that the key had no stock record before the event. Only format 11 and later say so.
 	Creates bool
+
+	// Format is that of the range, and tells Record how to encode the change. DecodeChange does not set it.
+	Format formats.Version
 
 	label string // see below
 	puts  string // encoded
@@ -48,8 +54,14 @@ const (
 	datedApart   = 0xc0 // the timestamp's distance from the change's Clock follows
 )
 
-// createsBit, in the byte of a Change's Kind, stands for Creates.
-const createsBit = 0x80
+// These bits lie in the byte of a Change's Kind. Only format 11 and later set them.
+const (
+	createsBit = 0x80 // stands for Creates
+	// folderBit says that the label comes in two parts. Only its last segment comes first, and packs as an id does. Its
+	// folder, which is all up to the last slash, follows the kind. There it costs almost nothing, since most changes of a
+	// page have the same. A folder is given as the length of the prefix that it shares with the key, and then its rest.
+	folderBit = 0x40
+)
 
 // touch is the place of a pair that has been put since the last Record.
 type touch struct {
@@ -106,7 +118,13 @@ func (c *Change) appendFields(b []byte, label string) []byte {
 	if c.Creates {
 		kind |= createsBit
 	}
-	b = append(wire.Bytes(b, label), kind)
+	if end := strings.LastIndexByte(label, '/') + 1; end > 0 && c.Format >= formats.V11 {
+		shared := page.Shared(wire.ViewBytes(label[:end]), wire.ViewBytes(c.Key))
+		b = append(wire.Bytes(b, label[end:]), kind|folderBit)
+		b = wire.Bytes(wire.Len(b, shared), label[shared:end])
+	} else {
+		b = append(wire.Bytes(b, label), kind)
+	}
 	b = wire.Int(wire.Int(b, c.WallMillis-millis), c.Clock.Milliseconds()-millis) // the three run alike
 	if c.Kind != command.NoEvent {
 		b = wire.Int(wire.Int(wire.Int(b, c.OnHandDelta), c.HeldDelta), c.ShortfallDelta)
@@ -168,7 +186,14 @@ func DecodeChange(item command.Item) (Change, error) {
 	r := wire.ReadString(item.Value)
 	c := Change{Key: item.Key, Time: command.LogicalTime(item.N), label: r.Text()}
 	kind := r.Byte()
-	c.Kind, c.Creates = command.EventKind(kind&^createsBit), kind&createsBit != 0
+	c.Kind, c.Creates = command.EventKind(kind&^(createsBit|folderBit)), kind&createsBit != 0
+	if kind&folderBit != 0 {
+		shared := r.Uint()
+		if shared > uint64(len(c.Key)) {
+			return c, wire.ErrMalformed
+		}
+		c.label = c.Key[:shared] + r.Text() + c.label
+	}
 	millis := c.Time.Duration().Milliseconds()
 	c.WallMillis, c.Clock = millis+r.Int(), time.Duration(millis+r.Int())*time.Millisecond
 	if c.Kind != command.NoEvent {
