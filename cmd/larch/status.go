@@ -56,6 +56,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		printNodes(s.Nodes)
 		fmt.Fprintf(stdout, "\n%d of %s live. %s: %d unavailable, %d under-replicated.\n",
 			s.Live(), plural(len(s.Nodes), "node"), plural(s.Ranges, "range"), s.Unavailable, s.UnderReplicated)
+		printHistory(s.History)
 		if s.Resizing > 0 {
 			fmt.Fprintf(stdout, "Each range is to have %s: done for %d, with %d to go.\n",
 				plural(s.Replicas, "replica"), s.Ranges-s.Resizing, s.Resizing)
@@ -71,6 +72,17 @@ func (c *statusCmd) Run(ctx context.Context) error {
 			slices.DeleteFunc(s.Troubled, func(t adminclient.Trouble) bool { return t.Unavailable }))
 		printTroubles(worstFirst, c.limit())
 	})
+}
+
+func printHistory(h *adminclient.History) {
+	switch {
+	case h == nil:
+	case h.Window == 0:
+		fmt.Fprintln(stdout, "The history is off.")
+	default:
+		fmt.Fprintf(stdout, "The history reaches back %v of its window of %v, and takes up to %s on a node.\n",
+			h.Kept, h.Window, byteSize(h.MostBytes))
+	}
 }
 
 func printNodes(nodes []adminclient.NodeStatus) {

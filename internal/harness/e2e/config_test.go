@@ -97,8 +97,8 @@ func TestStatusWarnsBeforeIDsOutgrowTheDiskAndAShorterWindowFreesAFullOne(t *tes
 
 	must(t, os.WriteFile(free, fmt.Append(nil, 1<<30+20<<20), 0o600)) // the reserve, and a little
 	eventually(t, func() error {
-		if s := deliver(); len(s.Warnings) == 0 {
-			return fmt.Errorf("there is no warning: %+v", s)
+		if s := deliver(); !strings.Contains(fmt.Sprint(s.Warnings), "the ids will outgrow") {
+			return fmt.Errorf("there is no warning about the ids: %+v", s)
 		}
 		return nil
 	})

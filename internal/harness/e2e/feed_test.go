@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +16,7 @@ import (
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -227,5 +231,39 @@ func TestStartingTheFeedAndReadingAHistoryByGRPC(t *testing.T) {
 		if want, got := refusal[0], refusal[1]; !strings.Contains(got, want) {
 			t.Errorf("got %q, not %q", got, want)
 		}
+	}
+}
+
+func TestOneRangeKeepsAsMuchHistoryAsTheDiskAllowsAndStatusSaysHowMuch(t *testing.T) {
+	t.Parallel()
+	const values, valueBytes = 300, 1 << 20
+	free := filepath.Join(t.TempDir(), "free")
+	must(t, os.WriteFile(free, fmt.Append(nil, 100<<30), 0o600))
+	c := start(t, devcluster.Config{Nodes: 1, Flags: []string{"--tune", "free-bytes-file=" + free}})
+	cursor := c.send("FEED.START", "", "")
+	c.script("STOCK.ADD sku 5 delivery -> 5")
+	for i := range values {
+		c.await(fmt.Sprint("SET banner ", i, strings.Repeat("x", valueBytes-10)), "OK")
+	}
+	var first time.Duration
+	c.awaitStatus("the whole history, for some seconds", func(s adminclient.Status) bool {
+		if s.History.MostBytes < (values-1)*valueBytes {
+			return false
+		}
+		first = cmp.Or(first, s.History.Kept)
+		return s.History.Kept >= first+3*time.Second && s.Nodes[0].HistoryBytes == s.History.MostBytes
+	})
+	if events := c.send("FEED.READ", cursor, "WAIT", 5000); !strings.Contains(events, "delivery") {
+		t.Errorf("the feed gives %s", events)
+	}
+	if shown := c.verb("status").prints("of its window of 1h0m0s"); strings.Contains(shown.stdout, "WARNING") {
+		t.Errorf("with room to spare, status says:\n%s", shown.stdout)
+	}
+
+	must(t, os.WriteFile(free, fmt.Append(nil, 3<<29), 0o600)) // less than twice the reserve
+	c.awaitStatus("no history", func(s adminclient.Status) bool { return s.History.MostBytes == 0 })
+	c.verb("status").prints("WARNING: On n1, there is room for as little as 0s of history")
+	if events := c.send("FEED.READ", cursor); !strings.Contains(events, "TRIMMED") {
+		t.Errorf("without room, the feed gives %s", events)
 	}
 }

@@ -57,6 +57,7 @@ type applier struct {
 	agenda       atomic.Pointer[dedup.Agenda]
 	// untrimmedFrom is the earliest logical time that the history may have, or zero if it has nothing.
 	untrimmedFrom atomic.Int64
+	trimmed       atomic.Int64 // the logical time after which the history is complete for all keys
 }
 
 // job is one of: committed entries, a read that needs the machine, a task, a message about saves, or an alarm.
@@ -309,6 +310,7 @@ func (a *applier) showProgress() {
 		a.agenda.Store(new(agenda))
 	}
 	a.untrimmedFrom.Store(int64(a.machine.UntrimmedFrom()))
+	a.trimmed.Store(int64(a.machine.Trimmed()))
 	a.group.host.cfg.Ticks.Hear(meta.Ticks)
 	a.group.host.cfg.Clock.Observe(time.Duration(meta.Logical) * time.Microsecond) // so that it goes on after a restart
 }

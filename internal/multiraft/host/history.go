@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// maxRangeHistoryBytes bounds what the history adds to a range's snapshots and checksums.
-	maxRangeHistoryBytes = 256 << 20
 	// historyShare is one in how many bytes the histories may take, of those that nothing else on the disk needs.
 	// The others are for their merges, and for whatever is written while trimmed files wait to be deleted.
 	historyShare = 4
@@ -43,6 +41,8 @@ type historyBudget struct {
 	room  atomic.Int64 // see health.State.HistoryRoom
 	// leastRoom is the least of that and of the room in each range that is led here. Zero is room for all.
 	leastRoom atomic.Int64
+	// leastKept is how far back the histories of all the ranges that are led here are complete.
+	leastKept atomic.Int64
 
 	// These belong to review.
 	largeBytes               int64
@@ -87,12 +87,13 @@ func (b *historyBudget) review() {
 	if h.windowWithin(room) < h.cfg.HistoryWindow() {
 		h.cfg.Observer.Event(observe.HistoryShortened, 0)
 	}
-	least := cmp.Or(room, unlimited)
+	least, kept := cmp.Or(room, unlimited), unlimited
 	for _, g := range h.ranges.all() {
-		g.reviewHistory(now)
+		kept = min(kept, g.reviewHistory(now))
 		least = min(least, cmp.Or(time.Duration(g.historyRoom.Load()), unlimited))
 	}
 	b.leastRoom.Store(int64(least))
+	b.leastKept.Store(int64(kept))
 }
 
 // historyBudgetBytes returns how large a node's histories may be, given how large they are.
@@ -150,20 +151,17 @@ func roomAmong(d *keyspace.Descriptor, roomOn func(keyspace.NodeID) (room time.D
 
 // reviewHistory limits the range's window to the room that there is. Only an entry can trim, so it has an idle leader
 // make one whenever a quarter of the window is overdue, or a second of it if room is short.
-func (g *group) reviewHistory(now time.Duration) {
+//
+// It returns how far back the history is complete, which is unlimited unless this node leads the range.
+func (g *group) reviewHistory(now time.Duration) (kept time.Duration) {
 	h, a := g.host, &g.applier
-	shared := a.shared.Load()
-	if shared == nil || g.leaderNode() != h.self.Node {
+	if a.shared.Load() == nil || g.leaderNode() != h.self.Node {
 		g.historyRoom.Store(0)
-		return
+		return unlimited
 	}
 	room := roomAmong(g.desc.Load(), h.history.roomOn)
 	if h.cfg.Runtime.Now() < time.Duration(g.shedHistoryUntil.Load()) {
 		room = noRoom
-	}
-	if shared.HistoryBytes() > maxRangeHistoryBytes {
-		space := shared.HistorySpace()
-		room = min(room, space.Fits(maxRangeHistoryBytes, now))
 	}
 	g.historyRoom.Store(int64(max(room, noRoom)))
 	window, from := g.HistoryWindow(), a.untrimmedFrom.Load()
@@ -174,6 +172,7 @@ func (g *group) reviewHistory(now time.Duration) {
 	if from != 0 && now > command.LogicalTime(from).Duration()+window+overdue {
 		g.do((*replica.Replica).TellTime)
 	}
+	return max(0, now-command.LogicalTime(a.trimmed.Load()).Duration())
 }
 
 // shedHistory has the range do without its history for long enough to offer a snapshot again.
@@ -195,15 +194,24 @@ func (h *Host) windowWithin(room time.Duration) time.Duration {
 	return room.Truncate(time.Second)
 }
 
+// HistoryWindow returns the cluster's window, as far as the node has heard.
+func (h *Host) HistoryWindow() time.Duration { return h.cfg.HistoryWindow() }
+
 // History returns the disk space of the node's histories, and how much of the cluster's window it has room for.
 func (h *Host) History() (bytes int64, window time.Duration) {
 	return h.history.bytes.Load(), h.windowWithin(time.Duration(h.history.room.Load()))
 }
 
 // ShortestHistory returns the least window that the node, or any range that it leads, has room for. A range's is also
-// limited by its other members' disks, and by maxRangeHistoryBytes.
+// limited by its other members' disks.
 func (h *Host) ShortestHistory() time.Duration {
 	return h.windowWithin(time.Duration(h.history.leastRoom.Load()))
+}
+
+// KeptHistory returns how far back a reader can go in every range that the node leads, up to the cluster's window. That
+// is less than ShortestHistory in a young cluster, and for a while after anything has trimmed the history.
+func (h *Host) KeptHistory() time.Duration {
+	return min(time.Duration(h.history.leastKept.Load()), h.cfg.HistoryWindow()).Truncate(time.Second)
 }
 
 // openHistory begins a read of the history that came at a local time. It reports whether another worker will finish

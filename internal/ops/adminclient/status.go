@@ -21,7 +21,8 @@ const furtherLooks = 4
 type Status struct {
 	Cluster         string        `json:"cluster"`
 	IDWindow        time.Duration `json:"id_window_ns"`
-	Format          int           `json:"format"` // which larch upgrade finalize raises
+	History         *History      `json:"history"` // nil if no node reports it
+	Format          int           `json:"format"`  // which larch upgrade finalize raises
 	Nodes           []NodeStatus  `json:"nodes"`
 	Ranges          int           `json:"ranges"`
 	Replicas        int           `json:"replicas"` // that each range should have
@@ -52,7 +53,8 @@ type NodeStatus struct {
 	Leaders       int     `json:"leaders"`
 	LogBytes      int64   `json:"log_bytes"`
 	StateBytes    int64   `json:"state_bytes"`
-	IDBytes       int64   `json:"id_bytes"` // of StateBytes
+	IDBytes       int64   `json:"id_bytes"`      // of StateBytes
+	HistoryBytes  int64   `json:"history_bytes"` // likewise
 	DiskFreeBytes int64   `json:"disk_free_bytes"`
 	CPUSeconds    float64 `json:"cpu_seconds"`  // since the process started
 	MemoryBytes   int64   `json:"memory_bytes"` // resident
@@ -171,6 +173,7 @@ func (r *roster) status(leaders map[uint64]uint32, views []*view) *Status {
 	s := &Status{Cluster: fmt.Sprintf("%x", r.cluster), IDWindow: r.window, Troubled: []Trouble{}, Problems: r.problems(views)}
 	upgrade := r.upgrade()
 	s.Format, s.Warnings = upgrade.active.Number(), append(r.warnings(), upgrade.warnings()...)
+	s.History, s.Warnings = r.history(), append(s.Warnings, r.historyWarnings()...)
 	for _, id := range slices.Sorted(maps.Keys(r.nodes)) {
 		s.Nodes = append(s.Nodes, r.nodeStatus(id))
 	}
@@ -210,6 +213,7 @@ func (r *roster) nodeStatus(id uint32) NodeStatus {
 	n.Leaders = len(summary.Led) - count(slices.Contains(summary.Led, uint64(keyspace.DirectoryRange)))
 	n.LogBytes, n.StateBytes, n.DiskFreeBytes = summary.LogBytes, summary.StateBytes, summary.DiskFreeBytes
 	n.CPUSeconds, n.MemoryBytes, n.IDBytes = summary.CpuSeconds, summary.MemoryBytes, summary.IdBytes
+	n.HistoryBytes = summary.GetHistory().GetBytes()
 	switch {
 	case summary.Stalled:
 		n.Note = "its disk has stalled"

@@ -225,6 +225,10 @@ func (s service) Summarize(ctx context.Context, request *adminpb.SummaryRequest)
 	}
 	reply.CpuSeconds, reply.MemoryBytes = usage()
 	reply.Build = s.describeBuild(m)
+	historyBytes, room := m.Host.History()
+	reply.History = &adminpb.History{
+		Bytes: historyBytes, WindowNs: int64(m.Host.HistoryWindow()), RoomNs: int64(room), KeptNs: int64(m.Host.KeptHistory()),
+	}
 	ids := s.IDs.Latest()
 	if reply.IdBytes = ids.StoredBytes; ids.Outgrows {
 		reply.IdsOutgrowDisk = &adminpb.IDForecast{FullInNs: int64(ids.FullIn), AdvisedWindowNs: int64(ids.AdvisedWindow)}

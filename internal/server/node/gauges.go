@@ -127,6 +127,8 @@ func (g gauges) carts(out scrape) {
 	out.gauge("history_bytes", "Disk space of the histories of this node's ranges.", bytes)
 	out.gauge("history_window_seconds", "The shortest history that this node, or a range that it leads, has room for.",
 		int64(g.member.Host.ShortestHistory().Seconds()))
+	out.gauge("history_kept_seconds", "How far back the history is complete in every range led here.",
+		int64(g.member.Host.KeptHistory().Seconds()))
 }
 
 func (g gauges) neighbours(out scrape) {

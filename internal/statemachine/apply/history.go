@@ -136,8 +136,5 @@ func (m *Machine) UntrimmedFrom() command.LogicalTime {
 	return m.meta.Trimmed + 1
 }
 
-// HistorySpace returns that of the range.
-func (s *Shared) HistorySpace() (space statedb.HistorySpace) {
-	space.Add(s.trees)
-	return space
-}
+// Trimmed returns the logical time after which the history has every change of all the range's keys.
+func (m *Machine) Trimmed() command.LogicalTime { return m.meta.Within(m.meta.Range.Span).Trimmed }

@@ -119,17 +119,10 @@ func (r *Range) dropTrimmed(b *batch) {
 	r.stageFiles(b)
 }
 
-// HistorySpace is the disk space of some ranges' histories, by age.
+// HistorySpace is the disk space of a store's histories, by age.
 type HistorySpace struct {
 	Bytes int64
 	trees [][]layer
-}
-
-// Add counts a range's saved history. Any goroutine may call it.
-func (s *HistorySpace) Add(r *Range) {
-	if layers := r.trees[History].current(); len(layers) > 0 {
-		s.Bytes, s.trees = s.Bytes+sum(layers).bytes, append(s.trees, layers)
-	}
 }
 
 // HistorySpace returns that of all the store's ranges. It does not wait.
@@ -138,7 +131,9 @@ func (s *Store) HistorySpace() (space HistorySpace) {
 	ranges := slices.Clone(s.ranges)
 	s.mu.Unlock()
 	for _, r := range ranges {
-		space.Add(r)
+		if layers := r.trees[History].current(); len(layers) > 0 {
+			space.Bytes, space.trees = space.Bytes+sum(layers).bytes, append(space.trees, layers)
+		}
 	}
 	return space
 }
