@@ -27,19 +27,30 @@ func (c *Client) StockGetMany(ctx context.Context, keys ...string) ([]Stock, err
 	return stocks, nil
 }
 
-// maxReads bounds the reads that one readAll has under way, unless WithMaxPending allows fewer.
-const maxReads = 2048
+const (
+	// maxReads bounds the reads that one readAll has under way, unless WithMaxPending allows fewer.
+	maxReads = 2048
+	// readsTogether are started at once, and so share their messages.
+	readsTogether = 256
+)
 
 // readAll runs a read of each key, and passes take the results in order. It starts no more once one has failed.
 func (c *Client) readAll(ctx context.Context, keys []string, read func(string) Op, take func(int, Result)) error {
 	var failure error
 	window := make([]*pending, min(len(keys), maxReads, cmp.Or(max(c.maxPending, 0), maxReads)))
+	together := make([]*pending, 0, min(len(window), readsTogether))
 	for sent, taken := 0, 0; taken < sent || failure == nil && sent < len(keys); taken++ {
-		for ; failure == nil && sent < min(len(keys), taken+len(window)); sent++ {
-			p := newPending(new(read(keys[sent])))
-			p.WaitOnOverload = true // or the overload that these reads cause would fail them all
-			c.start(ctx, p)
-			window[sent%len(window)] = p
+		for failure == nil && sent < len(keys) {
+			end := min(sent+cap(together), len(keys))
+			if end > taken+len(window) {
+				break
+			}
+			for together = together[:0]; sent < end; sent++ {
+				p := newPending(new(read(keys[sent])))
+				p.WaitOnOverload = true // or the overload that these reads cause would fail them all
+				window[sent%len(window)], together = p, append(together, p)
+			}
+			c.startAll(ctx, together)
 		}
 		var res Result
 		if failure = cmp.Or(failure, c.finish(ctx, window[taken%len(window)], &res)); failure == nil {

@@ -93,11 +93,31 @@ func (c *Client) await(ctx context.Context, p *pending, res *Result) error {
 // context ends. So among many calls, the router's timer polls the context until its deadline is near.
 func (c *Client) start(ctx context.Context, p *pending) {
 	var timeout time.Duration
-	timeout, p.Deadline = c.timeFor(ctx)
-	if deadlineIsFar := p.Deadline == 0 || timeout-contextLead > nearDeadline; deadlineIsFar && c.router.Crowded() {
-		p.polled = ctx
-	}
+	timeout, p.Deadline, p.polled = c.limitsFor(ctx)
 	p.ticket = c.router.Start(&p.Call, timeout)
+}
+
+// startAll is start for up to readsTogether calls, which then leave together.
+func (c *Client) startAll(ctx context.Context, all []*pending) {
+	var calls [readsTogether]*command.Call
+	var tickets [readsTogether]router.Ticket
+	timeout, deadline, polled := c.limitsFor(ctx)
+	for i, p := range all {
+		calls[i], p.Deadline, p.polled = &p.Call, deadline, polled
+	}
+	c.router.StartAll(calls[:len(all)], timeout, tickets[:len(all)])
+	for i, p := range all {
+		p.ticket = tickets[i]
+	}
+}
+
+// limitsFor is timeFor, and also returns the context if the router's timer is to poll it.
+func (c *Client) limitsFor(ctx context.Context) (timeout, deadline time.Duration, polled context.Context) {
+	timeout, deadline = c.timeFor(ctx)
+	if deadlineIsFar := deadline == 0 || timeout-contextLead > nearDeadline; deadlineIsFar && c.router.Crowded() {
+		polled = ctx
+	}
+	return timeout, deadline, polled
 }
 
 // finish waits for p's answer, or cancels it when ctx ends. It fills res unless the call failed, and releases p.

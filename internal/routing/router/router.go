@@ -162,15 +162,31 @@ func (r *Router) Submit(calls []*command.Call) {
 
 // Start is Submit for one call with a timeout of its own, which can be cancelled.
 func (r *Router) Start(c *command.Call, timeout time.Duration) Ticket {
-	if !c.WaitOnOverload && !resumes(c) && r.inbox.backlogged(r.cfg.Runtime) {
-		tooManyCalls.fill(c)
-		c.Finish(c.Status)
-		return Ticket{}
+	var ticket [1]Ticket
+	r.StartAll([]*command.Call{c}, timeout, ticket[:])
+	return ticket[0]
+}
+
+// StartAll is Start for each of some calls, and puts their Tickets in a slice of the same length. The calls leave
+// together, so that those for one node share a message, and its look-ups and term checks. It keeps neither slice.
+func (r *Router) StartAll(calls []*command.Call, timeout time.Duration, tickets []Ticket) {
+	var earliest, latest *event
+	arrived := r.arrive()
+	for i, c := range calls {
+		if !c.WaitOnOverload && !resumes(c) && r.inbox.backlogged(r.cfg.Runtime) {
+			tickets[i] = Ticket{}
+			tooManyCalls.fill(c)
+			c.Finish(c.Status)
+			continue
+		}
+		f := r.newFlight(c, timeout, arrived)
+		tickets[i], f.event.next, latest = Ticket{f, f.serial}, latest, &f.event
+		earliest = cmp.Or(earliest, latest)
 	}
-	f := r.newFlight(c, timeout, r.arrive())
-	ticket := Ticket{f, f.serial}
-	r.post(&f.event)
-	return ticket
+	if earliest != nil {
+		r.inbox.push(earliest, latest)
+		r.attend()
+	}
 }
 
 // crowdCalls is how many unfinished calls make a Router Crowded.

@@ -57,6 +57,13 @@ func unmarshalUpTo(encoded []byte, message proto.Message, list protoreflect.Name
 	return decoder.Unmarshal(encoded[:end], message)
 }
 
+// keyRead is the call for one key of a StockGetMany, with the memory for its command and its result.
+type keyRead struct {
+	command.Call
+	result  [1]command.Result
+	command [1]command.Command
+}
+
 func (s *service) StockGetMany(ctx context.Context, in *larchpb.KeysRequest) (*larchpb.StockGetManyResponse, error) {
 	a, err := s.accessOf(rpc.CallOf(ctx))
 	if err != nil {
@@ -68,9 +75,10 @@ func (s *service) StockGetMany(ctx context.Context, in *larchpb.KeysRequest) (*l
 	if !a.call.Claim(len(in.GetKeys()) * keyBytes) {
 		return nil, errNoMemory
 	}
-	calls := make([]*command.Call, len(in.GetKeys()))
+	calls, reads := make([]*command.Call, len(in.GetKeys())), make([]keyRead, len(in.GetKeys()))
 	for i, key := range in.GetKeys() {
-		calls[i] = new(command.Call)
+		read := &reads[i]
+		calls[i], read.Commands, read.Results = &read.Call, read.command[:0], read.result[:0]
 		if err := a.fill(calls[i], key, command.Command{Op: command.StockGet}); err != nil {
 			return nil, err
 		}
@@ -88,7 +96,8 @@ func (s *service) StockGetMany(ctx context.Context, in *larchpb.KeysRequest) (*l
 	return out, nil
 }
 
-// await routes some calls, all at once, and returns when they have finished. It cancels them if ctx ends first.
+// await routes some calls, all at once and with the first one's Timeout, and returns when they have finished.
+// It cancels them if ctx ends first.
 func (a callAccess) await(ctx context.Context, calls ...*command.Call) error {
 	if len(calls) == 0 {
 		return nil
@@ -101,10 +110,10 @@ func (a callAccess) await(ctx context.Context, calls ...*command.Call) error {
 		}
 	})
 	tickets := make([]router.Ticket, len(calls))
-	for i, c := range calls {
+	for _, c := range calls {
 		c.Caller = caller
-		tickets[i] = a.Router.Start(c, cmp.Or(c.Timeout, router.DefaultTimeout))
 	}
+	a.Router.StartAll(calls, cmp.Or(calls[0].Timeout, router.DefaultTimeout), tickets)
 	select {
 	case <-done:
 		return nil
