@@ -42,6 +42,9 @@ type Network struct {
 	clones [MaxNodes + 1]*Port
 	copies [MaxNodes + 1]*Port // at addresses of their own
 	links  [MaxNodes + 1][MaxNodes + 1]link
+
+	regions    [MaxNodes + 1]string
+	roundTrips map[route]time.Duration
 }
 
 // link is one direction between two nodes.
@@ -56,7 +59,7 @@ type link struct {
 
 // New returns a network with no nodes.
 func New(w *world.World, conditions Conditions) *Network {
-	return &Network{Conditions: conditions, Addr: noAddress, world: w}
+	return &Network{Conditions: conditions, Addr: noAddress, world: w, roundTrips: map[route]time.Duration{}}
 }
 
 // noAddress suits a test in which nobody moves: every node is then where the others think.
@@ -120,7 +123,7 @@ func (n *Network) Refuse(node keyspace.NodeID) {
 // Reset tells node to that its connection with from has broken, if word can reach it.
 func (n *Network) Reset(from, to keyspace.NodeID) {
 	if p := n.ports[to]; p != nil && from != to && n.links[from][to].cuts == 0 {
-		p.process.Post(n.Transit(), func() { p.mux.Reset(from) })
+		p.process.Post(n.Transit()+n.distance(from, to), func() { p.mux.Reset(from) })
 	}
 }
 
@@ -203,14 +206,14 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 		return true
 	}
 	arrival := &l.arrival[topic.Lane()]
-	*arrival = max(*arrival, w.Now()+n.Transit()+n.slow[p.node])
+	*arrival = max(*arrival, w.Now()+n.Transit()+n.distance(p.node, to)+n.slow[p.node])
 	at := *arrival + n.Lag()
 	if topic == peer.Request || topic == peer.Relay {
 		n.LastRequest = max(n.LastRequest, at)
 	}
 	w.After(at-w.Now(), deliver)
 	if topic.Lane() != peer.Forward && w.Chance(n.Repeat) {
-		w.After(w.Spread(n.Delay, n.StraggleFor), deliver)
+		w.After(n.distance(p.node, to)+w.Spread(n.Delay, n.StraggleFor), deliver)
 	}
 	return true
 }
