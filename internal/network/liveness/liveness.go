@@ -21,6 +21,7 @@ import (
 	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/roundtrip"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/base/wire"
@@ -40,6 +41,8 @@ const (
 	interestLasts = 15 * time.Second
 	// steadyAfter is how long a disk must go without a stall to count as steady.
 	steadyAfter = 10 * time.Second
+	// unknownHold stands for the hold of a heartbeat from a build of format 10, which sends none.
+	unknownHold = -1
 	// bootBits keeps a Boot to five bytes, since every append carries one.
 	bootBits = 35
 )
@@ -65,6 +68,8 @@ type Neighbour struct {
 	SteadyAt time.Duration
 	// Boot differs for each run of the node's process. Zero means never heard from.
 	Boot uint64
+	// RoundTrip is the distance to the node, as package roundtrip measures it. It is zero in one room.
+	RoundTrip time.Duration
 }
 
 // Fit reports whether the node can be relied on to lead or to store.
@@ -115,10 +120,12 @@ type link struct {
 	wantsUntil  time.Duration // it watches us
 	heartbeatAt time.Duration // when its next heartbeat is due, unless it is probed sooner
 	theirStamp  time.Duration // of its newest heartbeat, to be echoed
+	stampCameAt time.Duration // when that heartbeat arrived
 	liveUntil   time.Duration // by its echoes
 	heardAt     time.Duration // or later, if it is being given time
 	resetAt     time.Duration // echoes of heartbeats sent before this prove nothing
 	echo        Echo
+	meter       roundtrip.Meter
 
 	history      *history // nil unless it is probed
 	opinion      probe    // its latest
@@ -133,6 +140,7 @@ type heartbeat struct {
 	syncs          uint64
 	boot, echoBoot uint64
 	stamp, echo    time.Duration
+	held           time.Duration // for how long the sender had the echo before it sent this
 	cluster        time.Duration
 	ticks          ticks.Reading
 	watching       bool
@@ -181,6 +189,9 @@ func (t *Tracker) Watch(node keyspace.NodeID) {
 
 // Get returns what is known of node: the zero Neighbour, if neither watches the other.
 func (t *Tracker) Get(node keyspace.NodeID) Neighbour { return (*t.known.Load())[node] }
+
+// RoundTrip returns the measured distance to a node. It is zero for one that is no neighbour.
+func (t *Tracker) RoundTrip(node keyspace.NodeID) time.Duration { return t.Get(node).RoundTrip }
 
 // All returns every neighbour. The map must not be changed.
 func (t *Tracker) All() map[keyspace.NodeID]Neighbour { return *t.known.Load() }
@@ -305,6 +316,7 @@ func (t *Tracker) send(l *link, b heartbeat) {
 	b.incarnations, b.boot = t.cfg.Fence.Stamp(l.node), t.boot
 	b.cluster, b.ticks = t.cfg.Clock.Now(), t.cfg.Ticks.Reading()
 	b.echoBoot, b.echo, b.watching, b.syncs = l.Boot, l.theirStamp, b.stamp <= l.wantedUntil, t.self.Syncs()
+	b.held = b.stamp - l.stampCameAt
 	t.cfg.Network.Send(l.node, peer.Heartbeat, b.append(make([]byte, 0, 128)))
 }
 
@@ -335,6 +347,7 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 	}
 	if b.echoBoot == t.boot { // or it speaks of an earlier process
 		t.detector.hear(now, l, &b)
+		l.measure(now, &b)
 	}
 	if met := l.Boot != before.Boot; met || b.hurry || b.probe.number != 0 {
 		t.send(l, heartbeat{Report: report, stamp: now, hurry: met && !l.Live, answered: b.probe.number, syncing: t.self.Syncing()})
@@ -354,7 +367,7 @@ func (t *Tracker) hear(l *link, b *heartbeat, now time.Duration) {
 	if l.Stalled && !b.Stalled {
 		l.SteadyAt = now + steadyAfter
 	}
-	l.Report, l.Boot, l.theirStamp = b.Report, b.boot, b.stamp
+	l.Report, l.Boot, l.theirStamp, l.stampCameAt = b.Report, b.boot, b.stamp, now
 	l.heardAt, l.Overdue = max(l.heardAt, now), false
 	if b.watching {
 		l.wantsUntil = now + interestLasts
@@ -364,6 +377,15 @@ func (t *Tracker) hear(l *link, b *heartbeat, now time.Duration) {
 	}
 	if !l.Live && now <= l.liveUntil {
 		l.Live, l.Since = true, now
+	}
+}
+
+// measure times the exchange that a heartbeat ends. An echo that was held for long is left out, since the two clocks
+// may run at slightly different rates.
+func (l *link) measure(now time.Duration, b *heartbeat) {
+	if b.held != unknownHold && b.held <= gapLimit {
+		l.meter.Observe(now, now-b.echo-b.held)
+		l.RoundTrip = l.meter.RoundTrip()
 	}
 }
 
@@ -395,7 +417,8 @@ func (b *heartbeat) append(out []byte) []byte {
 	out = b.ticks.Append(wire.Int(wire.Int(wire.Int(out, b.stamp), b.echo), b.cluster))
 	out = b.Store.Append(wire.Bool(wire.Bool(out, b.watching), b.hurry))
 	out = wire.Int(wire.Uint(b.probe.append(b.State.Append(out)), b.answered), b.syncing)
-	return wire.Bytes(wire.Uint(out, b.Directory), b.Load)
+	out = wire.Bytes(wire.Uint(out, b.Directory), b.Load)
+	return wire.Int(out, b.held) // last, since a build of format 10 stops reading before it
 }
 
 func readHeartbeat(message []byte) (heartbeat, error) {
@@ -406,5 +429,8 @@ func readHeartbeat(message []byte) (heartbeat, error) {
 	b.watching, b.hurry, b.Store = r.Bool(), r.Bool(), keyspace.ReadStoreID(&r)
 	b.State, b.probe, b.answered, b.syncing = health.Read(&r), readProbe(&r), r.Uint(), time.Duration(r.Int())
 	b.Directory, b.Load = r.Uint(), string(r.Bytes())
+	if b.held = unknownHold; r.More() {
+		b.held = time.Duration(r.Int())
+	}
 	return b, r.Err()
 }
