@@ -34,6 +34,7 @@ type startCmd struct {
 	// after larch init: set it from then on. There is no gain to measure. See journal/bugs/stranger-answers-first.md.
 	ClusterID clusterID `help:"Refuse to belong to any cluster but this one. larch status shows the id." name:"cluster-id" placeholder:"ID"`
 	Zone      string    `help:"Failure zone; a range's replicas are spread over zones." placeholder:"NAME"`
+	Region    string    `help:"Region that the node is in, such as a data centre. Zones are within regions." placeholder:"NAME"`
 	Memory    byteSize  `help:"Memory budget, such as 8GiB. The default is a quarter of the machine's." placeholder:"SIZE"`
 	Cores     int       `help:"Cores to use, or by default all. A node uses at most one for each 128MiB of --memory, or two." placeholder:"N"`
 	// Certs keeps strangers out. It is off so that a node on loopback needs no set-up: set it on any other address. It cost nothing
@@ -126,7 +127,8 @@ func (c *startCmd) Run(ctx context.Context) error {
 	}
 	cfg := node.Config{
 		Dir: c.Data, Listen: c.Listen, Resp: c.Resp, HTTP: c.HTTP, Advertise: c.Advertise, Join: c.Join, Cluster: c.ClusterID.id,
-		Zone: c.Zone, Moved: c.Moved, Certs: c.Certs, Insecure: c.Insecure, MarksDir: c.Marks, PlainCounters: c.PlainCounters,
+		Region: c.Region, Zone: c.Zone,
+		Moved: c.Moved, Certs: c.Certs, Insecure: c.Insecure, MarksDir: c.Marks, PlainCounters: c.PlainCounters,
 		Version: version(), Logger: logger, FlushLog: flushLog,
 		Rebalancer: rebalancer.DefaultTuning(),
 	}

@@ -74,13 +74,14 @@ func (c *statusCmd) Run(ctx context.Context) error {
 }
 
 func printNodes(nodes []adminclient.NodeStatus) {
-	t := newTable("NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "LOG", "DATA", "MEMORY", "FORMAT", "BUILD")
+	t := newTable("NODE", "ADDRESS", "REGION", "ZONE", "STATE", "REPLICAS", "LEADERS", "LOG", "DATA", "MEMORY", "FORMAT", "BUILD")
 	for _, n := range nodes {
+		region, zone := cmp.Or(n.Region, "-"), cmp.Or(n.Zone, "-")
 		if !n.Live {
-			t.row(nodeName(n.ID), n.Addr, cmp.Or(n.Zone, "-"), "DOWN", "-", "-", "-", "-", "-", "-", "-")
+			t.row(nodeName(n.ID), n.Addr, region, zone, "DOWN", "-", "-", "-", "-", "-", "-", "-")
 			continue
 		}
-		t.row(nodeName(n.ID), n.Addr, cmp.Or(n.Zone, "-"), n.State, n.Replicas, n.Leaders,
+		t.row(nodeName(n.ID), n.Addr, region, zone, n.State, n.Replicas, n.Leaders,
 			byteSize(n.LogBytes), byteSize(n.StateBytes), byteSize(n.MemoryBytes), n.Format, n.Build)
 	}
 	t.flush()

@@ -26,6 +26,7 @@ var (
 // Profile is what a node says of itself, to init or to a node that it asks to join.
 type Profile struct {
 	Addr, Zone string
+	Region     string
 	Store      keyspace.StoreID
 	Cluster    uint64          // zero until it has joined one
 	Node       keyspace.NodeID // likewise
@@ -42,7 +43,7 @@ func (p Profile) Listening() Profile { return Profile{Cluster: p.Cluster, Node: 
 
 // as returns the first entry in the directory of the node that p describes.
 func (p Profile) as(id keyspace.NodeID) Node {
-	return Node{ID: id, Addr: p.Addr, Zone: p.Zone, Store: p.Store, Build: p.Build}
+	return Node{ID: id, Addr: p.Addr, Region: p.Region, Zone: p.Zone, Store: p.Store, Build: p.Build}
 }
 
 // BootstrapPlan names a new cluster's first nodes. It is carried out in two phases. First every node named is prepared:
@@ -129,6 +130,9 @@ func Draft(profiles []Profile, settings Settings, random uint64) (plan Bootstrap
 			plan.Nodes = append(plan.Nodes, p.as(keyspace.NodeID(i+1)))
 			plan.Settings.IDWindow = cmp.Or(settings.IDWindow, max(plan.Settings.IDWindow, p.IDWindow))
 		}
+		for i, n := range plan.Nodes {
+			plan.Nodes[i] = n.in(plan.Formats().Active)
+		}
 		return plan, false, plan.validate()
 	}
 	first, unfinished := profiles[i], false
@@ -200,14 +204,10 @@ func (c BootstrapPlan) Place(p Profile) (keyspace.NodeID, error) {
 	return 0, fmt.Errorf("this init does not name %s with its present data folder", p.Addr)
 }
 
-// ranges returns the directory range and the first user range, on nodes of as many zones as there are.
+// ranges returns the directory range and the first user range, on nodes of as many regions as there are, and
+// within those of as many zones.
 func (c BootstrapPlan) ranges() []*keyspace.Descriptor {
-	seen, rank := map[string]int{}, map[keyspace.NodeID]int{}
-	for _, n := range c.Nodes {
-		rank[n.ID] = seen[n.Zone]
-		seen[n.Zone]++
-	}
-	nodes := slices.SortedStableFunc(slices.Values(c.Nodes), func(a, b Node) int { return rank[a.ID] - rank[b.ID] })
+	nodes := interleave(interleave(c.Nodes, Node.FailureZone), func(n Node) string { return n.Region })
 	var voters []keyspace.Member
 	for _, n := range nodes[:min(len(nodes), c.Settings.Replicas)] {
 		voters = append(voters, keyspace.Member{Node: n.ID, Store: n.Store})
@@ -216,6 +216,16 @@ func (c BootstrapPlan) ranges() []*keyspace.Descriptor {
 		keyspace.Initial(keyspace.DirectoryRange, voters),
 		keyspace.Initial(keyspace.FirstRange, voters),
 	}
+}
+
+// interleave orders nodes so that the first of each domain come first, then the second of each, and so on.
+func interleave(nodes []Node, domain func(Node) string) []Node {
+	seen, rank := map[string]int{}, map[keyspace.NodeID]int{}
+	for _, n := range nodes {
+		rank[n.ID] = seen[domain(n)]
+		seen[domain(n)]++
+	}
+	return slices.SortedStableFunc(slices.Values(nodes), func(a, b Node) int { return rank[a.ID] - rank[b.ID] })
 }
 
 // records returns the directory's first content. Every node of the plan publishes the same.

@@ -38,7 +38,7 @@ type Config struct {
 	Cluster  uint64
 	Lineage  keyspace.Lineage
 	History  fence.History // of the node's folder
-	Self     Node          // ID, Addr, Zone, Store and Build as they are now
+	Self     Node          // ID, Addr, Region, Zone, Store and Build as they are now
 	Moved    bool          // the operator has said that addresses have changed
 	Runtime  sched.Runtime
 	Network  peer.Network
@@ -176,6 +176,9 @@ func (d *Directory) announce(done func()) {
 		if n.Store.Incarnation <= self.Store.Incarnation { // a node's recorded incarnation never goes back: see doubts
 			n.Zone, n.Store, n.Mount, n.Gone = self.Zone, self.Store, self.Mount, false
 			n.Build, n.Format = self.Build, d.cfg.FolderFormat()
+			if recordsRegions(d.Formats().Active) {
+				n.Region = self.Region
+			}
 		}
 	}, func(error) { done() })
 }

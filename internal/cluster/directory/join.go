@@ -112,7 +112,7 @@ func (d *Directory) answerMember(p Profile, objection error, done func(Welcome, 
 	default:
 		if _, known := d.Fleet().Node(p.Node); !known {
 			// It joined while we were away, and may be the only node left from which we can hear of that.
-			d.applyUnversioned(p.as(p.Node).record(1))
+			d.applyUnversioned(p.as(p.Node).in(d.Formats().Active).record(1))
 		}
 		d.addresses.hearFrom(p, func() { done(d.welcome(p.Node), nil) })
 	}
@@ -252,7 +252,7 @@ func (s *joinHandler) serve(p Profile) {
 		s.finish(Welcome{}, err)
 	}
 	// Won or lost, the claim leaves that id's entry in the cache.
-	s.d.writer.publishIf(guard, p.as(id).record(1), func(err error) {
+	s.d.writer.publishIf(guard, p.as(id).in(s.d.Formats().Active).record(1), func(err error) {
 		if errors.Is(err, ErrGuard) {
 			s.d.CatchUpOnFormats(lookAgain)
 			return

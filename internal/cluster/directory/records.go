@@ -95,7 +95,7 @@ func (s State) String() string { return [...]string{"active", "draining", "remov
 type Node struct {
 	ID    keyspace.NodeID
 	Addr  string // where peers and clients reach it; in its record, where it joined
-	Zone  string
+	Zone  string // within its Region: see FailureZone
 	Store keyspace.StoreID
 	Mount string // where the file system of its folder is mounted; empty if that is not known
 	State State
@@ -106,6 +106,8 @@ type Node struct {
 	Build formats.Build
 	// Format is that of its folder's label, so no build from before that version can run on the folder.
 	Format formats.Version
+	// Region is empty if the node was given none, and in a cluster whose active version is before V11.
+	Region string
 }
 
 // The tags of a Node's optional fields.
@@ -113,7 +115,8 @@ const (
 	nodeBuildTag byte = iota + 32
 	nodeFormatTag
 
-	nodeMountTag byte = 1
+	nodeMountTag  byte = 1
+	nodeRegionTag byte = 2
 )
 
 // InService reports whether n should hold replicas.
@@ -144,6 +147,7 @@ func ParseNode(rec command.Record) (Node, bool) {
 func (n Node) appendOptional(b []byte) []byte {
 	b, start := wire.BeginOptional(b)
 	b = wire.OptionalBytes(b, nodeMountTag, n.Mount)
+	b = wire.OptionalBytes(b, nodeRegionTag, n.Region)
 	b = wire.OptionalUint(b, nodeBuildTag, n.Build)
 	b = wire.OptionalUint(b, nodeFormatTag, n.Format)
 	return wire.EndOptional(b, start)
@@ -154,6 +158,8 @@ func (n *Node) readOptional(r *wire.Reader) {
 		switch tag {
 		case nodeMountTag:
 			n.Mount = r.Text()
+		case nodeRegionTag:
+			n.Region = r.Text()
 		case nodeBuildTag:
 			n.Build = formats.Build(r.Uint())
 		case nodeFormatTag:

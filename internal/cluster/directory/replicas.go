@@ -23,7 +23,7 @@ func (f *Fleet) CheckReplicas(replicas int) error {
 			continue
 		}
 		nodes++
-		if zones[n.Zone]++; zones[n.Zone] <= minority {
+		if zones[n.FailureZone()]++; zones[n.FailureZone()] <= minority {
 			places++
 		}
 	}

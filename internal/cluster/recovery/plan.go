@@ -258,7 +258,9 @@ func (c *census) nodesAfter(p *Plan, o Options) (nodes []directory.Node) {
 	fleet := c.directory.Fleet()
 	for _, r := range c.reports {
 		n := r.Node
-		if known, _ := fleet.Node(n.ID); known.State != directory.Removed || !needed[n.ID] {
+		known, _ := fleet.Node(n.ID)
+		n.Region = known.Region // which a report does not carry
+		if known.State != directory.Removed || !needed[n.ID] {
 			n.State = known.State
 		}
 		nodes = append(nodes, n)

@@ -31,7 +31,7 @@ type Spec struct {
 	Addr, Resp, HTTP string // where it listens
 	Advertise        string // where others should reach it, if not at Addr: a proxy, say
 	Join             []string
-	Zone             string
+	Region, Zone     string
 	Data, Log        string
 
 	Binary      string
@@ -59,6 +59,7 @@ func (s *Spec) Argv() []string {
 	}
 	optional("--join", strings.Join(s.Join, ","))
 	optional("--advertise", s.Advertise)
+	optional("--region", s.Region)
 	optional("--zone", s.Zone)
 	return append(argv, s.Flags...)
 }

@@ -36,12 +36,20 @@ func tunedTestCluster(t *testing.T, seed uint64, host host.Tuning) *testCluster 
 }
 
 func sizedTestCluster(t *testing.T, seed uint64, host host.Tuning, nodes, replicas int) *testCluster {
+	return customTestCluster(t, seed, func(cfg *cluster.Config) { cfg.Host, cfg.Nodes, cfg.Replicas = host, nodes, replicas })
+}
+
+func customTestCluster(t *testing.T, seed uint64, changes ...func(*cluster.Config)) *testCluster {
 	balancing := rebalancer.DefaultTuning()
 	balancing.Still, balancing.VerifyPeriod, balancing.SplitRate = true, 0, 0
-	c := cluster.Bootstrap(world.New(seed, nil), cluster.Config{
-		Nodes: nodes, Replicas: replicas, Zones: 1, Host: host, Rebalancer: balancing, SegmentBytes: 1 << 20,
+	cfg := cluster.Config{
+		Nodes: 3, Replicas: 3, Zones: 1, Host: host.DefaultTuning(1, 64<<20), Rebalancer: balancing, SegmentBytes: 1 << 20,
 		Conditions: network.Conditions{Delay: time.Millisecond}, Latency: 50 * time.Microsecond, SyncTime: time.Millisecond,
-	})
+	}
+	for _, change := range changes {
+		change(&cfg)
+	}
+	c := cluster.Bootstrap(world.New(seed, nil), cfg)
 	t.Cleanup(func() {
 		c.Close()
 		if c.Failure() != nil {

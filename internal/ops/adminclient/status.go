@@ -37,12 +37,13 @@ type Status struct {
 
 // NodeStatus is a node in a Status. Of one that is not live, only the directory's entry is known.
 type NodeStatus struct {
-	ID    keyspace.NodeID `json:"id"`
-	Addr  string          `json:"addr"`
-	Zone  string          `json:"zone"`
-	State string          `json:"state"`
-	Live  bool            `json:"live"`
-	Note  string          `json:"note,omitempty"` // what is wrong with it
+	ID     keyspace.NodeID `json:"id"`
+	Addr   string          `json:"addr"`
+	Region string          `json:"region"`
+	Zone   string          `json:"zone"`
+	State  string          `json:"state"`
+	Live   bool            `json:"live"`
+	Note   string          `json:"note,omitempty"` // what is wrong with it
 
 	Build         string  `json:"build"`  // as larch version prints it
 	Format        int     `json:"format"` // the newest that the build speaks
@@ -200,7 +201,7 @@ func count(b bool) int {
 
 func (r *roster) nodeStatus(id uint32) NodeStatus {
 	entry, summary := r.nodes[id], r.present[id]
-	n := NodeStatus{ID: keyspace.NodeID(id), Addr: entry.Addr, Zone: entry.Zone, State: entry.State}
+	n := NodeStatus{ID: keyspace.NodeID(id), Addr: entry.Addr, Region: entry.Region, Zone: entry.Zone, State: entry.State}
 	if summary == nil {
 		n.Note = r.absent[id].Error()
 		return n

@@ -612,6 +612,7 @@ type Profile struct {
 	IdWindowNs    int64                  `protobuf:"varint,9,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"` // that the node would bootstrap a cluster with
 	Past          []byte                 `protobuf:"bytes,11,opt,name=past,proto3" json:"past,omitempty"`                                 // in package directory's encoding
 	Format        uint64                 `protobuf:"varint,12,opt,name=format,proto3" json:"format,omitempty"`                            // of what it says to other nodes; zero if that is 6 or older
+	Region        string                 `protobuf:"bytes,13,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +722,13 @@ func (x *Profile) GetFormat() uint64 {
 		return x.Format
 	}
 	return 0
+}
+
+func (x *Profile) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 type Identity struct {
@@ -1281,6 +1289,7 @@ type Node struct {
 	Addr          string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
 	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	State         string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	Region        string                 `protobuf:"bytes,5,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1339,6 +1348,13 @@ func (x *Node) GetZone() string {
 func (x *Node) GetState() string {
 	if x != nil {
 		return x.State
+	}
+	return ""
+}
+
+func (x *Node) GetRegion() string {
+	if x != nil {
+		return x.Region
 	}
 	return ""
 }
@@ -3994,7 +4010,7 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"BackupNote\x12\x1d\n" +
 	"\n" +
-	"reaches_ms\x18\x01 \x01(\x03R\treachesMs\"\xa3\x02\n" +
+	"reaches_ms\x18\x01 \x01(\x03R\treachesMs\"\xbb\x02\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
@@ -4007,7 +4023,8 @@ const file_admin_proto_rawDesc = "" +
 	"\fid_window_ns\x18\t \x01(\x03R\n" +
 	"idWindowNs\x12\x12\n" +
 	"\x04past\x18\v \x01(\fR\x04past\x12\x16\n" +
-	"\x06format\x18\f \x01(\x04R\x06formatJ\x04\b\n" +
+	"\x06format\x18\f \x01(\x04R\x06format\x12\x16\n" +
+	"\x06region\x18\r \x01(\tR\x06regionJ\x04\b\n" +
 	"\x10\v\"\x92\x02\n" +
 	"\bIdentity\x121\n" +
 	"\aprofile\x18\x01 \x01(\v2\x17.larch.admin.v1.ProfileR\aprofile\x12\x10\n" +
@@ -4059,12 +4076,13 @@ const file_admin_proto_rawDesc = "" +
 	"\bhas_gaps\x18\n" +
 	" \x01(\bR\ahasGaps\x12)\n" +
 	"\x04next\x18\v \x01(\v2\x15.larch.admin.v1.PlaceR\x04nextJ\x04\b\t\x10\n" +
-	"\"T\n" +
+	"\"l\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\tR\x05state\"\xbd\x01\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\x12\x16\n" +
+	"\x06region\x18\x05 \x01(\tR\x06region\"\xbd\x01\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

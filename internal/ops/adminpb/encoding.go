@@ -19,7 +19,7 @@ func EncodeProfile(p directory.Profile) *Profile {
 	m := &Profile{
 		Addr: p.Addr, Zone: p.Zone, Disk: p.Store.Disk, Incarnation: uint64(p.Store.Incarnation),
 		Cluster: p.Cluster, Node: uint32(p.Node), IdWindowNs: int64(p.IDWindow),
-		Past: p.Past.Append(nil), Format: peer.Format,
+		Past: p.Past.Append(nil), Format: peer.Format, Region: p.Region,
 	}
 	// A bootstrap plan names all of the first nodes, and matters only until the node is a member.
 	if p.Prepared != nil && p.Cluster == 0 {
@@ -34,7 +34,7 @@ func DecodeProfile(m *Profile) (directory.Profile, error) {
 	p := directory.Profile{
 		Addr: m.GetAddr(), Zone: m.GetZone(), Store: keyspace.StoreID{Disk: m.GetDisk(), Incarnation: keyspace.Incarnation(m.GetIncarnation())},
 		Cluster: m.GetCluster(), Node: keyspace.NodeID(m.GetNode()), IDWindow: time.Duration(m.GetIdWindowNs()),
-		Past: past,
+		Past: past, Region: m.GetRegion(),
 	}
 	if err != nil || len(m.GetPrepared()) == 0 {
 		return p, err

@@ -209,7 +209,7 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 }
 
 func encodeNode(n directory.Node) *adminpb.Node {
-	return &adminpb.Node{Id: uint32(n.ID), Addr: n.Addr, Zone: n.Zone, State: n.State.String()}
+	return &adminpb.Node{Id: uint32(n.ID), Addr: n.Addr, Region: n.Region, Zone: n.Zone, State: n.State.String()}
 }
 
 func (s service) Summarize(ctx context.Context, request *adminpb.SummaryRequest) (*adminpb.Summary, error) {

@@ -61,6 +61,7 @@ func assemble(c *Core) (*Member, error) {
 		return nil, err
 	}
 	m.warnOfWindow(cfg)
+	m.warnOfRegion(cfg)
 	m.Router.SetAdmission(m.Host.Admission())
 	m.Host.SetRoute(func(c *command.Call, timeout time.Duration) { m.Router.Start(c, timeout) })
 	m.rebalancer = rebalancer.New(rebalancer.Config{
@@ -98,7 +99,8 @@ func (m *Member) openDirectory(c *Core, network peer.Network) (err error) {
 	cfg, s := c.cfg, c.store
 	m.Directory, err = directory.Open(directory.Config{
 		Cluster: m.Cluster, Self: directory.Node{
-			ID: m.Node, Addr: cfg.Addr, Zone: cfg.Zone, Store: m.Store, Mount: cfg.location().Mount, Build: cfg.Build,
+			ID: m.Node, Addr: cfg.Addr, Region: cfg.Region, Zone: cfg.Zone,
+			Store: m.Store, Mount: cfg.location().Mount, Build: cfg.Build,
 		},
 		Runtime: m.rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence, Files: s, Logger: cfg.Logger,
 		Lineage: m.Lineage, History: s.History(), GivenUp: c.giveUp, Replaced: func(w directory.Welcome) { c.reopen(&w) },
@@ -116,6 +118,13 @@ func (m *Member) warnOfWindow(cfg Config) {
 	if given != window && given != ticks.DefaultWindow {
 		cfg.Logger.Warn("ignoring this node's --id-window: change the cluster's with larch config set id-window",
 			"flag", given, "id_window", window)
+	}
+}
+
+// warnOfRegion tells an operator who has given the node a region that the cluster cannot record it yet.
+func (m *Member) warnOfRegion(cfg Config) {
+	if cfg.Region != "" && m.Directory.Established() && m.Directory.Formats().Active < formats.V11 {
+		cfg.Logger.Warn("this node's --region takes effect after larch upgrade finalize", "region", cfg.Region)
 	}
 }
 

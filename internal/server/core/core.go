@@ -35,6 +35,7 @@ import (
 type Config struct {
 	// Config has the disk, and the Addr, Runtime, Observer and Logger of the whole node.
 	datadir.Config
+	Region  string
 	Zone    string
 	Cluster uint64 // if not zero, the only one that the node may belong to
 
@@ -199,7 +200,7 @@ func (c *Core) profile() (directory.Profile, error) {
 	id := c.store.Identity()
 	prepared, err := directory.PreparedPlan(c.store)
 	p := directory.Profile{Addr: c.cfg.Addr, Zone: c.cfg.Zone, Store: id.Store, Cluster: id.Cluster, Node: id.Node, Prepared: prepared}
-	p.IDWindow = c.cfg.Host.IDWindow
+	p.Region, p.IDWindow = c.cfg.Region, c.cfg.Host.IDWindow
 	p.Lineage, p.Build = id.Lineage, c.cfg.Build
 	if m := c.Member(); m != nil {
 		p.Addresses, p.Past = m.Directory.Addresses(), m.Directory.Past()

@@ -47,7 +47,7 @@ func (m *Member) keeperCandidates() (candidates []datadir.Keeper) {
 	})
 	self, _ := fleet.Node(m.Node)
 	zoneRank := func(n directory.Node) int {
-		if n.Zone == self.Zone {
+		if n.FailureZone() == self.FailureZone() {
 			return 1
 		}
 		return 0

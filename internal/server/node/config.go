@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/storage/bufferpool"
@@ -20,7 +21,7 @@ type Config struct {
 	Advertise          string // where others reach Listen, if not at that address
 	Join               []string
 	Cluster            uint64 // if not zero, the only one that the node may belong to
-	Zone               string
+	Region, Zone       string
 	Moved              bool   // see datadir.Config
 	Certs              string // a folder made by `larch cert node`; it turns on TLS and tokens
 	Insecure           bool   // serve off loopback without them
@@ -54,6 +55,9 @@ func (c *Config) listenAddrs() []listenAddr {
 func (c *Config) validate() error {
 	if c.Certs != "" && c.Insecure {
 		return errors.New("--certs and --insecure contradict each other: leave one out")
+	}
+	if err := directory.CheckRegion(c.Region); c.Region != "" && err != nil {
+		return fmt.Errorf("--region %w", err)
 	}
 	for _, d := range c.listenAddrs() {
 		host, _, err := net.SplitHostPort(d.addr)

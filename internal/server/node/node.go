@@ -187,7 +187,8 @@ func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 			OpenFiles: n.limits.tables, Anchor: datadir.MachineAnchor, Inodes: datadir.MachineInodes,
 			Moved: cfg.Moved, Machine: datadir.ThisMachine(), Build: formats.ThisBuild,
 		},
-		Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Rebalancer: cfg.Rebalancer, Mux: mux, Budget: n.budget, CPUTime: cpuload.ProcessTime,
+		Region: cfg.Region, Zone: cfg.Zone, Cluster: cfg.Cluster,
+		Host: cfg.Host, Rebalancer: cfg.Rebalancer, Mux: mux, Budget: n.budget, CPUTime: cpuload.ProcessTime,
 		Locate:     datadir.MachineLocation,
 		WallMillis: func() int64 { return time.Now().UnixMilli() },
 		Connect: func(self datadir.Identity, nodes peer.Registry) peer.Network {

@@ -90,6 +90,7 @@ type streams struct {
 	process *world.Process
 	ticks   ticks.Heard
 	cluster *Cluster
+	region  string
 	cutOff  []*Machine
 	open    map[*instance][]*exchange // unanswered
 }
@@ -112,7 +113,7 @@ func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 	l := c.Machine(node).instance
 	for _, call := range calls {
 		if l == nil || l.member == nil || slices.Contains(s.cutOff, l.machine) {
-			c.After(c.Net.Transit(), func() { router.Unsent(call) })
+			c.After(s.transit(c.Machine(node)), func() { router.Unsent(call) })
 			continue
 		}
 		if _, known := s.open[l]; !known {
@@ -122,7 +123,7 @@ func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 		x := &exchange{call}
 		s.open[l] = append(s.open[l], x)
 		sent := copyOf(call, func(answer *command.Call) { s.reply(l, x, answer) })
-		delay := c.Net.Transit() + c.Net.Lag() + c.HoldUp
+		delay := s.transit(l.machine) + c.Net.Lag() + c.HoldUp
 		c.Net.LastRequest = max(c.Net.LastRequest, c.Now()+delay)
 		if call.Deadline != 0 {
 			sent.Deadline = l.process.Now() + call.Deadline - s.process.Now()
@@ -148,7 +149,7 @@ func (s *streams) reply(l *instance, x *exchange, answer *command.Call) {
 		answer.Range = l.member.Router.Locate(&answer.Request)
 	}
 	c, heard := s.cluster, l.member.Ticks.Reading()
-	c.After(c.Net.Transit()+c.Net.Lag(), func() {
+	c.After(s.transit(l.machine)+c.Net.Lag(), func() {
 		s.ticks.Hear(heard)
 		if s.take(l, x) {
 			x.Reply = answer.Reply
@@ -160,7 +161,7 @@ func (s *streams) reply(l *instance, x *exchange, answer *command.Call) {
 func (s *streams) lose(l *instance, exchanges ...*exchange) {
 	for _, x := range slices.Clone(exchanges) {
 		s.take(l, x)
-		s.cluster.After(s.cluster.Net.Transit(), func() { router.Lost(x.Call) })
+		s.cluster.After(s.transit(l.machine), func() { router.Lost(x.Call) })
 	}
 }
 

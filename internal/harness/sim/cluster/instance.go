@@ -90,7 +90,7 @@ func (l *instance) open() {
 			Machine:   datadir.Machine{ID: xxh3.HashString(m.box), Name: m.box},
 			OpenFiles: c.Config.OpenFiles, FileBytes: c.Config.FileBytes, Anchor: l.fs.Anchor, Moved: !m.cloned && (m.Moved || m.staged()),
 		},
-		Zone: m.zone, Host: c.Config.Host, Rebalancer: c.Config.Rebalancer, Mux: mux, CPUTime: l.cpuTime,
+		Region: m.region, Zone: m.zone, Host: c.Config.Host, Rebalancer: c.Config.Rebalancer, Mux: mux, CPUTime: l.cpuTime,
 		Locate: m.locate,
 		Connect: func(self datadir.Identity, nodes peer.Registry) peer.Network {
 			if self.Node != m.ID {

@@ -54,6 +54,7 @@ type Machine struct {
 	DirectoryEvents map[observe.Event]int
 
 	cluster  *Cluster
+	region   string
 	zone     string
 	marks    marks
 	box      string

@@ -71,7 +71,7 @@ func (m *Machine) leaveFor(name string, folder func() *disk.Disk) {
 func (m *Machine) Clone(as Duplicate) *Machine {
 	clone := &Machine{
 		ID: m.ID, Addr: m.Addr, Disk: m.cluster.Duplicate(m.Disk, as), Events: m.Events, DirectoryEvents: m.DirectoryEvents,
-		Build: m.Build, cluster: m.cluster, zone: m.zone, marks: marks{}, cloned: true,
+		Build: m.Build, cluster: m.cluster, region: m.region, zone: m.zone, marks: marks{}, cloned: true,
 	}
 	clone.Start()
 	return clone
@@ -96,7 +96,7 @@ func (c *Cluster) Stage(as Duplicate, originals []*Machine, seeds ...*Machine) (
 		copies = append(copies, &Machine{
 			ID: m.ID, Addr: fmt.Sprint("staging", c.staged), Disk: c.Duplicate(m.Disk, as),
 			Events: map[observe.Event]int{}, DirectoryEvents: map[observe.Event]int{},
-			Build: m.Build, cluster: c, zone: m.zone, marks: marks{}, cloned: true,
+			Build: m.Build, cluster: c, region: m.region, zone: m.zone, marks: marks{}, cloned: true,
 		})
 	}
 	c.Staged = copies
