@@ -61,6 +61,7 @@ type options struct {
 	clusterID     string
 	timeout       time.Duration
 	maxPending    int
+	addressMap    func(string) string
 	routerRuntime sched.Runtime // if set, the router waits by its clock
 }
 
@@ -81,6 +82,13 @@ func WithTimeout(d time.Duration) Option { return func(o *options) { o.timeout =
 // WithMaxPending bounds the commands that await an answer, by default 262,144.
 // Any more fail at once with ErrTryAgain.
 func WithMaxPending(n int) Option { return func(o *options) { o.maxPending = n } }
+
+// WithAddressMap has the Client connect to translate(addr) wherever it would connect to addr. Use it where the nodes
+// cannot be reached at the addresses that they advertise, as through forwarded ports. Certificates are still checked
+// against addr. It has no effect on speed. See journal/distance.md.
+func WithAddressMap(translate func(addr string) string) Option {
+	return func(o *options) { o.addressMap = translate }
+}
 
 // Client is a connection to a cluster.
 type Client struct {
@@ -112,6 +120,7 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 		return nil, errors.New("larch: give the address of at least one node")
 	}
 	c := &Client{options: options{timeout: DefaultTimeout}, seeds: append([]string(nil), addrs...)}
+	c.addressMap = func(addr string) string { return addr }
 	for _, opt := range opts {
 		opt(&c.options)
 	}

@@ -126,7 +126,7 @@ func (l *links) close() {
 
 // connectStream returns a connection that is ready for a stream.Hello, and is closed when ctx ends, and its outlet.
 func (c *Client) connectStream(ctx context.Context, addr string) (net.Conn, *outlet, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", c.addressMap(addr))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -154,7 +154,7 @@ func (c *Client) connect(addr string) (*grpc.ClientConn, error) {
 	}
 	given, dialled := seeds.Split(addr)
 	dial := func(ctx context.Context, _ string) (net.Conn, error) {
-		socket, err := (&net.Dialer{Timeout: pageTimeout}).DialContext(ctx, "tcp", dialled)
+		socket, err := (&net.Dialer{Timeout: pageTimeout}).DialContext(ctx, "tcp", c.addressMap(dialled))
 		if err != nil {
 			return nil, err
 		}
