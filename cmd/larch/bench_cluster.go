@@ -34,6 +34,7 @@ type benchClusterFlags struct {
 	NodeBinary string        `group:"Cluster" help:"Run its nodes from this program, such as another release, in place of this one." type:"existingfile" placeholder:"FILE"`
 	NodeFlag   []string      `group:"Cluster" help:"A further flag of 'larch start' for its nodes. May be repeated." sep:"none" placeholder:"FLAG"`
 	IDWindow   time.Duration `group:"Cluster" help:"The cluster's id window. It is set for a --local one. By default 24h, or 10m divided by any time scale." name:"id-window"`
+	regionFlags
 }
 
 // benchCluster is a cluster that is being measured.
@@ -82,7 +83,10 @@ func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err err
 	cfg := devcluster.Config{
 		Dir: f.Dir, Binary: f.NodeBinary, Certs: f.Certs.dir, Nodes: f.Nodes, MemoryBytes: int64(f.Memory),
 		Flags:     append([]string{"--id-window", f.IDWindow.String()}, f.NodeFlag...),
-		Customize: c.injector.Customize,
+		Customize: c.injector.Customize, Relayed: c.injector.Relayed(),
+	}
+	if cfg.Geography, err = f.geography(); err != nil {
+		return err
 	}
 	if cfg.Dir == "" {
 		cfg.Dir, err = os.MkdirTemp("", "larch-bench-")
@@ -105,9 +109,7 @@ func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err err
 	if err != nil {
 		return err
 	}
-	if err := c.injector.Attach(c.local); err != nil {
-		return err
-	}
+	c.injector.Attach(c.local)
 	c.flags.Addr, c.flags.ClusterID, c.disk = c.local.Addrs(), clusterID{}, c.local.Dir()
 	if err := requireIDWindow(ctx, c.local, f.IDWindow); err != nil {
 		return err
@@ -221,7 +223,6 @@ func (c *benchCluster) close() {
 	if c.local != nil {
 		c.local.Close()
 	}
-	c.injector.Close()
 	if c.temporary != "" {
 		os.RemoveAll(c.temporary)
 	}

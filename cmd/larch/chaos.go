@@ -27,6 +27,8 @@ type chaosCmd struct {
 	Replicas int           `help:"Replicas of each range: 3 or 5." default:"3" enum:"3,5"`
 	Faults   []string      `help:"Inject only these faults, which the help lists." placeholder:"NAME"`
 
+	regionFlags
+
 	NextBinary string `help:"Mix this larch of the next release with this one, and finalize the upgrade half way." type:"existingfile" placeholder:"FILE"`
 
 	// A stray LARCH_ADDR must not turn a local run on somebody's cluster.
@@ -50,10 +52,17 @@ func (c *chaosCmd) Validate() error {
 	if c.Nodes < 3 || c.Rate < 1 || c.Round <= 0 || c.Splits < 0 {
 		return errors.New("chaos needs at least three --nodes, and a positive --rate and --round")
 	}
+	if len(c.Regions) > 0 && len(c.Addr) > 0 {
+		return errors.New("--regions is for a cluster that chaos starts: leave out --addr")
+	}
 	return nil
 }
 
 func (c *chaosCmd) Run(ctx context.Context) (err error) {
+	geography, err := c.geography()
+	if err != nil {
+		return err
+	}
 	if c.Dir == "" {
 		c.Dir, err = os.MkdirTemp("", "larch-chaos-")
 		if err != nil {
@@ -68,7 +77,7 @@ func (c *chaosCmd) Run(ctx context.Context) (err error) {
 		Dir: c.Dir, Seed: c.Seed, Duration: c.Duration, Round: c.Round, Rate: c.Rate, Splits: c.Splits, IDWindow: c.IDWindow,
 		AtLeast: chaos.Counts{Faults: c.MinFaults, Splits: c.MinSplits, Snapshots: c.MinSnapshots},
 		Addrs:   c.Addr, Nodes: c.Nodes, Replicas: c.Replicas, Faults: c.Faults, Progress: os.Stderr,
-		NextBinary: c.NextBinary,
+		NextBinary: c.NextBinary, Geography: geography,
 	}
 	if len(c.Addr) > 0 {
 		cfg.TLS, cfg.Token, cfg.Cluster = c.Certs.config, c.Token, c.ClusterID.id

@@ -26,6 +26,7 @@ import (
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/harness/chaos/traffic"
 	"github.com/larchkv/larch/internal/harness/check"
+	"github.com/larchkv/larch/internal/harness/geography"
 	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
@@ -60,6 +61,8 @@ type Config struct {
 	Nodes      int      `json:"nodes"`
 	Replicas   int      `json:"replicas"`
 	Faults     []string `json:"faults,omitempty"` // by default, all of FaultNames
+	// Geography spreads the nodes over regions. The traffic's callers are near every node.
+	Geography geography.Geography `json:"geography,omitzero"`
 
 	Progress io.Writer `json:"-"`
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/harness/chaos/links"
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/faults"
 )
@@ -44,7 +43,6 @@ type lab struct {
 	*run
 	abort   context.CancelCauseFunc
 	cluster *devcluster.Cluster
-	network *links.Network
 
 	brief, grave deck
 	rollout      rollout
@@ -87,7 +85,7 @@ func (m *member) tryClaim() bool {
 func (m *member) release() { <-m.claim }
 
 func openLab(ctx context.Context, r *run, abort context.CancelCauseFunc) (_ *lab, err error) {
-	l := &lab{run: r, abort: abort, network: links.New()}
+	l := &lab{run: r, abort: abort}
 	l.brief, l.grave, err = chooseFaults(r.Faults)
 	if err != nil {
 		return nil, err
@@ -106,10 +104,10 @@ func openLab(ctx context.Context, r *run, abort context.CancelCauseFunc) (_ *lab
 	l.cluster, err = devcluster.Start(starting, devcluster.Config{
 		Dir: dir, Binary: r.Binary, Nodes: r.Nodes, Replicas: r.Replicas, MemoryBytes: nodeMemoryBytes, Cores: nodeCores,
 		Flags: append([]string{"--id-window", r.IDWindow.String()}, eagerFlags...), Customize: l.customize,
+		Relayed: true, Geography: r.Geography,
 		Env: []string{"LARCH_PLAIN_COUNTERS=true"}, // safe, since the traffic's Redis callers never resend an increment
 	})
 	if err != nil {
-		l.network.Close()
 		return nil, err
 	}
 	for _, n := range l.cluster.Nodes() {
@@ -120,19 +118,9 @@ func openLab(ctx context.Context, r *run, abort context.CancelCauseFunc) (_ *lab
 	return l, nil
 }
 
-// customize puts a node behind a proxy, and gives it marks of its own so that it can be rebooted alone.
+// customize gives a node marks of its own so that it can be rebooted alone.
 func (l *lab) customize(_ int, spec *devcluster.Spec) {
-	addr := spec.Addr
-	proxy, err := l.network.Proxy(addr, func() keyspace.NodeID {
-		if m := l.find(func(m *member) bool { return m.Addr == addr }); m != nil {
-			return m.ID()
-		}
-		return 0
-	})
-	if err != nil {
-		l.abort(err)
-	}
-	spec.Advertise, spec.Binary = proxy, l.binary()
+	spec.Binary = l.binary()
 	spec.KeepMarksApart()
 	spec.Flags = append(spec.Flags, "--tune", "free-bytes-file="+freeBytesFile(spec.Data))
 	if members := l.all(); len(members) > 0 {
@@ -154,7 +142,6 @@ func (l *lab) close() {
 	l.supervisor.Wait()
 	l.resizes.Wait()
 	l.cluster.Close()
-	l.network.Close()
 	if l.ledger.passing() {
 		os.RemoveAll(l.cluster.Dir())
 	}

@@ -62,9 +62,9 @@ func (c controls) Abort(err error) { c.s.abort(fmt.Errorf("injecting %s: %w", c.
 
 func (c controls) ChangeAddresses(members ...*member) {
 	for _, m := range members {
-		c.s.network.Withdraw(m.Advertise)
+		c.s.cluster.Links().Withdraw(m.Advertise)
 		var err error
-		if m.Advertise, err = c.s.network.Proxy(m.Addr, m.ID); err != nil {
+		if m.Advertise, err = c.s.cluster.Links().Proxy(links.AnyPort, m.Target()); err != nil {
 			c.Abort(err)
 		}
 	}
@@ -85,7 +85,7 @@ func (c controls) LimitFreeSpace(m *member, bytes int64) (lift func()) {
 }
 
 func (c controls) Impair(i faults.Impairment[*member]) (heal func()) {
-	return c.s.network.Impair(links.Impairment{Affects: affected(i), Delay: i.Delay})
+	return c.s.cluster.Links().Impair(links.Impairment{Affects: affected(i), Delay: i.Delay})
 }
 
 // affected returns a test for the links that an impairment is about.

@@ -8,7 +8,6 @@
 package devcluster
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -28,6 +27,8 @@ import (
 
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/recovery"
+	"github.com/larchkv/larch/internal/harness/chaos/links"
+	"github.com/larchkv/larch/internal/harness/geography"
 	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/ops/adminclient"
 	"github.com/larchkv/larch/internal/server/node"
@@ -59,6 +60,14 @@ type Config struct {
 	MemoryBytes int64
 	Cores       int
 
+	// Geography spreads the nodes over regions, and delays the traffic between those. A resumed cluster that is given
+	// no regions has the same as before.
+	Geography geography.Geography
+	// Zones, unless zero, is how many the nodes of the cluster, or of each region, take in turn.
+	Zones int
+	// Relayed puts each node behind a proxy, as regions do, so that its links can be harmed: see Cluster.Links.
+	Relayed bool
+
 	// Certs makes the cluster a secure one. It is a folder with a certificate for 127.0.0.1, which all nodes share.
 	Certs string
 
@@ -70,7 +79,8 @@ type Config struct {
 
 // Cluster is a set of node processes. It is safe for concurrent use.
 type Cluster struct {
-	cfg Config
+	cfg   Config
+	links *links.Network
 
 	mu    sync.Mutex
 	nodes []*Node
@@ -115,8 +125,16 @@ func (c *Cluster) launch() error {
 		return err
 	}
 	c.cfg.Env = append([]string{"LARCH_CLUSTER_ID="}, c.cfg.Env...) // the operator's is meant for another cluster
+	if err := c.mapRegions(len(ports)); err != nil {
+		return err
+	}
+	if c.cfg.Relayed || len(c.cfg.Geography.Regions) > 0 {
+		c.links = links.New(c.cfg.Geography)
+	}
 	for _, p := range ports {
-		c.nodes = append(c.nodes, c.newNode(p, ports))
+		if _, err := c.addNode(p, ports); err != nil {
+			return err
+		}
 	}
 	for _, n := range c.nodes {
 		if err := n.Spawn(); err != nil {
@@ -179,9 +197,9 @@ func (cfg *Config) fillDefaults(nodes int) (err error) {
 	return err
 }
 
-// newNode describes the next node. all is the ports of every node.
-func (c *Cluster) newNode(own ports, all []ports) *Node {
-	n := &Node{Index: len(c.nodes), cluster: c}
+// addNode describes the next node, and does not start it. all is the ports of every node.
+func (c *Cluster) addNode(own ports, all []ports) (*Node, error) {
+	n := &Node{Index: len(c.nodes), cluster: c, ports: own}
 	name := "node" + strconv.Itoa(n.Index+1)
 	n.Spec = Spec{
 		Addr: own.Addr, Resp: own.Resp, HTTP: own.HTTP,
@@ -192,10 +210,17 @@ func (c *Cluster) newNode(own ports, all []ports) *Node {
 	for _, seed := range all[:min(seeds, len(all))] {
 		n.Join = append(n.Join, seed.Addr)
 	}
+	c.place(n)
+	if c.links != nil {
+		if err := c.relay(n); err != nil {
+			return nil, err
+		}
+	}
 	if c.cfg.Customize != nil {
 		c.cfg.Customize(n.Index, &n.Spec)
 	}
-	return n
+	c.nodes = append(c.nodes, n)
+	return n, nil
 }
 
 // Init initializes a launched cluster, unless that was done before, and waits until it serves every key.
@@ -292,7 +317,11 @@ func (c *Cluster) grow() (*Node, error) {
 	defer c.mu.Unlock()
 	var all []ports
 	for _, n := range c.nodes {
-		all = append(all, ports{n.Addr, n.Resp, n.HTTP})
+		own := ports{n.Addr, n.Resp, n.HTTP}
+		if c.links != nil {
+			own.Addr = n.ports.Addr
+		}
+		all = append(all, own)
 	}
 	own, err := c.choosePorts(len(all))
 	if err != nil {
@@ -301,9 +330,7 @@ func (c *Cluster) grow() (*Node, error) {
 	if err := c.writeJSON(portsFile, append(all, own)); err != nil {
 		return nil, err
 	}
-	n := c.newNode(own, all)
-	c.nodes = append(c.nodes, n)
-	return n, nil
+	return c.addNode(own, all)
 }
 
 // Dir returns the cluster's folder.
@@ -356,6 +383,9 @@ func (c *Cluster) Close() {
 		all.Go(n.Kill)
 	}
 	all.Wait()
+	if c.links != nil {
+		c.links.Close()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, h := range c.held {
@@ -379,6 +409,8 @@ type ManifestNode struct {
 	Data string   `json:"data"`
 	Log  string   `json:"log"`
 	Argv []string `json:"argv"`
+
+	Region string `json:"region,omitempty"`
 }
 
 func (c *Cluster) writeManifest() error {
@@ -387,8 +419,8 @@ func (c *Cluster) writeManifest() error {
 	var m Manifest
 	for _, n := range c.nodes {
 		m.Nodes = append(m.Nodes, ManifestNode{
-			ID: uint32(n.ID()), PID: n.PID(), Addr: cmp.Or(n.Advertise, n.Addr), Resp: n.Resp, HTTP: n.HTTP,
-			Data: n.Data, Log: n.Log, Argv: n.Argv(),
+			ID: uint32(n.ID()), PID: n.PID(), Addr: n.Advertised(), Resp: n.Resp, HTTP: n.HTTP,
+			Region: n.Region, Data: n.Data, Log: n.Log, Argv: n.Argv(),
 		})
 	}
 	return c.writeJSON(manifestFile, m)

@@ -41,6 +41,9 @@ type Spec struct {
 	Flags, Env  []string
 }
 
+// Advertised returns the address by which the cluster knows the node.
+func (s *Spec) Advertised() string { return cmp.Or(s.Advertise, s.Addr) }
+
 // Argv returns the command that runs the node.
 func (s *Spec) Argv() []string {
 	var argv []string
@@ -71,6 +74,7 @@ type Node struct {
 	Index int // from zero
 
 	cluster *Cluster
+	ports   ports // that the folder has on record for it
 	id      atomic.Uint32
 	process atomic.Pointer[process] // the latest
 	badStop atomic.Pointer[error]   // of any process

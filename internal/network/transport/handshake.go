@@ -17,8 +17,8 @@ import (
 )
 
 // A dialler sends the magic and a hello, and is answered with a frame that is
-// empty or says why it is refused. With TLS that first hello says only so, and
-// the real one follows the TLS handshake. Speaking in the clear first lets a
+// empty or says why it is refused. With TLS that first hello says so, and names the
+// dialler for a proxy's sake. The listener believes only the real one, which follows the TLS handshake. Speaking in the clear first lets a
 // node explain a mismatch of formats or of TLS, which TLS itself could not.
 const (
 	// magic begins differently from HTTP/2, TLS and stream.Magic.
@@ -69,23 +69,23 @@ func takeHello(from io.Reader) (hello, error) {
 	return h, err
 }
 
-// PeekDialler tells a proxy whether a connection comes from a peer, and unless
-// TLS hides that, from which. It consumes nothing.
-func PeekDialler(r *bufio.Reader) (from keyspace.NodeID, isPeer bool) {
+// PeekDialler tells a proxy whether a connection comes from a peer, and which node and address that claims to have.
+// It consumes nothing.
+func PeekDialler(r *bufio.Reader) (from keyspace.NodeID, address string, isPeer bool) {
 	if first, err := r.Peek(1); err != nil || first[0] != magic[0] {
-		return 0, false
+		return 0, "", false
 	}
 	head, err := r.Peek(len(magic) + headerBytes)
 	if err != nil {
-		return 0, false
+		return 0, "", false
 	}
 	size := min(binary.LittleEndian.Uint32(head[len(magic):]), maxHelloBytes)
 	whole, err := r.Peek(len(head) + int(size))
 	if err != nil {
-		return 0, false
+		return 0, "", false
 	}
 	h, err := readHello(bytes.NewReader(whole[len(magic):]))
-	return h.from, err == nil
+	return h.from, h.address, err == nil
 }
 
 // refusal is a node's reason for turning a dialler away, in words for an operator.
@@ -107,7 +107,7 @@ func (n *Network) greet(conn net.Conn, to keyspace.NodeID, address string) (net.
 	if n.cfg.TLS == nil {
 		return conn, offer(conn, magic, h)
 	}
-	if err := offer(conn, magic, hello{format: format, secure: true}); err != nil {
+	if err := offer(conn, magic, hello{format: format, secure: true, from: h.from, address: h.address}); err != nil {
 		return nil, err
 	}
 	config := n.cfg.TLS()

@@ -224,7 +224,7 @@ func newBlackHole(t *testing.T, to string) *blackHole {
 	go func() {
 		for in, err := l.Accept(); err == nil; in, err = l.Accept() {
 			r, generation := bufio.NewReader(in), h.generation.Load()
-			from, _ := PeekDialler(r)
+			from, _, _ := PeekDialler(r)
 			h.dialler.Store(uint32(from))
 			if out, err := net.Dial("tcp", to); err == nil {
 				go h.relay(out, r, generation)

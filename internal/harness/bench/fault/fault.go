@@ -5,16 +5,13 @@ package fault
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/bench"
-	"github.com/larchkv/larch/internal/harness/chaos/links"
 	"github.com/larchkv/larch/internal/harness/devcluster"
 )
 
@@ -52,39 +49,24 @@ func (c Config) Validate() error {
 // Injector causes faults in one local cluster.
 type Injector struct {
 	cfg     Config
-	network *links.Network
-	cluster atomic.Pointer[devcluster.Cluster] // the proxies ask for it while the cluster starts
-	err     error                              // of Customize
+	cluster atomic.Pointer[devcluster.Cluster]
 }
 
 // New returns an Injector, which must Customize the cluster's nodes and then Attach to it.
-func New(cfg Config) *Injector { return &Injector{cfg: cfg, network: links.New()} }
+func New(cfg Config) *Injector { return &Injector{cfg: cfg} }
 
-// Customize is for devcluster.Config. Proxies cost the generator CPU, so nodes get them only if one is to be cut off.
-func (in *Injector) Customize(index int, spec *devcluster.Spec) {
+// Customize is for devcluster.Config.
+func (in *Injector) Customize(_ int, spec *devcluster.Spec) {
 	if len(in.cfg.Names) > 0 {
 		spec.KeepMarksApart()
 	}
-	if !slices.Contains(in.cfg.Names, "cut-off") {
-		return
-	}
-	proxy, err := in.network.Proxy(spec.Addr, func() keyspace.NodeID {
-		if cluster := in.cluster.Load(); cluster != nil {
-			return cluster.Node(index).ID()
-		}
-		return 0
-	})
-	spec.Advertise, in.err = proxy, errors.Join(in.err, err)
 }
+
+// Relayed is for devcluster.Config too. Proxies cost the generator CPU, so nodes get them only if one is to be cut off.
+func (in *Injector) Relayed() bool { return slices.Contains(in.cfg.Names, "cut-off") }
 
 // Attach gives the Injector its cluster, once that has started.
-func (in *Injector) Attach(cluster *devcluster.Cluster) error {
-	in.cluster.Store(cluster)
-	return in.err
-}
-
-// Close ends the proxies.
-func (in *Injector) Close() { in.network.Close() }
+func (in *Injector) Attach(cluster *devcluster.Cluster) { in.cluster.Store(cluster) }
 
 // Prepare waits until the cluster is over any earlier fault, and adds the named one to a trial's plan.
 func (in *Injector) Prepare(ctx context.Context, name string, plan *bench.Plan) error {

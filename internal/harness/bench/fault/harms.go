@@ -37,7 +37,7 @@ func freeze(n *devcluster.Node) (func() error, error) {
 
 // cutOff leaves the node within its clients' reach. A node that nobody can reach looks like a frozen one.
 func (in *Injector) cutOff(n *devcluster.Node) (func() error, error) {
-	heal := in.network.Impair(links.Impairment{Affects: func(from, to keyspace.NodeID) bool {
+	heal := in.cluster.Load().Links().Impair(links.Impairment{Affects: func(from, to keyspace.NodeID) bool {
 		return from == n.ID() || to == n.ID()
 	}})
 	return func() error { heal(); return nil }, nil

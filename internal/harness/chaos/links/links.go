@@ -1,9 +1,11 @@
-// Package links cuts and slows the connections between nodes, without root.
+// Package links cuts and slows the connections between nodes, and puts distance between them, without root.
 //
 // Each node advertises a proxy in place of its own port. A peer connection
 // carries messages one way and names its dialler, so a proxy can impair each
 // direction between two nodes by itself. Clients pass unharmed, so that a node
 // that is cut off from its peers is still asked for answers.
+//
+// Between regions every byte is delayed by half of the round trip. No packet is lost, and TCP's slow start is not seen.
 //
 // A cut holds bytes back and closes nothing, like a network that has gone
 // silent. What was held arrives when the cut heals, however late that is.
@@ -18,6 +20,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/geography"
 	"github.com/larchkv/larch/internal/network/transport"
 )
 
@@ -32,19 +35,21 @@ type Impairment struct {
 
 // Network is a set of proxies and what is wrong between them.
 type Network struct {
+	geography geography.Geography
+
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
 	mu      sync.Mutex
-	proxies map[string]net.Listener // by address
+	proxies map[string]*proxy // by address
 	active  map[*Impairment]bool
 	changed chan struct{} // closed and replaced whenever an impairment heals
 }
 
 // New returns a network with nothing wrong.
-func New() *Network {
-	n := &Network{proxies: map[string]net.Listener{}, active: map[*Impairment]bool{}, changed: make(chan struct{})}
+func New(g geography.Geography) *Network {
+	n := &Network{geography: g, proxies: map[string]*proxy{}, active: map[*Impairment]bool{}, changed: make(chan struct{})}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	return n
 }
@@ -69,27 +74,53 @@ func (n *Network) Impair(i Impairment) (heal func()) {
 	}
 }
 
-// Proxy stands in front of the node that listens at target, and returns the
-// address to advertise. A node learns its id late, so that is asked for each time.
-func (n *Network) Proxy(target string, id func() keyspace.NodeID) (string, error) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
+// Target is the node behind a proxy.
+type Target struct {
+	Addr, Region string
+	ID           func() keyspace.NodeID // a node learns its id late, so that is asked for each time
+}
+
+// AnyPort has a proxy listen at whatever port is free.
+const AnyPort = "127.0.0.1:0"
+
+// proxy is one listener in front of a node.
+type proxy struct {
+	net.Listener
+	target  Target
+	clients string // the region of the diallers that are no peers
+}
+
+// Proxy stands in front of a node, and returns the address that the node is to advertise. Clients are near it.
+func (n *Network) Proxy(listen string, target Target) (string, error) {
+	return n.open(listen, &proxy{target: target, clients: target.Region})
+}
+
+// WayFrom returns the address at which clients in a region reach a node, with the delay of their distance from it.
+func (n *Network) WayFrom(region string, target Target) (string, error) {
+	if n.geography.OneWay(region, target.Region) == 0 {
+		return target.Addr, nil
+	}
+	return n.open(AnyPort, &proxy{target: target, clients: region})
+}
+
+func (n *Network) open(listen string, p *proxy) (addr string, err error) {
+	if p.Listener, err = net.Listen("tcp", listen); err != nil {
 		return "", err
 	}
-	context.AfterFunc(n.ctx, func() { l.Close() })
+	context.AfterFunc(n.ctx, func() { p.Close() })
 	n.mu.Lock()
-	n.proxies[l.Addr().String()] = l
+	n.proxies[p.Addr().String()] = p
 	n.mu.Unlock()
 	n.running.Go(func() {
 		for {
-			conn, err := l.Accept()
+			conn, err := p.Accept()
 			if err != nil {
 				return
 			}
-			n.running.Go(func() { n.serve(conn, target, id) })
+			n.running.Go(func() { n.serve(conn, p) })
 		}
 	})
-	return l.Addr().String(), nil
+	return p.Addr().String(), nil
 }
 
 // Withdraw has a proxy take no more connections.
@@ -100,29 +131,42 @@ func (n *Network) Withdraw(addr string) {
 	delete(n.proxies, addr)
 }
 
-func (n *Network) serve(dialler net.Conn, target string, to func() keyspace.NodeID) {
+// distance returns the delay each way between a proxy's node and a dialler that advertises an address, if it does.
+func (n *Network) distance(p *proxy, advertised string) time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	region := p.clients
+	if dialler := n.proxies[advertised]; dialler != nil {
+		region = dialler.target.Region
+	}
+	return n.geography.OneWay(region, p.target.Region)
+}
+
+func (n *Network) serve(dialler net.Conn, p *proxy) {
 	ctx, end := context.WithCancel(n.ctx)
 	defer end()
 	context.AfterFunc(ctx, func() { dialler.Close() })
 
 	incoming := bufio.NewReader(dialler)
-	from, isPeer := transport.PeekDialler(incoming)
+	from, advertised, isPeer := transport.PeekDialler(incoming)
 	hold := func() {
 		if isPeer {
-			time.Sleep(n.await(ctx, from, to()))
+			time.Sleep(n.await(ctx, from, p.target.ID()))
 		}
 	}
+	oneWay := n.distance(p, advertised)
+	time.Sleep(2 * oneWay) // for TCP's own handshake
 	hold()
-	listener, err := net.Dial("tcp", target)
+	listener, err := net.Dial("tcp", p.target.Addr)
 	if err != nil {
 		return
 	}
 	context.AfterFunc(ctx, func() { listener.Close() })
 	n.running.Go(func() {
 		defer end()
-		relay(dialler, listener, hold)
+		relay(dialler, n.delayed(ctx, listener, oneWay), hold)
 	})
-	relay(listener, incoming, hold)
+	relay(listener, n.delayed(ctx, incoming, oneWay), hold)
 }
 
 // relay holds back the end of a connection like any byte of it.

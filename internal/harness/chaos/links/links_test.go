@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/geography"
 )
 
 func from(node keyspace.NodeID) func(from, to keyspace.NodeID) bool {
@@ -18,7 +19,7 @@ func from(node keyspace.NodeID) func(from, to keyspace.NodeID) bool {
 
 func TestACutHoldsBytesUntilEveryCutHeals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n := New()
+		n := New(geography.Geography{})
 		defer n.Close()
 		healFirst, healSecond := n.Impair(Impairment{Affects: from(1)}), n.Impair(Impairment{Affects: from(1)})
 		time.AfterFunc(time.Second, healFirst)
@@ -38,11 +39,23 @@ func TestACutHoldsBytesUntilEveryCutHeals(t *testing.T) {
 }
 
 func TestDelaysAddUp(t *testing.T) {
-	n := New()
+	n := New(geography.Geography{})
 	defer n.Close()
 	n.Impair(Impairment{Affects: from(1), Delay: time.Second})
 	n.Impair(Impairment{Affects: from(1), Delay: time.Minute})
 	if got := n.await(context.Background(), 1, 2); got != time.Minute+time.Second {
 		t.Errorf("got %v", got)
 	}
+}
+
+func TestDistanceDelaysEachByteOnceAndDoesNotNarrowTheLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := New(geography.Geography{})
+		defer n.Close()
+		sent, start := strings.Repeat("0123456789", 10*chunkBytes), time.Now()
+		got, err := io.ReadAll(n.delayed(t.Context(), strings.NewReader(sent), time.Second))
+		if string(got) != sent || err != nil || time.Since(start) != time.Second {
+			t.Errorf("got %d bytes of %d after %v: %v", len(got), len(sent), time.Since(start), err)
+		}
+	})
 }

@@ -5,6 +5,7 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
+	"github.com/larchkv/larch/internal/harness/geography"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/harness/sim/network"
 	"github.com/larchkv/larch/internal/harness/sim/world"
@@ -22,7 +24,7 @@ import (
 // Config describes a cluster and its machines.
 type Config struct {
 	Nodes, Replicas, Zones int
-	Geography
+	geography.Geography
 	// Build is installed on each new machine, and NewBuild is the one to which an operator upgrades. Every build runs
 	// this source, which goes by the versions that its nodes and ranges are at.
 	// If NewBuild is zero, they are the builds of formats.Latest and formats.Rehearsal.
@@ -71,9 +73,7 @@ type Cluster struct {
 func Bootstrap(w *world.World, cfg Config) *Cluster {
 	cfg.Host.CrossCheck = true
 	c := &Cluster{World: w, Config: cfg, Net: network.New(w, cfg.Conditions)}
-	for pair, roundTrip := range cfg.RoundTrips {
-		c.Net.SetRoundTrip(pair[0], pair[1], roundTrip)
-	}
+	c.Net.Geography = cfg.Geography
 	c.Net.Addr = func(id keyspace.NodeID) string { return c.Machine(id).Addr }
 	if cfg.NewBuild == 0 {
 		c.Config.Build, c.Config.NewBuild = formats.Build(formats.Latest), formats.Build(formats.Rehearsal)
@@ -110,15 +110,15 @@ func (c *Cluster) init() {
 
 // Add makes a machine with an empty disk. Once started, it asks to join. It must have before the next is added.
 func (c *Cluster) Add() *Machine {
-	region, zone := c.Config.site(len(c.Machines))
+	index := len(c.Machines)
 	m := &Machine{
 		ID: keyspace.NodeID(len(c.Machines) + 1), Disk: disk.New(), Build: c.Config.Build,
 		Events: map[observe.Event]int{}, DirectoryEvents: map[observe.Event]int{},
-		cluster: c, zone: zone, marks: marks{},
+		cluster: c, zone: fmt.Sprint("zone", c.Config.Zone(index, c.Config.Zones)), marks: marks{},
 		box: FirstBox, left: map[string]box{},
 	}
 	m.Addr = m.String()
-	m.PlaceIn(region)
+	m.PlaceIn(c.Config.Region(index))
 	c.Machines = append(c.Machines, m)
 	return m
 }

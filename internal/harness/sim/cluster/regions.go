@@ -1,36 +1,18 @@
 package cluster
 
 import (
-	"fmt"
 	"time"
+
+	"github.com/larchkv/larch/internal/harness/geography"
 )
 
-// Geography spreads a cluster over regions. The zero value is one room, whose nodes have no region.
-type Geography struct {
-	// Regions are taken by the machines in turn.
-	Regions []string
-	// RoundTrips has the round trip between some pairs of regions, in either order. Any other pair is near.
-	RoundTrips map[[2]string]time.Duration
-}
-
 // ThreeRegions is a continent: 25 ms from east to central, 45 from central to west, and 70 from east to west.
-func ThreeRegions() Geography {
-	return Geography{
-		Regions: []string{"east", "central", "west"},
-		RoundTrips: map[[2]string]time.Duration{
-			{"east", "central"}: 25 * time.Millisecond,
-			{"central", "west"}: 45 * time.Millisecond,
-			{"east", "west"}:    70 * time.Millisecond,
-		},
-	}
-}
-
-// site returns the region and the zone of the machine with an index. Each region's machines take the zones in turn.
-func (cfg Config) site(index int) (region, zone string) {
-	if regions := len(cfg.Regions); regions > 0 {
-		region, index = cfg.Regions[index%regions], index/regions
-	}
-	return region, fmt.Sprint("zone", index%cfg.Zones)
+func ThreeRegions() geography.Geography {
+	g := geography.Geography{Regions: []string{"east", "central", "west"}}
+	g.SetRoundTrip("east", "central", 25*time.Millisecond)
+	g.SetRoundTrip("central", "west", 45*time.Millisecond)
+	g.SetRoundTrip("east", "west", 70*time.Millisecond)
+	return g
 }
 
 // Region returns the region that the machine is in, or "" in a cluster without regions.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/geography"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/network/peer"
 )
@@ -23,11 +24,17 @@ type Conditions struct {
 	Loss, Repeat, Straggle float64
 	// StraggleFor is the longest that a straggler or a repeat is held up.
 	StraggleFor time.Duration
+
+	// Drops is the chance that a packet between two regions is dropped, so that TCP must send it again.
+	Drops float64
+	// Jitter is the most that is added to the delay of a message between two regions.
+	Jitter time.Duration
 }
 
 // Network joins the nodes of one world.
 type Network struct {
 	Conditions
+	geography.Geography // its round trips come on top of the Conditions
 	// LastRequest is when the last of the requests that have been sent so far will have arrived.
 	LastRequest time.Duration
 	// Lose, if set, picks messages to be lost.
@@ -43,8 +50,7 @@ type Network struct {
 	copies [MaxNodes + 1]*Port // at addresses of their own
 	links  [MaxNodes + 1][MaxNodes + 1]link
 
-	regions    [MaxNodes + 1]string
-	roundTrips map[route]time.Duration
+	regions [MaxNodes + 1]string
 }
 
 // link is one direction between two nodes.
@@ -59,7 +65,7 @@ type link struct {
 
 // New returns a network with no nodes.
 func New(w *world.World, conditions Conditions) *Network {
-	return &Network{Conditions: conditions, Addr: noAddress, world: w, roundTrips: map[route]time.Duration{}}
+	return &Network{Conditions: conditions, Addr: noAddress, world: w}
 }
 
 // noAddress suits a test in which nobody moves: every node is then where the others think.
@@ -206,7 +212,8 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 		return true
 	}
 	arrival := &l.arrival[topic.Lane()]
-	*arrival = max(*arrival, w.Now()+n.Transit()+n.distance(p.node, to)+n.slow[p.node])
+	far := n.distance(p.node, to) + n.jitter(p.node, to) + n.resending(p.node, to)
+	*arrival = max(*arrival, w.Now()+n.Transit()+far+n.slow[p.node])
 	at := *arrival + n.Lag()
 	if topic == peer.Request || topic == peer.Relay {
 		n.LastRequest = max(n.LastRequest, at)
