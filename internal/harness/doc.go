@@ -2,6 +2,7 @@
 //
 //   - sim runs whole clusters in one goroutine, from a seed or a scenario, and mutants proves that it catches known bugs.
 //   - devcluster starts real processes, which e2e and fullsize test, chaos attacks and bench measures.
+//   - geography says in which regions the nodes of a local or simulated cluster are, and how far apart.
 //   - faults is the catalogue of what chaos, and the recorder in audit/promises, do to those processes.
 //   - check judges a record of what clients saw against Larch's promises.
 //   - shoppers draws the carts that sim and chaos send.
