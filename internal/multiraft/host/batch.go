@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -198,7 +199,8 @@ func (b *batch) sort(v *batchVisit, c *command.Call) {
 		return
 	case mayRead && c.Credential.Given():
 		b.unvouched = append(b.unvouched, unvouchedWrite{g, c.Caller})
-		b.unconfirmed = append(b.unconfirmed, readindex.Read{Call: c, State: v.state.ReadState})
+		asked := cmp.Or(b.host.nearVouchers.state(), v.state.ReadState)
+		b.unconfirmed = append(b.unconfirmed, readindex.Read{Call: c, State: asked})
 	default:
 		b.queued = append(b.queued, queuedCall{g, c})
 	}

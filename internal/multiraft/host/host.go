@@ -69,6 +69,9 @@ type Config struct {
 	// Vouch judges an access token for another node: Done, Unauthenticated if the token is revoked, or Unavailable if
 	// this node cannot say. It must not block.
 	Vouch func(command.Credential) command.Status
+	// Compatriots returns the other nodes that are in service in this one's region, or none if it has no region.
+	// It must not block.
+	Compatriots func() []keyspace.NodeID
 	// Replicated reports whether ranges are meant to have more than one replica. It must not block.
 	Replicated func() bool
 	// Abreast reports whether the node may serve, having listened long enough to know that larch recover did not give
@@ -161,9 +164,10 @@ type Host struct {
 	route  atomic.Pointer[Route] // nil until SetRoute
 
 	// On a call's way:
-	admission *admission.Controller
-	readIndex *readindex.Service
-	counts    counts
+	admission    *admission.Controller
+	readIndex    *readindex.Service
+	nearVouchers nearVouchers
+	counts       counts
 
 	applyQueue  applyQueue
 	comparisons comparisons

@@ -49,6 +49,7 @@ func (j *janitor) start(h *Host) {
 	sched.Every(rt, janitorPeriod, func() {
 		// These must not wait behind a pass that is itself waiting for the disk.
 		j.watchNeighbours()
+		h.nearVouchers.review(h)
 		h.early.age()
 		h.ahead.age(rt.Now())
 		if !j.resting.Load() {

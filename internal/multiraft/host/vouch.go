@@ -2,7 +2,9 @@ package host
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -45,6 +47,45 @@ func (w *unvouchedWrite) AnswerRun(calls []*command.Call) (taken int) {
 	return taken
 }
 
+// nearVouchers are asked about a write's token in place of its range's voters, which may all be in other regions.
+// The write then waits for a distant node only once, to commit. Any second node's word will do: see command.Credential.
+type nearVouchers struct {
+	chosen atomic.Pointer[replica.ReadState]
+}
+
+// state returns whom to ask. It is nil unless there are neighbours both in this node's region and in another.
+func (v *nearVouchers) state() *replica.ReadState { return v.chosen.Load() }
+
+// review chooses some nodes of this one's region, and the nearest of another in case those stop answering.
+func (v *nearVouchers) review(h *Host) {
+	compatriots, neighbours := h.cfg.Compatriots(), h.cfg.Liveness.All()
+	cannotVouch := func(node keyspace.NodeID) bool {
+		n := neighbours[node]
+		return !n.Live || n.Boot == 0 || n.Uninformed || n.Leaving || h.cfg.Removed(node)
+	}
+	distant := slices.DeleteFunc(slices.Sorted(maps.Keys(neighbours)), func(node keyspace.NodeID) bool {
+		return slices.Contains(compatriots, node) || cannotVouch(node)
+	})
+	var near []keyspace.NodeID
+	if len(distant) > 0 {
+		next, _ := slices.BinarySearch(compatriots, h.self.Node) // so that each node asks different ones
+		near = slices.Concat(compatriots[next:], compatriots[:next])[:min(len(compatriots), maxVouchers-1)]
+	}
+	for _, node := range near {
+		h.cfg.Liveness.Watch(node) // it may share no range with this node
+	}
+	if near = slices.DeleteFunc(near, cannotVouch); len(near) == 0 {
+		v.chosen.Store(nil)
+		return
+	}
+	byDistance := func(a, b keyspace.NodeID) int { return cmp.Compare(neighbours[a].RoundTrip, neighbours[b].RoundTrip) }
+	s := &replica.ReadState{Range: new(keyspace.Descriptor), Need: keyspace.MajorityOf(1)}
+	for _, node := range append(near, slices.MinFunc(distant, byDistance)) {
+		s.Voters = append(s.Voters, keyspace.Member{Node: node})
+	}
+	v.chosen.Store(s)
+}
+
 // Vouch asks other nodes about an access token, for a request that this node would otherwise answer by itself. It tells
 // done whether one of them knew of no revocation. See command.Credential for why a second node is needed.
 func (h *Host) Vouch(token command.Credential, done func(vouched bool)) {
@@ -62,6 +103,9 @@ func (h *Host) vouchers() *replica.ReadState {
 		if self, member := d.Member(g.self); member && !self.Learner && d.Voters() == 1 {
 			return s
 		}
+	}
+	if near := h.nearVouchers.state(); near != nil {
+		return near
 	}
 	neighbours := h.cfg.Liveness.All()
 	for node, n := range neighbours {

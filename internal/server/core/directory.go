@@ -79,6 +79,18 @@ func (m *Member) vouch(c command.Credential) command.Status {
 	return command.Done
 }
 
+// compatriots returns the other nodes that are in service in this one's region, in order of id.
+func (m *Member) compatriots() (nodes []keyspace.NodeID) {
+	fleet := m.Directory.Fleet()
+	self, _ := fleet.Node(m.Node)
+	for _, n := range fleet.Nodes {
+		if self.Region != "" && n.Region == self.Region && n.ID != m.Node && n.InService() {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	return nodes
+}
+
 // belongs reports whether a node is in the cluster, as far as we know.
 func (m *Member) belongs(id keyspace.NodeID) bool {
 	n, known := m.Directory.Fleet().Node(id)
