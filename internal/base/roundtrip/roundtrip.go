@@ -17,6 +17,11 @@ const (
 	// which must not stretch the timers that are there to notice it.
 	Max = 300 * time.Millisecond
 
+	// ResendTrips is how many round trips to add to a limit on silence. Links between regions drop packets, and TCP
+	// holds up all that follows one. It repeats a packet within two round trips, and again after 200 ms and a third.
+	// The fourth is for jitter. journal/distance.md has the trials.
+	ResendTrips = 4
+
 	// remembered is how many samples a Meter keeps. A longer route shows once all of them have been replaced.
 	remembered = 8
 	// samplePeriod is how often a Meter begins a new sample.
@@ -28,6 +33,7 @@ type Meter struct {
 	samples [remembered]time.Duration
 	taken   int           // how many samples there have ever been
 	dueAt   time.Duration // when the next begins
+	least   time.Duration // of the samples
 }
 
 // Observe takes the duration of an exchange with the peer. Each sample is the quickest exchange of its period, so
@@ -36,18 +42,15 @@ func (m *Meter) Observe(now, took time.Duration) {
 	if m.taken == 0 || now >= m.dueAt {
 		m.samples[m.taken%remembered] = Max
 		m.taken, m.dueAt = m.taken+1, now+samplePeriod
+		m.least = slices.Min(m.samples[:min(m.taken, remembered)])
 	}
 	latest := &m.samples[(m.taken-1)%remembered]
 	*latest = min(*latest, max(took, 0))
+	m.least = min(m.least, *latest)
 }
 
 // RoundTrip returns the link's round trip, which is between zero and Max.
-func (m *Meter) RoundTrip() time.Duration {
-	if m.taken == 0 {
-		return 0
-	}
-	return slices.Min(m.samples[:min(m.taken, remembered)]).Truncate(time.Millisecond)
-}
+func (m *Meter) RoundTrip() time.Duration { return m.least.Truncate(time.Millisecond) }
 
 // A Wait is a timer for something that takes some round trips. Declare one in place of a constant duration wherever
 // the time depends on a peer.

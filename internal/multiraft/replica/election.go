@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/roundtrip"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/storage/raftlog"
@@ -30,6 +31,13 @@ const (
 	// lastResortAfter is how long a replica whose disk has stalled leaves the election to the others. Its log may be the only one that can win.
 	lastResortAfter = 3 * time.Second
 )
+
+// turnGap is campaignGap at a distance. Each follower waits for a silent leader according to its own distance from it,
+// so two may give it up ResendTrips of their round trips apart. One more lets the first one's request arrive.
+var turnGap = roundtrip.Wait{Near: campaignGap, Trips: roundtrip.ResendTrips + 1}
+
+// electionTrips is how many round trips an election takes: one for the pre-votes, and one for the votes.
+const electionTrips = 2
 
 // election takes the place of raft's election timer, since followers are never ticked. It makes raft
 // forget a leader whose node has died or restarted, and decides when to campaign. Its timing affects
@@ -100,9 +108,13 @@ func (e *election) skipPreVote() {
 	e.r.step(forgeCampaignNow(e.r.self))
 }
 
-func (e *election) campaignIn(about time.Duration) {
-	e.campaignAt = e.r.now + sched.Jitter(e.r.Runtime, about)
+// after returns when an election that begins now will have failed, if it is given about that long in one room.
+func (e *election) after(about time.Duration) time.Duration {
+	wait := roundtrip.Wait{Near: sched.Jitter(e.r.Runtime, about), Trips: electionTrips}
+	return e.r.now + wait.At(e.r.farthest())
 }
+
+func (e *election) campaignIn(about time.Duration) { e.campaignAt = e.after(about) }
 
 func (e *election) awaitLeader() {
 	e.leaderlessAt, e.backoff, e.votedIn = e.r.now, campaignGap, e.r.log.Term
@@ -160,7 +172,7 @@ func (e *election) rankDelay() time.Duration {
 			live++
 		}
 	}
-	return time.Duration((rank+uint64(r.desc.ID))%max(live, 1)) * campaignGap
+	return time.Duration((rank+uint64(r.desc.ID))%max(live, 1)) * turnGap.At(r.farthest())
 }
 
 // observe sees a message before raft does, and reports whether raft should.
@@ -191,7 +203,7 @@ func (e *election) observe(m *Message) bool {
 			return false
 		}
 		if !end.Before(r.log.Last()) { // it can have our vote, so give it time to win
-			e.campaignAt = max(e.campaignAt, r.now+sched.Jitter(r.Runtime, campaignGap))
+			e.campaignAt = max(e.campaignAt, e.after(campaignGap))
 		} else if e.isOnlyOneToWin() {
 			e.campaignAt = r.now
 		}
@@ -216,7 +228,7 @@ func (e *election) isOnlyOneToWin() bool {
 			others++
 		}
 	}
-	return others == 1 && r.leader == 0 && e.backoff == campaignGap && r.now < e.leaderlessAt+campaignGap
+	return others == 1 && r.leader == 0 && e.backoff == campaignGap && r.now < e.leaderlessAt+turnGap.At(r.farthest())
 }
 
 // hearLeader notes an append or a heartbeat from a process that leads, and the floor for trimming that it gave.
@@ -374,7 +386,7 @@ func (e *election) awaitVotes() {
 // voteSynced gives an election time to end, now that our part in it has left.
 func (e *election) voteSynced() {
 	e.unsynced--
-	e.campaignAt = max(e.campaignAt, e.r.now+sched.Jitter(e.r.Runtime, campaignGap))
+	e.campaignAt = max(e.campaignAt, e.after(campaignGap))
 }
 
 // needsStallingDisk reports whether the voters in reach make a majority only with some that have stalled lately, or take as long over every sync.

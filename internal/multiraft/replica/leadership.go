@@ -34,6 +34,7 @@ type leadership struct {
 	followers []follower
 	need      keyspace.Quorum // of the followers, beyond our own vote
 	quorate   bool            // a majority's nodes are live
+	roundTrip time.Duration   // to the nearest such majority
 
 	// readBarrier is the last entry that reads must wait for: the first of this
 	// term, or a later one that changes the descriptor.
@@ -70,6 +71,7 @@ type follower struct {
 	low, exhausted bool // its reserve is
 	stalled        bool
 	boot           uint64
+	roundTrip      time.Duration
 	liveAt         time.Duration // when its node was last seen live, and not held back by a full disk
 	silentSince    time.Duration // of the oldest heartbeat unanswered; zero if none
 	acked          bool          // since the last tick
@@ -161,12 +163,12 @@ func (l *leadership) follower(id keyspace.ReplicaID) *follower {
 	return nil
 }
 
-// current reports whether a follower is within a few entries of the commit.
+// current reports whether a follower is within a few entries of the commit, beyond those that are on their way.
 func (l *leadership) current(f *follower) bool {
 	const slack = 64
 	r := l.r
 	silent := f.silentSince != 0 && r.now > f.silentSince+5*tick
-	return f.reachable() && f.match > 0 && f.match+slack >= r.log.Commit && !silent && !r.snapshots[f.Replica]
+	return f.reachable() && f.match > 0 && f.match+slack+2*spareEntries(f.roundTrip) >= r.log.Commit && !silent && !r.snapshots[f.Replica]
 }
 
 func (l *leadership) pastReadBarrier() bool { return l.r.applied.Index >= l.readBarrier }
@@ -396,10 +398,11 @@ func (l *leadership) reviewFollowers() {
 			f.catchUp.doubt(n.Boot != f.boot)
 			l.heartbeatSoon, l.retell, l.idleTicks = l.heartbeatSoon || n.Live, l.retell || n.Live, 0
 		}
-		f.live, f.stalled, f.boot = n.Live, n.Stalled, n.Boot
+		f.live, f.stalled, f.boot, f.roundTrip = n.Live, n.Stalled, n.Boot, n.RoundTrip
 		f.full, f.low, f.exhausted = n.Full, n.ReserveLow, n.ReserveExhausted
 	}
 	l.quorate = l.hasQuorum(func(f *follower) bool { return f.live })
+	l.roundTrip = l.quorumRoundTrip()
 }
 
 func (l *leadership) quiesced() bool { return l.tickAt == 0 }

@@ -10,6 +10,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/roundtrip"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/raftlog"
@@ -25,11 +26,17 @@ var (
 
 const (
 	// maxUncommitted is how many entries of writes may be in flight. Writes that
-	// come meanwhile share the next entry, so the hotter a range, the less each costs.
-	maxUncommitted  = 2
-	entryBytes      = 256 << 10 // an entry takes no more requests once it is this large
-	maxQueueing     = 750 * time.Millisecond
-	electionPending = 300 * time.Millisecond // on quick disks; see electionTime
+	// come meanwhile share the next entry, so the hotter a range, the less each costs. At a distance there may be
+	// more: see hasSpareRoom.
+	maxUncommitted = 2
+	entryBytes     = 256 << 10 // an entry takes no more requests once it is this large
+)
+
+var (
+	// maxQueueing is how long calls wait at a leader that moves none of them.
+	maxQueueing = roundtrip.Wait{Near: 750 * time.Millisecond, Trips: 3}
+	// electionPending allows for a pre-vote, a vote and a first commit, on quick disks: see electionTime.
+	electionPending = roundtrip.Wait{Near: 300 * time.Millisecond, Trips: 3}
 )
 
 // proposer has the calls and admin commands that wait for a replica. The host bounds their number.
@@ -42,6 +49,7 @@ type proposer struct {
 	writes      []*command.Call // not yet proposed
 	reads       []*command.Call // waiting for a ReadState
 	queuedAt    time.Duration   // since when neither has moved
+	proposedAt  time.Duration   // when the last entry was made
 	deposedAt   time.Duration
 	diskFull    bool // no majority had disk space for the last writes
 	roomForBars bool // see entry.Header
@@ -70,11 +78,14 @@ func (p *proposer) hasProposals() bool { return len(p.proposals)+len(p.admin) > 
 // hasRoom reports whether another entry of writes may be in flight.
 func (p *proposer) hasRoom() bool {
 	l, last := p.r.leadership, p.r.log.Last().Index
-	return last < p.r.log.Commit+maxUncommitted || l.hurries() && last < l.first+l.hurriedEntries()
+	return last < p.r.log.Commit+maxUncommitted || l.hurries() && last < l.first+l.hurriedEntries() ||
+		p.hasSpareRoom()
 }
 
 // electionTime is how long calls wait for a leader to emerge.
-func (p *proposer) electionTime() time.Duration { return electionPending + p.r.diskWait() }
+func (p *proposer) electionTime() time.Duration {
+	return electionPending.At(p.r.farthest()) + p.r.diskWait()
+}
 
 // needsReadState reports whether a call is a read, or a write that has yet to be vouched for.
 func needsReadState(c *command.Call) bool { return !c.Writes() || c.Credential.Given() }
@@ -144,7 +155,7 @@ func (p *proposer) serve(l *leadership) {
 			l.probeAgain()
 		}
 	}
-	if r.now > p.queuedAt+maxQueueing+r.diskWait() {
+	if r.now > p.queuedAt+maxQueueing.At(l.roundTrip)+r.diskWait() {
 		p.refuseQueued(command.Unavailable)
 	}
 }
@@ -268,6 +279,7 @@ func (p *proposer) claimNext(header *entry.Header) raftlog.EntryID {
 	id := raftlog.EntryID{Index: p.r.log.Last().Index + 1, Term: p.r.log.Term}
 	p.abandon(id.Index) // anything of ours that was there has been overwritten, but may live on elsewhere
 	p.r.leadership.noteProposal(header)
+	p.proposedAt = p.r.now
 	return id
 }
 

@@ -30,9 +30,9 @@ import (
 
 const (
 	heartbeatPeriod = 200 * time.Millisecond
-	// echoLimit is how old an echo may be. A healthy one is up to two periods and a round trip old.
+	// echoLimit is how old an echo may be in one room. A healthy one is up to two periods and a round trip old.
 	echoLimit = 1300 * time.Millisecond
-	// gapLimit is the longest wait for a neighbour's next heartbeat. It is overdue for the last overdueFor of that.
+	// gapLimit is the longest wait for a near neighbour's next heartbeat. It is overdue for the last overdueFor of that.
 	gapLimit, overdueFor = 3 * heartbeatPeriod, heartbeatPeriod / 2
 	// probedGapLimit replaces gapLimit under traffic, when callers are waiting and fifteen probes have been missed.
 	// It outlasts one repeat of a lost packet by TCP, and leaves a new leader half a second to answer within one.
@@ -59,7 +59,7 @@ type Report struct {
 type Neighbour struct {
 	Report
 	Live bool
-	// Overdue means that it is about to be given up, so that another node may have done so already.
+	// Overdue means that it is about to be given up, or would be if it were near. Another node may have done so already.
 	Overdue bool
 	// Since is the local time at which Live last changed, or we began to watch.
 	Since time.Duration
@@ -286,6 +286,21 @@ func (l *link) gapLimit() time.Duration {
 	return gapLimit
 }
 
+// resendTime is how much longer than a near neighbour a distant one is waited for.
+func (l *link) resendTime() time.Duration {
+	return roundtrip.Wait{Trips: roundtrip.ResendTrips}.At(l.RoundTrip)
+}
+
+// overdueAt returns when the neighbour becomes Overdue, which is no later for a distant one. Otherwise its nearest
+// follower would miss it first, and ask the farthest for a vote in vain.
+func (l *link) overdueAt() time.Duration {
+	silentAt := l.heardAt + l.gapLimit() - overdueFor
+	if l.RoundTrip == 0 {
+		return silentAt
+	}
+	return min(silentAt, l.liveUntil-l.resendTime())
+}
+
 // review gives up the neighbours whose time has run out, and returns them, and when to look again.
 func review(links []*link, now time.Duration, paused bool) (died []keyspace.NodeID, next time.Duration) {
 	next = now + heartbeatPeriod
@@ -296,10 +311,10 @@ func review(links []*link, now time.Duration, paused bool) (died []keyspace.Node
 		if paused { // the silence is not the neighbour's fault
 			l.liveUntil, l.heardAt = max(l.liveUntil, now+echoLimit/2), max(l.heardAt, now)
 		}
-		due := l.heardAt + l.gapLimit() - overdueFor
-		l.Overdue = now >= due
-		if l.Overdue {
-			due += overdueFor
+		l.Overdue = now >= l.overdueAt()
+		due := l.heardAt + l.gapLimit() + l.resendTime()
+		if !l.Overdue {
+			due = l.overdueAt()
 		}
 		if now >= due || now > l.liveUntil {
 			l.Live, l.Since = false, now
@@ -368,16 +383,17 @@ func (t *Tracker) hear(l *link, b *heartbeat, now time.Duration) {
 		l.SteadyAt = now + steadyAfter
 	}
 	l.Report, l.Boot, l.theirStamp, l.stampCameAt = b.Report, b.boot, b.stamp, now
-	l.heardAt, l.Overdue = max(l.heardAt, now), false
+	l.heardAt = max(l.heardAt, now)
 	if b.watching {
 		l.wantsUntil = now + interestLasts
 	}
 	if b.echoBoot == t.boot && b.echo >= l.resetAt {
-		l.liveUntil, l.echo = max(l.liveUntil, b.echo+echoLimit), Echo{Node: l.node, Sent: b.echo, Directory: b.Directory}
+		l.liveUntil, l.echo = max(l.liveUntil, b.echo+echoLimit+l.resendTime()), Echo{Node: l.node, Sent: b.echo, Directory: b.Directory}
 	}
 	if !l.Live && now <= l.liveUntil {
 		l.Live, l.Since = true, now
 	}
+	l.Overdue = l.Live && now >= l.overdueAt()
 }
 
 // measure times the exchange that a heartbeat ends. An echo that was held for long is left out, since the two clocks

@@ -329,6 +329,7 @@ func (r *Router) take(w *work, a *attempt) {
 		if a.Deadline != 0 && r.now(w) > a.Deadline {
 			a.node.window.noteWasted(r.now(w))
 		}
+		a.node.meter.Observe(r.now(w), r.now(w)-a.sent)
 		a.node.window.noteAnswer(r.now(w), a.sent, a.ahead)
 	}
 	a.node.window.open--

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/roundtrip"
 	"github.com/larchkv/larch/internal/sys/prefetch"
 )
 
@@ -19,8 +20,8 @@ const (
 	// ReviewPeriod is the most time between two ticks while any Owner wants reviews.
 	ReviewPeriod = 25 * time.Millisecond
 
-	// A node that owes an answer and says nothing at all for answerLimit is
-	// avoided. One that is answering other calls has until AttemptLimit.
+	// A node that owes an answer and says nothing at all for answerLimit is avoided, and a distant one a little later:
+	// see node.silenceLimit. One that is answering other calls has until AttemptLimit.
 	answerLimit = 400 * time.Millisecond
 	// deposedLimit replaces AttemptLimit once other calls have been sent on to another leader. The copy may be waiting for a stalled disk.
 	deposedLimit = time.Second
@@ -32,7 +33,7 @@ const (
 	crawlGrace = 2 * time.Second
 
 	probePeriod = 100 * time.Millisecond
-	// cutOffAfter is longer than followers go on naming a leader that is dead.
+	// cutOffAfter is longer than followers in one room go on naming a leader that is dead.
 	cutOffAfter = 1500 * time.Millisecond
 )
 
@@ -56,6 +57,13 @@ type node struct {
 	jam         jam
 
 	window window
+	// meter has the least time that its answers take. That includes its own round trip to a quorum.
+	meter roundtrip.Meter
+}
+
+// silenceLimit is answerLimit at the node's distance. It allows for TCP to repeat a dropped packet.
+func (n *node) silenceLimit() time.Duration {
+	return roundtrip.Wait{Near: answerLimit, Trips: roundtrip.ResendTrips}.At(n.meter.RoundTrip())
 }
 
 // ask notes that the node has been sent a copy, or a probe.
@@ -243,9 +251,9 @@ func (r *Router) watch(w *work, f *Flight, excused bool) {
 	if n.owes {
 		since = min(since, n.askedAt)
 	}
-	if silence := now - max(since, n.heard); silence >= answerLimit {
+	if silence := now - max(since, n.heard); silence >= n.silenceLimit() {
 		n.avoided = true
-	} else if silence >= answerLimit/2 && a.Writes() { // it may only be waiting for slow disks, which a read need not
+	} else if silence >= n.silenceLimit()/2 && a.Writes() { // it may only be waiting for slow disks, which a read need not
 		r.probe(w, n)
 	}
 	shouldGoRound := n.jammed(now) && (a.cheap() || r.cannotCrossInTime(f, now))
@@ -277,12 +285,12 @@ func (a *attempt) cheap() bool { return a.large == 0 && (a.Writes() || a.node.wi
 func (a *attempt) overdue(now, patience time.Duration) bool {
 	n, to, waited := a.node, a.target, now-a.waitsFrom
 	// A link that refuses new calls may still answer old ones, so avoidance alone is not enough.
-	silent := n.avoided && now-n.heard >= answerLimit
+	silent := n.avoided && now-n.heard >= n.silenceLimit()
 	// If the way round crawls too, the narrow part is one that the links share, and more copies would only fill it.
 	shared := a.Forward && now < a.waitsFrom
 	switch {
 	case to != nil && to.served != n.id && to.servedAt > a.sent && !shared: // another node has served a later call
-		return silent || now-a.sent >= answerLimit/2
+		return silent || now-a.sent >= n.silenceLimit()/2
 	case waited < patience:
 		return false
 	}
