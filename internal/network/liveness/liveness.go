@@ -193,6 +193,14 @@ func (t *Tracker) Get(node keyspace.NodeID) Neighbour { return (*t.known.Load())
 // RoundTrip returns the measured distance to a node. It is zero for one that is no neighbour.
 func (t *Tracker) RoundTrip(node keyspace.NodeID) time.Duration { return t.Get(node).RoundTrip }
 
+// Farthest returns the longest round trip to any neighbour, for a timer that may wait for any of them.
+func (t *Tracker) Farthest() (roundTrip time.Duration) {
+	for _, n := range t.All() {
+		roundTrip = max(roundTrip, n.RoundTrip)
+	}
+	return roundTrip
+}
+
 // All returns every neighbour. The map must not be changed.
 func (t *Tracker) All() map[keyspace.NodeID]Neighbour { return *t.known.Load() }
 
