@@ -61,6 +61,7 @@ func assemble(c *Core) (*Member, error) {
 		return nil, err
 	}
 	m.warnOfWindow(cfg)
+	m.warnOfRegion(cfg)
 	m.Router.SetAdmission(m.Host.Admission())
 	m.Host.SetRoute(func(c *command.Call, timeout time.Duration) { m.Router.Start(c, timeout) })
 	m.rebalancer = rebalancer.New(rebalancer.Config{
@@ -98,7 +99,8 @@ func (m *Member) openDirectory(c *Core, network peer.Network) (err error) {
 	cfg, s := c.cfg, c.store
 	m.Directory, err = directory.Open(directory.Config{
 		Cluster: m.Cluster, Self: directory.Node{
-			ID: m.Node, Addr: cfg.Addr, Zone: cfg.Zone, Store: m.Store, Mount: cfg.location().Mount, Build: cfg.Build,
+			ID: m.Node, Addr: cfg.Addr, Region: cfg.Region, Zone: cfg.Zone,
+			Store: m.Store, Mount: cfg.location().Mount, Build: cfg.Build,
 		},
 		Runtime: m.rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence, Files: s, Logger: cfg.Logger,
 		Lineage: m.Lineage, History: s.History(), GivenUp: c.giveUp, Replaced: func(w directory.Welcome) { c.reopen(&w) },
@@ -119,13 +121,21 @@ func (m *Member) warnOfWindow(cfg Config) {
 	}
 }
 
+// warnOfRegion tells an operator who has given the node a region that the cluster cannot record it yet.
+func (m *Member) warnOfRegion(cfg Config) {
+	if cfg.Region != "" && m.Directory.Established() && m.Directory.Formats().Active < formats.V11 {
+		cfg.Logger.Warn("this node's --region takes effect after larch upgrade finalize", "region", cfg.Region)
+	}
+}
+
 // openHost loads the replicas, and creates those that the bootstrap plan gives the node.
 func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (err error) {
 	m.Host, err = host.Open(host.Config{
 		Store: s, Runtime: m.rt, Workers: m.Workers, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime, HasDeadLink: m.hasDeadLink, Uninformed: m.Directory.Uninformed,
 		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch,
-		Abreast: m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
+		Compatriots: m.compatriots,
+		Abreast:     m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
 		RangeBefore: m.Directory.RangeBefore, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
 		Ticks: m.Ticks, ReadTicks: m.Ticker.Read, Carts: m.Carts, Build: cfg.Build,
 		HistoryWindow: func() time.Duration { return time.Duration(m.history.Load()) }, WallMillis: cfg.WallMillis,
