@@ -3,6 +3,10 @@
 // It starts a cluster of its own, and uses only the command line and the Redis port, so it can time any release.
 //
 //	chores -larch bin/larch
+//
+// With -beside it shows instead what chores cost the shop's callers, on a cluster of larch bench --local:
+//
+//	chores -larch bin/larch -beside 10000 -rows 1000000 -- --keys 12000000 --stores 6
 package main
 
 import (
@@ -51,6 +55,10 @@ func main() {
 	dir, err := os.MkdirTemp("", "larch-chores-")
 	check(err)
 	defer os.RemoveAll(dir)
+	if *besideRate > 0 {
+		runBeside(dir)
+		return
+	}
 	defer start(*binary, "dev", "--dir", dir)()
 	c := &cluster{dir: dir}
 	c.awaitManifest()
