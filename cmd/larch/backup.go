@@ -25,7 +25,9 @@ type backupCmd struct {
 	// service. It is off since the command then never ends. See journal/backups.md.
 	Follow  bool          `help:"Go on archiving every change, until interrupted."`
 	Timeout time.Duration `help:"How long to go on without progress. With --follow it only warns." default:"1m"`
-	Rate    byteSize      `help:"The most that each node reads in a second, for a base." default:"32MiB" placeholder:"SIZE"`
+	// Rate spares a network that others need too: set it if the backup crosses one. It is off since a node gives a backup
+	// only what its callers leave in any case. See journal/chores.md.
+	Rate byteSize `help:"The most that each node sends in a second, for a base." placeholder:"SIZE"`
 	// Keep bounds the backup's size: set it once you know how far back you may need to go. It is off since it deletes
 	// what cannot be replaced. See journal/pruning-backups.md.
 	Keep *retention `help:"Delete what is not needed to restore the last so long, such as 30d or 36h, or the 'latest'." env:"-"`
@@ -51,7 +53,7 @@ func (r *retention) UnmarshalText(text []byte) error {
 
 func (c *backupCmd) Run(ctx context.Context) error {
 	const leastRate byteSize = 8 << 20 // a node closes an image that has waited a minute for its turn
-	if c.Rate < leastRate {
+	if c.Rate != 0 && c.Rate < leastRate {
 		return fmt.Errorf("--rate must be at least %v", leastRate)
 	}
 	store, err := objects.Open(c.URL, c.Timeout)

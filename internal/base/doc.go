@@ -3,6 +3,7 @@
 //   - command is what callers ask and are told, keyspace names nodes and ranges, and wire encodes them.
 //   - formats numbers the versions of all that is stored and sent.
 //   - sched is where time, chance and concurrency enter, so that the simulator can supply them.
+//   - chores shares out what callers leave of a node, among the work that can wait.
 //   - ticks is the time by which ids are remembered, and clustertime the one by which rounds are aligned.
 //   - budget is the memory for requests and replies, and health a node's opinion of itself.
 //   - epoch tells when memory that is read without a lock may be used again, and buffers keeps it until it is.

@@ -79,6 +79,7 @@ const (
 // Snapshots.
 const (
 	SnapshotSent        Event = "snapshot-sent"
+	SnapshotResumed     Event = "snapshot-resumed"    // it goes on from a chunk that was lost
 	SnapshotOverlapped  Event = "snapshot-overlapped" // refused: another replica here still covers its keys
 	SnapshotOverApplies Event = "snapshot-over-applies"
 	SnapshotNarrowed    Event = "snapshot-narrowed"    // it skipped a split

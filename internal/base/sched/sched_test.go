@@ -109,14 +109,6 @@ func TestAWheelIsNeverEarlyAndAboutASlotLate(t *testing.T) {
 	}
 }
 
-func TestAPacerSavesNothingUp(t *testing.T) {
-	p := sched.Pacer{BytesPerSec: 1000}
-	got := []time.Duration{p.Delay(0, 500), p.Delay(0, 500), p.Delay(time.Hour, 2000), p.Delay(time.Hour, 1)}
-	if want := []time.Duration{0, time.Second / 2, 0, 2 * time.Second}; !slices.Equal(got, want) {
-		t.Errorf("got %v, want %v", got, want)
-	}
-}
-
 func TestEveryShortTimerFiresOnceAndNoneEarly(t *testing.T) {
 	s := sched.NewSystem()
 	defer s.Stop()

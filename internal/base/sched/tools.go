@@ -108,19 +108,6 @@ func (w *Wheel) turn() {
 	}
 }
 
-// Pacer spaces work out to a number of bytes a second. One goroutine at a time may use it.
-type Pacer struct {
-	BytesPerSec int64
-	free        time.Duration // when all that was granted will have been paid for
-}
-
-// Delay reserves that many bytes, and returns how long to wait before using them.
-func (p *Pacer) Delay(now time.Duration, bytes int) time.Duration {
-	start := max(p.free, now)
-	p.free = start + time.Duration(int64(bytes)*int64(time.Second)/p.BytesPerSec)
-	return start - now
-}
-
 // YieldSparingly returns a Yield for one long task that somebody waits for. On a busy node each
 // Yield lasts as long as all other work takes to go round, which leaves the task a few
 // hundredths of a processor. This one lets the task run three times as long as it last waited.

@@ -236,7 +236,7 @@ func TestAnEmptiedNodeIsRefilledWithNoSpare(t *testing.T) {
 
 func TestAPowerCutWhileANodeIsRefilledHealsByItself(t *testing.T) {
 	const ranges = 200 // more than are copied at once
-	f := newFleet(t, 3, 1, func(cfg *cluster.Config) { cfg.Host.SnapshotBytesPerSec = 300 })
+	f := newFleet(t, 3, 1, func(cfg *cluster.Config) { cfg.Host.ChoreBytesPerSec = 300 })
 	f.split(ranges)
 	f.within(30*time.Second, nil)
 	m := f.Machine(2)
@@ -251,7 +251,7 @@ func TestAPowerCutWhileANodeIsRefilledHealsByItself(t *testing.T) {
 	for _, m := range f.Machines {
 		m.LosePower()
 	}
-	f.Config.Host.SnapshotBytesPerSec = 64 << 20
+	f.Config.Host.ChoreBytesPerSec = 64 << 20
 	for _, m := range f.Machines {
 		m.Start()
 	}

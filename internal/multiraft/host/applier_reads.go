@@ -20,6 +20,9 @@ func (a *applier) answer(j job) error {
 		g.Reroute([]*command.Call{call})
 		return nil
 	}
+	if isChore(call) {
+		defer g.host.chargeRead(g.host.cfg.Runtime.Now())
+	}
 	call.Status = command.Redirect
 	switch {
 	case a.machine == nil:
@@ -68,6 +71,9 @@ func (a *applier) answer(j job) error {
 func (g *group) readAside(read readindex.Read, finish func(yield func()) error) {
 	h := g.host
 	h.pools.history.Submit(sched.Func(func() {
+		if isChore(read.Call) {
+			defer h.chargeRead(h.cfg.Runtime.Now())
+		}
 		if err := finish(sched.YieldSparingly(h.cfg.Runtime)); !h.failed(err) {
 			g.release(read.Call)
 			h.readIndex.Confirm([]readindex.Read{read})

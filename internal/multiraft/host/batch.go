@@ -25,6 +25,8 @@ const maxBatchCalls = 1024
 // Between runs a batch is empty, and keeps only the capacity of its slices.
 type batch struct {
 	host *Host
+	// hasTurn says that the only call is a chore whose turn has come.
+	hasTurn bool
 
 	// These are read once, after the calls have arrived.
 	now              time.Duration
@@ -154,6 +156,7 @@ func (b *batch) admit(v *batchVisit, c *command.Call) bool {
 	case c.Commands[0].Op == command.StockLoad && v.group.Format() < formats.V11 && c.Commands[0].HasNegativeRow():
 		c.Reason = "a negative count needs format 11: run larch upgrade finalize"
 		c.Finish(command.Invalid)
+	case isChore(c) && b.holdsForTurn(c):
 	case b.quota.Take(c):
 		return true
 	case v.group.leaderNode() == 0 || h.Health().Unfit():

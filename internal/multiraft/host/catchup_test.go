@@ -35,10 +35,8 @@ func TestALeaderKeepsNoEntriesThatItHasSentToCatchUp(t *testing.T) {
 		t.Fatal("cannot start a log:", err)
 	}
 	h := &Host{cfg: Config{Runtime: rt, Network: network, Fence: fence.New(fence.Config{Runtime: rt})}}
-	h.catchUp = catchUp{
-		host: h, line: sched.NewQueue(rt.Pool("catch-up", 1)),
-		pacer: sched.HurryingPacer{BytesPerSec: 64 << 20, Patience: catchUpPatience},
-	}
+	h.cfg.ChoreBytesPerSec, h.cfg.CPUTime = 64<<20, func() time.Duration { return 0 }
+	h.chores, h.catchUp = h.newChores(), catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1))}
 	neverStepped := &group{host: h, stepper: sched.NewSerial(rt.Pool("step", 1), func() {})}
 
 	entry := &pb.Entry{Index: new(uint64(2)), Term: new(uint64(1)), Data: make([]byte, entryBytes)}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/chores"
 	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/fence"
@@ -89,21 +90,21 @@ type Tuning struct {
 	// NearsMemoryLimit reports whether the process has little of MemoryBytes left.
 	NearsMemoryLimit func() bool
 
-	TrimEntries         uint64        // a range is due for trimming after this many
-	LogBytes            int64         // beyond this, the log is trimmed whoever needs it
-	FollowerPatience    time.Duration // how long entries are kept for an absent follower
-	BusyRate            int           // commands a second from which the node works in rounds
-	ApplyBytes          int64         // of one range's entries, dispatched to an apply worker and not yet applied
-	SaveBytes           int           // a range's changed rows are saved at this size
-	SavePeriod          time.Duration // or at this age
-	PipelineCommands    int           // that a range must commit together for several workers to share their applying
-	FlushPeriod         time.Duration
-	DeferFlushCommands  uint64 // a node that serves this many in half a second puts off flushes for moves, to share them
-	TreeBytes           int64  // see statedb.Policy
-	JournalBytes        int64  // likewise
-	MergeBytes          int64  // likewise
-	SnapshotChunkBytes  int
-	SnapshotBytesPerSec int64 // and, separately, for followers catching up from the log
+	TrimEntries        uint64        // a range is due for trimming after this many
+	LogBytes           int64         // beyond this, the log is trimmed whoever needs it; but see logLoan
+	FollowerPatience   time.Duration // how long entries are kept for an absent follower
+	BusyRate           int           // commands a second from which the node works in rounds
+	ApplyBytes         int64         // of one range's entries, dispatched to an apply worker and not yet applied
+	SaveBytes          int           // a range's changed rows are saved at this size
+	SavePeriod         time.Duration // or at this age
+	PipelineCommands   int           // that a range must commit together for several workers to share their applying
+	FlushPeriod        time.Duration
+	DeferFlushCommands uint64 // a node that serves this many in half a second puts off flushes for moves, to share them
+	TreeBytes          int64  // see statedb.Policy
+	JournalBytes       int64  // likewise
+	MergeBytes         int64  // likewise
+	SnapshotChunkBytes int
+	ChoreBytesPerSec   int64 // see chores.Config
 	// FeignNoRoom treats half of all snapshots as if they fitted only in place of the old state. It gains nothing, and is
 	// for the simulator, whose ranges are too small to need that: see journal/headroom.md.
 	FeignNoRoom bool
@@ -135,7 +136,7 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 		BusyRate: pace.DefaultBusyRate, SaveBytes: 256 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, DeferFlushCommands: 500, TreeBytes: statedb.DefaultTreeBytes,
 		CompareRangeRate: 25, CompareNodeRate: 2000, PipelineCommands: lookaheadWrites,
-		SnapshotChunkBytes: 128 << 10, SnapshotBytesPerSec: 64 << 20, Outliers: liveness.DefaultTuning(),
+		SnapshotChunkBytes: 128 << 10, ChoreBytesPerSec: 256 << 20, Outliers: liveness.DefaultTuning(),
 	}
 }
 
@@ -176,6 +177,7 @@ type Host struct {
 	snapshots *snapshot.Service
 
 	// Beside those:
+	chores     *chores.Budget
 	flusher    flusher   // makes saves durable
 	compactor  compactor // merges the trees' runs
 	warmer     warmer    // loads leaders' files into the buffer pool
@@ -201,9 +203,8 @@ type pools struct {
 	applyLowPriority sched.Pool // for the others
 	save             sched.Pool // leaders' saves, for which no other range must wait
 	fetch            sched.Pool // see coldRead
-	background       sched.Pool // routine checksums, and measuring ranges
-	verify           sched.Pool // checksums that an operator awaits
-	survey           sched.Pool // of carts, which must not wait behind checksums to expire
+	background       sched.Pool // measuring ranges
+	survey           sched.Pool // of carts, which must not wait behind a measuring to expire
 	history          sched.Pool // reads of it and listings of holds, for which no write must wait
 	install          sched.Pool // on apply workers, new replicas would hold up every range
 }
@@ -219,7 +220,6 @@ func newPools(cfg *Config) pools {
 		save:             rt.Pool("save", max(2, cfg.Cores)),
 		fetch:            rt.DiskPool("fetch", fetchersPerCore*max(1, cfg.Cores)),
 		background:       rt.Pool("background", 2),
-		verify:           rt.Pool("verify", 2),
 		survey:           rt.Pool("survey", 1),
 		history:          rt.Pool("history", max(2, cfg.Cores/4)),
 		install:          rt.Pool("install", 2),
@@ -228,6 +228,7 @@ func newPools(cfg *Config) pools {
 
 type counts struct {
 	reads, writes atomic.Uint64 // commands served
+	chores        atomic.Uint64 // those of them that were chores
 	leaders       atomic.Int64
 	refusals      command.Refusals
 }
@@ -302,10 +303,8 @@ func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 	h.compactor.start(h)
 	h.warmer.start(h)
 	h.disk.host, h.health.host, h.history.host = h, h, h
-	h.catchUp = catchUp{
-		host: h, line: sched.NewQueue(rt.Pool("catch-up", 1)),
-		pacer: sched.HurryingPacer{BytesPerSec: cfg.SnapshotBytesPerSec, Patience: catchUpPatience},
-	}
+	h.chores = h.newChores()
+	h.catchUp = catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1))}
 	h.readIndex = readindex.New(readindex.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,
 		Check: func(b []byte, from keyspace.NodeID, checks []readindex.TermCheck) []byte {
@@ -321,8 +320,8 @@ func newHost(cfg Config, tombstones statedb.Tombstones) *Host {
 	})
 	h.snapshots = snapshot.New(snapshot.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Store: cfg.Store.State, Receiver: (*snapshotReceiver)(h),
-		ChunkBytes: cfg.SnapshotChunkBytes, BytesPerSec: cfg.SnapshotBytesPerSec, Fatal: cfg.Store.Fail, Build: cfg.Build,
-		MemoryBytes: cfg.MemoryBytes,
+		ChunkBytes: cfg.SnapshotChunkBytes, Fatal: cfg.Store.Fail, Build: cfg.Build,
+		MemoryBytes: cfg.MemoryBytes, Observer: cfg.Observer, Chores: h.chores, KindOf: h.kindOfSnapshot,
 	})
 	cfg.Mux.Handle(peer.Replica, h.receive)
 	cfg.Mux.Handle(peer.CatchUp, h.receive)

@@ -154,6 +154,8 @@ func (g *group) take(m *replica.Message) {
 	case g.host.excuses.refuses(g.id, g.self, m.From):
 	case m.Kind == replica.Checksum:
 		g.collect(m.End.Index, m.Node, m.Number)
+	case m.Kind == replica.Checksumming:
+		g.hearChecksumming(m.End.Index)
 	case m.Kind == replica.Diverged:
 		g.quarantine()
 	default:

@@ -213,6 +213,6 @@ func (a *applier) settleDispute() {
 	h := a.group.host
 	if now := h.cfg.Runtime.Now(); now >= a.shipping.nextDisputeAt {
 		a.shipping.nextDisputeAt = now + disputeGap
-		h.Verify(a.group.id, false, func(Verdict, error) {})
+		h.verify(a.group.id, false, true, func(Verdict, error) {})
 	}
 }

@@ -4,8 +4,11 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/chores"
+	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -15,8 +18,13 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// verifyTimeout is how long a checksum's entry has to commit, and how long the other replicas have after the leader has its own checksum.
-const verifyTimeout = 10 * time.Second
+const (
+	// verifyTimeout is how long a checksum's entry has to commit. Once the leader has its own checksum, it is also how
+	// long the others may go without saying that they are at work on theirs.
+	verifyTimeout = 10 * time.Second
+	// checksummingPeriod is how often they say so.
+	checksummingPeriod = 2 * time.Second
+)
 
 var errUncommitted = errors.New("the range takes no entries just now; see larch status")
 
@@ -33,6 +41,7 @@ type verification struct {
 	Verdict
 	done    func(Verdict, error)
 	awaited bool
+	heardAt time.Duration // when the leader had its checksum, or a replica last said that it is at work on one
 
 	// These are of the leader's own state, once it has its checksum.
 	meta   *statedb.Meta
@@ -41,13 +50,18 @@ type verification struct {
 
 // Verify has every replica of a range led here checksum its state at one log
 // index. A replica that differs from a majority is set aside and then rebuilt.
-// Unless an operator awaits the verdict, the replicas yield to all other work.
+// The checksums are chores, which rank higher if an operator awaits the verdict.
 func (h *Host) Verify(id keyspace.RangeID, awaited bool, done func(Verdict, error)) {
+	h.verify(id, awaited, awaited, done)
+}
+
+// verify is Verify. Checksums that are urgent rank as if an operator awaited them.
+func (h *Host) verify(id keyspace.RangeID, awaited, urgent bool, done func(Verdict, error)) {
 	g := h.ranges.group(id)
 	fail := h.later(func(err error) { done(Verdict{}, err) })
 	within(g, fail, func(r *replica.Replica) {
 		v := &verification{Verdict: Verdict{Sums: map[keyspace.NodeID]uint64{}}, done: done, awaited: awaited}
-		v.Index = r.ProposeAdmin(entry.AdminCommand{Kind: entry.Checksum, Asker: g.self, Awaited: awaited}, func(err error) {
+		v.Index = r.ProposeAdmin(entry.AdminCommand{Kind: entry.Checksum, Asker: g.self, Awaited: urgent}, func(err error) {
 			if err != nil && (v.Index == 0 || g.verifications[v.Index] == v) {
 				delete(g.verifications, v.Index)
 				fail(err)
@@ -71,37 +85,76 @@ func (h *Host) Verify(id keyspace.RangeID, awaited bool, done func(Verdict, erro
 	})
 }
 
-// checksum hashes a view away from the apply worker, and tells the replica that asked.
-func (g *group) checksum(view *statedb.View, asker keyspace.ReplicaID, awaited bool) {
-	h, meta := g.host, &view.Meta
-	pool, yield := h.pools.background, h.cfg.Runtime.Yield
-	if awaited { // on a busy node, a routine checksum keeps its worker for many seconds
-		pool, yield = h.pools.verify, sched.YieldSparingly(h.cfg.Runtime)
+// checksum hashes a view as a chore, and tells the replica that asked.
+func (g *group) checksum(view *statedb.View, asker keyspace.ReplicaID, urgent bool) {
+	h, meta, kind := g.host, &view.Meta, chores.Routine
+	if urgent {
+		kind = chores.Verify
 	}
-	pool.Submit(sched.Func(func() {
-		var totals apply.RowTotals
-		if asker == g.self {
-			view.OnRow = func(key, value []byte) { totals.Add(key, value) }
+	to, _ := meta.Range.Member(asker)
+	report := replica.Message{Range: g.id, From: g.self, To: asker, Node: to.Node, End: meta.Applied}
+	var totals apply.RowTotals
+	var ended atomic.Bool
+	if asker == g.self {
+		view.OnRow = func(key, value []byte) { totals.Add(key, value) }
+	} else if meta.Format >= formats.V11 {
+		h.sayChecksumming(report, &ended)
+	}
+	summer := view.Checksummer()
+	h.chores.Run(kind, func() (bytes int, last bool) {
+		last, err := summer.Step()
+		if !last && err == nil {
+			return 0, false
 		}
-		sum, err := view.Checksum(yield)
+		ended.Store(true)
 		view.Close()
-		if h.failed(err) {
-			return
+		switch {
+		case h.failed(err):
+		case asker == g.self:
+			g.post(func() { g.collectOwn(meta, totals, summer.Sum()) })
+		default:
+			report.Kind, report.Number = replica.Checksum, summer.Sum()
+			h.send(&report)
 		}
-		if asker != g.self {
-			to, _ := meta.Range.Member(asker)
-			h.send(&replica.Message{Kind: replica.Checksum, Range: g.id, From: g.self, To: asker, Node: to.Node, Number: sum, End: meta.Applied})
-			return
+		return 0, true
+	})
+}
+
+// sayChecksumming keeps the asker waiting until a checksum has ended. A busy node's may take minutes.
+func (h *Host) sayChecksumming(report replica.Message, ended *atomic.Bool) {
+	h.wheel.At(h.cfg.Runtime.Now()+checksummingPeriod, sched.Func(func() {
+		if !ended.Load() {
+			report.Kind = replica.Checksumming
+			h.send(new(report))
+			h.sayChecksumming(report, ended)
 		}
-		index := meta.Applied.Index
-		g.post(func() {
-			if v := g.verifications[index]; v != nil {
-				v.Range, v.meta, v.totals = meta.Range, meta, totals
-				g.collect(index, h.self.Node, sum)
-			}
-		})
-		h.wheel.At(h.cfg.Runtime.Now()+verifyTimeout, sched.Func(func() { g.post(func() { g.conclude(index) }) }))
 	}))
+}
+
+func (g *group) hearChecksumming(index uint64) {
+	if v := g.verifications[index]; v != nil {
+		v.heardAt = g.host.cfg.Runtime.Now()
+	}
+}
+
+func (g *group) collectOwn(meta *statedb.Meta, totals apply.RowTotals, sum uint64) {
+	if v := g.verifications[meta.Applied.Index]; v != nil {
+		v.Range, v.meta, v.totals, v.heardAt = meta.Range, meta, totals, g.host.cfg.Runtime.Now()
+		g.collect(v.Index, g.host.self.Node, sum)
+		g.concludeOnceSilent(v)
+	}
+}
+
+// concludeOnceSilent does without the checksums of replicas that have not been heard for verifyTimeout.
+func (g *group) concludeOnceSilent(v *verification) {
+	h := g.host
+	switch deadline := v.heardAt + verifyTimeout; {
+	case g.verifications[v.Index] != v:
+	case h.cfg.Runtime.Now() >= deadline:
+		g.conclude(v.Index)
+	default:
+		h.wheel.At(deadline, sched.Func(func() { g.post(func() { g.concludeOnceSilent(v) }) }))
+	}
 }
 
 func (g *group) collect(index uint64, node keyspace.NodeID, sum uint64) {

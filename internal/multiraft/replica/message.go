@@ -32,6 +32,7 @@ const (
 	Stranded                         // like Missing, but the sender has a merge in its log: see OfferCommitted
 	KeysWanted                       // Descriptor, of a dismissed state that keeps out a snapshot; it goes to a node, and to no replica
 	KeysHeld                         // Descriptor, of a running replica that has some of those keys
+	Checksumming                     // End, whose checksum the sender is still at work on; from format 11
 )
 
 // Message goes from one replica of a range to another.
@@ -100,7 +101,7 @@ func (m *Message) Append(b []byte) []byte {
 		return wire.Uint(wire.Int(wire.Bool(m.Descriptor.Append(b), m.Normal), m.Age), m.SeenAt)
 	case RecoveryRequest, TailRequest, MissedRequest:
 		return wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
-	case Checksum:
+	case Checksum, Checksumming:
 		return wire.Uint(b, m.End.Index)
 	case Removed, KeysWanted, KeysHeld:
 		return m.Descriptor.Append(b)
@@ -149,7 +150,7 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 		m.Normal, m.Age, m.SeenAt = r.Bool(), time.Duration(r.Int()), keyspace.NodeID(r.Uint())
 	case RecoveryRequest, TailRequest, MissedRequest:
 		m.Term, m.End.Index, m.End.Term = r.Uint(), r.Uint(), r.Uint()
-	case Checksum:
+	case Checksum, Checksumming:
 		m.End.Index = r.Uint()
 	case Removed, KeysWanted, KeysHeld:
 		m.Descriptor = keyspace.ReadDescriptor(&r)

@@ -1,9 +1,11 @@
 package snapshot
 
 import (
-	"sync/atomic"
+	"maps"
+	"slices"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/chores"
 	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -13,10 +15,10 @@ import (
 )
 
 type receiver struct {
-	cfg    Config
-	worker *sched.Queue
-	active map[uint64]*incoming
-	count  *atomic.Int32 // of the transfers that are active, here and in the node's other receivers
+	cfg     Config
+	service *Service
+	worker  *sched.Queue
+	active  map[uint64]*incoming
 	// heardAt has the time of each node's last chunk.
 	heardAt map[keyspace.NodeID]time.Duration
 }
@@ -28,8 +30,13 @@ type incoming struct {
 	replica     keyspace.ReplicaID
 	reservation Reservation // nil once the installation has begun
 	staging     *statedb.Staging
-	wanted      uint64
-	heardAt     time.Duration
+	wanted      uint64 // the number of the next chunk to be staged
+	// arrived has the chunks from that one on, by their numbers, until they have had their turns.
+	arrived    map[uint64]wire.Reader
+	awaitsTurn bool
+
+	beganAt, heardAt time.Duration
+	lasted           time.Duration // until its latest chunk was staged
 }
 
 func (r *receiver) handle(from keyspace.NodeID, k kind, id, number uint64, body wire.Reader) {
@@ -42,10 +49,11 @@ func (r *receiver) handle(from keyspace.NodeID, k kind, id, number uint64, body 
 	case in == nil:
 	case k == withdrawn && in.reservation != nil:
 		r.finish(in, Failed)
-	case k == chunk && number == in.wanted && in.reservation != nil:
-		r.heardAt[from] = r.cfg.Runtime.Now()
-		r.handleChunk(in, &body)
-	case k == enquiry && number == in.wanted:
+	case k == chunk && in.expects(number):
+		in.heardAt = r.cfg.Runtime.Now()
+		in.arrived[number], r.heardAt[from] = body, in.heardAt
+		r.goOn(in)
+	case k == enquiry && number == in.wanted && !in.hasArrived(number):
 		in.heardAt = r.cfg.Runtime.Now()
 		r.cfg.Network.Send(from, peer.Snapshot, header(missed, id, body.Uint()))
 	case k != withdrawn:
@@ -53,19 +61,33 @@ func (r *receiver) handle(from keyspace.NodeID, k kind, id, number uint64, body 
 	}
 }
 
+// expects reports whether a chunk has yet to be staged, and is one that a sender may have in flight.
+func (in *incoming) expects(number uint64) bool {
+	return in.reservation != nil && in.wanted <= number && number < in.wanted+maxChunksAhead
+}
+
+func (in *incoming) hasArrived(number uint64) bool {
+	_, found := in.arrived[number]
+	return found
+}
+
 func (r *receiver) handleOffer(in *incoming, body *wire.Reader) {
 	outcome := Failed
 	size := Size{Bytes: body.Int(), HistoryBytes: body.Int(), OthersHave: body.Uint(), NeedlessFrom: body.Uint()}
 	in.offered = keyspace.ReadDescriptor(body)
-	if body.Err() == nil && r.count.Load() < maxTransfers {
+	if body.Err() == nil && r.service.receiving.Load() < maxTransfers {
 		in.reservation, outcome = r.cfg.Receiver.Reserve(in.offered, in.replica, size)
 	}
 	if in.reservation == nil {
+		for i := range r.service.receivers { // the sender will offer again
+			other := &r.service.receivers[i]
+			other.worker.Do(other.dropSilent)
+		}
 		r.finish(in, outcome)
 		return
 	}
-	r.active[in.id] = in
-	r.count.Add(1)
+	r.active[in.id], in.arrived, in.beganAt = in, map[uint64]wire.Reader{}, r.cfg.Runtime.Now()
+	r.service.receiving.Add(1)
 	r.ask(in)
 	r.watch(in)
 }
@@ -75,18 +97,57 @@ func (r *receiver) ask(in *incoming) {
 	r.cfg.Network.Send(in.from, peer.Snapshot, header(want, in.id, in.wanted))
 }
 
+// silence returns for how long nothing has been heard of a transfer, nor any chunk from its sender.
+func (r *receiver) silence(in *incoming) time.Duration {
+	return r.cfg.Runtime.Now() - max(in.heardAt, r.heardAt[in.from])
+}
+
 func (r *receiver) watch(in *incoming) {
 	r.cfg.Runtime.After(transferTimeout/4, func() {
 		r.worker.Do(func() {
-			switch since := r.cfg.Runtime.Now() - transferTimeout; {
+			switch silence := r.silence(in); {
 			case in.reservation == nil:
-			case in.heardAt >= since:
-				r.watch(in)
-			case r.heardAt[in.from] >= since:
-				r.ask(in) // a sender that has forgotten the transfer says so
-				r.watch(in)
-			default:
+				return
+			case silence > patience(in.lasted):
 				r.finish(in, Failed)
+				return
+			case r.cfg.Runtime.Now() > in.heardAt+transferTimeout: // a sender that has forgotten the transfer says so
+				r.cfg.Network.Send(in.from, peer.Snapshot, header(want, in.id, in.wanted))
+			}
+			r.watch(in)
+		})
+	})
+}
+
+// dropSilent ends the transfers whose senders may be dead, since they hold keys, room and places that others need.
+func (r *receiver) dropSilent() {
+	for _, id := range slices.Sorted(maps.Keys(r.active)) {
+		if in := r.active[id]; in.reservation != nil && r.silence(in) > transferTimeout {
+			r.finish(in, Failed)
+		}
+	}
+}
+
+// goOn has the next chunk staged in its turn, if it has arrived.
+func (r *receiver) goOn(in *incoming) {
+	if in.awaitsTurn || in.reservation == nil || !in.hasArrived(in.wanted) {
+		return
+	}
+	in.awaitsTurn = true
+	self, _ := in.offered.Member(in.replica)
+	chore := r.cfg.KindOf(in.offered, self)
+	stage := func() (bytes int) {
+		body := in.arrived[in.wanted]
+		delete(in.arrived, in.wanted)
+		bytes = len(body.Rest())
+		r.handleChunk(in, &body)
+		return bytes
+	}
+	r.cfg.Chores.Await(chore, chores.Cost{}, func() {
+		r.worker.Do(func() {
+			if in.awaitsTurn = false; in.reservation != nil {
+				r.cfg.Chores.Time(chore, stage)
+				r.goOn(in)
 			}
 		})
 	})
@@ -117,7 +178,7 @@ func (r *receiver) handleChunk(in *incoming, body *wire.Reader) {
 		r.finish(in, Failed)
 		return
 	}
-	in.wanted++
+	in.wanted, in.lasted = in.wanted+1, r.cfg.Runtime.Now()-in.beganAt
 	r.ask(in)
 	if last {
 		r.install(in)
@@ -151,7 +212,7 @@ func (r *receiver) finish(in *incoming, outcome Outcome) {
 	}
 	if r.active[in.id] == in {
 		delete(r.active, in.id)
-		r.count.Add(-1)
+		r.service.receiving.Add(-1)
 	}
 	r.cfg.Network.Send(in.from, peer.Snapshot, header(end, in.id, uint64(outcome)))
 }

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/chores"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/network/peer"
@@ -24,7 +26,6 @@ type Transfer struct {
 type sender struct {
 	cfg    Config
 	worker *sched.Queue
-	pace   pace
 	lines  []*line // of the nodes that have transfers
 	active map[uint64]*outgoing
 }
@@ -35,22 +36,36 @@ type line struct {
 	queue   []Transfer
 	active  int
 	heardAt time.Duration // when the node last got on with any of them
+	window  window
 }
 
 type outgoing struct {
 	Transfer
-	id         uint64
-	line       *line
-	view       *statedb.View
-	wanted     uint64 // the next chunk that the receiver may ask for
-	chunkBytes int    // that the last was to have
-	finished   bool   // the last chunk has been made
-	message    []byte // sent and not yet answered; nil while we prepare the next
-	heardAt    time.Duration
-	sentAt     time.Duration
-	// enquiries counts those made. Only an answer to one after the first stale says anything of the message as last sent.
+	id    uint64
+	line  *line
+	offer []byte // nil once it has been accepted
+	view  *statedb.View
+
+	staged     uint64      // how many chunks the receiver is known to have staged
+	unanswered []sentChunk // those that follow, in order
+	awaitsTurn bool        // to make the next
+	finished   bool        // the last chunk has been made
+
+	beganAt time.Duration
+	lasted  time.Duration // until its latest chunk was staged
+	heardAt time.Duration // or when the wait for an answer began, if that is later
+	askedAt time.Duration // when the receiver last got on, or was sent what it lacks or a reminder
+	// enquiries counts those made. Only an answer to one after the first stale says anything of the chunks as last sent.
 	enquiries, stale uint64
 }
+
+type sentChunk struct {
+	message []byte
+	sentAt  time.Duration
+}
+
+// awaitsAnswer reports whether it is the receiver's move. After the last chunk, that is to say how the transfer ended.
+func (o *outgoing) awaitsAnswer() bool { return o.offer != nil || len(o.unanswered) > 0 || o.finished }
 
 // Send queues a transfer.
 func (s *sender) Send(t Transfer) {
@@ -73,83 +88,112 @@ func (s *sender) startQueued() {
 			s.active[o.id] = o
 			l.active++
 			sized := wire.Int(wire.Int(header(offer, o.id, uint64(o.To.Replica)), o.Bytes), o.HistoryBytes)
-			s.transmit(o, o.Range.Append(wire.Uint(wire.Uint(sized, o.OthersHave), o.NeedlessFrom)))
+			o.offer = o.Range.Append(wire.Uint(wire.Uint(sized, o.OthersHave), o.NeedlessFrom))
+			o.beganAt = s.cfg.Runtime.Now()
+			o.beginWait(o.beganAt)
+			s.transmit(o, o.offer)
 			s.watch(o)
 		}
 	}
 	s.lines = slices.DeleteFunc(s.lines, func(l *line) bool { return l.active == 0 })
 }
 
-// later runs f on the sender's worker, unless the transfer has ended by then.
-func (s *sender) later(o *outgoing, d time.Duration, f func()) {
-	s.cfg.Runtime.After(d, func() {
+// whileActive returns a function that runs f on the sender's worker, unless the transfer has ended by then.
+func (s *sender) whileActive(o *outgoing, f func()) func() {
+	return func() {
 		s.worker.Do(func() {
 			if s.active[o.id] == o {
 				f()
 			}
 		})
-	})
+	}
 }
 
 func (s *sender) transmit(o *outgoing, message []byte) {
-	now := s.cfg.Runtime.Now()
-	o.message, o.heardAt, o.sentAt, o.stale = message, now, now, o.enquiries
 	s.cfg.Network.Send(o.To.Node, peer.Snapshot, message)
 }
 
-func (s *sender) watch(o *outgoing) {
-	s.later(o, resendPeriod, func() {
-		now := s.cfg.Runtime.Now()
-		if o.message != nil && now > max(o.heardAt, o.line.heardAt)+transferTimeout {
-			s.finish(o, Failed)
-			return
-		}
-		if o.message != nil && now >= o.sentAt+resendPeriod {
-			o.sentAt = now
-			s.cfg.Network.Send(o.To.Node, peer.Snapshot, o.reminder())
-		}
-		if o.message == nil && now < o.sentAt+maxPreparing {
-			s.cfg.Network.Send(o.To.Node, peer.Snapshot, header(preparing, o.id, 0))
-		}
-		s.watch(o)
-	})
+// beginWait notes that the receiver has got on, or has just been sent what it needs in order to.
+func (o *outgoing) beginWait(now time.Duration) {
+	o.heardAt, o.askedAt, o.stale = now, now, o.enquiries
 }
 
-// reminder returns what to send when the message has gone unanswered.
+func (s *sender) watch(o *outgoing) {
+	s.cfg.Runtime.After(resendPeriod, s.whileActive(o, func() {
+		switch now := s.cfg.Runtime.Now(); {
+		case !o.awaitsAnswer():
+			if o.view != nil || now < o.askedAt+maxPreparing {
+				s.transmit(o, header(preparing, o.id, 0))
+			}
+		case now > max(o.heardAt, o.line.heardAt)+patience(o.lasted):
+			s.finish(o, Failed)
+			return
+		case now >= o.askedAt+resendPeriod:
+			o.askedAt = now
+			s.transmit(o, o.reminder())
+		}
+		s.watch(o)
+	}))
+}
+
+// reminder returns what to send when no answer has come.
 func (o *outgoing) reminder() []byte {
-	if o.wanted == 0 {
-		return o.message // an offer is small
+	if o.offer != nil {
+		return o.offer // which is small
 	}
 	o.enquiries++
-	return wire.Uint(header(enquiry, o.id, o.wanted-1), o.enquiries)
+	lastMade := o.staged + uint64(len(o.unanswered)) - 1
+	return wire.Uint(header(enquiry, o.id, min(o.staged, lastMade)), o.enquiries)
 }
 
 func (s *sender) handle(from keyspace.NodeID, k kind, id, number uint64) {
-	o := s.active[id]
+	o, now := s.active[id], s.cfg.Runtime.Now()
 	switch {
 	case o == nil && k == want:
 		s.cfg.Network.Send(from, peer.Snapshot, header(withdrawn, id, 0))
 	case o == nil:
 	case k == end:
 		if Outcome(number) == Installed {
-			o.line.heardAt = s.cfg.Runtime.Now()
+			o.line.heardAt = now
 		}
 		s.finish(o, Outcome(number))
 	case k == missed:
-		if number > o.stale && o.message != nil {
-			s.transmit(o, o.message)
+		if number > o.stale && len(o.unanswered) > 0 {
+			s.resume(o, now)
 		}
-	case number+1 < o.wanted:
-		// Overtaken; or from a receiver that has begun again, whom waiting would not help.
-	case number != o.wanted || o.finished:
-		o.heardAt = s.cfg.Runtime.Now()
-	case number == 0:
-		o.wanted, o.message = 1, nil
+	case number < o.staged || number > o.staged+uint64(len(o.unanswered)):
+		// The message has been overtaken, or is from a receiver that has begun again, whom waiting would not help.
+	case o.offer != nil:
+		o.offer = nil
+		o.line.window.noteRoundTrip(now - o.beganAt)
+		o.beginWait(now)
 		o.Capture(func(view *statedb.View) { s.worker.Do(func() { s.captured(o, view) }) })
+	case number == o.staged:
+		o.heardAt = now
 	default:
-		o.wanted, o.message, o.line.heardAt = number+1, nil, s.cfg.Runtime.Now()
-		s.sendChunk(o, number)
+		s.noteStaged(o, number, now)
 	}
+}
+
+// resume sends the unanswered chunks again. The first was lost, and a connection that breaks loses all that follow.
+func (s *sender) resume(o *outgoing, now time.Duration) {
+	s.cfg.Observer.Event(observe.SnapshotResumed, o.Range.ID)
+	o.beginWait(now)
+	for _, c := range o.unanswered {
+		s.transmit(o, c.message)
+	}
+}
+
+// noteStaged hears that the receiver has staged more chunks than was known, and so many in all.
+func (s *sender) noteStaged(o *outgoing, staged uint64, now time.Duration) {
+	answered := int(staged - o.staged)
+	for _, c := range o.unanswered[:answered] {
+		o.line.window.noteAnswered(len(c.message), now-c.sentAt, s.windowLimit())
+	}
+	o.staged, o.unanswered, o.line.heardAt = staged, slices.Delete(o.unanswered, 0, answered), now
+	o.lasted = now - o.beganAt
+	o.beginWait(now)
+	s.goOn(o)
 }
 
 func (s *sender) captured(o *outgoing, view *statedb.View) {
@@ -158,25 +202,53 @@ func (s *sender) captured(o *outgoing, view *statedb.View) {
 		s.finish(o, Failed)
 		return
 	}
-	s.sendChunk(o, 0)
+	s.goOn(o)
 }
 
-func (s *sender) sendChunk(o *outgoing, number uint64) {
+// goOn has the next chunk sent in its turn, if the window has room. Every transfer may have one chunk in flight.
+func (s *sender) goOn(o *outgoing) {
+	w := &o.line.window
+	hasRoom := len(o.unanswered) == 0 || len(o.unanswered) < maxChunksAhead && w.inFlight < w.bytes
+	if o.finished || o.awaitsTurn || !hasRoom {
+		return
+	}
+	o.awaitsTurn = true
+	chore := s.cfg.KindOf(o.Range, o.To)
+	s.cfg.Chores.Await(chore, chores.Cost{}, s.whileActive(o, func() {
+		o.awaitsTurn = false
+		var err error
+		s.cfg.Chores.Time(chore, func() (bytes int) {
+			bytes, err = s.sendChunk(o)
+			return bytes
+		})
+		if err != nil {
+			s.finish(o, Failed)
+			s.cfg.Fatal(err)
+			return
+		}
+		s.goOn(o)
+	}))
+}
+
+func (s *sender) sendChunk(o *outgoing) (bytes int, err error) {
+	number := o.staged + uint64(len(o.unanswered))
 	message := wire.Bool(header(chunk, o.id, number), false)
 	lastFlag := len(message) - 1
 	if number == 0 {
 		message = s.cfg.Fence.Of(o.view.Meta.Range).Append(o.view.Meta.Append(message))
 	}
-	var err error
-	o.chunkBytes = s.pace.nextChunkBytes(o, len(s.active), s.cfg.Runtime.Now())
-	message, o.finished, err = o.view.Next(message, o.chunkBytes)
-	if err != nil {
-		s.finish(o, Failed)
-		s.cfg.Fatal(err)
-		return
+	if message, o.finished, err = o.view.Next(message, s.cfg.ChunkBytes); err != nil {
+		return 0, err
 	}
 	wire.Bool(message[:lastFlag], o.finished)
-	s.later(o, s.pace.delay(o, len(message), s.cfg.Runtime.Now()), func() { s.transmit(o, message) })
+	now := s.cfg.Runtime.Now()
+	if len(o.unanswered) == 0 {
+		o.beginWait(now)
+	}
+	o.unanswered = append(o.unanswered, sentChunk{message, now})
+	o.line.window.inFlight += len(message)
+	s.transmit(o, message)
+	return len(message), nil
 }
 
 func (s *sender) finish(o *outgoing, outcome Outcome) {
@@ -187,6 +259,9 @@ func (s *sender) finish(o *outgoing, outcome Outcome) {
 	if s.active[o.id] == o {
 		delete(s.active, o.id)
 		o.line.active--
+		for _, c := range o.unanswered {
+			o.line.window.inFlight -= len(c.message)
+		}
 		o.Done(outcome)
 		s.startQueued()
 	}

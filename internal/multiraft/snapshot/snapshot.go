@@ -1,19 +1,24 @@
 // Package snapshot moves a range's state from one node to another.
 //
-// The sender offers; the receiver reserves the range's keys, and then asks for
-// one chunk at a time. So each transfer holds a single chunk in memory at each
-// end, a slow disk slows its sender, and any lost message is sent again.
-// A chunk may only be slow, so the sender first asks after it, in a small message that goes the same way.
-// The state is captured only once the offer has been accepted.
+// The sender offers, and the receiver reserves the range's keys. Only then is the state captured. The sender keeps a
+// window of chunks in flight, and the receiver stages them in order, answering each with the number of the next. Both
+// ends do each chunk in a turn of package chores, so a transfer takes only what callers leave of either node.
 //
 //	sender                      receiver
 //	offer(descriptor, size) ->  Reserve
 //	Capture                 <-  want(0)
 //	chunk(0, Meta, pairs)   ->  staged
+//	chunk(1, pairs)         ->
 //	                        <-  want(1)
 //	...
 //	chunk(n, last, pairs)   ->  staged, and then installed
 //	Done                    <-  end(Outcome)
+//
+// A chunk that is unanswered may only be slow, so the sender first asks after it, in a small message that goes the same
+// way. If it was lost, the transfer goes on from that chunk. It does so even after a long silence: see patience.
+// It does not outlast a restart of either end.
+//
+// A node of format 10 sends one chunk at a time, and drops a chunk that comes early. Each is a case of this protocol.
 //
 // The receiving replica does not change until the last chunk has been staged, so a transfer may
 // fail at any earlier point. Every reservation is either installed or cancelled, exactly once.
@@ -24,9 +29,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/chores"
 	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/formats"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/network/peer"
@@ -38,12 +45,20 @@ const (
 	// maxTransfers bounds what a node sends to another, and what it receives. A sender queues more; a receiver refuses them.
 	maxTransfers = 32
 	resendPeriod = 500 * time.Millisecond
-	// transferTimeout is how long either end waits for a message from the other, about any transfer: one may
-	// be queued behind the rest. It is short, since until then a dead sender's reservation shuts out every other.
+	// transferTimeout is how long either end waits for a message from the other, about any transfer: one may be queued
+	// behind the rest. After that the transfer is silent, and its reservation gives way to any that is refused.
 	transferTimeout = 4 * time.Second
-	// maxPreparing is for how long a sender that waits for its apply queue, or for the rate limit, says so.
+	// maxPatience bounds the time for which a silent transfer keeps its files on both disks.
+	maxPatience = 2 * time.Minute
+	// maxPreparing is for how long a sender that waits for its apply queue says so.
 	maxPreparing = 15 * time.Second
 )
+
+// patience returns the silence after which a transfer is given up, if it had been getting on for so long.
+// To begin again would take as long, so waiting at most doubles the loss.
+func patience(lasted time.Duration) time.Duration {
+	return min(max(lasted, transferTimeout), maxPatience)
+}
 
 // Outcome is how a transfer ended. The numbers are part of the wire format.
 type Outcome uint8
@@ -87,15 +102,18 @@ type Reservation interface {
 
 // Config is what a Service needs.
 type Config struct {
-	Runtime     sched.Runtime
-	Network     peer.Network
-	Mux         *peer.Mux
-	Fence       *fence.Fence
-	Store       *statedb.Store
-	Receiver    Receiver
-	Build       formats.Build
-	ChunkBytes  int // see pace, for when this and the next are exceeded
-	BytesPerSec int64
+	Runtime  sched.Runtime
+	Network  peer.Network
+	Mux      *peer.Mux
+	Fence    *fence.Fence
+	Store    *statedb.Store
+	Receiver Receiver
+	Build    formats.Build
+	Observer observe.Observer
+	Chores   *chores.Budget
+	// KindOf says what kind of chore a member's snapshot is just now. It must not block.
+	KindOf      func(*keyspace.Descriptor, keyspace.Member) chores.Kind
+	ChunkBytes  int
 	MemoryBytes int64       // the node's whole budget
 	Fatal       func(error) // the store cannot be read or written
 }
@@ -113,12 +131,15 @@ func New(cfg Config) *Service {
 	s := &Service{
 		sender: sender{
 			cfg: cfg, worker: sched.NewQueue(cfg.Runtime.Pool("snapshots-out", 1)),
-			pace: newPace(&cfg), active: map[uint64]*outgoing{},
+			active: map[uint64]*outgoing{},
 		},
 	}
 	pool := cfg.Runtime.Pool("snapshots-in", len(s.receivers))
 	for i := range s.receivers {
-		s.receivers[i] = receiver{cfg: cfg, worker: sched.NewQueue(pool), active: map[uint64]*incoming{}, heardAt: map[keyspace.NodeID]time.Duration{}, count: &s.receiving}
+		s.receivers[i] = receiver{
+			cfg: cfg, service: s, worker: sched.NewQueue(pool),
+			active: map[uint64]*incoming{}, heardAt: map[keyspace.NodeID]time.Duration{},
+		}
 	}
 	cfg.Mux.Handle(peer.Snapshot, s.receive)
 	return s
@@ -132,7 +153,7 @@ type kind uint8
 
 const (
 	offer     kind = iota + 1 // the replica id; then the size and the descriptor
-	want                      // the number of the chunk wanted; also says "still here"
+	want                      // the number of the first chunk that has not been staged; also says "still here"
 	chunk                     // its number; then whether it is the last, the Meta and the members' incarnations if it is the first, and pairs
 	end                       // the Outcome
 	withdrawn                 // the sender has given up

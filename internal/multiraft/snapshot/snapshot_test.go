@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -10,8 +11,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchkv/larch/internal/base/chores"
 	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/storage/room"
@@ -30,9 +34,10 @@ type fixture struct {
 	captureDelay time.Duration
 	refusal      *Outcome
 	chunkTime    time.Duration // for which each chunk occupies the link
+	distance     time.Duration // the delay of every message; if it is set, they keep their order
 
-	linkFreeAt time.Duration
-	chunks     int // sent
+	linkFreeAt, longestQueue time.Duration
+	chunks                   int // sent
 
 	events []string // all that the two services have asked of their nodes, in order
 }
@@ -77,9 +82,23 @@ func (f *fixture) newNode(id keyspace.NodeID) *node {
 	})
 	n.Service = New(Config{
 		Runtime: rt, Network: network{n}, Mux: &n.mux, Fence: n.fence, Store: store, Receiver: f,
-		ChunkBytes: 256, BytesPerSec: 1 << 20, Fatal: f.must,
+		ChunkBytes: 256, MemoryBytes: 16 << 20, Fatal: f.must, Observer: observe.Nobody{}, Chores: newBudget(rt, 1<<20),
+		KindOf: func(_ *keyspace.Descriptor, to keyspace.Member) chores.Kind {
+			if to.Learner {
+				return chores.Move
+			}
+			return chores.CatchUp
+		},
 	})
 	return n
+}
+
+// newBudget returns that of a node without callers.
+func newBudget(rt sched.Runtime, bytesPerSec int64) *chores.Budget {
+	return chores.New(chores.Config{
+		Runtime: rt, BytesPerSec: bytesPerSec,
+		CPUTime: func() time.Duration { return 0 }, Commands: func() uint64 { return 0 },
+	})
 }
 
 // network is what one node sends. Delays differ, so messages can overtake each other.
@@ -90,17 +109,21 @@ func (n network) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool
 		return true
 	}
 	mux, message := &[]*node{1: n.from, 2: n.to}[to].mux, bytes.Clone(message)
+	if kind(message[0]) == chunk {
+		n.chunks++
+	}
 	if n.chunkTime > 0 && to == 2 {
 		n.linkFreeAt = max(n.linkFreeAt, n.Now())
 		if kind(message[0]) == chunk {
 			n.linkFreeAt += n.chunkTime
-			n.chunks++
 		}
+		n.longestQueue = max(n.longestQueue, n.linkFreeAt-n.Now())
 		n.After(n.linkFreeAt-n.Now(), func() { n.must(mux.Deliver(n.id, topic, message)) })
 		return true
 	}
 	for range n.copies(kind(message[0])) {
-		n.After(n.Between(time.Millisecond, 5*time.Millisecond), func() { n.must(mux.Deliver(n.id, topic, message)) })
+		delay := cmp.Or(n.distance, n.Between(time.Millisecond, 5*time.Millisecond))
+		n.After(delay, func() { n.must(mux.Deliver(n.id, topic, message)) })
 	}
 	return true
 }

@@ -14,10 +14,11 @@ import (
 	"github.com/larchkv/larch/internal/ops/adminpb"
 )
 
-// Checksums read whole ranges, so one leader is asked for only so much at a time.
 const (
+	// verifyBatchBytes is how much one leader is asked for at a time, since checksums read whole ranges.
 	verifyBatchBytes = 128 << 20
-	verifyTimeout    = 5 * time.Minute
+	// verifyTimeout allows for the largest range on a node that is busy. A node that fails is noticed within seconds.
+	verifyTimeout = time.Hour
 )
 
 // ChecksumsDiffer begins the account of the one problem that no outage explains.

@@ -50,7 +50,7 @@ type Backup struct {
 	Follow bool
 	// Patience is for how long it otherwise goes on without progress.
 	Patience time.Duration
-	// BytesPerSec bounds what it has each node read for a base.
+	// BytesPerSec, unless it is zero, bounds what it has each node read for a base.
 	BytesPerSec int64
 
 	Progress func(copied, ranges int)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,12 +17,15 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/ops/adminclient"
-	"github.com/larchkv/larch/internal/ops/adminpb"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// These bound the ranges that are copied at once. Each has one part in memory, of about 4 MiB.
+// These bound the ranges that are copied at once. The pacer bounds their parts in memory, each of about 4 MiB.
 const maxCopiers, copiersPerNode = 64, 8
+
+// A part that cannot be read is tried again after each partPause, for at most maxPartPatience. A node keeps an unused
+// image for twice as long.
+const partPause, maxPartPatience = time.Second, 30 * time.Second
 
 // A piece is the image that a base has of some keys. The image may have others too.
 type piece struct {
@@ -191,52 +195,68 @@ func (c *baseCopy) copyRange(ctx context.Context, nodes *adminclient.Nodes, t ta
 		return nil, fmt.Errorf("r%d is behind the history; see larch status", t.from.ID)
 	}
 	p := &piece{Span: intersect(t.span, meta.Range.Span), outline: image.Outline, meta: meta}
-	p.parts = make([]file, image.Parts)
-	for part := range image.Parts {
-		if p.parts[part], err = c.copyPart(ctx, image, part); err != nil {
-			return nil, err
-		}
+	p.parts, err = c.copyParts(ctx, image)
+	if err != nil {
+		return nil, err
 	}
 	return p, nil
 }
 
-// copyPart has a part leave its node only if the archive lacks it.
-func (c *baseCopy) copyPart(ctx context.Context, image *adminclient.Image, number uint32) (file, error) {
+func (c *baseCopy) copyParts(ctx context.Context, image *adminclient.Image) ([]file, error) {
+	parts, began := make([]file, image.Parts), time.Now()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(partsPerNode)
+	for number := range image.Parts {
+		group.Go(func() (err error) {
+			parts[number], err = c.persistWithPart(ctx, image, number, time.Since(began))
+			return err
+		})
+	}
+	return parts, group.Wait()
+}
+
+// persistWithPart copies a part, and tries again for as long as its image had taken before. Giving up would waste that
+// time, since the next attempt at the range is made at another replica, whose files are different.
+func (c *baseCopy) persistWithPart(
+	ctx context.Context, image *adminclient.Image, number uint32, invested time.Duration,
+) (f file, err error) {
+	for giveUpAt := time.Now().Add(min(invested, maxPartPatience)); ; {
+		err = c.pacer.inTurn(ctx, image.Node, c.BytesPerSec, func() (bytes int64, err error) {
+			f, bytes, err = c.copyPart(ctx, image, number)
+			return bytes, err
+		})
+		if err == nil || isFinal(err) || time.Until(giveUpAt) < partPause || sleep(ctx, partPause) != nil {
+			return f, err
+		}
+	}
+}
+
+// copyPart has a part leave its node only if the archive lacks it. It also returns the part's size.
+func (c *baseCopy) copyPart(ctx context.Context, image *adminclient.Image, number uint32) (file, int64, error) {
 	f, mayHaveIt := file{sent: c.begins()}, len(c.reusable) > 0
-	part, err := c.readPart(ctx, image, number, mayHaveIt)
+	part, err := image.Part(ctx, number, mayHaveIt)
 	if err != nil {
-		return f, err
+		return f, 0, err
 	}
 	copy(f.hash[:], part.Sha256)
 	if stored, found := c.reusable[contents{f.hash, part.Size}]; found {
 		// A file that has rotted, or has gone to cold storage, keeps its name and size. Only reading it tells.
 		if _, err := c.Archive.getFile(ctx, stored); err == nil {
 			c.reused.Add(part.Size)
-			return stored, nil
+			return stored, part.Size, nil
 		}
 	}
 	if mayHaveIt {
-		if part, err = c.readPart(ctx, image, number, false); err != nil {
-			return f, err
+		if part, err = image.Part(ctx, number, false); err != nil {
+			return f, 0, err
 		}
 	}
 	if sha256.Sum256(part.Data) != f.hash {
-		return f, errors.New("a file was damaged on its way from a node")
+		return f, part.Size, errors.New("a file was damaged on its way from a node")
 	}
 	if err := c.Archive.put(ctx, f.name(), part.Data); err != nil {
-		return f, finalError{err}
+		return f, part.Size, finalError{err}
 	}
 	c.sent.Add(part.Size)
-	return f, nil
-}
-
-// readPart waits for its node's turn. A part whose data are omitted counts too, since the node reads and hashes it.
-func (c *baseCopy) readPart(
-	ctx context.Context, image *adminclient.Image, number uint32, omitData bool,
-) (part *adminpb.ImagePart, _ error) {
-	err := c.pacer.inTurn(ctx, image.Node, c.BytesPerSec, func() (bytes int64, err error) {
-		part, err = image.Part(ctx, number, omitData)
-		return part.GetSize(), err
-	})
-	return part, err
+	return f, part.Size, nil
 }

@@ -6,25 +6,44 @@ import (
 	"time"
 )
 
-// A pacer has each node read one part at a time, at a bounded rate, so that a backup leaves the nodes' cores and disks
-// to their clients. The zero pacer is ready for use.
+// partsPerNode is how many parts a node is asked for at once, so that a distant node's round trips overlap.
+const partsPerNode = 8
+
+// A pacer bounds what a backup asks of each node. How much of that a busy node does in a second is the node's own
+// decision: see package chores. The zero pacer is ready for use.
 type pacer struct {
-	// turns has a channel for each node. Between two reads, that holds the earliest time at which the next may begin.
-	turns sync.Map
+	mu sync.Mutex
+	// places has a channel for each node, which holds its free places. Each is the time from which it may next be used.
+	places map[uint32]chan time.Time
 }
 
-func (p *pacer) inTurn(ctx context.Context, node uint32, bytesPerSec int64, read func() (int64, error)) error {
-	stored, known := p.turns.LoadOrStore(node, make(chan time.Time, 1))
-	turn, next := stored.(chan time.Time), time.Now()
-	if known {
-		next = <-turn
+func (p *pacer) placesOf(node uint32) chan time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.places == nil {
+		p.places = map[uint32]chan time.Time{}
 	}
-	defer func() { turn <- next }()
+	if p.places[node] == nil {
+		p.places[node] = make(chan time.Time, partsPerNode)
+		for range partsPerNode {
+			p.places[node] <- time.Time{}
+		}
+	}
+	return p.places[node]
+}
+
+// inTurn calls copyPart once a node has a free place. Unless bytesPerSec is zero, it keeps the node to that rate.
+func (p *pacer) inTurn(ctx context.Context, node uint32, bytesPerSec int64, copyPart func() (int64, error)) error {
+	places := p.placesOf(node)
+	next := <-places
+	defer func() { places <- next }()
 	if err := sleep(ctx, time.Until(next)); err != nil {
 		return err
 	}
 	began := time.Now()
-	bytes, err := read()
-	next = began.Add(time.Duration(bytes) * time.Second / time.Duration(bytesPerSec))
+	bytes, err := copyPart()
+	if bytesPerSec > 0 {
+		next = began.Add(time.Duration(partsPerNode*bytes) * time.Second / time.Duration(bytesPerSec))
+	}
 	return err
 }

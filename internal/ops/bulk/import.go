@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/larchkv/larch/client"
 )
@@ -72,6 +73,7 @@ type importer struct {
 	mu       sync.Mutex
 	answered map[int][]stretch // the blocks that the record has yet to pass, and their problems
 	outcome  Outcome
+	loadedAt time.Time // when a load was last answered
 }
 
 // Import sets each key's count, going on from where an earlier import of the same
@@ -232,7 +234,19 @@ func (m *importer) load(p packedRows) (client.Result, error) {
 	if m.record.First {
 		op = op.FirstLoad()
 	}
-	return sendRows(context.Background(), m.cluster, op, p.rows)
+	for {
+		res, err := sendRows(context.Background(), m.cluster, op, p.rows)
+		m.mu.Lock()
+		if err == nil {
+			m.loadedAt = time.Now()
+		}
+		// A busy node takes few loads, and refuses the rest. While it takes others, it is no outage that ours must wait.
+		othersGetOn := time.Since(m.loadedAt) < maxRetryTime/2
+		m.mu.Unlock()
+		if !retryable(err) || !othersGetOn {
+			return res, err
+		}
+	}
 }
 
 // sendRows retries a load, or the check of one, that has so many rows. The answer is for at least the first.

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/chores"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
@@ -30,6 +31,9 @@ const (
 	// sliceBytes of a part are hashed or sent at a time. A whole part would keep a core from the clients for over 10 ms.
 	sliceBytes = 512 << 10
 
+	// maxSendingParts bounds the parts of one image that are in memory. A backup asks for half as many at once.
+	maxSendingParts = 16
+
 	sweepItems, sweepBytes = 1 << 16, 8 << 20
 )
 
@@ -45,9 +49,8 @@ type openImage struct {
 	mu sync.Mutex // keeps the image from being closed while it is read
 	*statedb.Image
 	expiry *time.Timer
-	// sending is the whole of the part with that number, while its slices are being asked for. Otherwise it is nil.
-	sending *adminpb.ImagePart
-	number  uint32
+	// sending has the whole of each part whose slices are being asked for, by its number.
+	sending map[uint32]*adminpb.ImagePart
 }
 
 // add takes an image over, and closes it if there are too many.
@@ -62,7 +65,10 @@ func (o *openImages) add(image *statedb.Image) (handle uint64, _ error) {
 		o.all = map[uint64]*openImage{}
 	}
 	handle = rand.Uint64() // so that one from before a restart finds nothing
-	o.all[handle] = &openImage{Image: image, expiry: time.AfterFunc(imagePatience, func() { o.close(handle) })}
+	o.all[handle] = &openImage{
+		Image: image, sending: map[uint32]*adminpb.ImagePart{},
+		expiry: time.AfterFunc(imagePatience, func() { o.close(handle) }),
+	}
 	return handle, nil
 }
 
@@ -81,19 +87,19 @@ func (o *openImages) read(
 		return nil, errNoImage
 	}
 	open.expiry.Reset(imagePatience)
-	if yield(); open.sending == nil || open.number != request.Part {
+	if open.sending[request.Part] == nil {
 		if err := open.load(request.Part, yield); err != nil {
 			failed(open.Image, err)
 			return nil, err
 		}
 	}
-	whole := open.sending
+	whole := open.sending[request.Part]
 	rest := whole.Data[min(request.Offset, uint64(whole.Size)):]
 	if request.OmitData {
 		rest = nil
 	}
 	if len(rest) <= sliceBytes {
-		open.sending = nil
+		delete(open.sending, request.Part)
 	}
 	return &adminpb.ImagePart{Sha256: whole.Sha256, Size: whole.Size, Data: rest[:min(len(rest), sliceBytes)]}, nil
 }
@@ -108,7 +114,10 @@ func (open *openImage) load(number uint32, yield func()) error {
 		yield()
 		sum.Write(slice)
 	}
-	open.number, open.sending = number, &adminpb.ImagePart{Sha256: sum.Sum(nil), Size: int64(len(data)), Data: data}
+	if len(open.sending) == maxSendingParts { // some have been abandoned, and any other can be read again
+		clear(open.sending)
+	}
+	open.sending[number] = &adminpb.ImagePart{Sha256: sum.Sum(nil), Size: int64(len(data)), Data: data}
 	return nil
 }
 
@@ -208,8 +217,23 @@ func (s service) ReadImage(ctx context.Context, request *adminpb.ImagePartReques
 	if err != nil {
 		return nil, err
 	}
-	part, err := s.images.read(request, s.Core.Yield, m.Host.ImageFailed)
-	return part, toStatus(err)
+	var part *adminpb.ImagePart
+	read := make(chan error, 1)
+	m.Host.Chores().Do(chores.Backup, func() (bytes int) {
+		err := ctx.Err() // nobody may be waiting any more
+		if err == nil {
+			part, err = s.images.read(request, s.Core.Yield, m.Host.ImageFailed)
+		}
+		bytes = len(part.GetData())
+		read <- err
+		return bytes
+	})
+	select {
+	case err := <-read:
+		return part, toStatus(err)
+	case <-ctx.Done():
+		return nil, toStatus(ctx.Err())
+	}
 }
 
 func (s service) CloseImage(_ context.Context, request *adminpb.ImagePartRequest) (*adminpb.Empty, error) {

@@ -3,7 +3,9 @@ package admin
 import (
 	"context"
 	"fmt"
+	"time"
 
+	"github.com/larchkv/larch/internal/base/chores"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/ops/adminpb"
 	"github.com/larchkv/larch/internal/routing/cartaudit"
@@ -21,9 +23,14 @@ func (s service) AuditCarts(ctx context.Context, request *adminpb.CartAuditReque
 	page := cartaudit.Request{From: from, End: string(request.End), SalesSince: command.LogicalTime(request.SalesSince)}
 	var found cartaudit.Findings
 	err = await(ctx, func(done func(error)) {
-		cartaudit.Run(m.Router, page, func(f cartaudit.Findings, err error) {
-			found = f
-			done(err)
+		budget := m.Host.Chores()
+		budget.Await(chores.Verify, chores.Cost{}, func() {
+			began := time.Now()
+			cartaudit.Run(m.Router, page, func(f cartaudit.Findings, err error) {
+				budget.Charge(chores.Verify, chores.Cost{Time: time.Since(began)})
+				found = f
+				done(err)
+			})
 		})
 	})
 	if err != nil {

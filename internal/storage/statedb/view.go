@@ -1,10 +1,7 @@
 package statedb
 
 import (
-	"io"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/page"
@@ -107,44 +104,4 @@ func (v *View) Next(b []byte, maxBytes int) (chunk []byte, last bool, err error)
 		b = wire.Bytes(wire.Int(b, pairs), pages[t])
 	}
 	return b, last, err
-}
-
-// Dump writes the Meta and then every pair, using up the view.
-func (v *View) Dump(w io.Writer) error {
-	const chunkBytes = 256 << 10
-	chunk := v.Meta.Append(nil)
-	for last := false; !last; chunk = chunk[:0] {
-		var err error
-		last, err = v.read(func(t Tree, key, value []byte) bool {
-			if t == Rows && v.OnRow != nil {
-				v.OnRow(key, value)
-			}
-			chunk = wire.Bytes(wire.Bytes(append(chunk, byte(t)), key), value)
-			return len(chunk) < chunkBytes
-		})
-		if err != nil {
-			return err
-		}
-		if _, err := w.Write(chunk); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// Checksum hashes all of the range's replicated state, using up the view. It calls yield every so often.
-func (v *View) Checksum(yield func()) (uint64, error) {
-	h := xxh3.New()
-	err := v.Dump(yieldingWriter{h, yield})
-	return h.Sum64(), err
-}
-
-type yieldingWriter struct {
-	io.Writer
-	yield func()
-}
-
-func (w yieldingWriter) Write(p []byte) (int, error) {
-	w.yield()
-	return w.Writer.Write(p)
 }

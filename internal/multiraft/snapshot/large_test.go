@@ -1,0 +1,139 @@
+package snapshot
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// newLargeFixture has a range of some thousands of chunks, and a sender with that rate.
+func newLargeFixture(t *testing.T, bytesPerSec int64) *fixture {
+	f := newFixture(t, 1)
+	f.from.cfg.Chores = newBudget(f.from.cfg.Runtime, bytesPerSec)
+	rows := f.from.store.Range(f.meta.Range.ID)
+	for i := range 40_000 {
+		rows.Put(statedb.Rows, fmt.Appendf(nil, "more %05d", i), fmt.Append(nil, "the value of row ", i))
+	}
+	f.must(rows.Save(&f.meta))
+	return f
+}
+
+func TestThePaceDoesNotKeepAVoterBehindForAMinute(t *testing.T) {
+	for _, learner := range []bool{false, true} {
+		f := newLargeFixture(t, 4<<10)
+		f.meta.Range.Members[1].Learner = learner
+		f.send()
+		f.Run(30 * time.Second)
+		if installed := f.count("installed") == 1; installed == learner {
+			t.Errorf("after 30 s, where the member's being a learner is %v: %q", learner, f.events)
+		}
+		f.Run(5 * time.Minute)
+		f.expect("reserve", "capture", "install", "installed")
+	}
+}
+
+// moveFar makes the receiver a learner, 70 ms of round trip away.
+func (f *fixture) moveFar() {
+	f.meta.Range.Members[1].Learner, f.distance = true, 35*time.Millisecond
+	f.must(f.from.store.Range(f.meta.Range.ID).Save(&f.meta))
+}
+
+// arrivesWhole checks that a transfer has been installed, and has changed nothing.
+func (f *fixture) arrivesWhole() {
+	f.t.Helper()
+	f.expect("reserve", "capture", "install", "installed")
+	if f.to.checksum() != f.from.checksum() {
+		f.t.Error("the receiver's state differs from the sender's")
+	}
+}
+
+func TestDistanceCostsATransferOnlyAFewRoundTrips(t *testing.T) {
+	f := newLargeFixture(t, 1<<20)
+	f.moveFar()
+	f.send()
+	f.Run(3 * time.Second)
+	if f.count("installed") != 1 || f.chunks < 1000 {
+		t.Errorf("after 3 s and %d chunks: %q", f.chunks, f.events)
+	}
+	f.arrivesWhole()
+}
+
+// Old entries and the directory's news go by the same link.
+func TestANarrowLinkIsKeptBusyAndItsQueueShort(t *testing.T) {
+	f := newLargeFixture(t, 1<<20)
+	f.chunkTime = 5 * time.Millisecond
+	began := f.Now()
+	f.send()
+	f.arrivesWhole()
+	if idle := f.linkFreeAt - began - time.Duration(f.chunks)*f.chunkTime; f.longestQueue > 3*queueTime || idle > time.Second {
+		t.Errorf("messages waited for up to %v, and the link was idle for %v", f.longestQueue, idle)
+	}
+}
+
+// cutAfterAWhile starts a transfer that takes half a minute, and loses all messages after two thirds of that.
+func cutAfterAWhile(t *testing.T) *fixture {
+	f := newLargeFixture(t, 32<<10)
+	f.moveFar()
+	f.send()
+	f.Run(20 * time.Second)
+	if f.count("installed") > 0 {
+		t.Fatal("the transfer is too short for this test")
+	}
+	f.copies = func(kind) int { return 0 }
+	return f
+}
+
+func TestALongTransferGoesOnWhereItWasCutOff(t *testing.T) {
+	whole := newLargeFixture(t, 1<<20)
+	whole.send()
+	whole.finish()
+
+	f := cutAfterAWhile(t)
+	f.Run(4 * transferTimeout)
+	f.copies = func(kind) int { return 1 }
+	f.arrivesWhole()
+	if f.chunks > whole.chunks+maxChunksAhead {
+		t.Errorf("%d chunks were sent, where %d will do", f.chunks, whole.chunks)
+	}
+}
+
+func TestALongTransferIsGivenUpInTheEnd(t *testing.T) {
+	f := cutAfterAWhile(t)
+	f.finish()
+	if f.count("cancel") != 1 || f.count("failed") != 1 {
+		t.Errorf("got %q", f.events)
+	}
+}
+
+// Its sender may be dead, and the range may need the member.
+func TestASilentTransferGivesWayToAnOfferThatIsRefused(t *testing.T) {
+	f := cutAfterAWhile(t)
+	f.Run(transferTimeout + time.Second)
+	f.refusal = new(Failed)
+	f.copies = func(k kind) int {
+		if k == offer {
+			return 1
+		}
+		return 0
+	}
+	f.send()
+	if f.Run(time.Second); f.count("cancel") != 1 {
+		t.Errorf("the silent transfer has kept its reservation: %q", f.events)
+	}
+	f.finish()
+}
+
+func TestChunksThatAreLostRepeatedOrOvertakenAreStagedOnceAndInOrder(t *testing.T) {
+	f := newLargeFixture(t, 1<<20)
+	f.copies = func(k kind) int {
+		if k != end && k != offer && f.Chance(0.005) {
+			return world.Pick(f.World, 0, 2)
+		}
+		return 1
+	}
+	f.send()
+	f.arrivesWhole()
+}
