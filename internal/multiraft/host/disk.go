@@ -101,13 +101,12 @@ func (s *diskSpace) check() (logBytes int64) {
 	s.reclaiming.Store(full || plenty < 0 && s.reclaiming.Load())
 	cfg.Store.Log.KeepSpares(plenty > cfg.LogBytes)
 	cfg.Store.Log.MakeSpares(now.RoomFor(datadir.Growing) > 0)
-	return s.logBytesGiven(now, plenty)
+	return min(cfg.LogBytes, s.logBytesGiven(now, plenty))
 }
 
-// logBytesGiven returns how large the log may be, if it may take so much more room.
+// logBytesGiven returns how large the disk lets the log be, if it may take so much more room.
 func (s *diskSpace) logBytesGiven(now datadir.Space, roomBytes int64) int64 {
-	cfg := &s.host.cfg
-	return min(cfg.LogBytes, now.Total/4, max(0, cfg.Store.Log.Bytes()+roomBytes))
+	return min(now.Total/4, max(0, s.host.cfg.Store.Log.Bytes()+roomBytes))
 }
 
 // utmostLogBytes returns how large the log may be for followers that are catching up: just short of filling the disk.
@@ -116,7 +115,7 @@ func (s *diskSpace) utmostLogBytes() int64 {
 	if now == nil || s.full.Load() {
 		return 0
 	}
-	return s.logBytesGiven(*now, now.RoomFor(datadir.Growing)-now.Reserve/8)
+	return min(s.loan.logLimit(s.host.cfg.LogBytes), s.logBytesGiven(*now, now.RoomFor(datadir.Growing)-now.Reserve/8))
 }
 
 // policy tells the store how much of the disk its compactions and snapshots may take.

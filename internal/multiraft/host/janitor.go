@@ -96,7 +96,7 @@ func (j *janitor) keepLogWithin(budget int64) {
 	h, log := j.host, j.host.cfg.Store.Log
 	now, head := h.cfg.Runtime.Now(), log.Head()
 	overBudget := log.Bytes() > budget
-	j.logOverBudget.Store(log.Bytes() > 2*h.cfg.LogBytes)
+	j.logOverBudget.Store(log.Bytes() > h.disk.loan.logLimit(h.cfg.LogBytes)+h.cfg.LogBytes)
 
 	// Segments are freed some at a time: every idle range that is in the way must be rewritten.
 	stride := max(2, log.Segments(budget/16))

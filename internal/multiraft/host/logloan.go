@@ -5,14 +5,19 @@ import (
 	"time"
 )
 
-// loanLingers is how long a logLoan outlasts its last use. The log is flushed and trimmed meanwhile.
-const loanLingers = 15 * time.Second
+const (
+	// loanLingers is how long a logLoan outlasts its last use. The log is flushed and trimmed meanwhile.
+	loanLingers = 15 * time.Second
+	// lentLogTimes is how many times Tuning.LogBytes the log may take during a loan, if the disk has the room.
+	lentLogTimes = 4
+)
 
-// logLoan says when a disk lends part of its reserve to its log.
+// logLoan says when the log may take more room than usual.
 //
-// A snapshot is of use only with the entries that are made while it travels. A disk that is all but full has no room
-// for those, and would send one snapshot after another. So from when it captures a snapshot until its followers have
-// caught up, it counts as full only somewhat later. The half of the reserve that is kept for freeing space is never lent.
+// A snapshot is of use only with the entries that are made while it travels, which for a large range takes minutes.
+// A node that trimmed those would send one snapshot after another. So from when it captures a snapshot until its
+// followers have caught up, its log may outgrow its budget, and its disk counts as full only somewhat later.
+// The half of the reserve that is kept for freeing space is never lent.
 type logLoan struct {
 	mu        sync.Mutex
 	snapshots int           // captured, and on their way
@@ -27,6 +32,16 @@ func (l *logLoan) lentOf(reserve int64) int64 {
 		return 0
 	}
 	return reserve * 3 / 8
+}
+
+// logLimit returns how large the log may be for followers that are catching up, given its usual budget.
+func (l *logLoan) logLimit(budget int64) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.snapshots == 0 && l.left == 0 {
+		return budget
+	}
+	return lentLogTimes * budget
 }
 
 func (l *logLoan) snapshotBegan() {

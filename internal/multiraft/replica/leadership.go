@@ -75,6 +75,7 @@ type follower struct {
 	acked          bool          // since the last tick
 	lost           bool          // it can never work again; see Follower.Lost
 	vacant         bool          // it has erased its state, and keeps the room for its snapshot
+	snapshotFrom   uint64        // its last snapshot was of this entry or a later one, so it needs none before
 
 	pace    pace
 	catchUp catchUp

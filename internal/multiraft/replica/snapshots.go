@@ -53,6 +53,9 @@ func (r *Replica) offerSnapshot(to keyspace.ReplicaID, needlessFrom uint64) {
 		r.snapshots = map[keyspace.ReplicaID]bool{}
 	}
 	r.snapshots[to] = true
+	if f := r.leadership.follower(to); f != nil {
+		f.snapshotFrom = r.applied.Index
+	}
 	r.host.SendSnapshot(m, needlessFrom)
 }
 

@@ -29,7 +29,8 @@ type Keep uint8
 // These are in order of how short of room the log is.
 const (
 	KeepForAll Keep = iota // that are still waited for
-	// KeepForLive is for those that can catch up now. Without its entries, a snapshot would be outdated as it arrived.
+	// KeepForLive is for those that can catch up now, or are being sent a snapshot.
+	// Without its entries, a snapshot would be outdated as it arrived.
 	KeepForLive
 	KeepForNone
 )
@@ -92,8 +93,10 @@ func (t *trimmer) vacate(before uint32, keep Keep) *raftlog.Fetch {
 		to = min(to, t.floor)
 	case keep == KeepForLive && l != nil:
 		for i := range l.followers {
-			if f := &l.followers[i]; f.reachable() && !f.full && !f.stalled {
-				to = min(to, f.match)
+			f := &l.followers[i]
+			// A snapshot outlasts a broken link, and so must the entries that follow it.
+			if canCatchUp := f.reachable() && !f.stalled || t.r.snapshots[f.Replica]; canCatchUp && !f.full {
+				to = min(to, max(f.match, f.snapshotFrom))
 			}
 		}
 	}
