@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/formats"
@@ -21,8 +22,13 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// restorers is how many images are restored at once. Each is in memory as a whole.
-const restorers = 16
+const (
+	// An image is in memory as a whole while it is restored. So restorers of them are at once, with at most
+	// restoringBytes in all, but for one that is larger by itself.
+	restorers, restoringBytes = 16, 1 << 30
+	// fetchers is how many parts of one image are read from the archive at once.
+	fetchers = 8
+)
 
 // A Moment is what an archive has of its cluster at one time. It must be closed.
 type Moment struct {
@@ -209,23 +215,41 @@ func (m *Moment) Backup(ctx context.Context, progress func(restored, ranges int)
 		}
 		group, going := errgroup.WithContext(ctx)
 		group.SetLimit(restorers)
-		for number := range m.pieces {
-			group.Go(func() error { return m.restorePiece(going, number, installAndCount) })
+		memory := semaphore.NewWeighted(restoringBytes)
+		for number, p := range m.pieces {
+			group.Go(func() error {
+				bytes := min(statedb.BytesOfOutline(p.outline), restoringBytes)
+				if err := memory.Acquire(going, bytes); err != nil {
+					return err
+				}
+				defer memory.Release(bytes)
+				return m.restorePiece(going, number, installAndCount)
+			})
 		}
 		return m.explain(ctx, m.suggestEarlierBase(group.Wait()))
 	}
 	return b
 }
 
-func (m *Moment) restorePiece(ctx context.Context, number int, install func(int, *statedb.Image) error) (err error) {
-	p := m.pieces[number]
+func (m *Moment) loadImage(ctx context.Context, p *piece) (*statedb.Image, error) {
 	parts := make([][]byte, len(p.parts))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(fetchers)
 	for i, f := range p.parts {
-		if parts[i], err = m.archive.getFile(ctx, f); err != nil {
+		group.Go(func() (err error) {
+			parts[i], err = m.archive.getFile(ctx, f)
 			return err
-		}
+		})
 	}
-	base, err := statedb.LoadImage(p.outline, parts)
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return statedb.LoadImage(p.outline, parts)
+}
+
+func (m *Moment) restorePiece(ctx context.Context, number int, install func(int, *statedb.Image) error) error {
+	p := m.pieces[number]
+	base, err := m.loadImage(ctx, p)
 	if err != nil {
 		return err
 	}

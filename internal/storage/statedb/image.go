@@ -104,6 +104,18 @@ func MetaOfOutline(outline []byte) (Meta, error) {
 	return meta, in.Err()
 }
 
+// BytesOfOutline returns the size of an image's parts, as far as its outline can be read.
+func BytesOfOutline(outline []byte) (bytes int64) {
+	in := wire.Read(outline)
+	ReadMeta(&in)
+	for runs := in.Len(); runs > 0 && in.Err() == nil; runs-- {
+		_, _ = in.Byte(), in.Int() // its tree and its part
+		summary, _ := readLayer(&in)
+		bytes += max(summary.Bytes, 0)
+	}
+	return bytes
+}
+
 // LoadImage puts an image together again, in memory, and verifies its runs. It need not be closed.
 func LoadImage(outline []byte, parts [][]byte) (*Image, error) {
 	in, unread := wire.Read(outline), slices.Clone(parts)
