@@ -32,6 +32,7 @@ type ledRange struct {
 	move        *move   // under way
 	splitting   bool    // being measured or split
 	splitBytes  float64 // what counts toward the split size
+	diskBytes   float64 // what a copy of it counts against the budgets of moves
 	indivisible float64 // a size at which it was found to have no middle
 }
 
@@ -93,7 +94,7 @@ func (s *Rebalancer) refresh(w *ledRange, status *host.Status) {
 	}
 	w.Descriptor, w.estimated = status.Range, status.Estimated
 	w.Weight[placement.Count], w.Weight[placement.Bytes] = 1, float64(max(status.Bytes, 0))
-	w.splitBytes = float64(max(status.SplitBytes, 0))
+	w.splitBytes, w.diskBytes = float64(max(status.SplitBytes, 0)), float64(max(status.DiskBytes, 0))
 	w.Lagging, w.Broken, w.lost = w.Lagging[:0], w.Broken[:0], false
 	for _, m := range w.Members {
 		f := follower(status, m.Node)

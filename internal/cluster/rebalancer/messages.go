@@ -1,6 +1,8 @@
 package rebalancer
 
 import (
+	"cmp"
+
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/cluster/placement"
@@ -13,7 +15,7 @@ type kind uint8
 const (
 	askLoad    kind = iota + 1 // how loaded are you?
 	loadReport                 // yes (it takes replicas), load
-	offer                      // rangeID, role, weight, yes (the range is in danger; or, to a leader, is being scattered)
+	offer                      // rangeID, role, weight, load (see diskBytes), yes (it is in danger; or, to a leader, is being scattered)
 	consent                    // rangeID, role, yes, store, load (without this range's change)
 	withdraw                   // rangeID: the offer is off
 	finishMove                 // rangeID, weight, yes (scattered): you are about to lead it; finish its move by removing me
@@ -45,6 +47,11 @@ type message struct {
 	store   keyspace.StoreID
 	weight  placement.Weight
 	load    placement.Load
+}
+
+// diskBytes returns the size on disk of the range that is offered. A node of format 10 gives only its larger weight.
+func (m *message) diskBytes() float64 {
+	return cmp.Or(m.load.Held[placement.Bytes], m.weight[placement.Bytes])
 }
 
 func (s *Rebalancer) send(to keyspace.NodeID, m message) {

@@ -19,6 +19,7 @@ type move struct {
 	ledRange   *ledRange
 	epoch      uint64           // of the range, when the move was planned
 	weight     placement.Weight // likewise
+	diskBytes  float64          // likewise
 	to         placement.Copyset
 	transferee keyspace.NodeID
 	optional   bool // only for balance, and so only if the parties' own figures bear it out
@@ -44,7 +45,7 @@ type party struct {
 }
 
 func newMove(w *ledRange, to placement.Copyset) *move {
-	m := &move{ledRange: w, epoch: w.Epoch, weight: w.Weight, to: to}
+	m := &move{ledRange: w, epoch: w.Epoch, weight: w.Weight, diskBytes: w.diskBytes, to: to}
 	for _, id := range placement.Newcomers(&w.Range, to) {
 		m.parties = append(m.parties, party{node: id, role: take})
 		m.copies++
@@ -69,7 +70,7 @@ func (m *move) cost() float64 {
 	if m.transferee != 0 {
 		return 0
 	}
-	return copyOverheadBytes + float64(m.copies)*m.weight[placement.Bytes]
+	return copyOverheadBytes + float64(m.copies)*m.diskBytes
 }
 
 func (m *move) party(id keyspace.NodeID) *party {
@@ -101,7 +102,9 @@ func (v *mover) offer(m *move) {
 	for _, p := range m.parties {
 		if !p.answered {
 			flagged := m.endangered || m.scatters && p.role == lead
-			v.send(p.node, message{kind: offer, rangeID: m.ledRange.ID, role: p.role, weight: m.weight, yes: flagged})
+			asked := message{kind: offer, rangeID: m.ledRange.ID, role: p.role, weight: m.weight, yes: flagged}
+			asked.load.Held[placement.Bytes] = m.diskBytes
+			v.send(p.node, asked)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// sendBudgetBytes bounds the moves under way from one node, counted as a receiver counts them.
+	// sendBudgetBytes bounds the moves under way from one node, by their ranges' sizes on disk.
 	sendBudgetBytes = 512 << 20
 	// maxPlans and maxTransfers bound what is planned in a round. The rest is found again in the next.
 	maxPlans     = 1024
@@ -176,7 +176,7 @@ func (v *mover) dropPlans(which func(*move) bool) { v.plans = slices.DeleteFunc(
 func (v *mover) admit() {
 	now, blocked := v.now(), false
 	v.dropPlans(func(m *move) bool {
-		blocked = blocked || v.sending > 0 && v.sending+m.cost() > sendBudgetBytes
+		blocked = blocked || !v.fitsBudget(m)
 		if blocked {
 			return false
 		}
@@ -188,6 +188,21 @@ func (v *mover) admit() {
 		}
 		return true
 	})
+}
+
+// fitsBudget reports whether a move may begin. One that is alone always may, however large its range.
+// The repair of a range in danger counts only its like, so that it never waits for a long move.
+func (v *mover) fitsBudget(m *move) bool {
+	sending := v.sending
+	if m.endangered {
+		sending = 0
+		for _, other := range v.moves {
+			if other.endangered && other.ledRange.move == other {
+				sending += other.cost()
+			}
+		}
+	}
+	return sending == 0 || sending+m.cost() <= sendBudgetBytes
 }
 
 func (v *mover) begin(m *move) {

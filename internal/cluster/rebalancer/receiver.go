@@ -14,9 +14,9 @@ import (
 const (
 	// copyOverheadBytes is what sending a replica is taken to cost besides its size.
 	copyOverheadBytes = 8 << 20
-	// receiveBudgetBytes bounds the replicas on their way to a node: two of the
-	// usual size, or some dozens of small ones. Ranges in danger get four times that,
-	// since each keeps its share until a flush and a promotion have followed its copying.
+	// receiveBudgetBytes bounds the replicas on their way to a node, by their sizes on disk: one whole store, or about
+	// ten of the usual size. Ranges in danger have four times that to themselves, since each keeps its share until a
+	// flush and a promotion have followed its copying.
 	receiveBudgetBytes = 256 << 20
 
 	// A promise lapses if its replica has not come in this time, and at this rate.
@@ -45,6 +45,9 @@ type promise struct {
 	role   role
 	weight placement.Weight
 	until  time.Duration
+	// These are of a replica that is to be taken.
+	diskBytes  float64
+	endangered bool
 }
 
 func (r *receiver) weigh(replicas []host.Status, led []*ledRange) {
@@ -140,7 +143,7 @@ func (r *receiver) consider(o message) message {
 	answer.load = placement.Load{Held: r.current.Held, Led: r.current.Led}
 	bytes := o.weight[placement.Bytes]
 	h := r.cfg.Host.Stats()
-	if o.role == take && (!r.open() || !r.fitsBudget(bytes, o.yes)) {
+	if o.role == take && (!r.open() || !r.fitsBudget(o.diskBytes(), o.yes)) {
 		return answer
 	}
 	if o.role == lead && (!r.open() || h.Hampered() || h.ApplyBacklogBytes > behindBytes) {
@@ -151,6 +154,7 @@ func (r *receiver) consider(o message) message {
 		p.until += promiseTime + seconds(bytes/promiseBytesPerSec)
 	}
 	if o.role == take {
+		p.diskBytes, p.endangered = o.diskBytes(), o.yes
 		r.arriving = append(r.arriving, o.rangeID)
 	}
 	if o.role == lead && o.yes {
@@ -171,10 +175,13 @@ func (r *receiver) fitsBudget(bytes float64, endangered bool) bool {
 	if endangered {
 		budget *= 4
 	}
+	arriving := 0.0
 	for _, id := range r.arriving {
-		budget -= r.promises[id].weight[placement.Bytes] + copyOverheadBytes
+		if p := r.promises[id]; p.endangered || !endangered {
+			arriving += p.diskBytes + copyOverheadBytes
+		}
 	}
-	return len(r.arriving) == 0 || bytes+copyOverheadBytes <= budget
+	return arriving == 0 || arriving+bytes+copyOverheadBytes <= budget
 }
 
 func (r *receiver) forget(id keyspace.RangeID) {

@@ -19,6 +19,7 @@ type Status struct {
 	Bytes      int64 // of rows, holds, carts and ids
 	SplitBytes int64 // of rows, live holds and carts
 	Estimated  bool  // both are guesses, after a split, until Measure
+	DiskBytes  int64 // about what a snapshot of it takes on disk, with its history
 	Holds      int
 	Format     formats.Version
 	// AwaitingSave counts the committed entries that a follower is leaving to its leader's next save.
@@ -64,7 +65,8 @@ func (g *group) status() Status {
 	a := &g.applier
 	s := Status{
 		Bytes: a.size(), SplitBytes: a.splitSize(), Estimated: a.estimated.Load(), Holds: int(a.holds.Load()),
-		Reads: g.traffic.reads.Load(), Writes: g.traffic.writes.Load(),
+		DiskBytes: a.packedSize() + a.historySize(),
+		Reads:     g.traffic.reads.Load(), Writes: g.traffic.writes.Load(),
 		AwaitingSave: a.awaitingSave.Load(), StaysFrozen: g.parking.overdue.Load(), Format: g.Format(),
 	}
 	g.stepping.Lock()
