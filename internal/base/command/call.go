@@ -290,6 +290,8 @@ type Call struct {
 	// Deadline is the local time after which nobody waits for the answer, or zero.
 	// A copy that has yet to be proposed may then be refused, and that is all it is for.
 	Deadline time.Duration
+	// AdmittedAt is the local time at which the leader's node took this copy on.
+	AdmittedAt time.Duration
 	// Timeout, unless it is zero, is how long a router tries a call that is submitted to it.
 	Timeout time.Duration
 	// WaitOnOverload asks a router to wait out an overload, for a caller that would rather be slowed than refused.

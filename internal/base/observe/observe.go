@@ -137,6 +137,8 @@ type Observer interface {
 	Event(Event, keyspace.RangeID)
 	// Took reports a duration. The busiest stages report only a sample.
 	Took(Stage, time.Duration)
+	// SlowEntry reports an entry whose oldest write has been on its leader for SlowAfter or longer.
+	SlowEntry(SlowEntry)
 }
 
 // Nobody is the Observer of an unwatched node.
@@ -147,3 +149,6 @@ func (Nobody) Event(Event, keyspace.RangeID) {}
 
 // Took does nothing.
 func (Nobody) Took(Stage, time.Duration) {}
+
+// SlowEntry does nothing.
+func (Nobody) SlowEntry(SlowEntry) {}

@@ -5,7 +5,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/replica"
@@ -95,29 +94,43 @@ func (a *applier) lookAhead(entries []*pb.Entry, proposals []replica.Proposal, w
 
 // applyEntries applies entries, and uses up the proposals that they are.
 func (a *applier) applyEntries(w *replica.Work, entries []*pb.Entry, proposals *[]replica.Proposal) error {
-	g, h := a.group, a.group.host
 	for _, e := range entries {
 		if frozen := a.machine.Needs(e); frozen != nil {
 			return a.fetchNeighbour(w, *proposals, frozen)
 		}
-		var calls []*command.Call
+		var ours replica.Proposal
 		if next := *proposals; len(next) > 0 && next[0].Index == e.GetIndex() {
-			calls, *proposals = next[0].Calls, next[1:]
+			ours, *proposals = next[0], next[1:]
 		}
-		effect, err := a.machine.Apply(e, calls)
+		effect, err := a.machine.Apply(e, ours.Calls)
 		if err != nil {
 			return err
 		}
 		if effect != (apply.Effect{}) {
 			a.carryOut(w, e, effect)
 		}
-		a.worker.answers.add(g, calls)
-		a.updateDriver()
-		if calls != nil && replica.Sampled(e.GetIndex()) {
-			h.cfg.Observer.Took(observe.Apply, h.cfg.Runtime.Now()-w.Committed)
+		if len(ours.Calls) > 0 {
+			a.reportTimes(w, &ours)
 		}
+		a.worker.answers.add(a.group, ours.Calls)
+		a.updateDriver()
 	}
 	return nil
+}
+
+// reportTimes tells the observer how long an entry that has just been applied took, if it is sampled or was slow.
+func (a *applier) reportTimes(w *replica.Work, p *replica.Proposal) {
+	cfg := &a.group.host.cfg
+	times := observe.SlowEntry{
+		Range: a.group.id, Writes: len(p.Calls),
+		Queue: p.Proposed - p.Calls[0].AdmittedAt, Replicate: w.Committed - p.Proposed, Apply: cfg.Runtime.Now() - w.Committed,
+	}
+	if replica.Sampled(p.Index) {
+		cfg.Observer.Took(observe.Apply, times.Apply)
+	}
+	if times.Total() >= observe.SlowAfter {
+		cfg.Observer.SlowEntry(times)
+	}
 }
 
 // handBack returns a Work whose entries have all been applied. The replica may use its memory again at once.

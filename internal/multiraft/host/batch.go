@@ -155,6 +155,7 @@ func (b *batch) admit(v *batchVisit, c *command.Call) bool {
 		c.Reason = "a negative count needs format 11: run larch upgrade finalize"
 		c.Finish(command.Invalid)
 	case b.quota.Take(c):
+		c.AdmittedAt = b.now
 		return true
 	case v.group.leaderNode() == 0 || h.Health().Unfit():
 		// The range is passing to another node, so its router should ask around.

@@ -54,7 +54,7 @@ type proposer struct {
 type Proposal struct {
 	raftlog.EntryID
 	Calls    []*command.Call
-	proposed time.Duration
+	Proposed time.Duration
 	prepared *preparedWork // if the entry was made in a round
 }
 
@@ -211,7 +211,7 @@ func (p *proposer) proposeWrites() bool {
 	id := p.claimNext(&header)
 	r.mayBeReady = true
 	if n > 0 {
-		p.proposals = append(p.proposals, Proposal{EntryID: id, Calls: calls, proposed: r.now})
+		p.proposals = append(p.proposals, Proposal{EntryID: id, Calls: calls, Proposed: r.now})
 		p.sample(id, observe.Queue, r.now-p.queuedAt)
 		p.writes = p.writes[n:]
 		if len(p.writes) == 0 {
@@ -231,7 +231,7 @@ func (p *proposer) prepare(round *Round, calls []*command.Call) (raftlog.EntryID
 	w, header := round.works.take(), p.header(&round.moment)
 	id := p.claimNext(&header)
 	w.fill(header, calls)
-	p.proposals = append(p.proposals, Proposal{EntryID: id, Calls: w.calls, proposed: p.r.now, prepared: w})
+	p.proposals = append(p.proposals, Proposal{EntryID: id, Calls: w.calls, Proposed: p.r.now, prepared: w})
 	if !p.queued() {
 		p.queuedAt = p.r.now
 	}
@@ -325,7 +325,7 @@ func (p *proposer) takePrepared(index uint64) *preparedWork {
 		return nil
 	}
 	p.proposals, first.prepared.proposal[0] = slices.Delete(p.proposals, 0, 1), first
-	p.sample(first.EntryID, observe.Replicate, r.now-first.proposed)
+	p.sample(first.EntryID, observe.Replicate, r.now-first.Proposed)
 	return first.prepared
 }
 
@@ -336,7 +336,7 @@ func (p *proposer) takeCommitted(index uint64) (ours []Proposal) {
 	for ; n < len(p.proposals) && p.proposals[n].Index <= index; n++ {
 		if proposal := p.proposals[n]; p.r.logHas(proposal.EntryID) {
 			ours = append(ours, proposal)
-			p.sample(proposal.EntryID, observe.Replicate, p.r.now-proposal.proposed)
+			p.sample(proposal.EntryID, observe.Replicate, p.r.now-proposal.Proposed)
 		} else {
 			p.r.host.Refuse(proposal.Calls, command.Redirect)
 		}

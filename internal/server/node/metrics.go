@@ -29,6 +29,7 @@ var earlyEvents = []observe.Event{
 
 // metrics is the observe.Observer that Prometheus reads. No series is per range.
 type metrics struct {
+	slowLog
 	registry *prometheus.Registry
 	events   *prometheus.CounterVec
 	// These never change.
@@ -69,7 +70,12 @@ func (m *metrics) Event(e observe.Event, _ keyspace.RangeID) {
 	counter.Inc()
 }
 
-func (m *metrics) Took(s observe.Stage, d time.Duration) { m.stages[s].Observe(d.Seconds()) }
+func (m *metrics) Took(s observe.Stage, d time.Duration) {
+	m.stages[s].Observe(d.Seconds())
+	if s == observe.Sync {
+		m.noteSync(d)
+	}
+}
 
 // latencies returns every bucket of every stage, counted since the process started.
 func (m *metrics) latencies() (buckets []*adminpb.Bucket) {

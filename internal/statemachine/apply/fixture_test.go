@@ -67,6 +67,8 @@ func (n *node) Event(e observe.Event, _ keyspace.RangeID) {
 
 func (n *node) Took(observe.Stage, time.Duration) {}
 
+func (n *node) SlowEntry(observe.SlowEntry) {}
+
 func (n *node) open() {
 	store, err := statedb.Open(statedb.Config{
 		FS: n.disk.Mount(nil), Dir: "/state", MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler),

@@ -380,3 +380,6 @@ func (l *instance) Write(line []byte) (int, error) {
 	}
 	return len(line), nil
 }
+
+// SlowEntry implements observe.Observer. Simulated faults make entries slow on purpose, so none is noted.
+func (l *instance) SlowEntry(observe.SlowEntry) {}
