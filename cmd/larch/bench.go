@@ -38,7 +38,7 @@ type benchCmd struct {
 	Rate       []float64     `group:"Traffic" help:"Carts a second for larchmont's carts, and otherwise commands a second; or several rates to run in turn. Without it, search for the highest that holds." placeholder:"N"`
 	Duration   time.Duration `group:"Traffic" help:"Length of each trial at a given rate, or of the one that confirms a search." default:"20s"`
 	Warmup     time.Duration `group:"Traffic" help:"Untimed traffic before each trial." default:"2s"`
-	Surge      float64       `group:"Traffic" help:"Offer this rate for the middle third of each trial." placeholder:"N"`
+	Surge      float64       `group:"Traffic" help:"Offer this rate for the middle third of each trial, or during --fault overload." placeholder:"N"`
 	From       float64       `group:"Traffic" help:"The first rate of a search. By default 2,000 carts, or 50,000 commands." placeholder:"N"`
 	Probe      time.Duration `group:"Traffic" help:"Length of a search's short trials. With 0 it walks from --from in long ones." default:"5s"`
 
@@ -362,7 +362,7 @@ func (c *benchCmd) merge() error {
 
 // conclude prints a report. A wrong answer is a failure; a rate that did not hold is only a result.
 func (c *benchCmd) conclude(r bench.Report) error {
-	return errors.Join(c.print(r, func() { r.Print(stdout) }), r.Ledger.Err())
+	return errors.Join(c.print(r, func() { r.Print(stdout) }), c.writeTimeline(&r), r.Ledger.Err())
 }
 
 func readJSON(path string, v any) error {

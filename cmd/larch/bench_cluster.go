@@ -82,8 +82,7 @@ func (c *benchCluster) application(ctx context.Context) (as clusterFlags, err er
 func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err error) {
 	cfg := devcluster.Config{
 		Dir: f.Dir, Binary: f.NodeBinary, Certs: f.Certs.dir, Nodes: f.Nodes, MemoryBytes: int64(f.Memory),
-		Flags:     append([]string{"--id-window", f.IDWindow.String()}, f.NodeFlag...),
-		Customize: c.injector.Customize, Relayed: c.injector.Relayed(),
+		Flags: append([]string{"--id-window", f.IDWindow.String()}, f.NodeFlag...),
 	}
 	if cfg.Geography, err = f.geography(); err != nil {
 		return err
@@ -95,22 +94,20 @@ func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err err
 		}
 		c.temporary = cfg.Dir
 	}
-	plan, unpinned := cores.Divide(f.Nodes, f.Cores)
+	plan, unpinned := cores.Divide(c.injector.MostNodes(f.Nodes), f.Cores)
 	if unpinned != nil {
 		fmt.Fprintf(os.Stderr, "the nodes and the load share cores, which lowers the rate (%v)\n", unpinned)
 	} else {
 		fmt.Fprintf(os.Stderr, "nodes on cores %v, load on cores %v\n", plan.Servers, plan.Load)
-		cfg.Customize = func(i int, spec *devcluster.Spec) {
-			spec.CPUs = plan.Servers[i%f.Nodes].String()
-			c.injector.Customize(i, spec)
-		}
+		cfg.Customize = func(i int, spec *devcluster.Spec) { spec.CPUs = plan.Servers[i%len(plan.Servers)].String() }
 	}
+	c.injector.Configure(&cfg)
 	c.local, err = devcluster.Start(ctx, cfg)
 	if err != nil {
 		return err
 	}
-	c.injector.Attach(c.local)
 	c.flags.Addr, c.flags.ClusterID, c.disk = c.local.Addrs(), clusterID{}, c.local.Dir()
+	c.injector.Attach(c.local, fault.Access{Certs: f.Certs.dir, Dial: c.flags.dial})
 	if err := requireIDWindow(ctx, c.local, f.IDWindow); err != nil {
 		return err
 	}

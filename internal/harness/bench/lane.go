@@ -338,7 +338,15 @@ func (l *lane) failed(o *op) (again bool) {
 	if status != command.Unknown && !status.Retryable() || l.now-o.sent >= retryWindow {
 		return false
 	}
-	return l.cfg.Profile != Larchmont || l.tally == nil || o.attempts < maxAttempts || !o.dispensable()
+	return l.cfg.Profile != Larchmont || l.tally == nil || !o.dispensable() || l.callerPersists(o)
+}
+
+// callerPersists reports whether one of Larchmont's callers would make another attempt, during a trial.
+func (l *lane) callerPersists(o *op) bool {
+	if patience := l.tally.rec.schedule.Patience; patience != 0 {
+		return o.answered+meanPause(o) < o.due+patience
+	}
+	return o.attempts < maxAttempts
 }
 
 // dispensable reports whether the ledger loses nothing if the command is given up.
@@ -359,9 +367,13 @@ func (l *lane) pause(o *op) time.Duration {
 	if l.cfg.Profile != Larchmont {
 		return retryDelay
 	}
-	const enough = 10 // doublings
-	mean := min(firstPause<<min(o.attempts-1, enough), maxPause)
+	mean := meanPause(o)
 	return mean/2 + time.Duration(l.rng.Int64N(int64(mean)))
+}
+
+func meanPause(o *op) time.Duration {
+	const enough = 10 // doublings
+	return min(firstPause<<min(o.attempts-1, enough), maxPause)
 }
 
 // retryWindow is how long a command may be sent again under its id.

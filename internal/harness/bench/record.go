@@ -19,6 +19,7 @@ type counts struct {
 	lag                 Histogram // from when commands were due until their lane took them up
 	unanswered, retries int64
 	unsent              int64 // of the unanswered
+	overdue             int64 // commands that were answered after the Plan's Patience
 	unknown             int64 // attempts to write whose outcome was not learned
 	timeouts            int64 // attempts that failed at the Deadline or later
 	prompt              int64 // commands that were answered within the Deadline of being due
@@ -41,6 +42,7 @@ func (c *counts) add(o *counts) {
 	c.answers.Merge(o.answers.Histogram)
 	c.lag.Merge(o.lag.Histogram)
 	c.unknown += o.unknown
+	c.overdue += o.overdue
 	c.timeouts += o.timeouts
 	c.prompt += o.prompt
 	c.unsent += o.unsent
@@ -53,7 +55,7 @@ func (c *counts) reset() {
 	for g := range groups {
 		c.traffic[g].reset()
 	}
-	c.late = 0
+	c.late, c.overdue = 0, 0
 	c.refusals.Reset()
 	c.answers.Reset()
 	c.lag.Reset()
@@ -75,7 +77,7 @@ func (c *counts) summary(second int) Second {
 		At: second, Carts: all.Carts, Reads: all.Histograms[reads].latency(), Writes: all.writes().latency(),
 		Refusals: c.refusals.latency(), Answers: c.answers.latency(), Lag: c.lag.latency(), Unknown: c.unknown,
 		Timeouts: c.timeouts, Prompt: c.prompt, Unanswered: c.unanswered, Unsent: c.unsent, Retries: c.retries,
-		Backlog: c.backlog, LateExpiries: c.late,
+		Backlog: c.backlog, Overdue: c.overdue, LateExpiries: c.late,
 	}
 	if s.OnSale = c.traffic[onSale].writes().latency(); s.OnSale.Count > 0 {
 		s.NotOnSale = c.traffic[ordinary].writes().latency()
@@ -147,6 +149,8 @@ func (t *tally) finished(o *op) {
 		t.answers.Record(o.answered - o.attempted)
 		if took <= Deadline {
 			t.prompt++
+		} else if patience := t.rec.schedule.Patience; patience != 0 && took > patience {
+			t.overdue++
 		}
 		t.trafficOf(o).Histograms[kindOf(o.command[0].Op)].Record(took)
 	}
@@ -213,8 +217,9 @@ type recorder struct {
 	next     int             // the first of those
 	total    *counts
 	timeline []Second
-	interval *counts // of the seconds that the Watcher has not been told of
-	untold   int     // how many those are
+	calmP99s []float64 // of each second of the warm-up
+	interval *counts   // of the seconds that the Watcher has not been told of
+	untold   int       // how many those are
 }
 
 // maxUntold is how many intervals the Watcher may fall behind before the lanes wait for it.
@@ -249,7 +254,9 @@ func (r *recorder) take(t *tally, next int) {
 func (r *recorder) finish(second int, c *counts) {
 	s := c.summary(second)
 	s.MemoryBytes = r.meter.recent().PeakMemoryBytes
-	if second >= 0 {
+	if second < 0 {
+		r.calmP99s = append(r.calmP99s, s.Reads.worst(s.Writes).P99)
+	} else {
 		r.total.add(c)
 		r.timeline = append(r.timeline, s)
 		done := float64(second+1) / r.schedule.Duration.Seconds()
@@ -289,6 +296,7 @@ func (r *recorder) trial() Trial {
 	t.Began, t.ElapsedSeconds, t.Overrun = epoch.Add(s.begin).UTC(), max(0, elapsed.Seconds()), s.overrun.Load()
 	t.Unanswered, t.Unsent, t.Retries, t.Timeouts = total.unanswered, total.unsent, total.retries, total.timeouts
 	t.Timeline, t.Lag, t.LateHolds, t.RefusalHistogram = r.timeline, total.lag.latency(), total.late, total.refusals
+	t.CalmP99 = median(r.calmP99s)
 	t.Traffic.Add(&total.traffic[ordinary])
 	cmp.Or(t.Sale, &t.Traffic).Add(&total.traffic[onSale]) // a Surge's sale is told apart only in the timeline
 	return t

@@ -185,6 +185,10 @@ type Trial struct {
 	LateHolds int64   `json:"late_holds"` // see Ledger.ExpiredLate
 	Cost      Cost    `json:"cost"`
 
+	// CalmP99 is the median over the warm-up's seconds of the p99 of reads or of writes, whichever was worse.
+	CalmP99 float64 `json:"calm_p99_ms"`
+	// Aftermath is set if the trial had a Script.
+	Aftermath        Aftermath `json:"aftermath,omitzero"`
 	Stages           []Stage   `json:"stages,omitempty"` // of its Script
 	Timeline         []Second  `json:"timeline,omitempty"`
 	RefusalHistogram Histogram `json:"refusal_histogram"`
@@ -206,11 +210,17 @@ type Second struct {
 	Timeouts     int64   `json:"timeouts"`
 	Prompt       int64   `json:"within_deadline"`
 	Unanswered   int64   `json:"unanswered"`
+	Overdue      int64   `json:"overdue,omitempty"` // answered, but after the Plan's Patience
 	Unsent       int64   `json:"unsent"`
 	Retries      int64   `json:"retries"`
 	Backlog      int64   `json:"backlog"` // due and not answered, at the second's end
 	MemoryBytes  int64   `json:"memory_bytes,omitempty"`
 }
+
+func (s *Second) answered() int64 { return s.Reads.Count + s.Writes.Count }
+
+// givenUp counts the commands that were sent, and got no answer for as long as their callers tried.
+func (s *Second) givenUp() int64 { return s.Unanswered - s.Unsent + s.Overdue }
 
 // Interval is several seconds together, beginning with At.
 type Interval struct {
@@ -385,6 +395,7 @@ func (t *Trial) merge(o *Trial) error {
 		sum.Reads, sum.Writes = sum.Reads.worst(s.Reads), sum.Writes.worst(s.Writes)
 		sum.OnSale, sum.NotOnSale = sum.OnSale.worst(s.OnSale), sum.NotOnSale.worst(s.NotOnSale)
 		sum.Carts, sum.LateExpiries = sum.Carts+s.Carts, sum.LateExpiries+s.LateExpiries
+		sum.Overdue += s.Overdue
 		sum.Retries, sum.Backlog = sum.Retries+s.Retries, sum.Backlog+s.Backlog
 		sum.Refusals, sum.Timeouts = sum.Refusals.worst(s.Refusals), sum.Timeouts+s.Timeouts
 		sum.Answers, sum.Unknown = sum.Answers.worst(s.Answers), sum.Unknown+s.Unknown

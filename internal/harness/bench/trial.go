@@ -22,8 +22,11 @@ type Plan struct {
 	MaxBacklog time.Duration
 	// GiveUp ends it early once so many commands were slow that its p99 cannot recover.
 	GiveUp bool
-	Surge  Surge
-	Script Script // may be nil
+	// Patience, unless it is zero, is for how long Larchmont's callers retry, in place of a number of attempts.
+	// A command that has no answer so long after it fell due counts as given up, even if one comes later.
+	Patience time.Duration
+	Surge    Surge
+	Script   Script // may be nil
 }
 
 // Surge is a stretch of a trial with other traffic. The zero Surge is none.

@@ -4,11 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strconv"
 	"sync"
 
-	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/chaos/links"
 	"github.com/larchkv/larch/internal/harness/faults"
 )
@@ -85,21 +83,5 @@ func (c controls) LimitFreeSpace(m *member, bytes int64) (lift func()) {
 }
 
 func (c controls) Impair(i faults.Impairment[*member]) (heal func()) {
-	return c.s.cluster.Links().Impair(links.Impairment{Affects: affected(i), Delay: i.Delay})
-}
-
-// affected returns a test for the links that an impairment is about.
-func affected(i faults.Impairment[*member]) func(from, to keyspace.NodeID) bool {
-	isOn := func(side, opposite []*member, id keyspace.NodeID) bool {
-		if side == nil {
-			return !has(opposite, id)
-		}
-		return has(side, id)
-	}
-	leads := func(from, to keyspace.NodeID) bool { return isOn(i.From, i.To, from) && isOn(i.To, i.From, to) }
-	return func(from, to keyspace.NodeID) bool { return leads(from, to) || i.BothWays && leads(to, from) }
-}
-
-func has(members []*member, id keyspace.NodeID) bool {
-	return slices.ContainsFunc(members, func(m *member) bool { return m.ID() == id })
+	return c.s.cluster.Links().Impair(links.Impairment{Affects: i.Affects((*member).ID), Delay: i.Delay})
 }

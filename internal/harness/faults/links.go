@@ -1,6 +1,11 @@
 package faults
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
 
 // Impairment is something wrong with the links from some nodes to some others.
 type Impairment[N any] struct {
@@ -10,6 +15,21 @@ type Impairment[N any] struct {
 	BothWays bool
 	// Delay is added to whatever is sent. Zero means that nothing gets through.
 	Delay time.Duration
+}
+
+// Affects returns a test for the links that the impairment is about, given the id of each node.
+func (i Impairment[N]) Affects(idOf func(N) keyspace.NodeID) func(from, to keyspace.NodeID) bool {
+	has := func(nodes []N, id keyspace.NodeID) bool {
+		return slices.ContainsFunc(nodes, func(n N) bool { return idOf(n) == id })
+	}
+	isOn := func(side, opposite []N, id keyspace.NodeID) bool {
+		if side == nil {
+			return !has(opposite, id)
+		}
+		return has(side, id)
+	}
+	leads := func(from, to keyspace.NodeID) bool { return isOn(i.From, i.To, from) && isOn(i.To, i.From, to) }
+	return func(from, to keyspace.NodeID) bool { return leads(from, to) || i.BothWays && leads(to, from) }
 }
 
 func (s Stage[N]) cutBetween(some, others []N) (heal func()) {

@@ -61,8 +61,10 @@ func (s Stage[N]) Pause() {
 }
 
 // Stutter stops the victims for half of the time, in spells that are too short for them to be taken for dead.
-func (s Stage[N]) Stutter() {
-	spell := seconds(s.Random, 0.02, 0.4)
+func (s Stage[N]) Stutter() { s.StutterEvery(seconds(s.Random, 0.02, 0.4)) }
+
+// StutterEvery is Stutter with spells of a given length.
+func (s Stage[N]) StutterEvery(spell time.Duration) {
 	s.pauseInSpells(func(*rand.Rand) (paused, running time.Duration) { return spell, spell })
 }
 

@@ -1,214 +1,180 @@
-// Package fault has the failures whose cost `larch bench --fault` measures, one to a trial.
+// Package fault has the events whose cost `larch bench --fault` measures, one to a trial.
 //
 // Unlike those of package chaos they come alone, at fixed times and at default settings, so that runs can be compared.
+// What is done to a node is defined in package faults.
 package fault
 
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/harness/bench"
 	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/ops/adminclient"
 )
 
-// Names lists the faults.
-var Names = []string{
-	"start", "kill", "freeze", "cut-off", "slow-cpu", "slow-disk", "power-cut", "roll", "sale", "overload",
+// event adds itself to a trial's plan, and does whatever must come before the trial.
+type event func(in *Injector, ctx context.Context, plan *bench.Plan) error
+
+var events = map[string]event{
+	"start":     (*Injector).restartAll,
+	"kill":      strike(lastNode, "a node is killed", "it restarts", stage.Kill),
+	"power-cut": strike(lastNode, "a node loses power", "it boots", stage.Reboot),
+	"freeze":    strike(lastNode, "a node is frozen", "it thaws", stage.Pause),
+	"cut-off":   strike(lastNode, "a node is cut off from its peers", "it is reconnected", stage.Partition),
+	"zone-cut":  strike(lastZone, "a zone is cut off from the others", "it is reconnected", stage.Partition),
+	"slow-cpu":  strike(lastNode, "a node runs for half of the time", "it runs freely", stutter),
+	"half-cpu":  (*Injector).halveCores,
+	"slow-disk": (*Injector).slowDisk,
+	"roll":      (*Injector).roll,
+	"grow":      (*Injector).grow,
+	"sale":      (*Injector).sale,
+	"overload":  (*Injector).overload,
+	"crowd":     (*Injector).crowd,
+	"import":    (*Injector).importRows,
+	"export":    chore("an export", "export"),
+	"scan":      chore("a scan", "scan"),
+	"verify":    chore("verify", "verify"),
+	"backup":    (*Injector).backUp,
+	"rebuild":   (*Injector).rebuild,
 }
 
 const (
-	saleTimes     = 10
-	overloadTimes = 3
+	// patience is for how long a caller retries during these trials. A command with no answer by then is given up.
+	patience = 2 * time.Second
 	// recoveryLimit is how long the cluster has, before each trial, to be whole and to spread its leaderships.
 	recoveryLimit = 2 * time.Minute
+	zones         = 3
 )
 
-// Config says which faults are to come, and how.
+// Config says which events are to come, and how.
 type Config struct {
 	Names []string
 	// For is how long a fault lasts, from the end of its trial's warm-up.
 	For time.Duration
 	// Cold has the kernel forget a node's files whenever a fault starts that node.
 	Cold bool
+	// OverloadRate is offered during an overload. Zero means twice the rate of which the trial's is 60%.
+	OverloadRate float64
+	// Size is the number of carts in a crowd, or of rows in an import. Zero means the default of each.
+	Size int
+	// Catalogue is the trial's. A crowd shops in its stores.
+	Catalogue bench.Catalogue
 }
 
 // Validate checks the names.
 func (c Config) Validate() error {
 	for _, name := range c.Names {
-		if !slices.Contains(Names, name) {
-			return fmt.Errorf("there is no fault %q: choose from %s", name, strings.Join(Names, ", "))
+		if events[name] == nil {
+			return fmt.Errorf("there is no fault %q: choose from %s", name, strings.Join(slices.Sorted(maps.Keys(events)), ", "))
 		}
 	}
 	return nil
 }
 
-// Injector causes faults in one local cluster.
+func (c Config) has(name string) bool { return slices.Contains(c.Names, name) }
+
+// Injector causes events in one local cluster.
 type Injector struct {
 	cfg     Config
-	cluster atomic.Pointer[devcluster.Cluster]
+	cluster *devcluster.Cluster // nil for a sale on a cluster that others run
+	access  Access
 }
 
-// New returns an Injector, which must Customize the cluster's nodes and then Attach to it.
+// Access is how an operator and an application reach the cluster.
+type Access struct {
+	Certs string // the folder, if the cluster is a secure one
+	Dial  func(context.Context, ...client.Option) (*client.Client, error)
+}
+
+// New returns an Injector. A local cluster must be started as it Configures, and then be Attached.
 func New(cfg Config) *Injector { return &Injector{cfg: cfg} }
 
-// Customize is for devcluster.Config.
-func (in *Injector) Customize(_ int, spec *devcluster.Spec) {
-	if len(in.cfg.Names) > 0 {
+// MostNodes returns how many nodes a cluster that begins with so many will come to have.
+func (in *Injector) MostNodes(first int) int {
+	for _, name := range in.cfg.Names {
+		if name == "grow" {
+			first *= 2
+		}
+	}
+	return first
+}
+
+// Configure adds what the events need of a cluster. Proxies cost the generator CPU, so only cuts bring them.
+func (in *Injector) Configure(cfg *devcluster.Config) {
+	if len(in.cfg.Names) == 0 {
+		return
+	}
+	cfg.Relayed = in.cfg.has("cut-off") || in.cfg.has("zone-cut")
+	if in.cfg.has("zone-cut") {
+		cfg.Zones = zones
+	}
+	customize := cfg.Customize
+	cfg.Customize = func(index int, spec *devcluster.Spec) {
 		spec.KeepMarksApart()
+		if customize != nil {
+			customize(index, spec)
+		}
 	}
 }
 
-// Relayed is for devcluster.Config too. Proxies cost the generator CPU, so nodes get them only if one is to be cut off.
-func (in *Injector) Relayed() bool { return slices.Contains(in.cfg.Names, "cut-off") }
-
 // Attach gives the Injector its cluster, once that has started.
-func (in *Injector) Attach(cluster *devcluster.Cluster) { in.cluster.Store(cluster) }
+func (in *Injector) Attach(cluster *devcluster.Cluster, access Access) {
+	in.cluster, in.access = cluster, access
+}
 
-// Prepare waits until the cluster is over any earlier fault, and adds the named one to a trial's plan.
+// Prepare waits until the cluster is over any earlier event, and adds the named one to a trial's plan.
 func (in *Injector) Prepare(ctx context.Context, name string, plan *bench.Plan) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
-	if err := in.awaitRest(ctx); err != nil {
-		return fmt.Errorf("waiting for the cluster to be whole and even, before the fault %s: %w", name, err)
+	if in.cluster != nil {
+		if err := in.await(ctx, (*adminclient.Client).AwaitWhole, (*adminclient.Client).AwaitSpread); err != nil {
+			return fmt.Errorf("waiting for the cluster to be whole and even, before the fault %s: %w", name, err)
+		}
 	}
-	switch name {
-	case "start":
-		plan.Warmup, plan.Script = 0, announce("all nodes have just started")
-		return in.restartAll(ctx)
-	case "kill":
-		plan.Script = in.strike("is killed", "restarts", in.down((*devcluster.Node).Kill))
-	case "power-cut":
-		plan.Script = in.strike("loses power", "boots", in.down((*devcluster.Node).CutPower))
-	case "freeze":
-		plan.Script = in.strike("is frozen", "thaws", freeze)
-	case "cut-off":
-		plan.Script = in.strike("is cut off from its peers", "is reconnected", in.cutOff)
-	case "slow-cpu":
-		plan.Script = in.strike("runs for half of the time", "runs freely", stutter)
-	case "slow-disk":
-		plan.Script = in.strike("has a slow disk", "has a good disk", slowDisk)
-		return delayDisk(ctx, in.victim(), 0) // to find out now whether this build can
-	case "roll":
-		plan.Script = in.roll
-	case "sale":
-		plan.Surge = bench.Surge{SaleTimes: saleTimes, For: in.cfg.For}
-		plan.Script = in.announceSurge("one store is ten times as busy", "the sale is over")
-	case "overload":
-		plan.Surge = bench.Surge{Rate: overloadTimes * plan.Rate, For: in.cfg.For}
-		plan.Script = in.announceSurge("three times the load", "the usual load")
+	plan.Patience = patience
+	return events[name](in, ctx, plan)
+}
+
+// await waits for each of some conditions of the cluster in turn.
+func (in *Injector) await(ctx context.Context, conditions ...func(*adminclient.Client, context.Context) error) error {
+	admin := in.cluster.Admin()
+	defer admin.Close()
+	for _, await := range conditions {
+		if err := await(admin, ctx); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-func (in *Injector) awaitRest(ctx context.Context) error {
-	cluster := in.cluster.Load()
-	if cluster == nil { // a sale on a cluster that others run
-		return nil
-	}
-	admin := cluster.Admin()
-	defer admin.Close()
-	if err := admin.AwaitWhole(ctx); err != nil {
-		return err
-	}
-	return admin.AwaitSpread(ctx)
-}
-
-func (in *Injector) victim() *devcluster.Node {
-	nodes := in.cluster.Load().Nodes()
-	return nodes[len(nodes)-1]
-}
-
-func announce(stage string) bench.Script {
+// timed returns the script of an event that is one piece of work. Its stage shows how long that took, if it ended
+// within the trial.
+func timed(name string, work func(context.Context) error) bench.Script {
 	return func(ctx context.Context, stages *bench.Stages) error {
-		stages.Begin(ctx, 0, stage)
-		return nil
-	}
-}
-
-func (in *Injector) announceSurge(during, after string) bench.Script {
-	return func(ctx context.Context, stages *bench.Stages) error {
-		stages.Begin(ctx, 0, during)
-		stages.Begin(ctx, in.cfg.For, after)
-		return nil
-	}
-}
-
-// harm does something to a node, and returns what undoes it.
-type harm func(*devcluster.Node) (heal func() error, err error)
-
-// strike harms one node, heals it later, and times its catching up. The words name those two stages.
-func (in *Injector) strike(harmed, healed string, harm harm) bench.Script {
-	return func(ctx context.Context, stages *bench.Stages) error {
-		victim := in.victim()
-		stages.Begin(ctx, 0, "a node "+harmed)
-		heal, err := harm(victim)
-		if err != nil {
+		stages.Begin(ctx, 0, name)
+		if err := noteEnd(ctx, stages, work); err != nil {
 			return err
 		}
-		inTime := stages.Begin(ctx, in.cfg.For, "it "+healed)
-		if err := heal(); err != nil || !inTime {
-			return err
-		}
-		return awaitReady(ctx, victim, stages)
+		stages.Begin(ctx, 0, "afterwards")
+		return nil
 	}
 }
 
-// awaitReady leaves the stage without a time if the trial ends first.
-func awaitReady(ctx context.Context, n *devcluster.Node, stages *bench.Stages) error {
-	switch err := n.AwaitReady(ctx); {
+// noteEnd does the work of the present stage. It is no error if the trial ends first.
+func noteEnd(ctx context.Context, stages *bench.Stages, work func(context.Context) error) error {
+	switch err := work(ctx); {
 	case err == nil:
 		stages.Ready()
 	case ctx.Err() == nil:
 		return err
+	default:
+		stages.Unfinished()
 	}
 	return nil
-}
-
-// roll reboots each machine in good order. It gives each an equal part of the trial, or longer if it is not yet ready.
-func (in *Injector) roll(ctx context.Context, stages *bench.Stages) error {
-	const bootTime = 2 * time.Second
-	nodes := in.cluster.Load().Nodes()
-	end, _ := ctx.Deadline()
-	turn := time.Until(end) / time.Duration(len(nodes))
-	for i, n := range nodes {
-		if !stages.Begin(ctx, time.Duration(i)*turn, fmt.Sprintf("n%d is rebooted", n.ID())) {
-			return nil
-		}
-		n.StopForReboot()
-		n.CutPower()
-		time.Sleep(bootTime)
-		if err := in.spawn(n); err != nil {
-			return err
-		}
-		if err := awaitReady(ctx, n, stages); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (in *Injector) restartAll(ctx context.Context) error {
-	cluster := in.cluster.Load()
-	for _, n := range cluster.Nodes() {
-		n.Kill()
-	}
-	for _, n := range cluster.Nodes() {
-		if err := in.spawn(n); err != nil {
-			return err
-		}
-	}
-	return cluster.Init(ctx)
-}
-
-func (in *Injector) spawn(n *devcluster.Node) error {
-	if in.cfg.Cold {
-		if err := n.EvictFiles(); err != nil {
-			return err
-		}
-	}
-	return n.Spawn()
 }
