@@ -159,6 +159,7 @@ func (b *batch) admit(v *batchVisit, c *command.Call) bool {
 		c.Finish(command.Invalid)
 	case isChore(c) && b.holdsForTurn(c):
 	case b.quota.Take(c):
+		c.AdmittedAt = b.now
 		return true
 	case v.group.leaderNode() == 0 || h.Health().Unfit():
 		// The range is passing to another node, so its router should ask around.
