@@ -115,6 +115,18 @@ const (
 // FoundSlow concerns no one range: the node is to transfer all its leaderships.
 const FoundSlow Event = "found-slow"
 
+// A leader begins to transfer its leadership, for one of these causes.
+const (
+	TransferForBalance Event = "transfer-for-balance"
+	TransferForHome    Event = "transfer-for-home"    // to a region that the range's rule prefers
+	TransferForMove    Event = "transfer-for-move"    // the range is leaving the node, or is about to merge
+	TransferForStop    Event = "transfer-for-stop"    // the node is shutting down
+	TransferForAilment Event = "transfer-for-ailment" // the node is stalled, full, uninformed, slow or at a dead link
+)
+
+// Transfers lists those causes.
+var Transfers = []Event{TransferForBalance, TransferForHome, TransferForMove, TransferForStop, TransferForAilment}
+
 // Stage is a part of the pipeline whose duration is worth knowing.
 type Stage string
 

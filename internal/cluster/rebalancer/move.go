@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/cluster/placement"
 )
 
@@ -21,7 +22,8 @@ type move struct {
 	weight     placement.Weight // likewise
 	to         placement.Copyset
 	transferee keyspace.NodeID
-	optional   bool // only for balance, and so only if the parties' own figures bear it out
+	cause      observe.Event // of the transfer
+	optional   bool          // only for balance, and so only if the parties' own figures bear it out
 	endangered bool
 	scatters   bool // the range is a new piece of a hot one, which its next leader is told
 	parties    []party
@@ -59,7 +61,7 @@ func newMove(w *ledRange, to placement.Copyset) *move {
 
 func newTransfer(w *ledRange, self, transferee keyspace.NodeID) *move {
 	return &move{
-		ledRange: w, epoch: w.Epoch, weight: w.Weight, transferee: transferee, optional: true,
+		ledRange: w, epoch: w.Epoch, weight: w.Weight, transferee: transferee, optional: true, cause: observe.TransferForBalance,
 		parties: []party{{node: transferee, role: lead}, {node: self, role: yield}},
 	}
 }

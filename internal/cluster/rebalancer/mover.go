@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/cluster/placement"
 )
 
@@ -245,6 +246,7 @@ func (v *mover) advance(m *move) {
 			v.send(next.Node, message{kind: finishMove, rangeID: w.ID, yes: m.scatters, weight: m.weight})
 		}
 		v.cfg.Host.Transfer(w.ID, next.Node)
+		v.cfg.Observer.Event(cmp.Or(m.cause, observe.TransferForMove), w.ID)
 		w.restUntil = v.now() + restTime // lest it look half done, and be undone
 		v.finish(m)
 	case next.Step == keyspace.AddLearner:

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/placement"
@@ -83,6 +84,7 @@ type Config struct {
 	Liveness  *liveness.Tracker
 	Directory *directory.Directory
 	Host      Host
+	Observer  observe.Observer
 	Logger    *slog.Logger
 	Tuning
 }

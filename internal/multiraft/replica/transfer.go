@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
 )
 
 const (
@@ -86,6 +87,7 @@ func (l *leadership) seekTransferee() {
 			!n.Uninformed && (own.Uninformed || own.DeadLink && !n.DeadLink) || own.Slow != "" && !n.Hampered()
 		if better && l.eligible(f) {
 			l.beginTransfer(f)
+			r.event(observe.TransferForAilment)
 			return
 		}
 	}

@@ -65,7 +65,8 @@ func assemble(c *Core) (*Member, error) {
 	m.Host.SetRoute(func(c *command.Call, timeout time.Duration) { m.Router.Start(c, timeout) })
 	m.rebalancer = rebalancer.New(rebalancer.Config{
 		Node: m.Node, Store: m.Store, Runtime: rt, Network: network, Mux: cfg.Mux,
-		Liveness: m.Liveness, Directory: m.Directory, Host: m.Host, Logger: cfg.Logger, Tuning: cfg.Rebalancer,
+		Liveness: m.Liveness, Directory: m.Directory, Host: m.Host, Observer: cfg.Observer, Logger: cfg.Logger,
+		Tuning: cfg.Rebalancer,
 	})
 	m.Upgrader = upgrade.New(upgrade.Config{
 		Runtime: rt, Labeller: c.labeller, Store: s, Directory: m.Directory, Host: m.Host,

@@ -113,7 +113,9 @@ func (c *Cluster) Add() *Machine {
 		cluster: c, zone: fmt.Sprint("zone", len(c.Machines)%c.Config.Zones), marks: marks{},
 		box: FirstBox, left: map[string]box{},
 	}
-	m.Addr = m.String()
+	if m.Addr = m.String(); m.ID > 9 { // larch init numbers the nodes in the order of their addresses
+		m.Addr = fmt.Sprintf("nn%04d", m.ID)
+	}
 	c.Machines = append(c.Machines, m)
 	return m
 }

@@ -1,0 +1,138 @@
+package rebalancer_test
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/harness/sim/cluster"
+)
+
+var unequalNodes = flag.Int("unequal-nodes", 12, "the size of the fleet in TestUnequalNodesComeToRest")
+
+const (
+	storesPerNode = 8
+	// nodeRate is the commands a second that a chain offers for each of its nodes.
+	nodeRate = 2000
+	// readsPerCall keeps a simulated command cheap.
+	readsPerCall = 20
+	queuePeriod  = 100 * time.Millisecond
+)
+
+// chain is a fleet with one range for each store, of which the largest has ten times the traffic of the smallest.
+//
+// Simulated tasks take no time, so a queue stands in for each machine's processors: the nearer a node is to its limit,
+// the later it answers. As on real virtual machines, the process gets only part of the cores that it saturates.
+type chain struct {
+	*fleet
+	rates  []float64 // by store
+	limits []float64 // the commands a second that each machine can serve
+	// lateSeconds adds up, over the nodes, the time for which they have answered later than 20 ms.
+	lateSeconds float64
+}
+
+func newChain(t *testing.T, nodes int) *chain {
+	c := &chain{fleet: newFleet(t, nodes, 3, func(c *cluster.Config) {
+		c.Rebalancer.SplitRate, c.Rebalancer.MergeAfter, c.Rebalancer.VerifyPeriod = 0, 0, 0
+	})}
+	stores := storesPerNode * nodes
+	c.split(stores)
+	c.Run(30 * time.Second)
+	const meanSize = 9 / math.Ln10
+	for store := range stores {
+		c.rates = append(c.rates, math.Pow(10, c.Float64())/meanSize*nodeRate/storesPerNode)
+		c.sell(store)
+	}
+	c.limits = slices.Repeat([]float64{math.Inf(1)}, nodes)
+	for _, m := range c.Machines {
+		c.queue(m)
+	}
+	return c
+}
+
+func (c *chain) sell(store int) {
+	reads := command.Request{Key: key(store), Commands: slices.Repeat([]command.Command{{Op: command.Exists}}, readsPerCall)}
+	c.client.Submit([]*command.Call{{Request: reads, Caller: command.CallerFunc(func(*command.Call) {})}})
+	gap := time.Duration(readsPerCall / c.rates[store] * float64(time.Second))
+	c.After(c.Between(gap/2, gap*3/2), func() { c.sell(store) })
+}
+
+// led returns the commands a second of the stores that a machine leads.
+func (c *chain) led(m *cluster.Machine) (rate float64) {
+	for _, s := range m.Replicas() {
+		if store := 0; s.Leading && !s.Range.IsDirectory() {
+			_, _ = fmt.Sscanf(s.Range.Start, "k%d", &store) // the first store's range begins with the empty key
+			rate += c.rates[store]
+		}
+	}
+	return rate
+}
+
+func (c *chain) queue(m *cluster.Machine) {
+	const serviceTime, mostUse, processShare = float64(time.Millisecond), 0.98, 0.55
+	use := min(c.led(m)/c.limits[m.ID-1], mostUse)
+	delay := time.Duration(serviceTime / (1 - use))
+	if delay > 20*time.Millisecond {
+		c.lateSeconds += queuePeriod.Seconds()
+	}
+	m.Busy = processShare * use
+	mend := c.Net.Slow(m.ID, delay)
+	c.After(queuePeriod, func() {
+		mend()
+		c.queue(m)
+	})
+}
+
+// watch lets some time pass, logs its transfers by cause, and returns their number.
+func (c *chain) watch(d time.Duration) int {
+	events := append(slices.Clone(observe.Transfers), observe.FoundSlow, observe.MembersChanged)
+	counts, elected := map[observe.Event]int{}, c.count(observe.Elected)
+	for _, e := range events {
+		counts[e] = c.count(e)
+	}
+	c.lateSeconds = 0
+	c.Run(d)
+	report := ""
+	for _, e := range events {
+		if n := c.count(e) - counts[e]; n > 0 {
+			report += fmt.Sprintf(", %d %s", n, e)
+		}
+	}
+	elected = c.count(observe.Elected) - elected
+	c.t.Logf("until %.0f s: %d elections%s; nodes were late for %.0f s", c.Now().Seconds(), elected, report, c.lateSeconds)
+	return elected
+}
+
+// One machine in four can serve only 70% of an even share. The others have room for the rest.
+func TestUnequalNodesComeToRest(t *testing.T) {
+	c := newChain(t, *unequalNodes)
+	c.watch(30 * time.Second)
+	isWeak := func(i int) bool { return i%4 == 0 }
+	for i := range c.limits {
+		if c.limits[i] = 1.6 * nodeRate; isWeak(i) {
+			c.limits[i] = 0.7 * nodeRate
+		}
+	}
+	c.watch(time.Minute)
+	if elections := c.watch(time.Minute); elections > 0 {
+		t.Errorf("there were %d elections in the second minute", elections)
+	}
+	var weakShares []float64
+	for i, m := range c.Machines {
+		if c.led(m) > c.limits[i] {
+			t.Errorf("%v leads %.0f commands a second, and can serve %.0f", m, c.led(m), c.limits[i])
+		}
+		if isWeak(i) {
+			weakShares = append(weakShares, c.led(m)/c.limits[i])
+		}
+	}
+	least := slices.Min(weakShares)
+	if t.Logf("the weak nodes lead from %.2f to %.2f of what they can", least, slices.Max(weakShares)); least < 0.25 {
+		t.Error("one of them is all but idle")
+	}
+}
