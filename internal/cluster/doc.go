@@ -4,6 +4,7 @@
 //     cluster and lets nodes join.
 //   - ticker counts the ticks by which ids are remembered, in the directory.
 //   - placement decides where ranges and leaders belong, as pure functions.
+//   - leadership decides how much a node leads: its capacity, and its budget of transfers.
 //   - rebalancer carries those decisions out, for the ranges that a node leads.
 //   - readiness tells when a restarted node can stand in for another.
 //   - upgrade takes the cluster to the next version of the formats.

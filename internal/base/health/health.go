@@ -24,7 +24,7 @@ type State struct {
 	Full             bool // its disk is down to its reserve
 	ReserveLow       bool // what is left of the reserve is kept for the ends of holds
 	ReserveExhausted bool // there is no room even for those
-	// Slow is why its neighbours find it slower than the others, if they do.
+	// Slow is why it has withdrawn from leading, if it has: it is slower than the others, whatever it leads.
 	Slow Slowness
 	// Starved means that it is kept from running for much of the time, whether or not the others are too.
 	Starved bool

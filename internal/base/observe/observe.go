@@ -112,8 +112,11 @@ const (
 	ChecksumMismatch Event = "checksum-mismatch"
 )
 
-// FoundSlow concerns no one range: the node is to transfer all its leaderships.
-const FoundSlow Event = "found-slow"
+// These concern no one range.
+const (
+	FoundSlow       Event = "found-slow"       // the node is to transfer all its leaderships
+	CapacityLowered Event = "capacity-lowered" // the node is to lead a smaller share
+)
 
 // A leader begins to transfer its leadership, for one of these causes.
 const (

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -14,23 +13,17 @@ import (
 // It needs no totals and no notion of a zone's share: where copysets tie a
 // zone's total, the least sum is the one in which the zone's nodes are equal.
 var (
-	// A friction is the gap, in means, that is left alone for each copy or transfer
-	// that closing it would take. Rates are noisy and get a wider gap.
-	moveFriction     = Weight{Count: 0.04, Bytes: 0.04, Rate: 0.12}
-	transferFriction = Weight{Count: 0.04, Rate: 0.06}
+	// moveFriction is the gap, in means, that is left alone for each copy that closing it would take.
+	// Rates are noisy and get a wider gap.
+	moveFriction = Weight{Count: 0.04, Bytes: 0.04, Rate: 0.12}
 	// leastUnit keeps trifles from being evened out.
 	leastUnit = Weight{Count: 1, Bytes: 4 << 30, Rate: 1000}
 )
 
-// One hot key makes a gap that nothing can close. In the sum of squares that gap would
-// magnify every flicker in the rate of every other range, and keep them all on the move.
-const (
-	// heavyShare is the part of a mean leader's rate, and of the excess that is to be relieved,
-	// from which a range is worth copying for its traffic.
-	heavyShare = 1.0 / 40
-	// maxUphill is how much more, in means, a node may serve than the one that it takes a leadership from.
-	maxUphill = 0.25
-)
+// heavyShare is the part of a mean leader's rate, and of the excess that is to be relieved, from which a range is worth
+// copying for its traffic. One hot key makes a gap that nothing can close. In the sum of squares that gap would magnify
+// every flicker in the rate of every other range, and keep them all on the move.
+const heavyShare = 1.0 / 40
 
 // These are parts of a node's share of the replicas, or of the bytes.
 const (
@@ -58,7 +51,8 @@ type Party struct {
 type Balancer struct {
 	*View
 	heldUnit, ledUnit Weight
-	meanRate          float64   // that a node serves
+	meanRate          float64 // that a node serves
+	meanCapacity      float64
 	open              []Copyset // whose nodes are all in order
 	oneCopyOnly       bool      // it makes no move of more than one copy
 }
@@ -69,7 +63,7 @@ func NewBalancer(v *View) *Balancer {
 	var rates []float64
 	for _, id := range slices.Sorted(maps.Keys(v.Nodes)) {
 		if v.accepts(id) {
-			rates = append(rates, v.Nodes[id].Led[Rate])
+			rates, b.meanCapacity = append(rates, v.Nodes[id].Led[Rate]), b.meanCapacity+v.Nodes[id].Capacity
 			b.heldUnit, b.ledUnit = b.heldUnit.Plus(1, v.Nodes[id].Held), b.ledUnit.Plus(1, v.Nodes[id].Led)
 		}
 		for _, set := range v.Of(id) {
@@ -79,6 +73,7 @@ func NewBalancer(v *View) *Balancer {
 		}
 	}
 	serving := float64(max(len(rates), 1))
+	b.meanCapacity /= serving
 	for i, least := range leastUnit {
 		b.heldUnit[i] = max(b.heldUnit[i]/serving, least)
 		b.ledUnit[i] = max(b.ledUnit[i]/serving, least)
@@ -142,22 +137,8 @@ func (b *Balancer) calledFor(parties []Party) (needed bool) {
 	return needed
 }
 
-func (b *Balancer) transferGain(w Weight, gap Weight) float64 {
-	if w[Rate] > 0 && gap[Rate] < -maxUphill*b.ledUnit[Rate] {
-		return 0
-	}
-	// A rate is known only as well as some seconds of counting can tell. The transfer must do good
-	// whether it is higher or lower, or a range that is a node's whole load would go to and fro.
-	low, high, noise := w.Leading(), w.Leading(), math.Sqrt(w[Rate])
-	low[Rate], high[Rate] = max(0, w[Rate]-noise), w[Rate]+noise
-	return min(gain(low, 1, gap, b.ledUnit, transferFriction), gain(high, 1, gap, b.ledUnit, transferFriction))
-}
-
 // WorthMoving reports whether a range should move between these nodes.
 func (b *Balancer) WorthMoving(w Weight, parties []Party) bool { return b.moveGain(w, parties) > 0 }
-
-// WorthTransferring reports whether a range should go to a leader that leads gap less than its own.
-func (b *Balancer) WorthTransferring(w Weight, gap Weight) bool { return b.transferGain(w, gap) > 0 }
 
 // Surplus counts the replicas for which this node should look for homes beyond its neighbours.
 func (v *View) Surplus() int {
@@ -193,7 +174,7 @@ func (b *Balancer) bestSet(r *Range, oneCopy bool) (best Copyset) {
 	for _, set := range b.open {
 		parties = r.parties(parties[:0], set, func(id keyspace.NodeID) Weight { return b.Nodes[id].Held })
 		// Only the newcomers need room. Otherwise one new node could never relieve full ones.
-		if slices.ContainsFunc(parties, func(p Party) bool { return p.Takes && b.refuses(p.Node) }) {
+		if slices.ContainsFunc(parties, func(p Party) bool { return p.Takes && (b.refuses(p.Node) || b.pressed(p.Node)) }) {
 			continue
 		}
 		if g := b.moveGain(r.Weight, parties); g > bestGain && (!oneCopy || len(parties) == 2) {
@@ -230,23 +211,4 @@ func (v *View) Shift(r *Range, to Copyset) {
 			n.Held = n.Held.Plus(1, r.Weight)
 		}
 	}
-}
-
-// Transfer returns a voter that had better lead a Settled range, or zero.
-func (b *Balancer) Transfer(r *Range) (best keyspace.NodeID) {
-	w, bestGain := r.Weight.Leading(), 0.0
-	for _, m := range r.Members {
-		if m.Node == b.Self || !b.accepts(m.Node) || !b.works(r, m.Node) {
-			continue
-		}
-		gap := b.Nodes[b.Self].Led.Plus(-1, b.Nodes[m.Node].Led)
-		if g := b.transferGain(w, gap); g > bestGain {
-			best, bestGain = m.Node, g
-		}
-	}
-	if best != 0 {
-		b.Nodes[b.Self].Led = b.Nodes[b.Self].Led.Plus(-1, w)
-		b.Nodes[best].Led = b.Nodes[best].Led.Plus(1, w)
-	}
-	return best
 }

@@ -52,7 +52,34 @@ type Load struct {
 	Led  Weight // the ranges that it leads
 	// Shares tell its followers how busy their replicas are, which only a leader can see.
 	Shares []Share
+	Ability
 }
+
+// Ability is how much a node can lead. A node of format 10 says nothing of it, and so has the zero Ability.
+type Ability struct {
+	// Capacity is counted in the cores of a healthy machine. Neighbours lead in proportion to their capacities.
+	Capacity float64
+	Strain   Strain
+}
+
+// Strain says how near a node is to its limit. The numbers are part of the wire format.
+type Strain uint8
+
+// The degrees of strain.
+const (
+	AtEase  Strain = iota // it has found no limit, so it may have room for more
+	AtLimit               // it copes, but only since it has lowered its capacity
+	Pressed               // it is refusing commands, or answering late for its load
+)
+
+// Totals returns l without its Shares.
+func (l Load) Totals() Load {
+	l.Shares = nil
+	return l
+}
+
+// capacityScale is the parts of a core in which a capacity is encoded.
+const capacityScale = 1000
 
 // Share is the rate of the ranges that one node leads and another follows.
 type Share struct {
@@ -66,7 +93,15 @@ func (l Load) Append(b []byte) []byte {
 	for _, s := range l.Shares {
 		b = wire.Uint(wire.Uint(b, s.Follower), uint64(s.Rate+0.5))
 	}
-	return b
+	// A load is the last thing in its message, and nodes of format 10 stop reading here.
+	return wire.Uint(wire.Uint(b, uint64(l.Capacity*capacityScale+0.5)), l.Strain)
+}
+
+// ParseLoad decodes the load of a heartbeat, and reports whether there is one.
+func ParseLoad(encoded string) (Load, bool) {
+	r := wire.ReadString(encoded)
+	load := ReadLoad(&r)
+	return load, r.Err() == nil
 }
 
 // ReadLoad decodes a load.
@@ -74,6 +109,9 @@ func ReadLoad(r *wire.Reader) Load {
 	l := Load{Held: ReadWeight(r), Led: ReadWeight(r)}
 	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
 		l.Shares = append(l.Shares, Share{Follower: keyspace.NodeID(r.Uint()), Rate: float64(r.Uint())})
+	}
+	if r.More() {
+		l.Capacity, l.Strain = float64(r.Uint())/capacityScale, Strain(r.Uint())
 	}
 	return l
 }

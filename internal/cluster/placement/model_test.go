@@ -168,7 +168,7 @@ func (m *model) tend(v *View, led []*modelRange) {
 			continue
 		}
 		if transferee := b.Transfer(&r.Range); transferee != 0 {
-			if b.WorthTransferring(r.Weight, m.loads[r.leader].Led.Plus(-1, m.loads[transferee].Led)) {
+			if b.WorthTransferring(r.Weight, m.loads[r.leader], m.loads[transferee]) {
 				m.lead(r, transferee)
 			}
 			fruitless = 0

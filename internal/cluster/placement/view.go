@@ -101,6 +101,8 @@ type Node struct {
 	Closed bool // up, but to be given nothing just now: full, leaving or only just back
 	Full   bool // its disk is
 	Slow   bool // to be given nothing for the sake of balance; a repair may have no other choice
+	// Declining means that it has just refused a leadership.
+	Declining bool
 	Load
 }
 
@@ -123,6 +125,11 @@ func (v *View) removed(id keyspace.NodeID) bool {
 func (v *View) refuses(id keyspace.NodeID) bool {
 	n := v.Nodes[id]
 	return n != nil && (n.Down || n.Closed)
+}
+
+// pressed reports whether a node is known to have more to do than it can.
+func (v *View) pressed(id keyspace.NodeID) bool {
+	return v.Nodes[id] != nil && v.Nodes[id].Strain == Pressed
 }
 
 // inOrder reports whether a node is known to be able to keep what it has, and is meant to.

@@ -89,7 +89,7 @@ func (m *move) awaits(p party) bool { return !p.answered && (m.optional || p.rol
 func (m *move) worthwhile(b *placement.Balancer) bool {
 	if m.transferee != 0 {
 		transferee, self := m.parties[0].load, m.parties[1].load
-		return b.WorthTransferring(m.weight, self.Led.Plus(-1, transferee.Led))
+		return b.WorthTransferring(m.weight, self, transferee)
 	}
 	var parties []placement.Party
 	for _, p := range m.parties {
@@ -120,7 +120,9 @@ func (v *mover) answered(from keyspace.NodeID, answer message) {
 	}
 	if !answer.yes {
 		v.abandon(m)
-		v.noteDeclined(m, from)
+		if from == m.transferee {
+			v.leaders.noteDeclined(from)
+		}
 		v.refusedUntil[from] = v.now() + refusalPause
 		return
 	}

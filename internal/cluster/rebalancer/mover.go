@@ -14,14 +14,12 @@ import (
 const (
 	// sendBudgetBytes bounds the moves under way from one node, counted as a receiver counts them.
 	sendBudgetBytes = 512 << 20
-	// maxPlans and maxTransfers bound what is planned in a round. The rest is found again in the next.
-	maxPlans     = 1024
-	maxTransfers = 512
+	// maxPlans bounds the moves that are planned in a round. The rest is found again in the next.
+	maxPlans = 1024
 	// A round looks at ranges until this many in a row had best stay, so an even cluster costs next to nothing.
 	maxFruitless = 32
-	// A leader that serves busyRate commands a second begins one move for balance in a round. It transfers the leadership
-	// of one in busyShare of its ranges, since a new leader has none of a range's pages in its buffer pool.
-	busyRate, busyShare = 1000, 16
+	// A leader that serves busyRate commands a second begins only one move for balance in a round.
+	busyRate = 1000
 
 	// pollPeriod is how often a move that waits for a follower looks again.
 	pollPeriod   = 20 * time.Millisecond
@@ -44,8 +42,6 @@ type mover struct {
 	polling      bool
 	refusedUntil map[keyspace.NodeID]time.Duration // until when a node that refused an offer is not asked again
 	inheriting   map[keyspace.RangeID]bool
-
-	decliningUntil map[keyspace.NodeID]time.Duration // see declineLasts
 }
 
 // repair plans a move for each range that is not as it should be: first those
@@ -119,14 +115,15 @@ func (v *mover) planMove(w *ledRange) bool {
 	return to != nil
 }
 
-// balance plans moves, behind the repairs, and begins transfers that even out the load.
+// balance begins the transfers that even out the load, and then plans such moves, behind the repairs.
 func (v *mover) balance(led []*ledRange) {
-	repairs, plans, transfers, fruitless := len(v.plans), maxPlans, maxTransfers, 0
+	repairs, plans, fruitless := len(v.plans), maxPlans, 0
 	if v.receiver.current.Led[placement.Rate] >= busyRate {
-		plans, transfers = 1, 1+len(led)/busyShare
+		plans = 1
 	}
-	v.spareDeclining()
 	candidates := v.candidates(led)
+	v.leaders.balance(candidates, len(led))
+	candidates = slices.DeleteFunc(candidates, (*ledRange).busy)
 	for _, w := range candidates[:min(len(candidates), maxFruitless)] {
 		if v.view.Sound(&w.Range) {
 			v.balancer.Preview(&w.Range)
@@ -136,13 +133,6 @@ func (v *mover) balance(led []*ledRange) {
 		fruitless++
 		if fruitless > maxFruitless {
 			break
-		}
-		if transfers > 0 {
-			if transferee := v.balancer.Transfer(&w.Range); transferee != 0 {
-				v.begin(newTransfer(w, v.cfg.Node, transferee))
-				transfers, fruitless = transfers-1, 0
-				continue
-			}
 		}
 		if len(v.plans) < plans && !w.splitPending() && v.view.Sound(&w.Range) && v.planMove(w) {
 			fruitless = 0

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/cluster/placement"
 )
 
@@ -71,7 +70,7 @@ func (l *nodePool) buildView() *placement.View {
 		if l.view != nil && l.view.Nodes[id] != nil && l.view.Nodes[id].Down == n.Fit() {
 			upsets++
 		}
-		if load, ok := readLoad(n.Load); ok || !n.Fit() {
+		if load, ok := placement.ParseLoad(n.Load); ok || !n.Fit() {
 			slow := n.Hampered() || n.SlowSync > 0 && own.SlowSync > 0 // among such disks, an election costs a range seconds
 			v.Nodes[id] = &placement.Node{Down: !n.Fit(), Closed: n.Leaving || n.Full || l.justBack(id), Full: n.Full, Slow: slow, Load: load}
 		}
@@ -127,12 +126,6 @@ func (l *nodePool) noteRate() {
 		l.lullEnds = l.now() + lullTime
 	}
 	l.lull = rate < busyRate/2 && l.now() < l.lullEnds
-}
-
-func readLoad(encoded string) (placement.Load, bool) {
-	r := wire.ReadString(encoded)
-	load := placement.ReadLoad(&r)
-	return load, r.Err() == nil
 }
 
 // justBack reports whether a node was down a moment ago. One that we have only just met was not.

@@ -17,6 +17,7 @@ import (
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/leadership"
 	"github.com/larchkv/larch/internal/cluster/placement"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/network/liveness"
@@ -84,6 +85,7 @@ type Config struct {
 	Liveness  *liveness.Tracker
 	Directory *directory.Directory
 	Host      Host
+	Governor  *leadership.Governor
 	Observer  observe.Observer
 	Logger    *slog.Logger
 	Tuning
@@ -111,6 +113,7 @@ type Rebalancer struct {
 	nodePool  nodePool
 	receiver  receiver
 	mover     mover
+	leaders   leaders
 	splitter  splitter
 	merger    merger
 	verifier  verifier
@@ -125,6 +128,7 @@ func New(cfg Config) *Rebalancer {
 	s.nodePool = nodePool{Rebalancer: s, probed: map[keyspace.NodeID]probed{}}
 	s.receiver = receiver{Rebalancer: s, promises: map[keyspace.RangeID]promise{}}
 	s.mover = mover{Rebalancer: s, refusedUntil: map[keyspace.NodeID]time.Duration{}, inheriting: map[keyspace.RangeID]bool{}}
+	s.leaders = leaders{Rebalancer: s, decliningUntil: map[keyspace.NodeID]time.Duration{}}
 	s.splitter = splitter{Rebalancer: s, pieces: map[keyspace.RangeID]piece{}}
 	s.merger = merger{Rebalancer: s, pairs: map[keyspace.RangeID]*pair{}}
 	s.verifier = verifier{Rebalancer: s}
@@ -189,6 +193,7 @@ func (s *Rebalancer) quiet(now host.Stats) bool {
 	const few = 100 // commands
 	then := s.lastStats
 	return s.view != nil && s.view.Fleet == s.cfg.Directory.Fleet() &&
+		s.receiver.current.Ability == s.cfg.Governor.Outcome().Ability &&
 		now.Replicas == then.Replicas && now.Leaders == then.Leaders && now.Reads+now.Writes < then.Reads+then.Writes+few &&
 		len(s.receiver.promises)+len(s.mover.plans)+len(s.mover.moves) == 0 && !s.splitter.wanted
 }

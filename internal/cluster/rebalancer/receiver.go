@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/leadership"
 	"github.com/larchkv/larch/internal/cluster/placement"
 	"github.com/larchkv/larch/internal/multiraft/host"
 )
@@ -39,16 +40,18 @@ type receiver struct {
 	announced bool
 	promises  map[keyspace.RangeID]promise // bounded by the budgets of the leaders that asked
 	arriving  []keyspace.RangeID           // the promises to take
+	budget    leadership.Budget
 }
 
 type promise struct {
 	role   role
 	weight placement.Weight
 	until  time.Duration
+	isPaid bool // for, from the budget of leaderships
 }
 
 func (r *receiver) weigh(replicas []host.Status, led []*ledRange) {
-	var load placement.Load
+	load := placement.Load{Ability: r.cfg.Governor.Outcome().Ability}
 	for i := range replicas {
 		load.Held = load.Held.Plus(1, placement.Weight{placement.Count: 1, placement.Bytes: float64(max(replicas[i].Bytes, 0))})
 	}
@@ -78,7 +81,7 @@ func (r *receiver) weigh(replicas []host.Status, led []*ledRange) {
 func (r *receiver) followedRate() (rate float64) {
 	neighbours := r.cfg.Liveness.All()
 	for _, id := range slices.Sorted(maps.Keys(neighbours)) {
-		load, _ := readLoad(neighbours[id].Load)
+		load, _ := placement.ParseLoad(neighbours[id].Load)
 		for _, share := range load.Shares {
 			if share.Follower == r.cfg.Node && neighbours[id].Live {
 				rate += share.Rate
@@ -137,7 +140,7 @@ func (r *receiver) open() bool {
 func (r *receiver) consider(o message) message {
 	r.forget(o.rangeID)
 	answer := message{kind: consent, rangeID: o.rangeID, role: o.role, store: r.cfg.Store}
-	answer.load = placement.Load{Held: r.current.Held, Led: r.current.Led}
+	answer.load = r.current.Totals()
 	bytes := o.weight[placement.Bytes]
 	h := r.cfg.Host.Stats()
 	if o.role == take && (!r.open() || !r.fitsBudget(bytes, o.yes)) {
@@ -146,7 +149,10 @@ func (r *receiver) consider(o message) message {
 	if o.role == lead && (!r.open() || h.Hampered() || h.ApplyBacklogBytes > behindBytes) {
 		return answer
 	}
-	p := promise{role: o.role, weight: o.weight, until: r.now() + restTime}
+	p := promise{role: o.role, weight: o.weight, until: r.now() + restTime, isPaid: o.role == lead && !o.yes}
+	if p.isPaid && !r.budget.Take(r.now(), r.current.Held[placement.Count]) {
+		return answer
+	}
 	if o.role == take || o.role == shed {
 		p.until += promiseTime + seconds(bytes/promiseBytesPerSec)
 	}
@@ -181,5 +187,8 @@ func (r *receiver) forget(id keyspace.RangeID) {
 	if p, ok := r.promises[id]; ok {
 		r.count(p, -1)
 		delete(r.promises, id)
+		if p.isPaid {
+			r.budget.Refund()
+		}
 	}
 }

@@ -241,18 +241,27 @@ func TestABusyNodeIsNotSick(t *testing.T) {
 	}
 }
 
-func TestANodeThatIsSlowOnlyWhileItLeadsIsTriedLessAndLessOften(t *testing.T) {
+func TestANodeThatIsSlowOnlyWhileItLeadsTooMuchKeepsWhatItCanBear(t *testing.T) {
+	const bearable = 3
 	s := newShop(t, 3)
-	for range 120 {
-		mend := func() {}
-		if s.leaders(2) > 0 {
-			mend = s.Net.Slow(2, 30*time.Millisecond)
+	run := func() (elections int) {
+		before := s.count(observe.Elected)
+		for range 60 {
+			mend := func() {}
+			if s.leaders(2) > bearable {
+				mend = s.Net.Slow(2, 30*time.Millisecond)
+			}
+			s.Run(time.Second)
+			mend()
 		}
-		s.Run(time.Second)
-		mend()
+		return s.count(observe.Elected) - before
 	}
-	if n := s.count(observe.FoundSlow); n < 2 || n > 5 {
-		t.Errorf("in two minutes it was found slow %d times", n)
+	run()
+	if elections := run(); elections > 0 || s.count(observe.FoundSlow) != 1 {
+		t.Errorf("it withdrew %d times, and there were %d elections in the second minute", s.count(observe.FoundSlow), elections)
+	}
+	if n := s.leaders(2); n == 0 || n > bearable {
+		t.Errorf("it leads %d ranges", n)
 	}
 }
 

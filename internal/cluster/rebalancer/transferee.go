@@ -1,7 +1,6 @@
 package rebalancer
 
 import (
-	"maps"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -18,9 +17,6 @@ const (
 	servedRate = 10
 	// maxPreparation is how long a range's leader waits for that. The range can be neither split nor moved meanwhile.
 	maxPreparation = 10 * time.Second
-	// declineLasts is how long a node that has declined such a range is offered none. Otherwise one that is catching up,
-	// and leads nothing, would draw every offer, and the others would never even out their loads.
-	declineLasts = time.Second
 )
 
 // answerOffer is consider, with those further conditions. The pieces of a hot range cannot wait for them.
@@ -35,7 +31,8 @@ func (r *receiver) answerOffer(o message) message {
 	case isRepeat && p.role == lead:
 		p.until = r.now() + restTime
 		r.promises[o.rangeID], answer.yes = p, true
-		answer.load = placement.Load{Held: r.current.Held, Led: r.current.Led.Plus(-1, p.weight.Leading())}
+		answer.load = r.current.Totals()
+		answer.load.Led = answer.load.Led.Plus(-1, p.weight.Leading())
 	default:
 		answer = r.consider(o)
 	}
@@ -58,25 +55,4 @@ func (v *mover) hearPreparing(from keyspace.NodeID, id keyspace.RangeID) {
 	}
 	m.began = v.now()
 	m.party(v.cfg.Node).answered = false // so that our own promise is renewed, and our load is as fresh as theirs
-}
-
-// noteDeclined hears that a party has refused a move.
-func (v *mover) noteDeclined(m *move, by keyspace.NodeID) {
-	if by != m.transferee || m.weight[placement.Rate] < servedRate {
-		return
-	}
-	if v.decliningUntil == nil {
-		v.decliningUntil = map[keyspace.NodeID]time.Duration{}
-	}
-	v.decliningUntil[by] = v.now() + declineLasts
-}
-
-// spareDeclining keeps this round's balancing from the nodes that have lately declined a leadership.
-func (v *mover) spareDeclining() {
-	maps.DeleteFunc(v.decliningUntil, func(_ keyspace.NodeID, until time.Duration) bool { return v.now() >= until })
-	for id := range v.decliningUntil {
-		if n := v.view.Nodes[id]; n != nil {
-			n.Slow = true
-		}
-	}
 }

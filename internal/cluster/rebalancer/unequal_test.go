@@ -80,7 +80,7 @@ func (c *chain) queue(m *cluster.Machine) {
 	if delay > 20*time.Millisecond {
 		c.lateSeconds += queuePeriod.Seconds()
 	}
-	m.Busy = processShare * use
+	m.Busy, m.Occupied = processShare*use, use
 	mend := c.Net.Slow(m.ID, delay)
 	c.After(queuePeriod, func() {
 		mend()
@@ -90,7 +90,7 @@ func (c *chain) queue(m *cluster.Machine) {
 
 // watch lets some time pass, logs its transfers by cause, and returns their number.
 func (c *chain) watch(d time.Duration) int {
-	events := append(slices.Clone(observe.Transfers), observe.FoundSlow, observe.MembersChanged)
+	events := append(slices.Clone(observe.Transfers), observe.FoundSlow, observe.CapacityLowered, observe.MembersChanged)
 	counts, elected := map[observe.Event]int{}, c.count(observe.Elected)
 	for _, e := range events {
 		counts[e] = c.count(e)
@@ -134,5 +134,50 @@ func TestUnequalNodesComeToRest(t *testing.T) {
 	least := slices.Min(weakShares)
 	if t.Logf("the weak nodes lead from %.2f to %.2f of what they can", least, slices.Max(weakShares)); least < 0.25 {
 		t.Error("one of them is all but idle")
+	}
+}
+
+func TestAnOverloadThatAllNodesShareMovesNothing(t *testing.T) {
+	c := newChain(t, 6)
+	c.watch(time.Minute)
+	for i := range c.limits {
+		c.limits[i] = nodeRate / 2
+	}
+	moves := c.count(observe.MembersChanged)
+	if elections := c.watch(time.Minute); elections > 0 || c.count(observe.MembersChanged) != moves {
+		t.Error("ranges were moved")
+	}
+}
+
+func TestANodeThatLosesHalfItsCoresLeadsHalfAsMuchAsTheOthers(t *testing.T) {
+	c := newChain(t, 3)
+	m := c.Machine(2)
+	checkShare := func(want float64) {
+		t.Helper()
+		c.watch(15 * time.Second)
+		if elections := c.watch(45 * time.Second); elections > 0 {
+			t.Errorf("there were %d more elections", elections)
+		}
+		if share := c.led(m) / (c.led(c.Machine(1)) + c.led(m) + c.led(c.Machine(3))); math.Abs(share-want) > 1.0/(3*storesPerNode)+0.01 {
+			t.Errorf("it leads %.2f of the traffic, and should lead %.2f", share, want)
+		}
+	}
+	m.Cores = 1
+	checkShare(1.0 / 5)
+	m.Cores = 2
+	checkShare(1.0 / 3)
+}
+
+func TestCapacitiesThatKeepChangingCannotOutrunTheBudget(t *testing.T) {
+	c := newChain(t, 3)
+	flap := func(d time.Duration) (transfers int) {
+		before := c.count(observe.TransferForBalance)
+		for end := c.Now() + d; c.Now() < end; c.Run(3 * time.Second) {
+			c.Machine(2).Cores = 9 - max(c.Machine(2).Cores, 1)
+		}
+		return c.count(observe.TransferForBalance) - before
+	}
+	if early, late := flap(90*time.Second), flap(time.Minute); early < 32 || late > 2*len(c.Machines) {
+		t.Errorf("there were %d transfers at first, and then %d in a minute", early, late)
 	}
 }

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/health"
-	"github.com/larchkv/larch/internal/base/observe"
-	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
@@ -31,7 +29,7 @@ const (
 
 // Health returns the node's opinion of itself. It is cheap.
 func (h *Host) Health() health.State {
-	s := h.cfg.Liveness.Health()
+	s := health.State{Slow: h.cfg.Slow(), Starved: h.cfg.Liveness.Starved()}
 	s.Leaving, s.Stalled, s.Full = h.health.leaving.Load(), h.health.stalled.Load(), h.disk.isFull()
 	s.ReserveLow, s.ReserveExhausted = h.disk.lacksRoomFor(datadir.Recording), h.disk.exhausted()
 	s.DeadLink, s.Uninformed = h.health.deadLink.Load(), h.cfg.Uninformed()
@@ -46,12 +44,8 @@ func (g *group) Health() health.State { return g.host.Health() }
 // LastSync implements replica.Host.
 func (g *group) LastSync() time.Duration { return g.host.cfg.Store.Log.LastWrite() }
 
-// Vitals returns what the node's slowness is judged by, besides its answers.
-func (h *Host) Vitals() (v liveness.Vitals) {
-	v.CPUTime, v.Commands = h.cfg.CPUTime()/time.Duration(max(1, h.cfg.Cores)), h.counts.commands()
-	v.DiskReads, v.DiskReadTime = h.cfg.Store.State.DiskReads()
-	return v
-}
+// Commands counts those that the node has served since its process started.
+func (h *Host) Commands() uint64 { return h.counts.commands() }
 
 // localHealth finds a stalled disk, and has an ailing node transfer its leaderships, whatever ails it.
 type localHealth struct {
@@ -132,25 +126,12 @@ func (l *localHealth) look() {
 	l.stalled.Store(flush || read || l.syncStalled(stuck))
 	l.deadLink.Store(h.cfg.HasDeadLink())
 	is := h.Health()
-	l.report(is)
+	if is.Stalled && !l.was.Stalled {
+		h.cfg.Logger.Warn("the disk has stalled; transferring leaderships")
+	}
 	if is.Ailing() && h.counts.leaders.Load() > 0 && (is != l.was || now >= l.transferredAt+transferPeriod) {
 		l.transferredAt = now
 		h.wakeLeaders()
 	}
 	l.was = is
-}
-
-func (l *localHealth) report(is health.State) {
-	cfg := &l.host.cfg
-	if is.Stalled && !l.was.Stalled {
-		cfg.Logger.Warn("the disk has stalled; transferring leaderships")
-	}
-	switch {
-	case is.Slow == l.was.Slow:
-	case is.Slow == "":
-		cfg.Logger.Info("this node answers promptly again, and will lead its share")
-	default:
-		cfg.Logger.Warn("this node is slow; transferring leaderships", "cause", is.Slow)
-		cfg.Observer.Event(observe.FoundSlow, 0)
-	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/formats"
+	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -50,8 +51,8 @@ type Config struct {
 	HistoryWindow func() time.Duration
 	// WallMillis reads the wall clock, only to label those changes. It must be cheap.
 	WallMillis func() int64
-	// CPUTime returns the processor time that the process has used. It must not block.
-	CPUTime func() time.Duration
+	// Slow says why the node has given up leading for being slow, if it has. It must not block.
+	Slow func() health.Slowness
 	// HasDeadLink reports whether some neighbour answers only through another. It must not block.
 	HasDeadLink func() bool
 	// Uninformed reports whether the node cannot yet vouch for access tokens; see health.State. It must be cheap.

@@ -22,6 +22,11 @@ const (
 	// merely busy if it uses busyShare of them, or serves hotTimes what its neighbours do. Other leaders would fare no better.
 	starvedShare, busyShare = 0.5, 0.6
 	hotTimes                = 1.5
+	// From saturatedShare, a node's processors are full, whether with its own work, the kernel's or their host's.
+	saturatedShare = 0.9
+	// A node's timers are late if they take lateTimers times as long as they should. Saturated processors can do that
+	// much, but only stopping the process makes it stoppedTimers.
+	lateTimers, stoppedTimers = 1.1, 1.3
 )
 
 // verdict is what one node thinks of another.
@@ -75,62 +80,45 @@ func timesOthers(i int, delays []delay, harmless time.Duration) uint64 {
 	return uint64(delays[i].steady / max(others[(len(others)-1)/2], 1))
 }
 
-// judgeSelf makes the node slow on its neighbours' word, and well after its probation.
-func (d *detector) judgeSelf(now time.Duration, links []*link) {
+// Finding is what a node's neighbours and its own vitals say of it just now. The zero Finding means that it is prompt.
+// What the node then leads is for package leadership to decide.
+type Finding struct {
+	// Overworked means that it answers later than the others, and has enough work to explain that.
+	Overworked bool
+	// Impaired is why it is slower than the others, if its work does not explain that.
+	Impaired health.Slowness
+}
+
+// judgeSelf takes the word of most of the neighbours. isSuspect says that the node has lately been found impaired.
+func (d *detector) judgeSelf(now time.Duration, links []*link, isSuspect bool) Finding {
 	var heard opinions
 	for _, l := range links {
 		if now < l.opinionUntil {
 			heard = append(heard, l.opinion)
 		}
 	}
-	switch cause, slow := d.diagnose(now, heard), d.slow != ""; {
-	case cause != "" && slow:
-		d.wellAt = now + d.probation
-	case cause != "" && canShedLeaders(links):
-		if now > d.wellAt+relapseTime {
-			d.probation = 0
-		}
-		d.probation = min(max(4*d.probation, minProbation), maxProbation)
-		d.wellAt = now + d.probation
-		d.slow = cause
-	case slow && now > d.wellAt:
-		d.slow = ""
-	}
-}
-
-// canShedLeaders reports whether half of the neighbourhood would still lead. Slow nodes are idle, and so make the nodes
-// that took their leaderships look slow: without this limit, the load would be passed round in ever larger lumps.
-func canShedLeaders(links []*link) bool {
-	leading, slow := 0, 1
-	for _, l := range links {
-		if l.Live && l.Slow != "" {
-			slow++
-		} else if l.Live {
-			leading++
-		}
-	}
-	return leading >= slow
-}
-
-// diagnose returns why the node is slow just now, if it is.
-func (d *detector) diagnose(now time.Duration, heard opinions) health.Slowness {
-	starved, times := d.self.starved(1.1), uint64(slowTimes)
-	if starved || d.slow != "" {
+	starved, times := d.self.isKeptOffCores(), uint64(slowTimes)
+	if starved || isSuspect {
 		times = suspectTimes
 	}
 	late := heard.most(func(v verdict) bool { return v.answers >= times })
 	if !heard.most(func(v verdict) bool { return v.syncs >= times }) {
 		d.syncedAt = now
 	}
+	lateSyncsMatter := isSuspect || now > d.syncedAt+slowSyncGrace || d.self.readTime() > d.SlowAfter/2
 	switch {
 	case late && starved:
-		return health.CPU
+		return Finding{Impaired: health.CPU}
+	case d.self.isSaturated() && heard.most(func(v verdict) bool { return v.answers > 0 }):
+		return Finding{Overworked: true}
 	case late && (!d.busy(heard) || heard.most(func(v verdict) bool { return v.distant })):
-		return health.Network
-	case !late && now > d.syncedAt && (d.slow != "" || now > d.syncedAt+slowSyncGrace || d.self.readTime() > d.SlowAfter/2):
-		return health.Disk
+		return Finding{Impaired: health.Network}
+	case late:
+		return Finding{Overworked: true}
+	case now > d.syncedAt && lateSyncsMatter:
+		return Finding{Impaired: health.Disk}
 	}
-	return ""
+	return Finding{}
 }
 
 // opinions are the neighbours' latest probes.

@@ -97,8 +97,8 @@ type Tracker struct {
 	listeners []func(keyspace.NodeID)
 
 	// known is replaced, never changed, so the hot path reads it without a lock.
-	known  atomic.Pointer[map[keyspace.NodeID]Neighbour]
-	health atomic.Pointer[health.State]
+	known   atomic.Pointer[map[keyspace.NodeID]Neighbour]
+	starved atomic.Bool
 
 	mu       sync.Mutex
 	links    map[keyspace.NodeID]*link
@@ -148,7 +148,6 @@ func New(cfg Config) *Tracker {
 	t := &Tracker{cfg: cfg, boot: cfg.Runtime.Random()>>(64-bootBits) | 1, links: map[keyspace.NodeID]*link{}}
 	t.seen = map[keyspace.NodeID]fence.Position{}
 	t.detector = detector{Tuning: cfg.Tuning, self: vitals{next: 1}}
-	t.health.Store(new(health.State))
 	t.publish()
 	cfg.Mux.Handle(peer.Heartbeat, t.receive)
 	cfg.Mux.OnReset(t.reset)
@@ -168,8 +167,15 @@ func (t *Tracker) Start(self Self) {
 	t.cfg.Runtime.After(heartbeatPeriod, t.tick)
 }
 
-// Health returns what the Tracker knows of this node's own: whether it is slow or starved.
-func (t *Tracker) Health() health.State { return *t.health.Load() }
+// Starved reports whether this node is kept from running for much of the time, whether or not the others are too.
+func (t *Tracker) Starved() bool { return t.starved.Load() }
+
+// Finding returns whether this node is slower than its neighbours just now, and why.
+func (t *Tracker) Finding() Finding {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.detector.finding
+}
 
 // Watch keeps heartbeats flowing with node for some seconds. Callers repeat it while they care.
 func (t *Tracker) Watch(node keyspace.NodeID) {
@@ -243,8 +249,8 @@ func (t *Tracker) tick() {
 	paused := now-t.lastTick > heartbeatPeriod*3/2 || t.detector.probing && now-t.lastTick > probedGapLimit/2
 	died, due := review(links, now, paused)
 	t.lastTick = now
-	t.detector.tick(now, vitals, links)
-	t.health.Store(&health.State{Slow: t.detector.slow, Starved: t.detector.starved()})
+	t.detector.tick(now, vitals, links, report.Slow != "")
+	t.starved.Store(t.detector.starved())
 	if t.detector.probing {
 		period = probePeriod
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
@@ -28,12 +27,6 @@ const (
 	heardLasts = 1500 * time.Millisecond
 	// trafficLasts is how long a starved node goes on asking for probes, once it serves too little to call for them.
 	trafficLasts = 10 * time.Second
-
-	// A node is well again when it has not been found slow for its probation. That
-	// grows fourfold with each relapse, since some nodes are slow only while they lead.
-	minProbation = 3 * time.Second
-	maxProbation = 5 * time.Minute
-	relapseTime  = time.Minute
 )
 
 // Tuning says when a node counts as slow.
@@ -45,9 +38,16 @@ type Tuning struct {
 // DefaultTuning suits a server.
 func DefaultTuning() Tuning { return Tuning{SlowAfter: 10 * time.Millisecond, ProbeRate: 100} }
 
-// Vitals is what a node has done since its process started.
+// Processors describes the cores that a node runs on, as they are now.
+type Processors struct {
+	Cores    int     // that the process can use
+	Occupied float64 // the share of their time that is taken, by the process or by anything else
+}
+
+// Vitals is what a node has done since its process started, and on which processors.
 type Vitals struct {
-	CPUTime      time.Duration // for each of its cores
+	Processors
+	CPUTime      time.Duration
 	Commands     uint64
 	DiskReads    uint64
 	DiskReadTime time.Duration
@@ -85,34 +85,33 @@ type detector struct {
 	wantedUntil  time.Duration // some neighbour wants to be probed
 	trafficUntil time.Duration // the node has lately served ProbeRate
 
-	slow      health.Slowness
-	syncedAt  time.Duration // when its syncs were last not found late
-	probation time.Duration
-	wellAt    time.Duration // when the probation ends, or last ended
+	finding  Finding
+	syncedAt time.Duration // when its syncs were last not found late
 }
 
 // starved reports whether the node's own ticks have taken half as long again as they should, while its cores had time to spare.
 func (d *detector) starved() bool { return d.self.count > partProbes && d.self.starved(1.5) }
 
-// tick takes the node's vitals. While the detector is probing, the next must come after probePeriod.
-func (d *detector) tick(now time.Duration, v Vitals, links []*link) {
+// tick takes the node's vitals, and whether it has given up leading for being slow.
+// While the detector is probing, the next tick must come after probePeriod.
+func (d *detector) tick(now time.Duration, v Vitals, links []*link, isSlow bool) {
 	number, was := d.self.note(reading{at: now, Vitals: v}), d.probing
 	busy := d.self.rate() >= d.ProbeRate
 	if busy {
 		d.trafficUntil = now + trafficLasts
 	}
 	// Probes cost CPU. If being starved were reason enough for them, they would spread over a crowded machine and never end.
-	d.wanting = d.SlowAfter > 0 && (busy || d.slow != "" || d.starved() && now < d.trafficUntil)
+	d.wanting = d.SlowAfter > 0 && (busy || isSlow || d.starved() && now < d.trafficUntil)
 	d.probing = d.wanting || now < d.wantedUntil
 	if number%judgeEvery == 0 || d.probing != was {
 		d.chooseProbed(now, links)
 	}
 	if !d.probing {
 		d.self.forget()
-		d.syncedAt = now
+		d.syncedAt, d.finding = now, Finding{}
 	} else if number%judgeEvery == 0 {
 		d.judgeNeighbours(now, links)
-		d.judgeSelf(now, links)
+		d.finding = d.judgeSelf(now, links, isSlow)
 	}
 }
 

@@ -33,7 +33,7 @@ type loaded struct {
 	syncing, eachRead time.Duration
 }
 
-func (n *loaded) Slow() health.Slowness { return n.Health().Slow }
+func (n *loaded) Slow() health.Slowness { return n.Finding().Impaired }
 
 func (n *loaded) read() Vitals {
 	v := &n.vitals
@@ -130,12 +130,12 @@ func TestNodesThatAreMostlyStoppedKnowItThoughNoneIsAnOutlier(t *testing.T) {
 		c.Run(50 * time.Millisecond)
 	}
 	for i, n := range c.nodes[1:] {
-		if slow, starved := n.Slow(), n.Health().Starved; slow != "" || starved != (i > 0) {
+		if slow, starved := n.Slow(), n.Starved(); slow != "" || starved != (i > 0) {
 			t.Errorf("n%d is slow for %q, and that it is starved is %v", i+1, slow, starved)
 		}
 	}
 	c.Run(3 * time.Second)
-	if c.nodes[2].Health().Starved {
+	if c.nodes[2].Starved() {
 		t.Error("a node that runs again is still starved")
 	}
 }

@@ -52,8 +52,31 @@ func (v *vitals) change() reading {
 	}}
 }
 
-func (v *vitals) rate() float64     { c := v.change(); return float64(c.Commands) / c.at.Seconds() }
-func (v *vitals) cpuShare() float64 { c := v.change(); return float64(c.CPUTime) / float64(c.at) }
+func (v *vitals) rate() float64 { c := v.change(); return float64(c.Commands) / c.at.Seconds() }
+
+func (v *vitals) newest() reading { return v.readings[(v.next-1)%window] }
+
+// cpuShare is the process's share of the cores that it can use.
+func (v *vitals) cpuShare() float64 {
+	c := v.change()
+	return float64(c.CPUTime) / float64(c.at) / float64(max(v.newest().Cores, 1))
+}
+
+// isSaturated reports whether the node's processors have been full at any time in the window. Its answers still count as
+// late for a while after it has been relieved.
+func (v *vitals) isSaturated() bool {
+	for number := v.next - v.count; number < v.next; number++ {
+		if v.readings[number%window].Occupied >= saturatedShare {
+			return true
+		}
+	}
+	return false
+}
+
+// isKeptOffCores reports whether the node's timers are late for some other reason than the work on its machine.
+func (v *vitals) isKeptOffCores() bool {
+	return v.starved(stoppedTimers) || v.starved(lateTimers) && !v.isSaturated()
+}
 
 // readTime is the mean time of a read from the disk.
 func (v *vitals) readTime() time.Duration {

@@ -11,6 +11,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/leadership"
 	"github.com/larchkv/larch/internal/cluster/loan"
 	"github.com/larchkv/larch/internal/cluster/readiness"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
@@ -57,6 +58,10 @@ func assemble(c *Core) (*Member, error) {
 	m.Ticker.Learn(m.Directory.Record(ticker.RecordName))
 	m.LearnHistoryWindow()
 	m.Carts = m.newCartDriver(cfg)
+	m.Governor = leadership.New(leadership.Config{
+		Runtime: rt, Liveness: m.Liveness, Cores: func() int { return cfg.Processors().Cores },
+		Observer: cfg.Observer, Logger: cfg.Logger,
+	})
 	if err := m.openHost(cfg, s, network); err != nil {
 		return nil, err
 	}
@@ -66,7 +71,7 @@ func assemble(c *Core) (*Member, error) {
 	m.rebalancer = rebalancer.New(rebalancer.Config{
 		Node: m.Node, Store: m.Store, Runtime: rt, Network: network, Mux: cfg.Mux,
 		Liveness: m.Liveness, Directory: m.Directory, Host: m.Host, Observer: cfg.Observer, Logger: cfg.Logger,
-		Tuning: cfg.Rebalancer,
+		Governor: m.Governor, Tuning: cfg.Rebalancer,
 	})
 	m.Upgrader = upgrade.New(upgrade.Config{
 		Runtime: rt, Labeller: c.labeller, Store: s, Directory: m.Directory, Host: m.Host,
@@ -86,8 +91,9 @@ func assemble(c *Core) (*Member, error) {
 	}
 	m.started = rt.Now()
 	m.Liveness.Start(liveness.Self{
-		Report: m.report, Vitals: m.Host.Vitals, Syncing: s.Log.Stuck, Syncs: s.Syncs,
+		Report: m.report, Vitals: func() liveness.Vitals { return m.vitals(&cfg, s) }, Syncing: s.Log.Stuck, Syncs: s.Syncs,
 	})
+	m.Governor.Start(leadership.Self{Shedding: m.Host.Admission().Shedding, Load: m.rebalancer.Load})
 	m.Directory.Start(m.Router)
 	m.Upgrader.Start()
 	m.rebalancer.Start()
@@ -124,7 +130,7 @@ func (m *Member) warnOfWindow(cfg Config) {
 func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (err error) {
 	m.Host, err = host.Open(host.Config{
 		Store: s, Runtime: m.rt, Workers: m.Workers, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
-		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime, HasDeadLink: m.hasDeadLink, Uninformed: m.Directory.Uninformed,
+		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, Slow: m.Governor.Slow, HasDeadLink: m.hasDeadLink, Uninformed: m.Directory.Uninformed,
 		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch,
 		Abreast: m.Directory.Abreast, Replicated: func() bool { return m.Directory.Fleet().Replicas != 1 },
 		RangeBefore: m.Directory.RangeBefore, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,

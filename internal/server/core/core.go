@@ -25,6 +25,7 @@ import (
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/cluster/recovery"
 	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/statemachine/format8"
@@ -45,6 +46,8 @@ type Config struct {
 	Locate func(dir string) datadir.Location
 
 	CPUTime func() time.Duration // that the process has used; nil if that is not known
+	// Processors describes the process's cores as they are now. If it is nil, there are Host.Cores idle ones.
+	Processors func() liveness.Processors
 	// WallMillis reads the wall clock, only to label events. If it is nil, they are labelled with local time.
 	WallMillis func() int64
 
@@ -101,6 +104,9 @@ func Open(cfg Config) (*Core, error) {
 	}
 	if cfg.CPUTime == nil {
 		cfg.CPUTime = func() time.Duration { return 0 }
+	}
+	if cfg.Processors == nil {
+		cfg.Processors = func() liveness.Processors { return liveness.Processors{Cores: cfg.Host.Cores} }
 	}
 	cfg.Predecessor = format8.Folder(entry.MayBeSplit)
 	cfg.ListedAddr = func(f datadir.Folder, node keyspace.NodeID) string { return directory.SavedAddr(f, node) }

@@ -10,6 +10,7 @@ import (
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/ticks"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/leadership"
 	"github.com/larchkv/larch/internal/cluster/loan"
 	"github.com/larchkv/larch/internal/cluster/readiness"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
@@ -39,6 +40,7 @@ type Member struct {
 	Ticks     *ticks.Heard   // the latest tick, and with it the id window
 	Ticker    *ticker.Ticker // reads and changes those in the directory
 	Liveness  *liveness.Tracker
+	Governor  *leadership.Governor // decides how much the node leads
 	Host      *host.Host
 	Directory *directory.Directory
 	Readiness *readiness.Probe

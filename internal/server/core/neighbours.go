@@ -10,6 +10,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/network/liveness"
+	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
 // notableSilence is longer than a neighbour's restart takes.
@@ -39,6 +40,13 @@ func (m *Member) report() liveness.Report {
 	state := m.Host.Health()
 	state.Rehearsed = formats.Rehearsing && m.Upgrader.Active() >= formats.Rehearsal
 	return liveness.Report{Store: m.Store, State: state, Directory: m.Directory.Version(), Load: m.rebalancer.Load()}
+}
+
+// vitals returns what the node's slowness is judged by, besides its answers.
+func (m *Member) vitals(cfg *Config, s *datadir.Store) liveness.Vitals {
+	v := liveness.Vitals{Processors: cfg.Processors(), CPUTime: cfg.CPUTime(), Commands: m.Host.Commands()}
+	v.DiskReads, v.DiskReadTime = s.State.DiskReads()
+	return v
 }
 
 // Silent returns the neighbours that this node cannot hear, in order. They may be down, or they and this node may have

@@ -188,6 +188,7 @@ func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 			Moved: cfg.Moved, Machine: datadir.ThisMachine(), Build: formats.ThisBuild,
 		},
 		Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Rebalancer: cfg.Rebalancer, Mux: mux, Budget: n.budget, CPUTime: cpuload.ProcessTime,
+		Processors: watchProcessors(n.runtime),
 		Locate:     datadir.MachineLocation,
 		WallMillis: func() int64 { return time.Now().UnixMilli() },
 		Connect: func(self datadir.Identity, nodes peer.Registry) peer.Network {

@@ -6,11 +6,16 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync/atomic"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/storage/bufferpool"
+	"github.com/larchkv/larch/internal/sys/cpuload"
 	"github.com/larchkv/larch/internal/sys/gcpace"
 	"github.com/larchkv/larch/internal/sys/hugepages"
 	_ "github.com/larchkv/larch/internal/sys/malloc" // keeps a build with cgo within the budget
@@ -62,4 +67,15 @@ func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) (host.Tuning,
 	tuning := host.DefaultTuning(runtime.GOMAXPROCS(0), memoryBytes)
 	tuning.NearsMemoryLimit = divider.nearsLimit
 	return tuning, divider.pool
+}
+
+// watchProcessors returns a function that describes the process's cores, as they were at most a second ago.
+func watchProcessors(rt sched.Runtime) func() liveness.Processors {
+	var latest atomic.Pointer[liveness.Processors]
+	meter := cpuload.NewMeter()
+	latest.Store(&liveness.Processors{Cores: cpuload.UsableCores()})
+	sched.Every(rt, time.Second, func() {
+		latest.Store(&liveness.Processors{Cores: cpuload.UsableCores(), Occupied: meter.Share()})
+	})
+	return func() liveness.Processors { return *latest.Load() }
 }

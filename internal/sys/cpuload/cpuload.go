@@ -14,6 +14,9 @@ func ProcessTime() time.Duration {
 	return time.Duration(u.Utime.Nano() + u.Stime.Nano())
 }
 
+// UsableCores returns on how many cores the process can run at once. An operator can change that while it runs.
+func UsableCores() int { return min(runtime.GOMAXPROCS(0), allowedCores()) }
+
 // usage is a pair of counters, in any one unit.
 type usage struct{ busy, all float64 }
 

@@ -2,11 +2,21 @@ package cpuload
 
 import (
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
 )
+
+// allowedCores counts the processors on which the process may run.
+func allowedCores() int {
+	var allowed unix.CPUSet
+	if unix.SchedGetaffinity(os.Getpid(), &allowed) != nil {
+		return runtime.NumCPU()
+	}
+	return allowed.Count()
+}
 
 // machineUsage is that of the processors on which the process may run. It is zero if the kernel does not say.
 func machineUsage() usage {

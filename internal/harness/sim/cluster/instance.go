@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math"
@@ -19,6 +20,7 @@ import (
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/harness/sim/network"
 	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/server/core"
 	"github.com/larchkv/larch/internal/storage/bufferpool"
@@ -91,7 +93,8 @@ func (l *instance) open() {
 			OpenFiles: c.Config.OpenFiles, FileBytes: c.Config.FileBytes, Anchor: l.fs.Anchor, Moved: !m.cloned && (m.Moved || m.staged()),
 		},
 		Zone: m.zone, Host: c.Config.Host, Rebalancer: c.Config.Rebalancer, Mux: mux, CPUTime: l.cpuTime,
-		Locate: m.locate,
+		Processors: l.processors,
+		Locate:     m.locate,
 		Connect: func(self datadir.Identity, nodes peer.Registry) peer.Network {
 			if self.Node != m.ID {
 				c.Failf("%v came up as n%d", m, self.Node)
@@ -296,9 +299,13 @@ func (l *instance) slowReplay(e observe.Event, id keyspace.RangeID) {
 
 func (l *instance) cpuTime() time.Duration {
 	now := l.process.Now()
-	l.cpu += time.Duration(float64(now-l.cpuAt) * l.machine.Busy * float64(l.cluster.Config.Host.Cores))
+	l.cpu += time.Duration(float64(now-l.cpuAt) * l.machine.Busy * float64(l.processors().Cores))
 	l.cpuAt = now
 	return l.cpu
+}
+
+func (l *instance) processors() liveness.Processors {
+	return liveness.Processors{Cores: cmp.Or(l.machine.Cores, l.cluster.Config.Host.Cores), Occupied: l.machine.Occupied}
 }
 
 // lag is the process's Lag.

@@ -1,0 +1,34 @@
+package leadership
+
+import "time"
+
+const (
+	// leastBudget is the budget of a node with few replicas.
+	leastBudget = 32
+	// refillTime is how long a spent budget takes to come back.
+	refillTime = 20 * time.Minute
+)
+
+// Budget bounds the leaderships that a node takes for the sake of balance, whatever loads and capacities do. It may take as
+// many as it has replicas, which is enough to come back from an outage at once, and then a twentieth of that a minute.
+//
+// Every transfer has one taker, so this bounds a cluster's transfers too. The zero Budget is full, and so is that of a
+// node that has just started.
+type Budget struct {
+	spent float64
+	at    time.Duration
+}
+
+// Take pays for one leadership on a node with so many replicas, and reports whether the budget had room for it.
+func (b *Budget) Take(now time.Duration, replicas float64) bool {
+	whole := max(replicas, leastBudget)
+	b.spent, b.at = max(0, b.spent-whole*float64(now-b.at)/float64(refillTime)), now
+	if b.spent+1 > whole {
+		return false
+	}
+	b.spent++
+	return true
+}
+
+// Refund undoes a Take whose transfer was never made.
+func (b *Budget) Refund() { b.spent = max(0, b.spent-1) }

@@ -1,0 +1,203 @@
+package leadership
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/health"
+	"github.com/larchkv/larch/internal/cluster/placement"
+	"github.com/larchkv/larch/internal/network/liveness"
+)
+
+const (
+	// A node's level moves by steps, between leastLevel and 1.
+	step, leastLevel = 0.8, 1.0 / 16
+	// withdrawnStep is the fall after a withdrawal that has not shown the node to be slow whatever it leads.
+	withdrawnStep = 0.5
+
+	// pressureLasts is how long a node counts as pressed after the last sign of it. Refusals come in bursts.
+	pressureLasts = 2 * time.Second
+	// A node lowers its level after firstCutAfter of pressure, which outlasts a cold start or a compaction. Each further
+	// step takes nextCutAfter, in which the last one's transfers are made and the probes see their effect.
+	firstCutAfter, nextCutAfter = 10 * time.Second, 5 * time.Second
+	// mostExcess is how much more a node may carry for its capacity than a neighbour at ease, and still blame itself for
+	// its pressure. Beyond that the load is to blame, as with one hot key, and would press any node that took it.
+	mostExcess = 1.5
+
+	// A lowered level is held for firstHold, and for twice as long after each relapse. It then rises a step each riseEvery.
+	firstHold, longestHold = 5 * time.Minute, time.Hour
+	riseEvery              = 15 * time.Second
+
+	// evidenceTime is how long the probes take to forget a node's past. One that is still impaired so long after it has
+	// withdrawn is impaired whatever it leads, and one that has been prompt for so long leads again.
+	evidenceTime = 3 * time.Second
+)
+
+// Usage is the commands a second that a node serves for each unit of its capacity.
+type Usage float64
+
+// UsageOf is zero for a node that does not say what its capacity is.
+func UsageOf(l placement.Load) Usage {
+	if l.Capacity == 0 {
+		return 0
+	}
+	return Usage(l.Led[placement.Rate] / l.Capacity)
+}
+
+// Neighbourhood sums up the live nodes that could take a node's leaderships.
+type Neighbourhood struct {
+	Own Usage // the node's
+
+	all, withdrawn, pressed, atEase int
+	mostAtEase                      Usage
+}
+
+// Add counts a neighbour.
+func (n *Neighbourhood) Add(used Usage, strain placement.Strain, hasWithdrawn bool) {
+	n.all++
+	switch {
+	case hasWithdrawn:
+		n.withdrawn++
+	case strain == placement.Pressed:
+		n.pressed++
+	case strain == placement.AtEase:
+		n.atEase, n.mostAtEase = n.atEase+1, max(n.mostAtEase, used)
+	}
+}
+
+// doesBetter reports whether some neighbour carries about as much for its capacity as the node, and has room for more.
+// One that has lowered its own level has none. So nodes cannot pass an overload round, each lowering its level in turn.
+func (n Neighbourhood) doesBetter() bool { return n.atEase > 0 && n.Own <= mostExcess*n.mostAtEase }
+
+func (n Neighbourhood) isMostlyPressed() bool { return 2*n.pressed > n.all-n.withdrawn }
+
+// canSpareOne reports whether half of the neighbourhood would still lead without the node, and could bear its load.
+func (n Neighbourhood) canSpareOne() bool {
+	return n.all-n.withdrawn > n.withdrawn && !n.isMostlyPressed()
+}
+
+// Signs are what a Gauge is told of its node.
+type Signs struct {
+	Cores int
+	liveness.Finding
+	Shedding bool // it has just refused commands for its load
+	Neighbourhood
+}
+
+// Outcome is how much a node should lead.
+type Outcome struct {
+	placement.Ability
+	Level float64         // the share of its cores that its capacity is
+	Slow  health.Slowness // why it has withdrawn from leading, if it has
+}
+
+// Gauge finds a node's capacity by feedback. It is pure, and the zero Gauge is that of a healthy node.
+//
+// A node that has been relieved always looks well, so looking well is no reason to give it the same load again. Its level
+// therefore rises only after a hold of minutes, by steps, and each relapse doubles the hold.
+type Gauge struct {
+	cores int
+	level float64
+
+	// The node is pressed until pressedUntil, and has been without a break since pressedSince or its last step down.
+	pressedSince, pressedUntil time.Duration
+	// The level rises at riseAt, after a hold that is zero unless the node has had one lately.
+	hold, riseAt time.Duration
+	isRising     bool // the hold is over, so a step down is a relapse
+
+	withdrawal withdrawal
+	// The node does not withdraw before staysUntil, since its last withdrawal turned out to be a mistake.
+	staysUntil time.Duration
+	isNeeded bool // the mistake was that its neighbours could not cope, so until then it bears being impaired
+}
+
+// withdrawal is a spell in which a node leads nothing, because it is impaired.
+type withdrawal struct {
+	cause             health.Slowness // empty if there is none
+	began, impairedAt time.Duration   // the first and the latest sign
+	sparedAt          time.Duration   // when the neighbours last coped without the node
+}
+
+// Observe takes in the node's present signs.
+func (g *Gauge) Observe(now time.Duration, s Signs) Outcome {
+	if cores := max(s.Cores, 1); cores != g.cores { // what was learned of the old cores says nothing of the new
+		*g = Gauge{cores: cores, level: 1, withdrawal: g.withdrawal}
+	}
+	if s.Shedding || s.Overworked || s.Impaired != "" {
+		if now >= g.pressedUntil {
+			g.pressedSince = now
+		}
+		g.pressedUntil = now + pressureLasts
+	}
+	switch {
+	case g.withdrawal.cause != "":
+		g.reviewWithdrawal(now, s)
+	case s.Impaired != "" && now >= g.staysUntil && s.canSpareOne():
+		g.withdrawal = withdrawal{cause: s.Impaired, began: now, impairedAt: now, sparedAt: now}
+	case now < g.pressedUntil:
+		g.bearPressure(now, s)
+	default:
+		g.recover(now, s)
+	}
+	return g.outcome(now, s)
+}
+
+func (g *Gauge) outcome(now time.Duration, s Signs) Outcome {
+	o := Outcome{Ability: placement.Ability{Capacity: float64(g.cores) * g.level}, Level: g.level, Slow: g.withdrawal.cause}
+	// An impaired node that has not withdrawn is needed, and must not look as if it could take nothing.
+	if isOnlyImpaired := s.Impaired != "" && !s.Shedding; now < g.pressedUntil && !isOnlyImpaired {
+		o.Strain = placement.Pressed
+	} else if g.level < 1 || isOnlyImpaired {
+		o.Strain = placement.AtLimit
+	}
+	return o
+}
+
+func (g *Gauge) reviewWithdrawal(now time.Duration, s Signs) {
+	w := &g.withdrawal
+	if s.Impaired != "" {
+		w.impairedAt = now
+	}
+	if !s.isMostlyPressed() {
+		w.sparedAt = now
+	}
+	isPrompt, isNeeded := now >= w.impairedAt+evidenceTime, now >= w.sparedAt+nextCutAfter
+	if !isPrompt && !isNeeded {
+		return
+	}
+	if endedWithItsLoad := w.impairedAt < w.began+evidenceTime; endedWithItsLoad || !isPrompt {
+		g.lower(now, withdrawnStep)
+		g.staysUntil, g.isNeeded = now+longestHold, !isPrompt
+	}
+	*w = withdrawal{}
+}
+
+func (g *Gauge) bearPressure(now time.Duration, s Signs) {
+	patience := nextCutAfter
+	if g.level == 1 {
+		patience = firstCutAfter
+	}
+	if mustBear := g.isNeeded && now < g.staysUntil && !s.Shedding; mustBear || !s.doesBetter() {
+		g.pressedSince = now
+	} else if lastSign := g.pressedUntil - pressureLasts; lastSign >= g.pressedSince+patience {
+		g.lower(now, step)
+	}
+}
+
+func (g *Gauge) lower(now time.Duration, by float64) {
+	if g.isRising {
+		g.hold = min(2*g.hold, longestHold)
+	}
+	g.level, g.hold, g.isRising = max(g.level*by, leastLevel), max(g.hold, firstHold), false
+	g.pressedSince, g.riseAt = now, now+g.hold
+}
+
+func (g *Gauge) recover(now time.Duration, s Signs) {
+	// If the others are pressed in its stead, a node tries again at once, unless a second try has failed already.
+	mayRetry := s.isMostlyPressed() && g.hold == firstHold && !g.isRising && now >= g.pressedUntil+nextCutAfter
+	switch {
+	case g.level < 1 && (now >= g.riseAt || mayRetry):
+		g.level, g.riseAt, g.isRising = min(g.level/step, 1), now+riseEvery, true
+	case g.level == 1 && now >= g.riseAt+g.hold:
+		g.hold, g.isRising, g.staysUntil = 0, false, 0
+	}
+}

@@ -1,0 +1,145 @@
+package leadership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/health"
+	"github.com/larchkv/larch/internal/cluster/placement"
+)
+
+// group is nodes of one core each, which share a load at once in proportion to their capacities.
+type group struct {
+	now      time.Duration
+	load     float64
+	limits   []float64
+	impaired []bool
+	gauges   []Gauge
+	outcomes []Outcome
+}
+
+func newGroup(load float64, limits ...float64) *group {
+	n := len(limits)
+	g := &group{load: load, limits: limits, impaired: make([]bool, n), gauges: make([]Gauge, n), outcomes: make([]Outcome, n)}
+	for i := range n {
+		g.outcomes[i] = g.gauges[i].Observe(0, Signs{Cores: 1})
+	}
+	return g
+}
+
+func (g *group) led(node int) float64 {
+	sum := 0.0
+	for _, o := range g.outcomes {
+		if o.Slow == "" {
+			sum += o.Capacity
+		}
+	}
+	if g.outcomes[node].Slow != "" {
+		return 0
+	}
+	return g.load * g.outcomes[node].Capacity / sum
+}
+
+// run returns how often a capacity changed, or a node withdrew or came back.
+func (g *group) run(d time.Duration) (changes int) {
+	for end := g.now + d; g.now < end; g.now += period {
+		for i, was := range g.outcomes {
+			s := Signs{Cores: 1, Shedding: g.led(i) > g.limits[i], Neighbourhood: Neighbourhood{Own: Usage(g.led(i) / was.Capacity)}}
+			if g.impaired[i] {
+				s.Impaired = health.CPU
+			}
+			for other, o := range g.outcomes {
+				if other != i {
+					s.Add(Usage(g.led(other)/o.Capacity), o.Strain, o.Slow != "")
+				}
+			}
+			g.outcomes[i] = g.gauges[i].Observe(g.now, s)
+			if is := g.outcomes[i]; is.Capacity != was.Capacity || is.Slow != was.Slow {
+				changes++
+			}
+		}
+	}
+	return changes
+}
+
+func TestAWeakNodeFindsItsShareWithinAMinuteAndIsTriedLessAndLessOften(t *testing.T) {
+	g := newGroup(240, 55, 100, 100)
+	if g.run(time.Minute); g.led(0) > 55 || g.led(0) < 55*step {
+		t.Errorf("it leads %.0f", g.led(0))
+	}
+	if changes := g.run(4 * time.Minute); changes > 0 {
+		t.Errorf("there were %d changes in the next four minutes", changes)
+	}
+	g.run(3 * time.Hour)
+	if changes := g.run(2 * time.Hour); changes > 4 {
+		t.Errorf("there were %d changes in two hours, long after", changes)
+	}
+	g.limits[0] = 100
+	if g.run(longestHold + time.Minute); g.outcomes[0].Level != 1 {
+		t.Errorf("it has been mended, and its level stays at %.2f", g.outcomes[0].Level)
+	}
+}
+
+func TestAnOverloadIsNotPassedRound(t *testing.T) {
+	for name, g := range map[string]*group{
+		"of all alike":       newGroup(600, 100, 100, 100),
+		"of unequal nodes":   newGroup(600, 80, 100, 120),
+		"just beyond a trio": newGroup(305, 95, 102, 105),
+		"just beyond a pair": newGroup(204, 100, 103),
+	} {
+		g.run(2 * time.Minute)
+		if changes := g.run(3 * time.Minute); changes > 0 {
+			t.Errorf("an overload %s still makes %d changes", name, changes)
+		}
+		for _, o := range g.outcomes {
+			if o.Level < step {
+				t.Errorf("an overload %s has brought a level down to %.2f", name, o.Level)
+			}
+		}
+	}
+}
+
+func TestBriefPressureChangesNothing(t *testing.T) {
+	g, changes := newGroup(240, 100, 100, 100), 0
+	for range 20 {
+		g.limits[0] = 10
+		changes += g.run(firstCutAfter - time.Second)
+		g.limits[0] = 100
+		changes += g.run(2 * pressureLasts)
+	}
+	if changes > 0 {
+		t.Errorf("there were %d changes", changes)
+	}
+}
+
+func TestAnImpairedNodeLeadsAShareIfTheOthersCannotDoWithoutIt(t *testing.T) {
+	g := newGroup(230, 100, 100, 100)
+	g.impaired[0] = true
+	g.run(time.Minute)
+	if changes := g.run(30 * time.Minute); changes > 0 || g.led(1) > 100 {
+		t.Errorf("there were %d more changes, and the others lead %.0f each", changes, g.led(1))
+	}
+}
+
+func TestANodeThatWasImpairedWhileIdleComesBackWhole(t *testing.T) {
+	g := newGroup(150, 100, 100, 100)
+	g.impaired[0] = true
+	if g.run(time.Minute); g.led(0) > 0 {
+		t.Errorf("it leads %.0f", g.led(0))
+	}
+	g.impaired[0] = false
+	if g.run(2 * evidenceTime); g.led(0) != 50 {
+		t.Errorf("it leads %.0f once it is well", g.led(0))
+	}
+}
+
+func TestAHotKeyIsNotTheFaultOfItsNode(t *testing.T) {
+	var g Gauge
+	s := Signs{Cores: 1, Shedding: true, Neighbourhood: Neighbourhood{Own: 300}}
+	s.Add(100, placement.AtEase, false)
+	for now := time.Duration(0); now < time.Minute; now += period {
+		if o := g.Observe(now, s); o.Level != 1 {
+			t.Fatalf("its level is %.2f after %v", o.Level, now)
+		}
+	}
+}

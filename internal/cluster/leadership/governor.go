@@ -1,0 +1,110 @@
+// Package leadership decides how much a node leads.
+//
+// A node has a capacity, which its heartbeats carry. Package placement has neighbours lead in proportion to their
+// capacities, and package rebalancer makes the transfers, for which a node pays from its Budget. The capacity is the
+// node's cores, times a level that falls while the node cannot cope and its neighbours can; see Gauge.
+//
+// Only a node that is slow whatever it leads gives up all its leaderships. That goes by way of its health, as for one that
+// is stalled or full, and so waits for no rebalancer and no budget.
+//
+// All of this decides who had better lead, and never who may.
+package leadership
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/health"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/cluster/placement"
+	"github.com/larchkv/larch/internal/network/liveness"
+)
+
+// period is how often a Governor looks at its node.
+const period = 100 * time.Millisecond
+
+// Config is what a Governor needs.
+type Config struct {
+	Runtime  sched.Runtime
+	Liveness *liveness.Tracker
+	Cores    func() int // that the process can use just now
+	Observer observe.Observer
+	Logger   *slog.Logger
+}
+
+// Self is the node that a Governor looks after. Neither function may block.
+type Self struct {
+	Shedding func() bool   // it has just refused commands for its load
+	Load     func() string // as its heartbeats carry it
+}
+
+// Governor feeds a running node's Gauge, and publishes the outcome. Any goroutine may read that.
+type Governor struct {
+	cfg     Config
+	self    Self
+	gauge   Gauge // belongs to look
+	outcome atomic.Pointer[Outcome]
+}
+
+// New returns a Governor that reports the node's full capacity until Start.
+func New(cfg Config) *Governor {
+	g := &Governor{cfg: cfg}
+	g.outcome.Store(new(g.gauge.Observe(cfg.Runtime.Now(), Signs{Cores: cfg.Cores()})))
+	return g
+}
+
+// Start begins to look at the node.
+func (g *Governor) Start(self Self) {
+	g.self = self
+	sched.Every(g.cfg.Runtime, period, g.look)
+}
+
+// Outcome returns how much the node should lead.
+func (g *Governor) Outcome() Outcome { return *g.outcome.Load() }
+
+// Slow returns why the node has withdrawn from leading, if it has.
+func (g *Governor) Slow() health.Slowness { return g.outcome.Load().Slow }
+
+func (g *Governor) look() {
+	was, signs := g.Outcome(), Signs{Cores: g.cfg.Cores(), Finding: g.cfg.Liveness.Finding(), Shedding: g.self.Shedding()}
+	if isUntroubled := signs == (Signs{Cores: signs.Cores}) && was.Level == 1 && was.Slow == ""; !isUntroubled {
+		signs.Neighbourhood = g.survey()
+	}
+	if is := g.gauge.Observe(g.cfg.Runtime.Now(), signs); is != was {
+		g.outcome.Store(&is)
+		g.report(was, is)
+	}
+}
+
+func (g *Governor) survey() (around Neighbourhood) {
+	around.Own, _ = usage(g.self.Load())
+	for _, n := range g.cfg.Liveness.All() {
+		if n.Live && !n.Leaving {
+			used, strain := usage(n.Load)
+			around.Add(used, strain, n.Slow != "")
+		}
+	}
+	return around
+}
+
+func usage(encodedLoad string) (Usage, placement.Strain) {
+	load, _ := placement.ParseLoad(encodedLoad)
+	return UsageOf(load), load.Strain
+}
+
+func (g *Governor) report(was, is Outcome) {
+	switch logger := g.cfg.Logger; {
+	case is.Slow != "" && was.Slow == "":
+		logger.Warn("this node is slow; transferring leaderships", "cause", is.Slow)
+		g.cfg.Observer.Event(observe.FoundSlow, 0)
+	case is.Slow == "" && was.Slow != "":
+		logger.Info("this node will lead again", "capacity", is.Capacity)
+	case is.Capacity < was.Capacity:
+		logger.Warn("this node will lead less, since it can do less than its neighbours", "capacity", is.Capacity)
+		g.cfg.Observer.Event(observe.CapacityLowered, 0)
+	case is.Capacity > was.Capacity:
+		logger.Info("this node will lead more", "capacity", is.Capacity)
+	}
+}
