@@ -107,7 +107,7 @@ type Gauge struct {
 	withdrawal withdrawal
 	// The node does not withdraw before staysUntil, since its last withdrawal turned out to be a mistake.
 	staysUntil time.Duration
-	isNeeded bool // the mistake was that its neighbours could not cope, so until then it bears being impaired
+	isNeeded   bool // the mistake was that its neighbours could not cope, so until then it bears being impaired
 }
 
 // withdrawal is a spell in which a node leads nothing, because it is impaired.

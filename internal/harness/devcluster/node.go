@@ -31,7 +31,7 @@ type Spec struct {
 	Addr, Resp, HTTP string // where it listens
 	Advertise        string // where others should reach it, if not at Addr: a proxy, say
 	Join             []string
-	Zone             string
+	Region, Zone     string
 	Data, Log        string
 
 	Binary      string
@@ -40,6 +40,9 @@ type Spec struct {
 	MemoryBytes int64
 	Flags, Env  []string
 }
+
+// Advertised returns the address by which the cluster knows the node.
+func (s *Spec) Advertised() string { return cmp.Or(s.Advertise, s.Addr) }
 
 // Argv returns the command that runs the node.
 func (s *Spec) Argv() []string {
@@ -59,6 +62,7 @@ func (s *Spec) Argv() []string {
 	}
 	optional("--join", strings.Join(s.Join, ","))
 	optional("--advertise", s.Advertise)
+	optional("--region", s.Region)
 	optional("--zone", s.Zone)
 	return append(argv, s.Flags...)
 }
@@ -70,6 +74,7 @@ type Node struct {
 	Index int // from zero
 
 	cluster *Cluster
+	ports   ports // that the folder has on record for it
 	id      atomic.Uint32
 	process atomic.Pointer[process] // the latest
 	badStop atomic.Pointer[error]   // of any process

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/geography"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/network/peer"
 )
@@ -23,11 +24,17 @@ type Conditions struct {
 	Loss, Repeat, Straggle float64
 	// StraggleFor is the longest that a straggler or a repeat is held up.
 	StraggleFor time.Duration
+
+	// Drops is the chance that a packet between two regions is dropped, so that TCP must send it again.
+	Drops float64
+	// Jitter is the most that is added to the delay of a message between two regions.
+	Jitter time.Duration
 }
 
 // Network joins the nodes of one world.
 type Network struct {
 	Conditions
+	geography.Geography // its round trips come on top of the Conditions
 	// LastRequest is when the last of the requests that have been sent so far will have arrived.
 	LastRequest time.Duration
 	// Lose, if set, picks messages to be lost.
@@ -42,6 +49,8 @@ type Network struct {
 	clones [MaxNodes + 1]*Port
 	copies [MaxNodes + 1]*Port // at addresses of their own
 	links  [MaxNodes + 1][MaxNodes + 1]link
+
+	regions [MaxNodes + 1]string
 }
 
 // link is one direction between two nodes.
@@ -120,7 +129,7 @@ func (n *Network) Refuse(node keyspace.NodeID) {
 // Reset tells node to that its connection with from has broken, if word can reach it.
 func (n *Network) Reset(from, to keyspace.NodeID) {
 	if p := n.ports[to]; p != nil && from != to && n.links[from][to].cuts == 0 {
-		p.process.Post(n.Transit(), func() { p.mux.Reset(from) })
+		p.process.Post(n.Transit()+n.distance(from, to), func() { p.mux.Reset(from) })
 	}
 }
 
@@ -203,14 +212,15 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 		return true
 	}
 	arrival := &l.arrival[topic.Lane()]
-	*arrival = max(*arrival, w.Now()+n.Transit()+n.slow[p.node])
+	far := n.distance(p.node, to) + n.jitter(p.node, to) + n.resending(p.node, to)
+	*arrival = max(*arrival, w.Now()+n.Transit()+far+n.slow[p.node])
 	at := *arrival + n.Lag()
 	if topic == peer.Request || topic == peer.Relay {
 		n.LastRequest = max(n.LastRequest, at)
 	}
 	w.After(at-w.Now(), deliver)
 	if topic.Lane() != peer.Forward && w.Chance(n.Repeat) {
-		w.After(w.Spread(n.Delay, n.StraggleFor), deliver)
+		w.After(n.distance(p.node, to)+w.Spread(n.Delay, n.StraggleFor), deliver)
 	}
 	return true
 }
