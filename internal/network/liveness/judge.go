@@ -49,9 +49,12 @@ func readVerdict(r *wire.Reader) verdict {
 func (d *detector) judgeNeighbours(now time.Duration, links []*link) {
 	var judged []*history
 	var answers, syncs []delay
+	var distances []time.Duration
 	for _, l := range links {
 		if h := l.history; h != nil && h.probes >= window {
-			answer, sync := h.delays(&d.self, now)
+			distance := d.distance(l)
+			answer, sync := h.delays(&d.self, now, distance)
+			distances = append(distances, distance)
 			judged, answers, syncs, h.verdict = append(judged, h), append(answers, answer), append(syncs, sync), verdict{}
 		}
 	}
@@ -59,11 +62,21 @@ func (d *detector) judgeNeighbours(now time.Duration, links []*link) {
 		return
 	}
 	for i, h := range judged {
+		harmless := d.SlowAfter + distances[i] // a lost packet holds up those behind it for a further round trip
 		h.verdict = verdict{
-			given: true, distant: answers[i].floor > d.SlowAfter,
-			answers: timesOthers(i, answers, d.SlowAfter), syncs: timesOthers(i, syncs, diskAllowance*d.SlowAfter),
+			given: true, distant: answers[i].floor > harmless,
+			answers: timesOthers(i, answers, harmless), syncs: timesOthers(i, syncs, diskAllowance*d.SlowAfter),
 		}
 	}
+}
+
+// distance returns the round trip that is not held against a neighbour. Within a region, none is to be expected, and a
+// link that has been slow for long must not pass for a long one.
+func (d *detector) distance(l *link) time.Duration {
+	if d.isAbroad == nil || !d.isAbroad(l.node) {
+		return 0
+	}
+	return l.RoundTrip
 }
 
 func timesOthers(i int, delays []delay, harmless time.Duration) uint64 {

@@ -92,6 +92,8 @@ type Self struct {
 	Vitals  func() Vitals
 	Syncing func() time.Duration // for how long the log's present sync has been going
 	Syncs   func() uint64        // how many the log has had
+	// IsAbroad reports whether a node is in another region than this one. If it is nil, none is.
+	IsAbroad func(keyspace.NodeID) bool
 }
 
 // Tracker exchanges heartbeats with the nodes that are watched, or that watch us.
@@ -171,7 +173,7 @@ func (t *Tracker) OnChange(f func(keyspace.NodeID)) { t.listeners = append(t.lis
 
 // Start begins to send heartbeats, before the network starts.
 func (t *Tracker) Start(self Self) {
-	t.self, t.lastTick = self, t.cfg.Runtime.Now()
+	t.self, t.detector.isAbroad, t.lastTick = self, self.IsAbroad, t.cfg.Runtime.Now()
 	t.cfg.Runtime.After(heartbeatPeriod, t.tick)
 }
 

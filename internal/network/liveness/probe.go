@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
@@ -79,6 +80,7 @@ func readProbe(r *wire.Reader) probe {
 // detector judges whether the neighbours are slow, and by their word whether this node is.
 type detector struct {
 	Tuning
+	isAbroad     func(keyspace.NodeID) bool // see Self
 	self         vitals
 	probing      bool
 	wanting      bool

@@ -108,7 +108,8 @@ func (h *history) answer(number uint64, took, syncing time.Duration) {
 }
 
 // delays sums up a full window, just before its newest probe is sent. One that is unanswered counts with its age.
-func (h *history) delays(v *vitals, now time.Duration) (answers, syncs delay) {
+// The round trip that distance explains is left out.
+func (h *history) delays(v *vitals, now, distance time.Duration) (answers, syncs delay) {
 	var took, syncing [window]time.Duration
 	for i := range uint64(window - 1) {
 		at := (v.next + i) % window
@@ -116,6 +117,7 @@ func (h *history) delays(v *vitals, now time.Duration) (answers, syncs delay) {
 		if took[i] == unanswered {
 			took[i] = now - v.readings[at].at
 		}
+		took[i] = max(took[i]-distance, 0)
 	}
 	return delayOf(took[:]), delayOf(syncing[:])
 }

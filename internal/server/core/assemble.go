@@ -93,6 +93,7 @@ func assemble(c *Core) (*Member, error) {
 	m.started = rt.Now()
 	m.Liveness.Start(liveness.Self{
 		Report: m.report, Vitals: func() liveness.Vitals { return m.vitals(&cfg, s) }, Syncing: s.Log.Stuck, Syncs: s.Syncs,
+		IsAbroad: m.isAbroad,
 	})
 	m.Governor.Start(leadership.Self{Shedding: m.Host.Admission().Shedding, Load: m.rebalancer.Load})
 	m.Directory.Start(m.Router)

@@ -49,6 +49,14 @@ func (m *Member) vitals(cfg *Config, s *datadir.Store) liveness.Vitals {
 	return v
 }
 
+// isAbroad reports whether the directory has another region for a node than for this one.
+func (m *Member) isAbroad(id keyspace.NodeID) bool {
+	fleet := m.Directory.Fleet()
+	self, _ := fleet.Node(m.Node)
+	other, _ := fleet.Node(id)
+	return other.Region != self.Region
+}
+
 // Silent returns the neighbours that this node cannot hear, in order. They may be down, or they and this node may have
 // lost each other's addresses.
 func (m *Member) Silent() (nodes []keyspace.NodeID) {

@@ -14,7 +14,7 @@ import (
 )
 
 // MaxNodes bounds node ids.
-const MaxNodes = 15
+const MaxNodes = 1023
 
 // Conditions is how the network treats messages on links that are not cut.
 type Conditions struct {
@@ -47,8 +47,8 @@ type Network struct {
 	ports  [MaxNodes + 1]*Port
 	slow   [MaxNodes + 1]time.Duration // added to all that a node sends
 	clones [MaxNodes + 1]*Port
-	copies [MaxNodes + 1]*Port // at addresses of their own
-	links  [MaxNodes + 1][MaxNodes + 1]link
+	copies [MaxNodes + 1]*Port   // at addresses of their own
+	links  [MaxNodes + 1][]*link // see link
 
 	regions [MaxNodes + 1]string
 }
@@ -61,6 +61,14 @@ type link struct {
 	passHeartbeats bool     // despite holding
 	diverted       bool     // to the receiver's clone
 	held           []func() // deliveries
+}
+
+// link finds or makes one. Most networks have only a few nodes.
+func (n *Network) link(from, to keyspace.NodeID) *link {
+	for len(n.links[from]) <= int(to) {
+		n.links[from] = append(n.links[from], new(link))
+	}
+	return n.links[from][to]
 }
 
 // New returns a network with no nodes.
@@ -106,11 +114,11 @@ func (p *Port) ListenAsCopy() { p.network.copies[p.node] = p }
 
 // Divert has a clone of to receive what from sends, as if from knew only that one's address, or ends that.
 func (n *Network) Divert(from, to keyspace.NodeID, diverted bool) {
-	n.links[from][to].diverted = diverted
+	n.link(from, to).diverted = diverted
 }
 
 func (n *Network) receiver(from, to keyspace.NodeID) *Port {
-	if n.links[from][to].diverted {
+	if n.link(from, to).diverted {
 		return n.clones[to]
 	}
 	return n.ports[to]
@@ -128,19 +136,19 @@ func (n *Network) Refuse(node keyspace.NodeID) {
 
 // Reset tells node to that its connection with from has broken, if word can reach it.
 func (n *Network) Reset(from, to keyspace.NodeID) {
-	if p := n.ports[to]; p != nil && from != to && n.links[from][to].cuts == 0 {
+	if p := n.ports[to]; p != nil && from != to && n.link(from, to).cuts == 0 {
 		p.process.Post(n.Transit()+n.distance(from, to), func() { p.mux.Reset(from) })
 	}
 }
 
 // Cut loses all that from sends to to, until mend is called.
 func (n *Network) Cut(from, to keyspace.NodeID) (mend func()) {
-	n.links[from][to].cuts++
-	return func() { n.links[from][to].cuts-- }
+	n.link(from, to).cuts++
+	return func() { n.link(from, to).cuts-- }
 }
 
 // Parted reports whether the link between two nodes is cut in either direction, so that no call gets an answer.
-func (n *Network) Parted(a, b keyspace.NodeID) bool { return n.links[a][b].cuts+n.links[b][a].cuts > 0 }
+func (n *Network) Parted(a, b keyspace.NodeID) bool { return n.link(a, b).cuts+n.link(b, a).cuts > 0 }
 
 // Slow delays all that a node sends to its peers, until mend is called.
 func (n *Network) Slow(node keyspace.NodeID, by time.Duration) (mend func()) {
@@ -150,7 +158,7 @@ func (n *Network) Slow(node keyspace.NodeID, by time.Duration) (mend func()) {
 
 // Hold keeps back all that from sends to to, and delivers it on release, even over a cut.
 func (n *Network) Hold(from, to keyspace.NodeID) (release func()) {
-	l := &n.links[from][to]
+	l := n.link(from, to)
 	l.holding = true
 	return func() {
 		for _, deliver := range l.held {
@@ -161,10 +169,10 @@ func (n *Network) Hold(from, to keyspace.NodeID) (release func()) {
 }
 
 // PassHeartbeats exempts heartbeats from a Hold, so that the sender is not taken for dead.
-func (n *Network) PassHeartbeats(from, to keyspace.NodeID) { n.links[from][to].passHeartbeats = true }
+func (n *Network) PassHeartbeats(from, to keyspace.NodeID) { n.link(from, to).passHeartbeats = true }
 
 // Overtake lets what from sends next pass what is held, as a new connection passes an old one.
-func (n *Network) Overtake(from, to keyspace.NodeID) { n.links[from][to].holding = false }
+func (n *Network) Overtake(from, to keyspace.NodeID) { n.link(from, to).holding = false }
 
 // Transit draws the time that a message takes if nothing holds it up.
 func (n *Network) Transit() time.Duration { return n.world.Between(n.Delay/2, n.Delay) }
@@ -191,7 +199,7 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 	if !reaches {
 		return true
 	}
-	l := &n.links[p.node][to]
+	l := n.link(p.node, to)
 	if l.cuts > 0 || w.Chance(n.Loss) || n.Lose != nil && n.Lose(topic, message) {
 		return true
 	}
