@@ -14,8 +14,10 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/leadership"
 	"github.com/larchkv/larch/internal/cluster/placement"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/network/liveness"
@@ -86,6 +88,8 @@ type Config struct {
 	Liveness  *liveness.Tracker
 	Directory *directory.Directory
 	Host      Host
+	Governor  *leadership.Governor
+	Observer  observe.Observer
 	Logger    *slog.Logger
 	Tuning
 }
@@ -115,6 +119,7 @@ type Rebalancer struct {
 	receiver  receiver
 	mover     mover
 	surveyor  surveyor
+	leaders   leaders
 	splitter  splitter
 	merger    merger
 	verifier  verifier
@@ -130,6 +135,7 @@ func New(cfg Config) *Rebalancer {
 	s.receiver = receiver{Rebalancer: s, promises: map[keyspace.RangeID]promise{}}
 	s.mover = mover{Rebalancer: s, refusedUntil: map[keyspace.NodeID]time.Duration{}, inheriting: map[keyspace.RangeID]bool{}}
 	s.surveyor.Rebalancer = s
+	s.leaders = leaders{Rebalancer: s, decliningUntil: map[keyspace.NodeID]time.Duration{}}
 	s.splitter = splitter{Rebalancer: s, pieces: map[keyspace.RangeID]piece{}}
 	s.merger = merger{Rebalancer: s, pairs: map[keyspace.RangeID]*pair{}}
 	s.verifier = verifier{Rebalancer: s}
@@ -195,6 +201,7 @@ func (s *Rebalancer) quiet(now host.Stats) bool {
 	const few = 100 // commands
 	then := s.lastStats
 	return s.view != nil && s.view.Fleet == s.cfg.Directory.Fleet() &&
+		s.receiver.current.Ability == s.cfg.Governor.Outcome().Ability &&
 		now.Replicas == then.Replicas && now.Leaders == then.Leaders && now.Reads+now.Writes < then.Reads+then.Writes+few &&
 		len(s.receiver.promises)+len(s.mover.plans)+len(s.mover.moves) == 0 && !s.splitter.wanted && s.followsRules
 }
